@@ -32,13 +32,18 @@ def start_rebuilt_group(tmp_path):
     shutil.rmtree(tmp_path)
 
 
-def corrupt_field(group, key, field):
-    """Sets the first byte of `field` to the digit 7 in the database of the running c3."""
+def wait_for_commit(group):
+    """Returns the path of c3's database, once a new commit has written to it."""
     database = group.find_file("c3", "member/snap/db")
     marker = uuid.uuid4().hex
     group.write_value("c1", "test/later", marker)
     wait_until(lambda: marker.encode() in database.read_bytes(), "a commit of the database")
-    with open(database, "r+b") as file, mmap.mmap(file.fileno(), 0) as contents:
+    return database
+
+
+def corrupt_field(group, key, field):
+    """Sets the first byte of `field` to the digit 7 in the database of the running c3."""
+    with open(wait_for_commit(group), "r+b") as file, mmap.mmap(file.fileno(), 0) as contents:
         for match in re.finditer(re.escape(key.encode()) + FIELD_PATTERNS[field], contents[:]):
             contents[match.end()] = ord("7")
 
@@ -68,12 +73,14 @@ def test_transaction_does_not_believe_a_corrupted_revision(group):
         return group.call_etcd("c3", "kv/range", key=key)["kvs"][0]["mod_revision"]
 
     def corrupt_revision():
-        group.write_value("c1", "test/a", "1")
-        revision = read_revision()
         corrupt_field(group, "test/a", "mod_revision")
-        return read_revision() != revision and revision
+        # Until a commit ends, etcd reads its keys from memory, and can write the intact page again.
+        wait_for_commit(group)
+        return read_revision() != revision
 
-    revision = wait_until(corrupt_revision, "a corrupted revision")
+    group.write_value("c1", "test/a", "1")
+    revision = read_revision()
+    wait_until(corrupt_revision, "a corrupted revision")
     reply = group.call_etcd("c1", "kv/txn",
                             compare=[{"key": key, "target": "MOD", "mod_revision": revision}],
                             success=[{"request_put": {"key": key, "value": encode_bytes("2")}}])
