@@ -50,8 +50,8 @@ TEST_P(DistantBackups, TakeAHandoffWithoutAnElection) {
 }
 
 INSTANTIATE_TEST_SUITE_P(RoundTrips, DistantBackups,
-                         ::testing::Values(std::tuple{220, 1}, std::tuple{380, 1},
-                                           std::tuple{380, 2}));
+                         ::testing::Values(std::tuple{220, 1}, std::tuple{300, 2},
+                                           std::tuple{380, 1}, std::tuple{380, 2}));
 
 }  // namespace
 }  // namespace zinnia::simulation

@@ -110,8 +110,7 @@ TEST_F(LossyBackupOfABusySlice, CostsNoPacket) {
 
 TEST_F(LossyBackupOfABusySlice, KnownBugCostsPacketsAtAHigherRate) {
   run_loss(130us);
-  scenario.stop_traffic();
-  scenario.finish_run();
+  scenario.expect_no_violation();
   if (scenario.count_lost_packets() == 0) {
     GTEST_SKIP() << "the repair ended before the queue was full";
   }

@@ -98,6 +98,9 @@ TEST_P(RedeliveryKnownBug, OmitsThePacketsThatALiteralMayHaveOvertaken) {
   tenant.start_flow(1, 2, 1000, 100ms, 2s);
   scenario.run_for(15s);
   scenario.finish_run();
+  EXPECT_THAT(scenario.environment.get_violations(),
+              ::testing::ElementsAre(::testing::Key("P2.packet_loss")));
+  EXPECT_EQ(tenant.get_flow(1, 2).delivered_count, tenant.get_flow(1, 2).sent_count);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scenario.count_lost_packets(), 0) << "MOV-25", "MOV-25");
 }
 
