@@ -16,6 +16,12 @@ uint32_t find_next_peer_generation(const Step& step, const proto::Port& port) {
   return generation != peer->update().generation() ? generation : 0;
 }
 
+// After a restore, an update may only record the generation that the link already has.
+uint32_t get_peer_generation(const proto::ReplicaStatus& primary, const proto::Port& port) {
+  const auto link = std::ranges::find(primary.links(), port.peer_id(), &proto::LinkStatus::peer_id);
+  return link != primary.links().end() ? link->peer_generation() : 0;
+}
+
 }  // namespace
 
 absl::Status request_link_closures(const Step& step, const std::string& slice_name,
@@ -41,7 +47,7 @@ absl::Status request_link_closures(const Step& step, const std::string& slice_na
     for (const proto::Port& port : step.store.get_config(*vswitch).ports()) {
       const bool is_removed = std::ranges::count(slice.link_ids(), port.link_id()) == 0;
       const uint32_t next_generation = is_removed ? 0 : find_next_peer_generation(step, port);
-      if (!is_removed && next_generation == 0) {
+      if (!is_removed && next_generation <= get_peer_generation(primary, port)) {
         continue;
       }
       proto::LinkClosure& closure =
