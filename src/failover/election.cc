@@ -60,13 +60,20 @@ const proto::Member* Election::find_primary() const {
   return expected_id == id_ ? nullptr : find_member(get_members(), expected_id);
 }
 
-// A successor with such paths would transfer the role back. See TransferPolicy.
-bool Election::are_most_neighbors_degraded(const proto::Member& primary) const {
+// A successor with such paths would transfer the role back. See TransferPolicy. Neighboring
+// vswitches do not count: those that share a lossy uplink would all wait for each other.
+bool Election::are_most_gateways_degraded(const proto::Member& primary) const {
+  std::vector<Address> gateways;
+  for (const proto::Port& port : log_.get_state().get_config().ports()) {
+    if (!is_vswitch(context_.slice, port.peer_id())) {
+      gateways.push_back(context_.slice.forwarding.get_location(port.peer_id()).address);
+    }
+  }
+  remove_duplicates(gateways);
   int balance = 0;
-  for (const Address neighbor :
-       list_neighbor_addresses(context_.slice, log_.get_state().get_config())) {
-    if (neighbor != Address{primary.address()}) {
-      const PathState state = get_path_state(context_.slice, neighbor);
+  for (const Address gateway : gateways) {
+    if (gateway != Address{primary.address()}) {
+      const PathState state = get_path_state(context_.slice, gateway);
       balance += state == PathState::kDegraded ? 1 : state == PathState::kReachable ? -1 : 0;
     }
   }
@@ -86,7 +93,7 @@ bool Election::has_usable_primary(Time now) const {
   const PathState state = get_path_state(context_.slice, *primary);
   if (state == PathState::kDegraded) {
     // If every path is bad, the cause is here or common to all members.
-    return are_most_neighbors_degraded(*primary) ||
+    return are_most_gateways_degraded(*primary) ||
            std::ranges::none_of(get_members(), [&](const proto::Member& member) {
              return get_path_state(context_.slice, member) == PathState::kReachable &&
                     context_.slice.local.monitor.has_low_loss(Address{member.address()});

@@ -77,7 +77,7 @@ class Election {
   Ballot& get_ballot() { return ballots_[log_.get_view().epoch]; }
   const Ballot& get_ballot() const { return ballots_.at(log_.get_view().epoch); }
   const Members& get_members() const { return log_.get_state().get_replica_set().members(); }
-  bool are_most_neighbors_degraded(const proto::Member& primary) const;
+  bool are_most_gateways_degraded(const proto::Member& primary) const;
   // Both return the next deadline. The first lets has_usable_primary() compare a degraded primary
   // with the other members.
   Time measure_other_paths(Time now);

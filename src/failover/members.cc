@@ -33,6 +33,11 @@ std::vector<Address> list_neighbor_addresses(const SliceContext& slice,
   return addresses;
 }
 
+bool is_vswitch(const SliceContext& slice, EndpointId endpoint_id) {
+  return slice.forwarding.get_location(endpoint_id).view.term != 0 &&
+         !slice.forwarding.is_movable_attachment(endpoint_id);
+}
+
 PathState get_path_state(const SliceContext& slice, Address address) {
   return address == slice.local.address ? PathState::kReachable
                                         : slice.local.monitor.get_state(address);

@@ -21,6 +21,9 @@ std::vector<const proto::Member*> list_named_members(const proto::Placement& pla
 std::vector<Address> list_neighbor_addresses(const SliceContext& slice,
                                              const proto::VSwitchConfig& config);
 
+// False for an attachment, and while the endpoint's location is unknown.
+bool is_vswitch(const SliceContext& slice, EndpointId endpoint_id);
+
 // A switch always reaches itself, and never a member whose process has restarted.
 PathState get_path_state(const SliceContext& slice, Address address);
 PathState get_path_state(const SliceContext& slice, const proto::Member& member);

@@ -26,8 +26,7 @@ std::pair<ReplicaId, Duration> TransferPolicy::choose_candidate(const LogShipper
   const bool defers_to_neighbor =
       std::ranges::any_of(log_.get_state().get_links(), [&](const ReplicaState::Link& link) {
         const Location peer = context_.slice.forwarding.get_location(link.end.peer_id);
-        return peer.view.term != 0 && link.end.peer_id < context_.id &&
-               !context_.slice.forwarding.is_movable_attachment(link.end.peer_id) &&
+        return is_vswitch(context_.slice, link.end.peer_id) && link.end.peer_id < context_.id &&
                get_path_state(context_.slice, peer.address) != PathState::kReachable;
       });
   std::pair<ReplicaId, Duration> best;
