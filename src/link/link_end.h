@@ -47,10 +47,14 @@ static_assert(kMinRetention >= kRecordHeaderSize + kMaxPacketSize);
 // More than any link retains. It bounds the memory that a malformed message could claim.
 inline constexpr uint64_t kMaxRetainedBytes = uint64_t{8} << 30;
 
-// The bytes that may wait at an ingress or at a router's port: half a second at the contracted
-// rate.
+// The bytes of the frames of half a second at the contracted rate, without record headers.
+inline uint64_t get_contracted_backlog(const proto::SliceLimits& limits) {
+  return limits.bits_per_s() / 8 / 2;
+}
+
+// The bytes that may wait at an ingress or at a router's port.
 inline uint64_t get_retention_limit(const proto::SliceLimits& limits) {
-  return std::clamp<uint64_t>(limits.bits_per_s() / 8 / 2, kMinRetention, kMaxRetention);
+  return std::clamp<uint64_t>(get_contracted_backlog(limits), kMinRetention, kMaxRetention);
 }
 
 // A stream offset that takes effect only when the log record that carries it commits.

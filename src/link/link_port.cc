@@ -65,6 +65,7 @@ LinkPort::LinkPort(SliceContext& slice, EndpointCounters& counters, const LinkEn
 
 void LinkPort::set_limits(const proto::SliceLimits& limits) {
   sender_.set_retention_limit(get_retention_limit(limits));
+  sender_.set_contracted_backlog(get_contracted_backlog(limits));
   receiver_.set_retention_limit(get_retention_limit(limits));
 }
 

@@ -53,6 +53,12 @@ void LinkSender::commit(uint64_t log_position) {
   released_.commit(log_position);
 }
 
+bool LinkSender::is_within_contracted_backlog(size_t byte_count) const {
+  const uint64_t header_bytes = (queued_count_ - committed_count_) * kRecordHeaderSize;
+  return get_cursor() + byte_count <=
+         peer_committed_ + header_bytes + std::min(contracted_backlog_, allowed_size_);
+}
+
 uint64_t LinkSender::count_records(uint64_t begin, uint64_t end) const {
   uint64_t count = 0;
   for (; (begin = queue_->find_known_range(begin).begin) < end; ++count) {
@@ -201,6 +207,7 @@ void LinkSender::handle_ack(const LinkAckHeader& header, Ack ack, Time now) {
     is_stalled_ = false;
   }
   while (!count_marks_.empty() && count_marks_.front().first < peer_committed_) {
+    committed_count_ = count_marks_.front().second;
     count_marks_.pop_front();
   }
 }

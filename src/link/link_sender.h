@@ -38,6 +38,8 @@ class LinkSender {
     // The inverse of get_retention_limit().
     stream_.set_max_rate(2 * byte_count);
   }
+  // Record headers may exceed the retention limit while the frames total at most `byte_count`.
+  void set_contracted_backlog(uint64_t byte_count) { contracted_backlog_ = byte_count; }
 
   // The stream below the record boundary `offset` is on its way by another route. Later packets do
   // not wait for it, and only its losses are sent again.
@@ -72,7 +74,8 @@ class LinkSender {
     const uint64_t unreleased_size =
         end_.is_replicated ? get_cursor() - std::max(begin, released_.get_committed()) : 0;
     const uint64_t limit = begin + allowed_size_ + unreleased_size;
-    return (end <= limit || end <= limit + reserve_.get_size(allowed_size_)) &&
+    return (end <= limit || end <= limit + reserve_.get_size(allowed_size_) ||
+            is_within_contracted_backlog(byte_count)) &&
            end - queue_->get_begin() <=
                kMaxUnfreedFactor * allowed_size_ + reserve_.get_extension(allowed_size_);
   }
@@ -174,6 +177,7 @@ class LinkSender {
   bool has_unsent_bytes(uint64_t byte_count) const {
     return released_.get_committed() > stream_.get_next_offset() + byte_count;
   }
+  bool is_within_contracted_backlog(size_t byte_count) const;
   uint64_t count_records(uint64_t begin, uint64_t end) const;
   // Returns an unknown location if the forwarding table is as at the last call.
   Location take_peer_change();
@@ -239,6 +243,9 @@ class LinkSender {
   // About one for each retained page: a record boundary and the number of packets queued below it.
   // They let count_reset_drops() read little of a long queue.
   InlineQueue<std::pair<uint64_t, uint64_t>, 1> count_marks_;
+  // The packet count of the last mark below `peer_committed_`.
+  uint64_t committed_count_ = 0;
+  uint64_t contracted_backlog_ = 0;
 };
 
 }  // namespace zinnia
