@@ -106,6 +106,7 @@ class Node::Implementation {
   Outbox& get_outbox() { return outbox_; }
   EndpointRegistry& get_endpoints() { return endpoints_; }
   const ActivityMeter& get_activity() const { return context_.activity; }
+  const PeerMonitor& get_monitor() const { return monitor_; }
 
   Time poll(Time now) {
     record_stall(now);
@@ -246,6 +247,10 @@ void Node::reopen_attachment(EndpointId id) {
 Time Node::poll(Time now) { return implementation_->poll(now); }
 
 const ActivityMeter& Node::get_activity() const { return implementation_->get_activity(); }
+
+bool Node::is_peer_unreachable(Address address) const {
+  return implementation_->get_monitor().get_suspects().contains(address);
+}
 
 SliceId Node::get_slice_id(EndpointId id) const {
   HostedSlice* slice = implementation_->get_endpoints().find_slice_of(id);

@@ -76,6 +76,7 @@ class Node {
   Time poll(Time now);
 
   const ActivityMeter& get_activity() const;
+  bool is_peer_unreachable(Address address) const;
   // Zero if the switch does not hold the endpoint.
   SliceId get_slice_id(EndpointId id) const;
   // See link/cpu_contention.h.

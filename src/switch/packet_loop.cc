@@ -272,11 +272,16 @@ void PacketLoop::send_datagrams(Address destination, Bytes datagrams, size_t dat
   if (send_mode_ == SendMode::kDiscard) {
     return;
   }
+  // Datagrams to a dead machine occupy the send buffer for seconds, until its ARP entry fails.
+  if (node_.is_peer_unreachable(destination) && tunnel_.is_send_buffer_half_full()) {
+    return;
+  }
   tunnel_.send_or_drop_datagrams(destination, datagrams, datagram_size);
 }
 
 bool PacketLoop::defer_datagrams(const PlaintextDatagrams& datagrams) {
   return send_mode_ == SendMode::kNormal && send_thread_.has_value() &&
+         !node_.is_peer_unreachable(datagrams.destination) &&
          send_thread_->defer_datagrams(datagrams);
 }
 

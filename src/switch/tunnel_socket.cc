@@ -272,4 +272,8 @@ uint64_t TunnelSocket::read_send_queue_size() const {
   return read_memory_counter(socket_, SK_MEMINFO_WMEM_ALLOC);
 }
 
+bool TunnelSocket::is_send_buffer_half_full() const {
+  return read_send_queue_size() >= read_memory_counter(socket_, SK_MEMINFO_SNDBUF) / 2;
+}
+
 }  // namespace zinnia

@@ -1,12 +1,32 @@
-"""The active gateway of a VXLAN attachment cannot send frames to its underlay."""
+"""A gateway or a switch cannot send to a part of its underlay."""
 
+import ctypes
+import os
 import socket
+import time
 
 import namespace_lab as lab
 import tenant_path_test
 from namespace_test_base import run_tests
 
 ETHERNET_HEADER = bytes.fromhex("020000000001" "020000000002" "88b5")
+SYS_PIDFD_GETFD = 438
+
+
+def limit_send_buffers(process_id, byte_count):
+    """Has the effect of a low net.core.wmem_max, which no network namespace can set."""
+    pidfd = os.pidfd_open(process_id)
+    for name in os.listdir(f"/proc/{process_id}/fd"):
+        descriptor = ctypes.CDLL(None).syscall(SYS_PIDFD_GETFD, pidfd, int(name), 0)
+        if descriptor < 0:
+            continue
+        if not os.readlink(f"/proc/self/fd/{descriptor}").startswith("socket:"):
+            os.close(descriptor)
+            continue
+        with socket.socket(fileno=descriptor) as duplicate:
+            if (duplicate.family, duplicate.type) == (socket.AF_INET, socket.SOCK_DGRAM):
+                duplicate.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, byte_count)
+    os.close(pidfd)
 
 
 class UnderlayFaultTest(tenant_path_test.TenantPathBase):
@@ -36,6 +56,33 @@ class UnderlayFaultTest(tenant_path_test.TenantPathBase):
         self.assertIn("no carrier", self.get_lan()["detail"])
         self.set_carrier("gw1", "up")
         self.wait_until_ready("gw1")
+
+    def test_probes_of_a_dead_machine_leave_send_buffer_for_other_peers(self):
+        for name in self.gateways:
+            lab.Cluster.apply_slice(self.cluster, {
+                "name": name,
+                "attachments": [{"name": side, "gateway": name,
+                                 "stream": {"listen": f"unix:/run/{name}-{side}"}}
+                                for side in ("lan", "wan")],
+                "vswitches": [{"name": "edge", "functions": [{"meter": {}}]}],
+                "links": [{"from": "lan", "to": "edge.inside"},
+                          {"from": "edge.outside", "to": "wan"}]})
+        source, sink = (self.enterContext(socket.socket(socket.AF_UNIX)) for _ in range(2))
+        sink.settimeout(lab.TIMEOUT_S)
+        sink.connect("/run/gw1-wan")
+        source.connect("/run/gw1-lan")
+        reader = self.enterContext(sink.makefile("rb"))
+        for name in ("s1", "s2", "s3"):
+            limit_send_buffers(self.processes[name].pid, 8192)
+        self.assertEqual(lab.run_command(["ss", "-Huanm"]).count(",tb16384,"), 3)
+        lab.run_command("sysctl net.ipv4.neigh.fabric.mcast_solicit=1000".split())
+        self.standby.configure_network("address flush dev fabric")
+        lab.run_command("ip neighbor flush dev fabric".split())
+        record = (60).to_bytes(4, "big") + ETHERNET_HEADER.ljust(60)
+        for _ in range(60):
+            source.sendall(record)
+            self.assertEqual(reader.read(len(record)), record)
+            time.sleep(0.05)
 
     def test_a_frame_above_the_underlays_mtu_is_neither_counted_nor_traced_as_sent(self):
         frames = [ETHERNET_HEADER.ljust(size) for size in (1465, 1464)]
