@@ -1,4 +1,4 @@
-# MOV-12: stalls in the simulator (partly fixed)
+# MOV-12: stalls in the simulator (partly fixed; the rest given up after two built attempts)
 
 **Found by** the simulator; see [its findings](../simulator-findings-v2.md).
 
@@ -28,4 +28,6 @@ test's 2 s. It also delayed packets by up to 311 ms in `MemberThatMissesTheHando
 
 Seeds 1096, 654, 9743 and 415 were not replayed on their commits, so it is unknown whether these fixes and [MOV-9](MOV-9-repair-yields-to-packets.md) end their stalls.
 
-One fix is left to try. Most of that log is literals of delivered packets, so a copy would be smaller: the primary could report such a backup as lagging.
+Most of that log is literals of delivered packets, so a copy seemed smaller. A second build reported a backup as lagging, while still sending it the log, once a commit was 300 ms late
+and the backup lacked over 1 MiB plus twice the state. Sixteen variants of the test's scenario ran with and without it. Further epochs began, but the worst delay after the crash
+stayed at 10.8 to 10.9 s. A pause of the near backup for 1 s under the full load stalled traffic for 13.5 s instead of 1 s. The cause was not traced, and the build was dropped.

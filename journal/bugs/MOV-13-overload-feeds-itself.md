@@ -6,7 +6,7 @@
 
 **Cause.** Counters showed that nearly all changes were due to degraded paths, not unreachable ones. A primary transferred its role across the link, to be near its neighbors. The other members found it lossy, and elected one of themselves.
 
-**Fix.** A member no longer deposes a primary that is only lossy if its own paths to most neighbors are lossy too, because it would transfer the role back. There is no timer.
+**Fix.** A member no longer deposes a primary that is only lossy if its own paths to most adjacent gateways are lossy too, because it would transfer the role back. There is no timer.
 A primary whose machine is lossy is replaced as before, since the others then reach the neighbors.
 
 Sums of four seeds of 10 s, on 20 Mbit/s with a queue of 5 ms:
@@ -17,6 +17,17 @@ Sums of four seeds of 10 s, on 20 Mbit/s with a queue of 5 ms:
 | No election by a member with lossy paths to most neighbors (chosen) | 9 | 90,589 | 5,952 |
 | The same until those paths are measured, which delays real failovers | 11 | 96,978 | 6,167 |
 | No transfer to a member with lossy paths to the others | 4 | 109,953 | 3,159 |
+
+**Regression.** That rule first counted neighboring vswitches too. A model tester of links put the three primaries of a ring on one machine that lost 50% of its output.
+Each backup saw two lossy neighbors and one good gateway, so none was elected in 30 s, and 48,481 of 99,200 packets were lost. Release 7ed4113 lost none.
+Only gateways count now. `LossyUplink.ReplacesEveryPrimaryOfARing` failed in 6 of 6 seeds before, and in none after. Changes of primary in twelve runs of `SaturatedLink`:
+
+| The member keeps a lossy primary | Sum | Maximum |
+|---|---|---|
+| Never | 749 | 113 |
+| If most neighbors are lossy | 51 | 7 |
+| If all neighbors are lossy | 133 | 33 |
+| If most adjacent gateways are lossy (chosen) | 47 | 7 |
 
 **Cost.** Members also probe the neighbors while their primary is lossy.
 
