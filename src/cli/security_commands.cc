@@ -97,7 +97,7 @@ absl::Status run_trust(const PkiOptions& options, ApiClient& /*client*/, Console
     }
     authorities.push_back(*std::move(authority));
   }
-  absl::Status status;
+  absl::Status status = CertificateAuthority::extend_revocations(authorities);
   for (const std::string& directory : options.directories) {
     status.Update(print_on_success(CertificateAuthority::write_trust(authorities, directory),
                                    "wrote the authorities and revocations to " + directory,

@@ -9,6 +9,8 @@
 #include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <fstream>
+#include <set>
 
 #include "tls/pki_file.h"
 
@@ -25,9 +27,25 @@ constexpr char kRevokedDirectory[] = "revoked";
 
 using Certificates = std::vector<OpenSslPointer<X509>>;
 
+std::string format_serial(const X509* certificate) {
+  return fmt::format("{:016x}", decode_serial(X509_get0_serialNumber(certificate)));
+}
+
 absl::Status record_certificate(const X509* certificate, const fs::path& directory) {
-  const uint64_t serial = decode_serial(X509_get0_serialNumber(certificate));
-  return write_certificates({certificate}, directory / fmt::format("{:016x}.crt", serial));
+  return write_certificates({certificate}, directory / (format_serial(certificate) + ".crt"));
+}
+
+// This file has the directory of the other authority that renewed `certificate`, relative to
+// `ca_directory`.
+fs::path get_successor_file(const X509* certificate, const fs::path& ca_directory) {
+  return ca_directory / kIssuedDirectory / (format_serial(certificate) + ".successor");
+}
+
+absl::Status record_successor(const X509* certificate, const fs::path& ca_directory,
+                              const fs::path& successor_directory) {
+  const std::string line = fs::relative(successor_directory, ca_directory).string() + "\n";
+  return write_pki_file(get_successor_file(certificate, ca_directory), FileKind::kPublic,
+                        [&](BIO* file) { return BIO_puts(file, line.c_str()) > 0 ? 1 : 0; });
 }
 
 // Appends the recorded certificates for which `is_selected` is true.
@@ -154,6 +172,34 @@ bool shares_revoked_key(const Certificates& revoked, const X509* certificate) {
          });
 }
 
+// Revokes `certificate`, and its key in the authorities that have succeeded `ca_directory`.
+// NOLINTNEXTLINE(misc-no-recursion): `visited_serials` ends each cycle.
+absl::Status revoke_with_renewals(const X509* certificate, const fs::path& ca_directory,
+                                  std::set<std::string>& visited_serials) {
+  if (!visited_serials.insert(format_serial(certificate)).second) {
+    return absl::OkStatus();
+  }
+  absl::Status status = record_certificate(certificate, ca_directory / kRevokedDirectory);
+  std::string relative_path;
+  if (!std::getline(std::ifstream(get_successor_file(certificate, ca_directory)), relative_path)) {
+    return status;
+  }
+  const fs::path successor_directory = ca_directory / relative_path;
+  Certificates renewals;
+  status.Update(find_certificates(successor_directory / kIssuedDirectory,
+                                  std::bind_front(has_same_key, certificate), renewals));
+  if (renewals.empty()) {
+    status.Update(absl::FailedPreconditionError(fmt::format(
+        "certificate {} is revoked, but its renewal is not, because the CA that renewed it is no "
+        "longer in {}; also run `zinnia pki revoke` with that CA as --ca",
+        format_serial(certificate), successor_directory.string())));
+  }
+  for (const auto& renewal : renewals) {
+    status.Update(revoke_with_renewals(renewal.get(), successor_directory, visited_serials));
+  }
+  return status;
+}
+
 }  // namespace
 
 absl::StatusOr<CertificateAuthority> CertificateAuthority::create_authority(
@@ -255,6 +301,9 @@ absl::Status CertificateAuthority::renew_certificate(const fs::path& directory,
   }
   // The former certificate stays valid, and version 0.1.0 did not record it.
   status.Update(record_certificate(certificate, previous.directory_ / kIssuedDirectory));
+  if (previous.directory_ != directory_) {
+    status.Update(record_successor(certificate, previous.directory_, directory_));
+  }
   status.Update(sign_certificate(certificate, get_issuer(principal->role), period));
   if (status.ok()) {
     status = record_certificate(certificate, directory_ / kIssuedDirectory);
@@ -288,8 +337,32 @@ absl::Status CertificateAuthority::revoke_certificates(const Principal& principa
         "--certificate",
         directory_.string(), get_role_name(principal.role), principal.name));
   }
+  std::set<std::string> visited_serials;
   for (const auto& certificate : certificates) {
-    status.Update(record_certificate(certificate.get(), directory_ / kRevokedDirectory));
+    status.Update(revoke_with_renewals(certificate.get(), directory_, visited_serials));
+  }
+  return status;
+}
+
+absl::Status CertificateAuthority::extend_revocations(
+    std::span<const CertificateAuthority> authorities) {
+  Certificates revoked;
+  absl::Status status;
+  for (const CertificateAuthority& authority : authorities) {
+    status.Update(find_certificates(
+        authority.directory_ / kRevokedDirectory, [](const X509*) { return true; }, revoked));
+  }
+  if (revoked.empty()) {
+    return status;
+  }
+  for (const CertificateAuthority& authority : authorities) {
+    Certificates renewals;
+    status.Update(find_certificates(authority.directory_ / kIssuedDirectory,
+                                    std::bind_front(shares_revoked_key, std::cref(revoked)),
+                                    renewals));
+    for (const auto& renewal : renewals) {
+      status.Update(record_certificate(renewal.get(), authority.directory_ / kRevokedDirectory));
+    }
   }
   return status;
 }
@@ -321,17 +394,6 @@ absl::Status CertificateAuthority::write_trust(std::span<const CertificateAuthor
       issuers.push_back(authority.get_issuer(role).certificate.get());
       status.Update(
           find_certificates(authority.directory_ / kRevokedDirectory, is_selected, revoked));
-    }
-    // A renewal by another authority keeps the key. Its record outlasts the first authority's use.
-    for (const CertificateAuthority& authority : authorities) {
-      Certificates renewals;
-      status.Update(find_certificates(authority.directory_ / kIssuedDirectory,
-                                      std::bind_front(shares_revoked_key, std::cref(revoked)),
-                                      renewals));
-      for (auto& renewal : renewals) {
-        status.Update(record_certificate(renewal.get(), authority.directory_ / kRevokedDirectory));
-        revoked.push_back(std::move(renewal));
-      }
     }
     // An existing list is emptied, not deleted: a running etcd refuses all peers without its file.
     if (std::error_code ignored;

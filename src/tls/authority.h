@@ -33,8 +33,11 @@ class CertificateAuthority {
   // Adds the certificate of `principal` in `path` to this authority's record of issued ones.
   absl::Status import_certificate(const Principal& principal,
                                   const std::filesystem::path& path) const;
-  // Revokes every recorded certificate of `principal`. It takes effect through write_trust().
+  // Revokes every recorded certificate of `principal`, and their renewals by other authorities. It
+  // takes effect through write_trust().
   absl::Status revoke_certificates(const Principal& principal) const;
+  // Revokes every certificate of `authorities` whose key one of them has revoked.
+  static absl::Status extend_revocations(std::span<const CertificateAuthority> authorities);
   // Makes the TLS directory `directory` trust exactly `authorities`, with their revocations. Fails
   // unless one of them issued the directory's own certificate.
   static absl::Status write_trust(std::span<const CertificateAuthority> authorities,
