@@ -147,7 +147,11 @@ void add_registration(const StoreCache& store, const proto::Hello& recipient, bo
       !store.is_current(store.get_meta().first_id())) {
     return;
   }
-  const proto::Registration registration = make_registration(store, *record);
+  proto::Registration registration = make_registration(store, *record);
+  // The store has lost the process's latest registration, or the cache lags.
+  if (registration.store_id() == recipient.registration().store_id()) {
+    registration.set_version(std::max(registration.version(), recipient.registration().version()));
+  }
   if (has_content || !google::protobuf::util::MessageDifferencer::Equals(registration, sent)) {
     *message.mutable_registration() = sent = registration;
     message.mutable_registration()->set_revision(store.get_latest_revision());

@@ -101,6 +101,55 @@ TEST_F(LostRegistrationTest, ProcessThatRegisteredAgainOutranksTheReplacementInT
   EXPECT_EQ(get_registered_site(), "former");
 }
 
+TEST_F(LostRegistrationTest, ProcessInTheBackupKeepsItsLaterRegistration) {
+  start_process("former");
+  backup = store;
+  start_process("replacement");
+  run_for(5s);
+  run_operation("delete_switch: 's5'");
+  reconnect_process("former");
+  run_for(2s);
+  const uint64_t version = switches["former"].hello.registration().version();
+  restore_backup();
+  EXPECT_FALSE(
+      run_until([&] { return switches["former"].hello.registration().version() < version; }, 3s));
+  disconnect_switch("former");
+  reconnect_process("replacement");
+  run_for(3s);
+  EXPECT_EQ(get_registered_site(), "former");
+}
+
+TEST_F(LostRegistrationTest, ProcessOutranksOneWhoseDeletionRecordedNoVersion) {
+  start_process("first");
+  start_process("second");
+  backup = store;
+  run_for(5s);
+  // As a controller of release 0.2.0 deletes a switch.
+  ASSERT_TRUE(store.commit_transaction({.writes = {{"switches/s5", std::nullopt}}}));
+  start_process("third");
+  restore_backup();
+  reconnect_process("third");
+  run_for(3s);
+  EXPECT_EQ(get_registered_site(), "third");
+}
+
+TEST_F(LostRegistrationTest, RequestIsNotRefusedBeforeALostRegistrationIsRepeated) {
+  start_switch("gw3").hello.mutable_registration();
+  run_for(2s);
+  proto::SliceSpec spec = make_spec();
+  spec.mutable_attachments(0)->set_gateway("gw3");
+  create_slice(spec);
+  connect_switch("s5");
+  restore_backup();
+  run_for(500ms);
+  EXPECT_EQ(send_request(ApplySliceRequest{spec}).status.code(), absl::StatusCode::kUnavailable);
+  run_for(2s);
+  EXPECT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
+  spec.mutable_attachments(0)->set_gateway("gw4");
+  EXPECT_EQ(send_request(ApplySliceRequest{spec}).status.code(),
+            absl::StatusCode::kInvalidArgument);
+}
+
 TEST_F(LostRegistrationTest, ProcessThatGetsAPlacementBeforeItsRegistrationIsNotOfAnotherStore) {
   create_slice();
   backup = store;

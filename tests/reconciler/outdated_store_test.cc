@@ -56,6 +56,19 @@ class OutdatedStoreTest : public FakeCluster {
     run_for(2s);
     return status;
   }
+  // Restores the backup, and repeats `request` until it succeeds. One replica runs alone, which
+  // delays the confirmation of the records that the others own.
+  void apply_during_restore(const ApplySliceRequest& request) {
+    store = backup;
+    store.generation = kRestoredGeneration;
+    set_replicas_running(false);
+    start_replica(0);
+    const Time deadline = now + 10s;
+    while (!send_request(request).status.ok()) {
+      ASSERT_LT(now, deadline);
+    }
+    restart_controllers();
+  }
   void delete_slice() {
     ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
     run_for(1s);
@@ -320,6 +333,29 @@ TEST_F(OutdatedStoreTest, UnchangedApplyGrantsTheAddressesOfLaterGateways) {
   ASSERT_EQ(read_slice().generation(), 1);
   replace_machine("gw1");
   EXPECT_EQ(list_sockets().size(), 1);
+}
+
+TEST_F(OutdatedStoreTest, EarlyApplyOfAnOperatorGrantsTheAddressesOfLaterGateways) {
+  apply_during_restore({.spec = make_spec()});
+  replace_machine("gw1");
+  EXPECT_EQ(list_sockets().size(), 1);
+}
+
+TEST_F(OutdatedStoreTest, EarlyApplyOfATenantGrantsNoAddressOfALaterGateway) {
+  proto::SliceSpec spec = make_spec();
+  spec.set_description("changed");
+  apply_during_restore({.spec = spec, .is_by_tenant = true});
+  replace_machine("gw1");
+  EXPECT_THAT(list_sockets(), IsEmpty());
+}
+
+TEST_F(OutdatedStoreTest, ReplicaWithoutAQuorumDoesNotAskForAnotherApply) {
+  replicas[2].reaches_store = replicas[2].receives_watch = false;
+  proto::SliceSpec spec = make_spec();
+  spec.mutable_vswitches(0)->add_functions()->mutable_firewall();
+  ASSERT_EQ(apply_spec(spec), absl::OkStatus());
+  EXPECT_THAT(replicas[2].core->get_slice("acme")->vswitches(0).detail(),
+              HasSubstr("waiting for the record of configuration version 2"));
 }
 
 TEST_F(OutdatedStoreTest, FormerPrimaryDoesNotRelayForAnUnconfirmedGateway) {

@@ -166,6 +166,19 @@ bool needs_address_grant(const ClusterState& state, const proto::SliceRecord& sl
   });
 }
 
+absl::Status check_gateways_recorded(const StoreCache& store, const proto::SliceRecord& slice) {
+  for (const EndpointId id : slice.attachment_ids()) {
+    const proto::AttachmentRecord& attachment = *store.find_attachment(id);
+    if (may_have_lost_writes(store, attachment) ||
+        (!is_confirmed(store, attachment) && !attachment.checked_gateways().empty())) {
+      return absl::UnavailableError(fmt::format("attachment {}/{}: {}", slice.spec().name(),
+                                                attachment.update().spec().name(),
+                                                kUnconfirmedAttachmentMessage));
+    }
+  }
+  return absl::OkStatus();
+}
+
 void confirm_gateways(Step& step, const proto::AttachmentRecord& attachment) {
   const std::vector<std::string> names = list_unconfirmed_gateways(step.state, attachment);
   if (!std::ranges::equal(names, attachment.unconfirmed_gateways())) {
@@ -197,9 +210,8 @@ void clear_checked_gateways(Step& step, const std::string& slice_name) {
   for (const EndpointId id : slice->attachment_ids()) {
     const proto::AttachmentRecord& attachment = *step.store.find_attachment(id);
     const auto* write = find_value(step.writes, make_key(kAttachmentPrefix, id));
-    // An edit would undo a deletion, or confirm an unconfirmed record.
-    if (!attachment.checked_gateways().empty() &&
-        (write != nullptr ? *write != nullptr : is_confirmed(step.store, attachment))) {
+    // An edit would undo a deletion.
+    if (!attachment.checked_gateways().empty() && (write == nullptr || *write != nullptr)) {
       step.edit_attachment(id).clear_checked_gateways();
     }
   }

@@ -35,6 +35,10 @@ inline bool is_gateway_confirmed(const proto::AttachmentRecord& attachment,
 // Updates `unconfirmed_gateways` from the gateways' reports.
 void confirm_gateways(Step& step, const proto::AttachmentRecord& attachment);
 
+// Fails until each attachment of `slice` that has or needs `checked_gateways` is confirmed. Before
+// that, an unchanged `apply` cannot clear the list, and a changed one would leave it empty.
+absl::Status check_gateways_recorded(const StoreCache& store, const proto::SliceRecord& slice);
+
 // Completes an operator's `apply`, which also grants the addresses at gateways that come later.
 void clear_checked_gateways(Step& step, const std::string& slice_name);
 

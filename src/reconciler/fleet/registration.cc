@@ -20,6 +20,8 @@ constexpr int kFormerIncarnationLimit = 16;
 constexpr int kDeletedIncarnationLimit = 4096;
 // Above the longest backoff of a switch's connections.
 constexpr Duration kLostRegistrationDelay = 1500ms;
+// A higher revision would let a registration version overflow into its store generation.
+constexpr int64_t kMaxVersionRevision = int64_t{1} << 31;
 
 void trim_incarnations(google::protobuf::RepeatedPtrField<std::string>& incarnations, int limit) {
   incarnations.DeleteSubrange(0, std::max(0, incarnations.size() - limit));
@@ -52,11 +54,14 @@ bool has_lost_registration(const StoreCache& store, const proto::Hello& hello) {
 
 void assign_registration_version(const StoreCache& store, const proto::Hello& hello,
                                  proto::SwitchRecord& record) {
+  // A controller of release 0.2.0 deletes a switch without recording its version.
+  const uint64_t revision_version =
+      store.get_successor(0) + std::min(store.get_latest_revision(), kMaxVersionRevision);
   record.set_registration_version(
       has_lost_registration(store, hello)
           ? hello.registration().version()
-          : store.get_successor(std::max(record.registration_version(),
-                                         store.get_meta().deleted_registration_version())));
+          : store.get_successor(std::max({revision_version, record.registration_version(),
+                                          store.get_meta().deleted_registration_version()})));
 }
 
 bool has_reachable_successor(const ClusterState& state, const proto::Hello& hello) {
@@ -68,14 +73,25 @@ bool has_reachable_successor(const ClusterState& state, const proto::Hello& hell
       });
 }
 
-// A controller of release 0.2.0 registers a process without a version.
-void add_missing_registration_version(Step& step, const std::string& name) {
+// Whether the unregistered process of `session` may take its name.
+bool can_register(const ClusterState& state, const Session& session) {
+  const IncarnationId& registered = state.get_identity(session.identity.name()).incarnation();
+  return session.identity.incarnation() != registered && session.reachable &&
+         !is_from_other_store(state, session) && check_hello(state.store, session.identity).ok() &&
+         (registered.empty() || session.predecessors.contains(registered));
+}
+
+// A controller of release 0.2.0 registers a process without a version. A lost write may have
+// registered the same process again.
+void update_registration_version(Step& step, const std::string& name) {
   const proto::SwitchRecord* record = step.store.find_switch(name);
-  if (step.has_writes() || record == nullptr || record->registration_version() != 0) {
+  if (step.has_writes() || record == nullptr) {
     return;
   }
   const Session* session = step.state.observations.find_session(record->identity().incarnation());
-  if (session != nullptr && session->identity.has_registration()) {
+  if (session != nullptr && session->identity.has_registration() &&
+      (record->registration_version() == 0 ||
+       has_lost_registration(step.store, session->identity))) {
     assign_registration_version(
         step.store, session->identity,
         *step.edit_record(make_key(kSwitchPrefix, name)).mutable_switch_record());
@@ -200,12 +216,7 @@ void register_switch(Step& step, const std::string& name) {
   const IncarnationId& registered = step.state.get_identity(name).incarnation();
   for (const IncarnationId& incarnation : step.state.observations.get_incarnations(name)) {
     const Session& session = *step.state.observations.find_session(incarnation);
-    if (incarnation == registered || !session.reachable ||
-        is_from_other_store(step.state, session) ||
-        !check_hello(step.store, session.identity).ok()) {
-      continue;
-    }
-    if (!registered.empty() && !session.predecessors.contains(registered)) {
+    if (!can_register(step.state, session)) {
       continue;
     }
     // Another lost write may have registered a replacement, which connects in this time.
@@ -230,8 +241,24 @@ void register_switch(Step& step, const std::string& name) {
                                       format_address({session.identity.address()})));
     break;
   }
-  add_missing_registration_version(step, name);
+  update_registration_version(step, name);
   confirm_switch(step, name);
+}
+
+bool are_lost_registrations_pending(const Step& step) {
+  const ClusterState& state = step.state;
+  if (step.store.get_first_generation() == 0) {
+    return false;
+  }
+  return step.now < state.generation_loaded_at + kLostRegistrationDelay ||
+         std::ranges::any_of(
+             state.observations.get_sessions(),
+             [&](const auto& entry) {
+               const Session& session = entry.second;
+               return has_lost_registration(step.store, session.identity) &&
+                      can_register(state, session) &&
+                      !has_reachable_successor(state, session.identity);
+             });
 }
 
 bool is_switch_confirmed(const StoreCache& store, const proto::SwitchRecord& record) {

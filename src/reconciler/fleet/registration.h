@@ -29,6 +29,9 @@ bool is_hello_outdated(const StoreCache& store, const Session& session,
 // Confirms the registered process once it runs nothing of an earlier store generation.
 void register_switch(Step& step, const std::string& name);
 
+// Whether a process whose registration the store has lost may be about to register again.
+bool are_lost_registrations_pending(const Step& step);
+
 // Whether the store knows every endpoint that the registered process may run.
 bool is_switch_confirmed(const StoreCache& store, const proto::SwitchRecord& record);
 

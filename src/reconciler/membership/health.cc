@@ -135,7 +135,12 @@ Diagnosis diagnose_serving_set(const ClusterState& state, const proto::VSwitchRe
   }
   const uint64_t version = state.store.get_config(vswitch).version();
   if (primary.config_version() > version) {
-    return {proto::HEALTH_DEGRADED, kOutdatedSliceMessage};
+    // The store has lost no write of its present generation, so only the cache lacks such a one.
+    return {proto::HEALTH_DEGRADED,
+            state.store.is_current(primary.config_version())
+                ? fmt::format("waiting for the record of configuration version {}",
+                              primary.config_version())
+                : kOutdatedSliceMessage};
   }
   if (primary.config_version() < version) {
     return {proto::HEALTH_STARTING, fmt::format("waiting for configuration version {}", version)};

@@ -6,6 +6,7 @@
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/claims.h"
 #include "reconciler/fleet/fleet_operations.h"
+#include "reconciler/fleet/registration.h"
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/recovery.h"
 #include "reconciler/requests/acknowledgement.h"
@@ -101,6 +102,18 @@ proto::OperationView build_planned_view(const Step& planned, const std::string& 
   }
   add_planned_moves(planned.state, operation, view);
   return view;
+}
+
+// A switch that is about to register counts as unknown or disconnected, which may cause `status`.
+absl::Status defer_until_registered(const Step& step, const absl::Status& status) {
+  const bool may_depend_on_switch = absl::IsInvalidArgument(status) || absl::IsNotFound(status) ||
+                                    absl::IsFailedPrecondition(status) ||
+                                    absl::IsResourceExhausted(status);
+  return may_depend_on_switch && are_lost_registrations_pending(step)
+             ? absl::UnavailableError(
+                   fmt::format("{}; switches are still registering, so try again",
+                               std::string(status.message())))
+             : status;
 }
 
 }  // namespace
@@ -269,6 +282,7 @@ void RequestQueue::run_request(RequestId id, Request& request, Step step) {
     return;
   }
   request.obstacle.clear();
+  status = defer_until_registered(step, status);
   status.Update(check_placement_writes(step));
   if (status.ok() && must_wait_for_link_closures(step, request)) {
     return;

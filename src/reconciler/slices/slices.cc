@@ -195,6 +195,9 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
   const proto::SliceRecord& previous = running->record;
   if (running->placements.empty() && MessageDifferencer::Equals(previous.spec(), spec) &&
       !is_slice_outdated(step.state, *existing) && !needs_address_grant(step.state, *existing)) {
+    if (absl::Status status = check_gateways_recorded(step.store, *existing); !status.ok()) {
+      return status;
+    }
     return proto::ApplyReply::OUTCOME_UNCHANGED;
   }
   // An adopted slice already runs with its log_records.

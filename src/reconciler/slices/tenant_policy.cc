@@ -86,6 +86,9 @@ absl::Status check_tenant_change(const ClusterState& state, const proto::SliceSp
                     "confirmed; an operator must apply it again",
                     spec.name()));
   }
+  if (absl::Status status = check_gateways_recorded(state.store, *slice); !status.ok()) {
+    return status;
+  }
   const proto::SliceSpec granted = extract_operator_fields(slice->spec());
   const proto::SliceSpec requested = extract_operator_fields(spec);
   const google::protobuf::Descriptor& descriptor = *proto::SliceSpec::descriptor();
