@@ -15,15 +15,28 @@ namespace {
 constexpr std::string_view kReportPath = "/v1/report";
 constexpr std::string_view kMembershipPath = "/v1/membership";
 constexpr std::string_view kTailPath = "/v1/log-tail";
+constexpr std::string_view kExportPath = "/v1/export";
 constexpr std::string_view kDigestPath = "/v1/digest";
 constexpr std::string_view kVerificationPath = "/v1/verification";
 constexpr Duration kMembershipTimeout = 2s;
 constexpr Duration kDigestTimeout = 10s;
 constexpr Duration kTlsUpdateInterval = 500ms;
 constexpr size_t kMaxTailBytes = 64 << 20;
+constexpr size_t kExportPageBytes = 1 << 20;
 
 bool is_same_trust(const Trust& first, const Trust& second) {
   return first.includes_trust(second) && second.includes_trust(first);
+}
+
+Json encode_export_page(const Snapshot& snapshot, size_t index) {
+  Json entries = Json::array();
+  for (size_t byte_count = 0; index < snapshot.entries.size() && byte_count < kExportPageBytes;
+       ++index) {
+    const Entry& entry = snapshot.entries[index];
+    byte_count += entry.key.size() + entry.value.size();
+    entries.push_back({{"key", encode_bytes(entry.key)}, {"value", encode_bytes(entry.value)}});
+  }
+  return {{"revision", snapshot.revision}, {"kvs", std::move(entries)}};
 }
 
 }  // namespace
@@ -174,6 +187,25 @@ absl::StatusOr<Json> MemberContext::handle_tail_request(const Json& body) const 
   return absl::DataLossError(error.what());
 }
 
+absl::StatusOr<Snapshot> MemberContext::fetch_export(const MemberReport& peer) {
+  Snapshot snapshot;
+  for (bool is_complete = false; !is_complete;) {
+    const auto page = await_response(io_context_, peer_clients_.at(peer.name), kExportPath,
+                                     {{"index", snapshot.entries.size()}}, kLoadTimeout);
+    if (!page.ok()) {
+      return page.status();
+    }
+    std::vector<Entry> entries = decode_entries(*page);
+    is_complete = entries.empty();
+    std::ranges::move(entries, std::back_inserter(snapshot.entries));
+    snapshot.revision = get_integer(*page, "revision");
+  }
+  if (snapshot.revision == 0 || compute_digest(snapshot.entries) != peer.export_summary.digest) {
+    return absl::AbortedError(peer.name + " no longer offers its exported keys");
+  }
+  return snapshot;
+}
+
 absl::StatusOr<Snapshot> MemberContext::read_snapshot(const StoreVersion& version) {
   return await_result<Snapshot>(
       io_context_, [&](auto callback) { etcd_client_.read_pages("", version, callback); });
@@ -253,6 +285,8 @@ void MemberContext::handle_request(const std::string& path, const Json& body,
     callback(encode_report(report_));
   } else if (path == kTailPath) {
     callback(handle_tail_request(body));
+  } else if (path == kExportPath) {
+    callback(encode_export_page(export_, get_unsigned(body, "index")));
   } else if (path == kDigestPath) {
     handle_digest_request(body, std::move(callback));
   } else if (path == kVerificationPath) {

@@ -72,6 +72,10 @@ class MemberContext {
   // error is OUT_OF_RANGE if that log cannot supply them.
   absl::StatusOr<LogTail> fetch_log_tail(const std::string& peer_name, const StoredLog& source,
                                          uint64_t index);
+  // The keys of the report's `export_summary`, which peers can fetch.
+  Snapshot& get_export() { return export_; }
+  // Returns the keys that have the digest in the `export_summary` of the waiting `peer`.
+  absl::StatusOr<Snapshot> fetch_export(const MemberReport& peer);
   // Returns all keys at `version` in this member's database, as they are stored.
   absl::StatusOr<Snapshot> read_snapshot(const StoreVersion& version);
   // Returns the digest of the same in the database of the voter `peer_name`. `expected_duration`
@@ -123,6 +127,7 @@ class MemberContext {
   PeerProxy peer_proxy_;
   MemberReport report_;
   MemberStorage::BestLog best_log_;
+  Snapshot export_;
   std::filesystem::path incomplete_directory_;
   // At the start of etcd.
   std::shared_ptr<const Trust> loaded_trust_;

@@ -103,9 +103,8 @@ std::array<int, 2> read_etcd_version(MemberContext& context, const EtcdConfig& c
   return version;
 }
 
-}  // namespace
-
-absl::StatusOr<ExportResult> export_entries(MemberContext& context, const LogTail& tail) {
+// A null `tail` selects an empty directory instead of a copy of the best log.
+absl::StatusOr<ExportResult> run_private_etcd(MemberContext& context, const LogTail* tail) {
   EtcdConfig config;
   try {
     config = context.create_etcd_config();
@@ -120,8 +119,10 @@ absl::StatusOr<ExportResult> export_entries(MemberContext& context, const LogTai
   config.extra_arguments = {"--force-new-cluster", "--heartbeat-interval=5",
                             "--election-timeout=50"};
   try {
-    copy_for_export(context.get_best_log().directory, tail, config.data_directory,
-                    absl::Uniform<uint64_t>(absl::BitGen()));
+    if (tail != nullptr) {
+      copy_for_export(context.get_best_log().directory, *tail, config.data_directory,
+                      absl::Uniform<uint64_t>(absl::BitGen()));
+    }
   } catch (const std::runtime_error& error) {
     return absl::DataLossError(error.what());
   }
@@ -136,6 +137,16 @@ absl::StatusOr<ExportResult> export_entries(MemberContext& context, const LogTai
     return entries.status();
   }
   return ExportResult{*std::move(entries), read_etcd_version(context, config)};
+}
+
+}  // namespace
+
+absl::StatusOr<ExportResult> export_entries(MemberContext& context, const LogTail& tail) {
+  return run_private_etcd(context, &tail);
+}
+
+std::array<int, 2> probe_etcd_version(MemberContext& context) {
+  return run_private_etcd(context, nullptr).value_or(ExportResult()).etcd_version;
 }
 
 absl::StatusOr<RunningMember> create_cluster(MemberContext& context, std::vector<Entry> entries) {
@@ -169,7 +180,7 @@ absl::StatusOr<RunningMember> create_cluster(MemberContext& context, std::vector
     return absl::DataLossError("the new store returns other keys than were written to it");
   }
   // A restore has no former directory to fall back on.
-  if (report.cluster.required_voter_count > 1 && !report.stored_log.is_empty()) {
+  if (report.cluster.required_voter_count > 1 && !report.export_summary.source.is_empty()) {
     context.set_incomplete_directory(config.data_directory);
   } else {
     context.get_storage().mark_complete(config.data_directory, report.cluster);

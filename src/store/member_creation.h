@@ -16,6 +16,9 @@ struct ExportResult {
 // directory is not modified.
 absl::StatusOr<ExportResult> export_entries(MemberContext& context, const LogTail& tail);
 
+// Returns the version of an etcd with an empty directory, or zeros if the member cannot run one.
+std::array<int, 2> probe_etcd_version(MemberContext& context);
+
 // Starts the only voter of the report's cluster, writes `entries` to it and reads them back.
 absl::StatusOr<RunningMember> create_cluster(MemberContext& context, std::vector<Entry> entries);
 

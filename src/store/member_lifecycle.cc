@@ -93,7 +93,7 @@ class MemberLifecycle {
     retry_delay_ = kMinRetryDelay;
     report_.needs_restart = false;
     report_.problems.clear();
-    exported_entries_.clear();
+    export_ = {};
     absl::Status status = supervise_voter(*member);
     if (context_.is_stopped() || report_.needs_restart) {
       stop_gracefully(*member->process);
@@ -167,22 +167,32 @@ class MemberLifecycle {
       }
       auto entries = tail.ok() ? export_with_retries(*tail) : tail.status();
       if (entries.ok()) {
-        exported_entries_ = std::move(entries->snapshot.entries);
-        exported_revision_ = entries->snapshot.revision;
+        export_ = std::move(entries->snapshot);
         summary.etcd_version = entries->etcd_version;
-        summary.digest = compute_digest(exported_entries_);
+        summary.digest = compute_digest(export_.entries);
         spdlog::info("store member {}: exported {} keys with digest {:.16}", report_.name,
-                     exported_entries_.size(), summary.digest);
+                     export_.entries.size(), summary.digest);
       } else {
         spdlog::warn("store member {}: cannot export its keys: {}", report_.name,
                      std::string(entries.status().message()));
       }
+    }
+    if (summary.digest.empty()) {
+      summary.etcd_version = probe_etcd_version(context_);
     }
     report_.export_summary = summary;
   }
 
   absl::StatusOr<RunningMember> create_member(const ClusterView& view, const Decision& decision) {
     const ClusterIdentity& cluster = decision.cluster;
+    if (!decision.sponsor_name.empty() && decision.sponsor_name != report_.name) {
+      auto snapshot = context_.fetch_export(
+          *std::ranges::find(view.peers, decision.sponsor_name, &MemberReport::name));
+      if (!snapshot.ok()) {
+        return snapshot.status();
+      }
+      export_ = *std::move(snapshot);
+    }
     report_.phase = MemberPhase::kCreating;
     if (!is_creation_confirmed(view, context_.poll_peers())) {
       return absl::AbortedError("another member changed its state");
@@ -194,18 +204,18 @@ class MemberLifecycle {
       record_rebuild(backup_->entries, report_.cluster.generation, /*is_lossless=*/false);
       return create_cluster(context_, backup_->entries);
     }
-    if (report_.stored_log.is_empty()) {
+    if (decision.source.is_empty()) {
       return create_cluster(context_, {});
     }
     // The history of an unused generation is already among the entries.
-    if (cluster.generation != report_.stored_log.cluster.generation) {
+    if (cluster.generation != decision.source.cluster.generation) {
       // A client may have raised the generation above that of the cluster's identity.
       report_.cluster.generation =
-          std::max(cluster.generation, get_recorded_generation(exported_entries_) + 1);
-      record_rebuild(exported_entries_, report_.cluster.generation, decision.is_lossless,
-                     exported_revision_);
+          std::max(cluster.generation, get_recorded_generation(export_.entries) + 1);
+      record_rebuild(export_.entries, report_.cluster.generation, decision.is_lossless,
+                     export_.revision);
     }
-    return create_cluster(context_, exported_entries_);
+    return create_cluster(context_, export_.entries);
   }
 
   // Clients stay out until their writes reach as many disks as in a complete cluster.
@@ -291,8 +301,7 @@ class MemberLifecycle {
   MemberContext& context_;
   MemberReport& report_;
   std::optional<Snapshot> backup_;
-  std::vector<Entry> exported_entries_;
-  Revision exported_revision_ = 0;
+  Snapshot& export_ = context_.get_export();
   Time export_retry_time_ = kNever;
   Duration retry_delay_ = kMinRetryDelay;
   bool has_voted_ = false;

@@ -114,6 +114,20 @@ absl::StatusOr<std::string> select_exporter(const std::vector<MemberReport>& rep
   return oldest->export_summary.etcd_version[0] != 0 ? oldest->name : exporters.front().name;
 }
 
+// A member with an older etcd than `exporter_name` creates the cluster from that member's keys.
+const std::string& select_creator(const std::vector<MemberReport>& reports,
+                                  const std::string& exporter_name) {
+  const MemberReport* creator = &*std::ranges::find(reports, exporter_name, &MemberReport::name);
+  for (const MemberReport& report : reports) {
+    const ExportSummary& summary = report.export_summary;
+    if (summary.etcd_version[0] != 0 &&
+        summary.etcd_version < creator->export_summary.etcd_version) {
+      creator = &report;
+    }
+  }
+  return creator->name;
+}
+
 // `holder` has the highest intact log.
 Decision decide_rebuild(const MemberReport& self, const std::vector<MemberReport>& reports,
                         const MemberReport& holder, const ClusterIdentity& cluster) {
@@ -131,12 +145,14 @@ Decision decide_rebuild(const MemberReport& self, const std::vector<MemberReport
   if (!exporter.ok()) {
     return decide_to_wait(std::string(exporter.status().message()));
   }
-  if (*exporter != self.name) {
-    return decide_to_wait(fmt::format("waiting for {} to rebuild the store", *exporter));
+  if (const std::string& creator = select_creator(reports, *exporter); creator != self.name) {
+    return decide_to_wait(fmt::format("waiting for {} to rebuild the store", creator));
   }
   return {.action = Action::kCreate,
           .description = "rebuilding the store from " + source_text,
+          .sponsor_name = *exporter,
           .cluster = cluster,
+          .source = log,
           .is_lossless = has_all_writes(reports)};
 }
 

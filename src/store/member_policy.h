@@ -20,11 +20,13 @@ struct Decision {
 
   Action action = Action::kWait;
   std::string description;
-  // kJoin: the voter that changes the membership. Otherwise the member that holds `source`.
+  // kJoin: the voter that changes the membership. kCreate: the member that has exported `source`.
+  // Otherwise the member that holds `source`.
   std::string sponsor_name;
   // kJoin: the cluster to join. kCreate: the cluster to create, without its ID.
   ClusterIdentity cluster;
-  // kExport: the highest log. kWait: the same if the exports give no result, and otherwise empty.
+  // kExport, and kCreate in a rebuild: the highest log. kWait: the same if the exports give no
+  // result. Otherwise empty.
   StoredLog source;
   // kCreate: the disks that take part include one of every majority of the former cluster.
   bool is_lossless = false;

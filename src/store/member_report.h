@@ -46,7 +46,7 @@ struct ExportSummary {
   bool is_from_log = false;
   // As MemberReport::is_verified, when the member stopped.
   bool is_verified = true;
-  // The major and minor version of the member's etcd. Zeros if unknown.
+  // The major and minor version of the member's etcd. Zeros if it cannot create a cluster.
   std::array<int, 2> etcd_version{};
 };
 

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "store/member_policy.h"
 
@@ -67,14 +66,17 @@ TEST(RebuildPolicyTest, ExporterWithTheOldestEtcdCreatesTheCluster) {
   EXPECT_EQ(decide_start(view, kUnixTime).description, "waiting for b to rebuild the store");
 }
 
-// Only an exporter can create the cluster.
-TEST(RebuildPolicyTest, KnownBugOlderEtcdWithAnEmptyDiskIsExcluded) {
+TEST(RebuildPolicyTest, OlderEtcdWithAnEmptyDiskCreatesTheCluster) {
   ClusterView view = make_exported_view({.generation = 2, .id = 200}, {});
   view.self.export_summary.etcd_version = {3, 5};
   view.peers.front().export_summary.etcd_version = {3, 5};
   view.peers.back().export_summary.etcd_version = {3, 4};
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_NE(decide_start(view, kUnixTime).action, Decision::Action::kCreate), "kCreate");
+  EXPECT_NE(decide_start(view, kUnixTime).action, Decision::Action::kCreate);
+  std::swap(view.self, view.peers.back());
+  const Decision decision = decide_start(view, kUnixTime);
+  EXPECT_EQ(decision.action, Decision::Action::kCreate);
+  EXPECT_EQ(decision.sponsor_name, "a");
+  EXPECT_EQ(decision.source.cluster.id, 200);
 }
 
 TEST(RebuildPolicyTest, ElectionAmongAMajorityAdvisesNoForcedRebuild) {
