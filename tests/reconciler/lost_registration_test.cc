@@ -125,7 +125,9 @@ TEST_F(LostRegistrationTest, ProcessOutranksOneWhoseDeletionRecordedNoVersion) {
   backup = store;
   run_for(5s);
   // As a controller of release 0.2.0 deletes a switch.
-  ASSERT_TRUE(store.commit_transaction({.writes = {{"switches/s5", std::nullopt}}}));
+  const std::string key = std::string(kStateKeyPrefix) + "switches/s5";
+  ASSERT_TRUE(store.entries.contains(key));
+  store.commit_transaction({.writes = {{key, std::nullopt}}});
   start_process("third");
   restore_backup();
   reconnect_process("third");
