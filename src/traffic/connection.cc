@@ -18,6 +18,18 @@ namespace {
 constexpr Duration kConnectInterval = 10ms;
 // 256 MiB: about 1 s of one direction of IMIX at 600,000 packets/s.
 constexpr size_t kMaxChunkCount = 2048;
+constexpr int kKeepaliveIntervalS = 1;
+// The kernel's maximum, so that a connection outlasts a short partition.
+constexpr int kKeepaliveCount = 127;
+
+// A client sends nothing else to a standby, and would never notice a half-open connection.
+void enable_keepalive(int descriptor) {
+  const int enabled = 1;
+  setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, &kKeepaliveIntervalS, sizeof(int));
+  setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, &kKeepaliveIntervalS, sizeof(int));
+  setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPCNT, &kKeepaliveCount, sizeof(int));
+  setsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &enabled, sizeof(enabled));
+}
 
 }  // namespace
 
@@ -98,6 +110,9 @@ void Connection::open_socket(Socket& socket, Time now) {
   } else {
     const int enabled = 1;
     setsockopt(socket.descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
+    if (is_movable_) {
+      enable_keepalive(socket.descriptor);
+    }
   }
   const auto* peer = reinterpret_cast<const sockaddr*>(&socket.address.storage);
   if (connect(socket.descriptor, peer, socket.address.size) != 0 && errno != EINPROGRESS) {

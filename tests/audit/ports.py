@@ -13,6 +13,13 @@ ETHERTYPE_IPV4 = 0x0800
 START_RECORD_LENGTH = 12
 
 
+def enable_keepalive(stream: socket.socket) -> None:
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 127)
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+
+
 class StreamPort:
     """Stays connected to every gateway of an attachment, and follows start and stop records."""
 
@@ -47,6 +54,8 @@ class StreamPort:
             for index in set(range(len(self._addresses))) - self._sockets.keys():
                 stream = self._sockets[index] = socket.socket()
                 stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                if len(self._addresses) > 1:
+                    enable_keepalive(stream)
                 stream.setblocking(False)
                 stream.bind(self._source_address)
                 stream.connect_ex(self._addresses[index])

@@ -2,10 +2,13 @@
 import contextlib
 import select
 import socket
+import struct
 
 from harness import TIMEOUT_S, wait_until
 from layout import Layout, Machine, Tenant
 from ports import StreamPort
+
+IP_MINTTL = 21
 
 
 def test_a_lower_start_record_counts_only_on_a_newer_connection():
@@ -42,3 +45,26 @@ def test_a_lower_start_record_counts_only_on_a_newer_connection():
         assert activations == [0]
         send_start_record(newer_connection, 2)
         poll_until(lambda: activations == [0, 1])
+
+
+def test_a_half_open_connection_to_a_standby_is_replaced():
+    with socket.create_server(("127.0.17.2", 0)) as listener:
+        machines = {name: Machine(name, f"127.0.17.{index + 1}", "", "", {})
+                    for index, name in enumerate(("gw1", "gw2", "client"))}
+        tenant = Tenant("acme", 1, "client", ["gw1"], [listener.getsockname()[1]], [],
+                        standbys=[["gw2"]])
+        client = StreamPort(Layout(machines, [tenant], 0, {}, []), tenant, 0, lambda index: None)
+        streams = client.prepare_poll()[0]
+        connection, address = listener.accept()
+        (stream,) = (stream for stream in streams if stream.getsockname() == address)
+        # The client's kernel drops the reset.
+        stream.setsockopt(socket.IPPROTO_IP, IP_MINTTL, 255)
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        connection.close()
+        stream.setsockopt(socket.IPPROTO_IP, IP_MINTTL, 0)
+
+        def poll_client():
+            client.exchange_frames(*select.select(*client.prepare_poll(), [], 0)[:2])
+            return select.select([listener], [], [], 0)[0]
+
+        wait_until(poll_client, "a new connection")

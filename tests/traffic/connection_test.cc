@@ -1,6 +1,8 @@
 #include "traffic/connection.h"
 
 #include <gtest/gtest.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <sys/epoll.h>
 #include <unistd.h>
 
@@ -80,6 +82,30 @@ TEST_F(ConnectionTest, FollowsALowerStartRecordOnlyOnANewerConnection) {
   restart_gateway(1);
   send_start_record(1, 2);
   EXPECT_TRUE(has_active_gateway());
+}
+
+TEST(ConnectionKeepaliveTest, AnIdleConnectionOfAMovableAttachmentSendsProbes) {
+  SocketAddress standby = *resolve_attachment("127.0.0.1:0");
+  auto* address = reinterpret_cast<sockaddr*>(&standby.storage);
+  const int listener = socket(AF_INET, SOCK_STREAM, 0);
+  ASSERT_EQ(bind(listener, address, standby.size), 0);
+  ASSERT_EQ(getsockname(listener, address, &standby.size), 0);
+  ASSERT_EQ(listen(listener, 2), 0);
+  const int epoll_descriptor = epoll_create1(0);
+  Connection client({standby, standby}, epoll_descriptor, 0);
+  client.flush_output(1s);
+  const int gateway = accept(listener, nullptr, nullptr);
+  constexpr uint32_t kHandshakeSegmentCount = 2;
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  for (int attempt = 0; attempt < 300 && info.tcpi_segs_in <= kHandshakeSegmentCount; ++attempt) {
+    usleep(100'000);
+    ASSERT_EQ(getsockopt(gateway, IPPROTO_TCP, TCP_INFO, &info, &size), 0);
+  }
+  EXPECT_GT(info.tcpi_segs_in, kHandshakeSegmentCount);
+  for (const int descriptor : {gateway, listener, epoll_descriptor}) {
+    close(descriptor);
+  }
 }
 
 }  // namespace
