@@ -1,4 +1,4 @@
-# FN-3: active flows expire while their packets wait (fixed; given up behind a saturated path, after a built attempt failed)
+# FN-3: active flows expire while their packets wait (fixed; given up behind a blocked output or a saturated path, after built attempts failed)
 
 **Found by** a model tester of tenant functions.
 
@@ -29,23 +29,18 @@ the backlog survived, but idle entries did too. A firewall admitted packets long
 
 The waiting packets were at the gateway, so no rule for the clock could tell which entries they refresh.
 
-**Fix.** The vswitch reads the packets. Once input has waited 0.5 s for a slow or stalled receiver and some deadline has passed, it processes
-the backlog into the output's queue, up to the length of an ingress queue, and continues so until the output has room. The
-outputs are logged as edits, so the gateway still retains them. The expiry clock passes unread input only while that queue is
-full. Such input exceeds the promised queue, and is admitted at the times at which a queue that drops would admit packets.
+**Second failed attempt.** The vswitch *read ahead*: once input had waited 0.5 s for a slow receiver and some deadline had passed, it
+processed the backlog into the output's queue. The backlog's flows survived. But their timeouts then ran while the outputs waited, so
+replies found no mapping ([FN-47](FN-47-read-ahead-expires-requests.md)), and health checks had to wait for that queue
+([FN-48](FN-48-outputs-delay-health-checks.md)). It also let entries expire 0.75 s late. It is undone.
 
-**Cost.** Behind a lasting slow reader, each vswitch with expiring entries adds one queue length of delay, and its move or repair copies
-that queue, as a router's does. At the start of a blockage, an entry can expire 0.75 s late, plus the time to read the backlog.
-Health checks would have timed out in the longer queue, so they now wait for it.
-
-**Test.** The three tests of `QueuedBacklogTest` failed without the fix. They replace an expected failure that sent 14 MB into a
-queue of 4 MiB, where the gateway dropped the refreshing packets.
+**Test.** `IdleTimeoutTest.KnownBugFlowsOfTheBacklogExpire`, an expected failure.
 
 ## Behind a saturated path
 
-**Open.** The expiry clock keeps running while the path is the limit, and for the first 2 s of a silent receiver.
+**Open.** The expiry clock keeps running while the path is the limit.
 
-**Failed attempt.** The first version read ahead there too. A move away from the saturated machine then had to copy the queue over that
+**Failed attempt.** The first version of reading ahead applied there too. A move away from the saturated machine then had to copy the queue over that
 path. On real processes, with 60 Mbit/s offered to an uplink of 20, the move took 15.2 instead of 11.9 s, and 56,382 packets overflowed instead
 of 40,969 (one run each). Four simulation tests failed, one with delays of 9.5 s against its limit of 8 s.
 

@@ -1,4 +1,4 @@
-# FN-36: the NAT ignores VLANs (fixed)
+# FN-36: the NAT ignores VLANs (given up after two built attempts failed)
 
 **Found by** a model's review of the manual, which stated it as a limit.
 
@@ -10,13 +10,11 @@
 bits. And a reply in another VLAN than its request was dropped, although the manual of 0.2.0 allows that. A session cannot take its VLAN
 from the outside packet, and its entry has no room to store one.
 
-**Fix.** A mapping records its creator's VLAN in a reserved field. An equal endpoint of another VLAN gets keys that hold its VLAN ID, for
-which the protocol shrinks to two bits. Outside keys have no VLAN; such a session finds it through its port's entry. Hosts with unique
-addresses keep their keys, so 0.2.0 still serves them.
+**Second failed attempt.** A mapping recorded its creator's VLAN, and an equal endpoint of another VLAN got keys with its VLAN ID. That
+ended the connections of a host whose VLAN changed ([FN-46](FN-46-vlan-change-ends-connections.md)), and leaked mappings under a primary of
+0.2.0 ([FN-49](FN-49-vlan-mappings-leak.md)). It is undone.
 
-**Cost.** Once a NAT has mapped a tagged packet, each outbound packet takes a second lookup, and those of a second VLAN take the slow
-path. That was not measured. Quotas and static mappings still apply to an address in all VLANs. A mapping that 0.2.0 created is shared until it ends. A
-primary of 0.2.0 ends the second VLAN's sessions, and may end the first one's with the same remote endpoint (read in its source).
+A host that changes its VLAN and a second host with the same endpoint can send identical frames through a router. The manual of 0.2.0
+allows the first and excludes the second, so only a new setting could separate them.
 
-**Test.** `NatVlanTest.EqualEndpointsOfDifferentVlansHaveTheirOwnMappings`, which extends the former expected failure, and
-`TheSecondVlanKeepsItsConnectionAfterTheFirstOneExpires`.
+**Test.** `NatVlanTest.KnownBugEqualEndpointsOfTwoVlansShareAMapping`, an expected failure.

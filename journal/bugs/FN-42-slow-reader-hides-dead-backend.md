@@ -1,4 +1,4 @@
-# FN-42: a slow reader hides a dead backend (fixed within the promised queue)
+# FN-42: a slow reader hides a dead backend (given up after a built attempt failed)
 
 **Found by** a model tester of tenant functions, as a lead.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A check does not fail while its reply may be among the waiting input ([FN-18](FN-18-checks-fail-behind-backpressure.md)).
 
-**Fix.** An overdue check makes the vswitch read that input, as an overdue entry does ([FN-3](FN-3-flows-expire-in-outage.md#behind-a-blocked-output)).
+**Failed attempt.** An overdue check made the vswitch process that input into the output's queue
+([FN-3](FN-3-flows-expire-in-outage.md#behind-a-blocked-output)). That detected the dead backend, but any early processing causes
+[FN-47](FN-47-read-ahead-expires-requests.md), so it is undone. Failing the check without reading the input is FN-18.
 
-**Cost.** That of FN-3. A backlog above the queue's limit still delays the verdict, because the alternative is FN-18.
-
-**Test.** `HealthCheckWaitTest.ChecksFailIfTheBacklogToTheClientsFitsTheQueue`.
+**Test.** `HealthCheckWaitTest.KnownBugABacklogToTheClientsHidesADeadBackend`, an expected failure.

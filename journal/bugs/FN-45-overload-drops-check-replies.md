@@ -10,6 +10,6 @@
 its tokens on debt, which the other frames repay, so forged replies gain no rate. It may also exceed a full queue by 128 KiB.
 
 **Cost.** Such frames can exceed the burst by 1,024 frames or 128 KiB. Each small frame above a limit is parsed. Frames of this kind that alone
-exceed the rate still displace replies. So can a router's full port or a policer in another vswitch (read in the source, not run).
+exceed a fifth of the rate ([GW-64](GW-64-arp-starves-data.md)) still displace replies. So can a router's full port or a policer in another vswitch (read in the source, not run).
 
 **Test.** `CheckReplyTest.PassesTheRateLimit` and `PassesAFullQueue` failed without the fix.

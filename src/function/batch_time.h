@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <span>
 
 #include "base/time_interval.h"
@@ -47,15 +46,14 @@ struct BatchTime {
   Time clock;
   // The arrival of the oldest packet that waits for the vswitch.
   Time oldest_arrival;
-  // For the timers of a vswitch with two ports, by port: since when a backlog of its outputs has
-  // waited in the slice, or kNever.
-  std::array<Time, 2> oldest_outputs{kNever, kNever};
   // An entry whose deadline is later has not expired, because a waiting packet may refresh it. It
-  // is the arrival of the oldest unread input, but keeps running while an output's queue is full.
+  // equals `oldest_arrival`, except that it keeps running while an output has no room.
   Time expiry_clock;
   std::span<const Run> runs;
   // The input may come from several gateways, and so out of the order of arrival.
   bool may_be_merged;
+  // For the timers: after a failover, neighbors may yet resend input from before `oldest_arrival`.
+  bool may_have_unknown_backlog = false;
 };
 
 }  // namespace zinnia

@@ -37,8 +37,6 @@ class Function {
   // Runs with an empty batch once the clock reaches get_next_timer(), to originate packets.
   virtual void run_timer(PacketBatch& /*batch*/) {}
   virtual Time get_next_timer() const { return kNever; }
-  // True if a timeout outside the tables has passed, and waits for older input.
-  virtual bool has_overdue_timeout() const { return false; }
 
   // Fills in `flow` from an entry of the function's table `table_index`. Returns false if the entry
   // is not a flow.

@@ -63,10 +63,6 @@ class PacketBatch {
   // Lookups compare deadlines with this. See BatchTime.
   Time get_expiry_clock() const { return time_.expiry_clock; }
   const BatchTime& get_time() const { return time_; }
-  // See BatchTime::oldest_outputs.
-  Time get_oldest_output(Side side) const {
-    return time_.oldest_outputs[(side == Side::kOutside) == (outside_port_ == 0) ? 0 : 1];
-  }
   // True if a function's timer has originated all packets.
   bool is_from_timer() const { return is_from_timer_; }
 

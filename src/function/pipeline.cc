@@ -161,13 +161,6 @@ Time Pipeline::get_next_timer(const BatchTime& time) const {
   return std::max(next, time.clock);
 }
 
-bool Pipeline::may_have_overdue_timeout(Time clock) const {
-  return store_.may_have_expired_entries(clock) ||
-         chain_->get_reassembler().get_next_expiry() != kNever ||
-         std::ranges::any_of(
-             stages_, [](const Stage& stage) { return stage.function->has_overdue_timeout(); });
-}
-
 const NatLog* Pipeline::find_mapping_log(const std::string& name) const {
   const auto is_match = [&](const Stage& stage) {
     return stage.kind == proto::FunctionSpec::kNat && (name.empty() || stage.name == name);

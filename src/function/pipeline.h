@@ -76,8 +76,6 @@ class Pipeline {
   std::span<const Output> run_timers(const BatchTime& time);
   // Returns a time not before `time.clock`, or kNever.
   Time get_next_timer(const BatchTime& time) const;
-  // False if no entry, fragment or health check has a deadline up to `clock`.
-  bool may_have_overdue_timeout(Time clock) const;
 
   // Appends at most `limit` flows, possibly none, starting at `cursor` (0 at first). Returns the
   // next cursor, or 0 at the end.

@@ -214,7 +214,8 @@ void Attachment::handle_ingress(Bytes records, Time now) {
 void Attachment::offer_ingress(Bytes frame) {
   LinkSender& sender = link_->get_sender();
   if (sender.can_retain(frame.size())) [[likely]] {
-    excess_control_bytes_ = 0;
+    excess_control_bytes_ -=
+        std::min(excess_control_bytes_, frame.size() / (kControlShareDivisor - 1));
     sender.queue_packet(frame);
   } else if (excess_control_bytes_ < kMaxExcessControlBytes && is_control_frame(frame)) {
     excess_control_bytes_ += frame.size();

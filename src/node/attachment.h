@@ -113,7 +113,7 @@ class Attachment {
   // Empty if the attachment is bridged, and on a standby.
   std::optional<RoutedInterface> interface_;
   IngressPolicer policer_;
-  // Queued beyond the limit since the queue last had room.
+  // Queued beyond the limit, less a share of what was queued within it afterwards.
   size_t excess_control_bytes_ = 0;
   Time next_backlog_check_time_ = Time::min();
   Time port_empty_time_ = Time::min();

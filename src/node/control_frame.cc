@@ -10,7 +10,8 @@ bool is_control_frame(Bytes frame) {
   // PacketView does not write to the frame.
   return frame.size() <= kMaxControlFrameSize &&
          view.parse_frame({const_cast<uint8_t*>(frame.data()), frame.size()}) == ParseResult::kOk &&
-         (parse_neighbor_message(view).has_value() || BackendPool::may_be_check_reply(view));
+         (view.get_ether_type() == kEtherTypeArp || parse_neighbor_message(view).has_value() ||
+          BackendPool::may_be_check_reply(view));
 }
 
 }  // namespace zinnia

@@ -18,15 +18,16 @@ constexpr Duration kCreditLifetime = 10s;
 }  // namespace
 
 void IngressPolicer::set_limits(const proto::SliceLimits& limits) {
-  const auto create_limit = [](double rate, double min_burst) {
-    return rate == 0
-               ? Limit{}
-               : Limit{rate, TokenBucket(rate, std::max(rate * Seconds(kBurstDuration).count(),
-                                                        min_burst))};
+  const auto create_limit = [](double rate, double min_burst, double max_debt) {
+    const double burst = std::max(rate * Seconds(kBurstDuration).count(), min_burst);
+    return rate == 0 ? Limit{}
+                     : Limit{rate, TokenBucket(rate, burst),
+                             TokenBucket(rate / kControlShareDivisor, std::min(burst, max_debt))};
   };
-  packets_ = create_limit(static_cast<double>(limits.packets_per_s()), kMinBurstPackets);
-  bytes_ =
-      create_limit(static_cast<double>(limits.bits_per_s()) / 8, kMinBurstPackets * kMaxPacketSize);
+  packets_ = create_limit(static_cast<double>(limits.packets_per_s()), kMinBurstPackets,
+                          kMaxExcessControlFrames);
+  bytes_ = create_limit(static_cast<double>(limits.bits_per_s()) / 8,
+                        kMinBurstPackets * kMaxPacketSize, kMaxExcessControlBytes);
 }
 
 void IngressPolicer::credit_pause(IngressPause pause) {
@@ -42,25 +43,29 @@ void IngressPolicer::credit_pause(IngressPause pause) {
   credit_expiry_ = pause.end + (pause.end - pause.start) + kCreditLifetime;
 }
 
-bool IngressPolicer::may_borrow_tokens(Bytes frame) const {
-  const auto compute_debt = [&](const Limit& limit) {
-    return limit.bucket.has_value()
-               ? Seconds(limit.bucket->get_ready_time() - refill_time_).count() * limit.tokens_per_s
-               : 0;
+bool IngressPolicer::borrow_tokens(Bytes frame) {
+  const auto may_borrow = [](const Limit& limit) {
+    return !limit.control_bucket.has_value() || limit.control_bucket->has_tokens();
   };
-  // The other frames wait no longer than a burst takes to refill.
-  const double max_packet_debt =
-      std::clamp<double>(packets_.tokens_per_s * Seconds(kBurstDuration).count(), kMinBurstPackets,
-                         kMaxExcessControlFrames);
-  return is_control_frame(frame) && compute_debt(packets_) < max_packet_debt &&
-         compute_debt(bytes_) < kMaxExcessControlBytes;
+  if (!may_borrow(packets_) || !may_borrow(bytes_) || !is_control_frame(frame)) {
+    return false;
+  }
+  if (packets_.control_bucket.has_value()) {
+    packets_.control_bucket->consume_tokens(1);
+  }
+  if (bytes_.control_bucket.has_value()) {
+    bytes_.control_bucket->consume_tokens(static_cast<double>(frame.size()));
+  }
+  return true;
 }
 
 void IngressPolicer::refill_tokens(Time now) {
-  refill_time_ = now;
   for (Limit* limit : {&packets_, &bytes_}) {
     if (limit->bucket.has_value()) {
       limit->bucket->refill_tokens(now);
+    }
+    if (limit->control_bucket.has_value()) {
+      limit->control_bucket->refill_tokens(now);
     }
     limit->credit = now < credit_expiry_ ? limit->credit : 0;
   }

@@ -24,9 +24,8 @@ class IngressPolicer {
 
   // Precedes each batch of admit_frame().
   void refill_tokens(Time now);
-  // A control frame may take its tokens on debt, which the other frames repay.
   bool admit_frame(Bytes frame) {
-    if ((!packets_.has_tokens() || !bytes_.has_tokens()) && !may_borrow_tokens(frame)) {
+    if ((!packets_.has_tokens() || !bytes_.has_tokens()) && !borrow_tokens(frame)) {
       return false;
     }
     packets_.consume_tokens(1);
@@ -48,12 +47,15 @@ class IngressPolicer {
     double tokens_per_s = 0;
     // Absent without a limit.
     std::optional<TokenBucket> bucket;
+    // Limits the tokens that control frames take on debt. Present if `bucket` is.
+    std::optional<TokenBucket> control_bucket;
     double credit = 0;
   };
 
-  bool may_borrow_tokens(Bytes frame) const;
+  // Returns true if `frame` is a control frame that may take its tokens on debt, which the other
+  // frames repay.
+  bool borrow_tokens(Bytes frame);
 
-  Time refill_time_{};
   Limit packets_;
   Limit bytes_;
   Time credited_until_{};

@@ -17,6 +17,8 @@ inline constexpr uint8_t kIpv6Routing = 43;
 inline constexpr uint8_t kIpv6Fragment = 44;
 inline constexpr uint8_t kIpv6DestinationOptions = 60;
 
+inline constexpr uint16_t kEtherTypeArp = 0x0806;
+
 inline constexpr size_t kIpv4HeaderSize = 20;
 inline constexpr size_t kIpv6HeaderSize = 40;
 inline constexpr uint32_t kMinIpv6Mtu = 1280;

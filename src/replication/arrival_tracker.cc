@@ -9,8 +9,6 @@ constexpr Duration kMinOutageDuration = 500ms;
 constexpr Duration kSenderRetryTime = 250ms;
 // Less backpressure than this may come from the backlog of an outage, whose flows must not expire.
 constexpr Duration kMinSustainedBackpressure = 500ms;
-// Fewer retained outputs than this do not delay a health check's verdict.
-constexpr uint64_t kMinBacklogBytes = uint64_t{256} << 10;
 
 }  // namespace
 
@@ -26,6 +24,7 @@ void ArrivalTracker::start_term(Time inherited_arrival, bool is_handoff, Time no
   }
   inherited_arrival_ = inherited_arrival;
   takeover_end_ = now + kSenderRetryTime;
+  is_handoff_ = is_handoff;
   const ReplicaState& state = log_.get_state();
   for (size_t index = 0; index < ports_.size(); ++index) {
     const auto& port = ports_[index];
@@ -69,19 +68,10 @@ Time ArrivalTracker::find_oldest_arrival(Time now) const {
 
 void ArrivalTracker::start_turn(Time now) {
   if (const std::optional<Time> begin = std::exchange(backpressure_begin_, std::nullopt)) {
-    backpressure_time_ = std::max(backpressure_time_, oldest_arrival_) + (now - *begin);
+    min_expiry_time_ = std::max(min_expiry_time_, oldest_arrival_) + (now - *begin);
     backpressure_duration_ += now - *begin;
     if (backpressure_duration_ >= kMinSustainedBackpressure) {
-      backpressure_time_ = std::max(backpressure_time_, first_term_begin_ + backpressure_duration_);
-    }
-    if (blockage_ == Blockage::kFullQueue) {
-      min_expiry_time_ = backpressure_time_;
-    } else if (blockage_ == Blockage::kPath) {
-      // A saturated path's receiver has a brief backlog after each repair, which must not add up.
-      receiver_wait_ = std::max(receiver_wait_ - (now - *begin), 0ns);
-      min_expiry_time_ = std::max(min_expiry_time_, backpressure_time_ - receiver_wait_);
-    } else {
-      receiver_wait_ = std::min(receiver_wait_ + (now - *begin), 2 * kMinSustainedBackpressure);
+      min_expiry_time_ = std::max(min_expiry_time_, first_term_begin_ + backpressure_duration_);
     }
   }
   oldest_arrival_ = find_oldest_arrival(now);
@@ -91,11 +81,6 @@ void ArrivalTracker::start_turn(Time now) {
     outage_begin_ = oldest_arrival_;
     outage_end_ = now + kSenderRetryTime;
   }
-}
-
-bool ArrivalTracker::is_backpressure_sustained() const {
-  return backpressure_time_ >=
-         std::max(oldest_arrival_, min_expiry_time_) + kMinSustainedBackpressure;
 }
 
 void ArrivalTracker::truncate_batch(uint32_t port, RecordBatch& batch, Time now) {
@@ -138,13 +123,7 @@ BatchTime ArrivalTracker::compute_timer_time(Time now) {
   const Time oldest = std::min({find_oldest_arrival(now), now < outage_end_ ? outage_begin_ : now,
                                 now < takeover_end_ || is_alone() ? inherited_arrival_ : now});
   BatchTime time = build_batch_time({}, oldest, now);
-  // Outputs are retained until they leave the slice, so this covers later vswitches' queues too.
-  for (size_t port = 0; ports_.size() == 2 && port < 2; ++port) {
-    const ReplicaState::Link& link = log_.get_state().get_links()[port];
-    if (link.outputs->get_end() > link.outputs->get_begin() + kMinBacklogBytes) {
-      time.oldest_outputs[port] = link.output_times.oldest_clock;
-    }
-  }
+  time.may_have_unknown_backlog = now < takeover_end_ && !is_handoff_;
   return time;
 }
 

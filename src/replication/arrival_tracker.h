@@ -19,15 +19,8 @@ class ArrivalTracker {
 
   // Call before the batches of a turn.
   void start_turn(Time now);
-  // Why an output has no room. Only a wait for its receiver stops the expiry clock.
-  enum class Blockage : uint8_t { kReceiver, kPath, kFullQueue };
-  // Call after the batches if input stays unread while its output has no room.
-  void record_backpressure(Blockage blockage, Time now) {
-    blockage_ = backpressure_begin_.has_value() ? std::max(blockage_, blockage) : blockage;
-    backpressure_begin_ = now;
-  }
-  // As of start_turn(), a receiver has stopped the expiry clock for long.
-  bool is_backpressure_sustained() const;
+  // Call after them if input stays unread because its output has no room.
+  void record_backpressure(Time now) { backpressure_begin_ = now; }
   // The outputs of a batch share one arrival interval. If another vswitch may receive them, this
   // shortens `batch`, which is at the cursor of `port`, to the packets with the first one's
   // interval.
@@ -57,17 +50,12 @@ class ArrivalTracker {
   // The same for the start of the term. It delays only timers.
   Time inherited_arrival_{};
   Time takeover_end_ = Time::min();
+  bool is_handoff_ = false;
   // The time of the previous turn, if it ended with backpressure.
   std::optional<Time> backpressure_begin_;
-  Blockage blockage_ = Blockage::kReceiver;
-  // The oldest arrival plus the time for which that input has waited for a blocked output.
-  Time backpressure_time_ = Time::min();
-  // A path or a queue can stay full indefinitely. Meanwhile this lower bound of the expiry clock
-  // follows `backpressure_time_`.
+  // Backpressure can last indefinitely, so it advances this lower bound of the expiry clock.
   Time min_expiry_time_ = Time::min();
-  // The recent time spent waiting for a receiver, less that spent waiting for a path.
-  Duration receiver_wait_{};
-  // These are not replicated. After sustained backpressure, a primary assumes that its input
+  // That bound is not replicated. After sustained backpressure, a primary assumes that its input
   // also waited for a blocked output until `first_term_begin_`.
   Time first_term_begin_ = Time::min();
   Duration backpressure_duration_{};

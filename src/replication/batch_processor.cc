@@ -31,7 +31,6 @@ Time BatchProcessor::process_turn(Time now) {
   const Time settlement_deadline = retention_.select_literals(literals_, now);
   bool has_more_input = retention_.select_recipes(context_.slice.local.recipes);
   arrivals_.start_turn(now);
-  update_read_ahead(now);
   is_blocked_ = {};
   guarded_time_limit_ = context_.slice.local.guard->get_guarded_time() + kFunctionTimePerTurn;
   output_byte_limit_ = traffic_.bytes_out + kOutputBytesPerTurn;
@@ -49,12 +48,8 @@ Time BatchProcessor::process_turn(Time now) {
     }
   }
   for (const uint32_t port : {0, 1}) {
-    if (is_output_blocked(port) && ports_[port]->get_receiver().has_unread_packet()) {
-      using enum ArrivalTracker::Blockage;
-      const bool may_read_ahead =
-          is_reading_ahead_[port] || ports_[1 - port]->get_sender().is_receiver_limited();
-      const auto blockage = may_read_ahead ? kReceiver : kPath;
-      arrivals_.record_backpressure(is_output_full(port) ? kFullQueue : blockage, now);
+    if (!has_room_for(port) && ports_[port]->get_receiver().has_unread_packet()) {
+      arrivals_.record_backpressure(now);
     }
   }
   const BatchTime time = arrivals_.compute_timer_time(now);
@@ -66,39 +61,6 @@ Time BatchProcessor::process_turn(Time now) {
   append_record(now);
   const Time next_timer = has_more_input ? clock : pipeline_.get_next_timer(time);
   return std::min(settlement_deadline, next_timer == kNever ? kNever : now + (next_timer - clock));
-}
-
-double BatchProcessor::compute_queue_usage(uint32_t port) const {
-  const LinkSender& sender = ports_[port]->get_sender();
-  const uint64_t begin = std::max(sender.get_peer_committed(), sender.get_queue().get_begin());
-  return static_cast<double>(sender.get_cursor() - begin) /
-         static_cast<double>(get_retention_limit(log_.get_state().get_config().limits()));
-}
-
-bool BatchProcessor::is_output_full(uint32_t input_port) const {
-  const LinkSender& sender = ports_[1 - input_port]->get_sender();
-  return sender.is_suspended() || !sender.can_retain(0) || compute_queue_usage(1 - input_port) >= 1;
-}
-
-// Reading ahead lasts until the output has room, because a pause would let the flows expire.
-void BatchProcessor::update_read_ahead(Time now) {
-  const ReplicaState& state = log_.get_state();
-  for (const uint32_t port : {0, 1}) {
-    is_reading_ahead_[port] =
-        is_output_blocked(port) &&
-        (is_reading_ahead_[port] ||
-         (arrivals_.is_backpressure_sustained() &&
-          state.get_pipeline().may_have_overdue_timeout(state.get_clock(now))));
-  }
-}
-
-bool BatchProcessor::can_queue(uint32_t input_port, uint32_t output_port, size_t byte_count) const {
-  // What was read ahead must not displace the packets that turn back or come from a timer.
-  return has_backpressure(input_port, output_port) ||
-         ports_[output_port]->get_sender().can_retain(byte_count) ||
-         (ports_.size() == 2 && is_reading_ahead_[1 - output_port] &&
-          compute_queue_usage(output_port) < 2 &&
-          !context_.slice.local.allocator.is_over_capacity());
 }
 
 bool BatchProcessor::is_unblocked() const {
@@ -209,8 +171,7 @@ void BatchProcessor::queue_outputs(std::span<const Pipeline::Output> outputs, co
 void BatchProcessor::queue_literal(uint32_t port, Bytes frame, const Input& input) {
   LinkSender& sender = ports_[port]->get_sender();
   const uint64_t begin = sender.get_cursor();
-  can_queue(input.port, port, frame.size()) ? sender.queue_packet(frame)
-                                            : sender.offer_packet(frame);
+  has_backpressure(input.port, port) ? sender.queue_packet(frame) : sender.offer_packet(frame);
   add_literal(port, begin);
   ++traffic_.packets_out;
   traffic_.bytes_out += frame.size();
@@ -221,7 +182,7 @@ void BatchProcessor::queue_run(uint32_t port, Bytes records, size_t record_count
   LinkSender& sender = ports_[port]->get_sender();
   const uint64_t begin = sender.get_cursor();
   const bool may_overflow = !has_backpressure(input.port, port);
-  if (!can_queue(input.port, port, records.size())) {
+  if (may_overflow && !sender.can_retain(records.size())) {
     for (ByteReader reader(records); !reader.is_empty();) {
       queue_literal(port, reader.read_bytes(load_be32(reader.read_bytes(kRecordHeaderSize).data())),
                     input);

@@ -13,10 +13,6 @@ namespace zinnia {
 // A vswitch with up to two ports takes input only while the opposite port has room, so backlogs
 // wait at the ingress. With more ports, one blocked port must not stop the others, so each has a
 // queue that drops what overflows. Packets that turn back use that queue too, which avoids a cycle.
-//
-// A backlog at the ingress may refresh any entry. Before one expires behind a slow receiver, the
-// vswitch therefore *reads ahead*: it takes input until that output's queue is as long as an
-// ingress queue. It does not behind a saturated path, over which a move would copy that queue.
 class BatchProcessor {
  public:
   BatchProcessor(const VSwitchContext& context, ReplicaLog& log, const LinkPorts& ports,
@@ -55,19 +51,8 @@ class BatchProcessor {
   };
 
   bool has_room_for(uint32_t input_port) const {
-    return !is_output_blocked(input_port) ||
-           (is_reading_ahead_[input_port] && !is_output_full(input_port));
+    return ports_.size() != 2 || ports_[1 - input_port]->get_sender().has_room();
   }
-  bool is_output_blocked(uint32_t input_port) const {
-    return ports_.size() == 2 && !ports_[1 - input_port]->get_sender().has_room();
-  }
-  // True if reading ahead from `input_port` must pause.
-  bool is_output_full(uint32_t input_port) const;
-  // The size of the packets that the peer of `port` has not committed, in ingress queue limits.
-  double compute_queue_usage(uint32_t port) const;
-  void update_read_ahead(Time now);
-  // False if `byte_count` more bytes from `input_port` overflow the queue of `output_port`.
-  bool can_queue(uint32_t input_port, uint32_t output_port, size_t byte_count) const;
   bool has_backpressure(uint32_t input_port, uint32_t output_port) const {
     return ports_.size() == 2 && input_port == 1 - output_port;
   }
@@ -103,8 +88,6 @@ class BatchProcessor {
   uint64_t port_literal_bytes_ = 0;
   // The next turn starts at this port, so that a turn which ends early starves none.
   uint32_t first_port_ = 0;
-  // Both by input port.
-  std::array<bool, 2> is_reading_ahead_{};
   std::array<bool, 2> is_blocked_{};
   GuardedPipeline pipeline_;
 };

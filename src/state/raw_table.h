@@ -117,9 +117,6 @@ class RawTable {
   // Runs a bounded step of the sweep that deletes expired entries.
   void expire_entries(Time clock);
   Time get_next_expiry() const;
-  bool may_have_expired_entries(Tick now) const {
-    return get_entry_count() != 0 && (sweep_cursor_ != kNoSlot || earliest_deadline_ <= now);
-  }
   // True if the sweep needs another step at once, because a busy primary inserts more entries
   // between two calls than one step deletes.
   bool is_sweep_behind() const {

@@ -214,12 +214,6 @@ Time StateStore::get_next_expiry() const {
   return std::max(next, next_expiry_step_);
 }
 
-bool StateStore::may_have_expired_entries(Time clock) const {
-  return std::ranges::any_of(used_tables_, [&](const RawTable* table) {
-    return table->may_have_expired_entries(get_tick(clock));
-  });
-}
-
 size_t StateStore::get_entry_count() const {
   size_t count = 0;
   for (RawTable* table : used_tables_) {

@@ -94,8 +94,6 @@ class StateStore {
   void expire_entries(Time clock);
   // The time at which expire_entries() next has work, or kNever.
   Time get_next_expiry() const;
-  // False if no entry has a deadline up to `clock`.
-  bool may_have_expired_entries(Time clock) const;
 
   size_t get_entry_count() const;
   // The entries of all tables but the auxiliary ones.

@@ -3,6 +3,7 @@
 
 #include "attachment/neighbor_message.h"
 #include "node/test_fabric.h"
+#include "packet/frame_builder.h"
 #include "packet/reply.h"
 
 namespace zinnia {
@@ -89,9 +90,27 @@ class NeighborMessageRateTest : public testing::TestWithParam<bool> {
     return byte_count;
   }
 
+  // Sends 20,000 frames/s for 10 s, of which every 11th is data, and the others are messages.
+  // Returns the fraction of data among those that are delivered.
+  double measure_data_share() {
+    const ByteVector data = build_frame({.payload_size = 0});
+    double data_count = 0;
+    double message_count = 0;
+    fabric.egress_observer = [&](EndpointId, Bytes frame) {
+      data_count += std::ranges::equal(frame, data) ? 1 : 0;
+      message_count += std::ranges::equal(frame, message) ? 1 : 0;
+    };
+    for (int index = 0; index < 200'000; ++index) {
+      fabric.inject_frame(index % 11 == 0 ? data : message, TestFabric::kIngressId);
+      fabric.run_for(50us);
+    }
+    fabric.bottleneck_bytes_per_s = 0;
+    fabric.run_for(5s);
+    return data_count / (data_count + message_count);
+  }
+
   TestFabric fabric;
-  const ByteVector message =
-      make_neighbor_frame({false, {1, GetParam()}, {2}, {2, GetParam()}}, {4});
+  ByteVector message = make_neighbor_frame({false, {1, GetParam()}, {2}, {2, GetParam()}}, {4});
 };
 
 TEST_P(NeighborMessageRateTest, OtherTrafficDisplacesNone) {
@@ -101,8 +120,32 @@ TEST_P(NeighborMessageRateTest, OtherTrafficDisplacesNone) {
 
 TEST_P(NeighborMessageRateTest, AFloodOfThemGetsTheContractedRate) {
   fabric.packet_interval = kNever;
-  // One second, the burst of 0.4 s, and the debt.
-  EXPECT_NEAR(send_messages(100'000), 2'000'000 + 800'000 + 131'072, 2000);
+  // One second, and the burst of 0.4 s.
+  EXPECT_NEAR(send_messages(100'000), 2'000'000 + 800'000, 2000);
+}
+
+TEST_P(NeighborMessageRateTest, OtherTrafficDisplacesNoneWithAVlanTag) {
+  message.insert(message.begin() + 12, {0x81, 0, 0, 10});
+  fabric.packet_size = 1400;
+  EXPECT_EQ(send_messages(100), 100 * message.size());
+}
+
+TEST_P(NeighborMessageRateTest, DataPassesWhileTheyExceedTheRate) {
+  fabric.packet_interval = kNever;
+  fabric.set_contracted_rate(message.size() * 8 * 7000);
+  fabric.run_for(1s);
+  EXPECT_GT(measure_data_share(), 0.5 / 11);
+}
+
+TEST_P(NeighborMessageRateTest, DataPassesWhileTheyOverflowTheQueue) {
+  fabric.publish_placement();
+  fabric.bottleneck_bytes_per_s = 500'000;
+  fabric.queue_limit = 20ms;
+  fabric.packet_size = 1400;
+  fabric.run_for(10s);
+  fabric.packet_interval = kNever;
+  ASSERT_TRUE(fabric.get_statistics(0).drops().contains("queue_full"));
+  EXPECT_GT(measure_data_share(), 0.5 / 11);
 }
 
 INSTANTIATE_TEST_SUITE_P(IsIpv6, NeighborMessageRateTest, testing::Bool());

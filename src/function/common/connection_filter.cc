@@ -8,8 +8,6 @@
 namespace zinnia {
 namespace {
 
-constexpr uint16_t kEtherTypeArp = 0x0806;
-
 static_assert(sizeof(TableEntry<FlowKey<4>, TrackedConnection>) == 32);
 
 }  // namespace

@@ -113,7 +113,6 @@ bool BackendPool::handle_check_reply(PacketBatch& batch, Packet& packet) {
 }
 
 void BackendPool::run_checks(PacketBatch& batch) {
-  has_overdue_check_ = false;
   for (const Service& service : services_) {
     for (const BackendSettings& backend : service.settings.backends) {
       run_check(batch, service.settings, backend.id);
@@ -152,12 +151,10 @@ void BackendPool::run_check(PacketBatch& batch, const ServiceSettings& service,
   }
   if (value.is_check_pending != 0) {
     const Time deadline = find_check_deadline(record, check.interval, batch.get_clock());
-    // The check may be among the waiting outputs, or its reply among the waiting input.
-    const Time oldest_time =
-        std::min(batch.get_time().oldest_arrival, batch.get_oldest_output(backend_side_));
-    if (oldest_time < deadline) {
-      has_overdue_check_ |= deadline <= batch.get_clock();
-      const Duration delay = std::max<Duration>(deadline - oldest_time, kMinCheckPollInterval);
+    // The reply may be among the waiting input.
+    if (batch.get_time().oldest_arrival < deadline || batch.get_time().may_have_unknown_backlog) {
+      const Duration delay =
+          std::max<Duration>(deadline - batch.get_time().oldest_arrival, kMinCheckPollInterval);
       next_check_ = std::min(next_check_, batch.get_clock() + delay);
       return;
     }

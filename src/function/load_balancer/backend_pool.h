@@ -119,8 +119,6 @@ class BackendPool {
 
   // Runs a bounded step of health checks and drain deadlines.
   void run_timer(PacketBatch& batch);
-  // True if only waiting packets keep a health check from failing.
-  bool has_overdue_check() const { return has_overdue_check_; }
   Time get_next_timer() const;
 
   // The backends with needs_sweep.
@@ -168,7 +166,6 @@ class BackendPool {
   // becomes primary again, old values only make the timer run early.
   bool needs_synchronization_ = false;
   Time next_check_ = kNever;
-  bool has_overdue_check_ = false;
   Tick next_drain_deadline_ = kNoDeadline;
   std::vector<uint64_t> backends_to_sweep_;
   // By backend ID.

@@ -26,7 +26,6 @@ class LoadBalancer final : public Function {
   void process_batch(PacketBatch& batch) override;
   void run_timer(PacketBatch& batch) override;
   Time get_next_timer() const override;
-  bool has_overdue_timeout() const override { return context_.pool.has_overdue_check(); }
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
   void read_statistics(proto::FunctionStatistics& statistics) const override;
 

@@ -101,11 +101,6 @@ void Nat::configure(const proto::FunctionSpec& /*spec*/, const proto::VSwitchCon
   return {key.local, key.remote.apply_mask(remote_masks_[view.get_tcp_mask() & 1])};
 }
 
-NatSessionKey Nat::resolve_vlan(const NatSessionKey& key, const PacketView& view, Side side) const {
-  return {side == Side::kInside ? mappings_.resolve_vlan(key.local, view.get_vlan_id()) : key.local,
-          key.remote};
-}
-
 inline const DeadlineRange& Nat::get_deadlines(uint8_t protocol, NatTcpState state) const {
   if (protocol == kProtocolTcp) {
     return tcp_deadlines_[static_cast<size_t>(state.get_phase())];
@@ -128,7 +123,7 @@ inline const DeadlineRange& Nat::get_deadlines(uint8_t protocol, NatTcpState sta
 }
 
 [[gnu::noinline]] bool Nat::is_current(Side side, const NatSessions::Entry& entry) const {
-  return mappings_.is_current(sessions_.get_mapping(side, entry));
+  return mappings_.is_current(NatSessions::get_mapping(side, entry));
 }
 
 void Nat::process_batch(PacketBatch& batch) {
@@ -180,9 +175,7 @@ size_t Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
     packet.view.visit_specialized([&](const PacketView& view) {
       if (session && can_have_session(view, kSide) && is_steady(view, kSide, *session.entry) &&
           ((!has_static_mappings && session->value.is_static == 0) ||
-           is_current(kSide, *session.entry)) &&
-          (kSide == Side::kOutside ||
-           !mappings_.is_mapped_in_other_vlan(session->key.local, view.get_vlan_id()))) [[likely]] {
+           is_current(kSide, *session.entry))) [[likely]] {
         batch.translate_endpoint(packet, view, get_local_end(kSide),
                                  get_address_bytes(session->value), session->value.port);
       } else {
@@ -294,7 +287,7 @@ Nat::Reference Nat::find_session(Side side, const NatSessionKey& key) {
 }
 
 Nat::Reference Nat::find_former_session(const PacketView& view, Side side) {
-  const NatSessionKey key = resolve_vlan(read_endpoints(view, side), view, side);
+  const NatSessionKey key = read_endpoints(view, side);
   if (view.get_protocol() == kProtocolTcp || !mappings_.find_mapping(side, key.local)) {
     return {};
   }
@@ -324,7 +317,7 @@ proto::DropReason Nat::translate_packet(const PacketView& view, Side side) {
   if (view.get_protocol() == kProtocolTcp && !are_tcp_flags_valid(view.get_tcp_flags())) {
     return proto::DROP_REASON_INVALID_TCP;
   }
-  const NatSessionKey key = resolve_vlan(make_key(view, side), view, side);
+  const NatSessionKey key = make_key(view, side);
   Reference session = find_session(side, key);
   const proto::DropReason reason =
       session ? track_packet(view, side, session) : open_session(view, side, key, session);
@@ -390,8 +383,8 @@ proto::DropReason Nat::open_session(const PacketView& view, Side side, const Nat
     return reason;
   }
   NatMapping mapping;
-  if (const proto::DropReason reason = mappings_.acquire_mapping(
-          inside, view.get_vlan_id(), clock_, static_cast<bool>(former), mapping)) {
+  if (const proto::DropReason reason =
+          mappings_.acquire_mapping(inside, clock_, static_cast<bool>(former), mapping)) {
     return reason;
   }
   if (former) {
@@ -421,10 +414,9 @@ proto::DropReason Nat::translate_error(const PacketView& view, Side side) {
   }
   // The quoted packet came from the other side, and the NAT translated it for `side`.
   const Side quoted_side = get_opposite_side(side);
-  const Reference session =
-      can_have_session(quoted, quoted_side)
-          ? find_session(side, resolve_vlan(make_key(quoted, quoted_side), view, side))
-          : Reference();
+  const Reference session = can_have_session(quoted, quoted_side)
+                                ? find_session(side, make_key(quoted, quoted_side))
+                                : Reference();
   if (!session) {
     return proto::DROP_REASON_NAT_NO_MAPPING;
   }

@@ -44,8 +44,6 @@ class Nat final : public Function {
 
   // `view` came from `side`, or is a quoted packet that went to the side opposite to `side`.
   NatSessionKey make_key(const PacketView& view, Side side) const;
-  // Applies NatMappings::resolve_vlan() to `key`, for `view` from `side`.
-  NatSessionKey resolve_vlan(const NatSessionKey& key, const PacketView& view, Side side) const;
   const DeadlineRange& get_deadlines(uint8_t protocol, NatTcpState state) const;
   // True if the packet needs no check beyond these, and changes nothing.
   bool is_steady(const PacketView& view, Side side, const NatSessions::Entry& entry) const;

@@ -13,7 +13,7 @@ bool Nat::describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow&
     return false;
   }
   const auto session = load<NatSessions::Entry>(entry);
-  const NatMapping mapping = sessions_.get_mapping(Side::kInside, session);
+  const NatMapping mapping = NatSessions::get_mapping(Side::kInside, session);
   const NatEndpoint remote = session.key.remote;
   flow.set_protocol(get_protocol_name(mapping.inside.get_protocol()));
   flow.set_source(format_ip_address(mapping.inside.get_address_bytes()));

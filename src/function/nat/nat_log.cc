@@ -30,18 +30,6 @@ void NatLog::append_record(Event event, NatEndpoint inside, NatEndpoint outside,
   range_.write_entry(range_entry, 0, range, kNoDeadline);
 }
 
-void NatLog::mark_tagged_mapping() {
-  if (const auto entry = range_.find_stored_entry(0)) {
-    range_.update_entry(entry, {entry->value.first_page, entry->value.end_position, 1},
-                        kNoDeadline);
-  }
-}
-
-bool NatLog::has_tagged_mapping() const {
-  const auto entry = range_.find_stored_entry(0);
-  return entry && entry->value.has_tagged_mapping != 0;
-}
-
 void NatLog::read_records(uint64_t first_sequence, size_t limit, Time clock,
                           proto::MappingLogPage& page, Time end_clock) const {
   const auto range_entry = range_.find_stored_entry(0);

@@ -29,10 +29,6 @@ class NatLog {
   void append_record(Event event, NatEndpoint inside, NatEndpoint outside, Time clock,
                      uint32_t capacity);
 
-  // Notes that a packet with a VLAN ID has created the mapping of the last record.
-  void mark_tagged_mapping();
-  bool has_tagged_mapping() const;
-
   // Fills `page` with at most `limit` records from `first_sequence` on, or from the oldest one.
   // The log appears to end before the records from `end_clock` on.
   void read_records(uint64_t first_sequence, size_t limit, Time clock, proto::MappingLogPage& page,
@@ -56,7 +52,7 @@ class NatLog {
   struct [[gnu::packed]] Range {
     uint64_t first_page;
     uint64_t end_position;
-    uint32_t has_tagged_mapping;
+    uint32_t reserved;
   };
 
   uint64_t function_id_;

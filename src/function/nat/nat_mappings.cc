@@ -29,11 +29,11 @@ std::optional<NatMapping> NatMappings::find_mapping(Side side, NatEndpoint endpo
     return mapping;
   }
   if (side == Side::kOutside) {
-    const std::optional<NatEndpoint> owner = find_port_owner(endpoint);
-    if (!owner) {
+    const auto port = ports_.find_stored_entry(endpoint);
+    if (!port || port->value.session_count == 0) {
       return std::nullopt;
     }
-    mapping.inside = *owner;
+    mapping.inside = std::bit_cast<NatEndpoint>(uint64_t{port->value.inside_bits});
   }
   const auto entry = outside_endpoints_.find_stored_entry(mapping.inside);
   if (!entry) {
@@ -44,29 +44,6 @@ std::optional<NatMapping> NatMappings::find_mapping(Side side, NatEndpoint endpo
   // An inside endpoint that a static mapping displaced may still own its former port.
   const bool is_former_port = side == Side::kOutside && mapping.outside != endpoint;
   return !is_former_port && is_current(mapping) ? std::optional(mapping) : std::nullopt;
-}
-
-std::optional<NatEndpoint> NatMappings::find_port_owner(NatEndpoint outside) const {
-  const auto port = ports_.find_stored_entry(outside);
-  if (!port || port->value.session_count == 0) {
-    return std::nullopt;
-  }
-  return std::bit_cast<NatEndpoint>(uint64_t{port->value.inside_bits});
-}
-
-std::optional<uint16_t> NatMappings::find_vlan_id(NatEndpoint inside) const {
-  const auto entry = outside_endpoints_.find_stored_entry(inside);
-  return entry && entry->value.is_vlan_known != 0 ? std::optional(entry->value.vlan_id)
-                                                  : std::nullopt;
-}
-
-NatEndpoint NatMappings::resolve_vlan(NatEndpoint inside, uint16_t vlan_id) const {
-  const bool needs_vlan =
-      is_mapped_in_other_vlan(inside, vlan_id) ||
-      (has_tagged_mapping_ && outside_endpoints_.find_stored_entry(inside.add_vlan(vlan_id)));
-  return needs_vlan && !settings_.static_mappings.find_translation(Side::kInside, inside)
-             ? inside.add_vlan(vlan_id)
-             : inside;
 }
 
 void NatMappings::prefetch_mappings(std::span<NatEndpoint> endpoints) {
@@ -102,7 +79,7 @@ NatPortAllocator::Request NatMappings::make_request(NatEndpoint inside,
   return {inside, is_paired ? std::optional(subscriber.outside_address) : std::nullopt};
 }
 
-proto::DropReason NatMappings::acquire_mapping(NatEndpoint inside, uint16_t vlan_id, Time clock,
+proto::DropReason NatMappings::acquire_mapping(NatEndpoint inside, Time clock,
                                                bool replaces_session, NatMapping& mapping) {
   const auto entry = subscribers_.find_stored_entry(inside.get_address());
   Subscriber subscriber = entry ? entry->value : Subscriber{};
@@ -115,8 +92,7 @@ proto::DropReason NatMappings::acquire_mapping(NatEndpoint inside, uint16_t vlan
       ports_.update_entry(port, {port->value.inside_bits, port->value.session_count + 1},
                           kNoDeadline);
     }
-  } else if (const proto::DropReason reason =
-                 create_mapping(inside, vlan_id, subscriber, clock, mapping)) {
+  } else if (const proto::DropReason reason = create_mapping(inside, subscriber, clock, mapping)) {
     return reason;
   }
   ++subscriber.session_count;
@@ -124,9 +100,8 @@ proto::DropReason NatMappings::acquire_mapping(NatEndpoint inside, uint16_t vlan
   return proto::DROP_REASON_UNSPECIFIED;
 }
 
-proto::DropReason NatMappings::create_mapping(NatEndpoint inside, uint16_t vlan_id,
-                                              Subscriber& subscriber, Time clock,
-                                              NatMapping& mapping) {
+proto::DropReason NatMappings::create_mapping(NatEndpoint inside, Subscriber& subscriber,
+                                              Time clock, NatMapping& mapping) {
   const uint8_t protocol = inside.get_protocol();
   uint32_t& port_count = get_port_count(subscriber, protocol);
   if (port_count >= settings_.ports_per_subscriber) {
@@ -142,14 +117,10 @@ proto::DropReason NatMappings::create_mapping(NatEndpoint inside, uint16_t vlan_
     return proto::DROP_REASON_TABLE_FULL;
   }
   outside_endpoints_.write_entry(outside_endpoints_.find_stored_entry(inside), inside,
-                                 {outside->get_address(), outside->get_port(), vlan_id, 1},
-                                 kNoDeadline);
+                                 {outside->get_address(), outside->get_port(), 0}, kNoDeadline);
   ++port_count;
   subscriber.outside_address = outside->get_address();
   log_.append_record(NatLog::Event::kCreated, inside, *outside, clock, settings_.log_record_count);
-  if (vlan_id != 0 && !std::exchange(has_tagged_mapping_, true)) {
-    log_.mark_tagged_mapping();
-  }
   mapping = {inside, *outside, false};
   return proto::DROP_REASON_UNSPECIFIED;
 }

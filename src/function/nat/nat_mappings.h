@@ -32,32 +32,19 @@ class NatMappings {
       return statics.find_translation(Side::kInside, mapping.inside) == mapping.outside;
     }
     return !(statics.uses_port(mapping.inside.get_port()) &&
-             statics.find_translation(Side::kInside, mapping.inside.remove_vlan())) &&
+             statics.find_translation(Side::kInside, mapping.inside)) &&
            !(statics.uses_port(mapping.outside.get_port()) &&
              statics.find_translation(Side::kOutside, mapping.outside));
   }
 
-  // True if a host of another VLAN than `vlan_id` has created the mapping of `inside`.
-  bool is_mapped_in_other_vlan(NatEndpoint inside, uint16_t vlan_id) const {
-    return (vlan_id != 0 || has_tagged_mapping_) &&
-           find_vlan_id(inside).value_or(vlan_id) != vlan_id;
-  }
-  // Returns the key of the mapping that `inside` has or gets in that VLAN.
-  NatEndpoint resolve_vlan(NatEndpoint inside, uint16_t vlan_id) const;
-  // Returns the inside endpoint of a dynamic mapping, even of an obsolete one.
-  std::optional<NatEndpoint> find_port_owner(NatEndpoint outside) const;
-
-  void start_batch() {
-    allocator_.start_batch();
-    has_tagged_mapping_ = log_.has_tagged_mapping();
-  }
+  void start_batch() { allocator_.start_batch(); }
   // Starts loading what acquire_mapping() reads for at most kMaxProbeCount inside `endpoints`, and
   // replaces each with the outside endpoint that it will probably get.
   void prefetch_mappings(std::span<NatEndpoint> endpoints);
   // Counts a new session of `inside`, and stores its mapping, which it creates if necessary, in
   // `mapping`. Returns the reason for a refusal, which changes nothing.
-  proto::DropReason acquire_mapping(NatEndpoint inside, uint16_t vlan_id, Time clock,
-                                    bool replaces_session, NatMapping& mapping);
+  proto::DropReason acquire_mapping(NatEndpoint inside, Time clock, bool replaces_session,
+                                    NatMapping& mapping);
   // Reverts acquire_mapping(). The last session starts the port's hold.
   void release_mapping(const NatMapping& mapping, Time clock);
 
@@ -74,9 +61,7 @@ class NatMappings {
   struct OutsideEndpoint {
     uint32_t address;
     uint32_t port;
-    // Of the packet that created the mapping. Release 0.2.0 leaves both fields zero.
-    uint16_t vlan_id;
-    uint16_t is_vlan_known;
+    uint32_t reserved;
   };
   struct Subscriber {
     // The paired address. It applies while the subscriber has a port.
@@ -86,18 +71,15 @@ class NatMappings {
     std::array<uint32_t, 3> port_counts;
   };
 
-  std::optional<uint16_t> find_vlan_id(NatEndpoint inside) const;
   static uint32_t& get_port_count(Subscriber& subscriber, uint8_t protocol);
   size_t get_held_port_count() const {
     return ports_.get_entry_count() - outside_endpoints_.get_entry_count();
   }
   NatPortAllocator::Request make_request(NatEndpoint inside, const Subscriber& subscriber) const;
-  proto::DropReason create_mapping(NatEndpoint inside, uint16_t vlan_id, Subscriber& subscriber,
-                                   Time clock, NatMapping& mapping);
+  proto::DropReason create_mapping(NatEndpoint inside, Subscriber& subscriber, Time clock,
+                                   NatMapping& mapping);
 
   const NatSettings& settings_;
-  // NatLog::has_tagged_mapping(), during a batch. Without one, untagged packets need no lookup.
-  bool has_tagged_mapping_ = false;
   Table<NatEndpoint, OutsideEndpoint> outside_endpoints_;
   Table<NatEndpoint, Port> ports_;
   // The key is the inside address.

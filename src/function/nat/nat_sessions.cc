@@ -96,8 +96,7 @@ NatSessions::Reference NatSessions::insert_session(Side side, const NatMapping& 
   for (size_t index = 0; index < kSides.size(); ++index) {
     const NatEndpoint translation = endpoints[1 - index];
     const NatSession session{translation.get_address(), translation.get_port(),
-                             static_cast<uint8_t>(mapping.is_static),
-                             static_cast<uint8_t>(translation.has_vlan())};
+                             static_cast<uint8_t>(mapping.is_static)};
     entries[index] =
         tables_[index].write_entry({}, {endpoints[index], remote},
                                    apply_connection(session, connection, kSides[index]), deadline);

@@ -20,9 +20,7 @@ struct NatSession {
   // The replacement of the key's local endpoint.
   uint32_t address;
   uint16_t port;
-  uint8_t is_static : 1;
-  // The replacement is an inside endpoint with a VLAN, which only NatMappings stores.
-  uint8_t has_vlan : 7;
+  uint8_t is_static;
   NatTcpState tcp_state;
   // That of the side from which the key's packets come.
   uint32_t tcp_sequence;
@@ -45,15 +43,13 @@ class NatSessions {
   size_t get_session_count() const { return tables_[0].get_entry_count(); }
 
   // In these functions, `entry` and `session` are from the table of `side`.
-  NatEndpoint get_translation(const Entry& entry) const {
-    const NatEndpoint plain(entry.value.address, entry.value.port, entry.key.local.get_protocol());
-    return entry.value.has_vlan == 0 ? plain
-                                     : mappings_.find_port_owner(entry.key.local).value_or(plain);
+  static NatEndpoint get_translation(const Entry& entry) {
+    return {entry.value.address, entry.value.port, entry.key.local.get_protocol()};
   }
-  NatSessionKey make_opposite_key(const Entry& entry) const {
+  static NatSessionKey make_opposite_key(const Entry& entry) {
     return {get_translation(entry), entry.key.remote};
   }
-  NatMapping get_mapping(Side side, const Entry& entry) const {
+  static NatMapping get_mapping(Side side, const Entry& entry) {
     const bool is_static = entry.value.is_static != 0;
     return side == Side::kInside ? NatMapping{entry.key.local, get_translation(entry), is_static}
                                  : NatMapping{get_translation(entry), entry.key.local, is_static};
