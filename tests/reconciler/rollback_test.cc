@@ -118,5 +118,32 @@ TEST_F(SliceRollbackTest, DisplacedVSwitchReturnsHomeAfterARollback) {
   EXPECT_EQ(read_members(1)[0], "s1");
 }
 
+TEST_F(SliceRollbackTest, RollbackRestoresNoHomeOutsideAChangedSite) {
+  start_switch("s6");
+  run_for(10ms);
+  proto::OperationRequest request;
+  request.mutable_drain()->mutable_of()->set_name("s1");
+  ASSERT_EQ(wait_for_operation(start_operation(request)).state(), OperationView::STATE_SUCCEEDED);
+  start_switch("s7");
+  run_for(10ms);
+  const uint64_t id = start_failing_move(make_move("s7"));
+  start_switch("west1", "west");
+  run_for(2ms);
+  proto::SliceSpec spec = make_spec(2);
+  spec.mutable_vswitches(0)->clear_initial_switch();
+  spec.mutable_vswitches(0)->clear_initial_backups();
+  spec.mutable_vswitches(0)->set_site("west");
+  ASSERT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
+  ASSERT_EQ(read_members(0)[0], "s7");
+  ASSERT_EQ(wait_for_operation(id).state(), OperationView::STATE_FAILED);
+  request.mutable_uncordon()->set_name("s1");
+  wait_for_operation(start_operation(request));
+  run_for(3s);
+  request.mutable_rebalance();
+  ASSERT_EQ(wait_for_operation(start_operation(request)).state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_NE(read_members(0)[0], "s1");
+  EXPECT_EQ(read_members(1)[0], "s1");
+}
+
 }  // namespace
 }  // namespace zinnia::testing

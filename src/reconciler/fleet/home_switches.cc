@@ -30,6 +30,15 @@ bool is_outside_site(const StoreCache& store, const std::string& name, const std
   return !site.empty() && host != nullptr && host->identity().site() != site;
 }
 
+void discard_home_after_site_change(const StoreCache& store, const proto::MoveRecord& rollback,
+                                    proto::VSwitchRecord& record) {
+  const std::string site = get_required_site(store, record);
+  if (rollback.has_original_site() && rollback.original_site() != site &&
+      !record.home_switches().empty() && is_outside_site(store, record.home_switches(0), site)) {
+    record.clear_home_switches();
+  }
+}
+
 }  // namespace
 
 void update_home_switches(const StoreCache& store, const proto::MoveRecord& move,
@@ -71,6 +80,7 @@ void update_home_switches(const StoreCache& store, const proto::MoveRecord& move
     }
   } else if (move.rollback()) {
     home = move.original_home_switches();
+    discard_home_after_site_change(store, move, record);
   } else if (is_outside && !is_planned(*operation)) {
     home.Assign(after.begin(), after.end());
   } else {
@@ -100,13 +110,21 @@ void confirm_home_switches(Step& step, const proto::VSwitchRecord& record,
   }
 }
 
-void restore_home_switches(const proto::MoveRecord& rollback, proto::VSwitchRecord& record) {
+void record_original_home(const StoreCache& store, const proto::VSwitchRecord& record,
+                          proto::MoveRecord& move) {
+  *move.mutable_original_home_switches() = record.home_switches();
+  move.set_original_site(get_required_site(store, record));
+}
+
+void restore_home_switches(const StoreCache& store, const proto::MoveRecord& rollback,
+                           proto::VSwitchRecord& record) {
   *record.mutable_home_switches() = rollback.original_home_switches();
   if (record.home_switches().empty() || record.home_switches(0).empty()) {
     record.clear_home_switches();
     record.add_home_switches(rollback.view().target());
     record.mutable_home_switches()->MergeFrom(rollback.backups());
   }
+  discard_home_after_site_change(store, rollback, record);
 }
 
 void discard_outdated_home(Step& step, const proto::VSwitchRecord& record,

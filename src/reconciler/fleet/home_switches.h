@@ -17,9 +17,15 @@ void update_home_switches(const StoreCache& store, const proto::MoveRecord& move
 void confirm_home_switches(Step& step, const proto::VSwitchRecord& record,
                            const google::protobuf::RepeatedPtrField<std::string>& backups);
 
+// Saves the home in `move`. A rollback restores it, unless it is outside a `site` that was set
+// since.
+void record_original_home(const StoreCache& store, const proto::VSwitchRecord& record,
+                          proto::MoveRecord& move);
+
 // Makes the destination of a failed `rollback` the home, so that a rebalance completes it. A
 // primary that was displaced before the reversed move keeps its earlier home.
-void restore_home_switches(const proto::MoveRecord& rollback, proto::VSwitchRecord& record);
+void restore_home_switches(const StoreCache& store, const proto::MoveRecord& rollback,
+                           proto::VSwitchRecord& record);
 
 // Discards a home that is outside the vswitch's `site` in `new_spec`, if that changes the `site`.
 void discard_outdated_home(Step& step, const proto::VSwitchRecord& record,

@@ -444,7 +444,7 @@ void start_move(const VSwitchStep& vswitch, proto::MoveRecord& move,
     }
     *view.mutable_former_backups() = move.original_backups();
     if (!move.rollback()) {
-      *move.mutable_original_home_switches() = vswitch.record.home_switches();
+      record_original_home(vswitch.state.store, vswitch.record, move);
     }
   }
   view.mutable_backups()->Assign(switch_names.begin() + 1, switch_names.end());
@@ -474,7 +474,7 @@ void finish_move(const VSwitchStep& vswitch, const proto::MoveRecord& move, Move
   auto& ids = *vswitch.edit_record().mutable_move_ids();
   ids.erase(std::find(ids.begin(), ids.end(), move.view().id()));
   if (move.rollback() && state != MoveView::STATE_COMMITTED) {
-    restore_home_switches(move, vswitch.edit_record());
+    restore_home_switches(vswitch.state.store, move, vswitch.edit_record());
   }
 }
 

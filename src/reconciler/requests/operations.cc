@@ -106,6 +106,9 @@ void enqueue_rollback(Step& step, const proto::OperationRecord& operation,
   rollback.set_copy_bytes_per_s(move.copy_bytes_per_s());
   *rollback.mutable_backups() = move.original_backups();
   *rollback.mutable_original_home_switches() = move.original_home_switches();
+  if (move.has_original_site()) {
+    rollback.set_original_site(move.original_site());
+  }
   auto& move_ids = *step.edit_vswitch(move.vswitch_id()).mutable_move_ids();
   const auto is_queued = [&](uint64_t id) {
     return step.store.find_move(id)->view().state() == MoveView::STATE_QUEUED;
