@@ -120,8 +120,6 @@ class LinkSender {
   const SparseQueue& get_queue() const { return *queue_; }
   RangeSource get_range_source() const { return {queue_, released_.get_committed()}; }
   bool is_stalled() const { return is_stalled_; }
-  // The receiver, and not the path, holds back the packets.
-  bool is_receiver_limited() const { return is_stalled_ || stream_.is_receiver_limited(); }
   // Returns true once after each change of is_stalled().
   bool take_stall_change() { return std::exchange(was_stalled_, is_stalled_) != is_stalled_; }
   // The receiver has committed every released packet.

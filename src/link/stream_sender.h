@@ -74,8 +74,6 @@ class StreamSender {
   uint64_t take_retransmitted_bytes() { return std::exchange(retransmitted_bytes_, 0); }
   // Each describes the path of the latest transmit(), and is zero before the first.
   uint64_t get_window() const;
-  // More bytes wait unread at the receiver than are on the path.
-  bool is_receiver_limited() const { return receiver_backlog_ > bytes_in_flight_; }
   uint64_t get_validated_window() const {
     return path_ == nullptr ? 0 : path_->get_validated_window();
   }
