@@ -35,6 +35,9 @@ The first build lost 7 of 36 packets of a flow with mixed sizes, because its sma
 A model tester of this fix lost 152 packets in three of eight runs without any other traffic. The 10 s had elapsed with nothing waiting, so the returning gateway's own first packet caused the skip.
 They now count only while packets wait, and `RouterWithSilentGateway.DoesNotSkipForAPacketThatHasJustArrived` fails without that. Pausing them while the receiver is unreachable was built too, and removed because no test showed a difference.
 
+The next tester showed the same for the other trigger: after a cut of 4 s, the gateway's own backlog nearly filled the queue. New input from a sender that waits for nobody now restarts both timers,
+which `DoesNotSkipForTheBacklogOfTheReturningGateway` requires.
+
 **Remainder.** The log does not name the input of a literal, and the successor knows the flows of none of the skipped packets. It thus cannot redeliver in order, and still loses, those before
 
 - a later batch of that link with a packet that was dropped or logged literally, as for a port with a queue;

@@ -189,6 +189,17 @@ Time OutputRecovery::rebuild_outputs(Time now) {
     input.is_location_stale = sender.view < link.admission.accepted_view;
     deadline = std::min({deadline, input.client->run(link.end.get_input_id(), sender.address, now),
                          query_sender_location(input, link.end.link_id, sender.address, now)});
+    // A sender that has returned may deliver its backlog before the missing input.
+    if (std::exchange(input.cursor, link.cursors.input) != link.cursors.input &&
+        input.may_arrive() && input.client->get_wait_hop_count() == 0) {
+      for (auto& [serial, output] : outputs_) {
+        if (std::ranges::any_of(input.recipes, [&, output_serial = serial](const Recipe& recipe) {
+              return fills_hole(recipe, output_serial);
+            })) {
+          output.stall = {};
+        }
+      }
+    }
     if (!input.client->take_progress()) {
       continue;
     }

@@ -61,6 +61,8 @@ class OutputRecovery {
     // The log has accepted a later view of the sender than the one that `client` asks.
     bool is_location_stale = false;
     RetryTimer query_timer;
+    // The input cursor of its link at the last run.
+    uint64_t cursor = 0;
   };
 
   // A router's batch whose packets have all left in its runs.

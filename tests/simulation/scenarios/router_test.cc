@@ -195,6 +195,15 @@ TEST_P(RouterWithSilentGateway, DoesNotSkipForAPacketThatHasJustArrived) {
   expect_no_skip();
 }
 
+TEST_P(RouterWithSilentGateway, DoesNotSkipForTheBacklogOfTheReturningGateway) {
+  crash_primary_with_outputs();
+  scenario.isolate_processes({&scenario.get_gateway(0)}, 4s);
+  tenant.start_flow(0, 2, 9000, 8ms, 3s);
+  scenario.run_for(5s);
+  scenario.expect_no_violation();
+  expect_no_skip();
+}
+
 TEST_P(RouterWithSilentGateway, KeepsItsPacketsThroughALaterFailover) {
   scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), 5s);
   tenant.start_flow(0, 2, kFrameSize, 250us, 500ms);
