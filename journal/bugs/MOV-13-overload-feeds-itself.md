@@ -29,7 +29,10 @@ Only gateways count now. `LossyUplink.ReplacesEveryPrimaryOfARing` failed in 6 o
 | If all neighbors are lossy | 133 | 33 |
 | If most adjacent gateways are lossy (chosen) | 47 | 7 |
 
-**Cost.** Members also probe the neighbors while their primary is lossy.
+The rule also kept a primary with 70% of loss while its gateway had 30%: one real run lost 12,366 of 25,666 packets. It now applies only if the primary's loss began within 2 s
+of an election or a transfer. Six reruns lost none. `LossyUplink.OfAGatewayDoesNotKeepALossierPrimary` fails with `keep_lossy_primary_without_transfer.mutation`. The table predates this condition.
+
+**Cost.** A primary whose own loss begins within those 2 s stays while its gateways are lossy too. Members also probe the neighbors while their primary is lossy.
 
 **Earlier attempt.** A change that soon followed another started a hold-down of 1 to 64 s, in which only an unreachable path moved the primary. The window limit of [MOV-24](MOV-24-routers-seed-95-stalls.md) removed most of the loss.
 Eight seeds with a queue of 5 ms had 43 changes instead of 352, and 68 without the window limit of MOV-24. A failure timeout that was 400 ms longer under overload gained nothing, and was removed.

@@ -5,6 +5,9 @@ namespace {
 
 using enum Vote::Kind;
 
+// A new primary that saturates its path to a member degrades it within this time.
+constexpr Duration kTransferLossWindow = 2s;
+
 }  // namespace
 
 View Election::get_view(Epoch epoch) const {
@@ -92,8 +95,12 @@ bool Election::has_usable_primary(Time now) const {
   }
   const PathState state = get_path_state(context_.slice, *primary);
   if (state == PathState::kDegraded) {
+    // Loss that begins later, or in a first term, is no result of a transfer across a narrow link.
+    const bool follows_transfer =
+        get_ballot().term > 1 &&
+        std::min(get_ballot().degraded_at, now) < get_ballot().started_at + kTransferLossWindow;
     // If every path is bad, the cause is here or common to all members.
-    return are_most_gateways_degraded(*primary) ||
+    return (follows_transfer && are_most_gateways_degraded(*primary)) ||
            std::ranges::none_of(get_members(), [&](const proto::Member& member) {
              return get_path_state(context_.slice, member) == PathState::kReachable &&
                     context_.slice.local.monitor.has_low_loss(Address{member.address()});
@@ -215,6 +222,7 @@ Time Election::measure_other_paths(Time now) {
   if (primary == nullptr || get_path_state(context_.slice, *primary) != PathState::kDegraded) {
     return kNever;
   }
+  get_ballot().degraded_at = std::min(get_ballot().degraded_at, now);
   for (const proto::Member& member : get_members()) {
     context_.slice.local.monitor.measure_loss(Address{member.address()}, now);
   }

@@ -71,6 +71,8 @@ class Election {
     bool is_vacant = false;
     // The switch of `voted_id`, if that replica requested the vote.
     Address candidate_address{};
+    // When the path to the term's primary was first degraded.
+    Time degraded_at = kNever;
   };
 
   View get_view(Epoch epoch) const;
