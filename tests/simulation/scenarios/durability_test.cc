@@ -283,15 +283,14 @@ class AdjacentSuccessors : public ::testing::Test {
 // The backlog stays, so no input is freed meanwhile.
 TEST_F(AdjacentSuccessors, FirstRebuildWhatTheNextVSwitchLacks) {
   crash_primaries(3s);
-  const auto count_input_packets = [&] {
-    return scenario.get_host(8)
-        .read_statistics(scenario.get_slice_view().id(), scenario.get_vswitch_view(2).id())
-        .packets_in();
+  const auto count_received_bytes = [&] {
+    const Replica* last = scenario.get_host(8).find_replica(scenario.get_vswitch_view(2).id());
+    const LinkReceiver& receiver = last->get_term()->get_primary().get_ports()[0]->get_receiver();
+    return receiver.get_cursor() + receiver.count_unread_bytes();
   };
+  const uint64_t former_count = count_received_bytes();
   scenario.run_for(600ms);
-  const uint64_t early_count = count_input_packets();
-  scenario.run_for(3s);
-  EXPECT_EQ(early_count, count_input_packets());
+  EXPECT_GT(count_received_bytes(), former_count);
   scenario.expect_no_loss(3100ms);
 }
 
