@@ -12,3 +12,16 @@
 **Fix of the checker.** It counts a move's former members until the move commits.
 
 **Test.** `Checkers.CountTheLossOfAMovesSourceOnlyUntilTheMoveCommits`. It also shows that the source's crash excuses nothing after the commit.
+
+## Later runs
+
+Each change of the protocol changes what a seed does, so these replay only on their builds.
+
+| Build | Options and seed | Violation | Cause |
+|---|---|---|---|
+| 27fe630 | `--routers --site-diversity` 21 | A stall | [MOV-38](MOV-38-outdated-report-fences.md) |
+| 2ebd71a, 33a4e13, 85d7244 | `--routers` 95, `--standbys` 88, `--routers --site-diversity` 251 | Stalls of 2 to 4 s | A saturated link; MOV-24, by inference |
+| 85d7244 | `--routers` 155 | Lost packets after many partitions | MOV-25, by inference |
+| 85d7244 | `--standbys` 394 | Lost packets | [GW-66](GW-66-deposed-primary-grants-lease.md) |
+| ff7d44e | `--standbys --site-diversity` 251 | A stall, then `StateLost` and lost packets | Not traced. The seed has the saturated link and the crashes of MOV-9. |
+| ff7d44e | `--standbys --site-diversity` 129 and 160 | No convergence | The simulator keeps resetting each client's connection ten times a second, faster than remote backups confirm one. Both pass if that stops with the other faults. |
