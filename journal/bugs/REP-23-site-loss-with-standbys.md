@@ -23,3 +23,5 @@ They replace two tests that demanded the wait. Spin's `STANDBY_REMOVAL` passes w
 
 A model tester of this change found that the slice still stopped after an aborted move of an attachment. Such a move raised the version, but only a new location or member was sent to the vswitch.
 Every version is sent now, which `PrimaryContinuesWithoutItsBackupsAfterAnAbortedMoveOfAnAttachment` requires.
+
+A second tester upgraded the switches before the controllers, against the runbook. The members that a 0.2.0 controller has placed then refute the proof until their next move.
