@@ -2,16 +2,37 @@
 
 import base64
 import contextlib
+import glob
 import http.client
 import json
 import os
 import pathlib
 import socket
+import subprocess
 
 from harness import TIMEOUT_S, start_child, wait_until
 
 PROGRAMS = pathlib.Path(os.environ["ZINNIA_BINARY_DIRECTORY"])
 NAMES = ("c1", "c2", "c3")
+TIMERFD_SOURCE = """
+#include <sys/syscall.h>
+#include <unistd.h>
+extern "C" int timerfd_settime(int descriptor, int flags, const void* value, void* old_value) {
+  return syscall(SYS_timerfd_settime, descriptor, flags, value, old_value);
+}
+"""
+
+
+def build_faketime_preload(output_directory):
+    """Returns an LD_PRELOAD with libfaketime, but without its timerfd_settime().
+
+    That function also offsets monotonic deadlines, which stops every timer of an event loop.
+    """
+    override = output_directory / "timerfd.so"
+    subprocess.run(["g++", "-shared", "-fPIC", "-o", override, "-x", "c++", "-"],
+                   input=TIMERFD_SOURCE, text=True, check=True)
+    (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+    return f"{override}:{library}"
 
 
 def encode_bytes(text):

@@ -1,15 +1,15 @@
 """A running controller follows a step of its wall clock."""
 
-import glob
 import os
 import shutil
 import time
 
+from controller_group import build_faketime_preload
 from tls_group import start_tls_group
 
 
 def test_timestamps_follow_a_clock_step(tmp_path):
-    (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+    library = build_faketime_preload(tmp_path)
     offset_path = tmp_path / "offset"
     offset_path.write_text("+2h\n")
     (tmp_path / "corrected").write_text("+0\n")

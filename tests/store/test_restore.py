@@ -1,6 +1,5 @@
 """Restores, rebuilds and losses of the store, with switches that run slices."""
 
-import glob
 import json
 import os
 import pathlib
@@ -12,7 +11,7 @@ import tempfile
 import pytest
 from scapy.layers.inet import IP, UDP
 
-from controller_group import NAMES, encode_bytes
+from controller_group import NAMES, build_faketime_preload, encode_bytes
 from harness import wait_until
 from known_bugs import check_promise, mark_known_bug
 from switch_group import SPARE_NAMES, SWITCH_NAMES, SwitchGroup, build_spec
@@ -226,7 +225,7 @@ def test_store_counts_its_lossless_rebuilds_since_a_restore(fabric):
 
 
 def restore_with_clock_offset(fabric, backup, offset):
-    (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+    library = build_faketime_preload(fabric.directory)
     environment = {**os.environ, "LD_PRELOAD": library, "FAKETIME": offset,
                    "FAKETIME_DONT_FAKE_MONOTONIC": "1", "ASAN_OPTIONS": "verify_asan_link_order=0"}
     for name in NAMES:
