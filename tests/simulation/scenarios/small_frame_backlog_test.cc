@@ -26,6 +26,7 @@ TEST_P(SmallFrameBacklog, LastsHalfASecond) {
   EXPECT_GE(frame_count, frames_per_s / 2);
   // The peak includes committed frames that the primary has not freed.
   EXPECT_LT(frame_count, frames_per_s * 51 / 100);
+  scenario.expect_no_violation();
 }
 
 INSTANTIATE_TEST_SUITE_P(Rates, SmallFrameBacklog, ::testing::Values(66'400'000, 80'000'000));
