@@ -7,6 +7,8 @@
 #include "base/gateway_timeouts.h"
 #include "transport/loop_runner.h"
 
+#include "zinnia/restart.pb.h"
+
 namespace zinnia {
 namespace {
 
@@ -35,7 +37,7 @@ TEST_F(FloatingAddressTest, DoesNotWaitForTheSetupOfTapDevices) {
   std::promise<void> setup_end;
   context_.get_setup_thread().post_task(
       [future = setup_end.get_future().share()] { future.wait(); });
-  const FloatingAddress address(config_, context_, handlers_, false);
+  const FloatingAddress address(config_, context_, handlers_, nullptr);
   EXPECT_TRUE(wait_for_attempt(address));
   setup_end.set_value();
 }
@@ -46,9 +48,9 @@ TEST_F(FloatingAddressTest, DoesNotWaitForAProbe) {
       [future = stall_end.get_future().share()] { future.wait(); });
   VxlanConfig config = config_;
   config.remote = Address::from_parts(0x7f000001, 4789);
-  FloatingAddress address(config, context_, handlers_, true);
+  FloatingAddress address(config, context_, handlers_, &proto::SavedPort::default_instance());
   address.probe_path(Time::min());
-  EXPECT_TRUE(wait_for_attempt(FloatingAddress(config_, context_, handlers_, false)));
+  EXPECT_TRUE(wait_for_attempt(FloatingAddress(config_, context_, handlers_, nullptr)));
   // A finished probe has a proof or an error.
   EXPECT_FALSE(address.get_proof_time().has_value());
   EXPECT_EQ(address.get_status(), absl::OkStatus());
@@ -56,10 +58,10 @@ TEST_F(FloatingAddressTest, DoesNotWaitForAProbe) {
 }
 
 TEST_F(FloatingAddressTest, SkipsARequestThatATakeoverMayHaveFollowed) {
-  FloatingAddress address(config_, context_, handlers_, true);
+  FloatingAddress address(config_, context_, handlers_, &proto::SavedPort::default_instance());
   address.set_mode(PortMode::kActive, read_clock() - kMaxGatewayStall);
   // The thread runs its tasks in order.
-  ASSERT_TRUE(wait_for_attempt(FloatingAddress(config_, context_, handlers_, false)));
+  ASSERT_TRUE(wait_for_attempt(FloatingAddress(config_, context_, handlers_, nullptr)));
   EXPECT_EQ(address.get_status(), absl::OkStatus());
   EXPECT_FALSE(address.is_settled());
   EXPECT_FALSE(address.is_local());
