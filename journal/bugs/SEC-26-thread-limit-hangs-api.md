@@ -1,6 +1,6 @@
 # SEC-26: under a thread limit, one read hung the API
 
-**State.** Fixed. A regression from SEC-23.
+**State.** Fixed. A regression from SEC-23. The fix left SEC-28, which is fixed too.
 
 **Found by.** A model tester of operations.
 

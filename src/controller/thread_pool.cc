@@ -52,7 +52,20 @@ void ThreadPool::run_tasks() {
     task = nullptr;
     lock.lock();
     --task_count_;
+    if (!is_joining_ && threads_.size() > task_count_ + kMaxIdleThreadCount) {
+      const std::jthread previous_thread = remove_current_thread();
+      lock.unlock();
+      return;
+    }
   }
+}
+
+std::jthread ThreadPool::remove_current_thread() {
+  const auto thread =
+      std::ranges::find(threads_, std::this_thread::get_id(), &std::jthread::get_id);
+  std::jthread previous_thread = std::exchange(exited_thread_, std::move(*thread));
+  threads_.erase(thread);
+  return previous_thread;
 }
 
 std::function<void()> ThreadPool::take_task() {

@@ -15,6 +15,9 @@ namespace zinnia {
 // one thread, and adds one for a task that finds none idle. If that fails, the task waits.
 class ThreadPool {
  public:
+  // Further idle threads exit, because the process shares its thread limit with etcd.
+  static constexpr size_t kMaxIdleThreadCount = 2;
+
   explicit ThreadPool(size_t max_thread_count);
   ThreadPool(const ThreadPool&) = delete;
   ThreadPool& operator=(const ThreadPool&) = delete;
@@ -27,6 +30,8 @@ class ThreadPool {
  private:
   void run_tasks();
   std::function<void()> take_task();
+  // Moves the calling thread to `exited_thread_`, and returns the previous value.
+  std::jthread remove_current_thread();
 
   const size_t max_thread_count_;
   std::mutex mutex_;
@@ -39,6 +44,8 @@ class ThreadPool {
   bool is_joining_ = false;
   bool has_logged_failure_ = false;
   std::vector<std::jthread> threads_;
+  // Joined by the next thread that exits, or by the destructor.
+  std::jthread exited_thread_;
 };
 
 }  // namespace zinnia

@@ -4,7 +4,10 @@
 #include <pthread.h>
 
 #include <atomic>
+#include <condition_variable>
 #include <future>
+#include <latch>
+#include <mutex>
 #include <thread>
 
 #include "controller/http_server.h"
@@ -67,6 +70,33 @@ TEST(ThreadPoolsTest, RequestsAreServedWhileNoThreadCanStart) {
   httplib::Client client("127.0.0.1", server.get_port());
   client.set_read_timeout(60s);
   EXPECT_TRUE(client.Get("/query"));
+}
+
+TEST(ThreadPoolsTest, IdleThreadsExitAfterEachBurst) {
+  std::mutex mutex;
+  std::condition_variable condition;
+  size_t exit_count = 0;
+  size_t expected_exit_count = 0;
+  const auto count_exit = [&] {
+    const std::scoped_lock lock(mutex);
+    ++exit_count;
+    condition.notify_one();
+  };
+  std::latch first_burst(kHttpThreadCount);
+  std::latch second_burst(kHttpThreadCount);
+  ThreadPool pool(kHttpThreadCount);
+  for (std::latch* burst : {&first_burst, &second_burst}) {
+    for (size_t index = 0; index < kHttpThreadCount; ++index) {
+      pool.post_task("a", [&count_exit, burst] {
+        thread_local absl::Cleanup cleanup = count_exit;
+        burst->arrive_and_wait();
+      });
+    }
+    expected_exit_count += kHttpThreadCount - ThreadPool::kMaxIdleThreadCount;
+    std::unique_lock lock(mutex);
+    condition.wait_for(lock, 30s, [&] { return exit_count >= expected_exit_count; });
+    ASSERT_EQ(exit_count, expected_exit_count);
+  }
 }
 
 TEST(ThreadPoolsTest, ClientsAreServedInRoundRobinOrder) {
