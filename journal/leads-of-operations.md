@@ -19,3 +19,4 @@ Model testers noted these. A verdict without a bug's ID comes from the source.
 | A deleted switch stays in a slice's `unreachable_switches`. | OPS-48 |
 | Two slices that swapped addresses after the backup block each other's `apply`. | Not while their gateway runs. If it has restarted, the error names the other slice, and the swap needs a temporary address again, as any swap does. `SlicesThatSwappedSocketsAfterTheBackupAreApplied` runs both cases. |
 | The dashboard misplaces a gap in the events after a reload. | OPS-66 |
+| With 97% random loss from a gateway, no Prometheus alert fires. | It breaks no promise, and 7ed4113 has it too. The link still progresses (177 of 1,700 packets in 85 s), and no documented alert covers a slow link. Stalls of 2 s are reported as docs/architecture.md says: that run had 7 `LinkStalled` events, and 9 of 85 samples were `unavailable`. |

@@ -1,6 +1,6 @@
 # OPS-71: a gateway's link that delivered nothing raised no alert
 
-**State.** Fixed. A regression from OPS-59.
+**State.** Fixed. A regression from OPS-59. The fix caused OPS-75, which is fixed too.
 
 **Found by.** A model tester of operations.
 

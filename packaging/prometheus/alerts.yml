@@ -99,9 +99,14 @@ groups:
           summary: "Attachment {{ $labels.attachment }} of {{ $labels.slice }} is not ready."
       - alert: ZinniaAttachmentStalled
         # On a lossy path, an occasional packet interrupts the stall.
+        # An outdated controller counts only if the attachment exists, and is not ready elsewhere.
         expr: >-
           max by (slice, attachment) (max_over_time(zinnia_attachment_stalled[30s])
+          unless on (instance) zinnia:outdated_controller) == 1
+          or (max by (slice, attachment) (max_over_time(zinnia_attachment_stalled[30s])
           unless on (instance) zinnia:redundant_controller) == 1
+          and max by (slice, attachment)
+          (zinnia_attachment_ready unless on (instance) zinnia:outdated_controller) == 0)
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -112,6 +112,26 @@ tests:
             exp_annotations: {summary: The link from attachment lan of acme stalls.}
       - {alertname: ZinniaAttachmentStalled, eval_time: 4m, exp_alerts: *stalled}
 
+  - name: a stall in a minority partition alerts unless the attachment is deleted or ready elsewhere
+    interval: 15s
+    input_series:
+      - {series: 'zinnia_store_quorum{instance="c1"}', values: 1x15}
+      - {series: 'zinnia_store_quorum{instance="c2"}', values: 0x15}
+      - {series: 'zinnia_switch_connected{instance="c1",switch="gw1"}', values: 0x15}
+      - {series: 'zinnia_switch_connected{instance="c2",switch="gw1"}', values: 1x15}
+      - {series: 'zinnia_attachment_ready{instance="c1",slice="acme",attachment="lan"}', values: 0x15}
+      - {series: 'zinnia_attachment_ready{instance="c1",slice="moved",attachment="lan"}', values: 1x15}
+      - {series: 'zinnia_attachment_stalled{instance="c1",slice="acme",attachment="lan"}', values: 0x15}
+      - {series: 'zinnia_attachment_stalled{instance="c1",slice="moved",attachment="lan"}', values: 0x15}
+      - {series: 'zinnia_attachment_ready{instance="c2",slice="acme",attachment="lan"}', values: 1x15}
+      - {series: 'zinnia_attachment_ready{instance="c2",slice="moved",attachment="lan"}', values: 1x15}
+      - {series: 'zinnia_attachment_ready{instance="c2",slice="deleted",attachment="lan"}', values: 1x15}
+      - {series: 'zinnia_attachment_stalled{instance="c2",slice="acme",attachment="lan"}', values: 1x15}
+      - {series: 'zinnia_attachment_stalled{instance="c2",slice="moved",attachment="lan"}', values: 1x15}
+      - {series: 'zinnia_attachment_stalled{instance="c2",slice="deleted",attachment="lan"}', values: 1x15}
+    alert_rule_test:
+      - {alertname: ZinniaAttachmentStalled, eval_time: 3m, exp_alerts: *stalled}
+
   - name: a loss of state alerts for one hour
     interval: 1m
     input_series:
