@@ -14,6 +14,6 @@ floating address, the next hop answers no neighbor probe, or the machine's packe
 Undoing that part of GW-52 would have left every stopped bgpd without a takeover.
 
 **Cost.** Without a session and without ingress, an attachment sends up to eight pings and four neighbor probes per second. If the remote endpoint answers no ping
-and the next hop is intact, a stopped bgpd causes no takeover, as in 7ed4113. By inference, an endpoint that filters only the floating address's pings still causes the wrong takeover.
+and the next hop is intact, a stopped bgpd causes no takeover, as in 7ed4113. An endpoint that filtered only the floating address's pings still caused the wrong takeover (GW-69).
 
 **Test.** `namespaces.bgp_session_loss`. It replaces a test of GW-52 that kept the route and expected the takeover.

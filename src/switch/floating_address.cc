@@ -9,6 +9,7 @@
 #include <netlink/route/link.h>
 #include <netlink/route/link/inet.h>
 
+#include <bit>
 #include <fstream>
 
 #include "base/gateway_timeouts.h"
@@ -33,6 +34,11 @@ constexpr Duration kFlushTime = 100ms;
 constexpr Duration kUnderlayTimeout = kLocationCheckInterval + 500ms;
 // The kernel dates a neighbor's answer in clock ticks.
 constexpr Duration kProofTimeTolerance = 100ms;
+
+// Selects runs of 4 renewals with exponential backoff, which restarts when `renewal_index` wraps.
+bool is_echo_request_due(uint8_t renewal_index) {
+  return renewal_index - std::bit_floor(renewal_index) < 4;
+}
 
 bool attracts_traffic(PortMode mode) {
   return mode != PortMode::kStandby && mode != PortMode::kDraining;
@@ -229,6 +235,7 @@ FloatingAddress::FloatingAddress(const VxlanConfig& config, AttachmentContext& c
     : config_(config), context_(context), handlers_(handlers) {
   if (inherited != nullptr) {
     had_bgp_session_ = inherited->had_bgp_session();
+    had_echo_reply_ = inherited->had_echo_reply();
     status_ = absl::OkStatus();
     return;
   }
@@ -347,20 +354,26 @@ void FloatingAddress::poll_echo_probe() {
                         context_.get_probe_thread());
   }
   echo_probe_->poll_remote();
+  had_echo_reply_ |= has_echo_reply().value_or(false);
 }
 
 // During a graceful restart, the routers keep this gateway's route and may prefer it to a
-// successor's. The absence of ingress therefore justifies no takeover.
+// successor's. The absence of ingress therefore justifies no takeover. Nor does the absence of echo
+// replies if the address has never had one, because the remote endpoint may filter its requests.
 bool FloatingAddress::check_route_loss() {
   probe_bgp_session();
   const bool has_filtered_egress = std::exchange(has_filtered_egress_, false);
-  if (std::exchange(has_new_ingress_, false) || has_echo_reply().value_or(false) ||
-      !has_lost_bgp_session_) {
+  const bool may_lack_route = !std::exchange(has_new_ingress_, false) && has_lost_bgp_session_;
+  const bool needs_first_reply = mode_ == PortMode::kActive && had_bgp_session_ &&
+                                 !had_echo_reply_ &&
+                                 is_echo_request_due(unanswered_renewal_count_++);
+  if (has_echo_reply().value_or(false) || (!may_lack_route && !needs_first_reply)) {
     echo_probe_.reset();
     return false;
   }
   poll_echo_probe();
-  return !has_echo_reply().value_or(true) || is_next_hop_unreachable_ || has_filtered_egress;
+  const bool has_lost_replies = had_echo_reply_ && !has_echo_reply().value_or(true);
+  return may_lack_route && (has_lost_replies || is_next_hop_unreachable_ || has_filtered_egress);
 }
 
 void FloatingAddress::update_underlay_error(const Request& request, std::string_view error) {

@@ -41,6 +41,7 @@ class FloatingAddress {
   PortMode get_mode() const { return mode_; }
   bool is_settled() const { return applied_serial_ == request_serial_; }
   bool had_bgp_session() const { return had_bgp_session_; }
+  bool had_echo_reply() const { return had_echo_reply_; }
   // See PortState::path_proof_time.
   std::optional<Time> get_proof_time() const { return proof_time_; }
   // See PortState.
@@ -112,8 +113,11 @@ class FloatingAddress {
   // Until then, the remote endpoint may queue packets that are older than the port.
   Time queue_expiry_ = Time::min();
   Time flush_end_time_ = kNever;
-  // In a routed underlay, during a move or after the loss of the BGP session.
+  // In a routed underlay: until the first reply, during a move, and after the BGP session's loss.
   std::optional<EchoProbe> echo_probe_;
+  bool had_echo_reply_ = false;
+  // Modulo 256.
+  uint8_t unanswered_renewal_count_ = 0;
   Time announcement_end_{};
   Time expiry_ = Time::min();
   uint64_t request_serial_ = 0;

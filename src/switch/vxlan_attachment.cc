@@ -185,6 +185,7 @@ class VxlanAttachment final : public AttachmentPort {
       const Bytes output = sender_.get_unsent_records();
       saved.mutable_output()->assign(output.begin(), output.end());
       saved.set_had_bgp_session(floating_address_ && floating_address_->had_bgp_session());
+      saved.set_had_echo_reply(floating_address_ && floating_address_->had_echo_reply());
     }
   }
 

@@ -1,5 +1,6 @@
 """A gateway without its BGP session gives up a floating address only if packets are lost."""
 
+import re
 import socket
 import time
 
@@ -52,6 +53,53 @@ class SessionLossTest(floating_order_test.RoutedUnderlayBase):
         client.connect("/run/acme-wan-gw1")
         record = bytes.fromhex("00000040" "020000000001" "020000000002" "88b5") + bytes(50)
         lab.wait_until(lambda: client.sendall(record) or self.has_taken_over(), "takeover")
+
+
+class EchoFilterBase(floating_order_test.RoutedUnderlayBase):
+    def add_echo_filter(self):
+        self.tenant.run_command(
+            "nft", "add table ip filter; add chain ip filter input { type filter hook input "
+            f"priority 0; ip saddr {floating_order_test.FLOATING_ADDRESS} "
+            "icmp type echo-request drop; }")
+
+    def stop_bgp_session(self):
+        # A stall of gw1 on a loaded machine must not cause a takeover.
+        self.cluster.run_cli("cordon", "gw2")
+        # gw1 must have noticed its session.
+        time.sleep(OBSERVATION_TIME_S / 2)
+        self.processes["gw1-bgp"].kill()
+
+
+class PermanentEchoFilterTest(EchoFilterBase):
+    def create_slice(self, *arguments, **options):
+        self.add_echo_filter()
+        super().create_slice(*arguments, **options)
+
+    def test_an_address_that_never_had_an_echo_reply_reports_no_fault(self):
+        self.stop_bgp_session()
+        time.sleep(OBSERVATION_TIME_S)
+        self.assertNotIn("lost its BGP session", self.get_lan()["detail"])
+        self.assertEqual(self.get_lan()["gateway"], "gw1")
+
+
+class AnsweredAddressTest(EchoFilterBase):
+    def setUp(self):
+        super().setUp()
+        lab.wait_until(lambda: re.search(
+            r"IcmpOutEchoReps +[1-9]", self.tenant.run_command("nstat -asz")), "echo reply")
+
+    def test_a_standby_takes_over_an_address_that_has_never_moved(self):
+        self.stop_bgp_session()
+        self.set_route("gw2")
+        self.cluster.run_cli("uncordon", "gw2")
+        lab.wait_until(lambda: self.get_lan()["gateway"] == "gw2", "takeover")
+
+    def test_known_bug_gw_69_a_filter_added_after_an_echo_reply_counts_as_a_lost_route(self):
+        self.stop_bgp_session()
+        self.add_echo_filter()
+        time.sleep(OBSERVATION_TIME_S)
+        if "lost its BGP session" not in self.get_lan()["detail"]:
+            self.skipTest("GW-69 did not show: gw1 has reported no fault")
 
 
 if __name__ == "__main__":
