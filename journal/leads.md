@@ -27,3 +27,5 @@ From the source only:
 - `ArrivalTracker` may end an outage early when arrival times jump by over 250 ms, and a lost notice of arrivals is not repeated.
 - A router's full port or another vswitch's policer can drop the replies to health checks.
 - With `backups: 2`, a new vswitch keeps a backup that never got its placement until that switch reconnects.
+- The gateway's kernel counts the replies to its pings as checksum errors, so a firewall that checks them might drop them.
+- A rebuild's creator whose etcd keeps failing may block two healthy controllers.
