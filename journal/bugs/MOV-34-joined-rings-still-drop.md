@@ -15,3 +15,5 @@ needed several round trips to reach that flow's rate. Its neighbor's port carrie
 **Test.** `Router.JoinedRingsDropNothingWhileTheirLogsStart` fails without the fix.
 
 On real processes the result is inconclusive. At load averages of 100 to 170 on 32 cores, one run lost nothing, and five lost 3,406 to 101,385. ebb3eb9 lost 20,954 beside them.
+
+On an idle machine, the tester's script then lost no packet in five runs of 858a338, three of them with `--control`.

@@ -1,4 +1,4 @@
-# MOV-35: simulator seeds failed with routers and site diversity (traced)
+# MOV-35: simulator seeds failed with routers and site diversity (the first eight are traced; others are open)
 
 **Found by** `zinnia-simulator --routers --site-diversity --keep-going` at efbd308: 8 of the first 2,700 seeds, in 254,310 moves.
 
@@ -25,3 +25,17 @@ Each change of the protocol changes what a seed does, so these replay only on th
 | 85d7244 | `--standbys` 394 | Lost packets | [GW-66](GW-66-deposed-primary-grants-lease.md) |
 | ff7d44e | `--standbys --site-diversity` 251 | A stall, then `StateLost` and lost packets | Not traced. The seed has the saturated link and the crashes of MOV-9. |
 | ff7d44e | `--standbys --site-diversity` 129 and 160 | No convergence | The simulator keeps resetting each client's connection ten times a second, faster than remote backups confirm one. Both pass if that stops with the other faults. |
+
+## A million moves
+
+`--routers --site-diversity` seeds 1 to 10,000 of 858a338 made 1,011,647 moves, and 14 seeds failed. No test runs them.
+
+| Seeds | Violation | What is known |
+|---|---|---|
+| 1350, 1977, 2133, 5206, 8696 | Lost packets | A build that prints a router's skips showed one in each: MOV-25. |
+| 6167 | Lost packets | No such skip. Not traced. |
+| 4811 | `StateLost` | In a partition of 3 s, two controllers fenced a survivor every 0.5 s, and the third named it again. It crashed soon after the heal. The checker's count of faults was not verified. |
+| 6568 | A stall of 19 s | The same repeated fences, and a link of 20 Mbit/s |
+| 8898 | A stall, `StateLost` and lost packets | A link of 20 Mbit/s. Not traced. |
+| 1475, 3172, 7437, 7896 | A stall, or no convergence | A link of 20 Mbit/s. Not traced. |
+| 9693 | A stall of 2 s | No narrow link. Not traced. |
