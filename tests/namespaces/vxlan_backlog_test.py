@@ -53,8 +53,22 @@ class VxlanBacklogTest(NamespaceTest):
         # The echo request follows the datagrams through every queue.
         self.client.run_command(PING)
 
+    def disable_neighbor_discovery(self):
+        """Leaves the gateway as the only sender on the veth to the server.
+
+        The kernel sends its own packets from any CPU, which then also dequeues the gateway's.
+        A veth delivers on the CPU that dequeues, so two CPUs can swap adjacent datagrams.
+        """
+        device, subnet = f"veth{self.server.index}", f"172.16.{self.server.index}"
+        lab.run_command(["tee", f"/proc/sys/net/ipv6/conf/{device}/disable_ipv6"], "1")
+        local_mac = lab.run_command(["ip", "-brief", "link", "show", device]).split()[2]
+        remote_mac = self.server.run_command("ip -brief link show underlay").split()[2]
+        lab.run_command(f"ip neighbor replace {subnet}.2 dev {device} lladdr {remote_mac}".split())
+        self.server.run_command(f"ip neighbor replace {subnet}.1 dev underlay lladdr {local_mac}")
+
     def test_a_backlog_passes_a_short_qdisc_in_order(self):
         self.start_receiver("qdisc")
+        self.disable_neighbor_discovery()
         lab.run_command(f"tc qdisc add dev veth{self.server.index} root "
                         "tbf rate 20mbit burst 4k limit 20k".split())
         former_count = self.server.read_received_count()
