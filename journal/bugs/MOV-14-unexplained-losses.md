@@ -16,3 +16,8 @@ This is the cause of seeds 213 and 425. A build of c1467bb that withheld only th
 | `--standbys` seeds 167 and 273 | Both pass on 223c71d and on its parent e6cebc3, as do seeds 1 to 400 on that parent. The failing build was not found. The inferred cause remains the committed offset that a move's target inherits since 223c71d. |
 | One meter count in `SplitBrainTest` | Not replayed: it ran on real processes at a load average of 450. |
 | One of 2,060 vswitches unprotected | Not replayed: it ran on 64 machines. Three primaries changed per second then, so a repair in progress is a possible cause. |
+
+## No test is possible
+
+On d220e8f3, `--standbys` seeds 1 to 400 passed again, with 40,786 moves. An expected-failure test needs a case that fails, and no known build has one.
+The checks that reported the cases still run in CI: the simulator's `P2.early_overflow`, and the meter's in `SplitBrainTest`.

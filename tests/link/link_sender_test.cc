@@ -100,12 +100,16 @@ TEST_F(LinkSenderTest, QueueThatFillsDuringAStallPostponesMovesForTheStallTimeou
 
 class TransmittedEndTest : public LinkSenderTest {
  protected:
-  // Transmits 10 packets, of which the receiver acknowledges none.
-  void transmit_batch() {
+  void connect_peer() {
     proto::SliceKeys keys;
     keys.add_keys()->set_secret("secret");
     slice.cipher.update_keys(keys);
     slice.forwarding.update_location(0, {.view = {1, 1}, .address = Address{1}});
+  }
+
+  // Transmits 10 packets, of which the receiver acknowledges none.
+  void transmit_batch() {
+    connect_peer();
     queue_batches(1);
     sender.commit(1);
     sender.transmit(0s);
@@ -124,6 +128,54 @@ TEST_F(TransmittedEndTest, StopsBelowAHole) {
   queue->extend(4 * kPageSize);
   transmit_batch();
   EXPECT_EQ(sender.find_transmitted_end(), 0);
+}
+
+// A predecessor has transmitted the bytes below kRelayedEnd. They end with a hole, so the stream
+// cannot adopt them, and only the relay deadline can cause their retransmission.
+class RelayDeadlineTest : public TransmittedEndTest {
+ protected:
+  static constexpr uint64_t kRelayedEnd = 8 * kPageSize;
+
+  RelayDeadlineTest() {
+    connect_peer();
+    queue_batches(1);
+    queue->extend(kRelayedEnd);
+    sender.stage_cursor(2);
+    sender.commit(2);
+    sender.assume_in_flight(kRelayedEnd);
+    sender.transmit(0s);
+    relay_timeout = 2 * (slice.estimate_rtt(Address{1}) + kMinRetryInterval);
+  }
+
+  void acknowledge_bytes(uint64_t received_offset, Time now) {
+    sender.handle_ack({.link = {.from_view = {1, 1}}}, {{0, received_offset}}, now);
+  }
+
+  bool is_awaiting_relay(Time now) {
+    sender.transmit(now);
+    return sender.find_transmitted_end() == kRelayedEnd;
+  }
+
+  Duration relay_timeout{};
+};
+
+TEST_F(RelayDeadlineTest, StartsAtTheFirstAcknowledgementAndCausesARetransmission) {
+  EXPECT_TRUE(is_awaiting_relay(1s));
+  acknowledge_bytes(0, 1s);
+  const Time deadline = 1s + relay_timeout;
+  EXPECT_TRUE(is_awaiting_relay(deadline - 1ns));
+  EXPECT_EQ(sender.transmit(deadline - 1ns), deadline);
+  sender.transmit(deadline);
+  EXPECT_EQ(sender.find_transmitted_end(), 10'000);
+}
+
+TEST_F(RelayDeadlineTest, IsPostponedOnlyByProgress) {
+  acknowledge_bytes(0, 1s);
+  const Time progress_time = 1s + relay_timeout / 2;
+  acknowledge_bytes(1000, progress_time);
+  acknowledge_bytes(1000, 1s + relay_timeout);
+  EXPECT_TRUE(is_awaiting_relay(progress_time + relay_timeout - 1ns));
+  EXPECT_FALSE(is_awaiting_relay(progress_time + relay_timeout));
 }
 
 }  // namespace

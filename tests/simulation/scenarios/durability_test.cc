@@ -283,14 +283,21 @@ class AdjacentSuccessors : public ::testing::Test {
 // The backlog stays, so no input is freed meanwhile.
 TEST_F(AdjacentSuccessors, FirstRebuildWhatTheNextVSwitchLacks) {
   crash_primaries(3s);
-  const auto count_received_bytes = [&] {
-    const Replica* last = scenario.get_host(8).find_replica(scenario.get_vswitch_view(2).id());
-    const LinkReceiver& receiver = last->get_term()->get_primary().get_ports()[0]->get_receiver();
-    return receiver.get_cursor() + receiver.count_unread_bytes();
+  const auto get_ports = [&](SimulatedSwitch& host, int vswitch_index) -> const LinkPorts& {
+    const Replica* replica = host.find_replica(scenario.get_vswitch_view(vswitch_index).id());
+    return replica->get_term()->get_primary().get_ports();
   };
-  const uint64_t former_count = count_received_bytes();
+  const LinkReceiver& receiver = get_ports(scenario.get_host(8), 2)[0]->get_receiver();
+  const uint64_t received_end = receiver.get_cursor() + receiver.count_unread_bytes();
   scenario.run_for(600ms);
-  EXPECT_GT(count_received_bytes(), former_count);
+  const bool is_host_5_primary =
+      scenario.get_vswitch_view(1).primary() == scenario.get_host(5).name;
+  const LinkSender& sender =
+      get_ports(scenario.get_host(is_host_5_primary ? 5 : 6), 1)[1]->get_sender();
+  // The receiver's window is full, so only the sender's queue shows the rebuilt bytes.
+  ASSERT_GT(sender.get_cursor(), received_end);
+  EXPECT_FALSE(sender.get_queue().overlaps_hole({received_end, received_end + 1}));
+  EXPECT_GE(sender.find_transmitted_end(), received_end);
   scenario.expect_no_loss(3100ms);
 }
 
