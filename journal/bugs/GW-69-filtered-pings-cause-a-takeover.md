@@ -1,6 +1,6 @@
 # GW-69: filtered pings caused a takeover during a BGP graceful restart
 
-**State.** Fixed, unless the filter is added after the floating address has had a reply on that gateway. It was GW-60's remainder, and never released.
+**State.** Fixed, unless the filter is added after a reply, and the BGP session ends before ingress has revealed it. It was GW-60's remainder, and never released.
 
 **Found by** a model tester of the gateway fixes.
 
@@ -15,10 +15,13 @@ The script then lost no frame in five runs.
 **Cost.** Two pings after a port opens. Without a reply they go on with backoff, at most 48 in 64 s for each address. If the address has never had a reply and the next hop is intact,
 a stopped bgpd causes no takeover, as in 7ed4113.
 
-**Remainder.** A filter that is added later still looks like a withdrawn route. No fix was built. Letting the reply expire would need permanent pings, and a lifetime
-above BGP's hold time, because a route can vanish that long before the gateway's session ends.
+**A filter that is added later** also looked like a withdrawn route. From 10 s after the last reply, ingress now makes a gateway with a BGP session send up to eight pings in 2 s.
+If none is answered and more ingress follows, the route exists, so the address counts as one that never had a reply. That costs two pings in 10 s for each address with ingress.
 
-**Lead.** The test first waited for the gateway's `IcmpInEchoReps`, which stays 0: the kernel counts the replies as `IcmpInCsumErrors`, although the probe receives them.
-The inferred cause is that all their fields are zero. A firewall that checks ICMP checksums may drop them, which would look like an endpoint that answers no ping.
+**Remainder.** Without that ingress, or if the session ends within about 12 s of the filter, the gateway observes the same as after a withdrawal: no frame, and replies only to its own address.
+Letting the reply expire without ingress would prevent real takeovers, because a route can vanish a hold time before the gateway's session ends.
 
-**Tests.** `namespaces.bgp_session_loss`, with an expected failure for the remainder.
+**Invalid checksums.** The gateway's kernel counted the replies as `IcmpInCsumErrors`. All their fields were zero; with sequence number 1 it counts them as `IcmpInEchoReps`.
+The switch reads no ICMP counter, so nobody can mislead it through one. From the source, it accepts a reply with the right addresses on any interface of its network namespace, so also from a TAP device there. That was not tested.
+
+**Tests.** `namespaces.bgp_session_loss`, with an expected failure for the remainder. Without their fixes, its test of the checksum fails, and that of a later filter sees no ping.

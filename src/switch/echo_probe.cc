@@ -5,6 +5,9 @@
 namespace zinnia {
 namespace {
 
+// Linux gives an echo reply an invalid checksum if all its other fields are zero.
+constexpr uint16_t kSequenceNumber = 1;
+
 // Returns whether the socket had any message.
 bool discard_input(const FileDescriptor& socket) {
   bool has_input = false;
@@ -49,7 +52,9 @@ void EchoProbe::poll_remote() {
     return;
   }
   has_reply_ = discard_input(control_socket_) ? std::optional(false) : std::nullopt;
-  const icmphdr request{.type = ICMP_ECHO, .checksum = htons(0xffff - (ICMP_ECHO << 8))};
+  const icmphdr request{.type = ICMP_ECHO,
+                        .checksum = htons(0xffff - (ICMP_ECHO << 8) - kSequenceNumber),
+                        .un = {.echo = {.sequence = htons(kSequenceNumber)}}};
   // A rate limit that passes the second request has passed the first.
   if (send(socket_.get_value(), &request, sizeof(request), 0) > 0) {
     send(control_socket_.get_value(), &request, sizeof(request), 0);

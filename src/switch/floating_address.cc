@@ -34,6 +34,10 @@ constexpr Duration kFlushTime = 100ms;
 constexpr Duration kUnderlayTimeout = kLocationCheckInterval + 500ms;
 // The kernel dates a neighbor's answer in clock ticks.
 constexpr Duration kProofTimeTolerance = 100ms;
+// From this long after an echo reply, ingress starts a verification that replies still arrive.
+constexpr Duration kEchoVerificationInterval = 10s;
+// A verification sends at most this many requests, one per renewal.
+constexpr int kMaxVerificationRequestCount = 8;
 
 // Selects runs of 4 renewals with exponential backoff, which restarts when `renewal_index` wraps.
 bool is_echo_request_due(uint8_t renewal_index) {
@@ -354,20 +358,45 @@ void FloatingAddress::poll_echo_probe() {
                         context_.get_probe_thread());
   }
   echo_probe_->poll_remote();
-  had_echo_reply_ |= has_echo_reply().value_or(false);
+  if (has_echo_reply().value_or(false)) {
+    had_echo_reply_ = true;
+    verification_request_count_ = 0;
+    next_verification_time_ = read_clock() + kEchoVerificationInterval;
+  }
+}
+
+// Ingress after unanswered requests proves the route, so a filter drops them or their replies.
+bool FloatingAddress::advance_echo_verification(bool has_ingress) {
+  if (!had_echo_reply_ || !had_bgp_session_ || has_lost_bgp_session_ ||
+      mode_ != PortMode::kActive) {
+    verification_request_count_ = 0;
+    return false;
+  }
+  if (verification_request_count_ == kMaxVerificationRequestCount) {
+    had_echo_reply_ = !has_ingress;
+    unanswered_renewal_count_ = 0;
+    return false;
+  }
+  const bool needs_request =
+      verification_request_count_ > 0 || (has_ingress && read_clock() >= next_verification_time_);
+  verification_request_count_ += needs_request ? 1 : 0;
+  return needs_request;
 }
 
 // During a graceful restart, the routers keep this gateway's route and may prefer it to a
 // successor's. The absence of ingress therefore justifies no takeover. Nor does the absence of echo
-// replies if the address has never had one, because the remote endpoint may filter its requests.
+// replies unless `had_echo_reply_`, because the remote endpoint may filter its requests.
 bool FloatingAddress::check_route_loss() {
   probe_bgp_session();
   const bool has_filtered_egress = std::exchange(has_filtered_egress_, false);
-  const bool may_lack_route = !std::exchange(has_new_ingress_, false) && has_lost_bgp_session_;
+  const bool has_ingress = std::exchange(has_new_ingress_, false);
+  const bool may_lack_route = !has_ingress && has_lost_bgp_session_;
+  const bool is_verifying = advance_echo_verification(has_ingress);
   const bool needs_first_reply = mode_ == PortMode::kActive && had_bgp_session_ &&
                                  !had_echo_reply_ &&
                                  is_echo_request_due(unanswered_renewal_count_++);
-  if (has_echo_reply().value_or(false) || (!may_lack_route && !needs_first_reply)) {
+  if (has_echo_reply().value_or(false) ||
+      (!may_lack_route && !needs_first_reply && !is_verifying)) {
     echo_probe_.reset();
     return false;
   }

@@ -83,6 +83,8 @@ class FloatingAddress {
   // Updates `has_lost_bgp_session_` and `is_next_hop_unreachable_`.
   void probe_bgp_session();
   void poll_echo_probe();
+  // Clears `had_echo_reply_` if it detects a filter. Returns whether an echo request is due.
+  bool advance_echo_verification(bool has_ingress);
   // Returns whether the BGP session has ended and the underlay is known to drop the port's packets.
   bool check_route_loss();
   void update_underlay_error(const Request& request, std::string_view error);
@@ -113,9 +115,12 @@ class FloatingAddress {
   // Until then, the remote endpoint may queue packets that are older than the port.
   Time queue_expiry_ = Time::min();
   Time flush_end_time_ = kNever;
-  // In a routed underlay: until the first reply, during a move, and after the BGP session's loss.
+  // In a routed underlay: until the first reply, during a verification or a move, and after the BGP
+  // session's loss.
   std::optional<EchoProbe> echo_probe_;
   bool had_echo_reply_ = false;
+  int verification_request_count_ = 0;
+  Time next_verification_time_{};
   // Modulo 256.
   uint8_t unanswered_renewal_count_ = 0;
   Time announcement_end_{};

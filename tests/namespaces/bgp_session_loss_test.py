@@ -2,6 +2,7 @@
 
 import re
 import socket
+import sys
 import time
 
 import floating_order_test
@@ -10,6 +11,15 @@ from namespace_test_base import run_tests
 
 # More than twice the time after which a gateway reports a fault of its underlay.
 OBSERVATION_TIME_S = 4
+# Sends 20 frames per second for 2 minutes. The arguments are the destination and the VNI.
+INGRESS_SENDER = """
+import socket, sys, time
+header = bytes.fromhex(f"08000000{int(sys.argv[2]):06x}00" "020000000001" "020000000002" "88b5")
+sender = socket.socket(type=socket.SOCK_DGRAM)
+for _ in range(2400):
+    sender.sendto(header + bytes(50), (sys.argv[1], 4789))
+    time.sleep(0.05)
+"""
 
 
 class SessionLossTest(floating_order_test.RoutedUnderlayBase):
@@ -60,7 +70,7 @@ class EchoFilterBase(floating_order_test.RoutedUnderlayBase):
         self.tenant.run_command(
             "nft", "add table ip filter; add chain ip filter input { type filter hook input "
             f"priority 0; ip saddr {floating_order_test.FLOATING_ADDRESS} "
-            "icmp type echo-request drop; }")
+            "icmp type echo-request counter drop; }")
 
     def stop_bgp_session(self):
         # A stall of gw1 on a loaded machine must not cause a takeover.
@@ -94,7 +104,30 @@ class AnsweredAddressTest(EchoFilterBase):
         self.cluster.run_cli("uncordon", "gw2")
         lab.wait_until(lambda: self.get_lan()["gateway"] == "gw2", "takeover")
 
-    def test_known_bug_gw_69_a_filter_added_after_an_echo_reply_counts_as_a_lost_route(self):
+    def test_echo_replies_have_a_valid_checksum(self):
+        def read_counters():
+            return re.findall(r"Icmp(InEchoReps|InCsumErrors) +[1-9]",
+                              self.gateways["gw1"].run_command("nstat -asz"))
+
+        lab.wait_until(read_counters, "echo reply at gw1")
+        self.assertEqual(read_counters(), ["InEchoReps"])
+
+    def test_a_filter_that_ingress_has_followed_is_no_lost_route(self):
+        self.cluster.run_cli("cordon", "gw2")
+        self.add_echo_filter()
+        self.start_command("sender", [
+            *self.tenant.prefix, sys.executable, "-c", INGRESS_SENDER,
+            floating_order_test.FLOATING_ADDRESS, str(self.floating_port["vxlan"]["vni"])])
+        # A verification has 8 requests. Further ones show that gw1 awaits a first reply again.
+        lab.wait_until(lambda: re.search(
+            r"packets \d\d", self.tenant.run_command("nft list ruleset")), "10 filtered requests")
+        self.processes["sender"].kill()
+        self.processes["gw1-bgp"].kill()
+        time.sleep(OBSERVATION_TIME_S)
+        self.assertNotIn("lost its BGP session", self.get_lan()["detail"])
+        self.assertEqual(self.get_lan()["gateway"], "gw1")
+
+    def test_known_bug_gw_69_a_filter_added_after_the_last_ingress_counts_as_a_lost_route(self):
         self.stop_bgp_session()
         self.add_echo_filter()
         time.sleep(OBSERVATION_TIME_S)
