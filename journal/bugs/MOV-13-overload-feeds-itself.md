@@ -1,4 +1,4 @@
-# MOV-13: overload causes elections, which add load (fixed for links; not tried for CPUs)
+# MOV-13: overload causes elections, which add load (mostly fixed for links; open for CPUs)
 
 **Found by** the runs on [separate machines](../separate-machines.md): 8,939 changes of primary and 70 fences on 64 machines.
 
@@ -32,7 +32,7 @@ Only gateways count now. `LossyUplink.ReplacesEveryPrimaryOfARing` failed in 6 o
 The rule also kept a primary with 70% of loss while its gateway had 30%: one real run lost 12,366 of 25,666 packets. It now applies only if the primary's loss began within 2 s
 of an election or a transfer. Six reruns lost none. `LossyUplink.OfAGatewayDoesNotKeepALossierPrimary` fails with `keep_lossy_primary_without_transfer.mutation`. The table predates this condition.
 
-**Cost.** A primary whose own loss begins within those 2 s stays while its gateways are lossy too. Members also probe the neighbors while their primary is lossy.
+**Cost.** A primary whose own loss begins within those 2 s stays while its gateways are about as lossy; see below. Members also probe the neighbors while their primary is lossy.
 
 **Earlier attempt.** A change that soon followed another started a hold-down of 1 to 64 s, in which only an unreachable path moved the primary. The window limit of [MOV-24](MOV-24-routers-seed-95-stalls.md) removed most of the loss.
 Eight seeds with a queue of 5 ms had 43 changes instead of 352, and 68 without the window limit of MOV-24. A failure timeout that was 400 ms longer under overload gained nothing, and was removed.
@@ -46,4 +46,27 @@ Counting only the changes that loss causes was not built: repeated bursts of los
 **Tests.** `SaturatedLink.ChangesFewPrimaries` allows 12 changes in 10 s, and had 65 and 43 without the fix.
 `HeavyLoss.WithJitterMovesThePrimaryAfterPauses` fails with the hold-down.
 
-**Not reproduced on real processes.** Ten vswitches behind a proxy of 5 and 2 Mbit/s changed 10 and 13 times in 25 s, and 10 and 14 times with the fixes. They then delivered 7% and 18% fewer packets, in one run each. Saturated CPUs were not tried.
+**Not reproduced on real processes.** Ten vswitches behind a proxy of 5 and 2 Mbit/s changed 10 and 13 times in 25 s, and 10 and 14 times with the fixes. They then delivered 7% and 18% fewer packets, in one run each.
+
+## A lossier primary just after an election
+
+With 30% of loss at the gateways, a primary that began to lose 70% one second into its term stayed for all 10 s, in 8 of 8 seeds. The rule knew only whether a path was lossy.
+A member now compares the mean loss ratios. In the last column, two sites lose 35, 45 or 60% in one direction for 15 s, so an election gains nothing. Each case had eight simulated seeds.
+
+| A lossy gateway does not count if | The primary stays | Highest term with loss between sites |
+|---|---|---|
+| Never | 10 s | 9 |
+| The primary loses over 35% without a queue | 0.2 s | 648 |
+| The same, and the gateway does not | 0.2 s | 185 |
+| The same, and the gateway loses 25 percentage points less (chosen) | 0.4 s | 9 |
+
+Twelve runs of `SaturatedLink` were unchanged. It was not run on real processes. `LossAfterAnElection.ReplacesAMuchLossierPrimary` fails without the comparison, and
+`LossyUplink.OfThePrimarysSiteChangesFewPrimaries` with the second rule.
+
+**Open.** A smaller difference still keeps the primary: `LossAfterAnElection.KnownBugKeepsASlightlyLossierPrimary`. From the source, so does loss together with a delay that looks like a queue.
+
+## Saturated CPUs (open)
+
+Three simulated members that stalled in turn, 30 times for 25, 40 or 80 ms, changed their primary four times in each of twelve runs. The failure timeout already grows with measured stalls and CPU contention.
+Until a stall ends, its peers observe the same as after a crash, so a timeout that tolerates the first stall of 80 ms misses the 50 ms of a failover. No further fix was built.
+`KnownBug.SchedulingStallsCauseElections` is the expected failure, and also checks that no packet is lost.

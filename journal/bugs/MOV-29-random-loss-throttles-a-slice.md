@@ -47,10 +47,25 @@ The real sole backup now lost no packet in five runs. The cost is that senders b
 
 **Open.**
 
-- On a host with a load average near 140, two of five real runs with a primary that loses 15% lost packets: 3,254 and 81,427. ebb3eb9 lost 76,561 in one of four. By inference, delay without reordering still looks like a queue.
+- On a host with a load average near 140, two of five real runs with a primary that loses 15% lost packets: 3,254 and 81,427. ebb3eb9 lost 76,561 in one of four. Those runs predate the next section's fix, and were not repeated.
+  Simulated stalls of up to 80 ms with 15% of loss still cost 3,252 to 6,632 packets in each of 16 seeds, and none without the loss. `LossWithLongHostStalls.KnownBugCostsPackets` is the expected failure.
 - A sole backup that loses 80%, under a log of 3 MB/s, still costs up to about 1,000 simulated packets. At 60%, five of ten seeds lost 21 to 1,227.
   Not counting the log beyond a gap against its limit left three of 16, and was not kept. `LossyBackupOfABusySlice.KnownBugCostsPacketsAtAHigherRate` is the expected failure.
 
 **Tests.** `LossyPrimary.DropsNoPacket` loses 10,245 to 20,184 packets without the fix. `HeavyLoss.ReplacesTheOnlyBackup` fails without it.
 
 On real processes, at a load average near 100 on 32 cores, five of six runs with 5 or 15% of loss lost no packet, and one lost 2,123.
+
+## Loss on an overloaded machine (partly fixed)
+
+Stalls of a switch's thread vary the RTT without reordering, which looked like a queue, so the loss was not discounted. The RTT's variation is now no queue up to the longest stall that either switch has measured.
+Simulated packets lost in 8 s, with 15% of loss, as sums of eight seeds:
+
+| Longest stall | Before | After |
+|---|---|---|
+| 12 ms | 159,934 | 913 |
+| 16 ms | 143,881 | 12,143 |
+| 24 ms | 92,408 | 7,583 |
+
+Tolerating the variation on every path lost none at 16 ms, but would change paths without stalls too. As an upper bound of the cost, it made `SaturatedLink` drop 8% more, 5% fewer and 8% fewer datagrams
+with queues of 1.5, 5 and 20 ms, in eight seeds each. `LossWithHostStalls.DropsNoPacket` fails in three of its six seeds without the fix.

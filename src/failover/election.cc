@@ -7,6 +7,16 @@ using enum Vote::Kind;
 
 // A new primary that saturates its path to a member degrades it within this time.
 constexpr Duration kTransferLossWindow = 2s;
+// The measured loss ratios of two paths across one lossy link differ by less.
+constexpr double kMinLossRatioDifference = 0.25;
+
+// Whether the path to `primary` has loss that neither congestion nor the loss of the path to
+// `gateway` explains.
+bool is_primary_lossier(const PeerMonitor& monitor, Address primary, Address gateway) {
+  return monitor.get_random_loss_start(primary) != kNever &&
+         monitor.get_mean_loss_ratio(primary).value_or(0) >
+             monitor.get_mean_loss_ratio(gateway).value_or(1) + kMinLossRatioDifference;
+}
 
 }  // namespace
 
@@ -76,7 +86,11 @@ bool Election::are_most_gateways_degraded(const proto::Member& primary) const {
   int balance = 0;
   for (const Address gateway : gateways) {
     if (gateway != Address{primary.address()}) {
-      const PathState state = get_path_state(context_.slice, gateway);
+      PathState state = get_path_state(context_.slice, gateway);
+      if (state == PathState::kDegraded &&
+          is_primary_lossier(context_.slice.local.monitor, Address{primary.address()}, gateway)) {
+        state = PathState::kReachable;
+      }
       balance += state == PathState::kDegraded ? 1 : state == PathState::kReachable ? -1 : 0;
     }
   }

@@ -34,6 +34,7 @@ class InteractiveControl final : public CongestionControl {
   void handle_transmission(uint64_t byte_count, Time now) override;
   // Takes each acknowledgement's counts of all the path's datagrams. See LossMeter.
   void add_datagrams(int64_t total_count, int64_t lost_count, Time now);
+  void set_host_stall(Duration stall) { random_loss_.set_host_stall(stall); }
   uint64_t get_validated_window() const { return validated_window_; }
   bool is_window_reduced() const { return window_ < kWindowAfterOutage; }
   Bottleneck describe_bottleneck() const;

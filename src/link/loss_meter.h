@@ -31,6 +31,8 @@ class LossMeter {
     } else if (random_loss_score_ >= kLossyScore) {
       random_loss_start_ = std::min(random_loss_start_, now);
     }
+    lossy_interval_count_ = is_lossy_ ? std::min(lossy_interval_count_ + 1, kMeanIntervalCount) : 0;
+    mean_ratio_ += (ratio - mean_ratio_) / std::max(lossy_interval_count_, 1);
     interval_count_ = std::min(interval_count_ + 1, kMinIntervalCount);
     total_count_ = lost_count_ = 0;
     // After pauses, `rtt` can be seconds, and the verdict must not last for several of those.
@@ -40,6 +42,10 @@ class LossMeter {
   bool is_lossy() const { return is_lossy_; }
   // Since when the path has more loss than congestion could explain, or kNever.
   Time get_random_loss_start() const { return random_loss_start_; }
+  // The moving average of the loss ratio, once is_lossy() has held for kMeanIntervalCount samples.
+  std::optional<double> get_mean_ratio() const {
+    return lossy_interval_count_ == kMeanIntervalCount ? std::optional(mean_ratio_) : std::nullopt;
+  }
   // True while further samples may change is_lossy().
   bool needs_samples() const { return score_ > 0 || lost_count_ > 0; }
 
@@ -62,6 +68,7 @@ class LossMeter {
   static constexpr double kMaxLowLossRatio = kMaxLossRatio / 2;
   static constexpr double kMaxLowLossScore = 0.15;
   static constexpr int kMinIntervalCount = 4;
+  static constexpr int kMeanIntervalCount = 16;
 
   int64_t total_count_ = 0;
   int64_t lost_count_ = 0;
@@ -72,6 +79,8 @@ class LossMeter {
   // The sum of the excess over kMaxCongestionLossRatio, of the loss without a queue.
   double random_loss_score_ = 0;
   Time random_loss_start_ = kNever;
+  double mean_ratio_ = 0;
+  int lossy_interval_count_ = 0;
   int interval_count_ = 0;
   bool is_lossy_ = false;
 };

@@ -100,10 +100,16 @@ class Path {
 
   const RttEstimator& get_rtt() const { return rtt_; }
   MtuSearch& get_mtu_search() { return mtu_search_; }
+  // See RandomLossEstimator.
+  void set_host_stall(Duration stall) { interactive_control_.set_host_stall(stall); }
   bool is_degraded() const { return send_loss_.is_lossy() || receive_loss_.is_lossy(); }
   // See LossMeter.
   Time get_random_loss_start() const {
     return std::min(send_loss_.get_random_loss_start(), receive_loss_.get_random_loss_start());
+  }
+  // Of the lossier direction.
+  std::optional<double> get_mean_loss_ratio() const {
+    return std::max(send_loss_.get_mean_ratio(), receive_loss_.get_mean_ratio());
   }
   bool needs_loss_samples() const {
     return send_loss_.needs_samples() || receive_loss_.needs_samples();

@@ -141,6 +141,11 @@ Time PeerMonitor::get_random_loss_start(Address address) const {
   return peer != nullptr ? peer->status.random_loss_start : kNever;
 }
 
+std::optional<double> PeerMonitor::get_mean_loss_ratio(Address address) const {
+  const Peer* peer = find_peer(address);
+  return peer != nullptr ? peer->tunnel.path.get_mean_loss_ratio() : std::nullopt;
+}
+
 std::optional<Duration> PeerMonitor::get_rtt(Address address) const {
   const Peer* peer = find_peer(address);
   if (peer == nullptr || !peer->tunnel.path.get_rtt().has_sample()) {

@@ -31,8 +31,9 @@ constexpr int64_t kVerificationCount = 4096;
 }  // namespace
 
 bool RandomLossEstimator::is_undelayed(Time now) const {
-  // A queue varies the delay too, but reorders nothing.
-  const Duration jitter = now < jitter_end_ ? 4 * rtt_.get_variation() : Duration{};
+  // A queue varies the delay too, but reorders nothing and stalls no thread.
+  const Duration jitter =
+      std::min(4 * rtt_.get_variation(), now < jitter_end_ ? Duration::max() : host_stall_);
   return rtt_.get_latest() <=
          rtt_.get_minimum() + std::max({kMaxQueueingDelay, rtt_.get_minimum() / 8, jitter});
 }

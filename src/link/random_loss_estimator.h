@@ -21,6 +21,8 @@ class RandomLossEstimator {
   void handle_standing_queue(Time now);
   // See LossMeter.
   void add_datagrams(int64_t total_count, int64_t lost_count, Time now);
+  // `stall` is the longest recent stall of this switch's thread or the peer's. See StallMeter.
+  void set_host_stall(Duration stall) { host_stall_ = stall; }
   void cancel_probe() { probe_bytes_per_s_.reset(); }
 
   // The rate that the sender must not exceed, during a probe.
@@ -55,6 +57,7 @@ class RandomLossEstimator {
   Sample interval_;
   Time new_loss_end_ = Time::min();
   Time jitter_end_ = Time::min();
+  Duration host_stall_{};
 };
 
 }  // namespace zinnia

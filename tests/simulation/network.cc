@@ -13,11 +13,12 @@ absl::InlinedVector<Duration, 2> Network::transmit_datagram(const Process& from,
   const PathFaults& faults = get_faults(from, to);
   const Profile& profile = environment_.profile;
   Random& random = environment_.random;
+  const double loss_probability =
+      faults.loss_burst_count > 0 ? profile.burst_loss_probability : profile.loss_probability;
   if (faults.cut_count + faults.datagram_cut_count > 0 ||
       size >
           (faults.reduced_mtu_count > 0 ? profile.reduced_datagram_size : profile.datagram_size) ||
-      random.draw_boolean(faults.loss_burst_count > 0 ? profile.burst_loss_probability
-                                                      : profile.loss_probability)) {
+      random.draw_boolean(std::max(loss_probability, faults.min_loss_probability))) {
     return {};
   }
   const std::optional<Duration> queueing_delay = enqueue_datagram(from, to, size);

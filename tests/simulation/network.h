@@ -25,6 +25,8 @@ class Network {
     // These drop the datagrams above Profile::reduced_datagram_size.
     int reduced_mtu_count = 0;
     int control_delay_count = 0;
+    // Applies where it exceeds the profile's loss probability.
+    double min_loss_probability = 0;
   };
 
   Network(Environment& environment, size_t process_count)

@@ -23,5 +23,17 @@ TEST(KnownBug, LossOfTheNearBackupStallsTraffic) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay / 1ms, 2000) << "MOV-12", "MOV-12");
 }
 
+// As on saturated CPUs, the members stall in turn. None of them fails.
+TEST(KnownBug, SchedulingStallsCauseElections) {
+  Scenario scenario({.host_sites = {0, 0, 0}});
+  scenario.start_traffic(1ms);
+  for (size_t stall_index = 0; stall_index < 12; ++stall_index) {
+    scenario.start_fault(create_pause(scenario.get_host(stall_index % 3)), 80ms);
+    scenario.run_for(100ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scenario.get_vswitch_view().term(), 1) << "MOV-13", "MOV-13");
+  scenario.expect_no_loss(500ms);
+}
+
 }  // namespace
 }  // namespace zinnia::simulation

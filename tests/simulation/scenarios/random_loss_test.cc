@@ -35,6 +35,51 @@ INSTANTIATE_TEST_SUITE_P(Paths, LossyPrimary,
                          ::testing::Values(std::tuple{20, 3}, std::tuple{20, 19},
                                            std::tuple{50, 5}));
 
+// The primary and the output gateway stall together, as on one overloaded machine. That varies the
+// RTT and reorders nothing. The parameter is the seed.
+class LossWithHostStalls : public ::testing::TestWithParam<uint64_t> {
+ protected:
+  void run_loss(double loss_probability, Duration max_stall) {
+    scenario.environment.profile.burst_loss_probability = loss_probability;
+    scenario.start_traffic(200us, 1400);
+    run_stalls(max_stall, 2s);
+    start_loss(scenario, 0, 5s);
+    run_stalls(max_stall, 5s);
+    scenario.expect_no_violation();
+  }
+
+  void run_stalls(Duration max_stall, Duration duration) {
+    for (const Time end = scenario.environment.get_time() + duration;
+         scenario.environment.get_time() < end;) {
+      const Duration stall = scenario.environment.random.draw_duration(max_stall);
+      scenario.start_fault(create_pause(scenario.get_host(0)), stall);
+      scenario.start_fault(create_pause(scenario.get_gateway(1)), stall);
+      scenario.run_for(stall + 500us);
+    }
+  }
+
+  Scenario scenario{{.seed = GetParam(),
+                     .chain = {.bits_per_s = 100'000'000},
+                     .gateway_sites = {0, 1},
+                     .profile = {.wan_delay = 20ms, .jitter = 0us}}};
+};
+
+TEST_P(LossWithHostStalls, DropsNoPacket) {
+  run_loss(0.1, 12ms);
+  EXPECT_EQ(scenario.count_lost_packets(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LossWithHostStalls, ::testing::Range<uint64_t>(1, 7));
+
+using LossWithLongHostStalls = LossWithHostStalls;
+
+TEST_P(LossWithLongHostStalls, KnownBugCostsPackets) {
+  run_loss(0.15, 80ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scenario.count_lost_packets(), 0) << "MOV-29", "MOV-29");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LossWithLongHostStalls, ::testing::Values(1));
+
 TEST(HeavyLoss, MovesThePrimaryInEachOfSeveralBursts) {
   Scenario scenario({.host_sites = {0, 0, 0}, .profile = {.burst_loss_probability = 0.7}});
   scenario.start_traffic(2ms);
