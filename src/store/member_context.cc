@@ -265,14 +265,16 @@ void MemberContext::handle_verification_request(JsonCallback callback) {
   etcd_client_.post_request(kStatusPath, Json::object(), kRequestTimeout, std::move(handle_status));
 }
 
-absl::Status MemberContext::complete_directory() try {
+bool MemberContext::complete_directory() try {
   if (!incomplete_directory_.empty()) {
     storage_->mark_complete(incomplete_directory_, report_.cluster);
     incomplete_directory_.clear();
   }
-  return absl::OkStatus();
+  completion_status_ = absl::OkStatus();
+  return true;
 } catch (const std::runtime_error& error) {
-  return absl::UnavailableError(error.what());
+  completion_status_ = absl::UnavailableError(error.what());
+  return false;
 }
 
 void MemberContext::handle_request(const std::string& path, const Json& body,
@@ -296,10 +298,8 @@ void MemberContext::handle_request(const std::string& path, const Json& body,
   } else if (report_.phase != MemberPhase::kVoting ||
              get_unsigned(body, "cluster_id") != report_.cluster.id) {
     callback(absl::FailedPreconditionError(options_.name + " is not a voter of that cluster"));
-  } else if (const absl::Status status =
-                 operation == "promote" ? complete_directory() : absl::OkStatus();
-             !status.ok()) {
-    callback(status);
+  } else if (operation == "promote" && !complete_directory()) {
+    callback(completion_status_);
   } else {
     etcd_client_.post_request("/v3/cluster/member/" + operation, get_field(body, "body"),
                               kMembershipTimeout, std::move(callback));
@@ -308,6 +308,7 @@ void MemberContext::handle_request(const std::string& path, const Json& body,
 
 void MemberContext::load_best_log() {
   incomplete_directory_.clear();
+  completion_status_ = absl::OkStatus();
   best_log_ = storage_->find_best_log();
   report_.stored_log = best_log_.log;
   report_.was_opened = best_log_.was_opened;

@@ -93,6 +93,8 @@ class MemberContext {
   void set_incomplete_directory(std::filesystem::path directory) {
     incomplete_directory_ = std::move(directory);
   }
+  // The result of the last attempt to mark that directory.
+  const absl::Status& get_completion_status() const { return completion_status_; }
 
   // Reads the disk, and updates the report.
   void load_best_log();
@@ -113,7 +115,8 @@ class MemberContext {
   void update_tls_files();
   void handle_request(const std::string& path, const Json& body, JsonCallback callback);
   absl::StatusOr<Json> handle_tail_request(const Json& body) const;
-  absl::Status complete_directory();
+  // Sets `completion_status_`, and returns whether it is OK.
+  bool complete_directory();
   void handle_digest_request(const Json& body, JsonCallback callback);
   void handle_verification_request(JsonCallback callback);
 
@@ -129,6 +132,7 @@ class MemberContext {
   MemberStorage::BestLog best_log_;
   Snapshot export_;
   std::filesystem::path incomplete_directory_;
+  absl::Status completion_status_;
   // At the start of etcd.
   std::shared_ptr<const Trust> loaded_trust_;
   Timer tls_timer_{loop_};

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/clock.h"
 #include "store/connection.h"
 
 namespace zinnia::kv {
@@ -51,9 +52,24 @@ std::string format_initial_cluster(const std::vector<EtcdMember>& members,
   return fmt::format("--initial-cluster={}", fmt::join(items, ","));
 }
 
-absl::Status wait_until_promoted(MemberContext& context, const RunningMember& member) {
+// Returns the latest modification time below `directory`. Ignores errors, since etcd renames and
+// deletes files concurrently.
+std::filesystem::file_time_type read_modification_time(const std::filesystem::path& directory) {
+  auto latest_time = std::filesystem::file_time_type::min();
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    latest_time = std::max(latest_time, entry->last_write_time(error));
+  }
+  return latest_time;
+}
+
+absl::Status wait_until_promoted(MemberContext& context, const RunningMember& member,
+                                 JoinBackoff& backoff) {
   const MemberReport& report = context.get_report();
   bool is_complete = false;
+  auto modification_time = read_modification_time(member.directory);
+  Time progress_time = read_clock();
   while (!context.is_stopped() && member.process->is_running()) {
     const auto status = context.call_etcd(kStatusPath, Json::object());
     if (status.ok() && get_member_id(*status) != report.member_id) {
@@ -67,7 +83,8 @@ absl::Status wait_until_promoted(MemberContext& context, const RunningMember& me
     if (status.ok() && !get_flag(*status, "isLearner")) {
       return absl::OkStatus();
     }
-    std::vector<MemberReport> voters = context.poll_peers().peers;
+    const ClusterView view = context.poll_peers();
+    std::vector<MemberReport> voters = view.peers;
     std::erase_if(voters, [&](const MemberReport& peer) {
       return peer.phase != MemberPhase::kVoting || peer.cluster != report.cluster;
     });
@@ -81,6 +98,16 @@ absl::Status wait_until_promoted(MemberContext& context, const RunningMember& me
             .ok()) {
       return absl::OkStatus();
     }
+    if (const auto time = read_modification_time(member.directory); time != modification_time) {
+      modification_time = time;
+      progress_time = read_clock();
+    } else if (read_clock() > progress_time + backoff.stall_timeout && has_non_voting_peer(view)) {
+      backoff.stall_timeout *= 2;
+      backoff.retry_time = read_clock() + backoff.stall_timeout;
+      return absl::DeadlineExceededError(
+          fmt::format("the learner wrote nothing for {} s, so other members join first",
+                      (read_clock() - progress_time) / 1s));
+    }
     context.get_storage().limit_log_size();
     context.wait_for(kStartPollInterval);
   }
@@ -90,7 +117,7 @@ absl::Status wait_until_promoted(MemberContext& context, const RunningMember& me
 }  // namespace
 
 absl::StatusOr<RunningMember> join_cluster(MemberContext& context, const ClusterView& view,
-                                           const std::string& sponsor_name) {
+                                           const std::string& sponsor_name, JoinBackoff& backoff) {
   // A joining member copies the leader's database. A corrupted leader hands its role over.
   for (const MemberReport& peer : view.peers) {
     const absl::Status status =
@@ -122,7 +149,7 @@ absl::StatusOr<RunningMember> join_cluster(MemberContext& context, const Cluster
     return process.status();
   }
   RunningMember member{config.data_directory, *std::move(process)};
-  if (absl::Status status = wait_until_promoted(context, member); !status.ok()) {
+  if (absl::Status status = wait_until_promoted(context, member, backoff); !status.ok()) {
     return status;
   }
   return member;

@@ -91,6 +91,7 @@ class MemberLifecycle {
     backup_.reset();
     has_voted_ = true;
     retry_delay_ = kMinRetryDelay;
+    join_backoff_ = {};
     report_.needs_restart = false;
     report_.problems.clear();
     export_ = {};
@@ -124,12 +125,13 @@ class MemberLifecycle {
       if (decision.action == Action::kExport ||
           (!decision.source.is_empty() && read_clock() >= export_retry_time_)) {
         export_source(decision);
-      } else if (decision.action == Action::kWait) {
+      } else if (decision.action == Action::kWait ||
+                 (read_clock() < join_backoff_.retry_time && has_non_voting_peer(view))) {
         join_deadline = read_clock() + kDeferralTimeout;
       } else if (!has_prior_joiner(view) || read_clock() > join_deadline) {
         report_.phase = MemberPhase::kJoining;
         report_.cluster = decision.cluster;
-        return join_cluster(context_, view, decision.sponsor_name);
+        return join_cluster(context_, view, decision.sponsor_name, join_backoff_);
       }
     }
     return absl::CancelledError("the supervisor is stopping");
@@ -197,6 +199,7 @@ class MemberLifecycle {
     if (!is_creation_confirmed(view, context_.poll_peers())) {
       return absl::AbortedError("another member changed its state");
     }
+    ++report_.creation_count;
     report_.cluster = cluster;
     report_.cluster.id = read_unix_time() / 1us;
     if (backup_) {
@@ -241,12 +244,19 @@ class MemberLifecycle {
     auto stall_start = read_clock();
     auto quorum_time = stall_start;
     while (!context_.is_stopped() && member.process->is_running()) {
+      // A creator that cannot mark its directory would refuse every promotion.
+      if (!context_.get_completion_status().ok()) {
+        return context_.get_completion_status();
+      }
       context_.get_storage().limit_log_size();
       const auto read = context_.call_etcd(kRangePath, encode_generation_range());
       report_.has_quorum = read.ok();
       if (read.ok()) {
         const std::vector<Entry> entries = decode_entries(*read);
         const bool is_open = find_entry(entries, kGenerationKey) != nullptr || open_to_clients();
+        if (is_open) {
+          report_.creation_count = 0;
+        }
         if (needs_generation_copy(entries)) {
           std::ignore =
               context_.call_etcd(kTransactionPath, encode_generation_copy(entries.front()));
@@ -304,6 +314,7 @@ class MemberLifecycle {
   Snapshot& export_ = context_.get_export();
   Time export_retry_time_ = kNever;
   Duration retry_delay_ = kMinRetryDelay;
+  JoinBackoff join_backoff_;
   bool has_voted_ = false;
 };
 

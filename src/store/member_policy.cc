@@ -14,6 +14,9 @@ using Action = Decision::Action;
 constexpr Duration kMaxStallDuration = 10s;
 // A restarted member cannot join voters that do not trust its new certificate yet.
 constexpr Duration kMaxRestartDeferral = 30s;
+// After this many failures, another member creates the cluster. One failure is not enough, because
+// that member's etcd may be newer, and then refuses the first.
+constexpr int kCreationAttemptCount = 3;
 
 Decision decide_to_wait(std::string description) { return {Action::kWait, std::move(description)}; }
 
@@ -114,14 +117,34 @@ absl::StatusOr<std::string> select_exporter(const std::vector<MemberReport>& rep
   return oldest->export_summary.etcd_version[0] != 0 ? oldest->name : exporters.front().name;
 }
 
-// A member with an older etcd than `exporter_name` creates the cluster from that member's keys.
+// The member with the fewest rounds of failed creations is preferred as the creator. Returns zero
+// if any member's release ignores failures, because two members could then wait for each other.
+int count_failed_rounds(const std::vector<MemberReport>& reports, const MemberReport& report) {
+  return std::ranges::count(reports, kUnknownCreationCount, &MemberReport::creation_count) > 0
+             ? 0
+             : report.creation_count / kCreationAttemptCount;
+}
+
+// Selects the creator for a first boot, or for a restore if `backup_id` is not empty. At least one
+// of `reports` has that `backup_id`.
+const std::string& select_initial_creator(const std::vector<MemberReport>& reports,
+                                          const std::string& backup_id) {
+  const auto rank_report = [&](const MemberReport& report) {
+    return std::pair(report.backup_id != backup_id, count_failed_rounds(reports, report));
+  };
+  return std::ranges::min_element(reports, {}, rank_report)->name;
+}
+
+// A member with fewer failed rounds than `exporter_name`, or else with an older etcd, creates the
+// cluster from that member's keys.
 const std::string& select_creator(const std::vector<MemberReport>& reports,
                                   const std::string& exporter_name) {
   const MemberReport* creator = &*std::ranges::find(reports, exporter_name, &MemberReport::name);
+  const auto rank_report = [&](const MemberReport& report) {
+    return std::pair(count_failed_rounds(reports, report), report.export_summary.etcd_version);
+  };
   for (const MemberReport& report : reports) {
-    const ExportSummary& summary = report.export_summary;
-    if (summary.etcd_version[0] != 0 &&
-        summary.etcd_version < creator->export_summary.etcd_version) {
+    if (report.export_summary.etcd_version[0] != 0 && rank_report(report) < rank_report(*creator)) {
       creator = &report;
     }
   }
@@ -195,8 +218,9 @@ Decision decide_creation(const ClusterView& view, std::vector<MemberReport> repo
                                      fmt::join(missing_names, ", "))
                        : describe_force(missing_names, log.cluster.id + view.self.force_nonce));
   }
-  if (log.is_empty() && creator.name != view.self.name) {
-    return decide_to_wait(fmt::format("waiting for {} to create the store", creator.name));
+  if (const std::string& name = select_initial_creator(reports, creator.backup_id);
+      log.is_empty() && name != view.self.name) {
+    return decide_to_wait(fmt::format("waiting for {} to create the store", name));
   }
   ClusterIdentity cluster{
       .generation = log.cluster.generation +
@@ -274,11 +298,14 @@ bool can_restart_voter(const ClusterView& view, Duration wait_duration) {
   return list_unreachable_names(view).empty() && (is_next || wait_duration > kMaxRestartDeferral);
 }
 
+bool has_non_voting_peer(const ClusterView& view) {
+  return std::ranges::any_of(view.peers,
+                             [](const auto& peer) { return peer.phase != MemberPhase::kVoting; });
+}
+
 bool is_cluster_stalled(const ClusterView& view) {
   return list_unreachable_names(view).empty() &&
-         std::ranges::none_of(view.peers, &MemberReport::has_quorum) &&
-         std::ranges::any_of(view.peers,
-                             [](const auto& peer) { return peer.phase != MemberPhase::kVoting; });
+         std::ranges::none_of(view.peers, &MemberReport::has_quorum) && has_non_voting_peer(view);
 }
 
 bool should_stop_voter(const ClusterView& view, const std::vector<EtcdMember>& members,

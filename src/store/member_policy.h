@@ -52,6 +52,9 @@ bool should_stop_voter(const ClusterView& view, const std::vector<EtcdMember>& m
 // a time, in name order, and never while a member is unreachable.
 bool can_restart_voter(const ClusterView& view, Duration wait_duration);
 
+// True if a reachable peer has yet to join.
+bool has_non_voting_peer(const ClusterView& view);
+
 // True if all members answer, none has a quorum, and one of them needs a quorum to join.
 bool is_cluster_stalled(const ClusterView& view);
 

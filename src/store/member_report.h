@@ -58,6 +58,8 @@ enum class MemberPhase {
   kVoting,    // a voter of `cluster`
 };
 
+inline constexpr int kUnknownCreationCount = -1;
+
 struct MemberReport {
   std::string name;
   std::vector<std::string> member_names;  // sorted; must be equal on all members
@@ -85,6 +87,9 @@ struct MemberReport {
   bool was_opened = true;
   // The running member's last comparison met a wrong checksum.
   bool has_checksum_mismatch = false;
+  // The creations that the member has started since it last voted in an open cluster. For a waiting
+  // member, all have failed. kUnknownCreationCount if its release does not report them.
+  int creation_count = 0;
 };
 
 // Both decoders return nullopt for malformed input and for other format versions.

@@ -79,6 +79,54 @@ TEST(RebuildPolicyTest, OlderEtcdWithAnEmptyDiskCreatesTheCluster) {
   EXPECT_EQ(decision.source.cluster.id, 200);
 }
 
+// Returns the concatenated names of the members that decide to create the cluster.
+std::string list_creators(ClusterView view) {
+  std::string names;
+  for (size_t index = 0;; ++index) {
+    if (decide_start(view, kUnixTime).action == Decision::Action::kCreate) {
+      names += view.self.name;
+    }
+    if (index == view.peers.size()) {
+      return names;
+    }
+    std::swap(view.self, view.peers[index]);
+  }
+}
+
+TEST(RebuildPolicyTest, CreatorChangesAfterEveryThirdFailure) {
+  ClusterView view = make_exported_view({.generation = 2, .id = 200}, {});
+  view.self.export_summary.etcd_version = {3, 4};
+  view.peers.front().export_summary.etcd_version = {3, 5};
+  view.self.creation_count = 2;
+  EXPECT_EQ(list_creators(view), "a");
+  view.self.creation_count = 3;
+  EXPECT_EQ(list_creators(view), "b");
+  view.peers.front().creation_count = 3;
+  EXPECT_EQ(list_creators(view), "a");
+}
+
+TEST(RebuildPolicyTest, OnlyAHolderOfTheSameBackupReplacesAFailedCreator) {
+  ClusterView view{make_report("a", {}), {make_report("b", {}), make_report("c", {})}};
+  view.self.backup_id = "1.20";
+  view.self.creation_count = 3;
+  EXPECT_EQ(list_creators(view), "a");
+  view.peers.back().backup_id = "1.10";
+  EXPECT_EQ(list_creators(view), "a");
+  view.peers.back().backup_id = "1.20";
+  EXPECT_EQ(list_creators(view), "c");
+}
+
+TEST(RebuildPolicyTest, FailedCreatorRetriesIfAPeerReportsNoCreationCount) {
+  ClusterView view{make_report("a", {}), {make_report("b", {}), make_report("c", {})}};
+  view.self.creation_count = 3;
+  Json report = encode_report(view.peers.back());
+  view.peers.back() = decode_report(report).value_or(MemberReport());
+  EXPECT_EQ(list_creators(view), "b");
+  report.erase("creation_count");
+  view.peers.back() = decode_report(report).value_or(MemberReport());
+  EXPECT_EQ(list_creators(view), "a");
+}
+
 TEST(RebuildPolicyTest, ElectionAmongAMajorityAdvisesNoForcedRebuild) {
   const ClusterView view{make_report("a", {}, MemberPhase::kVoting),
                          {make_report("b", {}, MemberPhase::kVoting)}};
