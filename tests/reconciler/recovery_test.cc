@@ -113,6 +113,33 @@ TEST_F(RecoveryTest, PrimaryThatOnlyTheControllersReachIsNotTheSurvivor) {
   expect_recovery("s2");
 }
 
+// Two controller replicas predict s1 as the successor, but each fence names s2 again, because gw2
+// does not enforce it. The third has no reports of the gateways, and starts the repairs.
+TEST_F(RecoveryTest, FenceThatRetainsTheSurvivorIsNotRepeatedDuringItsHandoff) {
+  use_one_backup();
+  switches["s2"].appends_handoff = false;
+  lose_switch("s1");
+  ASSERT_TRUE(wait_for_phase(Placement::PHASE_ARMED));
+  const uint64_t first_fence_epoch = read_placement().fence_epoch();
+  resume_switch("s1");
+  cut_path("s1", "s2");
+  switches["gw2"].applies_forwarding = false;
+  for (const char* gateway : {"gw1", "gw2"}) {
+    switches[gateway].connections.erase(0);
+    for (const char* host : {"s2", "s3", "s4", "s5"}) {
+      cut_path(gateway, host);
+    }
+  }
+  run_for(1s);
+  const uint64_t fence_epoch = read_placement().fence_epoch();
+  ASSERT_GT(fence_epoch, first_fence_epoch);
+  run_for(2s);
+  EXPECT_EQ(read_placement().fence_epoch(), fence_epoch);
+  switches["s2"].appends_handoff = true;
+  run_for(10ms);
+  EXPECT_GT(read_placement().current().epoch(), fence_epoch);
+}
+
 TEST_F(RecoveryTest, LongestOfTwoFencedLogsIsTheSurvivor) {
   get_status("s3").set_log_position(500);
   lose_switch("s1");

@@ -49,6 +49,22 @@ bool is_survivor_observed_only_elsewhere(const VSwitchStep& vswitch,
            state.is_reachable_only_elsewhere(pending_members)));
 }
 
+// Whether the last fence failed to replace the survivor, whose repair is now armed and has working
+// paths. A further fence would probably end the same way, and each epoch logs the unsettled outputs
+// again, so that a follower behind a narrow link would never catch up.
+bool is_retained_survivor_handing_off(const VSwitchStep& vswitch) {
+  const Placement& placement = vswitch.placement;
+  const proto::Member& survivor = get_primary(placement.current());
+  return placement.phase() == Placement::PHASE_ARMED &&
+         vswitch.record.former_fence_epoch() > placement.current().epoch() &&
+         vswitch.record.last_failover().epoch() != placement.fence_epoch() &&
+         !has_primary_failed_copies(vswitch.record) &&
+         std::ranges::all_of(placement.pending().members(), [&](const proto::Member& member) {
+           return vswitch.state.is_responsive(member) &&
+                  !vswitch.state.is_path_broken(survivor, member);
+         });
+}
+
 // Whether the fence waits for a tentative copy. Until the fence, a member that returns restores the
 // majority at once and without a controller, whatever the others have committed meanwhile.
 bool awaits_tentative_copy(const VSwitchStep& vswitch, const RecoveryDecision& prediction) {
@@ -86,15 +102,44 @@ void withdraw_fence_if_useless(const VSwitchStep& vswitch) {
   }
 }
 
+// Whether `survivor` is named again and has not begun a handoff, without which no view can follow
+// its own. A new store generation may have forgotten later survivors.
+bool has_no_later_view(const VSwitchStep& vswitch, const proto::Member& survivor) {
+  const Placement& placement = vswitch.placement;
+  const proto::ReplicaStatus& status = vswitch.state.get_replica_status(placement, survivor);
+  return is_fenced(placement) && vswitch.record.has_superseded_set() &&
+         &survivor == &get_primary(placement.current()) &&
+         status.fence_epoch() == placement.fence_epoch() &&
+         status.log_epoch() == vswitch.record.former_fence_epoch() &&
+         (status.log_epoch() >> 32) == (placement.fence_epoch() >> 32) &&
+         status.undecided_epoch() <= status.log_epoch();
+}
+
+// Beyond kMaxDiscardedViewRanges, valid views count as discarded, which can cause StateLost. The
+// fences of one recovery therefore accumulate no empty or overlapping ranges.
 void record_discarded_views(const VSwitchStep& vswitch, const proto::Member& survivor) {
+  const Epoch fence_epoch = vswitch.edit_placement().fence_epoch();
   const proto::ReplicaStatus& status =
       vswitch.state.get_replica_status(vswitch.placement, survivor);
-  auto& ranges = *vswitch.edit_record().mutable_discarded_views();
-  proto::VSwitchRecord::DiscardedViews& range = *ranges.Add();
-  range.set_log_epoch(status.log_epoch());
   // A survivor that is named with its fence has every commit, but its report may be outdated.
-  range.set_log_term(is_fenced(vswitch.placement) ? status.log_term() : UINT32_MAX);
-  range.set_fence_epoch(vswitch.edit_placement().fence_epoch());
+  View kept_view{status.log_epoch(), is_fenced(vswitch.placement) ? status.log_term() : UINT32_MAX};
+  auto& ranges = *vswitch.edit_record().mutable_discarded_views();
+  if (has_no_later_view(vswitch, survivor)) {
+    kept_view = {fence_epoch, 0};
+  }
+  // Only the last range may be empty: the API reads the survivor's epoch from it.
+  if (!ranges.empty() && ranges.rbegin()->log_epoch() == ranges.rbegin()->fence_epoch()) {
+    ranges.RemoveLast();
+  }
+  while (!ranges.empty() && ranges.rbegin()->fence_epoch() > kept_view.first) {
+    kept_view =
+        std::min(kept_view, View{ranges.rbegin()->log_epoch(), ranges.rbegin()->log_term()});
+    ranges.RemoveLast();
+  }
+  proto::VSwitchRecord::DiscardedViews& range = *ranges.Add();
+  range.set_log_epoch(kept_view.first);
+  range.set_log_term(kept_view.second);
+  range.set_fence_epoch(fence_epoch);
   if (ranges.size() > kMaxDiscardedViewRanges) {
     ranges[0].set_fence_epoch(ranges[1].fence_epoch());
     ranges.DeleteSubrange(1, 1);
@@ -256,7 +301,8 @@ void fence_if_needed(const VSwitchStep& vswitch) {
       (prediction.survivor == nullptr || prediction.survivor->replica_id() != survivor_id) &&
       (survivor_id == 0 || state.is_gone(get_primary(placement.current())) ||
        (hears_any_gateway(vswitch.state, vswitch.record) &&
-        !is_survivor_observed_only_elsewhere(vswitch, prediction.survivor)));
+        !is_survivor_observed_only_elsewhere(vswitch, prediction.survivor) &&
+        !is_retained_survivor_handing_off(vswitch)));
   if (!vswitch.step.has_elapsed(
           track_condition(vswitch.timers.fence_needed_since, is_needed, vswitch.step.now),
           kMemberFailureTimeout)) {

@@ -1,5 +1,7 @@
 // Changes of the primary must work at every round trip up to kMaxUsableRtt.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace zinnia::simulation {
@@ -52,6 +54,26 @@ TEST_P(DistantBackups, TakeAHandoffWithoutAnElection) {
 INSTANTIATE_TEST_SUITE_P(RoundTrips, DistantBackups,
                          ::testing::Values(std::tuple{220, 1}, std::tuple{300, 2},
                                            std::tuple{380, 1}, std::tuple{380, 2}));
+
+// The backups first detect the primary's loss and then measure their own path, both in intervals of
+// four round trips.
+TEST(DistantBackupsKnownBug, ReplaceALossyPrimaryWithinTwoSeconds) {
+  Scenario scenario({.edit_spec = [](proto::SliceSpec& spec) { spec.set_site_diversity(true); },
+                     .host_sites = {0, 1, 2},
+                     .profile = {.wan_delay = 30ms, .burst_loss_probability = 0.5}});
+  scenario.start_traffic(2ms);
+  scenario.run_for(1s);
+  SimulatedSwitch& primary = scenario.get_host(0);
+  scenario.start_fault(create_path_fault(scenario.cluster, kLossBurst, {&primary},
+                                         scenario.cluster.list_other_processes(primary)),
+                       6s);
+  const Time start_time = scenario.environment.get_time();
+  ASSERT_TRUE(scenario.run_until(
+      [&] { return scenario.get_vswitch_view().primary() != primary.name; }, 6s));
+  const Duration delay = scenario.environment.get_time() - start_time;
+  scenario.expect_no_loss(6s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay / 1ms, 2000) << "MOV-45", "MOV-45");
+}
 
 }  // namespace
 }  // namespace zinnia::simulation

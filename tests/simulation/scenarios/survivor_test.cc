@@ -118,6 +118,27 @@ TEST(Survivor, MembersAlternateUntilOneGetsABackup) {
   scenario.expect_no_loss(15s);
 }
 
+// Each side of the partition has a gateway, a controller and a member of both vswitches, so the
+// controllers keep fencing the survivors. No survivor has released anything when a host crashes.
+TEST(Survivor, RepeatedFencesDiscardNoValidView) {
+  Scenario scenario({.chain = {.backup_count = 1, .vswitch_count = 2}});
+  scenario.request_move({0, 1}, 1);
+  ASSERT_TRUE(scenario.wait_for_move());
+  scenario.start_traffic(5ms);
+  scenario.run_for(1s);
+  scenario.crash_processes(scenario.list_hosts({2, 3, 4, 5}), 18s);
+  scenario.run_for(4s);
+  // The views that carry the last packets follow this first recovery.
+  scenario.start_fault(create_pause(scenario.get_host(0)), 1s);
+  scenario.run_for(3s);
+  scenario.isolate_processes(
+      {&scenario.get_gateway(0), &scenario.get_host(0), scenario.cluster.controllers[0].get()}, 8s);
+  scenario.run_for(7900ms);
+  scenario.crash_processes(scenario.list_hosts({0}), 200ms);
+  scenario.run_for(4s);
+  scenario.expect_no_loss(12s);
+}
+
 // The backups serve through the standby, which is the only witness of their term.
 TEST(Survivor, RemovalOfAnUnreachableStandbyRevivesNoDeposedPrimary) {
   Scenario scenario({.chain = {.gateway_indexes = {0, 0}, .mobility = Mobility::kStream}});
