@@ -33,6 +33,7 @@ struct PeerMonitor::Peer {
   Status status;
   std::vector<Task*> listeners;
   Time deadline = kNever;
+  Time receive_time = Time::min();
   Task task;
 };
 
@@ -85,6 +86,11 @@ PathState PeerMonitor::get_state(Address address, const Incarnation& incarnation
 bool PeerMonitor::is_silent(Address address) const {
   const Peer* peer = find_peer(address);
   return peer != nullptr && peer->prober.is_silent();
+}
+
+Time PeerMonitor::get_receive_time(Address address) const {
+  const Peer* peer = find_peer(address);
+  return peer == nullptr ? Time::min() : peer->receive_time;
 }
 
 bool PeerMonitor::may_be_congested(Address address) const {
@@ -166,6 +172,7 @@ std::vector<std::pair<Address, Duration>> PeerMonitor::list_rtts() const {
 
 void PeerMonitor::handle_datagram(Address sender, const DatagramSummary& datagram, Time now) {
   Peer& peer = *find_peer(sender);
+  peer.receive_time = now;
   peer.prober.handle_datagram(datagram, now);
   publish_state(peer);
 }

@@ -32,6 +32,8 @@ class PeerMonitor {
   PathState get_state(Address address, const Incarnation& incarnation) const;
   // Whether `address` is kUnreachable, and no datagram has arrived from it since that verdict.
   bool is_silent(Address address) const;
+  // When the latest datagram from `address` arrived, or Time::min().
+  Time get_receive_time(Address address) const;
 
   // Whether `address` has just become kUnreachable while its own probes arrive. A queue in front of
   // it then explains the verdict as well as a one-way cut does.

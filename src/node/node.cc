@@ -252,6 +252,10 @@ bool Node::is_peer_unreachable(Address address) const {
   return implementation_->get_monitor().get_suspects().contains(address);
 }
 
+Time Node::get_peer_receive_time(Address address) const {
+  return implementation_->get_monitor().get_receive_time(address);
+}
+
 SliceId Node::get_slice_id(EndpointId id) const {
   HostedSlice* slice = implementation_->get_endpoints().find_slice_of(id);
   return slice == nullptr ? 0 : slice->get_context().cipher.get_slice_id();

@@ -77,6 +77,8 @@ class Node {
 
   const ActivityMeter& get_activity() const;
   bool is_peer_unreachable(Address address) const;
+  // When the latest datagram from `address` arrived, or Time::min().
+  Time get_peer_receive_time(Address address) const;
   // Zero if the switch does not hold the endpoint.
   SliceId get_slice_id(EndpointId id) const;
   // See link/cpu_contention.h.

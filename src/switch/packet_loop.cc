@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/time_slice.h"
+#include "link/path_timeouts.h"
 #include "transport/event_loop.h"
 
 namespace zinnia {
@@ -35,6 +36,11 @@ constexpr Duration kHeavyIngressInterval = 300us;
 static_assert(BatchPolicy::kGroupCount < Poller::GroupSet().size());
 
 constexpr Duration kFaultLogInterval = 1s;
+// The send buffer usage from which an unreachable peer gets no datagram. Dead machines keep the
+// usage at kSuspectBufferShare, so a peer that was cut off only briefly needs a larger share.
+constexpr double kSuspectBufferShare = 0.5;
+constexpr double kRecentSuspectBufferShare = 0.75;
+constexpr Duration kMaxRecentSilence = 2 * kIdleProbeInterval;
 // Nothing acknowledges the notice of a stopping process.
 constexpr int kNoticeCopyCount = 8;
 
@@ -273,8 +279,12 @@ void PacketLoop::send_datagrams(Address destination, Bytes datagrams, size_t dat
     return;
   }
   // Datagrams to a dead machine occupy the send buffer for seconds, until its ARP entry fails.
-  if (node_.is_peer_unreachable(destination) && tunnel_.is_send_buffer_half_full()) {
-    return;
+  if (node_.is_peer_unreachable(destination)) {
+    const bool is_recent = node_.get_peer_receive_time(destination) > now_ - kMaxRecentSilence;
+    if (tunnel_.read_send_buffer_usage() >=
+        (is_recent ? kRecentSuspectBufferShare : kSuspectBufferShare)) {
+      return;
+    }
   }
   tunnel_.send_or_drop_datagrams(destination, datagrams, datagram_size);
 }

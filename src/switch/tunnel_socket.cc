@@ -272,8 +272,9 @@ uint64_t TunnelSocket::read_send_queue_size() const {
   return read_memory_counter(socket_, SK_MEMINFO_WMEM_ALLOC);
 }
 
-bool TunnelSocket::is_send_buffer_half_full() const {
-  return read_send_queue_size() >= read_memory_counter(socket_, SK_MEMINFO_SNDBUF) / 2;
+double TunnelSocket::read_send_buffer_usage() const {
+  return static_cast<double>(read_send_queue_size()) /
+         static_cast<double>(read_memory_counter(socket_, SK_MEMINFO_SNDBUF));
 }
 
 }  // namespace zinnia

@@ -83,7 +83,8 @@ class TunnelSocket {
   static constexpr size_t kMinDatagramOverhead = 64;
   // The same for the sent datagrams that have not left the machine.
   uint64_t read_send_queue_size() const;
-  bool is_send_buffer_half_full() const;
+  // That size as a fraction of the send buffer.
+  double read_send_buffer_usage() const;
 
  private:
   using Buffer = std::shared_ptr<ByteVector>;

@@ -10,6 +10,7 @@ import tenant_path_test
 from namespace_test_base import run_tests
 
 ETHERNET_HEADER = bytes.fromhex("020000000001" "020000000002" "88b5")
+RECORD = (60).to_bytes(4, "big") + ETHERNET_HEADER.ljust(60)
 SYS_PIDFD_GETFD = 438
 
 
@@ -57,7 +58,7 @@ class UnderlayFaultTest(tenant_path_test.TenantPathBase):
         self.set_carrier("gw1", "up")
         self.wait_until_ready("gw1")
 
-    def test_probes_of_a_dead_machine_leave_send_buffer_for_other_peers(self):
+    def disconnect_standby_with_small_send_buffers(self):
         for name in self.gateways:
             lab.Cluster.apply_slice(self.cluster, {
                 "name": name,
@@ -67,22 +68,40 @@ class UnderlayFaultTest(tenant_path_test.TenantPathBase):
                 "vswitches": [{"name": "edge", "functions": [{"meter": {}}]}],
                 "links": [{"from": "lan", "to": "edge.inside"},
                           {"from": "edge.outside", "to": "wan"}]})
-        source, sink = (self.enterContext(socket.socket(socket.AF_UNIX)) for _ in range(2))
+        self.source, sink = (self.enterContext(socket.socket(socket.AF_UNIX)) for _ in range(2))
         sink.settimeout(lab.TIMEOUT_S)
         sink.connect("/run/gw1-wan")
-        source.connect("/run/gw1-lan")
-        reader = self.enterContext(sink.makefile("rb"))
+        self.source.connect("/run/gw1-lan")
+        self.reader = self.enterContext(sink.makefile("rb"))
         for name in ("s1", "s2", "s3"):
             limit_send_buffers(self.processes[name].pid, 8192)
         self.assertEqual(lab.run_command(["ss", "-Huanm"]).count(",tb16384,"), 3)
         lab.run_command("sysctl net.ipv4.neigh.fabric.mcast_solicit=1000".split())
         self.standby.configure_network("address flush dev fabric")
+
+    def test_probes_of_a_dead_machine_leave_send_buffer_for_other_peers(self):
+        self.disconnect_standby_with_small_send_buffers()
         lab.run_command("ip neighbor flush dev fabric".split())
-        record = (60).to_bytes(4, "big") + ETHERNET_HEADER.ljust(60)
         for _ in range(60):
-            source.sendall(record)
-            self.assertEqual(reader.read(len(record)), record)
+            self.source.sendall(RECORD)
+            self.assertEqual(self.reader.read(len(RECORD)), RECORD)
             time.sleep(0.05)
+
+    def test_a_briefly_cut_peer_is_probed_while_a_dead_machine_fills_its_share(self):
+        self.disconnect_standby_with_small_send_buffers()
+        # Longer than kMaxRecentSilence.
+        time.sleep(5)
+        lab.run_command("ip neighbor flush dev fabric".split())
+        lab.wait_until(lambda: any(int(line.split()[2]) >= 8192 for line
+                                   in lab.run_command(["ss", "-Huan"]).splitlines()),
+                       "half-full send buffer")
+        address = f"172.30.0.{10 + self.gateways['gw1'].index}"
+        lab.run_command(f"ip route add blackhole {address}".split())
+        for _ in range(20):
+            self.source.sendall(RECORD)
+            time.sleep(0.05)
+        lab.run_command(f"ip route del blackhole {address}".split())
+        self.assertEqual(self.reader.read(20 * len(RECORD)), 20 * RECORD)
 
     def test_a_frame_above_the_underlays_mtu_is_neither_counted_nor_traced_as_sent(self):
         frames = [ETHERNET_HEADER.ljust(size) for size in (1465, 1464)]
