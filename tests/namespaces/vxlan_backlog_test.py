@@ -1,17 +1,22 @@
 """A VXLAN attachment's output waits for the queues of the gateway's machine."""
 
+import os
 import subprocess
 import sys
+import time
 
 import namespace_lab as lab
 from namespace_test_base import FIREWALL, NamespaceTest, run_tests
 
 DATAGRAM_COUNT = 1500
 MIN_WINDOW_SIZE = 96 * 1024
+# Switches report their counters once per second.
+REPORT_DELAY_S = 3
 # Prints the number in each datagram. Option 33 is SO_RCVBUFFORCE.
 RECEIVER = """
 import contextlib, socket
 receiver = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16 << 20)
 with contextlib.suppress(PermissionError):
     receiver.setsockopt(socket.SOL_SOCKET, 33, 16 << 20)
 receiver.bind(("192.0.2.11", 9000))
@@ -37,6 +42,15 @@ while time.monotonic() < deadline:
         sender.sendto(b"%1250d" % 0, (sys.argv[1], 9000))
     time.sleep(0.01)
 """
+# Sends datagrams of 1,400 bytes to the address in its first argument, without a pause, for as many
+# seconds as the second says.
+OVERSIZED_SENDER = """
+import socket, sys, time
+sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+deadline = time.monotonic() + int(sys.argv[2])
+while time.monotonic() < deadline:
+    sender.sendto(bytes(1400), (sys.argv[1], 9000))
+"""
 PING = f"ping -c 1 -w {lab.TIMEOUT_S // 2} -i 0.1 192.0.2.11"
 
 
@@ -58,6 +72,7 @@ class VxlanBacklogTest(NamespaceTest):
 
         The kernel sends its own packets from any CPU, which then also dequeues the gateway's.
         A veth delivers on the CPU that dequeues, so two CPUs can swap adjacent datagrams.
+        A concurrent enqueue also hides the qdisc's refusal of a datagram (GW-70).
         """
         device, subnet = f"veth{self.server.index}", f"172.16.{self.server.index}"
         lab.run_command(["tee", f"/proc/sys/net/ipv6/conf/{device}/disable_ipv6"], "1")
@@ -65,6 +80,17 @@ class VxlanBacklogTest(NamespaceTest):
         remote_mac = self.server.run_command("ip -brief link show underlay").split()[2]
         lab.run_command(f"ip neighbor replace {subnet}.2 dev {device} lladdr {remote_mac}".split())
         self.server.run_command(f"ip neighbor replace {subnet}.1 dev underlay lladdr {local_mac}")
+
+    def start_competitor(self, script):
+        competitor = subprocess.Popen(
+            [sys.executable, "-c", script, f"172.16.{self.server.index}.2", str(lab.TIMEOUT_S)])
+        self.addCleanup(competitor.wait)
+        self.addCleanup(competitor.kill)
+        return competitor
+
+    def read_refused_count(self, slice_name):
+        statistics = self.cluster.run_cli("describe", "slice", slice_name)["statistics"]
+        return int(statistics["drops"].get("attachment_down", 0))
 
     def test_a_backlog_passes_a_short_qdisc_in_order(self):
         self.start_receiver("qdisc")
@@ -82,12 +108,9 @@ class VxlanBacklogTest(NamespaceTest):
         self.start_receiver("standing")
         lab.run_command(f"tc qdisc add dev veth{self.server.index} root "
                         "tbf rate 20mbit burst 4k limit 8m".split())
-        command = [sys.executable, "-c", BULK_SENDER]
-        competitor = subprocess.Popen(
-            [*command, f"172.16.{self.server.index}.2", str(lab.TIMEOUT_S)])
-        self.addCleanup(competitor.wait)
-        self.addCleanup(competitor.kill)
-        self.start_process(self.client, "bulk", *command, "192.0.2.11", str(lab.TIMEOUT_S))
+        self.start_competitor(BULK_SENDER)
+        self.start_process(self.client, "bulk", sys.executable, "-c", BULK_SENDER, "192.0.2.11",
+                           str(lab.TIMEOUT_S))
         owner = f"pid={self.cluster.find_switch_pid('gw2')},"
 
         def read_send_queue_size():
@@ -98,15 +121,31 @@ class VxlanBacklogTest(NamespaceTest):
 
     def test_frames_that_the_device_always_refuses_are_counted_and_block_no_others(self):
         self.start_receiver("refused")
+        self.disable_neighbor_discovery()
         lab.run_command(f"tc qdisc add dev veth{self.server.index} root "
                         "tbf rate 20mbit burst 1k limit 20k".split())
         self.send_datagrams(50, 1300)
+        lab.wait_until(lambda: self.read_refused_count("refused") >= 50,
+                       "count of the refused frames")
 
-        def count_drops():
-            statistics = self.cluster.run_cli("describe", "slice", "refused")["statistics"]
-            return int(statistics["drops"].get("attachment_down", 0))
-
-        lab.wait_until(lambda: count_drops() >= 50, "count of the refused frames")
+    def test_known_bug_gw_70_a_concurrent_enqueue_hides_the_drop_of_a_frame(self):
+        other_cpus = os.sched_getaffinity(0) - set(self.host_cpus)
+        if not other_cpus:
+            self.skipTest("GW-70 needs two CPUs")
+        self.start_receiver("shared")
+        self.disable_neighbor_discovery()
+        # The competitor's datagrams exceed `burst`, so they take none of `limit` or `rate`.
+        lab.run_command(f"tc qdisc add dev veth{self.server.index} root "
+                        "tbf rate 20mbit burst 1300 limit 20k".split())
+        # The gateways have dropped frames before the hosts' devices existed.
+        time.sleep(REPORT_DELAY_S)
+        former_count = self.read_refused_count("shared")
+        os.sched_setaffinity(self.start_competitor(OVERSIZED_SENDER).pid, other_cpus)
+        self.send_datagrams(DATAGRAM_COUNT, 1000)
+        time.sleep(REPORT_DELAY_S)
+        drop_count = self.read_refused_count("shared") - former_count
+        if self.log_path.read_text().count("\n") + drop_count >= DATAGRAM_COUNT:
+            self.skipTest("GW-70 did not show: each datagram was received or counted")
 
 
 if __name__ == "__main__":
