@@ -22,3 +22,10 @@ No other test checks order behind a qdisc.
 **Cost.** None.
 
 **Test.** With the fix, the capture showed no ARP or IPv6 packet in 10 runs of over 7 s.
+
+**Review.** A model reviewer found the test as strict as before. It failed 3 of 3 runs with a `VxlanSender` that drops on `ENOBUFS`,
+and 3 of 3 with one that swaps a single pair of waiting frames. The file passed 100 of 100 runs on a shared machine.
+
+The reviewer added two precautions, for failures that were not seen. The receiver also sets `SO_RCVBUF`, because `SO_RCVBUFFORCE` needs real root.
+The test of refused frames also disables neighbor discovery, because GW-70 can hide a refusal. The file then passed 120 of 120 runs, 20 of them in a user namespace.
+That test's threshold of 50 includes about 8 drops from before its workload, as it did before.

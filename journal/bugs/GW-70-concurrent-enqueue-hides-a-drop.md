@@ -1,0 +1,31 @@
+# GW-70: a concurrent enqueue hides a qdisc's drop of a VXLAN frame (open)
+
+**Found by** a model developer who traced TST-12.
+
+**How it showed.** Behind a full 20 KB `tbf` that another CPU also sent through, 3 of 10 runs lost 1 of 22,500 frames, and counted no drop.
+
+**Cause.** In recent kernels, `__dev_xmit_skb` leaves a packet on a locked qdisc's `defer_list` if another CPU is about to enqueue, and returns success.
+`VxlanSender` then gets no `ENOBUFS`. This is from the published patch and these experiments; the kernel was not traced.
+The competitor's datagrams exceed the `burst`, so they take no room in the queue.
+
+| Competitor | Lost by the gateway, of 1,500 | Lost by a plain socket, of 5,000 |
+|---|---|---|
+| On the sender's CPU | 0, 0, 0 | 0, 0 |
+| On another CPU | 3, 4, 3 | 5, 1 |
+
+A frame that the qdisc always refuses is repeated until the race hides it: with that competitor, none of 50 was counted in two runs.
+
+**Tried.**
+
+- A build that limits its queued output to half of what the qdisc held at the last `ENOBUFS`. It lost nothing in three runs with that competitor,
+  but 2, 0 and 3 frames once another sender also filled the queue.
+- `SO_MEMINFO` around each send, on a plain socket. The drop counter stays zero. A send queue that has not grown missed one of 6 drops,
+  and marked 5% of the delivered datagrams, which a repetition would duplicate.
+- Transmit timestamps, on a plain socket. The missing ones equalled the losses in four runs, so they could count the drops. They come after later frames
+  have been queued, too late to repeat one in order. This was not built into the gateway: it needs the driver's support and an error-queue message
+  for each datagram, and an overflow of that queue would count delivered frames as dropped.
+
+By the same source, a lockless root qdisc (`pfifo_fast`) is not affected. That is untested.
+
+**Test.** `test_known_bug_gw_70_a_concurrent_enqueue_hides_the_drop_of_a_frame` in `namespaces.vxlan_backlog`.
+The bug showed in 81 of 120 runs, and the test skipped itself in the others.
