@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 constexpr char kDirectoryPrefix[] = "member-";
 constexpr char kIdentityFile[] = "cluster.json";
 constexpr char kUnverifiedFile[] = "unverified";
+constexpr char kMemberNamesFile[] = "replica-names";
 constexpr uintmax_t kMaxLogSize = 16 << 20;
 
 void sync_path(const fs::path& path) {
@@ -91,6 +92,19 @@ void MemberStorage::limit_log_size() const {
   }
 }
 
+absl::Status MemberStorage::set_member_names(const std::set<std::string>& names) {
+  member_names_ = fmt::to_string(fmt::join(names, ","));
+  std::string stored_names;
+  std::getline(std::ifstream(root_ / kMemberNamesFile), stored_names);
+  if (stored_names.empty() || stored_names == member_names_ || find_best_log().log.is_empty()) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "--cluster names {}, but {} names {}; to change the replicas, restore a backup into empty "
+      "data directories",
+      member_names_, (root_ / kMemberNamesFile).string(), stored_names));
+}
+
 MemberStorage::BestLog MemberStorage::find_best_log() const {
   const auto rank_log = [](const BestLog& candidate) {
     return std::tuple(candidate.log.cluster.generation, candidate.was_opened, candidate.log,
@@ -135,6 +149,7 @@ fs::path MemberStorage::create_member_directory() const {
 }
 
 void MemberStorage::mark_complete(const fs::path& directory, const ClusterIdentity& cluster) const {
+  replace_file(root_ / kMemberNamesFile, member_names_);
   std::ofstream(directory / kUnverifiedFile).close();
   sync_path(directory / kUnverifiedFile);
   replace_file(directory / kIdentityFile, encode_identity(cluster).dump());

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <set>
 
 #include "store/member_report.h"
 
@@ -38,6 +39,10 @@ class MemberStorage {
   std::filesystem::path get_crl_file() const { return root_ / "etcd.crl"; }
   std::filesystem::path get_key_pair_file() const { return root_ / "etcd.pem"; }
 
+  // Fails if the directory holds a store whose replicas have other names. mark_complete() records
+  // `names`.
+  absl::Status set_member_names(const std::set<std::string>& names);
+
   // Returns the highest log, or a corrupted one that may be the highest. Deletes directories that
   // were never marked complete.
   BestLog find_best_log() const;
@@ -50,6 +55,7 @@ class MemberStorage {
  private:
   std::filesystem::path root_;
   int descriptor_;
+  std::string member_names_;
 };
 
 }  // namespace zinnia::kv

@@ -71,6 +71,17 @@ absl::Status resolve_listen_addresses(SupervisorOptions& options) {
   return absl::OkStatus();
 }
 
+// A majority of another set of replicas would run a second store beside the first.
+absl::Status check_member_names(const SupervisorOptions& options, MemberStorage& storage) {
+  std::set<std::string> names;
+  std::ranges::transform(options.cluster, std::inserter(names, names.end()), &ClusterMember::name);
+  try {
+    return storage.set_member_names(names);
+  } catch (const std::exception& error) {
+    return absl::DataLossError(error.what());
+  }
+}
+
 absl::StatusOr<Snapshot> read_backup(const std::filesystem::path& file,
                                      const MemberStorage& storage) {
   const std::ifstream input(file, std::ios::binary);
@@ -109,6 +120,9 @@ absl::StatusOr<std::unique_ptr<Supervisor>> start_supervisor(const SupervisorOpt
   }
   SupervisorOptions resolved_options = options;
   if (absl::Status status = resolve_listen_addresses(resolved_options); !status.ok()) {
+    return status;
+  }
+  if (absl::Status status = check_member_names(options, **storage); !status.ok()) {
     return status;
   }
   std::optional<Snapshot> backup;

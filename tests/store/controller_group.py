@@ -55,10 +55,10 @@ class ControllerGroup(contextlib.ExitStack):
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         return f"127.0.0.1:{reservation.getsockname()[1]}"
 
-    def start_controller(self, name, options=("--insecure",), environment=None):
+    def start_controller(self, name, options=("--insecure",), environment=None, members=NAMES):
         cluster = ",".join(f"{other}={self.addresses[other, 'peer']}:"
                            f"{self.addresses[other, 'supervisor'].split(':')[1]}"
-                           for other in NAMES)
+                           for other in members)
         with open(self.directory / f"{name}.log", "wb") as log:
             self.processes[name] = start_child(
                 [PROGRAMS / "zinnia-controller", "--name", name, "--cluster", cluster,
