@@ -204,18 +204,23 @@ RangeSource HostedVSwitch::find_outputs(const RangeHeader& request, const LogPre
   if (prefix == LogPrefix{}) {
     wait_hop_count = term == nullptr ? 1 : term->get_primary().handle_neighbor_request(request);
   }
+  // The requester treats the bytes below the answer as missing, so the lowest offset is selected.
+  RangeSource selected_source;
+  uint64_t selected_begin = UINT64_MAX;
   for (const auto& replica : replicas_) {
     // A primary that asks for its predecessor's outputs may have that predecessor on its own
     // switch.
     if (prefix == LogPrefix{} || replica->get_term() == nullptr) {
       RangeSource source = replica->get_log().find_outputs(request.stream, prefix);
-      if (!source.find_range(request.range).is_empty()) {
-        source.wait_hop_count = wait_hop_count;
-        return source;
+      const ByteRange range = source.find_range(request.range);
+      if (!range.is_empty() && range.begin < selected_begin) {
+        selected_source = std::move(source);
+        selected_begin = range.begin;
       }
     }
   }
-  return {nullptr, 0, wait_hop_count};
+  selected_source.wait_hop_count = wait_hop_count;
+  return selected_source;
 }
 
 // Charges the slice for the packets that a replica processes and the log that it writes or applies.
