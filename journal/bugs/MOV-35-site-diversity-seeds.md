@@ -28,14 +28,14 @@ Each change of the protocol changes what a seed does, so these replay only on th
 
 ## A million moves
 
-`--routers --site-diversity` seeds 1 to 10,000 of 858a338 made 1,011,647 moves, and 14 seeds failed. No test runs them.
+`--routers --site-diversity` seeds 1 to 10,000 of 858a338 made 1,011,647 moves, and 14 seeds failed.
 
 | Seeds | Violation | What is known |
 |---|---|---|
-| 1350, 1977, 2133, 5206, 8696 | Lost packets | A build that prints a router's skips showed one in each: MOV-25. |
-| 6167 | Lost packets | No such skip. Not traced. |
-| 4811 | `StateLost` | In a partition of 3 s, two controllers fenced a survivor every 0.5 s, and the third named it again. It crashed soon after the heal. The checker's count of faults was not verified. |
-| 6568 | A stall of 19 s | The same repeated fences, and a link of 20 Mbit/s |
-| 8898 | A stall, `StateLost` and lost packets | A link of 20 Mbit/s. Not traced. |
-| 1475, 3172, 7437, 7896 | A stall, or no convergence | A link of 20 Mbit/s. Not traced. |
-| 9693 | A stall of 2 s | No narrow link. Not traced. |
+| 1350, 1977, 2133, 5206, 8696 | Lost packets | MOV-25, open. A router skipped after waiting 10 s for a gateway, with room in its queue. Some or all of the recipes did not qualify for a redelivery. The missing input was a gateway's own in 1977 and 8696, and passed through a vswitch in the others. |
+| 6167 | Lost packets | [MOV-47](MOV-47-retiring-replica-hides-outputs.md), fixed |
+| 4811 | `StateLost` | REP-26, fixed |
+| 6568 | A stall of 19 s | REP-27, fixed. The run then stalls for over 4 s in a repair over 20 Mbit/s: MOV-12, by inference. |
+| 8898 | A stall, `StateLost` and lost packets | MOV-9, open. A repair over 20 Mbit/s had not committed after 5.06 s, when the survivor crashed. |
+| 1475, 3172, 7437, 7896 | A stall, or no convergence | A link of 20 Mbit/s. Not traced, and no test runs them. |
+| 9693 | A stall of 2 s | MOV-45, open |
