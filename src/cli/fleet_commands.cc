@@ -55,14 +55,14 @@ void add_drain_command(CommandTable& commands) {
   add_operation_options(drain, *options);
 }
 
+template <typename Request>
 void add_optimization_command(CommandTable& commands, const std::string& name,
                               const std::string& description,
-                              proto::SiteScope* (proto::OperationRequest::*select_kind)()) {
+                              Request* (proto::OperationRequest::*select_kind)()) {
   const auto options = std::make_shared<OperationOptions>();
+  Request* request = (options->request.*select_kind)();
   CLI::App& command = add_operation_command(commands, name, description, options);
-  command
-      .add_option("--site", *(options->request.*select_kind)()->mutable_site(),
-                  "Only this site (default: all)")
+  command.add_option("--site", *request->mutable_site(), "Only this site (default: all)")
       ->type_name("SITE");
   add_operation_options(command, *options);
 }

@@ -67,6 +67,7 @@ const std::map<std::string_view, std::string_view>& get_omission_effects() {
       {"RecoverRequest.vswitch", "select every vswitch"},
       {"AcknowledgeRequest.vswitch", "select every vswitch"},
       {"SiteScope.site", "select every site"},
+      {"ConsolidateRequest.site", "select every site"},
       {"PlannerSettings.SiteRtt.rtt_ms", "remove the entry"},
       {"PlannerSettings.site_rtts", "keep the entries"},
       {"CaptureRequest.attachment", "select every attachment"},

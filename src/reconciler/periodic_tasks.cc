@@ -62,7 +62,11 @@ void start_daily_operations(Step& step, const proto::PlannerSettings& settings) 
       proto::OperationRequest request;
       request.set_idempotency_key(runs.empty() ? day_key
                                                : fmt::format("{}-{}", day_key, *time_of_day_s));
-      is_spread ? request.mutable_spread() : request.mutable_consolidate();
+      if (is_spread) {
+        request.mutable_spread();
+      } else {
+        request.mutable_consolidate();
+      }
       start_operation(step, request);
     }
   }
