@@ -31,9 +31,6 @@ class Function {
   // Forwards every packet that it does not drop or consume.
   virtual void process_batch(PacketBatch& batch) = 0;
 
-  // Precedes each sweep, whose expiry handlers receive only the expiry clock.
-  virtual void prepare_expiry(Time /*clock*/) {}
-
   // Runs with an empty batch once the clock reaches get_next_timer(), to originate packets.
   virtual void run_timer(PacketBatch& /*batch*/) {}
   virtual Time get_next_timer() const { return kNever; }

@@ -117,11 +117,13 @@ void Pipeline::recreate_functions(DropCounters& drops) {
 std::span<const Pipeline::Output> Pipeline::process_frames(uint32_t port,
                                                            std::span<const MutableBytes> frames,
                                                            const BatchTime& time) {
+  store_.set_times(time.clock, time.expiry_clock);
   return chain_->process_frames(port, frames, time);
 }
 
 std::optional<uint32_t> Pipeline::run_functions(uint32_t port, std::span<const MutableBytes> frames,
                                                 const BatchTime& time) {
+  store_.set_times(time.clock, time.expiry_clock);
   return chain_->run_functions(port, frames, time);
 }
 
@@ -141,10 +143,7 @@ std::span<const FrameEdit> Pipeline::get_reported_edits() const {
 }
 
 std::span<const Pipeline::Output> Pipeline::run_timers(const BatchTime& time) {
-  for (const Stage& stage : stages_) {
-    stage.function->prepare_expiry(time.clock);
-  }
-  store_.expire_entries(time.expiry_clock);
+  store_.expire_entries(time.clock, time.expiry_clock);
   return chain_->run_timers(time);
 }
 
@@ -154,6 +153,7 @@ Time Pipeline::get_next_timer(const BatchTime& time) const {
     // The expiry clock may stand still while input waits.
     const Duration lag = time.clock - time.expiry_clock;
     next = std::max(next, time.clock + std::min(lag, kExpiryPollInterval));
+    next = std::min(next, store_.get_next_expiry(time.expiry_clock));
   }
   for (const Stage& stage : stages_) {
     next = std::min(next, stage.function->get_next_timer());

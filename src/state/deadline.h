@@ -23,6 +23,16 @@ inline Time get_tick_time(Tick tick) {
   return tick == kNoDeadline ? kNever : Time(int64_t{tick} << kTickShift);
 }
 
+// The times by which the tables of a primary expire entries during one batch or step of the timers.
+struct ExpiryTimes {
+  Time clock{};
+  // No unread packet arrived before this. An entry whose deadline lies between it and `clock` is
+  // overdue: it stays for the packets that may refresh it, unless a limit needs its room.
+  Tick watermark = kNoDeadline;
+  // How many more steps may reclaim overdue entries.
+  int reclaim_step_count = 0;
+};
+
 // The deadlines that satisfy an idle timeout at one instant. An entry never expires early, and
 // expires at most 1/32 of the timeout plus two ticks late. In exchange, a busy entry is rewritten
 // only 32 times per timeout.

@@ -45,10 +45,12 @@ template <typename Visitor>
 }  // namespace
 
 RawTable::RawTable(PageAllocator& allocator, UndoLog& undo_log, std::vector<RawTable*>& used_tables,
-                   KeyHasher hasher, TableId id, size_t key_size, size_t entry_size)
+                   ExpiryTimes& times, KeyHasher hasher, TableId id, size_t key_size,
+                   size_t entry_size)
     : allocator_(allocator),
       undo_log_(undo_log),
       used_tables_(used_tables),
+      times_(times),
       hasher_(hasher),
       id_(id),
       key_size_(key_size),
@@ -107,6 +109,7 @@ inline uint8_t* RawTable::copy_slots(SlotSet set, uint8_t* output) const {
 }
 
 void RawTable::write_changes(bool may_write_refreshes, ByteVector& output) {
+  sweep_debt_ = std::min(sweep_debt_, kMaxCarriedStepCount * get_step_credit());
   if (may_write_refreshes) {
     // First, so that a write or a deletion of the same slot prevails.
     write_refreshes(output);
@@ -364,7 +367,20 @@ void RawTable::expire_slots(std::span<const SlotSet> sets, Tick now) {
   }
 }
 
-void RawTable::expire_entries(Time clock) {
+void RawTable::expire_entries() { run_sweep_step(times_.watermark); }
+
+bool RawTable::reclaim_entries() {
+  const Tick now = get_tick(times_.clock);
+  if (times_.reclaim_step_count == 0 || get_next_expiry(now) == kNever) {
+    return false;
+  }
+  --times_.reclaim_step_count;
+  run_sweep_step(now);
+  return true;
+}
+
+void RawTable::run_sweep_step(Tick now) {
+  const Time clock = times_.clock;
   if (sweep_cursor_ == kNoSlot) {
     sweep_debt_ = 0;
     sweep_cursor_ = 0;
@@ -376,7 +392,6 @@ void RawTable::expire_entries(Time clock) {
   next_step_ = clock + std::min(kSweepDuration / std::max(step_count_, previous_step_count_),
                                 kMaxStepInterval);
   SlotArray& slots = storage_->slots;
-  const Tick now = get_tick(clock);
   std::array<SlotSet, kMaxGroupsPerStep / kGroupReadCost> expired;
   size_t set_count = 0;
   size_t count = 0;
@@ -413,12 +428,15 @@ void RawTable::expire_entries(Time clock) {
   expire_slots(std::span(expired).first(set_count), now);
 }
 
-Time RawTable::get_next_expiry() const {
+Time RawTable::get_next_expiry(Tick watermark) const {
   if (get_entry_count() == 0) {
     return kNever;
   }
-  return sweep_cursor_ != kNoSlot ? next_step_
-                                  : std::max(next_sweep_, get_tick_time(earliest_deadline_));
+  if (sweep_cursor_ != kNoSlot) {
+    return is_sweep_behind() ? Time::min() : next_step_;
+  }
+  return earliest_deadline_ > watermark ? kNever
+                                        : std::max(next_sweep_, get_tick_time(earliest_deadline_));
 }
 
 void RawTable::set_base(const RawTable& base) {

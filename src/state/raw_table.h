@@ -38,7 +38,7 @@ class RawTable {
  public:
   // The table adds itself to `used_tables` when it first gets an entry.
   RawTable(PageAllocator& allocator, UndoLog& undo_log, std::vector<RawTable*>& used_tables,
-           KeyHasher hasher, TableId id, size_t key_size, size_t entry_size);
+           ExpiryTimes& times, KeyHasher hasher, TableId id, size_t key_size, size_t entry_size);
 
   TableId get_id() const { return id_; }
   size_t get_entry_size() const { return entry_size_; }
@@ -114,9 +114,14 @@ class RawTable {
     return kNoSlot;
   }
 
-  // Runs a bounded step of the sweep that deletes expired entries.
-  void expire_entries(Time clock);
-  Time get_next_expiry() const;
+  // Runs a bounded step of the sweep, which deletes the entries that have expired by the watermark.
+  // The clock paces the steps, so a jump of the watermark causes no burst.
+  void expire_entries();
+  // Returns the clock of the next step, or kNever if that needs a watermark above `watermark`.
+  Time get_next_expiry(Tick watermark) const;
+  // Runs a step that deletes overdue entries too. Returns false if there is none, or if the batch
+  // has used up its steps.
+  bool reclaim_entries();
   // True if the sweep needs another step at once, because a busy primary inserts more entries
   // between two calls than one step deletes.
   bool is_sweep_behind() const {
@@ -170,6 +175,8 @@ class RawTable {
   // of each second uneven.
   static constexpr size_t kInsertionDebt = 9;
   size_t get_step_credit() const { return 8 * get_step_size(); }
+  // A change set passes the debt of at most this many steps on to the next one.
+  static constexpr size_t kMaxCarriedStepCount = 2;
 
   uint32_t hash_entry(const uint8_t* entry) const { return hasher_.compute_hash(entry, key_size_); }
 
@@ -214,6 +221,7 @@ class RawTable {
   void write_refreshes(ByteVector& output);
   void apply_refreshes(const TableSection& section, size_t begin, size_t end, Source source);
   void apply_range(const TableSection& section, size_t begin, size_t end, Source source);
+  void run_sweep_step(Tick now);
   uint64_t find_expired_slots(Slot first_slot, Tick now);
   void expire_slots(std::span<const SlotSet> sets, Tick now);
 
@@ -222,6 +230,7 @@ class RawTable {
   PageAllocator& allocator_;
   UndoLog& undo_log_;
   std::vector<RawTable*>& used_tables_;
+  ExpiryTimes& times_;
   KeyHasher hasher_;
   TableId id_;
   uint32_t key_size_;

@@ -13,6 +13,8 @@ constexpr size_t kIndexBytesPerEntry = 16;
 
 // However much is due, packets are served between two steps.
 constexpr Duration kExpiryStepInterval = 50us;
+// For each batch. Twice as many as free an entry for each of its packets.
+constexpr int kMaxReclaimStepCount = 16;
 
 }  // namespace
 
@@ -27,8 +29,8 @@ StateStore::~StateStore() = default;
 RawTable& StateStore::open_table(TableId id, size_t key_size, size_t entry_size) {
   std::unique_ptr<RawTable>& table = tables_[id];
   if (table == nullptr) {
-    table = std::make_unique<RawTable>(allocator_, undo_log_, used_tables_, KeyHasher(hash_seed_),
-                                       id, key_size, entry_size);
+    table = std::make_unique<RawTable>(allocator_, undo_log_, used_tables_, times_,
+                                       KeyHasher(hash_seed_), id, key_size, entry_size);
     if (base_ != nullptr && base_->tables_.contains(id)) {
       table->set_base(*base_->tables_.at(id));
     }
@@ -193,23 +195,41 @@ void StateStore::finish_learning() {
   }
 }
 
-void StateStore::expire_entries(Time clock) {
+void StateStore::set_times(Time clock, Time watermark) {
+  times_ = {clock, get_tick(std::min(clock, watermark)), kMaxReclaimStepCount};
+}
+
+void StateStore::expire_entries(Time clock, Time watermark) {
+  set_times(clock, watermark);
   // An expiry handler may add to used_tables_.
   for (size_t index = 0; index < used_tables_.size(); ++index) {
     RawTable* table = used_tables_[index];
-    if (table->get_next_expiry() <= clock) {
+    if (table->get_next_expiry(times_.watermark) <= clock) {
       do {
-        table->expire_entries(clock);
+        table->expire_entries();
       } while (table->is_sweep_behind());
       next_expiry_step_ = clock + kExpiryStepInterval;
     }
   }
 }
 
-Time StateStore::get_next_expiry() const {
+bool StateStore::reclaim_flows(std::optional<uint64_t> function_id) {
+  bool has_run = false;
+  // An expiry handler may add to used_tables_.
+  for (size_t index = 0; index < used_tables_.size(); ++index) {
+    const TableId id = used_tables_[index]->get_id();
+    if (id.index < kFirstAuxiliaryTableIndex &&
+        id.function_id == function_id.value_or(id.function_id)) {
+      has_run |= used_tables_[index]->reclaim_entries();
+    }
+  }
+  return has_run;
+}
+
+Time StateStore::get_next_expiry(Time watermark) const {
   Time next = kNever;
   for (RawTable* table : used_tables_) {
-    next = std::min(next, table->get_next_expiry());
+    next = std::min(next, table->get_next_expiry(get_tick(watermark)));
   }
   return std::max(next, next_expiry_step_);
 }

@@ -89,11 +89,17 @@ class StateStore {
   std::optional<size_t> apply_snapshot(Bytes chunk);
   void finish_learning();
 
-  // Deletes entries whose deadline has passed: a bounded number, plus 9/8 for each insertion since
-  // the last call. Only a primary calls it.
-  void expire_entries(Time clock);
-  // The time at which expire_entries() next has work, or kNever.
-  Time get_next_expiry() const;
+  // Precedes each batch. See ExpiryTimes.
+  void set_times(Time clock, Time watermark);
+  const ExpiryTimes& get_times() const { return times_; }
+  // Calls set_times(), and deletes entries whose deadline both times have passed: a bounded number,
+  // plus 9/8 for each insertion since the last write_changes(). Only a primary calls it.
+  void expire_entries(Time clock, Time watermark = kNever);
+  // The clock at which expire_entries() next has work with `watermark`, or kNever.
+  Time get_next_expiry(Time watermark = kNever) const;
+  // Calls Table::reclaim_entries() for all tables but the auxiliary ones, of `function_id` or of
+  // every function. Returns false if no call did anything.
+  bool reclaim_flows(std::optional<uint64_t> function_id);
 
   size_t get_entry_count() const;
   // The entries of all tables but the auxiliary ones.
@@ -121,6 +127,7 @@ class StateStore {
   bool learning_ = false;
   bool has_refresh_sections_ = true;
   Time next_expiry_step_ = Time::min();
+  ExpiryTimes times_;
   UndoLog undo_log_;
   // Most tables of a vswitch never have an entry, and the work for each batch passes over those.
   std::vector<RawTable*> used_tables_;

@@ -136,6 +136,11 @@ class Table {
     table_.erase_slot(reference.slot, compute_hash(reference->key));
   }
 
+  // For a table at a limit: deletes a bounded number of entries whose deadline the clock has
+  // passed, although a waiting packet might refresh them. It invalidates references to such
+  // entries. Returns false if further calls in this batch will do nothing.
+  bool reclaim_entries() { return table_.reclaim_entries(); }
+
   // Calls `visit(entry)`, which must not change the table, for at most `max_count` entries from
   // `cursor` (0 at first) on. Returns the next cursor, or kNoSlot at the end.
   template <typename Visitor>

@@ -149,6 +149,34 @@ TEST_F(MergedInputTest, BacklogsShareTheRateOfNewFlows) {
   }
 }
 
+// The parameter is a configuration that has room for two flows, with an idle timeout of 3 s.
+class ReclaimTest : public ArrivalTimeTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(ReclaimTest, ALimitReclaimsOnlyOverdueEntries) {
+  ASSERT_EQ(vswitch.configure(GetParam()), absl::OkStatus());
+  uint16_t port = 0;
+  // Every packet has waited since the start.
+  const auto open_flow = [&] {
+    return count_drops(vswitch.clock, 1, {.source_port = ++port}) == 0;
+  };
+  ASSERT_TRUE(open_flow());
+  vswitch.clock = 5s;
+  EXPECT_TRUE(open_flow());
+  EXPECT_TRUE(open_flow());
+  EXPECT_FALSE(open_flow());
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Limits, ReclaimTest,
+    testing::Values("limits {flows: 2} functions {id: 1 meter {idle_timeout_s: 3}}",
+                    "limits {flows: 2} functions {id: 1 nat {pool: '203.0.113.1' "
+                    "timeouts {udp_s: 3}}}",
+                    "functions {id: 1 nat {pool: '203.0.113.1' ports: '2000-2001' "
+                    "timeouts {udp_s: 3 port_hold_s: 1}}}"),
+    [](const auto& parameter) {
+      return (std::array{"MeterFlows", "NatFlows", "NatPorts"})[parameter.index];
+    });
+
 // The parameter is true if the sweep finds the expired session, and false if a lookup does.
 class DelayedReleaseTest : public ArrivalTimeTest, public testing::WithParamInterface<bool> {};
 

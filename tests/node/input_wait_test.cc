@@ -98,6 +98,30 @@ TEST_F(PolicedFabricTest, TheNewFlowRateDropsNothingAfterAStall) {
   EXPECT_EQ(count_lost_packets(), 0);
 }
 
+// 20,000 flows start and expire in each second.
+TEST(ExpiryTest, NoTurnAfterAMoveDeletesManyEntries) {
+  TestFabric fabric;
+  fabric.set_config("functions {id: 3 meter {idle_timeout_s: 1}}");
+  fabric.publish_placement();
+  fabric.packets_per_interval = 4;
+  fabric.packet_interval = 200us;
+  fabric.run_for(2s);
+  ASSERT_TRUE(fabric.copy_state({4, 5, 6}));
+  fabric.arm_move();
+  ASSERT_TRUE(fabric.wait_for_primary({4}));
+  const auto count_entries = [&] {
+    return static_cast<int64_t>(fabric.get_statistics(4).entry_count());
+  };
+  int64_t max_decrease = 0;
+  for (int step = 0; step < 2500; ++step) {
+    const int64_t entry_count = count_entries();
+    fabric.run_for(200us);
+    max_decrease = std::max(max_decrease, entry_count - count_entries());
+  }
+  EXPECT_GT(max_decrease, 0);
+  EXPECT_LT(max_decrease, 1000);
+}
+
 // No backend answers, and 28 MB/s are sent to an egress that does not read.
 class HealthCheckWaitTest : public testing::Test {
  protected:

@@ -318,6 +318,26 @@ TEST(StateStoreTest, ExpiryKeepsUpWithManyInsertionsPerCall) {
   }
 }
 
+TEST(StateStoreTest, ReclaimingDeletesABoundedNumberOfOverdueEntries) {
+  constexpr uint64_t kEntryCount = 100'000;
+  SmallReplica replica;
+  for (uint64_t key = 0; key < kEntryCount; ++key) {
+    replica.put_value(key, 0, get_tick(key % 2 == 0 ? 5s : 20s));
+  }
+  replica.store.expire_entries(10s, 1s);
+  ASSERT_EQ(replica.store.get_entry_count(), kEntryCount);
+  for (int batch = 0; batch < 100; ++batch) {
+    const size_t entry_count = replica.store.get_entry_count();
+    replica.store.set_times(10s, 1s);
+    while (replica.table.reclaim_entries()) {
+    }
+    ASSERT_LE(entry_count - replica.store.get_entry_count(), 4096);
+  }
+  for (uint64_t key = 0; key < kEntryCount; ++key) {
+    ASSERT_EQ(replica.get_value(key).has_value(), key % 2 != 0);
+  }
+}
+
 TEST(StateStoreTest, SweepsDeleteExactlyTheExpiredEntriesAcrossPromotions) {
   std::array<SmallReplica, 2> replicas;
   std::map<uint64_t, Tick> deadlines;

@@ -28,6 +28,17 @@ proto::DropReason FlowLimiter::check_capacity(size_t flow_count) const {
   return proto::DROP_REASON_UNSPECIFIED;
 }
 
+proto::DropReason FlowLimiter::reserve_capacity(FlowCounter count_flows) {
+  proto::DropReason reason = check_capacity(count_flows());
+  // The memory limit is common to all functions.
+  while (reason != proto::DROP_REASON_UNSPECIFIED &&
+         store_.reclaim_flows(reason == proto::DROP_REASON_TABLE_FULL ? std::optional(function_id_)
+                                                                      : std::nullopt)) {
+    reason = check_capacity(count_flows());
+  }
+  return reason;
+}
+
 void FlowLimiter::refill_tokens(Time time) {
   if (refill_time_ != Time::min()) {
     history_.append_segment(time - refill_time_, time - new_flow_tokens_->get_full_time());
@@ -36,8 +47,8 @@ void FlowLimiter::refill_tokens(Time time) {
   new_flow_tokens_->refill_tokens(time);
 }
 
-proto::DropReason FlowLimiter::admit_flow(size_t flow_count, const BatchTime& time) {
-  if (const proto::DropReason reason = check_capacity(flow_count)) {
+proto::DropReason FlowLimiter::admit_flow(FlowCounter count_flows, const BatchTime& time) {
+  if (const proto::DropReason reason = reserve_capacity(count_flows)) {
     return reason;
   }
   if (new_flow_tokens_) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 
 #include "base/token_bucket.h"
@@ -10,28 +12,34 @@
 
 namespace zinnia {
 
-// Enforces a slice's limits on the entries that one function creates. A refusal evicts nothing.
+// Enforces a slice's limits on the entries that one function creates. At a limit, it deletes only
+// entries whose idle timeout has passed. See Table::reclaim_entries().
 class FlowLimiter {
  public:
-  explicit FlowLimiter(const StateStore& store) : store_(store) {}
+  // Returns the number of the function's flows.
+  using FlowCounter = absl::FunctionRef<size_t()>;
+
+  FlowLimiter(StateStore& store, uint64_t function_id) : store_(store), function_id_(function_id) {}
 
   // A limit of zero sets none.
   void set_limits(const proto::SliceLimits& limits);
 
-  // Call once before creating a flow in a function that has `flow_count` flows. Returns
-  // DROP_REASON_UNSPECIFIED if the flow is admitted, and otherwise the limit that refuses it.
-  proto::DropReason admit_flow(size_t flow_count, const BatchTime& time);
+  // Call once before creating a flow. Returns DROP_REASON_UNSPECIFIED if the flow is admitted, and
+  // otherwise the limit that refuses it.
+  proto::DropReason admit_flow(FlowCounter count_flows, const BatchTime& time);
   // The same, except that the rate applies only to the tenant's packets, and not to health checks.
-  proto::DropReason admit_flow(size_t flow_count, const PacketBatch& batch) {
-    return batch.is_from_timer() ? check_capacity(flow_count)
-                                 : admit_flow(flow_count, batch.get_time());
+  proto::DropReason admit_flow(FlowCounter count_flows, const PacketBatch& batch) {
+    return batch.is_from_timer() ? reserve_capacity(count_flows)
+                                 : admit_flow(count_flows, batch.get_time());
   }
 
  private:
   proto::DropReason check_capacity(size_t flow_count) const;
+  proto::DropReason reserve_capacity(FlowCounter count_flows);
   void refill_tokens(Time time);
 
-  const StateStore& store_;
+  StateStore& store_;
+  uint64_t function_id_;
   proto::SliceLimits limits_;
   // Not replicated: a new primary starts with a full burst.
   std::optional<TokenBucket> new_flow_tokens_;

@@ -35,8 +35,8 @@ class FlowTable {
     Slot get_slot() const { return entry_.slot; }
     Tick get_deadline() const { return entry_->deadline; }
 
-    // Creates or updates the entry. Returns false, and evicts nothing, if a limit refuses a new
-    // entry; FlowTable::get_refusal_reason() then names the limit.
+    // Creates or updates the entry. Returns false if a limit refuses a new entry;
+    // FlowTable::get_refusal_reason() then names the limit.
     bool write_entry(const Value& value, Tick deadline) {
       if (has_entry()) {
         get_table().update_entry(entry_, value, deadline);
@@ -64,7 +64,7 @@ class FlowTable {
   FlowTable(StateStore& store, TableId first_table)
       : ipv4_table_(store, first_table),
         ipv6_table_(store, {first_table.function_id, static_cast<uint8_t>(first_table.index + 1)}),
-        limiter_(store) {}
+        limiter_(store, first_table.function_id) {}
 
   FlowLimiter& get_limiter() { return limiter_; }
   // The function's flows in other tables, which count against the same limit.
@@ -112,7 +112,7 @@ class FlowTable {
  private:
   bool admit_flow() {
     const proto::DropReason reason =
-        limiter_.admit_flow(get_flow_count() + other_flow_count_, *batch_);
+        limiter_.admit_flow([&] { return get_flow_count() + other_flow_count_; }, *batch_);
     const bool is_admitted = reason == proto::DROP_REASON_UNSPECIFIED;
     // The insertion of an admitted flow fails only at the table's own maximum size.
     refusal_reason_ = is_admitted ? proto::DROP_REASON_TABLE_FULL : reason;

@@ -84,8 +84,8 @@ auto BalancedFlows<kAddressSize>::open_direct_flow(PacketBatch& batch, Packet& p
 template <size_t kAddressSize>
 proto::DropReason BalancedFlows<kAddressSize>::insert_flow(const PacketView& view, const Key& key,
                                                            Value value, const PacketBatch& batch) {
-  if (const proto::DropReason reason =
-          context_.limiter.admit_flow(get_flow_count() + other_flow_count_, batch)) {
+  if (const proto::DropReason reason = context_.limiter.admit_flow(
+          [&] { return get_flow_count() + other_flow_count_; }, batch)) {
     return reason;
   }
   value.connection = key.get_protocol() == kProtocolTcp

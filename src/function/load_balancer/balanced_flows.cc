@@ -107,11 +107,27 @@ void BalancedFlows<kAddressSize>::prefetch_partners(const Lookups& lookups, Pack
 template <size_t kAddressSize>
 void BalancedFlows<kAddressSize>::process_packet(PacketBatch& batch, Packet& packet, const Key& key,
                                                  Reference entry) {
+  if (entry && erase_if_orphaned(entry)) {
+    entry = {};
+  }
   if (const Reference selected = select_connection(packet.view, key, entry)) {
     process_known_packet(batch, packet, selected);
   } else {
     process_unknown_packet(batch, packet, key);
   }
+}
+
+template <size_t kAddressSize>
+bool BalancedFlows<kAddressSize>::erase_if_orphaned(Reference entry) {
+  if (entry->deadline > context_.now) {
+    return false;
+  }
+  const Reference partner = table_.find_stored_entry(entry->value.get_partner());
+  if (partner && partner->value.get_partner() == entry->key) {
+    return false;
+  }
+  table_.erase_entry(entry);
+  return true;
 }
 
 template <size_t kAddressSize>

@@ -25,7 +25,7 @@ struct BalancerContext {
         identifications(store, {function_id, kFirstAuxiliaryTableIndex + 3}),
         mac_addresses(store, {function_id, kFirstAuxiliaryTableIndex + 3}),
         tcp_tracker(store, function_id),
-        limiter(store) {}
+        limiter(store, function_id) {}
 
   void set_clock(const BatchTime& time) {
     now = get_tick(time.clock);
@@ -165,6 +165,8 @@ class BalancedFlows {
   // The slow path. `entry` is the result of a lookup of `key`.
   [[gnu::noinline]] void process_packet(PacketBatch& batch, Packet& packet, const Key& key,
                                         Reference entry);
+  // Erases `entry` if it is overdue and its partner has been reclaimed or replaced.
+  bool erase_if_orphaned(Reference entry);
   void process_known_packet(PacketBatch& batch, Packet& packet, Reference entry);
   void process_unknown_packet(PacketBatch& batch, Packet& packet, const Key& key);
   // True if `view`, a packet of the flow with `value`, starts a new flow in its place.

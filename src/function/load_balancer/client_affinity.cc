@@ -44,10 +44,13 @@ void ClientAffinity::record_backend(const ServiceSettings& service, Bytes client
   }
   const Key key = make_key(service, client);
   const auto entry = backend_ids_.find_stored_entry(key);
-  if (entry || max_client_count_ == 0 || backend_ids_.get_entry_count() < max_client_count_) {
-    backend_ids_.write_entry(entry, key, {backend_id, 0},
-                             get_tick(clock + service.affinity_timeout) + 1);
+  while (!entry && max_client_count_ != 0 && backend_ids_.get_entry_count() >= max_client_count_) {
+    if (!backend_ids_.reclaim_entries()) {
+      return;
+    }
   }
+  backend_ids_.write_entry(entry, key, {backend_id, 0},
+                           get_tick(clock + service.affinity_timeout) + 1);
 }
 
 }  // namespace zinnia

@@ -74,8 +74,9 @@ proto::DropReason admit_outbound_packet(const PacketBatch& batch, const Packet& 
 
 Nat::Nat(StateStore& store, uint64_t id)
     : store_(store),
+      id_(id),
       mappings_(store, id, settings_),
-      sessions_(store, id, mappings_, clock_),
+      sessions_(store, id, mappings_),
       pending_errors_(store, {id, kNatPendingErrors}),
       identifications_(store, {id, kNatIdentifications}),
       ipv6_filter_(store, {id, kNatFilterFlows}, admit_outbound_packet) {
@@ -378,13 +379,15 @@ proto::DropReason Nat::open_session(const PacketView& view, Side side, const Nat
     }
     inside = mapping->inside;
   }
+  const auto count_flows = [&] { return get_flow_count(); };
   if (const proto::DropReason reason =
-          former ? kForward : ipv6_filter_.get_limiter().admit_flow(get_flow_count(), *batch_)) {
+          former ? kForward : ipv6_filter_.get_limiter().admit_flow(count_flows, *batch_)) {
     return reason;
   }
   NatMapping mapping;
   if (const proto::DropReason reason =
-          mappings_.acquire_mapping(inside, clock_, static_cast<bool>(former), mapping)) {
+          former ? mappings_.acquire_mapping(inside, clock_, true, mapping)
+                 : acquire_mapping(side, key.local, inside, mapping)) {
     return reason;
   }
   if (former) {
@@ -401,6 +404,18 @@ proto::DropReason Nat::open_session(const PacketView& view, Side side, const Nat
   session = sessions_.insert_session(side, mapping, key.remote, connection, deadline, clock_);
   created_session_count_ += session ? 1 : 0;
   return session ? kForward : proto::DROP_REASON_TABLE_FULL;
+}
+
+proto::DropReason Nat::acquire_mapping(Side side, NatEndpoint local, NatEndpoint inside,
+                                       NatMapping& mapping) {
+  while (side == Side::kInside || mappings_.find_mapping(side, local)) {
+    const proto::DropReason reason = mappings_.acquire_mapping(inside, clock_, false, mapping);
+    if (reason == kForward || !store_.reclaim_flows(id_)) {
+      return reason;
+    }
+  }
+  // Its last session has been reclaimed.
+  return proto::DROP_REASON_NAT_NO_MAPPING;
 }
 
 proto::DropReason Nat::translate_error(const PacketView& view, Side side) {

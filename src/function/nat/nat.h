@@ -25,7 +25,6 @@ class Nat final : public Function {
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   bool reports_edits() const override { return true; }
   void process_batch(PacketBatch& batch) override;
-  void prepare_expiry(Time clock) override { clock_ = clock; }
   void run_timer(PacketBatch& batch) override;
   Time get_next_timer() const override;
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
@@ -70,6 +69,10 @@ class Nat final : public Function {
 
   // Each of these returns DROP_REASON_UNSPECIFIED to forward the packet.
   proto::DropReason translate_packet(const PacketView& view, Side side);
+  // Counts a new session of `inside`, whose endpoint on `side` is `local`. Reclaims overdue
+  // sessions and ports before it refuses.
+  proto::DropReason acquire_mapping(Side side, NatEndpoint local, NatEndpoint inside,
+                                    NatMapping& mapping);
   proto::DropReason translate_error(const PacketView& view, Side side);
   proto::DropReason open_session(const PacketView& view, Side side, const NatSessionKey& key,
                                  Reference& session);
@@ -81,7 +84,8 @@ class Nat final : public Function {
   Reference find_former_session(const PacketView& view, Side side);
   void defer_error(const PacketView& syn, const NatSessionKey& key);
 
-  const StateStore& store_;
+  StateStore& store_;
+  uint64_t id_;
   NatSettings settings_;
   // The parts of a remote endpoint that belong to the session's key: for UDP and ICMP, and for TCP.
   std::array<NatEndpoint, 2> remote_masks_{};

@@ -125,7 +125,7 @@ proto::DropReason NatMappings::create_mapping(NatEndpoint inside, Subscriber& su
   return proto::DROP_REASON_UNSPECIFIED;
 }
 
-void NatMappings::release_mapping(const NatMapping& mapping, Time clock) {
+void NatMappings::release_mapping(const NatMapping& mapping, Time clock, Time hold_begin) {
   const auto entry = subscribers_.find_stored_entry(mapping.inside.get_address());
   // The tables agree unless a former primary was faulty, which must not crash this switch.
   if (!entry) {
@@ -136,7 +136,7 @@ void NatMappings::release_mapping(const NatMapping& mapping, Time clock) {
     const uint32_t session_count = port->value.session_count - 1;
     ports_.update_entry(
         port, {port->value.inside_bits, session_count},
-        session_count == 0 ? get_tick(clock + settings_.port_hold) + 1 : kNoDeadline);
+        session_count == 0 ? get_tick(hold_begin + settings_.port_hold) + 1 : kNoDeadline);
     if (session_count == 0) {
       const auto outside = outside_endpoints_.find_stored_entry(mapping.inside);
       if (outside && outside->value.address == mapping.outside.get_address() &&

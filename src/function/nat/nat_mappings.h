@@ -45,8 +45,8 @@ class NatMappings {
   // `mapping`. Returns the reason for a refusal, which changes nothing.
   proto::DropReason acquire_mapping(NatEndpoint inside, Time clock, bool replaces_session,
                                     NatMapping& mapping);
-  // Reverts acquire_mapping(). The last session starts the port's hold.
-  void release_mapping(const NatMapping& mapping, Time clock);
+  // Reverts acquire_mapping(). The last session starts the port's hold, at `hold_begin`.
+  void release_mapping(const NatMapping& mapping, Time clock, Time hold_begin);
 
   NatLog& get_log() { return log_; }
   const NatLog& get_log() const { return log_; }

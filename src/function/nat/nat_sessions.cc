@@ -14,14 +14,18 @@ NatSession apply_connection(NatSession session, const NatTcpConnection& connecti
 
 }  // namespace
 
-NatSessions::NatSessions(StateStore& store, uint64_t function_id, NatMappings& mappings,
-                         const Time& clock)
+NatSessions::NatSessions(StateStore& store, uint64_t function_id, NatMappings& mappings)
     : mappings_(mappings),
       tables_{SessionTable(store, {function_id, kNatInsideSessions}),
               SessionTable(store, {function_id, kNatOutsideSessions})} {
   for (const Side side : kSides) {
-    get_table(side).set_expiry_handler(
-        [this, side, &clock](const Entry& entry, Tick) { release_session(side, entry, clock); });
+    get_table(side).set_expiry_handler([this, side, &store](const Entry& entry, Tick) {
+      const ExpiryTimes& times = store.get_times();
+      // A reclaimed session frees its port as early as if it had not been kept for waiting packets.
+      const bool is_reclaimed = entry.deadline > times.watermark;
+      release_session(side, entry, times.clock,
+                      is_reclaimed ? get_tick_time(entry.deadline) : times.clock);
+    });
   }
 }
 
@@ -53,16 +57,16 @@ void NatSessions::update_session(Side side, Reference session, const NatTcpConne
   }
 }
 
-void NatSessions::release_session(Side side, const Entry& entry, Time clock) {
+void NatSessions::release_session(Side side, const Entry& entry, Time clock, Time hold_begin) {
   SessionTable& opposite_table = get_table(get_opposite_side(side));
   if (const Reference opposite = opposite_table.find_stored_entry(make_opposite_key(entry))) {
     opposite_table.erase_entry(opposite);
   }
-  mappings_.release_mapping(get_mapping(side, entry), clock);
+  mappings_.release_mapping(get_mapping(side, entry), clock, hold_begin);
 }
 
 void NatSessions::erase_session(Side side, Reference session, Time clock) {
-  release_session(side, *session.entry, clock);
+  release_session(side, *session.entry, clock, clock);
   get_table(side).erase_entry(session);
 }
 
@@ -103,7 +107,7 @@ NatSessions::Reference NatSessions::insert_session(Side side, const NatMapping& 
   }
   // The tables have equal sizes, so they are full together.
   if (!entries[0]) {
-    mappings_.release_mapping(mapping, clock);
+    mappings_.release_mapping(mapping, clock, clock);
   }
   return entries[static_cast<size_t>(side)];
 }

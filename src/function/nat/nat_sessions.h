@@ -36,8 +36,7 @@ class NatSessions {
   using Lookups = BatchLookup<NatSessionKey, NatSession>;
   static_assert(sizeof(Entry) == 32);
 
-  // An expired session releases its mapping at `clock`, which the caller keeps current.
-  NatSessions(StateStore& store, uint64_t function_id, NatMappings& mappings, const Time& clock);
+  NatSessions(StateStore& store, uint64_t function_id, NatMappings& mappings);
 
   SessionTable& get_table(Side side) { return tables_[static_cast<size_t>(side)]; }
   size_t get_session_count() const { return tables_[0].get_entry_count(); }
@@ -71,7 +70,7 @@ class NatSessions {
  private:
   // The tables gain and lose their entries together, so a session has the same slot in both.
   Reference find_opposite_entry(Side side, Reference session);
-  void release_session(Side side, const Entry& entry, Time clock);
+  void release_session(Side side, const Entry& entry, Time clock, Time hold_begin);
 
   NatMappings& mappings_;
   // Indexed by Side.

@@ -206,7 +206,11 @@ void Policer::write_history(const Key& key, const IdleHistory& history, Tick dea
 proto::DropReason Policer::police_packet(const PacketBatch& batch, const Packet& packet, Key key,
                                          Reference entry) {
   const bool may_be_merged = batch.get_time().may_be_merged;
-  const bool has_room = buckets_.get_entry_count() < max_bucket_counts_[may_be_merged ? 1 : 0];
+  const uint64_t max_bucket_count = max_bucket_counts_[may_be_merged ? 1 : 0];
+  bool has_room = buckets_.get_entry_count() < max_bucket_count;
+  while (!entry && !has_room && buckets_.reclaim_entries()) {
+    has_room = buckets_.get_entry_count() < max_bucket_count;
+  }
   const Side side = batch.get_side();
   if (!entry && !has_room) {
     key = make_shared_key(side);
