@@ -111,7 +111,8 @@ void AttachmentRole::handle_state(const GatewayMessage& message, Time now) {
   if (move_.has_value() && message.state().move_id() == move_->get_request().id()) {
     move_->handle_state(message);
     move_->set_min_path_mtu(attachment_.host_.get_min_path_mtu(id_));
-    if (message.state().lacks_tenant_path() || message.state().lacks_bgp_session()) {
+    if (message.state().lacks_tenant_path() || message.state().lacks_bgp_session() ||
+        now < attachment_.get_port_state().remote_queue_expiry) {
       request_path_proof(message.state().move_id(), now);
     }
   } else if (unconfirmed_handoff_.has_value() &&

@@ -88,6 +88,11 @@ void AttachmentMove::wait_for_target(const Source& source, Time now) {
   if (obstacle.empty()) {
     obstacle = describe_bgp_obstacle(source);
   }
+  // The target keeps what its announcement releases, so the source's must have emptied that queue.
+  if (obstacle.empty() && (source.port.is_flushing ||
+                           (!source.has_path_proof && now < source.port.remote_queue_expiry))) {
+    obstacle = "the remote endpoint may still queue packets that are older than the port";
+  }
   if (obstacle.empty() && target_.is_outdated()) {
     obstacle =
         fmt::format("gateway {} has an outdated specification", request_.target().switch_name());

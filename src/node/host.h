@@ -70,6 +70,8 @@ struct PortState {
   bool is_flushing = false;
   // Why an active floating address has lastingly lost its underlay, or empty. A static string.
   std::string_view underlay_error;
+  // Until then, the remote endpoint may queue packets that are older than a floating port.
+  Time remote_queue_expiry = Time::min();
 };
 
 // Everything that a Node does to the outside. The daemon implements it with sockets and the

@@ -13,7 +13,6 @@
 #include <fstream>
 
 #include "base/gateway_timeouts.h"
-#include "base/quarantine_time.h"
 #include "switch/bgp_session.h"
 #include "switch/netlink.h"
 #include "switch/next_hop.h"
@@ -28,8 +27,6 @@ constexpr int kLoopbackIndex = 1;
 // Lets a routing daemon make the source's route lose before it is withdrawn. A router that has
 // never preferred the target's route would otherwise have none for a moment.
 constexpr uint32_t kYieldingMetric = 1;
-// The first gratuitous ARP makes the remote endpoint send its neighbor queue within this time.
-constexpr Duration kFlushTime = 100ms;
 // A standby that has the same fault notices it sooner, and then causes no takeover.
 constexpr Duration kUnderlayTimeout = kLocationCheckInterval + 500ms;
 // The kernel dates a neighbor's answer in clock ticks.
@@ -240,13 +237,13 @@ FloatingAddress::FloatingAddress(const VxlanConfig& config, AttachmentContext& c
   if (inherited != nullptr) {
     had_bgp_session_ = inherited->had_bgp_session();
     had_echo_reply_ = inherited->had_echo_reply();
+    flush_ = RemoteQueueFlush(inherited->flush());
     status_ = absl::OkStatus();
     return;
   }
   // Checks the privileges, and removes what a crashed process has left.
   set_mode(PortMode::kStandby, read_clock());
-  is_flushing_ = true;
-  queue_expiry_ = read_clock() + kVniQuarantineTime;
+  flush_ = RemoteQueueFlush(read_clock());
 }
 
 bool FloatingAddress::is_local() const { return read_clock() < expiry_; }
@@ -262,12 +259,7 @@ std::function<void()> FloatingAddress::wrap_task(std::function<Completion()> tas
 }
 
 void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
-  // The successor in an early takeover may be the first gateway that announces the address.
-  is_flushing_ =
-      mode == PortMode::kActive && (is_flushing_ || (uses_arp_ && decision_time < queue_expiry_));
-  if (mode != PortMode::kStandby) {
-    queue_expiry_ = Time::min();
-  }
+  flush_.handle_mode(mode, uses_arp_, decision_time);
   if (mode == PortMode::kStandby || (mode == PortMode::kActive) != (mode_ == PortMode::kActive)) {
     echo_probe_.reset();
   }
@@ -438,9 +430,9 @@ void FloatingAddress::handle_result(const Request& request,
     uses_arp_ = result->uses_arp;
     update_underlay_error(request, result->error);
   }
-  is_flushing_ &= uses_arp_ && request.decision_time < flush_end_time_;
+  flush_.handle_renewal(uses_arp_, request.decision_time);
   if (status.ok() && request.should_announce) {
-    flush_end_time_ = std::min(flush_end_time_, read_clock() + kFlushTime);
+    flush_.record_announcement(read_clock());
   }
   if (!uses_arp_ && mode_ != PortMode::kStandby && mode_ != PortMode::kActive && is_local()) {
     poll_echo_probe();

@@ -5,6 +5,7 @@
 #include "spec/attachment_spec.h"
 #include "switch/attachment.h"
 #include "switch/echo_probe.h"
+#include "switch/remote_queue_flush.h"
 
 namespace zinnia {
 
@@ -53,7 +54,7 @@ class FloatingAddress {
   bool is_metric_pending() const {
     return mode_ == PortMode::kYielding && !uses_arp_ && metric_ == 0;
   }
-  bool is_flushing() const { return is_flushing_; }
+  const RemoteQueueFlush& get_flush() const { return flush_; }
   std::string_view get_underlay_error() const { return underlay_error_; }
   // Whether the machine can send from the address.
   bool is_local() const;
@@ -111,10 +112,7 @@ class FloatingAddress {
   // Of the address on the floating interface, and when it rises in kYielding.
   uint32_t metric_ = 0;
   Time metric_time_{};
-  bool is_flushing_ = false;
-  // Until then, the remote endpoint may queue packets that are older than the port.
-  Time queue_expiry_ = Time::min();
-  Time flush_end_time_ = kNever;
+  RemoteQueueFlush flush_{proto::SavedPort::Flush()};
   // In a routed underlay: until the first reply, during a verification or a move, and after the BGP
   // session's loss.
   std::optional<EchoProbe> echo_probe_;

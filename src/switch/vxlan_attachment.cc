@@ -148,6 +148,7 @@ class VxlanAttachment final : public AttachmentPort {
       state.has_echo_reply = floating_address_->has_echo_reply();
       state.is_metric_pending = floating_address_->is_metric_pending();
       state.is_flushing = is_flushing();
+      state.remote_queue_expiry = floating_address_->get_flush().get_queue_expiry();
       state.underlay_error = floating_address_->get_underlay_error();
     }
     return state;
@@ -186,6 +187,9 @@ class VxlanAttachment final : public AttachmentPort {
       saved.mutable_output()->assign(output.begin(), output.end());
       saved.set_had_bgp_session(floating_address_ && floating_address_->had_bgp_session());
       saved.set_had_echo_reply(floating_address_ && floating_address_->had_echo_reply());
+      if (floating_address_) {
+        *saved.mutable_flush() = floating_address_->get_flush().save_state();
+      }
     }
   }
 
@@ -207,7 +211,9 @@ class VxlanAttachment final : public AttachmentPort {
     }
   }
 
-  bool is_flushing() const { return floating_address_ && floating_address_->is_flushing(); }
+  bool is_flushing() const {
+    return floating_address_ && floating_address_->get_flush().is_running();
+  }
   void deliver_records(Bytes records) {
     if (floating_address_) {
       floating_address_->record_ingress();

@@ -242,6 +242,23 @@ class TenantPathTest(TenantPathBase):
         self.create_slice(self.floating_port, standbys=())
         self.assertFalse(self.has_received_queued_frame())
 
+    def test_a_standby_still_drops_those_frames_after_a_restart_in_place(self):
+        self.tenant.run_command("sysctl net.ipv4.neigh.underlay.mcast_solicit=600")
+        self.tenant.run_command(sys.executable, "-c", VXLAN_SENDER)
+        lab.run_command(f"ip link set veth{self.gateways['gw1'].index} nomaster".split())
+        self.create_slice(self.floating_port)
+        lab.restart_gateway(self.processes["gw2"].pid, self.directory / "gw2.log")
+        self.processes["gw1"].kill()
+        lab.wait_until(lambda: self.get_lan()["gateway"] == "gw2", "takeover")
+        self.assertFalse(self.has_received_queued_frame())
+
+    def test_the_target_of_an_early_move_gets_no_frame_that_waited_for_the_address(self):
+        lab.run_command(f"ip link set veth{self.gateways['gw1'].index} nomaster".split())
+        self.tenant.run_command(sys.executable, "-c", VXLAN_SENDER)
+        self.create_slice(self.floating_port)
+        self.move_lan()
+        self.assertFalse(self.has_received_queued_frame())
+
     def test_known_bug_iso_18_a_slice_gets_a_frame_that_waited_during_a_partition(self):
         lab.run_command(f"ip link set veth{self.tenant.index} nomaster".split())
         self.create_slice_after_queued_frame()
