@@ -117,3 +117,43 @@ zinnia_add_model_test(attachment_move WITHOUT_TAKEOVER
 zinnia_add_model_test(attachment_move WITH_TAKEOVERS
   ATTRACT_WITHOUT_LEASE=is_route_live
   RESET_BEFORE_SOURCE_DRAINS=is_lost_only_with_gateway)
+
+zinnia_add_model_test(shards SPLIT_AND_MERGE
+  COPY_OMITS_CHANGES=is_state_exact
+  COPY_OMITS_DELETIONS=is_state_exact
+  TARGET_EXPIRES_COPY=is_state_exact
+  ABORT_KEEPS_COPY=is_state_exact
+  SOURCE_KEEPS_ENTRIES=is_state_exact
+  TRANSFER_END_BEFORE_COMMIT=is_only_owner
+  NO_FORWARDING=can_continue_forwarding
+  NO_INPUT_MARKERS=is_flow_in_order
+  NO_OUTPUT_MARKERS=is_flow_in_order
+  OVERLAP_TRANSFERS=is_flow_in_order)
+zinnia_add_model_test(shards HAIRPIN
+  HAIRPIN_OUTPUT_END_FIRST=is_flow_in_order)
+zinnia_add_model_test(shards LINK_RESETS
+  RESET_IS_NO_END_MARKER=can_continue_forwarding
+  REOPEN_WITH_OLD_MAP=is_flow_in_order
+  RESET_FORGETS_START_MARKER=is_flow_in_order
+  RESET_FORGETS_OUTPUT_MARKER=can_continue_forwarding)
+zinnia_add_model_test(shards EGRESS_LANES
+  NO_LANE_MARKERS=is_flow_in_order
+  START_MARKERS_FIRST=can_continue_forwarding
+  CONFIRM_BEFORE_SENDING=is_flow_in_order
+  EVICT_DURING_LEASE=is_flow_in_order
+  EXPIRY_ENDS_WAIT=is_flow_in_order
+  EVICTION_KEEPS_WAIT=can_continue_forwarding)
+zinnia_add_model_test(shards INGRESS_LANES
+  FORWARD_WITHOUT_CLAIM=is_flow_in_order
+  ANSWER_WITH_FRAMES_IN_SOCKET=is_flow_in_order
+  ANSWER_KEEPS_PORT=is_flow_in_order
+  ANSWER_BEFORE_COMMIT=is_flow_in_order
+  READMISSION_KEEPS_PORTS=is_flow_in_order)
+zinnia_add_model_test(shards TRANSFER_TO_LANES
+  WAIT_INSIDE_LANE=is_flow_in_order
+  RELEASE_IGNORES_EARLIER_VERSIONS=is_flow_in_order
+  EVICT_WITHOUT_START_MARKER=is_flow_in_order)
+zinnia_add_model_test(shards TRANSFER_FROM_LANES
+  EXCHANGE_MAPS_ONLY=is_flow_in_order
+  READMISSION_DROPS_FOR_ONE_SHARD=is_flow_in_order)
+zinnia_add_model_test(shards TRANSFER_BETWEEN_LANES)
