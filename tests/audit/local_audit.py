@@ -1,8 +1,6 @@
 """Runs the machines and the client of an audit as process groups on this machine."""
 import os
-import random
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -13,6 +11,7 @@ from api_client import ApiClient
 from check_audit import check_records
 from injections import Injection
 from layout import Layout, Machine, Tenant
+from loopback import reserve_subnet
 from verdict import Verdict
 from wait_for_recovery import wait_for_recovery
 from write_layout import write_layout
@@ -20,15 +19,6 @@ from write_layout import write_layout
 CONTROLLERS = [f"controller{index}" for index in range(3)]
 PORT_NAMES = ["monitor", "tunnel", "api", "switch", "peer", "supervisor", "store"]
 TIMEOUT_S = 200
-
-
-def find_unused_address() -> str:
-    """A loopback address of this test's own makes fixed ports safe."""
-    while True:
-        address = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
-        with socket.socket() as probe:
-            if probe.connect_ex((address, 7000)):
-                return address
 
 
 def build_machines(address: str, gateways: list[str], hosts: list[str]) -> dict[str, Machine]:
@@ -46,7 +36,7 @@ def build_loopback_layout(hosts: list[str], targets: list[str],
     """The client moves vswitches to `targets` at random, and drains them."""
     gateways = ["gateway0", "gateway1"]
     return Layout(
-        build_machines(find_unused_address(), gateways, hosts),
+        build_machines(f"{reserve_subnet()}.1", gateways, hosts),
         [Tenant(f"tenant{number}", number, "client", gateways, [7000 + number, 7010 + number],
                 targets) for number in range(2)],
         packets_per_s=1000, drains={"client": targets},

@@ -6,6 +6,7 @@ import struct
 
 from harness import TIMEOUT_S, wait_until
 from layout import Layout, Machine, Tenant
+from loopback import FIXED_PORT, reserve_subnet
 from ports import StreamPort
 
 IP_MINTTL = 21
@@ -13,12 +14,12 @@ IP_MINTTL = 21
 
 def test_a_lower_start_record_counts_only_on_a_newer_connection():
     with contextlib.ExitStack() as stack:
-        first = stack.enter_context(socket.create_server(("127.0.17.1", 0)))
-        port_number = first.getsockname()[1]
-        second = stack.enter_context(socket.create_server(("127.0.17.2", port_number)))
-        machines = {name: Machine(name, f"127.0.17.{index + 1}", "", "", {})
+        prefix = reserve_subnet()
+        first = stack.enter_context(socket.create_server((f"{prefix}.1", FIXED_PORT)))
+        second = stack.enter_context(socket.create_server((f"{prefix}.2", FIXED_PORT)))
+        machines = {name: Machine(name, f"{prefix}.{index + 1}", "", "", {})
                     for index, name in enumerate(("gw1", "gw2", "client"))}
-        tenant = Tenant("acme", 1, "client", ["gw1"], [port_number], [], standbys=[["gw2"]])
+        tenant = Tenant("acme", 1, "client", ["gw1"], [FIXED_PORT], [], standbys=[["gw2"]])
         activations = []
         client = StreamPort(Layout(machines, [tenant], 0, {}, []), tenant, 0, activations.append)
 

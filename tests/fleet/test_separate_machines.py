@@ -4,7 +4,6 @@ import importlib
 import json
 import os
 import pathlib
-import random
 import subprocess
 import sys
 import tempfile
@@ -13,6 +12,7 @@ import time
 import pytest
 
 from harness import TIMEOUT_S, start_child, wait_until
+from loopback import reserve_subnet
 
 BENCHMARKS = pathlib.Path(__file__).resolve().parents[2] / "benchmarks"
 SCENARIO = """
@@ -36,8 +36,7 @@ class Hosts:
     """Four hosts for switches, and one for a controller."""
 
     def __init__(self, directory):
-        # The lab's addresses end in 1.
-        prefix = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
+        prefix = reserve_subnet()
         self.addresses = [f"{prefix}.{number}" for number in range(2, 7)]
         self.directory = directory
         self.first_directory = directory / self.addresses[0]

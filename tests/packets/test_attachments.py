@@ -10,6 +10,7 @@ from scapy.layers.l2 import ARP, Dot1Q
 from scapy.layers.vxlan import VXLAN
 
 from harness import ETHERNET, TIMEOUT_S, get_announced_address, wait_until
+from loopback import FIXED_PORT, reserve_subnet
 from nat_support import HOST, ONE_PORT, POOL, SERVER, make_udp
 from routing_support import REPLY_ETHERNET, make_error
 
@@ -22,17 +23,17 @@ ROUTED_WAN = {"name": "wan", "addresses": ["192.0.2.254/24", "2001:db8::fe/64"],
 
 
 class VxlanPeer:
-    """A remote endpoint on 127.0.0.1. The gateway listens on the same port of 127.0.0.2."""
+    """A remote endpoint on 127.0.0.1. The gateway listens on an address of its own."""
 
     def __init__(self, peer_socket):
         self.socket = peer_socket
         self.socket.settimeout(TIMEOUT_S)
         self.socket.bind(("127.0.0.1", 0))
-        self.gateway_address = ("127.0.0.2", self.socket.getsockname()[1])
+        self.gateway_address = (f"{reserve_subnet()}.1", FIXED_PORT)
 
     def make_spec(self, vni):
-        port = self.gateway_address[1]
-        return {"vni": vni, "remote": f"127.0.0.1:{port}", "listen": f"127.0.0.2:{port}"}
+        return {"vni": vni, "remote": "{}:{}".format(*self.socket.getsockname()),
+                "listen": "{}:{}".format(*self.gateway_address)}
 
     def send_datagram(self, payload):
         self.socket.sendto(bytes(payload), self.gateway_address)

@@ -6,6 +6,7 @@ import subprocess
 
 from controller_group import NAMES, PROGRAMS, ControllerGroup
 from harness import TIMEOUT_S, Attachment, start_child, wait_until
+from loopback import reserve_subnet
 
 SWITCH_NAMES = ("s1", "s2", "s3", "s4", "gw1", "gw2")
 # Started only by the tests that need them.
@@ -25,15 +26,14 @@ def build_spec(name, lan_socket, functions=({"meter": {}},)):
 class SwitchGroup(ControllerGroup):
     def __init__(self, directory):
         super().__init__(directory)
+        self.subnet = reserve_subnet()
         self.switches = {}
         self.callback(lambda: self.stop_switches(*self.switches))
 
     def start_switches(self, *names):
-        """Each group has its own loopback subnet, which one of its reserved ports selects."""
-        port = int(self.addresses["c1", "api"].split(":")[1])
         controllers = ",".join(self.addresses[name, "switch"] for name in NAMES)
         for name in names:
-            host = f"127.{port >> 8}.{port & 255}.{(SWITCH_NAMES + SPARE_NAMES).index(name) + 1}"
+            host = f"{self.subnet}.{(SWITCH_NAMES + SPARE_NAMES).index(name) + 1}"
             self.switches[name] = start_child(
                 [PROGRAMS / "zinnia-switch", "--name", name, "--insecure", "--site", "core",
                  "--machine", name, "--listen", f"{host}:7400", "--controllers", controllers,

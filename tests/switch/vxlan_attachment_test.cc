@@ -1,4 +1,5 @@
 #include "switch/vxlan_attachment.h"
+#include "lab/address_range.h"
 
 #include <gmock/gmock.h>
 
@@ -22,9 +23,7 @@ class VxlanAttachmentTest : public testing::Test {
     proto::VxlanAttachment spec;
     spec.set_vni(1);
     spec.set_remote(format_address(remote_.get_address()));
-    // No other socket has this port on all addresses, because `remote_` is bound to it.
-    spec.set_listen(
-        format_address(Address::from_parts(kLoopback + 0x4789, remote_.get_address().get_port())));
+    spec.set_listen(format_address(listen_address_));
     auto attachment = create_vxlan_attachment(spec, context_, {}, nullptr);
     ASSERT_TRUE(attachment.ok()) << attachment.status();
     attachment_ = *std::move(attachment);
@@ -60,7 +59,7 @@ class VxlanAttachmentTest : public testing::Test {
     const uint16_t source_port = send_frames({frame}).begin()->first;
     ASSERT_EQ(connect_remote(), 0);
     attachment_->write_egress(join_records({frame}));
-    peer = convert_address(Address::from_parts(kLoopback + 0x4789, source_port));
+    peer = convert_address(Address::from_parts(listen_address_.get_ip(), source_port));
     ASSERT_EQ(connect_remote(), 0);
   }
 
@@ -69,6 +68,8 @@ class VxlanAttachmentTest : public testing::Test {
   TaskQueue tasks_{poller_};
   AttachmentContext context_{poller_, tasks_};
   TunnelSocket remote_ = *TunnelSocket::open_socket(Address::from_parts(kLoopback, 0));
+  std::unique_ptr<lab::AddressRange> addresses_ = lab::AddressRange::reserve_range().value();
+  Address listen_address_ = parse_address(addresses_->allocate_address()).value();
   std::unique_ptr<AttachmentPort> attachment_;
 };
 

@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include "attachment/frames.h"
+#include "lab/address_range.h"
 #include "switch/tunnel_socket.h"
 #include "switch/vxlan_attachment.h"
 #include "switch/vxlan_queues.h"
@@ -72,9 +73,8 @@ class VxlanIsolationTest : public testing::Test {
   TaskQueue tasks_{poller_};
   AttachmentContext context_{poller_, tasks_};
   TunnelSocket remote_ = *TunnelSocket::open_socket(Address::from_parts(kLoopback, 0));
-  // No other socket has this port on all addresses, because `remote_` is bound to it.
-  Address listen_address_ =
-      Address::from_parts(kLoopback + 0x4789, remote_.get_address().get_port());
+  std::unique_ptr<lab::AddressRange> addresses_ = lab::AddressRange::reserve_range().value();
+  Address listen_address_ = parse_address(addresses_->allocate_address()).value();
   const ByteVector first_frame_ = build_frame({.payload_size = 10});
   const ByteVector second_frame_ = build_frame({.payload_size = 20});
   Frames red_frames_;
