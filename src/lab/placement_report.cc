@@ -149,6 +149,7 @@ void add_placement(const Observations& observations, proto::Report& report) {
   }
   const PlacementSnapshot& after = observations.placement_after;
   proto::Report::Placement& placement = *report.mutable_placement();
+  placement.set_creation_s(to_seconds(observations.creation_duration));
   placement.set_switches_before(count_used_switches(*before));
   placement.set_switches_after(count_used_switches(after));
   placement.set_lower_bound(static_cast<double>(compute_lower_bound(*before)));

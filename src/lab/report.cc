@@ -1,7 +1,5 @@
 #include "lab/report.h"
 
-#include <absl/strings/str_join.h>
-
 #include <algorithm>
 #include <cmath>
 #include <map>
@@ -10,6 +8,7 @@
 #include "lab/baseline.h"
 #include "lab/console.h"
 #include "lab/fault_report.h"
+#include "lab/tenant_report.h"
 #include "lab/wait.h"
 #include "traffic/delay_analysis.h"
 
@@ -19,113 +18,6 @@ namespace {
 using traffic::Window;
 
 double get_length_s(const Window& window) { return to_seconds(window.end - window.begin); }
-
-uint64_t get_drop_count(const TenantResult& tenant, const std::string& reason) {
-  const auto entry = tenant.statistics.drops().find(reason);
-  return entry == tenant.statistics.drops().end() ? 0 : entry->second;
-}
-
-std::string format_drops(const TenantResult& tenant) {
-  const std::map<std::string, uint64_t> drops(tenant.statistics.drops().begin(),
-                                              tenant.statistics.drops().end());
-  return drops.empty() ? "none" : absl::StrJoin(drops, " ", absl::PairFormatter("="));
-}
-
-// Lists the first losses, each with the following ones that are less than 0.1 s apart.
-std::string format_loss_times(const std::vector<traffic::LostRange>& ranges) {
-  constexpr size_t kMaxListedCount = 5;
-  std::vector<std::string> entries;
-  for (auto range = ranges.begin(); range != ranges.end() && entries.size() < kMaxListedCount;) {
-    const Time begin = range->begin;
-    Time end = begin;
-    uint64_t count = 0;
-    for (; range != ranges.end() && range->begin - end < 100ms; ++range) {
-      end = range->end;
-      count += range->count;
-    }
-    entries.push_back(
-        fmt::format("{} from {:.4f} to {:.4f} s", count, to_seconds(begin), to_seconds(end)));
-  }
-  return entries.empty() ? "none" : absl::StrJoin(entries, ", ");
-}
-
-// Whether the tenant's schedule in either direction was above its contracted rate in any second.
-bool exceeds_contract(const Observations& observations, const TenantResult& tenant) {
-  for (const bool reverse : {false, true}) {
-    proto::TrafficResults direction;
-    direction.set_version(observations.workload.traffic.version());
-    std::map<int, uint64_t> bits_by_second;
-    for (const proto::SenderRecord& sender : observations.workload.traffic.senders()) {
-      if (sender.stream().tenant() == tenant.id && sender.stream().reverse() == reverse) {
-        *direction.add_senders() = sender;
-        for (int second = 0; second < sender.bytes_by_second_size(); ++second) {
-          bits_by_second[second] += 8 * sender.bytes_by_second(second);
-        }
-      }
-    }
-    for (Time begin{}; begin < observations.measurement.end; begin += 1s) {
-      if (traffic::count_sent_packets(direction, {begin, begin + 1s}) >
-              tenant.limit_packets_per_s ||
-          bits_by_second[begin / 1s] > tenant.limit_bits_per_s) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
-void add_tenant_losses(const Observations& observations, const TenantResult& tenant,
-                       proto::Report& report) {
-  const traffic::Verdict verdict =
-      traffic::compute_verdict(observations.workload.traffic, tenant.id);
-  uint64_t lost = verdict.lost;
-  const std::vector<traffic::LostRange> losses =
-      list_unexempted_losses(observations, tenant.id, verdict);
-  uint64_t lost_outside = 0;
-  for (const traffic::LostRange& range : losses) {
-    lost_outside += range.count;
-  }
-  proto::Report::Packets& packets = *report.mutable_packets();
-  if (lost > 0 && lost == get_drop_count(tenant, "rate_limit") &&
-      exceeds_contract(observations, tenant)) {
-    packets.set_rate_limited(packets.rate_limited() + lost);
-    lost = lost_outside = 0;
-  }
-  // A killed switch takes its drop counters with it.
-  const bool has_fault =
-      std::ranges::any_of(observations.events.faults, [&](const FaultRecord& fault) {
-        return std::ranges::count(fault.gateway_tenants, tenant.id) > 0 ||
-               std::ranges::count(fault.standby_tenants, tenant.id) > 0 ||
-               std::ranges::count(fault.lost_replicas, tenant.id, &LostReplica::tenant) > 0;
-      });
-  const uint64_t denied = verdict.denied_sent - verdict.denied_delivered;
-  uint64_t counted = 0;
-  for (const char* reason : {"policy", "no_state", "malformed", "bad_checksum", "invalid_tcp",
-                             "nat_no_mapping", "no_service", "no_route"}) {
-    counted += get_drop_count(tenant, reason);
-  }
-  if (tenant.has_statistics && !has_fault && verdict.lost == 0 && verdict.state_lost == 0 &&
-      counted != denied) {
-    report.add_violations(
-        fmt::format("slice {} had to deny {} packets, but counted {} such drops: {}", tenant.slice,
-                    denied, counted, format_drops(tenant)));
-  }
-  if (lost_outside > 0 || verdict.state_lost > 0) {
-    report.add_violations(fmt::format(
-        "slice {} lost {} packets and {} flows; drop counters: {}; first losses by send time: {}",
-        tenant.slice, lost_outside, verdict.state_lost, format_drops(tenant),
-        format_loss_times(losses)));
-  }
-  packets.set_lost(packets.lost() + lost);
-  packets.set_lost_outside_fault_window(packets.lost_outside_fault_window() + lost_outside);
-
-  proto::Report::Flows& flows = *report.mutable_flows();
-  flows.set_recreated(flows.recreated() + tenant.recreated_count);
-  flows.set_state_lost(flows.state_lost() + tenant.recreated_count);
-  flows.set_meter_checked(flows.meter_checked() + tenant.meters.checked);
-  flows.set_meter_mismatched(flows.meter_mismatched() +
-                             tenant.meters.count_violations(verdict.lost));
-}
 
 // Adds the counters that judge the packets that arrived, and so also hold for an incomplete run.
 void add_arrivals(const Observations& observations, const traffic::Verdict& verdict,
@@ -160,13 +52,12 @@ void add_traffic(const Observations& observations, proto::Report& report) {
   }
   proto::Report::Flows& flows = *report.mutable_flows();
   flows.set_probed(verdict.probed);
-  flows.set_state_lost(verdict.state_lost);
   flows.set_mapping_changed(verdict.mapping_changed);
 
   proto::Report::Load& load = *report.mutable_load();
   load.set_live_flows(verdict.probed - verdict.state_lost);
   for (const TenantResult& tenant : observations.workload.tenants) {
-    add_tenant_losses(observations, tenant, report);
+    add_tenant(observations, tenant, report);
     if (tenant.deleted) {
       const traffic::Verdict deleted = traffic::compute_verdict(results, tenant.id);
       load.set_live_flows(load.live_flows() - (deleted.probed - deleted.state_lost));

@@ -23,6 +23,8 @@ struct CpuUsage {
 
 // Everything that a run observed.
 struct Observations {
+  // From the first `apply` until every slice was protected.
+  Duration creation_duration{};
   // From the start of the traffic, and from the end of the warm-up, until the traffic stopped.
   traffic::Window traffic_window;
   traffic::Window measurement;

@@ -36,7 +36,7 @@ std::string format_report(const proto::Report& report) {
   std::vector<const google::protobuf::FieldDescriptor*> fields;
   proto::Report::GetReflection()->ListFields(report, &fields);
   for (const google::protobuf::FieldDescriptor* field : fields) {
-    if (field->message_type() != nullptr) {
+    if (field->message_type() != nullptr && !field->is_repeated()) {
       text +=
           format_group(field->name(), proto::Report::GetReflection()->GetMessage(report, field));
     }

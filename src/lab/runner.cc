@@ -50,7 +50,9 @@ class Runner {
     const proto::Scenario& file = lab_.get_scenario().file;
     observations_.switch_rtt = from_seconds(file.topology().switch_rtt_ms() / 1e3);
     ZINNIA_RETURN_IF_ERROR(save_disks());
+    const Time creation_start = workload_.get_time();
     ZINNIA_RETURN_IF_ERROR(lab_.create_slices());
+    observations_.creation_duration = workload_.get_time() - creation_start;
     ZINNIA_RETURN_IF_ERROR(observe_slices());
     ZINNIA_ASSIGN_OR_RETURN(observations_.switches,
                             lab_.fetch_value([](ApiClient& api) { return api.list_switches(); }));

@@ -23,7 +23,7 @@ namespace {
 
 constexpr Duration kDefaultTimeout = 120s;
 // Packets carry tenant IDs below 4,096, and each creation of a slice takes a new one.
-constexpr size_t kMaxTenantCount = 2048;
+constexpr size_t kMaxTenantCount = 4095;
 
 // Replaces each pattern with its matches, in turn.
 class PatternResolver {

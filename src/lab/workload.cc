@@ -12,6 +12,9 @@
 namespace zinnia::lab {
 namespace {
 
+// The wait for a backlog ends when it has not changed for this long.
+constexpr Duration kStallTimeout = 30s;
+
 bool is_deleted_by_event(const Scenario& scenario, const std::string& slice) {
   return std::ranges::any_of(scenario.file.events(), [&](const proto::Event& event) {
     return event.has_delete_() && matches_pattern(event.delete_().slice(), slice);
@@ -74,6 +77,14 @@ void add_progress(traffic::Progress& total, const traffic::Progress& part) {
 }
 
 }  // namespace
+
+uint64_t count_drops(const proto::SliceStatistics& statistics) {
+  uint64_t total = 0;
+  for (const auto& [reason, count] : statistics.drops()) {
+    total += count;
+  }
+  return total;
+}
 
 Workload::Workload(Lab& lab, uint64_t seed)
     : lab_(lab),
@@ -246,15 +257,52 @@ absl::StatusOr<std::shared_ptr<Workload::Group>> Workload::open_group(
   return group;
 }
 
+absl::StatusOr<std::map<uint32_t, uint64_t>> Workload::read_backlogs(const Group& group) {
+  std::map<uint32_t, uint64_t> backlogs;
+  for (const auto& [id, progress] : group.engine->get_tenant_progress()) {
+    if (progress.count_outstanding_packets(0) == 0) {
+      continue;
+    }
+    const std::string& name = group.tenants_by_id.at(id)->slice().name();
+    ZINNIA_ASSIGN_OR_RETURN(
+        const proto::SliceStatistics statistics,
+        lab_.fetch_value([&](ApiClient& api) { return api.get_slice_statistics(name); }));
+    if (const uint64_t count = progress.count_outstanding_packets(count_drops(statistics))) {
+      backlogs[id] = count;
+    }
+  }
+  return backlogs;
+}
+
+absl::StatusOr<std::map<uint32_t, uint64_t>> Workload::wait_for_backlogs(const Group& group) {
+  std::map<uint32_t, uint64_t> previous;
+  for (Time deadline = kNever;;) {
+    ZINNIA_ASSIGN_OR_RETURN(auto backlogs, read_backlogs(group));
+    if (backlogs != previous) {
+      deadline = get_time() + std::min(kStallTimeout, lab_.get_scenario().timeout);
+    }
+    if (backlogs.empty() || get_time() > deadline) {
+      return backlogs;
+    }
+    previous = std::move(backlogs);
+    ZINNIA_RETURN_IF_ERROR(lab_.sleep_for(100ms));
+  }
+}
+
 absl::Status Workload::finish_group(const std::shared_ptr<Group>& group, bool deleted) {
   group->engine->wait_until_drained(lab_.get_scenario().delivery_timeout);
+  ZINNIA_ASSIGN_OR_RETURN(auto backlogs, wait_for_backlogs(*group));
   group->engine->probe_flows(lab_.get_scenario().delivery_timeout);
+  if (backlogs.empty()) {
+    ZINNIA_RETURN_IF_ERROR(wait_for_backlogs(*group).status());
+  }
   ZINNIA_RETURN_IF_ERROR(lab_.get_failure());
   const proto::TrafficResults traffic = group->engine->collect_results();
   std::vector<TenantResult> tenants;
   for (const auto& [id, tenant] : group->tenants_by_id) {
     ZINNIA_ASSIGN_OR_RETURN(tenants.emplace_back(), read_tenant_result(*group, id, traffic));
     tenants.back().deleted = deleted;
+    tenants.back().stalled_count = backlogs[id];
   }
 
   const std::scoped_lock lock(mutex_);

@@ -29,10 +29,15 @@ struct TenantResult {
   MeterCheck meters;
   // Firewall entries that were lost and then recreated by live traffic.
   uint64_t recreated_count = 0;
+  // Packets that had neither arrived nor been dropped when the lab stopped waiting for them.
+  uint64_t stalled_count = 0;
   proto::SliceStatistics statistics;
   // False if the checker had no access to the API.
   bool has_statistics = true;
 };
+
+// The sum over all reasons.
+uint64_t count_drops(const proto::SliceStatistics& statistics);
 
 // A tenant's slice when its traffic began.
 struct InitialPlacement {
@@ -90,6 +95,9 @@ class Workload {
 
   absl::StatusOr<std::shared_ptr<Group>> open_group(
       const std::vector<const proto::Tenant*>& tenants);
+  // Both return the nonzero results of Progress::count_outstanding_packets(), by tenant ID.
+  absl::StatusOr<std::map<uint32_t, uint64_t>> read_backlogs(const Group& group);
+  absl::StatusOr<std::map<uint32_t, uint64_t>> wait_for_backlogs(const Group& group);
   absl::Status finish_group(const std::shared_ptr<Group>& group, bool deleted);
   absl::StatusOr<TenantResult> read_tenant_result(const Group& group, uint32_t id,
                                                   const proto::TrafficResults& traffic);

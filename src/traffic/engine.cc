@@ -179,6 +179,13 @@ Tuple parse_tuple(const proto::Flow& flow) {
 
 }  // namespace
 
+uint64_t Progress::count_outstanding_packets(uint64_t drop_count) const {
+  const auto subtract = [](uint64_t total, uint64_t part) { return total - std::min(total, part); };
+  const uint64_t missing_probes = subtract(probes_sent, probes_delivered);
+  return std::min(subtract(sent, passed) + missing_probes,
+                  subtract(sent + denied_sent + missing_probes, delivered + drop_count));
+}
+
 struct Engine::State {
   // Calls `task` on the workers' threads, one worker at a time, so `task` needs no lock and no
   // worker waits for another.
@@ -343,6 +350,14 @@ void Engine::probe_flows(Duration idle_timeout, const std::vector<uint32_t>& ski
 void Engine::cancel_waits() { state_->is_cancelled = true; }
 
 Progress Engine::get_progress() { return state_->get_progress(); }
+
+std::map<uint32_t, Progress> Engine::get_tenant_progress() {
+  std::map<uint32_t, Progress> progress;
+  state_->visit_peers(std::nullopt, [&](Peer& peer, Time /*now*/) {
+    peer.add_progress(progress[peer.get_plan().get_tenant()]);
+  });
+  return progress;
+}
 
 Duration Engine::take_max_delay() {
   Duration delay{};

@@ -3,6 +3,7 @@
 #include <absl/status/statusor.h>
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -40,6 +41,9 @@ struct Progress {
   uint64_t opened_flows = 0;
   uint64_t sent = 0;
   uint64_t delivered = 0;
+  // Packets that were delivered, or that a delivered packet of their stream has followed.
+  uint64_t passed = 0;
+  uint64_t denied_sent = 0;
   uint64_t duplicated = 0;
   uint64_t reordered = 0;
   uint64_t corrupted = 0;
@@ -48,6 +52,10 @@ struct Progress {
   uint64_t probes_delivered = 0;
   // Paths whose server has not sent all its probes yet.
   uint64_t probing_paths = 0;
+
+  // The packets and probes that may still be queued in a slice that has counted `drop_count`
+  // drops. Requires both sides.
+  uint64_t count_outstanding_packets(uint64_t drop_count) const;
 
   bool operator==(const Progress&) const = default;
 };
@@ -98,6 +106,8 @@ class Engine {
   void cancel_waits();
 
   Progress get_progress();
+  // By tenant ID, without the counts of attachments.
+  std::map<uint32_t, Progress> get_tenant_progress();
   // The largest one-way delay since the previous call.
   Duration take_max_delay();
   // Every stream has delivered a packet that was scheduled at this time or later.

@@ -11,6 +11,8 @@ namespace zinnia::traffic {
 namespace {
 
 constexpr int kMaxSendBatch = 512;
+// A sweep that falls further behind is postponed. Catching up would exceed the gateway's burst.
+constexpr Duration kMaxSweepLag = 100ms;
 
 bool is_after(uint32_t first, uint32_t second) { return static_cast<int32_t>(first - second) > 0; }
 
@@ -110,6 +112,9 @@ Time Peer::get_next_send_time() const {
 }
 
 void Peer::send_due_packets(Time now) {
+  if (pacers_[kSweep].get_next_time() < now - kMaxSweepLag) {
+    start_sweep(now - kMaxSweepLag);
+  }
   for (int count = 0; count < kMaxSendBatch; ++count) {
     const auto pacer = std::ranges::min_element(pacers_, {}, &Pacer::get_next_time);
     const Time time = pacer->get_next_time();
@@ -347,6 +352,8 @@ void Peer::add_progress(Progress& progress) const {
   progress.sent += send_log_.get_sent_count();
   progress.probes_sent += sender_.probes_sent();
   progress.delivered += receiver_.delivered();
+  progress.passed += tracker_.get_sequence_end();
+  progress.denied_sent += sender_.denied_sent();
   progress.duplicated += receiver_.duplicated();
   progress.reordered += receiver_.reordered();
   progress.corrupted += receiver_.corrupted();

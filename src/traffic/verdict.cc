@@ -87,27 +87,25 @@ Verdict compute_verdict(const proto::TrafficResults& results, std::optional<uint
     return verdict;
   }
   std::map<std::tuple<uint32_t, uint32_t, bool>, Stream> streams;
-  const auto get_stream = [&](const proto::StreamId& id) -> Stream& {
-    return streams[{id.tenant(), id.path(), id.reverse()}];
+  size_t record_count = 0;
+  const auto add_records = [&](const auto& records, auto member) {
+    for (const auto& record : records) {
+      if (const proto::StreamId& id = record.stream(); !tenant || id.tenant() == *tenant) {
+        streams[{id.tenant(), id.path(), id.reverse()}].*member = &record;
+        ++record_count;
+      }
+    }
   };
-  for (const proto::SenderRecord& sender : results.senders()) {
-    get_stream(sender.stream()).sender = &sender;
-  }
-  for (const proto::ReceiverRecord& receiver : results.receivers()) {
-    get_stream(receiver.stream()).receiver = &receiver;
-  }
-  if (std::ssize(streams) != results.senders_size() ||
-      std::ssize(streams) != results.receivers_size() ||
-      std::ranges::any_of(streams, [](const auto& entry) {
+  add_records(results.senders(), &Stream::sender);
+  add_records(results.receivers(), &Stream::receiver);
+  if (2 * streams.size() != record_count || std::ranges::any_of(streams, [](const auto& entry) {
         return entry.second.sender == nullptr || entry.second.receiver == nullptr;
       })) {
     verdict.invalid_reason = "each stream needs exactly one sender record and one receiver record";
     return verdict;
   }
   for (const auto& [key, stream] : streams) {
-    if (!tenant || stream.sender->stream().tenant() == *tenant) {
-      add_stream(*stream.sender, *stream.receiver, verdict);
-    }
+    add_stream(*stream.sender, *stream.receiver, verdict);
   }
   if (verdict.generator_dropped > 0) {
     verdict.invalid_reason = fmt::format(

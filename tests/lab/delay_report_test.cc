@@ -50,6 +50,55 @@ TEST_F(DelayReportTest, ABacklogThatOutlastsItsMoveCountsForTheMoveAlone) {
   EXPECT_NEAR(report.steady().one_way_p99_us(), 1000, 1);
 }
 
+// The tenant's queue grows from `overload_start` on, and drops 10,000 packets at 10 s.
+class OverloadReportTest : public DelayReportTest {
+ protected:
+  OverloadReportTest() {
+    add_move(2s);
+    observations.switches.add_switches()->mutable_capacity()->set_packets_per_s(15'000);
+    tenant.limit_packets_per_s = 20'000;
+    (*tenant.statistics.mutable_drops())["queue_full"] = 10'000;
+  }
+
+  proto::Report report_overload(Time overload_start) {
+    traffic::add_stream(
+        observations.workload.traffic, 1,
+        [&](Time time) -> std::optional<Duration> {
+          if (time / 1s == 10) {
+            return std::nullopt;
+          }
+          return std::clamp<Duration>((time - overload_start) / 2, 1ms, 4s);
+        },
+        60s);
+    return build_report(observations);
+  }
+
+  TenantResult& tenant = observations.workload.tenants[0];
+};
+
+TEST_F(OverloadReportTest, CountedOverflowsOfAnOverloadedTenantAreNotLost) {
+  const proto::Report report = report_overload(0s);
+  EXPECT_TRUE(has_passed(report));
+  EXPECT_EQ(report.packets().overflowed(), 10'000);
+  EXPECT_EQ(report.tenants(0).lost(), 0);
+  EXPECT_EQ(report.tenants(0).counted_drops(), 10'000);
+  EXPECT_NEAR(report.tenants(0).worst_delay_ms(), 4000, 0.1);
+}
+
+TEST_F(OverloadReportTest, AnOverloadThatAMoveBeginsExemptsNothing) {
+  EXPECT_EQ(report_overload(2s).packets().lost_outside_fault_window(), 10'000);
+}
+
+TEST_F(OverloadReportTest, AContractThatFitsASwitchExemptsNothing) {
+  tenant.limit_packets_per_s = 15'000;
+  EXPECT_EQ(report_overload(0s).packets().lost_outside_fault_window(), 10'000);
+}
+
+TEST_F(OverloadReportTest, AnInexactCounterExemptsNothing) {
+  --(*tenant.statistics.mutable_drops())["queue_full"];
+  EXPECT_EQ(report_overload(0s).packets().lost_outside_fault_window(), 10'000);
+}
+
 TEST_F(DelayReportTest, ADelayThatNeverReturnsLeavesNoControl) {
   add_move(2s);
   const proto::Report report = report_delays([](Time) { return 31ms; });

@@ -208,6 +208,30 @@ TEST_F(ReportTest, PolicingExemptsALossOnlyIfExactAndAboveTheContract) {
   EXPECT_FALSE(has_run_passed());
 }
 
+TEST_F(ReportTest, AProbeThatTheIngressDropsIsAViolationButNoLostState) {
+  sender.set_probes_sent(50);
+  receiver.set_probes_delivered(40);
+  (*get_tenant().statistics.mutable_drops())["rate_limit"] = 10;
+  const proto::Report report = build_report(observations);
+  EXPECT_EQ(report.flows().probes_dropped(), 10);
+  EXPECT_EQ(report.flows().state_lost(), 0);
+  EXPECT_FALSE(has_passed(report));
+
+  receiver.set_probes_delivered(39);
+  EXPECT_EQ(build_report(observations).flows().state_lost(), 11);
+}
+
+TEST_F(ReportTest, AStalledBacklogIsLostAndNamed) {
+  set_delivered_count(900);
+  get_tenant().stalled_count = 100;
+  const proto::Report report = build_report(observations);
+  EXPECT_EQ(report.packets().lost_outside_fault_window(), 100);
+  EXPECT_EQ(report.packets().stalled(), 100);
+  EXPECT_THAT(format_report(report), HasSubstr("slice acme has stalled"));
+  EXPECT_THAT(format_json_message(report),
+              HasSubstr(R"("tenants":[{"name":"acme","lost":100,"counted_drops":0)"));
+}
+
 TEST_F(ReportTest, PolicingAboveTheContractedBitRateExemptsALoss) {
   set_delivered_count(900);
   (*get_tenant().statistics.mutable_drops())["rate_limit"] = 100;

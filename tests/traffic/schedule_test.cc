@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <map>
 
+#include "traffic/client.h"
 #include "traffic/pacer.h"
 #include "traffic/profile.h"
 #include "traffic/sampler.h"
@@ -56,6 +57,23 @@ TEST(PacerTest, ZeroRateSchedulesNothing) {
   Pacer pacer;
   pacer.start_schedule(1s, 0, 0);
   EXPECT_EQ(pacer.get_next_time(), kNever);
+}
+
+TEST(SweepTest, DoesNotCatchUpAfterAStall) {
+  proto::TenantTraffic tenant;
+  tenant.add_paths();
+  *tenant.mutable_profile() =
+      parse_profile("persistent_flows: 10000 warm_up_window: 10000 setup_packets_per_s: 2000");
+  Connection connection({resolve_attachment("unix:/unused").value()}, -1, 0);
+  Client client(PathPlan(tenant, 0), 1, connection);
+  client.start_sweep(0s);
+  while (client.get_next_send_time() <= 8s) {
+    client.send_due_packets(8s);
+  }
+  Progress progress;
+  client.add_progress(progress);
+  // The client opens 1,000 flows per second.
+  EXPECT_EQ(progress.sent, 101);
 }
 
 TEST(FlowSamplerTest, ApproximatesZipf) {
