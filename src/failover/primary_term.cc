@@ -146,6 +146,7 @@ void PrimaryTerm::apply_instructions(Time now) {
   if (log_.get_undecided_handoff() != nullptr) {
     return;
   }
+  primary_->log_feature_level(now);
   prepare_resumption(now);
   Members followers = pending.members();
   followers.MergeFrom(placement.resumption_set().members());

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "base/feature_level.h"
 #include "base/page_allocator.h"
 #include "link/datagram_batch.h"
 #include "link/path.h"
@@ -47,6 +48,7 @@ class Outbox {
     // See NodeOptions.
     Secret session_secret{};
     size_t max_datagram_size = kMinDatagramSize;
+    FeatureLevel feature_level = kMaxFeatureLevel;
   };
 
   Outbox(const Options& options, PageAllocator& allocator, Sink sink,
@@ -87,6 +89,11 @@ class Outbox {
   void deliver_local_sections(absl::FunctionRef<void(Bytes sections)> handler);
   bool has_local_sections() const { return !local_batches_.empty(); }
 
+  // The level that this switch writes. Every peer reads it, but may still write a lower one.
+  FeatureLevel get_feature_level() const { return feature_level_; }
+  void set_feature_level(FeatureLevel level) { feature_level_ = level; }
+  void raise_feature_level(FeatureLevel level) { feature_level_ = std::max(feature_level_, level); }
+
   Address get_address() const { return address_; }
   // Returns null if there is none.
   Session* find_session(Address address) const {
@@ -121,6 +128,7 @@ class Outbox {
   Address address_;
   Incarnation incarnation_;
   DatagramHeader header_;
+  FeatureLevel feature_level_;
   size_t max_datagram_size_;
   PageAllocator& allocator_;
   Sink sink_;

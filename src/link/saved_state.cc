@@ -43,6 +43,7 @@ void Path::restore_state(const proto::SavedPath& saved) {
 
 void Outbox::save_state(proto::SavedGateway& saved) const {
   saved.set_next_nonce(next_nonce_);
+  saved.set_feature_level(feature_level_);
   for (const auto& [address, tunnel] : tunnels_) {
     proto::SavedPath& path = *saved.add_paths();
     path.set_address(address.value);
@@ -53,6 +54,7 @@ void Outbox::save_state(proto::SavedGateway& saved) const {
 // The keys of slice frames depend only on the slice and the incarnation, so no nonce may repeat.
 void Outbox::restore_state(const proto::SavedGateway& saved) {
   next_nonce_ = saved.next_nonce();
+  feature_level_ = std::clamp(saved.feature_level(), kMinFeatureLevel, kMaxFeatureLevel);
   for (const proto::SavedPath& path : saved.paths()) {
     get_tunnel({path.address()}).path.restore_state(path);
   }

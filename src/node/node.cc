@@ -33,10 +33,10 @@ class Node::Implementation {
       : host_(host),
         datagram_pages_(allocator),
         input_pages_(allocator),
-        outbox_(
-            {options.address, options.incarnation, options.session_secret, options.datagram_size},
-            datagram_pages_, std::bind_front(&Host::send_datagrams, &host),
-            std::bind_front(&Host::defer_datagrams, &host)),
+        outbox_({options.address, options.incarnation, options.session_secret,
+                 options.datagram_size, options.feature_level},
+                datagram_pages_, std::bind_front(&Host::send_datagrams, &host),
+                std::bind_front(&Host::defer_datagrams, &host)),
         monitor_(scheduler_, outbox_, options.failure_timeout),
         context_{options.address,
                  options.incarnation,
@@ -58,6 +58,7 @@ class Node::Implementation {
   void handle_control(const proto::ControllerMessage& message, Time now,
                       std::span<const ConfigPointer> configs) {
     outbox_.set_time(now);
+    follow_feature_level(message.feature_level());
     if (!message.predecessor().empty()) {
       proto::SwitchMessage answer;
       answer.set_predecessor(message.predecessor());
@@ -146,6 +147,8 @@ class Node::Implementation {
 
   proto::SwitchMessage build_full_report() const {
     proto::SwitchMessage report;
+    report.mutable_hello()->set_protocol_version(outbox_.get_feature_level());
+    report.mutable_hello()->set_max_feature_level(kMaxFeatureLevel);
     add_suspicions(report);
     add_endpoint_statuses(endpoints_, report);
     return report;
@@ -165,6 +168,14 @@ class Node::Implementation {
   }
 
  private:
+  // A controller's cache may lag, so the level never falls under an endpoint. A switch without any
+  // may have come from another cluster.
+  void follow_feature_level(FeatureLevel level) {
+    if (is_feature_level_supported(level)) {
+      endpoints_.is_empty() ? outbox_.set_feature_level(level) : outbox_.raise_feature_level(level);
+    }
+  }
+
   void record_stall(Time now) {
     if (now - kMaxPollLateness > poll_deadline_ && now - poll_time_ > kMaxGatewayStall) {
       stall_ = {poll_time_, now};
@@ -245,6 +256,10 @@ void Node::reopen_attachment(EndpointId id) {
 }
 
 Time Node::poll(Time now) { return implementation_->poll(now); }
+
+FeatureLevel Node::get_feature_level() const {
+  return implementation_->get_outbox().get_feature_level();
+}
 
 const ActivityMeter& Node::get_activity() const { return implementation_->get_activity(); }
 

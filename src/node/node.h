@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/feature_level.h"
 #include "base/page_allocator.h"
 #include "base/saved_state.h"
 #include "base/time.h"
@@ -32,6 +33,8 @@ struct NodeOptions {
   // A batch of up to this size is logged literally, and a larger one as edits of its input. See
   // journal/output-encodings.md.
   size_t max_literal_batch_bytes = 128;
+  // Until a controller sends the cluster's level.
+  FeatureLevel feature_level = kMaxFeatureLevel;
 };
 
 // The data plane of one switch, without I/O or threads.
@@ -75,6 +78,7 @@ class Node {
   // `now` if work remains, kNever if there is none.
   Time poll(Time now);
 
+  FeatureLevel get_feature_level() const;
   const ActivityMeter& get_activity() const;
   bool is_peer_unreachable(Address address) const;
   // When the latest datagram from `address` arrived, or Time::min().
@@ -86,8 +90,8 @@ class Node {
 
   proto::QueryReply answer_query(const proto::Query& query, Time now);
 
-  // Returns every current status and suspicion, and hello.placements, for a new connection. The
-  // caller fills in the rest of the hello.
+  // Returns every current status and suspicion, and the hello's placements and feature levels, for
+  // a new connection. The caller fills in the rest of the hello.
   proto::SwitchMessage build_full_report() const;
 
   // Returns `endpoints` and `drops` of one slice, or of all if `slice_id` is zero.

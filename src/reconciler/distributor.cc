@@ -315,6 +315,21 @@ void Distributor::handle_meta_change(const RecordChange& change) {
       open_outbox(incarnation);
     }
   }
+  if (before.feature_level() == after.feature_level()) {
+    return;
+  }
+  // The level accompanies the updates. Each primary logs it when it handles its own, which bounds
+  // the work of one turn.
+  const StoreIndexes& indexes = state_.store.get_indexes();
+  for (const auto& [incarnation, session] : state_.observations.get_sessions()) {
+    if (Outbox* outbox = open_outbox(incarnation)) {
+      const auto& vswitch_ids = indexes.vswitches_by_incarnation.get_values(incarnation);
+      const auto& attachment_ids =
+          indexes.attachments_by_gateway.get_values(session.identity.name());
+      outbox->vswitches.insert(vswitch_ids.begin(), vswitch_ids.end());
+      outbox->attachments.insert(attachment_ids.begin(), attachment_ids.end());
+    }
+  }
 }
 
 void Distributor::handle_record_change(const RecordChange& change) {
@@ -527,6 +542,7 @@ void Distributor::build_messages(std::vector<OutgoingMessage>& messages) {
         !message.predecessor().empty();
     add_registration(store, identity, has_content, outbox.sent_registration, message);
     if (has_content || message.has_registration()) {
+      message.set_feature_level(store.get_feature_level());
       messages.push_back({connection, std::move(message)});
     }
   }

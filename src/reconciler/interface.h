@@ -12,6 +12,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/feature_level.h"
 #include "base/time.h"
 #include "zinnia/api.pb.h"
 #include "zinnia/control.pb.h"
@@ -69,10 +70,15 @@ struct DeleteSliceRequest {
 struct CancelRequest {
   uint64_t id = 0;
 };
+// Makes kMaxFeatureLevel the active level.
+struct FinalizeUpgradeRequest {
+  // Why the controllers are not ready for it. The reconciler checks the switches.
+  std::vector<std::string> controller_blockers;
+};
 
-using ApiRequest =
-    std::variant<ApplySliceRequest, DeleteSliceRequest, proto::OperationRequest, CancelRequest,
-                 proto::RecoverRequest, proto::AcknowledgeRequest, RotateKeyRequest>;
+using ApiRequest = std::variant<ApplySliceRequest, DeleteSliceRequest, proto::OperationRequest,
+                                CancelRequest, proto::RecoverRequest, proto::AcknowledgeRequest,
+                                RotateKeyRequest, FinalizeUpgradeRequest>;
 
 struct RequestOrigin {
   // If not empty, at most one of the requests with this key takes effect, at any replica.
@@ -137,6 +143,8 @@ struct ReconcilerOptions {
   size_t history_limit = 5000;
   // Random bits for the ID offsets of a store that this replica writes first. Zero selects none.
   uint64_t id_seed = 0;
+  // The active level of a store that this replica writes first, unless it was restored or rebuilt.
+  FeatureLevel initial_feature_level = kMaxFeatureLevel;
 };
 
 }  // namespace zinnia

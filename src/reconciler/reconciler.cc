@@ -9,6 +9,7 @@
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/fleet/site_prober.h"
+#include "reconciler/fleet/upgrade.h"
 #include "reconciler/requests/request_queue.h"
 #include "reconciler/requests/views.h"
 #include "reconciler/scheduler.h"
@@ -100,6 +101,20 @@ struct Reconciler::Components {
     }
   }
 
+  // Such a process connected before the feature level rose.
+  void refuse_unsupported_processes() {
+    std::map<ConnectionId, std::string> reasons;
+    for (const auto& [incarnation, session] : state.observations.get_sessions()) {
+      if (const absl::Status status = check_switch_levels(state.store, session.identity);
+          session.connection && !status.ok()) {
+        reasons.emplace(*session.connection, status.message());
+      }
+    }
+    for (const auto& [connection, reason] : reasons) {
+      refuse_connection(connection, reason);
+    }
+  }
+
   void handle_switch_change(const RecordChange& change) {
     const proto::Hello& identity =
         change.after ? change.after->switch_record().identity() : proto::Hello::default_instance();
@@ -127,6 +142,8 @@ struct Reconciler::Components {
     for (const RecordChange& change : changes) {
       if (change.key.starts_with(kSwitchPrefix)) {
         handle_switch_change(change);
+      } else if (change.key == kMetaKey) {
+        refuse_unsupported_processes();
       }
       scheduler.handle_record_change(change);
       distributor.handle_record_change(change);
@@ -146,8 +163,8 @@ struct Reconciler::Components {
         std::optional<proto::StoreRecord> parsed = parse_record(*event.value);
         if (!parsed) {
           store_error = fmt::format(
-              "store key {} is not in format version {}; this controller makes no decisions",
-              event.key, kStoreFormatVersion);
+              "store key {} is not in format version {} or {}; this controller makes no decisions",
+              event.key, kMinFeatureLevel, kMaxFeatureLevel);
           continue;
         }
         record = std::make_shared<proto::StoreRecord>(*std::move(parsed));

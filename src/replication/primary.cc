@@ -104,6 +104,7 @@ void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
   const View confirmation_view = logged_view.epoch != 0 ? logged_view : view_;
   checkpoint.set_confirmation_epoch(confirmation_view.epoch);
   checkpoint.set_confirmation_term(confirmation_view.term);
+  checkpoint.set_feature_level(context_.slice.local.outbox.get_feature_level());
   const ForwardingTable& forwarding = context_.slice.forwarding;
   for (const auto& port : (config != nullptr ? *config : state.get_config()).ports()) {
     const uint32_t peer_generation = port.peer_id() == reset.peer_id
@@ -191,6 +192,12 @@ void Primary::refuse_epoch(Epoch epoch, Time now) {
   proto::Checkpoint checkpoint = build_checkpoint();
   checkpoint.set_refused_epoch(epoch);
   append_checkpoint(std::move(checkpoint), now);
+}
+
+void Primary::log_feature_level(Time now) {
+  if (log_.get_state().get_feature_level() < context_.slice.local.outbox.get_feature_level()) {
+    append_checkpoint(build_checkpoint(), now);
+  }
 }
 
 size_t Primary::find_port_index(EndpointId peer_id) const {

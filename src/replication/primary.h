@@ -23,6 +23,8 @@ class Primary {
   void apply_config(const CompiledConfig& config, Time now);
   void start_learner_log(Time now);
   void refuse_epoch(Epoch epoch, Time now);
+  // Appends nothing if the log has the level of the switch.
+  void log_feature_level(Time now);
   // Starts the link to `peer_id` again, in a generation that no location has yet. It keeps the
   // outputs that no primary has transmitted, or if the peer is known to have delivered nothing from
   // `delivered_end` on, all of those.

@@ -80,7 +80,8 @@ ConfigPointer ReplicaState::resolve_config(const std::string& serialized_spec) c
 
 bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
   const ConfigPointer config = resolve_config(checkpoint.config());
-  if (config == nullptr || checkpoint.replica_set().members().empty() ||
+  const FeatureLevel level = std::max(checkpoint.feature_level(), kMinFeatureLevel);
+  if (config == nullptr || level > kMaxFeatureLevel || checkpoint.replica_set().members().empty() ||
       checkpoint.links_size() != config->spec.ports_size() ||
       !std::ranges::all_of(checkpoint.links(), [](const auto& link) {
         return are_valid_offsets(link.freed(), link.output_cursor());
@@ -116,6 +117,11 @@ bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
   metadata_.last_link_serial = checkpoint.last_link_serial();
   metadata_.refused_epoch = checkpoint.refused_epoch();
   metadata_.confirmation_view = {checkpoint.confirmation_epoch(), checkpoint.confirmation_term()};
+  metadata_.feature_level = level;
+  store_->set_feature_level(level);
+  // The record proves that the level is active, so a successor continues in it without a
+  // controller.
+  context_.slice.local.outbox.raise_feature_level(level);
   return true;
 }
 
@@ -173,6 +179,7 @@ void ReplicaState::restore(const RestorePoint& point) {
       reclaim_dropped_tables();
     }
     metadata_ = *point.metadata;
+    store_->set_feature_level(metadata_.feature_level);
   }
   for (size_t port = 0; port < metadata_.links.size(); ++port) {
     Link& link = metadata_.links[port];

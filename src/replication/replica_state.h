@@ -58,6 +58,7 @@ class ReplicaState {
     proto::ReplicaSet replica_set;
     uint32_t generation = 0;
     uint32_t last_link_serial = 0;
+    FeatureLevel feature_level = kMinFeatureLevel;
     Epoch refused_epoch = 0;
     // See Checkpoint.confirmation_epoch.
     View confirmation_view;
@@ -87,6 +88,8 @@ class ReplicaState {
   // What the functions have dropped since the last record.
   DropCounters& get_unlogged_drops() { return unlogged_drops_; }
   const Metadata& get_metadata() const { return metadata_; }
+  // The format of the log from its last checkpoint on.
+  FeatureLevel get_feature_level() const { return metadata_.feature_level; }
   const proto::VSwitchConfig& get_config() const { return metadata_.config->spec; }
   const proto::ReplicaSet& get_replica_set() const { return metadata_.replica_set; }
   const std::vector<Link>& get_links() const { return metadata_.links; }

@@ -22,7 +22,10 @@ StateStore::StateStore(PageAllocator& allocator, uint64_t hash_seed)
     : allocator_(allocator), hash_seed_(hash_seed) {}
 
 StateStore::StateStore(PageAllocator& allocator, const StateStore& base)
-    : allocator_(allocator), hash_seed_(base.hash_seed_), base_(&base) {}
+    : allocator_(allocator),
+      hash_seed_(base.hash_seed_),
+      base_(&base),
+      feature_level_(base.feature_level_) {}
 
 StateStore::~StateStore() = default;
 

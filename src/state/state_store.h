@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/feature_level.h"
 #include "base/page_allocator.h"
 #include "base/time.h"
 #include "base/working_set.h"
@@ -61,6 +62,11 @@ class StateStore {
   // Reverts the changes since `mark`. Slots that write_changes() has not taken stay in its next
   // output.
   void undo_changes(UndoLog::Mark mark);
+
+  // Selects the tables and layouts that functions write. All replicas change it at one log
+  // position.
+  FeatureLevel get_feature_level() const { return feature_level_; }
+  void set_feature_level(FeatureLevel level) { feature_level_ = level; }
 
   // On at first. It must be off while a follower may run release 0.2.0.
   void set_refresh_sections(bool is_enabled) { has_refresh_sections_ = is_enabled; }
@@ -124,6 +130,7 @@ class StateStore {
   PageAllocator& allocator_;
   uint64_t hash_seed_;
   const StateStore* base_ = nullptr;
+  FeatureLevel feature_level_ = kMaxFeatureLevel;
   bool learning_ = false;
   bool has_refresh_sections_ = true;
   Time next_expiry_step_ = Time::min();

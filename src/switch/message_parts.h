@@ -10,9 +10,10 @@ namespace zinnia {
 inline constexpr int kMaxUpdatesPerPart = 2;
 
 // Divides the vswitch updates of `message` among messages between which packets can be served. The
-// last one has all other fields, because a node applies those after the vswitch updates.
+// first one has the feature level. The last has all other fields, which a node applies afterwards.
 inline std::vector<proto::ControllerMessage> split_message(proto::ControllerMessage message) {
   std::vector<proto::ControllerMessage> parts(1);
+  parts.front().set_feature_level(message.feature_level());
   for (proto::VSwitchUpdate& update : *message.mutable_vswitches()) {
     if (parts.back().vswitches_size() == kMaxUpdatesPerPart) {
       parts.emplace_back();

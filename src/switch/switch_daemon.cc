@@ -41,7 +41,6 @@ using ConnectionId = ControllerSession::ConnectionId;
 
 proto::Hello build_hello(const SwitchOptions& options, const NodeOptions& node_options) {
   proto::Hello hello;
-  hello.set_protocol_version(kControlProtocolVersion);
   hello.set_version(ZINNIA_VERSION);
   hello.set_reads_refresh_sections(true);
   hello.set_name(options.name);
@@ -429,6 +428,7 @@ absl::Status run_switch(const SwitchOptions& options) {
       .failure_timeout = std::chrono::milliseconds(options.failure_timeout_ms),
       .bulk_packet_rate = BatchPolicy::get_bulk_packet_rate(options.packet_cpu.has_value()),
       .machine = options.machine,
+      .feature_level = kMinFeatureLevel,
   };
   if (getentropy(node_options.incarnation.data(), node_options.incarnation.size()) != 0 ||
       getentropy(node_options.session_secret.data(), node_options.session_secret.size()) != 0) {

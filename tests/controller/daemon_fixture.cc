@@ -83,7 +83,8 @@ void DaemonTest::start_replica(Replica& replica, const std::vector<std::string>&
 
 proto::Hello DaemonTest::create_hello(const std::string& name) {
   proto::Hello hello;
-  hello.set_protocol_version(kControlProtocolVersion);
+  hello.set_protocol_version(kMinFeatureLevel);
+  hello.set_max_feature_level(kMaxFeatureLevel);
   hello.set_name(name);
   hello.set_site("site");
   hello.set_machine("machine-" + name);

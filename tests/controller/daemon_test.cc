@@ -168,7 +168,7 @@ TEST_F(DaemonTest, RefusesAnotherProtocolVersionAndALiveName) {
     return refusal;
   };
   proto::Hello newer = create_hello("s5");
-  newer.set_protocol_version(kControlProtocolVersion + 1);
+  newer.set_protocol_version(kMaxFeatureLevel + 1);
   start_switch("newer", newer);
   EXPECT_THAT(wait_for_refusal("newer"), HasSubstr("version"));
 

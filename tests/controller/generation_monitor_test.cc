@@ -48,7 +48,7 @@ class GenerationMonitorTest : public testing::Test, public kv::Store {
   }
 
   void add_record(std::string_view prefix, proto::StoreRecord record) {
-    record.set_format_version(reconciler::kStoreFormatVersion);
+    record.set_format_version(kMinFeatureLevel);
     entries.push_back({std::string(kStateKeyPrefix).append(prefix), record.SerializeAsString()});
   }
 

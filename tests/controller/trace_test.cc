@@ -32,7 +32,7 @@ class SnapshotStore : public kv::Store {
 
 kv::Snapshot build_snapshot(const std::string& attachment_name, uint64_t attachment_id) {
   proto::StoreRecord slice;
-  slice.set_format_version(reconciler::kStoreFormatVersion);
+  slice.set_format_version(kMinFeatureLevel);
   proto::StoreRecord attachment = slice;
   slice.mutable_slice()->set_id(1);
   slice.mutable_slice()->mutable_spec()->set_name("acme");

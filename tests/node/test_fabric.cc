@@ -69,7 +69,8 @@ class TestFabric::Machine : public Host {
       : node({.address = get_address(index),
               .incarnation = {static_cast<uint8_t>(index + 1)},
               .session_secret = session_secret,
-              .machine = std::to_string(index)},
+              .machine = std::to_string(index),
+              .feature_level = fabric.initial_feature_level_},
              *this, fabric.allocator_),
         fabric_(fabric),
         index_(index) {}
@@ -207,8 +208,8 @@ class TestFabric::Machine : public Host {
   Time idle_time_{};
 };
 
-TestFabric::TestFabric(uint64_t seed, Duration clock_offset)
-    : random_(seed), clock_offset_(clock_offset) {
+TestFabric::TestFabric(uint64_t seed, Duration clock_offset, FeatureLevel initial_feature_level)
+    : random_(seed), clock_offset_(clock_offset), initial_feature_level_(initial_feature_level) {
   for (size_t index = 0; index < kNodeCount; ++index) {
     machines_.push_back(std::make_unique<Machine>(*this, index));
   }
@@ -601,6 +602,19 @@ void TestFabric::restart_gateway() {
 void TestFabric::inject_control_message(size_t node, const proto::ControllerMessage& message) {
   machines_[node]->node.handle_control(message, get_clock(node));
   machines_[node]->deadline = now_;
+}
+
+void TestFabric::raise_feature_level(const std::vector<size_t>& nodes) {
+  proto::ControllerMessage message;
+  message.set_feature_level(kMaxFeatureLevel);
+  for (const size_t node : nodes) {
+    inject_control_message(node, message);
+  }
+  publish_placement();
+}
+
+FeatureLevel TestFabric::get_feature_level(size_t node) const {
+  return machines_[node]->node.get_feature_level();
 }
 
 void TestFabric::inject_datagram(size_t node, ByteVector datagram) {

@@ -20,7 +20,8 @@ class TestFabric {
   static constexpr EndpointId kEgressId = 12;
 
   // The vswitch starts on nodes 1, 2 and 3. The clock of node N is N * `clock_offset` ahead.
-  explicit TestFabric(uint64_t seed = 1, Duration clock_offset = {});
+  explicit TestFabric(uint64_t seed = 1, Duration clock_offset = {},
+                      FeatureLevel initial_feature_level = kMaxFeatureLevel);
   ~TestFabric();
 
   // Offers packets every `packet_interval` meanwhile.
@@ -50,6 +51,9 @@ class TestFabric {
   void set_flow_limit(uint64_t flow_limit);
   void set_new_flow_limit(uint64_t new_flows_per_s);
   void publish_placement();
+  // Tells `nodes` that kMaxFeatureLevel is active, and publishes the placement.
+  void raise_feature_level(const std::vector<size_t>& nodes = {0, 1, 2, 3, 4, 5, 6});
+  FeatureLevel get_feature_level(size_t node) const;
   // Of the latest replica on `node`: as last reported, and as it is now.
   const proto::ReplicaStatus& get_status(size_t node) const;
   proto::ReplicaStatus build_current_status(size_t node) const;
@@ -144,6 +148,7 @@ class TestFabric {
 
   std::mt19937_64 random_;
   Duration clock_offset_;
+  FeatureLevel initial_feature_level_;
   HeapPageAllocator allocator_;
   std::vector<std::unique_ptr<Machine>> machines_;
   Time now_ = 1s;

@@ -8,7 +8,8 @@
 
 namespace zinnia::testing {
 
-FakeCluster::FakeCluster() {
+FakeCluster::FakeCluster(FeatureLevel initial_feature_level)
+    : initial_feature_level_(initial_feature_level) {
   for (size_t index = 0; index < replicas.size(); ++index) {
     start_replica(index);
   }
@@ -28,7 +29,8 @@ void FakeCluster::start_replica(size_t index, Duration unix_time_offset) {
                          ReconcilerOptions{.replica_name = fmt::format("c{}", index),
                                            .generate_random_bytes = generate_random_bytes,
                                            .unix_time_offset = unix_time_offset,
-                                           .history_limit = 20},
+                                           .history_limit = 20,
+                                           .initial_feature_level = initial_feature_level_},
                          now),
                      .watch_index = store.log.size()};
   replicas[index].core->handle_store_snapshot(store.read_snapshot(), store.revision,
@@ -54,7 +56,8 @@ FakeSwitch& FakeCluster::start_switch(const std::string& name, const std::string
   const bool is_restart = fake.hello.address() != 0;
   const uint64_t address = is_restart ? fake.hello.address() : ++last_id_;
   fake = {};
-  fake.hello.set_protocol_version(kControlProtocolVersion);
+  fake.hello.set_protocol_version(kMinFeatureLevel);
+  fake.hello.set_max_feature_level(kMaxFeatureLevel);
   fake.hello.set_name(name);
   fake.hello.set_site(site);
   fake.hello.set_machine("machine-" + name);

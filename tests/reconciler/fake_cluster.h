@@ -98,7 +98,7 @@ struct FakeReplica {
 class FakeCluster : public ::testing::Test {
  public:
   // Starts gateways gw1 and gw2, and switches s1 to s5 on their own machines in site "east".
-  FakeCluster();
+  explicit FakeCluster(FeatureLevel initial_feature_level = kMaxFeatureLevel);
 
   FakeSwitch& start_switch(const std::string& name, const std::string& site = "east",
                            uint64_t flow_capacity = 0);
@@ -158,6 +158,7 @@ class FakeCluster : public ::testing::Test {
   void apply_message(FakeSwitch& fake, const proto::ControllerMessage& message) const;
   proto::SwitchMessage build_report(const FakeSwitch& fake) const;
 
+  FeatureLevel initial_feature_level_;
   std::mt19937_64 random_{1};
   uint64_t last_id_ = 0;
   std::map<ConnectionId, std::string> switch_names_;

@@ -61,6 +61,7 @@ void add_probe_results(const std::map<std::string, FakeSwitch>& switches, const 
 }  // namespace
 
 void FakeCluster::apply_message(FakeSwitch& fake, const proto::ControllerMessage& message) const {
+  fake.hello.set_protocol_version(std::max(fake.hello.protocol_version(), message.feature_level()));
   for (const proto::RttProbe& probe : message.rtt_probes()) {
     fake.probed_addresses.insert(probe.address());
   }

@@ -257,7 +257,7 @@ TEST_F(SliceTest, KeysReachOnlyTheSwitchesThatServeTheSlice) {
 
 TEST_F(SliceTest, UnknownStoreFormatStopsDecisions) {
   proto::StoreRecord record;
-  record.set_format_version(3);
+  record.set_format_version(kMaxFeatureLevel + 1);
   store.commit_transaction(
       {.writes = {{std::string(kStateKeyPrefix) + "slices/new", record.SerializeAsString()}}});
   EXPECT_FALSE(send_request(ApplySliceRequest{make_spec()}).status.ok());

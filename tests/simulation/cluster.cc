@@ -53,6 +53,16 @@ bool Cluster::commit_transaction(const StateTransaction& transaction) {
   return true;
 }
 
+void Cluster::finalize_upgrade() {
+  if (is_upgrade_finalized_) {
+    return;
+  }
+  controllers[environment.random.draw_index(controllers.size())]->submit_request(
+      FinalizeUpgradeRequest{},
+      [this](const ApiResponse& response) { is_upgrade_finalized_ |= response.status.ok(); });
+  environment.schedule_action(200ms, [this] { finalize_upgrade(); });
+}
+
 Slice& Cluster::get_slice(const std::string& name) {
   return *std::ranges::find_if(slices,
                                [&](const Slice& slice) { return slice.spec.name() == name; });

@@ -58,6 +58,10 @@ class Cluster {
   // Returns false after a conflict. SimulatedController adds the store's delays and failures.
   bool commit_transaction(const StateTransaction& transaction);
 
+  // Asks the controllers for kMaxFeatureLevel, and repeats that until one confirms it.
+  void finalize_upgrade();
+  bool is_upgrade_finalized() const { return is_upgrade_finalized_; }
+
   uint64_t allocate_id() { return ++last_id_; }
   SimulatedSwitch& get_switch(const std::string& name) const {
     return **std::ranges::find(switches, name, &Process::name);
@@ -92,6 +96,7 @@ class Cluster {
 
   std::vector<Observer*> observers_;
   uint64_t last_id_ = 0;
+  bool is_upgrade_finalized_ = false;
 };
 
 }  // namespace zinnia::simulation

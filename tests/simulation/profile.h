@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/feature_level.h"
 #include "simulation/random.h"
 #include "zinnia/slice.pb.h"
 
@@ -52,6 +53,7 @@ struct Profile {
   std::vector<proto::SliceSpec> slice_specs;
   // Switches receive configurations without Port.closes_cycle, as version 0.2.0 stored them.
   bool omits_cycle_flags = false;
+  FeatureLevel initial_feature_level = kMaxFeatureLevel;
 
   // The largest UDP payload of a path, without and with a reduced MTU.
   size_t datagram_size = 1372;

@@ -27,7 +27,8 @@ void SimulatedController::handle_start() {
           .generate_random_bytes = [&random](size_t size) { return random.draw_bytes(size); },
           .unix_time_offset =
               environment_.get_time() + 1h + random.draw_duration(1s) - read_clock(),
-          .history_limit = kHistoryLimit},
+          .history_limit = kHistoryLimit,
+          .initial_feature_level = environment_.profile.initial_feature_level},
       read_clock());
   request_snapshot();
   start_timer(0ns, [this] { refresh_live_replicas(); });

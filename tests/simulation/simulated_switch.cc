@@ -43,7 +43,8 @@ const Replica* SimulatedSwitch::find_replica(EndpointId vswitch_id) const {
 void SimulatedSwitch::handle_start() {
   NodeOptions options{.address = get_address(),
                       .datagram_size = environment_.profile.datagram_size,
-                      .machine = format_machine_name(machine)};
+                      .machine = format_machine_name(machine),
+                      .feature_level = kMinFeatureLevel};
   std::ranges::copy(environment_.random.draw_bytes(options.session_secret.size()),
                     options.session_secret.begin());
   incarnation_ = environment_.random.draw_bytes(options.incarnation.size());
@@ -248,7 +249,6 @@ void SimulatedSwitch::open_connection(size_t controller_index) {
   connections_[controller_index] = controller.accept_connection(*this);
   auto message = std::make_shared<proto::SwitchMessage>(node_->build_full_report());
   proto::Hello& hello = *message->mutable_hello();
-  hello.set_protocol_version(kControlProtocolVersion);
   hello.set_name(name);
   hello.set_site(fmt::format("site{}", site));
   hello.set_machine(format_machine_name(machine));

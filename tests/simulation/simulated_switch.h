@@ -43,6 +43,8 @@ class SimulatedSwitch : public Process, private Host {
   // Returns null if the process has crashed or holds no replica of `vswitch_id`.
   const Replica* find_replica(EndpointId vswitch_id) const;
 
+  // Requires is_alive().
+  FeatureLevel get_feature_level() const { return node_->get_feature_level(); }
   Address get_address() const { return Address::from_parts(0x0a000001, index + 1); }
   bool is_gateway() const { return index < kGatewayCount; }
   // Differs for each start, so that a SwitchView shows which process is registered.

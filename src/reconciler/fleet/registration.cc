@@ -9,6 +9,7 @@
 #include "reconciler/attachments/claims.h"
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/upgrade.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/timeouts.h"
 #include "spec/slice_validation.h"
@@ -151,10 +152,8 @@ bool has_seen_unknown_writes(const StoreCache& store, const proto::Hello& hello)
 }
 
 absl::Status check_hello(const StoreCache& store, const proto::Hello& hello) {
-  if (hello.protocol_version() != kControlProtocolVersion) {
-    return absl::InvalidArgumentError(
-        fmt::format("the switch speaks control protocol version {}; the controller requires {}",
-                    hello.protocol_version(), kControlProtocolVersion));
+  if (absl::Status status = check_switch_levels(store, hello); !status.ok()) {
+    return status;
   }
   if (const absl::Status status = validate_name(hello.name()); !status.ok()) {
     return absl::InvalidArgumentError("invalid switch name: " + std::string(status.message()));
@@ -213,10 +212,19 @@ bool is_hello_outdated(const StoreCache& store, const Session& session,
 }
 
 void register_switch(Step& step, const std::string& name) {
+  if (adopt_feature_level(step, name)) {
+    return;
+  }
   const IncarnationId& registered = step.state.get_identity(name).incarnation();
   for (const IncarnationId& incarnation : step.state.observations.get_incarnations(name)) {
     const Session& session = *step.state.observations.find_session(incarnation);
     if (!can_register(step.state, session)) {
+      continue;
+    }
+    // The first write of a new store selects its feature level.
+    if (get_max_feature_level(session.identity) < kMaxFeatureLevel &&
+        step.store.get_mod_revision(kMetaKey) == 0) {
+      step.schedule_retry(kMemberFailureTimeout);
       continue;
     }
     // Another lost write may have registered a replacement, which connects in this time.
@@ -236,12 +244,14 @@ void register_switch(Step& step, const std::string& name) {
     record.clear_confirmed_generation();
     assign_registration_version(step.store, session.identity, record);
     *record.mutable_identity() = session.identity;
+    exclude_finalization(step, session.identity);
     step.events.push_back(fmt::format("switch {} {} at {}", name,
                                       registered.empty() ? "registered" : "restarted",
                                       format_address({session.identity.address()})));
     break;
   }
   update_registration_version(step, name);
+  record_program_change(step, name);
   confirm_switch(step, name);
 }
 

@@ -7,6 +7,7 @@
 #include "reconciler/attachments/claims.h"
 #include "reconciler/fleet/fleet_operations.h"
 #include "reconciler/fleet/registration.h"
+#include "reconciler/fleet/upgrade.h"
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/recovery.h"
 #include "reconciler/requests/acknowledgement.h"
@@ -172,6 +173,9 @@ absl::Status RequestQueue::evaluate_request(Step& step, Request& request) const 
   }
   if (const auto* rotation = std::get_if<RotateKeyRequest>(&request.body)) {
     return start_key_rotation(step, rotation->slice_name, options_, request.former_key_id);
+  }
+  if (const auto* finalization = std::get_if<FinalizeUpgradeRequest>(&request.body)) {
+    return finalize_upgrade(step, finalization->controller_blockers);
   }
   absl::StatusOr<uint64_t> operation_id = 0;
   if (const auto* operation = std::get_if<proto::OperationRequest>(&request.body)) {

@@ -134,6 +134,16 @@ bool ClusterState::is_reachable(const proto::Member& member) const {
   return get_unreachable_since(member) == kNever;
 }
 
+absl::Status ClusterState::check_feature_level(FeatureLevel level, std::string_view feature) const {
+  if (get_feature_level() >= level) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      fmt::format("{} needs feature level {}, but level {} is active; upgrade every switch and "
+                  "controller, then run `zinnia upgrade finalize`",
+                  feature, level, get_feature_level()));
+}
+
 const proto::BarrierRecord* ClusterState::find_barrier(const std::string& replica_name) const {
   const RecordPointer record = store.find_record(make_key(kBarrierPrefix, replica_name));
   return record && record->has_barrier() ? &record->barrier() : nullptr;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/status/status.h>
+
 #include "reconciler/state/load_history.h"
 #include "reconciler/state/observations.h"
 #include "reconciler/state/store_cache.h"
@@ -38,6 +40,10 @@ struct ClusterState {
   // Forgets the processes that are neither connected nor registered. A snapshot of the store does
   // not tell which registrations it has replaced.
   void erase_unregistered_sessions();
+
+  FeatureLevel get_feature_level() const { return store.get_feature_level(); }
+  // Refuses `feature`, a singular noun phrase, while a level below `level` is active.
+  absl::Status check_feature_level(FeatureLevel level, std::string_view feature) const;
 
   // Null if the controller replica has not published its connections.
   const proto::BarrierRecord* find_barrier(const std::string& replica_name) const;

@@ -187,7 +187,7 @@ void Committer::start_barrier(Time now) {
     return;
   }
   proto::StoreRecord record;
-  record.set_format_version(kStoreFormatVersion);
+  record.set_format_version(state_.store.get_feature_level());
   *record.mutable_barrier() = barrier_record_;
   const std::string key = make_key(kBarrierPrefix, options_.replica_name);
   output_.transactions.push_back(
@@ -203,6 +203,9 @@ void Committer::reserve_ids(Time now) {
   }
   Step step = create_step(now, 0);
   proto::MetaRecord& meta = *step.edit_record(kMetaKey).mutable_meta();
+  if (meta.next_id() == 0 && state_.store.get_generation() == 0) {
+    step.raise_feature_level(options_.initial_feature_level);
+  }
   if (meta.next_id() == 0 && options_.id_seed != 0) {
     meta.set_slice_id_offset(kMinIdOffset + options_.id_seed % kIdOffsetCount);
     meta.set_endpoint_id_offset(kMinIdOffset + (options_.id_seed >> 32) % kIdOffsetCount);

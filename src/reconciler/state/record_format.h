@@ -7,7 +7,7 @@
 
 namespace zinnia::reconciler {
 
-// Parses a stored value and converts it to kStoreFormatVersion. The store keeps the earlier format,
+// Parses a stored value and converts format 1 to format 2. The store keeps the earlier format,
 // and the result its `format_version`, until the record is next written. Empty if `value` is
 // malformed or has an unknown format.
 std::optional<proto::StoreRecord> parse_record(const std::string& value);

@@ -7,12 +7,11 @@
 #include <string_view>
 #include <vector>
 
+#include "base/feature_level.h"
 #include "base/protocol.h"
 #include "zinnia/store.pb.h"
 
 namespace zinnia::reconciler {
-
-inline constexpr uint32_t kStoreFormatVersion = 2;
 
 // Keys are relative to kStateKeyPrefix.
 inline constexpr const char* kMetaKey = "meta";

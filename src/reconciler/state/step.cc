@@ -29,9 +29,15 @@ proto::StoreRecord& Step::edit_record(const std::string& key) {
     if (const RecordPointer cached = store.find_record(key)) {
       *record = *cached;
     }
-    record->set_format_version(kStoreFormatVersion);
+    record->set_format_version(store.get_feature_level());
   }
   return *record;
+}
+
+void Step::raise_feature_level(FeatureLevel level) {
+  proto::StoreRecord& record = edit_record(kMetaKey);
+  record.set_format_version(level);
+  record.mutable_meta()->set_feature_level(level);
 }
 
 void Step::erase_record(const std::string& key) {

@@ -26,6 +26,8 @@ class Step {
   proto::AttachmentRecord& edit_attachment(EndpointId id);
   proto::MoveRecord& edit_move(uint64_t id);
   proto::OperationRecord& edit_operation(const proto::OperationRecord& operation);
+  // A controller that does not support `level` stops when it reads the write.
+  void raise_feature_level(FeatureLevel level);
   void erase_record(const std::string& key);
   void require_unchanged(const std::string& key);
   bool has_writes() const { return !writes.empty(); }

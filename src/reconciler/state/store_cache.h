@@ -123,6 +123,7 @@ class StoreCache {
   // Empty if absent.
   const proto::FleetRecord& get_fleet() const;
   const proto::MetaRecord& get_meta() const;
+  FeatureLevel get_feature_level() const { return feature_level_; }
   // The moves that the store holds of `operation`, oldest first.
   std::vector<uint64_t> list_move_ids(const proto::OperationRecord& operation) const;
 
@@ -143,6 +144,7 @@ class StoreCache {
   uint32_t generation_;
   uint32_t lossless_rebuild_count_;
   int64_t former_revision_;
+  FeatureLevel feature_level_ = kMinFeatureLevel;
   int64_t watch_revision_ = 0;
   int64_t latest_update_revision_ = 0;
   HashedOrderedMap<Entry> entries_;
