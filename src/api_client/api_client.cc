@@ -345,6 +345,14 @@ absl::StatusOr<proto::BackupReply> ApiClient::write_backup() {
   return parse_reply<proto::BackupReply>(client.send_request("POST", "/v1/backup", "{}"));
 }
 
+absl::StatusOr<proto::UpgradeStatus> ApiClient::get_upgrade_status() {
+  return parse_reply<proto::UpgradeStatus>(send_request("GET", "/v1/upgrade"));
+}
+
+absl::StatusOr<proto::UpgradeStatus> ApiClient::finalize_upgrade() {
+  return parse_reply<proto::UpgradeStatus>(send_request("POST", "/v1/upgrade/finalize", "{}"));
+}
+
 absl::StatusOr<proto::KeyStatus> ApiClient::rotate_key(std::string_view slice) {
   return parse_reply<proto::KeyStatus>(
       send_request("POST", get_slice_target(slice) + "/keys/rotate", "{}"));

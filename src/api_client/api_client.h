@@ -14,6 +14,7 @@
 #include "zinnia/api.pb.h"
 #include "zinnia/keys.pb.h"
 #include "zinnia/monitoring.pb.h"
+#include "zinnia/upgrade.pb.h"
 
 namespace zinnia {
 
@@ -81,6 +82,9 @@ class ApiClient {
   absl::StatusOr<proto::KeyStatus> get_key_status(std::string_view slice);
 
   absl::StatusOr<proto::PlannerSettings> get_settings();
+
+  absl::StatusOr<proto::UpgradeStatus> get_upgrade_status();
+  absl::StatusOr<proto::UpgradeStatus> finalize_upgrade();
 
   absl::StatusOr<proto::MoveList> list_moves();
   absl::StatusOr<proto::MoveView> get_move(uint64_t id);

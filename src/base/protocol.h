@@ -6,9 +6,6 @@
 
 namespace zinnia {
 
-// Version of the protocol in proto/zinnia/control.proto.
-inline constexpr uint32_t kControlProtocolVersion = 2;
-
 // Channels, stream attachments and control connections all carry records: a 4-byte big-endian
 // length, then that many bytes.
 inline constexpr size_t kRecordHeaderSize = 4;

@@ -16,7 +16,9 @@ void print_status(const proto::ClusterStatus& status, Console& console) {
        {"Slices:", std::to_string(status.slice_count())},
        {"Vswitches:", fmt::format("{} of {} protected", status.protected_vswitch_count(),
                                   status.vswitch_count())},
-       {"Active moves:", std::to_string(status.active_move_count())}});
+       {"Active moves:", std::to_string(status.active_move_count())},
+       {"Feature level:",
+        status.feature_level() != 0 ? std::to_string(status.feature_level()) : ""}});
   std::vector<Row> controllers{{"NAME", "REACHABLE", "STORE-LEADER", "VERSION"}};
   for (const auto& controller : status.controllers()) {
     controllers.push_back({controller.name(), format_bool(controller.reachable()),

@@ -41,6 +41,7 @@ constexpr Rule kRules[] = {
     {"GET", "/v1/status", kToReadOnly},
     {"GET", "/v1/switches", kToReadOnly},
     {"GET", "/v1/switches/*", kToReadOnly},
+    {"GET", "/v1/upgrade", kToReadOnly},
 };
 
 int get_grants(const HttpRoute& route) {

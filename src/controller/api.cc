@@ -149,6 +149,7 @@ std::vector<HttpRoute> Api::create_routes() {
   std::ranges::move(create_key_routes(), std::back_inserter(routes));
   std::ranges::move(create_operation_routes(), std::back_inserter(routes));
   std::ranges::move(create_monitoring_routes(), std::back_inserter(routes));
+  std::ranges::move(create_upgrade_routes(), std::back_inserter(routes));
   routes.push_back(create_openapi_route(routes));
   routes.push_back(create_metrics_route());
   std::ranges::move(create_dashboard_routes(), std::back_inserter(routes));
@@ -263,7 +264,7 @@ std::vector<std::string> Api::collect_certificate_problems() {
   std::vector<std::string> problems =
       list_certificate_problems(*options_.tls, options_.replica_name);
   run_on_loop(loop_, [&] {
-    for (const auto& [name, version] : controller_.get_replica_versions()) {
+    for (const auto& [name, program] : controller_.get_replica_programs()) {
       for (const std::string& problem : certificate_problems_->list_problems(name)) {
         if (name != options_.replica_name && std::ranges::count(problems, problem) == 0) {
           problems.push_back(problem);
@@ -280,9 +281,9 @@ proto::ClusterStatus Api::build_status() {
       loop_, [&](const auto& callback) { store.get_member_status(callback); });
   const bool has_quorum = synchronize_cache(kStatusTimeout).ok();
   const absl::StatusOr<kv::MemberStatus> member = member_future.get();
-  auto [status, versions] = run_on_loop(loop_, [this] {
+  auto [status, programs] = run_on_loop(loop_, [this] {
     return std::pair(controller_.get_reconciler().get_cluster_status(),
-                     controller_.get_replica_versions());
+                     controller_.get_replica_programs());
   });
 
   const int other_problem_count = status.problems_size();
@@ -295,14 +296,14 @@ proto::ClusterStatus Api::build_status() {
                     options_.replica_name)));
   }
   std::set<std::string> names(options_.cluster_names.begin(), options_.cluster_names.end());
-  for (const auto& [name, version] : versions) {
+  for (const auto& [name, program] : programs) {
     names.insert(name);
   }
   for (const std::string& name : names) {
     proto::ClusterStatus::Controller& replica = *status.add_controllers();
     replica.set_name(name);
-    replica.set_reachable(name == options_.replica_name || (has_quorum && versions.contains(name)));
-    replica.set_version(replica.reachable() ? versions[name] : "");
+    replica.set_reachable(name == options_.replica_name || (has_quorum && programs.contains(name)));
+    replica.set_version(replica.reachable() ? programs[name].version : "");
     replica.set_store_leader(has_quorum && member.ok() && member->leader_name == name);
     if (has_quorum && !replica.reachable()) {
       status.add_problems(fmt::format("controller {} is unreachable", name));

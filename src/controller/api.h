@@ -48,6 +48,8 @@ class Api {
   // These two and get_events() are in monitoring_api.cc.
   std::vector<HttpRoute> create_monitoring_routes();
   HttpRoute create_metrics_route();
+  // In upgrade_api.cc.
+  std::vector<HttpRoute> create_upgrade_routes();
 
   proto::ClusterStatus build_status();
   // Of this replica and of the other live ones, each once.

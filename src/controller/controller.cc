@@ -23,6 +23,8 @@ constexpr Duration kAttachmentSampleInterval = 500ms;
 // Lets every running gateway connect to a controller that has just started.
 constexpr Duration kFirstAttachmentSampleDelay = 5s;
 
+ReplicaProgram get_own_program() { return {ZINNIA_VERSION, kMaxFeatureLevel}; }
+
 ReconcilerOptions create_reconciler_options(const std::string& name) {
   return {.replica_name = name,
           .generate_random_bytes = generate_random_bytes,
@@ -76,8 +78,9 @@ absl::Status Controller::start(const HostPort& switch_listen, TlsIdentityPointer
            [this](kv::Revision revision) {
              read_barrier_.handle_progress(store_generation_, revision);
            }});
-  announcement_ = store_.announce_replica(
-      name_, ZINNIA_VERSION, [this](const auto& replicas) { handle_live_replicas(replicas); });
+  announcement_ =
+      store_.announce_replica(name_, format_announcement(get_own_program()),
+                              [this](const auto& replicas) { handle_live_replicas(replicas); });
   remove_deleted_slice_counters();
   attachment_timer_.start(kFirstAttachmentSampleDelay, [this] { sample_attachments(); });
   schedule_poll();
@@ -168,18 +171,18 @@ void Controller::handle_store_changes(std::vector<kv::Change> changes) {
   schedule_poll();
 }
 
-std::map<std::string, std::string> Controller::get_replica_versions() const {
-  std::map<std::string, std::string> versions = replica_versions_;
-  versions[name_] = ZINNIA_VERSION;
-  return versions;
+std::map<std::string, ReplicaProgram> Controller::get_replica_programs() const {
+  std::map<std::string, ReplicaProgram> programs = replica_programs_;
+  programs[name_] = get_own_program();
+  return programs;
 }
 
 void Controller::handle_live_replicas(const std::vector<kv::Entry>& replicas) {
   std::vector<std::string> names;
-  replica_versions_.clear();
+  replica_programs_.clear();
   for (const kv::Entry& replica : replicas) {
     names.push_back(replica.key);
-    replica_versions_[replica.key] = replica.value;
+    replica_programs_[replica.key] = parse_announcement(replica.value);
   }
   spdlog::info("live controllers: {}", absl::StrJoin(names, ", "));
   reconciler_.set_live_replicas(names);

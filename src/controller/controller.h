@@ -13,6 +13,7 @@
 #include "controller/generation_monitor.h"
 #include "controller/move_metrics.h"
 #include "controller/read_barrier.h"
+#include "controller/replica_program.h"
 #include "controller/switch_server.h"
 #include "reconciler/reconciler.h"
 #include "store/store.h"
@@ -46,8 +47,8 @@ class Controller {
   const MoveMetrics& get_move_metrics() const { return move_metrics_; }
   ReadBarrier& get_read_barrier() { return read_barrier_; }
   kv::Store& get_store() { return store_; }
-  // The version of each live replica, by name. Stale without a quorum.
-  std::map<std::string, std::string> get_replica_versions() const;
+  // The program of each live replica, by name. Stale without a quorum.
+  std::map<std::string, ReplicaProgram> get_replica_programs() const;
 
  private:
   struct Wait {
@@ -84,7 +85,7 @@ class Controller {
   bool are_waits_stopped_ = false;
   kv::Generation store_generation_ = 0;
   GenerationMonitor generation_monitor_{store_};
-  std::map<std::string, std::string> replica_versions_;
+  std::map<std::string, ReplicaProgram> replica_programs_;
   RequestId last_request_id_ = 0;
   absl::flat_hash_map<RequestId, std::function<void(ApiResponse)>> request_callbacks_;
   std::list<Wait> waits_;

@@ -132,7 +132,7 @@ void SwitchServer::handle_message(ConnectionId id, Bytes bytes) {
   if (!parse_message(bytes, envelope)) {
     refuse_connection(id, fmt::format("a message of {} bytes is not a SwitchEnvelope of control "
                                       "protocol version {}",
-                                      bytes.size(), kControlProtocolVersion));
+                                      bytes.size(), kMaxFeatureLevel));
   } else if (envelope.report().has_hello() == session.process.has_value()) {
     refuse_connection(id, "the first message of a connection, and no other, must carry a Hello");
   } else if (envelope.has_report()) {

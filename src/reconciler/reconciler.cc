@@ -370,6 +370,7 @@ bool Reconciler::is_store_loaded() const { return components_->has_snapshot; }
 proto::ClusterStatus Reconciler::get_cluster_status() const {
   proto::ClusterStatus status = build_cluster_status(components_->state);
   status.set_controller(components_->options.replica_name);
+  status.set_feature_level(components_->has_snapshot ? components_->state.get_feature_level() : 0);
   if (!components_->has_snapshot) {
     // The counts stay zero, because a client may place slices on the switches that they include.
     // Without the store, every vswitch would also seem to belong to another one.
@@ -391,6 +392,10 @@ proto::ClusterStatus Reconciler::get_cluster_status() const {
     status.add_problems(components_->store_error);
   }
   return status;
+}
+
+proto::UpgradeStatus Reconciler::get_upgrade_status() const {
+  return build_upgrade_status(components_->state);
 }
 
 proto::SwitchList Reconciler::list_switches() const {

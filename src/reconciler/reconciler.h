@@ -7,6 +7,7 @@
 
 #include "reconciler/interface.h"
 #include "zinnia/keys.pb.h"
+#include "zinnia/upgrade.pb.h"
 
 namespace zinnia {
 
@@ -62,6 +63,8 @@ class Reconciler {
   // Views of the cache, which may be behind the store.
   // get_cluster_status() leaves `quorum` and `controllers` to the caller.
   proto::ClusterStatus get_cluster_status() const;
+  // Without the controllers and their blockers.
+  proto::UpgradeStatus get_upgrade_status() const;
   proto::SwitchList list_switches() const;
   absl::StatusOr<proto::SwitchView> get_switch(const std::string& name) const;
   proto::SliceList list_slices() const;

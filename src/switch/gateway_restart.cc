@@ -13,6 +13,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
 
+#include "base/feature_level.h"
 #include "link/wire.h"
 #include "switch/restart_request.h"
 #include "transport/cpu_affinity.h"
@@ -22,8 +23,9 @@ namespace {
 
 using google::protobuf::Empty;
 
-// Rises when a successor can no longer read what restart.proto held before.
+// These stay the same for all feature levels from 2 on. SavedGateway has the level.
 constexpr uint32_t kRestartVersion = 1;
+constexpr uint32_t kControlVersion = 2;
 // Holds the number of the successor's end of the channel.
 constexpr char kChannelVariable[] = "ZINNIA_RESTART_CHANNEL";
 // Bounds the pause that an unresponsive successor causes.
@@ -101,7 +103,7 @@ absl::StatusOr<std::optional<Predecessor>> find_predecessor() {
   }
   const std::array offered{offer.restart_version(), offer.tunnel_version(),
                            offer.control_version()};
-  const std::array<uint32_t, 3> supported{kRestartVersion, kTunnelVersion, kControlProtocolVersion};
+  const std::array<uint32_t, 3> supported{kRestartVersion, kTunnelVersion, kControlVersion};
   if (offered != supported || descriptors->size() != 1 ||
       offer.incarnation().size() != sizeof(Incarnation)) {
     return absl::FailedPreconditionError(
@@ -192,7 +194,7 @@ absl::Status GatewayRestart::offer_gateway() {
   proto::RestartOffer offer;
   offer.set_restart_version(kRestartVersion);
   offer.set_tunnel_version(kTunnelVersion);
-  offer.set_control_version(kControlProtocolVersion);
+  offer.set_control_version(kControlVersion);
   offer.set_incarnation(incarnation_.data(), incarnation_.size());
   offer.set_temporary_process_id(is_temporary_ ? getpid() : 0);
   DescriptorList descriptors;
@@ -253,6 +255,12 @@ absl::Status GatewayRestart::hand_over(const proto::SavedGateway& saved,
   if (!status.ok()) {
     return status;
   }
+  if (const FeatureLevel level = std::max(confirmation.max_feature_level(), kMinFeatureLevel);
+      level < saved.feature_level()) {
+    return absl::FailedPreconditionError(
+        fmt::format("the program supports feature levels up to {}, but level {} is active", level,
+                    saved.feature_level()));
+  }
   if (!confirmation.supports_socket_options()) {
     handlers_.set_socket_options(false);
   }
@@ -310,6 +318,7 @@ void GatewayRestart::take_over(
   exit_on_error(restore_state(saved, *descriptors));
   proto::RestoreConfirmation confirmation;
   confirmation.set_supports_socket_options(true);
+  confirmation.set_max_feature_level(kMaxFeatureLevel);
   exit_on_error(channel.send_message(confirmation));
   exit_on_error(receive_confirmation(channel));
   handlers_.set_socket_options(true);

@@ -52,6 +52,17 @@ std::string describe_blocker(const ClusterState& state, const proto::Hello& stor
   return "";
 }
 
+std::vector<std::string> list_switch_blockers(const ClusterState& state) {
+  std::vector<std::string> blockers;
+  for (const proto::StoreRecord* record : state.store.list_records(kSwitchPrefix)) {
+    if (std::string blocker = describe_blocker(state, record->switch_record().identity());
+        !blocker.empty()) {
+      blockers.push_back(std::move(blocker));
+    }
+  }
+  return blockers;
+}
+
 }  // namespace
 
 FeatureLevel get_max_feature_level(const proto::Hello& hello) {
@@ -63,6 +74,11 @@ absl::Status check_switch_levels(const StoreCache& store, const proto::Hello& he
     return absl::InvalidArgumentError(fmt::format(
         "the switch speaks control protocol version {}; the controller requires {} or {}",
         hello.protocol_version(), kMinFeatureLevel, kMaxFeatureLevel));
+  }
+  // It also calls its formats version 2, but reads only a part of them.
+  if (hello.version() == "0.2.0") {
+    return absl::FailedPreconditionError(
+        "the switch runs release 0.2.0; upgrade the whole cluster to 0.2.1 first");
   }
   if (get_max_feature_level(hello) < store.get_feature_level()) {
     return absl::FailedPreconditionError(fmt::format(
@@ -94,15 +110,23 @@ void record_program_change(Step& step, const std::string& name) {
   exclude_finalization(step, identity);
 }
 
-std::vector<std::string> list_switch_blockers(const ClusterState& state) {
-  std::vector<std::string> blockers;
+proto::UpgradeStatus build_upgrade_status(const ClusterState& state) {
+  proto::UpgradeStatus status;
+  status.set_active_level(state.get_feature_level());
+  status.set_target_level(kMaxFeatureLevel);
   for (const proto::StoreRecord* record : state.store.list_records(kSwitchPrefix)) {
-    if (std::string blocker = describe_blocker(state, record->switch_record().identity());
-        !blocker.empty()) {
-      blockers.push_back(std::move(blocker));
-    }
+    const proto::Hello& identity = record->switch_record().identity();
+    proto::UpgradeStatus::Process& process = *status.add_switches();
+    process.set_name(identity.name());
+    process.set_version(identity.version());
+    process.set_max_level(get_max_feature_level(identity));
+    process.set_connected(find_connected_identity(state, identity) != nullptr);
   }
-  return blockers;
+  if (status.active_level() < status.target_level()) {
+    const std::vector<std::string> blockers = list_switch_blockers(state);
+    status.mutable_blockers()->Assign(blockers.begin(), blockers.end());
+  }
+  return status;
 }
 
 absl::Status finalize_upgrade(Step& step, const std::vector<std::string>& controller_blockers) {

@@ -3,6 +3,7 @@
 // The rules by which the cluster's feature level rises. See journal/feature-levels.md.
 
 #include "reconciler/state/step.h"
+#include "zinnia/upgrade.pb.h"
 
 namespace zinnia::reconciler {
 
@@ -19,8 +20,7 @@ void exclude_finalization(Step& step, const proto::Hello& identity);
 // Stores the version and the levels of a gateway that has restarted in place as another program.
 void record_program_change(Step& step, const std::string& name);
 
-// Describes each registered switch that is not known to read kMaxFeatureLevel.
-std::vector<std::string> list_switch_blockers(const ClusterState& state);
+proto::UpgradeStatus build_upgrade_status(const ClusterState& state);
 
 // Activates kMaxFeatureLevel, unless there are `controller_blockers` or switches that do not read
 // it.

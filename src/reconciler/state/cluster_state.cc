@@ -1,5 +1,7 @@
 #include "reconciler/state/cluster_state.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/address.h"
