@@ -63,8 +63,12 @@ void MoveNotifier::send_notices(Time now) const {
   for (const LinkEnd* end : ends_) {
     const Location peer = slice_.forwarding.get_location(end->peer_id);
     if (peer.view.epoch != 0 && notified_addresses.insert(peer.address).second) {
-      slice_.get_writer(peer.address)
-          .send_message(MessageType::kRedirect, view_object(Redirect{}), view_object(notice));
+      const MessageWriter writer = slice_.get_writer(peer.address);
+      if (slice_.local.outbox.get_feature_level() >= 3) {
+        writer.send_message(MessageType::kMoveNotice, view_object(notice));
+      } else {
+        writer.send_message(MessageType::kRedirect, view_object(Redirect{}), view_object(notice));
+      }
     }
   }
 }

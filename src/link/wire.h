@@ -114,6 +114,8 @@ enum class MessageType : uint16_t {
   kSnapshotAck,      // SnapshotHeader, AckHeader, AckRange...
   kQuarantine,       // Quarantine
   kGateway,          // proto::GatewayMessage
+  // From feature level 3 on. A receiver skips a type that it does not know.
+  kMoveNotice = 20,  // MoveNotice
 };
 
 struct MessageHeader {
@@ -202,8 +204,7 @@ struct Redirect {
   uint64_t generation;
 };
 
-// May follow a Redirect, which is then empty. Switches of release 0.2.0 ignore it there, whereas
-// they discard a section after an unknown MessageType. See MoveNotifier.
+// See MoveNotifier. At feature level 2 it follows an empty Redirect in a kRedirect.
 struct MoveNotice {
   uint16_t move_lifetime_ms;
   uint16_t full_queue_lifetime_ms;

@@ -35,14 +35,17 @@ void HostedSlice::update_forwarding(const proto::ForwardingEntry& entry) {
 }
 
 bool HostedSlice::handle_messages(Bytes messages, Address sender, Time now) {
+  bool are_valid = true;
   for (ByteReader reader(messages); !reader.is_empty();) {
     const auto header = reader.read_object<MessageHeader>();
     const Bytes body = reader.read_bytes(header.size);
-    if (reader.has_failed() || !handle_message(header.type, body, sender, now)) {
+    if (reader.has_failed()) {
       return false;
     }
+    // An unknown or malformed message does not affect the following ones.
+    are_valid &= handle_message(header.type, body, sender, now);
   }
-  return true;
+  return are_valid;
 }
 
 bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, Time now) {
@@ -59,6 +62,9 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
           vswitch->handle_skip_report(report);
         }
       }
+      return !reader.has_failed();
+    case MessageType::kMoveNotice:
+      context_.moves.handle_notice(reader.read_object<MoveNotice>(), sender, now);
       return !reader.has_failed();
     case MessageType::kQuarantine: {
       const auto [stream, range] = reader.read_object<Quarantine>();
