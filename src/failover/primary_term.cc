@@ -129,14 +129,6 @@ void PrimaryTerm::apply_instructions(Time now) {
       pending.epoch() > header_.view.epoch &&
       header_.view.epoch == (is_alone_ ? placement.fence_epoch() : placement.current().epoch()) &&
       (placement.tentative_term() == 0 || placement.tentative_term() == header_.view.term);
-  // Every replica that may receive the next record must be able to apply it.
-  const auto reads_refresh_sections = [](const proto::ReplicaSet& set) {
-    return std::ranges::all_of(set.members(), &proto::Member::reads_refresh_sections);
-  };
-  log_.get_state().get_store().set_refresh_sections(
-      reads_refresh_sections(log_.get_state().get_replica_set()) &&
-      reads_refresh_sections(placement.current()) && reads_refresh_sections(pending) &&
-      reads_refresh_sections(placement.resumption_set()));
   update_config(now);
   // A new learner has compiled only the newest configuration, so its log starts with that. Those of
   // an earlier term join at once, while the log that they lack is still held.

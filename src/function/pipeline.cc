@@ -90,6 +90,7 @@ void Pipeline::install_config(ConfigPointer compiled) {
   for (int index = 0; index < config.functions_size(); ++index) {
     std::unique_ptr<Function>& function = stages_[index].function;
     if (function == nullptr) {
+      store_.register_function(stages_[index].id);
       function = create_function(config.functions(index), store_);
     }
     function->use_compiled(compiled->functions[index]);

@@ -108,17 +108,10 @@ inline uint8_t* RawTable::copy_slots(SlotSet set, uint8_t* output) const {
   return output;
 }
 
-void RawTable::write_changes(bool may_write_refreshes, ByteVector& output) {
+void RawTable::write_changes(ByteVector& output) {
   sweep_debt_ = std::min(sweep_debt_, kMaxCarriedStepCount * get_step_credit());
-  if (may_write_refreshes) {
-    // First, so that a write or a deletion of the same slot prevails.
-    write_refreshes(output);
-  } else {
-    for (const Refresh& refresh : refreshes_) {
-      mark_dirty(refresh.slot);
-    }
-    refreshes_.clear();
-  }
+  // First, so that a write or a deletion of the same slot prevails.
+  write_refreshes(output);
   if (!dirty_slots_.empty()) {
     write_dirty_slots(output);
   }

@@ -77,8 +77,7 @@ class RawTable {
 
   Slot get_end_slot() const { return is_used_ ? storage_->slots.get_end_slot() : 0; }
   bool has_changes() const { return !dirty_slots_.empty() || !refreshes_.empty(); }
-  // Without `may_write_refreshes`, a refreshed entry is written whole.
-  void write_changes(bool may_write_refreshes, ByteVector& output);
+  void write_changes(ByteVector& output);
 
   // Appends a section of at most `max_count` entries from `cursor` on. Returns the next cursor, or
   // kNoSlot at the end.

@@ -30,6 +30,7 @@ StateStore::StateStore(PageAllocator& allocator, const StateStore& base)
 StateStore::~StateStore() = default;
 
 RawTable& StateStore::open_table(TableId id, size_t key_size, size_t entry_size) {
+  register_function(id.function_id);
   std::unique_ptr<RawTable>& table = tables_[id];
   if (table == nullptr) {
     table = std::make_unique<RawTable>(allocator_, undo_log_, used_tables_, times_,
@@ -47,6 +48,7 @@ const RawTable* StateStore::find_next_table(TableId id) const {
 }
 
 void StateStore::drop_tables(uint64_t function_id) {
+  function_ids_.erase(function_id);
   auto table = tables_.lower_bound({function_id, 0});
   while (table != tables_.end() && table->first.function_id == function_id) {
     table->second->mark_unused();
@@ -68,6 +70,7 @@ void StateStore::commit_changes(UndoLog::Mark mark) {
 void StateStore::undo_changes(UndoLog::Mark mark) {
   for (auto& table : undo_log_.undo(mark)) {
     const TableId id = table->get_id();
+    register_function(id.function_id);
     table->mark_used();
     if (const auto replacement = std::exchange(tables_[id], std::move(table))) {
       replacement->mark_unused();
@@ -98,7 +101,7 @@ bool StateStore::has_changes() const {
 void StateStore::write_changes(ByteVector& output) {
   for (RawTable* table : used_tables_) {
     if (table->has_changes()) {
-      table->write_changes(has_refresh_sections_, output);
+      table->write_changes(output);
     }
   }
 }
@@ -121,7 +124,8 @@ bool StateStore::validate_sections(Bytes sections, bool is_snapshot) const {
       return false;
     }
     const RawTable* table = find_table(section->table);
-    if (table == nullptr ? !is_snapshot : !table->is_valid_section(*section)) {
+    if (table == nullptr ? !is_snapshot || function_ids_.contains(section->table.function_id)
+                         : !table->is_valid_section(*section)) {
       return false;
     }
   }
@@ -182,7 +186,7 @@ std::optional<size_t> StateStore::apply_snapshot(Bytes chunk) {
   size_t entry_count = 0;
   for (ByteReader reader(chunk); !reader.is_empty();) {
     const TableSection section = *read_section(reader);
-    // The log has dropped an unknown table already, or will create it and carry all its entries.
+    // The log has removed an unknown function already, or will add it and carry all its entries.
     if (RawTable* table = find_table(section.table)) {
       table->apply_section(section, RawTable::Source::kSnapshot);
     }

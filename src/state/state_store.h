@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/bytes.h"
@@ -45,6 +46,8 @@ class StateStore {
   // Returns table `id`, creating it if necessary. The reference is valid until drop_tables().
   // RawTable describes the sizes; functions use the typed Table instead.
   RawTable& open_table(TableId id, size_t key_size, size_t entry_size);
+  // Declares that the function exists, with or without tables, until drop_tables().
+  void register_function(uint64_t function_id) { function_ids_.insert(function_id); }
   // Returns the table with the lowest ID that is not below `id`, or null.
   const RawTable* find_next_table(TableId id) const;
   // Removes the tables of a function, with their unwritten changes.
@@ -68,14 +71,6 @@ class StateStore {
   FeatureLevel get_feature_level() const { return feature_level_; }
   void set_feature_level(FeatureLevel level) { feature_level_ = level; }
 
-  // On at first. It must be off while a follower may run release 0.2.0.
-  void set_refresh_sections(bool is_enabled) { has_refresh_sections_ = is_enabled; }
-  // The deadlines for Table::refresh_entry(). They are exact unless it writes whole entries.
-  DeadlineRange make_refresh_deadlines(Time clock, Duration timeout) const {
-    return has_refresh_sections_ ? DeadlineRange::make_exact(clock, timeout)
-                                 : DeadlineRange(clock, timeout);
-  }
-
   bool has_changes() const;
   // Appends each slot that was written or deleted since the last call, once.
   void write_changes(ByteVector& output);
@@ -90,8 +85,8 @@ class StateStore {
   // that apply_changes() touched. Every chunk must be read at or after the log position from which
   // this store receives changes.
   void begin_learning();
-  // Returns the chunk's entry count. Returns nullopt, and changes nothing, if `chunk` is malformed
-  // or the store is not learning. Entries of unknown tables are ignored.
+  // Returns the chunk's entry count. Returns nullopt, and changes nothing, if `chunk` is malformed,
+  // has an unknown table of an existing function, or the store is not learning.
   std::optional<size_t> apply_snapshot(Bytes chunk);
   void finish_learning();
 
@@ -132,7 +127,6 @@ class StateStore {
   const StateStore* base_ = nullptr;
   FeatureLevel feature_level_ = kMaxFeatureLevel;
   bool learning_ = false;
-  bool has_refresh_sections_ = true;
   Time next_expiry_step_ = Time::min();
   ExpiryTimes times_;
   UndoLog undo_log_;
@@ -140,6 +134,7 @@ class StateStore {
   std::vector<RawTable*> used_tables_;
   std::map<TableId, std::unique_ptr<RawTable>> tables_;
   std::vector<std::unique_ptr<TableStorage>> dropped_storage_;
+  std::set<uint64_t> function_ids_;
 };
 
 }  // namespace zinnia

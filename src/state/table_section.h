@@ -12,7 +12,7 @@ namespace zinnia {
 
 inline constexpr uint8_t kStateFormatVersion = 1;
 // A section with this version changes only deadlines. It has no writes, and in place of the
-// deletions one deadline and the slots that get it. Release 0.2.0 refuses it.
+// deletions one deadline and the slots that get it.
 inline constexpr uint8_t kRefreshSectionVersion = 2;
 
 // Change sets and snapshot chunks are both sequences of sections. A section is this header, then

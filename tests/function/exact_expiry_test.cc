@@ -78,18 +78,6 @@ TEST_P(ExactExpiryTest, AnUndoneRefreshRestoresTheDeadline) {
   EXPECT_EQ(follower.store.compute_digest(), primary.store.compute_digest());
 }
 
-TEST_P(ExactExpiryTest, AnOlderFollowerGetsOnlyWholeEntries) {
-  ASSERT_TRUE(follower.store.apply_changes(send_packets()));
-  primary.store.set_refresh_sections(false);
-  const ByteVector changes = send_packets();
-  ASSERT_FALSE(changes.empty());
-  for (ByteReader reader(changes); !reader.is_empty(); read_section(reader)) {
-    ASSERT_EQ(reader.get_remaining().front(), kStateFormatVersion);
-  }
-  ASSERT_TRUE(follower.store.apply_changes(changes));
-  EXPECT_EQ(follower.store.compute_digest(), primary.store.compute_digest());
-}
-
 INSTANTIATE_TEST_SUITE_P(
     Functions, ExactExpiryTest,
     testing::Values(ExpiryCase{"Nat", "nat {pool: '203.0.113.1'}"},

@@ -251,21 +251,6 @@ TEST_F(NatTest, OnlyAResetNearTheSequenceNumberChangesTheState) {
   EXPECT_EQ(get_state(), "established");
 }
 
-TEST_F(NatTest, EstablishedPacketsWriteNothing) {
-  // ExactExpiryTest covers the other setting, with which they write only their slots.
-  vswitch.store.set_refresh_sections(false);
-  configure("");
-  const FrameSpec tcp_reply = open_connection();
-  const FrameSpec udp_reply = send_outbound({}).packet.make_reply();
-  vswitch.take_changes();
-  vswitch.advance_clock(5s);
-  for (const Result& result : {send_outbound({}), send_outbound(tcp.set_flags(kTcpAck)),
-                               send_inbound(tcp_reply), send_inbound(udp_reply)}) {
-    EXPECT_EQ(result.verdict, "forwarded");
-  }
-  EXPECT_THAT(vswitch.take_changes(), ::testing::IsEmpty());
-}
-
 TEST_F(NatTest, APortIsHeldAfterItsLastSession) {
   configure("ports: '5000'");
   send_outbound(tcp.set_flags(kTcpSyn));

@@ -321,7 +321,6 @@ proto::Member TestFabric::create_member(size_t node) {
   member.set_replica_id(next_id_++);
   member.set_incarnation(static_cast<char>(node + 1) + std::string(15, '\0'));
   member.set_address(get_address(node).value);
-  member.set_reads_refresh_sections(true);
   return member;
 }
 

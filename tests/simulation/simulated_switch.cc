@@ -253,7 +253,6 @@ void SimulatedSwitch::open_connection(size_t controller_index) {
   hello.set_site(fmt::format("site{}", site));
   hello.set_machine(format_machine_name(machine));
   hello.set_incarnation(incarnation_);
-  hello.set_reads_refresh_sections(true);
   hello.set_address(get_address().value);
   hello.set_gateway(is_gateway());
   hello.mutable_capacity()->set_memory_bytes(get_memory_capacity());

@@ -15,7 +15,7 @@ static_assert(sizeof(TableEntry<FlowKey<4>, TrackedConnection>) == 32);
 template <IpVersions kVersions>
 void ConnectionFilter::filter_batch(PacketBatch& batch, size_t other_flow_count) {
   const auto make_range = [&](Duration timeout) {
-    return settings_.has_exact_deadlines ? store_.make_refresh_deadlines(batch.get_clock(), timeout)
+    return settings_.has_exact_deadlines ? DeadlineRange::make_exact(batch.get_clock(), timeout)
                                          : DeadlineRange(batch.get_clock(), timeout);
   };
   const std::array state_timeouts = {settings_.tcp_opening_timeout,

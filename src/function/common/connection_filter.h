@@ -28,14 +28,13 @@ class ConnectionFilter {
     Duration udp_stream_timeout{};
     Duration icmp_timeout{};
     Duration other_timeout{};
-    // Selects StateStore::make_refresh_deadlines().
+    // Selects DeadlineRange::make_exact().
     bool has_exact_deadlines = false;
   };
 
   // Uses the tables of a FlowTable from `first_table` on, and that of a TcpTracker.
   ConnectionFilter(StateStore& store, TableId first_table, Policy policy)
-      : store_(store),
-        flows_(store, first_table),
+      : flows_(store, first_table),
         tcp_tracker_(store, first_table.function_id),
         policy_(std::move(policy)) {}
 
@@ -82,7 +81,6 @@ class ConnectionFilter {
 
   const DeadlineRange& get_deadlines(const PacketView& view, ConnectionState state) const;
 
-  const StateStore& store_;
   FlowTable<TrackedConnection> flows_;
   Settings settings_;
   // The ranges for the current batch's clock. The first are for TCP and UDP, by ConnectionState.

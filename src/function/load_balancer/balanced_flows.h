@@ -19,11 +19,11 @@ struct BalancerContext {
   enum TimeoutKind : uint8_t { kTcpOpening, kTcpEstablished, kTcpClosing, kUdp, kTimeoutKindCount };
 
   BalancerContext(StateStore& store, uint64_t function_id)
-      : state_store(store),
-        pool(store, function_id),
+      : pool(store, function_id),
         affinity(store, {function_id, kFirstAuxiliaryTableIndex + 2}),
         identifications(store, {function_id, kFirstAuxiliaryTableIndex + 3}),
-        mac_addresses(store, {function_id, kFirstAuxiliaryTableIndex + 3}),
+        mac_addresses(store, {function_id, kFirstAuxiliaryTableIndex + 4},
+                      {function_id, kFirstAuxiliaryTableIndex + 3}),
         tcp_tracker(store, function_id),
         limiter(store, function_id) {}
 
@@ -31,12 +31,11 @@ struct BalancerContext {
     now = get_tick(time.clock);
     expiry_tick = get_tick(time.expiry_clock);
     for (size_t kind = 0; kind < kTimeoutKindCount; ++kind) {
-      deadlines[kind] = state_store.make_refresh_deadlines(time.clock, timeouts[kind]);
+      deadlines[kind] = DeadlineRange::make_exact(time.clock, timeouts[kind]);
       count_deadlines[kind] = DeadlineRange(time.clock, timeouts[kind]).get_latest();
     }
   }
 
-  const StateStore& state_store;
   BackendPool pool;
   ClientAffinity affinity;
   IdentificationAllocator identifications;

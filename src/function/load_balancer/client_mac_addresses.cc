@@ -14,27 +14,45 @@ uint64_t make_key(uint8_t index) { return IdentificationAllocator::kCounterCount
 
 }  // namespace
 
+ClientMacAddresses::PairTable& ClientMacAddresses::prepare_table() {
+  if (pairs_.get_entry_count() != 0) {
+    return pairs_;
+  }
+  if (store_.get_feature_level() < 3) {
+    return level_2_pairs_;
+  }
+  for (uint64_t key = make_key(1); key <= make_key(UINT8_MAX); ++key) {
+    if (const auto entry = level_2_pairs_.find_stored_entry(key)) {
+      pairs_.write_entry({}, key, entry->value, kNoDeadline);
+      level_2_pairs_.erase_entry(entry);
+    }
+  }
+  return pairs_;
+}
+
 uint8_t ClientMacAddresses::record_addresses(Bytes frame) {
   const auto pair = load<AddressPair>(frame.data());
   if (pair == AddressPair{}) {
     return 0;
   }
+  PairTable& table = prepare_table();
   const uint32_t hash = mix_hash(load<uint64_t>(pair.data()), load<uint32_t>(&pair[8]));
   for (uint32_t attempt = 1;; ++attempt) {
     const uint8_t index = 1 + mix_hash(hash, attempt) % UINT8_MAX;
-    const auto entry = pairs_.find_stored_entry(make_key(index));
+    const auto entry = table.find_stored_entry(make_key(index));
     if (entry && entry->value == pair) {
       return index;
     }
     if (!entry || attempt == kAttemptCount) {
-      pairs_.write_entry(entry, make_key(index), pair, kNoDeadline);
+      table.write_entry(entry, make_key(index), pair, kNoDeadline);
       return index;
     }
   }
 }
 
 void ClientMacAddresses::write_reply_addresses(uint8_t index, MutableBytes frame) const {
-  if (const auto entry = pairs_.find_stored_entry(make_key(index))) {
+  const PairTable& table = pairs_.get_entry_count() != 0 ? pairs_ : level_2_pairs_;
+  if (const auto entry = table.find_stored_entry(make_key(index))) {
     const AddressPair& pair = entry->value;
     std::ranges::rotate_copy(pair, pair.begin() + pair.size() / 2, frame.begin());
   }

@@ -11,9 +11,10 @@ namespace zinnia {
 // another once there are about 150.
 class ClientMacAddresses {
  public:
-  // `id` is that of an IdentificationAllocator, which uses other keys. Replicas of release 0.2.0
-  // would refuse a further table.
-  ClientMacAddresses(StateStore& store, TableId id) : pairs_(store, id) {}
+  // Feature level 2 keeps the pairs in `identification_table`, under keys that its
+  // IdentificationAllocator does not use. The first write at level 3 moves them all to `id`.
+  ClientMacAddresses(StateStore& store, TableId id, TableId identification_table)
+      : store_(store), pairs_(store, id), level_2_pairs_(store, identification_table) {}
 
   // Returns the index of the addresses of `frame`, or 0 if they are zero.
   uint8_t record_addresses(Bytes frame);
@@ -22,8 +23,14 @@ class ClientMacAddresses {
 
  private:
   using AddressPair = std::array<uint8_t, 12>;
+  using PairTable = Table<uint64_t, AddressPair>;
 
-  Table<uint64_t, AddressPair> pairs_;
+  PairTable& prepare_table();
+
+  const StateStore& store_;
+  // At most one of the two has pairs.
+  PairTable pairs_;
+  PairTable level_2_pairs_;
 };
 
 }  // namespace zinnia

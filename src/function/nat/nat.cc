@@ -131,12 +131,12 @@ void Nat::process_batch(PacketBatch& batch) {
   batch_ = &batch;
   clock_ = batch.get_clock();
   mappings_.start_batch();
-  tcp_deadlines_ = {store_.make_refresh_deadlines(clock_, settings_.tcp_opening_timeout),
-                    store_.make_refresh_deadlines(clock_, settings_.tcp_established_timeout),
-                    store_.make_refresh_deadlines(clock_, settings_.tcp_closing_timeout)};
-  steady_deadlines_ = {store_.make_refresh_deadlines(clock_, settings_.udp_timeout),
+  tcp_deadlines_ = {DeadlineRange::make_exact(clock_, settings_.tcp_opening_timeout),
+                    DeadlineRange::make_exact(clock_, settings_.tcp_established_timeout),
+                    DeadlineRange::make_exact(clock_, settings_.tcp_closing_timeout)};
+  steady_deadlines_ = {DeadlineRange::make_exact(clock_, settings_.udp_timeout),
                        tcp_deadlines_[static_cast<size_t>(NatTcpState::Phase::kEstablished)]};
-  icmp_deadlines_ = store_.make_refresh_deadlines(clock_, settings_.icmp_timeout);
+  icmp_deadlines_ = DeadlineRange::make_exact(clock_, settings_.icmp_timeout);
   size_t ipv4_count = 0;
   batch.visit_chunks(kMaxProbeCount, [&](std::span<Packet> packets) {
     ipv4_count += batch.get_side() == Side::kInside

@@ -185,7 +185,10 @@ std::optional<Policer::Key> Policer::select_secondary_key(const Key& key,
 }
 
 IdleHistory Policer::read_history(const Key& key) const {
-  HistoryEntries values{};
+  if (const auto entry = histories_.find_stored_entry(key)) {
+    return IdleHistory(entry->value.encoding);
+  }
+  Level2History values{};
   for (size_t index = 0; index < values.size(); ++index) {
     if (const auto entry =
             buckets_.find_stored_entry(key.make_related(kFirstHistoryNumber + index))) {
@@ -196,20 +199,38 @@ IdleHistory Policer::read_history(const Key& key) const {
 }
 
 void Policer::write_history(const Key& key, const IdleHistory& history, Tick deadline) {
-  const auto values = std::bit_cast<HistoryEntries>(history.encode_segments());
+  const History value{history.encode_segments(), 0};
+  if (const auto entry = histories_.find_stored_entry(key)) {
+    histories_.update_entry(entry, value, deadline);
+    return;
+  }
+  const bool has_own_table = store_.get_feature_level() >= 3;
+  const auto values = std::bit_cast<Level2History>(value.encoding);
   for (size_t index = 0; index < values.size(); ++index) {
     const Key related = key.make_related(kFirstHistoryNumber + index);
-    buckets_.write_entry(buckets_.find_stored_entry(related), related, values[index], deadline);
+    const Reference entry = buckets_.find_stored_entry(related);
+    if (!has_own_table) {
+      buckets_.write_entry(entry, related, values[index], deadline);
+    } else if (entry) {
+      buckets_.erase_entry(entry);
+    }
+  }
+  if (has_own_table) {
+    histories_.write_entry({}, key, value, deadline);
   }
 }
 
 proto::DropReason Policer::police_packet(const PacketBatch& batch, const Packet& packet, Key key,
                                          Reference entry) {
   const bool may_be_merged = batch.get_time().may_be_merged;
-  const uint64_t max_bucket_count = max_bucket_counts_[may_be_merged ? 1 : 0];
-  bool has_room = buckets_.get_entry_count() < max_bucket_count;
-  while (!entry && !has_room && buckets_.reclaim_entries()) {
-    has_room = buckets_.get_entry_count() < max_bucket_count;
+  const auto is_below_limit = [&] {
+    // A history counts as two buckets.
+    return buckets_.get_entry_count() + 2 * histories_.get_entry_count() <
+           max_bucket_counts_[may_be_merged ? 1 : 0];
+  };
+  bool has_room = is_below_limit();
+  while (!entry && !has_room && (buckets_.reclaim_entries() || histories_.reclaim_entries())) {
+    has_room = is_below_limit();
   }
   const Side side = batch.get_side();
   if (!entry && !has_room) {

@@ -20,7 +20,8 @@ std::optional<FunctionError> validate_policer(const proto::PolicerSpec& spec);
 // and to the main bucket's IdleHistory, which limits the rate of all packets together.
 class Policer final : public Function {
  public:
-  Policer(StateStore& store, uint64_t id) : buckets_(store, {id, 0}) {}
+  Policer(StateStore& store, uint64_t id)
+      : store_(store), buckets_(store, {id, 0}), histories_(store, {id, 1}) {}
 
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   bool edits_frames() const override { return false; }
@@ -60,8 +61,12 @@ class Policer final : public Function {
     uint32_t reserved;
   };
   using Reference = Table<Key, Bucket>::Reference;
-  // A history is stored among the buckets, because replicas of release 0.2.0 have no other table.
-  using HistoryEntries = std::array<Bucket, 2>;
+  struct History {
+    IdleHistory::Encoding encoding;
+    uint32_t reserved;
+  };
+  // Feature level 2 stores a history in `buckets_`. At level 3, its next write moves it.
+  using Level2History = std::array<Bucket, 2>;
 
   static Key make_shared_key(Side side) { return {0, static_cast<uint64_t>(side)}; }
   Key make_key(const PacketView& view, Side side) const;
@@ -80,7 +85,10 @@ class Policer final : public Function {
   IdleHistory read_history(const Key& key) const;
   void write_history(const Key& key, const IdleHistory& history, Tick deadline);
 
+  const StateStore& store_;
   Table<Key, Bucket> buckets_;
+  // By the key of the main bucket.
+  Table<Key, History> histories_;
   // Further subscribers share one bucket. Indexed by BatchTime::may_be_merged.
   std::array<uint64_t, 2> max_bucket_counts_{};
   // Indexed by Side.
