@@ -10,6 +10,8 @@
 namespace zinnia {
 
 inline constexpr size_t kVxlanHeaderSize = 8;
+// The outer IPv4, UDP and VXLAN headers.
+inline constexpr size_t kVxlanOverhead = 28 + kVxlanHeaderSize;
 
 inline uint32_t get_vni(Bytes header) { return load_be32(&header[4]) >> 8; }
 

@@ -52,6 +52,9 @@ void add_drain_command(CommandTable& commands) {
   drain.add_flag_callback(
       "--allow-overload", [request] { request->set_allow_overload(true); },
       "Proceed although the measured CPU load does not fit on the remaining switches");
+  drain.add_flag_callback(
+      "--allow-unverified", [request] { request->set_allow_unverified(true); },
+      "Move a floating address whose remote endpoint sends no frame and answers no ping");
   add_operation_options(drain, *options);
 }
 

@@ -85,6 +85,9 @@ void add_move_command(CommandTable& commands) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->check(make_name_validator());
+  move.add_flag_callback(
+      "--allow-unverified", [request] { request->set_allow_unverified(true); },
+      "Move a floating address whose remote endpoint sends no frame and answers no ping");
   add_operation_options(move, options->operation);
 }
 

@@ -199,7 +199,7 @@ Address GatewayArbiter::choose_successor(EndpointId id, const Search& search, bo
   }
   const std::vector<Address> members = context_.slice.forwarding.list_members(id);
   // A gateway that holds the tenant's frames or has a path to the tenant is worth waiting for.
-  std::tuple<bool, bool, bool, bool, bool, bool, uint64_t, Address> best;
+  std::tuple<bool, bool, bool, bool, bool, bool, bool, uint64_t, Address> best;
   for (const auto& [address, answer] : search.answers) {
     if (now - answer.time >= kSuccessorTimeout || !answer.state.is_open()) {
       continue;
@@ -228,8 +228,8 @@ Address GatewayArbiter::choose_successor(EndpointId id, const Search& search, bo
     // The hash spreads the attachments of one gateway over its standbys.
     best = std::max(best, {answer.state.has_held_ingress(), answer.state.has_client(),
                            !answer.state.lacks_tenant_path(), !answer.state.lacks_bgp_session(),
-                           answer.state.has_abandoned_handoff(), is_due,
-                           mix_hash(id, address.value), is_due ? address : Address{}});
+                           !answer.state.path().lacks_mtu(), answer.state.has_abandoned_handoff(),
+                           is_due, mix_hash(id, address.value), is_due ? address : Address{}});
   }
   return std::get<Address>(best);
 }

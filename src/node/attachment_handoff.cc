@@ -21,6 +21,38 @@ Time AttachmentRole::compute_target_lease_end(int64_t state_sent_at_ns, Address 
          2 * slice_.estimate_rtt(source);
 }
 
+void AttachmentRole::ping_remote(EchoSender sender) {
+  if (is_floating()) {
+    echo_move_id_ = sender.move_id;
+    echo_state_ = attachment_.host_.ping_remote(id_, sender);
+  }
+}
+
+SourcePath AttachmentRole::build_source_path(const PortState& port) const {
+  const uint64_t move_id = move_->get_request().id();
+  const bool has_new_probe =
+      move_id == proof_move_id_ && port.path_probe_time >= proof_request_time_;
+  return {.is_routed = port.is_routed,
+          .underlay_mtu = has_new_probe ? port.underlay_mtu : port.required_mtu,
+          .required_mtu = port.required_mtu,
+          .echo = get_echo_state(move_id),
+          .last_ingress_time = attachment_.last_ingress_time_};
+}
+
+GatewayMessage::PathReport AttachmentRole::build_path_report(const PortState& port,
+                                                             const EchoState& echo) const {
+  GatewayMessage::PathReport report;
+  report.set_underlay_mtu(port.underlay_mtu);
+  report.set_lacks_mtu(port.underlay_mtu < port.required_mtu);
+  report.set_has_echo_reply(echo.has_reply());
+  report.set_target_reply(static_cast<uint32_t>(echo.target_reply));
+  const bool has_withdrawn =
+      port_mode_.has_value() && port_mode_->first == PortMode::kDraining && port.is_settled;
+  report.set_is_withdrawal_pending(attraction_.has_value() && attraction_->is_retracted() &&
+                                   !has_withdrawn);
+  return report;
+}
+
 void AttachmentRole::handle_query(const GatewayMessage& message, Time now) {
   const GatewayMessage::Query& query = message.query();
   const uint64_t move_id = query.move_id();
@@ -32,6 +64,7 @@ void AttachmentRole::handle_query(const GatewayMessage& message, Time now) {
     standby_leases_.handle_search(now);
   } else if (!query.source_lacks_client()) {
     request_path_proof(move_id, now);
+    ping_remote({move_id, true});
   }
   if (query.should_attract() && query.token() == token_ &&
       get_attachment_view(message) == location.view) {
@@ -42,6 +75,7 @@ void AttachmentRole::handle_query(const GatewayMessage& message, Time now) {
     if (attraction_->move_id == move_id) {
       apply_min_path_mtu(query.min_path_mtu());
       attraction_->source_route = route;
+      attraction_->should_withdraw |= query.should_withdraw();
       attraction_->lease_end =
           std::max(attraction_->lease_end,
                    compute_target_lease_end(query.state_sent_at_ns(), location.address, now));
@@ -111,8 +145,13 @@ void AttachmentRole::handle_state(const GatewayMessage& message, Time now) {
   if (move_.has_value() && message.state().move_id() == move_->get_request().id()) {
     move_->handle_state(message);
     move_->set_min_path_mtu(attachment_.host_.get_min_path_mtu(id_));
+    if (move_->get_stage() <= AttachmentMove::Stage::kAttracting) {
+      ping_remote({message.state().move_id(), false});
+    }
+    const PortState port = attachment_.get_port_state();
     if (message.state().lacks_tenant_path() || message.state().lacks_bgp_session() ||
-        now < attachment_.get_port_state().remote_queue_expiry) {
+        message.state().path().underlay_mtu() < port.required_mtu ||
+        now < port.remote_queue_expiry) {
       request_path_proof(message.state().move_id(), now);
     }
   } else if (unconfirmed_handoff_.has_value() &&
@@ -152,7 +191,7 @@ Time AttachmentRole::run_move(Time now) {
       move_->run({.port = port,
                   .has_unwritten_frames = interface.has_value() && !interface->get_output().empty(),
                   .has_path_proof = has_path_proof(port, move_->get_request().id()),
-                  .last_ingress_time = attachment_.last_ingress_time_,
+                  .path = build_source_path(port),
                   .primary = get_primary()},
                  now);
   if (!is_floating() && move_->get_stage() == AttachmentMove::Stage::kDraining) {
@@ -164,6 +203,8 @@ Time AttachmentRole::run_move(Time now) {
   }
   if (move_->get_stage() == AttachmentMove::Stage::kReady) {
     start_handoff(now);
+  } else if (move_->get_stage() == AttachmentMove::Stage::kRefused) {
+    next_move_request_time_ = now + kMoveRequestInterval;
   }
   return deadline;
 }

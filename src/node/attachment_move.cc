@@ -97,6 +97,9 @@ void AttachmentMove::wait_for_target(const Source& source, Time now) {
     obstacle =
         fmt::format("gateway {} has an outdated specification", request_.target().switch_name());
   }
+  if (obstacle.empty() && is_floating_) {
+    obstacle = PathProof(request_, source.path, target_).describe_blocker(stage_start_);
+  }
   if (obstacle.empty() && slice_.moves.has_full_queue(now)) {
     obstacle = "a queue of the slice has no room for the pause of a further move";
   }
@@ -109,11 +112,6 @@ void AttachmentMove::wait_for_target(const Source& source, Time now) {
 }
 
 void AttachmentMove::wait_for_route(const Source& source, Time now) {
-  if (std::string obstacle = describe_bgp_obstacle(source);
-      !obstacle.empty() && !target_.has_held_ingress()) {
-    refuse_move(std::move(obstacle));
-    return;
-  }
   if (!should_attract_ && source.port.is_settled) {
     should_attract_ = true;
     retry_ = {};
@@ -121,30 +119,38 @@ void AttachmentMove::wait_for_route(const Source& source, Time now) {
   if (!target_.is_attracting() || source.port.is_metric_pending) {
     stage_start_ = now;
   }
-  // A frame that arrives while the route converges proves nothing, but the tenant's next one does.
-  const Time convergence_time = stage_start_ + kRouteConvergenceTime;
-  const bool expects_ingress = source.last_ingress_time > stage_start_ + kMaxUnderlaySkew;
-  needs_target_ingress_ = source.last_ingress_time >= convergence_time;
-  if (target_.has_held_ingress() || needs_target_ingress_ ||
-      now >= convergence_time + (expects_ingress ? kPortDrainTimeout : Duration{})) {
+  const PathProof proof(request_, source.path, target_);
+  const PathProof::RouteState route = proof.get_route_state(stage_start_, now);
+  error_ = target_.has_held_ingress() ? "" : describe_bgp_obstacle(source);
+  if (error_.empty() && route == PathProof::RouteState::kUnchanged) {
+    error_ = proof.describe_unchanged_route(stage_start_);
+  }
+  if (!error_.empty() && should_attract_) {
+    enter_stage(Stage::kRetracting, now);
+    port_mode_ = PortMode::kActive;
+    retry_ = {};
+  } else if (route == PathProof::RouteState::kAtTarget) {
     enter_stage(Stage::kDraining, now);
   }
 }
 
-bool AttachmentMove::lacks_route_proof(const Source& source) const {
-  return target_ingress_time_ == kNever &&
-         (needs_target_ingress_ ||
-          (source.port.has_echo_reply.value_or(false) && target_.lacks_echo_reply()));
+void AttachmentMove::wait_for_retraction(Time now) {
+  if (target_.has_held_ingress()) {
+    // The frame proves the route, and a refusal would drop it.
+    if (target_.is_attracting()) {
+      enter_stage(Stage::kDraining, now);
+    }
+  } else if (target_.path().is_withdrawal_pending()) {
+    stage_start_ = now;
+  } else if (now >= stage_start_ + kRouteConvergenceTime && has_new_answer_) {
+    // Only a current answer shows that the target holds no frame.
+    stage_ = Stage::kRefused;
+  }
 }
 
 Time AttachmentMove::wait_for_drain(const Source& source, Time now) {
-  if (is_floating_ && source.last_ingress_time >= stage_start_ + kPortDrainTimeout) {
+  if (is_floating_ && source.path.last_ingress_time >= stage_start_ + kPortDrainTimeout) {
     refuse_move("the underlay still sends to the source");
-    return now;
-  }
-  // Only a current answer shows that the target holds no frame.
-  if (lacks_route_proof(source) && now >= stage_start_ + kPortDrainTimeout && has_new_answer_) {
-    refuse_move("the underlay does not send to gateway " + request_.target().switch_name());
     return now;
   }
   if (!is_floating_ && now >= stage_start_ + kPortDrainTimeout) {
@@ -174,12 +180,11 @@ Time AttachmentMove::check_floating_drain(const Source& source, Time now) {
   // Without a frame at the target, only silence shows that the route has changed.
   const Time ingress_end_time =
       target_ingress_time_ != kNever
-          ? std::max(target_ingress_time_, source.last_ingress_time) + kMaxUnderlaySkew
-          : std::max(stage_start_, source.last_ingress_time) + kRouteConvergenceTime;
+          ? std::max(target_ingress_time_, source.path.last_ingress_time) + kMaxUnderlaySkew
+          : std::max(stage_start_, source.path.last_ingress_time) + kRouteConvergenceTime;
   const bool is_quiet = std::min(now, source.port.unread_since) >= ingress_end_time;
   quiet_time_ = is_quiet ? std::min(quiet_time_, now) : kNever;
-  is_route_silent_ =
-      is_quiet && !lacks_route_proof(source) && unanswered_count_ <= kMaxUnansweredCount;
+  is_route_silent_ = is_quiet && unanswered_count_ <= kMaxUnansweredCount;
   const bool is_sent =
       has_stopped_egress() && source.port.is_settled && !source.has_unwritten_frames;
   egress_end_time_ = is_sent ? std::min(egress_end_time_, now) : kNever;
@@ -201,6 +206,7 @@ Time AttachmentMove::query_target(const Source& source, Time now) {
     proto::GatewayMessage::Query& query = *message.mutable_query();
     query.set_move_id(request_.id());
     query.set_should_attract(should_attract_);
+    query.set_should_withdraw(stage_ == Stage::kRetracting);
     query.set_token(target_.token());
     query.set_state_sent_at_ns(target_.sent_at_ns());
     query.set_version(version_);
@@ -226,6 +232,9 @@ Time AttachmentMove::run(const Source& source, Time now) {
       break;
     case Stage::kAttracting:
       wait_for_route(source, now);
+      break;
+    case Stage::kRetracting:
+      wait_for_retraction(now);
       break;
     case Stage::kDraining:
       deadline = wait_for_drain(source, now);

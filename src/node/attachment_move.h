@@ -1,5 +1,6 @@
 #pragma once
 
+#include "attachment/path_proof.h"
 #include "base/gateway_timeouts.h"
 #include "link/gateway_message.h"
 #include "node/host.h"
@@ -15,6 +16,8 @@ class AttachmentMove {
     kPreparing,
     // Both gateways announce a floating address.
     kAttracting,
+    // The target has not proved its route. It withdraws the address before the move is refused.
+    kRetracting,
     // Waits for the tenant's last frame.
     kDraining,
     kReady,
@@ -27,7 +30,7 @@ class AttachmentMove {
     bool has_unwritten_frames = false;
     // The tenant's side has answered the source since the move began.
     bool has_path_proof = false;
-    Time last_ingress_time{};
+    SourcePath path;
     // Relays the messages if the target does not answer.
     Address primary;
   };
@@ -60,7 +63,7 @@ class AttachmentMove {
   bool is_attracting() const { return should_attract_ && stage_ < Stage::kReady; }
   bool has_replaced_target() const { return has_replaced_target_; }
   const proto::GatewayMessage::State& get_target_state() const { return target_; }
-  // Why the move was refused.
+  // Why the move was refused, or will be after kRetracting.
   const std::string& get_error() const { return error_; }
 
  private:
@@ -70,8 +73,7 @@ class AttachmentMove {
   std::string describe_bgp_obstacle(const Source& source) const;
   void wait_for_target(const Source& source, Time now);
   void wait_for_route(const Source& source, Time now);
-  // Whether the remote endpoint's packets are known to have reached the source, and not the target.
-  bool lacks_route_proof(const Source& source) const;
+  void wait_for_retraction(Time now);
   Time wait_for_drain(const Source& source, Time now);
   // Returns when a floating address has no frame on its way in either direction. Before that is
   // known, the result is the time of the next check.
@@ -100,8 +102,6 @@ class AttachmentMove {
   Time quiet_time_ = kNever;
   // The target answers, and neither gateway has received a frame while the route converged.
   bool is_route_silent_ = false;
-  // The source received a frame after the route should have converged, so silence proves nothing.
-  bool needs_target_ingress_ = false;
   // Since when egress has been stopped, with all of it sent.
   Time egress_end_time_ = kNever;
   uint32_t min_path_mtu_ = 0;

@@ -123,11 +123,22 @@ bool AttachmentRole::can_take_over() const {
          !is_outdated() && slice_.local.monitor.get_state(get_primary()) != PathState::kUnreachable;
 }
 
+void AttachmentRole::set_move_request(bool is_requested) {
+  attachment_.is_report_due_ |= std::exchange(requests_move_, is_requested) != is_requested;
+}
+
 Time AttachmentRole::handle_underlay_error(Time now) {
   if (attachment_.open_error_.empty() || attachment_.link_ == nullptr || is_moving() ||
       attachment_.get_port_state().underlay_error.empty()) {
+    set_move_request(false);
     ingress_drain_deadline_ = kNever;
     return kNever;
+  }
+  const bool is_suspected = attachment_.get_port_state().is_underlay_error_suspected;
+  set_move_request(is_suspected && now >= next_move_request_time_);
+  if (is_suspected) {
+    ingress_drain_deadline_ = kNever;
+    return requests_move_ ? kNever : next_move_request_time_;
   }
   // The lease shows that a primary can decide the takeover, which discards the link's ingress.
   ingress_drain_deadline_ =
@@ -224,7 +235,11 @@ GatewayMessage AttachmentRole::build_state(uint64_t move_id, Time now) const {
   state.set_has_client(port.has_client() && is_stopped && port.is_settled && has_proof);
   state.set_lacks_tenant_path(is_floating() ? !has_proof : !state.has_client());
   state.set_lacks_bgp_session(port.lacks_bgp_session);
-  state.set_lacks_echo_reply(!port.has_echo_reply.value_or(true));
+  if (is_floating()) {
+    const EchoState echo = get_echo_state(move_id);
+    state.set_lacks_echo_reply(echo.has_only_control_reply());
+    *state.mutable_path() = build_path_report(port, echo);
+  }
   if (attraction_.has_value() && (move_id == 0 || move_id == attraction_->move_id)) {
     state.set_is_attracting(has_attraction_lease(now) && port_mode_.has_value() &&
                             port_mode_->first == PortMode::kAttracting && port.is_settled);
@@ -327,9 +342,11 @@ Time AttachmentRole::retain_address(PortMode mode, Time now) {
 
 Time AttachmentRole::update_port_mode(Time now) {
   const bool is_active = attachment_.link_ != nullptr;
-  PortMode mode = attraction_.has_value() ? PortMode::kAttracting : PortMode::kStandby;
+  PortMode mode = PortMode::kStandby;
   if (is_active) {
     mode = move_.has_value() ? move_->get_port_mode() : PortMode::kActive;
+  } else if (attraction_.has_value()) {
+    mode = attraction_->is_retracted() ? PortMode::kDraining : PortMode::kAttracting;
   }
   // Without its lease or confirmation, a gateway could draw the tenant from one that has replaced
   // it.
@@ -388,6 +405,7 @@ void AttachmentRole::add_status(proto::AttachmentStatus& status) const {
   }
   status.set_source_move_id(move_.has_value() ? move_->get_request().id() : 0);
   status.set_is_fetching(is_fetching());
+  status.set_requests_move(requests_move_);
   status.set_takeover_move_id(takeover_move_id_);
   if (move_.has_value() && move_->get_stage() == AttachmentMove::Stage::kRefused) {
     status.set_refused_move_id(move_->get_request().id());

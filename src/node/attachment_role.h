@@ -58,6 +58,9 @@ class AttachmentRole {
   // The part of a move's target while it attracts a floating address. It lasts until the outcome of
   // the move is known.
   struct Attraction {
+    // A frame proves the route, so the move then continues.
+    bool is_retracted() const { return should_withdraw && held_records.empty(); }
+
     uint64_t move_id = 0;
     // Of an AttachmentUpdate that has the move.
     uint64_t version = 0;
@@ -70,6 +73,8 @@ class AttachmentRole {
     // The kernel has removed the address. Without a controller, as during a restart in place,
     // this is the only evidence of an aborted move.
     bool is_expired = false;
+    // See GatewayMessage.Query.
+    bool should_withdraw = false;
   };
 
   // A handoff that the target is not known to have started.
@@ -95,6 +100,13 @@ class AttachmentRole {
   void request_path_proof(uint64_t move_id, Time now);
   // Any answer counts if `move_id` is zero.
   bool has_path_proof(const PortState& port, uint64_t move_id) const;
+  SourcePath build_source_path(const PortState& port) const;
+  proto::GatewayMessage::PathReport build_path_report(const PortState& port,
+                                                      const EchoState& echo) const;
+  void ping_remote(EchoSender sender);
+  EchoState get_echo_state(uint64_t move_id) const {
+    return move_id == echo_move_id_ ? echo_state_ : EchoState{};
+  }
   // Whether the active gateway knows that no takeover has deposed it.
   bool may_serve_tenant(Time now) const;
   // False from an accepted handoff until the vswitch has committed its view.
@@ -123,6 +135,7 @@ class AttachmentRole {
   bool can_take_over() const;
   // Leaves the attachment to a standby while the port has a PortState::underlay_error.
   Time handle_underlay_error(Time now);
+  void set_move_request(bool is_requested);
   void start_handoff(Time now);
   void send_handoff();
   // Returns whether `received_neighbors_` is complete.
@@ -168,6 +181,9 @@ class AttachmentRole {
   // The latest move in request_path_proof(), and the time of its first request.
   uint64_t proof_move_id_ = 0;
   Time proof_request_time_{};
+  // Of the latest ping_remote().
+  uint64_t echo_move_id_ = 0;
+  EchoState echo_state_;
   StandbyUpdates standby_updates_;
 
   // While active.
@@ -181,6 +197,9 @@ class AttachmentRole {
   Time next_predecessor_query_time_{};
   // From then on, handle_underlay_error() no longer waits for the vswitch to take the ingress.
   Time ingress_drain_deadline_ = kNever;
+  // See AttachmentStatus.
+  bool requests_move_ = false;
+  Time next_move_request_time_ = Time::min();
 
   // After a handoff. The link still transmits its ingress, and supplies it to the target.
   std::unique_ptr<LinkPort> former_link_;

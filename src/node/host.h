@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "attachment/echo_state.h"
 #include "base/address.h"
 #include "base/bytes.h"
 #include "base/function_guard.h"
@@ -60,9 +61,12 @@ struct PortState {
   bool lacks_bgp_session = false;
   // When the last finished probe of a floating address's next hop began.
   Time path_probe_time = kNever;
-  // Whether the remote endpoint's reply to a ping from the floating address has arrived in this
-  // move. Absent if the port sends none.
-  std::optional<bool> has_echo_reply;
+  // The MTU of the interface towards the next hop in that probe, or zero.
+  uint32_t underlay_mtu = 0;
+  // The outer IP packet for `vxlan.mtu`, or for a larger frame that the port has sent.
+  uint32_t required_mtu = 0;
+  // A routing daemon announces the floating address, instead of ARP.
+  bool is_routed = false;
   // In kYielding, the route is still as preferred as in kActive.
   bool is_metric_pending = false;
   // A new floating address drops its input, which the remote endpoint may have queued for a former
@@ -70,6 +74,8 @@ struct PortState {
   bool is_flushing = false;
   // Why an active floating address has lastingly lost its underlay, or empty. A static string.
   std::string_view underlay_error;
+  // It has UnderlayFault::Kind::kSuspected.
+  bool is_underlay_error_suspected = false;
   // Until then, the remote endpoint may queue packets that are older than a floating port.
   Time remote_queue_expiry = Time::min();
 };
@@ -103,6 +109,9 @@ class Host : public FunctionGuard {
   virtual PortState get_port_state(EndpointId /*id*/) const { return {}; }
   // Updates PortState::path_proof_time, and solicits an answer if that is before `min_proof_time`.
   virtual void probe_tenant_path(EndpointId /*id*/, Time /*min_proof_time*/) {}
+  // Pings the remote endpoint of a floating address while the calls continue. Returns the replies
+  // of the sender's move that have reached this gateway.
+  virtual EchoState ping_remote(EndpointId /*id*/, EchoSender /*sender*/) { return {}; }
 
   // What an open port has learned about the tenant's hosts, for a move or a restart in place.
   virtual void save_learned_state(EndpointId /*id*/, proto::SavedAttachment& /*saved*/) const {}

@@ -43,7 +43,8 @@ std::string format_request(const proto::OperationRequest& request) {
   if (request.has_drain()) {
     return "drain " + format_selector(request.drain().of()) +
            (request.drain().allow_degraded() ? " --allow-degraded" : "") +
-           (request.drain().allow_overload() ? " --allow-overload" : "");
+           (request.drain().allow_overload() ? " --allow-overload" : "") +
+           (request.drain().allow_unverified() ? " --allow-unverified" : "");
   }
   if (request.has_rebalance() || request.has_consolidate() || request.has_spread()) {
     const std::string& site = get_site_scope(request);
@@ -60,9 +61,10 @@ std::string format_request(const proto::OperationRequest& request) {
     return "";
   }
   const proto::MoveRequest& move = request.move();
-  return fmt::format("move {} --to {}{}{}", format_vswitch_path(move.slice(), move.vswitch()),
+  return fmt::format("move {} --to {}{}{}{}", format_vswitch_path(move.slice(), move.vswitch()),
                      move.to(), move.backups().empty() ? "" : " --backups ",
-                     fmt::join(move.backups(), ","));
+                     fmt::join(move.backups(), ","),
+                     move.allow_unverified() ? " --allow-unverified" : "");
 }
 
 }  // namespace zinnia

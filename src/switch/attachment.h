@@ -55,6 +55,8 @@ class AttachmentPort {
   virtual void set_mode(PortMode /*mode*/, const View& /*view*/, Time /*decision_time*/) {}
   // See Host::probe_tenant_path().
   virtual void probe_path(Time /*min_proof_time*/) {}
+  // See Host::ping_remote().
+  virtual EchoState ping_remote(EchoSender /*sender*/) { return {}; }
   virtual PortState get_state() const { return {}; }
 };
 

@@ -1,64 +1,79 @@
 #include "switch/echo_probe.h"
 
-#include <linux/icmp.h>
+#include <netinet/ip_icmp.h>
+
+#include <array>
+
+#include "base/gateway_timeouts.h"
+#include "packet/checksum.h"
 
 namespace zinnia {
 namespace {
 
-// Linux gives an echo reply an invalid checksum if all its other fields are zero.
-constexpr uint16_t kSequenceNumber = 1;
-
-// Returns whether the socket had any message.
-bool discard_input(const FileDescriptor& socket) {
-  bool has_input = false;
-  while (recv(socket.get_value(), nullptr, 0, 0) == 0) {
-    has_input = true;
-  }
-  return has_input;
-}
-
-FileDescriptor open_echo_socket(uint32_t local_ip, uint32_t remote_ip) {
-  FileDescriptor opened(socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMP));
-  const sockaddr_in local = convert_address(Address::from_parts(local_ip, 0));
-  const sockaddr_in remote = convert_address(Address::from_parts(remote_ip, 0));
-  const int descriptor = opened.get_value();
-  // The smallest buffer keeps discard_input() short.
-  if (!set_socket_option(opened, SOL_SOCKET, SO_RCVBUF, 0) ||
-      !set_socket_option(opened, SOL_RAW, ICMP_FILTER, ~(1 << ICMP_ECHOREPLY)) ||
-      bind(descriptor, reinterpret_cast<const sockaddr*>(&local), sizeof(local)) != 0 ||
-      connect(descriptor, reinterpret_cast<const sockaddr*>(&remote), sizeof(remote)) != 0) {
-    return {};
-  }
-  // Until here, the socket has received every ICMP message of the machine.
-  discard_input(opened);
-  return opened;
-}
+// Replies count as missing once this many rounds of requests have followed the first.
+constexpr int kMinRepetitionCount = 4;
 
 }  // namespace
 
-EchoProbe::EchoProbe(uint32_t local_ip, uint32_t remote_ip, EventLoop& closing_thread)
-    : local_ip_(local_ip),
-      remote_ip_(remote_ip),
+EchoProbe::EchoProbe(const VxlanConfig& config, EchoSender sender, EventLoop& closing_thread)
+    : flow_{config.local.get_ip(), config.remote.get_ip(), sender.move_id},
+      is_target_(sender.is_target),
       monitor_(EchoReplyMonitor::get_instance(closing_thread)),
-      socket_(open_echo_socket(local_ip, remote_ip)),
-      control_socket_(open_echo_socket(0, remote_ip)) {
-  monitor_->add_flow(local_ip, remote_ip);
+      socket_(socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMP)) {
+  // The socket only sends.
+  set_socket_option(socket_, SOL_SOCKET, SO_RCVBUF, 0);
+  // Permits a source address that the machine lacks.
+  set_socket_option(socket_, IPPROTO_IP, IP_TRANSPARENT, 1);
+  // As in VxlanSender.
+  set_socket_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_INTERFACE);
+  monitor_->add_flow(flow_, state_);
 }
 
-void EchoProbe::poll_remote() {
-  if (has_reply_.value_or(false) || discard_input(socket_) ||
-      monitor_->poll_flow(local_ip_, remote_ip_)) {
-    has_reply_ = true;
-    return;
+void EchoProbe::send_request(uint32_t source_ip, size_t full_size) {
+  ByteVector request;
+  append_object(request, icmphdr{.type = ICMP_ECHO});
+  append_object(request, EchoPayload{flow_.move_id, flow_.floating_ip, is_target_, full_size != 0});
+  if (full_size != 0) {
+    request.resize(full_size - sizeof(iphdr), 0);
   }
-  has_reply_ = discard_input(control_socket_) ? std::optional(false) : std::nullopt;
-  const icmphdr request{.type = ICMP_ECHO,
-                        .checksum = htons(0xffff - (ICMP_ECHO << 8) - kSequenceNumber),
-                        .un = {.echo = {.sequence = htons(kSequenceNumber)}}};
-  // A rate limit that passes the second request has passed the first.
-  if (send(socket_.get_value(), &request, sizeof(request), 0) > 0) {
-    send(control_socket_.get_value(), &request, sizeof(request), 0);
+  Checksum checksum;
+  checksum.add_bytes(request);
+  store(&request[offsetof(icmphdr, checksum)], checksum.get_result());
+
+  sockaddr_in remote = convert_address(Address::from_parts(flow_.remote_ip, 0));
+  iovec data{request.data(), request.size()};
+  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in_pktinfo))> control{};
+  const msghdr message{&remote, sizeof(remote), &data, 1, control.data(), control.size()};
+  cmsghdr* header = CMSG_FIRSTHDR(&message);
+  *header = {CMSG_LEN(sizeof(in_pktinfo)), IPPROTO_IP, IP_PKTINFO};
+  store(CMSG_DATA(header), in_pktinfo{.ipi_spec_dst = {htonl(source_ip)}});
+  sendmsg(socket_.get_value(), &message, 0);
+}
+
+// A rate limit that passes a request has passed the preceding ones of its round.
+void EchoProbe::send_requests() {
+  send_request(flow_.floating_ip, 0);
+  send_request(0, 0);
+}
+
+EchoState EchoProbe::take_replies() {
+  monitor_->read_replies();
+  return std::exchange(state_, {});
+}
+
+EchoState EchoProbe::poll_remote(size_t full_size, Time now) {
+  poll_time_ = now;
+  monitor_->read_replies();
+  const bool is_complete =
+      (is_target_ ? state_.target_reply : state_.source_reply) == EchoReply::kFullSize;
+  if (!is_complete && now >= next_round_time_) {
+    next_round_time_ = now + kEchoRequestInterval;
+    ++round_count_;
+    send_request(flow_.floating_ip, full_size);
+    send_requests();
   }
+  state_.is_pending = !is_complete && round_count_ <= kMinRepetitionCount;
+  return state_;
 }
 
 }  // namespace zinnia

@@ -1,32 +1,45 @@
 #pragma once
 
-#include <optional>
-
+#include "spec/attachment_spec.h"
 #include "switch/echo_reply_monitor.h"
 
 namespace zinnia {
 
-// Pings a remote endpoint from a floating address. The underlay routes the reply like the tenant's
-// packets, whichever gateway has sent the request. Never blocks, and needs CAP_NET_RAW.
+// Pings a remote endpoint from a floating address, which the machine need not have. See EchoState.
+// Never blocks, and needs CAP_NET_RAW.
 class EchoProbe {
  public:
-  // The machine must have `local_ip`. See EchoReplyMonitor for `closing_thread`.
-  EchoProbe(uint32_t local_ip, uint32_t remote_ip, EventLoop& closing_thread);
-  ~EchoProbe() { monitor_->remove_flow(local_ip_, remote_ip_); }
+  // See EchoReplyMonitor for `closing_thread`.
+  EchoProbe(const VxlanConfig& config, EchoSender sender, EventLoop& closing_thread);
+  EchoProbe(const EchoProbe&) = delete;
+  EchoProbe& operator=(const EchoProbe&) = delete;
+  ~EchoProbe() { monitor_->remove_flow(flow_); }
 
-  // Reads the replies to earlier requests, and sends another request if there are none.
-  void poll_remote();
-  // False only while requests from the machine's own address get replies. Absent if neither does.
-  std::optional<bool> has_reply() const { return has_reply_; }
+  EchoSender get_sender() const { return {flow_.move_id, is_target_}; }
+  // Of the last poll_remote().
+  Time get_poll_time() const { return poll_time_; }
+
+  // Sends a request from the floating address, and one from the machine's own.
+  void send_requests();
+  // Returns the replies since the last call.
+  EchoState take_replies();
+
+  // For a move. Returns all replies so far, and repeats the requests periodically until one with an
+  // IP packet of `full_size` bytes has had its reply here.
+  EchoState poll_remote(size_t full_size, Time now);
 
  private:
-  uint32_t local_ip_;
-  uint32_t remote_ip_;
+  // `source_ip` is zero for the machine's own address, and `full_size` for a small request.
+  void send_request(uint32_t source_ip, size_t full_size);
+
+  EchoReplyMonitor::Flow flow_;
+  bool is_target_;
   std::shared_ptr<EchoReplyMonitor> monitor_;
   FileDescriptor socket_;
-  // Has the machine's own address.
-  FileDescriptor control_socket_;
-  std::optional<bool> has_reply_;
+  EchoState state_;
+  int round_count_ = 0;
+  Time next_round_time_ = Time::min();
+  Time poll_time_ = Time::min();
 };
 
 }  // namespace zinnia

@@ -6,31 +6,43 @@
 #include <netinet/ip_icmp.h>
 
 #include <array>
+#include <bit>
 
 namespace zinnia {
 namespace {
 
 // Bounds one call of read_replies().
 constexpr int kMaxReadCount = 256;
+// For the replies of all moves of a drain.
+constexpr int kReceiveBufferSize = 4 << 20;
+
+// The requests have no IP options, so neither have the replies.
+struct ReplyPrefix {
+  iphdr ip;
+  icmphdr icmp;
+  std::array<uint8_t, sizeof(EchoPayload)> payload;
+};
 
 }  // namespace
 
 EchoReplyMonitor::EchoReplyMonitor()
     : socket_(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
-  // Accepts the IPv4 header of an echo reply to this machine's link-layer address.
+  // Accepts the first fragment of an echo reply to this machine's link-layer address.
   auto instructions = std::to_array<sock_filter>({
-      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_PKTTYPE)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, PACKET_HOST, 0, 6),
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(iphdr, protocol)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_ICMP, 0, 4),
-      BPF_STMT(BPF_LDX | BPF_B | BPF_MSH, 0),
-      BPF_STMT(BPF_LD | BPF_B | BPF_IND, offsetof(icmphdr, type)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_ICMP, 0, 7),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_PKTTYPE)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, PACKET_HOST, 0, 5),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, offsetof(iphdr, frag_off)),
+      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, IP_OFFMASK, 3, 0),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, sizeof(iphdr) + offsetof(icmphdr, type)),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ICMP_ECHOREPLY, 0, 1),
-      BPF_STMT(BPF_RET | BPF_K, sizeof(iphdr)),
+      BPF_STMT(BPF_RET | BPF_K, sizeof(ReplyPrefix)),
       BPF_STMT(BPF_RET | BPF_K, 0),
   });
   const sock_fprog program{instructions.size(), instructions.data()};
   const sockaddr_ll address{.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_IP)};
+  set_socket_buffer_sizes(socket_, kReceiveBufferSize);
   const int descriptor = socket_.get_value();
   if (setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)) != 0 ||
       bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
@@ -51,26 +63,31 @@ std::shared_ptr<EchoReplyMonitor> EchoReplyMonitor::get_instance(EventLoop& clos
 }
 
 void EchoReplyMonitor::read_replies() {
-  iphdr header{};
-  for (int count = 0;
-       count < kMaxReadCount && recv(socket_.get_value(), &header, sizeof(header), 0) > 0;
-       ++count) {
-    remove_flow(ntohl(header.daddr), ntohl(header.saddr));
+  ReplyPrefix reply{};
+  for (int count = 0; count < kMaxReadCount; ++count) {
+    const ssize_t size = recv(socket_.get_value(), &reply, sizeof(reply), 0);
+    if (size < 0) {
+      return;
+    }
+    const auto payload = std::bit_cast<EchoPayload>(reply.payload);
+    const auto flow = flows_.find({payload.floating_ip, ntohl(reply.ip.saddr), payload.move_id});
+    if (size != sizeof(reply) || flow == flows_.end()) {
+      continue;
+    }
+    EchoState& state = *flow->second;
+    if (ntohl(reply.ip.daddr) != payload.floating_ip) {
+      state.has_control_reply = true;
+      continue;
+    }
+    EchoReply& largest = payload.is_from_target != 0 ? state.target_reply : state.source_reply;
+    largest =
+        std::max(largest, payload.is_full_size != 0 ? EchoReply::kFullSize : EchoReply::kSmall);
   }
 }
 
-void EchoReplyMonitor::add_flow(uint32_t local_ip, uint32_t remote_ip) {
+void EchoReplyMonitor::add_flow(const Flow& flow, EchoState& state) {
   read_replies();
-  unanswered_flows_.emplace(local_ip, remote_ip);
-}
-
-void EchoReplyMonitor::remove_flow(uint32_t local_ip, uint32_t remote_ip) {
-  unanswered_flows_.erase({local_ip, remote_ip});
-}
-
-bool EchoReplyMonitor::poll_flow(uint32_t local_ip, uint32_t remote_ip) {
-  read_replies();
-  return !unanswered_flows_.contains({local_ip, remote_ip});
+  flows_[flow] = &state;
 }
 
 }  // namespace zinnia

@@ -9,7 +9,6 @@
 #include <netlink/route/link.h>
 #include <netlink/route/link/inet.h>
 
-#include <bit>
 #include <fstream>
 
 #include "base/gateway_timeouts.h"
@@ -27,19 +26,8 @@ constexpr int kLoopbackIndex = 1;
 // Lets a routing daemon make the source's route lose before it is withdrawn. A router that has
 // never preferred the target's route would otherwise have none for a moment.
 constexpr uint32_t kYieldingMetric = 1;
-// A standby that has the same fault notices it sooner, and then causes no takeover.
-constexpr Duration kUnderlayTimeout = kLocationCheckInterval + 500ms;
 // The kernel dates a neighbor's answer in clock ticks.
 constexpr Duration kProofTimeTolerance = 100ms;
-// From this long after an echo reply, ingress starts a verification that replies still arrive.
-constexpr Duration kEchoVerificationInterval = 10s;
-// A verification sends at most this many requests, one per renewal.
-constexpr int kMaxVerificationRequestCount = 8;
-
-// Selects runs of 4 renewals with exponential backoff, which restarts when `renewal_index` wraps.
-bool is_echo_request_due(uint8_t renewal_index) {
-  return renewal_index - std::bit_floor(renewal_index) < 4;
-}
 
 bool attracts_traffic(PortMode mode) {
   return mode != PortMode::kStandby && mode != PortMode::kDraining;
@@ -179,6 +167,17 @@ absl::Status check_link_state(const Interface& interface) {
   return absl::OkStatus();
 }
 
+LinkIdentity get_link_identity(const Interface& interface) {
+  LinkIdentity identity;
+  if (rtnl_link* link = interface.link.get(); interface.uses_arp()) {
+    identity.interface_index = rtnl_link_get_ifindex(link);
+    std::memcpy(identity.mac_address.data(), nl_addr_get_binary_addr(rtnl_link_get_addr(link)),
+                ETH_ALEN);
+    rtnl_link_get_carrier_changes(link, &identity.carrier_change_count);
+  }
+  return identity;
+}
+
 std::string_view find_underlay_error(const VxlanConfig& config, const Interface& interface) {
   if (!check_link_state(interface).ok()) {
     return "floating_interface is down or has no carrier";
@@ -225,7 +224,8 @@ absl::StatusOr<UnderlayState> apply_mode(const VxlanConfig& config, PortMode mod
     return status;
   }
   return UnderlayState{interface->uses_arp(),
-                       mode == PortMode::kActive ? find_underlay_error(config, *interface) : ""};
+                       mode == PortMode::kActive ? find_underlay_error(config, *interface) : "",
+                       get_link_identity(*interface)};
 }
 
 }  // namespace
@@ -235,8 +235,7 @@ FloatingAddress::FloatingAddress(const VxlanConfig& config, AttachmentContext& c
                                  const proto::SavedPort* inherited)
     : config_(config), context_(context), handlers_(handlers) {
   if (inherited != nullptr) {
-    had_bgp_session_ = inherited->had_bgp_session();
-    had_echo_reply_ = inherited->had_echo_reply();
+    monitor_ = UnderlayMonitor(inherited->had_bgp_session(), inherited->had_echo_reply());
     flush_ = RemoteQueueFlush(inherited->flush());
     status_ = absl::OkStatus();
     return;
@@ -260,9 +259,13 @@ std::function<void()> FloatingAddress::wrap_task(std::function<Completion()> tas
 
 void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
   flush_.handle_mode(mode, uses_arp_, decision_time);
-  if (mode == PortMode::kStandby || (mode == PortMode::kActive) != (mode_ == PortMode::kActive)) {
-    echo_probe_.reset();
+  if (mode != PortMode::kActive) {
+    monitor_probe_.reset();
   }
+  if (mode == PortMode::kStandby) {
+    monitor_.clear_fault();
+  }
+  close_idle_move_probe();
   // A router advertises a route before it has installed it. If the target's route won at once, the
   // next router would forward packets to one that still returns them.
   if (mode != mode_) {
@@ -271,6 +274,7 @@ void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
   metric_ = mode == PortMode::kYielding && decision_time >= metric_time_ ? kYieldingMetric : 0;
   if (std::exchange(mode_, mode) != mode || !is_local()) {
     announcement_end_ = decision_time + kAnnouncementTime;
+    change_serial_ = request_serial_ + 1;
   }
   const bool should_announce = (mode == PortMode::kAttracting || mode == PortMode::kActive) &&
                                decision_time < announcement_end_;
@@ -290,27 +294,44 @@ void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
   }));
 }
 
+EchoState FloatingAddress::ping_remote(EchoSender sender, size_t full_size) {
+  if (!move_probe_.has_value() || move_probe_->get_sender() != sender) {
+    move_probe_.emplace(config_, sender, context_.get_probe_thread());
+  }
+  return move_probe_->poll_remote(full_size, read_clock());
+}
+
+void FloatingAddress::close_idle_move_probe() {
+  if (move_probe_.has_value() && read_clock() >= move_probe_->get_poll_time() + kAddressLifetime) {
+    move_probe_.reset();
+  }
+}
+
 void FloatingAddress::probe_path(Time min_proof_time) {
+  close_idle_move_probe();
   lacks_bgp_session_ &= probe_end_time_ >= min_proof_time;
   if (std::exchange(is_probing_, true)) {
     return;
   }
   context_.get_probe_thread().post_task(wrap_task([config = config_, min_proof_time] {
     const Time start_time = read_clock();
-    const std::optional<Time> proof_time =
+    const NextHopState next_hop =
         probe_next_hop(config.remote, config.local.get_ip(), min_proof_time);
     const absl::StatusOr<Interface> interface = read_interface(config.floating_interface);
     const absl::Status status = interface.ok() ? check_link_state(*interface) : interface.status();
     const bool lacks_session = interface.ok() && !interface->uses_arp() && !has_bgp_session();
-    return [start_time, proof_time, status, lacks_session](FloatingAddress& address) {
+    return [start_time, next_hop, status, lacks_session](FloatingAddress& address) {
       address.probe_start_time_ = start_time;
       address.probe_end_time_ = read_clock();
       address.lacks_bgp_session_ = lacks_session;
-      address.had_bgp_session_ |= status.ok() && !lacks_session;
+      if (status.ok() && !lacks_session && !address.uses_arp_) {
+        address.monitor_.record_bgp_session();
+      }
+      address.underlay_mtu_ = next_hop.mtu;
       address.is_probing_ = false;
       // A slow probe dates the same answer earlier, which must not revoke a move's proof.
-      address.proof_time_ = status.ok() && proof_time.has_value()
-                                ? std::max(address.proof_time_, proof_time)
+      address.proof_time_ = status.ok() && next_hop.proof_time.has_value()
+                                ? std::max(address.proof_time_, next_hop.proof_time)
                                 : std::nullopt;
       if (!status.ok() &&
           (address.mode_ == PortMode::kStandby || address.mode_ == PortMode::kAttracting)) {
@@ -326,85 +347,43 @@ void FloatingAddress::probe_bgp_session() {
   }
   next_session_probe_time_ = kNever;
   context_.get_probe_thread().post_task(
-      wrap_task([config = config_, had_session = had_bgp_session_] {
+      wrap_task([config = config_, had_session = monitor_.had_bgp_session()] {
         const bool has_session = has_bgp_session();
         std::optional<Time> solicitation_time;
         std::optional<Time> proof_time;
         if (had_session && !has_session) {
           solicitation_time = read_clock() - kProofTimeTolerance;
-          proof_time = probe_next_hop(config.remote, config.local.get_ip(), *solicitation_time);
+          proof_time =
+              probe_next_hop(config.remote, config.local.get_ip(), *solicitation_time).proof_time;
         }
         return [has_session, solicitation_time, proof_time](FloatingAddress& address) {
-          address.is_next_hop_unreachable_ =
+          const bool is_next_hop_unreachable =
               proof_time < std::exchange(address.solicitation_time_, solicitation_time);
-          address.had_bgp_session_ |= has_session;
-          address.has_lost_bgp_session_ = address.had_bgp_session_ && !has_session;
+          if (has_session) {
+            address.monitor_.record_bgp_session();
+          } else {
+            address.monitor_.record_missing_bgp_session(is_next_hop_unreachable);
+          }
           address.next_session_probe_time_ = read_clock() + kAddressRefreshInterval;
         };
       }));
 }
 
-void FloatingAddress::poll_echo_probe() {
-  if (!echo_probe_.has_value()) {
-    echo_probe_.emplace(config_.local.get_ip(), config_.remote.get_ip(),
-                        context_.get_probe_thread());
+void FloatingAddress::update_monitor(std::string_view link_error) {
+  if (!uses_arp_) {
+    probe_bgp_session();
   }
-  echo_probe_->poll_remote();
-  if (has_echo_reply().value_or(false)) {
-    had_echo_reply_ = true;
-    verification_request_count_ = 0;
-    next_verification_time_ = read_clock() + kEchoVerificationInterval;
+  observation_.link_error = link_error;
+  observation_.echo = monitor_probe_.has_value() ? monitor_probe_->take_replies() : EchoState{};
+  monitor_.update_state(std::exchange(observation_, {}), read_clock());
+  if (!monitor_.needs_echo_request()) {
+    monitor_probe_.reset();
+  } else if (monitor_probe_.has_value()) {
+    monitor_probe_->send_requests();
+  } else {
+    monitor_probe_.emplace(config_, EchoSender{}, context_.get_probe_thread()).send_requests();
   }
-}
-
-// Ingress after unanswered requests proves the route, so a filter drops them or their replies.
-bool FloatingAddress::advance_echo_verification(bool has_ingress) {
-  if (!had_echo_reply_ || !had_bgp_session_ || has_lost_bgp_session_ ||
-      mode_ != PortMode::kActive) {
-    verification_request_count_ = 0;
-    return false;
-  }
-  if (verification_request_count_ == kMaxVerificationRequestCount) {
-    had_echo_reply_ = !has_ingress;
-    unanswered_renewal_count_ = 0;
-    return false;
-  }
-  const bool needs_request =
-      verification_request_count_ > 0 || (has_ingress && read_clock() >= next_verification_time_);
-  verification_request_count_ += needs_request ? 1 : 0;
-  return needs_request;
-}
-
-// During a graceful restart, the routers keep this gateway's route and may prefer it to a
-// successor's. The absence of ingress therefore justifies no takeover. Nor does the absence of echo
-// replies unless `had_echo_reply_`, because the remote endpoint may filter its requests.
-bool FloatingAddress::check_route_loss() {
-  probe_bgp_session();
-  const bool has_filtered_egress = std::exchange(has_filtered_egress_, false);
-  const bool has_ingress = std::exchange(has_new_ingress_, false);
-  const bool may_lack_route = !has_ingress && has_lost_bgp_session_;
-  const bool is_verifying = advance_echo_verification(has_ingress);
-  const bool needs_first_reply = mode_ == PortMode::kActive && had_bgp_session_ &&
-                                 !had_echo_reply_ &&
-                                 is_echo_request_due(unanswered_renewal_count_++);
-  if (has_echo_reply().value_or(false) ||
-      (!may_lack_route && !needs_first_reply && !is_verifying)) {
-    echo_probe_.reset();
-    return false;
-  }
-  poll_echo_probe();
-  const bool has_lost_replies = had_echo_reply_ && !has_echo_reply().value_or(true);
-  return may_lack_route && (has_lost_replies || is_next_hop_unreachable_ || has_filtered_egress);
-}
-
-void FloatingAddress::update_underlay_error(const Request& request, std::string_view error) {
-  if (request.mode == PortMode::kActive && !uses_arp_ && check_route_loss() && error.empty()) {
-    error = "the gateway has lost its BGP session";
-  }
-  error_report_time_ =
-      error.empty() ? kNever : std::min(error_report_time_, read_clock() + kUnderlayTimeout);
-  underlay_error_ = request.decision_time >= error_report_time_ ? error : "";
-  if (!underlay_error_.empty()) {
+  if (monitor_.get_fault().kind != UnderlayFault::Kind::kNone) {
     proof_time_.reset();
   }
 }
@@ -428,14 +407,16 @@ void FloatingAddress::handle_result(const Request& request,
                 : Time::min();
   if (result.ok()) {
     uses_arp_ = result->uses_arp;
-    update_underlay_error(request, result->error);
+    if (std::exchange(link_, result->link) != result->link) {
+      announcement_end_ = read_clock() + kAnnouncementTime;
+    }
+    if (request.mode == PortMode::kActive && mode_ == PortMode::kActive) {
+      update_monitor(result->error);
+    }
   }
   flush_.handle_renewal(uses_arp_, request.decision_time);
   if (status.ok() && request.should_announce) {
     flush_.record_announcement(read_clock());
-  }
-  if (!uses_arp_ && mode_ != PortMode::kStandby && mode_ != PortMode::kActive && is_local()) {
-    poll_echo_probe();
   }
   set_status(status);
   handlers_.on_egress_resumed();

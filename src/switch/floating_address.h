@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "attachment/underlay_monitor.h"
 #include "spec/attachment_spec.h"
 #include "switch/attachment.h"
 #include "switch/echo_probe.h"
@@ -9,11 +10,21 @@
 
 namespace zinnia {
 
+// When this changes, the segment may have an outdated neighbor entry or port for the address.
+struct LinkIdentity {
+  bool operator==(const LinkIdentity&) const = default;
+
+  int interface_index = 0;
+  std::array<uint8_t, 6> mac_address{};
+  uint32_t carrier_change_count = 0;
+};
+
 // What a change of a floating address has found.
 struct UnderlayState {
   bool uses_arp = false;
   // A static string.
   std::string_view error;
+  LinkIdentity link;
 };
 
 // An IP address that follows a VXLAN attachment between gateways.
@@ -35,27 +46,26 @@ class FloatingAddress {
   void set_mode(PortMode mode, Time decision_time);
   // Updates get_proof_time(). Unless the gateway is active, the status also follows the interface.
   void probe_path(Time min_proof_time);
-  void record_ingress() { has_new_ingress_ = true; }
-  void record_filtered_egress() { has_filtered_egress_ = true; }
+  // See Host::ping_remote() and EchoProbe::poll_remote().
+  EchoState ping_remote(EchoSender sender, size_t full_size);
+  void record_ingress() { observation_.has_ingress = true; }
+  void record_filtered_egress() { observation_.has_filtered_egress = true; }
 
   const absl::Status& get_status() const { return status_; }
   PortMode get_mode() const { return mode_; }
-  bool is_settled() const { return applied_serial_ == request_serial_; }
-  bool had_bgp_session() const { return had_bgp_session_; }
-  bool had_echo_reply() const { return had_echo_reply_; }
+  bool is_settled() const { return applied_serial_ >= change_serial_; }
+  bool uses_arp() const { return uses_arp_; }
+  const UnderlayMonitor& get_monitor() const { return monitor_; }
   // See PortState::path_proof_time.
   std::optional<Time> get_proof_time() const { return proof_time_; }
   // See PortState.
   bool lacks_bgp_session() const { return lacks_bgp_session_; }
   Time get_probe_time() const { return probe_start_time_; }
-  std::optional<bool> has_echo_reply() const {
-    return echo_probe_ ? echo_probe_->has_reply() : std::nullopt;
-  }
+  uint32_t get_underlay_mtu() const { return underlay_mtu_; }
   bool is_metric_pending() const {
     return mode_ == PortMode::kYielding && !uses_arp_ && metric_ == 0;
   }
   const RemoteQueueFlush& get_flush() const { return flush_; }
-  std::string_view get_underlay_error() const { return underlay_error_; }
   // Whether the machine can send from the address.
   bool is_local() const;
 
@@ -81,14 +91,11 @@ class FloatingAddress {
 
   // The function runs `task`, and then its result on the packet thread if this object exists.
   std::function<void()> wrap_task(std::function<Completion()> task) const;
-  // Updates `has_lost_bgp_session_` and `is_next_hop_unreachable_`.
+  void close_idle_move_probe();
+  // Reports to `monitor_`.
   void probe_bgp_session();
-  void poll_echo_probe();
-  // Clears `had_echo_reply_` if it detects a filter. Returns whether an echo request is due.
-  bool advance_echo_verification(bool has_ingress);
-  // Returns whether the BGP session has ended and the underlay is known to drop the port's packets.
-  bool check_route_loss();
-  void update_underlay_error(const Request& request, std::string_view error);
+  // After a renewal in kActive.
+  void update_monitor(std::string_view link_error);
   void set_status(const absl::Status& status);
   void handle_result(const Request& request, const absl::StatusOr<UnderlayState>& result);
 
@@ -98,14 +105,10 @@ class FloatingAddress {
   absl::Status status_ = absl::UnavailableError(kPortOpeningMessage);
   PortMode mode_ = PortMode::kStandby;
   bool uses_arp_ = true;
-  std::string_view underlay_error_;
-  Time error_report_time_ = kNever;
+  LinkIdentity link_;
+  UnderlayMonitor monitor_;
   // Since the last renewal.
-  bool has_new_ingress_ = false;
-  bool has_filtered_egress_ = false;
-  bool had_bgp_session_ = false;
-  bool has_lost_bgp_session_ = false;
-  bool is_next_hop_unreachable_ = false;
+  UnderlayMonitor::Observation observation_;
   // The next hop has been solicited after this time. Absent while a BGP session exists.
   std::optional<Time> solicitation_time_;
   Time next_session_probe_time_{};
@@ -113,17 +116,14 @@ class FloatingAddress {
   uint32_t metric_ = 0;
   Time metric_time_{};
   RemoteQueueFlush flush_{proto::SavedPort::Flush()};
-  // In a routed underlay: until the first reply, during a verification or a move, and after the BGP
-  // session's loss.
-  std::optional<EchoProbe> echo_probe_;
-  bool had_echo_reply_ = false;
-  int verification_request_count_ = 0;
-  Time next_verification_time_{};
-  // Modulo 256.
-  uint8_t unanswered_renewal_count_ = 0;
+  // While `monitor_` needs echo requests, and during a move.
+  std::optional<EchoProbe> monitor_probe_;
+  std::optional<EchoProbe> move_probe_;
   Time announcement_end_{};
   Time expiry_ = Time::min();
   uint64_t request_serial_ = 0;
+  // Of the last request that was more than a renewal.
+  uint64_t change_serial_ = 0;
   uint64_t applied_serial_ = 0;
   std::shared_ptr<RequestSlot> request_slot_ = std::make_shared<RequestSlot>();
   bool is_probing_ = false;
@@ -131,6 +131,7 @@ class FloatingAddress {
   Time probe_start_time_{};
   Time probe_end_time_{};
   bool lacks_bgp_session_ = false;
+  uint32_t underlay_mtu_ = 0;
   // Expires with this object.
   std::shared_ptr<FloatingAddress*> handle_ = std::make_shared<FloatingAddress*>(this);
 };

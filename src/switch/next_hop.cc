@@ -30,17 +30,18 @@ std::optional<NetlinkMessage<ndmsg>> find_next_hop(nl_sock* netlink, Address rem
 
 }  // namespace
 
-std::optional<Time> probe_next_hop(Address remote, uint32_t local_ip, Time min_proof_time) {
+NextHopState probe_next_hop(Address remote, uint32_t local_ip, Time min_proof_time) {
   const Time now = read_clock();
   const NetlinkPointer<nl_sock> netlink = open_netlink();
   std::optional<NetlinkMessage<ndmsg>> request = find_next_hop(netlink.get(), remote, local_ip);
   if (!request.has_value()) {
-    return std::nullopt;
+    return {};
   }
   const auto link = query_kernel<ifinfomsg>(netlink.get(), RTM_GETLINK,
                                             {{.ifi_index = request->header.ndm_ifindex}});
+  const uint32_t mtu = link.has_value() ? link->get_integer(IFLA_MTU) : 0;
   if (link.has_value() && (link->header.ifi_flags & (IFF_NOARP | IFF_LOOPBACK)) != 0) {
-    return now;
+    return {now, mtu};
   }
   NetlinkMessage<ndmsg> entry =
       query_kernel(netlink.get(), RTM_GETNEIGH, *request).value_or(NetlinkMessage<ndmsg>{});
@@ -50,7 +51,7 @@ std::optional<Time> probe_next_hop(Address remote, uint32_t local_ip, Time min_p
     if ((entry.header.ndm_state & (NUD_PERMANENT | NUD_NOARP)) != 0 ||
         (entry.header.ndm_flags & NTF_EXT_LEARNED) != 0 ||
         entry.attributes.contains(NDA_FLAGS_EXT)) {
-      return now;
+      return {now, mtu};
     }
     const auto times = load<nda_cacheinfo>(entry.attributes.at(NDA_CACHEINFO).data());
     proof_time = now - Duration{1s} / sysconf(_SC_CLK_TCK) * times.ndm_confirmed;
@@ -63,7 +64,7 @@ std::optional<Time> probe_next_hop(Address remote, uint32_t local_ip, Time min_p
     request->header.ndm_flags = (entry.header.ndm_flags & NTF_ROUTER) | (is_outdated ? 0 : NTF_USE);
     send_netlink_request(netlink.get(), RTM_NEWNEIGH, NLM_F_CREATE | NLM_F_REPLACE, *request);
   }
-  return proof_time;
+  return {proof_time, mtu};
 }
 
 }  // namespace zinnia

@@ -458,6 +458,11 @@ void PacketLoop::probe_tenant_path(EndpointId id, Time min_proof_time) {
   }
 }
 
+EchoState PacketLoop::ping_remote(EndpointId id, EchoSender sender) {
+  const auto entry = attachments_.find(id);
+  return entry != attachments_.end() ? entry->second->ping_remote(sender) : EchoState{};
+}
+
 VxlanCodec* PacketLoop::find_codec(EndpointId id) const {
   const auto entry = attachments_.find(id);
   return entry == attachments_.end() ? nullptr : entry->second->get_codec();

@@ -91,6 +91,7 @@ class PacketLoop final : private Host {
   void set_port_mode(EndpointId id, PortMode mode, const View& view) override;
   PortState get_port_state(EndpointId id) const override;
   void probe_tenant_path(EndpointId id, Time min_proof_time) override;
+  EchoState ping_remote(EndpointId id, EchoSender sender) override;
   void save_learned_state(EndpointId id, proto::SavedAttachment& saved) const override;
   void restore_learned_state(EndpointId id, const proto::SavedAttachment& saved) override;
   uint32_t get_min_path_mtu(EndpointId id) const override;

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
+#include <linux/if_ether.h>
 
 #include "attachment/vxlan.h"
 #include "spec/attachment_spec.h"
@@ -135,6 +136,10 @@ class VxlanAttachment final : public AttachmentPort {
       floating_address_->probe_path(min_proof_time);
     }
   }
+  EchoState ping_remote(EchoSender sender) override {
+    return floating_address_ ? floating_address_->ping_remote(sender, get_full_packet_size())
+                             : EchoState{};
+  }
   PortState get_state() const override {
     PortState state{.is_settled = sender_.get_unsent_records().empty()};
     if (floating_address_) {
@@ -145,11 +150,16 @@ class VxlanAttachment final : public AttachmentPort {
       state.path_proof_time = floating_address_->get_proof_time();
       state.lacks_bgp_session = floating_address_->lacks_bgp_session();
       state.path_probe_time = floating_address_->get_probe_time();
-      state.has_echo_reply = floating_address_->has_echo_reply();
+      state.underlay_mtu = floating_address_->get_underlay_mtu();
+      state.required_mtu =
+          std::max(get_full_packet_size(), kVxlanOverhead + sender_.get_max_frame_size());
+      state.is_routed = !floating_address_->uses_arp();
       state.is_metric_pending = floating_address_->is_metric_pending();
       state.is_flushing = is_flushing();
       state.remote_queue_expiry = floating_address_->get_flush().get_queue_expiry();
-      state.underlay_error = floating_address_->get_underlay_error();
+      const UnderlayFault fault = floating_address_->get_monitor().get_fault();
+      state.underlay_error = fault.message;
+      state.is_underlay_error_suspected = fault.kind == UnderlayFault::Kind::kSuspected;
     }
     return state;
   }
@@ -185,9 +195,9 @@ class VxlanAttachment final : public AttachmentPort {
       socket_->get_queues().save_sockets(get_key(), saved, descriptors);
       const Bytes output = sender_.get_unsent_records();
       saved.mutable_output()->assign(output.begin(), output.end());
-      saved.set_had_bgp_session(floating_address_ && floating_address_->had_bgp_session());
-      saved.set_had_echo_reply(floating_address_ && floating_address_->had_echo_reply());
       if (floating_address_) {
+        saved.set_had_bgp_session(floating_address_->get_monitor().had_bgp_session());
+        saved.set_had_echo_reply(floating_address_->get_monitor().had_echo_reply());
         *saved.mutable_flush() = floating_address_->get_flush().save_state();
       }
     }
@@ -224,6 +234,8 @@ class VxlanAttachment final : public AttachmentPort {
 
  private:
   VxlanSocket::Key get_key() const { return {config_.remote.get_ip(), config_.vni}; }
+  // Of the outer IP packet for `vxlan.mtu`.
+  size_t get_full_packet_size() const { return kVxlanOverhead + ETH_HLEN + config_.mtu; }
 
   VxlanConfig config_;
   std::shared_ptr<VxlanSocket> socket_;

@@ -34,7 +34,12 @@ VxlanSender::VxlanSender(std::vector<TunnelSocket> sockets, Address remote, Vxla
       codec_(codec),
       context_(context),
       handlers_(handlers),
-      timer_(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC)) {}
+      timer_(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC)) {
+  for (const TunnelSocket& socket : sockets_) {
+    // Routers may fragment the datagrams, but this machine does not (RFC 7348, section 4.3).
+    set_socket_option(socket.get_descriptor(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_INTERFACE);
+  }
+}
 
 void VxlanSender::defer_records(Bytes records) {
   if (!records.empty()) {
@@ -87,6 +92,7 @@ bool VxlanSender::send_frame(Bytes frame, bool may_wait) {
     is_filtered_ = error == EPERM;
     if (error == 0) {
       unchecked_size_ += datagram.size() + kDatagramOverhead;
+      max_frame_size_ = std::max(max_frame_size_, frame.size());
       poll_count_ = 0;
       handlers_.on_sent({frame.data() - kRecordHeaderSize, kRecordHeaderSize + frame.size()});
       return true;

@@ -27,6 +27,8 @@ class VxlanSender {
   void drop_unsent_records();
   // The machine's packet filter has dropped the last datagram.
   bool is_filtered() const { return is_filtered_; }
+  // Of the frames sent so far.
+  size_t get_max_frame_size() const { return max_frame_size_; }
 
   // The kernel's memory for the datagrams that have not left the machine.
   uint64_t read_queue_size() const;
@@ -72,6 +74,7 @@ class VxlanSender {
   Time progress_time_{};
   // After a wait without progress, frames do not wait before this time.
   Time next_wait_time_ = Time::min();
+  size_t max_frame_size_ = 0;
   bool is_filtered_ = false;
 };
 

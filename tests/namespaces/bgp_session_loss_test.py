@@ -8,6 +8,7 @@ import time
 import floating_order_test
 import namespace_lab as lab
 from namespace_test_base import run_tests
+from tenant_traffic import TenantTraffic
 
 # More than twice the time after which a gateway reports a fault of its underlay.
 OBSERVATION_TIME_S = 4
@@ -127,12 +128,23 @@ class AnsweredAddressTest(EchoFilterBase):
         self.assertNotIn("lost its BGP session", self.get_lan()["detail"])
         self.assertEqual(self.get_lan()["gateway"], "gw1")
 
-    def test_known_bug_gw_69_a_filter_added_after_the_last_ingress_counts_as_a_lost_route(self):
-        self.stop_bgp_session()
+    def test_a_filter_added_after_the_last_ingress_loses_nothing_in_a_graceful_restart(self):
+        traffic = TenantTraffic(self, floating_order_test.FLOATING_ADDRESS)
+        self.processes["gw1-bgp"].kill()
         self.add_echo_filter()
-        time.sleep(OBSERVATION_TIME_S)
-        if "lost its BGP session" not in self.get_lan()["detail"]:
-            self.skipTest("GW-69 did not show: gw1 has reported no fault")
+        # The router keeps its route to gw1, although gw2 announces the address.
+        lab.wait_until(lambda: self.has_address("gw2", floating_order_test.FLOATING_ADDRESS),
+                       "suspicion of gw1's route")
+        with traffic.check_delivery("ingress", "egress"):
+            time.sleep(OBSERVATION_TIME_S)
+        lab.wait_until(lambda: self.get_lan()["ready"], "end of the suspicion")
+        self.assertEqual(self.get_lan()["gateway"], "gw1")
+        # The stale route expires, and only the tenant's frames can prove that of gw2.
+        self.set_route("gw2")
+        with traffic.send_frames("ingress"):
+            lab.wait_until(lambda: self.get_lan()["gateway"] == "gw2", "move")
+        with traffic.check_delivery("ingress", "egress"):
+            lab.wait_until(lambda: self.get_lan()["ready"], "ready attachment")
 
 
 if __name__ == "__main__":

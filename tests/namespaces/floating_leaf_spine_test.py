@@ -8,13 +8,6 @@ import floating_route_test
 import namespace_lab as lab
 from namespace_test_base import FIREWALL, run_tests
 
-# As in docs/gateways.md.
-GATEWAY_CONFIG = """
-route-map floating permit 5
- match interface zinnia0
- match metric 1
- set as-path prepend {number}
-""" + floating_route_test.GATEWAY_CONFIG
 # Each ping process sends up to 500 packets/s.
 PING_NAMES = [f"ping{index}" for index in range(4)]
 
@@ -79,7 +72,7 @@ class LeafSpineBase(floating_route_test.BgpTest):
 
 class LeafSpineTest(LeafSpineBase):
     def test_moves_lose_nothing(self):
-        self.start_traffic(GATEWAY_CONFIG)
+        self.start_traffic(floating_route_test.GATEWAY_CONFIG)
         self.move_attachment(("gw2", "gw1") * 2)
         self.assertEqual(self.count_losses(), 0)
 

@@ -2,13 +2,12 @@
 
 import concurrent.futures
 import re
-import socket
 import sys
 
 import namespace_lab as lab
 import tenant_path_test
-import vni_release_test
 from namespace_test_base import run_tests
+from tenant_traffic import TenantTraffic
 
 FLOATING_ADDRESS = "172.31.0.100"
 # A gateway takes this connection for a BGP session.
@@ -35,12 +34,38 @@ class RoutedUnderlayBase(tenant_path_test.TenantPathBase):
         next_hop = self.get_underlay_address(self.gateways[gateway_name])
         self.tenant.configure_network(f"route replace {FLOATING_ADDRESS} via {next_hop}")
 
+    def move_with_route(self):
+        """The route follows the source's metric, as with the route-map of docs/gateways.md."""
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            move = pool.submit(self.move_lan)
+            lab.wait_until(lambda: move.done() or "metric 1" in self.gateways["gw1"].run_command(
+                "ip address show zinnia0") or not self.has_address("gw1", FLOATING_ADDRESS),
+                           "metric 1")
+            self.set_route("gw2")
+            move.result()
+
 
 class RoutedMoveTest(RoutedUnderlayBase):
     def test_a_silent_tenant_moves_only_if_the_route_follows(self):
         self.check_move_fails("the underlay does not send to gateway gw2")
-        self.set_route("gw2")
-        self.move_lan()
+        self.move_with_route()
+
+    def test_a_move_whose_route_does_not_follow_aborts_without_loss(self):
+        traffic = TenantTraffic(self, FLOATING_ADDRESS)
+        with traffic.check_delivery("ingress", "egress"):
+            self.check_move_fails("the underlay does not send to gateway gw2")
+
+    def test_a_silent_tenant_that_answers_no_ping_moves_only_with_an_option(self):
+        self.tenant.run_command("sysctl net.ipv4.icmp_echo_ignore_all=1")
+        self.check_move_fails("answers no ping.*--allow-unverified")
+        self.move_lan("--allow-unverified")
+        self.cluster.run_cli("drain", "gw2", "--allow-unverified")
+        self.assertEqual(self.get_lan()["gateway"], "gw1")
+
+    def test_the_frames_of_a_tenant_that_answers_no_ping_prove_the_route(self):
+        self.tenant.run_command("sysctl net.ipv4.icmp_echo_ignore_all=1")
+        with TenantTraffic(self, FLOATING_ADDRESS).check_delivery("ingress", "egress"):
+            self.move_with_route()
 
     def test_a_silent_tenant_moves_to_a_gateway_whose_firewall_drops_icmp(self):
         self.check_move_with_filter("ip protocol icmp")
@@ -51,16 +76,10 @@ class RoutedMoveTest(RoutedUnderlayBase):
     def check_move_with_filter(self, condition):
         self.standby.run_command("nft", "add table ip filter; add chain ip filter input "
                                  f"{{ type filter hook input priority 0; {condition} drop; }}")
-        with concurrent.futures.ThreadPoolExecutor() as pool:
-            move = pool.submit(self.move_lan)
-            lab.wait_until(lambda: move.done() or not self.has_address("gw1", FLOATING_ADDRESS),
-                           "withdrawal")
-            self.set_route("gw2")
-            move.result()
+        self.move_with_route()
 
-    def test_known_bug_gw_59_a_strict_reverse_path_filter_drops_egress_during_a_move(self):
-        self.start_process(self.tenant, "receiver", sys.executable, "-c", vni_release_test.RECEIVER)
-        self.tenant.wait_for_listener(4789)
+    def test_a_strict_reverse_path_filter_aborts_a_move_without_loss(self):
+        traffic = TenantTraffic(self, FLOATING_ADDRESS)
         self.tenant.run_command("sysctl net.ipv4.conf.all.rp_filter=1 "
                                 "net.ipv4.conf.underlay.rp_filter=1")
         self.tenant.configure_network(f"""
@@ -70,24 +89,16 @@ class RoutedMoveTest(RoutedUnderlayBase):
             address add 172.17.0.2/24 dev uplink
             link set uplink up
             route add {self.tenant_address} via 172.17.0.1""")
-        client = self.enterContext(socket.socket(socket.AF_UNIX))
-        client.connect("/run/acme-wan-gw1")
-        # The start record.
-        client.recv(16, socket.MSG_WAITALL)
-        header = bytes.fromhex("00000040" "020000000001" "020000000002" "88b5")
-        with concurrent.futures.ThreadPoolExecutor() as pool:
-            move = pool.submit(self.move_lan)
-            lab.wait_until(lambda: self.has_address("gw2", FLOATING_ADDRESS), "announcement")
-            self.tenant.configure_network(f"route replace {FLOATING_ADDRESS} via 172.17.0.2")
-            client.sendall(header + b"during".ljust(50))
-            move.result()
-        client.sendall(header + b"after".ljust(50))
-        log_path = self.directory / "receiver.log"
-        lab.wait_until(lambda: "after" in log_path.read_text(), "egress of gw2")
-        if "during" in log_path.read_text():
-            self.skipTest("GW-59 did not show: the frame may have followed the handoff")
-        self.assertRegex(self.tenant.run_command("nstat -asz TcpExtIPReversePathFilter"),
-                         r"TcpExtIPReversePathFilter +[1-9]")
+        with traffic.check_delivery("egress"), concurrent.futures.ThreadPoolExecutor() as pool:
+            move = pool.submit(self.check_move_fails, "gw2 .* strict reverse-path filter")
+            lab.wait_until(lambda: move.done() or self.has_address("gw2", FLOATING_ADDRESS),
+                           "announcement or end of the move")
+            if not move.done():
+                self.tenant.configure_network(f"route replace {FLOATING_ADDRESS} via 172.17.0.2")
+        move.result()
+        self.tenant.run_command("sysctl net.ipv4.conf.all.rp_filter=2")
+        with traffic.check_delivery("egress"):
+            self.move_with_route()
 
     def test_the_source_raises_its_metric_only_after_the_target_has_announced_the_address(self):
         self.set_route("gw2")

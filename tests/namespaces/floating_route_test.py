@@ -7,8 +7,7 @@ import floating_test_base
 import namespace_lab as lab
 from namespace_test_base import run_tests
 
-# The part of the configuration in docs/gateways.md that a single router needs.
-GATEWAY_CONFIG = """
+CONFIG_WITHOUT_PREPEND = """
 route-map floating permit 10
  match interface zinnia0
 router bgp {number}
@@ -17,6 +16,13 @@ router bgp {number}
  address-family ipv4 unicast
   redistribute connected route-map floating
 """
+# As in docs/gateways.md.
+GATEWAY_CONFIG = """
+route-map floating permit 5
+ match interface zinnia0
+ match metric 1
+ set as-path prepend {number}
+""" + CONFIG_WITHOUT_PREPEND
 ROUTER_CONFIG = """
 router bgp {number}
  no bgp ebgp-requires-policy

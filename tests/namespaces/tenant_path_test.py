@@ -93,8 +93,8 @@ class TenantPathBase(floating_test_base.FloatingTest):
         setting = "master segment" if is_connected else "nomaster"
         lab.run_command(f"ip link set veth{self.standby.index} {setting}".split())
 
-    def move_lan(self):
-        self.cluster.run_cli("move", "acme/lan", "--to", "gw2")
+    def move_lan(self, *options):
+        self.cluster.run_cli("move", "acme/lan", "--to", "gw2", *options)
         self.assertEqual(self.get_lan()["gateway"], "gw2")
 
     def check_move_fails(self, cause):
@@ -122,6 +122,8 @@ class TenantPathTest(TenantPathBase):
         self.standby.configure_network(
             f"neighbor replace {self.tenant_address} lladdr 02:00:00:00:00:09 dev underlay")
         self.create_slice(self.floating_port)
+        self.check_move_fails("does not answer the pings that gateway gw2 sends")
+        self.tenant.run_command("sysctl net.ipv4.icmp_echo_ignore_all=1")
         self.move_lan()
         self.assertIn("PERMANENT", self.standby.run_command("ip neighbor"))
 

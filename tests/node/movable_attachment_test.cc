@@ -1,5 +1,4 @@
 // Moves and takeovers of a floating address and of a routed stream attachment.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "attachment/frames.h"
@@ -162,6 +161,19 @@ TEST_F(MovableAttachmentTest, ATakeoverPrefersAMoreDistantStandbyThatHasABgpSess
   EXPECT_EQ(wait_for_successor(kFloatingId), kStandby);
 }
 
+TEST_F(MovableAttachmentTest, ATakeoverPrefersAMoreDistantStandbyWhoseMtuSuffices) {
+  fabric.standby_nodes = {kOtherStandby, kStandby};
+  fabric.extra_latencies[kStandby] = 60ms;
+  fabric.edit_port_state = [](size_t node, EndpointId /*id*/, PortMode /*mode*/, PortState& state) {
+    state.required_mtu = 1500;
+    state.underlay_mtu = node == kOtherStandby ? 1400 : 1500;
+  };
+  start_attachments();
+  start_traffic();
+  fabric.is_paused[0] = true;
+  EXPECT_EQ(wait_for_successor(kFloatingId), kStandby);
+}
+
 TEST_F(MovableAttachmentTest, AMoveWaitsForAProofOfTheTargetsPathThatIsNewerThanTheMove) {
   Time proof_time = 1s;
   fabric.edit_port_state = [&](size_t node, EndpointId /*id*/, PortMode /*mode*/,
@@ -298,33 +310,12 @@ TEST_F(MovableAttachmentTest, TheBacklogOfATakeoverWaitsForItsNeighbor) {
   EXPECT_LE(count_lost_packets(), max_lost_count);
 }
 
-TEST_F(MovableAttachmentTest, AFloatingMoveAbortsIfIngressEndsWithTheWithdrawal) {
-  bool is_withdrawn = false;
-  fabric.edit_port_state = [&](size_t node, EndpointId id, PortMode mode, PortState& /*state*/) {
-    is_withdrawn = node == 0 && id == kFloatingId ? mode == PortMode::kDraining : is_withdrawn;
-  };
-  fabric.edit_attachment = [](proto::AttachmentUpdate& update) {
-    if (update.attachment_id() == kStreamId) {
-      update.clear_move();
-    }
-  };
-  fabric.follows_attraction = false;
-  start_attachments();
-  start_traffic();
-  fabric.publish_movable_attachments(kStandby);
-  ASSERT_TRUE(fabric.run_until([&] { return is_withdrawn; }));
-  fabric.packets_per_interval = 0;
-  fabric.run_for(kPortDrainTimeout + 100ms);
-  EXPECT_FALSE(is_withdrawn);
-  EXPECT_EQ(fabric.get_gateway(kFloatingId), 0);
-}
-
 TEST_F(MovableAttachmentTest, TheSourceKeepsItsRouteIfTheTargetsBgpSessionEndsInTheMove) {
   bool has_attracted = false;
   bool has_withdrawn = false;
-  fabric.port_mode_observer = [&](size_t /*node*/, EndpointId id, PortMode mode) {
+  fabric.port_mode_observer = [&](size_t node, EndpointId id, PortMode mode) {
     has_attracted |= id == kFloatingId && mode == PortMode::kAttracting;
-    has_withdrawn |= id == kFloatingId && mode == PortMode::kDraining;
+    has_withdrawn |= node == 0 && id == kFloatingId && mode == PortMode::kDraining;
   };
   fabric.edit_port_state = [&](size_t node, EndpointId /*id*/, PortMode /*mode*/,
                                PortState& state) {
@@ -354,21 +345,6 @@ TEST_F(MovableAttachmentTest, AFloatingMoveCommitsAfterOneFrameDuringRouteConver
   EXPECT_EQ(fabric.get_gateway(kFloatingId), kStandby);
 }
 
-TEST_F(MovableAttachmentTest, ASilentTenantThatAnswersPingsStaysIfTheTargetGetsNoReply) {
-  fabric.edit_port_state = [](size_t node, EndpointId /*id*/, PortMode /*mode*/, PortState& state) {
-    state.has_echo_reply = node != kStandby;
-  };
-  PortMode source_mode = PortMode::kStandby;
-  fabric.port_mode_observer = [&](size_t node, EndpointId id, PortMode mode) {
-    source_mode = node == 0 && id == kFloatingId ? mode : source_mode;
-  };
-  start_attachments();
-  fabric.publish_movable_attachments(kStandby);
-  fabric.run_for(kTargetReadyTimeout);
-  EXPECT_EQ(fabric.get_gateway(kFloatingId), 0);
-  EXPECT_EQ(source_mode, PortMode::kActive);
-}
-
 TEST_F(MovableAttachmentTest, AnUnfinishedProbeDoesNotShowThatTheRemoteEndpointIsDown) {
   fabric.edit_port_state = [](size_t /*node*/, EndpointId /*id*/, PortMode /*mode*/,
                               PortState& state) {
@@ -379,42 +355,6 @@ TEST_F(MovableAttachmentTest, AnUnfinishedProbeDoesNotShowThatTheRemoteEndpointI
   fabric.publish_movable_attachments(kStandby);
   fabric.run_for(2 * kTargetReadyTimeout);
   EXPECT_EQ(fabric.get_gateway(kFloatingId), 0);
-}
-
-TEST_F(MovableAttachmentTest, KnownBugAMoveToAGatewayWithoutARouteLosesFramesBeforeItAborts) {
-  // Only the source has a route, so the underlay drops frames while it withdraws the address.
-  bool is_withdrawn = false;
-  fabric.port_mode_observer = [&](size_t node, EndpointId id, PortMode mode) {
-    is_withdrawn = node == 0 && id == kFloatingId ? mode == PortMode::kDraining : is_withdrawn;
-  };
-  fabric.edit_attachment = [](proto::AttachmentUpdate& update) {
-    if (update.attachment_id() == kStreamId) {
-      update.mutable_spec()->clear_addresses();
-      update.clear_move();
-    }
-  };
-  fabric.follows_attraction = false;
-  start_attachments();
-  fabric.publish_movable_attachments(kStandby);
-  size_t unrouted_count = 0;
-  for (Duration elapsed{}; elapsed < kTargetReadyTimeout + kPortDrainTimeout;
-       elapsed += fabric.packet_interval) {
-    fabric.packets_per_interval = is_withdrawn ? 0 : 1;
-    unrouted_count += is_withdrawn ? 1 : 0;
-    fabric.run_for(fabric.packet_interval);
-  }
-  ASSERT_FALSE(is_withdrawn);
-  ASSERT_EQ(fabric.get_gateway(kFloatingId), 0);
-  ASSERT_EQ(count_lost_packets(), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unrouted_count, 0) << "GW-24", "GW-24");
-}
-
-TEST_F(MovableAttachmentTest, KnownBugASilentTenantMovesToAGatewayWithoutARoute) {
-  fabric.follows_attraction = false;
-  start_attachments();
-  fabric.publish_movable_attachments(kStandby);
-  fabric.run_for(kTargetReadyTimeout);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fabric.get_gateway(kFloatingId), 0) << "GW-24", "GW-24");
 }
 
 TEST_F(MovableAttachmentTest, NeighborsDoNotExpireWhileTheirRequestsWaitBehindABacklog) {

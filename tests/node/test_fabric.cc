@@ -101,6 +101,8 @@ class TestFabric::Machine : public Host {
     return state;
   }
 
+  EchoState ping_remote(EndpointId, EchoSender) override { return fabric_.get_echo_state(index_); }
+
   uint32_t get_min_path_mtu(EndpointId id) const override {
     return id == kIngressId ? fabric_.min_path_mtus[index_] : 0;
   }

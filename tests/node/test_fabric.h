@@ -74,6 +74,7 @@ class TestFabric {
   void publish_movable_attachments(std::optional<size_t> target = {}, uint32_t source_term = 0);
   // The node that the attachment's tenant sends to.
   size_t get_gateway(EndpointId id) { return gateway_nodes_[id]; }
+  void set_gateway(EndpointId id, size_t node) { gateway_nodes_[id] = node; }
   // Replaces node 0 by a new process of the same incarnation, which no controller informs.
   void restart_gateway();
   void inject_control_message(size_t node, const proto::ControllerMessage& message);
@@ -115,6 +116,8 @@ class TestFabric {
   // Changes the state of a port, which is in `mode`.
   std::function<void(size_t node, EndpointId id, PortMode mode, PortState&)> edit_port_state =
       [](size_t, EndpointId, PortMode, PortState&) {};
+  // Implements Host::ping_remote().
+  std::function<EchoState(size_t node)> get_echo_state = [](size_t) { return EchoState{}; };
   std::function<void(size_t node, EndpointId id, PortMode mode)> port_mode_observer =
       [](size_t, EndpointId, PortMode) {};
   // Decides the outcome of a guarded call after it has run. A node that stops is paused.

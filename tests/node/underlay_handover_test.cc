@@ -18,6 +18,7 @@ class UnderlayHandoverTest : public testing::Test {
     fabric.edit_port_state = [this](size_t node, EndpointId /*id*/, PortMode mode,
                                     PortState& state) {
       state.underlay_error = has_fault && node == 0 && mode == PortMode::kActive ? "fault" : "";
+      state.is_underlay_error_suspected = is_suspected;
     };
     fabric.port_mode_observer = [this](size_t node, EndpointId id, PortMode mode) {
       if (has_fault && node == 0 && id == kFloatingId && mode == PortMode::kStandby) {
@@ -33,6 +34,7 @@ class UnderlayHandoverTest : public testing::Test {
 
   TestFabric fabric;
   bool has_fault = false;
+  bool is_suspected = false;
   size_t handover_count = 0;
 };
 
@@ -61,6 +63,27 @@ TEST_F(UnderlayHandoverTest, AnIngressBacklogDelaysTheHandoverForALimitedTime) {
   EXPECT_EQ(handover_count, 0);
   fabric.run_for(kPortDrainTimeout);
   EXPECT_NE(fabric.get_gateway(kFloatingId), 0);
+}
+
+TEST_F(UnderlayHandoverTest, ASuspectedFaultRequestsMovesInsteadOfATakeover) {
+  const proto::AttachmentStatus& status = fabric.attachment_statuses[0][kFloatingId];
+  is_suspected = true;
+  fabric.publish_movable_attachments();
+  fabric.run_for(200ms);
+  start_fault();
+  fabric.run_for(2 * kPortDrainTimeout);
+  EXPECT_EQ(handover_count, 0);
+  EXPECT_TRUE(status.requests_move());
+
+  fabric.edit_attachment = [](proto::AttachmentUpdate& update) {
+    update.mutable_move()->set_is_cancelled(true);
+  };
+  fabric.publish_movable_attachments(fabric.standby_nodes.front());
+  ASSERT_TRUE(fabric.run_until([&] { return status.refused_move_id() != 0; }));
+  fabric.edit_attachment = [](proto::AttachmentUpdate&) {};
+  fabric.publish_movable_attachments();
+  EXPECT_FALSE(fabric.run_until([&] { return status.requests_move(); }, kMoveRequestInterval / 2));
+  EXPECT_TRUE(fabric.run_until([&] { return status.requests_move(); }, kMoveRequestInterval));
 }
 
 }  // namespace

@@ -18,6 +18,7 @@ using proto::MoveView;
 
 // Keeps a transaction within the store's operation limit and the block of reserved IDs.
 constexpr size_t kMaxMovesPerTransaction = 64;
+constexpr Duration kAutomaticMoveRetryInterval = 1s;
 
 // Returns an empty string if the attachment is movable.
 std::string describe_immobility(const proto::AttachmentSpec& spec) {
@@ -67,8 +68,9 @@ MoveView build_view(const proto::AttachmentRecord& attachment, const std::string
   return view;
 }
 
+// `operation` is empty for a move that a gateway has requested.
 uint64_t start_attachment_move(Step& step, const proto::AttachmentRecord& attachment, MoveView view,
-                               uint64_t operation_id) {
+                               const proto::OperationView& operation) {
   // A cordon that commits first must prevent the move.
   step.require_unchanged(kFleetKey);
   const proto::AttachmentUpdate& update = attachment.update();
@@ -79,8 +81,10 @@ uint64_t start_attachment_move(Step& step, const proto::AttachmentRecord& attach
   *request.mutable_target() = step.state.make_member(view.target());
   request.set_source_epoch(update.epoch());
   request.set_source_term(update.term());
+  request.set_allow_unverified(operation.request().move().allow_unverified() ||
+                               operation.request().drain().allow_unverified());
   view.set_id(id);
-  view.set_operation_id(operation_id);
+  view.set_operation_id(operation.id());
   view.set_state(MoveView::STATE_ARMED);
   view.set_started_at_s(step.unix_time_s);
   view.set_armed_at_s(step.unix_time_s);
@@ -89,6 +93,25 @@ uint64_t start_attachment_move(Step& step, const proto::AttachmentRecord& attach
   move.set_created_at_s(step.unix_time_s);
   *move.mutable_view() = std::move(view);
   return id;
+}
+
+// For AttachmentStatus.requests_move. The gateway repeats its request after an abort.
+void start_automatic_move(Step& step, const proto::AttachmentRecord& attachment) {
+  std::vector<std::string> targets = list_ready_standbys(step.state, attachment);
+  std::erase_if(targets, [&](const std::string& name) {
+    return !describe_obstacle(step.state, attachment, name).empty();
+  });
+  // The choice varies, so a standby that always fails its proof blocks no other.
+  const auto choice = static_cast<uint64_t>(step.unix_time_s * 1000);
+  const std::string target = targets.empty() ? "" : targets[choice % targets.size()];
+  if (target.empty() ||
+      !require_stationary_endpoint(step, attachment.update().port().peer_id(), target)) {
+    step.schedule_retry(kAutomaticMoveRetryInterval);
+    return;
+  }
+  MoveView view = build_view(attachment, target);
+  view.set_reason(fmt::format("gateway {} may have lost its route", view.source()));
+  start_attachment_move(step, attachment, std::move(view), {});
 }
 
 class AttachmentPlanner {
@@ -205,7 +228,7 @@ absl::Status start_requested_move(Step& step, const proto::AttachmentRecord& att
     return absl::AbortedError(fmt::format("the neighbor of attachment {} is handing off", name));
   }
   const MoveView view = build_view(attachment, request.to());
-  const uint64_t id = start_attachment_move(step, attachment, view, operation.view().id());
+  const uint64_t id = start_attachment_move(step, attachment, view, operation.view());
   operation.add_move_ids(id);
   if (operation.view().request().dry_run()) {
     *step.edit_move(id).mutable_view() = view;
@@ -217,10 +240,14 @@ void advance_attachment_move(Step& step, const proto::AttachmentRecord& attachme
   const proto::AttachmentUpdate& update = attachment.update();
   const proto::AttachmentMove& request = update.move();
   const proto::MoveRecord* move = update.has_move() ? step.store.find_move(request.id()) : nullptr;
+  const proto::AttachmentStatus& status = step.state.get_attachment_status(attachment);
+  if (status.requests_move() && !update.has_move() && !step.has_writes() &&
+      step.state.is_reachable(make_gateway_member(attachment))) {
+    start_automatic_move(step, attachment);
+  }
   if (move == nullptr || step.has_writes()) {
     return;
   }
-  const proto::AttachmentStatus& status = step.state.get_attachment_status(attachment);
   const auto finish_move = [&](MoveView::State state, std::string detail) {
     if (status.takeover_move_id() == request.id()) {
       const std::string& gateway = update.spec().gateway();
@@ -291,7 +318,7 @@ bool dispatch_attachment_moves(Step& step, const proto::OperationRecord& operati
     }
     // A cancellation that commits first must prevent the start.
     step.require_unchanged(get_operation_key(operation));
-    start_attachment_move(step, *attachment, std::move(view), operation.view().id());
+    start_attachment_move(step, *attachment, std::move(view), operation.view());
   }
   return is_waiting;
 }

@@ -15,7 +15,7 @@ const proto::AttachmentRecord* find_moved_attachment(const StoreCache& store,
 absl::Status start_requested_move(Step& step, const proto::AttachmentRecord& attachment,
                                   proto::OperationRecord& operation);
 
-// Passes on a cancellation, or records the outcome.
+// Starts a move that the active gateway requests, passes on a cancellation, or records the outcome.
 void advance_attachment_move(Step& step, const proto::AttachmentRecord& attachment);
 
 // What remains to be done for the active attachments of the switches that a drain vacates, or

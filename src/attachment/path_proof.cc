@@ -1,0 +1,97 @@
+#include "attachment/path_proof.h"
+
+#include <fmt/format.h>
+
+#include "base/gateway_timeouts.h"
+
+namespace zinnia {
+namespace {
+
+std::string describe_silence(const proto::AttachmentMove& request) {
+  return fmt::format(
+      "vxlan.remote sends no frame and answers no ping from vxlan.listen, so nothing proves that "
+      "the underlay would send to gateway {}; permit ICMP echo, or use --allow-unverified",
+      request.target().switch_name());
+}
+
+}  // namespace
+
+bool PathProof::has_echo_reply() const {
+  return source_.echo.has_reply() || target_.path().has_echo_reply();
+}
+
+// On a shared segment, the next hop's ARP reply has shown that it can send to the target.
+bool PathProof::allows_silence() const { return !source_.is_routed || request_.allow_unverified(); }
+
+std::string PathProof::describe_reverse_path_blocker() const {
+  const std::string& name = request_.target().switch_name();
+  const auto target_reply = std::max<uint32_t>(static_cast<uint32_t>(source_.echo.target_reply),
+                                               target_.path().target_reply());
+  if (target_reply >= static_cast<uint32_t>(EchoReply::kFullSize)) {
+    return "";
+  }
+  if (source_.echo.is_pending) {
+    return "the pings to vxlan.remote have not finished";
+  }
+  // A target without a PathReport sends no request before it announces the address.
+  if (!target_.has_path() || target_reply >= static_cast<uint32_t>(source_.echo.source_reply)) {
+    return "";
+  }
+  return target_reply == static_cast<uint32_t>(EchoReply::kNone)
+             ? fmt::format(
+                   "vxlan.remote does not answer the pings that gateway {} sends from "
+                   "vxlan.listen; check for a strict reverse-path filter or a firewall",
+                   name)
+             : fmt::format("the path from gateway {} to vxlan.remote has too small an MTU", name);
+}
+
+std::string PathProof::describe_blocker(Time move_start) const {
+  const uint32_t mtu = target_.path().underlay_mtu();
+  if (const uint32_t min_mtu = std::min(source_.underlay_mtu, source_.required_mtu);
+      mtu != 0 && mtu < min_mtu) {
+    return fmt::format("gateway {} has an MTU of {} towards vxlan.remote, but the frames need {}",
+                       request_.target().switch_name(), mtu, min_mtu);
+  }
+  if (std::string blocker = describe_reverse_path_blocker(); !blocker.empty()) {
+    return blocker;
+  }
+  // With only a control reply, the source may have lost its route, and the target can prove its
+  // own.
+  const bool is_silent = !has_echo_reply() && !source_.echo.has_control_reply &&
+                         source_.last_ingress_time < move_start;
+  return is_silent && !allows_silence() ? describe_silence(request_) : "";
+}
+
+PathProof::RouteState PathProof::get_route_state(Time change_time, Time now) const {
+  if (target_.has_held_ingress()) {
+    return RouteState::kAtTarget;
+  }
+  const Time convergence_time = change_time + kRouteConvergenceTime;
+  const Time deadline = convergence_time + kPortDrainTimeout;
+  // A target without a PathReport reports only the absence of replies.
+  const bool has_target_reply = target_.has_path()
+                                    ? target_.path().has_echo_reply()
+                                    : source_.echo.has_reply() && !target_.lacks_echo_reply();
+  // Multipath routing can separate replies from frames, so the tenant's next frame takes
+  // precedence.
+  const bool expects_ingress = source_.last_ingress_time > change_time + kMaxUnderlaySkew;
+  if ((has_target_reply || (!has_echo_reply() && allows_silence())) &&
+      source_.last_ingress_time < convergence_time &&
+      now >= (expects_ingress ? deadline : convergence_time)) {
+    return RouteState::kAtTarget;
+  }
+  return now < deadline ? RouteState::kConverging : RouteState::kUnchanged;
+}
+
+std::string PathProof::describe_unchanged_route(Time change_time) const {
+  if (!has_echo_reply() && source_.last_ingress_time < change_time + kRouteConvergenceTime) {
+    return describe_silence(request_);
+  }
+  return fmt::format(
+      "the underlay does not send to gateway {}; check that {}", request_.target().switch_name(),
+      source_.is_routed ? "no policy filters its route, and that the source's route-map prepends "
+                          "the AS path for metric 1"
+                        : "the next hop accepts gratuitous ARP");
+}
+
+}  // namespace zinnia

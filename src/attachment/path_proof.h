@@ -1,0 +1,59 @@
+#pragma once
+
+// What the target of a floating address's move must prove. It must carry whatever the source is
+// known to carry. A timeout only ever aborts the move.
+
+#include <string>
+
+#include "attachment/echo_state.h"
+#include "base/time.h"
+#include "zinnia/gateway.pb.h"
+
+namespace zinnia {
+
+// What the source knows about its own path to the remote endpoint.
+struct SourcePath {
+  // See PortState.
+  bool is_routed = false;
+  uint32_t underlay_mtu = 0;
+  uint32_t required_mtu = 0;
+  // Of this move.
+  EchoState echo;
+  Time last_ingress_time{};
+};
+
+class PathProof {
+ public:
+  enum class RouteState : uint8_t {
+    kConverging,
+    // The source may withdraw its route.
+    kAtTarget,
+    kUnchanged,
+  };
+
+  // The arguments must outlive the object.
+  PathProof(const proto::AttachmentMove& request, const SourcePath& source,
+            const proto::GatewayMessage::State& target)
+      : request_(request), source_(source), target_(target) {}
+
+  // Returns why the target must not announce the address yet, or an empty string. It checks the
+  // MTU, the reverse path, and that the remote endpoint has sent something since `move_start`.
+  std::string describe_blocker(Time move_start) const;
+
+  // Since `change_time`, the announcements have made the target's route the preferred one.
+  RouteState get_route_state(Time change_time, Time now) const;
+  // For RouteState::kUnchanged.
+  std::string describe_unchanged_route(Time change_time) const;
+
+ private:
+  bool has_echo_reply() const;
+  // Whether a remote endpoint that sends nothing permits the move.
+  bool allows_silence() const;
+  std::string describe_reverse_path_blocker() const;
+
+  const proto::AttachmentMove& request_;
+  const SourcePath& source_;
+  const proto::GatewayMessage::State& target_;
+};
+
+}  // namespace zinnia

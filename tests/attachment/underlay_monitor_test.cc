@@ -1,0 +1,79 @@
+#include "attachment/underlay_monitor.h"
+
+#include <gtest/gtest.h>
+
+#include "base/gateway_timeouts.h"
+
+namespace zinnia {
+namespace {
+
+using enum UnderlayFault::Kind;
+using Observation = UnderlayMonitor::Observation;
+
+constexpr Observation kAnswered{.echo = {.source_reply = EchoReply::kSmall}};
+constexpr Observation kOnlyControlReply{.echo = {.has_control_reply = true}};
+
+class UnderlayMonitorTest : public testing::Test {
+ protected:
+  UnderlayFault::Kind repeat_observation(const Observation& observation,
+                                         Duration duration = 2 * kUnderlayTimeout) {
+    for (const Time end = now + duration; now < end; now += kAddressRefreshInterval) {
+      monitor.update_state(observation, now);
+      request_count += monitor.needs_echo_request() ? 1 : 0;
+    }
+    return monitor.get_fault().kind;
+  }
+
+  UnderlayMonitor monitor{true};
+  Time now = 100s;
+  int request_count = 0;
+};
+
+TEST_F(UnderlayMonitorTest, ALinkErrorIsConfirmedAfterTheTimeout) {
+  EXPECT_EQ(repeat_observation({"down"}, kUnderlayTimeout), kNone);
+  EXPECT_EQ(repeat_observation({"down"}, kAddressRefreshInterval), kConfirmed);
+  EXPECT_EQ(repeat_observation({}, kAddressRefreshInterval), kNone);
+}
+
+TEST_F(UnderlayMonitorTest, MissingRepliesAreOnlyASuspicionAndOnlyWithoutASession) {
+  repeat_observation(kAnswered);
+  EXPECT_EQ(repeat_observation(kOnlyControlReply), kNone);
+  monitor.record_missing_bgp_session(false);
+  EXPECT_EQ(repeat_observation(kAnswered), kNone);
+  EXPECT_EQ(repeat_observation({}), kNone);
+  EXPECT_EQ(repeat_observation(kOnlyControlReply, 600s), kSuspected);
+  EXPECT_EQ(repeat_observation({.has_ingress = true}, kAddressRefreshInterval), kNone);
+}
+
+TEST_F(UnderlayMonitorTest, ASuspicionDoesNotShortenTheTimeoutOfAConfirmation) {
+  repeat_observation(kAnswered);
+  monitor.record_missing_bgp_session(false);
+  repeat_observation(kOnlyControlReply);
+  monitor.record_missing_bgp_session(true);
+  EXPECT_EQ(repeat_observation({}, kUnderlayTimeout), kSuspected);
+  EXPECT_EQ(repeat_observation({}), kConfirmed);
+}
+
+TEST_F(UnderlayMonitorTest, IngressWithoutRepliesRevealsAFilter) {
+  repeat_observation(kAnswered);
+  repeat_observation({.has_ingress = true}, 2 * kEchoVerificationInterval);
+  EXPECT_FALSE(monitor.had_echo_reply());
+  monitor.record_missing_bgp_session(false);
+  EXPECT_EQ(repeat_observation(kOnlyControlReply), kNone);
+  EXPECT_EQ(repeat_observation({.has_filtered_egress = true}), kConfirmed);
+}
+
+TEST_F(UnderlayMonitorTest, UnansweredRequestsBackOff) {
+  repeat_observation({}, 256 * kAddressRefreshInterval);
+  EXPECT_EQ(request_count, 28);
+}
+
+TEST_F(UnderlayMonitorTest, AGatewayThatNeverHadASessionSendsNoRequest) {
+  monitor = UnderlayMonitor();
+  monitor.record_missing_bgp_session(true);
+  EXPECT_EQ(repeat_observation({}), kNone);
+  EXPECT_EQ(request_count, 0);
+}
+
+}  // namespace
+}  // namespace zinnia

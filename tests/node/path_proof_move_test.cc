@@ -1,0 +1,118 @@
+// The source of a floating address's move keeps its route until the target has proved its own.
+#include <gmock/gmock.h>
+
+#include "attachment/frames.h"
+#include "base/gateway_timeouts.h"
+#include "node/test_fabric.h"
+
+namespace zinnia {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr EndpointId kFloatingId = TestFabric::kIngressId;
+constexpr size_t kTarget = 6;
+
+class PathProofMoveTest : public testing::Test {
+ protected:
+  PathProofMoveTest() {
+    fabric.packet_interval = 1ms;
+    fabric.packets_per_interval = 0;
+    fabric.follows_attraction = false;
+    fabric.edit_attachment = [this](proto::AttachmentUpdate& update) {
+      if (update.attachment_id() != kFloatingId) {
+        update.mutable_spec()->clear_addresses();
+        update.clear_move();
+      } else if (update.has_move()) {
+        update.mutable_move()->set_allow_unverified(allow_unverified);
+      }
+    };
+    fabric.edit_port_state = [](size_t, EndpointId, PortMode, PortState& state) {
+      state.is_routed = true;
+    };
+    fabric.port_mode_observer = [this](size_t node, EndpointId id, PortMode mode) {
+      if (id == kFloatingId) {
+        modes[node] = mode;
+        has_source_withdrawn |= node == 0 && mode == PortMode::kDraining;
+        has_target_announced |= mode == PortMode::kAttracting;
+      }
+    };
+    fabric.get_echo_state = [this](size_t node) { return node == 0 ? source_echo : target_echo; };
+    fabric.publish_movable_attachments();
+    fabric.run_for(200ms);
+  }
+
+  // Returns the reason.
+  std::string expect_refusal() {
+    const proto::AttachmentStatus& status = fabric.attachment_statuses[0][kFloatingId];
+    fabric.publish_movable_attachments(kTarget);
+    EXPECT_TRUE(fabric.run_until([&] { return status.refused_move_id() != 0; }, 10s));
+    fabric.packets_per_interval = 0;
+    fabric.run_for(500ms);
+    EXPECT_FALSE(has_source_withdrawn);
+    EXPECT_EQ(modes[0], PortMode::kActive);
+    EXPECT_NE(modes[kTarget], PortMode::kAttracting);
+    EXPECT_EQ(fabric.delivered.size(), fabric.sent_count);
+    return status.refusal_reason();
+  }
+
+  bool wait_for_target_mode(PortMode mode) {
+    return fabric.run_until([&] { return modes[kTarget] == mode; }, 10s);
+  }
+
+  TestFabric fabric;
+  bool allow_unverified = false;
+  EchoState source_echo;
+  EchoState target_echo;
+  std::map<size_t, PortMode> modes;
+  bool has_source_withdrawn = false;
+  bool has_target_announced = false;
+};
+
+TEST_F(PathProofMoveTest, AbortsWithoutLossIfFramesStillReachTheSource) {
+  fabric.packets_per_interval = 1;
+  EXPECT_THAT(expect_refusal(), HasSubstr("route-map"));
+}
+
+TEST_F(PathProofMoveTest, AbortsIfEchoRepliesStillReachTheSource) {
+  source_echo = {EchoReply::kFullSize, EchoReply::kFullSize};
+  EXPECT_THAT(expect_refusal(), HasSubstr("the underlay does not send to"));
+}
+
+TEST_F(PathProofMoveTest, AnnouncesNothingForARemoteEndpointThatSendsNothing) {
+  EXPECT_THAT(expect_refusal(), HasSubstr("--allow-unverified"));
+  EXPECT_FALSE(has_target_announced);
+  allow_unverified = true;
+  fabric.publish_movable_attachments(kTarget);
+  EXPECT_TRUE(wait_for_target_mode(PortMode::kActive));
+}
+
+TEST_F(PathProofMoveTest, AnnouncesNothingWithoutTheTargetsReversePath) {
+  source_echo = {EchoReply::kFullSize};
+  EXPECT_THAT(expect_refusal(), HasSubstr("reverse-path filter"));
+  EXPECT_FALSE(has_target_announced);
+}
+
+TEST_F(PathProofMoveTest, CommitsAfterAnEchoReplyAtTheTarget) {
+  source_echo = {EchoReply::kFullSize, EchoReply::kFullSize};
+  fabric.publish_movable_attachments(kTarget);
+  fabric.run_for(2 * kRouteConvergenceTime);
+  EXPECT_FALSE(has_source_withdrawn);
+  target_echo.target_reply = EchoReply::kFullSize;
+  EXPECT_TRUE(wait_for_target_mode(PortMode::kActive));
+}
+
+TEST_F(PathProofMoveTest, CommitsIfAFrameReachesTheTargetDuringItsWithdrawal) {
+  source_echo.has_control_reply = true;
+  fabric.follows_attraction = true;
+  fabric.publish_movable_attachments(kTarget);
+  ASSERT_TRUE(wait_for_target_mode(PortMode::kDraining));
+  fabric.set_gateway(kFloatingId, kTarget);
+  fabric.inject_records(join_records({build_frame({.payload_size = 10})}), kFloatingId);
+  EXPECT_TRUE(wait_for_target_mode(PortMode::kActive));
+  fabric.run_for(500ms);
+  EXPECT_EQ(fabric.delivered.size(), 1);
+}
+
+}  // namespace
+}  // namespace zinnia
