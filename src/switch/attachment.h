@@ -14,6 +14,7 @@
 #include "node/host.h"
 #include "switch/arrival_filter.h"
 #include "switch/poller.h"
+#include "switch/qdisc_drop_counter.h"
 #include "switch/restart_channel.h"
 #include "switch/task_queue.h"
 #include "switch/tunnel_socket.h"
@@ -135,6 +136,7 @@ class AttachmentContext {
   ArrivalFilter arrival_filter;
   // Drops that belong to no attachment, by counter name.
   std::map<std::string_view, uint64_t> drop_counts;
+  QdiscDropCounter qdisc_drops;
 
  private:
   void run_address_tasks();

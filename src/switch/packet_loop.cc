@@ -254,7 +254,7 @@ void PacketLoop::set_orphaned_output(bool is_present) {
   }
 }
 
-void PacketLoop::complete_load_report(proto::LoadReport& report) const {
+void PacketLoop::complete_load_report(proto::LoadReport& report) {
   report.set_time_ns(now_.count());
   report.set_busy_ns(busy_time_.count());
   timespec cpu_time{};
@@ -266,6 +266,13 @@ void PacketLoop::complete_load_report(proto::LoadReport& report) const {
   }
   if (const uint64_t count = tunnel_.read_receive_drop_count(); count > 0) {
     (*report.mutable_drops())["tunnel_receive_overflow"] = count;
+  }
+  if (attachment_context_.has_value() && !attachment_context_->vxlan_sockets.empty()) {
+    AttachmentContext& context = *attachment_context_;
+    if (const uint64_t count = context.qdisc_drops.poll_count(context.get_probe_thread());
+        count > 0) {
+      context.drop_counts["machine_qdisc"] = count;
+    }
   }
   if (attachment_context_.has_value()) {
     for (const auto& [name, count] : attachment_context_->drop_counts) {

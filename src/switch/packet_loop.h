@@ -51,7 +51,7 @@ class PacketLoop final : private Host {
   bool has_orphaned_output() const { return has_orphaned_output_; }
   void set_orphaned_output(bool is_present);
   // Adds the fields that the node does not know.
-  void complete_load_report(proto::LoadReport& report) const;
+  void complete_load_report(proto::LoadReport& report);
 
   // Call it before the node handles `message`.
   void record_former_tap_devices(const proto::ControllerMessage& message);

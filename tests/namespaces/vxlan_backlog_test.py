@@ -1,5 +1,6 @@
 """A VXLAN attachment's output waits for the queues of the gateway's machine."""
 
+import json
 import os
 import subprocess
 import sys
@@ -128,24 +129,37 @@ class VxlanBacklogTest(NamespaceTest):
         lab.wait_until(lambda: self.read_refused_count("refused") >= 50,
                        "count of the refused frames")
 
-    def test_known_bug_gw_70_a_concurrent_enqueue_hides_the_drop_of_a_frame(self):
-        other_cpus = os.sched_getaffinity(0) - set(self.host_cpus)
-        if not other_cpus:
-            self.skipTest("GW-70 needs two CPUs")
+    def test_the_switch_counts_the_drops_that_a_concurrent_enqueue_hides(self):
+        other_cpus = os.sched_getaffinity(0) - set(self.host_cpus) or self.host_cpus
         self.start_receiver("shared")
         self.disable_neighbor_discovery()
         # The competitor's datagrams exceed `burst`, so they take none of `limit` or `rate`.
         lab.run_command(f"tc qdisc add dev veth{self.server.index} root "
                         "tbf rate 20mbit burst 1300 limit 20k".split())
-        # The gateways have dropped frames before the hosts' devices existed.
+
+        def read_qdisc_count():
+            return json.loads(lab.run_command(
+                f"tc -json -s qdisc show dev veth{self.server.index}".split()))[0]["drops"]
+
+        def read_exported_count():
+            view = self.cluster.run_cli("get", "switch", "gw2")
+            return int(view["drops"].get("machine_qdisc", 0))
+
+        # The qdiscs of earlier tests have dropped packets.
         time.sleep(REPORT_DELAY_S)
-        former_count = self.read_refused_count("shared")
-        os.sched_setaffinity(self.start_competitor(OVERSIZED_SENDER).pid, other_cpus)
+        former_count = read_exported_count() - read_qdisc_count()
+        competitor = self.start_competitor(OVERSIZED_SENDER)
+        os.sched_setaffinity(competitor.pid, other_cpus)
         self.send_datagrams(DATAGRAM_COUNT, 1000)
-        time.sleep(REPORT_DELAY_S)
-        drop_count = self.read_refused_count("shared") - former_count
-        if self.log_path.read_text().count("\n") + drop_count >= DATAGRAM_COUNT:
-            self.skipTest("GW-70 did not show: each datagram was received or counted")
+        competitor.kill()
+        competitor.wait()
+        self.assertGreater(read_qdisc_count(), 0)
+        lab.wait_until(lambda: read_exported_count() - former_count >= read_qdisc_count(),
+                       "count of the qdisc's drops")
+        numbers = self.log_path.read_text().split()
+        self.assertEqual(len(numbers), len(set(numbers)), "duplicated frames")
+        lab.wait_until(lambda: self.log_path.read_text().count("\n") + read_exported_count()
+                       - former_count >= DATAGRAM_COUNT, "delivery or count of each frame")
 
 
 if __name__ == "__main__":
