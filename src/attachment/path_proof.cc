@@ -9,8 +9,8 @@ namespace {
 
 std::string describe_silence(const proto::AttachmentMove& request) {
   return fmt::format(
-      "vxlan.remote sends no frame and answers no ping from vxlan.listen, so nothing proves that "
-      "the underlay would send to gateway {}; permit ICMP echo, or use --allow-unverified",
+      "vxlan.remote answers no ping from vxlan.listen, so gateway {} cannot prove its path; permit "
+      "ICMP echo, or use --allow-unverified",
       request.target().switch_name());
 }
 
@@ -45,7 +45,7 @@ std::string PathProof::describe_reverse_path_blocker() const {
              : fmt::format("the path from gateway {} to vxlan.remote has too small an MTU", name);
 }
 
-std::string PathProof::describe_blocker(Time move_start) const {
+std::string PathProof::describe_blocker() const {
   const uint32_t mtu = target_.path().underlay_mtu();
   if (const uint32_t min_mtu = std::min(source_.underlay_mtu, source_.required_mtu);
       mtu != 0 && mtu < min_mtu) {
@@ -55,11 +55,10 @@ std::string PathProof::describe_blocker(Time move_start) const {
   if (std::string blocker = describe_reverse_path_blocker(); !blocker.empty()) {
     return blocker;
   }
-  // With only a control reply, the source may have lost its route, and the target can prove its
-  // own.
-  const bool is_silent = !has_echo_reply() && !source_.echo.has_control_reply &&
-                         source_.last_ingress_time < move_start;
-  return is_silent && !allows_silence() ? describe_silence(request_) : "";
+  // Replies need the source's route. If that may be lost, only an announcement can restore traffic.
+  return has_echo_reply() || allows_silence() || source_.has_underlay_error
+             ? ""
+             : describe_silence(request_);
 }
 
 PathProof::RouteState PathProof::get_route_state(Time change_time, Time now) const {

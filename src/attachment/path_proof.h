@@ -17,6 +17,7 @@ struct SourcePath {
   bool is_routed = false;
   uint32_t underlay_mtu = 0;
   uint32_t required_mtu = 0;
+  bool has_underlay_error = false;
   // Of this move.
   EchoState echo;
   Time last_ingress_time{};
@@ -36,9 +37,9 @@ class PathProof {
             const proto::GatewayMessage::State& target)
       : request_(request), source_(source), target_(target) {}
 
-  // Returns why the target must not announce the address yet, or an empty string. It checks the
-  // MTU, the reverse path, and that the remote endpoint has sent something since `move_start`.
-  std::string describe_blocker(Time move_start) const;
+  // Checks the MTU and the reverse path. Returns why the target must not announce the address yet,
+  // or an empty string.
+  std::string describe_blocker() const;
 
   // Since `change_time`, the announcements have made the target's route the preferred one.
   RouteState get_route_state(Time change_time, Time now) const;
@@ -47,7 +48,8 @@ class PathProof {
 
  private:
   bool has_echo_reply() const;
-  // Whether a remote endpoint that sends nothing permits the move.
+  // Whether the move may omit the proofs that need an answer from the remote endpoint, if none
+  // comes.
   bool allows_silence() const;
   std::string describe_reverse_path_blocker() const;
 

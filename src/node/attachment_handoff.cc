@@ -35,6 +35,7 @@ SourcePath AttachmentRole::build_source_path(const PortState& port) const {
   return {.is_routed = port.is_routed,
           .underlay_mtu = has_new_probe ? port.underlay_mtu : port.required_mtu,
           .required_mtu = port.required_mtu,
+          .has_underlay_error = !port.underlay_error.empty(),
           .echo = get_echo_state(move_id),
           .last_ingress_time = attachment_.last_ingress_time_};
 }

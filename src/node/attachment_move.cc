@@ -98,7 +98,7 @@ void AttachmentMove::wait_for_target(const Source& source, Time now) {
         fmt::format("gateway {} has an outdated specification", request_.target().switch_name());
   }
   if (obstacle.empty() && is_floating_) {
-    obstacle = PathProof(request_, source.path, target_).describe_blocker(stage_start_);
+    obstacle = PathProof(request_, source.path, target_).describe_blocker();
   }
   if (obstacle.empty() && slice_.moves.has_full_queue(now)) {
     obstacle = "a queue of the slice has no room for the pause of a further move";

@@ -19,13 +19,13 @@ class PathProofTest : public testing::Test {
  protected:
   PathProofTest() { target.mutable_path()->set_underlay_mtu(1500); }
 
-  std::string describe_blocker() const { return proof.describe_blocker(kStartTime); }
+  std::string describe_blocker() const { return proof.describe_blocker(); }
   PathProof::RouteState get_route_state(Time now) const {
     return proof.get_route_state(kStartTime, now);
   }
 
   proto::AttachmentMove request;
-  SourcePath source{true, 9000, 1500, {kFullSize, kFullSize}};
+  SourcePath source{true, 9000, 1500, false, {kFullSize, kFullSize}};
   proto::GatewayMessage::State target;
   PathProof proof{request, source, target};
 };
@@ -50,12 +50,23 @@ TEST_F(PathProofTest, TheTargetsRequestsNeedTheRepliesThatTheSourcesGet) {
   EXPECT_EQ(describe_blocker(), "");
 }
 
-TEST_F(PathProofTest, IngressDoesNotReplacePendingRequests) {
-  source.echo = {.is_pending = true};
+TEST_F(PathProofTest, IngressProvesNoReversePath) {
+  source.echo = {.has_control_reply = true};
   source.last_ingress_time = kStartTime;
+  EXPECT_THAT(describe_blocker(), HasSubstr("answers no ping"));
+}
+
+TEST_F(PathProofTest, TheOptionWaitsForPendingRequests) {
+  request.set_allow_unverified(true);
+  source.echo = {.is_pending = true};
   EXPECT_NE(describe_blocker(), "");
-  source.echo.is_pending = false;
+}
+
+TEST_F(PathProofTest, ASourceWithAnUnderlayErrorNeedsOnlyTheTargetsRoute) {
+  source.echo = {};
+  source.has_underlay_error = true;
   EXPECT_EQ(describe_blocker(), "");
+  EXPECT_EQ(get_route_state(kDeadline), kUnchanged);
 }
 
 TEST_F(PathProofTest, SilenceSufficesOnlyOnASharedSegmentOrWithTheOption) {

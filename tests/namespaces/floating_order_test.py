@@ -34,10 +34,10 @@ class RoutedUnderlayBase(tenant_path_test.TenantPathBase):
         next_hop = self.get_underlay_address(self.gateways[gateway_name])
         self.tenant.configure_network(f"route replace {FLOATING_ADDRESS} via {next_hop}")
 
-    def move_with_route(self):
+    def move_with_route(self, *options):
         """The route follows the source's metric, as with the route-map of docs/gateways.md."""
         with concurrent.futures.ThreadPoolExecutor() as pool:
-            move = pool.submit(self.move_lan)
+            move = pool.submit(self.move_lan, *options)
             lab.wait_until(lambda: move.done() or "metric 1" in self.gateways["gw1"].run_command(
                 "ip address show zinnia0") or not self.has_address("gw1", FLOATING_ADDRESS),
                            "metric 1")
@@ -62,10 +62,11 @@ class RoutedMoveTest(RoutedUnderlayBase):
         self.cluster.run_cli("drain", "gw2", "--allow-unverified")
         self.assertEqual(self.get_lan()["gateway"], "gw1")
 
-    def test_the_frames_of_a_tenant_that_answers_no_ping_prove_the_route(self):
+    def test_the_frames_of_a_tenant_that_answers_no_ping_prove_only_the_route(self):
         self.tenant.run_command("sysctl net.ipv4.icmp_echo_ignore_all=1")
         with TenantTraffic(self, FLOATING_ADDRESS).check_delivery("ingress", "egress"):
-            self.move_with_route()
+            self.check_move_fails("answers no ping")
+            self.move_with_route("--allow-unverified")
 
     def test_a_silent_tenant_moves_to_a_gateway_whose_firewall_drops_icmp(self):
         self.check_move_with_filter("ip protocol icmp")

@@ -70,6 +70,7 @@ class PathProofMoveTest : public testing::Test {
 };
 
 TEST_F(PathProofMoveTest, AbortsWithoutLossIfFramesStillReachTheSource) {
+  allow_unverified = true;
   fabric.packets_per_interval = 1;
   EXPECT_THAT(expect_refusal(), HasSubstr("route-map"));
 }
@@ -79,7 +80,7 @@ TEST_F(PathProofMoveTest, AbortsIfEchoRepliesStillReachTheSource) {
   EXPECT_THAT(expect_refusal(), HasSubstr("the underlay does not send to"));
 }
 
-TEST_F(PathProofMoveTest, AnnouncesNothingForARemoteEndpointThatSendsNothing) {
+TEST_F(PathProofMoveTest, AnnouncesNothingForARemoteEndpointThatAnswersNoPing) {
   EXPECT_THAT(expect_refusal(), HasSubstr("--allow-unverified"));
   EXPECT_FALSE(has_target_announced);
   allow_unverified = true;
@@ -103,8 +104,7 @@ TEST_F(PathProofMoveTest, CommitsAfterAnEchoReplyAtTheTarget) {
 }
 
 TEST_F(PathProofMoveTest, CommitsIfAFrameReachesTheTargetDuringItsWithdrawal) {
-  source_echo.has_control_reply = true;
-  fabric.follows_attraction = true;
+  source_echo = {EchoReply::kFullSize, EchoReply::kFullSize};
   fabric.publish_movable_attachments(kTarget);
   ASSERT_TRUE(wait_for_target_mode(PortMode::kDraining));
   fabric.set_gateway(kFloatingId, kTarget);
