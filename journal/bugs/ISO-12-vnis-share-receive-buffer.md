@@ -1,6 +1,6 @@
 # ISO-12: VNIs of one remote endpoint share a receive buffer
 
-**State.** Fixed for up to 2,043 ports of one `listen` address. Given up beyond that, after a smaller filter only raised the bound.
+**State.** Fixed for up to 2,043 ports of one `listen` address. A further port is refused.
 
 **Found by** a comparison of the documented limits with the promises. See [packet-thread-stalls.md](../packet-thread-stalls.md).
 
@@ -22,4 +22,8 @@ that mixes VNIs in one aggregate has those datagrams delivered to the right port
 
 **Second fix.** A rule now compares one keyed hash of the VNI and the remote address, in two instructions instead of five. That raises the bound from 817 to 2,043 ports.
 Classic BPF has 4,096 instructions and no table, so every such filter has a bound. An eBPF map has none, but needs `CAP_BPF`, and a gateway runs without privileges.
-`ManyVxlanPortsTest` has a test with 1,000 ports, and the expected failure with 2,045.
+`ManyVxlanPortsTest` has a test with 1,000 ports.
+
+**Third fix.** A port for which the kernel refuses a socket or a rule no longer opens. Its attachment is `unavailable` with that cause, and the gateway retries each second.
+That also covers a low `net.core.optmem_max`. A port that already shares a buffer stays open through a restart in place, with the warning.
+`APortBeyondTheFiltersCapacityOpensOnlyAfterAnotherHasClosed` replaces the expected failure, in which 2,045 ports opened.

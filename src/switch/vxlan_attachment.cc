@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 #include <linux/if_ether.h>
+#include <spdlog/spdlog.h>
 
 #include "attachment/vxlan.h"
 #include "spec/attachment_spec.h"
@@ -39,7 +40,11 @@ class VxlanSocket {
       queues_.set_socket_options(is_enabled);
     }
     if (is_enabled && !inherited_keys_.empty()) {
-      queues_.assign_queues(std::exchange(inherited_keys_, {}));
+      // A port that the preceding process let share a buffer stays open.
+      if (const absl::Status status = queues_.assign_queues(std::exchange(inherited_keys_, {}));
+          !status.ok()) {
+        spdlog::warn("a VXLAN port shares its receive buffer: {}", std::string(status.message()));
+      }
     }
   }
 
@@ -53,7 +58,6 @@ class VxlanSocket {
       inherited_keys_.push_back(key);
       return;
     }
-    queues_.assign_queues({&key, 1});
     if (VxlanQueues::Barrier barrier = queues_.create_barrier(); !barrier.is_passed()) {
       start_barriers_[key] = std::move(barrier);
     }
@@ -396,13 +400,23 @@ absl::StatusOr<std::unique_ptr<AttachmentPort>> create_vxlan_attachment(
     return socket.status();
   }
   // The attachment of a deleted slice may still be open when its successor arrives.
-  if ((*socket)->has_attachment({config->remote.get_ip(), config->vni})) {
+  const VxlanSocket::Key key{config->remote.get_ip(), config->vni};
+  if ((*socket)->has_attachment(key)) {
     return absl::UnavailableError(fmt::format("another attachment still uses VNI {} with remote {}",
                                               config->vni, format_address(config->remote)));
   }
   auto send_sockets = open_send_sockets(*config, inherited);
   if (!send_sockets.ok()) {
     return send_sockets.status();
+  }
+  if (const absl::Status status = inherited == nullptr
+                                      ? (*socket)->get_queues().assign_queues({&key, 1})
+                                      : absl::OkStatus();
+      !status.ok()) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "the attachment gets no receive buffer of its own; use another vxlan.listen, or "
+        "raise net.core.optmem_max: {}",
+        std::string(status.message())));
   }
   auto attachment =
       std::make_unique<VxlanAttachment>(*config, *std::move(socket), *std::move(send_sockets),

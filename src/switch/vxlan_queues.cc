@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/random/random.h>
-#include <spdlog/spdlog.h>
 
 namespace zinnia {
 namespace {
@@ -87,7 +86,7 @@ absl::StatusOr<VxlanQueues::Queue*> VxlanQueues::allocate_queue() {
   return &queues_.back();
 }
 
-void VxlanQueues::assign_queues(std::span<const Key> keys) {
+absl::Status VxlanQueues::assign_queues(std::span<const Key> keys) {
   absl::Status status;
   std::vector<Queue*> assigned;
   for (const Key& key : keys) {
@@ -110,9 +109,7 @@ void VxlanQueues::assign_queues(std::span<const Key> keys) {
     status = filter_status;
     assigned.back()->owner.reset();
   }
-  if (!status.ok()) {
-    spdlog::warn("a VXLAN port shares its receive buffer: {}", std::string(status.message()));
-  }
+  return status;
 }
 
 void VxlanQueues::restore_queue(Key key, const proto::SavedPort& saved) {

@@ -61,8 +61,8 @@ class VxlanQueues {
   // See AttachmentPort.
   void set_socket_options(bool is_enabled);
 
-  // Changes the filter. A key for which the kernel refuses a socket or a rule uses a shared queue.
-  void assign_queues(std::span<const Key> keys);
+  // Changes the filter. Fails if the kernel refuses a socket or a rule for any of `keys`.
+  absl::Status assign_queues(std::span<const Key> keys);
   // For a port of the preceding process. Changes no socket.
   void restore_queue(Key key, const proto::SavedPort& saved);
   void release_queue(Key key);

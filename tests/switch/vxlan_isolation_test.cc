@@ -1,7 +1,6 @@
 // Which attachment gets the datagrams of a socket that several share.
 #include <fcntl.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <sys/resource.h>
 
 #include "attachment/frames.h"
@@ -21,8 +20,8 @@ constexpr uint32_t kLoopback = 0x7f000001;
 
 class VxlanIsolationTest : public testing::Test {
  protected:
-  std::unique_ptr<AttachmentPort> open_port(uint32_t vni, Frames& received,
-                                            const InheritedPort* inherited = nullptr) {
+  absl::StatusOr<std::unique_ptr<AttachmentPort>> create_port(
+      uint32_t vni, Frames& received, const InheritedPort* inherited = nullptr) {
     proto::VxlanAttachment spec;
     spec.set_vni(vni);
     spec.set_remote(format_address(remote_.get_address()));
@@ -31,8 +30,11 @@ class VxlanIsolationTest : public testing::Test {
       std::ranges::copy(split_records(records), std::back_inserter(received));
     };
     return create_vxlan_attachment(
-               spec, context_, {.on_ingress = append_frames, .on_status_changed = [] {}}, inherited)
-        .value();
+        spec, context_, {.on_ingress = append_frames, .on_status_changed = [] {}}, inherited);
+  }
+  std::unique_ptr<AttachmentPort> open_port(uint32_t vni, Frames& received,
+                                            const InheritedPort* inherited = nullptr) {
+    return create_port(vni, received, inherited).value();
   }
 
   // Sends one datagram per VNI, all in one system call.
@@ -148,10 +150,13 @@ TEST_F(ManyVxlanPortsTest, AFloodOfOneOfAThousandVnisDropsNoFrameOfAnother) {
   EXPECT_TRUE(receives_frame_after_flood());
 }
 
-TEST_F(ManyVxlanPortsTest, KnownBugPortsBeyondTheFiltersCapacityShareABuffer) {
-  open_ports(2045);
-  const bool is_received = receives_frame_after_flood();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_received) << "ISO-12", "ISO-12");
+TEST_F(ManyVxlanPortsTest, APortBeyondTheFiltersCapacityOpensOnlyAfterAnotherHasClosed) {
+  open_ports(2043);
+  EXPECT_THAT(std::string(create_port(5000, red_frames_).status().message()),
+              testing::HasSubstr("no receive buffer of its own"));
+  EXPECT_TRUE(receives_frame_after_flood());
+  ports_.front().reset();
+  EXPECT_EQ(create_port(5000, red_frames_).status(), absl::OkStatus());
 }
 
 // Release 0.2.0 passes on all sockets and their filter, but not which port has which socket.
@@ -203,7 +208,7 @@ TEST_F(VxlanIsolationTest, APortThatLosesItsInheritedRuleChangesToASharedSocketI
   for (TunnelSocket& socket : sockets) {
     ASSERT_EQ(queues.add_socket(std::move(socket)), absl::OkStatus());
   }
-  queues.assign_queues(std::vector<VxlanQueues::Key>{{kLoopback, 2}});
+  ASSERT_EQ(queues.assign_queues(std::vector<VxlanQueues::Key>{{kLoopback, 2}}), absl::OkStatus());
   send_frame({1}, second_frame_);
   dispatch_until([&] { return received.size() == 4; });
   EXPECT_EQ(received.back(), second_frame_);
