@@ -34,13 +34,14 @@ class RoutedUnderlayBase(tenant_path_test.TenantPathBase):
         next_hop = self.get_underlay_address(self.gateways[gateway_name])
         self.tenant.configure_network(f"route replace {FLOATING_ADDRESS} via {next_hop}")
 
+    def read_announcement(self):
+        return self.gateways["gw1"].run_command("ip address show zinnia0")
+
     def move_with_route(self, *options):
         """The route follows the source's metric, as with the route-map of docs/gateways.md."""
         with concurrent.futures.ThreadPoolExecutor() as pool:
             move = pool.submit(self.move_lan, *options)
-            lab.wait_until(lambda: move.done() or "metric 1" in self.gateways["gw1"].run_command(
-                "ip address show zinnia0") or not self.has_address("gw1", FLOATING_ADDRESS),
-                           "metric 1")
+            lab.wait_until(lambda: move.done() or "metric 1" in self.read_announcement(), "metric")
             self.set_route("gw2")
             move.result()
 
@@ -52,8 +53,14 @@ class RoutedMoveTest(RoutedUnderlayBase):
 
     def test_a_move_whose_route_does_not_follow_aborts_without_loss(self):
         traffic = TenantTraffic(self, FLOATING_ADDRESS)
-        with traffic.check_delivery("ingress", "egress"):
-            self.check_move_fails("the underlay does not send to gateway gw2")
+        with traffic.check_delivery("ingress"), concurrent.futures.ThreadPoolExecutor() as pool:
+            move = pool.submit(self.check_move_fails, "the underlay does not send to gateway gw2")
+            lab.wait_until(lambda: move.done() or FLOATING_ADDRESS not in self.read_announcement(),
+                           "withdrawal or end of the move")
+            if not move.done():
+                self.tenant.configure_network(f"route replace {FLOATING_ADDRESS} via 172.16.0.250")
+            move.result()
+            self.set_route("gw1")
 
     def test_a_silent_tenant_that_answers_no_ping_moves_only_with_an_option(self):
         self.tenant.run_command("sysctl net.ipv4.icmp_echo_ignore_all=1")

@@ -50,7 +50,7 @@ class TenantTraffic:
 
     @contextlib.contextmanager
     def send_frames(self, *directions):
-        """Sends during the block, for at most lab.TIMEOUT_S. Yields the list of the sent numbers."""
+        """Sends during the block, for at most lab.TIMEOUT_S. Yields the sent numbers."""
         sent, stop_event = [], threading.Event()
 
         def run_sender():
