@@ -185,6 +185,10 @@ Time AttachmentRole::run_move(Time now) {
   if (!move_.has_value() || is_fetching() || !is_handoff_confirmed()) {
     return kNever;
   }
+  // The first query makes the target ping, and this gateway must already watch for the reply.
+  if (const uint64_t move_id = move_->get_request().id(); move_id != echo_move_id_) {
+    ping_remote({move_id, false});
+  }
   std::optional<RoutedInterface>& interface = attachment_.interface_;
   const AttachmentMove::Stage stage = move_->get_stage();
   const PortState port = attachment_.get_port_state();

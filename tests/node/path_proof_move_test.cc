@@ -94,6 +94,17 @@ TEST_F(PathProofMoveTest, AnnouncesNothingWithoutTheTargetsReversePath) {
   EXPECT_FALSE(has_target_announced);
 }
 
+TEST_F(PathProofMoveTest, TheSourceWatchesForRepliesBeforeTheTargetsFirstRequest) {
+  std::vector<size_t> nodes;
+  fabric.get_echo_state = [&](size_t node) {
+    nodes.push_back(node);
+    return EchoState{};
+  };
+  fabric.publish_movable_attachments(kTarget);
+  ASSERT_TRUE(fabric.run_until([&] { return !nodes.empty(); }));
+  EXPECT_EQ(nodes.front(), 0);
+}
+
 TEST_F(PathProofMoveTest, CommitsAfterAnEchoReplyAtTheTarget) {
   source_echo = {EchoReply::kFullSize, EchoReply::kFullSize};
   fabric.publish_movable_attachments(kTarget);
