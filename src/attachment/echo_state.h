@@ -36,7 +36,7 @@ struct EchoState {
   // To the requests of the active gateway, and to those of a move's target.
   EchoReply source_reply = EchoReply::kNone;
   EchoReply target_reply = EchoReply::kNone;
-  // To a request from the machine's own address.
+  // To a request from the machine's own address. Only a source of feature level 2 needs it.
   bool has_control_reply = false;
   // This gateway has sent too few requests for a missing reply to mean anything.
   bool is_pending = false;

@@ -1,9 +1,8 @@
 #pragma once
 
+#include <cstdint>
 #include <string_view>
-#include <variant>
 
-#include "attachment/echo_state.h"
 #include "base/time.h"
 
 namespace zinnia {
@@ -39,11 +38,12 @@ class UnderlayMonitor {
     bool has_ingress = false;
     // The machine's packet filter has dropped a frame.
     bool has_filtered_egress = false;
-    EchoState echo;
+    bool has_echo_reply = false;
   };
 
-  // The arguments are from the preceding process of a restart in place.
-  explicit UnderlayMonitor(bool had_bgp_session = false, bool had_echo_reply = false);
+  // `had_bgp_session` is from the preceding process of a restart in place.
+  explicit UnderlayMonitor(bool had_bgp_session = false)
+      : session_(had_bgp_session ? Session::kEstablished : Session::kNeverEstablished) {}
 
   // In any mode of the port.
   void record_bgp_session() { session_ = Session::kEstablished; }
@@ -56,30 +56,13 @@ class UnderlayMonitor {
   // A fault counts once it has lasted for kUnderlayTimeout.
   UnderlayFault get_fault() const { return fault_; }
   bool had_bgp_session() const { return session_ != Session::kNeverEstablished; }
-  bool had_echo_reply() const { return !std::holds_alternative<Unanswered>(echo_); }
 
  private:
   enum class Session : uint8_t { kNeverEstablished, kEstablished, kLost, kLostWithNextHop };
 
-  // The states of the echo requests. Missing replies are no evidence in the first.
-  struct Unanswered {
-    // Modulo 256.
-    uint8_t renewal_index = 0;
-  };
-  struct Answered {
-    // From then on, ingress starts a verification that replies still arrive.
-    Time verification_time{};
-  };
-  struct Verifying {
-    int request_count = 0;
-  };
-
-  // While the session exists. Returns whether a request is due.
-  bool advance_echo_state(bool has_ingress, Time now);
-  UnderlayFault diagnose_fault(const Observation& observation, bool may_lack_route) const;
+  UnderlayFault diagnose_fault(const Observation& observation) const;
 
   Session session_;
-  std::variant<Unanswered, Answered, Verifying> echo_;
   bool needs_echo_request_ = false;
   // Since when each observation has shown a fault, and a confirmed one.
   Time fault_start_ = kNever;

@@ -55,8 +55,6 @@ inline constexpr Duration kAddressLifetime = 2s;
 // An active gateway reports a fault of its underlay that has lasted this long. A standby that has
 // the same fault notices it sooner, and then causes no takeover.
 inline constexpr Duration kUnderlayTimeout = kLocationCheckInterval + 500ms;
-// From this long after an echo reply, ingress starts a verification that replies still arrive.
-inline constexpr Duration kEchoVerificationInterval = 10s;
 // Between the unanswered echo requests of a move.
 inline constexpr Duration kEchoRequestInterval = 200ms;
 // A gateway that suspects its route asks for no move this long after an aborted one, so that

@@ -50,15 +50,9 @@ void EchoProbe::send_request(uint32_t source_ip, size_t full_size) {
   sendmsg(socket_.get_value(), &message, 0);
 }
 
-// A rate limit that passes a request has passed the preceding ones of its round.
-void EchoProbe::send_requests() {
-  send_request(flow_.floating_ip, 0);
-  send_request(0, 0);
-}
-
-EchoState EchoProbe::take_replies() {
+bool EchoProbe::take_reply() {
   monitor_->read_replies();
-  return std::exchange(state_, {});
+  return std::exchange(state_, {}).has_reply();
 }
 
 EchoState EchoProbe::poll_remote(size_t full_size, Time now) {
@@ -69,8 +63,10 @@ EchoState EchoProbe::poll_remote(size_t full_size, Time now) {
   if (!is_complete && now >= next_round_time_) {
     next_round_time_ = now + kEchoRequestInterval;
     ++round_count_;
+    // A rate limit that passes a request has passed the preceding ones of its round.
     send_request(flow_.floating_ip, full_size);
-    send_requests();
+    send_small_request();
+    send_request(0, 0);
   }
   state_.is_pending = !is_complete && round_count_ <= kMinRepetitionCount;
   return state_;

@@ -19,10 +19,9 @@ class EchoProbe {
   // Of the last poll_remote().
   Time get_poll_time() const { return poll_time_; }
 
-  // Sends a request from the floating address, and one from the machine's own.
-  void send_requests();
-  // Returns the replies since the last call.
-  EchoState take_replies();
+  void send_small_request() { send_request(flow_.floating_ip, 0); }
+  // Returns whether a reply has arrived since the last call.
+  bool take_reply();
 
   // For a move. Returns all replies so far, and repeats the requests periodically until one with an
   // IP packet of `full_size` bytes has had its reply here.

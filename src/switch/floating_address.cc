@@ -33,6 +33,10 @@ bool attracts_traffic(PortMode mode) {
   return mode != PortMode::kStandby && mode != PortMode::kDraining;
 }
 
+bool is_monitored(PortMode mode) {
+  return mode == PortMode::kActive || mode == PortMode::kYielding;
+}
+
 NetlinkPointer<nl_addr> build_address(uint32_t ip_address) {
   const uint32_t encoded = htonl(ip_address);
   return {nl_addr_build(AF_INET, &encoded, sizeof(encoded)), nl_addr_put};
@@ -224,7 +228,7 @@ absl::StatusOr<UnderlayState> apply_mode(const VxlanConfig& config, PortMode mod
     return status;
   }
   return UnderlayState{interface->uses_arp(),
-                       mode == PortMode::kActive ? find_underlay_error(config, *interface) : "",
+                       is_monitored(mode) ? find_underlay_error(config, *interface) : "",
                        get_link_identity(*interface)};
 }
 
@@ -235,7 +239,7 @@ FloatingAddress::FloatingAddress(const VxlanConfig& config, AttachmentContext& c
                                  const proto::SavedPort* inherited)
     : config_(config), context_(context), handlers_(handlers) {
   if (inherited != nullptr) {
-    monitor_ = UnderlayMonitor(inherited->had_bgp_session(), inherited->had_echo_reply());
+    monitor_ = UnderlayMonitor(inherited->had_bgp_session());
     flush_ = RemoteQueueFlush(inherited->flush());
     status_ = absl::OkStatus();
     return;
@@ -259,7 +263,7 @@ std::function<void()> FloatingAddress::wrap_task(std::function<Completion()> tas
 
 void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
   flush_.handle_mode(mode, uses_arp_, decision_time);
-  if (mode != PortMode::kActive) {
+  if (!is_monitored(mode)) {
     monitor_probe_.reset();
   }
   if (mode == PortMode::kStandby) {
@@ -374,14 +378,14 @@ void FloatingAddress::update_monitor(std::string_view link_error) {
     probe_bgp_session();
   }
   observation_.link_error = link_error;
-  observation_.echo = monitor_probe_.has_value() ? monitor_probe_->take_replies() : EchoState{};
+  observation_.has_echo_reply = monitor_probe_.has_value() && monitor_probe_->take_reply();
   monitor_.update_state(std::exchange(observation_, {}), read_clock());
   if (!monitor_.needs_echo_request()) {
     monitor_probe_.reset();
   } else if (monitor_probe_.has_value()) {
-    monitor_probe_->send_requests();
+    monitor_probe_->send_small_request();
   } else {
-    monitor_probe_.emplace(config_, EchoSender{}, context_.get_probe_thread()).send_requests();
+    monitor_probe_.emplace(config_, EchoSender{}, context_.get_probe_thread()).send_small_request();
   }
   if (monitor_.get_fault().kind != UnderlayFault::Kind::kNone) {
     proof_time_.reset();
@@ -410,7 +414,7 @@ void FloatingAddress::handle_result(const Request& request,
     if (std::exchange(link_, result->link) != result->link) {
       announcement_end_ = read_clock() + kAnnouncementTime;
     }
-    if (request.mode == PortMode::kActive && mode_ == PortMode::kActive) {
+    if (is_monitored(request.mode) && is_monitored(mode_)) {
       update_monitor(result->error);
     }
   }

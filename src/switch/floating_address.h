@@ -94,7 +94,7 @@ class FloatingAddress {
   void close_idle_move_probe();
   // Reports to `monitor_`.
   void probe_bgp_session();
-  // After a renewal in kActive.
+  // After a renewal in kActive or kYielding.
   void update_monitor(std::string_view link_error);
   void set_status(const absl::Status& status);
   void handle_result(const Request& request, const absl::StatusOr<UnderlayState>& result);

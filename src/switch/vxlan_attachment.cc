@@ -201,7 +201,6 @@ class VxlanAttachment final : public AttachmentPort {
       saved.mutable_output()->assign(output.begin(), output.end());
       if (floating_address_) {
         saved.set_had_bgp_session(floating_address_->get_monitor().had_bgp_session());
-        saved.set_had_echo_reply(floating_address_->get_monitor().had_echo_reply());
         *saved.mutable_flush() = floating_address_->get_flush().save_state();
       }
     }

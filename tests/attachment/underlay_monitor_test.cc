@@ -10,8 +10,7 @@ namespace {
 using enum UnderlayFault::Kind;
 using Observation = UnderlayMonitor::Observation;
 
-constexpr Observation kAnswered{.echo = {.source_reply = EchoReply::kSmall}};
-constexpr Observation kOnlyControlReply{.echo = {.has_control_reply = true}};
+constexpr Observation kAnswered{.has_echo_reply = true};
 
 class UnderlayMonitorTest : public testing::Test {
  protected:
@@ -35,37 +34,29 @@ TEST_F(UnderlayMonitorTest, ALinkErrorIsConfirmedAfterTheTimeout) {
   EXPECT_EQ(repeat_observation({}, kAddressRefreshInterval), kNone);
 }
 
-TEST_F(UnderlayMonitorTest, MissingRepliesAreOnlyASuspicionAndOnlyWithoutASession) {
-  repeat_observation(kAnswered);
-  EXPECT_EQ(repeat_observation(kOnlyControlReply), kNone);
+TEST_F(UnderlayMonitorTest, SilenceIsOnlyASuspicionAndOnlyWithoutASession) {
+  EXPECT_EQ(repeat_observation({}), kNone);
+  EXPECT_EQ(request_count, 0);
   monitor.record_missing_bgp_session(false);
   EXPECT_EQ(repeat_observation(kAnswered), kNone);
-  EXPECT_EQ(repeat_observation({}), kNone);
-  EXPECT_EQ(repeat_observation(kOnlyControlReply, 600s), kSuspected);
+  EXPECT_EQ(repeat_observation({}, 600s), kSuspected);
+  EXPECT_TRUE(monitor.needs_echo_request());
   EXPECT_EQ(repeat_observation({.has_ingress = true}, kAddressRefreshInterval), kNone);
+  EXPECT_FALSE(monitor.needs_echo_request());
 }
 
 TEST_F(UnderlayMonitorTest, ASuspicionDoesNotShortenTheTimeoutOfAConfirmation) {
-  repeat_observation(kAnswered);
   monitor.record_missing_bgp_session(false);
-  repeat_observation(kOnlyControlReply);
+  repeat_observation({});
   monitor.record_missing_bgp_session(true);
   EXPECT_EQ(repeat_observation({}, kUnderlayTimeout), kSuspected);
   EXPECT_EQ(repeat_observation({}), kConfirmed);
 }
 
-TEST_F(UnderlayMonitorTest, IngressWithoutRepliesRevealsAFilter) {
-  repeat_observation(kAnswered);
-  repeat_observation({.has_ingress = true}, 2 * kEchoVerificationInterval);
-  EXPECT_FALSE(monitor.had_echo_reply());
+TEST_F(UnderlayMonitorTest, FilteredEgressConfirmsTheLossOfTheSession) {
+  EXPECT_EQ(repeat_observation({.has_filtered_egress = true}), kNone);
   monitor.record_missing_bgp_session(false);
-  EXPECT_EQ(repeat_observation(kOnlyControlReply), kNone);
   EXPECT_EQ(repeat_observation({.has_filtered_egress = true}), kConfirmed);
-}
-
-TEST_F(UnderlayMonitorTest, UnansweredRequestsBackOff) {
-  repeat_observation({}, 256 * kAddressRefreshInterval);
-  EXPECT_EQ(request_count, 28);
 }
 
 TEST_F(UnderlayMonitorTest, AGatewayThatNeverHadASessionSendsNoRequest) {

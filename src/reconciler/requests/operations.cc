@@ -182,7 +182,7 @@ absl::StatusOr<uint64_t> cancel_operation(Step& step, uint64_t id) {
   const proto::MoveRecord* move = step.store.find_move(id);
   if (move != nullptr && move->view().operation_id() == 0) {
     return absl::FailedPreconditionError(
-        fmt::format("move {} is an automatic repair of backups and cannot be cancelled", id));
+        fmt::format("move {} is an automatic repair and cannot be cancelled", id));
   }
   const proto::OperationRecord* operation =
       step.store.find_operation(move != nullptr ? move->view().operation_id() : id);
