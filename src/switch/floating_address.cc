@@ -299,14 +299,15 @@ void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
 }
 
 EchoState FloatingAddress::ping_remote(EchoSender sender, size_t full_size) {
-  if (!move_probe_.has_value() || move_probe_->get_sender() != sender) {
-    move_probe_.emplace(config_, sender, context_.get_probe_thread());
+  if (move_probe_ == nullptr || move_probe_->get_sender() != sender) {
+    // The probes overlap, because closing their EchoReplyMonitor would delay probe_path().
+    move_probe_ = std::make_unique<EchoProbe>(config_, sender, context_.get_probe_thread());
   }
   return move_probe_->poll_remote(full_size, read_clock());
 }
 
 void FloatingAddress::close_idle_move_probe() {
-  if (move_probe_.has_value() && read_clock() >= move_probe_->get_poll_time() + kAddressLifetime) {
+  if (move_probe_ != nullptr && read_clock() >= move_probe_->get_poll_time() + kAddressLifetime) {
     move_probe_.reset();
   }
 }

@@ -118,7 +118,7 @@ class FloatingAddress {
   RemoteQueueFlush flush_{proto::SavedPort::Flush()};
   // While `monitor_` needs echo requests, and during a move.
   std::optional<EchoProbe> monitor_probe_;
-  std::optional<EchoProbe> move_probe_;
+  std::unique_ptr<EchoProbe> move_probe_;
   Time announcement_end_{};
   Time expiry_ = Time::min();
   uint64_t request_serial_ = 0;
