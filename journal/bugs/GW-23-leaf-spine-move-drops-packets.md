@@ -1,6 +1,6 @@
 # GW-23: a floating address's move dropped packets in a leaf-spine underlay
 
-**State.** Fixed for routers that install a route within 1 s. No fix is possible for slower ones (L14), or without the documented route-map.
+**State.** Fixed for routers that install a route within 1 s. Without the documented route-map, a move aborts without loss.
 
 **Found by** a model tester of the fabric's edge.
 
@@ -49,3 +49,6 @@ Each run had 12 moves, with one router's zebra paused for 0.6 s in each:
 
 Every move in a routed underlay takes 1 s longer. `namespaces.floating_order` checks the order, and `namespaces.floating_leaf_spine` no longer subtracts TTL expiries.
 The expected failure pauses zebra until the loop forms. No gateway can see a router's forwarding table, so every finite wait can be too short.
+
+**Third fix.** The source withdraws only after a [proof](../path-proofs.md) of the target's route, so a missing prepend aborts the move and names the route-map.
+An underlay with one router now needs the prepend too. `namespaces.floating_without_prepend` is a normal test: no echo reply is lost, and at 558fa266 the move commits.

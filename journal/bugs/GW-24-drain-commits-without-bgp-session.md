@@ -1,6 +1,6 @@
 # GW-24: a drain committed to a gateway without a BGP session
 
-**State.** Fixed, except for two cases in which no fix is possible: the frames before the abort, and a silent tenant that answers no ping.
+**State.** Fixed by the fifth fix, which refutes the argument under "Why the rest is impossible".
 
 **Found by** a model tester of the fabric's edge.
 
@@ -29,3 +29,7 @@ If the remote endpoint sends nothing at all, the two stay indistinguishable afte
 
 **Test.** `MovableAttachmentTest.AFloatingMoveAbortsIfIngressEndsWithTheWithdrawal`. `KnownBugASilentTenantMovesToAGatewayWithoutARoute` shows what remains.
 So does `KnownBugAMoveToAGatewayWithoutARouteLosesFramesBeforeItAborts`.
+
+**Fifth fix.** That argument assumed that a route-map without a prepend must keep working. The source now keeps its route until the target has given a [proof](../path-proofs.md) of its own.
+A routed move whose remote endpoint answers no ping is refused before any announcement, unless the operator gives `--allow-unverified`.
+In `namespaces.floating_order`, 558fa266 lost 204 of 413 frames before its abort and moved the silent tenant; now no frame is lost. `PathProofMoveTest` replaces both expected failures.

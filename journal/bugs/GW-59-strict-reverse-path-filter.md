@@ -1,6 +1,6 @@
 # GW-59: a strict reverse-path filter drops egress during a floating move
 
-**State.** Given up. Two attempts were built. Each reduced the loss, and lost packets in an underlay that loses none today.
+**State.** Fixed by a refusal, after two attempts to make such a move lossless had failed.
 
 **Found by** a model tester of the gateway fixes. 7ed4113 has it too.
 
@@ -25,3 +25,7 @@ By inference, the pause overflowed the queue in the third row, and in the fourth
 tenants without recent ingress would not help: tenants that sent about one frame in 2 s lost 4 of 486 in 30 drains.
 
 **Test.** An expected failure in `namespaces.floating_order`.
+
+**Fix.** "No gateway can tell" was wrong. Before it announces, the target pings from the floating address, and the reply reaches the source. If only the source's own pings
+are answered, the move aborts and names the filter. See the [proof](../path-proofs.md) and its cost. The expected failure is a normal test: 558fa266 lost 287 of 325 frames, and now none
+is lost, in the refused move and in the next one under a loose filter.

@@ -1,6 +1,6 @@
 # GW-69: filtered pings caused a takeover during a BGP graceful restart
 
-**State.** Fixed, unless the filter is added after a reply, and the BGP session ends before ingress has revealed it. It was GW-60's remainder, and never released.
+**State.** Fixed. It was GW-60's remainder. The last fix replaces the earlier ones.
 
 **Found by** a model tester of the gateway fixes.
 
@@ -25,3 +25,11 @@ Letting the reply expire without ingress would prevent real takeovers, because a
 The switch reads no ICMP counter, so nobody can mislead it through one. From the source, it accepts a reply with the right addresses on any interface of its network namespace, so also from a TAP device there. That was not tested.
 
 **Tests.** `namespaces.bgp_session_loss`, with an expected failure for the remainder. Without their fixes, its test of the checksum fails, and that of a later filter sees no ping.
+
+**Last fix.** The gateway is alive, so missing replies no longer cause a takeover. It sets `requests_move`, and the controller starts a move that needs the [proof](../path-proofs.md)
+of the target's route. A wrong suspicion aborts without loss, and the request is repeated after 5 s. The pings that detected filters are gone.
+
+That repair now needs a controller. A silent tenant that filters ICMP is `unavailable` during a graceful restart, because its route is unknown.
+
+The expected failure had sent no frame and cordoned the only standby (TST-14). Its successor keeps the standby, counts the frames of both directions under the stale route,
+and then requires the move once the route changes. At 558fa266 no ingress arrived in 120 s.

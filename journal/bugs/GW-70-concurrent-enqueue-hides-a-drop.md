@@ -1,4 +1,4 @@
-# GW-70: a concurrent enqueue hides a qdisc's drop of a VXLAN frame (open)
+# GW-70: a concurrent enqueue hides a qdisc's drop of a VXLAN frame
 
 **Found by** a model developer who traced TST-12.
 
@@ -29,3 +29,7 @@ By the same source, a lockless root qdisc (`pfifo_fast`) is not affected. That i
 
 **Test.** `test_known_bug_gw_70_a_concurrent_enqueue_hides_the_drop_of_a_frame` in `namespaces.vxlan_backlog`.
 The bug showed in 81 of 120 runs, and the test skipped itself in the others.
+
+**The drops are now exported.** The kernel reports success, so the frame is lost in the underlay, and the gateway cannot repeat it. The switch's counter `machine_qdisc` has the drops of all
+root qdiscs in its network namespace, which bound those losses. It costs one dump on the probe thread for each load report of a gateway with a VXLAN port.
+`test_the_switch_counts_the_drops_that_a_concurrent_enqueue_hides` replaces the test above, which could only pass or skip (TST-14). It fails at 558fa266.

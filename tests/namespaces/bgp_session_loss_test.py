@@ -2,7 +2,6 @@
 
 import re
 import socket
-import sys
 import time
 
 import floating_order_test
