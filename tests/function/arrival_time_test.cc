@@ -69,6 +69,17 @@ TEST_F(MergedInputTest, ConformingSitesLoseNothing) {
   EXPECT_EQ(count_backlog_drops(), 0);
 }
 
+TEST_F(MergedInputTest, AHistoryOfLevel2ContinuesInItsOwnTableAtLevel3) {
+  vswitch.store.set_feature_level(2);
+  EXPECT_EQ(count_drops(0ms), 0);
+  EXPECT_EQ(vswitch.store.get_entry_count(), 3);
+  vswitch.store.set_feature_level(3);
+  EXPECT_EQ(count_drops(0ms), 0);
+  EXPECT_EQ(vswitch.store.get_entry_count(), 2);
+  // Only the history has the idle time that these packets need.
+  EXPECT_EQ(count_backlog_drops(), 0);
+}
+
 TEST_F(MergedInputTest, ADistantBurstGainsNothing) {
   EXPECT_EQ(count_drops(0ms), 0);
   EXPECT_GE(count_drops(120ms, 100), 90);

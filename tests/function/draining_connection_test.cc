@@ -3,6 +3,7 @@
 
 #include "function/forwarding_fixture.h"
 #include "packet/reply.h"
+#include "state/raw_table.h"
 
 namespace zinnia {
 namespace {
@@ -55,6 +56,19 @@ class DrainingConnectionTest : public testing::Test {
     ASSERT_TRUE(send_response(2, kTcpSyn | kTcpAck, kNewSequence, kNewSequence + 1));
   }
 
+  void expect_keep_alive_to_client() {
+    // Only the tables remain, as on another replica.
+    vswitch.pipeline.recreate_functions(vswitch.drops);
+    std::vector<SentFrame> outputs;
+    while (outputs.empty() && vswitch.clock < 400s) {
+      vswitch.clock = vswitch.pipeline.get_next_timer(vswitch.clock);
+      outputs = copy_outputs(vswitch.pipeline.run_timers(vswitch.clock));
+    }
+    ASSERT_EQ(outputs.size(), 1);
+    EXPECT_EQ((load<std::array<uint8_t, 12>>(outputs[0].second.data())),
+              (std::array<uint8_t, 12>{2, 0, 0, 0, 0, 2, 2, 0, 0, 0, 0, 1}));
+  }
+
   TestVSwitch vswitch;
 };
 
@@ -84,16 +98,33 @@ TEST_F(DrainingConnectionTest, ACompleteHandshakeReplacesIt) {
 }
 
 TEST_F(DrainingConnectionTest, TheKeepAliveHasTheMacAddressesOfTheClient) {
-  // Only the tables remain, as on another replica.
-  vswitch.pipeline.recreate_functions(vswitch.drops);
-  std::vector<SentFrame> outputs;
-  while (outputs.empty() && vswitch.clock < 400s) {
-    vswitch.clock = vswitch.pipeline.get_next_timer(vswitch.clock);
-    outputs = copy_outputs(vswitch.pipeline.run_timers(vswitch.clock));
+  expect_keep_alive_to_client();
+}
+
+class Level2ConnectionTest : public DrainingConnectionTest {
+ protected:
+  Level2ConnectionTest() { vswitch.store.set_feature_level(2); }
+
+  // In the table of level 2, and in that of level 3.
+  std::pair<int, int> count_address_pairs() const {
+    return {vswitch.store.find_next_table({1, kFirstAuxiliaryTableIndex + 3})->get_entry_count(),
+            vswitch.store.find_next_table({1, kFirstAuxiliaryTableIndex + 4})->get_entry_count()};
   }
-  ASSERT_EQ(outputs.size(), 1);
-  EXPECT_EQ((load<std::array<uint8_t, 12>>(outputs[0].second.data())),
-            (std::array<uint8_t, 12>{2, 0, 0, 0, 0, 2, 2, 0, 0, 0, 0, 1}));
+};
+
+TEST_F(Level2ConnectionTest, Level3ReadsItsMacAddresses) {
+  vswitch.store.set_feature_level(3);
+  expect_keep_alive_to_client();
+}
+
+TEST_F(Level2ConnectionTest, TheFirstWriteAtLevel3MovesItsMacAddresses) {
+  EXPECT_EQ(count_address_pairs(), std::pair(1, 0));
+  vswitch.store.set_feature_level(3);
+  ByteVector frame = make_tcp_segment({kClient, kService, 0}, {1001, 80, 1, 0, kTcpSyn});
+  frame[0] = 4;
+  process_frame(vswitch, kOutside, frame);
+  EXPECT_EQ(count_address_pairs(), std::pair(0, 2));
+  expect_keep_alive_to_client();
 }
 
 }  // namespace

@@ -12,6 +12,8 @@ namespace zinnia::simulation {
 namespace {
 
 constexpr Duration kMaxFaultPhase = 60s;
+// One seed in this many starts at kMinFeatureLevel, and finalizes the upgrade among its faults.
+constexpr uint64_t kUpgradeSeedPeriod = 5;
 
 struct RandomRun : Simulation {
   RandomRun(const RunOptions& options, Profile profile) : Simulation(options, std::move(profile)) {
@@ -85,13 +87,23 @@ RunResult run_with_faults(const RunOptions& options, uint64_t move_count, RunVar
   if (has_site_diversity) {
     draw_site_diversity(random, profile);
   }
+  std::optional<uint64_t> finalization_move_count;
+  if (options.seed % kUpgradeSeedPeriod == 0) {
+    profile.initial_feature_level = kMinFeatureLevel;
+    finalization_move_count = random.draw_integer(0, move_count);
+  }
   RandomRun run(options, std::move(profile));
   Environment& environment = run.environment;
   while (!environment.is_stopped() && environment.counters["moves"] < move_count &&
          environment.get_time() < kMaxFaultPhase) {
+    if (finalization_move_count && environment.counters["moves"] >= *finalization_move_count) {
+      finalization_move_count.reset();
+      run.cluster.finalize_upgrade();
+    }
     environment.run_for(kTickInterval);
   }
   run.stop_run();
+  environment.counters["finalizations"] = run.cluster.is_upgrade_finalized() ? 1 : 0;
   return collect_result(environment);
 }
 

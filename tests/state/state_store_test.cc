@@ -230,7 +230,19 @@ TEST(StateStoreTest, MalformedInputChangesNothing) {
   EXPECT_TRUE(learner.store.apply_changes(valid));
 }
 
-TEST(StateStoreTest, UnknownTableIsIgnoredInChunksAndRejectedInChanges) {
+TEST(StateStoreTest, UnknownTableOfAnExistingFunctionIsRejectedInChunks) {
+  SmallReplica primary;
+  primary.put_value(1, 1);
+  const uint64_t function_id = primary.store.find_next_table({})->get_id().function_id;
+  StateStore learner(primary.allocator);
+  learner.register_function(function_id);
+  learner.begin_learning();
+  EXPECT_EQ(learner.apply_snapshot(primary.read_first_chunk()), std::nullopt);
+  learner.drop_tables(function_id);
+  EXPECT_EQ(learner.apply_snapshot(primary.read_first_chunk()), 1);
+}
+
+TEST(StateStoreTest, UnknownFunctionIsIgnoredInChunksAndRejectedInChanges) {
   SmallReplica primary;
   primary.put_value(1, 1);
   StateStore learner(primary.allocator);

@@ -55,14 +55,17 @@ class ControllerGroup(contextlib.ExitStack):
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         return f"127.0.0.1:{reservation.getsockname()[1]}"
 
+    def get_program_directory(self, _name):
+        return PROGRAMS
+
     def start_controller(self, name, options=("--insecure",), environment=None, members=NAMES):
         cluster = ",".join(f"{other}={self.addresses[other, 'peer']}:"
                            f"{self.addresses[other, 'supervisor'].split(':')[1]}"
                            for other in members)
         with open(self.directory / f"{name}.log", "wb") as log:
             self.processes[name] = start_child(
-                [PROGRAMS / "zinnia-controller", "--name", name, "--cluster", cluster,
-                 "--data-directory", self.directory / name,
+                [self.get_program_directory(name) / "zinnia-controller", "--name", name,
+                 "--cluster", cluster, "--data-directory", self.directory / name,
                  "--api-listen", self.addresses[name, "api"],
                  "--switch-listen", self.addresses[name, "switch"],
                  "--store-client-listen", self.addresses[name, "client"], *options],

@@ -35,7 +35,8 @@ class SwitchGroup(ControllerGroup):
         for name in names:
             host = f"{self.subnet}.{(SWITCH_NAMES + SPARE_NAMES).index(name) + 1}"
             self.switches[name] = start_child(
-                [PROGRAMS / "zinnia-switch", "--name", name, "--insecure", "--site", "core",
+                [self.get_program_directory(name) / "zinnia-switch", "--name", name,
+                 "--insecure", "--site", "core",
                  "--machine", name, "--listen", f"{host}:7400", "--controllers", controllers,
                  "--poll-us", "0", "--failure-timeout-ms", "1000",
                  *(["--gateway"] if name.startswith("gw") else [])], cwd=self.directory)

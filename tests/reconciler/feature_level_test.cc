@@ -1,0 +1,143 @@
+// The rules by which the feature level rises.
+
+#include "reconciler/fleet_fixture.h"
+
+namespace zinnia::testing {
+namespace {
+
+class FeatureLevelTest : public FakeCluster {
+ protected:
+  FeatureLevelTest() : FakeCluster(2) {}
+
+  FeatureLevel get_active_level() { return get_core().get_upgrade_status().active_level(); }
+  std::string finalize_upgrade(std::vector<std::string> controller_blockers = {}) {
+    return std::string(
+        send_request(FinalizeUpgradeRequest{std::move(controller_blockers)}).status.message());
+  }
+  void start_level_2_switch(const std::string& name) {
+    start_switch(name).hello.clear_max_feature_level();
+  }
+  void reconnect_switch(const std::string& name) {
+    disconnect_switch(name);
+    connect_switch(name);
+    run_for(1s);
+  }
+  void restore_store(const FakeStore& backup, uint32_t generation) {
+    store = backup;
+    store.generation = generation;
+    store.lossless_rebuild_count = 0;
+    for (size_t index = 0; index < replicas.size(); ++index) {
+      start_replica(index);
+    }
+    run_for(3s);
+  }
+};
+
+using NewClusterTest = FakeCluster;
+
+TEST_F(NewClusterTest, StartsAtTheHighestLevel) {
+  EXPECT_EQ(get_core().get_cluster_status().feature_level(), kMaxFeatureLevel);
+}
+
+TEST_F(NewClusterTest, AnEmptyStoreOfALaterGenerationStartsAtTheLowestLevel) {
+  store = {.generation = 1'800'000'000, .lossless_rebuild_count = 0};
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    start_replica(index);
+  }
+  run_for(1s);
+  EXPECT_EQ(get_core().get_cluster_status().feature_level(), kMinFeatureLevel);
+}
+
+TEST_F(FeatureLevelTest, AFinalizationReachesEveryEndpointAndStopsEarlierControllers) {
+  create_slice();
+  EXPECT_EQ(switches["s1"].hello.protocol_version(), 2);
+  ASSERT_EQ(finalize_upgrade(), "");
+  run_for(100ms);
+  for (const char* name : {"gw1", "gw2", "s1", "s2", "s3"}) {
+    EXPECT_EQ(switches[name].hello.protocol_version(), 3) << name;
+  }
+  proto::StoreRecord meta;
+  ASSERT_TRUE(meta.ParseFromString(store.entries.at("/zinnia/state/meta").value.value_or("")));
+  EXPECT_EQ(meta.format_version(), 3);
+  EXPECT_EQ(finalize_upgrade({"controller c2 is unreachable"}), "");
+}
+
+TEST_F(FeatureLevelTest, ARefusalNamesEachBlocker) {
+  start_level_2_switch("s4");
+  start_level_2_switch("s5");
+  run_for(1s);
+  disconnect_switch("s5");
+  EXPECT_THAT(finalize_upgrade({"controller c2 is unreachable"}),
+              ::testing::AllOf(HasSubstr("controller c2"), HasSubstr("s4 supports levels up to 2"),
+                               HasSubstr("zinnia delete switch s5")));
+  EXPECT_EQ(get_core().get_upgrade_status().blockers_size(), 2);
+  EXPECT_EQ(get_active_level(), 2);
+  start_switch("s4");
+  start_switch("s5");
+  run_for(1s);
+  disconnect_switch("s5");
+  EXPECT_EQ(finalize_upgrade(), "");
+}
+
+TEST_F(FeatureLevelTest, ARestartInPlaceChangesTheLevelsOfAGateway) {
+  create_slice();
+  switches["gw1"].hello.clear_max_feature_level();
+  disconnect_switch("gw1");
+  EXPECT_THAT(finalize_upgrade(), HasSubstr("gateway gw1 is not connected"));
+  reconnect_switch("gw1");
+  EXPECT_THAT(finalize_upgrade(), HasSubstr("gw1 supports levels up to 2"));
+  switches["gw1"].hello.set_max_feature_level(3);
+  reconnect_switch("gw1");
+  EXPECT_EQ(finalize_upgrade(), "");
+}
+
+TEST_F(FeatureLevelTest, ASwitchBelowTheActiveLevelCannotRegister) {
+  ASSERT_EQ(finalize_upgrade(), "");
+  start_level_2_switch("s6");
+  run_for(1s);
+  EXPECT_THAT(switches["s6"].refusal, HasSubstr("up to 2, but level 3 is active"));
+  EXPECT_FALSE(get_core().get_switch("s6").ok());
+}
+
+TEST_F(FeatureLevelTest, ASwitchOfAnUnsupportedReleaseIsRefused) {
+  start_level_2_switch("s6");
+  switches["s6"].hello.set_version("0.2.0");
+  run_for(1s);
+  EXPECT_THAT(switches["s6"].refusal, HasSubstr("to 0.2.1 first"));
+}
+
+TEST_F(FeatureLevelTest, ARegistrationFromAnOutdatedCacheConflictsWithTheFinalization) {
+  replicas[1].receives_watch = false;
+  ASSERT_EQ(finalize_upgrade(), "");
+  start_level_2_switch("s6");
+  run_for(3s);
+  EXPECT_FALSE(store.entries.contains("/zinnia/state/switches/s6"));
+  ASSERT_TRUE(switches["s6"].connections.contains(1));
+  replicas[1].receives_watch = true;
+  run_for(100ms);
+  EXPECT_FALSE(switches["s6"].connections.contains(1));
+}
+
+TEST_F(FeatureLevelTest, TheLevelOfTheRunningSwitchesPrevailsAfterARestore) {
+  create_slice();
+  const FakeStore backup = store;
+  restore_store(backup, 1'800'000'000);
+  EXPECT_EQ(get_active_level(), 2);
+  ASSERT_EQ(finalize_upgrade(), "");
+  run_for(100ms);
+  restore_store(backup, 1'900'000'000);
+  EXPECT_EQ(get_active_level(), 3);
+}
+
+TEST_F(FeatureLevelTest, AnIdleSwitchOfAnotherClusterDoesNotRaiseTheLevel) {
+  proto::Hello& hello = start_switch("s6").hello;
+  hello.set_protocol_version(3);
+  hello.mutable_registration()->set_store_id(77);
+  hello.mutable_registration()->set_version(1);
+  run_for(1s);
+  EXPECT_TRUE(get_core().get_switch("s6").ok());
+  EXPECT_EQ(get_active_level(), 2);
+}
+
+}  // namespace
+}  // namespace zinnia::testing
