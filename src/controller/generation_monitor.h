@@ -11,9 +11,9 @@ namespace zinnia {
 // belongs to its successor.
 //
 // A rebuild from disks that are all old repeats a generation, and is corrected in the same way. A
-// switch's Registration shows that at any time. A switch of release 0.2.0 has none, and must report
-// the generation before the store has confirmed a vswitch. Its reports of attachments count only
-// while the store has confirmed no attachment either.
+// switch's Registration shows that at any time. A gateway that has just restarted in place has
+// none, and must report the generation before the store has confirmed a vswitch. Its reports of
+// attachments count only while the store has confirmed no attachment either.
 class GenerationMonitor {
  public:
   explicit GenerationMonitor(kv::Store& store) : store_(store) {}

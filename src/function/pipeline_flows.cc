@@ -17,8 +17,6 @@ uint16_t get_table_number(TableId id) { return id.function_id * 8 + id.index; }
 
 uint64_t Pipeline::read_flows(uint64_t cursor, size_t limit, Time clock,
                               google::protobuf::RepeatedPtrField<proto::Flow>& flows) const {
-  // A scan that a switch of release 0.2.0 has begun continues in its order.
-  const uint64_t id_flag = cursor == 0 ? kFlowCursorIdFlag : cursor & kFlowCursorIdFlag;
   cursor &= ~kFlowCursorIdFlag;
   std::map<uint64_t, std::vector<std::pair<const Stage*, const RawTable*>>> tables_by_number;
   for (const Stage& stage : stages_) {
@@ -28,9 +26,7 @@ uint64_t Pipeline::read_flows(uint64_t cursor, size_t limit, Time clock,
         break;
       }
       index = table->get_id().index;
-      const uint64_t number =
-          id_flag != 0 ? get_table_number(table->get_id()) : (&stage - stages_.data()) << 8 | index;
-      tables_by_number[number].emplace_back(&stage, table);
+      tables_by_number[get_table_number(table->get_id())].emplace_back(&stage, table);
     }
   }
   // A page lists its flows in the order of the functions.
@@ -42,7 +38,7 @@ uint64_t Pipeline::read_flows(uint64_t cursor, size_t limit, Time clock,
     const auto& [number, tables] = *group;
     const Slot begin = number == cursor >> 32 ? static_cast<Slot>(cursor) : 0;
     if (remaining == 0) {
-      next_cursor = number << 32 | id_flag;
+      next_cursor = number << 32 | kFlowCursorIdFlag;
       break;
     }
     const size_t share = std::max<size_t>(remaining / tables.size(), 1);
@@ -65,7 +61,7 @@ uint64_t Pipeline::read_flows(uint64_t cursor, size_t limit, Time clock,
       });
     }
     if (end != kNoSlot) {
-      next_cursor = number << 32 | id_flag | end;
+      next_cursor = number << 32 | kFlowCursorIdFlag | end;
       break;
     }
   }

@@ -110,8 +110,8 @@ absl::StatusOr<std::string> select_exporter(const std::vector<MemberReport>& rep
   std::erase_if(exporters, [&](const MemberReport& report) {
     return report.export_summary.digest != best->first;
   });
-  // A new cluster takes its creator's etcd version, and refuses members with an older one. Release
-  // 0.2.0 reports no version, and expects the first exporter to create the cluster.
+  // A new cluster takes its creator's etcd version, and refuses members with an older one. If a
+  // version is unknown, the first exporter creates the cluster.
   const auto oldest = std::ranges::min_element(
       exporters, {}, [](const MemberReport& report) { return report.export_summary.etcd_version; });
   return oldest->export_summary.etcd_version[0] != 0 ? oldest->name : exporters.front().name;

@@ -40,9 +40,9 @@ class AttachmentPort {
 
   // For a restart in place. It saves no descriptor if the successor must open the port itself.
   virtual void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const = 0;
-  // Sets the socket options with which release 7ed4113 misreads input or loses output. They affect
-  // both processes of a restart in place, so an inherited port sets none before this call.
-  virtual void set_socket_options(bool /*is_enabled*/) {}
+  // Socket options and filters affect both processes of a restart in place, so an inherited port
+  // changes none before this call, which follows the commit.
+  virtual void set_socket_options() {}
 
   // For ClosedPorts. Only the destructor may follow.
   virtual std::vector<TunnelSocket> take_send_sockets() { return {}; }

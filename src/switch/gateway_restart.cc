@@ -261,14 +261,7 @@ absl::Status GatewayRestart::hand_over(const proto::SavedGateway& saved,
         fmt::format("the program supports feature levels up to {}, but level {} is active", level,
                     saved.feature_level()));
   }
-  if (!confirmation.supports_socket_options()) {
-    handlers_.set_socket_options(false);
-  }
-  status = channel_->send_message(Empty());
-  if (!status.ok()) {
-    handlers_.set_socket_options(true);
-  }
-  return status;
+  return channel_->send_message(Empty());
 }
 
 void GatewayRestart::execute_program() {
@@ -321,7 +314,7 @@ void GatewayRestart::take_over(
   confirmation.set_max_feature_level(kMaxFeatureLevel);
   exit_on_error(channel.send_message(confirmation));
   exit_on_error(receive_confirmation(channel));
-  handlers_.set_socket_options(true);
+  handlers_.set_socket_options();
   handlers_.resume_packets();
   if (const pid_t child_id = predecessor.offer.temporary_process_id(); child_id > 0) {
     waitpid(child_id, nullptr, 0);

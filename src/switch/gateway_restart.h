@@ -45,7 +45,7 @@ class GatewayRestart {
     std::function<size_t()> estimate_backlog_bytes;
     std::function<absl::Status(proto::SavedGateway&, DescriptorList&)> save_state;
     // See AttachmentPort.
-    std::function<void(bool is_enabled)> set_socket_options;
+    std::function<void()> set_socket_options;
   };
 
   // Starts a restart at each SIGUSR2.

@@ -402,9 +402,9 @@ absl::Status PacketLoop::restore_state(const proto::SavedGateway& saved,
   return status;
 }
 
-void PacketLoop::set_socket_options(bool is_enabled) {
+void PacketLoop::set_socket_options() {
   for (const auto& [id, port] : attachments_) {
-    port->set_socket_options(is_enabled);
+    port->set_socket_options();
   }
 }
 

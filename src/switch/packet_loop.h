@@ -62,7 +62,7 @@ class PacketLoop final : private Host {
   absl::Status restore_state(const proto::SavedGateway& saved,
                              std::vector<FileDescriptor>& descriptors);
   // See AttachmentPort.
-  void set_socket_options(bool is_enabled);
+  void set_socket_options();
 
  private:
   absl::Status create_port(EndpointId id, const proto::AttachmentSpec& spec,

@@ -88,9 +88,7 @@ class StreamAttachment final : public AttachmentPort {
     }
   }
 
-  void set_socket_options(bool /*is_enabled*/) override {
-    StreamListener::reset_probe_interval(client_);
-  }
+  void set_socket_options() override { StreamListener::reset_probe_interval(client_); }
 
   void update_spec(const proto::AttachmentSpec& spec) override {
     if (!listener_->update_peers(spec.stream(), client_)) {

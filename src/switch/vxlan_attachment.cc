@@ -35,11 +35,11 @@ class VxlanSocket {
 
   VxlanQueues& get_queues() { return queues_; }
 
-  void set_socket_options(bool is_enabled) {
-    if (std::exchange(has_socket_options_, is_enabled) != is_enabled) {
-      queues_.set_socket_options(is_enabled);
+  void set_socket_options() {
+    if (!std::exchange(has_socket_options_, true)) {
+      queues_.set_socket_options();
     }
-    if (is_enabled && !inherited_keys_.empty()) {
+    if (!inherited_keys_.empty()) {
       // A port that the preceding process let share a buffer stays open.
       if (const absl::Status status = queues_.assign_queues(std::exchange(inherited_keys_, {}));
           !status.ok()) {
@@ -206,11 +206,11 @@ class VxlanAttachment final : public AttachmentPort {
     }
   }
 
-  void set_socket_options(bool is_enabled) override {
-    socket_->set_socket_options(is_enabled);
+  void set_socket_options() override {
+    socket_->set_socket_options();
     for (const TunnelSocket& socket : sender_.get_sockets()) {
       // Without it, a send that the qdisc refuses succeeds.
-      set_socket_option(socket.get_descriptor(), IPPROTO_IP, IP_RECVERR, is_enabled ? 1 : 0);
+      set_socket_option(socket.get_descriptor(), IPPROTO_IP, IP_RECVERR, 1);
     }
   }
 
@@ -424,7 +424,7 @@ absl::StatusOr<std::unique_ptr<AttachmentPort>> create_vxlan_attachment(
     return status;
   }
   if (inherited == nullptr) {
-    attachment->set_socket_options(true);
+    attachment->set_socket_options();
   }
   return attachment;
 }

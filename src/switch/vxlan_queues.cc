@@ -6,8 +6,8 @@
 namespace zinnia {
 namespace {
 
-void set_queue_options(VxlanQueues::Queue& queue, bool is_enabled) {
-  set_socket_option(queue.socket.get_descriptor(), IPPROTO_IP, IP_PKTINFO, is_enabled ? 1 : 0);
+void set_queue_options(VxlanQueues::Queue& queue) {
+  set_socket_option(queue.socket.get_descriptor(), IPPROTO_IP, IP_PKTINFO, 1);
   queue.has_gro = !queue.socket.disable_gro();
 }
 
@@ -53,9 +53,9 @@ absl::Status VxlanQueues::add_socket(TunnelSocket socket) {
   return status;
 }
 
-void VxlanQueues::set_socket_options(bool is_enabled) {
+void VxlanQueues::set_socket_options() {
   for (Queue& queue : queues_) {
-    set_queue_options(queue, is_enabled);
+    set_queue_options(queue);
   }
 }
 
@@ -82,7 +82,7 @@ absl::StatusOr<VxlanQueues::Queue*> VxlanQueues::allocate_queue() {
       !status.ok()) {
     return status;
   }
-  set_queue_options(queues_.back(), true);
+  set_queue_options(queues_.back());
   return &queues_.back();
 }
 

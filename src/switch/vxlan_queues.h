@@ -59,7 +59,7 @@ class VxlanQueues {
   // In the order of their group.
   absl::Status add_socket(TunnelSocket socket);
   // See AttachmentPort.
-  void set_socket_options(bool is_enabled);
+  void set_socket_options();
 
   // Changes the filter. Fails if the kernel refuses a socket or a rule for any of `keys`.
   absl::Status assign_queues(std::span<const Key> keys);

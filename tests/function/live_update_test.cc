@@ -85,23 +85,6 @@ TEST(FlowScanTest, ListsEachFlowOnceWhileFunctionsAreInsertedAndRemoved) {
   EXPECT_EQ(distinct_flows.size(), 100);
 }
 
-TEST(FlowScanTest, ContinuesFromACursorThatHoldsAFunctionIndex) {
-  TestVSwitch vswitch;
-  ASSERT_TRUE(
-      vswitch.configure("functions {id: 9 name: 'a' meter {}} functions {id: 5 name: 'b' meter {}}")
-          .ok());
-  for (uint16_t port = 1; port <= 50; ++port) {
-    vswitch.send_packet(kInside, {.source_port = port});
-  }
-  google::protobuf::RepeatedPtrField<proto::Flow> flows;
-  // Release 0.2.0 returns this cursor after 30 flows.
-  for (uint64_t cursor = 30; cursor != 0;) {
-    cursor = vswitch.pipeline.read_flows(cursor, 10, vswitch.clock, flows);
-  }
-  EXPECT_EQ(std::ranges::count(flows, "a", &proto::Flow::function), 20);
-  EXPECT_EQ(std::ranges::count(flows, "b", &proto::Flow::function), 50);
-}
-
 // Like release 0.2.0, a reassembler without ports keeps a datagram under its port's index.
 TEST_F(LiveUpdateTest, ARouterContinuesDatagramsThatWereBegunUnderAnIndex) {
   ByteVector frame = build_frame({.payload_size = 1000});

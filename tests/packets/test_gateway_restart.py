@@ -9,7 +9,6 @@ import signal
 import socket
 import struct
 import subprocess
-import sys
 import tempfile
 import threading
 import time
@@ -18,7 +17,6 @@ import pytest
 
 from harness import TIMEOUT_S, Cluster, serialize_frame, start_child, wait_until
 from nat_support import HOST, make_udp
-from test_attachments import VxlanPeer, create_vxlan_slice
 from test_stream_peers import TcpSlice
 
 METER = {"meter": {}}
@@ -26,42 +24,6 @@ METER = {"meter": {}}
 FRAME = serialize_frame(make_udp(HOST, 1000) / bytes(500))
 MAX_FRAMES_IN_FLIGHT = 2000
 MAX_FRAME_COUNT = 5_000_000
-# A temporary process that sends empty confirmations, as release 7ed4113 does. It relays the
-# handover to the real program. Before its second confirmation, after the commit and after that
-# program's offer, it records whether any socket has IP_PKTINFO (8) and IP_RECVERR (11).
-RELAYING_PROGRAM = """#!{python}
-import os, socket, struct, subprocess, sys
-command = ["{program}", *sys.argv[1:]]
-if os.getpid() == {main_process_id}:
-    os.execv(command[0], [sys.argv[0], *command[1:]])
-main = socket.socket(fileno=int(os.environ["ZINNIA_RESTART_CHANNEL"]))
-child, child_end = socket.socketpair()
-os.environ["ZINNIA_RESTART_CHANNEL"] = str(child_end.fileno())
-subprocess.Popen(command, pass_fds=[child_end.fileno()])
-child_end.close()
-sockets = []
-def relay_message(source, destination, keeps_body=True, records_options=False):
-    count, size = struct.unpack("QQ", source.recv(16, socket.MSG_WAITALL))
-    descriptors = [socket.recv_fds(source, 1, 1)[1][0] for _ in range(count)]
-    sockets.extend(socket.socket(fileno=descriptor) for descriptor in descriptors)
-    body = source.recv(size, socket.MSG_WAITALL)[:size * keeps_body]
-    if records_options:
-        with open("{output_path}", "a") as output:
-            print(*(any(entry.getsockopt(socket.IPPROTO_IP, name) for entry in sockets
-                        if entry.type == socket.SOCK_DGRAM) for name in (8, 11)), file=output)
-    destination.sendall(struct.pack("QQ", count, len(body)))
-    for descriptor in descriptors:
-        socket.send_fds(destination, [b"d"], [descriptor])
-    if body:
-        destination.sendall(body)
-for predecessor, successor in ((main, child), (child, main)):
-    is_first = predecessor is main
-    relay_message(predecessor, successor, records_options=not is_first)
-    relay_message(successor, predecessor)
-    relay_message(predecessor, successor)
-    relay_message(successor, predecessor, keeps_body=not is_first, records_options=is_first)
-    relay_message(predecessor, successor, records_options=is_first)
-"""
 
 
 def request_restart(program, process_id):
@@ -211,8 +173,11 @@ def test_a_sigterm_during_the_handover_stops_the_gateway(cluster):
     script = cluster.directory / "signaling-program"
     # The temporary process signals the main one between its two confirmations.
     confirmation = "head -c 16 /dev/zero >&$ZINNIA_RESTART_CHANNEL"
+    # A RestoreConfirmation of 2 bytes, with a max_feature_level of 127.
+    message = "".join(f"\\x{byte:02x}" for byte in struct.pack("QQBB", 0, 2, 0x10, 127))
     script.write_text(f"#!/bin/bash\n[ $$ = {gateway.process.pid} ] && exec sleep 600\n"
-                      f"{confirmation}; sleep 0.3; kill $PPID; {confirmation}\n"
+                      f"{confirmation}; sleep 0.3; kill $PPID\n"
+                      f"printf '{message}' >&$ZINNIA_RESTART_CHANNEL\n"
                       "exec cat <&$ZINNIA_RESTART_CHANNEL >/dev/null")
     script.chmod(0o700)
     gateway.install_program(script)
@@ -221,21 +186,6 @@ def test_a_sigterm_during_the_handover_stops_the_gateway(cluster):
         assert gateway.process.wait(TIMEOUT_S) == 0
     finally:
         cluster.gateways[0] = Gateway(cluster, gateway.name, gateway.original_program)
-
-
-def test_an_earlier_release_inherits_no_socket_option_that_it_misreads(cluster, create_slice):
-    gateway = cluster.gateways[1]
-    script, output_path = cluster.directory / "relaying-program", cluster.directory / "options"
-    script.write_text(RELAYING_PROGRAM.format(
-        python=sys.executable, program=gateway.original_program, output_path=output_path,
-        main_process_id=gateway.process.pid))
-    script.chmod(0o700)
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as peer_socket:
-        create_vxlan_slice(create_slice, VxlanPeer(peer_socket), 1)
-        gateway.install_program(script)
-        gateway.restart_in_place()
-        gateway.install_program(gateway.original_program)
-    assert output_path.read_text().splitlines() == ["True True", "False False", "True True"]
 
 
 def test_a_partial_record_and_unread_output_survive(cluster, create_slice):

@@ -178,6 +178,7 @@ def test_a_finalized_upgrade_keeps_every_flow_and_excludes_the_previous_release(
         assert "levels up to 2, but level 3 is active" in fabric.restart_in_place("gw1").stderr
         fabric.stop_controllers("c3")
         fabric.start_controller("c3")
+        fabric.wait_for_voters()
         wait_until(lambda: "makes no decisions" in (fabric.send_request("c3", "api", "/v1/status")
                                                     or ""), "c3 stops its decisions")
         fabric.install_programs(PROGRAMS, "gw1", "c3")

@@ -181,7 +181,7 @@ TEST_F(VxlanIsolationTest, AnUpgradeAfterARollbackReusesSocketsAndKeepsTheOrder)
     red.reset();
     const InheritedPort inherited{saved, descriptors};
     red = open_port(1, red_frames_, &inherited);
-    red->set_socket_options(true);
+    red->set_socket_options();
     send_frame({1}, expected.emplace_back(second_frame_));
     dispatch_until([&] { return red_frames_.size() == expected.size(); });
   }
@@ -232,7 +232,7 @@ TEST_F(VxlanIsolationTest, AnInheritedPortChangesToItsOwnSocketInOrder) {
   }
   const InheritedPort inherited{saved, descriptors};
   const auto red = open_port(1, red_frames_, &inherited);
-  red->set_socket_options(true);
+  red->set_socket_options();
   send_frame({1}, second_frame_);
   dispatch_until([&] { return red_frames_.size() == 151; });
   EXPECT_EQ(red_frames_.back(), second_frame_);
