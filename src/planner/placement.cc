@@ -164,17 +164,19 @@ Resources& Resources::operator+=(const Resources& other) {
   return *this;
 }
 
+Resources& Resources::operator-=(const Resources& other) {
+  flows -= other.flows;
+  packets_per_s -= other.packets_per_s;
+  memory_bytes -= other.memory_bytes;
+  cpu -= other.cpu;
+  return *this;
+}
+
 void Resources::raise_to(const Resources& other) {
   flows = std::max(flows, other.flows);
   packets_per_s = std::max(packets_per_s, other.packets_per_s);
   memory_bytes = std::max(memory_bytes, other.memory_bytes);
   cpu = std::max(cpu, other.cpu);
-}
-
-void Candidate::add_backup_peer(const std::string& backup, bool is_successor) {
-  BackupPeer& peer = backup_peers[backup];
-  ++peer.backup_count;
-  peer.successor_count += is_successor ? 1 : 0;
 }
 
 Resources get_backup_demand(Resources demand) {

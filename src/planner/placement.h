@@ -24,6 +24,8 @@ struct Resources {
   double cpu = 0;
 
   Resources& operator+=(const Resources& other);
+  Resources& operator-=(const Resources& other);
+  bool operator==(const Resources&) const = default;
   // Sets each field to the maximum of itself and that of `other`.
   void raise_to(const Resources& other);
 };
@@ -36,7 +38,10 @@ planner::Load convert_capacity(const Resources& capacity);
 
 struct BackupPeer {
   size_t backup_count = 0;
+  // The backups that win an election between equal logs.
   size_t successor_count = 0;
+
+  bool operator==(const BackupPeer&) const = default;
 };
 
 // How recently copies of the vswitch being placed have failed near a switch. A position is zero
@@ -74,9 +79,6 @@ struct Candidate {
   bool is_machine_suspected = false;
   // The switches that hold the backups of its primaries.
   std::map<std::string, BackupPeer> backup_peers;
-
-  // `is_successor` marks the backup that wins an election between equal logs.
-  void add_backup_peer(const std::string& backup, bool is_successor);
 };
 
 struct PlacementRequest {

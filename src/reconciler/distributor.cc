@@ -7,6 +7,7 @@
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_reports.h"
+#include "reconciler/state/turn_budget.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {
@@ -14,6 +15,8 @@ namespace {
 
 // With one more configuration, a message stays far below the 64 MiB that a switch accepts.
 constexpr size_t kFullMessageBytes = size_t{4} << 20;
+// Per kind of update. A switch applies a message's attachments without serving packets in between.
+constexpr size_t kMaxUpdatesPerMessage = 64;
 
 using ForwardingEntries = google::protobuf::RepeatedPtrField<proto::ForwardingEntry>;
 
@@ -167,7 +170,7 @@ const proto::StoreRecord& get_or_empty(const RecordPointer& record) {
 Distributor::Outbox& Distributor::open_outbox(ConnectionId connection) {
   Outbox& outbox = outboxes_[connection];
   if (!outbox.blocked) {
-    pending_connections_.insert(connection);
+    pending_connections_.insert_value(connection);
   }
   return outbox;
 }
@@ -188,7 +191,7 @@ void Distributor::queue_forwarding(EndpointId endpoint_id, const proto::Port& po
   }
   for (const IncarnationId& incarnation : recipients) {
     if (Outbox* outbox = open_outbox(incarnation)) {
-      outbox->forwarding.insert(endpoint_id);
+      outbox->forwarding.insert_value(endpoint_id);
     }
   }
 }
@@ -209,7 +212,7 @@ void Distributor::handle_vswitch_change(const RecordChange& change) {
   for (const IncarnationId& incarnation : recipients) {
     Outbox* outbox = open_outbox(incarnation);
     if (outbox != nullptr && change.after) {
-      outbox->vswitches.insert(after.vswitch_id());
+      outbox->vswitches.insert_value(after.vswitch_id());
     } else if (outbox != nullptr) {
       outbox->sent_configs.erase(before.vswitch_id());
       add_deletion(before.slice_id(), before.vswitch_id(), true, outbox->deletions);
@@ -240,7 +243,7 @@ void Distributor::handle_attachment_change(const RecordChange& change) {
   for (const IncarnationId& incarnation : recipients) {
     Outbox* outbox = open_outbox(incarnation);
     if (outbox != nullptr && change.after) {
-      outbox->attachments.insert(after.attachment_id());
+      outbox->attachments.insert_value(after.attachment_id());
     } else if (outbox != nullptr) {
       add_deletion(before.slice_id(), before.attachment_id(), false, outbox->deletions);
     }
@@ -287,7 +290,7 @@ void Distributor::queue_pending_releases(const std::string& gateway) {
       continue;
     }
     if (state_.store.find_attachment(release.attachment_id()) != nullptr) {
-      outbox->attachments.insert(release.attachment_id());
+      outbox->attachments.insert_value(release.attachment_id());
     } else if (std::ranges::count(outbox->deletions.attachments(), release.attachment_id(),
                                   &proto::AttachmentUpdate::attachment_id) == 0) {
       add_deletion(release.slice_id(), release.attachment_id(), false, outbox->deletions);
@@ -326,8 +329,8 @@ void Distributor::handle_meta_change(const RecordChange& change) {
       const auto& vswitch_ids = indexes.vswitches_by_incarnation.get_values(incarnation);
       const auto& attachment_ids =
           indexes.attachments_by_gateway.get_values(session.identity.name());
-      outbox->vswitches.insert(vswitch_ids.begin(), vswitch_ids.end());
-      outbox->attachments.insert(attachment_ids.begin(), attachment_ids.end());
+      outbox->vswitches.insert_values(vswitch_ids);
+      outbox->attachments.insert_values(attachment_ids);
     }
   }
 }
@@ -354,8 +357,10 @@ void Distributor::synchronize_connection(ConnectionId connection) {
   Outbox& outbox = open_outbox(connection);
   outbox.sent_configs.clear();
   outbox.is_predecessor_due = true;
-  outbox.vswitches = indexes.vswitches_by_incarnation.get_values(session.identity.incarnation());
-  outbox.attachments = indexes.attachments_by_gateway.get_values(session.identity.name());
+  outbox.vswitches =
+      PassQueue(indexes.vswitches_by_incarnation.get_values(session.identity.incarnation()));
+  outbox.attachments =
+      PassQueue(indexes.attachments_by_gateway.get_values(session.identity.name()));
   queue_pending_releases(session.identity.name());
   check_held_endpoints(connection);
 }
@@ -380,7 +385,7 @@ void Distributor::check_vswitch_status(ConnectionId connection,
                                    UnknownEndpoint{status.slice_id(), true});
   } else if (status.placement_version() < vswitch->placement().version() &&
              find_named_member(vswitch->placement(), incarnation) == nullptr) {
-    open_outbox(connection).vswitches.insert(status.vswitch_id());
+    open_outbox(connection).vswitches.insert_value(status.vswitch_id());
   }
 }
 
@@ -394,7 +399,7 @@ void Distributor::check_attachment_status(ConnectionId connection,
                                    UnknownEndpoint{status.slice_id(), false});
   } else if (status.version() < attachment->update().version() &&
              !list_gateway_incarnations(attachment->update()).contains(incarnation)) {
-    open_outbox(connection).attachments.insert(status.attachment_id());
+    open_outbox(connection).attachments.insert_value(status.attachment_id());
   }
 }
 
@@ -414,14 +419,14 @@ void Distributor::handle_report(ConnectionId connection, const proto::SwitchMess
 void Distributor::set_connection_blocked(ConnectionId connection, bool blocked) {
   if (Outbox* outbox = find_value(outboxes_, connection)) {
     outbox->blocked = blocked;
-    pending_connections_.erase(connection);
+    pending_connections_.erase_value(connection);
     open_outbox(connection);
   }
 }
 
 void Distributor::remove_connection(ConnectionId connection) {
   outboxes_.erase(connection);
-  pending_connections_.erase(connection);
+  pending_connections_.erase_value(connection);
   unknown_endpoints_.erase(unknown_endpoints_.lower_bound({connection, 0}),
                            unknown_endpoints_.upper_bound({connection, UINT64_MAX}));
 }
@@ -491,28 +496,42 @@ void Distributor::add_vswitch_update(const proto::VSwitchRecord& vswitch,
   }
 }
 
-void Distributor::add_vswitch_updates(const IncarnationId& incarnation, Outbox& outbox,
-                                      proto::ControllerMessage& message) const {
+void Distributor::add_updates(const proto::Hello& recipient, Outbox& outbox,
+                              proto::ControllerMessage& message) const {
   size_t byte_count = 0;
-  while (!outbox.vswitches.empty() && byte_count < kFullMessageBytes) {
-    const auto next = outbox.vswitches.upper_bound(outbox.last_vswitch_id);
-    outbox.last_vswitch_id =
-        outbox.vswitches.extract(next != outbox.vswitches.end() ? next : outbox.vswitches.begin())
-            .value();
+  const auto take_ids = [&](PassQueue<EndpointId>& queue, const auto& add_update) {
+    for (size_t count = 0; count < kMaxUpdatesPerMessage && byte_count < kFullMessageBytes;
+         ++count) {
+      if (const std::optional<EndpointId> id = queue.take_next()) {
+        add_update(*id);
+      } else if (queue.is_empty()) {
+        break;
+      }
+    }
+  };
+  take_ids(outbox.attachments, [&](EndpointId id) {
+    if (const proto::AttachmentRecord* attachment = state_.store.find_attachment(id)) {
+      add_attachment_update(state_, *attachment, recipient, message);
+    }
+  });
+  take_ids(outbox.forwarding,
+           [&](EndpointId id) { add_forwarding_entry(state_, id, *message.mutable_forwarding()); });
+  take_ids(outbox.vswitches, [&](EndpointId id) {
     const int index = message.vswitches_size();
-    if (const proto::VSwitchRecord* vswitch = state_.store.find_vswitch(outbox.last_vswitch_id)) {
-      add_vswitch_update(*vswitch, incarnation, outbox, message);
+    if (const proto::VSwitchRecord* vswitch = state_.store.find_vswitch(id)) {
+      add_vswitch_update(*vswitch, recipient.incarnation(), outbox, message);
     }
     byte_count += index < message.vswitches_size() ? message.vswitches(index).ByteSizeLong() : 0;
-  }
-  if (outbox.vswitches.empty()) {
-    outbox.last_vswitch_id = 0;
-  }
+  });
 }
 
 void Distributor::build_messages(std::vector<OutgoingMessage>& messages) {
   const StoreCache& store = state_.store;
-  for (const ConnectionId connection : std::exchange(pending_connections_, {})) {
+  for (const TurnBudget budget(store); !budget.is_exhausted();) {
+    const ConnectionId connection = pending_connections_.take_next().value_or(0);
+    if (connection == 0) {
+      return;
+    }
     const Session& session = *state_.observations.find_connection(connection);
     if (is_from_other_store(state_, session)) {
       continue;
@@ -525,17 +544,10 @@ void Distributor::build_messages(std::vector<OutgoingMessage>& messages) {
         state_.get_identity(identity.name()).incarnation() != incarnation) {
       message.set_predecessor(state_.get_identity(identity.name()).incarnation());
     }
-    add_vswitch_updates(incarnation, outbox, message);
-    if (!outbox.vswitches.empty()) {
-      pending_connections_.insert(connection);
-    }
-    for (const EndpointId id : std::exchange(outbox.attachments, {})) {
-      if (const proto::AttachmentRecord* attachment = store.find_attachment(id)) {
-        add_attachment_update(state_, *attachment, identity, message);
-      }
-    }
-    for (const EndpointId id : std::exchange(outbox.forwarding, {})) {
-      add_forwarding_entry(state_, id, *message.mutable_forwarding());
+    add_updates(identity, outbox, message);
+    if (!outbox.vswitches.is_empty() || !outbox.attachments.is_empty() ||
+        !outbox.forwarding.is_empty()) {
+      pending_connections_.insert_value(connection);
     }
     const bool has_content =
         message.vswitches_size() + message.attachments_size() + message.forwarding_size() != 0 ||

@@ -3,6 +3,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "reconciler/state/cluster_state.h"
+#include "reconciler/state/pass_queue.h"
 
 namespace zinnia::reconciler {
 
@@ -27,8 +28,10 @@ class Distributor {
   bool assign_barrier(uint64_t barrier);
   void delete_unknown_endpoints(uint64_t completed_barrier);
 
-  // Adds at most one message for each connection. What does not fit waits for the next call.
+  // Adds at most one message for each connection, within a TurnBudget.
   void build_messages(std::vector<OutgoingMessage>& messages);
+  // Whether updates are left for another call of build_messages().
+  bool has_backlog() const { return !pending_connections_.is_empty(); }
 
  private:
   struct Outbox {
@@ -36,11 +39,9 @@ class Distributor {
     // Whether to tell the process which other one is registered under its name, if any.
     bool is_predecessor_due = false;
     proto::Registration sent_registration;
-    std::set<EndpointId> vswitches;
-    // Where the last message ended, so that repeated updates of low IDs cannot delay the others.
-    EndpointId last_vswitch_id = 0;
-    std::set<EndpointId> attachments;
-    std::set<EndpointId> forwarding;
+    PassQueue<EndpointId> vswitches;
+    PassQueue<EndpointId> attachments;
+    PassQueue<EndpointId> forwarding;
     proto::ControllerMessage deletions;
     // The replica ID and configuration version last sent for each vswitch.
     std::map<EndpointId, std::pair<ReplicaId, uint64_t>> sent_configs;
@@ -65,15 +66,15 @@ class Distributor {
   void check_held_endpoints(ConnectionId connection);
   void check_vswitch_status(ConnectionId connection, const proto::VSwitchStatus& status);
   void check_attachment_status(ConnectionId connection, const proto::AttachmentStatus& status);
-  // Moves queued vswitches to `message` until it is full.
-  void add_vswitch_updates(const IncarnationId& incarnation, Outbox& outbox,
-                           proto::ControllerMessage& message) const;
+  // Moves queued endpoints to `message` until it is full.
+  void add_updates(const proto::Hello& recipient, Outbox& outbox,
+                   proto::ControllerMessage& message) const;
   void add_vswitch_update(const proto::VSwitchRecord& vswitch, const IncarnationId& incarnation,
                           Outbox& outbox, proto::ControllerMessage& message) const;
 
   const ClusterState& state_;
   absl::node_hash_map<ConnectionId, Outbox> outboxes_;
-  std::set<ConnectionId> pending_connections_;
+  PassQueue<ConnectionId> pending_connections_;
   std::map<std::pair<ConnectionId, EndpointId>, UnknownEndpoint> unknown_endpoints_;
   // Endpoints that were spared as possibly lost by a restore may have become obsolete.
   bool is_endpoint_check_due_ = false;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/refusals.h"
 #include "reconciler/distributor.h"
 #include "reconciler/fleet/fleet_policy.h"
@@ -17,6 +18,7 @@
 #include "reconciler/slices/slices.h"
 #include "reconciler/state/connection_exchange.h"
 #include "reconciler/state/record_format.h"
+#include "reconciler/state/turn_budget.h"
 
 namespace zinnia {
 
@@ -145,6 +147,7 @@ struct Reconciler::Components {
       } else if (change.key == kMetaKey) {
         refuse_unsupported_processes();
       }
+      state.totals.handle_record_change(change);
       scheduler.handle_record_change(change);
       distributor.handle_record_change(change);
     }
@@ -223,6 +226,7 @@ void Reconciler::handle_store_snapshot(std::span<const StateEvent> entries, int6
   }
   core.store_error.clear();
   core.state.store = StoreCache(generation, lossless_rebuild_count, former_revision);
+  core.state.totals = {};
   const std::vector<RecordChange> changes = core.apply_events(entries);
   core.state.store.set_watch_revision(revision);
   core.committer.abandon_transactions(core.time);
@@ -304,6 +308,7 @@ void Reconciler::handle_switch_message(ConnectionId connection, const proto::Swi
     core.state.load_history.record_report(core.state.store, session, message.load());
   }
   core.state.load_history.record_rtts(core.state.store, session, message.probed_rtts_ns());
+  core.state.totals.handle_report(core.state.store, session, message);
   core.scheduler.handle_report(message);
   if (is_new) {
     core.distributor.synchronize_connection(connection);
@@ -344,6 +349,10 @@ ReconcilerOutput Reconciler::poll(Time now) {
     core.state.load_history.advance_time(core.state.store, unix_time_s);
     core.state.observations.expire_silent_sessions(core.time);
     const LivenessChanges liveness_changes = core.state.observations.take_liveness_changes();
+    core.state.totals.handle_liveness_changes(core.state, liveness_changes);
+    core.state.totals.apply_changes(core.state);
+    ZINNIA_CHECK(!core.options.verifies_totals ||
+                 core.state.totals.matches_recomputation(core.state));
     core.scheduler.handle_liveness_changes(liveness_changes);
     core.committer.release_transactions(core.time);
     core.connection_exchange.exchange_records(core.time, !liveness_changes.incarnations.empty());
@@ -358,12 +367,18 @@ ReconcilerOutput Reconciler::poll(Time now) {
     core.distributor.build_messages(output.messages);
     core.committer.flush_output(core.time, output);
     output.deadline = std::min(output.deadline, core.scheduler.get_deadline());
+    if (core.scheduler.has_backlog() || core.requests.has_backlog() ||
+        core.distributor.has_backlog()) {
+      output.deadline = core.time + kNextTurnDelay;
+    }
   }
   core.requests.flush_output(core.time, output);
   core.poll_deadline = output.deadline;
   output.deadline += core.paused_duration;
   return output;
 }
+
+uint64_t Reconciler::get_read_count() const { return components_->state.store.get_read_count(); }
 
 bool Reconciler::is_store_loaded() const { return components_->has_snapshot; }
 

@@ -56,7 +56,10 @@ class Reconciler {
 
   // Replaces options.unix_time_offset, which a step of the wall clock changes.
   void set_unix_time_offset(Duration offset);
+  // Does a bounded amount of work. If more is left, the output's deadline is immediate.
   ReconcilerOutput poll(Time now);
+  // The records read from the cache since the last snapshot, which is the measure of work.
+  uint64_t get_read_count() const;
 
   // Until the first snapshot, the views below are those of an empty store.
   bool is_store_loaded() const;

@@ -17,6 +17,7 @@
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/key_rotation.h"
 #include "reconciler/slices/slices.h"
+#include "reconciler/state/turn_budget.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -32,6 +33,10 @@ constexpr size_t kMaxRepairsPerTransaction = 64;
 // Repairs that keep failing must not keep all other moves from starting.
 constexpr uint32_t kMaxPrioritizedCopyFailures = 8;
 constexpr Duration kDeferredMoveInterval = 50ms;
+// Limits the unresolved steps, so that the store decides each within its timeout.
+constexpr size_t kWindowSize = 512;
+// A step that shares no transaction occupies a connection to the store, and counts this many times.
+constexpr size_t kTransactionWindowShare = 16;
 
 // The moves whose copy `step` starts.
 std::vector<const proto::MoveRecord*> list_started_moves(const Step& step) {
@@ -225,10 +230,24 @@ void Scheduler::evaluate_vswitch(const VSwitchStep& vswitch) {
 void Scheduler::start_repairs(Step& step) {
   ReplicaSelector selector(state_);
   size_t repair_count = 0;
-  for (const EndpointId id : list_largest_first(state_, repair_ids_)) {
+  const std::vector<EndpointId> ids = list_largest_first(state_, repair_ids_);
+  const TurnBudget budget(state_.store);
+  for (const EndpointId id : ids) {
+    if (budget.is_exhausted()) {
+      // The result of a transaction causes the next evaluation.
+      if (repair_count == 0) {
+        step.schedule_retry(kNextTurnDelay);
+      }
+      return;
+    }
+    const std::string key = make_key(kVSwitchPrefix, id);
+    // The vswitch's other rules have precedence, and have yet to see its latest inputs.
+    if (dirty_keys_.has_value(key)) {
+      continue;
+    }
     bool has_started = false;
     if (const proto::VSwitchRecord* record = state_.store.find_vswitch(id)) {
-      const VSwitchStep vswitch(step, *record, tasks_[make_key(kVSwitchPrefix, id)].vswitch_timers);
+      const VSwitchStep vswitch(step, *record, tasks_[key].vswitch_timers);
       const std::optional<RepairNeed> need = find_repair_need(vswitch);
       has_started = need && start_repair(vswitch, *need, selector);
     }
@@ -296,6 +315,28 @@ void Scheduler::prioritize_repairs(const std::string& key, Step& step) {
   }
 }
 
+bool Scheduler::is_window_full() const { return window_usage_ >= kWindowSize; }
+
+void Scheduler::submit_step(const std::string& key, Step& step, Task& task) {
+  const auto resume = [this, key] {
+    Task& resumed = tasks_[key];
+    resumed.is_waiting = false;
+    window_usage_ -= std::exchange(resumed.window_share, 0);
+    mark_dirty(key);
+  };
+  const auto on_result = [resume](TransactionOutcome outcome) {
+    if (outcome == TransactionOutcome::kSuccess) {
+      resume();
+    }
+  };
+  const bool can_share = key.starts_with(kVSwitchPrefix) || key.starts_with(kAttachmentPrefix);
+  task.is_waiting = true;
+  if (committer_.submit_step(step, {.on_result = on_result, .on_retry = resume}, can_share)) {
+    task.window_share = can_share ? 1 : kTransactionWindowShare;
+    window_usage_ += task.window_share;
+  }
+}
+
 void Scheduler::run_task(const std::string& key, Time now, double unix_time_s) {
   Task& task = tasks_[key];
   timers_.erase({task.wakeup, key});
@@ -313,18 +354,7 @@ void Scheduler::run_task(const std::string& key, Time now, double unix_time_s) {
   if (step.has_writes() && !task.is_waiting) {
     task.due_since = std::min(task.due_since, now);
     if (step.has_elapsed(task.due_since, get_rank(key) * kTakeoverDelay)) {
-      const auto resume = [this, key] {
-        tasks_[key].is_waiting = false;
-        mark_dirty(key);
-      };
-      const auto on_result = [resume](TransactionOutcome outcome) {
-        if (outcome == TransactionOutcome::kSuccess) {
-          resume();
-        }
-      };
-      task.is_waiting = true;
-      committer_.submit_step(step, {.on_result = on_result, .on_retry = resume},
-                             key.starts_with(kVSwitchPrefix));
+      submit_step(key, step, task);
     }
   }
   task.wakeup = step.wakeup;
@@ -340,11 +370,17 @@ void Scheduler::run_tasks(Time now, double unix_time_s) {
   while (get_deadline() <= now) {
     mark_dirty(timers_.extract(timers_.begin()).value().second);
   }
-  for (const std::string& key : std::exchange(dirty_keys_, {})) {
-    key == kRepairsKey ? mark_dirty(key) : run_task(key, now, unix_time_s);
-  }
-  if (dirty_keys_.erase(kRepairsKey) != 0 && !tasks_[kRepairsKey].is_waiting) {
-    run_task(kRepairsKey, now, unix_time_s);
+  const TurnBudget budget(state_.store);
+  while (!budget.is_exhausted() && !is_window_full()) {
+    if (const std::optional<std::string> key = dirty_keys_.take_next()) {
+      *key == kRepairsKey ? mark_dirty(*key) : run_task(*key, now, unix_time_s);
+      continue;
+    }
+    // Repairs are ordered by size, so they start when the pass has found all of them.
+    if (dirty_keys_.erase_value(kRepairsKey) && !tasks_[kRepairsKey].is_waiting) {
+      run_task(kRepairsKey, now, unix_time_s);
+    }
+    return;
   }
 }
 

@@ -8,6 +8,7 @@
 #include "reconciler/periodic_tasks.h"
 #include "reconciler/slices/key_rotation.h"
 #include "reconciler/state/committer.h"
+#include "reconciler/state/pass_queue.h"
 
 namespace zinnia::reconciler {
 
@@ -20,12 +21,15 @@ class Scheduler {
 
   void set_live_replicas(std::vector<std::string> names) { live_replicas_ = std::move(names); }
 
-  void mark_dirty(std::string key) { dirty_keys_.insert(std::move(key)); }
+  void mark_dirty(std::string key) { dirty_keys_.insert_value(std::move(key)); }
   void handle_record_change(const RecordChange& change);
   void handle_report(const proto::SwitchMessage& message);
   void handle_liveness_changes(const LivenessChanges& changes);
 
+  // Evaluates records within a TurnBudget, and none while too many steps await the store.
   void run_tasks(Time now, double unix_time_s);
+  // Whether another call of run_tasks() would evaluate a record.
+  bool has_backlog() const { return !dirty_keys_.is_empty() && !is_window_full(); }
   Time get_deadline() const { return timers_.empty() ? kNever : timers_.begin()->first; }
 
  private:
@@ -36,6 +40,8 @@ class Scheduler {
     int64_t due_revision = 0;
     // The step's transaction is unresolved, or waits for another one.
     bool is_waiting = false;
+    // The share of `window_usage_` that the unresolved step has.
+    size_t window_share = 0;
     VSwitchTimers vswitch_timers;
     KeyTimers key_timers;
     ReleaseTimes release_times;
@@ -49,14 +55,17 @@ class Scheduler {
   void start_repairs(Step& step);
   void evaluate_record(const std::string& key, Step& step, Task& task);
   void prioritize_repairs(const std::string& key, Step& step);
+  void submit_step(const std::string& key, Step& step, Task& task);
   void run_task(const std::string& key, Time now, double unix_time_s);
+  bool is_window_full() const;
   int get_rank(const std::string& key) const;
 
   const ClusterState& state_;
   const ReconcilerOptions& options_;
   Committer& committer_;
   std::vector<std::string> live_replicas_;
-  std::set<std::string> dirty_keys_{kExecutorKey, kPeaksKey};
+  PassQueue<std::string> dirty_keys_{std::set<std::string>{kExecutorKey, kPeaksKey}};
+  size_t window_usage_ = 0;
   // The vswitches that needed a repair when they were last evaluated.
   std::set<EndpointId> repair_ids_;
   // The tasks whose last step starts a repair, and has yet to commit.

@@ -67,6 +67,10 @@ class MoveCostBenchmark : public FakeCluster, public ::testing::WithParamInterfa
 TEST_P(MoveCostBenchmark, Consolidation) {
   skips_idle_switches = true;
   tick = 5ms;
+  replica_options.verifies_totals = false;
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    start_replica(index);
+  }
   create_fleet();
   ASSERT_EQ(get_core().get_cluster_status().protected_vswitch_count(), GetParam());
   load_report_time = {};

@@ -73,8 +73,9 @@ TEST_F(PlacementTest, ManyVSwitchesShareFewBackupPeersAndStayEven) {
     const std::vector<std::string> names = plan_names({});
     Candidate& primary = candidates[std::stoi(names.front())];
     ++primary.primary_count;
-    primary.add_backup_peer(names[1], true);
-    primary.add_backup_peer(names[2], false);
+    ++primary.backup_peers[names[1]].successor_count;
+    ++primary.backup_peers[names[1]].backup_count;
+    ++primary.backup_peers[names[2]].backup_count;
     const uint64_t flow_count = random() % 1000;
     for (const std::string& name : names) {
       ++candidates[std::stoi(name)].replica_count;

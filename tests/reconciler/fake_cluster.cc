@@ -25,13 +25,12 @@ void FakeCluster::start_replica(size_t index, Duration unix_time_offset) {
     std::ranges::generate(bytes, [&] { return static_cast<char>(random_()); });
     return bytes;
   };
-  replicas[index] = {.core = std::make_unique<Reconciler>(
-                         ReconcilerOptions{.replica_name = fmt::format("c{}", index),
-                                           .generate_random_bytes = generate_random_bytes,
-                                           .unix_time_offset = unix_time_offset,
-                                           .history_limit = 20,
-                                           .initial_feature_level = initial_feature_level_},
-                         now),
+  ReconcilerOptions options = replica_options;
+  options.replica_name = fmt::format("c{}", index);
+  options.generate_random_bytes = generate_random_bytes;
+  options.unix_time_offset = unix_time_offset;
+  options.initial_feature_level = initial_feature_level_;
+  replicas[index] = {.core = std::make_unique<Reconciler>(std::move(options), now),
                      .watch_index = store.log.size()};
   replicas[index].core->handle_store_snapshot(store.read_snapshot(), store.revision,
                                               store.generation, now, store.lossless_rebuild_count);

@@ -144,6 +144,8 @@ class FakeCluster : public ::testing::Test {
   // Runs a switch only when it has input. Changes to its fields then take up to a second.
   bool skips_idle_switches = false;
   bool records_messages = false;
+  // For the next start_replica().
+  ReconcilerOptions replica_options{.history_limit = 20, .verifies_totals = true};
   // CPU time inside the reconcilers: for periodic load reports, and for everything else.
   Duration load_report_time{};
   Duration controller_time{};

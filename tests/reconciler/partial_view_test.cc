@@ -168,15 +168,19 @@ TEST_P(PartialViewTest, SilentConnectionDoesNotClearARecordedStall) {
     fake.connections.erase(GetParam());
     fake.has_stalled_links = true;
   }
-  const size_t initial_count = count_commits();
+  const auto count_writes = [this, start = store.log.size()] {
+    return std::ranges::count_if(std::span(store.log).subspan(start), [](const StateEvent& event) {
+      return event.key.find("/barriers/") == std::string::npos;
+    });
+  };
   run_for(5s);
   // One for the vswitch and one for each attachment.
-  EXPECT_EQ(count_commits() - initial_count, 3U);
+  EXPECT_EQ(count_writes(), 3);
   for (auto& [name, fake] : switches) {
     fake.has_stalled_links = false;
   }
   run_for(2s);
-  EXPECT_EQ(count_commits() - initial_count, 6U);
+  EXPECT_EQ(count_writes(), 6);
 }
 
 TEST_P(PartialViewTest, ConnectedStandbyThatMissedAnUpdateIsOutdated) {

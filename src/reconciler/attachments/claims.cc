@@ -8,6 +8,7 @@
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/slice_reports.h"
+#include "reconciler/state/claim_keys.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {
@@ -175,12 +176,14 @@ bool is_superseded(const ClusterState& state, const proto::AttachmentRecord& att
 // Adds the addresses that `gateway` serves under updates of earlier store generations, and the real
 // paths of its sockets.
 void add_reported_claims(const ClusterState& state, const proto::Hello& gateway,
-                         const auto& is_relevant, std::vector<HeldClaim>& claims) {
+                         const std::set<EndpointId>& ids, const auto& is_relevant,
+                         std::vector<HeldClaim>& claims) {
   const Session* session = state.observations.find_session(gateway.incarnation());
   if (session == nullptr) {
     return;
   }
-  for (const auto& [id, status] : session->attachments) {
+  for (const EndpointId id : ids) {
+    const proto::AttachmentStatus& status = session->attachments.at(id);
     if (!status.real_socket_path().empty() && is_relevant(status.spec(), gateway)) {
       proto::AttachmentSpec spec;
       spec.mutable_stream()->set_listen("unix:" + status.real_socket_path());
@@ -219,13 +222,66 @@ void add_deleted_gateways_claims(const StoreCache& store, const auto& is_relevan
   }
 }
 
+// The attachments whose claims are examined.
+struct ClaimHolders {
+  std::set<EndpointId> stored_ids;
+  // By the process that reports them.
+  Index<IncarnationId, EndpointId> reported_ids;
+};
+
+ClaimHolders find_all_holders(const ClusterState& state) {
+  ClaimHolders holders;
+  for (const proto::StoreRecord* record : state.store.list_records(kAttachmentPrefix)) {
+    holders.stored_ids.insert(record->attachment().update().attachment_id());
+  }
+  for (const auto& [incarnation, session] : state.observations.get_sessions()) {
+    for (const auto& [id, status] : session.attachments) {
+      holders.reported_ids.update(incarnation, id, true);
+    }
+  }
+  return holders;
+}
+
+// The index keys of the claims that may conflict with one of `requested_claims`.
+std::set<std::string> collect_lookup_keys(const ClusterState& state,
+                                          const std::vector<HeldClaim>& requested_claims) {
+  std::set<std::string> keys;
+  for (const HeldClaim& requested : requested_claims) {
+    std::vector<const proto::Hello*> peers;
+    for (const std::string& name :
+         state.store.get_indexes().gateways_by_site.get_values(requested.gateway->site())) {
+      const proto::Hello& other = get_latest_identity(state, name);
+      if (find_common_scope(*requested.gateway, other) == ClaimScope::kNetworkNamespace) {
+        peers.push_back(&other);
+      }
+    }
+    std::ranges::move(list_claim_lookup_keys(requested.claim, *requested.gateway, peers),
+                      std::inserter(keys, keys.end()));
+  }
+  return keys;
+}
+
+ClaimHolders find_holders(const ClusterState& state, const std::set<std::string>& keys) {
+  ClaimHolders holders;
+  for (const std::string& key : keys) {
+    const auto& ids = state.store.get_indexes().attachments_by_claim_key.get_values(key);
+    holders.stored_ids.insert(ids.begin(), ids.end());
+    for (const auto& [incarnation, id] : state.observations.get_claim_reports(key)) {
+      holders.reported_ids.update(incarnation, id, true);
+    }
+  }
+  return holders;
+}
+
 // `is_relevant` takes an attachment's specification and the identity of a gateway.
 template <typename Predicate>
-std::vector<HeldClaim> list_held_claims(const ClusterState& state, Predicate is_relevant) {
+std::vector<HeldClaim> list_held_claims(const ClusterState& state, const ClaimHolders& holders,
+                                        Predicate is_relevant) {
   std::vector<HeldClaim> claims;
-  for (const proto::StoreRecord* record : state.store.list_records(kAttachmentPrefix)) {
-    const proto::AttachmentUpdate& update = record->attachment().update();
-    if (is_superseded(state, record->attachment())) {
+  for (const EndpointId id : holders.stored_ids) {
+    const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
+    const proto::AttachmentUpdate& update = attachment.update();
+    if (is_superseded(state, attachment)) {
       continue;
     }
     for (const std::string& name : list_allowed_gateways(state.store, update.spec())) {
@@ -233,8 +289,8 @@ std::vector<HeldClaim> list_held_claims(const ClusterState& state, Predicate is_
       if (!gateway.gateway() || !is_relevant(update.spec(), gateway)) {
         continue;
       }
-      if (auto claim = build_claim(update.spec(), gateway, update.slice_id(),
-                                   get_full_name(record->attachment()))) {
+      if (auto claim =
+              build_claim(update.spec(), gateway, update.slice_id(), get_full_name(attachment))) {
         claims.push_back(*std::move(claim));
       }
     }
@@ -253,7 +309,8 @@ std::vector<HeldClaim> list_held_claims(const ClusterState& state, Predicate is_
         claims.emplace_back(*std::move(claim)).is_release_pending = true;
       }
     }
-    add_reported_claims(state, gateway, is_relevant, claims);
+    add_reported_claims(state, gateway, holders.reported_ids.get_values(gateway.incarnation()),
+                        is_relevant, claims);
   }
   add_deleted_gateways_claims(state.store, is_relevant, claims);
   return claims;
@@ -326,7 +383,8 @@ absl::Status check_claims(const ClusterState& state, const proto::SliceRecord& s
   };
   absl::Status status;
   const std::string own_prefix = fmt::format("attachment {}/", slice.spec().name());
-  for (const HeldClaim& held : list_held_claims(state, is_relevant)) {
+  const ClaimHolders holders = find_holders(state, collect_lookup_keys(state, requested_claims));
+  for (const HeldClaim& held : list_held_claims(state, holders, is_relevant)) {
     // An adopted slice replaces the stored one of its name, which was deleted after the backup.
     if (!state.store.is_current(slice.id()) && !held.is_release_pending &&
         held.owner.starts_with(own_prefix)) {
@@ -474,7 +532,8 @@ bool names_quarantine(std::string_view message) {
 
 std::vector<std::string> list_claim_conflicts(const ClusterState& state) {
   const std::vector<HeldClaim> claims =
-      list_held_claims(state, [](const auto& /*spec*/, const auto& /*gateway*/) { return true; });
+      list_held_claims(state, find_all_holders(state),
+                       [](const auto& /*spec*/, const auto& /*gateway*/) { return true; });
   std::map<std::pair<std::string, std::string>, std::vector<const HeldClaim*>> groups;
   std::map<std::string, std::string> conflicts_by_owner;
   for (const HeldClaim& claim : claims) {

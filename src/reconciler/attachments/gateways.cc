@@ -52,10 +52,11 @@ absl::Status check_attachment(const ClusterState& state, const proto::SliceRecor
 }
 
 std::string choose_first_gateway(const ClusterState& state, const proto::AttachmentSpec& spec) {
+  const auto& active_ids = state.store.get_indexes().attachments_by_active_gateway;
   return std::ranges::min(list_allowed_gateways(state.store, spec), {}, [&](const auto& name) {
     return std::tuple(!is_in_service(state.store, state.get_identity(name)),
                       !state.is_reachable(state.make_member(name)),
-                      spec.site().empty() ? 0 : list_active_attachments(state.store, name).size());
+                      spec.site().empty() ? 0 : active_ids.get_values(name).size());
   });
 }
 
@@ -385,11 +386,9 @@ std::vector<std::string> list_ready_standbys(const ClusterState& state,
 std::vector<const proto::AttachmentRecord*> list_active_attachments(const StoreCache& store,
                                                                     const std::string& gateway) {
   std::vector<const proto::AttachmentRecord*> attachments;
-  for (const EndpointId id : store.get_indexes().attachments_by_gateway.get_values(gateway)) {
-    if (const auto* attachment = store.find_attachment(id);
-        attachment->update().spec().gateway() == gateway) {
-      attachments.push_back(attachment);
-    }
+  for (const EndpointId id :
+       store.get_indexes().attachments_by_active_gateway.get_values(gateway)) {
+    attachments.push_back(store.find_attachment(id));
   }
   return attachments;
 }

@@ -98,24 +98,11 @@ Candidate ReplicaSelector::make_candidate(const proto::Placement& placement,
   candidate.is_standby = reservation == nullptr && is_on_standby(state_.store, identity);
   candidate.holds_replica = find_member(placement.current(), incarnation) != nullptr;
   candidate.is_primary = get_primary(placement.current()).incarnation() == incarnation;
-  for (const EndpointId id :
-       state_.store.get_indexes().vswitches_by_incarnation.get_values(incarnation)) {
-    const proto::Placement& other = state_.store.find_vswitch(id)->placement();
-    if (id != placement.vswitch_id() && (find_member(other.current(), incarnation) != nullptr ||
-                                         find_member(other.pending(), incarnation) != nullptr)) {
-      add_load(candidate, state_.get_demand(other),
-               get_primary(other.current()).incarnation() == incarnation ||
-                   get_primary(other.pending()).incarnation() == incarnation);
-    }
-    if (id != placement.vswitch_id() && get_primary(other.current()).incarnation() == incarnation) {
-      const MemberList backups = list_backups(other.current());
-      for (const proto::Member* backup : backups) {
-        candidate.add_backup_peer(
-            backup->switch_name(),
-            backup == std::ranges::min(backups, {}, &proto::Member::replica_id));
-      }
-    }
-  }
+  SwitchTotals totals = state_.totals.get_switch_totals(incarnation, placement.vswitch_id());
+  candidate.usage += totals.usage;
+  candidate.primary_count += totals.primary_count;
+  candidate.replica_count += totals.replica_count;
+  candidate.backup_peers = std::move(totals.backup_peers);
   return candidate;
 }
 

@@ -56,13 +56,23 @@ bool is_set_unchanged(const ClusterState& state, const Placement& placement,
          });
 }
 
-std::vector<std::string> list_unreachable_hosts(const ClusterState& state) {
+// Starts with the members of `set`, which are the likeliest to hold the state.
+std::vector<std::string> list_first_unreachable_hosts(const ClusterState& state,
+                                                      const proto::ReplicaSet& set) {
+  constexpr size_t kMaxListedSwitches = 8;
+  const std::set<FleetTotals::HostKey>& hosts = state.totals.get_unreachable_hosts();
   std::vector<std::string> names;
-  for (const auto& [site, switch_names] :
-       state.store.get_indexes().switches_by_site.get_entries()) {
-    std::ranges::copy_if(switch_names, std::back_inserter(names), [&](const std::string& name) {
-      return !state.is_reachable(state.make_member(name));
-    });
+  for (const proto::Member& member : set.members()) {
+    if (hosts.contains({state.get_identity(member.switch_name()).site(), member.switch_name()})) {
+      names.push_back(member.switch_name());
+    }
+  }
+  std::ranges::sort(names);
+  for (auto host = hosts.begin(); host != hosts.end() && names.size() < kMaxListedSwitches;
+       ++host) {
+    if (std::ranges::count(names, host->second) == 0) {
+      names.push_back(host->second);
+    }
   }
   return names;
 }
@@ -146,7 +156,7 @@ bool can_adopt_placement(const Step& step, const proto::VSwitchRecord& vswitch) 
                              [&](const proto::Member* member) {
                                return state.store.find_switch(member->switch_name()) != nullptr;
                              }) &&
-         list_unreachable_hosts(state).empty();
+         state.totals.get_unreachable_hosts().empty();
 }
 
 bool is_empty_fabric_recorded(const StoreCache& store) {
@@ -226,12 +236,12 @@ void adopt_placement(const VSwitchStep& vswitch) {
 }
 
 std::string describe_adoption(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
-  constexpr size_t kMaxListedSwitches = 8;
   if (is_of_replaced_slice(state, vswitch)) {
     return "the store was rebuilt or restored, and the switches run a later slice of this name; "
            "`zinnia apply` adopts it";
   }
-  std::vector<std::string> names = list_unreachable_hosts(state);
+  std::vector<std::string> names = list_first_unreachable_hosts(
+      state, find_newest_placement(state, vswitch.placement()).current());
   if (names.empty()) {
     return fmt::format(
         "the store was rebuilt or restored; waiting for the switches' reports. If the slice was "
@@ -239,12 +249,6 @@ std::string describe_adoption(const ClusterState& state, const proto::VSwitchRec
         "{} --accept-state-loss`",
         vswitch.slice_name());
   }
-  // The last known members are the likeliest to hold the state.
-  const proto::ReplicaSet& set = find_newest_placement(state, vswitch.placement()).current();
-  std::ranges::partition(names, [&](const std::string& name) {
-    return std::ranges::count(set.members(), name, &proto::Member::switch_name) != 0;
-  });
-  names.resize(std::min(names.size(), kMaxListedSwitches));
   for (std::string& name : names) {
     name = state.describe_switch(name);
   }

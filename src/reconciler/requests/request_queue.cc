@@ -14,11 +14,13 @@
 #include "reconciler/requests/operations.h"
 #include "reconciler/requests/receipts.h"
 #include "reconciler/requests/views.h"
+#include "reconciler/slices/cluster_size.h"
 #include "reconciler/slices/key_rotation.h"
 #include "reconciler/slices/link_closures.h"
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slices.h"
 #include "reconciler/slices/tenant_policy.h"
+#include "reconciler/state/turn_budget.h"
 #include "spec/slice_defaults.h"
 #include "spec/slice_validation.h"
 
@@ -151,7 +153,7 @@ absl::Status RequestQueue::evaluate_request(Step& step, Request& request) const 
     if (outcome.ok() && !apply->is_by_tenant) {
       clear_checked_gateways(step, apply->spec.name());
     }
-    return outcome.status();
+    return outcome.ok() ? check_cluster_size(step, apply->spec.name(), options_) : outcome.status();
   }
   if (const auto* deletion = std::get_if<DeleteSliceRequest>(&request.body)) {
     const absl::Status status = delete_slice(step, deletion->name);
@@ -318,8 +320,17 @@ void RequestQueue::run_request(RequestId id, Request& request, Step step) {
 }
 
 void RequestQueue::run_requests(Time now, double unix_time_s) {
-  for (auto entry = requests_.begin(); entry != requests_.end();) {
+  const TurnBudget budget(state_.store);
+  // The requests before the continued part of a pass may have become ready.
+  has_backlog_ = next_request_id_ != 0;
+  for (auto entry = requests_.lower_bound(std::exchange(next_request_id_, 0));
+       entry != requests_.end();) {
     auto& [id, request] = *entry++;
+    if (budget.is_exhausted()) {
+      next_request_id_ = id;
+      has_backlog_ = true;
+      return;
+    }
     if (!request.is_waiting && request.barrier <= committer_.get_completed_barrier()) {
       run_request(id, request, committer_.create_step(now, unix_time_s));
     }

@@ -12,7 +12,9 @@ class RequestQueue {
       : state_(state), options_(options), committer_(committer) {}
 
   void add_request(RequestId id, ApiRequest request, const RequestOrigin& origin, Time now);
+  // Evaluates the requests, oldest first, within a TurnBudget.
   void run_requests(Time now, double unix_time_s);
+  bool has_backlog() const { return has_backlog_; }
   // Fails the requests whose timeout has expired, and moves all responses and messages to `output`.
   void flush_output(Time now, ReconcilerOutput& output);
 
@@ -55,6 +57,9 @@ class RequestQueue {
   const ReconcilerOptions& options_;
   Committer& committer_;
   std::map<RequestId, Request> requests_;
+  // Where run_requests() continues. Zero starts a new pass.
+  RequestId next_request_id_ = 0;
+  bool has_backlog_ = false;
   std::vector<ApiResponse> responses_;
   std::vector<OutgoingMessage> messages_;
   // Since the last flush_output().

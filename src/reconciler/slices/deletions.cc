@@ -15,10 +15,7 @@ constexpr size_t kMaxErasuresPerTransaction = 1000;
 // After a rebuild from old disks, the switches run IDs of this generation that the store has not
 // issued. They then confirm none of its vswitches, and the controller raises the generation.
 bool may_repeat_generation(const StoreCache& store) {
-  const std::vector<const proto::StoreRecord*> records = store.list_records(kVSwitchPrefix);
-  return !records.empty() && std::ranges::none_of(records, [&](const proto::StoreRecord* record) {
-    return is_confirmed(store, record->vswitch().placement());
-  });
+  return store.get_indexes().vswitch_count != 0 && store.get_indexes().confirmed_vswitch_count == 0;
 }
 
 }  // namespace

@@ -27,23 +27,22 @@ std::map<SliceId, ReportedSlice> list_reported_slices(const ClusterState& state,
                                                       const std::string& name) {
   const StoreCache& store = state.store;
   std::map<SliceId, ReportedSlice> slices;
-  for (const auto& [incarnation, session] : state.observations.get_sessions()) {
-    for (const auto& [id, placement] : session.placements) {
-      if (placement.outline().slice_name() == name && session.vswitches.contains(id) &&
-          !is_confirmed(store, placement) && !is_deleted(store, placement.slice_id(), id)) {
-        const proto::Placement*& newest = slices[placement.slice_id()].placements[id];
-        if (newest == nullptr ||
-            std::pair(newest->version(), newest->outline().slice_generation()) <
-                std::pair(placement.version(), placement.outline().slice_generation())) {
-          newest = &placement;
-        }
+  for (const auto& [incarnation, id] : state.observations.get_slice_reports(name)) {
+    const Session& session = *state.observations.find_session(incarnation);
+    if (const proto::Placement* placement = find_value(session.placements, id);
+        placement != nullptr && session.vswitches.contains(id) &&
+        !is_confirmed(store, *placement) && !is_deleted(store, placement->slice_id(), id)) {
+      const proto::Placement*& newest = slices[placement->slice_id()].placements[id];
+      if (newest == nullptr ||
+          std::pair(newest->version(), newest->outline().slice_generation()) <
+              std::pair(placement->version(), placement->outline().slice_generation())) {
+        newest = placement;
       }
     }
-    for (const auto& [id, status] : session.attachments) {
-      if (status.slice_name() == name && !store.is_current(status.version()) &&
-          !is_deleted(store, status.slice_id(), id)) {
-        slices[status.slice_id()].attachments.push_back(&status);
-      }
+    if (const proto::AttachmentStatus* status = find_value(session.attachments, id);
+        status != nullptr && !store.is_current(status->version()) &&
+        !is_deleted(store, status->slice_id(), id)) {
+      slices[status->slice_id()].attachments.push_back(status);
     }
   }
   return slices;

@@ -2,6 +2,7 @@
 
 #include <absl/status/status.h>
 
+#include "reconciler/state/fleet_totals.h"
 #include "reconciler/state/load_history.h"
 #include "reconciler/state/observations.h"
 #include "reconciler/state/store_cache.h"
@@ -30,6 +31,8 @@ struct ClusterState {
   StoreCache store;
   Observations observations;
   LoadHistory load_history;
+  // As of the start of the last poll.
+  FleetTotals totals;
   // The live controller replicas other than this one.
   std::vector<std::string> other_replica_names;
   // One of them reaches every switch that this replica reaches, and more.

@@ -1,5 +1,6 @@
 #include "reconciler/state/observations.h"
 
+#include "reconciler/state/claim_keys.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -117,12 +118,24 @@ std::optional<ConnectionId> Observations::open_session(ConnectionId connection,
 void Observations::index_reported_endpoints(const Session& session, bool is_present) {
   for (const auto& [id, placement] : session.placements) {
     reporting_by_endpoint_.update(id, session.identity.incarnation(), is_present);
+    reports_by_slice_name_.update(placement.outline().slice_name(),
+                                  {session.identity.incarnation(), id}, is_present);
   }
   for (const auto& [id, status] : session.vswitches) {
     reporting_by_endpoint_.update(id, session.identity.incarnation(), is_present);
   }
   for (const auto& [id, status] : session.attachments) {
-    reporting_by_endpoint_.update(id, session.identity.incarnation(), is_present);
+    index_attachment(session, status, is_present);
+  }
+}
+
+void Observations::index_attachment(const Session& session, const proto::AttachmentStatus& status,
+                                    bool is_present) {
+  const ReportKey report{session.identity.incarnation(), status.attachment_id()};
+  reporting_by_endpoint_.update(report.second, report.first, is_present);
+  reports_by_slice_name_.update(status.slice_name(), report, is_present);
+  for (const std::string& key : list_claim_index_keys(status, session.identity.name())) {
+    reports_by_claim_key_.update(key, report, is_present);
   }
 }
 
@@ -161,9 +174,13 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
     }
   }
   for (const proto::AttachmentStatus& status : message.attachments()) {
+    if (const auto* former = find_value(session.attachments, status.attachment_id())) {
+      index_attachment(session, *former, false);
+    }
     record_status(session, session.attachments, status.attachment_id(), status);
-    reporting_by_endpoint_.update(status.attachment_id(), session.identity.incarnation(),
-                                  !status.removed());
+    if (!status.removed()) {
+      index_attachment(session, status, true);
+    }
     if (!status.has_orphaned_output()) {
       session.attachment_versions[status.attachment_id()] =
           status.removed() && status.version() == 0 ? kDeletedVersion : status.version();

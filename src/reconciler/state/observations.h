@@ -65,6 +65,9 @@ struct LivenessChanges {
   std::set<uint64_t> addresses;
 };
 
+// A process, and an endpoint that it has in its Session.
+using ReportKey = std::pair<IncarnationId, EndpointId>;
+
 // The observed state of all switches. None of it is stored.
 class Observations {
  public:
@@ -90,6 +93,14 @@ class Observations {
   const std::set<IncarnationId>& get_reporting_switches(EndpointId endpoint_id) const {
     return reporting_by_endpoint_.get_values(endpoint_id);
   }
+  // The placements and the attachment statuses that have `slice_name`.
+  const std::set<ReportKey>& get_slice_reports(const std::string& slice_name) const {
+    return reports_by_slice_name_.get_values(slice_name);
+  }
+  // The attachment statuses that have `claim_key`. See list_claim_index_keys().
+  const std::set<ReportKey>& get_claim_reports(const std::string& claim_key) const {
+    return reports_by_claim_key_.get_values(claim_key);
+  }
   // Whether the process has been silent since the start of a long suspicion. That also ends when
   // the reporter stops probing, seconds before a dead switch counts as unreachable.
   bool has_unrefuted_suspicion(const Session& session) const;
@@ -105,6 +116,8 @@ class Observations {
   void set_reachable(Session& session, bool reachable, Time now);
   void update_suspicions(Session& session, Time now);
   void index_reported_endpoints(const Session& session, bool is_present);
+  void index_attachment(const Session& session, const proto::AttachmentStatus& status,
+                        bool is_present);
   void attribute_cpu_load(Session& session);
 
   HashedOrderedMap<Session> sessions_;
@@ -112,6 +125,8 @@ class Observations {
   Index<std::string, IncarnationId> incarnations_by_name_;
   Index<uint64_t, IncarnationId> suspecting_by_address_;
   Index<EndpointId, IncarnationId> reporting_by_endpoint_;
+  Index<std::string, ReportKey> reports_by_slice_name_;
+  Index<std::string, ReportKey> reports_by_claim_key_;
   // The start of the last suspicion of each address that ended after kMemberFailureTimeout or more.
   std::map<uint64_t, Time> long_suspicions_;
   // last_heard of each reachable session.

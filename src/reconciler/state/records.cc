@@ -14,6 +14,11 @@ std::string make_key(std::string_view prefix, uint64_t id) {
   return fmt::format("{}{}", prefix, id);
 }
 
+SliceSize measure_slice(const proto::SliceRecord& slice) {
+  return {static_cast<size_t>(slice.vswitches_size() + slice.attachment_ids_size()),
+          slice.spec().ByteSizeLong()};
+}
+
 const proto::Member& get_primary(const proto::ReplicaSet& set) {
   return set.members().empty() ? proto::Member::default_instance() : set.members(0);
 }

@@ -42,6 +42,13 @@ auto* find_value(Map& map, const Key& key) {
   return found == map.end() ? nullptr : &found->second;
 }
 
+struct SliceSize {
+  // Vswitches and attachments.
+  size_t endpoint_count = 0;
+  size_t spec_bytes = 0;
+};
+SliceSize measure_slice(const proto::SliceRecord& slice);
+
 const proto::Member& get_primary(const proto::ReplicaSet& set);
 MemberList list_backups(const proto::ReplicaSet& set);
 const proto::Member* find_member(const proto::ReplicaSet& set, const IncarnationId& incarnation);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "reconciler/state/claim_keys.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {
@@ -37,6 +38,9 @@ void StoreCache::update_indexes(const std::string& key, const proto::StoreRecord
       values.erase(value);
     }
   };
+  const auto update_count = [&](size_t& count, size_t amount = 1) {
+    count = present ? count + amount : count - amount;
+  };
   const auto update_history = [&](double created_at_s) {
     update_set(indexes_.history, std::pair(created_at_s, key));
   };
@@ -47,6 +51,8 @@ void StoreCache::update_indexes(const std::string& key, const proto::StoreRecord
                                                present);
       indexes_.vswitches_by_address.update(member->address(), placement.vswitch_id(), present);
     }
+    update_count(indexes_.vswitch_count);
+    update_count(indexes_.confirmed_vswitch_count, is_confirmed(*this, placement) ? 1 : 0);
     if (placement.has_pending()) {
       update_set(indexes_.moving_vswitch_ids, placement.vswitch_id());
     }
@@ -54,12 +60,21 @@ void StoreCache::update_indexes(const std::string& key, const proto::StoreRecord
     const proto::AttachmentUpdate& update = record.attachment().update();
     indexes_.attachments_by_gateway.update(update.spec().gateway(), update.attachment_id(),
                                            present);
+    indexes_.attachments_by_active_gateway.update(update.spec().gateway(), update.attachment_id(),
+                                                  present);
     for (const proto::Member& member : update.members()) {
       indexes_.attachments_by_gateway.update(member.switch_name(), update.attachment_id(), present);
+    }
+    for (const std::string& claim_key : list_claim_index_keys(update.spec())) {
+      indexes_.attachments_by_claim_key.update(claim_key, update.attachment_id(), present);
     }
     if (is_movable(update.spec())) {
       update_set(indexes_.movable_attachment_ids, update.attachment_id());
     }
+  } else if (record.has_slice()) {
+    const SliceSize size = measure_slice(record.slice());
+    update_count(indexes_.total_slice_size.endpoint_count, size.endpoint_count);
+    update_count(indexes_.total_slice_size.spec_bytes, size.spec_bytes);
   } else if (record.has_switch_record()) {
     const proto::Hello& identity = record.switch_record().identity();
     indexes_.sites_by_address.update(identity.address(), {identity.site(), identity.name()},
@@ -81,7 +96,7 @@ void StoreCache::update_indexes(const std::string& key, const proto::StoreRecord
   } else if (record.has_move()) {
     const proto::MoveRecord& move = record.move();
     const uint64_t operation_id = move.view().operation_id();
-    indexes_.move_count = present ? indexes_.move_count + 1 : indexes_.move_count - 1;
+    update_count(indexes_.move_count);
     indexes_.moves_by_operation.update(operation_id, {move.created_at_s(), move.view().id()},
                                        present);
     if (!is_finished(move)) {
@@ -113,6 +128,7 @@ int64_t StoreCache::get_mod_revision(const std::string& key) const {
 }
 
 RecordPointer StoreCache::find_record(const std::string& key) const {
+  ++read_count_;
   const Entry* entry = entries_.find_value(key);
   return entry != nullptr ? entry->record : nullptr;
 }
@@ -126,6 +142,7 @@ std::vector<const proto::StoreRecord*> StoreCache::list_records(std::string_view
       records.push_back(entry->second.record.get());
     }
   }
+  read_count_ += records.size();
   return records;
 }
 

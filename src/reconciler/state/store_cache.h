@@ -46,8 +46,14 @@ struct StoreIndexes {
   // Every member that a placement names.
   Index<IncarnationId, EndpointId> vswitches_by_incarnation;
   Index<uint64_t, EndpointId> vswitches_by_address;
+  SliceSize total_slice_size;
+  size_t vswitch_count = 0;
+  size_t confirmed_vswitch_count = 0;
   // Standbys included.
   Index<std::string, EndpointId> attachments_by_gateway;
+  Index<std::string, EndpointId> attachments_by_active_gateway;
+  // See list_claim_index_keys().
+  Index<std::string, EndpointId> attachments_by_claim_key;
   std::set<EndpointId> movable_attachment_ids;
   Index<std::string, std::string> gateways_by_site;
   // Without gateways.
@@ -111,6 +117,8 @@ class StoreCache {
   RecordPointer find_record(const std::string& key) const;
   std::vector<const proto::StoreRecord*> list_records(std::string_view prefix) const;
   const StoreIndexes& get_indexes() const { return indexes_; }
+  // The number of records that were looked up or listed. See TurnBudget.
+  uint64_t get_read_count() const { return read_count_; }
 
   // Each returns null if the record is absent. Pointers are valid until the next update.
   const proto::SwitchRecord* find_switch(const std::string& name) const;
@@ -152,6 +160,7 @@ class StoreCache {
   // cannot bring the record back.
   std::multimap<int64_t, std::string> tombstones_;
   StoreIndexes indexes_;
+  mutable uint64_t read_count_ = 0;
 };
 
 // Whether the placement was written in the store's present generation.
