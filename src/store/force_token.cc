@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -21,13 +22,23 @@ std::string read_file_identity(const std::filesystem::path& file) {
                      status.stx_btime.tv_nsec);
 }
 
+// An empty file in memory, which like the nonce lasts until the machine reboots.
+std::string get_revocation_file(uint64_t nonce) {
+  return fmt::format("/dev/shm/zinnia-revoked-nonce-{}", nonce);
+}
+
 }  // namespace
+
+void revoke_force_nonce(uint64_t nonce) {
+  mknod(get_revocation_file(nonce).c_str(), S_IFREG | 0600, 0);
+}
 
 uint64_t load_force_nonce(const std::filesystem::path& file) {
   uint64_t nonce = 0;
   std::string identity;
   std::ifstream(file) >> nonce >> identity;
-  if (nonce == 0 || identity != read_file_identity(file)) {
+  if (nonce == 0 || identity != read_file_identity(file) ||
+      access(get_revocation_file(nonce).c_str(), F_OK) == 0) {
     nonce = uint64_t{1} + absl::Uniform<uint32_t>(absl::BitGen());
     std::ofstream output(file);
     output << nonce << ' ' << read_file_identity(file) << '\n';

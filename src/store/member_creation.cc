@@ -11,6 +11,7 @@
 #include "store/blocking_calls.h"
 #include "store/etcd_client.h"
 #include "store/record_checksum.h"
+#include "store/stall_detector.h"
 
 namespace zinnia::kv {
 namespace {
@@ -22,13 +23,18 @@ constexpr Duration kStartTimeout = 300s;
 
 // Returns the response to a first linearizable read.
 absl::StatusOr<Json> wait_until_serving(MemberContext& context, const EtcdConfig& config,
-                                        EtcdProcess& process) {
+                                        EtcdProcess& process, Duration stall_timeout) {
+  StallDetector stall_detector(config.data_directory);
   HttpClient client(context.get_io_context(), config.client_listen, config.tls);
   const auto deadline = read_clock() + kStartTimeout;
   while (!context.is_stopped() && process.is_running()) {
     if (read_clock() > deadline) {
       return absl::DeadlineExceededError(
           fmt::format("etcd did not serve within {} s", kStartTimeout / 1s));
+    }
+    if (stall_detector.measure_stall() > stall_timeout) {
+      return absl::DeadlineExceededError(
+          fmt::format("etcd neither served nor wrote for {} s", stall_timeout / 1s));
     }
     auto response = await_response(context.get_io_context(), client, kRangePath,
                                    {{"key", encode_bytes(kGenerationKey)}}, kRequestTimeout);
@@ -71,8 +77,8 @@ absl::Status write_entries(MemberContext& context, const std::vector<Entry>& ent
 
 // Reads the keys of the only voter of a cluster, without the store's own.
 absl::StatusOr<Snapshot> read_entries(MemberContext& context, const EtcdConfig& config,
-                                      EtcdProcess& process) {
-  const auto response = wait_until_serving(context, config, process);
+                                      EtcdProcess& process, Duration stall_timeout) {
+  const auto response = wait_until_serving(context, config, process, stall_timeout);
   if (!response.ok()) {
     return response.status();
   }
@@ -104,7 +110,8 @@ std::array<int, 2> read_etcd_version(MemberContext& context, const EtcdConfig& c
 }
 
 // A null `tail` selects an empty directory instead of a copy of the best log.
-absl::StatusOr<ExportResult> run_private_etcd(MemberContext& context, const LogTail* tail) {
+absl::StatusOr<ExportResult> run_private_etcd(MemberContext& context, const LogTail* tail,
+                                              Duration stall_timeout) {
   EtcdConfig config;
   try {
     config = context.create_etcd_config();
@@ -132,7 +139,7 @@ absl::StatusOr<ExportResult> run_private_etcd(MemberContext& context, const LogT
   if (!process.ok()) {
     return process.status();
   }
-  auto entries = read_entries(context, config, **process);
+  auto entries = read_entries(context, config, **process, stall_timeout);
   if (!entries.ok()) {
     return entries.status();
   }
@@ -141,15 +148,17 @@ absl::StatusOr<ExportResult> run_private_etcd(MemberContext& context, const LogT
 
 }  // namespace
 
-absl::StatusOr<ExportResult> export_entries(MemberContext& context, const LogTail& tail) {
-  return run_private_etcd(context, &tail);
+absl::StatusOr<ExportResult> export_entries(MemberContext& context, const LogTail& tail,
+                                            Duration stall_timeout) {
+  return run_private_etcd(context, &tail, stall_timeout);
 }
 
-std::array<int, 2> probe_etcd_version(MemberContext& context) {
-  return run_private_etcd(context, nullptr).value_or(ExportResult()).etcd_version;
+std::array<int, 2> probe_etcd_version(MemberContext& context, Duration stall_timeout) {
+  return run_private_etcd(context, nullptr, stall_timeout).value_or(ExportResult()).etcd_version;
 }
 
-absl::StatusOr<RunningMember> create_cluster(MemberContext& context, std::vector<Entry> entries) {
+absl::StatusOr<RunningMember> create_cluster(MemberContext& context, std::vector<Entry> entries,
+                                             Duration stall_timeout) {
   for (Entry& entry : entries) {
     add_checksum(entry.key, entry.value);
   }
@@ -161,7 +170,7 @@ absl::StatusOr<RunningMember> create_cluster(MemberContext& context, std::vector
   if (!process.ok()) {
     return process.status();
   }
-  const auto response = wait_until_serving(context, config, **process);
+  const auto response = wait_until_serving(context, config, **process, stall_timeout);
   if (!response.ok()) {
     return response.status();
   }
@@ -172,7 +181,7 @@ absl::StatusOr<RunningMember> create_cluster(MemberContext& context, std::vector
   if (absl::Status status = write_entries(context, entries); !status.ok()) {
     return status;
   }
-  const auto stored_entries = read_entries(context, config, **process);
+  const auto stored_entries = read_entries(context, config, **process, stall_timeout);
   if (!stored_entries.ok()) {
     return stored_entries.status();
   }

@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "store/connection.h"
+#include "store/stall_detector.h"
 
 namespace zinnia::kv {
 namespace {
@@ -52,24 +53,11 @@ std::string format_initial_cluster(const std::vector<EtcdMember>& members,
   return fmt::format("--initial-cluster={}", fmt::join(items, ","));
 }
 
-// Returns the latest modification time below `directory`. Ignores errors, since etcd renames and
-// deletes files concurrently.
-std::filesystem::file_time_type read_modification_time(const std::filesystem::path& directory) {
-  auto latest_time = std::filesystem::file_time_type::min();
-  std::error_code error;
-  for (std::filesystem::recursive_directory_iterator entry(directory, error), end; entry != end;
-       entry.increment(error)) {
-    latest_time = std::max(latest_time, entry->last_write_time(error));
-  }
-  return latest_time;
-}
-
 absl::Status wait_until_promoted(MemberContext& context, const RunningMember& member,
                                  JoinBackoff& backoff) {
   const MemberReport& report = context.get_report();
   bool is_complete = false;
-  auto modification_time = read_modification_time(member.directory);
-  Time progress_time = read_clock();
+  StallDetector stall_detector(member.directory);
   while (!context.is_stopped() && member.process->is_running()) {
     const auto status = context.call_etcd(kStatusPath, Json::object());
     if (status.ok() && get_member_id(*status) != report.member_id) {
@@ -98,15 +86,12 @@ absl::Status wait_until_promoted(MemberContext& context, const RunningMember& me
             .ok()) {
       return absl::OkStatus();
     }
-    if (const auto time = read_modification_time(member.directory); time != modification_time) {
-      modification_time = time;
-      progress_time = read_clock();
-    } else if (read_clock() > progress_time + backoff.stall_timeout && has_non_voting_peer(view)) {
+    if (const Duration stall = stall_detector.measure_stall();
+        stall > backoff.stall_timeout && has_non_voting_peer(view)) {
       backoff.stall_timeout *= 2;
       backoff.retry_time = read_clock() + backoff.stall_timeout;
-      return absl::DeadlineExceededError(
-          fmt::format("the learner wrote nothing for {} s, so other members join first",
-                      (read_clock() - progress_time) / 1s));
+      return absl::DeadlineExceededError(fmt::format(
+          "the learner wrote nothing for {} s, so other members join first", stall / 1s));
     }
     context.get_storage().limit_log_size();
     context.wait_for(kStartPollInterval);

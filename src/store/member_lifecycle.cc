@@ -16,6 +16,7 @@
 #include "store/member_maintenance.h"
 #include "store/rebuild_history.h"
 #include "store/record_checksum.h"
+#include "store/stall_detector.h"
 
 namespace zinnia::kv {
 namespace {
@@ -33,6 +34,9 @@ constexpr Duration kShutdownTimeout = 300ms;
 constexpr int kExportAttemptCount = 3;
 // Between further exports, while the rebuild cannot proceed.
 constexpr Duration kExportRetryInterval = 5s;
+// For an etcd that exports or creates a cluster, while all members wait.
+constexpr Duration kMinStartStallTimeout = 10s;
+constexpr Duration kMaxStartStallTimeout = 320s;
 
 // Raft drops a membership change while another is pending, so members join in name order.
 bool has_prior_joiner(const ClusterView& view) {
@@ -41,6 +45,8 @@ bool has_prior_joiner(const ClusterView& view) {
            (peer.phase == MemberPhase::kWaiting && peer.name < view.self.name);
   });
 }
+
+bool has_force_token(const MemberReport& report) { return !report.force_token.empty(); }
 
 class MemberLifecycle {
  public:
@@ -92,6 +98,7 @@ class MemberLifecycle {
     has_voted_ = true;
     retry_delay_ = kMinRetryDelay;
     join_backoff_ = {};
+    start_stall_timeout_ = kMinStartStallTimeout;
     report_.needs_restart = false;
     report_.problems.clear();
     export_ = {};
@@ -108,6 +115,15 @@ class MemberLifecycle {
     }
   }
 
+  void withdraw_force_token() {
+    if (const uint64_t nonce = std::exchange(report_.force_nonce, 0)) {
+      if (std::exchange(was_forced_, false)) {
+        revoke_force_nonce(nonce);
+      }
+      std::filesystem::remove(context_.get_storage().get_force_nonce_file());
+    }
+  }
+
   absl::StatusOr<RunningMember> start_member() {
     const auto start_time = read_clock();
     auto join_deadline = start_time + kDeferralTimeout;
@@ -117,10 +133,13 @@ class MemberLifecycle {
           read_clock() > start_time + kDeferralTimeout) {
         report_.force_token = resolve_force_token(view, context_.get_options().force_rebuild_token);
       }
+      was_forced_ |= has_force_token(view.self) || std::ranges::any_of(view.peers, has_force_token);
       const Decision decision = decide_start(view, read_unix_time() / 1s);
       context_.set_status({false, decision.description, list_unreachable_names(view)});
       if (decision.action == Action::kCreate) {
-        return create_member(view, decision);
+        auto member = create_member(view, decision);
+        extend_expired_timeout(member.status());
+        return member;
       }
       if (decision.action == Action::kExport ||
           (!decision.source.is_empty() && read_clock() >= export_retry_time_)) {
@@ -137,10 +156,18 @@ class MemberLifecycle {
     return absl::CancelledError("the supervisor is stopping");
   }
 
+  // An etcd that reads a large database, or waits for a name server, writes nothing meanwhile.
+  void extend_expired_timeout(const absl::Status& status) {
+    if (absl::IsDeadlineExceeded(status)) {
+      start_stall_timeout_ = std::min(2 * start_stall_timeout_, kMaxStartStallTimeout);
+    }
+  }
+
   // A timeout is not repeated at once, because all members wait for the result.
   absl::StatusOr<ExportResult> export_with_retries(const LogTail& tail) {
     for (int attempt = 1;; ++attempt) {
-      auto entries = export_entries(context_, tail);
+      auto entries = export_entries(context_, tail, start_stall_timeout_);
+      extend_expired_timeout(entries.status());
       if (entries.ok() || absl::IsDeadlineExceeded(entries.status()) ||
           attempt == kExportAttemptCount || context_.is_stopped()) {
         export_retry_time_ = entries.ok() ? kNever : read_clock() + kExportRetryInterval;
@@ -180,7 +207,7 @@ class MemberLifecycle {
       }
     }
     if (summary.digest.empty()) {
-      summary.etcd_version = probe_etcd_version(context_);
+      summary.etcd_version = probe_etcd_version(context_, kMinStartStallTimeout);
     }
     report_.export_summary = summary;
   }
@@ -205,10 +232,10 @@ class MemberLifecycle {
     if (backup_) {
       report_.cluster.generation = std::max(cluster.generation, backup_->generation + 1);
       record_rebuild(backup_->entries, report_.cluster.generation, /*is_lossless=*/false);
-      return create_cluster(context_, backup_->entries);
+      return create_cluster(context_, backup_->entries, start_stall_timeout_);
     }
     if (decision.source.is_empty()) {
-      return create_cluster(context_, {});
+      return create_cluster(context_, {}, start_stall_timeout_);
     }
     // The history of an unused generation is already among the entries.
     if (cluster.generation != decision.source.cluster.generation) {
@@ -218,7 +245,7 @@ class MemberLifecycle {
       record_rebuild(export_.entries, report_.cluster.generation, decision.is_lossless,
                      export_.revision);
     }
-    return create_cluster(context_, export_.entries);
+    return create_cluster(context_, export_.entries, start_stall_timeout_);
   }
 
   // Clients stay out until their writes reach as many disks as in a complete cluster.
@@ -241,6 +268,7 @@ class MemberLifecycle {
 
   absl::Status supervise_voter(const RunningMember& member) {
     MemberMaintenance maintenance(context_, member.directory);
+    StallDetector hang_detector(member.directory);
     auto stall_start = read_clock();
     auto quorum_time = stall_start;
     while (!context_.is_stopped() && member.process->is_running()) {
@@ -252,6 +280,7 @@ class MemberLifecycle {
       const auto read = context_.call_etcd(kRangePath, encode_generation_range());
       report_.has_quorum = read.ok();
       if (read.ok()) {
+        withdraw_force_token();
         const std::vector<Entry> entries = decode_entries(*read);
         const bool is_open = find_entry(entries, kGenerationKey) != nullptr || open_to_clients();
         if (is_open) {
@@ -273,9 +302,7 @@ class MemberLifecycle {
                              maintenance.list_problems()},
                             /*is_complete=*/is_open);
         quorum_time = stall_start = read_clock();
-        if (std::exchange(report_.force_nonce, 0) != 0) {
-          std::filesystem::remove(context_.get_storage().get_force_nonce_file());
-        }
+        hang_detector.record_progress();
         context_.wait_for(is_open ? kVoterPollInterval : kStartPollInterval);
         continue;
       }
@@ -285,7 +312,16 @@ class MemberLifecycle {
       if (read_clock() > quorum_time + kMaxElectionDuration) {
         offer_force_token();
       }
+      const Time request_time = read_clock();
       const std::vector<EtcdMember> members = context_.list_members();
+      // That request needs no quorum. A refusal, such as of an expired certificate, is an answer.
+      if (!members.empty() || read_clock() < request_time + kRequestTimeout) {
+        hang_detector.record_progress();
+      } else if (const Duration timeout = context_.get_options().hang_timeout;
+                 hang_detector.measure_stall() > timeout) {
+        return absl::DeadlineExceededError(
+            fmt::format("etcd neither answered nor wrote for {} s", timeout / 1s));
+      }
       const ClusterView view = context_.poll_peers();
       if (!is_cluster_stalled(view)) {
         stall_start = read_clock();
@@ -315,6 +351,9 @@ class MemberLifecycle {
   Time export_retry_time_ = kNever;
   Duration retry_delay_ = kMinRetryDelay;
   JoinBackoff join_backoff_;
+  Duration start_stall_timeout_ = kMinStartStallTimeout;
+  // A member has accepted a force token during the present outage.
+  bool was_forced_ = false;
   bool has_voted_ = false;
 };
 

@@ -13,11 +13,8 @@
 namespace zinnia::kv {
 namespace {
 
-constexpr std::string_view kAlarmPath = "/v3/maintenance/alarm";
 constexpr Duration kRunInterval = 1s;
 constexpr Duration kRetryInterval = 5s;
-// Above this share of the quota, the alarm would return at once.
-constexpr uint64_t kMaxUsagePercent = 90;
 // A transaction that adds checksums ends at either limit. One concurrent write fails all of it.
 constexpr size_t kChecksumBatchCount = 64;
 constexpr size_t kChecksumBatchBytes = 512 << 10;
@@ -99,14 +96,11 @@ absl::Status MemberMaintenance::run_due_tasks() {
     return absl::OkStatus();
   }
   MemberReport& report = context_.get_report();
-  if (read_clock() >= next_compaction_time_) {
-    const absl::Status status = free_space();
-    space_problem_ = status.ok() ? "" : "cannot free space: " + std::string(status.message());
-  }
   if (!report.needs_restart && context_.has_trust_changed()) {
     report.needs_restart = true;
     trust_change_time_ = read_clock();
   }
+  space_recovery_.run_next_step();
   const Time poll_time = read_clock();
   const ClusterView view = context_.poll_peers();
   if (std::ranges::count_if(view.peers, has_failed_verification) >
@@ -134,7 +128,8 @@ absl::Status MemberMaintenance::run_due_tasks() {
       report.needs_restart
           ? "has not loaded the changed ca.crt or ca.crl; it does once every replica votes"
           : "";
-  for (const std::string& problem : {comparison_problem_, space_problem_, trust_problem}) {
+  for (const std::string& problem :
+       {comparison_problem_, space_recovery_.get_problem(), trust_problem}) {
     if (!problem.empty()) {
       report.problems.push_back(fmt::format("store member {} {}", report.name, problem));
     }
@@ -235,44 +230,6 @@ absl::Status MemberMaintenance::compare_contents(const ClusterView& view) {
     }
   }
   return absl::OkStatus();
-}
-
-absl::Status MemberMaintenance::free_space() {
-  auto status = context_.call_etcd(kStatusPath, Json::object());
-  if (!status.ok() || std::ranges::count(decode_alarms(*status), "NOSPACE") == 0) {
-    return absl::OkStatus();
-  }
-  next_compaction_time_ = read_clock() + kRetryInterval;
-  spdlog::warn("the store raised NOSPACE at {} bytes; compacting and defragmenting",
-               get_unsigned(*status, "dbSize"));
-  // This fails if another member has compacted to the same revision. The size below decides.
-  std::ignore = context_.call_etcd("/v3/kv/compaction",
-                                   {{"revision", get_header_revision(*status)}, {"physical", true}},
-                                   kLoadTimeout);
-  status = context_.call_etcd("/v3/maintenance/defragment", Json::object(), kLoadTimeout);
-  if (status.ok()) {
-    status = context_.call_etcd(kStatusPath, Json::object());
-  }
-  if (!status.ok()) {
-    return status.status();
-  }
-  const uint64_t quota_bytes = context_.get_options().quota_bytes;
-  if (const uint64_t size = get_unsigned(*status, "dbSize");
-      size > quota_bytes / 100 * kMaxUsagePercent) {
-    return absl::ResourceExhaustedError(
-        fmt::format("the current keys take {} bytes, and the quota is {}", size, quota_bytes));
-  }
-  const auto list = context_.call_etcd(kAlarmPath, {{"action", "GET"}, {"alarm", "NOSPACE"}});
-  if (!list.ok()) {
-    return list.status();
-  }
-  // An alarm outlasts the member that raised it. A member that is still full raises a new one.
-  absl::Status result;
-  for (Json alarm : get_field(*list, "alarms")) {
-    alarm["action"] = "DEACTIVATE";
-    result.Update(context_.call_etcd(kAlarmPath, alarm).status());
-  }
-  return result;
 }
 
 }  // namespace zinnia::kv

@@ -5,6 +5,7 @@
 
 #include "store/member_context.h"
 #include "store/member_exclusion.h"
+#include "store/space_recovery.h"
 
 namespace zinnia::kv {
 
@@ -27,18 +28,16 @@ class MemberMaintenance {
 
  private:
   absl::Status compare_contents(const ClusterView& view);
-  absl::Status free_space();
 
   MemberContext& context_;
   std::filesystem::path directory_;
   MemberExclusion exclusion_{context_};
+  SpaceRecovery space_recovery_{context_};
   Time next_run_time_{};
   Time next_comparison_time_{};
-  Time next_compaction_time_{};
   Time trust_change_time_{};
   int failed_comparison_count_ = 0;
   std::string comparison_problem_;
-  std::string space_problem_;
   std::vector<MemberReport> peers_;
 };
 

@@ -14,7 +14,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportSummary, source, digest, is_from_log, i
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberReport, name, member_names, phase, attempt_id, stored_log,
                                    cluster, member_id, has_quorum, force_token, backup_id,
                                    corruption, export_summary, is_verified, needs_restart, problems,
-                                   force_nonce, was_opened, has_checksum_mismatch, creation_count)
+                                   force_nonce, was_opened, has_checksum_mismatch, creation_count,
+                                   defragmentation)
 
 namespace {
 
@@ -68,6 +69,7 @@ std::optional<MemberReport> decode_report(const Json& json) {
                  {"force_nonce", 0},     {"problems", Json::array()},
                  {"was_opened", true},   {"has_checksum_mismatch", false}};
   report["creation_count"] = kUnknownCreationCount;
+  report["defragmentation"] = Defragmentation::kUnknown;
   report.merge_patch(json);
   return decode_versioned<MemberReport>(report);
 }

@@ -58,6 +58,9 @@ enum class MemberPhase {
   kVoting,    // a voter of `cluster`
 };
 
+// A voter's part in ending a NOSPACE alarm. kUnknown if its release takes no turns.
+enum class Defragmentation { kUnknown, kNone, kWaiting, kRunning, kDone, kFailed };
+
 inline constexpr int kUnknownCreationCount = -1;
 
 struct MemberReport {
@@ -90,6 +93,7 @@ struct MemberReport {
   // The creations that the member has started since it last voted in an open cluster. For a waiting
   // member, all have failed. kUnknownCreationCount if its release does not report them.
   int creation_count = 0;
+  Defragmentation defragmentation = Defragmentation::kNone;
 };
 
 // Both decoders return nullopt for malformed input and for other format versions.

@@ -43,6 +43,8 @@ struct SupervisorOptions {
   uint64_t quota_bytes = kDefaultQuotaBytes;
   // Between two comparisons of a voter's keys with those of the others.
   Duration comparison_interval = 300s;
+  // A voter's etcd that neither answers nor writes for this long is replaced.
+  Duration hang_timeout = 30s;
 };
 
 struct SupervisorStatus {

@@ -298,6 +298,17 @@ TEST_F(SupervisorTest, ReportsCurrentKeysThatFillTheQuota) {
   expect_recovery(generation);
 }
 
+TEST_F(SupervisorTest, ReplacesAHungEtcd) {
+  configure_members(3);
+  members[2].options.hang_timeout = 4s;
+  start_members(list_indexes());
+  wait_for_voters(list_indexes());
+  write_value(0, "test/a", "1");
+  signal_etcd(2, SIGSTOP);
+  wait_for_description(2, "no quorum");
+  expect_recovery(0);
+}
+
 TEST_F(SupervisorTest, RefusesInvalidOptions) {
   start_cluster(1);
   SupervisorOptions options = members[0].options;

@@ -84,6 +84,18 @@ def test_another_replica_replaces_a_creator_whose_etcd_cannot_start(group):
     assert "etcd exited" in group.read_log("c1")
 
 
+def test_majority_rebuilds_beside_a_replica_whose_etcd_hangs(group):
+    start_with_prologue(group, "[[ $1 == --name=c3 ]] && exec sleep 600", "--name")
+    expect_rebuild_without(group, "c3")
+    assert "etcd neither served nor wrote" in group.read_log("c3")
+
+
+def test_creator_replaces_an_etcd_that_hangs(group):
+    start_with_prologue(group, 'mkdir "$MARKER" && exec sleep 600', CREATOR_FLAG)
+    expect_rebuild(group)
+    assert "etcd neither served nor wrote" in group.read_log("c1")
+
+
 def test_majority_opens_the_store_if_the_creator_cannot_mark_its_directory(group):
     start_with_prologue(group, '[[ $1 == --name=c1 ]] && mkdir "${2#*=}/cluster.tmp"', CREATOR_FLAG)
     expect_rebuild(group)

@@ -31,6 +31,10 @@ def create_group(tmp_path):
 def raise_alarm(group, alarm):
     group.start_controllers(*NAMES)
     group.wait_for_voters()
+    activate_alarm(group, alarm)
+
+
+def activate_alarm(group, alarm):
     member_id = group.call_etcd("c1", "maintenance/status")["header"]["member_id"]
     group.call_etcd("c1", "maintenance/alarm", action="ACTIVATE", alarm=alarm, memberID=member_id)
 
@@ -42,6 +46,19 @@ def test_store_accepts_writes_again_after_nospace(group):
     wait_until(lambda: not json.loads(group.send_request("c2", "api", "/v1/status"))["problems"],
                "no problems")
     assert "zinnia_store_alarms 0" in group.send_request("c2", "api", "/metrics")
+
+
+def test_members_defragment_one_at_a_time(group):
+    group.start_controllers(*NAMES)
+    group.wait_for_voters()
+    # Makes a defragmentation last long enough to overlap a concurrent one.
+    for index in range(20):
+        group.write_value("c1", f"test/{index}", "a" * (1 << 20))
+    activate_alarm(group, "NOSPACE")
+    group.write_value("c2", "test/a", "1")
+    lines = sorted(line for name in NAMES for line in group.read_log(name).splitlines()
+                   if "defragment" in line)
+    assert ["defragmented" in line for line in lines] == [False, True] * len(NAMES), lines
 
 
 def test_status_and_metrics_report_an_alarm(group):

@@ -12,7 +12,6 @@ import pytest
 
 from controller_group import NAMES, ControllerGroup, encode_bytes
 from harness import start_child, wait_until
-from known_bugs import check_promise, mark_known_bug
 from test_restore import RELEASED_DATA
 
 # In RELEASED_DATA.
@@ -87,7 +86,6 @@ def test_token_ends_with_a_reboot(group, monkeypatch):
     assert read_force_token(group) != token
 
 
-@mark_known_bug("RST-16")
 def test_used_token_is_invalid_after_a_rollback_of_the_block_device_without_a_reboot(group):
     store, snapshot = group.directory / "c1/store", group.directory / "snapshot"
     group.start_controllers("c1")
@@ -101,7 +99,7 @@ def test_used_token_is_invalid_after_a_rollback_of_the_block_device_without_a_re
     shutil.rmtree(store)
     snapshot.rename(store)
     group.start_controllers("c1")
-    check_promise(read_force_token(group) != token, "the used token is valid again")
+    assert read_force_token(group) != token
 
 
 def test_two_replicas_rebuild_beside_a_read_only_disk(group, monkeypatch):
