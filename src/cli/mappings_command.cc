@@ -38,17 +38,13 @@ void print_records(const proto::MappingLogPage& page, Console& console) {
   }
 }
 
-// Every log numbers its records from 1, so only both numbers identify a record.
-std::string describe_log(uint64_t log_id, const MappingsOptions& options) {
-  return fmt::format("This is log {0}; continue it with --log-id {0} and --from.{1}", log_id,
-                     options.first_sequence > 1
-                         ? fmt::format(" If --from {} refers to an earlier log, this log's "
-                                       "records below that number are skipped.",
-                                       options.first_sequence)
-                         : "");
-}
-
 absl::Status run_mappings(const MappingsOptions& options, ApiClient& client, Console& console) {
+  if (options.first_sequence > 1 && options.log_id == 0) {
+    return absl::InvalidArgumentError(fmt::format(
+        "--from {} needs --log-id, because every log numbers its records from 1; the command "
+        "prints the ID when it runs without --from",
+        options.first_sequence));
+  }
   uint64_t next_sequence = options.first_sequence;
   uint64_t missed_count = 0;
   uint64_t log_id = options.log_id;
@@ -80,7 +76,8 @@ absl::Status run_mappings(const MappingsOptions& options, ApiClient& client, Con
       print_records(*page, console);
       if (log_id == 0 && page->log_id() != 0) {
         log_id = page->log_id();
-        console.print_note(describe_log(log_id, options));
+        console.print_note(
+            fmt::format("This is log {0}; continue it with --log-id {0} and --from.", log_id));
       }
       next_sequence = std::max(next_sequence, page->oldest_sequence()) + page->records_size();
       end_sequence = end_sequence.value_or(page->end_sequence());

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "cli/cli_fixture.h"
 
 namespace zinnia::cli {
@@ -27,7 +25,10 @@ TEST_F(CliTest, MappingsPrintsOneYamlDocumentPerPage) {
 
 TEST_F(CliTest, MappingsContinuesOnlyTheLogOfAnEarlierCommand) {
   server_.add_reply(get_mappings_route(2), kSecondPage);
-  EXPECT_EQ(run_cli("mappings acme --from 2"), kExitSuccess);
+  server_.add_reply(
+      get_mappings_route(1),
+      R"({"log_id":7,"oldest_sequence":1,"end_sequence":2,"records":[{"sequence":1}]})");
+  EXPECT_EQ(run_cli("mappings acme --from 1"), kExitSuccess);
   EXPECT_THAT(error_output_, HasSubstr("--log-id 7"));
   EXPECT_EQ(run_cli("mappings acme --from 2 --log-id 7"), kExitSuccess);
   EXPECT_EQ(error_output_, "");
@@ -37,10 +38,11 @@ TEST_F(CliTest, MappingsContinuesOnlyTheLogOfAnEarlierCommand) {
 }
 
 // The reader has record 1 of a former log.
-TEST_F(CliTest, KnownBugMappingsWithoutALogIdSkipsTheStartOfANewLog) {
+TEST_F(CliTest, MappingsRefusesToContinueWithoutALogId) {
   server_.add_reply(get_mappings_route(2), kSecondPage);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(run_cli("mappings acme --from 2"), kExitSuccess) << "skipped",
-                          "skipped");
+  EXPECT_EQ(run_cli("mappings acme --from 2"), kExitInvalidInput);
+  EXPECT_THAT(error_output_, HasSubstr("--from 2 needs --log-id"));
+  EXPECT_EQ(output_, "");
 }
 
 TEST_F(CliTest, CancelFailsIfAVSwitchDoesNotMoveBack) {

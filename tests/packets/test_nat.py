@@ -230,7 +230,8 @@ def test_an_unsolicited_syn_is_answered_late_unless_it_is_a_simultaneous_open(cr
 def test_the_command_reports_overwritten_records(create_slice):
     tenant = create_slice({"nat": {"pool": [POOL], "log_records": 8}})
     ports = [open_udp_flow(tenant, HOST, 1000 + index) for index in range(24)]
-    result = run_mappings_command(tenant, "--from", "24")
+    log_id = tenant.cluster.call_api("GET", f"{tenant.path}/mappings")["log_id"]
+    result = run_mappings_command(tenant, "--from", "24", "--log-id", str(log_id))
     sequence, _, *fields = result.stdout.split()
     assert (sequence, fields) == ("24", ["created", "udp", f"{HOST}:1023", f"{POOL}:{ports[23]}"])
     assert result.returncode == 0
