@@ -1,9 +1,12 @@
-# OPS-77: fault ends capture (open)
+# OPS-77: a fault ended a capture
 
-**Found by** a model tester of clients, in repeated runs with a control.
+**Symptom.** A gateway's silence of 6 s, or 8 s without a quorum, ended a capture.
 
-**Symptom.** A gateway's silence of 6 s, or 8 s without a quorum, ends a capture.
+**Cause.** The command returned at the first error, although gateways keep a capture for 120 s.
 
-**Cause.** In `src/cli/capture_command.cc`, inferred from the source.
+**Fix.** It retries `UNAVAILABLE` for those 120 s, or until Ctrl-C. The cursors make the request idempotent. The controller
+reads the other attachments meanwhile (OPS-79).
 
-**Tried.** One change for OPS-77 to 79 failed its own test of a removed attachment, and was left out. There is no test.
+**Cost.** A capture whose gateway stays down fails after 120 s instead of 6 s, and prints why it waits.
+
+**Test.** `test_a_capture_outlasts_a_silent_gateway`.

@@ -1,9 +1,12 @@
-# OPS-79: capture omits removed attachment (open)
+# OPS-79: a capture omitted a removed attachment
 
-**Found by** a model tester of clients, in repeated runs with a control.
+**Symptom.** A capture omitted a removed attachment's buffered frames, and exited with 0.
 
-**Symptom.** A capture omits a removed attachment's buffered frames, and exits with 0.
+**Cause.** The controller iterated over the slice's present attachments, not over the request's cursors.
 
-**Cause.** In `src/controller/inspection.cc`, inferred from the source.
+**Fix.** A cursor without an attachment is an error. The error of any one attachment is returned only once the others' pages are
+empty, so it costs none of their frames. An error field in the page was rejected, because existing clients would ignore it.
 
-**Tried.** One change for OPS-77 to 79 failed its own test of a removed attachment, and was left out. There is no test.
+**Cost.** None.
+
+**Test.** `test_a_removed_attachment_fails_the_capture_after_the_other_frames`.

@@ -8,9 +8,11 @@
 #include <random>
 #include <thread>
 
+#include "base/capture_timeout.h"
 #include "base/clock.h"
 #include "base/protocol.h"
 #include "cli/commands.h"
+#include "cli/polling.h"
 
 namespace zinnia::cli {
 namespace {
@@ -90,11 +92,29 @@ void write_packet(const proto::CapturedPacket& packet, const Dumper& dumper) {
             reinterpret_cast<const u_char*>(packet.frame().data()));
 }
 
+// The cursors make a repeated request harmless, and the gateways keep recording meanwhile.
+absl::Status read_next_reply(const std::string& slice, const CaptureRequest& request,
+                             ApiClient& client, Console& console, proto::CaptureReply& reply) {
+  absl::StatusOr<proto::CaptureReply> result;
+  const auto check_done = [&]() -> absl::StatusOr<bool> {
+    result = client.read_capture(slice, request);
+    return result.ok() || is_interrupted != 0 ? absl::StatusOr<bool>(true) : result.status();
+  };
+  // After a timeout, `result` has the cause.
+  poll_until(check_done, kCaptureIdleTimeout, console).IgnoreError();
+  if (!result.ok()) {
+    return result.status();
+  }
+  reply = *std::move(result);
+  return absl::OkStatus();
+}
+
 // `reply` answers the start. Returns once the gateways are stopped and their buffers are empty.
-absl::Status copy_packets(const CaptureOptions& options, ApiClient& client, CaptureRequest request,
-                          proto::CaptureReply reply, const Dumper& dumper,
+absl::Status copy_packets(const CaptureOptions& options, ApiClient& client, Console& console,
+                          CaptureRequest request, proto::CaptureReply reply, const Dumper& dumper,
                           proto::CaptureOutput& output) {
   const auto deadline = read_clock() + options.duration;
+  std::map<std::string, uint64_t> missed_counts;
   while (true) {
     for (const auto& [time_ns, packet] : take_packets(options, reply, request)) {
       if (output.packet_count() < options.count) {
@@ -106,10 +126,10 @@ absl::Status copy_packets(const CaptureOptions& options, ApiClient& client, Capt
       return create_file_error(options.path);
     }
     bool is_empty = true;
-    output.set_missed_count(0);
     for (const proto::CapturePage& page : reply.pages()) {
       is_empty &= page.packets().empty();
-      output.set_missed_count(output.missed_count() + page.missed_count());
+      output.set_missed_count(output.missed_count() + page.missed_count() -
+                              std::exchange(missed_counts[page.attachment()], page.missed_count()));
     }
     if (is_empty && request.action() == CaptureRequest::ACTION_STOP) {
       return absl::OkStatus();
@@ -121,11 +141,10 @@ absl::Status copy_packets(const CaptureOptions& options, ApiClient& client, Capt
     }
     request.set_action(should_stop ? CaptureRequest::ACTION_STOP
                                    : CaptureRequest::ACTION_UNSPECIFIED);
-    auto next_reply = client.read_capture(options.slice, request);
-    if (!next_reply.ok()) {
-      return next_reply.status();
+    if (absl::Status status = read_next_reply(options.slice, request, client, console, reply);
+        !status.ok()) {
+      return status;
     }
-    reply = *std::move(next_reply);
   }
 }
 
@@ -151,7 +170,8 @@ absl::Status run_capture(const CaptureOptions& options, ApiClient& client, Conso
       fmt::format("Capturing on {} attachments of {}", reply->pages_size(), options.slice));
   proto::CaptureOutput output;
   output.set_path(options.path);
-  absl::Status status = copy_packets(options, client, request, *std::move(reply), *dumper, output);
+  absl::Status status =
+      copy_packets(options, client, console, request, *std::move(reply), *dumper, output);
   if (!console.print_if_structured(output)) {
     console.print_note(
         fmt::format("Wrote {} packets to {}; {} were not recorded because a buffer was full",

@@ -183,6 +183,56 @@ absl::StatusOr<proto::TraceHop> trace_hop(PrimaryReader& reader, const proto::Sl
   return std::move(hop);
 }
 
+// An attachment that was added after the start has no cursor, and a removed one has no location.
+std::vector<std::string> list_captured_attachments(const Locations& locations,
+                                                   const proto::CaptureRequest& request) {
+  if (!request.attachment().empty()) {
+    return {request.attachment()};
+  }
+  std::vector<std::string> names;
+  for (const EndpointLocation& location : locations) {
+    if (!location.is_vswitch && (request.action() == proto::CaptureRequest::ACTION_START ||
+                                 request.cursors().contains(location.name))) {
+      names.push_back(location.name);
+    }
+  }
+  const auto removed = std::find_if(
+      request.cursors().begin(), request.cursors().end(),
+      [&](const auto& cursor) { return std::ranges::count(names, cursor.first) == 0; });
+  if (removed != request.cursors().end()) {
+    names.push_back(removed->first);
+  }
+  return names;
+}
+
+absl::StatusOr<proto::CapturePage> read_capture_page(EventLoop& loop, Controller& controller,
+                                                     const std::string& slice_name,
+                                                     const Locations& locations,
+                                                     const std::string& name,
+                                                     const proto::CaptureRequest& request) {
+  const bool has_cursor = request.cursors().contains(name);
+  if (absl::Status status = check_attachment(locations, slice_name, name); !status.ok()) {
+    return has_cursor ? absl::NotFoundError(fmt::format("slice '{}' no longer has attachment '{}', "
+                                                        "so the capture lacks its last frames",
+                                                        slice_name, name))
+                      : status;
+  }
+  const auto& location = *std::ranges::find(locations, name, &EndpointLocation::name);
+  proto::Query query;
+  proto::CaptureQuery& capture = *query.mutable_capture();
+  capture.mutable_request()->set_id(request.id());
+  capture.mutable_request()->set_action(request.action());
+  capture.mutable_request()->set_snap_length(request.snap_length());
+  capture.set_attachment_id(location.endpoint_id);
+  capture.set_cursor(has_cursor ? request.cursors().at(name) : 0);
+  auto reply = query_capture(loop, controller, slice_name, location, query);
+  if (!reply.ok()) {
+    return reply.status();
+  }
+  reply->mutable_capture()->set_attachment(name);
+  return std::move(*reply->mutable_capture());
+}
+
 }  // namespace
 
 absl::StatusOr<proto::Trace> trace_frame(EventLoop& loop, Controller& controller,
@@ -270,33 +320,24 @@ absl::StatusOr<proto::CaptureReply> read_capture(EventLoop& loop, Controller& co
   if (!locations.ok()) {
     return locations.status();
   }
-  const std::string& selected = request.attachment();
-  if (absl::Status status = check_attachment(*locations, slice_name, selected);
-      !selected.empty() && !status.ok()) {
-    return status;
-  }
-  proto::Query query;
-  proto::CaptureQuery& capture = *query.mutable_capture();
-  capture.mutable_request()->set_id(request.id());
-  capture.mutable_request()->set_action(request.action());
-  capture.mutable_request()->set_snap_length(request.snap_length());
+  const bool is_start = request.action() == proto::CaptureRequest::ACTION_START;
   proto::CaptureReply result;
-  for (const EndpointLocation& location : *locations) {
-    const auto cursor = request.cursors().find(location.name);
-    // An attachment that was added after the start has no cursor.
-    const bool is_included = request.action() == proto::CaptureRequest::ACTION_START ||
-                             cursor != request.cursors().end();
-    if (location.is_vswitch || !is_included || !(selected.empty() || selected == location.name)) {
-      continue;
+  absl::Status failure;
+  bool has_packets = false;
+  for (const std::string& name : list_captured_attachments(*locations, request)) {
+    auto page = read_capture_page(loop, controller, slice_name, *locations, name, request);
+    if (page.ok()) {
+      has_packets |= !page->packets().empty();
+      *result.add_pages() = *std::move(page);
+    } else if (is_start) {
+      return page.status();
+    } else if (failure.ok() || absl::IsUnavailable(failure)) {
+      failure = page.status();
     }
-    capture.set_attachment_id(location.endpoint_id);
-    capture.set_cursor(cursor != request.cursors().end() ? cursor->second : 0);
-    auto reply = query_capture(loop, controller, slice_name, location, query);
-    if (!reply.ok()) {
-      return reply.status();
-    }
-    reply->mutable_capture()->set_attachment(location.name);
-    *result.add_pages() = std::move(*reply->mutable_capture());
+  }
+  // The failure recurs in each request, so the client gets it after the other attachments' frames.
+  if (!failure.ok() && !has_packets) {
+    return failure;
   }
   return result;
 }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "attachment/records.h"
+#include "base/capture_timeout.h"
 
 namespace zinnia {
 namespace {
@@ -12,8 +13,6 @@ constexpr size_t kMaxFinishedCaptureCount = 1024;
 constexpr size_t kMaxBufferedBytes = size_t{4} << 20;
 // Bounds the work of one query on the packet thread.
 constexpr size_t kMaxPageBytes = size_t{256} << 10;
-// Outlasts a client's timeouts at several silent controllers.
-constexpr Duration kIdleTimeout = 120s;
 // After this time without a request, a capture may be evicted by a new one.
 constexpr Duration kEvictionTimeout = 10s;
 
@@ -95,10 +94,10 @@ Time PacketCaptures::expire_captures(Time now) {
   Time deadline = kNever;
   for (auto* captures : {&captures_, &finished_captures_}) {
     std::erase_if(*captures, [now](const auto& entry) {
-      return entry.second.request_time + kIdleTimeout <= now;
+      return entry.second.request_time + kCaptureIdleTimeout <= now;
     });
     for (const auto& [id, capture] : *captures) {
-      deadline = std::min(deadline, capture.request_time + kIdleTimeout);
+      deadline = std::min(deadline, capture.request_time + kCaptureIdleTimeout);
     }
   }
   return deadline;

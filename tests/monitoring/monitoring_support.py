@@ -1,14 +1,18 @@
 """Runs `zinnia` against the test cluster."""
 
+import contextlib
 import json
 import os
 import pathlib
+import re
+import signal
 import subprocess
+import urllib.request
 
 import yaml
 from scapy.layers.inet import IP, UDP
 
-from harness import TIMEOUT_S, start_child
+from harness import TIMEOUT_S, start_child, wait_until
 
 BINARY_DIRECTORY = pathlib.Path(os.environ["ZINNIA_BINARY_DIRECTORY"])
 FIREWALL = {"firewall": {"rules": [
@@ -40,3 +44,36 @@ def run_zinnia(cluster, *arguments, exit_code=0, endpoint=None):
 
 def run_zinnia_json(cluster, *arguments):
     return json.loads(run_zinnia(cluster, "-o", "json", *arguments))
+
+
+@contextlib.contextmanager
+def pause_daemons(cluster, names):
+    process_ids = [cluster.find_process(name)[0] for name in names]
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGSTOP)
+    try:
+        wait_until(lambda: all(") T " in path.read_text() for process_id in process_ids for path
+                               in pathlib.Path(f"/proc/{process_id}/task").glob("*/stat")),
+                   "every thread is stopped")
+        yield
+    finally:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGCONT)
+
+
+def restart_without_first_controller(cluster, name):
+    arguments = cluster.kill_switch(name)
+    index = arguments.index("--controllers") + 1
+    arguments[index] = arguments[index].partition(",")[2]
+    cluster.launch_switch(name, arguments)
+    wait_until(lambda: any((event["type"], event["switch_name"]) == ("SwitchRestarted", name)
+                           for event in cluster.call_api("GET", "events")["events"]),
+               f"{name} has registered")
+
+
+def sum_metric(cluster, pattern):
+    """Returns the sum of the first controller's series whose name and labels match `pattern`."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
+                                         urllib.request.HTTPSHandler(context=cluster.ssl_context))
+    with opener.open(f"{cluster.url}/metrics", timeout=TIMEOUT_S) as response:
+        return sum(map(float, re.findall(rf"{pattern} (\S+)", response.read().decode())))

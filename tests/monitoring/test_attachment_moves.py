@@ -1,14 +1,12 @@
 """Metrics and captures of an attachment that changes its gateway."""
 
 import json
-import re
 import time
-import urllib.request
 
 import pytest
 
-from harness import TIMEOUT_S, Attachment, wait_until
-from monitoring_support import make_request, run_zinnia
+from harness import Attachment, wait_until
+from monitoring_support import make_request, run_zinnia, sum_metric
 
 
 def wait_for_standby(cluster):
@@ -37,11 +35,7 @@ def create_mobile_slice(cluster):
 
 
 def count_delivered_packets(cluster):
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
-                                         urllib.request.HTTPSHandler(context=cluster.ssl_context))
-    with opener.open(f"{cluster.url}/metrics", timeout=TIMEOUT_S) as response:
-        pattern = r'zinnia_packets_total{.*endpoint="lan".*direction="out"} (\S+)'
-        return sum(map(float, re.findall(pattern, response.read().decode())))
+    return sum_metric(cluster, 'zinnia_packets_total{.*endpoint="lan".*direction="out"}')
 
 
 def test_a_drained_gateway_s_deliveries_count_once(cluster):

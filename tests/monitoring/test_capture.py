@@ -9,7 +9,7 @@ import pytest
 from scapy.utils import rdpcap
 
 from harness import TIMEOUT_S, serialize_frame
-from monitoring_support import FIREWALL, NAT, make_request, run_zinnia, start_zinnia
+from monitoring_support import FIREWALL, NAT, make_request, pause_daemons, run_zinnia, start_zinnia
 
 
 def start_capture(tenant, path, *options):
@@ -105,3 +105,32 @@ def test_unread_capture_is_bounded_and_loses_no_traffic(cluster, create_slice):
         read_page(tenant, action="ACTION_START", id=capture_id)
     with pytest.raises(RuntimeError, match="4 captures already"):
         read_page(tenant, action="ACTION_START", id=5)
+
+
+def test_a_removed_attachment_fails_the_capture_after_the_other_frames(create_slice, tmp_path):
+    tenant = create_slice(FIREWALL)
+    capture = start_capture(tenant, tmp_path / "capture")
+    capture.send_signal(signal.SIGSTOP)
+    frame = serialize_frame(make_request(1000))
+    try:
+        tenant.lan.send_packets(frame)
+        tenant.wan.receive_frame()
+        tenant.spec["attachments"][0]["name"] = tenant.spec["links"][0]["from"] = "dmz"
+        tenant.apply_spec()
+    finally:
+        capture.send_signal(signal.SIGINT)
+        capture.send_signal(signal.SIGCONT)
+    assert "no longer has attachment 'lan'" in capture.communicate(timeout=TIMEOUT_S)[1]
+    assert capture.returncode != 0
+    assert frame in read_frames(tmp_path / "capture")
+
+
+def test_a_capture_outlasts_a_silent_gateway(cluster, create_slice, tmp_path):
+    tenant = create_slice(FIREWALL)
+    capture = start_capture(tenant, tmp_path / "capture", "--count", 2, "--retry-timeout", 0)
+    frame = serialize_frame(make_request(1000))
+    with pause_daemons(cluster, ["gw2"]):
+        assert capture.stderr.readline().startswith("retrying")
+    tenant.lan.send_packets(frame)
+    finish_capture(capture)
+    assert read_frames(tmp_path / "capture") == [frame] * 2
