@@ -13,16 +13,24 @@ void DropRegistry::record_message(const SwitchProcess& sender,
     slices_[status.slice_id()].try_emplace(sender);
   }
   record_counters(sender, message.load());
+  for (const proto::EndpointStatistics& endpoint : message.final_statistics()) {
+    record_drops(sender, endpoint);
+  }
 }
 
 void DropRegistry::record_counters(const SwitchProcess& sender, const proto::LoadReport& report) {
   for (const proto::EndpointStatistics& endpoint : report.endpoints()) {
-    Drops& drops = slices_[endpoint.slice_id()][sender];
-    for (const auto& counter : endpoint.drops()) {
-      uint64_t& recorded = drops[{endpoint.endpoint_id(), counter.first}];
-      // A periodic report may have been taken before a query reply that it follows.
-      recorded = std::max(recorded, counter.second);
-    }
+    record_drops(sender, endpoint);
+  }
+}
+
+void DropRegistry::record_drops(const SwitchProcess& sender,
+                                const proto::EndpointStatistics& endpoint) {
+  Drops& drops = slices_[endpoint.slice_id()][sender];
+  for (const auto& counter : endpoint.drops()) {
+    uint64_t& recorded = drops[{endpoint.endpoint_id(), counter.first}];
+    // A periodic report may have been taken before a query reply that it follows.
+    recorded = std::max(recorded, counter.second);
   }
 }
 

@@ -39,6 +39,8 @@ class DropRegistry {
   // By endpoint and reason, because a switch forgets the counters of a deleted endpoint.
   using Drops = std::map<std::pair<EndpointId, std::string>, uint64_t>;
 
+  void record_drops(const SwitchProcess& sender, const proto::EndpointStatistics& endpoint);
+
   absl::flat_hash_map<SliceId, std::map<SwitchProcess, Drops>> slices_;
 };
 

@@ -44,6 +44,14 @@ void add_increases(const Statistics& former, const Statistics& current, Statisti
 
 }  // namespace
 
+const Statistics& LoadRegistry::LastReport::get_counters(EndpointId id) const {
+  if (const auto entry = final_statistics.find(id); entry != final_statistics.end()) {
+    return entry->second;
+  }
+  const Statistics* reported = find_endpoint(*report, id);
+  return reported != nullptr ? *reported : Statistics::default_instance();
+}
+
 void LoadRegistry::handle_reload(const kv::Snapshot& snapshot) {
   if (std::exchange(has_snapshot_, true)) {
     return;
@@ -68,12 +76,25 @@ void LoadRegistry::record_report(const SwitchProcess& sender, const proto::LoadR
       return;  // It was delayed on an earlier connection.
     }
     for (const Statistics& current : report.endpoints()) {
-      const Statistics* former = find_endpoint(*last.report, current.endpoint_id());
-      add_increases(former != nullptr ? *former : Statistics::default_instance(), current,
+      add_increases(last.get_counters(current.endpoint_id()), current,
                     totals_[current.endpoint_id()]);
     }
   }
   last = {sender.incarnation, std::make_shared<proto::LoadReport>(report)};
+}
+
+void LoadRegistry::record_final_statistics(const SwitchProcess& sender,
+                                           const proto::SwitchMessage& message) {
+  for (const Statistics& current : message.final_statistics()) {
+    LastReport& last = reports_by_switch_[sender.name];
+    if (last.report == nullptr || last.incarnation != sender.incarnation) {
+      return;
+    }
+    const Statistics former = last.get_counters(current.endpoint_id());
+    add_increases(former, current, totals_[current.endpoint_id()]);
+    // The maximum of both, because `current` may have been delayed on an earlier connection.
+    add_increases(former, current, last.final_statistics[current.endpoint_id()] = former);
+  }
 }
 
 void LoadRegistry::remove_slices_if(const std::function<bool(SliceId)>& predicate) {

@@ -20,6 +20,7 @@ class LoadRegistry {
   // An older process's first report only sets the base of later increases. Any other process is
   // counted from zero.
   void record_report(const SwitchProcess& sender, const proto::LoadReport& report);
+  void record_final_statistics(const SwitchProcess& sender, const proto::SwitchMessage& message);
   void remove_slices_if(const std::function<bool(SliceId)>& predicate);
 
   // Both return null if there was no report. The first looks in the switch's last report. The
@@ -30,9 +31,14 @@ class LoadRegistry {
 
  private:
   struct LastReport {
+    // The counters of the endpoint that `totals_` includes.
+    const proto::EndpointStatistics& get_counters(EndpointId id) const;
+
     std::string incarnation;
     // Shared, so that a copy of the registry is cheap.
     std::shared_ptr<const proto::LoadReport> report;
+    // The counters of the endpoints that the switch has removed since `report`.
+    absl::flat_hash_map<EndpointId, proto::EndpointStatistics> final_statistics;
   };
 
   bool has_snapshot_ = false;

@@ -191,7 +191,8 @@ void add_vswitch(const Labels& labels, const proto::VSwitchView& view, const Sna
   set.add_sample("vswitch_state_lost_timestamp_seconds",
                  "Unix time of the last loss of state, or zero.", labels, view.state_lost_at_s());
   if (const auto* statistics = snapshot.registry.find_statistics(view.primary(), view.id());
-      statistics != nullptr && snapshot.connected_switch_names.contains(view.primary())) {
+      statistics != nullptr && !statistics->lacks_state() &&
+      snapshot.connected_switch_names.contains(view.primary())) {
     set.add_sample("vswitch_state_bytes", "State memory of the primary.", labels,
                    statistics->state_bytes());
     set.add_sample("vswitch_replication_lag_bytes",

@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "base/flow_cursor.h"
+#include "base/suggestion.h"
 #include "controller/loop_call.h"
 
 namespace zinnia {
@@ -27,11 +28,11 @@ constexpr Duration kPageTimeout = 2s;
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kCommitPollInterval = 1ms;
 
-// Copies the statistics of `location` from the report of its present switch.
+// Copies the statistics of `location` from `report`, unless that switch lacks the endpoint.
 void fill_endpoint(const EndpointLocation& location, const proto::LoadReport& report,
                    proto::SliceStatistics::Endpoint& endpoint) {
   for (const proto::EndpointStatistics& statistics : report.endpoints()) {
-    if (statistics.endpoint_id() == location.endpoint_id) {
+    if (statistics.endpoint_id() == location.endpoint_id && !statistics.lacks_state()) {
       *endpoint.mutable_statistics() = statistics;
     }
   }
@@ -44,13 +45,16 @@ absl::StatusOr<std::pair<size_t, size_t>> select_vswitches(const Locations& loca
     return std::pair<size_t, size_t>(
         0, std::ranges::count(locations, true, &EndpointLocation::is_vswitch));
   }
-  for (size_t index = 0; index < locations.size(); ++index) {
-    if (locations[index].is_vswitch && locations[index].name == request.vswitch_name) {
+  std::vector<std::string> names;
+  for (size_t index = 0; index < locations.size() && locations[index].is_vswitch; ++index) {
+    if (locations[index].name == request.vswitch_name) {
       return std::pair(index, index + 1);
     }
+    names.push_back(locations[index].name);
   }
-  return absl::NotFoundError(
-      fmt::format("slice '{}' has no vswitch '{}'", request.slice_name, request.vswitch_name));
+  return absl::NotFoundError(fmt::format("slice '{}' has no vswitch '{}'; {}", request.slice_name,
+                                         request.vswitch_name,
+                                         suggest_name(request.vswitch_name, names)));
 }
 
 QueryResult query_endpoint(EventLoop& loop, Controller& controller, const std::string& slice_name,
@@ -102,6 +106,63 @@ std::future<QueryResult> start_query(EventLoop& loop, Controller& controller,
   return start_on_loop<QueryResult>(loop, [&](const auto& callback) {
     SwitchServer& server = controller.get_switch_server();
     server.send_query(server.find_connection(process).value_or(0), query, callback);
+  });
+}
+
+absl::StatusOr<proto::SliceStatistics> collect_statistics(EventLoop& loop, Controller& controller,
+                                                          const std::string& slice_name) {
+  const absl::StatusOr<Locations> locations = locate_endpoints(loop, controller, slice_name);
+  if (!locations.ok()) {
+    return locations.status();
+  }
+  proto::SliceStatistics result;
+  if (locations->empty()) {
+    return result;
+  }
+  const SliceId slice_id = locations->front().slice_id;
+  SwitchServer& server = controller.get_switch_server();
+  const std::vector<SwitchProcess> holders =
+      list_holders(loop, controller, slice_id, HolderKind::kAny);
+
+  proto::Query query;
+  query.mutable_statistics()->set_slice_id(slice_id);
+  std::vector<std::future<QueryResult>> replies;
+  replies.reserve(holders.size());
+  for (const SwitchProcess& holder : holders) {
+    replies.push_back(start_query(loop, controller, holder, query));
+  }
+  std::map<std::string, proto::LoadReport> reports;
+  std::set<std::string> unreachable_names;
+  for (size_t index = 0; index < holders.size(); ++index) {
+    if (QueryResult reply = replies[index].get(); reply.ok()) {
+      reports[holders[index].name] = std::move(*reply->mutable_statistics());
+    } else {
+      unreachable_names.insert(holders[index].name);
+    }
+  }
+
+  for (const EndpointLocation& location : *locations) {
+    proto::SliceStatistics::Endpoint& endpoint = *result.add_endpoints();
+    endpoint.set_name(location.name);
+    endpoint.set_switch_name(location.switch_name);
+    if (location.connection) {
+      fill_endpoint(location, reports[location.switch_name], endpoint);
+    } else {
+      unreachable_names.insert(location.switch_name);
+    }
+  }
+  result.mutable_unreachable_switches()->Add(unreachable_names.begin(), unreachable_names.end());
+  // The replies have updated the registry.
+  return run_on_loop(loop, [&] {
+    server.get_drop_registry().add_totals(slice_id, *result.mutable_drops());
+    return result;
+  });
+}
+
+bool has_outdated_location(const proto::SliceStatistics& statistics) {
+  return std::ranges::any_of(statistics.endpoints(), [&](const auto& endpoint) {
+    return !endpoint.has_statistics() &&
+           std::ranges::count(statistics.unreachable_switches(), endpoint.switch_name()) == 0;
   });
 }
 
@@ -226,51 +287,14 @@ absl::StatusOr<proto::MappingLogPage> query_mapping_log(EventLoop& loop, Control
 
 absl::StatusOr<proto::SliceStatistics> query_statistics(EventLoop& loop, Controller& controller,
                                                         const std::string& slice_name) {
-  const absl::StatusOr<Locations> locations = locate_endpoints(loop, controller, slice_name);
-  if (!locations.ok()) {
-    return locations.status();
-  }
-  proto::SliceStatistics result;
-  if (locations->empty()) {
-    return result;
-  }
-  const SliceId slice_id = locations->front().slice_id;
-  SwitchServer& server = controller.get_switch_server();
-  const std::vector<SwitchProcess> holders =
-      list_holders(loop, controller, slice_id, HolderKind::kAny);
-
-  proto::Query query;
-  query.mutable_statistics()->set_slice_id(slice_id);
-  std::vector<std::future<QueryResult>> replies;
-  replies.reserve(holders.size());
-  for (const SwitchProcess& holder : holders) {
-    replies.push_back(start_query(loop, controller, holder, query));
-  }
-  std::map<std::string, proto::LoadReport> reports;
-  std::set<std::string> unreachable_names;
-  for (size_t index = 0; index < holders.size(); ++index) {
-    if (QueryResult reply = replies[index].get(); reply.ok()) {
-      reports[holders[index].name] = std::move(*reply->mutable_statistics());
-    } else {
-      unreachable_names.insert(holders[index].name);
+  // Between a handoff and its report, the location is out of date.
+  for (const Time deadline = read_clock() + kPageTimeout;;
+       std::this_thread::sleep_for(kRetryInterval)) {
+    auto statistics = collect_statistics(loop, controller, slice_name);
+    if (!statistics.ok() || !has_outdated_location(*statistics) || read_clock() >= deadline) {
+      return statistics;
     }
   }
-
-  for (const EndpointLocation& location : *locations) {
-    proto::SliceStatistics::Endpoint& endpoint = *result.add_endpoints();
-    endpoint.set_name(location.name);
-    endpoint.set_switch_name(location.switch_name);
-    fill_endpoint(location, reports[location.switch_name], endpoint);
-    if (!location.connection) {
-      unreachable_names.insert(location.switch_name);
-    }
-  }
-  result.mutable_unreachable_switches()->Add(unreachable_names.begin(), unreachable_names.end());
-  // The replies have updated the registry.
-  return run_on_loop(loop, [&] {
-    server.get_drop_registry().add_totals(slice_id, *result.mutable_drops());
-    return result;
-  });
 }
 
 absl::StatusOr<proto::FlowList> query_flows(EventLoop& loop, Controller& controller,

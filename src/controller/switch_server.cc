@@ -169,6 +169,7 @@ void SwitchServer::handle_report(ConnectionId id, Session& session,
                  session.connection->get_peer_name());
   }
   drop_registry_.record_message(*session.process, report);
+  load_registry_.record_final_statistics(*session.process, report);
   if (report.has_load()) {
     session.clock_offset.convert_time(Time(report.load().time_ns()), read_clock());
     load_registry_.record_report(*session.process, report.load());

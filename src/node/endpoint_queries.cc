@@ -11,20 +11,16 @@ namespace {
 
 constexpr uint32_t kMaxFlowsPerQuery = 256;
 
-void copy_counters(const EndpointCounters& counters, proto::EndpointStatistics& statistics) {
-  statistics.set_packets_in(counters.packets_in);
-  statistics.set_bytes_in(counters.bytes_in);
-  statistics.set_packets_out(counters.packets_out);
-  statistics.set_bytes_out(counters.bytes_out);
-  statistics.set_retransmitted_bytes(counters.retransmitted_bytes);
-  statistics.set_skipped_gaps(counters.skipped_gaps);
-  statistics.set_skipped_bytes(counters.skipped_bytes);
-  counters.drops.add_to(*statistics.mutable_drops());
-}
-
 const Replica* find_replica(const EndpointRegistry& endpoints, EndpointId id) {
   const HostedVSwitch* vswitch = endpoints.find_vswitch(id);
   return vswitch == nullptr ? nullptr : vswitch->get_replica();
+}
+
+bool holds_state(const EndpointRegistry& endpoints, EndpointId id) {
+  const Replica* replica = find_replica(endpoints, id);
+  return replica != nullptr ? replica->get_role() != proto::ReplicaStatus::ROLE_LEARNER &&
+                                  replica->get_role() != proto::ReplicaStatus::ROLE_RETIRED
+                            : endpoints.find_attachment(id) != nullptr;
 }
 
 void read_flows(const EndpointRegistry& endpoints, const proto::Query::Flows& query, Time now,
@@ -173,10 +169,8 @@ EndpointId add_endpoint_statistics(const EndpointRegistry& endpoints, SliceId sl
     if (slice_id != 0 && record.slice_id != slice_id) {
       continue;
     }
-    proto::EndpointStatistics statistics;
-    statistics.set_endpoint_id(id);
-    statistics.set_slice_id(record.slice_id);
-    copy_counters(record.counters, statistics);
+    proto::EndpointStatistics statistics = record.build_statistics(id);
+    statistics.set_lacks_state(!holds_state(endpoints, id));
     const HostedVSwitch* vswitch = endpoints.find_vswitch(id);
     if (vswitch != nullptr) {
       vswitch->add_statistics(statistics);

@@ -2,6 +2,21 @@
 
 namespace zinnia {
 
+proto::EndpointStatistics EndpointRegistry::CounterRecord::build_statistics(EndpointId id) const {
+  proto::EndpointStatistics statistics;
+  statistics.set_endpoint_id(id);
+  statistics.set_slice_id(slice_id);
+  statistics.set_packets_in(counters.packets_in);
+  statistics.set_bytes_in(counters.bytes_in);
+  statistics.set_packets_out(counters.packets_out);
+  statistics.set_bytes_out(counters.bytes_out);
+  statistics.set_retransmitted_bytes(counters.retransmitted_bytes);
+  statistics.set_skipped_gaps(counters.skipped_gaps);
+  statistics.set_skipped_bytes(counters.skipped_bytes);
+  counters.drops.add_to(*statistics.mutable_drops());
+  return statistics;
+}
+
 EndpointRegistry::EndpointRegistry(SwitchContext& context, Host& host, proto::SwitchMessage& report)
     : context_(context), host_(host), report_(report), reclaimer_(context.scheduler) {}
 
@@ -75,6 +90,8 @@ void EndpointRegistry::remove_endpoint(EndpointId id, bool is_deleted) {
     slice->get_attachments().erase(id);
     slices_by_endpoint_.erase(id);
     former_ids_.push_back(id);
+    // The status of the removal can make the switch safe to stop before its next load report.
+    *report_.add_final_statistics() = records_.at(id).build_statistics(id);
     if (slice->is_empty()) {
       context_.outbox.flush();
       slices_.erase(records_.at(id).slice_id);

@@ -12,6 +12,8 @@ class EndpointRegistry {
  public:
   // Counters outlive an endpoint on this switch, so that totals stay exact across moves.
   struct CounterRecord {
+    proto::EndpointStatistics build_statistics(EndpointId id) const;
+
     SliceId slice_id = 0;
     EndpointCounters counters;
     // Of an attachment. They remain readable after it has left this gateway.

@@ -188,15 +188,19 @@ class SwitchDaemon {
 
   // These run on the packet thread.
 
+  // Its counters must not follow newer ones.
+  void discard_partial_load_report() {
+    partial_load_.Clear();
+    next_load_id_ = 0;
+  }
+
   void post_hello(size_t session_index, ConnectionId id) {
     proto::SwitchMessage report = packet_loop_->build_full_report();
     report.mutable_hello()->MergeFrom(hello_);
     // The controller's metrics count from this report on.
     *report.mutable_load() = packet_loop_->get_node().build_load_report(0);
     packet_loop_->complete_load_report(*report.mutable_load());
-    // The older counters of a partial report must not follow these.
-    partial_load_.Clear();
-    next_load_id_ = 0;
+    discard_partial_load_report();
     control_loop_.post_task(
         [this, session_index, id,
          hello = wrap_report(std::move(report), checked_socket_paths_)]() mutable {
@@ -210,6 +214,9 @@ class SwitchDaemon {
   }
 
   void post_report(proto::SwitchMessage report) {
+    if (!report.final_statistics().empty()) {
+      discard_partial_load_report();
+    }
     control_loop_.post_task(
         [this, envelope = wrap_report(std::move(report), checked_socket_paths_)] {
           for (const auto& session : sessions_) {

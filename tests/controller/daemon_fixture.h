@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "api_client/api_client.h"
+#include "base/feature_level.h"
 #include "controller/fake_switch.h"
 #include "lab/address_range.h"
 #include "lab/temporary_directory.h"

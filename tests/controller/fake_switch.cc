@@ -170,6 +170,16 @@ proto::QueryReply FakeSwitch::answer_query(const proto::Query& query) {
     proto::EndpointStatistics& endpoint = *reply.mutable_statistics()->add_endpoints();
     endpoint.set_slice_id(query.statistics().slice_id());
     (*endpoint.mutable_drops())["policy"] = policy_drops_[endpoint.slice_id()];
+    for (const auto& [id, update] : attachments_) {
+      reply.mutable_statistics()->add_endpoints()->set_endpoint_id(id);
+    }
+    for (const auto& [id, update] : vswitches_) {
+      proto::EndpointStatistics& vswitch = *reply.mutable_statistics()->add_endpoints();
+      vswitch.set_endpoint_id(id);
+      vswitch.set_lacks_state(omitted_state_count_ > 0);
+      vswitch.set_entry_count(vswitch.lacks_state() ? 0 : kFlowCount);
+    }
+    omitted_state_count_ -= omitted_state_count_ > 0 ? 1 : 0;
     return reply;
   }
   const uint64_t end_index = std::min(kFlowCount, query.flows().cursor() + query.flows().limit());

@@ -26,6 +26,8 @@ class FakeSwitch {
   void add_policy_drops(uint64_t slice_id, uint64_t count) { policy_drops_[slice_id] += count; }
   // Queries of the mapping log get these replies in order.
   void add_mapping_reply(const proto::QueryReply& reply) { mapping_replies_.push_back(reply); }
+  // The next `count` queries of statistics find no replica, as after a handoff.
+  void omit_state(uint64_t count) { omitted_state_count_ = count; }
   const std::string& get_refusal() const { return refusal_; }
 
  private:
@@ -52,6 +54,7 @@ class FakeSwitch {
   std::map<uint64_t, uint64_t> policy_drops_;
   std::deque<proto::QueryReply> mapping_replies_;
   std::string refusal_;
+  uint64_t omitted_state_count_ = 0;
   bool are_copies_held_ = false;
 };
 

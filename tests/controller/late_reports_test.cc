@@ -32,6 +32,26 @@ TEST(LoadRegistryTest, CountsTheFirstReportOfAProcessThatStartedAfterTheControll
   EXPECT_EQ(registry.find_totals(0)->packets_in(), 321);
 }
 
+TEST(LoadRegistryTest, CountsFinalStatisticsOnce) {
+  const SwitchProcess sender{"s1", "first"};
+  LoadRegistry registry;
+  registry.handle_reload({});
+  // The second final statistics were delayed on an earlier connection.
+  for (const auto& [final_count, periodic_count, expected_count] :
+       {std::tuple(0, 10, 0), std::tuple(15, 15, 15), std::tuple(12, 15, 15)}) {
+    if (final_count != 0) {
+      proto::SwitchMessage message;
+      message.add_final_statistics()->set_packets_in(final_count);
+      registry.record_final_statistics(sender, message);
+      EXPECT_EQ(registry.find_totals(0)->packets_in(), expected_count);
+    }
+    proto::LoadReport report;
+    report.add_endpoints()->set_packets_in(periodic_count);
+    registry.record_report(sender, report);
+    EXPECT_EQ(registry.find_totals(0)->packets_in(), periodic_count);
+  }
+}
+
 TEST(ClockOffsetTest, FollowsDriftButNotADelay) {
   ClockOffset offset;
   EXPECT_EQ(offset.convert_time(100s, 5s), 5s);
@@ -51,6 +71,18 @@ TEST_F(DaemonTest, TheDelayOfAReplyDoesNotShiftTheTimesOfMappings) {
   const proto::MappingLogPage page = get_value(get_client().read_mapping_log("acme", "a", "", 0));
   ASSERT_EQ(page.records_size(), 1);
   EXPECT_NEAR(page.records(0).time_s(), expected_time_s, 100);
+}
+
+TEST_F(DaemonTest, StatisticsOfAFormerPrimaryAreRetriedAndThenOmitted) {
+  start_cluster(1);
+  deploy_slice("acme");
+  const auto read_vswitch = [&] {
+    return get_value(get_client().get_slice_statistics("acme")).endpoints(0);
+  };
+  access_switch("s1", [](FakeSwitch& primary) { primary.omit_state(1); });
+  EXPECT_EQ(read_vswitch().statistics().entry_count(), FakeSwitch::kFlowCount);
+  access_switch("s1", [](FakeSwitch& primary) { primary.omit_state(UINT64_MAX); });
+  EXPECT_FALSE(read_vswitch().has_statistics());
 }
 
 }  // namespace
