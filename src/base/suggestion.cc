@@ -12,6 +12,8 @@ namespace {
 
 // Bounds the quadratic comparison.
 constexpr size_t kMaxComparedLength = 128;
+// A fleet has thousands of switch names.
+constexpr size_t kMaxListedNameCount = 50;
 
 // Levenshtein distance that ignores case.
 size_t compute_edit_distance(std::string_view left, std::string_view right) {
@@ -42,7 +44,9 @@ std::string suggest_name(std::string_view name, const std::vector<std::string>& 
   if (compute_edit_distance(name, *nearest) * 2 <= std::max(name.size(), nearest->size())) {
     return fmt::format("did you mean \"{}\"?", *nearest);
   }
-  return "expected one of " + absl::StrJoin(known_names, ", ");
+  return known_names.size() <= kMaxListedNameCount
+             ? "expected one of " + absl::StrJoin(known_names, ", ")
+             : fmt::format("none of the {} known names is similar", known_names.size());
 }
 
 }  // namespace zinnia

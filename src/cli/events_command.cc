@@ -39,10 +39,14 @@ absl::Status run_events(const EventsOptions& options, ApiClient& client, Console
                       "restarted, or has discarded them.",
                       cursor.empty() ? "Earlier events" : "Events after cursor " + cursor));
     }
-    for (const proto::ClusterEvent& event : page->events()) {
+    for (int index = 0; index < page->events_size(); ++index) {
+      const proto::ClusterEvent& event = page->events(index);
       if (options.slice.empty() || event.slice() == options.slice) {
         console.print_record(event, fmt::format("{}  {:<18}  {}", format_time(event.time_s()),
                                                 event.type(), event.message()));
+      }
+      if (std::ranges::count(page->gap_indexes(), static_cast<uint32_t>(index)) != 0) {
+        console.print_note("Events may be missing here: the controller has reloaded the store.");
       }
     }
     absl::Status status = console.flush_output();

@@ -19,7 +19,7 @@ void add_selector_options(CLI::App& command, proto::SwitchSelector& selector, bo
   if (has_standby) {
     group.add_flag_callback(
         "--standby", [&selector] { selector.set_standby(true); },
-        "Every switch that a consolidation has put on standby");
+        "Every switch that a consolidation has put on standby or cordoned");
   }
 }
 
@@ -67,6 +67,11 @@ void add_optimization_command(CommandTable& commands, const std::string& name,
   CLI::App& command = add_operation_command(commands, name, description, options);
   command.add_option("--site", *request->mutable_site(), "Only this site (default: all)")
       ->type_name("SITE");
+  if constexpr (std::is_same_v<Request, proto::ConsolidateRequest>) {
+    command.add_flag_callback(
+        "--cordon", [request] { request->set_cordon(true); },
+        "Cordon the emptied switches, so that they are safe to stop");
+  }
   add_operation_options(command, *options);
 }
 

@@ -83,6 +83,17 @@ std::string describe_health(const proto::SliceView& slice) {
   return text + describe_outdated_standbys(slice);
 }
 
+// A controller cannot tell a stopped standby from a disconnected one, so no command waits for it.
+void print_unconfirmed_standbys(const proto::SliceView& slice, Console& console) {
+  for (const proto::AttachmentView& view : slice.attachments()) {
+    for (const std::string& name : view.unconfirmed_standbys()) {
+      console.print_note(fmt::format(
+          "slice/{}: standby {} of {} is not connected and has not confirmed the configuration",
+          slice.name(), name, view.name()));
+    }
+  }
+}
+
 // Updates the slices in `output` until each has been protected.
 absl::Status wait_for_slices(proto::ApplyOutput& output, Duration timeout, ApiClient& client,
                              Console& console) {
@@ -99,6 +110,7 @@ absl::Status wait_for_slices(proto::ApplyOutput& output, Duration timeout, ApiCl
         console.show_progress(describe_health(slice), describe_health(slice));
         return false;
       }
+      print_unconfirmed_standbys(slice, console);
     }
     return true;
   };

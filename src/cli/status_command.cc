@@ -8,17 +8,22 @@ namespace zinnia::cli {
 namespace {
 
 void print_status(const proto::ClusterStatus& status, Console& console) {
+  const auto build_count_row = [&](const char* label, const std::string& text) {
+    return Row{label, status.is_loading_store() ? "unknown" : text};
+  };
   console.print_table(
       {{"Answered by:", status.controller()},
        {"Quorum:", format_bool(status.quorum())},
-       {"Switches:",
-        fmt::format("{} of {} connected", status.connected_switch_count(), status.switch_count())},
-       {"Slices:", std::to_string(status.slice_count())},
-       {"Vswitches:", fmt::format("{} of {} protected", status.protected_vswitch_count(),
-                                  status.vswitch_count())},
-       {"Active moves:", std::to_string(status.active_move_count())},
-       {"Feature level:",
-        status.feature_level() != 0 ? std::to_string(status.feature_level()) : ""}});
+       build_count_row("Switches:",
+                       fmt::format("{} of {} connected", status.connected_switch_count(),
+                                   status.switch_count())),
+       build_count_row("Slices:", std::to_string(status.slice_count())),
+       build_count_row("Vswitches:",
+                       fmt::format("{} of {} protected", status.protected_vswitch_count(),
+                                   status.vswitch_count())),
+       build_count_row("Active moves:", std::to_string(status.active_move_count())),
+       build_count_row("Feature level:",
+                       status.feature_level() != 0 ? std::to_string(status.feature_level()) : "")});
   std::vector<Row> controllers{{"NAME", "REACHABLE", "STORE-LEADER", "VERSION"}};
   for (const auto& controller : status.controllers()) {
     controllers.push_back({controller.name(), format_bool(controller.reachable()),

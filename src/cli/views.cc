@@ -41,6 +41,12 @@ void print_statistics(const proto::SliceStatistics& statistics, Console& console
   std::vector<Row> backends{
       {"VSWITCH", "SERVICE", "BACKEND", "HEALTH", "FLOWS", "PACKETS", "BYTES"}};
   for (const auto& endpoint : statistics.endpoints()) {
+    if (!endpoint.has_statistics()) {
+      Row row{endpoint.name(), endpoint.switch_name()};
+      row.resize(traffic.front().size(), "unknown");
+      traffic.push_back(std::move(row));
+      continue;
+    }
     const proto::EndpointStatistics& counters = endpoint.statistics();
     traffic.push_back({endpoint.name(), endpoint.switch_name(), to_string(counters.packets_in()),
                        to_string(counters.packets_out()), format_bytes(counters.bytes_in()),
@@ -231,12 +237,14 @@ void print_fleet_outcome(const proto::OperationView& operation, Console& console
   for (const std::string& warning : operation.warnings()) {
     console.print_line("warning: " + warning);
   }
-  if (!operation.safe_to_stop().empty()) {
-    console.print_line(fmt::format("{}: {}",
-                                   operation.state() == proto::OperationView::STATE_PLANNED
-                                       ? "would be emptied"
-                                       : "safe to stop",
-                                   join_names(operation.safe_to_stop())));
+  const bool is_plan = operation.state() == proto::OperationView::STATE_PLANNED;
+  for (const auto& [verdict, names] :
+       {std::pair("safe to stop", &operation.safe_to_stop()),
+        std::pair("on standby (may be refilled; do not stop)", &operation.standby_switches())}) {
+    if (!names->empty()) {
+      console.print_line(
+          fmt::format("{}: {}", is_plan ? "would be emptied" : verdict, join_names(*names)));
+    }
   }
 }
 

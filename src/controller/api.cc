@@ -282,8 +282,9 @@ proto::ClusterStatus Api::build_status() {
   const bool has_quorum = synchronize_cache(kStatusTimeout).ok();
   const absl::StatusOr<kv::MemberStatus> member = member_future.get();
   auto [status, programs] = run_on_loop(loop_, [this] {
-    return std::pair(controller_.get_reconciler().get_cluster_status(),
-                     controller_.get_replica_programs());
+    proto::ClusterStatus counts = controller_.get_reconciler().get_cluster_status();
+    counts.set_is_loading_store(!controller_.get_reconciler().is_store_loaded());
+    return std::pair(std::move(counts), controller_.get_replica_programs());
   });
 
   const int other_problem_count = status.problems_size();

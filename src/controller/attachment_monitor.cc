@@ -24,7 +24,8 @@ std::vector<proto::ClusterEvent> AttachmentMonitor::add_sample(
       add_event("AttachmentReady", "ready again");
     } else if (is_reported) {
       is_reported_by_id_[view.id()] = true;
-    } else if (!view.ready() && view.health() == proto::HEALTH_UNAVAILABLE) {
+    } else if (!view.ready() && view.health() == proto::HEALTH_UNAVAILABLE &&
+               !view.has_partial_view()) {
       is_reported_by_id_[view.id()] = was_unavailable;
       if (was_unavailable) {
         add_event("AttachmentDown", "down: " + view.detail());

@@ -12,7 +12,8 @@ namespace zinnia {
 class AttachmentMonitor {
  public:
   // `attachments` is a sample of every attachment. One is reported as down once it is unavailable
-  // in two consecutive samples, so that a gateway's reconnection causes no event.
+  // in two consecutive samples, so that a gateway's reconnection causes no event. Neither does a
+  // gateway that another controller reaches.
   std::vector<proto::ClusterEvent> add_sample(
       const std::vector<proto::AttachmentView>& attachments);
 

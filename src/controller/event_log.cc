@@ -9,6 +9,7 @@
 
 #include "base/clock.h"
 #include "config/scalar_text.h"
+#include "reconciler/attachments/takeovers.h"
 #include "reconciler/interface.h"
 #include "reconciler/state/records.h"
 #include "spec/request_text.h"
@@ -101,16 +102,25 @@ void add_attachment_events(const proto::AttachmentRecord& attachment,
   const proto::AttachmentSpec& spec = attachment.update().spec();
   for (const std::string& stalled_path : attachment.stalled_paths()) {
     add_event(events, "LinkStalled", stalled_path,
-              fmt::format("{}/{}: {}", attachment.slice_name(), spec.name(), stalled_path));
+              fmt::format("{}/{}: {}", attachment.slice_name(), spec.name(), stalled_path))
+        .set_switch_name(spec.gateway());
   }
-  if (attachment.takeover_count() != 0) {
-    add_event(events, "GatewayTakeover", attachment.takeover_count(),
-              fmt::format("{}/{}: gateway {} has taken over from {}", attachment.slice_name(),
-                          spec.name(), spec.gateway(), attachment.replaced_gateway()));
+  auto takeovers = attachment.last_takeovers();
+  // A controller of feature level 2 does not update that list.
+  if (attachment.takeover_count() > (takeovers.empty() ? 0 : takeovers.rbegin()->sequence())) {
+    proto::AttachmentRecord::Takeover& last = *takeovers.Add();
+    last.set_sequence(attachment.takeover_count());
+    last.set_gateway(spec.gateway());
+    last.set_replaced_gateway(attachment.replaced_gateway());
+  }
+  for (const proto::AttachmentRecord::Takeover& takeover : takeovers) {
+    add_event(events, "GatewayTakeover", takeover.sequence(),
+              fmt::format("{}/{}: {}", attachment.slice_name(), spec.name(),
+                          reconciler::describe_takeover(takeover)))
+        .set_switch_name(takeover.gateway());
   }
   for (ImpliedEvent& implied : events) {
     implied.event.set_slice(attachment.slice_name());
-    implied.event.set_switch_name(spec.gateway());
   }
 }
 
@@ -223,10 +233,12 @@ void EventLog::append_events(std::vector<proto::ClusterEvent> events) {
   }
   for (; events_.size() > kMaxEventCount; events_.pop_front()) {
     horizon_ = std::max(horizon_, events_.front().position);
+    has_unseen_events_ = true;
   }
 }
 
 proto::EventList EventLog::read_events(std::optional<EventCursor> cursor, size_t limit) const {
+  const bool starts_at_first_event = cursor == EventCursor();
   // The position of another store's cursor precedes all events of this one.
   if (cursor && std::exchange(cursor->store_id, 0) != store_id_) {
     cursor = EventCursor();
@@ -234,7 +246,7 @@ proto::EventList EventLog::read_events(std::optional<EventCursor> cursor, size_t
   auto entry = cursor ? std::ranges::upper_bound(events_, *cursor, {}, &Entry::position)
                       : events_.end() - static_cast<ptrdiff_t>(std::min(limit, events_.size()));
   proto::EventList list;
-  list.set_incomplete(cursor ? *cursor < horizon_
+  list.set_incomplete(cursor ? *cursor < horizon_ && (has_unseen_events_ || !starts_at_first_event)
                              : has_unseen_events_ &&
                                    (events_.size() < limit || entry->position < horizon_));
   EventCursor last;

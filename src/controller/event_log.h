@@ -73,7 +73,7 @@ class EventLog {
   // `events_` has every event after `horizon_`, up to `position_`.
   EventCursor horizon_;
   EventCursor position_;
-  // A snapshot has implied events, which therefore preceded `horizon_`.
+  // Some events preceded `horizon_`: a snapshot has implied them, or they were discarded.
   bool has_unseen_events_ = false;
 };
 

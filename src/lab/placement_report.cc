@@ -51,7 +51,8 @@ std::pair<double, double> find_highest_loads(const PlacementSnapshot& snapshot) 
 
 void add_operation(const OperationRecord& operation, proto::Report::Placement& placement) {
   const proto::OperationView& view = operation.view;
-  if (view.request().has_drain() && view.state() == proto::OperationView::STATE_SUCCEEDED) {
+  if ((view.request().has_drain() || view.request().consolidate().cordon()) &&
+      view.state() == proto::OperationView::STATE_SUCCEEDED) {
     placement.set_safe_to_stop_s(std::max(
         placement.safe_to_stop_s(), to_seconds(operation.window.end - operation.window.begin)));
   }

@@ -263,6 +263,7 @@ void AttachmentRole::accept_takeover(const GatewayMessage::Takeover& takeover, T
   const View view{takeover.epoch(), 0};
   if (takeover.token() == token_ && attachment_.may_start_view(view) &&
       standby_leases_.allows_takeover(now) && !is_outdated()) {
+    record_takeover(view.epoch);
     standby_updates_.restore_path_mtus();
     const std::optional<PendingHandoff> handoff = std::exchange(abandoned_handoff_, std::nullopt);
     attachment_.start_view(view, takeover.generation());
@@ -396,6 +397,18 @@ Time AttachmentRole::run(Time now) {
   return std::min(deadline, update_port_mode(now));
 }
 
+void AttachmentRole::record_takeover(Epoch epoch) {
+  constexpr size_t kMaxReportedTakeoverCount = 16;
+  if (takeovers_.size() == kMaxReportedTakeoverCount) {
+    takeovers_.erase(takeovers_.begin());
+  }
+  const Location replaced = slice_.forwarding.get_location(id_);
+  proto::AttachmentStatus::Takeover& takeover = takeovers_.emplace_back();
+  takeover.set_epoch(epoch);
+  takeover.set_replaced_epoch(replaced.view.epoch);
+  takeover.set_replaced_address(replaced.address.value);
+}
+
 void AttachmentRole::add_status(proto::AttachmentStatus& status) const {
   if (attachment_.link_ == nullptr) {
     // A link that starts here later obeys the same fence.
@@ -407,6 +420,7 @@ void AttachmentRole::add_status(proto::AttachmentStatus& status) const {
   status.set_is_fetching(is_fetching());
   status.set_requests_move(requests_move_);
   status.set_takeover_move_id(takeover_move_id_);
+  status.mutable_takeovers()->Assign(takeovers_.begin(), takeovers_.end());
   if (move_.has_value() && move_->get_stage() == AttachmentMove::Stage::kRefused) {
     status.set_refused_move_id(move_->get_request().id());
     status.set_refusal_reason(move_->get_error());

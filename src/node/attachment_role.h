@@ -122,6 +122,8 @@ class AttachmentRole {
   void replace_partner();
   void handle_query(const proto::GatewayMessage& message, Time now);
   void accept_takeover(const proto::GatewayMessage::Takeover& takeover, Time now);
+  // Precedes the start of `epoch`.
+  void record_takeover(Epoch epoch);
   void accept_handoff(const proto::GatewayMessage& message, Time now);
   // `move_id` is zero for a primary.
   proto::GatewayMessage build_state(uint64_t move_id, Time now) const;
@@ -178,6 +180,7 @@ class AttachmentRole {
   StandbyLeases standby_leases_{slice_, id_};
   // See AttachmentStatus.
   uint64_t takeover_move_id_ = 0;
+  std::vector<proto::AttachmentStatus::Takeover> takeovers_;
   // The latest move in request_path_proof(), and the time of its first request.
   uint64_t proof_move_id_ = 0;
   Time proof_request_time_{};

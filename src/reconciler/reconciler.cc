@@ -8,6 +8,7 @@
 #include "base/refusals.h"
 #include "reconciler/distributor.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/name_checks.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/fleet/site_prober.h"
 #include "reconciler/fleet/upgrade.h"
@@ -37,8 +38,8 @@ constexpr Duration kResumeDelay = 100ms;
 constexpr std::string_view kOutdatedHelloRefusal =
     "the store has lost placements that the switch received after its Hello";
 
-// Returns the newest `limit` records of one kind, or all if it is zero, oldest first.
-// IDs are ordered within one replica only.
+// Returns the newest `limit` records of one kind and the unfinished ones, or all if it is zero,
+// oldest first. IDs are ordered within one replica only.
 template <typename Record>
 std::vector<const Record*> list_by_creation(const StoreCache& store, std::string_view prefix,
                                             const Record& (proto::StoreRecord::*get_body)() const,
@@ -51,7 +52,10 @@ std::vector<const Record*> list_by_creation(const StoreCache& store, std::string
     return std::pair(record->created_at_s(), record->view().id());
   });
   if (limit != 0 && limit < records.size()) {
-    records.erase(records.begin(), records.end() - static_cast<ptrdiff_t>(limit));
+    const auto newest = records.end() - static_cast<ptrdiff_t>(limit);
+    records.erase(std::remove_if(records.begin(), newest,
+                                 [](const Record* record) { return is_finished(*record); }),
+                  newest);
   }
   return records;
 }
@@ -426,7 +430,7 @@ absl::StatusOr<proto::SwitchView> Reconciler::get_switch(const std::string& name
   if (const proto::SwitchRecord* record = components_->state.store.find_switch(name)) {
     return build_switch_view(components_->state, record->identity());
   }
-  return absl::NotFoundError(fmt::format("unknown switch \"{}\"", name));
+  return check_switch_name(components_->state.store, name);
 }
 
 std::vector<proto::AttachmentView> Reconciler::list_attachments() const {

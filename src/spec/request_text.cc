@@ -49,7 +49,8 @@ std::string format_request(const proto::OperationRequest& request) {
   if (request.has_rebalance() || request.has_consolidate() || request.has_spread()) {
     const std::string& site = get_site_scope(request);
     return proto::OperationRequest::descriptor()->FindFieldByNumber(request.kind_case())->name() +
-           (site.empty() ? "" : " --site " + site);
+           (site.empty() ? "" : " --site " + site) +
+           (request.consolidate().cordon() ? " --cordon" : "");
   }
   if (request.kind_case() == proto::OperationRequest::kDeleteSwitch) {
     return "delete switch " + request.delete_switch();

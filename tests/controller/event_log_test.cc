@@ -41,5 +41,16 @@ TEST(EventLogTest, AReloadIsAGapAfterTheLastEarlierEvent) {
   EXPECT_THAT(log.read_events(EventCursor(), 10).gap_indexes(), testing::ElementsAre(1, 2));
 }
 
+TEST(EventLogTest, TheZeroCursorMissesEventsOnlyIfTheSnapshotImpliesAny) {
+  EventLog log([](const proto::MoveView&) {});
+  log.handle_reload({.revision = 10});
+  EXPECT_FALSE(log.read_events(EventCursor(), 10).incomplete());
+  proto::StoreRecord record;
+  record.mutable_switch_record();
+  log.handle_reload(
+      {.revision = 20, .entries = {{"/zinnia/state/switches/s1", record.SerializeAsString()}}});
+  EXPECT_TRUE(log.read_events(EventCursor(), 10).incomplete());
+}
+
 }  // namespace
 }  // namespace zinnia

@@ -79,7 +79,7 @@ def test_long_poll_ends_with_an_event(cluster, create_slice):
 
 
 def test_old_and_malformed_cursors(cluster):
-    assert cluster.call_api("GET", "events?cursor=0-0")["incomplete"]
+    assert cluster.call_api("GET", "events?cursor=0-1")["incomplete"]
     assert "cursor must" in run_zinnia(cluster, "events", "--cursor", "soon", exit_code=2)
 
 

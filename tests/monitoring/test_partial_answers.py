@@ -1,18 +1,15 @@
 """A controller or a primary that lacks part of the fabric's state gives no wrong answer."""
 
 import base64
-import contextlib
 import json
-import os
 import pathlib
-import signal
 import tempfile
 
 import pytest
 
 from harness import SCENARIO, Cluster, serialize_frame, wait_until
-from monitoring_support import (FIREWALL, NAT, get_endpoints, make_request, run_zinnia,
-                                start_zinnia)
+from monitoring_support import (FIREWALL, NAT, get_endpoints, make_request, pause_daemons,
+                                restart_without_first_controller, run_zinnia, start_zinnia)
 
 TRACE_ARGUMENTS = ["--from", "lan", "udp", "10.0.0.1:1000", "192.0.2.1:7000"]
 
@@ -23,31 +20,6 @@ def start_cluster_without_spares():
         cluster = Cluster(pathlib.Path(directory), SCENARIO.replace("count: 6", "count: 3"))
         yield cluster
         cluster.stop_processes()
-
-
-@contextlib.contextmanager
-def pause_daemons(cluster, names):
-    process_ids = [cluster.find_process(name)[0] for name in names]
-    for process_id in process_ids:
-        os.kill(process_id, signal.SIGSTOP)
-    try:
-        wait_until(lambda: all(") T " in path.read_text() for process_id in process_ids for path
-                               in pathlib.Path(f"/proc/{process_id}/task").glob("*/stat")),
-                   "every thread is stopped")
-        yield
-    finally:
-        for process_id in process_ids:
-            os.kill(process_id, signal.SIGCONT)
-
-
-def restart_without_first_controller(cluster, name):
-    arguments = cluster.kill_switch(name)
-    index = arguments.index("--controllers") + 1
-    arguments[index] = arguments[index].partition(",")[2]
-    cluster.launch_switch(name, arguments)
-    wait_until(lambda: any((event["type"], event["switch_name"]) == ("SwitchRestarted", name)
-                           for event in cluster.call_api("GET", "events")["events"]),
-               f"{name} has registered")
 
 
 def get_api_error(cluster, *arguments):
@@ -150,3 +122,22 @@ def test_a_restarted_controller_says_that_it_lacks_events(cluster, create_slice)
     assert "Earlier events may be missing" in process.communicate()[1]
     run_zinnia(cluster, "cordon", "s1")
     assert not cluster.call_api("GET", "events?limit=1")["incomplete"]
+
+
+def test_a_gateway_that_only_other_controllers_reach_raises_no_event(cluster):
+    restart_without_first_controller(cluster, "gw1")
+    spec = {"name": "acme", "links": [{"from": "lan", "to": "edge.inside"},
+                                      {"from": "edge.outside", "to": "wan"}],
+            "vswitches": [{"name": "edge"}],
+            "attachments": [
+                {"name": "lan", "gateway": "gw1",
+                 "stream": {"listen": f"unix:{cluster.directory}/lan"}},
+                {"name": "wan", "gateway": "gw2",
+                 "stream": {"listen": f"unix:{cluster.directory}/absent/wan"}}]}
+    path = cluster.directory / "slice.json"
+    path.write_text(json.dumps(spec))
+    run_zinnia(cluster, "apply", "-f", path, endpoint=get_endpoints(cluster)[1])
+    # `wan` cannot listen, which the controller learns no earlier than the state of `lan`.
+    assert wait_until(
+        lambda: [event["switch_name"] for event in cluster.call_api("GET", "events")["events"]
+                 if event["type"] == "AttachmentDown"], "AttachmentDown") == ["gw2"]

@@ -247,7 +247,7 @@ VXLAN = {"vni": 1, "remote": "127.0.0.2"}
     ({"gateway": "gw1", "site": "core", **STREAM}, "only one of gateway, gateways and site"),
     ({"gateways": ["gw1", "gw1"], **STREAM}, "gateway gw1 is listed twice"),
     ({"gateways": ["gw1", "s1"], **STREAM}, "switch s1 is not a gateway"),
-    ({"site": "moon", **STREAM}, "no gateway is in site"),
+    ({"site": "moon", **STREAM}, "unknown site"),
     ({"site": "core", "tap": {"name": "tap0"}}, "a TAP device belongs to one machine"),
     ({"site": "core", "vxlan": VXLAN}, "several gateways need a floating address"),
     ({"site": "core", "vxlan": {**VXLAN, "floating_interface": "absent0"}},

@@ -31,7 +31,7 @@ class DailyCycleTest : public FleetTest {
   // Leaves acme on s1, s2 and s3, s4 cordoned and s5 on standby.
   void leave_only_a_standby_switch() {
     create_slice();
-    EXPECT_THAT(run_operation("consolidate {}").safe_to_stop(), ElementsAre("s5"));
+    EXPECT_THAT(run_operation("consolidate {}").standby_switches(), ElementsAre("s5"));
     run_operation("cordon { name: 's4' }");
   }
 };
@@ -88,7 +88,7 @@ TEST_F(DailyCycleTest, AConsolidationCountsCpuLoad) {
   create_spread_slice(8, 16, 0);
   // With backups this is 2.16 cores: five switches at 49%, and one to lose.
   set_primary_cpu(0.09);
-  EXPECT_THAT(run_operation("consolidate {}").safe_to_stop(), SizeIs(2));
+  EXPECT_THAT(run_operation("consolidate {}").standby_switches(), SizeIs(2));
   run_for(30s);
   EXPECT_EQ(count_standby_switches(), 2);
 }
@@ -101,7 +101,7 @@ TEST_P(RisingLoadTest, SpreadsWithoutARequest) {
   const OperationView consolidation = run_operation("consolidate {}");
   run_for(30s);
   EXPECT_EQ(count_standby_switches(), 4);
-  for (const std::string& name : consolidation.safe_to_stop()) {
+  for (const std::string& name : consolidation.standby_switches()) {
     if (GetParam()) {
       start_switch(name);
     }

@@ -162,7 +162,7 @@ TEST_F(FleetTest, ADryRunChangesNothingAndStandbySwitchesStayEmpty) {
   EXPECT_EQ(count_commits(), commit_count);
   EXPECT_GT(plan.estimated_duration_s(), 0);
   const OperationView view = run_operation("consolidate {}");
-  ASSERT_THAT(view.safe_to_stop(), SizeIs(2));
+  ASSERT_THAT(view.standby_switches(), SizeIs(2));
   EXPECT_EQ(view.moves_size(), plan.moves_size());
   EXPECT_THAT(run_operation("consolidate {}").moves(), IsEmpty());
   proto::SliceSpec spec = make_spec(1, "other");
@@ -170,13 +170,13 @@ TEST_F(FleetTest, ADryRunChangesNothingAndStandbySwitchesStayEmpty) {
   spec.mutable_vswitches(0)->clear_initial_backups();
   EXPECT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
   run_for(1s);
-  for (const std::string& name : view.safe_to_stop()) {
+  for (const std::string& name : view.standby_switches()) {
     EXPECT_THAT(switches[name].statuses, IsEmpty());
     EXPECT_THAT(send_request(make_move(name)).status.ToString(), HasSubstr("on standby"));
   }
-  start_switch(view.safe_to_stop(0));
+  start_switch(view.standby_switches(0));
   run_for(1s);
-  EXPECT_FALSE(get_core().get_switch(view.safe_to_stop(0))->standby());
+  EXPECT_FALSE(get_core().get_switch(view.standby_switches(0))->standby());
   EXPECT_EQ(run_operation("uncordon { standby: true }").detail(), "switches uncordoned: 1");
 }
 
@@ -190,9 +190,9 @@ TEST_F(FleetTest, ThePeakSurvivesARestartOfEveryControllerUntilItsWindowEnds) {
     start_replica(index);
   }
   run_for(10s);
-  EXPECT_THAT(run_dry("consolidate {}").safe_to_stop(), SizeIs(2));
+  EXPECT_THAT(run_dry("consolidate {}").standby_switches(), SizeIs(2));
   run_for(70s);
-  EXPECT_THAT(run_dry("consolidate {}").safe_to_stop(), SizeIs(5));
+  EXPECT_THAT(run_dry("consolidate {}").standby_switches(), SizeIs(5));
 }
 
 TEST_F(FleetTest, TheDailyConsolidationRunsOnce) {
@@ -205,7 +205,7 @@ TEST_F(FleetTest, TheDailyConsolidationRunsOnce) {
   run_for(15s);
   const proto::OperationList list = get_core().list_operations();
   ASSERT_THAT(list.operations(), SizeIs(2));
-  EXPECT_THAT(list.operations(1).safe_to_stop(), SizeIs(2));
+  EXPECT_THAT(list.operations(1).standby_switches(), SizeIs(2));
 }
 
 TEST_F(FleetTest, ContinuousRebalancingRelievesAHotspotOnce) {
@@ -371,8 +371,8 @@ TEST_P(RollbackTest, ConsolidationPutsNoSourceOnStandbyThatAVSwitchReturnsTo) {
   stop_move();
   const OperationView consolidation = wait_for_operation(consolidation_id);
   run_for(5s);
-  EXPECT_THAT(consolidation.safe_to_stop(), Not(IsEmpty()));
-  for (const std::string& name : consolidation.safe_to_stop()) {
+  EXPECT_THAT(consolidation.standby_switches(), Not(IsEmpty()));
+  for (const std::string& name : consolidation.standby_switches()) {
     EXPECT_THAT(switches[name].statuses, IsEmpty()) << name;
   }
 }

@@ -36,8 +36,8 @@ TEST_F(OperationResultsTest, RebalanceSucceedsIfAReturningSliceIsDeleted) {
 TEST_F(OperationResultsTest, EmptyReplicaSetTakesItsSwitchesOffStandby) {
   create_slice();
   const OperationView view = run_operation("consolidate {}");
-  ASSERT_THAT(view.safe_to_stop(), SizeIs(1));
-  const std::string& standby = view.safe_to_stop(0);
+  ASSERT_THAT(view.standby_switches(), SizeIs(1));
+  const std::string& standby = view.standby_switches(0);
   for (const std::string& name : read_members()) {
     lose_switch(name);
   }
@@ -57,7 +57,7 @@ TEST_F(OperationResultsTest, ConsolidationKeepsAReserveForReplicasOnCordonedSwit
     run_operation(fmt::format("cordon {{ name: '{}' }}", name));
   }
   const OperationView view = run_operation("consolidate {}");
-  for (const std::string& name : view.safe_to_stop()) {
+  for (const std::string& name : view.standby_switches()) {
     lose_switch(name);
   }
   lose_switch("s3");

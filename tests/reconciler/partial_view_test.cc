@@ -1,7 +1,5 @@
 // One controller replica's missing connection to a switch is no evidence against that switch.
 
-#include <gtest/gtest-spi.h>
-
 #include "reconciler/fake_cluster.h"
 
 namespace zinnia::testing {
@@ -188,13 +186,19 @@ TEST_P(PartialViewTest, ConnectedStandbyThatMissedAnUpdateIsOutdated) {
   EXPECT_THAT(list_outdated_standbys_after_apply(), ::testing::ElementsAre("gw2"));
 }
 
-TEST_P(PartialViewTest, KnownBugDisconnectedStandbyThatMissedAnUpdateIsOutdated) {
+TEST_P(PartialViewTest, DisconnectedStandbyThatMissedAnUpdateIsUnconfirmed) {
   switches["gw2"].is_running = false;
   ASSERT_THAT(list_outdated_standbys_after_apply(), ::testing::ElementsAre("gw2"));
   disconnect_switch("gw2");
   switches["gw2"].is_running = true;
-  const std::vector<std::string> names = list_outdated_standbys_after_apply();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(names, ::testing::ElementsAre("gw2")), "Actual: {}");
+  run_for(1s);
+  const auto get_view = [&] {
+    return replicas[GetParam()].core->get_slice("beta")->attachments(0);
+  };
+  EXPECT_THAT(get_view().unconfirmed_standbys(), ::testing::ElementsAre("gw2"));
+  connect_switch("gw2");
+  run_for(1s);
+  EXPECT_THAT(get_view().unconfirmed_standbys(), ::testing::IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Replicas, PartialViewTest, ::testing::Range<size_t>(0, 3));

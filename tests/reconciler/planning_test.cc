@@ -125,7 +125,7 @@ TEST_F(PlanningTest, AConsolidationReplacesAReserveThatIsLostMeanwhile) {
   run_operation(fmt::format("cordon {{ name: '{}' }}", kept->name()));
   ASSERT_EQ(get_core().get_operation(id)->state(), OperationView::STATE_RUNNING);
   switches["gw1"].applies_forwarding = switches["gw2"].applies_forwarding = true;
-  EXPECT_THAT(wait_for_operation(id).safe_to_stop(), SizeIs(3));
+  EXPECT_THAT(wait_for_operation(id).standby_switches(), SizeIs(3));
 }
 
 TEST_F(PlanningTest, AConsolidationKeepsMachinesForTheBackupsOfADiverseVSwitch) {
@@ -134,7 +134,7 @@ TEST_F(PlanningTest, AConsolidationKeepsMachinesForTheBackupsOfADiverseVSwitch) 
   spec.set_site_diversity(true);
   spec.mutable_vswitches(0)->clear_initial_backups();
   create_slice(spec);
-  EXPECT_THAT(run_operation("consolidate {}").safe_to_stop(), SizeIs(2));
+  EXPECT_THAT(run_operation("consolidate {}").standby_switches(), SizeIs(2));
 }
 
 TEST_F(PlanningTest, TheLargestVSwitchIsRepairedFirst) {
@@ -172,7 +172,7 @@ TEST_F(PlanningTest, AStuckMoveBlocksOnlyTheSpreadOfItsOwnSite) {
   set_copies_finish(true);
   const OperationView view = wait_for_operation(id);
   EXPECT_EQ(view.state(), OperationView::STATE_SUCCEEDED);
-  EXPECT_THAT(view.safe_to_stop(), ::testing::Each(::testing::StartsWith("s")));
+  EXPECT_THAT(view.standby_switches(), ::testing::Each(::testing::StartsWith("s")));
 }
 
 TEST_F(PlanningTest, TheDryRunOfADrainExpectsTheRecoveryOfADisconnectedPrimary) {
@@ -187,13 +187,13 @@ TEST_F(PlanningTest, TheDryRunOfADrainExpectsTheRecoveryOfADisconnectedPrimary) 
 TEST_F(PlanningTest, ASiteSpreadsAfterItsStandbySwitchesWereUncordoned) {
   create_spread_slice(8, 8, 10'000);
   const OperationView consolidation = run_operation("consolidate {}");
-  ASSERT_THAT(consolidation.safe_to_stop(), SizeIs(4));
-  for (const std::string& name : consolidation.safe_to_stop()) {
+  ASSERT_THAT(consolidation.standby_switches(), SizeIs(4));
+  for (const std::string& name : consolidation.standby_switches()) {
     run_operation(fmt::format("uncordon {{ name: '{}' }}", name));
   }
   set_flow_counts(1500);
   run_for(20s);
-  EXPECT_THAT(switches[consolidation.safe_to_stop(0)].statuses, Not(IsEmpty()));
+  EXPECT_THAT(switches[consolidation.standby_switches(0)].statuses, Not(IsEmpty()));
 }
 
 TEST_F(PlanningTest, ADrainStopsPromotingABackupThatReachesNoGateway) {

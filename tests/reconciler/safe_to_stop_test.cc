@@ -37,5 +37,53 @@ TEST_F(SafeToStopTest, ADeletedSwitchIsNotBackInService) {
   EXPECT_EQ(get_core().get_operation(id)->detail(), "switch s4 is no longer registered");
 }
 
+TEST_F(SafeToStopTest, AStandbySwitchIsSafeToStopOnlyWithACordon) {
+  create_slice();
+  const OperationView view = run_operation("consolidate {}");
+  EXPECT_THAT(view.safe_to_stop(), IsEmpty());
+  EXPECT_THAT(view.standby_switches(), ElementsAre("s5"));
+  run_operation("cordon { name: 's5' }");
+  EXPECT_THAT(get_core().get_operation(view.id())->safe_to_stop(), ElementsAre("s5"));
+  EXPECT_THAT(get_core().get_operation(view.id())->standby_switches(), IsEmpty());
+}
+
+TEST_F(SafeToStopTest, AConsolidationDoesNotRenewTheVerdictOfAnEarlierDrain) {
+  create_slice();
+  const uint64_t id = run_operation("drain { of { name: 's5' } }").id();
+  run_operation("uncordon { name: 's5' }");
+  run_operation("consolidate {}");
+  ASSERT_TRUE(get_core().get_switch("s5")->standby());
+  EXPECT_THAT(get_core().get_operation(id)->detail(), HasSubstr("do not stop switch s5"));
+  EXPECT_THAT(get_core().get_operation(id)->safe_to_stop(), IsEmpty());
+}
+
+TEST_F(SafeToStopTest, NoRepairOrSpreadRefillsASwitchThatAConsolidationCordoned) {
+  create_slice();
+  EXPECT_THAT(run_dry("consolidate { cordon: true }").safe_to_stop(), ElementsAre("s5"));
+  const uint64_t id = run_operation("consolidate { cordon: true }").id();
+  EXPECT_THAT(run_operation("spread {}").warnings(),
+              Contains(HasSubstr("uncordon --standby`: s5")));
+  for (int loss_count = 0; loss_count < 2; ++loss_count) {
+    lose_switch(read_members().back());
+    run_for(20s);
+  }
+  EXPECT_THAT(switches["s5"].statuses, IsEmpty());
+  start_switch("s5");
+  run_for(10s);
+  EXPECT_THAT(get_core().get_operation(id)->safe_to_stop(), ElementsAre("s5"));
+  EXPECT_EQ(run_operation("uncordon { standby: true }").detail(), "switches uncordoned: 1");
+  EXPECT_THAT(get_core().get_operation(id)->safe_to_stop(), IsEmpty());
+  ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_THAT(read_members(), Contains("s5"));
+}
+
+TEST_F(SafeToStopTest, UncordoningTheStandbySwitchesKeepsAnOperatorsCordon) {
+  create_slice();
+  run_operation("consolidate { cordon: true }");
+  const uint64_t id = run_operation("drain { of { name: 's5' } }").id();
+  run_operation("uncordon { standby: true }");
+  EXPECT_THAT(get_core().get_operation(id)->safe_to_stop(), ElementsAre("s5"));
+}
+
 }  // namespace
 }  // namespace zinnia::testing

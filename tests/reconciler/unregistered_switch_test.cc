@@ -33,6 +33,7 @@ TEST_P(UnregisteredSwitchTest, NoPlanUsesIt) {
       EXPECT_EQ(plan.state(), OperationView::STATE_PLANNED) << request;
       EXPECT_THAT(plan.moves(), IsEmpty()) << request;
       EXPECT_THAT(plan.safe_to_stop(), ::testing::Not(Contains(GetParam()))) << request;
+      EXPECT_THAT(plan.standby_switches(), ::testing::Not(Contains(GetParam()))) << request;
     }
   }
 }

@@ -26,7 +26,7 @@ class StandbyTest : public FaultTest {
 
 TEST_F(StandbyTest, TwoLossesInTurnUseARunningStandbySwitch) {
   ASSERT_OK(start_traffic());
-  ASSERT_THAT(consolidate_site().safe_to_stop(), ::testing::Contains("s5"));
+  ASSERT_THAT(consolidate_site().standby_switches(), ::testing::Contains("s5"));
   ASSERT_OK(replace_primary());
   ASSERT_OK(replace_primary());
   EXPECT_FALSE(query_cli<proto::SwitchView>({"get", "switch", "s5"}).standby());
@@ -36,7 +36,7 @@ TEST_F(StandbyTest, TwoLossesInTurnUseARunningStandbySwitch) {
 TEST_F(StandbyTest, OneLossIsRepairedWithEveryStandbySwitchStopped) {
   ASSERT_OK(start_traffic());
   const proto::OperationView consolidation = consolidate_site();
-  for (const std::string& name : consolidation.safe_to_stop()) {
+  for (const std::string& name : consolidation.standby_switches()) {
     get_cluster().kill_node(name);
   }
   ASSERT_OK(replace_primary());

@@ -4,6 +4,7 @@
 
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/gateways.h"
+#include "reconciler/attachments/takeovers.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/membership/move_machine.h"

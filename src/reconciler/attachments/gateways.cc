@@ -5,7 +5,9 @@
 
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/claims.h"
+#include "reconciler/attachments/takeovers.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/name_checks.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/timeouts.h"
 #include "spec/attachment_spec.h"
@@ -27,15 +29,18 @@ absl::Status check_attachment(const ClusterState& state, const proto::SliceRecor
   const proto::AttachmentSpec& spec = slice.spec().attachments(index);
   const std::vector<std::string> names = list_allowed_gateways(store, spec);
   if (names.empty()) {
+    absl::Status status = check_site_name(store, spec.site());
+    status.Update(absl::NotFoundError(fmt::format("no gateway is in site \"{}\"", spec.site())));
     return absl::InvalidArgumentError(
-        fmt::format("attachments[{}].site: no gateway is in site \"{}\"", index, spec.site()));
+        fmt::format("attachments[{}].site: {}", index, std::string(status.message())));
   }
   const std::string path =
       fmt::format("attachments[{}].{}", index, is_movable(spec) ? "gateways" : "gateway");
   for (const std::string& name : names) {
     const proto::SwitchRecord* gateway = store.find_switch(name);
     if (gateway == nullptr) {
-      return absl::InvalidArgumentError(fmt::format("{}: unknown switch \"{}\"", path, name));
+      return absl::InvalidArgumentError(
+          fmt::format("{}: {}", path, std::string(check_switch_name(store, name).message())));
     }
     if (!gateway->identity().gateway()) {
       return absl::InvalidArgumentError(fmt::format("{}: switch {} is not a gateway", path, name));
@@ -147,7 +152,7 @@ void record_active_gateway(Step& step, const proto::AttachmentRecord& attachment
       continue;
     }
     if (status.epoch() != update.epoch()) {
-      record_takeover(step, attachment, member.switch_name(), update.spec().gateway());
+      record_takeovers(step, attachment, member.switch_name(), status.epoch());
     }
     proto::AttachmentRecord& edited = step.edit_attachment(update.attachment_id());
     set_active_gateway(edited, member, status);
@@ -317,15 +322,6 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
     begin_claim_releases(step, *stored, &update);
   }
   return absl::OkStatus();
-}
-
-void record_takeover(Step& step, const proto::AttachmentRecord& attachment,
-                     const std::string& successor, const std::string& replaced_gateway) {
-  proto::AttachmentRecord& edited = step.edit_attachment(attachment.update().attachment_id());
-  edited.set_takeover_count(attachment.takeover_count() + 1);
-  edited.set_replaced_gateway(replaced_gateway);
-  step.events.push_back(fmt::format("attachment {}: gateway {} has taken over from {}",
-                                    get_full_name(attachment), successor, replaced_gateway));
 }
 
 void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment) {

@@ -18,10 +18,6 @@ bool is_later(const proto::AttachmentStatus& status, const proto::AttachmentUpda
 void set_active_gateway(proto::AttachmentRecord& attachment, const proto::Member& member,
                         const proto::AttachmentStatus& status);
 
-// Counts the takeover, which raises GatewayTakeover.
-void record_takeover(Step& step, const proto::AttachmentRecord& attachment,
-                     const std::string& successor, const std::string& replaced_gateway);
-
 // Follows restarts, cordons, handoffs and takeovers.
 void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment);
 

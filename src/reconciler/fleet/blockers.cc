@@ -6,10 +6,12 @@
 
 #include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/attachments/gateways.h"
+#include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/retirement.h"
+#include "spec/request_text.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -158,6 +160,56 @@ void set_blockers(proto::OperationView& view, std::span<const std::string> block
   view.mutable_blockers()->Assign(listed.begin(), listed.end());
   if (listed.size() < blockers.size()) {
     view.add_blockers(fmt::format("and {} more", blockers.size() - listed.size()));
+  }
+}
+
+google::protobuf::RepeatedPtrField<std::string>& edit_emptied_switches(proto::OperationView& view) {
+  return view.request().has_drain() || view.request().consolidate().cordon()
+             ? *view.mutable_safe_to_stop()
+             : *view.mutable_standby_switches();
+}
+
+void update_verdict(const ClusterState& state, proto::OperationView& view) {
+  std::set<std::string> emptied(view.safe_to_stop().begin(), view.safe_to_stop().end());
+  emptied.insert(view.standby_switches().begin(), view.standby_switches().end());
+  if (emptied.empty()) {
+    return;
+  }
+  view.clear_safe_to_stop();
+  view.clear_standby_switches();
+  const bool is_drain = view.request().has_drain();
+  const std::vector<std::string> names =
+      is_drain ? select_switches(state.store, view.request().drain().of())
+                     .value_or(std::vector<std::string>())
+               : std::vector(emptied.begin(), emptied.end());
+  std::vector<std::string> reasons;
+  for (const std::string& name : names) {
+    const proto::Hello& identity = state.get_identity(name);
+    if (is_in_service(state.store, identity)) {
+      reasons.push_back(
+          fmt::format("switch {} is {}in service", name, emptied.contains(name) ? "back " : ""));
+      continue;
+    }
+    const size_t reason_count = reasons.size();
+    add_blockers(state, name, reasons);
+    if (reasons.size() != reason_count) {
+      continue;
+    }
+    if (is_cordoned(state.store, identity)) {
+      view.add_safe_to_stop(name);
+    } else if (is_drain) {
+      reasons.push_back(
+          fmt::format("switch {} is on standby without a cordon, so it may get replicas", name));
+    } else {
+      view.add_standby_switches(name);
+    }
+  }
+  if (is_drain) {
+    const std::string target = describe_selector(view.request().drain().of());
+    const char* verdict = names.empty() ? " is no longer registered" : " is safe to stop";
+    view.set_detail(reasons.empty() ? target + verdict
+                                    : fmt::format("do not stop {}: {}", target, reasons.front()));
+    set_blockers(view, reasons);
   }
 }
 

@@ -14,11 +14,18 @@ void add_known_blockers(const ClusterState& state, const std::string& name,
 void add_unreported_blocker(const ClusterState& state, const std::string& name,
                             std::vector<std::string>& blockers);
 
-// Both of the above. A switch without blockers is safe to stop.
+// Both of the above. A cordoned switch without blockers is safe to stop.
 void add_blockers(const ClusterState& state, const std::string& name,
                   std::vector<std::string>& blockers);
 
 // Replaces view.blockers with the first of `blockers` and the number of the others.
 void set_blockers(proto::OperationView& view, std::span<const std::string> blockers);
+
+// The field that lists the switches which the drain or consolidation `view` empties.
+google::protobuf::RepeatedPtrField<std::string>& edit_emptied_switches(proto::OperationView& view);
+
+// Replaces the stored verdict of a successful drain or consolidation by what is true now. That of a
+// drain covers the switches that its machine or site has now.
+void update_verdict(const ClusterState& state, proto::OperationView& view);
 
 }  // namespace zinnia::reconciler

@@ -7,6 +7,7 @@
 #include "base/sort_by_key.h"
 #include "reconciler/fleet/copy_failures.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/name_checks.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -65,7 +66,7 @@ absl::Status defer_refusal(const ClusterState& state, const absl::Status& status
 absl::Status check_host_switch(const ClusterState& state, const std::string& name) {
   const proto::SwitchRecord* record = state.store.find_switch(name);
   if (record == nullptr) {
-    return absl::NotFoundError(fmt::format("unknown switch \"{}\"", name));
+    return check_switch_name(state.store, name);
   }
   if (record->identity().gateway()) {
     return absl::FailedPreconditionError(

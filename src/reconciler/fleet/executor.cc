@@ -270,12 +270,19 @@ class OperationStep {
     if (request_.has_consolidate() && !blocked_switches.empty()) {
       update_standby(step_, blocked_switches, {});
     }
+    const bool should_cordon = request_.consolidate().cordon();
+    if (should_cordon) {
+      cordon_standby_switches(step_, empty_switches);
+    }
     OperationView& view = finish_operation(
         OperationView::STATE_SUCCEEDED,
-        request_.has_drain() ? "safe to stop"
-                             : fmt::format("switches put on standby: {}", empty_switches.size()));
+        request_.has_drain()
+            ? "safe to stop"
+            : fmt::format("switches {}: {}",
+                          should_cordon ? "emptied and cordoned" : "put on standby",
+                          empty_switches.size()));
     set_blockers(view, blockers);
-    view.mutable_safe_to_stop()->Assign(empty_switches.begin(), empty_switches.end());
+    edit_emptied_switches(view).Assign(empty_switches.begin(), empty_switches.end());
   }
 
   Step& step_;

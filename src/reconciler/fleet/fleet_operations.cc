@@ -8,6 +8,7 @@
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/name_checks.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/requests/dispatch.h"
 #include "spec/request_text.h"
@@ -63,8 +64,10 @@ void exclude_site(Step& step, const proto::OperationRecord& operation, const std
 // may be stuck elsewhere, so it gives up a site in which it has no move left to a spread.
 absl::Status claim_sites(Step& step, const OperationRequest& request) {
   const std::string& site = get_site_scope(request);
-  if (!site.empty() && step.store.get_indexes().switches_by_site.get_values(site).empty()) {
-    return absl::NotFoundError(fmt::format("no switch is in site \"{}\"", site));
+  if (absl::Status status =
+          site.empty() ? absl::OkStatus() : check_host_site_name(step.store, site);
+      !status.ok()) {
+    return status;
   }
   for (const uint64_t id : step.store.get_indexes().running_planned_operation_ids) {
     const proto::OperationRecord& other = *step.store.find_operation(id);
@@ -89,6 +92,10 @@ absl::Status claim_sites(Step& step, const OperationRequest& request) {
 absl::Status start_planned_operation(Step& step, proto::OperationRecord& operation) {
   OperationView& view = *operation.mutable_view();
   const OperationRequest& request = view.request();
+  if (absl::Status status = step.state.check_feature_level(3, "`consolidate --cordon`");
+      request.consolidate().cordon() && !status.ok()) {
+    return status;
+  }
   if (step.state.has_partial_view) {
     return absl::UnavailableError(
         "this controller cannot plan, because another one reaches more switches; nothing was "
@@ -125,7 +132,7 @@ absl::Status start_planned_operation(Step& step, proto::OperationRecord& operati
   install_plan(step, operation, std::move(plan));
   estimate_cost(step.state, operation);
   if (request.dry_run() && blockers.empty()) {
-    *view.mutable_safe_to_stop() = operation.vacated_switches();
+    edit_emptied_switches(view) = operation.vacated_switches();
   }
   return absl::OkStatus();
 }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "reconciler/fleet/name_checks.h"
 #include "spec/slice_validation.h"
 
 namespace zinnia::reconciler {
@@ -116,6 +117,16 @@ absl::Status update_settings(Step& step, const proto::PlannerSettings& changes) 
     }
     rtts_ms[std::minmax(entry.from(), entry.to())] = entry.rtt_ms();
   }
+  for (const proto::PlannerSettings::SiteRtt& entry : changes.site_rtts()) {
+    for (const std::string& site : {entry.from(), entry.to()}) {
+      // An entry of a former site may be removed.
+      if (const absl::Status status =
+              entry.rtt_ms() != 0 ? check_site_name(step.store, site) : absl::OkStatus();
+          !status.ok()) {
+        return absl::InvalidArgumentError("site_rtts: " + std::string(status.message()));
+      }
+    }
+  }
   settings.clear_site_rtts();
   for (const auto& [sites, rtt_ms] : rtts_ms) {
     if (rtt_ms != 0) {
@@ -140,8 +151,13 @@ std::optional<int> parse_time_of_day(const std::string& text) {
 bool is_cordoned(const StoreCache& store, const proto::Hello& identity) {
   const proto::FleetRecord& fleet = store.get_fleet();
   return contains_name(fleet.cordoned_switches(), identity.name()) ||
+         is_cordoned_by_consolidation(store, identity.name()) ||
          contains_name(fleet.cordoned_machines(), identity.machine()) ||
          contains_name(fleet.cordoned_sites(), identity.site());
+}
+
+bool is_cordoned_by_consolidation(const StoreCache& store, const std::string& name) {
+  return contains_name(store.get_fleet().cordoned_standby_switches(), name);
 }
 
 bool is_on_standby(const StoreCache& store, const proto::Hello& identity) {
@@ -174,15 +190,17 @@ absl::StatusOr<std::vector<std::string>> select_switches(const StoreCache& store
     if (identity.name() == selector.name() ||
         (!selector.machine().empty() && identity.machine() == selector.machine()) ||
         (!selector.site().empty() && identity.site() == selector.site()) ||
-        (selector.standby() && is_on_standby(store, identity))) {
+        (selector.standby() && (is_on_standby(store, identity) ||
+                                is_cordoned_by_consolidation(store, identity.name())))) {
       names.push_back(identity.name());
     }
   }
   if (names.empty() && !selector.standby()) {
-    const char* noun = selector.machine().empty() ? "site" : "machine";
-    return absl::NotFoundError(fmt::format("unknown {} \"{}{}{}\"",
-                                           selector.name().empty() ? noun : "switch",
-                                           selector.name(), selector.machine(), selector.site()));
+    if (!selector.name().empty()) {
+      return check_switch_name(store, selector.name());
+    }
+    return selector.site().empty() ? check_machine_name(store, selector.machine())
+                                   : check_site_name(store, selector.site());
   }
   return names;
 }
@@ -224,6 +242,9 @@ absl::StatusOr<std::vector<std::string>> uncordon_switches(Step& step,
       entry.clear_incarnation();
     }
   }
+  for (const std::string& name : *names) {
+    update_name(*fleet.mutable_cordoned_standby_switches(), name, false);
+  }
   update_name(*fleet.mutable_cordoned_sites(), selector.site(), false);
   for (const std::string& name : selector.standby() ? std::vector<std::string>() : *names) {
     const proto::Hello& identity = step.state.get_identity(name);
@@ -240,6 +261,12 @@ absl::StatusOr<std::vector<std::string>> uncordon_switches(Step& step,
     }
   }
   return names;
+}
+
+void cordon_standby_switches(Step& step, std::span<const std::string> names) {
+  for (const std::string& name : names) {
+    update_name(*edit_fleet(step).mutable_cordoned_standby_switches(), name, true);
+  }
 }
 
 void update_standby(Step& step, std::span<const std::string> removed,
@@ -276,6 +303,7 @@ void claim_switches(Step& step, std::span<const std::string> names) {
 void erase_switch_policy(Step& step, const std::string& name) {
   update_standby(step, {&name, 1}, {});
   update_name(*edit_fleet(step).mutable_cordoned_switches(), name, false);
+  update_name(*edit_fleet(step).mutable_cordoned_standby_switches(), name, false);
 }
 
 }  // namespace zinnia::reconciler

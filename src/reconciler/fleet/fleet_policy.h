@@ -16,6 +16,7 @@ absl::Status update_settings(Step& step, const proto::PlannerSettings& changes);
 std::optional<int> parse_time_of_day(const std::string& text);
 
 bool is_cordoned(const StoreCache& store, const proto::Hello& identity);
+bool is_cordoned_by_consolidation(const StoreCache& store, const std::string& name);
 bool is_on_standby(const StoreCache& store, const proto::Hello& identity);
 // Whether the switch is on standby, or has left it by a restart since the last spread.
 bool was_vacated(const StoreCache& store, const std::string& name);
@@ -31,6 +32,8 @@ absl::StatusOr<std::vector<std::string>> cordon_switches(Step& step,
 // Also ends their standby.
 absl::StatusOr<std::vector<std::string>> uncordon_switches(Step& step,
                                                            const proto::SwitchSelector& selector);
+// Adds a cordon that `uncordon --standby` removes, unlike an operator's own.
+void cordon_standby_switches(Step& step, std::span<const std::string> names);
 // Takes the switches `removed` off standby, then puts `added` on standby.
 void update_standby(Step& step, std::span<const std::string> removed,
                     std::span<const std::string> added);

@@ -142,11 +142,22 @@ class FleetSnapshot {
       result.activated_switches.push_back(identities_[host]->name());
     }
     std::vector<std::string> stopped;
+    std::vector<std::string> cordoned;
     for (size_t host = 0; host < identities_.size(); ++host) {
-      if (fleet_.switches[host].was_vacated && is_spread_site(identities_[host]->site())) {
+      if (!is_spread_site(identities_[host]->site())) {
+        continue;
+      }
+      if (is_cordoned_by_consolidation(step_.store, identities_[host]->name())) {
+        cordoned.push_back(identities_[host]->name());
+      } else if (fleet_.switches[host].was_vacated) {
         (fleet_.switches[host].is_available ? result.activated_switches : stopped)
             .push_back(identities_[host]->name());
       }
+    }
+    if (!cordoned.empty()) {
+      result.warnings.push_back(
+          fmt::format("switches that stay cordoned until `zinnia uncordon --standby`: {}",
+                      fmt::join(cordoned, ", ")));
     }
     if (!stopped.empty()) {
       result.warnings.push_back(fmt::format(

@@ -9,6 +9,7 @@
 #include "reconciler/attachments/claims.h"
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/name_checks.h"
 #include "reconciler/fleet/upgrade.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/timeouts.h"
@@ -277,7 +278,7 @@ bool is_switch_confirmed(const StoreCache& store, const proto::SwitchRecord& rec
 
 absl::Status delete_switch(Step& step, const std::string& name) {
   if (step.store.find_switch(name) == nullptr) {
-    return absl::NotFoundError(fmt::format("unknown switch \"{}\"", name));
+    return check_switch_name(step.store, name);
   }
   if (step.state.is_reachable(step.state.make_member(name))) {
     return absl::FailedPreconditionError(

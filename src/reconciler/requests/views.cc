@@ -1,5 +1,6 @@
 #include "reconciler/requests/views.h"
 
+#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -108,14 +109,17 @@ proto::AttachmentView build_attachment_view(const ClusterState& state, EndpointI
   if (attachment != nullptr) {
     view.set_gateway(attachment->update().spec().gateway());
     view.set_takeover_count(attachment->takeover_count());
+    const proto::Member gateway = make_gateway_member(*attachment);
+    view.set_has_partial_view(state.is_reachable_only_elsewhere({&gateway}));
     for (std::string& name : list_ready_standbys(state, *attachment)) {
       view.add_standbys(std::move(name));
     }
     for (const proto::Member& member : attachment->update().members()) {
       const proto::AttachmentStatus& status = state.get_attachment_status(*attachment, member);
       if (member.switch_name() != view.gateway() &&
-          status.version() < attachment->update().version() && state.is_reachable(member)) {
-        view.add_outdated_standbys(member.switch_name());
+          status.version() < attachment->update().version()) {
+        *(state.is_reachable(member) ? view.add_outdated_standbys()
+                                     : view.add_unconfirmed_standbys()) = member.switch_name();
       }
       const std::string& error = status.error();
       if (view.detail().empty() && !error.empty()) {
@@ -124,37 +128,6 @@ proto::AttachmentView build_attachment_view(const ClusterState& state, EndpointI
     }
   }
   return view;
-}
-
-// Replaces the stored verdict of a successful drain or consolidation by what is true now. That of a
-// drain covers the switches that its machine or site has now.
-void update_safe_to_stop(const ClusterState& state, proto::OperationView& view) {
-  const std::vector<std::string> emptied(view.safe_to_stop().begin(), view.safe_to_stop().end());
-  view.clear_safe_to_stop();
-  const std::vector<std::string> names =
-      view.request().has_drain() ? select_switches(state.store, view.request().drain().of())
-                                       .value_or(std::vector<std::string>())
-                                 : emptied;
-  std::vector<std::string> reasons;
-  for (const std::string& name : names) {
-    const size_t reason_count = reasons.size();
-    if (is_in_service(state.store, state.get_identity(name))) {
-      reasons.push_back(fmt::format("switch {} is {}in service", name,
-                                    std::ranges::binary_search(emptied, name) ? "back " : ""));
-    } else {
-      add_blockers(state, name, reasons);
-    }
-    if (reasons.size() == reason_count) {
-      view.add_safe_to_stop(name);
-    }
-  }
-  if (view.request().has_drain()) {
-    const std::string target = describe_selector(view.request().drain().of());
-    const char* verdict = names.empty() ? " is no longer registered" : " is safe to stop";
-    view.set_detail(reasons.empty() ? target + verdict
-                                    : fmt::format("do not stop {}: {}", target, reasons.front()));
-    set_blockers(view, reasons);
-  }
 }
 
 // See EndpointLocation.
@@ -332,6 +305,10 @@ proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hell
     Resources total;
     for (const auto& [id, load] : session->loads) {
       total += load.resources;
+      // A vswitch emits the packets that it has counted as input, and an attachment others.
+      if (identity.gateway()) {
+        total.packets_per_s += static_cast<uint64_t>(load.output_packets_per_s);
+      }
     }
     view.set_connected(true);
     view.set_flow_count(total.flows);
@@ -394,9 +371,7 @@ proto::OperationView build_operation_view(const ClusterState& state,
       *view.add_moves() = build_move_view(state, move);
     }
   }
-  if (!view.safe_to_stop().empty()) {
-    update_safe_to_stop(state, view);
-  }
+  update_verdict(state, view);
   view.set_pending_move_count(count_pending_moves(state.store, operation));
   if (view.request().has_drain() && !is_finished(operation)) {
     std::vector<std::string> blockers;
@@ -412,6 +387,13 @@ proto::ClusterStatus build_cluster_status(const ClusterState& state) {
   proto::ClusterStatus status;
   // A lost switch is the cause of many other problems, so truncation must not remove it.
   add_switch_status(state, status);
+  // Nor may it remove a present outage in favor of these.
+  std::vector<std::string> minor_problems;
+  std::vector<std::string> past_problems;
+  const auto add_problem = [&](Health health, std::string text) {
+    (health == proto::HEALTH_UNAVAILABLE ? *status.add_problems() : minor_problems.emplace_back()) =
+        std::move(text);
+  };
   status.set_slice_count(state.store.list_records(kSlicePrefix).size());
   for (const proto::StoreRecord* record : state.store.list_records(kVSwitchPrefix)) {
     const proto::VSwitchRecord& vswitch = record->vswitch();
@@ -421,22 +403,27 @@ proto::ClusterStatus build_cluster_status(const ClusterState& state) {
     if (diagnosis.health == proto::HEALTH_PROTECTED) {
       status.set_protected_vswitch_count(status.protected_vswitch_count() + 1);
     } else {
-      status.add_problems(
+      add_problem(
+          diagnosis.health,
           fmt::format("vswitch {}: {}", state.store.get_full_name(vswitch), diagnosis.detail));
     }
     if (vswitch.state_lost_at_s() != 0) {
-      status.add_problems(fmt::format("StateLost: vswitch {} lost state at Unix time {:.0f}",
-                                      state.store.get_full_name(vswitch),
-                                      vswitch.state_lost_at_s()));
+      past_problems.push_back(fmt::format(
+          "StateLost: vswitch {} lost state at {}", state.store.get_full_name(vswitch),
+          absl::FormatTime("%FT%TZ", absl::UnixEpoch() + absl::Seconds(vswitch.state_lost_at_s()),
+                           absl::UTCTimeZone())));
     }
   }
   for (const proto::AttachmentView& attachment : build_attachment_views(state)) {
     if (!attachment.detail().empty()) {
-      status.add_problems(fmt::format("attachment {}/{}: {}", attachment.slice(), attachment.name(),
-                                      attachment.detail()));
+      add_problem(attachment.health(), fmt::format("attachment {}/{}: {}", attachment.slice(),
+                                                   attachment.name(), attachment.detail()));
     }
   }
   for (const proto::StoreRecord* record : state.store.list_records(kAttachmentPrefix)) {
+    if (record->attachment().update().has_move()) {
+      status.set_active_move_count(status.active_move_count() + 1);
+    }
     const proto::AttachmentSpec& spec = record->attachment().update().spec();
     if (const absl::Status error = require_stream_peers(spec.stream()); !error.ok()) {
       status.add_problems(fmt::format("attachment {}/{}: {}", record->attachment().slice_name(),
@@ -446,6 +433,8 @@ proto::ClusterStatus build_cluster_status(const ClusterState& state) {
   for (const std::string& conflict : list_claim_conflicts(state)) {
     status.add_problems(conflict);
   }
+  status.mutable_problems()->Add(minor_problems.begin(), minor_problems.end());
+  status.mutable_problems()->Add(past_problems.begin(), past_problems.end());
   if (const int excess = status.problems_size() - kMaxListedProblems; excess > 0) {
     status.mutable_problems()->DeleteSubrange(kMaxListedProblems, excess);
     status.add_problems(fmt::format("and {} more", excess));

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/suggestion.h"
 #include "function/settings_memory.h"
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/claims.h"
@@ -12,6 +13,7 @@
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/home_switches.h"
+#include "reconciler/fleet/name_checks.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/key_rotation.h"
@@ -172,6 +174,24 @@ absl::Status check_log_records(const proto::SliceSpec& spec, const proto::SliceS
   return absl::OkStatus();
 }
 
+// A stored `site` may stay after its last switch was deleted.
+absl::Status check_vswitch_sites(const StoreCache& store, const proto::SliceSpec& spec,
+                                 const proto::SliceSpec& stored) {
+  for (int index = 0; index < spec.vswitches_size(); ++index) {
+    const proto::VSwitchSpec& vswitch = spec.vswitches(index);
+    const auto former =
+        std::ranges::find(stored.vswitches(), vswitch.name(), &proto::VSwitchSpec::name);
+    if (vswitch.site().empty() ||
+        (former != stored.vswitches().end() && former->site() == vswitch.site())) {
+      continue;
+    }
+    if (const absl::Status status = check_host_site_name(store, vswitch.site()); !status.ok()) {
+      return add_field_path(status, fmt::format("vswitches[{}].site", index));
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<const proto::SliceRecord*> get_slice_record(const StoreCache& store,
@@ -200,10 +220,13 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
     }
     return proto::ApplyReply::OUTCOME_UNCHANGED;
   }
-  // An adopted slice already runs with its log_records.
-  if (absl::Status status = check_log_records(spec, previous.spec());
-      !status.ok() && running->placements.empty()) {
-    return status;
+  // An adopted slice already runs with its log_records and sites.
+  if (running->placements.empty()) {
+    absl::Status status = check_log_records(spec, previous.spec());
+    status.Update(check_vswitch_sites(step.store, spec, previous.spec()));
+    if (!status.ok()) {
+      return status;
+    }
   }
   CompiledSlice compiled = compile_slice(step, spec, previous);
   proto::SliceRecord& slice = compiled.record;
@@ -251,14 +274,16 @@ absl::StatusOr<std::vector<const proto::VSwitchRecord*>> select_vswitches(
     return slice.status();
   }
   std::vector<const proto::VSwitchRecord*> vswitches;
+  std::vector<std::string> names;
   for (const proto::SliceRecord::VSwitch& entry : (*slice)->vswitches()) {
+    names.push_back(entry.config().name());
     if (vswitch_name.empty() || vswitch_name == entry.config().name()) {
       vswitches.push_back(store.find_vswitch(entry.id()));
     }
   }
   if (vswitches.empty()) {
-    return absl::NotFoundError(
-        fmt::format("slice {} has no vswitch \"{}\"", slice_name, vswitch_name));
+    return absl::NotFoundError(fmt::format("slice {} has no vswitch \"{}\"; {}", slice_name,
+                                           vswitch_name, suggest_name(vswitch_name, names)));
   }
   return vswitches;
 }

@@ -50,6 +50,9 @@ bool record_load(Session& session, const proto::LoadReport& report) {
                       .packets_per_s = static_cast<uint64_t>(packets_per_s),
                       .memory_bytes = endpoint.state_bytes()},
         .packets_in = endpoint.packets_in(),
+        .packets_out = endpoint.packets_out(),
+        .output_packets_per_s =
+            previous != nullptr ? compute_rate(previous->packets_out, endpoint.packets_out()) : 0.0,
         .entries_copied = endpoint.entries_copied(),
         .is_primary = has_primary_role,
         .has_complete_rate = has_primary_role && previous != nullptr && previous->is_primary};

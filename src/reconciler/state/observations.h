@@ -14,6 +14,8 @@ inline constexpr uint64_t kDeletedVersion = UINT64_MAX;
 struct EndpointLoad {
   Resources resources;
   uint64_t packets_in = 0;
+  uint64_t packets_out = 0;
+  double output_packets_per_s = 0;
   uint64_t entries_copied = 0;
   bool is_primary = false;
   // It was the primary in the previous report too, so the rate covers all of the vswitch's packets.
