@@ -4,7 +4,7 @@ interface ClusterStatus {
   controller: string; quorum: boolean; controllers: { reachable: boolean }[];
   switch_count: number; connected_switch_count: number; slice_count: number;
   vswitch_count: number; protected_vswitch_count: number; active_move_count: number;
-  problems: string[]; has_partial_view: boolean;
+  problems: string[]; has_partial_view: boolean; is_loading_store: boolean;
 }
 
 interface SwitchView {
@@ -22,7 +22,7 @@ interface VSwitchView {
 
 interface SliceView {
   name: string; health: string; packets_per_s: number; vswitches: VSwitchView[];
-  attachments: { name: string; gateway: string; health: string; detail: string }[];
+  attachments: { name: string; gateway: string; standbys: string[]; health: string; detail: string }[];
   spec?: { description: string; links: { from: string; to: string }[] };
 }
 
@@ -33,12 +33,17 @@ interface MoveView {
   operation_id: string; reason: string; backups: string[]; former_backups: string[];
 }
 
+interface SwitchSelector {
+  name?: string; machine?: string; site?: string;
+}
+
 interface OperationView {
-  id: string; state: string; detail: string; blockers: string[]; request: { drain?: object };
-  summary: string; created_at_s: number; safe_to_stop: string[];
+  id: string; state: string; detail: string; blockers: string[];
+  request: { drain?: { of: SwitchSelector }; cordon?: SwitchSelector; uncordon?: SwitchSelector };
+  summary: string; created_at_s: number; safe_to_stop: string[]; standby_switches: string[];
   started_move_count: number; committed_move_count: number; pending_move_count: number;
 }
 
 interface ClusterEvent {
-  time_s: number; type: string; message: string;
+  time_s: number; type: string; message: string; switch_name?: string; former_switch_name?: string;
 }

@@ -5,6 +5,7 @@ const COMPACT_NUMBERS = new Intl.NumberFormat("en", { notation: "compact" });
 const TIMES = new Intl.DateTimeFormat("en", {
   month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", second: "2-digit", hourCycle: "h23",
 });
+export const TIME_ZONE = TIMES.resolvedOptions().timeZone;
 
 /** @typedef {Record<string, string | number>} Attributes */
 /** @typedef {Node | string} Child */
@@ -38,6 +39,12 @@ export function createTable(headings, rows) {
     createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
   return createElement("table", {}, createRow("th", headings),
     ...rows.map((cells) => createRow("td", cells)));
+}
+
+/** @param {string[]} columns @param {string} sortColumn */
+export function createSortButtons(columns, sortColumn) {
+  return columns.map((column) =>
+    createElement("button", { value: column, "aria-pressed": String(column === sortColumn) }, column));
 }
 
 /**

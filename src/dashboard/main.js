@@ -1,6 +1,7 @@
 // Polls the API and renders the page. The URL's fragment names the selected slice.
 
 import { createElement, createTime, updateChildren } from "./elements.js";
+import { createPredicates } from "./filter.js";
 import { renderGraph } from "./graph.js";
 import { renderRanking, renderSites } from "./sites.js";
 import * as tables from "./tables.js";
@@ -10,13 +11,14 @@ const HISTORY_LENGTH = 100;
 const EVENT_PAGE_SIZE = 1000;
 // Exceeds the time in which a controller without a quorum answers the status request.
 const REQUEST_TIMEOUT_MS = 4000;
+const FINAL_STATES = /^STATE_(SUCCEEDED|FAILED|CANCELLED|COMMITTED|ABORTED)$/;
 
 const filter = /** @type {HTMLInputElement} */ (document.getElementById("filter"));
 
 /** The latest replies. A failed request leaves the previous one and adds to `errors`. */
 const state = {
   /** @type {ClusterStatus | undefined} */ status: undefined,
-  /** @type {ClusterStatus | undefined} The last status that came with a list of slices. */ summary: undefined,
+  /** @type {ClusterStatus | undefined} The last status whose counts were known. */ summary: undefined,
   /** @type {SwitchView[]} */ switches: [],
   /** @type {SliceView[]} */ slices: [],
   /** @type {SliceView | undefined} */ slice: undefined,
@@ -27,7 +29,10 @@ const state = {
   eventCursor: "0-0",
   /** Unix time of the last refresh without an error. */
   refreshedAtS: 0,
-  sortColumn: "Load",
+  /** @type {Set<string>} The subjects that have had a reply. */ loadedSubjects: new Set(),
+  /** @type {Record<string, string>} By section. */ sortColumns: { slices: "Health", switches: "Load" },
+  /** @type {number | undefined} Undefined during a refresh. */ refreshTimer: undefined,
+  visibilityChangeCount: 0,
 };
 
 /** @param {string} subject @param {string} path @param {(reply: any) => void} store */
@@ -43,6 +48,7 @@ async function loadReply(subject, path, store) {
       throw new Error(reply.error);
     }
     store(reply);
+    state.loadedSubjects.add(subject);
     state.errors.delete(subject);
   } catch (error) {
     state.errors.set(subject, /** @type {Error} */ (error).message);
@@ -147,58 +153,91 @@ function updateSection(id, children) {
   updateChildren(/** @type {Element} */ (document.getElementById(id)), children);
 }
 
+/** @param {string} id Also the subject of the section's request. @param {Node} table */
+function updateTable(id, table) {
+  updateSection(id, [state.loadedSubjects.has(id) ? table : createElement("p", { class: "muted" }, "Unknown")]);
+}
+
 function renderPage() {
-  const text = filter.value.trim().toLowerCase();
-  /** @param {string[]} names */
-  const matchesFilter = (...names) => names.some((name) => name.toLowerCase().includes(text));
+  const predicates = createPredicates(filter.value, state.switches, state.slices);
   const slice = isSelectedSliceListed() && state.slice?.name === getSelectedName() ? state.slice : undefined;
-  const switches = state.switches.filter((view) => matchesFilter(view.name, view.site, view.machine));
+  const switches = state.switches.filter(predicates.matchesSwitch);
   const banner = renderBanner();
   document.body.classList.toggle("outdated", banner.length > 0);
   updateSection("banner", banner);
   updateSection("summary", state.summary ? tables.renderSummary(state.summary) : []);
   updateSection("problems", renderProblems());
-  updateSection("slices", [
-    tables.renderSlices(state.slices.filter((view) => matchesFilter(view.name)), getSelectedName())]);
+  updateTable("slices",
+    tables.renderSlices(state.slices.filter(predicates.matchesSlice), getSelectedName(), state.sortColumns.slices));
   updateSection("slice", renderPlacement(slice));
   updateSection("sites", renderSites(switches, slice?.vswitches ?? []));
-  updateSection("switches", [renderRanking(switches, state.sortColumn)]);
-  updateSection("events", [tables.renderEvents(state.events)]);
-  updateSection("operations", [tables.renderOperations(state.operations)]);
-  updateSection("moves", [tables.renderMoves(state.moves)]);
+  updateTable("switches", renderRanking(switches, state.sortColumns.switches));
+  updateTable("events", tables.renderEvents(state.events.filter(predicates.matchesEvent)));
+  updateTable("operations",
+    tables.renderOperations(state.operations.filter(predicates.matchesOperation), banner.length > 0));
+  updateTable("moves", tables.renderMoves(state.moves.filter(predicates.matchesMove)));
+}
+
+/**
+ * Returns the unfinished entries and then the others, each newest first.
+ * @template {{state: string}} View @param {View[]} views Oldest first.
+ */
+function sortHistory(views) {
+  /** @param {View} view */
+  const getRank = (view) => Number(FINAL_STATES.test(view.state));
+  return views.reverse().sort((left, right) => getRank(left) - getRank(right));
 }
 
 // Stale reads keep the page working on a controller that has no quorum; the status says so.
 async function refreshPage() {
+  const { visibilityChangeCount } = state;
   if (!document.hidden) {
     const history = `stale=true&limit=${HISTORY_LENGTH}`;
     await Promise.all([
-      loadReply("the status", "status", (reply) => { state.status = reply; }),
+      loadReply("the status", "status", (reply) => {
+        state.status = reply;
+        state.summary = reply.is_loading_store ? state.summary : reply;
+      }),
       loadReply("switches", "switches?stale=true", (reply) => { state.switches = reply.switches; }),
       loadReply("slices", "slices?stale=true", (reply) => { state.slices = reply.slices; })
         .then(loadSelectedSlice),
       loadReply("operations", `operations?${history}`, (reply) => {
-        state.operations = reply.operations.reverse();
+        state.operations = sortHistory(reply.operations);
       }),
-      loadReply("moves", `moves?${history}`, (reply) => { state.moves = reply.moves.reverse(); }),
+      loadReply("moves", `moves?${history}`, (reply) => { state.moves = sortHistory(reply.moves); }),
       loadEvents(),
     ]);
-    // The counts of a controller that has not loaded the store are zero.
-    if (!state.errors.has("slices")) {
-      state.summary = state.status;
+    if (visibilityChangeCount === state.visibilityChangeCount) {
+      state.errors.delete("visibility");
     }
     recordRefreshTime();
     renderPage();
   }
-  setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+}
+
+function startRefresh() {
+  clearTimeout(state.refreshTimer);
+  state.refreshTimer = undefined;
+  refreshPage().finally(() => { state.refreshTimer = setTimeout(startRefresh, REFRESH_INTERVAL_MS); });
 }
 
 filter.addEventListener("input", renderPage);
-document.getElementById("switches")?.addEventListener("click", ({ target }) => {
-  if (target instanceof HTMLButtonElement) {
-    state.sortColumn = target.value;
-    renderPage();
+for (const id of Object.keys(state.sortColumns)) {
+  document.getElementById(id)?.addEventListener("click", ({ target }) => {
+    if (target instanceof HTMLButtonElement) {
+      state.sortColumns[id] = target.value;
+      renderPage();
+    }
+  });
+}
+// The banner stays until a refresh has run entirely in the visible tab.
+document.addEventListener("visibilitychange", () => {
+  state.visibilityChangeCount += 1;
+  state.errors.set("visibility", "it is not refreshed while its tab is hidden");
+  renderPage();
+  if (state.refreshTimer !== undefined) {
+    startRefresh();
   }
 });
 addEventListener("hashchange", () => loadSelectedSlice().then(renderPage));
-refreshPage();
+startRefresh();

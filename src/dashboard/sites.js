@@ -1,6 +1,6 @@
 // The map of sites, with one cell per switch, and the ranking of switches by load.
 
-import { createElement, createTable, formatCount } from "./elements.js";
+import { createElement, createSortButtons, createTable, formatCount } from "./elements.js";
 
 const LOAD_LEVEL_COUNT = 5;
 const MAX_RANKED_SWITCH_COUNT = 100;
@@ -44,9 +44,7 @@ const LOAD_COLUMNS = {
 /** @param {SwitchView[]} switches @param {string} sortColumn A key of LOAD_COLUMNS. */
 export function renderRanking(switches, sortColumn) {
   const [getSortValue] = LOAD_COLUMNS[sortColumn];
-  const buttons = Object.keys(LOAD_COLUMNS).map((column) =>
-    createElement("button", { value: column, "aria-pressed": String(column === sortColumn) }, column));
-  return createTable(["Name", "Machine", "Status", ...buttons],
+  return createTable(["Name", "Machine", "Status", ...createSortButtons(Object.keys(LOAD_COLUMNS), sortColumn)],
     [...switches].sort((left, right) => getSortValue(right) - getSortValue(left))
       .slice(0, MAX_RANKED_SWITCH_COUNT)
       .map((view) => [view.name, view.machine, formatStatus(view),

@@ -1,9 +1,20 @@
 // The summary and the tables.
 
-import { createElement, createState, createTable, createTime, formatCount } from "./elements.js";
+import {
+  TIME_ZONE, createElement, createSortButtons, createState, createTable, createTime, formatCount,
+} from "./elements.js";
 
 const MAX_LISTED_BLOCKER_COUNT = 3;
 const MAX_LISTED_SWITCH_COUNT = 12;
+const HEALTH_ORDER = ["HEALTH_PROTECTED", "HEALTH_DEGRADED", "HEALTH_STARTING", "HEALTH_UNAVAILABLE"];
+
+/** @type {Record<string, (slice: SliceView) => number>} */
+const SLICE_SORT_VALUES = {
+  Health: (slice) => HEALTH_ORDER.indexOf(slice.health),
+  Vswitches: (slice) => slice.vswitches.length,
+  Flows: (slice) => slice.vswitches.reduce((sum, view) => sum + Number(view.flow_count), 0),
+  "Packets/s": (slice) => slice.packets_per_s,
+};
 
 /** @param {ClusterStatus} status */
 export function renderSummary(status) {
@@ -14,19 +25,23 @@ export function renderSummary(status) {
     [`${status.slice_count}`, "slices"],
     [`${status.protected_vswitch_count}/${status.vswitch_count}`, "vswitches protected"],
     [`${status.active_move_count}`, "active moves"],
+    [TIME_ZONE, "time zone"],
   ].map(([value, label]) => createElement("span", {}, createElement("b", {}, value), ` ${label}`));
 }
 
-/** @param {SliceView[]} slices @param {string | undefined} selectedName */
-export function renderSlices(slices, selectedName) {
-  return createTable(["Name", "Health", "Vswitches", "Flows", "Packets/s"], slices.map((slice) => [
+/** @param {SliceView[]} slices @param {string | undefined} selectedName @param {string} sortColumn */
+export function renderSlices(slices, selectedName, sortColumn) {
+  const getSortValue = SLICE_SORT_VALUES[sortColumn];
+  const sorted = [...slices].sort((left, right) => getSortValue(right) - getSortValue(left));
+  const headings = ["Name", ...createSortButtons(Object.keys(SLICE_SORT_VALUES), sortColumn)];
+  return createTable(headings, sorted.map((slice) => [
     createElement("a", {
       href: `#${encodeURIComponent(slice.name)}`,
       "aria-current": String(slice.name === selectedName),
     }, slice.name),
     createState(slice.health),
     `${slice.vswitches.length}`,
-    formatCount(slice.vswitches.reduce((sum, view) => sum + Number(view.flow_count), 0)),
+    formatCount(SLICE_SORT_VALUES.Flows(slice)),
     formatCount(slice.packets_per_s),
   ]));
 }
@@ -54,28 +69,47 @@ function createOperationProgress(view) {
 }
 
 /**
- * Of the finished operations, only a successful drain has its blockers evaluated at each request.
+ * Of the finished operations, only these have their detail and blockers evaluated at each request.
  * @param {OperationView} view
  */
-function formatBlockers(view) {
-  const text = formatList(view.blockers, MAX_LISTED_BLOCKER_COUNT);
-  const isCurrent = view.state === "STATE_RUNNING" || (view.state === "STATE_SUCCEEDED" && view.request.drain);
-  return text === "" || isCurrent ? text : `when it ended: ${text}`;
+function isSuccessfulDrain(view) {
+  return view.state === "STATE_SUCCEEDED" && view.request.drain !== undefined;
 }
 
-/** @param {OperationView[]} operations */
-export function renderOperations(operations) {
+/** @param {string} kind @param {string} text */
+function createVerdict(kind, text) {
+  return createElement("strong", { class: `verdict ${kind}` }, text);
+}
+
+/** @param {OperationView} view @param {boolean} isOutdated */
+function createOperationDetail(view, isOutdated) {
+  if (isOutdated && view.safe_to_stop.length > 0) {
+    return createVerdict("degraded", "verdict unknown: the page is out of date");
+  }
+  if (isSuccessfulDrain(view)) {
+    // The detail ends with the first blocker.
+    return view.blockers.length === 0 ? createVerdict(view.safe_to_stop.length > 0 ? "protected" : "muted", view.detail)
+      : createVerdict("unavailable", formatList([view.detail, ...view.blockers.slice(1)], MAX_LISTED_BLOCKER_COUNT));
+  }
+  const blockers = formatList(view.blockers, MAX_LISTED_BLOCKER_COUNT);
+  return [
+    view.detail,
+    blockers && (view.state === "STATE_RUNNING" ? blockers : `when it ended: ${blockers}`),
+    view.safe_to_stop.length > 0 && `safe to stop: ${formatList(view.safe_to_stop, MAX_LISTED_SWITCH_COUNT)}`,
+    view.standby_switches.length > 0 && `on standby: ${formatList(view.standby_switches, MAX_LISTED_SWITCH_COUNT)}`,
+  ].filter(Boolean).join("; ");
+}
+
+/** @param {OperationView[]} operations @param {boolean} isOutdated */
+export function renderOperations(operations, isOutdated) {
   return createTable(["ID", "Started", "Request", "State", "Moves", "Detail"], operations.map((view) => [
     view.id,
     createTime(view.created_at_s),
     view.summary,
-    createState(view.state),
+    // A green state would contradict a withdrawn verdict.
+    isSuccessfulDrain(view) ? "succeeded" : createState(view.state),
     createOperationProgress(view),
-    [
-      view.detail,
-      formatBlockers(view),
-      view.safe_to_stop.length > 0 && `empty: ${formatList(view.safe_to_stop, MAX_LISTED_SWITCH_COUNT)}`,
-    ].filter(Boolean).join("; "),
+    createOperationDetail(view, isOutdated),
   ]));
 }
 

@@ -76,6 +76,8 @@ void print_summary(Lab& lab, const fs::path& log_directory) {
                   fmt::join(lab.get_cluster().get_api_endpoints(), ","), log_directory.string());
   text += fmt::format("  CA    {}\n  TLS   {}\n", lab.get_cluster().get_ca_directory().string(),
                       lab.get_cluster().get_tls_identity()->get_directory().string());
+  text += fmt::format("  dashboard  https://{}/ (see docs/dashboard.md for the certificate)\n",
+                      lab.get_cluster().get_api_endpoints().front());
   for (const proto::Tenant& tenant : lab.get_scenario().tenants) {
     const proto::SliceSpec slice = lab.assign_sockets(tenant.slice());
     for (const proto::AttachmentSpec& attachment : slice.attachments()) {

@@ -162,6 +162,8 @@ def test_safe_to_stop_names_its_machine_and_ends_with_the_cordon(browser, cluste
             run_operation(cluster, {"uncordon": {"machine": machine}})
     wait_for_text(browser, "operations", f"do not stop machine {idle}: .* back in service")
     assert "safe to stop" not in get_text(browser, "operations")
+    verdict = browser.find_element(By.CSS_SELECTOR, "#operations .verdict.unavailable")
+    assert verdict.find_element(By.XPATH, "..").text.count("back in service") == 1
 
 
 def test_a_link_to_an_unknown_slice_shows_no_other_slice(browser, cluster, create_slice):
@@ -353,6 +355,56 @@ def test_a_controller_that_is_cut_off_from_the_switches_says_so(browser, cluster
     wait_until(lambda: get_text(browser, "banner") == "", "an empty banner")
 
 
+def test_the_filter_selects_related_objects_in_every_section(browser, cluster, create_slice):
+    tenants = [create_slice({"meter": {}}, name=name) for name in ("alpha", "omega")]
+    for tenant in tenants:
+        tenant.move_vswitch()
+    open_dashboard(browser, cluster)
+    sections = ("slices", "events", "operations", "moves")
+    for section in sections:
+        wait_for_text(browser, section, "omega")
+    field = browser.find_element(By.ID, "filter")
+    field.send_keys("alpha")
+    for section in sections:
+        assert "alpha" in get_text(browser, section) and "omega" not in get_text(browser, section)
+    # Three replicas and two gateways.
+    assert count_elements(browser, "#sites .switch") == 5
+    field.clear()
+    field.send_keys(tenants[0].get_vswitch()["primary"])
+    assert "alpha" in get_text(browser, "slices")
+
+
+def test_slices_are_sorted_and_a_long_name_hides_no_column(browser, cluster, create_slice):
+    view = create_slice({"meter": {}}).get_view()
+    replace_reply(browser, "slices", {"slices": [
+        {**view, "packets_per_s": 9}, {**view, "name": "w" * 63, "health": "HEALTH_UNAVAILABLE"}]})
+    browser.set_window_size(1280, 800)
+    open_dashboard(browser, cluster)
+    wait_for_text(browser, "slices", r"unavailable[\s\S]*protected")
+    assert browser.execute_script("return slices.scrollWidth <= slices.clientWidth")
+    browser.find_element(By.CSS_SELECTOR, "#slices button[value='Packets/s']").click()
+    wait_for_text(browser, "slices", r"protected[\s\S]*unavailable")
+
+
+def test_a_tab_that_was_hidden_is_outdated_until_its_next_refresh(browser, cluster):
+    name = find_idle_switch(cluster)["name"]
+    run_operation(cluster, {"drain": {"of": {"name": name}}})
+    set_hidden = """
+        Object.defineProperty(document, "hidden", {value: arguments[0], configurable: 1});
+        document.dispatchEvent(new Event("visibilitychange"));
+        return document.body.innerText;"""
+    try:
+        open_dashboard(browser, cluster)
+        wait_for_text(browser, "operations", f"switch {name} is safe to stop")
+        browser.execute_script(set_hidden, True)
+    finally:
+        run_operation(cluster, {"uncordon": {"name": name}})
+    text = browser.execute_script(set_hidden, False)
+    assert "out of date" in text and "is safe to stop" not in text and "time zone" in text
+    wait_until(lambda: get_text(browser, "banner") == "", "an empty banner")
+    wait_for_text(browser, "operations", f"do not stop switch {name}")
+
+
 @pytest.fixture(name="group")
 def open_group_dashboard(browser, tmp_path):
     with SwitchGroup(tmp_path) as group:
@@ -374,8 +426,21 @@ def test_a_restarted_controller_shows_the_last_state_and_then_the_gap(browser, g
     assert count_elements(browser, "body.outdated") == 1
     assert "1 slices" in get_text(browser, "summary")
     assert "protected" in get_text(browser, "slice")
+    # The last status is now that of an unloaded store.
+    browser.execute_script("""const original = fetch;
+        window.fetch = (url) => url === "v1/status" ? Promise.reject(Error()) : original(url);""")
     group.start_controllers("c2", "c3")
     wait_for_text(browser, "events", r"may be missing[\s\S]*SliceCreated")
+    assert "1 slices" in get_text(browser, "summary")
+
+
+def test_a_controller_without_a_store_shows_no_empty_lists(browser, group):
+    group.stop_controllers(*NAMES)
+    group.start_controllers("c1")
+    wait_for_text(browser, "problems", "the store is not loaded yet")
+    browser.refresh()
+    wait_for_text(browser, "problems", "the store is not loaded yet")
+    assert (get_text(browser, "summary"), get_text(browser, "slices")) == ("", "Unknown")
 
 
 def test_a_replaced_cluster_shows_its_events_above_a_gap(browser, group):
