@@ -5,6 +5,7 @@
 
 #include "attachment/offload.h"
 #include "attachment/records.h"
+#include "packet/address_hash.h"
 #include "packet/checksum.h"
 #include "packet/rewrite.h"
 #include "zinnia/restart.pb.h"
@@ -49,11 +50,6 @@ size_t find_mss_option(const PacketView& view) {
   return 0;
 }
 
-bool parse_constant_frame(Bytes frame, PacketView& view) {
-  // PacketView does not write to the frame.
-  return view.parse_frame({const_cast<uint8_t*>(frame.data()), frame.size()}) == ParseResult::kOk;
-}
-
 }  // namespace
 
 size_t select_source_port(Bytes frame) {
@@ -62,18 +58,12 @@ size_t select_source_port(Bytes frame) {
       view.get_network_protocol() == NetworkProtocol::kOther) {
     return 0;
   }
-  uint32_t hash = 0;
-  const auto add_word = [&](const uint8_t* word) {
-    hash = (std::rotl(hash, 16) ^ load_be32(word)) * 0x9e3779b1U;
-  };
-  for (size_t offset = 0; offset < 2 * view.get_address_size(); offset += sizeof(hash)) {
-    add_word(view.get_source_address() + offset);
-  }
+  uint32_t hash = hash_addresses(view);
   constexpr uint8_t kDontFragment = 0x40;
   if (view.has_ports() && view.get_protocol() == kProtocolTcp &&
       (view.get_network_protocol() == NetworkProtocol::kIpv6 ||
        (view.get_network_header()[6] & kDontFragment) != 0)) {
-    add_word(view.get_transport_bytes().data());
+    hash = extend_hash(hash, view.get_transport_bytes().data());
   }
   return uint64_t{hash} * kVxlanSourcePortCount >> 32;
 }

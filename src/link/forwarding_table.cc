@@ -1,5 +1,7 @@
 #include "link/forwarding_table.h"
 
+#include "link/link_group.h"
+
 namespace zinnia {
 
 Redirect ForwardingTable::build_redirect(EndpointId endpoint_id) const {
@@ -27,6 +29,11 @@ SpecRevision ForwardingTable::get_spec_revision(EndpointId endpoint_id) const {
   return entry == memberships_.end() ? SpecRevision{} : entry->second.spec_revision;
 }
 
+const proto::EndpointGroup& ForwardingTable::get_group(EndpointId endpoint_id) const {
+  const auto entry = groups_.find(endpoint_id);
+  return entry == groups_.end() ? proto::EndpointGroup::default_instance() : entry->second;
+}
+
 void ForwardingTable::update_location(EndpointId endpoint_id, const Location& location) {
   if (location.view > get_location(endpoint_id).view) {
     locations_[endpoint_id] = location;
@@ -45,6 +52,11 @@ void ForwardingTable::apply_entry(const proto::ForwardingEntry& entry) {
                   {{entry.epoch(), entry.term()}, entry.generation(), Address{entry.address()}});
   if (entry.spec_version() > get_spec_revision(entry.endpoint_id()).version) {
     memberships_[entry.endpoint_id()].spec_revision = {entry.spec_version(), entry.spec_digest()};
+  }
+  if (entry.group().version() > get_group(entry.endpoint_id()).version() &&
+      is_group_valid(entry.group())) {
+    groups_[entry.endpoint_id()] = entry.group();
+    listener_(entry.endpoint_id());
   }
   if (entry.version() <= get_fence(entry.endpoint_id()).version) {
     return;

@@ -47,12 +47,14 @@ class ForwardingTable {
   bool is_movable_attachment(EndpointId endpoint_id) const;
   // The latest that a controller or another switch has sent.
   SpecRevision get_spec_revision(EndpointId endpoint_id) const;
+  // Its version is zero if no entry has named a valid group.
+  const proto::EndpointGroup& get_group(EndpointId endpoint_id) const;
 
   void update_location(EndpointId endpoint_id, const Location& location);
   void apply_redirect(const Redirect& redirect);
   void apply_entry(const proto::ForwardingEntry& entry);
 
-  // `listener` is called after each change of a location or a fence. It must only schedule work.
+  // `listener` runs after each change of a location, fence or group. It must only schedule work.
   void set_listener(std::function<void(EndpointId)> listener) { listener_ = std::move(listener); }
 
   void list_hot_members(WorkingSet& set) const { set.add_members(*this, change_count_); }
@@ -68,6 +70,7 @@ class ForwardingTable {
   uint64_t change_count_ = 0;
   absl::flat_hash_map<EndpointId, Location> locations_;
   absl::flat_hash_map<EndpointId, Membership> memberships_;
+  absl::flat_hash_map<EndpointId, proto::EndpointGroup> groups_;
   std::function<void(EndpointId)> listener_ = [](EndpointId) {};
 };
 

@@ -173,6 +173,13 @@ Time LinkPort::transmit(Time now) {
                   receiver_.send_acks(now, sender_.stream_.get_serial() != serial));
 }
 
+bool LinkPort::is_idle() const {
+  return sender_.queue_->get_begin() == sender_.get_cursor() &&
+         receiver_.consumed_.get_committed() == receiver_.get_cursor() && !receiver_.has_input() &&
+         sender_.is_end_committed_ && !sender_.is_suspended_ && sender_.foreign_flight_.end == 0 &&
+         sender_.stream_.is_idle(0) && sender_.reserve_.get_size(sender_.allowed_size_) == 0;
+}
+
 Time LinkPort::transmit_coalesced(Time now) {
   const uint64_t new_byte_count = sender_.get_cursor() - coalesced_cursor_;
   if (new_byte_count > 0) {

@@ -83,6 +83,9 @@ class LinkPort {
   Time transmit(Time now);
   // The same without acknowledgements.
   Time transmit_outputs(Time now);
+  // Call after transmit() has returned kNever. If true, staging, committing and transmitting change
+  // nothing until a message arrives, a packet is queued or a setter is called.
+  bool is_idle() const;
 
   // Like transmit(), but sends nothing for up to 100 us while the new packets are few beside those
   // that the peer has yet to commit. A busy peer then receives fewer and larger sends, and an idle

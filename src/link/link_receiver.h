@@ -29,6 +29,8 @@ class LinkReceiver {
   uint64_t get_cursor() const { return stream_.get_position(); }
   bool has_unread_packet() const { return stream_.has_whole_record(); }
   uint64_t count_unread_bytes() const { return stream_.get_received() - get_cursor(); }
+  // There are unread bytes, or an abandoned gap.
+  bool has_input() const { return get_cursor() < std::max(stream_.get_received(), skip_limit_); }
 
   // Whether a successor might not get the unread packets again: their sender is a gateway that has
   // been replaced and has not passed them on, or is on this machine.

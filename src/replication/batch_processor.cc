@@ -31,27 +31,10 @@ Time BatchProcessor::process_turn(Time now) {
   const Time settlement_deadline = retention_.select_literals(literals_, now);
   bool has_more_input = retention_.select_recipes(context_.slice.local.recipes);
   arrivals_.start_turn(now);
-  is_blocked_ = {};
+  is_blocked_ = {!has_room_for(0), !has_room_for(1)};
   guarded_time_limit_ = context_.slice.local.guard->get_guarded_time() + kFunctionTimePerTurn;
   output_byte_limit_ = traffic_.bytes_out + kOutputBytesPerTurn;
-  const uint32_t first_port = std::exchange(first_port_, 0);
-  for (uint32_t offset = 0; offset < ports_.size(); ++offset) {
-    const uint32_t port = (first_port + offset) % ports_.size();
-    if (has_room_for(port)) {
-      has_more_input |= process_port(port, now);
-    } else {
-      is_blocked_[port] = true;
-    }
-    if (is_turn_exhausted()) {
-      first_port_ = port + 1;
-      break;
-    }
-  }
-  for (const uint32_t port : {0, 1}) {
-    if (!has_room_for(port) && ports_[port]->get_receiver().has_unread_packet()) {
-      arrivals_.record_backpressure(now);
-    }
-  }
+  has_more_input |= process_links(now);
   const BatchTime time = arrivals_.compute_timer_time(now);
   const Time clock = time.clock;
   if (pipeline_.get_next_timer(time) <= clock) {
@@ -72,24 +55,57 @@ bool BatchProcessor::is_turn_exhausted() const {
          context_.slice.local.guard->get_guarded_time() >= guarded_time_limit_;
 }
 
-bool BatchProcessor::process_port(uint32_t port, Time now) {
-  LinkReceiver& receiver = ports_[port]->get_receiver();
+bool BatchProcessor::process_links(Time now) {
+  // A copy, because outputs activate further links.
+  absl::InlinedVector<uint32_t, kMaxGroupSize> indexes;
+  for (const uint32_t index : links_.get_active_indexes()) {
+    const LinkReceiver& receiver = links_[index]->get_receiver();
+    if (const uint32_t port = links_.get_port(index); port >= 2 || !is_blocked_[port]) {
+      if (receiver.has_input()) {
+        indexes.push_back(index);
+      }
+    } else if (receiver.has_unread_packet()) {
+      arrivals_.record_backpressure(now);
+    }
+  }
+  std::ranges::rotate(indexes,
+                      std::ranges::lower_bound(indexes, std::exchange(first_link_index_, 0)));
+  bool has_more_input = false;
+  for (const uint32_t index : indexes) {
+    const LinkGroup& group = links_.get_group(links_.get_port(index));
+    const size_t link_count =
+        group.get_size() == 1
+            ? 1
+            : std::ranges::count_if(indexes, [&](uint32_t other) { return group.contains(other); });
+    has_more_input |= process_link(index, link_count, now);
+    if (is_turn_exhausted()) {
+      first_link_index_ = index + 1;
+      break;
+    }
+  }
+  return has_more_input;
+}
+
+bool BatchProcessor::process_link(uint32_t link_index, size_t link_count, Time now) {
+  LinkReceiver& receiver = links_[link_index]->get_receiver();
   RecordBatch& batch = context_.slice.local.batch;
   size_t packet_count = 0;
   size_t byte_count = 0;
-  port_literal_bytes_ = 0;
+  link_literal_bytes_ = 0;
   const size_t max_packet_count = context_.slice.local.activity.get_active_slice_count() > 1
                                       ? kPacketsPerTurn
                                       : kPacketsPerExclusiveTurn;
   // Recreating the functions is slow, so a fault ends the turn.
   const auto has_budget = [&, fault_count = pipeline_.get_fault_count()] {
-    return packet_count < max_packet_count && byte_count < kBytesPerTurn &&
-           port_literal_bytes_ <= max_port_literal_bytes_ &&
+    return packet_count * link_count < max_packet_count &&
+           byte_count * link_count < kBytesPerTurn &&
+           link_literal_bytes_ * link_count <= max_port_literal_bytes_ &&
            pipeline_.get_fault_count() == fault_count && !is_turn_exhausted();
   };
-  while (has_budget() &&
-         receiver.peek_packets(pipeline_.get_batch_limit(port, receiver.get_cursor()), batch) &&
-         process_batch(port, batch, now)) {
+  while (
+      has_budget() &&
+      receiver.peek_packets(pipeline_.get_batch_limit(link_index, receiver.get_cursor()), batch) &&
+      process_batch(link_index, batch, now)) {
     packet_count += batch.bodies.size();
     byte_count += batch.bytes.size();
     receiver.consume_batch(batch);
@@ -99,32 +115,34 @@ bool BatchProcessor::process_port(uint32_t port, Time now) {
   return !has_budget();
 }
 
-bool BatchProcessor::process_batch(uint32_t port, RecordBatch& batch, Time now) {
+bool BatchProcessor::process_batch(uint32_t link_index, RecordBatch& batch, Time now) {
   SwitchContext& local = context_.slice.local;
-  const LinkReceiver& receiver = ports_[port]->get_receiver();
+  const LinkReceiver& receiver = links_[link_index]->get_receiver();
   const size_t max_literal_bytes = local.scheduler.is_cpu_contended()
                                        ? kContendedLiteralBatchBytes
                                        : local.max_literal_batch_bytes;
   // A router's literal would overtake the earlier outputs that OutputRedelivery may have to send.
-  const bool prefers_literal = batch.bytes.size() <= max_literal_bytes &&
-                               (ports_.size() <= 2 || !retention_.is_input_pinned(port));
+  const bool prefers_literal =
+      batch.bytes.size() <= max_literal_bytes &&
+      (links_.get_port_count() <= 2 || !retention_.is_input_pinned(link_index));
   const bool is_literal = prefers_literal || receiver.is_input_unprotected() ||
-                          context_.is_link_closing(ports_[port]->get_end());
+                          context_.is_link_closing(links_[link_index]->get_end());
   // After that choice, so that the short batches of a backlog are not logged literally.
-  arrivals_.truncate_batch(port, batch, now);
+  arrivals_.truncate_batch(link_index, batch, now);
   const Pipeline& pipeline = log_.get_state().get_pipeline();
   local.record.clear();
   if (pipeline.edits_frames()) {
     append_bytes(local.record, batch.bytes);
   }
-  const BatchTime time = arrivals_.compute_batch_time(port, batch, now);
+  const BatchTime time = arrivals_.compute_batch_time(link_index, batch, now);
   const std::optional<GuardedPipeline::BatchResult> result =
-      pipeline_.process_batch(port, receiver.get_cursor(), batch, local.record, time);
+      pipeline_.process_batch(link_index, receiver.get_cursor(), batch, local.record, time);
   if (!result.has_value()) {
     return false;
   }
   const auto queue_result = [&, &outcome = *result](RecipeWriter* recipe) {
-    const Input input{port, receiver.get_cursor(), batch.bytes, recipe};
+    const Input input{links_.get_port(link_index), link_index, receiver.get_cursor(), batch.bytes,
+                      recipe};
     if (outcome.common_port.has_value()) {
       queue_run(*outcome.common_port, batch.bytes, batch.bodies.size(), input, now);
     } else {
@@ -136,10 +154,14 @@ bool BatchProcessor::process_batch(uint32_t port, RecordBatch& batch, Time now) 
     queue_result(nullptr);
     return true;
   }
-  RecipeWriter recipe(local.recipes, log_.get_state().get_links()[port].serial,
+  RecipeWriter recipe(local.recipes, log_.get_state().get_links()[link_index].serial,
                       receiver.get_cursor(), batch.bytes, local.record,
                       {batch.bodies, pipeline.get_reported_edits()});
   queue_result(&recipe);
+  // No port has several links before feature level 3.
+  if (links_.size() > links_.get_port_count()) {
+    recipe.index_runs(batch.bytes);
+  }
   recipe.finish_recipe();
   return true;
 }
@@ -169,17 +191,37 @@ void BatchProcessor::queue_outputs(std::span<const Pipeline::Output> outputs, co
 }
 
 void BatchProcessor::queue_literal(uint32_t port, Bytes frame, const Input& input) {
-  LinkSender& sender = ports_[port]->get_sender();
+  const uint32_t link_index = links_.get_group(port).select_link(frame);
+  LinkSender& sender = links_.activate_link(link_index).get_sender();
   const uint64_t begin = sender.get_cursor();
   has_backpressure(input.port, port) ? sender.queue_packet(frame) : sender.offer_packet(frame);
-  add_literal(port, begin);
+  add_literal(link_index, begin);
   ++traffic_.packets_out;
   traffic_.bytes_out += frame.size();
 }
 
 void BatchProcessor::queue_run(uint32_t port, Bytes records, size_t record_count,
                                const Input& input, Time now) {
-  LinkSender& sender = ports_[port]->get_sender();
+  if (const LinkGroup& group = links_.get_group(port); group.get_size() == 1) {
+    queue_link_run(group.begin, records, record_count, input, now);
+  } else {
+    steer_run(group, records, input, now);
+  }
+}
+
+void BatchProcessor::steer_run(const LinkGroup& group, Bytes records, const Input& input,
+                               Time now) {
+  while (!records.empty()) {
+    const Bytes record = records.first(kRecordHeaderSize + load_be32(records.data()));
+    queue_link_run(group.select_link(record.subspan(kRecordHeaderSize)), record, 1, input, now);
+    records = records.subspan(record.size());
+  }
+}
+
+void BatchProcessor::queue_link_run(uint32_t link_index, Bytes records, size_t record_count,
+                                    const Input& input, Time now) {
+  LinkSender& sender = links_.activate_link(link_index).get_sender();
+  const uint32_t port = links_.get_port(link_index);
   const uint64_t begin = sender.get_cursor();
   const bool may_overflow = !has_backpressure(input.port, port);
   if (may_overflow && !sender.can_retain(records.size())) {
@@ -194,34 +236,46 @@ void BatchProcessor::queue_run(uint32_t port, Bytes records, size_t record_count
   traffic_.bytes_out += records.size() - record_count * kRecordHeaderSize;
   if (input.recipe == nullptr || port == input.port || may_close_ring(input.port, port) ||
       (may_overflow && !sender.has_room())) {
-    add_literal(port, begin);
+    add_literal(link_index, begin);
     return;
   }
-  input.recipe->add_run({begin, log_.get_state().get_links()[port].serial,
+  input.recipe->add_run({begin, log_.get_state().get_links()[link_index].serial,
                          static_cast<uint32_t>(records.data() - input.records.data()),
                          static_cast<uint32_t>(records.size())});
-  retention_.add_pin(input.port, input.offset, port, sender.get_cursor(), now);
+  retention_.add_pin(input.link_index, input.offset, link_index, sender.get_cursor(), now);
 }
 
-void BatchProcessor::add_literal(uint32_t port, uint64_t begin) {
-  const auto size = static_cast<uint32_t>(ports_[port]->get_sender().get_cursor() - begin);
-  port_literal_bytes_ += size;
-  if (!literals_.empty() && literals_.back().port == port &&
-      literals_.back().offset + literals_.back().size == begin) {
-    literals_.back().size += size;
-  } else if (size > 0) {
-    literals_.push_back({port, size, begin});
+void BatchProcessor::add_literal(uint32_t link_index, uint64_t begin) {
+  const auto size = static_cast<uint32_t>(links_[link_index]->get_sender().get_cursor() - begin);
+  link_literal_bytes_ += size;
+  // The packets of a batch alternate between the links of a port.
+  const LinkGroup& group = links_.get_group(links_.get_port(link_index));
+  for (LiteralHeader& literal :
+       std::span(literals_).last(std::min<size_t>(literals_.size(), group.get_size()))) {
+    if (literal.link_index == link_index && literal.offset + literal.size == begin) {
+      literal.size += size;
+      return;
+    }
   }
+  if (size > 0) {
+    literals_.push_back({link_index, size, begin});
+  }
+}
+
+bool BatchProcessor::has_unlogged_cursors(uint32_t link_index) const {
+  const ReplicaState::Link& logged = log_.get_state().get_links()[link_index];
+  return logged.cursors != LinkCursors{links_[link_index]->get_receiver().get_cursor(),
+                                       logged.outputs->get_end()} ||
+         logged.outputs->get_begin() >= logged.logged_freed + kMaxUnloggedFreedBytes;
 }
 
 void BatchProcessor::append_record(Time now) {
   absl::InlinedVector<LinkUpdate, 4> updates;
-  for (uint32_t port = 0; port < ports_.size(); ++port) {
-    const ReplicaState::Link& logged = log_.get_state().get_links()[port];
-    const LinkCursors cursors{ports_[port]->get_receiver().get_cursor(), logged.outputs->get_end()};
-    const uint64_t freed = logged.outputs->get_begin();
-    if (cursors != logged.cursors || freed >= logged.logged_freed + kMaxUnloggedFreedBytes) {
-      updates.push_back({port, cursors.input, cursors.output, freed});
+  for (const uint32_t index : links_.get_active_indexes()) {
+    if (has_unlogged_cursors(index)) {
+      const SparseQueue& outputs = *log_.get_state().get_links()[index].outputs;
+      updates.push_back({index, links_[index]->get_receiver().get_cursor(), outputs.get_end(),
+                         outputs.get_begin()});
     }
   }
   if (!updates.empty() || !literals_.empty() || !context_.slice.local.recipes.empty() ||

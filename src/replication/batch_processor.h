@@ -10,16 +10,17 @@ namespace zinnia {
 // The packet path of a primary: passes input through the pipeline into the output queues, and
 // appends the record that describes it.
 //
-// A vswitch with up to two ports takes input only while the opposite port has room, so backlogs
-// wait at the ingress. With more ports, one blocked port must not stop the others, so each has a
-// queue that drops what overflows. Packets that turn back use that queue too, which avoids a cycle.
+// A vswitch with up to two ports takes input only while every link of the opposite port has room,
+// so backlogs wait at the ingress. With more ports, one blocked port must not stop the others, so
+// each link has a queue that drops what overflows. Packets that turn back use that queue too, which
+// avoids a cycle.
 class BatchProcessor {
  public:
-  BatchProcessor(const VSwitchContext& context, ReplicaLog& log, const LinkPorts& ports,
+  BatchProcessor(const VSwitchContext& context, ReplicaLog& log, LinkSet& links,
                  OutputRetention& retention)
       : context_(context),
         log_(log),
-        ports_(ports),
+        links_(links),
         retention_(retention),
         pipeline_(context, log.get_state()) {}
 
@@ -29,6 +30,9 @@ class BatchProcessor {
 
   // The last turn left input unread for lack of room, and there is room now.
   bool is_unblocked() const;
+
+  // The next record would update the cursors of that link.
+  bool has_unlogged_cursors(uint32_t link_index) const;
 
   ArrivalTracker& get_arrivals() { return arrivals_; }
 
@@ -44,6 +48,7 @@ class BatchProcessor {
   // The batch whose records an output may be one of.
   struct Input {
     uint32_t port = UINT32_MAX;
+    uint32_t link_index = 0;
     uint64_t offset = 0;
     Bytes records;
     // Null if the outputs are logged literally.
@@ -51,10 +56,10 @@ class BatchProcessor {
   };
 
   bool has_room_for(uint32_t input_port) const {
-    return ports_.size() != 2 || ports_[1 - input_port]->get_sender().has_room();
+    return links_.get_port_count() != 2 || links_.has_room(1 - input_port);
   }
   bool has_backpressure(uint32_t input_port, uint32_t output_port) const {
-    return ports_.size() == 2 && input_port == 1 - output_port;
+    return links_.get_port_count() == 2 && input_port == 1 - output_port;
   }
   // A link is freed in order, so the pins of routers on a ring would wait for each other.
   bool may_close_ring(uint32_t input_port, uint32_t output_port) const {
@@ -64,30 +69,35 @@ class BatchProcessor {
   }
   // Whether the turn has used up its time or its output.
   bool is_turn_exhausted() const;
-  bool process_port(uint32_t port, Time now);
+  // Both return true if a budget has left input unread. `link_count` links share that of a port.
+  bool process_links(Time now);
+  bool process_link(uint32_t link_index, size_t link_count, Time now);
   // May shorten `batch`. Returns false if it stays in the input.
-  bool process_batch(uint32_t port, RecordBatch& batch, Time now);
+  bool process_batch(uint32_t link_index, RecordBatch& batch, Time now);
   void queue_outputs(std::span<const Pipeline::Output> outputs, const Input& input, Time now);
   // `records` are `record_count` consecutive records of the input.
   void queue_run(uint32_t port, Bytes records, size_t record_count, const Input& input, Time now);
+  void steer_run(const LinkGroup& group, Bytes records, const Input& input, Time now);
+  void queue_link_run(uint32_t link_index, Bytes records, size_t record_count, const Input& input,
+                      Time now);
   void queue_literal(uint32_t port, Bytes frame, const Input& input);
-  void add_literal(uint32_t port, uint64_t begin);
+  void add_literal(uint32_t link_index, uint64_t begin);
   void append_record(Time now);
 
   const VSwitchContext& context_;
   ReplicaLog& log_;
-  const LinkPorts& ports_;
+  LinkSet& links_;
   OutputRetention& retention_;
   TrafficCounts& traffic_ = log_.get_state().get_processed_traffic();
-  ArrivalTracker arrivals_{context_, log_, ports_};
+  ArrivalTracker arrivals_{context_, log_, links_.get_links()};
   std::vector<LiteralHeader> literals_;
   // The values of the guard's time and of the output counter that end the turn.
   Duration guarded_time_limit_{};
   uint64_t output_byte_limit_ = 0;
   uint64_t max_port_literal_bytes_ = UINT64_MAX;
-  uint64_t port_literal_bytes_ = 0;
-  // The next turn starts at this port, so that a turn which ends early starves none.
-  uint32_t first_port_ = 0;
+  uint64_t link_literal_bytes_ = 0;
+  // The next turn starts at this link, so that a turn which ends early starves none.
+  uint32_t first_link_index_ = 0;
   std::array<bool, 2> is_blocked_{};
   GuardedPipeline pipeline_;
 };

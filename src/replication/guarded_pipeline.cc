@@ -10,8 +10,8 @@ constexpr Duration kTimerRetryInterval = 1s;
 
 }  // namespace
 
-size_t GuardedPipeline::get_batch_limit(uint32_t port, uint64_t offset) const {
-  const LinkStreamId stream = state_.get_links()[port].end.get_input_id();
+size_t GuardedPipeline::get_batch_limit(uint32_t link_index, uint64_t offset) const {
+  const LinkStreamId stream = state_.get_links()[link_index].end.get_input_id();
   const auto retry = retry_ends_.find(stream);
   const bool is_retry = retry != retry_ends_.end() && offset < retry->second;
   return is_retry || offset < context_.slice.get_quarantine(stream).end
@@ -19,18 +19,19 @@ size_t GuardedPipeline::get_batch_limit(uint32_t port, uint64_t offset) const {
              : state_.get_pipeline().get_batch_limit();
 }
 
-std::optional<GuardedPipeline::BatchResult> GuardedPipeline::process_batch(uint32_t port,
+std::optional<GuardedPipeline::BatchResult> GuardedPipeline::process_batch(uint32_t link_index,
                                                                            uint64_t offset,
                                                                            const RecordBatch& batch,
                                                                            Bytes original,
                                                                            const BatchTime& time) {
-  const Quarantine input{state_.get_links()[port].end.get_input_id(),
+  const Quarantine input{state_.get_links()[link_index].end.get_input_id(),
                          {offset, offset + batch.bytes.size()}};
   const ByteRange quarantine = context_.slice.get_quarantine(input.stream);
   BatchResult result;
   if ((offset < quarantine.begin || offset >= quarantine.end) && run_or_undo(input, [&] {
         Pipeline& pipeline = state_.get_pipeline();
-        result.common_port = pipeline.run_functions(port, batch.bodies, time);
+        result.common_port =
+            pipeline.run_functions(state_.get_links()[link_index].port, batch.bodies, time);
         result.outputs = result.common_port.has_value() ? Outputs() : pipeline.collect_outputs();
       })) [[likely]] {
     return result;

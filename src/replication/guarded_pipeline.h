@@ -19,13 +19,14 @@ class GuardedPipeline {
   GuardedPipeline(const VSwitchContext& context, ReplicaState& state)
       : context_(context), state_(state) {}
 
-  // The packet limit of a batch that starts at `offset` in the input of `port`.
-  size_t get_batch_limit(uint32_t port, uint64_t offset) const;
+  // The packet limit of a batch that starts at `offset` in the input of `link_index`.
+  size_t get_batch_limit(uint32_t link_index, uint64_t offset) const;
 
   // `original` is a copy of `batch.bytes`, or empty if the functions edit nothing. Returns nullopt
   // if the packets must be offered again.
-  std::optional<BatchResult> process_batch(uint32_t port, uint64_t offset, const RecordBatch& batch,
-                                           Bytes original, const BatchTime& time);
+  std::optional<BatchResult> process_batch(uint32_t link_index, uint64_t offset,
+                                           const RecordBatch& batch, Bytes original,
+                                           const BatchTime& time);
 
   Outputs run_timers(const BatchTime& time);
   Time get_next_timer(const BatchTime& time) const {

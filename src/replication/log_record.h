@@ -41,14 +41,14 @@ struct LinkCursors {
 };
 
 struct [[gnu::packed]] LinkUpdate {
-  uint32_t port;
+  uint32_t link_index;
   uint64_t input_cursor;
   uint64_t output_cursor;
   uint64_t freed;
 };
 
 struct LiteralHeader {
-  uint32_t port;
+  uint32_t link_index;
   uint32_t size;
   uint64_t offset;
 };

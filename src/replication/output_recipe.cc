@@ -1,5 +1,7 @@
 #include "replication/output_recipe.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -127,13 +129,27 @@ void apply_translations(Bytes translations, MutableBytes input) {
   }
 }
 
+using RecordBoundaries = absl::InlinedVector<uint32_t, 320>;
+
+// Returns the offset of each whole record in `input`, and the end of the last.
+RecordBoundaries list_record_boundaries(Bytes input) {
+  RecordBoundaries boundaries{0};
+  for (size_t offset = 0; offset + kRecordHeaderSize <= input.size();) {
+    offset += kRecordHeaderSize + load_be32(&input[offset]);
+    if (offset <= input.size()) {
+      boundaries.push_back(static_cast<uint32_t>(offset));
+    }
+  }
+  return boundaries;
+}
+
 }  // namespace
 
 RecipeWriter::RecipeWriter(ByteVector& output, uint32_t link_serial, uint64_t input_offset,
                            Bytes input, Bytes original, const ReportedEdits& reported)
     : output_(output),
       begin_(output.size()),
-      header_{input_offset, static_cast<uint32_t>(input.size()), link_serial, 0, 0, 0} {
+      header_{input_offset, static_cast<uint32_t>(input.size()), link_serial, 0, 0, 0, 0} {
   append_object(output, header_);
   if (!reported.edits.empty()) {
     const bool has_arbitrary_edit = append_translations(reported.edits, output);
@@ -146,6 +162,54 @@ RecipeWriter::RecipeWriter(ByteVector& output, uint32_t link_serial, uint64_t in
   }
   header_.edit_size =
       static_cast<uint32_t>(output.size() - begin_ - sizeof(header_) - header_.translation_size);
+}
+
+void RecipeWriter::index_runs(Bytes input) {
+  if (header_.run_count < 2) {
+    return;
+  }
+  struct MergedRun {
+    RecipeRun run;
+    uint32_t input_end;
+  };
+  absl::InlinedVector<MergedRun, 16> merged_runs;
+  const RecordBoundaries boundaries = list_record_boundaries(input);
+  absl::InlinedVector<uint8_t, 320> run_indexes(boundaries.size() - 1, Recipe::kNoRun);
+  const size_t runs_begin = output_.size() - header_.run_count * sizeof(RecipeRun);
+  for (ByteReader reader(Bytes(output_).subspan(runs_begin)); !reader.is_empty();) {
+    const auto run = reader.read_object<RecipeRun>();
+    auto* merged = std::ranges::find_if(merged_runs, [&](const MergedRun& earlier) {
+      return earlier.run.link_serial == run.link_serial && earlier.input_end <= run.input_index &&
+             earlier.run.output_offset + earlier.run.size == run.output_offset;
+    });
+    if (merged == merged_runs.end()) {
+      merged = &merged_runs.emplace_back(MergedRun{run, 0});
+    } else {
+      merged->run.size += run.size;
+    }
+    merged->input_end = run.input_index + run.size;
+    for (const uint32_t* record = std::ranges::lower_bound(boundaries, uint32_t{run.input_index});
+         *record < merged->input_end; ++record) {
+      // An index names one run, and a record may be in several.
+      if (std::exchange(run_indexes[record - boundaries.begin()],
+                        static_cast<uint8_t>(merged - merged_runs.begin())) != Recipe::kNoRun) {
+        return;
+      }
+    }
+  }
+  const size_t indexed_size =
+      merged_runs.size() * sizeof(RecipeRun) + sizeof(uint16_t) + run_indexes.size();
+  if (merged_runs.size() > Recipe::kNoRun || runs_begin + indexed_size >= output_.size()) {
+    return;
+  }
+  output_.resize(runs_begin);
+  header_.run_count = 0;
+  header_.is_indexed = 1;
+  for (const MergedRun& merged : merged_runs) {
+    add_run(merged.run);
+  }
+  append_object(output_, static_cast<uint16_t>(run_indexes.size()));
+  append_bytes(output_, run_indexes);
 }
 
 void RecipeWriter::finish_recipe() {
@@ -166,6 +230,9 @@ std::optional<Recipe> read_recipe(ByteReader& reader) {
       return std::nullopt;
     }
   }
+  if (recipe.header.is_indexed != 0) {
+    append_bytes(recipe.run_indexes, reader.read_bytes(reader.read_object<uint16_t>()));
+  }
   return reader.has_failed() ? std::nullopt : std::optional(std::move(recipe));
 }
 
@@ -176,6 +243,31 @@ void append_recipe(ByteVector& output, const Recipe& recipe) {
   for (const RecipeRun& run : recipe.runs) {
     append_object(output, run);
   }
+  if (recipe.header.is_indexed != 0) {
+    append_object(output, static_cast<uint16_t>(recipe.run_indexes.size()));
+    append_bytes(output, recipe.run_indexes);
+  }
+}
+
+std::vector<RecipeRun> list_consecutive_runs(const Recipe& recipe, Bytes input) {
+  if (recipe.header.is_indexed == 0) {
+    return recipe.runs;
+  }
+  std::vector<RecipeRun> remainders = recipe.runs;
+  std::vector<RecipeRun> runs;
+  const RecordBoundaries boundaries = list_record_boundaries(input);
+  for (size_t record = 0; record < std::min(recipe.run_indexes.size(), boundaries.size() - 1);
+       ++record) {
+    const size_t index = recipe.run_indexes[record];
+    const uint32_t size = boundaries[record + 1] - boundaries[record];
+    if (index < remainders.size() && size <= remainders[index].size) {
+      RecipeRun& remainder = remainders[index];
+      runs.push_back({remainder.output_offset, remainder.link_serial, boundaries[record], size});
+      remainder.output_offset += size;
+      remainder.size -= size;
+    }
+  }
+  return runs;
 }
 
 void apply_edits(const Recipe& recipe, MutableBytes input) {

@@ -8,6 +8,10 @@
 //   kSource and kDestination one FrameEdit::Endpoint per frame.
 // - An edit is the 16-bit index of a 64-byte block of the input, a mask with one bit for each
 //   changed 16-bit word, and those words. Edits are applied after the translations.
+//
+// From feature level 3 on, a recipe may be *indexed*, for a batch whose packets alternate between
+// links. Its runs are followed by a 16-bit record count, and for each record of the input by one
+// byte: the index of its run, or kNoRun.
 
 #include <optional>
 
@@ -23,23 +27,30 @@ struct [[gnu::packed]] RecipeHeader {
   uint32_t link_serial;
   uint32_t edit_size;
   uint16_t translation_size;
-  uint16_t run_count;
+  uint16_t run_count : 15;
+  uint16_t is_indexed : 1;
 };
+static_assert(sizeof(RecipeHeader) == 24);
 
-// Consecutive records of the edited input that are consecutive on an output link.
+// Records of the edited input that are consecutive on an output link. Unless the recipe is indexed,
+// they are consecutive in the input too.
 struct [[gnu::packed]] RecipeRun {
   uint64_t output_offset;
   uint32_t link_serial;
-  // From the start of the batch.
+  // Of the first record, from the start of the batch.
   uint32_t input_index;
   uint32_t size;
 };
 
 struct Recipe {
+  static constexpr uint8_t kNoRun = UINT8_MAX;
+
   RecipeHeader header;
   ByteVector translations;
   ByteVector edits;
   std::vector<RecipeRun> runs;
+  // Empty unless the recipe is indexed.
+  ByteVector run_indexes;
 };
 
 // The frames of a batch, and the edit of each. `edits` is empty if they are unknown.
@@ -60,6 +71,8 @@ class RecipeWriter {
     ++header_.run_count;
   }
 
+  // Makes the recipe indexed if that is shorter. Call it after the last add_run().
+  void index_runs(Bytes input);
   // Leaves nothing in the output if there was no run.
   void finish_recipe();
 
@@ -76,5 +89,9 @@ void append_recipe(ByteVector& output, const Recipe& recipe);
 
 // Changes `input` as the functions did. Ignores translations and edits that do not fit it.
 void apply_edits(const Recipe& recipe, MutableBytes input);
+
+// Returns the outputs of `recipe` as runs that are consecutive in `input`, which is its whole
+// batch. Ignores records that do not fit their run.
+std::vector<RecipeRun> list_consecutive_runs(const Recipe& recipe, Bytes input);
 
 }  // namespace zinnia

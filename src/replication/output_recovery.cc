@@ -12,12 +12,12 @@ constexpr uint64_t kMaxRedeliverySize = uint64_t{4} << 20;
 
 }  // namespace
 
-OutputRecovery::OutputRecovery(const VSwitchContext& context, ReplicaLog& log,
-                               const LinkPorts& ports, OutputRedelivery& redelivery,
-                               std::vector<Address> holders, Time start_time, Time rebuild_time)
+OutputRecovery::OutputRecovery(const VSwitchContext& context, ReplicaLog& log, const LinkSet& links,
+                               OutputRedelivery& redelivery, std::vector<Address> holders,
+                               Time start_time, Time rebuild_time)
     : context_(context),
       log_(log),
-      ports_(ports),
+      links_(links),
       redelivery_(redelivery),
       holders_(std::move(holders)),
       prefix_(log.get_history().get_inherited_prefix()),
@@ -53,15 +53,15 @@ uint64_t OutputRecovery::get_needed_input(uint32_t link_serial) const {
              : UINT64_MAX;
 }
 
-bool OutputRecovery::has_open_holes(size_t port) const {
-  const LinkSender& sender = ports_[port]->get_sender();
+bool OutputRecovery::has_open_holes(size_t index) const {
+  const LinkSender& sender = links_[index]->get_sender();
   return !sender.get_queue().get_holes().empty() &&
          sender.get_hole_state() != HoleState::kAbandoned;
 }
 
 bool OutputRecovery::is_finished() const {
-  for (size_t port = 0; port < ports_.size(); ++port) {
-    if (has_open_holes(port)) {
+  for (size_t index = 0; index < links_.size(); ++index) {
+    if (has_open_holes(index)) {
       return false;
     }
   }
@@ -69,9 +69,9 @@ bool OutputRecovery::is_finished() const {
 }
 
 uint64_t OutputRecovery::handle_neighbor_request(const RangeHeader& request) {
-  for (size_t port = 0; port < ports_.size(); ++port) {
-    const ReplicaState::Link& link = log_.get_state().get_links()[port];
-    if (link.end.get_output_id() == request.stream && has_open_holes(port) &&
+  for (size_t index = 0; index < links_.size(); ++index) {
+    const ReplicaState::Link& link = log_.get_state().get_links()[index];
+    if (link.end.get_output_id() == request.stream && has_open_holes(index) &&
         link.outputs->overlaps_hole(request.range)) {
       outputs_[link.serial].requested_offset = request.urgent_offset;
       // The routers of a ring must not wait for each other without end.
@@ -90,9 +90,9 @@ bool OutputRecovery::fills_hole(const Recipe& recipe, uint32_t link_serial) cons
   });
 }
 
-uint64_t OutputRecovery::get_urgent_offset(size_t port) const {
-  const uint64_t committed = ports_[port]->get_sender().get_peer_committed();
-  const auto output = outputs_.find(log_.get_state().get_links()[port].serial);
+uint64_t OutputRecovery::get_urgent_offset(size_t index) const {
+  const uint64_t committed = links_[index]->get_sender().get_peer_committed();
+  const auto output = outputs_.find(log_.get_state().get_links()[index].serial);
   return output == outputs_.end() || output->second.requested_offset == 0
              ? committed
              : std::min(committed, output->second.requested_offset);
@@ -115,7 +115,7 @@ void OutputRecovery::collect_recipes() {
       for (const RecipeRun& run : recipe.runs) {
         run_size += run.size;
       }
-      if (ports_.size() > 2 && run_size != 0 && run_size == header.input_size) {
+      if (links_.get_port_count() > 2 && run_size != 0 && run_size == header.input_size) {
         forwarded_batches_.try_emplace(
             {uint32_t{header.link_serial}, header.input_offset + run_size},
             ForwardedBatch{header.input_offset, recipe.runs});
@@ -147,7 +147,7 @@ void OutputRecovery::apply_recipe(const Recipe& recipe, const SparseQueue& input
   batch.resize(recipe.header.input_size);
   input.get_bytes().read(recipe.header.input_offset, batch);
   apply_edits(recipe, batch);
-  for (const RecipeRun& run : recipe.runs) {
+  for (const RecipeRun& run : list_consecutive_runs(recipe, batch)) {
     const ReplicaState::Link* link = log_.get_state().find_link(run.link_serial);
     if (link != nullptr && run.output_offset + run.size <= link->outputs->get_end()) {
       link->outputs->fill(run.output_offset, Bytes(batch).subspan(run.input_index, run.size));
@@ -160,9 +160,9 @@ void OutputRecovery::apply_recipe(const Recipe& recipe, const SparseQueue& input
 Time OutputRecovery::query_sender_location(Input& input, LinkId link_id, Address sender, Time now) {
   const Duration rtt = context_.slice.estimate_rtt(sender);
   if (input.query_timer.is_due(now, rtt)) {
-    for (const auto& port : ports_) {
-      if (port->get_end().link_id == link_id && input.query_timer.get_attempt_count() > 1) {
-        port->get_sender().send_location_query();
+    for (const auto& link_port : links_) {
+      if (link_port->get_end().link_id == link_id && input.query_timer.get_attempt_count() > 1) {
+        link_port->get_sender().send_location_query();
       }
     }
     input.query_timer.record_attempt(now);
@@ -204,8 +204,8 @@ Time OutputRecovery::rebuild_outputs(Time now) {
       continue;
     }
     input.query_timer = {};
-    has_late_outputs_ |= std::ranges::any_of(ports_, [](const auto& port) {
-      return port->get_sender().get_hole_state() == HoleState::kUnrebuildable;
+    has_late_outputs_ |= std::ranges::any_of(links_, [](const auto& link_port) {
+      return link_port->get_sender().get_hole_state() == HoleState::kUnrebuildable;
     });
     input.recipes.remove_if([&](const Recipe& recipe) {
       const uint64_t offset = recipe.header.input_offset;
@@ -260,9 +260,9 @@ bool OutputRecovery::awaits_gateway(const LinkStreamId& stream) const {
          });
 }
 
-bool OutputRecovery::is_blocking_other_ports(size_t port, const Output& output) const {
-  const LinkSender& sender = ports_[port]->get_sender();
-  return ports_.size() > 2 && sender.get_cursor() > output.inherited_end &&
+bool OutputRecovery::is_blocking_other_ports(size_t index, const Output& output) const {
+  const LinkSender& sender = links_[index]->get_sender();
+  return links_.get_port_count() > 2 && sender.get_cursor() > output.inherited_end &&
          (output.gateway_stall >= kSilentSenderTimeout ||
           (sender.is_nearly_full() && output.stall >= kGapTimeout));
 }
@@ -305,8 +305,8 @@ void OutputRecovery::prepare_redelivery(const ReplicaState::Link& output) {
   }
 }
 
-Time OutputRecovery::fetch_outputs(size_t port, Duration elapsed, Time now) {
-  const ReplicaState::Link& link = log_.get_state().get_links()[port];
+Time OutputRecovery::fetch_outputs(size_t index, Duration elapsed, Time now) {
+  const ReplicaState::Link& link = log_.get_state().get_links()[index];
   Output& output = outputs_[link.serial];
   Time deadline = now + kMaxRetryInterval;
   bool has_progress = false;
@@ -314,7 +314,7 @@ Time OutputRecovery::fetch_outputs(size_t port, Duration elapsed, Time now) {
     RangeClient& client =
         output.clients.try_emplace(holder, context_.transfers, link.outputs, prefix_, context_.task)
             .first->second;
-    client.set_urgent_offset(get_urgent_offset(port));
+    client.set_urgent_offset(get_urgent_offset(index));
     deadline = std::min(deadline, client.run(link.end.get_output_id(), holder, now));
     if (client.take_progress()) {
       has_progress = true;
@@ -322,7 +322,7 @@ Time OutputRecovery::fetch_outputs(size_t port, Duration elapsed, Time now) {
       rebuild_time_ = std::max(rebuild_time_, now + compute_holder_timeout(context_.slice, holder));
     }
   }
-  LinkSender& sender = ports_[port]->get_sender();
+  LinkSender& sender = links_[index]->get_sender();
   has_late_outputs_ |= has_progress && sender.get_hole_state() == HoleState::kUnrebuildable;
   // The waits of the vswitches in a chain overlap.
   output.wait = has_progress ? Duration{} : output.wait + elapsed;
@@ -332,7 +332,7 @@ Time OutputRecovery::fetch_outputs(size_t port, Duration elapsed, Time now) {
               (output.stall < kDeferralTimeout || awaits_gateway(link.end.get_output_id()))
           ? std::min(output.gateway_stall + elapsed, output.stall)
           : Duration{};
-  if (is_blocking_other_ports(port, output)) {
+  if (is_blocking_other_ports(index, output)) {
     prepare_redelivery(link);
     sender.set_hole_state(HoleState::kAbandoned);
   } else if (!has_progress && !find_input_hop_count(link.serial).has_value()) {
@@ -354,9 +354,9 @@ Time OutputRecovery::run(Time now) {
   // A pause of this process does not count as waiting.
   const Duration elapsed = std::min(now - std::exchange(last_run_time_, now), kMaxRetryInterval);
   stall_ += elapsed;
-  for (size_t port = 0; port < ports_.size(); ++port) {
-    if (has_open_holes(port)) {
-      deadline = std::min(deadline, fetch_outputs(port, elapsed, now));
+  for (size_t index = 0; index < links_.size(); ++index) {
+    if (has_open_holes(index)) {
+      deadline = std::min(deadline, fetch_outputs(index, elapsed, now));
     }
   }
   return deadline;

@@ -23,7 +23,7 @@ class OutputRecovery {
  public:
   // Asks `holders` from `start_time` on, and the senders from `rebuild_time` on, which each
   // delivery of a holder postpones.
-  OutputRecovery(const VSwitchContext& context, ReplicaLog& log, const LinkPorts& ports,
+  OutputRecovery(const VSwitchContext& context, ReplicaLog& log, const LinkSet& links,
                  OutputRedelivery& redelivery, std::vector<Address> holders, Time start_time,
                  Time rebuild_time);
 
@@ -86,11 +86,11 @@ class OutputRecovery {
     uint64_t requested_offset = 0;
   };
 
-  bool has_open_holes(size_t port) const;
+  bool has_open_holes(size_t index) const;
   // A `link_serial` of zero stands for every link.
   bool fills_hole(const Recipe& recipe, uint32_t link_serial) const;
   // The outputs from here on are those that the receiver, or one further on, lacks.
-  uint64_t get_urgent_offset(size_t port) const;
+  uint64_t get_urgent_offset(size_t index) const;
   // Whether a receiver lacks one of the outputs of `recipe`.
   bool is_urgent(const Recipe& recipe) const;
   void collect_recipes();
@@ -100,15 +100,15 @@ class OutputRecovery {
   // The lowest wait_hop_count of the inputs that may still fill a hole of the link. Returns nullopt
   // if there is no such input.
   std::optional<uint64_t> find_input_hop_count(uint32_t link_serial) const;
-  bool is_blocking_other_ports(size_t port, const Output& output) const;
+  bool is_blocking_other_ports(size_t index, const Output& output) const;
   // Returns the lowest offset from which the input link has no output on `output` outside a hole.
   uint64_t find_redeliverable_input(uint32_t input_serial, const ReplicaState::Link& output) const;
   void prepare_redelivery(const ReplicaState::Link& output);
-  Time fetch_outputs(size_t port, Duration elapsed, Time now);
+  Time fetch_outputs(size_t index, Duration elapsed, Time now);
 
   const VSwitchContext& context_;
   ReplicaLog& log_;
-  const LinkPorts& ports_;
+  const LinkSet& links_;
   OutputRedelivery& redelivery_;
   std::vector<Address> holders_;
   LogPrefix prefix_;

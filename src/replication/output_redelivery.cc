@@ -28,7 +28,7 @@ void trim_recipes(std::vector<Recipe>& recipes, uint64_t begin) {
 
 LinkPort* OutputRedelivery::find_port(uint32_t serial) const {
   const ReplicaState::Link* link = log_.get_state().find_link(serial);
-  return link == nullptr ? nullptr : ports_[link - log_.get_state().get_links().data()].get();
+  return link == nullptr ? nullptr : links_[link - log_.get_state().get_links().data()];
 }
 
 void OutputRedelivery::load_recipes() {
@@ -71,27 +71,27 @@ void OutputRedelivery::add_recipes(std::vector<Recipe> recipes) {
 
 void OutputRedelivery::hold_inputs() {
   uint64_t floor = UINT64_MAX;
-  for (size_t port = 0; port < ports_.size(); ++port) {
+  for (size_t index = 0; index < links_.size(); ++index) {
     uint64_t offset = UINT64_MAX;
     for (const Group& group : groups_) {
-      if (group.input_serial == log_.get_state().get_links()[port].serial) {
+      if (group.input_serial == log_.get_state().get_links()[index].serial) {
         offset = std::min(offset, uint64_t{group.recipes[0].header.input_offset});
         floor = group.logged_recipes == nullptr
                     ? floor
                     : std::min(floor, group.logged_recipes->get_first_position());
       }
     }
-    ports_[port]->get_receiver().hold_input(offset);
+    links_[index]->get_receiver().hold_input(offset);
   }
   retention_.set_max_recipe_floor(floor);
 }
 
 void OutputRedelivery::handle_report(const SkipReport& report) {
   for (Group& group : groups_) {
-    const LinkPort* port = find_port(group.output_serial);
-    if (group.client != nullptr || port == nullptr ||
-        port->get_end().get_output_id() != report.stream ||
-        port->get_end().view != report.sender_view) {
+    const LinkPort* link_port = find_port(group.output_serial);
+    if (group.client != nullptr || link_port == nullptr ||
+        link_port->get_end().get_output_id() != report.stream ||
+        link_port->get_end().view != report.sender_view) {
       continue;
     }
     uint64_t hole_size = 0;
@@ -176,8 +176,8 @@ Time OutputRedelivery::run(Time now) {
 
 void OutputRedelivery::append_outputs(const Group& group, Time now) {
   const ReplicaState::Link& link = *log_.get_state().find_link(group.output_serial);
-  const auto port = static_cast<uint32_t>(&link - log_.get_state().get_links().data());
-  LinkSender& sender = ports_[port]->get_sender();
+  const auto index = static_cast<uint32_t>(&link - log_.get_state().get_links().data());
+  LinkSender& sender = links_[index]->get_sender();
   const uint64_t begin = sender.get_cursor();
   ByteVector batch;
   for (const Recipe& recipe : group.recipes) {
@@ -195,8 +195,9 @@ void OutputRedelivery::append_outputs(const Group& group, Time now) {
   append_recipe(end_marker,
                 {.header = {.link_serial = group.input_serial, .run_count = 1},
                  .runs = {{kRedeliveryOffset + group.input_cursor, group.output_serial}}});
-  const LinkUpdate update{port, link.cursors.input, sender.get_cursor(), link.outputs->get_begin()};
-  const LiteralHeader literal{port, static_cast<uint32_t>(sender.get_cursor() - begin), begin};
+  const LinkUpdate update{index, link.cursors.input, sender.get_cursor(),
+                          link.outputs->get_begin()};
+  const LiteralHeader literal{index, static_cast<uint32_t>(sender.get_cursor() - begin), begin};
   log_.append_batch({&update, 1}, {&literal, 1}, end_marker, retention_.get_recipe_floor(), now);
 }
 

@@ -13,9 +13,9 @@ namespace zinnia {
 // Their recipes are then logged with kRedeliveryOffset, which passes them to later primaries.
 class OutputRedelivery {
  public:
-  OutputRedelivery(const VSwitchContext& context, ReplicaLog& log, const LinkPorts& ports,
+  OutputRedelivery(const VSwitchContext& context, ReplicaLog& log, const LinkSet& links,
                    OutputRetention& retention)
-      : context_(context), log_(log), ports_(ports), retention_(retention) {}
+      : context_(context), log_(log), links_(links), retention_(retention) {}
 
   // Takes the recipes that a predecessor has logged. Call it before appending a record.
   void load_recipes();
@@ -67,7 +67,7 @@ class OutputRedelivery {
 
   const VSwitchContext& context_;
   ReplicaLog& log_;
-  const LinkPorts& ports_;
+  const LinkSet& links_;
   OutputRetention& retention_;
   std::list<Group> groups_;
   Time last_run_time_{};

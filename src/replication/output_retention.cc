@@ -7,7 +7,7 @@
 namespace zinnia {
 namespace {
 
-// One record's share of a port's unsettled outputs. Less than this is not worth waiting for.
+// One record's share of a link's unsettled outputs. Less than this is not worth waiting for.
 constexpr uint64_t kLiteralBytesPerTurn = uint64_t{32} << 10;
 
 // A round of literals has this size, plus this fraction of the earlier rounds.
@@ -21,23 +21,21 @@ constexpr uint64_t kScanBytesPerTurn = uint64_t{256} << 10;
 
 }  // namespace
 
-void OutputRetention::reset_ports(Time now) {
-  inputs_ = std::vector<Pins>(ports_.size());
-  outputs_ = std::vector<Output>(ports_.size());
+void OutputRetention::reset_pins(Time now) {
+  inputs_ = std::vector<Pins>(links_.size());
+  outputs_ = std::vector<Output>(links_.size());
   deferred_.reset();
   scan_ = std::make_unique<RecipeScan>(RecipeScan{log_.get_recipe_floor(), log_.get_position(),
                                                   now + kFreeingTimeout,
-                                                  std::vector<std::vector<Pin>>(ports_.size())});
-  for (uint32_t port = 0; port < ports_.size(); ++port) {
-    SparseQueue& queue = *log_.get_state().get_links()[port].outputs;
-    queue.raise_recipe_end(queue.get_holes().empty() ? 0 : queue.get_holes().back().end);
-    outputs_[port].unsettled_end = queue.get_recipe_end();
-    const Pin pin{0, log_.get_recipe_floor(), queue.get_recipe_end(), now, port, true};
-    for (size_t input_port = 0; input_port < ports_.size() && !is_secured(pin); ++input_port) {
+                                                  std::vector<std::vector<Pin>>(links_.size())});
+  for (uint32_t index = 0; index < links_.size(); ++index) {
+    inherit_outputs(index);
+    const Pin pin{0, log_.get_recipe_floor(), outputs_[index].unsettled_end, now, index, true};
+    for (size_t input_index = 0; input_index < links_.size() && !is_secured(pin); ++input_index) {
       // No recipe returns a packet by its input port. With such a pin, two adjacent new primaries
       // would each wait for the other to free their link.
-      if (input_port != port) {
-        inputs_[input_port].push_back(pin);
+      if (links_.get_port(input_index) != links_.get_port(index)) {
+        inputs_[input_index].push_back(pin);
       }
     }
   }
@@ -46,6 +44,54 @@ void OutputRetention::reset_ports(Time now) {
     unsettle_outputs(now);
   }
   unsettled_since_ = std::min(unsettled_since_, now);
+  release_pins(now);
+}
+
+void OutputRetention::inherit_outputs(uint32_t index) {
+  SparseQueue& queue = *log_.get_state().get_links()[index].outputs;
+  queue.raise_recipe_end(queue.get_holes().empty() ? 0 : queue.get_holes().back().end);
+  outputs_[index].unsettled_end = queue.get_recipe_end();
+}
+
+void OutputRetention::update_links(std::span<const uint32_t> new_indexes, Time now) {
+  // Returns the values of the removed links.
+  const auto move_values = [&]<typename Value>(std::vector<Value>& values) {
+    std::vector<Value> former_values = std::exchange(values, std::vector<Value>(links_.size()));
+    std::vector<Value> removed_values;
+    for (size_t index = 0; index < former_values.size(); ++index) {
+      (new_indexes[index] == kRemoved ? removed_values.emplace_back()
+                                      : values[new_indexes[index]]) =
+          std::move(former_values[index]);
+    }
+    return removed_values;
+  };
+  const auto update_pins = [&](auto& pins) {
+    for (Pin pin : std::exchange(pins, {})) {
+      pin.output_index = new_indexes[pin.output_index];
+      if (pin.output_index != kRemoved) {
+        pins.push_back(pin);
+      }
+    }
+  };
+  move_values(outputs_);
+  move_values(deferred_input_offsets_);
+  if (scan_ != nullptr) {
+    std::ranges::for_each(scan_->pins, update_pins);
+    move_values(scan_->pins);
+  }
+  std::ranges::for_each(inputs_, update_pins);
+  for (const Pins& pins : move_values(inputs_)) {
+    unprotect_pins(pins, now);
+  }
+  for (uint32_t index = 0; index < links_.size(); ++index) {
+    // Only this replica has the outputs that a new link carries over.
+    if (std::ranges::count(new_indexes, index) == 0 &&
+        links_[index]->get_sender().get_cursor() != 0) {
+      inherit_outputs(index);
+      unsettled_since_ = std::min(unsettled_since_, now);
+      has_unprotected_outputs_ = true;
+    }
+  }
   release_pins(now);
 }
 
@@ -59,7 +105,7 @@ Time OutputRetention::scan_recipes(Time now) {
     return scan_ == nullptr ? kNever : scan_->start_time;
   }
   ByteVector record;
-  // Records from before reset_ports() may have raised the floor since.
+  // Records from before reset_pins() may have raised the floor since.
   scan_->position = std::max(scan_->position, log_.get_recipe_floor());
   const uint64_t turn_end = std::min(scan_->end, scan_->position + kScanBytesPerTurn);
   while (scan_->position < turn_end) {
@@ -91,58 +137,63 @@ void OutputRetention::add_scanned_pins(const Recipe& recipe, uint64_t log_positi
 }
 
 void OutputRetention::replace_provisional_pins() {
-  for (size_t port = 0; port < inputs_.size(); ++port) {
+  for (size_t index = 0; index < inputs_.size(); ++index) {
     // DeferredRecipes logs recipes again after later ones.
     uint64_t input_offset = UINT64_MAX;
-    for (Pin& pin : std::views::reverse(scan_->pins[port])) {
+    for (Pin& pin : std::views::reverse(scan_->pins[index])) {
       pin.input_offset = input_offset = std::min(input_offset, pin.input_offset);
     }
     Pins pins;
-    for (const Pin& pin : scan_->pins[port]) {
+    for (const Pin& pin : scan_->pins[index]) {
       pins.push_back(pin);
     }
-    for (const Pin& pin : inputs_[port]) {
+    for (const Pin& pin : inputs_[index]) {
       if (!pin.is_provisional) {
         pins.push_back(pin);
       }
     }
-    inputs_[port] = std::move(pins);
+    inputs_[index] = std::move(pins);
   }
   scan_.reset();
 }
 
-void OutputRetention::add_pin(uint32_t input_port, uint64_t input_offset, uint32_t output_port,
+void OutputRetention::add_pin(uint32_t input_index, uint64_t input_offset, uint32_t output_index,
                               uint64_t output_end, Time now) {
-  log_.get_state().get_links()[output_port].outputs->raise_recipe_end(output_end);
-  Pins& pins = inputs_[input_port];
-  if (!pins.empty() && !pins.back().is_provisional && pins.back().output_port == output_port &&
-      (pins.back().log_position == log_.get_position() ||
-       (input_offset < pins.back().input_offset + kMaxMergedPinBytes &&
-        now < pins.back().created_at + kLazyAckDelay))) {
-    pins.back().output_end = output_end;
-  } else {
-    pins.push_back({input_offset, log_.get_position(), output_end, now, output_port});
+  log_.get_state().get_links()[output_index].outputs->raise_recipe_end(output_end);
+  Pins& pins = inputs_[input_index];
+  // The packets of a batch alternate between the links of a port.
+  const LinkGroup& group = links_.get_group(links_.get_port(output_index));
+  for (size_t count = 1; count <= std::min<size_t>(pins.size(), group.get_size()); ++count) {
+    Pin& pin = pins[pins.size() - count];
+    if (!pin.is_provisional && pin.output_index == output_index &&
+        (pin.log_position == log_.get_position() ||
+         (input_offset < pin.input_offset + kMaxMergedPinBytes &&
+          now < pin.created_at + kLazyAckDelay))) {
+      pin.output_end = output_end;
+      return;
+    }
   }
+  pins.push_back({input_offset, log_.get_position(), output_end, now, output_index});
 }
 
 void OutputRetention::unsettle_outputs(Time now) {
   unsettled_since_ = std::min(unsettled_since_, now);
-  for (size_t port = 0; port < ports_.size(); ++port) {
-    outputs_[port].unsettled_end = ports_[port]->get_sender().get_cursor();
+  for (size_t index = 0; index < links_.size(); ++index) {
+    outputs_[index].unsettled_end = links_[index]->get_sender().get_cursor();
   }
 }
 
 void OutputRetention::forget_literals(Time now) {
-  outputs_ = std::vector<Output>(ports_.size());
+  outputs_ = std::vector<Output>(links_.size());
   unsettle_outputs(now);
   if (deferred_ != nullptr) {
     deferred_->restart_logging();
   }
 }
 
-void OutputRetention::unsettle_input(size_t input_port, Time now) {
-  for (const Pin& pin : inputs_[input_port]) {
-    uint64_t& unsettled_end = outputs_[pin.output_port].unsettled_end;
+void OutputRetention::unsettle_pins(const Pins& pins, Time now) {
+  for (const Pin& pin : pins) {
+    uint64_t& unsettled_end = outputs_[pin.output_index].unsettled_end;
     if (pin.output_end > unsettled_end) {
       unsettled_end = pin.output_end;
       unsettled_since_ = std::min(unsettled_since_, now);
@@ -150,61 +201,67 @@ void OutputRetention::unsettle_input(size_t input_port, Time now) {
   }
 }
 
+void OutputRetention::unprotect_pins(const Pins& pins, Time now) {
+  unsettle_pins(pins, now);
+  has_unprotected_outputs_ |= !pins.empty();
+}
+
 void OutputRetention::defer_holes(std::vector<Recipe> recipes, Time now) {
   deferred_ = std::make_unique<DeferredRecipes>(log_, std::move(recipes));
-  deferred_input_offsets_.assign(ports_.size(), 0);
+  deferred_input_offsets_.assign(links_.size(), 0);
   unsettled_since_ = std::min(unsettled_since_, now);
 }
 
 uint64_t OutputRetention::count_unsettled_bytes() const {
   uint64_t byte_count = 0;
-  for (size_t port = 0; port < ports_.size(); ++port) {
+  for (size_t index = 0; index < links_.size(); ++index) {
     const uint64_t begin =
-        std::max(outputs_[port].literal_end, ports_[port]->get_sender().get_queue().get_begin());
-    byte_count += std::max(outputs_[port].unsettled_end, begin) - begin;
+        std::max(outputs_[index].literal_end, links_[index]->get_sender().get_queue().get_begin());
+    byte_count += std::max(outputs_[index].unsettled_end, begin) - begin;
   }
   return byte_count;
 }
 
 uint64_t OutputRetention::get_recipe_floor() const {
   uint64_t floor = deferred_ != nullptr ? deferred_->get_first_position() : log_.get_position();
-  for (const auto& pins : inputs_) {
+  for (const uint32_t index : links_.get_active_indexes()) {
+    const Pins& pins = inputs_[index];
     floor = pins.empty() ? floor : std::min(floor, pins.front().log_position);
   }
   return std::min(floor, max_recipe_floor_);
 }
 
 bool OutputRetention::is_secured(const Pin& pin) const {
-  return pin.output_end <= ports_[pin.output_port]->get_sender().get_queue().get_begin() ||
-         pin.output_end <= outputs_[pin.output_port].committed_literal_end.get_committed();
+  return pin.output_end <= links_[pin.output_index]->get_sender().get_queue().get_begin() ||
+         pin.output_end <= outputs_[pin.output_index].committed_literal_end.get_committed();
 }
 
-bool OutputRetention::is_excessive(const Pin& pin, uint32_t input_port) const {
-  const LinkSender& sender = ports_[pin.output_port]->get_sender();
+bool OutputRetention::is_excessive(const Pin& pin, uint32_t input_index) const {
+  const LinkSender& sender = links_[pin.output_index]->get_sender();
   return sender.is_freeing_overdue() || log_.get_position() - pin.log_position > kMaxPinnedLog ||
-         ports_[input_port]->get_receiver().get_cursor() - pin.input_offset >
-             sender.get_cursor() - sender.get_queue().get_begin() + kMaxUnrelatedInput;
+         links_[input_index]->get_receiver().get_cursor() - pin.input_offset >
+             links_.count_retained_bytes(links_.get_port(pin.output_index)) + kMaxUnrelatedInput;
 }
 
-bool OutputRetention::is_port_settled(size_t port) const {
-  const Output& output = outputs_[port];
-  return output.unsettled_end <= std::max(ports_[port]->get_sender().get_queue().get_begin(),
+bool OutputRetention::is_link_settled(size_t index) const {
+  const Output& output = outputs_[index];
+  return output.unsettled_end <= std::max(links_[index]->get_sender().get_queue().get_begin(),
                                           output.committed_literal_end.get_committed());
 }
 
 void OutputRetention::release_pins(Time now) {
-  for (uint32_t port = 0; port < ports_.size(); ++port) {
-    Pins& pins = inputs_[port];
+  for (const uint32_t index : links_.get_active_indexes()) {
+    Pins& pins = inputs_[index];
     while (!pins.empty() && is_secured(pins.front())) {
       pins.pop_front();
     }
-    const uint64_t limit = deferred_ != nullptr ? deferred_input_offsets_[port] : UINT64_MAX;
-    ports_[port]->get_receiver().set_free_limit(
+    const uint64_t limit = deferred_ != nullptr ? deferred_input_offsets_[index] : UINT64_MAX;
+    links_[index]->get_receiver().set_free_limit(
         pins.empty() ? limit : std::min(limit, pins.front().input_offset));
     if (!pins.empty() && is_settled() && now - pins.front().created_at >= kFreeingTimeout &&
-        is_excessive(pins.front(), port)) {
-      const uint32_t output_port = pins.front().output_port;
-      outputs_[output_port].unsettled_end = ports_[output_port]->get_sender().get_cursor();
+        is_excessive(pins.front(), index)) {
+      const uint32_t output_index = pins.front().output_index;
+      outputs_[output_index].unsettled_end = links_[output_index]->get_sender().get_cursor();
       unsettled_since_ = now - kFreeingTimeout;
     }
   }
@@ -216,8 +273,8 @@ void OutputRetention::release_pins(Time now) {
       deferred_->restart_logging();
     }
   }
-  for (size_t port = 0; !is_settled() && port < ports_.size(); ++port) {
-    if (!is_port_settled(port)) {
+  for (size_t index = 0; !is_settled() && index < links_.size(); ++index) {
+    if (!is_link_settled(index)) {
       return;
     }
   }
@@ -234,9 +291,9 @@ void OutputRetention::pace_literals(uint64_t slowest_position) {
 
 Time OutputRetention::select_literals(std::vector<LiteralHeader>& literals, Time now) {
   Time deadline = scan_recipes(now);
-  for (uint32_t port = 0; !is_settled() && port < ports_.size(); ++port) {
-    Output& output = outputs_[port];
-    const LinkSender& sender = ports_[port]->get_sender();
+  for (uint32_t index = 0; !is_settled() && index < links_.size(); ++index) {
+    Output& output = outputs_[index];
+    const LinkSender& sender = links_[index]->get_sender();
     const SparseQueue& queue = sender.get_queue();
     const uint64_t begin = std::max(output.literal_end, queue.get_begin());
     const ByteRange known = queue.find_known_range(begin);
@@ -255,7 +312,7 @@ Time OutputRetention::select_literals(std::vector<LiteralHeader>& literals, Time
     while (end < std::min({known.end, output.unsettled_end, known.begin + kLiteralBytesPerTurn})) {
       end = find_record_end(queue.get_bytes(), end, known.end);
     }
-    literals.push_back({port, static_cast<uint32_t>(end - known.begin), known.begin});
+    literals.push_back({index, static_cast<uint32_t>(end - known.begin), known.begin});
     output.literal_end = end;
     literal_bytes_ += end - known.begin;
     literal_position_ = log_.get_position();
@@ -265,15 +322,15 @@ Time OutputRetention::select_literals(std::vector<LiteralHeader>& literals, Time
 }
 
 void OutputRetention::stage_literals() {
-  for (size_t port = 0; !is_settled() && port < outputs_.size(); ++port) {
-    outputs_[port].committed_literal_end.stage_offset(outputs_[port].literal_end,
-                                                      log_.get_position());
+  for (size_t index = 0; !is_settled() && index < outputs_.size(); ++index) {
+    outputs_[index].committed_literal_end.stage_offset(outputs_[index].literal_end,
+                                                       log_.get_position());
   }
 }
 
 void OutputRetention::commit(uint64_t log_position) {
-  for (size_t port = 0; !is_settled() && port < outputs_.size(); ++port) {
-    outputs_[port].committed_literal_end.commit(log_position);
+  for (size_t index = 0; !is_settled() && index < outputs_.size(); ++index) {
+    outputs_[index].committed_literal_end.commit(log_position);
   }
 }
 

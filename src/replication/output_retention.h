@@ -4,8 +4,6 @@
 
 namespace zinnia {
 
-using LinkPorts = absl::InlinedVector<std::unique_ptr<LinkPort>, 2>;
-
 // How much of the log a waiting output may pin.
 inline constexpr uint64_t kMaxPinnedLog = uint64_t{32} << 20;
 
@@ -19,33 +17,40 @@ inline constexpr uint64_t kMaxPinnedLog = uint64_t{32} << 20;
 // literally.
 class OutputRetention {
  public:
-  OutputRetention(const ReplicaLog& log, const LinkPorts& ports) : log_(log), ports_(ports) {}
+  OutputRetention(const ReplicaLog& log, const LinkSet& links) : log_(log), links_(links) {}
 
-  // Starts again for a new term or new ports, as if every recipe needed all input. The routers of a
-  // ring would then wait for each other, so pins that last are replaced by those of the recipes.
-  void reset_ports(Time now);
+  // Starts again for a new term, as if every recipe needed all input. The routers of a ring
+  // would then wait for each other, so pins that last are replaced by those of the recipes.
+  void reset_pins(Time now);
+  // Follows an addition, removal or reset of links, and keeps the pins of the others. `new_indexes`
+  // has the index of each former link, or kRemoved.
+  static constexpr uint32_t kRemoved = UINT32_MAX;
+  void update_links(std::span<const uint32_t> new_indexes, Time now);
 
   // The next record describes outputs up to `output_end` as edits of the input from `input_offset`.
-  void add_pin(uint32_t input_port, uint64_t input_offset, uint32_t output_port,
+  void add_pin(uint32_t input_index, uint64_t input_offset, uint32_t output_index,
                uint64_t output_end, Time now);
 
-  void unsettle_outputs(Time now);
-  // The same, also for those that are logged literally, which a new learner lacks.
+  // Unsettles all outputs, also those that are logged literally, which a new learner lacks.
   void forget_literals(Time now);
-  // The same, because some of their input may be gone.
-  void handle_input_loss(Time now) {
+  // Unsettles all outputs, because some of their input may be gone.
+  void unprotect_outputs(Time now) {
     unsettle_outputs(now);
     has_unprotected_outputs_ = true;
   }
-  // Unsettles the outputs that pin input of `input_port`.
-  void unsettle_input(size_t input_port, Time now);
+  // Unsettles the outputs that pin input of the link `input_index`.
+  void unsettle_input(size_t input_index, Time now) { unsettle_pins(inputs_[input_index], now); }
+  // The same, because some of that input may be gone.
+  void handle_input_loss(size_t input_index, Time now) {
+    unprotect_pins(inputs_[input_index], now);
+  }
 
-  // Until reset_ports(), the holes count as settled once their `recipes` are logged again.
+  // Until reset_pins(), the holes count as settled once their `recipes` are logged again.
   void defer_holes(std::vector<Recipe> recipes, Time now);
   bool has_deferred_holes() const { return deferred_ != nullptr; }
-  // The deferred holes pin the input of `input_port` from `offset` on.
-  void set_deferred_input(size_t input_port, uint64_t offset) {
-    deferred_input_offsets_[input_port] = offset;
+  // The deferred holes pin the input of `input_index` from `offset` on.
+  void set_deferred_input(size_t input_index, uint64_t offset) {
+    deferred_input_offsets_[input_index] = offset;
   }
   // See DeferredRecipes.
   bool select_recipes(ByteVector& recipes) {
@@ -53,7 +58,7 @@ class OutputRetention {
   }
 
   bool is_settled() const { return unsettled_since_ == kNever; }
-  bool is_input_pinned(size_t input_port) const { return !inputs_[input_port].empty(); }
+  bool is_input_pinned(size_t input_index) const { return !inputs_[input_index].empty(); }
   bool has_unprotected_outputs() const { return has_unprotected_outputs_; }
   uint64_t count_unsettled_bytes() const;
   uint64_t get_recipe_floor() const;
@@ -87,8 +92,8 @@ class OutputRetention {
     uint64_t log_position;
     uint64_t output_end;
     Time created_at;
-    uint32_t output_port;
-    // It stands for all recipes of `output_port` before reset_ports().
+    uint32_t output_index;
+    // It stands for all recipes of `output_index` before reset_pins().
     bool is_provisional = false;
   };
   using Pins = InlineQueue<Pin, 4>;
@@ -105,26 +110,31 @@ class OutputRetention {
     uint64_t position;
     uint64_t end;
     Time start_time;
-    // By input port.
+    // By input link.
     std::vector<std::vector<Pin>> pins;
   };
 
+  void unsettle_outputs(Time now);
+  void unsettle_pins(const Pins& pins, Time now);
+  void unprotect_pins(const Pins& pins, Time now);
+  // Unsettles the outputs with which the link `index` starts, unless the log holds them literally.
+  void inherit_outputs(uint32_t index);
   // Reads a bounded part of the log. Returns when it should be called again.
   Time scan_recipes(Time now);
   void add_scanned_pins(const Recipe& recipe, uint64_t log_position, Time now);
   void replace_provisional_pins();
   bool is_secured(const Pin& pin) const;
-  bool is_excessive(const Pin& pin, uint32_t input_port) const;
-  bool is_port_settled(size_t port) const;
+  bool is_excessive(const Pin& pin, uint32_t input_index) const;
+  bool is_link_settled(size_t index) const;
 
   const ReplicaLog& log_;
-  const LinkPorts& ports_;
-  // Both by port.
+  const LinkSet& links_;
+  // Both by link.
   std::vector<Pins> inputs_;
   std::vector<Output> outputs_;
   std::unique_ptr<DeferredRecipes> deferred_;
   std::unique_ptr<RecipeScan> scan_;
-  // By port, while `deferred_` exists.
+  // By link, while `deferred_` exists.
   std::vector<uint64_t> deferred_input_offsets_;
   uint64_t max_recipe_floor_ = UINT64_MAX;
   bool has_unprotected_outputs_ = false;

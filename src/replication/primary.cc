@@ -22,25 +22,25 @@ void write_link(const ReplicaState::Link& link, proto::Checkpoint::Link& entry) 
 Primary::Primary(const VSwitchContext& context, ReplicaLog& log)
     : context_(context),
       log_(log),
-      retention_(log, ports_),
-      processor_(context, log, ports_, retention_),
+      retention_(log, links_),
+      processor_(context, log, links_, retention_),
       release_task_(context.slice.local.scheduler, Priority::kRelease, [this](Time now) {
-        transmit_ports(now);
+        transmit_links(now);
         return kNever;
       }) {}
 
 void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generation,
                          std::vector<Address> holders, Time now) {
   view_ = {replica_set.epoch(), replica_set.term()};
-  const bool was_primary = !ports_.empty();
+  const bool was_primary = !links_.empty();
   const proto::Handoff* handoff = log_.get_final_handoff();
   const Time inherited_arrival = processor_.get_arrivals().find_inherited_arrival(now);
-  if (!was_primary && log_.get_state().get_links().size() > 2) {
+  if (!was_primary && log_.get_state().get_config().ports_size() > 2) {
     redelivery_.load_recipes();
   }
   if (log_.get_undecided_handoff() != nullptr) {
     log_.resume_handoff(view_);
-    update_ports(now);
+    update_links(now);
     stage_record();
     return;
   }
@@ -49,27 +49,27 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
   checkpoint.set_generation(generation);
   append_checkpoint(std::move(checkpoint), now);
   processor_.get_arrivals().start_term(inherited_arrival, handoff != nullptr && !was_primary, now);
-  // Its ports know what they have transmitted, and its search for outputs continues.
+  // Its links know what they have transmitted, and its search for outputs continues.
   if (was_primary) {
     return;
   }
 
   // Outputs in flight are normally freed within two hops, and then nothing need be fetched.
   Duration delay{};
-  for (size_t port = 0; port < ports_.size(); ++port) {
-    LinkSender& sender = ports_[port]->get_sender();
+  for (size_t index = 0; index < links_.size(); ++index) {
+    LinkSender& sender = links_[index]->get_sender();
     sender.set_hole_state(HoleState::kOpen);
-    if (handoff != nullptr && std::cmp_less(port, handoff->bottlenecks_size())) {
+    if (handoff != nullptr && std::cmp_less(index, handoff->bottlenecks_size())) {
       sender.inherit_bottleneck(
-          ByteReader(view_string(handoff->bottlenecks(static_cast<int>(port))))
+          ByteReader(view_string(handoff->bottlenecks(static_cast<int>(index))))
               .read_object<Bottleneck>());
     }
-    if (handoff != nullptr && std::cmp_less(port, handoff->reserve_extension_uses_size())) {
+    if (handoff != nullptr && std::cmp_less(index, handoff->reserve_extension_uses_size())) {
       sender.get_reserve().inherit_extension_use(
-          handoff->reserve_extension_uses(static_cast<int>(port)));
+          handoff->reserve_extension_uses(static_cast<int>(index)));
     }
-    if (handoff != nullptr && std::cmp_less(port, handoff->transmitted_ends_size())) {
-      sender.assume_in_flight(handoff->transmitted_ends(static_cast<int>(port)));
+    if (handoff != nullptr && std::cmp_less(index, handoff->transmitted_ends_size())) {
+      sender.assume_in_flight(handoff->transmitted_ends(static_cast<int>(index)));
     } else if (handoff != nullptr) {
       sender.assume_in_flight(sender.get_cursor());
       const Location peer = context_.slice.forwarding.get_location(sender.get_end().peer_id);
@@ -84,7 +84,7 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
     }
   }
   recovery_ = std::make_unique<OutputRecovery>(
-      context_, log_, ports_, redelivery_, std::move(holders), now + delay, now + rebuild_delay);
+      context_, log_, links_, redelivery_, std::move(holders), now + delay, now + rebuild_delay);
 }
 
 proto::Checkpoint Primary::build_checkpoint() const {
@@ -106,74 +106,108 @@ void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
   checkpoint.set_confirmation_term(confirmation_view.term);
   checkpoint.set_feature_level(context_.slice.local.outbox.get_feature_level());
   const ForwardingTable& forwarding = context_.slice.forwarding;
-  for (const auto& port : (config != nullptr ? *config : state.get_config()).ports()) {
-    const uint32_t peer_generation = port.peer_id() == reset.peer_id
+  const proto::VSwitchConfig& next_config = config != nullptr ? *config : state.get_config();
+  const PeerGroups groups = find_peer_groups(next_config);
+  for (const auto& [peer_id, group] : groups) {
+    proto::Checkpoint::PeerGroup& entry = *checkpoint.add_peer_groups();
+    entry.set_peer_id(peer_id);
+    *entry.mutable_group() = group;
+  }
+  for (const LinkIdentity& identity : list_links(next_config, groups)) {
+    const uint32_t peer_generation = identity.peer_id == reset.peer_id
                                          ? reset.peer_generation
-                                         : forwarding.get_location(port.peer_id()).generation;
+                                         : forwarding.get_location(identity.peer_id).generation;
     ReplicaState::Link link;
     for (size_t index = 0; index < state.get_links().size(); ++index) {
-      if (state.get_links()[index].end.link_id == port.link_id()) {
+      if (state.get_links()[index].end.link_id == identity.link_id &&
+          state.get_links()[index].end.peer_id == identity.peer_id) {
         link = state.get_links()[index];
-        link.admission = index < ports_.size() ? ports_[index]->get_admission() : link.admission;
+        link.admission = index < links_.size() ? links_[index]->get_admission() : link.admission;
       }
     }
     if (link.end.generation != checkpoint.generation() || link.serial == 0 ||
         link.end.is_reset_by(peer_generation)) {
       checkpoint.set_last_link_serial(checkpoint.last_link_serial() + 1);
       link = {checkpoint.last_link_serial(), link.end, link.admission};
-      link.cursors.output = port.peer_id() == reset.peer_id ? reset.output_size : 0;
+      link.cursors.output = identity.peer_id == reset.peer_id ? reset.output_size : 0;
     }
     link.end.peer_generation = std::max(link.end.peer_generation, peer_generation);
-    link.admission.follow_fence(forwarding, port.peer_id());
+    link.admission.follow_fence(forwarding, identity.peer_id);
     write_link(link, *checkpoint.add_links());
   }
-  const bool has_new_gateway = !std::ranges::equal(
-      ports_, state.get_links(), [](const auto& port, const ReplicaState::Link& link) {
-        return !port->is_peer_gateway() ||
-               port->get_admission().accepted_view.epoch == link.admission.accepted_view.epoch;
-      });
+  std::vector<LinkId> new_gateway_link_ids;
+  for (size_t index = 0; index < links_.size(); ++index) {
+    if (links_[index]->is_peer_gateway() &&
+        links_[index]->get_admission().accepted_view.epoch !=
+            state.get_links()[index].admission.accepted_view.epoch) {
+      new_gateway_link_ids.push_back(links_[index]->get_end().link_id);
+    }
+  }
+  // A new primary does not know whether the gateways still have its predecessor's input.
+  const bool is_successor = links_.empty() && !state.get_links().empty();
   if (log_.append_checkpoint(std::move(checkpoint), now)) {
-    update_ports(now);
-    if (has_new_gateway) {
-      retention_.handle_input_loss(now);
+    update_links(now);
+    if (is_successor) {
+      retention_.unprotect_outputs(now);
+    }
+    for (size_t index = 0; index < links_.size(); ++index) {
+      if (std::ranges::count(new_gateway_link_ids, links_[index]->get_end().link_id) != 0) {
+        retention_.handle_input_loss(index, now);
+      }
     }
     stage_record();
     input_deadline_ = Time::min();
   }
 }
 
-void Primary::update_ports(Time now) {
-  LinkPorts former_ports = std::exchange(ports_, {});
+PeerGroups Primary::find_peer_groups(const proto::VSwitchConfig& config) const {
+  const PeerGroups& logged_groups = log_.get_state().get_metadata().peer_groups;
+  PeerGroups groups;
+  for (const proto::Port& port : config.ports()) {
+    const proto::EndpointGroup& group = context_.slice.forwarding.get_group(port.peer_id());
+    if (const auto logged = logged_groups.find(port.peer_id());
+        logged != logged_groups.end() && logged->second.version() >= group.version()) {
+      groups.insert(*logged);
+    } else if (group.version() != 0 && context_.slice.local.outbox.get_feature_level() >= 3) {
+      groups.emplace(port.peer_id(), group);
+    }
+  }
+  return groups;
+}
+
+void Primary::update_links(Time now) {
+  LinkPorts former_links = links_.take_links();
   const std::vector<uint32_t> former_serials = std::exchange(serials_, {});
+  std::vector<uint32_t> new_indexes(former_links.size(), OutputRetention::kRemoved);
   for (const ReplicaState::Link& link : log_.get_state().get_links()) {
     LinkEnd end = link.end;
     end.view = view_;
     end.is_replicated = true;
-    const auto former = std::ranges::find(former_serials, link.serial);
+    const size_t former_index =
+        std::ranges::find(former_serials, link.serial) - former_serials.begin();
+    const bool is_new = former_index == former_links.size();
+    if (!is_new) {
+      new_indexes[former_index] = links_.size();
+    }
     serials_.push_back(link.serial);
-    LinkPort& port = *ports_.emplace_back(
-        former != former_serials.end()
-            ? std::move(former_ports[former - former_serials.begin()])
-            : std::make_unique<LinkPort>(context_.slice, context_.counters, end, link.admission,
-                                         link.cursors.input, link.outputs));
-    port.set_end(end);
-    port.set_limits(log_.get_state().get_config().limits());
-    port.follow_fence();
+    LinkPort& link_port = links_.add_link(
+        link.port,
+        is_new ? std::make_unique<LinkPort>(context_.slice, context_.counters, end, link.admission,
+                                            link.cursors.input, link.outputs)
+               : std::move(former_links[former_index]));
+    link_port.set_end(end);
+    link_port.set_limits(log_.get_state().get_config().limits());
+    link_port.follow_fence();
   }
-  bool has_removed_port = false;
-  for (const auto& removed : former_ports) {
+  for (const auto& removed : former_links) {
     if (removed != nullptr) {
-      has_removed_port = true;
       removed->get_sender().count_reset_drops();
     }
   }
   if (serials_ != former_serials) {
-    retention_.reset_ports(now);
+    former_links.empty() ? retention_.reset_pins(now) : retention_.update_links(new_indexes, now);
   }
   redelivery_.hold_inputs();
-  if (has_removed_port) {
-    retention_.handle_input_loss(now);
-  }
 }
 
 void Primary::apply_config(const CompiledConfig& config, Time now) {
@@ -200,40 +234,40 @@ void Primary::log_feature_level(Time now) {
   }
 }
 
-size_t Primary::find_port_index(EndpointId peer_id) const {
-  return std::ranges::find(ports_, peer_id,
-                           [](const auto& port) { return port->get_end().peer_id; }) -
-         ports_.begin();
+uint32_t Primary::find_link_index(EndpointId peer_id) const {
+  return std::ranges::find(links_, peer_id,
+                           [](const auto& link_port) { return link_port->get_end().peer_id; }) -
+         links_.begin();
 }
 
 void Primary::reset_link(EndpointId peer_id, uint32_t peer_generation, Time now,
                          std::optional<uint64_t> delivered_end) {
-  const size_t port = find_port_index(peer_id);
-  OutputCarryover carryover(log_.get_state().get_links()[port].outputs,
-                            ports_[port]->get_sender().withdraw_packets(delivered_end));
+  const size_t index = find_link_index(peer_id);
+  OutputCarryover carryover(log_.get_state().get_links()[index].outputs,
+                            links_[index]->get_sender().withdraw_packets(delivered_end));
   append_checkpoint(build_checkpoint(), now, nullptr,
                     {peer_id, peer_generation, carryover.get_size()});
   if (carryover.get_size() != 0) {
-    ports_[port]->get_sender().mark_untransmitted();
-    carryover.set_destination(log_.get_state().get_links()[port].outputs);
+    links_[index]->get_sender().mark_untransmitted();
+    carryover.set_destination(log_.get_state().get_links()[index].outputs);
     carryovers_.push_back(std::move(carryover));
   }
 }
 
 void Primary::log_peer_view(EndpointId peer_id, Time now) {
-  for (const auto& port : ports_) {
-    if (port->get_end().peer_id == peer_id) {
-      port->accept_view(context_.slice.forwarding.get_location(peer_id).view);
+  for (const auto& link_port : links_) {
+    if (link_port->get_end().peer_id == peer_id) {
+      link_port->accept_view(context_.slice.forwarding.get_location(peer_id).view);
     }
   }
   log_peer_changes(now);
 }
 
 void Primary::set_link_suspended(EndpointId peer_id, bool is_suspended) {
-  for (const auto& port : ports_) {
-    if (port->get_end().peer_id == peer_id && port->get_sender().set_suspended(is_suspended)) {
-      context_.task.wake();
-    }
+  if (const uint32_t index = find_link_index(peer_id);
+      index < links_.size() && links_[index]->get_sender().set_suspended(is_suspended)) {
+    links_.activate_link(index);
+    context_.task.wake();
   }
 }
 
@@ -244,14 +278,15 @@ void Primary::append_barrier(Time now) {
 void Primary::append_handoff(const proto::ReplicaSet& replica_set, Time now) {
   proto::Handoff handoff;
   *handoff.mutable_replica_set() = replica_set;
-  for (const auto& port : ports_) {
-    const Bottleneck bottleneck = port->get_sender().find_bottleneck();
+  for (const auto& link_port : links_) {
+    const Bottleneck bottleneck = link_port->get_sender().find_bottleneck();
     handoff.add_bottlenecks(&bottleneck, sizeof(bottleneck));
-    handoff.add_reserve_extension_uses(port->get_sender().get_reserve().estimate_extension_use());
+    handoff.add_reserve_extension_uses(
+        link_port->get_sender().get_reserve().estimate_extension_use());
   }
   if (has_backlog()) {
-    for (const auto& port : ports_) {
-      handoff.add_transmitted_ends(port->get_sender().find_transmitted_end());
+    for (const auto& link_port : links_) {
+      handoff.add_transmitted_ends(link_port->get_sender().find_transmitted_end());
     }
   }
   processor_.get_arrivals().fill_handoff(handoff, now);
@@ -259,13 +294,13 @@ void Primary::append_handoff(const proto::ReplicaSet& replica_set, Time now) {
 }
 
 bool Primary::has_backlog() const {
-  return std::ranges::any_of(ports_,
-                             [](const auto& port) { return port->get_sender().has_backlog(); });
+  return std::ranges::any_of(
+      links_, [](const auto& link_port) { return link_port->get_sender().has_backlog(); });
 }
 
 void Primary::stage_record() {
-  for (const auto& port : ports_) {
-    port->stage_cursors(log_.get_position());
+  for (const uint32_t index : links_.get_active_indexes()) {
+    links_[index]->stage_cursors(log_.get_position());
   }
   retention_.stage_literals();
 }
@@ -274,31 +309,36 @@ void Primary::handle_message(const LinkMessage& message, Time now) {
   if (!std::holds_alternative<Ack>(message.content) || !retention_.is_settled()) {
     input_deadline_ = Time::min();
   }
-  for (const auto& port : ports_) {
-    if (port->get_end().link_id == message.header.link_id) {
-      has_peer_change_ |= message.header.from_view > port->get_admission().accepted_view;
-      port->handle_message(message, now);
-      if (message.header.origin_machine_id == context_.slice.local.machine_id &&
-          port->get_receiver().unprotect_former_input()) {
-        retention_.handle_input_loss(now);
-      }
-    }
+  const uint32_t index = links_.find_index(message.header.link_id);
+  if (index == links_.size()) {
+    return;
+  }
+  LinkPort& link = links_.activate_link(index);
+  has_peer_change_ |= message.header.from_view > link.get_admission().accepted_view;
+  link.handle_message(message, now);
+  if (message.header.origin_machine_id == context_.slice.local.machine_id &&
+      link.get_receiver().unprotect_former_input()) {
+    retention_.handle_input_loss(index, now);
   }
 }
 
 void Primary::log_peer_changes(Time now) {
   has_peer_change_ = false;
   const bool is_logged = std::ranges::equal(
-      ports_, log_.get_state().get_links(), [&](const auto& port, const ReplicaState::Link& link) {
-        port->follow_fence();
-        return port->get_admission().accepted_view == link.admission.accepted_view &&
-               port->get_admission().fence.epoch == link.admission.fence.epoch &&
+      links_, log_.get_state().get_links(),
+      [&](const auto& link_port, const ReplicaState::Link& link) {
+        link_port->follow_fence();
+        return link_port->get_admission().accepted_view == link.admission.accepted_view &&
+               link_port->get_admission().fence.epoch == link.admission.fence.epoch &&
                (!context_.slice.forwarding.is_movable_attachment(link.end.peer_id) ||
-                port->get_admission().fence.version == link.admission.fence.version) &&
+                link_port->get_admission().fence.version == link.admission.fence.version) &&
                context_.slice.forwarding.get_location(link.end.peer_id).generation <=
                    link.end.peer_generation;
       });
-  if (!is_logged) {
+  const auto get_version = [](const auto& entry) { return entry.second.version(); };
+  if (!is_logged || !std::ranges::equal(find_peer_groups(log_.get_state().get_config()),
+                                        log_.get_state().get_metadata().peer_groups, {},
+                                        get_version, get_version)) {
     append_checkpoint(build_checkpoint(), now);
   }
 }
@@ -310,9 +350,9 @@ void Primary::process_input(Time now) {
   }
   // The ends of these queues keep moving, so no WorkingSet has them.
   log_.get_bytes().prefetch_tail(kTypicalRecordSize);
-  for (size_t port = 0; ports_.size() == 2 && port < 2; ++port) {
-    ports_[port]->get_sender().get_queue().get_bytes().prefetch_tail(
-        ports_[1 - port]->get_receiver().count_unread_bytes());
+  for (size_t index = 0; links_.size() == 2 && index < 2; ++index) {
+    links_[index]->get_sender().get_queue().get_bytes().prefetch_tail(
+        links_[1 - index]->get_receiver().count_unread_bytes());
   }
   const uint64_t position = log_.get_position();
   input_deadline_ = processor_.process_turn(now);
@@ -322,9 +362,9 @@ void Primary::process_input(Time now) {
 }
 
 void Primary::commit(uint64_t log_position) {
-  for (const auto& port : ports_) {
-    port->commit(log_position);
-    port->get_sender().prefetch_unsent_bytes();
+  for (const uint32_t index : links_.get_active_indexes()) {
+    links_[index]->commit(log_position);
+    links_[index]->get_sender().prefetch_unsent_bytes();
   }
   retention_.commit(log_position);
   // A switch with many slices sends once per poll anyway.
@@ -333,15 +373,33 @@ void Primary::commit(uint64_t log_position) {
   }
 }
 
-Time Primary::transmit_ports(Time now) {
-  Time deadline = kNever;
-  for (const auto& port : ports_) {
-    deadline =
-        std::min(deadline, is_receiving_ ? port->transmit(now) : port->transmit_outputs(now));
-    if (port->get_sender().take_stall_change()) {
-      context_.control_task.wake();
-    }
+Time Primary::transmit_link(uint32_t index, Time now) {
+  LinkPort& link = *links_[index];
+  const Time deadline = is_receiving_ ? link.transmit(now) : link.transmit_outputs(now);
+  if (link.get_sender().take_stall_change()) {
+    context_.control_task.wake();
   }
+  return deadline;
+}
+
+Time Primary::transmit_links(Time now) {
+  Time deadline = kNever;
+  for (const uint32_t index : links_.get_active_indexes()) {
+    deadline = std::min(deadline, transmit_link(index, now));
+  }
+  return deadline;
+}
+
+Time Primary::transmit_and_deactivate_links(Time now) {
+  // These hold input without a pin.
+  const bool may_deactivate = recovery_ == nullptr && redelivery_.is_empty();
+  Time deadline = kNever;
+  links_.deactivate_links_if([&](uint32_t index) {
+    const Time link_deadline = transmit_link(index, now);
+    deadline = std::min(deadline, link_deadline);
+    return link_deadline == kNever && may_deactivate && !retention_.is_input_pinned(index) &&
+           links_[index]->is_idle() && !processor_.has_unlogged_cursors(index);
+  });
   return deadline;
 }
 
@@ -357,11 +415,11 @@ Time Primary::recover_outputs(Time now) {
   if (is_stalled != retention_.has_deferred_holes()) {
     // The literals have passed over the holes, so they start again when one is filled.
     is_stalled ? retention_.defer_holes(recovery_->list_recipes(), now)
-               : retention_.reset_ports(now);
+               : retention_.reset_pins(now);
     input_deadline_ = Time::min();
   }
-  for (size_t port = 0; is_stalled && port < ports_.size(); ++port) {
-    retention_.set_deferred_input(port, recovery_->get_needed_input(serials_[port]));
+  for (size_t index = 0; is_stalled && index < links_.size(); ++index) {
+    retention_.set_deferred_input(index, recovery_->get_needed_input(serials_[index]));
   }
   if (is_finished) {
     if (recovery_->has_late_outputs()) {
@@ -383,7 +441,7 @@ Time Primary::copy_carried_outputs(Time now) {
 
 Time Primary::transmit(Time now) {
   if (!is_receiving_) {
-    return transmit_ports(now);
+    return transmit_links(now);
   }
   // A recovery would find no source for the holes that a carryover has yet to fill.
   Time deadline = kNever;
@@ -407,12 +465,12 @@ Time Primary::transmit(Time now) {
     input_deadline_ = Time::min();
     context_.control_task.wake();
   }
-  return is_alone ? deadline : std::min(deadline, transmit_ports(now));
+  return is_alone ? deadline : std::min(deadline, transmit_and_deactivate_links(now));
 }
 
 void Primary::redirect_senders() {
-  for (const auto& port : ports_) {
-    port->get_receiver().hand_off();
+  for (const auto& link_port : links_) {
+    link_port->get_receiver().hand_off();
   }
 }
 
@@ -420,8 +478,8 @@ void Primary::stop_receiving() {
   is_receiving_ = false;
   recovery_.reset();
   // The successor's records add holes to the queues, and those must not be skipped.
-  for (const auto& port : ports_) {
-    port->get_sender().set_hole_state(HoleState::kOpen);
+  for (const auto& link_port : links_) {
+    link_port->get_sender().set_hole_state(HoleState::kOpen);
   }
 }
 
@@ -429,8 +487,8 @@ void Primary::list_hot_members(WorkingSet& set) const {
   set.add_members(*this, retention_);
   processor_.list_hot_members(set);
   set.add_members(input_deadline_, carryovers_);
-  for (const auto& port : ports_) {
-    set.add_owned(port);
+  for (const auto& link_port : links_) {
+    set.add_owned(link_port);
   }
   retention_.list_hot_memory(set);
 }

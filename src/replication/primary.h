@@ -51,11 +51,11 @@ class Primary {
     }
   }
 
-  void unsettle_input(size_t port, Time now) {
-    retention_.unsettle_input(port, now);
+  void unsettle_input(size_t link_index, Time now) {
+    retention_.unsettle_input(link_index, now);
     input_deadline_ = Time::min();
   }
-  bool is_input_pinned(size_t port) const { return retention_.is_input_pinned(port); }
+  bool is_input_pinned(size_t link_index) const { return retention_.is_input_pinned(link_index); }
   void pace_literals(uint64_t slowest_position) { retention_.pace_literals(slowest_position); }
   void limit_literals(uint64_t byte_count) { processor_.limit_literals(byte_count); }
   // Processes a bounded amount of input into one record.
@@ -77,7 +77,7 @@ class Primary {
   // Leaves only the transmission of released outputs running.
   void stop_receiving();
 
-  const LinkPorts& get_ports() const { return ports_; }
+  const LinkSet& get_ports() const { return links_; }
   // Every follower could supply every retained output that this replica has or can rebuild.
   bool is_settled() const { return retention_.is_settled() && redelivery_.is_logged(); }
   bool has_unprotected_outputs() const { return retention_.has_unprotected_outputs(); }
@@ -101,25 +101,30 @@ class Primary {
     uint64_t output_size;
   };
 
-  // `peer_id` must be a neighbor.
-  size_t find_port_index(EndpointId peer_id) const;
+  // Returns links_.size() unless `peer_id` is a neighbor.
+  uint32_t find_link_index(EndpointId peer_id) const;
   // Returns the logged metadata, without configuration and links.
   proto::Checkpoint build_checkpoint() const;
   // Adds the links of `config`, or if that is null of the current one, and appends `checkpoint`.
   void append_checkpoint(proto::Checkpoint checkpoint, Time now,
                          const proto::VSwitchConfig* config = nullptr, const LinkReset& reset = {});
-  // Makes the ports match the logged links.
-  void update_ports(Time now);
+  // The later version of each peer's group, from the log or the forwarding table.
+  PeerGroups find_peer_groups(const proto::VSwitchConfig& config) const;
+  // Makes `links_` match the logged links.
+  void update_links(Time now);
   void log_peer_changes(Time now);
   void stage_record();
   Time recover_outputs(Time now);
   Time copy_carried_outputs(Time now);
-  Time transmit_ports(Time now);
+  Time transmit_link(uint32_t index, Time now);
+  Time transmit_links(Time now);
+  // The same, and deactivates the links that have no further work.
+  Time transmit_and_deactivate_links(Time now);
 
   const VSwitchContext& context_;
   ReplicaLog& log_;
   View view_;
-  LinkPorts ports_;
+  LinkSet links_;
   OutputRetention retention_;
   BatchProcessor processor_;
   Time input_deadline_ = Time::min();
@@ -127,9 +132,9 @@ class Primary {
   bool is_receiving_ = true;
   // Null once no queue has a hole.
   std::unique_ptr<OutputRecovery> recovery_;
-  OutputRedelivery redelivery_{context_, log_, ports_, retention_};
+  OutputRedelivery redelivery_{context_, log_, links_, retention_};
   std::vector<OutputCarryover> carryovers_;
-  // Of each port's link.
+  // Of each link.
   std::vector<uint32_t> serials_;
   // Sends what a commit has released before the switch processes more input.
   Task release_task_;

@@ -51,11 +51,11 @@ RangeSource ReplicaLog::find_outputs(const LinkStreamId& stream, const LogPrefix
   });
   const std::vector<ReplicaState::Link>& links =
       checkpoint == uncommitted_.end() ? state_.get_links() : checkpoint->before.metadata->links;
-  for (size_t port = 0; port < links.size(); ++port) {
-    if (links[port].end.get_output_id() == stream) {
-      return {links[port].outputs, first_invalid == uncommitted_.end()
-                                       ? links[port].cursors.output
-                                       : first_invalid->before.cursors[port].output};
+  for (size_t index = 0; index < links.size(); ++index) {
+    if (links[index].end.get_output_id() == stream) {
+      return {links[index].outputs, first_invalid == uncommitted_.end()
+                                        ? links[index].cursors.output
+                                        : first_invalid->before.cursors[index].output};
     }
   }
   return {};
@@ -115,7 +115,7 @@ void ReplicaLog::append_batch(std::span<const LinkUpdate> updates,
   }
   state_.update_output_times(state_.get_clock(now));
   for (const LiteralHeader& literal : literals) {
-    const SparseQueue& outputs = *state_.get_links()[literal.port].outputs;
+    const SparseQueue& outputs = *state_.get_links()[literal.link_index].outputs;
     const uint64_t end = literal.offset + literal.size;
     ZINNIA_CHECK(literal.offset >= outputs.get_begin() &&
                  !outputs.overlaps_hole({literal.offset, end}));

@@ -63,6 +63,23 @@ void set_primary(proto::ReplicaSet& replica_set, ReplicaId primary_id) {
   }
 }
 
+std::vector<LinkIdentity> list_links(const proto::VSwitchConfig& config, const PeerGroups& groups) {
+  std::vector<LinkIdentity> links;
+  for (uint32_t index = 0; std::cmp_less(index, config.ports_size()); ++index) {
+    const proto::Port& port = config.ports(static_cast<int>(index));
+    const auto group = groups.find(port.peer_id());
+    if (group == groups.end()) {
+      links.push_back({index, port.link_id(), port.peer_id()});
+      continue;
+    }
+    for (const proto::EndpointGroup::Member& member : group->second.members()) {
+      links.push_back(
+          {index, derive_link_id(port.link_id(), member.index()), member.endpoint_id()});
+    }
+  }
+  return links;
+}
+
 ConfigPointer ReplicaState::resolve_config(const std::string& serialized_spec) const {
   if (serialized_spec.empty() || serialized_spec == metadata_.config->serialized_spec) {
     return metadata_.config;
@@ -82,10 +99,19 @@ bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
   const ConfigPointer config = resolve_config(checkpoint.config());
   const FeatureLevel level = std::max(checkpoint.feature_level(), kMinFeatureLevel);
   if (config == nullptr || level > kMaxFeatureLevel || checkpoint.replica_set().members().empty() ||
-      checkpoint.links_size() != config->spec.ports_size() ||
+      !std::ranges::all_of(checkpoint.peer_groups(),
+                           [](const auto& entry) { return is_group_valid(entry.group()); }) ||
       !std::ranges::all_of(checkpoint.links(), [](const auto& link) {
         return are_valid_offsets(link.freed(), link.output_cursor());
       })) {
+    return false;
+  }
+  PeerGroups peer_groups;
+  for (const proto::Checkpoint::PeerGroup& entry : checkpoint.peer_groups()) {
+    peer_groups.emplace(entry.peer_id(), entry.group());
+  }
+  const std::vector<LinkIdentity> identities = list_links(config->spec, peer_groups);
+  if (std::cmp_not_equal(checkpoint.links_size(), identities.size())) {
     return false;
   }
   if (config != metadata_.config) {
@@ -95,10 +121,10 @@ bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
   }
   std::vector<Link> links;
   for (const proto::Checkpoint::Link& entry : checkpoint.links()) {
-    const proto::Port& port = get_config().ports(static_cast<int>(links.size()));
+    const LinkIdentity& identity = identities[links.size()];
     const Link* former = find_link(entry.serial());
     links.push_back({entry.serial(),
-                     {port.link_id(), context_.id, port.peer_id(), entry.peer_generation(),
+                     {identity.link_id, context_.id, identity.peer_id, entry.peer_generation(),
                       checkpoint.generation()},
                      {{entry.fence_version(), entry.fence_epoch()},
                       {entry.accepted_epoch(), entry.accepted_term()}},
@@ -108,10 +134,12 @@ bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
                                        : std::make_shared<SparseQueue>(
                                              context_.slice.local.allocator, entry.freed())});
     links.back().output_times = former != nullptr ? former->output_times : OutputTimes{};
+    links.back().port = identity.port;
     links.back().outputs->extend(entry.output_cursor());
     links.back().outputs->trim(entry.freed());
   }
   metadata_.links = std::move(links);
+  metadata_.peer_groups = std::move(peer_groups);
   metadata_.replica_set = std::move(*checkpoint.mutable_replica_set());
   metadata_.generation = checkpoint.generation();
   metadata_.last_link_serial = checkpoint.last_link_serial();
@@ -126,11 +154,11 @@ bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
 }
 
 bool ReplicaState::apply_link_update(const LinkUpdate& update) {
-  if (update.port >= metadata_.links.size() ||
+  if (update.link_index >= metadata_.links.size() ||
       !are_valid_offsets(update.freed, update.output_cursor)) {
     return false;
   }
-  Link& link = metadata_.links[update.port];
+  Link& link = metadata_.links[update.link_index];
   link.cursors = {update.input_cursor, update.output_cursor};
   link.logged_freed = update.freed;
   link.outputs->extend(update.output_cursor);
@@ -147,10 +175,10 @@ bool ReplicaState::apply_batch(const BatchRecord& batch) {
   for (ByteReader reader(batch.literals); !reader.is_empty();) {
     const auto header = reader.read_object<LiteralHeader>();
     const Bytes records = reader.read_bytes(header.size);
-    if (reader.has_failed() || header.port >= metadata_.links.size()) {
+    if (reader.has_failed() || header.link_index >= metadata_.links.size()) {
       return false;
     }
-    SparseQueue& outputs = *metadata_.links[header.port].outputs;
+    SparseQueue& outputs = *metadata_.links[header.link_index].outputs;
     if (header.offset > outputs.get_end() || header.size > outputs.get_end() - header.offset) {
       return false;
     }
@@ -181,9 +209,9 @@ void ReplicaState::restore(const RestorePoint& point) {
     metadata_ = *point.metadata;
     store_->set_feature_level(metadata_.feature_level);
   }
-  for (size_t port = 0; port < metadata_.links.size(); ++port) {
-    Link& link = metadata_.links[port];
-    link.cursors = point.cursors[port];
+  for (size_t index = 0; index < metadata_.links.size(); ++index) {
+    Link& link = metadata_.links[index];
+    link.cursors = point.cursors[index];
     link.outputs->truncate(link.cursors.output);
     ZINNIA_CHECK(link.outputs->get_end() == link.cursors.output);
   }

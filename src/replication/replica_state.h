@@ -1,7 +1,7 @@
 #pragma once
 
 #include "function/pipeline.h"
-#include "link/link_port.h"
+#include "link/link_group.h"
 #include "replication/log_record.h"
 #include "replication/vswitch_context.h"
 #include "zinnia/log.pb.h"
@@ -19,6 +19,18 @@ struct TrafficCounts {
             packets_out - other.packets_out, bytes_out - other.bytes_out};
   }
 };
+
+// By Port.peer_id.
+using PeerGroups = std::map<EndpointId, proto::EndpointGroup>;
+
+struct LinkIdentity {
+  uint32_t port;
+  LinkId link_id;
+  EndpointId peer_id;
+};
+
+// Returns the links of a vswitch, in the order of their indexes.
+std::vector<LinkIdentity> list_links(const proto::VSwitchConfig& config, const PeerGroups& groups);
 
 // Makes `primary_id` the first member.
 void set_primary(proto::ReplicaSet& replica_set, ReplicaId primary_id);
@@ -49,6 +61,8 @@ class ReplicaState {
     // A backup has holes for the outputs that the log holds as recipes.
     std::shared_ptr<SparseQueue> outputs;
     OutputTimes output_times;
+    // Index into VSwitchConfig.ports.
+    uint32_t port = 0;
   };
 
   // Everything except the tables and the clock.
@@ -62,8 +76,9 @@ class ReplicaState {
     Epoch refused_epoch = 0;
     // See Checkpoint.confirmation_epoch.
     View confirmation_view;
-    // One for each port of the configuration.
+    // See Checkpoint.
     std::vector<Link> links;
+    PeerGroups peer_groups;
   };
 
   // The state before an uncommitted record.

@@ -34,6 +34,10 @@ void apply_recipes(Bytes record) {
   while (const std::optional<Recipe> recipe = read_recipe(recipes)) {
     ByteVector input(std::min<size_t>(recipe->header.input_size, kPageSize));
     apply_edits(*recipe, input);
+    for (const RecipeRun& run : list_consecutive_runs(*recipe, input)) {
+      check_invariant(uint64_t{run.input_index} + run.size <= recipe->header.input_size,
+                      "a run lies within the input");
+    }
   }
 }
 
@@ -83,6 +87,15 @@ ByteVector make_log_seed(uint8_t selector, uint8_t conversation_index) {
   RecipeWriter recipe(recipes, 1, 0, ByteVector(kSize, 1), ByteVector(kSize));
   recipe.add_run({0, 2, 0, kSize});
   recipe.finish_recipe();
+  // Empty records that alternate between two links.
+  const ByteVector records(8 * kRecordHeaderSize);
+  RecipeWriter indexed_recipe(recipes, 1, kSize, records, {});
+  for (uint32_t index = 0; index < 8; ++index) {
+    indexed_recipe.add_run({index / 2 * kRecordHeaderSize, 2 + index % 2,
+                            index * uint32_t{kRecordHeaderSize}, kRecordHeaderSize});
+  }
+  indexed_recipe.index_runs(records);
+  indexed_recipe.finish_recipe();
   primary.log.append_batch(std::array{LinkUpdate{0, 100, kSize, 0}, LinkUpdate{1, 0, kSize, 0}},
                            std::array{LiteralHeader{0, kSize, 0}}, recipes, 0, clock);
   primary.log.append_handoff(parse_text<proto::Handoff>("replica_set { epoch: 2 members {} }"),

@@ -527,20 +527,22 @@ bool TestFabric::name_survivor(size_t node) {
   return run_until([&] { return get_status(node).role() == ReplicaStatus::ROLE_PRIMARY; });
 }
 
+const Replica& TestFabric::get_replica(size_t node) const {
+  return *machines_[node]->node.find_vswitch(kVSwitchId)->get_replica();
+}
+
 ConfigPointer TestFabric::get_config(size_t node) const {
-  const Replica& replica = *machines_[node]->node.find_vswitch(kVSwitchId)->get_replica();
-  return replica.get_log().get_state().get_metadata().config;
+  return get_replica(node).get_log().get_state().get_metadata().config;
 }
 
 uint64_t TestFabric::compute_digest(size_t node) const {
-  const Replica& replica = *machines_[node]->node.find_vswitch(kVSwitchId)->get_replica();
-  return replica.get_log().get_state().get_store().compute_digest();
+  return get_replica(node).get_log().get_state().get_store().compute_digest();
 }
 
 const ReplicaStatus& TestFabric::get_status(size_t node) const { return machines_[node]->status; }
 
 ReplicaStatus TestFabric::build_current_status(size_t node) const {
-  return machines_[node]->node.find_vswitch(kVSwitchId)->get_replica()->build_status();
+  return get_replica(node).build_status();
 }
 
 const proto::Suspicions& TestFabric::get_suspicions(size_t node) const {

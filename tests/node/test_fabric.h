@@ -10,6 +10,8 @@
 
 namespace zinnia {
 
+class Replica;
+
 // Nodes on an in-memory network in virtual time, with the test in the role of the controller. Node
 // 0 is the gateway of one slice: attachment, one metering vswitch, attachment. Every packet belongs
 // to a new flow, so the vswitch has one entry for each packet that it has processed.
@@ -59,6 +61,7 @@ class TestFabric {
   proto::ReplicaStatus build_current_status(size_t node) const;
   const proto::Suspicions& get_suspicions(size_t node) const;
   proto::EndpointStatistics get_statistics(size_t node) const;
+  const Replica& get_replica(size_t node) const;
   ConfigPointer get_config(size_t node) const;
   uint64_t compute_digest(size_t node) const;
   proto::LoadReport get_load_report(size_t node, SliceId slice_id = 0) const;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <map>
 #include <random>
 
 #include "base/protocol.h"
@@ -49,6 +50,59 @@ TEST(OutputRecipe, SizeDependsOnlyOnTheChangedWords) {
   EXPECT_EQ(write_recipe(edited, original, 1).size(), kFixedSize);
   edited[1000] = 1;
   EXPECT_EQ(write_recipe(edited, original, 1).size(), kFixedSize + 6 + 2);
+}
+
+// Records are dropped, repeated, reordered and separated by literals at random.
+TEST(OutputRecipe, IndexedRunsNameTheSameOutputs) {
+  // By link serial and output offset: the input index and the size.
+  using Outputs = std::map<std::pair<uint32_t, uint64_t>, std::pair<uint32_t, uint32_t>>;
+  const auto add_output = [](Outputs& outputs, RecipeRun run) {
+    outputs[{+run.link_serial, +run.output_offset}] = {+run.input_index, +run.size};
+  };
+  std::mt19937 random(1);
+  int indexed_count = 0;
+  for (int step = 0; step < 300; ++step) {
+    ByteVector input;
+    std::vector<RecipeRun> runs;
+    for (size_t count = 1 + random() % kMaxBatchSize; count > 0; --count) {
+      const auto begin = static_cast<uint32_t>(input.size());
+      const auto size = static_cast<uint32_t>(kRecordHeaderSize + 14 + random() % 50);
+      input.resize(begin + size);
+      store_be32(&input[begin], size - kRecordHeaderSize);
+      if (runs.empty() || random() % 10 != 0) {
+        runs.push_back({0, 0, begin, size});
+      }
+    }
+    std::swap(runs.front(), runs[random() % runs.size()]);
+    if (step % 10 == 0) {
+      runs.push_back(runs.front());
+    }
+    ByteVector bytes;
+    RecipeWriter writer(bytes, 1, 0, input, {});
+    std::map<uint32_t, uint64_t> cursors;
+    Outputs expected;
+    for (RecipeRun run : runs) {
+      run.link_serial = 2 + random() % 4;
+      run.output_offset = cursors[+run.link_serial] + (random() % 20 == 0 ? 100 : 0);
+      cursors[+run.link_serial] = run.output_offset + run.size;
+      writer.add_run(run);
+      add_output(expected, run);
+    }
+    writer.index_runs(input);
+    writer.finish_recipe();
+    const Recipe recipe = parse_recipe(bytes).value_or(Recipe{});
+    indexed_count += recipe.header.is_indexed;
+    Outputs actual;
+    for (const RecipeRun& run : list_consecutive_runs(recipe, input)) {
+      add_output(actual, run);
+    }
+    ASSERT_EQ(actual, expected) << "step " << step;
+    ByteVector copy;
+    append_recipe(copy, recipe);
+    ASSERT_EQ(copy, bytes);
+    ASSERT_FALSE(parse_recipe(Bytes(bytes).first(bytes.size() - 1)).has_value());
+  }
+  EXPECT_GT(indexed_count, 200);
 }
 
 class NatRecipe : public testing::Test {

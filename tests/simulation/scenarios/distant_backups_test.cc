@@ -57,8 +57,9 @@ INSTANTIATE_TEST_SUITE_P(RoundTrips, DistantBackups,
 
 // The backups first detect the primary's loss and then measure their own path, both in intervals of
 // four round trips.
-TEST(DistantBackupsKnownBug, ReplaceALossyPrimaryWithinTwoSeconds) {
-  Scenario scenario({.edit_spec = [](proto::SliceSpec& spec) { spec.set_site_diversity(true); },
+Duration measure_lossy_primary_replacement(uint64_t seed) {
+  Scenario scenario({.seed = seed,
+                     .edit_spec = [](proto::SliceSpec& spec) { spec.set_site_diversity(true); },
                      .host_sites = {0, 1, 2},
                      .profile = {.wan_delay = 30ms, .burst_loss_probability = 0.5}});
   scenario.start_traffic(2ms);
@@ -68,10 +69,18 @@ TEST(DistantBackupsKnownBug, ReplaceALossyPrimaryWithinTwoSeconds) {
                                          scenario.cluster.list_other_processes(primary)),
                        6s);
   const Time start_time = scenario.environment.get_time();
-  ASSERT_TRUE(scenario.run_until(
+  EXPECT_TRUE(scenario.run_until(
       [&] { return scenario.get_vswitch_view().primary() != primary.name; }, 6s));
   const Duration delay = scenario.environment.get_time() - start_time;
   scenario.expect_no_loss(6s);
+  return delay;
+}
+
+TEST(DistantBackupsKnownBug, ReplaceALossyPrimaryWithinTwoSeconds) {
+  Duration delay{};
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    delay = std::max(delay, measure_lossy_primary_replacement(seed));
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay / 1ms, 2000) << "MOV-45", "MOV-45");
 }
 

@@ -283,7 +283,7 @@ class AdjacentSuccessors : public ::testing::Test {
 // The backlog stays, so no input is freed meanwhile.
 TEST_F(AdjacentSuccessors, FirstRebuildWhatTheNextVSwitchLacks) {
   crash_primaries(3s);
-  const auto get_ports = [&](SimulatedSwitch& host, int vswitch_index) -> const LinkPorts& {
+  const auto get_ports = [&](SimulatedSwitch& host, int vswitch_index) -> const LinkSet& {
     const Replica* replica = host.find_replica(scenario.get_vswitch_view(vswitch_index).id());
     return replica->get_term()->get_primary().get_ports();
   };

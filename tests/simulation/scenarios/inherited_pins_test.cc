@@ -1,4 +1,4 @@
-// After a change of its term or ports, a primary pins only the input that its recipes need.
+// After a change of its term, a primary pins only the input that its recipes need.
 
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
@@ -15,20 +15,25 @@ ScenarioOptions create_options(size_t router_count) {
       .host_sites = {0, 1, 1, 0, 0, 1, 1, 0, 0, 1, 1}};
 }
 
-void reset_idle_port(Scenario& scenario) {
-  scenario.crash_processes({scenario.cluster.switches[1].get()}, 10ms);
-  scenario.run_for(300ms);
+void pause_primary(Scenario& scenario, Duration wait_time, size_t expected_host_index) {
+  scenario.start_fault(create_pause(scenario.get_host(0)), 100ms);
+  scenario.run_for(wait_time);
+  EXPECT_EQ(scenario.get_vswitch_view().primary(), scenario.get_host(expected_host_index).name);
+  EXPECT_GT(scenario.get_vswitch_view().term(), 1);
   EXPECT_EQ(scenario.get_vswitch_view().health(), proto::HEALTH_DEGRADED);
 }
 
+// The local backup is elected. The remote one would need seconds for the literals of the backlog.
 TEST(InheritedPins, RingIsProtectedOnceItsBacklogIsDelivered) {
-  Scenario scenario(create_options(3));
+  ScenarioOptions options = create_options(3);
+  options.host_sites[1] = 0;
+  Scenario scenario(options);
   scenario.start_fault(create_blocked_egress(scenario.get_gateway(0)), 1s);
   scenario.mesh_tenants[0].start_flow(0, 2, 9000, 1ms, 500ms);
   scenario.mesh_tenants[0].start_flow(1, 0, 9000, 1ms, 500ms);
   scenario.run_for(600ms);
   scenario.environment.profile.wan_bytes_per_s = 1'000'000;
-  reset_idle_port(scenario);
+  pause_primary(scenario, 300ms, 1);
   scenario.run_for(1s);
   ASSERT_EQ(scenario.mesh_tenants[0].get_pending_byte_count(), 0);
   EXPECT_EQ(scenario.get_vswitch_view().detail(), "");
@@ -41,7 +46,9 @@ TEST(InheritedPins, KeepTheInputForASuccessor) {
   scenario.start_fault(create_blocked_egress(scenario.get_gateway(0)), 2s);
   scenario.mesh_tenants[0].start_flow(0, 2, 9000, 200us, 40ms);
   scenario.run_for(100ms);
-  reset_idle_port(scenario);
+  // The elected backup does not reach gateway 1, and returns the role before it has the outputs.
+  scenario.cut_paths(scenario.list_hosts({1, 2}), {scenario.cluster.switches[1].get()}, 700ms);
+  pause_primary(scenario, 700ms, 0);
   scenario.crash_processes(scenario.list_hosts({0}));
   scenario.expect_no_violation();
   EXPECT_EQ(scenario.count_lost_packets(), 0);
