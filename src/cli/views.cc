@@ -84,17 +84,14 @@ std::vector<Row> build_rows(const Views<proto::SliceView>& slices) {
   for (const proto::SliceView& slice : slices) {
     std::set<std::string> primaries;
     uint64_t flow_count = 0;
-    double packets_per_s = slice.packets_per_s();
     for (const proto::VSwitchView& vswitch : slice.vswitches()) {
       primaries.insert(vswitch.primary());
       flow_count += vswitch.flow_count();
-      // A controller of release 0.2.0 reports only the rates of vswitches.
-      packets_per_s = std::max(packets_per_s, vswitch.packets_per_s());
     }
     rows.push_back({slice.name(), format_enum(slice.health()), to_string(slice.vswitches_size()),
                     primaries.size() > 3 ? fmt::format("{} switches", primaries.size())
                                          : absl::StrJoin(primaries, ","),
-                    format_count(flow_count), format_count(packets_per_s),
+                    format_count(flow_count), format_count(slice.packets_per_s()),
                     to_string(slice.generation())});
   }
   return rows;

@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "base/flow_cursor.h"
 #include "base/suggestion.h"
 #include "controller/loop_call.h"
 
@@ -329,13 +328,6 @@ absl::StatusOr<proto::FlowList> query_flows(EventLoop& loop, Controller& control
     QueryResult reply = reader.query_primary(location.endpoint_id, query);
     if (!reply.ok()) {
       return reply.status();
-    }
-    // Only a switch of release 0.2.0 omits the time. It takes any cursor for one of its own.
-    if ((switch_cursor & kFlowCursorIdFlag) != 0 && reply->time_ns() == 0) {
-      return absl::FailedPreconditionError(fmt::format(
-          "vswitch {} has moved to a switch of release 0.2.0, which cannot continue this scan; "
-          "start again without a cursor",
-          location.name));
     }
     for (proto::Flow& flow : *reply->mutable_flows()) {
       flow.set_vswitch(location.name);

@@ -1,13 +1,15 @@
 // The flow scan of a Pipeline. A cursor is the number of a table, and a slot in its low 32 bits.
 #include <map>
 
-#include "base/flow_cursor.h"
 #include "function/function.h"
 #include "function/pipeline.h"
 #include "state/raw_table.h"
 
 namespace zinnia {
 namespace {
+
+// Every cursor has it, because release 0.2.1 misreads one without it. No slot has this bit.
+constexpr uint64_t kFlowCursorIdFlag = uint64_t{1} << 31;
 
 // It does not depend on the other functions. A cursor has only 16 bits for it, so tables may share
 // a number, and are then scanned together.

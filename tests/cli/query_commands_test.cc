@@ -11,6 +11,7 @@ using testing::HasSubstr;
 using testing::Not;
 
 constexpr char kSlice[] = R"({"name":"acme","generation":3,"health":"HEALTH_PROTECTED",
+    "packets_per_s":1200,
     "vswitches":[{"name":"edge","primary":"s1","backups":["s2","s3"],"flow_count":4500000,
                   "packets_per_s":1200,"detail":"a\nb"}],
     "spec":{"name":"acme","description":"\u001b[2Jx\u009b"}})";
@@ -24,6 +25,15 @@ TEST_F(CliTest, GetPrintsAnAlignedTable) {
               "NAME   HEALTH      VSWITCHES   PRIMARIES   FLOWS   PACKETS/S   GENERATION\n"
               "acme   protected   1           s1          4.5M    1.2k        3\n");
   }
+}
+
+TEST_F(CliTest, UpgradeStatusListsProcessesAndBlockers) {
+  server_.add_reply("GET /v1/upgrade", R"({"active_level":2,"target_level":3,
+      "controllers":[{"name":"c1"}],"blockers":["controller c1 is unreachable"],
+      "switches":[{"name":"s1","version":"0.3.0","max_level":3,"connected":true}]})");
+  ASSERT_EQ(run_cli("upgrade status"), kExitSuccess) << error_output_;
+  EXPECT_THAT(output_, ContainsRegex("Active level: +2.*blocked.*c1 +no +- +-.*s1 +yes +0.3.0 +3.*"
+                                     "c1 is unreachable"));
 }
 
 TEST_F(CliTest, AnEmptyListIsANoteOrEmptyJson) {

@@ -4,7 +4,6 @@
 #include <future>
 #include <set>
 
-#include "base/flow_cursor.h"
 #include "base/protocol.h"
 #include "config/json_message.h"
 #include "controller/daemon_fixture.h"
@@ -126,15 +125,6 @@ TEST_F(DaemonTest, PagesReturnEachFlowOnce) {
     } while (cursor != 0);
     EXPECT_EQ(flows.size(), FakeSwitch::kFlowCount * (*vswitch == '\0' ? 2 : 1));
   }
-}
-
-// FakeSwitch answers like release 0.2.0.
-TEST_F(DaemonTest, RefusesAFlowCursorThatTheSwitchWouldMisread) {
-  start_cluster(1);
-  deploy_slice("acme");
-  EXPECT_THAT(
-      send_request("GET", "/v1/slices/acme/flows?cursor=" + std::to_string(kFlowCursorIdFlag)),
-      is_reply(409, "start again"));
 }
 
 TEST_F(DaemonTest, MinorityRefusesChangesAndStillReportsStatus) {

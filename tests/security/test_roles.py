@@ -70,7 +70,7 @@ def test_tenant_changes_functions_but_not_resources(cluster, create_slice):
 def test_read_only_changes_nothing_and_a_switch_reaches_nothing(cluster, create_slice):
     tenant = create_slice({"meter": {}})
     call = create_caller(cluster, "read-only", "monitor")
-    for path in ("status", "switches", "slices", "operations", "moves", tenant.path):
+    for path in ("status", "switches", "slices", "operations", "moves", "upgrade", tenant.path):
         assert call("GET", path) == 200
     call_as_switch = create_caller(cluster, "switch", tenant.spec["name"])
     for method, path in list_routes(cluster, tenant.spec["name"]):
