@@ -73,7 +73,7 @@ class EchoFilterBase(floating_order_test.RoutedUnderlayBase):
                        "suspicion of gw1's route")
         with traffic.check_delivery("ingress", "egress"):
             time.sleep(OBSERVATION_TIME_S)
-        lab.wait_until(lambda: self.get_lan()["ready"], "end of the suspicion")
+            lab.wait_until(lambda: self.get_lan()["ready"], "end of the suspicion")
         self.assertEqual(self.get_lan()["gateway"], "gw1")
         # The stale route expires, and only the tenant's frames can prove that of gw2.
         self.set_route("gw2")
