@@ -33,3 +33,7 @@ That repair now needs a controller. A silent tenant that filters ICMP is `unavai
 
 The expected failure had sent no frame and cordoned the only standby (TST-14). Its successor keeps the standby, counts the frames of both directions under the stale route,
 and then requires the move once the route changes. At 558fa266 no ingress arrived in 120 s.
+
+That test once missed 1 of 389 egress frames. The probable cause was the preceding test's reader thread: after a signal, its blocked `recv()` restarts on the reused descriptor
+and takes one datagram. A small program showed that effect, but 57 further runs of the test did not. The readers are now joined. Afterwards 36 runs lost nothing,
+15 of them with a frame interval of 0.3 ms instead of 10 ms.

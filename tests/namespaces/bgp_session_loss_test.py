@@ -72,7 +72,8 @@ class EchoFilterBase(floating_order_test.RoutedUnderlayBase):
         lab.wait_until(lambda: self.has_address("gw2", floating_order_test.FLOATING_ADDRESS),
                        "suspicion of gw1's route")
         with traffic.check_delivery("ingress", "egress"):
-            time.sleep(OBSERVATION_TIME_S)
+            lab.wait_until(lambda: "stopped: the underlay does not send to gateway gw2" in
+                           (self.directory / "c1.log").read_text(), "abort of the move")
             lab.wait_until(lambda: self.get_lan()["ready"], "end of the suspicion")
         self.assertEqual(self.get_lan()["gateway"], "gw1")
         # The stale route expires, and only the tenant's frames can prove that of gw2.

@@ -26,6 +26,14 @@ def open_udp_socket(host):
         return pool.submit(open_in_namespace).result()
 
 
+def stop_receiver(thread, source):
+    """After a signal, a blocked recv() would restart on the next socket with its descriptor."""
+    # An unconnected UDP socket fails with ENOTCONN, but wakes its reader.
+    with contextlib.suppress(OSError):
+        source.shutdown(socket.SHUT_RD)
+    thread.join()
+
+
 class TenantTraffic:
     """A direction is "ingress" or "egress", as the attachment `lan` sees it."""
 
@@ -40,8 +48,10 @@ class TenantTraffic:
         self.client.connect("/run/acme-wan-gw1")
         # The start record.
         self.client.recv(16, socket.MSG_WAITALL)
-        for arguments in (("ingress", self.client, 4), ("egress", self.endpoint, 8)):
-            threading.Thread(target=self.receive_frames, args=arguments, daemon=True).start()
+        for direction, source, size in (("ingress", self.client, 4), ("egress", self.endpoint, 8)):
+            receiver = threading.Thread(target=self.receive_frames, args=(direction, source, size))
+            receiver.start()
+            test.addCleanup(stop_receiver, receiver, source)
 
     def receive_frames(self, direction, source, header_size):
         with contextlib.suppress(OSError):
@@ -84,6 +94,6 @@ class TenantTraffic:
                 lab.wait_until(lambda: max(received, default=0) > expected[-1] + 10,
                                f"later {direction} frames")
                 numbers = [number for number in received if expected[0] <= number <= expected[-1]]
-                self.test.assertEqual(len(set(expected) - set(numbers)), 0,
+                self.test.assertEqual(sorted(set(expected) - set(numbers)), [],
                                       f"lost {direction} frames, of {frame_count}")
                 self.test.assertEqual(len(numbers), frame_count, f"duplicated {direction} frames")
