@@ -14,6 +14,7 @@ namespace {
 
 // The wait for a backlog ends when it has not changed for this long.
 constexpr Duration kStallTimeout = 30s;
+constexpr Duration kBacklogPollInterval = 100ms;
 
 bool is_deleted_by_event(const Scenario& scenario, const std::string& slice) {
   return std::ranges::any_of(scenario.file.events(), [&](const proto::Event& event) {
@@ -257,43 +258,49 @@ absl::StatusOr<std::shared_ptr<Workload::Group>> Workload::open_group(
   return group;
 }
 
-absl::StatusOr<std::map<uint32_t, uint64_t>> Workload::read_backlogs(const Group& group) {
-  std::map<uint32_t, uint64_t> backlogs;
+absl::StatusOr<Workload::Backlogs> Workload::read_backlogs(const Group& group) {
+  Backlogs backlogs;
   for (const auto& [id, progress] : group.engine->get_tenant_progress()) {
-    if (progress.count_outstanding_packets(0) == 0) {
+    if (progress.count_missing_packets() == 0) {
       continue;
     }
     const std::string& name = group.tenants_by_id.at(id)->slice().name();
     ZINNIA_ASSIGN_OR_RETURN(
         const proto::SliceStatistics statistics,
         lab_.fetch_value([&](ApiClient& api) { return api.get_slice_statistics(name); }));
-    if (const uint64_t count = progress.count_outstanding_packets(count_drops(statistics))) {
-      backlogs[id] = count;
+    const uint64_t drop_count = count_drops(statistics);
+    backlogs.are_drops_exact &=
+        progress.count_missing_packets() + progress.denied_sent == drop_count;
+    if (const uint64_t count = progress.count_outstanding_packets(drop_count)) {
+      backlogs.counts[id] = count;
     }
   }
   return backlogs;
 }
 
-absl::StatusOr<std::map<uint32_t, uint64_t>> Workload::wait_for_backlogs(const Group& group) {
-  std::map<uint32_t, uint64_t> previous;
+absl::StatusOr<Workload::Backlogs> Workload::wait_for_backlogs(const Group& group) {
+  Backlogs previous;
   for (Time deadline = kNever;;) {
-    ZINNIA_ASSIGN_OR_RETURN(auto backlogs, read_backlogs(group));
-    if (backlogs != previous) {
-      deadline = get_time() + std::min(kStallTimeout, lab_.get_scenario().timeout);
+    group.engine->wait_until_drained(kBacklogPollInterval);
+    ZINNIA_ASSIGN_OR_RETURN(Backlogs backlogs, read_backlogs(group));
+    if (deadline == kNever || backlogs.counts != previous.counts) {
+      deadline = get_time() +
+                 (backlogs.counts.empty() ? lab_.get_scenario().delivery_timeout : kStallTimeout);
     }
-    if (backlogs.empty() || get_time() > deadline) {
+    // Idle flows age during this wait, so it ends as soon as every packet is accounted for.
+    if (backlogs.are_drops_exact || get_time() > deadline) {
       return backlogs;
     }
     previous = std::move(backlogs);
-    ZINNIA_RETURN_IF_ERROR(lab_.sleep_for(100ms));
+    ZINNIA_RETURN_IF_ERROR(lab_.sleep_for(kBacklogPollInterval));
   }
 }
 
 absl::Status Workload::finish_group(const std::shared_ptr<Group>& group, bool deleted) {
-  group->engine->wait_until_drained(lab_.get_scenario().delivery_timeout);
-  ZINNIA_ASSIGN_OR_RETURN(auto backlogs, wait_for_backlogs(*group));
+  ZINNIA_ASSIGN_OR_RETURN(Backlogs backlogs, wait_for_backlogs(*group));
   group->engine->probe_flows(lab_.get_scenario().delivery_timeout);
-  if (backlogs.empty()) {
+  ZINNIA_ASSIGN_OR_RETURN(const Backlogs probe_backlogs, read_backlogs(*group));
+  if (backlogs.counts.empty() && !probe_backlogs.counts.empty()) {
     ZINNIA_RETURN_IF_ERROR(wait_for_backlogs(*group).status());
   }
   ZINNIA_RETURN_IF_ERROR(lab_.get_failure());
@@ -302,7 +309,7 @@ absl::Status Workload::finish_group(const std::shared_ptr<Group>& group, bool de
   for (const auto& [id, tenant] : group->tenants_by_id) {
     ZINNIA_ASSIGN_OR_RETURN(tenants.emplace_back(), read_tenant_result(*group, id, traffic));
     tenants.back().deleted = deleted;
-    tenants.back().stalled_count = backlogs[id];
+    tenants.back().stalled_count = backlogs.counts[id];
   }
 
   const std::scoped_lock lock(mutex_);

@@ -93,11 +93,17 @@ class Workload {
     std::unique_ptr<traffic::Engine> engine;
   };
 
+  struct Backlogs {
+    // The nonzero results of Progress::count_outstanding_packets(), by tenant ID.
+    std::map<uint32_t, uint64_t> counts;
+    // The drop counters account for every missing packet, and for no other.
+    bool are_drops_exact = true;
+  };
+
   absl::StatusOr<std::shared_ptr<Group>> open_group(
       const std::vector<const proto::Tenant*>& tenants);
-  // Both return the nonzero results of Progress::count_outstanding_packets(), by tenant ID.
-  absl::StatusOr<std::map<uint32_t, uint64_t>> read_backlogs(const Group& group);
-  absl::StatusOr<std::map<uint32_t, uint64_t>> wait_for_backlogs(const Group& group);
+  absl::StatusOr<Backlogs> read_backlogs(const Group& group);
+  absl::StatusOr<Backlogs> wait_for_backlogs(const Group& group);
   absl::Status finish_group(const std::shared_ptr<Group>& group, bool deleted);
   absl::StatusOr<TenantResult> read_tenant_result(const Group& group, uint32_t id,
                                                   const proto::TrafficResults& traffic);

@@ -11,6 +11,7 @@ namespace zinnia {
 // A period in which the gateway took no frames, so that the tenant or the kernel had to queue them.
 struct IngressPause {
   Time start{};
+  // kNever if the gateway has left input unread. The pause then lasts until the next batch.
   Time end{};
 };
 
@@ -50,6 +51,8 @@ class IngressPolicer {
     // Limits the tokens that control frames take on debt. Present if `bucket` is.
     std::optional<TokenBucket> control_bucket;
     double credit = 0;
+    // The part of `credit` that unread input has earned. It does not expire.
+    double backlog_credit = 0;
   };
 
   // Returns true if `frame` is a control frame that may take its tokens on debt, which the other
@@ -60,6 +63,7 @@ class IngressPolicer {
   Limit bytes_;
   Time credited_until_{};
   Time credit_expiry_{};
+  bool has_unread_input_ = false;
 };
 
 }  // namespace zinnia

@@ -233,6 +233,12 @@ void Node::handle_ingress(EndpointId id, Bytes records, Time now) {
   implementation_->handle_ingress(id, records, now);
 }
 
+void Node::report_unread_ingress(EndpointId id, Time now) {
+  if (Attachment* attachment = implementation_->get_endpoints().find_attachment(id)) {
+    attachment->credit_pause({now, kNever});
+  }
+}
+
 void Node::count_ingress_drop(EndpointId id, proto::DropReason reason) {
   implementation_->get_endpoints().count_drop(id, reason);
 }

@@ -62,6 +62,10 @@ class Node {
   // over its queue limit or outside kMinPacketSize to kMaxPacketSize are dropped and counted.
   void handle_ingress(EndpointId id, Bytes records, Time now);
 
+  // Reports that more input was waiting after the last handle_ingress(). The slice's contract is
+  // not charged for that wait.
+  void report_unread_ingress(EndpointId id, Time now);
+
   // Counts tenant input that the host dropped before handle_ingress().
   void count_ingress_drop(EndpointId id, proto::DropReason reason);
 

@@ -75,6 +75,7 @@ struct InheritedPort {
 // They run from Poller::dispatch_events() and correspond to the methods of Node.
 struct AttachmentHandlers {
   std::function<void(Bytes records)> on_ingress;
+  std::function<void()> on_unread_ingress = [] {};
   std::function<void(proto::DropReason)> on_drop;
   std::function<void(Bytes records)> on_sent = [](Bytes /*records*/) {};
   std::function<void()> on_egress_resumed;

@@ -263,6 +263,8 @@ class StreamAttachment final : public AttachmentPort {
     deliver_records(input.first(end));
     if (record_size > kMaxStreamRecordSize) {
       close_client();
+    } else if (size >= kMinBlockingReadSize && wait_until_readable(client_, {})) {
+      handlers_.on_unread_ingress();
     }
     return client_.is_open();
   }

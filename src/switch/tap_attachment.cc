@@ -216,6 +216,9 @@ class TapAttachment final : public AttachmentPort {
       context_.poller.retain_event(!is_drained);
     }
     handlers_.on_ingress(records);
+    if (!is_drained) {
+      handlers_.on_unread_ingress();
+    }
   }
 
   std::string name_;

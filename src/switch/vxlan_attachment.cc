@@ -233,6 +233,7 @@ class VxlanAttachment final : public AttachmentPort {
     }
     handlers_.on_ingress(records);
   }
+  void report_unread_ingress() const { handlers_.on_unread_ingress(); }
   void report_status_change() const { handlers_.on_status_changed(); }
 
  private:
@@ -369,8 +370,11 @@ void VxlanSocket::receive_packets(VxlanQueues::Queue& queue) {
   }
   deliver_records();
   // No further event follows if the last batch was full and has emptied the socket.
-  queue.drain_count +=
-      is_drained || !wait_until_readable(queue.socket.get_descriptor(), {}) ? 1 : 0;
+  if (is_drained || !wait_until_readable(queue.socket.get_descriptor(), {})) {
+    ++queue.drain_count;
+  } else if (owner != nullptr) {
+    owner->report_unread_ingress();
+  }
   start_receivers();
   if (queue.has_gro && is_drained) {
     queue.has_gro = !queue.socket.disable_gro();

@@ -177,13 +177,17 @@ Tuple parse_tuple(const proto::Flow& flow) {
   return tuple;
 }
 
+uint64_t subtract_counts(uint64_t total, uint64_t part) { return total - std::min(total, part); }
+
 }  // namespace
 
+uint64_t Progress::count_missing_packets() const {
+  return subtract_counts(sent, delivered) + subtract_counts(probes_sent, probes_delivered);
+}
+
 uint64_t Progress::count_outstanding_packets(uint64_t drop_count) const {
-  const auto subtract = [](uint64_t total, uint64_t part) { return total - std::min(total, part); };
-  const uint64_t missing_probes = subtract(probes_sent, probes_delivered);
-  return std::min(subtract(sent, passed) + missing_probes,
-                  subtract(sent + denied_sent + missing_probes, delivered + drop_count));
+  return std::min(subtract_counts(sent, passed) + subtract_counts(probes_sent, probes_delivered),
+                  subtract_counts(count_missing_packets() + denied_sent, drop_count));
 }
 
 struct Engine::State {

@@ -53,6 +53,8 @@ struct Progress {
   // Paths whose server has not sent all its probes yet.
   uint64_t probing_paths = 0;
 
+  // Probes included.
+  uint64_t count_missing_packets() const;
   // The packets and probes that may still be queued in a slice that has counted `drop_count`
   // drops. Requires both sides.
   uint64_t count_outstanding_packets(uint64_t drop_count) const;

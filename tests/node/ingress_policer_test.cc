@@ -1,0 +1,69 @@
+#include "node/ingress_policer.h"
+
+#include <gtest/gtest.h>
+
+namespace zinnia {
+namespace {
+
+// A contract of 1,000 packets/s, with a burst of 400.
+class IngressPolicerTest : public testing::Test {
+ protected:
+  IngressPolicerTest() {
+    proto::SliceLimits limits;
+    limits.set_packets_per_s(1000);
+    policer_.set_limits(limits);
+  }
+
+  // Reads `frame_count` frames 100 ms after the last batch, and returns how many are admitted.
+  size_t read_batch(size_t frame_count, bool has_unread_input) {
+    now_ += 100ms;
+    policer_.refill_tokens(now_);
+    size_t admitted_count = 0;
+    for (size_t index = 0; index < frame_count; ++index) {
+      admitted_count += policer_.admit_frame(frame_) ? 1 : 0;
+    }
+    if (has_unread_input) {
+      policer_.credit_pause({now_, kNever});
+    }
+    return admitted_count;
+  }
+
+  // Reads for 5 s.
+  size_t read_batches(size_t frame_count, bool has_unread_input) {
+    size_t admitted_count = 0;
+    for (int batch = 0; batch < 50; ++batch) {
+      admitted_count += read_batch(frame_count, has_unread_input);
+    }
+    return admitted_count;
+  }
+
+ private:
+  const ByteVector frame_ = ByteVector(64);
+  IngressPolicer policer_;
+  Time now_ = 1s;
+};
+
+TEST_F(IngressPolicerTest, AdmitsTheBacklogOfASlowGateway) {
+  // The tenant sends 800 packets/s, and the gateway reads 100.
+  read_batches(10, true);
+  EXPECT_EQ(read_batch(3500, false), 3500);
+}
+
+TEST_F(IngressPolicerTest, GivesNoCreditForAnIdleTenant) {
+  read_batches(10, false);
+  EXPECT_EQ(read_batch(3500, false), 400);
+}
+
+TEST_F(IngressPolicerTest, GivesNoCreditToAFlood) {
+  EXPECT_NEAR(read_batches(5000, true), 400 + 4900, 1);
+}
+
+TEST_F(IngressPolicerTest, UnusedCreditDecays) {
+  read_batches(10, true);
+  read_batches(10, false);
+  read_batches(10, false);
+  EXPECT_EQ(read_batch(3500, false), 400);
+}
+
+}  // namespace
+}  // namespace zinnia
