@@ -1,6 +1,6 @@
 # GW-35: a former tenant's frames left the neighbor queue after the release of its VNI
 
-**State.** Fixed while the gateway exists. No fix is possible for frames that wait for over 4 s after `zinnia delete switch`.
+**State.** Fixed at feature level 3.
 
 **Found by** a model tester of the gateway fixes. 7ed4113 has it too.
 
@@ -31,8 +31,8 @@ A device that never drains now blocks the VNI's reassignment, and a restart in p
   The test machine's kernel has no fair queue, so that rule is untested.
 - `zinnia delete switch` freed the claim at once. The store now keeps it for 4 s, which outlasts a default neighbor queue.
 
-**Why the rest is impossible.** After the deletion, no process is left on that machine to see or empty its queues. A machine whose qdisc still holds frames
-and one that is destroyed both send nothing. Only a VNI that is never reassigned would be safe, and the command exists to free it.
+**Fourth fix.** After the deletion, no process is left on that machine to see or empty its queues. A machine whose qdisc still holds frames
+and one that is destroyed both send nothing. Only the operator can tell them apart. The VNI therefore stays [reserved](../address-reservations.md), and its release needs `--force`.
 
-**Tests.** `namespaces.vni_release`, which has the expected failure, `ClaimsTest.TheVniOfADeletedGatewayStaysInQuarantine`, and in `namespaces.vxlan_isolation`: `test_no_frame_leaves_the_neighbor_queue_after_the_release_of_its_vni`
+**Tests.** `namespaces.vni_release`, `ReservationsTest`, `ClaimsTest.TheVniOfADeletedGatewayStaysInQuarantine`, and in `namespaces.vxlan_isolation`: `test_no_frame_leaves_the_neighbor_queue_after_the_release_of_its_vni`
 and `test_the_release_waits_for_a_resolution_of_over_ten_seconds`.

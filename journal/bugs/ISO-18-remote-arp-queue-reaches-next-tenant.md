@@ -1,6 +1,6 @@
 # ISO-18: the remote endpoint's ARP queue reached the next tenant
 
-**State.** Fixed for a neighbor queue that waits for a floating address. No fix is possible for a longer delay elsewhere.
+**State.** Fixed at feature level 3.
 
 **Found by** a model tester of the gateway fixes, as 128 crossed frames in one random reassignment.
 
@@ -21,8 +21,12 @@ active one now drops its input until the renewal after its first gratuitous ARP,
 That takes about 250 ms, also after a restart without a takeover. A model tester then paused the first gateway, so that a standby announced first and passed 50 frames.
 A takeover within 4 s of the port's opening now drops its input too. `zinnia delete switch` keeps the quarantine (GW-35).
 
-**Why the rest is impossible.** An endpoint that is cut off during the announcement, or a shaper, can hold a packet for any time. When it arrives, it has the same
+**Why no gateway can fix the rest.** An endpoint that is cut off during the announcement, or a shaper, can hold a packet for any time. When it arrives, it has the same
 bytes as one that the next tenant has just sent, because VXLAN has no field that dates it. A gateway must deliver the latter, and so delivers both.
 
+**Third fix.** That argument was wrongly taken to exclude any fix. The controller chooses to reuse the address, and now [reserves](../address-reservations.md) it until
+`zinnia release`. The cost is that command.
+
 **Tests.** `ClaimsTest.AnApplyWaitsUntilTheRemoteEndpointHasDroppedTheFormerTenantsPackets`, and in `namespaces.tenant_path`:
-`test_the_next_tenant_gets_no_frame_from_the_remote_arp_queue`, `test_a_slice_gets_no_frame_that_waited_for_its_floating_address` and an expected failure with a partition.
+`test_the_next_tenant_gets_no_frame_from_the_remote_arp_queue`, `test_a_slice_gets_no_frame_that_waited_for_its_floating_address` and
+`test_no_other_slice_gets_an_address_whose_frame_waits_during_a_partition`.

@@ -251,6 +251,17 @@ absl::Status ApiClient::delete_slice(std::string_view name) {
   return send_request("DELETE", get_slice_target(name)).status();
 }
 
+absl::StatusOr<proto::ReservationList> ApiClient::list_reservations() {
+  return parse_reply<proto::ReservationList>(send_request("GET", "/v1/reservations"));
+}
+
+absl::StatusOr<proto::ReleaseReply> ApiClient::release_addresses(
+    const proto::ReleaseRequest& request) {
+  return parse_reply<proto::ReleaseReply>(
+      send_request("POST", get_slice_target(request.slice()) + "/release",
+                   format_json_message(request, JsonLayout::kRequest)));
+}
+
 absl::StatusOr<proto::SliceStatistics> ApiClient::get_slice_statistics(std::string_view name) {
   return parse_reply<proto::SliceStatistics>(
       send_request("GET", get_slice_target(name) + "/statistics"));

@@ -59,6 +59,8 @@ class ApiClient {
   absl::StatusOr<proto::ApplyReply> apply_slice(const proto::SliceSpec& slice,
                                                 bool dry_run = false);
   absl::Status delete_slice(std::string_view name);
+  absl::StatusOr<proto::ReservationList> list_reservations();
+  absl::StatusOr<proto::ReleaseReply> release_addresses(const proto::ReleaseRequest& request);
   absl::StatusOr<proto::SliceStatistics> get_slice_statistics(std::string_view name);
   // Reads one page. `cursor` is 0 or the previous page's next_cursor.
   absl::StatusOr<proto::FlowList> list_flows(std::string_view slice, std::string_view vswitch,

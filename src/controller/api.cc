@@ -146,6 +146,7 @@ std::vector<HttpRoute> Api::create_routes() {
        {"Write a backup of the store", nullptr, proto::BackupReply::descriptor()}},
   };
   std::ranges::move(create_slice_routes(), std::back_inserter(routes));
+  std::ranges::move(create_reservation_routes(), std::back_inserter(routes));
   std::ranges::move(create_key_routes(), std::back_inserter(routes));
   std::ranges::move(create_operation_routes(), std::back_inserter(routes));
   std::ranges::move(create_monitoring_routes(), std::back_inserter(routes));
@@ -210,6 +211,29 @@ std::vector<HttpRoute> Api::create_slice_routes() {
        {"Read a NAT's mapping log", nullptr, proto::MappingLogPage::descriptor()},
        Scheduling::kSwitchQuery},
   };
+}
+
+std::vector<HttpRoute> Api::create_reservation_routes() {
+  const auto release_addresses = [this](const HttpRequest& request) -> Reply {
+    proto::ReleaseRequest body;
+    if (absl::Status status = request.body.empty() ? absl::OkStatus() : parse_body(request, body);
+        !status.ok()) {
+      return status;
+    }
+    body.set_slice(request.path_parameter);
+    const ApiResponse response = submit_request(std::move(body), request);
+    return response.status.ok() ? create_reply(std::get<proto::ReleaseReply>(response.body))
+                                : response.status;
+  };
+  return {create_view_route<proto::ReservationList>(
+              "/v1/reservations", "List the reserved addresses",
+              [](auto& views, auto&) { return views.list_reservations(); }),
+          {"POST",
+           "/v1/slices/*/release",
+           {},
+           release_addresses,
+           {"Let other slices use a slice's former addresses", proto::ReleaseRequest::descriptor(),
+            proto::ReleaseReply::descriptor()}}};
 }
 
 std::vector<HttpRoute> Api::create_key_routes() {

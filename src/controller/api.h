@@ -43,6 +43,7 @@ class Api {
   HttpRoute create_history_route(const std::string& path, const std::string& summary,
                                  Result (Reconciler::*list_history)(size_t) const);
   std::vector<HttpRoute> create_slice_routes();
+  std::vector<HttpRoute> create_reservation_routes();
   std::vector<HttpRoute> create_key_routes();
   std::vector<HttpRoute> create_operation_routes();
   // These two and get_events() are in monitoring_api.cc.

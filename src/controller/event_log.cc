@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/clock.h"
 #include "config/scalar_text.h"
@@ -178,6 +179,27 @@ std::vector<ImpliedEvent> list_implied_events(const proto::StoreRecord& record,
   return events;
 }
 
+// `slice_names` are those of the record's former value, and are replaced.
+std::vector<proto::ClusterEvent> list_ended_reservations(const proto::ReservationRecord& record,
+                                                         std::vector<std::string>& slice_names) {
+  std::set<std::string> remaining_names;
+  for (const proto::ReservationRecord::Entry& entry : record.entries()) {
+    remaining_names.insert(entry.slice_name());
+  }
+  std::vector<proto::ClusterEvent> events;
+  for (const std::string& name : slice_names) {
+    if (!remaining_names.contains(name)) {
+      proto::ClusterEvent& event = events.emplace_back();
+      event.set_type("ReservationEnded");
+      event.set_slice(name);
+      event.set_message(
+          fmt::format("slice {} has released its reserved addresses, or uses them again", name));
+    }
+  }
+  slice_names.assign(remaining_names.begin(), remaining_names.end());
+  return events;
+}
+
 }  // namespace
 
 absl::StatusOr<EventCursor> parse_event_cursor(const std::string& text) {
@@ -270,6 +292,13 @@ std::vector<proto::ClusterEvent> EventLog::update_record(std::string_view key,
   const std::string name(key.substr(kStateKeyPrefix.size()));
   std::vector<proto::ClusterEvent> events;
   proto::StoreRecord record;
+  if (name.starts_with(reconciler::kReservationPrefix) &&
+      record.ParseFromString(value.value_or(""))) {
+    events = list_ended_reservations(record.reservation(), identities_by_key_[name]);
+    if (value) {
+      return events;
+    }
+  }
   if (!value) {
     identities_by_key_.erase(name);
     vswitch_names_.erase(name);

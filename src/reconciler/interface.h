@@ -78,7 +78,7 @@ struct FinalizeUpgradeRequest {
 
 using ApiRequest = std::variant<ApplySliceRequest, DeleteSliceRequest, proto::OperationRequest,
                                 CancelRequest, proto::RecoverRequest, proto::AcknowledgeRequest,
-                                RotateKeyRequest, FinalizeUpgradeRequest>;
+                                proto::ReleaseRequest, RotateKeyRequest, FinalizeUpgradeRequest>;
 
 struct RequestOrigin {
   // If not empty, at most one of the requests with this key takes effect, at any replica.
@@ -93,8 +93,9 @@ struct ApiResponse {
   RequestId request_id = 0;
   // InvalidArgument, NotFound, FailedPrecondition, ResourceExhausted, or Unavailable (no quorum).
   absl::Status status;
-  // On success: ApplyReply for an apply, OperationView for an operation or a cancellation.
-  std::variant<std::monostate, proto::ApplyReply, proto::OperationView> body;
+  // On success: ApplyReply for an apply, OperationView for an operation or a cancellation, and
+  // ReleaseReply for a release.
+  std::variant<std::monostate, proto::ApplyReply, proto::OperationView, proto::ReleaseReply> body;
 };
 
 struct OutgoingMessage {

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/refusals.h"
+#include "reconciler/attachments/reservations.h"
 #include "reconciler/distributor.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/name_checks.h"
@@ -443,6 +444,10 @@ proto::SliceList Reconciler::list_slices() const {
     *list.add_slices() = build_slice_view(components_->state, record->slice());
   }
   return list;
+}
+
+proto::ReservationList Reconciler::list_reservations() const {
+  return build_reservation_list(components_->state);
 }
 
 proto::SliceLimits Reconciler::get_slice_limits(const std::string& name) const {

@@ -71,6 +71,7 @@ class Reconciler {
   proto::SwitchList list_switches() const;
   absl::StatusOr<proto::SwitchView> get_switch(const std::string& name) const;
   proto::SliceList list_slices() const;
+  proto::ReservationList list_reservations() const;
   std::vector<proto::AttachmentView> list_attachments() const;
   absl::StatusOr<proto::SliceView> get_slice(const std::string& name) const;
   // With defaults applied. Empty if the slice is absent.

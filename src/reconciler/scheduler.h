@@ -2,6 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include "reconciler/attachments/claim_releases.h"
 #include "reconciler/attachments/claims.h"
 #include "reconciler/fleet/executor.h"
 #include "reconciler/membership/vswitch_step.h"

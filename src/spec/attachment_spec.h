@@ -82,7 +82,7 @@ struct AttachmentClaim {
 absl::StatusOr<AttachmentClaim> parse_claim(const proto::AttachmentSpec& spec);
 
 // The most that two gateways have in common. Each value implies the earlier ones.
-enum class ClaimScope { kSite, kMachine, kNetworkNamespace, kProcess };
+enum class ClaimScope { kCluster, kSite, kMachine, kNetworkNamespace, kProcess };
 
 // Returns "PATH: OWNER already ..." if `existing`, which `owner` holds, excludes `claim`.
 std::optional<std::string> find_conflict(const AttachmentClaim& claim,

@@ -40,6 +40,7 @@ class TapReuseTest(NamespaceTest):
             frame = reader.read(int.from_bytes(reader.read(4), "big"))
             self.assertEqual(frame.rstrip(), ETHERNET_HEADER + name.encode())
             self.cluster.run_cli("delete", "slice", name)
+            self.cluster.run_cli("release", name)
 
 
 if __name__ == "__main__":

@@ -261,11 +261,15 @@ class TenantPathTest(TenantPathBase):
         self.move_lan()
         self.assertFalse(self.has_received_queued_frame())
 
-    def test_known_bug_iso_18_a_slice_gets_a_frame_that_waited_during_a_partition(self):
+    def test_no_other_slice_gets_an_address_whose_frame_waits_during_a_partition(self):
+        self.create_slice(self.floating_port)
         lab.run_command(f"ip link set veth{self.tenant.index} nomaster".split())
-        self.create_slice_after_queued_frame()
-        lab.run_command(f"ip link set veth{self.tenant.index} master segment".split())
-        self.assertTrue(self.has_received_queued_frame(), "ISO-18")
+        self.tenant.configure_network("neighbor flush all")
+        self.tenant.run_command("sysctl net.ipv4.neigh.underlay.mcast_solicit=600")
+        self.tenant.run_command(sys.executable, "-c", VXLAN_SENDER)
+        self.cluster.run_cli("delete", "slice", "acme")
+        with self.assertRaisesRegex(RuntimeError, "`zinnia release acme`"):
+            self.create_slice(self.floating_port, "next")
 
     def test_a_move_verifies_the_next_hop_of_a_rule_for_the_floating_address(self):
         self.standby.configure_network("""

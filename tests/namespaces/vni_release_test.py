@@ -65,11 +65,12 @@ class VniReleaseTest(tenant_path_test.TenantPathBase):
         self.send_frames_until("red", lambda: "INCOMPLETE" in self.gateway.run_command(
             f"ip neighbor show {self.tenant_address}"))
 
-    def is_successor_accepted(self, vni=100):
+    def is_successor_accepted(self, vni=100, holder="red"):
         try:
+            self.cluster.run_cli("release", holder)
             self.apply_slice("blue", vni, "--wait")
         except RuntimeError as error:
-            self.assertIn("has not confirmed the release", str(error))
+            self.assertIn("has not confirmed", str(error))
             return False
         return True
 
@@ -141,18 +142,28 @@ class VniReleaseTest(tenant_path_test.TenantPathBase):
         self.apply_slice("green", 101, "--wait")
         self.apply_slice("yellow", 102, "--wait")
         self.cluster.run_cli("delete", "slice", "yellow")
-        lab.wait_until(lambda: self.is_successor_accepted(102), "release")
+        lab.wait_until(lambda: self.is_successor_accepted(102, "yellow"), "release")
 
-    def test_known_bug_gw_35_the_frames_of_a_deleted_gateway_outlast_the_quarantine(self):
+    def test_the_vni_of_a_deleted_gateway_stays_reserved_until_a_forced_release(self):
         self.fill_neighbor_queue()
         self.processes["gw1"].kill()
         self.cluster.run_cli("delete", "slice", "red")
         lab.wait_until(lambda: self.cluster.count_connected_switches() == 4, "disconnection")
         self.cluster.run_cli("delete", "switch", "gw1")
-        self.apply_slice("blue", 100, "--wait", gateway="gw2")
-        self.assertEqual(self.list_received_names(), [])
+        with self.assertRaisesRegex(RuntimeError, "`zinnia release red`"):
+            self.apply_slice("blue", 100, gateway="gw2")
+        with self.assertRaisesRegex(RuntimeError, "`zinnia release --force red`"):
+            self.cluster.run_cli("release", "red")
+        reservations = self.cluster.run_cli("get", "reservations")["reservations"]
+        self.assertEqual({view["gateway"]: view["blocker"] for view in reservations},
+                         {"gw1": "the gateway was deleted", "gw2": ""})
         self.tenant.configure_network("link set underlay arp on")
-        lab.wait_until(lambda: "red" in self.list_received_names(), "GW-35")
+        lab.wait_until(lambda: "red" in self.list_received_names(), "the machine's frames")
+        self.cluster.run_cli("release", "--force", "red")
+        self.apply_slice("blue", 100, "--wait", gateway="gw2")
+        self.send_frames_until("blue", lambda: "blue" in self.list_received_names())
+        names = self.list_received_names()
+        self.assertNotIn("red", names[names.index("blue"):])
 
 
 if __name__ == "__main__":

@@ -122,9 +122,10 @@ class VxlanIsolationTest(NamespaceTest):
 
         def apply_successor():
             try:
+                self.cluster.run_cli("release", name)
                 self.cluster.apply_slice({**spec, "name": f"{name}2"})
             except RuntimeError as error:
-                self.assertIn("has not confirmed the release", str(error))
+                self.assertIn("has not confirmed", str(error))
                 return False
             return True
 

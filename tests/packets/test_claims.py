@@ -26,7 +26,12 @@ def test_a_relative_path_is_refused_until_the_absolute_one_is_released(cluster):
     with pytest.raises(RuntimeError, match="409 .*attachment red/lan already listens"):
         cluster.call_api("PUT", "slices/blue", blue)
     cluster.call_api("DELETE", "slices/red")
+    with pytest.raises(RuntimeError, match="409 .*`zinnia release red`"):
+        cluster.call_api("PUT", "slices/blue", blue)
+    assert cluster.call_api("POST", "slices/red/release", {})["released_count"] == 2
     assert cluster.call_api("PUT", "slices/blue", blue)["outcome"] == "OUTCOME_CREATED"
+    events = cluster.call_api("GET", "events")["events"]
+    assert ("ReservationEnded", "red") in [(event["type"], event["slice"]) for event in events]
 
 
 def test_a_gateway_refuses_a_socket_path_with_a_symbolic_link(cluster):
@@ -55,4 +60,7 @@ def test_a_socket_path_with_a_symbolic_link_claims_its_real_path(cluster):
     with pytest.raises(RuntimeError, match="409 .*attachment first/lan already listens"):
         cluster.call_api("PUT", "slices/second", second)
     cluster.call_api("DELETE", "slices/first")
+    with pytest.raises(RuntimeError, match="409 .*`zinnia release first`"):
+        cluster.call_api("PUT", "slices/second", second)
+    assert cluster.call_api("POST", "slices/first/release", {})["released_count"] == 3
     assert cluster.call_api("PUT", "slices/second", second)["outcome"] == "OUTCOME_CREATED"

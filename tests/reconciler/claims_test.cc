@@ -1,38 +1,48 @@
-#include "reconciler/fleet_fixture.h"
+#include "reconciler/claims_fixture.h"
 
 namespace zinnia::testing {
 namespace {
 
-using ::testing::AllOf;
-using ::testing::Not;
-
-constexpr const char* kSocket = R"(stream { listen: "unix:/run/shared" })";
-constexpr const char* kOtherSocket = R"(stream { listen: "unix:/run/other" })";
-constexpr const char* kVni = R"(vxlan { vni: 100 remote: "172.16.0.2" })";
-
-class ClaimsTest : public FleetTest {
+class ClaimsTest : public ClaimsFixture, public ::testing::WithParamInterface<FeatureLevel> {
  protected:
-  ClaimsTest() {
-    start_switch("gw3");
-    start_switch("gw4");
-    run_for(1s);
-  }
+  ClaimsTest() : ClaimsFixture(GetParam()) {}
 
-  // `gateways` and `port` are fields of attachment lan, in the protobuf text format.
-  absl::Status apply_slice(const std::string& name, const std::string& gateways,
-                           const std::string& port) {
-    proto::SliceSpec spec = make_spec(1, name);
-    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(
-        fmt::format("name: 'lan' {} {}", gateways, port), spec.mutable_attachments(0)));
-    return send_request(ApplySliceRequest{spec}).status;
+  // A refused release leaves the address with acme, which the result shows.
+  absl::Status release_and_apply(const std::string& name, const std::string& gateways,
+                                 const std::string& port) {
+    if (name == "beta") {
+      release_addresses("acme", /*force=*/true).IgnoreError();
+    }
+    return apply_slice(name, gateways, port);
   }
   void expect_accepted(const std::string& name, const std::string& gateways,
                        const std::string& port) {
-    EXPECT_EQ(apply_slice(name, gateways, port), absl::OkStatus());
+    EXPECT_EQ(release_and_apply(name, gateways, port), absl::OkStatus());
   }
   void expect_refused_for_acme(const std::string& gateways, const std::string& port) {
-    EXPECT_THAT(apply_slice("beta", gateways, port).ToString(),
+    EXPECT_THAT(release_and_apply("beta", gateways, port).ToString(),
                 AllOf(HasSubstr("FAILED_PRECONDITION"), HasSubstr("attachment acme/lan")));
+  }
+  // Gives kVni to beta without a check, as an earlier release did for another site.
+  void store_slice_with_same_vni(const std::string& gateway) {
+    expect_accepted("beta", fmt::format("gateway: '{}'", gateway),
+                    "vxlan { vni: 9 remote: '172.16.0.2' }");
+    run_for(1s);
+    for (auto& [key, entry] : store.entries) {
+      proto::StoreRecord record;
+      ASSERT_TRUE(record.ParseFromString(*entry.value));
+      proto::AttachmentSpec* spec = nullptr;
+      if (record.has_slice()) {
+        spec = record.mutable_slice()->mutable_spec()->mutable_attachments(0);
+      } else if (record.has_attachment()) {
+        spec = record.mutable_attachment()->mutable_update()->mutable_spec();
+      }
+      if (spec != nullptr && spec->has_vxlan()) {
+        spec->mutable_vxlan()->set_vni(100);
+        entry.value = record.SerializeAsString();
+      }
+    }
+    restart_replicas();
   }
   void start_on_machine(const std::string& name, const std::string& machine) {
     start_switch(name).hello.set_machine(machine);
@@ -57,7 +67,7 @@ class ClaimsTest : public FleetTest {
   }
 };
 
-TEST_F(ClaimsTest, ADeletedSliceKeepsItsVniUntilTheGatewayReconnects) {
+TEST_P(ClaimsTest, ADeletedSliceKeepsItsVniUntilTheGatewayReconnects) {
   expect_accepted("acme", "gateway: 'gw1'", kVni);
   run_for(1s);
   disconnect_switch("gw1");
@@ -71,7 +81,29 @@ TEST_F(ClaimsTest, ADeletedSliceKeepsItsVniUntilTheGatewayReconnects) {
   expect_accepted("beta", "gateway: 'gw1'", kVni);
 }
 
-TEST_F(ClaimsTest, AnApplyWaitsUntilTheRemoteEndpointHasDroppedTheFormerTenantsPackets) {
+TEST_P(ClaimsTest, ADisconnectedGatewayKeepsItsVniFromEverySite) {
+  start_switch("gw5", "west");
+  expect_accepted("acme", "gateway: 'gw1'", kVni);
+  run_for(1s);
+  expect_refused_for_acme("gateway: 'gw5'", kVni);
+  disconnect_switch("gw1");
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  expect_refused_for_acme("gateway: 'gw5'", kVni);
+  connect_switch("gw1");
+  expect_accepted("beta", "gateway: 'gw5'", kVni);
+}
+
+TEST_P(ClaimsTest, SlicesOfTwoSitesKeepAVniThatBothHaveStored) {
+  start_switch("gw5", "west");
+  start_switch("gw6", "west");
+  expect_accepted("acme", "gateway: 'gw1'", kVni);
+  store_slice_with_same_vni("gw5");
+  expect_accepted("beta", "gateway: 'gw6'", kVni);
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  EXPECT_EQ(apply_slice("beta", "gateway: 'gw5'", kVni), absl::OkStatus());
+}
+
+TEST_P(ClaimsTest, AnApplyWaitsUntilTheRemoteEndpointHasDroppedTheFormerTenantsPackets) {
   expect_accepted("acme", "gateway: 'gw1'", kVni);
   run_for(1s);
   ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
@@ -81,7 +113,7 @@ TEST_F(ClaimsTest, AnApplyWaitsUntilTheRemoteEndpointHasDroppedTheFormerTenantsP
   EXPECT_GE(now - release_time, 4s);
 }
 
-TEST_F(ClaimsTest, ADisconnectedStandbyKeepsAFormerSocketUntilItRestarts) {
+TEST_P(ClaimsTest, ADisconnectedStandbyKeepsAFormerSocketUntilItRestarts) {
   expect_accepted("acme", "gateways: ['gw1', 'gw3']", kSocket);
   run_for(1s);
   disconnect_switch("gw3");
@@ -91,7 +123,7 @@ TEST_F(ClaimsTest, ADisconnectedStandbyKeepsAFormerSocketUntilItRestarts) {
   expect_accepted("beta", "gateways: ['gw1', 'gw3']", kSocket);
 }
 
-TEST_F(ClaimsTest, TheDeletionOfAGatewayEndsItsPendingReleases) {
+TEST_P(ClaimsTest, TheDeletionOfAGatewayEndsItsPendingReleases) {
   expect_accepted("acme", "gateway: 'gw3'", kVni);
   run_for(1s);
   disconnect_switch("gw3");
@@ -101,7 +133,7 @@ TEST_F(ClaimsTest, TheDeletionOfAGatewayEndsItsPendingReleases) {
   expect_accepted("beta", "gateway: 'gw1'", kVni);
 }
 
-TEST_F(ClaimsTest, TheVniOfADeletedGatewayStaysInQuarantine) {
+TEST_P(ClaimsTest, TheVniOfADeletedGatewayStaysInQuarantine) {
   expect_accepted("acme", "gateway: 'gw3'", kVni);
   run_for(1s);
   disconnect_switch("gw3");
@@ -113,7 +145,7 @@ TEST_F(ClaimsTest, TheVniOfADeletedGatewayStaysInQuarantine) {
   EXPECT_GE(now - deletion_time, 4s);
 }
 
-TEST_F(ClaimsTest, AChangingMountTableIsStoredOncePerMinute) {
+TEST_P(ClaimsTest, AChangingMountTableIsStoredOncePerMinute) {
   const auto count_stored_mounts = [&] {
     proto::StoreRecord record;
     record.ParseFromString(*store.entries.at(fmt::format("{}switches/gw3", kStateKeyPrefix)).value);
@@ -131,14 +163,14 @@ TEST_F(ClaimsTest, AChangingMountTableIsStoredOncePerMinute) {
   EXPECT_EQ(count_stored_mounts(), 5);
 }
 
-TEST_F(ClaimsTest, AGatewayThatNeverReportedTheAttachmentMustStillConfirm) {
+TEST_P(ClaimsTest, AGatewayThatNeverReportedTheAttachmentMustStillConfirm) {
   switches["gw1"].is_running = false;
   expect_accepted("acme", "gateway: 'gw1'", kSocket);
   ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
   expect_refused_for_acme("gateway: 'gw1'", kSocket);
 }
 
-TEST_F(ClaimsTest, AnApplyWaitsForTheReleaseAtConnectedGateways) {
+TEST_P(ClaimsTest, AnApplyWaitsForTheReleaseAtConnectedGateways) {
   expect_accepted("acme", "gateways: ['gw1', 'gw3']", kSocket);
   run_operation("cordon { name: 'gw3' }");
   run_for(1s);
@@ -146,14 +178,14 @@ TEST_F(ClaimsTest, AnApplyWaitsForTheReleaseAtConnectedGateways) {
   expect_accepted("beta", "gateways: ['gw1', 'gw3']", kSocket);
 }
 
-TEST_F(ClaimsTest, ACordonedStandbyKeepsItsClaim) {
+TEST_P(ClaimsTest, ACordonedStandbyKeepsItsClaim) {
   expect_accepted("acme", "gateways: ['gw1', 'gw3']", kSocket);
   run_operation("cordon { name: 'gw3' }");
   run_for(1s);
   expect_refused_for_acme("gateways: ['gw4', 'gw3']", kSocket);
 }
 
-TEST_F(ClaimsTest, SocketsAndDevicesBelongToTheMachine) {
+TEST_P(ClaimsTest, SocketsAndDevicesBelongToTheMachine) {
   start_on_machine("gw3", "machine-gw1");
   for (const auto& [first, second] : std::vector<std::pair<std::string, std::string>>{
            {kSocket, R"(stream { listen: "unix:/var/run/./shared" })"},
@@ -167,7 +199,7 @@ TEST_F(ClaimsTest, SocketsAndDevicesBelongToTheMachine) {
   }
 }
 
-TEST_F(ClaimsTest, AFloatingAddressBelongsToTheSite) {
+TEST_P(ClaimsTest, AFloatingAddressBelongsToTheCluster) {
   const auto build_port = [](int vni) {
     return fmt::format(
         "vxlan {{ vni: {} remote: '172.16.0.2' listen: '172.16.0.100' floating_interface: 'e1' }}",
@@ -177,10 +209,10 @@ TEST_F(ClaimsTest, AFloatingAddressBelongsToTheSite) {
   run_for(1s);
   expect_accepted("acme", "gateways: ['gw1', 'gw2']", build_port(100));
   expect_refused_for_acme("gateways: ['gw3', 'gw4']", build_port(200));
-  expect_accepted("beta", "site: 'west'", build_port(200));
+  expect_refused_for_acme("site: 'west'", build_port(200));
 }
 
-TEST_F(ClaimsTest, StatusNamesStoredSlicesThatConflict) {
+TEST_P(ClaimsTest, StatusNamesStoredSlicesThatConflict) {
   expect_accepted("acme", "gateway: 'gw1'", kSocket);
   expect_accepted("beta", "gateway: 'gw3'", kSocket);
   const auto names_both = Contains(AllOf(HasSubstr("acme/lan"), HasSubstr("beta/lan")));
@@ -190,14 +222,14 @@ TEST_F(ClaimsTest, StatusNamesStoredSlicesThatConflict) {
   expect_accepted("beta", "gateway: 'gw3' addresses: '10.0.0.1/24'", kSocket);
 }
 
-TEST_F(ClaimsTest, AStoredConflictInTheSiteCostsNoStandby) {
+TEST_P(ClaimsTest, AStoredConflictInTheSiteCostsNoStandby) {
   start_switch("gw4", "west");
   run_for(1s);
-  expect_accepted("beta", "gateway: 'gw4'", kVni);
   run_operation("cordon { name: 'gw3' }");
   expect_accepted(
       "acme", "gateways: ['gw1', 'gw3']",
       "vxlan { vni: 100 remote: '172.16.0.2' listen: '172.16.0.100' floating_interface: 'e1' }");
+  store_slice_with_same_vni("gw4");
   start_switch("gw4");
   run_for(1s);
   run_operation("uncordon { name: 'gw3' }");
@@ -205,7 +237,7 @@ TEST_F(ClaimsTest, AStoredConflictInTheSiteCostsNoStandby) {
   EXPECT_THAT(switches["gw3"].keys, SizeIs(1));
 }
 
-TEST_F(ClaimsTest, AnUncordonRestoresAllStandbysConcurrently) {
+TEST_P(ClaimsTest, AnUncordonRestoresAllStandbysConcurrently) {
   constexpr size_t kSliceCount = 40;
   run_operation("cordon { name: 'gw3' }");
   for (size_t index = 0; index < kSliceCount; ++index) {
@@ -220,21 +252,21 @@ TEST_F(ClaimsTest, AnUncordonRestoresAllStandbysConcurrently) {
   EXPECT_EQ(switches["gw3"].keys.size(), kSliceCount);
 }
 
-TEST_F(ClaimsTest, AGatewayThatTookOverUnobservedIsNotSafeToStop) {
+TEST_P(ClaimsTest, AGatewayThatTookOverUnobservedIsNotSafeToStop) {
   take_over_unobserved();
   const OperationView drain = run_operation("drain { of { name: 'gw3' } }");
   EXPECT_THAT(drain.safe_to_stop(), IsEmpty());
   EXPECT_THAT(drain.blockers(), Contains(HasSubstr("may have taken over attachment acme/lan")));
 }
 
-TEST_F(ClaimsTest, ADisconnectedStandbyIsSafeToStopWhileTheVSwitchUsesAnotherGateway) {
+TEST_P(ClaimsTest, ADisconnectedStandbyIsSafeToStopWhileTheVSwitchUsesAnotherGateway) {
   expect_accepted("acme", "gateways: ['gw1', 'gw3']", kSocket);
   run_for(1s);
   disconnect_switch("gw3");
   EXPECT_THAT(run_operation("drain { of { name: 'gw3' } }").safe_to_stop(), ElementsAre("gw3"));
 }
 
-TEST_F(ClaimsTest, ARemovedGatewayThatTookOverUnobservedIsDeposed) {
+TEST_P(ClaimsTest, ARemovedGatewayThatTookOverUnobservedIsDeposed) {
   const uint64_t epoch = take_over_unobserved();
   expect_accepted("acme", "gateways: ['gw1', 'gw4']", kSocket);
   run_for(1s);
@@ -244,6 +276,8 @@ TEST_F(ClaimsTest, ARemovedGatewayThatTookOverUnobservedIsDeposed) {
   run_for(1s);
   EXPECT_GT(switches["gw1"].attachments[read_slice().attachment_ids(0)].epoch(), epoch);
 }
+
+INSTANTIATE_TEST_SUITE_P(Levels, ClaimsTest, ::testing::Values(kMinFeatureLevel, kMaxFeatureLevel));
 
 }  // namespace
 }  // namespace zinnia::testing

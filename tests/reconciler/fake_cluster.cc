@@ -219,6 +219,13 @@ void FakeCluster::create_slice(const proto::SliceSpec& spec) {
   ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
 }
 
+absl::Status FakeCluster::release_addresses(const std::string& slice_name, bool force) {
+  proto::ReleaseRequest request;
+  request.set_slice(slice_name);
+  request.set_force(force);
+  return send_request(request).status;
+}
+
 proto::OperationRequest FakeCluster::make_move(const std::string& target,
                                                const std::string& vswitch) {
   proto::OperationRequest request;

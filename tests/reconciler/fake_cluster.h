@@ -121,6 +121,7 @@ class FakeCluster : public ::testing::Test {
   // A chain of vswitches v0, v1, ... between gw1 and gw2, with primary s1 and backups s2 and s3.
   static proto::SliceSpec make_spec(int vswitch_count = 1, const std::string& name = "acme");
   void create_slice(const proto::SliceSpec& spec = make_spec());
+  absl::Status release_addresses(const std::string& slice_name, bool force = false);
   static proto::OperationRequest make_move(const std::string& target,
                                            const std::string& vswitch = "");
   uint64_t start_operation(const proto::OperationRequest& request, size_t replica_index = 0);

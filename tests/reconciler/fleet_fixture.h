@@ -17,7 +17,7 @@ using ::testing::SizeIs;
 
 class FleetTest : public FakeCluster {
  protected:
-  FleetTest() { tick = 20ms; }
+  explicit FleetTest(FeatureLevel level = kMaxFeatureLevel) : FakeCluster(level) { tick = 20ms; }
 
   static proto::OperationRequest parse_request(const std::string& text) {
     proto::OperationRequest request;

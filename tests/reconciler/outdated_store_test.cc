@@ -14,7 +14,7 @@ constexpr uint32_t kRestoredGeneration = 1'800'000'000;
 
 class OutdatedStoreTest : public FakeCluster {
  protected:
-  OutdatedStoreTest() {
+  explicit OutdatedStoreTest(FeatureLevel level = kMaxFeatureLevel) : FakeCluster(level) {
     empty_backup = store;
     create_slice();
     backup = store;
@@ -108,6 +108,9 @@ class OutdatedStoreTest : public FakeCluster {
     backup = store;
     set_connected(disconnected_names, false);
     delete_slice();
+    if (!get_core().list_reservations().reservations().empty()) {
+      ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
+    }
     ASSERT_EQ(apply_spec(make_spec_with_vni("beta", "gw3")), absl::OkStatus());
     restart_switch("gw2");
   }
@@ -184,6 +187,7 @@ TEST_F(OutdatedStoreTest, FormerSocketStaysWithItsNewTenant) {
   const proto::SliceSpec acme = make_spec_with_socket("acme", "/run/other");
   const proto::SliceSpec beta = make_spec_with_socket("beta", "/run/acme-lan");
   ASSERT_EQ(apply_spec(acme), absl::OkStatus());
+  ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
   ASSERT_EQ(apply_spec(beta), absl::OkStatus());
   const auto sockets = list_sockets();
   restore_store(backup);
@@ -203,6 +207,7 @@ TEST_F(OutdatedStoreTest, SlicesThatSwappedSocketsAfterTheBackupAreApplied) {
   const auto swap_sockets = [&] {
     for (const proto::SliceSpec& spec : {make_spec_with_socket("acme", "/run/other"), beta, acme}) {
       EXPECT_EQ(apply_spec(spec), absl::OkStatus());
+      EXPECT_EQ(release_addresses(spec.name()), absl::OkStatus());
     }
   };
   swap_sockets();
@@ -249,17 +254,25 @@ TEST_F(OutdatedStoreTest, ReplicasThatMissedADeletionReopenNoAddress) {
   EXPECT_THAT(list_sockets("gw2"), IsEmpty());
 }
 
-TEST_F(OutdatedStoreTest, GatewayThatMissedADeletionReopensNoClaimedAddress) {
+// From level 3 on, no address changes its slice while a gateway has missed the deletion.
+class UnreservedAddressTest : public OutdatedStoreTest {
+ protected:
+  UnreservedAddressTest() : OutdatedStoreTest(kMinFeatureLevel) {}
+};
+
+TEST_F(UnreservedAddressTest, GatewayThatMissedADeletionReopensNoClaimedAddress) {
   const std::vector<std::string> names{"w1", "w2", "w3", "gw1"};
   reassign_vni(names);
   restore_store(backup);
   set_connected(names, true);
-  EXPECT_THAT(get_core().get_slice("acme")->attachments(1).detail(), HasSubstr("beta/wan"));
+  EXPECT_THAT(get_core().get_slice("acme")->attachments(1).detail(),
+              ::testing::AllOf(HasSubstr("another attachment has its address"),
+                               ::testing::Not(HasSubstr("beta"))));
   EXPECT_THAT(apply_spec(make_spec_with_vni("acme", "gw2")).ToString(), HasSubstr("beta/wan"));
   EXPECT_THAT(list_sockets("gw2"), IsEmpty());
 }
 
-TEST_F(OutdatedStoreTest, GatewayThatMissedADeletionReopensNoUnreportedAddress) {
+TEST_F(UnreservedAddressTest, GatewayThatMissedADeletionReopensNoUnreportedAddress) {
   const std::vector<std::string> names{"w1", "w2", "w3", "gw1"};
   reassign_vni(names);
   start_switch("gw3");

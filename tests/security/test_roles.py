@@ -58,6 +58,7 @@ def test_tenant_changes_functions_but_not_resources(cluster, create_slice):
             {"vswitches": [{**edge, "functions": [{"firewall": {}}, {"meter": {}}]}]}):
         assert call("PUT", own.path, {**own.spec, **change}) == 403, change
     assert call("DELETE", own.path) == 403
+    assert call("POST", own.path + "/release", {}) == 403
     assert create_caller(cluster, "tenant", "new")(
         "PUT", "slices/new", {**own.spec, "name": "new"}) == 403
     assert own.get_view()["generation"] == "1"
@@ -72,6 +73,7 @@ def test_read_only_changes_nothing_and_a_switch_reaches_nothing(cluster, create_
     call = create_caller(cluster, "read-only", "monitor")
     for path in ("status", "switches", "slices", "operations", "moves", "upgrade", tenant.path):
         assert call("GET", path) == 200
+    assert call("GET", "reservations") == 200
     call_as_switch = create_caller(cluster, "switch", tenant.spec["name"])
     for method, path in list_routes(cluster, tenant.spec["name"]):
         assert call_as_switch(method, path) in (403, 429), path

@@ -90,6 +90,7 @@ def test_restore_keeps_a_reassigned_socket_and_a_rotated_key(fabric):
     specs = [build_spec("acme", "port2"), build_spec("beta", "port1")]
     for spec in specs:
         fabric.apply_slice(spec)
+        fabric.run_command("release", spec["name"])
     fabric.run_command("rotate-key", "acme")
     clients = [(fabric.connect_client(wan), fabric.connect_client(lan))
                for wan, lan in (("acme-wan", "port2"), ("beta-wan", "port1"))]

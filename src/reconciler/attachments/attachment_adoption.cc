@@ -151,13 +151,15 @@ absl::Status check_stored_address(const ClusterState& state,
   if (names.empty()) {
     return absl::OkStatus();
   }
-  absl::Status status = check_claims(state, *state.store.find_slice(attachment.slice_name()),
-                                     attachment.update().spec(), names);
-  status.Update(absl::FailedPreconditionError(
-      fmt::format("the store was rebuilt or restored, and the attachment is not reported by {}; "
-                  "if its address there still belongs to it, apply the slice again",
-                  fmt::join(names, ", "))));
-  return status;
+  // A tenant can read the message, so it names no other slice.
+  return absl::FailedPreconditionError(fmt::format(
+      "the store was rebuilt or restored, and the attachment is not reported by {}; {}",
+      fmt::join(names, ", "),
+      check_claims(state, *state.store.find_slice(attachment.slice_name()),
+                   attachment.update().spec(), names)
+              .ok()
+          ? "if its address there still belongs to it, apply the slice again"
+          : "another attachment has its address, and an operator's `zinnia apply` names it"));
 }
 
 bool needs_address_grant(const ClusterState& state, const proto::SliceRecord& slice) {

@@ -4,7 +4,9 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "reconciler/attachments/attachment_adoption.h"
+#include "reconciler/attachments/claim_releases.h"
 #include "reconciler/attachments/claims.h"
+#include "reconciler/attachments/reservations.h"
 #include "reconciler/attachments/takeovers.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/name_checks.h"
@@ -48,11 +50,17 @@ absl::Status check_attachment(const ClusterState& state, const proto::SliceRecor
   }
   // A conflict between stored slices must not prevent their other changes.
   const proto::AttachmentRecord* stored = store.find_attachment(slice.attachment_ids(index));
-  const absl::Status status = check_claims(
+  absl::Status status = check_claims(
       state, slice, spec,
       stored != nullptr && is_confirmed(store, *stored) && stored->unconfirmed_gateways().empty()
           ? subtract_claims(store, spec, stored->update().spec())
           : names);
+  // A reservation outlasts the wait for a gateway.
+  if (absl::Status reservation = check_reservations(
+          state, slice, spec, list_new_claims(state, slice, slice.attachment_ids(index), spec));
+      !reservation.ok() && !absl::IsFailedPrecondition(status)) {
+    status = std::move(reservation);
+  }
   return {status.code(), fmt::format("attachments[{}].{}", index, std::string(status.message()))};
 }
 
@@ -87,6 +95,19 @@ void bind_attachment(Step& step, proto::AttachmentRecord& attachment) {
   attachment.set_address(gateway.address());
 }
 
+// A gateway that registered after the `apply` may put two claims into one scope. A conflict in the
+// active gateway's site exists without this standby too.
+bool may_open_address(const ClusterState& state, const proto::SliceRecord& slice,
+                      const proto::AttachmentSpec& spec, const proto::Hello& standby) {
+  const bool is_in_active_site = standby.site() == state.get_identity(spec.gateway()).site();
+  // The `apply` has checked the reservations at named gateways, and those of the whole cluster.
+  return check_claims(state, slice, spec, {standby.name()},
+                      is_in_active_site ? ClaimScope::kMachine : ClaimScope::kSite)
+             .ok() &&
+         (spec.site().empty() || spec.has_vxlan() || standby.name() == spec.gateway() ||
+          check_reservations(state, slice, spec, {standby.name()}).ok());
+}
+
 // A gateway that is out of service stays only while it is active or takes part in a move.
 std::vector<proto::Member> select_members(Step& step, const proto::SliceRecord& slice,
                                           const proto::AttachmentUpdate& update) {
@@ -104,14 +125,8 @@ std::vector<proto::Member> select_members(Step& step, const proto::SliceRecord& 
     if (!identity.gateway() || !(is_needed || is_in_service(state.store, identity))) {
       continue;
     }
-    // A gateway that registered after the `apply` may put two claims into one scope. A conflict
-    // in the active gateway's site exists without this standby too.
-    const bool is_in_active_site =
-        identity.site() == state.get_identity(update.spec().gateway()).site();
     if (std::ranges::count(update.members(), name, &proto::Member::switch_name) != 0 ||
-        check_claims(state, slice, update.spec(), {name},
-                     is_in_active_site ? ClaimScope::kMachine : ClaimScope::kSite)
-            .ok()) {
+        may_open_address(state, slice, update.spec(), identity)) {
       members.push_back(state.make_member(name));
     } else {
       step.schedule_retry(kClaimRetryInterval);
@@ -265,16 +280,14 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
   proto::AttachmentSpec spec = slice_spec.attachments(index);
   const std::vector<std::string> names = list_allowed_gateways(step.store, spec);
   if (!record.unconfirmed_gateways().empty()) {
-    std::ranges::for_each(names, std::bind_front(guard_claims, std::ref(step)));
+    guard_claims(step, spec);
     step.edit_attachment(id).clear_unconfirmed_gateways();
   }
   const bool keeps_gateway = std::ranges::count(names, previous.spec().gateway()) != 0;
   spec.set_gateway(keeps_gateway ? previous.spec().gateway()
                                  : choose_first_gateway(step.state, spec));
   if (!MessageDifferencer::Equals(previous.spec(), spec)) {
-    for (const std::string& name : names) {
-      guard_claims(step, name);
-    }
+    guard_claims(step, spec);
   } else if (MessageDifferencer::Equals(previous.limits(), slice_spec.limits()) &&
              MessageDifferencer::Equals(previous.port(), slice.attachment_ports[index])) {
     return absl::OkStatus();

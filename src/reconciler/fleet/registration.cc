@@ -6,7 +6,8 @@
 
 #include "base/address.h"
 #include "base/refusals.h"
-#include "reconciler/attachments/claims.h"
+#include "reconciler/attachments/claim_releases.h"
+#include "reconciler/attachments/reservations.h"
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/name_checks.h"
@@ -315,6 +316,7 @@ absl::Status delete_switch(Step& step, const std::string& name) {
   meta.mutable_deleted_former_incarnations()->MergeFrom(
       step.store.find_switch(name)->former_incarnations());
   trim_incarnations(*meta.mutable_deleted_former_incarnations(), kDeletedIncarnationLimit);
+  reserve_gateway_addresses(step, *step.store.find_switch(name));
   begin_gateway_quarantine(step, *step.store.find_switch(name));
   erase_switch_policy(step, name);
   step.erase_record(make_key(kSwitchPrefix, name));

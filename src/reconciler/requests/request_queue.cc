@@ -4,7 +4,8 @@
 #include <fmt/format.h>
 
 #include "reconciler/attachments/attachment_adoption.h"
-#include "reconciler/attachments/claims.h"
+#include "reconciler/attachments/held_claim.h"
+#include "reconciler/attachments/reservations.h"
 #include "reconciler/fleet/fleet_operations.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/fleet/upgrade.h"
@@ -42,6 +43,8 @@ absl::Status normalize_request(ApiRequest& body, const ReconcilerOptions& option
       return status;
     }
     apply_defaults(apply->spec);
+  } else if (const auto* release = std::get_if<proto::ReleaseRequest>(&body)) {
+    return validate_name(release->slice());
   } else if (auto* operation = std::get_if<proto::OperationRequest>(&body)) {
     if (operation->idempotency_key().size() > kMaxIdempotencyKeyLength) {
       return absl::InvalidArgumentError(
@@ -173,6 +176,13 @@ absl::Status RequestQueue::evaluate_request(Step& step, Request& request) const 
   if (const auto* acknowledgement = std::get_if<proto::AcknowledgeRequest>(&request.body)) {
     return acknowledge_state_loss(step, *acknowledgement);
   }
+  if (const auto* release = std::get_if<proto::ReleaseRequest>(&request.body)) {
+    const absl::StatusOr<uint32_t> count = release_reservations(step, *release);
+    if (count.ok() && (step.has_writes() || request.uncertain_count == 0)) {
+      request.released_count = *count;
+    }
+    return count.status();
+  }
   if (const auto* rotation = std::get_if<RotateKeyRequest>(&request.body)) {
     return start_key_rotation(step, rotation->slice_name, options_, request.former_key_id);
   }
@@ -202,6 +212,8 @@ void RequestQueue::complete_request(RequestId id, const absl::Status& status, co
     reply.mutable_discarded_functions()->Assign(request.discarded_functions.begin(),
                                                 request.discarded_functions.end());
     *reply.mutable_slice() = build_applied_view(state_, apply->spec, planned);
+  } else if (std::holds_alternative<proto::ReleaseRequest>(request.body)) {
+    response.body.emplace<proto::ReleaseReply>().set_released_count(request.released_count);
   } else if (planned != nullptr) {
     response.body = build_planned_view(
         *planned, std::get<proto::OperationRequest>(request.body).idempotency_key());
@@ -255,6 +267,7 @@ void RequestQueue::write_receipt(Step& step, const Request& request) const {
   receipt.mutable_discarded_functions()->Assign(request.discarded_functions.begin(),
                                                 request.discarded_functions.end());
   receipt.set_operation_id(request.operation_id);
+  receipt.set_released_count(request.released_count);
 }
 
 bool RequestQueue::read_receipt(Request& request) const {
@@ -265,6 +278,7 @@ bool RequestQueue::read_receipt(Request& request) const {
     request.discarded_functions.assign(receipt->discarded_functions().begin(),
                                        receipt->discarded_functions().end());
     request.operation_id = receipt->operation_id();
+    request.released_count = receipt->released_count();
   }
   return receipt != nullptr;
 }

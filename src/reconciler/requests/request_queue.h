@@ -39,6 +39,7 @@ class RequestQueue {
     std::vector<std::string> discarded_functions;
     uint64_t operation_id = 0;
     uint32_t former_key_id = 0;
+    uint32_t released_count = 0;
     // The result if its transaction commits. That of a refused retry holds only the receipt.
     absl::Status status;
   };

@@ -8,8 +8,9 @@
 #include "base/suggestion.h"
 #include "function/settings_memory.h"
 #include "reconciler/attachments/attachment_adoption.h"
-#include "reconciler/attachments/claims.h"
+#include "reconciler/attachments/claim_releases.h"
 #include "reconciler/attachments/gateways.h"
+#include "reconciler/attachments/reservations.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/home_switches.h"
@@ -257,6 +258,7 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
     }
   }
   erase_obsolete_endpoints(step, existing, previous, slice);
+  update_reservations(step, previous, spec);
   if (previous.id() == 0) {
     add_slice_key(step.store, options, *slice.mutable_keys());
   }
@@ -318,6 +320,9 @@ absl::Status delete_slice(Step& step, const std::string& name) {
     return get_slice_record(step.store, name).status();
   }
   erase_obsolete_endpoints(step, step.store.find_slice(name), running->record, {});
+  proto::SliceSpec empty_spec;
+  empty_spec.set_name(name);
+  update_reservations(step, running->record, empty_spec);
   step.erase_record(make_key(kSlicePrefix, name));
   step.events.push_back(fmt::format("slice {} is deleted", name));
   return absl::OkStatus();

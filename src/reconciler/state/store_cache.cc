@@ -75,6 +75,14 @@ void StoreCache::update_indexes(const std::string& key, const proto::StoreRecord
     const SliceSize size = measure_slice(record.slice());
     update_count(indexes_.total_slice_size.endpoint_count, size.endpoint_count);
     update_count(indexes_.total_slice_size.spec_bytes, size.spec_bytes);
+  } else if (record.has_reservation()) {
+    for (int index = 0; index < record.reservation().entries_size(); ++index) {
+      const proto::ReservationRecord::Entry& entry = record.reservation().entries(index);
+      indexes_.reservations_by_slice.update(entry.slice_name(), key, present);
+      for (const std::string& claim_key : list_claim_index_keys(entry.spec())) {
+        indexes_.reservations_by_claim_key.update(claim_key, {key, index}, present);
+      }
+    }
   } else if (record.has_switch_record()) {
     const proto::Hello& identity = record.switch_record().identity();
     indexes_.sites_by_address.update(identity.address(), {identity.site(), identity.name()},

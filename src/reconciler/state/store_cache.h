@@ -54,6 +54,9 @@ struct StoreIndexes {
   Index<std::string, EndpointId> attachments_by_active_gateway;
   // See list_claim_index_keys().
   Index<std::string, EndpointId> attachments_by_claim_key;
+  // The same for the key of each ReservationRecord, with the index of the entry.
+  Index<std::string, std::pair<std::string, int>> reservations_by_claim_key;
+  Index<std::string, std::string> reservations_by_slice;
   std::set<EndpointId> movable_attachment_ids;
   Index<std::string, std::string> gateways_by_site;
   // Without gateways.

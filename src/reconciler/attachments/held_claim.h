@@ -1,0 +1,59 @@
+#pragma once
+
+// The claim of one attachment at one gateway, and the comparison of two.
+
+#include "reconciler/state/cluster_state.h"
+#include "spec/attachment_spec.h"
+
+namespace zinnia::reconciler {
+
+struct HeldClaim {
+  AttachmentClaim claim;
+  const proto::Hello* gateway = nullptr;
+  SliceId slice_id = 0;
+  // "attachment SLICE/NAME".
+  std::string owner;
+  bool is_release_pending = false;
+  // The pending release is confirmed.
+  bool is_quarantined = false;
+  // Only a gateway's report shows the address.
+  bool is_unrecorded = false;
+  // The file that a socket's path names, as MAJOR:MINOR/PATH. Empty if it is unknown.
+  std::string socket_file;
+};
+
+// Returns the fields of `spec` that determine its claim at `gateway`.
+proto::AttachmentSpec extract_claimed_fields(const proto::AttachmentSpec& spec,
+                                             const std::string& gateway);
+bool have_same_claim(const proto::AttachmentSpec& first, const proto::AttachmentSpec& second,
+                     const std::string& gateway);
+// Returns the fields of `gateway` that determine the scope of the claim of `spec`.
+proto::Hello extract_scope_fields(const proto::Hello& gateway, const proto::AttachmentSpec& spec);
+
+// A restart in place changes the Hello without a new registration.
+const proto::Hello& get_latest_identity(const ClusterState& state, const std::string& name);
+
+// `full_name` is SLICE/ATTACHMENT.
+inline std::string get_slice_name(const std::string& full_name) {
+  return full_name.substr(0, full_name.find('/'));
+}
+// The result refers to `gateway`. It is absent if `spec` is invalid there.
+std::optional<HeldClaim> build_claim(const proto::AttachmentSpec& spec, const proto::Hello& gateway,
+                                     SliceId slice_id, const std::string& full_name);
+std::vector<HeldClaim> build_requested_claims(const ClusterState& state,
+                                              const proto::AttachmentSpec& spec, SliceId slice_id,
+                                              const std::vector<std::string>& gateways);
+// The index keys of the claims that may conflict with one of `requested_claims`.
+std::set<std::string> collect_lookup_keys(const ClusterState& state,
+                                          const std::vector<HeldClaim>& requested_claims);
+
+ClaimScope find_common_scope(const proto::Hello& first, const proto::Hello& second);
+// Returns "PATH: CAUSE" if `held` excludes `requested`.
+std::optional<std::string> describe_conflict(const HeldClaim& requested, const HeldClaim& held);
+// Whether an error message of check_claims() names a quarantine, which ends by itself.
+bool names_quarantine(std::string_view message);
+
+// Whether a gateway reports a specification of the attachment that the store has lost.
+bool is_superseded(const ClusterState& state, const proto::AttachmentRecord& attachment);
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,348 @@
+#include "reconciler/attachments/reservations.h"
+
+#include <fmt/format.h>
+
+#include "reconciler/attachments/claim_releases.h"
+#include "reconciler/attachments/claims.h"
+#include "reconciler/attachments/gateways.h"
+#include "reconciler/attachments/held_claim.h"
+#include "reconciler/slices/slice_reports.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+using Entry = proto::ReservationRecord::Entry;
+// By make_entry_key().
+using Entries = std::map<std::string, Entry>;
+
+constexpr FeatureLevel kReservationLevel = 3;
+
+std::string make_entry_key(const Entry& entry) {
+  const proto::Hello& gateway = entry.gateway();
+  return fmt::format("{} {} {} {} {}", entry.slice_name(), entry.spec().SerializeAsString(),
+                     gateway.name(), gateway.site(), gateway.machine());
+}
+
+void merge_entry(Entries& entries, const Entry& entry) {
+  Entry& merged = entries.try_emplace(make_entry_key(entry), entry).first->second;
+  merged.set_needs_force(merged.needs_force() || entry.needs_force());
+}
+
+Entries read_entries(const StoreCache& store, const std::string& key) {
+  Entries entries;
+  if (const RecordPointer record = store.find_record(key)) {
+    for (const Entry& entry : record->reservation().entries()) {
+      merge_entry(entries, entry);
+    }
+  }
+  return entries;
+}
+
+void write_entries(Step& step, const std::string& key, const Entries& entries) {
+  proto::ReservationRecord record;
+  for (const auto& [entry_key, entry] : entries) {
+    *record.add_entries() = entry;
+  }
+  const RecordPointer stored = step.store.find_record(key);
+  if (record.SerializeAsString() == (stored ? stored->reservation().SerializeAsString() : "")) {
+    return;
+  }
+  if (entries.empty()) {
+    step.erase_record(key);
+  } else {
+    *step.edit_record(key).mutable_reservation() = std::move(record);
+  }
+}
+
+Entry build_entry(const proto::AttachmentSpec& spec, const proto::Hello& gateway, SliceId slice_id,
+                  const std::string& full_name, double unix_time_s) {
+  Entry entry;
+  entry.set_slice_name(get_slice_name(full_name));
+  entry.set_slice_id(slice_id);
+  entry.set_attachment_name(full_name.substr(full_name.find('/') + 1));
+  *entry.mutable_spec() = extract_claimed_fields(spec, gateway.name());
+  *entry.mutable_gateway() = extract_scope_fields(gateway, entry.spec());
+  entry.set_reserved_at_s(unix_time_s);
+  return entry;
+}
+
+// One for each gateway that `spec` allows.
+std::vector<Entry> build_entries(const ClusterState& state, const proto::AttachmentSpec& spec,
+                                 SliceId slice_id, const std::string& slice_name,
+                                 double unix_time_s = 0) {
+  std::vector<Entry> entries;
+  for (const std::string& name : list_allowed_gateways(state.store, spec)) {
+    if (const proto::Hello& gateway = get_latest_identity(state, name); !gateway.name().empty()) {
+      entries.push_back(
+          build_entry(spec, gateway, slice_id, slice_name + "/" + spec.name(), unix_time_s));
+    }
+  }
+  return entries;
+}
+
+// Adds the addresses of attachment `id` of `slice`, unless their keys are in `kept_keys`.
+void add_former_addresses(const Step& step, const proto::SliceRecord& slice, EndpointId id,
+                          const std::set<std::string>& kept_keys, Entries& entries) {
+  const auto add_entries = [&](const proto::AttachmentSpec& spec, const std::string& slice_name) {
+    for (const Entry& entry :
+         build_entries(step.state, spec, slice.id(), slice_name, step.unix_time_s)) {
+      if (!kept_keys.contains(make_entry_key(entry))) {
+        merge_entry(entries, entry);
+      }
+    }
+  };
+  if (const proto::AttachmentRecord* stored = step.store.find_attachment(id)) {
+    add_entries(stored->update().spec(), stored->slice_name());
+  }
+  for (const auto& [gateway, status] : list_attachment_reports(step.state, slice.id(), id)) {
+    // A reported socket path has the name of its own gateway in place of the placeholder.
+    proto::AttachmentSpec spec = status->spec();
+    spec.clear_gateways();
+    spec.clear_site();
+    if (!step.store.is_current(status->version())) {
+      add_entries(spec, status->slice_name());
+    }
+    if (!status->real_socket_path().empty() &&
+        std::ranges::none_of(
+            build_entries(step.state, spec, slice.id(), status->slice_name()),
+            [&](const Entry& entry) { return kept_keys.contains(make_entry_key(entry)); })) {
+      spec.mutable_stream()->set_listen("unix:" + status->real_socket_path());
+      add_entries(spec, status->slice_name());
+    }
+  }
+}
+
+// The reservations that may exclude one of `requested_claims`. After a restore, they include the
+// stored addresses that a lost write has replaced.
+std::vector<Entry> find_candidate_entries(const ClusterState& state,
+                                          const std::vector<HeldClaim>& requested_claims) {
+  const StoreIndexes& indexes = state.store.get_indexes();
+  std::vector<Entry> entries;
+  for (const std::string& claim_key : collect_lookup_keys(state, requested_claims)) {
+    for (const auto& [key, index] : indexes.reservations_by_claim_key.get_values(claim_key)) {
+      entries.push_back(state.store.find_record(key)->reservation().entries(index));
+    }
+    for (const EndpointId id : indexes.attachments_by_claim_key.get_values(claim_key)) {
+      if (const proto::AttachmentRecord& stored = *state.store.find_attachment(id);
+          is_superseded(state, stored)) {
+        std::ranges::move(build_entries(state, stored.update().spec(), stored.update().slice_id(),
+                                        stored.slice_name()),
+                          std::back_inserter(entries));
+      }
+    }
+  }
+  return entries;
+}
+
+std::string describe_address(const proto::AttachmentSpec& spec) {
+  if (spec.has_tap()) {
+    return "TAP device " + spec.tap().name();
+  }
+  if (spec.has_stream()) {
+    return "socket " + spec.stream().listen();
+  }
+  const proto::VxlanAttachment& vxlan = spec.vxlan();
+  return fmt::format("VNI {} with remote {}", vxlan.vni(), vxlan.remote()) +
+         (vxlan.floating_interface().empty() ? "" : " on floating address " + vxlan.listen());
+}
+
+// The path of the field of `requested` that `entry` excludes if `gateway` is its scope.
+std::optional<std::string> find_reserved_field(const HeldClaim& requested, const Entry& entry,
+                                               const proto::Hello& gateway, ClaimScope min_scope) {
+  std::optional<HeldClaim> held = build_claim(entry.spec(), gateway, entry.slice_id(), "");
+  if (!held || find_common_scope(*requested.gateway, gateway) < min_scope) {
+    return std::nullopt;
+  }
+  // Tenants share a fixed listen address and its port, so those are not reserved.
+  if (std::optional<VxlanConfig>& vxlan = held->claim.vxlan) {
+    vxlan->local =
+        Address::from_parts(vxlan->floating_interface.empty() ? 0 : vxlan->local.get_ip(), 0);
+  }
+  const std::optional<std::string> conflict = describe_conflict(requested, *held);
+  return conflict ? std::optional(conflict->substr(0, conflict->find(':'))) : std::nullopt;
+}
+
+// For each slice name, the gateways that may still serve an address that the slice has given up.
+Index<std::string, std::string> index_unconfirmed_gateways(const ClusterState& state) {
+  Index<std::string, std::string> gateways;
+  for (const std::string& name : list_gateways(state.store)) {
+    for (const PendingRelease& release : state.store.find_switch(name)->pending_releases()) {
+      if (!is_released(state, get_latest_identity(state, name), release)) {
+        gateways.update(get_slice_name(release.full_name()), name, true);
+      }
+    }
+  }
+  return gateways;
+}
+
+}  // namespace
+
+absl::Status check_reservations(const ClusterState& state, const proto::SliceRecord& slice,
+                                const proto::AttachmentSpec& spec,
+                                const std::vector<std::string>& gateways) {
+  if (state.get_feature_level() < kReservationLevel) {
+    return absl::OkStatus();
+  }
+  const std::vector<HeldClaim> requested_claims =
+      build_requested_claims(state, spec, slice.id(), gateways);
+  const ClaimScope min_scope =
+      has_stored_address(state.store, slice, spec) ? ClaimScope::kSite : ClaimScope::kCluster;
+  for (const Entry& entry : find_candidate_entries(state, requested_claims)) {
+    if (entry.slice_name() == slice.spec().name()) {
+      continue;
+    }
+    // A restart of the gateway may have changed its network namespace and its mounts.
+    const proto::Hello& latest = get_latest_identity(state, entry.gateway().name());
+    for (const HeldClaim& requested : requested_claims) {
+      for (const proto::Hello* gateway : {&entry.gateway(), &latest}) {
+        if (const auto path = find_reserved_field(requested, entry, *gateway, min_scope)) {
+          return absl::FailedPreconditionError(
+              fmt::format("{0}: {1} is reserved for slice {2}, because attachment {2}/{3} had it "
+                          "at gateway {4}; "
+                          "once that tenant can no longer send to it, run `zinnia release {2}`",
+                          *path, describe_address(entry.spec()), entry.slice_name(),
+                          entry.attachment_name(), entry.gateway().name()));
+        }
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+std::vector<std::string> list_new_claims(const ClusterState& state, const proto::SliceRecord& slice,
+                                         EndpointId id, const proto::AttachmentSpec& spec) {
+  const proto::AttachmentRecord* stored = state.store.find_attachment(id);
+  std::vector<std::string> gateways =
+      stored != nullptr ? subtract_claims(state.store, spec, stored->update().spec())
+                        : list_allowed_gateways(state.store, spec);
+  for (const AttachmentReport& report : list_attachment_reports(state, slice.id(), id)) {
+    if (!state.store.is_current(report.status->version())) {
+      const std::vector<std::string> unreported =
+          subtract_claims(state.store, spec, report.status->spec());
+      std::erase_if(gateways,
+                    [&](const auto& name) { return std::ranges::count(unreported, name) == 0; });
+    }
+  }
+  return gateways;
+}
+
+void update_reservations(Step& step, const proto::SliceRecord& running,
+                         const proto::SliceSpec& next) {
+  if (step.state.get_feature_level() < kReservationLevel) {
+    return;
+  }
+  const std::string key = make_key(kReservationPrefix, make_key(kSlicePrefix, next.name()));
+  Entries entries = read_entries(step.store, key);
+  std::set<std::string> kept_keys;
+  for (const proto::AttachmentSpec& spec : next.attachments()) {
+    for (const Entry& entry : build_entries(step.state, spec, running.id(), next.name())) {
+      kept_keys.insert(make_entry_key(entry));
+    }
+  }
+  if (std::erase_if(entries, [&](const auto& item) { return kept_keys.contains(item.first); }) !=
+      0) {
+    step.events.push_back(
+        fmt::format("slice {} takes addresses that were reserved for its name", next.name()));
+  }
+  for (const proto::SliceRecord* slice : {step.store.find_slice(next.name()), &running}) {
+    for (int index = 0; slice != nullptr && index < slice->attachment_ids_size(); ++index) {
+      add_former_addresses(step, *slice, slice->attachment_ids(index), kept_keys, entries);
+    }
+  }
+  write_entries(step, key, entries);
+}
+
+void reserve_gateway_addresses(Step& step, const proto::SwitchRecord& gateway) {
+  const proto::Hello& identity = get_latest_identity(step.state, gateway.identity().name());
+  if (step.state.get_feature_level() < kReservationLevel) {
+    return;
+  }
+  // One record for all slices keeps the transaction within the store's operation limit.
+  const std::string key = make_key(kReservationPrefix, make_key(kSwitchPrefix, identity.name()));
+  Entries entries = read_entries(step.store, key);
+  const auto add_entry = [&](const proto::AttachmentSpec& spec, SliceId slice_id,
+                             const std::string& full_name) {
+    Entry entry = build_entry(spec, identity, slice_id, full_name, step.unix_time_s);
+    entry.set_needs_force(true);
+    merge_entry(entries, entry);
+  };
+  for (const PendingRelease& release : gateway.pending_releases()) {
+    if (!is_released(step.state, identity, release)) {
+      add_entry(release.spec(), release.slice_id(), release.full_name());
+    }
+  }
+  for (const EndpointId id : step.store.get_indexes().movable_attachment_ids) {
+    const proto::AttachmentRecord& attachment = *step.store.find_attachment(id);
+    if (const proto::AttachmentUpdate& update = attachment.update();
+        identity.gateway() && update.spec().site() == identity.site()) {
+      add_entry(update.spec(), update.slice_id(), get_full_name(attachment));
+    }
+  }
+  write_entries(step, key, entries);
+}
+
+absl::StatusOr<uint32_t> release_reservations(Step& step, const proto::ReleaseRequest& request) {
+  const std::string& name = request.slice();
+  if (const proto::SliceRecord* slice = step.store.find_slice(name);
+      slice != nullptr && is_slice_outdated(step.state, *slice)) {
+    return absl::FailedPreconditionError(
+        fmt::format("slice {} cannot release its addresses yet: {}", name, kOutdatedSliceMessage));
+  }
+  const Index<std::string, std::string> unconfirmed = index_unconfirmed_gateways(step.state);
+  if (const std::set<std::string>& gateways = unconfirmed.get_values(name); !gateways.empty()) {
+    return absl::AbortedError(fmt::format(
+        "gateway {0} has not confirmed that it holds no frame of slice {1}; it does so once it is "
+        "connected and its output has left the machine. If it is gone for good, run `zinnia delete "
+        "switch {0}` and `zinnia release --force {1}`",
+        *gateways.begin(), name));
+  }
+  Entries released;
+  for (const std::string& key : step.store.get_indexes().reservations_by_slice.get_values(name)) {
+    Entries remaining;
+    for (const Entry& entry : step.store.find_record(key)->reservation().entries()) {
+      merge_entry(entry.slice_name() == name ? released : remaining, entry);
+    }
+    write_entries(step, key, remaining);
+  }
+  for (const auto& [entry_key, entry] : released) {
+    if (entry.needs_force() && !request.force()) {
+      return absl::FailedPreconditionError(fmt::format(
+          "gateway {0} was deleted, and machine {1} may still hold frames of slice {2}; once that "
+          "machine is off or has rebooted, run `zinnia release --force {2}`",
+          entry.gateway().name(), entry.gateway().machine(), name));
+    }
+    // The former tenant may have sent until now.
+    begin_release_quarantine(step, entry);
+    step.events.push_back(
+        fmt::format("slice {} releases {} at {}gateway {}", name, describe_address(entry.spec()),
+                    entry.needs_force() ? "deleted " : "", entry.gateway().name()));
+  }
+  return released.size();
+}
+
+proto::ReservationList build_reservation_list(const ClusterState& state) {
+  Entries entries;
+  for (const proto::StoreRecord* record : state.store.list_records(kReservationPrefix)) {
+    for (const Entry& entry : record->reservation().entries()) {
+      merge_entry(entries, entry);
+    }
+  }
+  const Index<std::string, std::string> unconfirmed = index_unconfirmed_gateways(state);
+  proto::ReservationList list;
+  for (const auto& [key, entry] : entries) {
+    proto::ReservationView& view = *list.add_reservations();
+    view.set_slice(entry.slice_name());
+    view.set_attachment(entry.attachment_name());
+    view.set_address(describe_address(entry.spec()));
+    view.set_gateway(entry.gateway().name());
+    view.set_reserved_at_s(entry.reserved_at_s());
+    if (unconfirmed.get_values(view.slice()).contains(view.gateway())) {
+      view.set_blocker("the gateway has not confirmed");
+    } else if (entry.needs_force()) {
+      view.set_blocker("the gateway was deleted");
+    }
+  }
+  return list;
+}
+
+}  // namespace zinnia::reconciler

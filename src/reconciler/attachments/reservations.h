@@ -1,0 +1,36 @@
+#pragma once
+
+// No gateway can tell a former tenant's late frame or returning client from the next tenant's. From
+// feature level 3 on, an address that a slice gives up therefore stays reserved for the slice's
+// name until an operator releases it. See journal/address-reservations.md.
+
+#include "reconciler/state/step.h"
+
+namespace zinnia::reconciler {
+
+// Fails with "PATH: CAUSE" if the address of `spec`, an attachment of `slice`, is reserved for
+// another name at one of `gateways`.
+absl::Status check_reservations(const ClusterState& state, const proto::SliceRecord& slice,
+                                const proto::AttachmentSpec& spec,
+                                const std::vector<std::string>& gateways);
+
+// The gateways at which `spec` gives attachment `id` of `slice` an address that it has neither in
+// the store nor under a write that the store has lost.
+std::vector<std::string> list_new_claims(const ClusterState& state, const proto::SliceRecord& slice,
+                                         EndpointId id, const proto::AttachmentSpec& spec);
+
+// Reserves the addresses of the stored and the `running` slice that `next` lacks, and ends the
+// reservations that `next` claims again. For a deletion, `next` has only a name.
+void update_reservations(Step& step, const proto::SliceRecord& running,
+                         const proto::SliceSpec& next);
+
+// For a step that deletes `gateway`: reserves each address whose frames it may still hold.
+void reserve_gateway_addresses(Step& step, const proto::SwitchRecord& gateway);
+
+// Returns the number of reservations that it ends. The code is kAborted while a gateway has yet to
+// confirm that it holds no frame of them.
+absl::StatusOr<uint32_t> release_reservations(Step& step, const proto::ReleaseRequest& request);
+
+proto::ReservationList build_reservation_list(const ClusterState& state);
+
+}  // namespace zinnia::reconciler
