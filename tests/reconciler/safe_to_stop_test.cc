@@ -85,5 +85,22 @@ TEST_F(SafeToStopTest, UncordoningTheStandbySwitchesKeepsAnOperatorsCordon) {
   EXPECT_THAT(get_core().get_operation(id)->safe_to_stop(), ElementsAre("s5"));
 }
 
+TEST_F(SafeToStopTest, AConsolidationCordonsTheStandbySwitchesOfAnEarlierOne) {
+  create_slice();
+  run_operation("consolidate {}");
+  EXPECT_THAT(run_operation("consolidate { cordon: true }").safe_to_stop(), ElementsAre("s5"));
+}
+
+class SafeToStopAtLevel2Test : public FakeCluster {
+ protected:
+  SafeToStopAtLevel2Test() : FakeCluster(2) {}
+};
+
+TEST_F(SafeToStopAtLevel2Test, AConsolidationCannotCordon) {
+  proto::OperationRequest request;
+  request.mutable_consolidate()->set_cordon(true);
+  EXPECT_THAT(send_request(request).status.ToString(), HasSubstr("zinnia upgrade finalize"));
+}
+
 }  // namespace
 }  // namespace zinnia::testing

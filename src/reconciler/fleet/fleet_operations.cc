@@ -89,6 +89,19 @@ absl::Status claim_sites(Step& step, const OperationRequest& request) {
   return absl::OkStatus();
 }
 
+// Makes the plan of `operation` cover the running switches that earlier consolidations emptied.
+void adopt_standby_switches(const ClusterState& state, proto::OperationRecord& operation) {
+  const std::string& site = get_site_scope(operation.view().request());
+  for (const proto::FleetRecord::Standby& entry : state.store.get_fleet().standby()) {
+    const proto::Hello& identity = state.get_identity(entry.switch_name());
+    if ((site.empty() || identity.site() == site) && is_on_standby(state.store, identity) &&
+        !is_cordoned(state.store, identity) &&
+        state.get_liveness(state.make_member(identity.name())) == Liveness::kAlive) {
+      operation.add_vacated_switches(identity.name());
+    }
+  }
+}
+
 absl::Status start_planned_operation(Step& step, proto::OperationRecord& operation) {
   OperationView& view = *operation.mutable_view();
   const OperationRequest& request = view.request();
@@ -117,6 +130,9 @@ absl::Status start_planned_operation(Step& step, proto::OperationRecord& operati
     }
   } else if (absl::Status status = claim_sites(step, request); !status.ok()) {
     return status;
+  }
+  if (request.consolidate().cordon()) {
+    adopt_standby_switches(step.state, operation);
   }
   // The write makes concurrent requests conflict, so that each sees the others.
   step.edit_record(kFleetKey).mutable_fleet();
