@@ -15,6 +15,7 @@ struct TimeInterval {
   TimeInterval make_union(const TimeInterval& other) const {
     return {std::min(earliest, other.earliest), std::max(latest, other.latest)};
   }
+  bool operator==(const TimeInterval&) const = default;
   TimeInterval operator+(Duration offset) const { return {earliest + offset, latest + offset}; }
 };
 

@@ -34,8 +34,7 @@ std::vector<Address> list_neighbor_addresses(const SliceContext& slice,
 }
 
 bool is_vswitch(const SliceContext& slice, EndpointId endpoint_id) {
-  return slice.forwarding.get_location(endpoint_id).view.term != 0 &&
-         !slice.forwarding.is_movable_attachment(endpoint_id);
+  return slice.forwarding.is_vswitch(endpoint_id);
 }
 
 PathState get_path_state(const SliceContext& slice, Address address) {

@@ -24,6 +24,7 @@ struct BatchTime {
       : clock(current_clock),
         oldest_arrival(oldest_time),
         expiry_clock(oldest_time),
+        watermark(oldest_time),
         runs(arrival_runs),
         may_be_merged(!arrival_runs.empty()) {}
 
@@ -46,9 +47,12 @@ struct BatchTime {
   Time clock;
   // The arrival of the oldest packet that waits for the vswitch.
   Time oldest_arrival;
-  // An entry whose deadline is later has not expired, because a waiting packet may refresh it. It
-  // equals `oldest_arrival`, except that it keeps running while an output has no room.
+  // The packets match the entries whose deadline is later. It is their own arrival, or after an
+  // outage that of an earlier packet on another link.
   Time expiry_clock;
+  // No packet that the vswitch has yet to read arrived before this, wherever it waits. Entries
+  // whose deadline is later are not deleted. It is not after `expiry_clock`.
+  Time watermark;
   std::span<const Run> runs;
   // The input may come from several gateways, and so out of the order of arrival.
   bool may_be_merged;

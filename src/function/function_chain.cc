@@ -81,7 +81,7 @@ std::span<const PipelineOutput> FunctionChain::collect_outputs() {
 std::span<const PipelineOutput> FunctionChain::run_timers(const BatchTime& time) {
   begin_call(time, true);
   batch_.packets_.clear();
-  reassembler_.expire_datagrams(time.expiry_clock);
+  reassembler_.expire_datagrams(time.clock, time.watermark);
   for (size_t step = 0; step < functions_.size(); ++step) {
     if (functions_[step]->get_next_timer() <= time.clock) {
       batch_.side_ = Side::kInside;

@@ -22,7 +22,10 @@ constexpr size_t kHotFunctionBytes = 768;
 constexpr size_t kMaxFragmentBytesOfFullBatch = size_t{1} << 20;
 constexpr size_t kReassemblyBatchSize = 16;
 
-constexpr Duration kExpiryPollInterval = 20ms;
+// Overdue entries are checked again after this fraction of their wait for the watermark.
+constexpr int kExpiryPollDivisor = 16;
+constexpr Duration kMinExpiryPollInterval = 20ms;
+constexpr Duration kMaxExpiryPollInterval = 1s;
 
 // The batch sizes allow for fragments of 512 bytes of data, after an IPv4 header of up to 60.
 size_t compute_fragment_factor(const proto::VSwitchConfig& config) {
@@ -118,13 +121,13 @@ void Pipeline::recreate_functions(DropCounters& drops) {
 std::span<const Pipeline::Output> Pipeline::process_frames(uint32_t port,
                                                            std::span<const MutableBytes> frames,
                                                            const BatchTime& time) {
-  store_.set_times(time.clock, time.expiry_clock);
+  store_.set_times(time.clock, time.watermark);
   return chain_->process_frames(port, frames, time);
 }
 
 std::optional<uint32_t> Pipeline::run_functions(uint32_t port, std::span<const MutableBytes> frames,
                                                 const BatchTime& time) {
-  store_.set_times(time.clock, time.expiry_clock);
+  store_.set_times(time.clock, time.watermark);
   return chain_->run_functions(port, frames, time);
 }
 
@@ -144,18 +147,25 @@ std::span<const FrameEdit> Pipeline::get_reported_edits() const {
 }
 
 std::span<const Pipeline::Output> Pipeline::run_timers(const BatchTime& time) {
-  store_.expire_entries(time.clock, time.expiry_clock);
+  store_.expire_entries(time.clock, time.watermark);
   return chain_->run_timers(time);
 }
 
+bool Pipeline::is_expiry_due(Time clock) const {
+  return std::min(store_.get_next_expiry(), chain_->get_reassembler().get_next_expiry()) <= clock;
+}
+
 Time Pipeline::get_next_timer(const BatchTime& time) const {
-  Time next = std::min(store_.get_next_expiry(), chain_->get_reassembler().get_next_expiry());
-  if (next != kNever && next > time.expiry_clock) {
-    // The expiry clock may stand still while input waits.
-    const Duration lag = time.clock - time.expiry_clock;
-    next = std::max(next, time.clock + std::min(lag, kExpiryPollInterval));
-    next = std::min(next, store_.get_next_expiry(time.expiry_clock));
+  Time next = store_.get_next_expiry();
+  if (next != kNever && next > time.watermark) {
+    // The watermark may stand still, even for days.
+    const Duration lag = time.clock - time.watermark;
+    const Duration interval = std::clamp((time.clock - next) / kExpiryPollDivisor,
+                                         kMinExpiryPollInterval, kMaxExpiryPollInterval);
+    next = std::max(next, time.clock + std::min(lag, interval));
+    next = std::min(next, store_.get_next_expiry(time.watermark));
   }
+  next = std::min(next, chain_->get_reassembler().get_next_expiry());
   for (const Stage& stage : stages_) {
     next = std::min(next, stage.function->get_next_timer());
   }

@@ -74,6 +74,8 @@ class Pipeline {
 
   // Runs a bounded step of expiry and of the functions' timers.
   std::span<const Output> run_timers(const BatchTime& time);
+  // Whether run_timers() would look for expired entries if the watermark were `clock`.
+  bool is_expiry_due(Time clock) const;
   // Returns a time not before `time.clock`, or kNever.
   Time get_next_timer(const BatchTime& time) const;
 

@@ -268,14 +268,14 @@ std::optional<Reassembler::Datagram> Reassembler::join_frames(std::vector<ByteVe
   return result;
 }
 
-void Reassembler::expire_datagrams(Time clock) {
+void Reassembler::expire_datagrams(Time clock, Time watermark) {
   if (clock < get_next_expiry()) {
     return;
   }
   std::vector<Key> expired;
   const Slot next =
       datagrams_.scan_entries(scan_cursor_, kMaxScanStepCount, [&](const auto& entry) {
-        if (entry.value.expiry <= get_tick(clock)) {
+        if (entry.value.expiry <= get_tick(watermark)) {
           expired.push_back(entry.key);
         }
       });

@@ -39,7 +39,7 @@ class Reassembler {
                                        const BatchTime& time);
 
   // Discards a bounded number of datagrams that are older than kTimeout.
-  void expire_datagrams(Time clock);
+  void expire_datagrams(Time clock, Time watermark);
   Time get_next_expiry() const { return datagrams_.get_entry_count() == 0 ? kNever : next_scan_; }
 
   // At least the size of the waiting fragments.

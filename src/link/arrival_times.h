@@ -1,8 +1,7 @@
 #pragma once
 
-// Tells a vswitch when its input arrived at the ingress gateway, so that a wait in the fabric
-// counts neither as a burst nor as idleness of the tenant. A receiver assumes that a packet has
-// waited only for its path, unless a notice of the sender says that it is older.
+// Arrival times at feature level 2, whose streams have no time records. A receiver assumes that a
+// packet has waited only for its path, unless a notice of the sender says that it is older.
 
 #include "link/arrival_timeline.h"
 #include "link/link_end.h"

@@ -45,6 +45,10 @@ class ForwardingTable {
   // The switches that may become the endpoint's primary.
   std::vector<Address> list_members(EndpointId endpoint_id) const;
   bool is_movable_attachment(EndpointId endpoint_id) const;
+  // False for an unknown endpoint.
+  bool is_vswitch(EndpointId endpoint_id) const {
+    return get_location(endpoint_id).view.term != 0 && !is_movable_attachment(endpoint_id);
+  }
   // The latest that a controller or another switch has sent.
   SpecRevision get_spec_revision(EndpointId endpoint_id) const;
   // Its version is zero if no entry has named a valid group.

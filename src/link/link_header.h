@@ -14,16 +14,25 @@ using LinkHeaderWords = std::array<uint64_t, sizeof(LinkHeader) / sizeof(uint64_
 // From the lowest bits on, the number of omitted bytes of each word.
 using LinkHeaderSizes = uint32_t;
 inline constexpr size_t kBitsPerWordSize = 3;
-static_assert(LinkHeaderWords().size() * kBitsPerWordSize <= 8 * sizeof(LinkHeaderSizes));
+static_assert(LinkHeaderWords().size() * kBitsPerWordSize < 8 * sizeof(LinkHeaderSizes));
+// Without this bit, the last word is zero and omitted.
+inline constexpr LinkHeaderSizes kHasStreamClock = 1U << 31;
+
+inline bool is_word_omitted(LinkHeaderSizes sizes, size_t index) {
+  return index + 1 == LinkHeaderWords().size() && (sizes & kHasStreamClock) == 0;
+}
 
 class EncodedLinkHeader {
  public:
   explicit EncodedLinkHeader(const LinkHeader& header) {
     const auto words = std::bit_cast<LinkHeaderWords>(header);
-    LinkHeaderSizes sizes = 0;
+    LinkHeaderSizes sizes = header.stream_clock_us != 0 ? kHasStreamClock : 0;
     size_t size = sizeof(sizes);
 #pragma GCC unroll 16
     for (size_t index = 0; index < words.size(); ++index) {
+      if (is_word_omitted(sizes, index)) {
+        break;
+      }
       const unsigned omitted_count = std::countl_zero(words[index] | 1) / 8U;
       sizes |= omitted_count << (index * kBitsPerWordSize);
       store(&bytes_[size], words[index]);
@@ -47,6 +56,10 @@ inline bool read_link_header(ByteReader& reader, LinkHeader& header) {
   size_t size = 0;
 #pragma GCC unroll 16
   for (size_t index = 0; index < LinkHeaderWords().size(); ++index) {
+    if (is_word_omitted(sizes, index)) {
+      header.stream_clock_us = 0;
+      break;
+    }
     if (size + sizeof(uint64_t) > bytes.size()) {
       return false;
     }

@@ -9,8 +9,8 @@ constexpr uint64_t kMaxCoalescedBytes = uint64_t{32} * 1024;
 // New packets wait until they are this fraction of the retained bytes, which gives about this many
 // sends per round trip.
 constexpr uint64_t kSendsPerRoundTrip = 3;
-// How long the packets that a gateway takes over may have waited for it.
-constexpr Duration kMaxTakeoverWait = 250ms;
+// A watermark of this age is no reason for a query.
+constexpr Duration kWatermarkQueryInterval = 100ms;
 
 }  // namespace
 
@@ -30,6 +30,12 @@ bool parse_link_message(MessageType type, Bytes body, LinkMessage& message) {
   switch (type) {
     case MessageType::kLinkData:
       return set_content(parse_segment(reader));
+    case MessageType::kWatermarkQuery:
+      message.content = reader.read_object<WatermarkQuery>();
+      return !reader.has_failed();
+    case MessageType::kWatermarkReport:
+      message.content = reader.read_object<WatermarkReport>();
+      return !reader.has_failed();
     case MessageType::kLinkAck:
       return set_content(parse_ack(reader));
     default:
@@ -63,6 +69,14 @@ LinkPort::LinkPort(SliceContext& slice, EndpointCounters& counters, const LinkEn
   follow_fence();
 }
 
+bool LinkPort::needs_time_records() const {
+  if (is_peer_gateway_ || !slice_.local.writes_time_records()) {
+    return false;
+  }
+  return slice_.forwarding.is_vswitch(get_end().peer_id) ||
+         slice_.forwarding.get_location(get_end().peer_id).view.epoch == 0;
+}
+
 void LinkPort::set_limits(const proto::SliceLimits& limits) {
   sender_.set_retention_limit(get_retention_limit(limits));
   sender_.set_contracted_backlog(get_contracted_backlog(limits));
@@ -78,7 +92,7 @@ void LinkPort::follow_fence() { admission_.follow_fence(slice_.forwarding, get_e
 
 void LinkPort::handle_message(const LinkMessage& message, Time now) {
   const LinkHeader& header = message.header;
-  if (header.from_view.epoch < admission_.fence.epoch) {
+  if (header.from_view.epoch < admission_.fence.epoch || handle_watermark_message(message, now)) {
     return;
   }
   if (header.from_view > sender_.peer_.view) {
@@ -92,7 +106,7 @@ void LinkPort::handle_message(const LinkMessage& message, Time now) {
   is_peer_gateway_ = header.origin_machine_id != 0;
   if (const auto* segment = std::get_if<Segment>(&message.content)) {
     receiver_.handle_segment(header, *segment, now);
-    if (get_end().is_replicated) {
+    if (get_end().is_replicated && !receiver_.get_times().get_record().has_value()) {
       input_arrivals_.trim_ranges(receiver_.get_cursor());
       input_arrivals_.handle_segment(header, receiver_.queue_.get_end(), now);
     }
@@ -111,6 +125,58 @@ void LinkPort::request_skip_report() {
     slice_.get_writer(peer.address)
         .send_message(MessageType::kLinkSkip, header.get_bytes(), view_object(Skip{}));
   }
+}
+
+bool LinkPort::handle_watermark_message(const LinkMessage& message, Time now) {
+  const LinkHeader& header = message.header;
+  if (const auto* query = std::get_if<WatermarkQuery>(&message.content)) {
+    if (get_end().accepts(header)) {
+      pending_query_ = std::make_unique<PendingQuery>(
+          PendingQuery{*query, header.origin, header.from_view, now, pending_query_ != nullptr});
+    }
+    return true;
+  }
+  const auto* report = std::get_if<WatermarkReport>(&message.content);
+  if (report != nullptr && get_end().accepts(header) && header.to_view == get_end().view &&
+      header.from_view >= slice_.forwarding.get_location(get_end().peer_id).view) {
+    // The former report may have come into effect.
+    receiver_.advance_watermark();
+    receiver_.get_times().handle_report(*report, now);
+  }
+  return report != nullptr;
+}
+
+void LinkPort::query_watermark(Time now) {
+  if (std::max(query_time_, receiver_.advance_watermark()) > now - kWatermarkQueryInterval) {
+    return;
+  }
+  query_time_ = now;
+  if (const Location peer = slice_.forwarding.get_location(get_end().peer_id);
+      peer.view.epoch != 0) {
+    const EncodedLinkHeader header(get_end().build_header(peer.view, slice_.local));
+    slice_.get_writer(peer.address)
+        .send_message(MessageType::kWatermarkQuery, header.get_bytes(),
+                      view_object(WatermarkQuery{now.count()}));
+  }
+}
+
+bool LinkPort::answer_watermark_query(Time watermark) {
+  if (pending_query_ == nullptr) {
+    return false;
+  }
+  PendingQuery& pending = *pending_query_;
+  const bool is_new = std::exchange(pending.is_new, false);
+  const Duration age = std::max(pending.receipt_time - watermark, 0ns);
+  if (age <= kWatermarkQueryInterval || pending.is_repeated) {
+    const Time sent_at =
+        std::clamp(Time(pending.query.sent_at_ns), -kMaxStreamClock, kMaxStreamClock);
+    const EncodedLinkHeader header(get_end().build_header(pending.view, slice_.local));
+    slice_.get_writer(pending.origin)
+        .send_message(MessageType::kWatermarkReport, header.get_bytes(),
+                      view_object(WatermarkReport{sender_.get_cursor(), (sent_at - age).count()}));
+    pending_query_.reset();
+  }
+  return is_new;
 }
 
 void LinkPort::stage_cursors(uint64_t log_position) {
@@ -154,13 +220,16 @@ void LinkPort::announce_arrivals(Time now) {
 Time LinkPort::transmit_outputs(Time now) {
   ArrivalTimeline& timeline = get_output_arrivals();
   timeline.trim_ranges(sender_.get_peer_committed());
-  if (!get_end().is_replicated && sender_.get_cursor() > timeline.get_end()) {
+  const bool writes_time_records = slice_.local.writes_time_records();
+  if (!writes_time_records && !get_end().is_replicated &&
+      sender_.get_cursor() > timeline.get_end()) {
     const bool is_takeover = sender_.inherited_end_ > timeline.get_end();
     timeline.append_range(sender_.get_cursor(), is_takeover
                                                     ? TimeInterval{now - kMaxTakeoverWait, now}
                                                     : slice_.local.pauses.get_receipt_time(now));
   }
-  if (!is_peer_gateway_ && sender_.is_end_committed_ && !sender_.is_drained()) {
+  if (!is_peer_gateway_ && sender_.is_end_committed_ && !sender_.is_drained() &&
+      (!writes_time_records || sender_.get_peer_committed() < timeline.get_end())) {
     announce_arrivals(now);
   }
   return sender_.transmit(now);

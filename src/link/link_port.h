@@ -8,10 +8,13 @@
 
 namespace zinnia {
 
+// How long the packets that a gateway takes over may have waited for it.
+inline constexpr Duration kMaxTakeoverWait = 250ms;
+
 // A parsed kLinkData, kLinkAck or kLinkSkip message.
 struct LinkMessage {
   LinkHeader header;
-  std::variant<Segment, Ack, Skip> content;
+  std::variant<Segment, Ack, Skip, WatermarkQuery, WatermarkReport> content;
   // The encoded message, from the header on.
   Bytes body;
   // See LinkAckHeader.
@@ -52,10 +55,13 @@ class LinkPort {
   const PeerAdmission& get_admission() const { return admission_; }
   // False until a message of the peer has been accepted.
   bool is_peer_gateway() const { return is_peer_gateway_; }
+  // Only a vswitch reads them.
+  bool needs_time_records() const;
   LinkSender& get_sender() { return sender_; }
   const LinkSender& get_sender() const { return sender_; }
   LinkReceiver& get_receiver() { return receiver_; }
-  // Only a vswitch knows the arrival times of its input. It must supply those of its output.
+  // At feature level 2, a vswitch reads the arrival times of its input here, and supplies those of
+  // its output.
   InputArrivals& get_input_arrivals() { return input_arrivals_; }
   ArrivalTimeline& get_output_arrivals() { return output_arrivals_.get_timeline(); }
 
@@ -74,6 +80,12 @@ class LinkPort {
   void handle_message(const LinkMessage& message, Time now);
 
   void request_skip_report();
+
+  // Asks the peer for the watermark of the input, unless that or the last query is recent.
+  void query_watermark(Time now);
+  // No packet that is yet to be queued arrived before `watermark`. A query waits for a recent one
+  // until the peer repeats it. Returns true once for each query.
+  bool answer_watermark_query(Time watermark);
 
   // Apply to both directions.
   void stage_cursors(uint64_t log_position);
@@ -100,6 +112,17 @@ class LinkPort {
                                                 LinkEnd end, const proto::SavedLink& saved);
 
  private:
+  struct PendingQuery {
+    WatermarkQuery query;
+    Address origin;
+    View view;
+    Time receipt_time;
+    bool is_repeated;
+    bool is_new = true;
+  };
+
+  // Returns false for any other message. These do not count as an admission of the peer's view.
+  bool handle_watermark_message(const LinkMessage& message, Time now);
   void announce_arrivals(Time now);
 
   SliceContext& slice_;
@@ -114,6 +137,8 @@ class LinkPort {
   // The sender's cursor and the time when transmit_coalesced() last let new packets go.
   uint64_t coalesced_cursor_ = 0;
   Time coalesced_time_ = Time::min();
+  Time query_time_ = Time::min();
+  std::unique_ptr<PendingQuery> pending_query_;
 };
 
 }  // namespace zinnia

@@ -43,6 +43,9 @@ void LinkReceiver::handle_segment(const LinkHeader& header, const Segment& segme
                           (header.from_view != sender_.from_view && !is_former_input_protected_))) {
     unprotected_end_ = std::max(unprotected_end_, segment.get_end());
   }
+  if (end_.is_replicated) {
+    times_.handle_segment(header, slice_, now);
+  }
   const uint64_t key = sender_count_ - (header.from_view == sender_.from_view ? 0 : 1);
   stream_.handle_segment(stream_.get_sender(key, header.origin), segment, kAckDelay, now);
 }
@@ -69,7 +72,13 @@ bool LinkReceiver::peek_packets(size_t max_count, RecordBatch& batch) {
   if (held_offset_ != UINT64_MAX) {
     return false;
   }
-  while (!stream_.peek_records(max_count, batch)) {
+  while (!stream_.peek_records(max_count, batch, kMinPacketSize) ||
+         is_control_record(batch.bodies[0].size())) {
+    if (!batch.bodies.empty()) {
+      times_.handle_control_record(batch.bodies[0]);
+      consume_batch(batch);
+      continue;
+    }
     if (stream_.get_received() >= skip_limit_) {
       return false;
     }
@@ -84,6 +93,16 @@ bool LinkReceiver::peek_packets(size_t max_count, RecordBatch& batch) {
     queue_.trim(get_cursor());
   }
   return true;
+}
+
+void LinkReceiver::consume_control_records() {
+  RecordBatch& batch = slice_.local.batch;
+  while (held_offset_ == UINT64_MAX && count_unread_bytes() >= kRecordHeaderSize &&
+         is_control_record(queue_.read_record_size(get_cursor()) - kRecordHeaderSize) &&
+         stream_.peek_records(1, batch)) {
+    times_.handle_control_record(batch.bodies[0]);
+    consume_batch(batch);
+  }
 }
 
 void LinkReceiver::consume_batch(const RecordBatch& batch) {
@@ -119,6 +138,7 @@ void LinkReceiver::relay_input(const Location& successor) {
   if (sender_.from_view.epoch != 0) {
     LinkHeader header = sender_;
     header.to_view = successor.view;
+    header.stream_clock_us = times_.estimate_stream_clock(slice_.local.outbox.get_time()) / 1us;
     stream_.forward_unread({slice_.get_writer(successor.address), MessageType::kLinkData,
                             EncodedLinkHeader(header).get_bytes()},
                            std::exchange(relayed_end_, stream_.get_received()), kMaxRelayBytes);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "link/link_end.h"
+#include "link/input_times.h"
 
 namespace zinnia {
 
@@ -21,9 +21,16 @@ class LinkReceiver {
   void handle_skip(const LinkHeader& header, const Skip& skip);
 
   // Fills `batch` with up to `max_count` packets; false if there is none. Passes over a gap that
-  // the sender has abandoned, which advances the cursor even when it returns false.
+  // the sender has abandoned, and over control records. That advances the cursor even when it
+  // returns false. A batch ends before a control record.
   bool peek_packets(size_t max_count, RecordBatch& batch);
   void consume_batch(const RecordBatch& batch);
+
+  // Passes over the control records at the cursor.
+  void consume_control_records();
+
+  InputTimes& get_times() { return times_; }
+  Time advance_watermark() { return times_.advance_watermark(get_cursor()); }
 
   // The end of the consumed packets.
   uint64_t get_cursor() const { return stream_.get_position(); }
@@ -69,6 +76,7 @@ class LinkReceiver {
   ByteQueue queue_;
   StreamReceiver stream_;
   CommitCursor consumed_{0};
+  InputTimes times_;
   // The latest sender has the key `sender_count_` in `stream_`. Its predecessor may still repair
   // losses after a handoff, and has the key before that.
   LinkHeader sender_{};

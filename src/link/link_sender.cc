@@ -9,6 +9,10 @@ constexpr uint64_t kMaxBytesAboveHole = uint64_t{16} << 10;
 // From this many unanswered probes on, each one also asks the receiver's other replicas.
 constexpr uint32_t kMinQueryProbeCount = 2;
 
+// Those that a gateway writes during the half second of get_contracted_backlog().
+constexpr uint64_t kContractedTimeRecordBytes =
+    (500ms / kArrivalResolution + 1) * sizeof(EncodedTimeRecord);
+
 }  // namespace
 
 LinkSender::LinkSender(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
@@ -38,6 +42,13 @@ void LinkSender::set_end(const LinkEnd& end) {
   forwarding_change_count_ = 0;
 }
 
+EncodedTimeRecord LinkSender::queue_time_record(const TimeRecord& record) {
+  last_arrival_ = record.arrival;
+  const EncodedTimeRecord bytes = encode_time_record(record + clock_offset_);
+  queue_->append_records(bytes);
+  return bytes;
+}
+
 void LinkSender::stage_cursor(uint64_t log_position) {
   end_log_position_ = end_log_position_.value_or(log_position);
   released_.stage_offset(get_cursor(), log_position);
@@ -54,15 +65,19 @@ void LinkSender::commit(uint64_t log_position) {
 }
 
 bool LinkSender::is_within_contracted_backlog(size_t byte_count) const {
-  const uint64_t header_bytes = (queued_count_ - committed_count_) * kRecordHeaderSize;
+  const uint64_t header_bytes =
+      (queued_count_ - committed_count_) * kRecordHeaderSize +
+      (slice_.local.writes_time_records() ? kContractedTimeRecordBytes : 0);
   return get_cursor() + byte_count <=
          peer_committed_ + header_bytes + std::min(contracted_backlog_, allowed_size_);
 }
 
 uint64_t LinkSender::count_records(uint64_t begin, uint64_t end) const {
   uint64_t count = 0;
-  for (; (begin = queue_->find_known_range(begin).begin) < end; ++count) {
-    begin += queue_->get_bytes().read_record_size(begin);
+  while ((begin = queue_->find_known_range(begin).begin) < end) {
+    const uint64_t size = queue_->get_bytes().read_record_size(begin);
+    count += is_control_record(size - kRecordHeaderSize) ? 0 : 1;
+    begin += size;
   }
   return count;
 }
@@ -275,7 +290,9 @@ Time LinkSender::transmit(Time now) {
       return deadline;
     }
   }
-  const EncodedLinkHeader header(end_.build_header(peer_.view, slice_.local));
+  LinkHeader fields = end_.build_header(peer_.view, slice_.local);
+  fields.stream_clock_us = slice_.local.writes_time_records() ? (now + clock_offset_) / 1us : 0;
+  const EncodedLinkHeader header(fields);
   const StreamRoute route{slice_.get_writer(peer_.address), MessageType::kLinkData,
                           header.get_bytes()};
   if (inherited_bottleneck_ != nullptr) {

@@ -38,7 +38,8 @@ class LinkSender {
     // The inverse of get_retention_limit().
     stream_.set_max_rate(2 * byte_count);
   }
-  // Record headers may exceed the retention limit while the frames total at most `byte_count`.
+  // Record headers and time records may exceed the retention limit while the frames total at most
+  // `byte_count`.
   void set_contracted_backlog(uint64_t byte_count) { contracted_backlog_ = byte_count; }
 
   // The stream below the record boundary `offset` is on its way by another route. Later packets do
@@ -94,6 +95,14 @@ class LinkSender {
     queue_->append_records(records);
     queued_count_ += record_count;
   }
+
+  // The stream clock minus the local one.
+  Duration get_clock_offset() const { return clock_offset_; }
+  void set_clock_offset(Duration offset) { clock_offset_ = offset; }
+  // `record` is on the local clock, and must be followed by a packet. Returns the queued bytes.
+  EncodedTimeRecord queue_time_record(const TimeRecord& record);
+  // Of the last call.
+  const TimeInterval& get_last_arrival() const { return last_arrival_; }
 
   // False while the path or the receiver holds back more released packets than a turn produces.
   bool has_room() const { return !is_suspended_ && !has_unsent_bytes(kMaxUnsentBytes); }
@@ -203,6 +212,8 @@ class LinkSender {
   uint64_t allowed_size_ = 0;
   QueueReserve reserve_{slice_.moves};
   uint64_t queued_count_ = 0;
+  Duration clock_offset_{};
+  TimeInterval last_arrival_{Time::min(), Time::min()};
   Location peer_;
   uint64_t forwarding_change_count_ = 0;
   uint64_t peer_committed_;

@@ -59,6 +59,7 @@ class Outbox {
 
   // Sets the send time of the following datagrams.
   void set_time(Time now) { now_ = now; }
+  Time get_time() const { return now_; }
   void set_stall(Duration stall) { header_.stall_us = static_cast<uint32_t>(stall / 1us); }
   // `listener` is called for each new tunnel to another switch.
   void set_tunnel_listener(std::function<void(Tunnel&)> listener) {

@@ -7,6 +7,9 @@ namespace zinnia {
 // Bounds the time for which input has waited in the sockets of a switch that did not run.
 class PauseDetector {
  public:
+  // Reading full sockets takes less time than this.
+  static constexpr Duration kBacklogDuration = 20ms;
+
   // Call after each poll, with the time at which the next one is due.
   void record_poll(Time now, Time deadline) {
     if (is_overdue(now)) {
@@ -28,8 +31,6 @@ class PauseDetector {
   static constexpr Duration kMinPause = 5ms;
   // A switch with traffic always has a deadline within this time.
   static constexpr Duration kMaxDeadlineDistance = 25ms;
-  // Reading full sockets takes less time than this.
-  static constexpr Duration kBacklogDuration = 20ms;
 
   bool is_overdue(Time now) const { return now - kMinPause > deadline_; }
   Time estimate_pause_begin() const {

@@ -103,6 +103,7 @@ void LinkPort::save_state(proto::SavedLink& saved) const {
              *saved.mutable_ingress());
   saved.set_ingress_committed(sender_.get_peer_committed());
   saved.set_segment_serial(sender_.stream_.get_serial());
+  saved.set_stream_clock_offset_ns(sender_.get_clock_offset().count());
   receiver_.stream_.save_state(saved);
 }
 
@@ -119,6 +120,8 @@ std::unique_ptr<LinkPort> LinkPort::restore_link(SliceContext& slice, EndpointCo
                                          saved.egress().at(0).begin(), ingress);
   link->sender_.inherit_peer_committed(saved.ingress_committed());
   link->sender_.stream_.set_serial(saved.segment_serial());
+  link->sender_.set_clock_offset(
+      std::clamp(Duration(saved.stream_clock_offset_ns()), -kMaxStreamClock, kMaxStreamClock));
   link->receiver_.stream_.restore_state(saved);
   link->stage_cursors(0);
   link->commit(0);

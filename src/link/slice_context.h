@@ -10,6 +10,7 @@
 #include "link/pause_detector.h"
 #include "link/peer_monitor.h"
 #include "link/stream_receiver.h"
+#include "link/time_record.h"
 
 namespace zinnia {
 
@@ -19,6 +20,8 @@ struct SwitchContext {
   Duration get_contention_margin() const {
     return scheduler.is_cpu_contended() ? kContendedAckMargin : Duration{};
   }
+
+  bool writes_time_records() const { return outbox.get_feature_level() >= kTimeRecordLevel; }
 
   // A member whose process has restarted is unreachable.
   PathState get_path_state(const proto::Member& member) const {

@@ -82,7 +82,8 @@ bool StreamReceiver::has_whole_record() const {
          received_ - position_ >= queue_.read_record_size(position_);
 }
 
-bool StreamReceiver::peek_records(size_t max_count, RecordBatch& batch) const {
+bool StreamReceiver::peek_records(size_t max_count, RecordBatch& batch,
+                                  size_t min_body_size) const {
   batch.bodies.clear();
   if (received_ - position_ < kRecordHeaderSize) {
     return false;
@@ -93,7 +94,7 @@ bool StreamReceiver::peek_records(size_t max_count, RecordBatch& batch) const {
     // Each length locates the next, so without this every cache miss would be waited for in turn.
     __builtin_prefetch(page.data() + std::min(size + kPrefetchDistance, page.size()));
     const size_t body_size = load_be32(page.data() + size);
-    if (size + kRecordHeaderSize + body_size > page.size()) {
+    if (size + kRecordHeaderSize + body_size > page.size() || body_size < min_body_size) {
       break;
     }
     batch.bodies.emplace_back(page.data() + size + kRecordHeaderSize, body_size);

@@ -61,7 +61,8 @@ class StreamReceiver {
   void handle_segment(Sender& sender, const Segment& segment, Duration ack_delay, Time now);
 
   // Fills `batch` with up to `max_count` records from the read position; false if there is none.
-  bool peek_records(size_t max_count, RecordBatch& batch) const;
+  // A record whose body is shorter than `min_body_size` is a batch by itself.
+  bool peek_records(size_t max_count, RecordBatch& batch, size_t min_body_size = 0) const;
   void consume_batch(const RecordBatch& batch) { position_ += batch.bytes.size(); }
 
   // Abandons the partial record before the first gap, and resumes at the next record held above it

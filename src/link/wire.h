@@ -14,6 +14,7 @@
 #include <cstdint>
 
 #include "base/address.h"
+#include "base/time.h"
 #include "base/view.h"
 
 namespace zinnia {
@@ -116,6 +117,9 @@ enum class MessageType : uint16_t {
   kGateway,          // proto::GatewayMessage
   // From feature level 3 on. A receiver skips a type that it does not know.
   kMoveNotice = 20,  // MoveNotice
+
+  kWatermarkQuery = 28,   // EncodedLinkHeader, WatermarkQuery
+  kWatermarkReport = 29,  // EncodedLinkHeader, WatermarkReport
 };
 
 struct MessageHeader {
@@ -182,6 +186,25 @@ struct LinkHeader {
   uint64_t origin_machine_id;
   uint32_t to_generation;
   uint32_t from_generation;
+  // The clock of the stream's time records when a segment was sent. Zero in other messages, and at
+  // feature level 2.
+  uint64_t stream_clock_us = 0;
+};
+
+// Keeps sums of clocks from overflowing.
+inline constexpr Time kMaxStreamClock = Time::max() / 4;
+
+// From the receiver of a link to its sender.
+struct WatermarkQuery {
+  // The receiver's clock.
+  int64_t sent_at_ns;
+};
+
+// No packet from `offset` on arrived before `watermark_ns`. That is on the query's clock, so a
+// delay of either message only makes it older.
+struct WatermarkReport {
+  uint64_t offset;
+  int64_t watermark_ns;
 };
 
 // AckHeader::consumed is what the receiver has committed.

@@ -204,25 +204,40 @@ void Attachment::handle_ingress(Bytes records, Time now) {
     } else if (!policer_.admit_frame(frame)) {
       counters_.drops.count_drop(proto::DROP_REASON_RATE_LIMIT);
     } else if (link_ == nullptr) {
-      role_->hold_frame(frame);
+      role_->hold_frame(frame, now);
     } else if (filter_ingress(frame, now)) {
-      offer_ingress(frame);
+      offer_ingress(frame, now);
     }
   }
 }
 
-void Attachment::offer_ingress(Bytes frame) {
+void Attachment::offer_ingress(Bytes frame, Time now) {
   LinkSender& sender = link_->get_sender();
   if (sender.can_retain(frame.size())) [[likely]] {
     excess_control_bytes_ -=
         std::min(excess_control_bytes_, frame.size() / (kControlShareDivisor - 1));
-    sender.queue_packet(frame);
+    queue_ingress(frame, now);
   } else if (excess_control_bytes_ < kMaxExcessControlBytes && is_control_frame(frame)) {
     excess_control_bytes_ += frame.size();
-    sender.queue_packet(frame);
+    queue_ingress(frame, now);
   } else {
     sender.offer_packet(frame);
   }
+}
+
+void Attachment::queue_ingress(Bytes frame, Time now) {
+  LinkSender& sender = link_->get_sender();
+  if (now > sender.get_last_arrival().latest && slice_.local.writes_time_records()) {
+    const Time earliest = get_earliest_arrival(now);
+    sender.queue_time_record({{earliest, now + kArrivalResolution}, earliest});
+  }
+  sender.queue_packet(frame);
+}
+
+Time Attachment::get_earliest_arrival(Time now) const {
+  return std::min(
+      slice_.local.pauses.get_receipt_time(now).earliest,
+      now < last_pause_.end + PauseDetector::kBacklogDuration ? last_pause_.start : now);
 }
 
 void Attachment::handle_link_message(const LinkMessage& message, Time now) {
@@ -230,6 +245,9 @@ void Attachment::handle_link_message(const LinkMessage& message, Time now) {
     role_->handle_link_message(message, now);
   } else if (message.header.link_id == link_->get_end().link_id) {
     link_->handle_message(message, now);
+    if (std::holds_alternative<WatermarkQuery>(message.content)) {
+      link_->answer_watermark_query(get_earliest_arrival(now));
+    }
   }
   task_.wake();
 }
@@ -368,7 +386,7 @@ bool Attachment::write_egress(Time now) {
         append_bytes(interface_->get_output(), records);
       }
       for (const ByteVector& error : interface_->take_errors()) {
-        link_->get_sender().offer_packet(error);
+        offer_ingress(error, now);
       }
     } else if (!write_records(batch.bytes, now)) {
       break;

@@ -32,7 +32,10 @@ class Attachment {
   void handle_forwarding_change(EndpointId endpoint_id);
 
   void handle_ingress(Bytes records, Time now);
-  void credit_pause(IngressPause pause) { policer_.credit_pause(pause); }
+  void credit_pause(IngressPause pause) {
+    policer_.credit_pause(pause);
+    record_pause(pause);
+  }
   void handle_link_message(const LinkMessage& message, Time now);
   void handle_gateway_message(const proto::GatewayMessage& message, Time now);
   void record_egress(Bytes records, Time now);
@@ -78,7 +81,19 @@ class Attachment {
     return !interface_.has_value() || interface_->filter_ingress(frame, now);
   }
   // Queues the tenant's `frame`, or counts it as `queue_full`.
-  void offer_ingress(Bytes frame);
+  void offer_ingress(Bytes frame, Time now);
+  // Ignores the limit of the queue.
+  void queue_ingress(Bytes frame, Time now);
+  // The frames that are read at the end of `pause` may have arrived at any time during it.
+  void record_pause(IngressPause pause) {
+    if (pause.end >= last_pause_.end) {
+      last_pause_ = {
+          pause.end == last_pause_.end ? std::min(pause.start, last_pause_.start) : pause.start,
+          pause.end};
+    }
+  }
+  // No frame that is read at `now` or later has arrived before the result.
+  Time get_earliest_arrival(Time now) const;
   PortState get_port_state() const { return is_open_ ? host_.get_port_state(id_) : PortState{}; }
   void close_port();
   // `error` is that of Host::open_attachment().
@@ -113,6 +128,7 @@ class Attachment {
   // Empty if the attachment is bridged, and on a standby.
   std::optional<RoutedInterface> interface_;
   IngressPolicer policer_;
+  IngressPause last_pause_;
   // Queued beyond the limit, less a share of what was queued within it afterwards.
   size_t excess_control_bytes_ = 0;
   Time next_backlog_check_time_ = Time::min();

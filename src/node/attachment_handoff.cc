@@ -94,18 +94,22 @@ void AttachmentRole::end_attraction(Time now) {
       attachment_.counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
     } else if (attachment_.filter_ingress(frame, now)) {
       // hold_frame() has admitted it, whatever the backlog of the source.
-      attachment_.link_->get_sender().queue_packet(frame);
+      attachment_.record_pause({attraction->first_arrival, now});
+      attachment_.queue_ingress(frame, now);
     }
   }
 }
 
-void AttachmentRole::hold_frame(Bytes frame) {
+void AttachmentRole::hold_frame(Bytes frame, Time now) {
   if (!attraction_.has_value()) {
     attachment_.counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
   } else if (attraction_->held_records.size() > get_retention_limit(attachment_.limits_)) {
     attachment_.counters_.drops.count_drop(proto::DROP_REASON_QUEUE_FULL);
   } else {
-    attraction_->is_ingress_notice_due |= attraction_->held_records.empty();
+    if (attraction_->held_records.empty()) {
+      attraction_->is_ingress_notice_due = true;
+      attraction_->first_arrival = now;
+    }
     append_record(attraction_->held_records, frame);
   }
 }
@@ -261,6 +265,10 @@ void AttachmentRole::send_handoff() {
                            choose_relay(pending.attempt_count++, get_primary())};
   GatewayMessage::Handoff& handoff = *pending.message.mutable_handoff();
   handoff.set_neighbors_size(pending.neighbors.size());
+  if (former_link_ != nullptr) {
+    handoff.set_stream_clock_ns(
+        (slice_.local.outbox.get_time() + former_link_->get_sender().get_clock_offset()).count());
+  }
   pending.sent_size = pending.acked_size;
   do {
     handoff.set_neighbors_offset(pending.sent_size);
@@ -305,6 +313,11 @@ void AttachmentRole::accept_handoff(const GatewayMessage& message, Time now) {
                                                {link.accepted_epoch(), link.accepted_term()}},
                                  handoff.egress_cursor(), ingress);
   attachment_.link_->get_sender().inherit_peer_committed(handoff.ingress_committed());
+  if (handoff.has_stream_clock_ns()) {
+    attachment_.link_->get_sender().set_clock_offset(
+        std::clamp(Time(handoff.stream_clock_ns()), Time{}, kMaxStreamClock) +
+        slice_.estimate_rtt(Address{message.origin()}) / 2 - now);
+  }
   attachment_.start_view(view, end.generation);
   // A request for the client may have left at the same time, with the former view.
   handoff_confirmation_.require_reply(-now);

@@ -25,7 +25,7 @@ class AttachmentRole {
   void handle_message(const proto::GatewayMessage& message, Time now);
   // For a gateway that is not active.
   void handle_link_message(const LinkMessage& message, Time now);
-  void hold_frame(Bytes frame);
+  void hold_frame(Bytes frame, Time now);
 
   // Starts a view at this gateway. The attachment has the view's link.
   void handle_activation();
@@ -69,6 +69,8 @@ class AttachmentRole {
     // The address is not renewed after this.
     Time lease_end = Time::min();
     ByteVector held_records;
+    // Of the first of them.
+    Time first_arrival{};
     bool is_ingress_notice_due = false;
     // The kernel has removed the address. Without a controller, as during a restart in place,
     // this is the only evidence of an aborted move.

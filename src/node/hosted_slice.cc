@@ -78,6 +78,8 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
     case MessageType::kLinkAck:
     case MessageType::kLinkData:
     case MessageType::kLinkSkip:
+    case MessageType::kWatermarkQuery:
+    case MessageType::kWatermarkReport:
       return handle_link_message(type, body, now);
     case MessageType::kRangeRequest:
     case MessageType::kRangeData:

@@ -25,6 +25,7 @@ void AttachmentRole::save_state(proto::SavedAttachment& saved) const {
     attraction.set_version(attraction_->version);
     attraction.set_source_epoch(attraction_->source_view.epoch);
     attraction.set_source_term(attraction_->source_view.term);
+    attraction.set_first_arrival_ns(attraction_->first_arrival.count());
     attraction.set_held_records(attraction_->held_records.data(), attraction_->held_records.size());
   }
 }
@@ -34,10 +35,12 @@ void AttachmentRole::restore_state(const proto::SavedAttachment& saved) {
   has_inherited_address_ = saved.has_link() && saved.has_port();
   if (saved.has_attraction()) {
     const proto::SavedAttachment::Attraction& attraction = saved.attraction();
-    attraction_ = {.move_id = attraction.move_id(),
-                   .version = attraction.version(),
-                   .source_view = {attraction.source_epoch(), attraction.source_term()},
-                   .is_expired = true};
+    attraction_ = {
+        .move_id = attraction.move_id(),
+        .version = attraction.version(),
+        .source_view = {attraction.source_epoch(), attraction.source_term()},
+        .first_arrival = std::clamp(Time(attraction.first_arrival_ns()), Time{}, kMaxStreamClock),
+        .is_expired = true};
     append_bytes(attraction_->held_records,
                  get_whole_frames(view_string(attraction.held_records())));
   }
@@ -108,6 +111,7 @@ void Attachment::restore_state(const proto::SavedAttachment& saved, Time now) {
     role_->restore_state(saved);
   }
   restore_tenant_state(saved, now);
+  record_pause({now - kMaxTakeoverWait, now});
   needs_close_ = saved.has_port();
 }
 

@@ -8,9 +8,10 @@
 namespace zinnia {
 
 // Whether a section that starts with `type` has packets. A kLinkSkip may announce their arrival
-// times.
+// times, and a turn sends its watermark messages first.
 inline bool precedes_packets(MessageType type) {
-  return type == MessageType::kLinkData || type == MessageType::kLinkSkip;
+  return type == MessageType::kLinkData || type == MessageType::kLinkSkip ||
+         type == MessageType::kWatermarkQuery || type == MessageType::kWatermarkReport;
 }
 
 // Copies of received sections, grouped by slice in the order of each slice's first one. All slices

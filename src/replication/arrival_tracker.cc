@@ -9,6 +9,17 @@ constexpr Duration kMinOutageDuration = 500ms;
 constexpr Duration kSenderRetryTime = 250ms;
 // Less backpressure than this may come from the backlog of an outage, whose flows must not expire.
 constexpr Duration kMinSustainedBackpressure = 500ms;
+// How often a primary that keeps overdue entries logs its clock.
+constexpr Duration kClockRecordInterval = 1s;
+
+// The range of the input that holds `offset`, which is in the batch at the cursor.
+ArrivalTimeline::Mark find_arrival(LinkPort& link, uint64_t offset, Time now) {
+  if (const std::optional<TimeRecord>& record = link.get_receiver().get_times().get_record()) {
+    return {UINT64_MAX,
+            {std::min(record->arrival.earliest, now), std::min(record->arrival.latest, now)}};
+  }
+  return link.get_input_arrivals().find_range(offset, now);
+}
 
 }  // namespace
 
@@ -18,16 +29,44 @@ Time ArrivalTracker::find_inherited_arrival(Time now) const {
          (handoff != nullptr ? handoff->max_packet_age_us() : 0) * 1us;
 }
 
-void ArrivalTracker::start_term(Time inherited_arrival, bool is_handoff, Time now) {
+void ArrivalTracker::start_term(Time inherited_arrival, const proto::Handoff* handoff, Time now) {
   if (first_term_begin_ == Time::min()) {
     first_term_begin_ = now;
+    if (context_.slice.local.writes_time_records()) {
+      min_expiry_time_ = handoff != nullptr ? now : inherited_arrival;
+      inherit_input_records(inherited_arrival, handoff, now);
+    }
   }
   inherited_arrival_ = inherited_arrival;
   takeover_end_ = now + kSenderRetryTime;
-  is_handoff_ = is_handoff;
+  is_handoff_ = handoff != nullptr;
+  if (!context_.slice.local.writes_time_records()) {
+    inherit_notices(inherited_arrival, is_handoff_, now);
+  }
+}
+
+void ArrivalTracker::inherit_input_records(Time inherited_arrival, const proto::Handoff* handoff,
+                                           Time now) {
+  const Time clock = log_.get_state().get_clock(now);
+  const Time clock_origin = now - clock;
+  for (int index = 0; std::cmp_less(index, links_.size()); ++index) {
+    LinkReceiver& receiver = links_[index]->get_receiver();
+    if (handoff == nullptr && receiver.get_cursor() != 0) {
+      // The log shows only that the predecessor had read the time record.
+      receiver.get_times().set_record(
+          {{clock_origin, inherited_arrival + kArrivalResolution}, clock_origin});
+    } else if (handoff != nullptr && index < handoff->input_times_size()) {
+      if (const auto record = parse_time_record(view_string(handoff->input_times(index)), clock)) {
+        receiver.get_times().set_record(*record + clock_origin);
+      }
+    }
+  }
+}
+
+void ArrivalTracker::inherit_notices(Time inherited_arrival, bool is_handoff, Time now) {
   const ReplicaState& state = log_.get_state();
-  for (size_t index = 0; index < ports_.size(); ++index) {
-    const auto& port = ports_[index];
+  for (size_t index = 0; index < links_.size(); ++index) {
+    const auto& port = links_[index];
     // Outputs may have waited since long before the last record. A handoff states their age.
     const Time output_time =
         now - (state.get_clock(now) - state.get_links()[index].output_times.oldest_clock);
@@ -42,7 +81,13 @@ void ArrivalTracker::start_term(Time inherited_arrival, bool is_handoff, Time no
 
 void ArrivalTracker::fill_handoff(proto::Handoff& handoff, Time now) {
   Time oldest = std::min(find_oldest_arrival(now), is_alone() ? inherited_arrival_ : now);
-  for (const auto& port : ports_) {
+  for (const auto& port : links_) {
+    std::string& input_time = *handoff.add_input_times();
+    if (const std::optional<TimeRecord>& record = port->get_receiver().get_times().get_record()) {
+      const EncodedTimeRecord bytes =
+          encode_time_record(*record + (log_.get_state().get_clock(now) - now));
+      input_time.assign(bytes.begin() + kRecordHeaderSize, bytes.end());
+    }
     const Address peer = context_.slice.forwarding.get_location(port->get_end().peer_id).address;
     const uint64_t first_output = port->get_sender().get_peer_committed();
     oldest = std::min(oldest, now - context_.slice.estimate_rtt(peer) / 2);
@@ -56,17 +101,20 @@ void ArrivalTracker::fill_handoff(proto::Handoff& handoff, Time now) {
 
 Time ArrivalTracker::find_oldest_arrival(Time now) const {
   Time oldest = context_.slice.local.pauses.get_receipt_time(now).earliest;
-  for (const auto& port : ports_) {
-    if (const LinkReceiver& receiver = port->get_receiver(); receiver.has_unread_packet()) {
-      oldest = std::min(
-          oldest,
-          port->get_input_arrivals().find_range(receiver.get_cursor(), now).arrival.earliest);
+  for (const uint32_t index : links_.get_active_indexes()) {
+    if (LinkReceiver& receiver = links_[index]->get_receiver(); receiver.has_unread_packet()) {
+      oldest = std::min(oldest,
+                        find_arrival(*links_[index], receiver.get_cursor(), now).arrival.earliest);
     }
   }
   return oldest;
 }
 
 void ArrivalTracker::start_turn(Time now) {
+  for (const uint32_t index : links_.get_active_indexes()) {
+    links_[index]->get_receiver().consume_control_records();
+  }
+  watermarks_.update_watermarks(now);
   if (const std::optional<Time> begin = std::exchange(backpressure_begin_, std::nullopt)) {
     min_expiry_time_ = std::max(min_expiry_time_, oldest_arrival_) + (now - *begin);
     backpressure_duration_ += now - *begin;
@@ -84,7 +132,8 @@ void ArrivalTracker::start_turn(Time now) {
 }
 
 void ArrivalTracker::truncate_batch(uint32_t port, RecordBatch& batch, Time now) {
-  if (std::ranges::all_of(ports_, &LinkPort::is_peer_gateway)) {
+  if (links_[port]->get_receiver().get_times().get_record().has_value() ||
+      std::ranges::all_of(links_, &LinkPort::is_peer_gateway)) {
     return;
   }
   batch.bodies.resize(compute_batch_time(port, batch, now).runs.front().end);
@@ -97,21 +146,26 @@ BatchTime ArrivalTracker::build_batch_time(std::span<const BatchTime::Run> runs,
   BatchTime time(state.get_clock(now), state.get_clock(oldest_arrival), runs);
   // The same for all ports, because a policer's limit assumes one entry count for every bucket.
   time.may_be_merged =
-      ports_.size() > 2 || !std::ranges::all_of(ports_, &LinkPort::is_peer_gateway);
+      links_.size() > 2 || !std::ranges::all_of(links_, &LinkPort::is_peer_gateway);
   time.expiry_clock = state.get_clock(std::max(oldest_arrival, min_expiry_time_));
+  time.watermark = time.expiry_clock;
+  if (context_.slice.local.writes_time_records()) {
+    time.watermark = state.get_clock(watermarks_.get_watermark());
+    time.expiry_clock =
+        std::max(std::min(time.expiry_clock, time.get_arrival().earliest), time.watermark);
+  }
   return time;
 }
 
 BatchTime ArrivalTracker::compute_batch_time(uint32_t port, const RecordBatch& batch, Time now) {
   const Duration clock_offset = log_.get_state().get_clock(now) - now;
-  const uint64_t cursor = ports_[port]->get_receiver().get_cursor();
+  const uint64_t cursor = links_[port]->get_receiver().get_cursor();
   const auto get_offset = [&](Bytes body) {
     return cursor + (body.data() - batch.bytes.data()) - kRecordHeaderSize;
   };
   runs_.clear();
   for (auto body = batch.bodies.begin(); body != batch.bodies.end();) {
-    const auto [end, arrival] =
-        ports_[port]->get_input_arrivals().find_range(get_offset(*body), now);
+    const auto [end, arrival] = find_arrival(*links_[port], get_offset(*body), now);
     body = std::ranges::lower_bound(body + 1, batch.bodies.end(), end, {}, get_offset);
     runs_.push_back({static_cast<size_t>(body - batch.bodies.begin()), arrival + clock_offset});
   }
@@ -124,12 +178,37 @@ BatchTime ArrivalTracker::compute_timer_time(Time now) {
                                 now < takeover_end_ || is_alone() ? inherited_arrival_ : now});
   BatchTime time = build_batch_time({}, oldest, now);
   time.may_have_unknown_backlog = now < takeover_end_ && !is_handoff_;
+  if (context_.slice.local.writes_time_records()) {
+    // A backlog that appears later must not reopen its flows for the packets of other links.
+    min_expiry_time_ = std::max(min_expiry_time_, oldest);
+  }
   return time;
 }
 
+bool ArrivalTracker::request_watermarks(const BatchTime& time, Time now) {
+  const ReplicaState& state = log_.get_state();
+  if (!context_.slice.local.writes_time_records() ||
+      !state.get_pipeline().is_expiry_due(time.clock) || is_alone()) {
+    return false;
+  }
+  watermarks_.send_queries(now);
+  return std::min(time.clock - time.watermark, state.get_record_age(now)) >= kClockRecordInterval;
+}
+
+TimeInterval ArrivalTracker::get_output_arrival(uint32_t link_index, const BatchTime& time,
+                                                Time now) const {
+  // Unlike `time`, the record does not change between turns.
+  const std::optional<TimeRecord>& record =
+      links_[link_index]->get_receiver().get_times().get_record();
+  return record.has_value() ? record->arrival : time.get_arrival() + (now - time.clock);
+}
+
 void ArrivalTracker::record_outputs(const TimeInterval& arrival, Time now) {
+  if (context_.slice.local.writes_time_records()) {
+    return;
+  }
   const TimeInterval local_arrival = arrival + (now - log_.get_state().get_clock(now));
-  for (const auto& port : ports_) {
+  for (const auto& port : links_) {
     if (!port->is_peer_gateway()) {
       port->get_output_arrivals().append_range(port->get_sender().get_cursor(), local_arrival);
     }

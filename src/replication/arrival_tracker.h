@@ -1,6 +1,6 @@
 #pragma once
 
-#include "replication/output_retention.h"
+#include "replication/watermark_tracker.h"
 
 namespace zinnia {
 
@@ -8,13 +8,13 @@ namespace zinnia {
 // those on from its input to its output. See BatchTime.
 class ArrivalTracker {
  public:
-  ArrivalTracker(const VSwitchContext& context, const ReplicaLog& log, const LinkPorts& ports)
-      : context_(context), log_(log), ports_(ports) {}
+  ArrivalTracker(const VSwitchContext& context, const ReplicaLog& log, const LinkSet& links)
+      : context_(context), log_(log), links_(links) {}
 
   // Call before the first record of a term. No packet that is taken over arrived before the result.
   Time find_inherited_arrival(Time now) const;
-  // Call with that result, once the ports exist.
-  void start_term(Time inherited_arrival, bool is_handoff, Time now);
+  // Call with that result, once the links exist. `handoff` is null unless one starts the term.
+  void start_term(Time inherited_arrival, const proto::Handoff* handoff, Time now);
   void fill_handoff(proto::Handoff& handoff, Time now);
 
   // Call before the batches of a turn.
@@ -28,10 +28,20 @@ class ArrivalTracker {
   // `batch` is at the cursor of `port`. The result is valid until the next call.
   BatchTime compute_batch_time(uint32_t port, const RecordBatch& batch, Time now);
   BatchTime compute_timer_time(Time now);
-  // Gives `arrival`, on the vswitch's clock, to the outputs since the last call.
+  // Call with that result. Queries the senders if entries await the watermark. Returns true if the
+  // turn must append a record, because a successor's expiry clock starts at the last one.
+  bool request_watermarks(const BatchTime& time, Time now);
+  WatermarkTracker& get_watermarks() { return watermarks_; }
+  // For the time records of the outputs of a batch with `time`, on the local clock.
+  TimeInterval get_output_arrival(uint32_t link_index, const BatchTime& time, Time now) const;
+  // At feature level 2, gives `arrival`, on the vswitch's clock, to the outputs since the last
+  // call.
   void record_outputs(const TimeInterval& arrival, Time now);
 
  private:
+  void inherit_input_records(Time inherited_arrival, const proto::Handoff* handoff, Time now);
+  // For feature level 2.
+  void inherit_notices(Time inherited_arrival, bool is_handoff, Time now);
   // No packet that is known to wait for this vswitch arrived before the result.
   Time find_oldest_arrival(Time now) const;
   // Converts `oldest_arrival` and `now` to the vswitch's clock, which `runs` already use.
@@ -41,7 +51,8 @@ class ArrivalTracker {
 
   const VSwitchContext& context_;
   const ReplicaLog& log_;
-  const LinkPorts& ports_;
+  const LinkSet& links_;
+  WatermarkTracker watermarks_{log_, links_};
   // As of start_turn().
   Time oldest_arrival_{};
   // Until `outage_end_`, senders may still supply packets that are as old as `outage_begin_`.

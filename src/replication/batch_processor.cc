@@ -37,11 +37,12 @@ Time BatchProcessor::process_turn(Time now) {
   has_more_input |= process_links(now);
   const BatchTime time = arrivals_.compute_timer_time(now);
   const Time clock = time.clock;
+  const bool must_log_clock = arrivals_.request_watermarks(time, now);
   if (pipeline_.get_next_timer(time) <= clock) {
-    queue_outputs(pipeline_.run_timers(time), {}, now);
+    queue_outputs(pipeline_.run_timers(time), {.arrival = {now, now}}, now);
     arrivals_.record_outputs(time.get_arrival(), now);
   }
-  append_record(now);
+  append_record(must_log_clock, now);
   const Time next_timer = has_more_input ? clock : pipeline_.get_next_timer(time);
   return std::min(settlement_deadline, next_timer == kNever ? kNever : now + (next_timer - clock));
 }
@@ -123,11 +124,10 @@ bool BatchProcessor::process_batch(uint32_t link_index, RecordBatch& batch, Time
                                        : local.max_literal_batch_bytes;
   // A router's literal would overtake the earlier outputs that OutputRedelivery may have to send.
   const bool prefers_literal =
-      batch.bytes.size() <= max_literal_bytes &&
+      receiver.count_unread_bytes() <= max_literal_bytes &&
       (links_.get_port_count() <= 2 || !retention_.is_input_pinned(link_index));
   const bool is_literal = prefers_literal || receiver.is_input_unprotected() ||
                           context_.is_link_closing(links_[link_index]->get_end());
-  // After that choice, so that the short batches of a backlog are not logged literally.
   arrivals_.truncate_batch(link_index, batch, now);
   const Pipeline& pipeline = log_.get_state().get_pipeline();
   local.record.clear();
@@ -141,8 +141,12 @@ bool BatchProcessor::process_batch(uint32_t link_index, RecordBatch& batch, Time
     return false;
   }
   const auto queue_result = [&, &outcome = *result](RecipeWriter* recipe) {
-    const Input input{links_.get_port(link_index), link_index, receiver.get_cursor(), batch.bytes,
-                      recipe};
+    const Input input{links_.get_port(link_index),
+                      link_index,
+                      receiver.get_cursor(),
+                      batch.bytes,
+                      recipe,
+                      arrivals_.get_output_arrival(link_index, time, now)};
     if (outcome.common_port.has_value()) {
       queue_run(*outcome.common_port, batch.bytes, batch.bodies.size(), input, now);
     } else {
@@ -193,6 +197,10 @@ void BatchProcessor::queue_outputs(std::span<const Pipeline::Output> outputs, co
 void BatchProcessor::queue_literal(uint32_t port, Bytes frame, const Input& input) {
   const uint32_t link_index = links_.get_group(port).select_link(frame);
   LinkSender& sender = links_.activate_link(link_index).get_sender();
+  if (has_backpressure(input.port, port) ||
+      sender.can_retain(frame.size() + sizeof(EncodedTimeRecord))) {
+    queue_time_record(link_index, input.arrival, nullptr);
+  }
   const uint64_t begin = sender.get_cursor();
   has_backpressure(input.port, port) ? sender.queue_packet(frame) : sender.offer_packet(frame);
   add_literal(link_index, begin);
@@ -222,7 +230,6 @@ void BatchProcessor::queue_link_run(uint32_t link_index, Bytes records, size_t r
                                     const Input& input, Time now) {
   LinkSender& sender = links_.activate_link(link_index).get_sender();
   const uint32_t port = links_.get_port(link_index);
-  const uint64_t begin = sender.get_cursor();
   const bool may_overflow = !has_backpressure(input.port, port);
   if (may_overflow && !sender.can_retain(records.size())) {
     for (ByteReader reader(records); !reader.is_empty();) {
@@ -231,11 +238,14 @@ void BatchProcessor::queue_link_run(uint32_t link_index, Bytes records, size_t r
     }
     return;
   }
+  const bool is_literal = input.recipe == nullptr || port == input.port ||
+                          may_close_ring(input.port, port) || (may_overflow && !sender.has_room());
+  queue_time_record(link_index, input.arrival, is_literal ? nullptr : input.recipe);
+  const uint64_t begin = sender.get_cursor();
   sender.queue_records(records, record_count);
   traffic_.packets_out += record_count;
   traffic_.bytes_out += records.size() - record_count * kRecordHeaderSize;
-  if (input.recipe == nullptr || port == input.port || may_close_ring(input.port, port) ||
-      (may_overflow && !sender.has_room())) {
+  if (is_literal) {
     add_literal(link_index, begin);
     return;
   }
@@ -243,6 +253,22 @@ void BatchProcessor::queue_link_run(uint32_t link_index, Bytes records, size_t r
                          static_cast<uint32_t>(records.data() - input.records.data()),
                          static_cast<uint32_t>(records.size())});
   retention_.add_pin(input.link_index, input.offset, link_index, sender.get_cursor(), now);
+}
+
+void BatchProcessor::queue_time_record(uint32_t link_index, const TimeInterval& arrival,
+                                       RecipeWriter* recipe) {
+  LinkSender& sender = links_[link_index]->get_sender();
+  if (arrival == sender.get_last_arrival() || !links_[link_index]->needs_time_records()) {
+    return;
+  }
+  const uint64_t begin = sender.get_cursor();
+  const EncodedTimeRecord record = sender.queue_time_record(
+      {arrival, arrivals_.get_watermarks().get_output_watermark(links_.get_port(link_index))});
+  if (recipe == nullptr) {
+    add_literal(link_index, begin);
+  } else {
+    recipe->add_control_record(begin, log_.get_state().get_links()[link_index].serial, record);
+  }
 }
 
 void BatchProcessor::add_literal(uint32_t link_index, uint64_t begin) {
@@ -269,7 +295,7 @@ bool BatchProcessor::has_unlogged_cursors(uint32_t link_index) const {
          logged.outputs->get_begin() >= logged.logged_freed + kMaxUnloggedFreedBytes;
 }
 
-void BatchProcessor::append_record(Time now) {
+void BatchProcessor::append_record(bool is_required, Time now) {
   absl::InlinedVector<LinkUpdate, 4> updates;
   for (const uint32_t index : links_.get_active_indexes()) {
     if (has_unlogged_cursors(index)) {
@@ -278,8 +304,8 @@ void BatchProcessor::append_record(Time now) {
                          outputs.get_begin()});
     }
   }
-  if (!updates.empty() || !literals_.empty() || !context_.slice.local.recipes.empty() ||
-      log_.get_state().get_store().has_changes()) {
+  if (is_required || !updates.empty() || !literals_.empty() ||
+      !context_.slice.local.recipes.empty() || log_.get_state().get_store().has_changes()) {
     log_.append_batch(updates, literals_, context_.slice.local.recipes,
                       retention_.get_recipe_floor(), now);
   }

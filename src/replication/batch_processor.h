@@ -53,6 +53,8 @@ class BatchProcessor {
     Bytes records;
     // Null if the outputs are logged literally.
     RecipeWriter* recipe = nullptr;
+    // Of the outputs, on the local clock.
+    TimeInterval arrival;
   };
 
   bool has_room_for(uint32_t input_port) const {
@@ -81,15 +83,17 @@ class BatchProcessor {
   void queue_link_run(uint32_t link_index, Bytes records, size_t record_count, const Input& input,
                       Time now);
   void queue_literal(uint32_t port, Bytes frame, const Input& input);
+  // Precedes each output. Without `recipe`, a new time record is logged literally.
+  void queue_time_record(uint32_t link_index, const TimeInterval& arrival, RecipeWriter* recipe);
   void add_literal(uint32_t link_index, uint64_t begin);
-  void append_record(Time now);
+  void append_record(bool is_required, Time now);
 
   const VSwitchContext& context_;
   ReplicaLog& log_;
   LinkSet& links_;
   OutputRetention& retention_;
   TrafficCounts& traffic_ = log_.get_state().get_processed_traffic();
-  ArrivalTracker arrivals_{context_, log_, links_.get_links()};
+  ArrivalTracker arrivals_{context_, log_, links_};
   std::vector<LiteralHeader> literals_;
   // The values of the guard's time and of the output counter that end the turn.
   Duration guarded_time_limit_{};

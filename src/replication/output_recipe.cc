@@ -1,7 +1,5 @@
 #include "replication/output_recipe.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -143,6 +141,15 @@ RecordBoundaries list_record_boundaries(Bytes input) {
   return boundaries;
 }
 
+// Up to the end of the last control record that a run addresses.
+uint64_t count_control_bytes(const Recipe& recipe) {
+  uint64_t end = recipe.header.input_size;
+  for (const RecipeRun& run : recipe.runs) {
+    end = std::max(end, uint64_t{run.input_index} + run.size);
+  }
+  return end - recipe.header.input_size;
+}
+
 }  // namespace
 
 RecipeWriter::RecipeWriter(ByteVector& output, uint32_t link_serial, uint64_t input_offset,
@@ -164,6 +171,13 @@ RecipeWriter::RecipeWriter(ByteVector& output, uint32_t link_serial, uint64_t in
       static_cast<uint32_t>(output.size() - begin_ - sizeof(header_) - header_.translation_size);
 }
 
+void RecipeWriter::add_control_record(uint64_t output_offset, uint32_t link_serial, Bytes record) {
+  add_run({output_offset, link_serial,
+           static_cast<uint32_t>(header_.input_size + control_records_.size()),
+           static_cast<uint32_t>(record.size())});
+  control_records_.insert(control_records_.end(), record.begin(), record.end());
+}
+
 void RecipeWriter::index_runs(Bytes input) {
   if (header_.run_count < 2) {
     return;
@@ -178,6 +192,10 @@ void RecipeWriter::index_runs(Bytes input) {
   const size_t runs_begin = output_.size() - header_.run_count * sizeof(RecipeRun);
   for (ByteReader reader(Bytes(output_).subspan(runs_begin)); !reader.is_empty();) {
     const auto run = reader.read_object<RecipeRun>();
+    if (run.input_index >= header_.input_size) {
+      merged_runs.push_back({run, UINT32_MAX});
+      continue;
+    }
     auto* merged = std::ranges::find_if(merged_runs, [&](const MergedRun& earlier) {
       return earlier.run.link_serial == run.link_serial && earlier.input_end <= run.input_index &&
              earlier.run.output_offset + earlier.run.size == run.output_offset;
@@ -217,6 +235,7 @@ void RecipeWriter::finish_recipe() {
     output_.resize(begin_);
   } else {
     store(&output_[begin_], header_);
+    append_bytes(output_, control_records_);
   }
 }
 
@@ -226,13 +245,15 @@ std::optional<Recipe> read_recipe(ByteReader& reader) {
   append_bytes(recipe.edits, reader.read_bytes(recipe.header.edit_size));
   for (int index = 0; index < recipe.header.run_count && !reader.has_failed(); ++index) {
     const RecipeRun run = recipe.runs.emplace_back(reader.read_object<RecipeRun>());
-    if (uint64_t{run.input_index} + run.size > recipe.header.input_size) {
+    if (!recipe.is_control_run(run) &&
+        uint64_t{run.input_index} + run.size > recipe.header.input_size) {
       return std::nullopt;
     }
   }
   if (recipe.header.is_indexed != 0) {
     append_bytes(recipe.run_indexes, reader.read_bytes(reader.read_object<uint16_t>()));
   }
+  append_bytes(recipe.control_records, reader.read_bytes(count_control_bytes(recipe)));
   return reader.has_failed() ? std::nullopt : std::optional(std::move(recipe));
 }
 
@@ -247,6 +268,7 @@ void append_recipe(ByteVector& output, const Recipe& recipe) {
     append_object(output, static_cast<uint16_t>(recipe.run_indexes.size()));
     append_bytes(output, recipe.run_indexes);
   }
+  append_bytes(output, Bytes(recipe.control_records).first(count_control_bytes(recipe)));
 }
 
 std::vector<RecipeRun> list_consecutive_runs(const Recipe& recipe, Bytes input) {
@@ -255,6 +277,8 @@ std::vector<RecipeRun> list_consecutive_runs(const Recipe& recipe, Bytes input) 
   }
   std::vector<RecipeRun> remainders = recipe.runs;
   std::vector<RecipeRun> runs;
+  std::ranges::copy_if(recipe.runs, std::back_inserter(runs),
+                       [&](const RecipeRun& run) { return recipe.is_control_run(run); });
   const RecordBoundaries boundaries = list_record_boundaries(input);
   for (size_t record = 0; record < std::min(recipe.run_indexes.size(), boundaries.size() - 1);
        ++record) {

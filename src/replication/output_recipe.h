@@ -11,7 +11,10 @@
 //
 // From feature level 3 on, a recipe may be *indexed*, for a batch whose packets alternate between
 // links. Its runs are followed by a 16-bit record count, and for each record of the input by one
-// byte: the index of its run, or kNoRun.
+// byte: the index of its run, or kNoRun. A recipe of that level may also end with *control
+// records* for its output links. Their runs address them as if they followed the input.
+
+#include <absl/container/inlined_vector.h>
 
 #include <optional>
 
@@ -51,6 +54,9 @@ struct Recipe {
   std::vector<RecipeRun> runs;
   // Empty unless the recipe is indexed.
   ByteVector run_indexes;
+  ByteVector control_records;
+
+  bool is_control_run(const RecipeRun& run) const { return run.input_index >= header.input_size; }
 };
 
 // The frames of a batch, and the edit of each. `edits` is empty if they are unknown.
@@ -71,6 +77,8 @@ class RecipeWriter {
     ++header_.run_count;
   }
 
+  void add_control_record(uint64_t output_offset, uint32_t link_serial, Bytes record);
+
   // Makes the recipe indexed if that is shorter. Call it after the last add_run().
   void index_runs(Bytes input);
   // Leaves nothing in the output if there was no run.
@@ -80,6 +88,7 @@ class RecipeWriter {
   ByteVector& output_;
   size_t begin_;
   RecipeHeader header_;
+  absl::InlinedVector<uint8_t, 40> control_records_;
 };
 
 // Returns nullopt if the recipe is malformed.
@@ -91,7 +100,7 @@ void append_recipe(ByteVector& output, const Recipe& recipe);
 void apply_edits(const Recipe& recipe, MutableBytes input);
 
 // Returns the outputs of `recipe` as runs that are consecutive in `input`, which is its whole
-// batch. Ignores records that do not fit their run.
+// batch and then its control records. Ignores records that do not fit their run.
 std::vector<RecipeRun> list_consecutive_runs(const Recipe& recipe, Bytes input);
 
 }  // namespace zinnia

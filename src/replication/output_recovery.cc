@@ -113,7 +113,7 @@ void OutputRecovery::collect_recipes() {
       const RecipeHeader header = recipe.header;
       uint64_t run_size = 0;
       for (const RecipeRun& run : recipe.runs) {
-        run_size += run.size;
+        run_size += recipe.is_control_run(run) ? 0 : run.size;
       }
       if (links_.get_port_count() > 2 && run_size != 0 && run_size == header.input_size) {
         forwarded_batches_.try_emplace(
@@ -147,6 +147,7 @@ void OutputRecovery::apply_recipe(const Recipe& recipe, const SparseQueue& input
   batch.resize(recipe.header.input_size);
   input.get_bytes().read(recipe.header.input_offset, batch);
   apply_edits(recipe, batch);
+  append_bytes(batch, recipe.control_records);
   for (const RecipeRun& run : list_consecutive_runs(recipe, batch)) {
     const ReplicaState::Link* link = log_.get_state().find_link(run.link_serial);
     if (link != nullptr && run.output_offset + run.size <= link->outputs->get_end()) {
@@ -272,8 +273,11 @@ uint64_t OutputRecovery::find_redeliverable_input(uint32_t input_serial,
   uint64_t offset = log_.get_state().find_link(input_serial)->cursors.input;
   uint64_t size = 0;
   // The packets of any other batch may be literals, whose input the log does not name.
-  while (forwarded_batches_.contains({input_serial, offset})) {
-    const ForwardedBatch& batch = forwarded_batches_.at({input_serial, offset});
+  // A gap of the size of a time record holds no packet.
+  for (auto entry = forwarded_batches_.upper_bound({input_serial, offset});
+       entry != forwarded_batches_.begin() && (--entry)->first.first == input_serial &&
+       entry->first.second + sizeof(EncodedTimeRecord) >= offset;) {
+    const ForwardedBatch& batch = entry->second;
     for (const RecipeRun& run : batch.runs) {
       size += run.link_serial == output.serial ? run.size : 0;
       if (size > kMaxRedeliverySize || (run.link_serial == output.serial &&

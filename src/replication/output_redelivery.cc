@@ -185,6 +185,10 @@ void OutputRedelivery::append_outputs(const Group& group, Time now) {
     group.input->get_bytes().read(recipe.header.input_offset, batch);
     apply_edits(recipe, batch);
     for (const RecipeRun& run : recipe.runs) {
+      // The packets take the arrival time of the last ones on their link.
+      if (recipe.is_control_run(run)) {
+        continue;
+      }
       for (ByteReader reader(Bytes(batch).subspan(run.input_index, run.size));
            !reader.is_empty();) {
         sender.queue_packet(reader.read_bytes(__builtin_bswap32(reader.read_object<uint32_t>())));

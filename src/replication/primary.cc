@@ -48,7 +48,7 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
   *checkpoint.mutable_replica_set() = replica_set;
   checkpoint.set_generation(generation);
   append_checkpoint(std::move(checkpoint), now);
-  processor_.get_arrivals().start_term(inherited_arrival, handoff != nullptr && !was_primary, now);
+  processor_.get_arrivals().start_term(inherited_arrival, was_primary ? nullptr : handoff, now);
   // Its links know what they have transmitted, and its search for outputs continues.
   if (was_primary) {
     return;
@@ -316,6 +316,10 @@ void Primary::handle_message(const LinkMessage& message, Time now) {
   LinkPort& link = links_.activate_link(index);
   has_peer_change_ |= message.header.from_view > link.get_admission().accepted_view;
   link.handle_message(message, now);
+  if (std::holds_alternative<WatermarkQuery>(message.content) ||
+      std::holds_alternative<WatermarkReport>(message.content)) {
+    processor_.get_arrivals().get_watermarks().handle_message();
+  }
   if (message.header.origin_machine_id == context_.slice.local.machine_id &&
       link.get_receiver().unprotect_former_input()) {
     retention_.handle_input_loss(index, now);

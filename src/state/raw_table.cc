@@ -87,6 +87,15 @@ void RawTable::expire_slot(Slot slot, uint32_t hash, Tick now) {
   erase_slot(slot, hash);
 }
 
+void RawTable::expire_or_hide_slot(Slot slot, uint32_t hash, Tick now) {
+  if (id_.index < kFirstAuxiliaryTableIndex &&
+      get_deadline(storage_->slots.get_entry(slot)) > times_.watermark) {
+    has_hidden_entries_ = true;
+  } else {
+    expire_slot(slot, hash, now);
+  }
+}
+
 void RawTable::write_header(size_t offset, size_t write_count, size_t deletion_count,
                             ByteVector& output, uint8_t version) const {
   store(&output[offset], SectionHeader{.version = version,
@@ -109,6 +118,7 @@ inline uint8_t* RawTable::copy_slots(SlotSet set, uint8_t* output) const {
 }
 
 void RawTable::write_changes(ByteVector& output) {
+  has_hidden_entries_ = false;
   sweep_debt_ = std::min(sweep_debt_, kMaxCarriedStepCount * get_step_credit());
   // First, so that a write or a deletion of the same slot prevails.
   write_refreshes(output);
@@ -378,7 +388,7 @@ void RawTable::run_sweep_step(Tick now) {
     sweep_debt_ = 0;
     sweep_cursor_ = 0;
     earliest_deadline_ = kNoDeadline;
-    next_sweep_ = clock + kSweepInterval;
+    next_sweep_ = get_tick(get_tick_time(times_.watermark) + kSweepInterval) + 1;
     previous_step_count_ = std::exchange(step_count_, 0);
   }
   ++step_count_;
@@ -428,8 +438,8 @@ Time RawTable::get_next_expiry(Tick watermark) const {
   if (sweep_cursor_ != kNoSlot) {
     return is_sweep_behind() ? Time::min() : next_step_;
   }
-  return earliest_deadline_ > watermark ? kNever
-                                        : std::max(next_sweep_, get_tick_time(earliest_deadline_));
+  const Tick start = std::max(next_sweep_, earliest_deadline_);
+  return start > watermark ? kNever : get_tick_time(start);
 }
 
 void RawTable::set_base(const RawTable& base) {

@@ -71,6 +71,10 @@ class RawTable {
   void erase_slot(Slot slot, uint32_t hash);
   // Runs the expiry handler and erases the slot.
   void expire_slot(Slot slot, uint32_t hash, Tick now);
+  // The same, except that a flow's entry stays if the watermark has not reached its deadline.
+  void expire_or_hide_slot(Slot slot, uint32_t hash, Tick now);
+  // Whether such an entry has stayed since the last write_changes().
+  bool has_hidden_entries() const { return has_hidden_entries_; }
 
   using ExpiryHandler = std::function<void(const uint8_t* entry, Tick now)>;
   void set_expiry_handler(ExpiryHandler handler) { expiry_handler_ = std::move(handler); }
@@ -226,6 +230,7 @@ class RawTable {
 
   // First, for Table::list_hot_memory().
   bool is_used_ = false;
+  bool has_hidden_entries_ = false;
   PageAllocator& allocator_;
   UndoLog& undo_log_;
   std::vector<RawTable*>& used_tables_;
@@ -249,7 +254,8 @@ class RawTable {
   size_t sweep_debt_ = 0;
   // The next group to sweep, or kNoSlot between sweeps.
   Slot sweep_cursor_ = kNoSlot;
-  Time next_sweep_ = Time::min();
+  // The watermark that the next sweep needs.
+  Tick next_sweep_ = 0;
   Time next_step_ = Time::min();
   // Of the latest sweep and of the one before, which predicts its length.
   int64_t step_count_ = 0;

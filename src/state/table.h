@@ -48,11 +48,12 @@ class Table {
     return table_.get_hasher().compute_hash(view_object(key).data(), sizeof(Key));
   }
 
-  // An expired entry is erased and reported as absent. BatchLookup is faster for many keys.
+  // An entry that has expired by `now` is reported as absent. It is erased, unless an earlier
+  // packet may still refresh it. BatchLookup is faster for many keys.
   Reference find_entry(const Key& key, uint32_t hash, Tick now) {
     const Reference found = search_index(key, hash);
     if (found && found->deadline <= now) {
-      table_.expire_slot(found.slot, hash, now);
+      table_.expire_or_hide_slot(found.slot, hash, now);
       return {};
     }
     return found;
@@ -102,6 +103,9 @@ class Table {
     // An invalid argument must fault before the index has a slot without a key.
     const Key key_copy = key;
     const Value value_copy = value;
+    if (table_.has_hidden_entries()) [[unlikely]] {
+      erase_hidden_entry(key_copy, hash);
+    }
     const Slot slot = table_.insert_slot(hash, deadline);
     if (slot == kNoSlot) {
       return {};
@@ -173,6 +177,12 @@ class Table {
     const Slot copy =
         table_.has_base() ? table_.copy_base_entry(view_object(key).data(), hash) : kNoSlot;
     return copy == kNoSlot ? Reference() : Reference{get_entry(copy), copy};
+  }
+
+  [[gnu::noinline]] void erase_hidden_entry(const Key& key, uint32_t hash) {
+    if (const Reference hidden = search_index(key, hash)) {
+      table_.expire_slot(hidden.slot, hash, hidden->deadline);
+    }
   }
 
   Entry* get_entry(Slot slot) const {

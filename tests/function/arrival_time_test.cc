@@ -188,6 +188,28 @@ INSTANTIATE_TEST_SUITE_P(
       return (std::array{"MeterFlows", "NatFlows", "NatPorts"})[parameter.index];
     });
 
+TEST_F(ArrivalTimeTest, ALateReplyNeitherPassesNorEndsAMappingWhosePacketsWait) {
+  ASSERT_EQ(vswitch.configure("functions {id: 1 nat {pool: '203.0.113.1' ports: '2000' filtering: "
+                              "FILTERING_ENDPOINT_INDEPENDENT timeouts {udp_s: 3}}}"),
+            absl::OkStatus());
+  const auto send_reply = [&] {
+    FrameSpec spec = FrameSpec{}.make_reply();
+    spec.destination = "203.0.113.1";
+    spec.destination_port = 2000;
+    ByteVector frame = build_frame(spec);
+    const MutableBytes view = frame;
+    BatchTime time(vswitch.clock);
+    time.watermark = 1s;
+    return !vswitch.pipeline.process_frames(kOutside, {&view, 1}, time).empty();
+  };
+  ASSERT_EQ(count_drops(0s), 0);
+  vswitch.clock = 10s;
+  EXPECT_FALSE(send_reply());
+  // The only port would be held if the mapping had ended.
+  EXPECT_EQ(count_drops(9s), 0);
+  EXPECT_TRUE(send_reply());
+}
+
 // The parameter is true if the sweep finds the expired session, and false if a lookup does.
 class DelayedReleaseTest : public ArrivalTimeTest, public testing::WithParamInterface<bool> {};
 
@@ -199,7 +221,7 @@ TEST_P(DelayedReleaseTest, TheLogAndThePortHoldUseTheTimeOfTheRelease) {
   vswitch.clock = 12s;
   if (GetParam()) {
     BatchTime time(vswitch.clock);
-    time.expiry_clock = 4s;
+    time.watermark = 4s;
     vswitch.pipeline.run_timers(time);
   } else {
     EXPECT_EQ(count_drops(8s), 1);

@@ -8,9 +8,10 @@
 namespace zinnia::fuzz {
 
 std::span<const FuzzTarget* const> get_targets() {
-  static constexpr std::array kTargets = {
-      &kHeadersTarget,  &kPacketsTarget,   &kAttachmentsTarget, &kStreamTarget, &kDatagramsTarget,
-      &kMessagesTarget, &kFailoversTarget, &kGatewaysTarget,    &kLogTarget,    &kSnapshotsTarget};
+  static constexpr std::array kTargets = {&kHeadersTarget,   &kPacketsTarget,   &kAttachmentsTarget,
+                                          &kStreamTarget,    &kDatagramsTarget, &kMessagesTarget,
+                                          &kFailoversTarget, &kGatewaysTarget,  &kLogTarget,
+                                          &kSnapshotsTarget, &kTimesTarget};
   return kTargets;
 }
 

@@ -28,6 +28,7 @@ extern const FuzzTarget kDatagramsTarget;
 extern const FuzzTarget kMessagesTarget;
 extern const FuzzTarget kFailoversTarget;
 extern const FuzzTarget kGatewaysTarget;
+extern const FuzzTarget kTimesTarget;
 extern const FuzzTarget kLogTarget;
 extern const FuzzTarget kSnapshotsTarget;
 

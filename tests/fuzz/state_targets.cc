@@ -35,8 +35,9 @@ void apply_recipes(Bytes record) {
     ByteVector input(std::min<size_t>(recipe->header.input_size, kPageSize));
     apply_edits(*recipe, input);
     for (const RecipeRun& run : list_consecutive_runs(*recipe, input)) {
-      check_invariant(uint64_t{run.input_index} + run.size <= recipe->header.input_size,
-                      "a run lies within the input");
+      check_invariant(uint64_t{run.input_index} + run.size <=
+                          recipe->header.input_size + recipe->control_records.size(),
+                      "a run lies within the input or the control records");
     }
   }
 }

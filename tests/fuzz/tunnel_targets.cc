@@ -294,6 +294,45 @@ std::vector<ByteVector> make_failover_seeds() {
   return seeds;
 }
 
+constexpr std::array kTimeMessageTypes{MessageType::kLinkData, MessageType::kWatermarkQuery,
+                                       MessageType::kWatermarkReport};
+
+// Runs a policer and a meter until their entries have expired. A step's control byte selects one of
+// kTimeMessageTypes, and its bytes edit every such message. A time record precedes each packet.
+void run_time_input(Bytes input) {
+  const std::vector<Step> steps = parse_steps(input);
+  TestFabric fabric;
+  fabric.set_config(
+      "functions {id: 2 policer {from_inside {packets_per_s: 10}}} "
+      "functions {id: 3 meter {idle_timeout_s: 1}}");
+  fabric.publish_placement();
+  bool has_report = false;
+  fabric.filter = [&](size_t, size_t to, Bytes datagram) {
+    inject_edited_messages(fabric, to, datagram, [&](MessageType type, ByteVector& body) {
+      has_report |= type == MessageType::kWatermarkReport;
+      for (const Step& step : steps) {
+        if (type == kTimeMessageTypes[step.control % kTimeMessageTypes.size()]) {
+          apply_edit(body, step.bytes);
+        }
+      }
+    });
+    return false;
+  };
+  fabric.packet_interval = 300ms;
+  fabric.run_for(1500ms);
+  check_invariant(has_report || !input.empty(), "a watermark is reported");
+}
+
+std::vector<ByteVector> make_time_seeds() {
+  std::vector<ByteVector> seeds(1);
+  for (size_t type = 0; type < kTimeMessageTypes.size(); ++type) {
+    for (uint8_t offset = 16; offset < 72; offset += 4) {
+      append_step(seeds.emplace_back(), type, ByteVector{offset, 0, 2, 0xff, 0xff, 0xff, 0x7f});
+    }
+  }
+  return seeds;
+}
+
 constexpr int kFirstGatewayKind = proto::GatewayMessage::kQuery;
 constexpr int kGatewayKindCount = proto::GatewayMessage::kStandbyUpdate - kFirstGatewayKind + 1;
 
@@ -414,6 +453,7 @@ std::vector<ByteVector> make_message_seeds() {
 const FuzzTarget kDatagramsTarget = {"datagrams", run_datagram_input, make_datagram_seeds, 20000};
 const FuzzTarget kMessagesTarget = {"messages", run_message_input, make_message_seeds, 500};
 const FuzzTarget kFailoversTarget = {"failovers", run_failover_input, make_failover_seeds, 200};
+const FuzzTarget kTimesTarget = {"times", run_time_input, make_time_seeds, 40};
 const FuzzTarget kGatewaysTarget = {"gateways", run_gateway_input, make_gateway_seeds, 40};
 
 }  // namespace zinnia::fuzz

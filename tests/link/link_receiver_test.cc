@@ -15,9 +15,10 @@ class LinkReceiverTest : public testing::Test {
     consume_packets();
   }
 
-  // Delivers one record of 10 bytes at `offset`. A `machine_id` of zero stands for a vswitch.
-  void receive_record(uint64_t offset, Term term, uint64_t machine_id = 1) {
-    const std::array<uint8_t, 10> record{0, 0, 0, 6};
+  // Delivers one record of `size` bytes at `offset`. A `machine_id` of zero stands for a vswitch.
+  void receive_record(uint64_t offset, Term term, uint64_t machine_id = 1, size_t size = 10) {
+    std::vector<uint8_t> record(size);
+    store_be32(record.data(), size - kRecordHeaderSize);
     receiver.handle_segment({.from_view = {sender_epoch, term}, .origin_machine_id = machine_id},
                             {{offset, 1, 0}, record}, 0s);
   }
@@ -42,15 +43,31 @@ class LinkReceiverTest : public testing::Test {
 };
 
 TEST_F(LinkReceiverTest, SkipCountsEachGapAndKeepsThePacketsBetweenThem) {
-  receive_record(0, 1);
-  receive_record(40, 1);
+  receive_record(0, 1, 1, 20);
+  receive_record(40, 1, 1, 20);
   consume_packets();
-  EXPECT_EQ(receiver.get_cursor(), 10);
+  EXPECT_EQ(receiver.get_cursor(), 20);
   receive_skip(1);
   EXPECT_EQ(receiver.get_cursor(), 100);
   EXPECT_EQ(packet_count, 2);
   EXPECT_EQ(counters.skipped_gaps, 2);
-  EXPECT_EQ(counters.skipped_bytes, 80);
+  EXPECT_EQ(counters.skipped_bytes, 60);
+}
+
+TEST_F(LinkReceiverTest, NoBatchHasAControlRecord) {
+  receive_record(0, 1);
+  receive_record(10, 1, 1, 20);
+  receive_record(30, 1);
+  receive_record(40, 1, 1, 20);
+  receive_record(60, 1);
+  for (const uint64_t expected_cursor : {10, 40}) {
+    ASSERT_TRUE(receiver.peek_packets(256, context.batch));
+    EXPECT_EQ(receiver.get_cursor(), expected_cursor);
+    EXPECT_EQ(context.batch.bytes.size(), 20);
+    receiver.consume_batch(context.batch);
+  }
+  EXPECT_FALSE(receiver.peek_packets(256, context.batch));
+  EXPECT_EQ(receiver.get_cursor(), 70);
 }
 
 TEST_F(LinkReceiverTest, IgnoresTheSkipOfAFormerSender) {

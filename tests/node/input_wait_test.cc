@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "link/time_record.h"
 #include "node/test_fabric.h"
 #include "packet/frame_builder.h"
 
@@ -96,6 +97,68 @@ TEST_F(PolicedFabricTest, TheNewFlowRateDropsNothingAfterAStall) {
   fabric.run_for(100ms);
   pause_nodes({2, 3}, 3s);
   EXPECT_EQ(count_lost_packets(), 0);
+}
+
+// The egress does not read, so the packets of over a second wait at the ingress gateway.
+class GatewayBacklogTest : public PolicedFabricTest {
+ protected:
+  GatewayBacklogTest() {
+    fabric.packet_size = 1400;
+    fabric.edit_attachment = [](proto::AttachmentUpdate& update) {
+      if (update.attachment_id() == TestFabric::kEgressId) {
+        update.clear_move();
+        update.mutable_spec()->clear_addresses();
+      }
+    };
+    fabric.publish_movable_attachments();
+    fabric.run_for(500ms);
+    fabric.blocked_attachments = {TestFabric::kEgressId};
+    fabric.run_for(2s);
+    fabric.packet_interval = kNever;
+  }
+};
+
+TEST_F(GatewayBacklogTest, AMoveOfTheAttachmentKeepsTheArrivalTimes) {
+  constexpr size_t kTarget = TestFabric::kNodeCount - 1;
+  fabric.publish_movable_attachments(kTarget);
+  ASSERT_TRUE(fabric.run_until(
+      [&] { return fabric.attachment_statuses[kTarget][TestFabric::kIngressId].term() == 1; }));
+  fabric.run_for(200ms);
+  fabric.resume_egress();
+  EXPECT_EQ(count_lost_packets(), 0);
+}
+
+TEST_F(GatewayBacklogTest, ARestartInPlaceKeepsTheArrivalTimes) {
+  fabric.restart_gateway();
+  fabric.run_for(200ms);
+  fabric.resume_egress();
+  EXPECT_EQ(count_lost_packets(), 0);
+}
+
+// The gateway learns the level before or after the vswitch, while packets wait.
+TEST(TimeRecordUpgradeTest, APolicerDropsNothing) {
+  for (const std::vector<size_t>& first_nodes : {std::vector<size_t>{0}, {1, 2, 3}}) {
+    TestFabric fabric(1, 1h, kTimeRecordLevel - 1);
+    fabric.packet_interval = 1250us;
+    fabric.packet_size = 1400;
+    fabric.set_config(
+        "functions {id: 2 policer {from_inside {packets_per_s: 1000 burst_packets: 10}}}");
+    fabric.publish_placement();
+    fabric.blocked_attachments = {TestFabric::kEgressId};
+    fabric.run_for(1s);
+    fabric.raise_feature_level(first_nodes);
+    fabric.run_for(1s);
+    fabric.resume_egress();
+    fabric.run_for(500ms);
+    fabric.blocked_attachments = {TestFabric::kEgressId};
+    fabric.run_for(1s);
+    fabric.raise_feature_level();
+    fabric.run_for(1s);
+    fabric.packet_interval = kNever;
+    fabric.resume_egress();
+    fabric.run_for(1s);
+    EXPECT_EQ(fabric.delivered.size(), fabric.sent_count);
+  }
 }
 
 // 20,000 flows start and expire in each second.
@@ -229,17 +292,17 @@ TEST_F(IdleTimeoutTest, ActiveFlowsSurviveAPauseOfTheBackups) {
   EXPECT_EQ(count_created_flows(1), 10);
 }
 
-TEST_F(IdleTimeoutTest, KnownBugFlowsExpireWhileTheirGatewayIsCutOff) {
+TEST_F(IdleTimeoutTest, FlowsSurviveWhileTheirGatewayIsCutOff) {
   fabric.run_for(1s);
   fabric.filter = [](size_t from, size_t to, Bytes) { return from != 0 && to != 0; };
   fabric.run_for(5s);
   fabric.filter = nullptr;
   ASSERT_EQ(count_lost_packets(), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_created_flows(1), 10) << "expired", "expired");
+  EXPECT_EQ(count_created_flows(1), 10);
 }
 
 // The flow's packets arrive 0.5 s apart, and the burst between them needs 7 s on the path.
-TEST_F(IdleTimeoutTest, KnownBugAFlowExpiresBehindASaturatedPath) {
+TEST_F(IdleTimeoutTest, AFlowSurvivesBehindASaturatedPath) {
   fabric.set_contracted_rate(256'000'000);
   fabric.run_for(100ms);
   // The gateway has no bottleneck.
@@ -261,8 +324,7 @@ TEST_F(IdleTimeoutTest, KnownBugAFlowExpiresBehindASaturatedPath) {
       fabric.run_until([&] { return fabric.delivered.size() == fabric.sent_count + 2; }, 30s));
   const uint64_t created_count =
       count_created_flows(1) + count_created_flows(2) + count_created_flows(3);
-  ASSERT_GE(created_count, 11);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(created_count, 11) << "expired", "expired");
+  EXPECT_EQ(created_count, 11);
 }
 
 TEST_F(IdleTimeoutTest, ActiveFlowsSurviveALongFailover) {
@@ -273,57 +335,60 @@ TEST_F(IdleTimeoutTest, ActiveFlowsSurviveALongFailover) {
   EXPECT_EQ(count_created_flows(fabric.get_status(2).committed() ? 2 : 3), 0);
 }
 
-// The egress does not read, and a backlog of the 10 flows waits for it.
+// The egress does not read, and a backlog of the 10 flows waits for it. There is room for 100 more.
 class BlockedEgressTest : public IdleTimeoutTest {
  protected:
-  BlockedEgressTest() { block_egress(); }
-
-  void open_opposite_flows() {
-    for (uint16_t port = 1; port <= 100; ++port) {
-      fabric.inject_frame(build_frame({.source_port = port}), TestFabric::kEgressId);
-    }
+  BlockedEgressTest() {
+    fabric.set_flow_limit(110);
+    block_egress();
   }
+
+  void expect_room_after_the_timeout(size_t primary) {
+    EXPECT_EQ(open_opposite_flows(primary), 100);
+    fabric.run_for(2s);
+    EXPECT_EQ(open_opposite_flows(primary), 0);
+    fabric.run_for(1500ms);
+    EXPECT_EQ(open_opposite_flows(primary), 100);
+  }
+
+ private:
+  // Offers 110 new flows. Returns how many were created, except in place of the backlog's.
+  uint64_t open_opposite_flows(size_t primary) {
+    const uint64_t former_count = count_created_flows(primary);
+    for (int index = 0; index < 110; ++index) {
+      fabric.inject_frame(build_frame({.source_port = ++port_}), TestFabric::kEgressId);
+    }
+    fabric.run_for(200ms);
+    return std::min<uint64_t>(count_created_flows(primary) - former_count, 100);
+  }
+
+  uint16_t port_ = 0;
 };
 
-TEST_F(BlockedEgressTest, FlowsOfTheOppositeDirectionExpire) {
-  open_opposite_flows();
-  fabric.run_for(5s);
-  ASSERT_EQ(count_created_flows(1), 110);
-  EXPECT_LE(fabric.get_statistics(1).functions(0).flow_count(), 10);
-}
+TEST_F(BlockedEgressTest, FlowsOfTheOppositeDirectionExpire) { expect_room_after_the_timeout(1); }
 
 TEST_F(BlockedEgressTest, FlowsOfTheOppositeDirectionExpireAfterAMove) {
   fabric.run_for(5s);
   ASSERT_TRUE(fabric.move_vswitch({4, 5, 6}));
-  open_opposite_flows();
-  fabric.run_for(2s);
-  ASSERT_GE(fabric.get_statistics(4).functions(0).flow_count(), 100);
-  fabric.run_for(3s);
-  EXPECT_LE(fabric.get_statistics(4).functions(0).flow_count(), 10);
+  expect_room_after_the_timeout(4);
 }
 
 TEST_F(BlockedEgressTest, FlowsOfTheOppositeDirectionExpireAfterAFailover) {
   fabric.run_for(5s);
   fabric.is_paused[1] = true;
   ASSERT_TRUE(fabric.wait_for_primary({2, 3}));
-  open_opposite_flows();
-  fabric.run_for(2s);
-  const size_t primary = fabric.get_status(2).committed() ? 2 : 3;
-  ASSERT_GE(fabric.get_statistics(primary).functions(0).flow_count(), 100);
-  fabric.run_for(3s);
-  EXPECT_LE(fabric.get_statistics(primary).functions(0).flow_count(), 10);
+  expect_room_after_the_timeout(fabric.get_status(2).committed() ? 2 : 3);
 }
 
 // The queue holds 16 MB, so that the gateway drops no packet of the flows.
-TEST_F(IdleTimeoutTest, KnownBugFlowsOfTheBacklogExpire) {
+TEST_F(IdleTimeoutTest, FlowsOfTheBacklogSurvive) {
   fabric.set_contracted_rate(256'000'000);
   fabric.run_for(100ms);
   block_egress();
   fabric.run_for(10s);
   fabric.resume_egress();
   ASSERT_EQ(count_lost_packets(), 0);
-  ASSERT_GE(count_created_flows(1), 10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_created_flows(1), 10) << "expired", "expired");
+  EXPECT_EQ(count_created_flows(1), 10);
 }
 
 TEST_F(IdleTimeoutTest, AReplyPassesAfterItsRequestWaitedLongerThanTheTimeout) {
@@ -355,6 +420,47 @@ TEST_F(IdleTimeoutTest, AFirewallDropsLateRepliesWhileTheEgressIsBlocked) {
   EXPECT_TRUE(send_opposite_frame(requests[0].make_reply()));
   fabric.run_for(3s);
   EXPECT_FALSE(send_opposite_frame(requests[1].make_reply()));
+}
+
+// A flow has timed out while the egress is blocked, so its entry is kept.
+class OverdueFlowTest : public IdleTimeoutTest {
+ protected:
+  OverdueFlowTest() {
+    fabric.set_config(R"(functions {id: 4 firewall {
+        rules {action: ACTION_ALLOW from: "inside"} timeouts {udp_s: 3}}})");
+    fabric.publish_placement();
+    fabric.run_for(1s);
+    fabric.inject_frame(build_frame(request), TestFabric::kIngressId);
+    block_egress();
+    fabric.run_for(8s);
+  }
+
+  // Only the clock can refuse the reply.
+  void expect_dropped_reply(size_t primary) {
+    EXPECT_FALSE(send_opposite_frame(request.make_reply()));
+    fabric.run_for(1s);
+    EXPECT_TRUE(fabric.delivered.empty());
+    EXPECT_EQ(fabric.get_statistics(primary).functions(0).flow_count(), 11);
+  }
+
+  const FrameSpec request{.source_port = 1};
+};
+
+TEST_F(OverdueFlowTest, AdmitsNoReplyAfterAMove) {
+  ASSERT_TRUE(fabric.move_vswitch({4, 5, 6}));
+  expect_dropped_reply(4);
+}
+
+TEST_F(OverdueFlowTest, AdmitsNoReplyAfterAFailover) {
+  fabric.is_paused[1] = true;
+  ASSERT_TRUE(fabric.wait_for_primary({2, 3}));
+  expect_dropped_reply(fabric.get_status(2).committed() ? 2 : 3);
+}
+
+TEST_F(OverdueFlowTest, IsDeletedAfterTheBacklog) {
+  fabric.resume_egress();
+  fabric.run_for(2s);
+  EXPECT_EQ(fabric.get_statistics(1).functions(0).flow_count(), 10);
 }
 
 TEST_F(IdleTimeoutTest, IdleMappingsFreeTheirAddressWhileAnOutputIsBlocked) {

@@ -130,6 +130,37 @@ TEST_F(VSwitchChainTest, OutputsThatANewPrimaryInheritsAreNoBurst) {
   EXPECT_EQ(fabric.delivered.size(), sent_count);
 }
 
+TEST_F(VSwitchChainTest, FlowsOfTheSecondVSwitchSurviveACutOfTheIngressAndThenExpire) {
+  proto::VSwitchUpdate& update = *message.mutable_vswitches(1);
+  update.mutable_placement()->set_version(2);
+  update.mutable_config()->set_version(2);
+  *update.mutable_config()->mutable_functions(0) =
+      parse_message<proto::FunctionSpec>("id: 2 meter {idle_timeout_s: 1}");
+  for (size_t node = 0; node < TestFabric::kNodeCount; ++node) {
+    fabric.inject_control_message(node, message);
+  }
+  const auto count_entries = [&] {
+    uint64_t entry_count = 0;
+    const proto::LoadReport report = fabric.get_load_report(4, kSliceId);
+    for (const auto& endpoint : report.endpoints()) {
+      entry_count += endpoint.entry_count();
+    }
+    return entry_count;
+  };
+  fabric.run_for(1s);
+  send_packets(1);
+  // The second vswitch still reaches both of its neighbors.
+  fabric.filter = [](size_t from, size_t to, Bytes) { return from != 0 || to > 3; };
+  for (int index = 0; index < 80; ++index) {
+    send_packets(1);
+  }
+  EXPECT_EQ(count_entries(), 1);
+  fabric.filter = nullptr;
+  fabric.run_for(3s);
+  EXPECT_EQ(fabric.delivered.size(), 81);
+  EXPECT_EQ(count_entries(), 0);
+}
+
 TEST_F(VSwitchChainTest, PausesOfTheReplicasCauseNoDrop) {
   send_for_one_second();
   for (const std::vector<size_t>& nodes :

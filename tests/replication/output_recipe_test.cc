@@ -105,6 +105,45 @@ TEST(OutputRecipe, IndexedRunsNameTheSameOutputs) {
   EXPECT_GT(indexed_count, 200);
 }
 
+// The packets alternate between two links, each of which starts with its own control record.
+TEST(OutputRecipe, RebuildsControlRecords) {
+  constexpr uint32_t kRecordSize = 20;
+  ByteVector input(8 * size_t{kRecordSize}, 7);
+  for (const bool is_indexed : {false, true}) {
+    ByteVector bytes;
+    RecipeWriter writer(bytes, 9, 0, input, {});
+    std::array<ByteVector, 2> expected{ByteVector{0, 0, 0, 1, 5}, ByteVector{0, 0, 0, 2, 6, 6}};
+    for (uint32_t index = 0; index < 8; ++index) {
+      const uint32_t link = index % 2;
+      const uint32_t offset = index * kRecordSize;
+      store_be32(&input[offset], kRecordSize - kRecordHeaderSize);
+      if (index < 2) {
+        writer.add_control_record(0, link, expected[link]);
+      }
+      writer.add_run({expected[link].size(), link, offset, kRecordSize});
+      append_bytes(expected[link], Bytes(input).subspan(offset, kRecordSize));
+    }
+    if (is_indexed) {
+      writer.index_runs(input);
+    }
+    writer.finish_recipe();
+    const Recipe recipe = parse_recipe(bytes).value_or(Recipe{});
+    ASSERT_EQ(recipe.header.is_indexed != 0, is_indexed);
+    ByteVector source = input;
+    append_bytes(source, recipe.control_records);
+    std::array<ByteVector, 2> actual{ByteVector(expected[0].size(), 0xff),
+                                     ByteVector(expected[1].size(), 0xff)};
+    for (const RecipeRun& run : list_consecutive_runs(recipe, source)) {
+      std::copy_n(&source[run.input_index], run.size, &actual[run.link_serial][run.output_offset]);
+    }
+    EXPECT_EQ(actual, expected);
+    ByteVector copy;
+    append_recipe(copy, recipe);
+    EXPECT_EQ(copy, bytes);
+    EXPECT_FALSE(parse_recipe(Bytes(bytes).first(bytes.size() - 1)).has_value());
+  }
+}
+
 class NatRecipe : public testing::Test {
  protected:
   NatRecipe() {

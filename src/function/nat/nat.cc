@@ -377,6 +377,11 @@ proto::DropReason Nat::open_session(const PacketView& view, Side side, const Nat
       }
       return mapping ? proto::DROP_REASON_NAT_FILTERED : proto::DROP_REASON_NAT_NO_MAPPING;
     }
+    // An expired session that is kept for waiting packets must not keep its mapping open.
+    if (!mapping->is_static && !is_tcp && !former &&
+        sessions_.get_table(side).find_stored_entry(key)) {
+      return proto::DROP_REASON_NAT_NO_MAPPING;
+    }
     inside = mapping->inside;
   }
   const auto count_flows = [&] { return get_flow_count(); };
