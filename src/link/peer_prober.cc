@@ -57,7 +57,8 @@ void PeerProber::handle_header(const DatagramSummary& datagram, Time now) {
   const bool is_same_process = path_.get_incarnation() == datagram.incarnation;
   path_.handle_header(datagram.header, datagram.incarnation, now);
   peer_stall_ = datagram.header.stall_us * 1us;
-  path_.set_host_stall(std::max(switch_stalls_.local.get_stall(), peer_stall_));
+  // One round trip may include a stall of each switch.
+  path_.set_host_stall(switch_stalls_.local.get_stall() + peer_stall_);
   if (datagram.has_messages && now != last_message_time_) {
     const bool is_steady = last_message_time_ > now - kDefaultFailureTimeout;
     steady_batch_count_ = is_steady ? std::min(steady_batch_count_ + 1, kSteadyBatchCount) : 0;

@@ -21,7 +21,7 @@ class RandomLossEstimator {
   void handle_standing_queue(Time now);
   // See LossMeter.
   void add_datagrams(int64_t total_count, int64_t lost_count, Time now);
-  // `stall` is the longest recent stall of this switch's thread or the peer's. See StallMeter.
+  // `stall` is the sum of the longest recent stalls of both switches' threads. See StallMeter.
   void set_host_stall(Duration stall) { host_stall_ = stall; }
   void cancel_probe() { probe_bytes_per_s_.reset(); }
 
