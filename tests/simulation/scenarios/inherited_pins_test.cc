@@ -1,5 +1,6 @@
 // After a change of its term, a primary pins only the input that its recipes need.
 
+#include "base/failover_timeouts.h"
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -15,8 +16,14 @@ ScenarioOptions create_options(size_t router_count) {
       .host_sites = {0, 1, 1, 0, 0, 1, 1, 0, 0, 1, 1}};
 }
 
+// Returns `wait_time` after the host with `expected_host_index` has started a later term.
 void pause_primary(Scenario& scenario, Duration wait_time, size_t expected_host_index) {
   scenario.start_fault(create_pause(scenario.get_host(0)), 100ms);
+  const auto has_started_term = [&] {
+    const auto view = scenario.get_vswitch_view();
+    return view.term() > 1 && view.primary() == scenario.get_host(expected_host_index).name;
+  };
+  EXPECT_TRUE(scenario.run_until(has_started_term, 700ms));
   scenario.run_for(wait_time);
   EXPECT_EQ(scenario.get_vswitch_view().primary(), scenario.get_host(expected_host_index).name);
   EXPECT_GT(scenario.get_vswitch_view().term(), 1);
@@ -33,7 +40,7 @@ TEST(InheritedPins, RingIsProtectedOnceItsBacklogIsDelivered) {
   scenario.mesh_tenants[0].start_flow(1, 0, 9000, 1ms, 500ms);
   scenario.run_for(600ms);
   scenario.environment.profile.wan_bytes_per_s = 1'000'000;
-  pause_primary(scenario, 300ms, 1);
+  pause_primary(scenario, 250ms, 1);
   scenario.run_for(1s);
   ASSERT_EQ(scenario.mesh_tenants[0].get_pending_byte_count(), 0);
   EXPECT_EQ(scenario.get_vswitch_view().detail(), "");
@@ -48,7 +55,7 @@ TEST(InheritedPins, KeepTheInputForASuccessor) {
   scenario.run_for(100ms);
   // The elected backup does not reach gateway 1, and returns the role before it has the outputs.
   scenario.cut_paths(scenario.list_hosts({1, 2}), {scenario.cluster.switches[1].get()}, 700ms);
-  pause_primary(scenario, 700ms, 0);
+  pause_primary(scenario, kFreeingTimeout + 20ms, 0);
   scenario.crash_processes(scenario.list_hosts({0}));
   scenario.expect_no_violation();
   EXPECT_EQ(scenario.count_lost_packets(), 0);
