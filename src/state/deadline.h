@@ -31,6 +31,8 @@ struct ExpiryTimes {
   Tick watermark = kNoDeadline;
   // How many more steps may reclaim overdue entries.
   int reclaim_step_count = 0;
+  // Into all tables, in the current period of StateStore::set_times().
+  uint64_t insertion_count = 0;
 };
 
 // The deadlines that satisfy an idle timeout at one instant. An entry never expires early, and

@@ -67,6 +67,7 @@ RawTable::RawTable(PageAllocator& allocator, UndoLog& undo_log, std::vector<RawT
     record_deadline(slot, deadline);
     mark_dirty(slot);
     sweep_debt_ += kInsertionDebt;
+    ++times_.insertion_count;
     storage_->index.insert_slot(hash, slot);
   }
   return slot;

@@ -15,6 +15,7 @@ constexpr size_t kIndexBytesPerEntry = 16;
 constexpr Duration kExpiryStepInterval = 50us;
 // For each batch. Twice as many as free an entry for each of its packets.
 constexpr int kMaxReclaimStepCount = 16;
+constexpr uint64_t kInsertionsPerPeriod = uint64_t{1} << 20;
 
 }  // namespace
 
@@ -203,7 +204,13 @@ void StateStore::finish_learning() {
 }
 
 void StateStore::set_times(Time clock, Time watermark) {
-  times_ = {clock, get_tick(std::min(clock, watermark)), kMaxReclaimStepCount};
+  if (times_.insertion_count >= kInsertionsPerPeriod) {
+    times_.insertion_count = 0;
+    min_watermark_ = std::exchange(period_begin_, clock);
+  }
+  times_.clock = clock;
+  times_.watermark = get_tick(std::min(clock, std::max(watermark, min_watermark_)));
+  times_.reclaim_step_count = kMaxReclaimStepCount;
 }
 
 void StateStore::expire_entries(Time clock, Time watermark) {
@@ -236,7 +243,7 @@ bool StateStore::reclaim_flows(std::optional<uint64_t> function_id) {
 Time StateStore::get_next_expiry(Time watermark) const {
   Time next = kNever;
   for (RawTable* table : used_tables_) {
-    next = std::min(next, table->get_next_expiry(get_tick(watermark)));
+    next = std::min(next, table->get_next_expiry(get_tick(std::max(watermark, min_watermark_))));
   }
   return std::max(next, next_expiry_step_);
 }

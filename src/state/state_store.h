@@ -90,7 +90,8 @@ class StateStore {
   std::optional<size_t> apply_snapshot(Bytes chunk);
   void finish_learning();
 
-  // Precedes each batch. See ExpiryTimes.
+  // Precedes each batch. See ExpiryTimes. Whatever `watermark` is, an entry stays overdue for at
+  // most two periods of 2^20 insertions, so that a lasting overload does not inflate the tables.
   void set_times(Time clock, Time watermark);
   const ExpiryTimes& get_times() const { return times_; }
   // Calls set_times(), and deletes entries whose deadline both times have passed: a bounded number,
@@ -129,6 +130,9 @@ class StateStore {
   bool learning_ = false;
   Time next_expiry_step_ = Time::min();
   ExpiryTimes times_;
+  // When the previous and the current period of insertions began.
+  Time min_watermark_{};
+  Time period_begin_{};
   UndoLog undo_log_;
   // Most tables of a vswitch never have an entry, and the work for each batch passes over those.
   std::vector<RawTable*> used_tables_;

@@ -350,6 +350,23 @@ TEST(StateStoreTest, ReclaimingDeletesABoundedNumberOfOverdueEntries) {
   }
 }
 
+TEST(StateStoreTest, AHeldWatermarkKeepsABoundedNumberOfOverdueEntries) {
+  SmallReplica replica;
+  uint64_t key = 0;
+  for (Time clock = 0s; key < 3'000'000; clock += 10ms) {
+    for (int index = 0; index < 1000; ++index) {
+      replica.put_value(key++, 0, get_tick(clock + 1s));
+    }
+    if (replica.store.get_next_expiry(0s) <= clock) {
+      replica.store.expire_entries(clock, 0s);
+    }
+    replica.take_changes();
+    replica.store.set_times(clock, 0s);
+    ASSERT_GE(replica.store.get_entry_count(), std::min<uint64_t>(key, 1'000'000));
+    ASSERT_LT(replica.store.get_entry_count(), 2'500'000);
+  }
+}
+
 TEST(StateStoreTest, SweepsDeleteExactlyTheExpiredEntriesAcrossPromotions) {
   std::array<SmallReplica, 2> replicas;
   std::map<uint64_t, Tick> deadlines;
