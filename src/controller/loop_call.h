@@ -24,12 +24,13 @@ std::future<Result> start_on_loop(EventLoop& loop, Start start) {
 }
 
 // Runs `function` on the loop, and waits for its result. Its exception is rethrown to the caller.
+// A view may read every slice, so concurrent calls take one turn of the loop each.
 template <typename Function>
 auto run_on_loop(EventLoop& loop, Function function) {
   const auto task =
       std::make_shared<std::packaged_task<std::invoke_result_t<Function>()>>(std::move(function));
   auto future = task->get_future();
-  loop.post_task([task] { (*task)(); });
+  loop.post_long_task([task] { (*task)(); });
   return future.get();
 }
 

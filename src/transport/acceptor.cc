@@ -13,6 +13,8 @@ using boost::system::error_code;
 
 // Accepting fails repeatedly while the process has no free file descriptor.
 constexpr Duration kAcceptRetryDelay = 100ms;
+// With one per turn, clients would time out in the kernel's queue while the loop is busy.
+constexpr int kMaxAcceptsPerTurn = 64;
 
 // A child process must keep neither the port nor a connection.
 void set_close_on_exec(int descriptor) { fcntl(descriptor, F_SETFD, FD_CLOEXEC); }
@@ -54,6 +56,7 @@ Acceptor::Acceptor(EventLoop& loop, tcp::acceptor socket, TlsIdentityPointer tls
       on_accepted_(std::move(on_accepted)),
       handshakes_(tls ? std::make_unique<HandshakePool>(std::move(tls), purpose) : nullptr) {
   set_close_on_exec(socket_->native_handle());
+  socket_->non_blocking(true);
   accept_connection();
 }
 
@@ -70,21 +73,28 @@ void Acceptor::accept_connection() {
           retry_timer_.start(kAcceptRetryDelay, [this] { accept_connection(); });
           return;
         }
-        set_close_on_exec(socket.native_handle());
-        socket.set_option(tcp::no_delay(true), error);  // NOLINT(bugprone-unused-return-value)
-        const tcp::endpoint endpoint = socket.remote_endpoint(error);
-        const HostPort peer{endpoint.address().to_string(), endpoint.port()};
+        for (int count = 1; !error; ++count) {
+          start_stream(std::move(socket));
+          if (acceptor.expired()) {
+            return;
+          }
+          if (count == kMaxAcceptsPerTurn) {
+            break;
+          }
+          socket = socket_->accept(error);
+        }
         accept_connection();
-        start_stream(std::move(socket), peer);
       });
 }
 
-void Acceptor::start_stream(tcp::socket socket, const HostPort& peer) {
-  const auto deliver_stream = [this, peer,
-                               acceptor = std::weak_ptr(socket_)](std::unique_ptr<Stream> stream) {
-    if (!acceptor.expired()) {
-      on_accepted_(std::move(stream), peer);
-    }
+void Acceptor::start_stream(tcp::socket socket) {
+  set_close_on_exec(socket.native_handle());
+  error_code ignored;
+  socket.set_option(tcp::no_delay(true), ignored);  // NOLINT(bugprone-unused-return-value)
+  const tcp::endpoint endpoint = socket.remote_endpoint(ignored);
+  const HostPort peer{endpoint.address().to_string(), endpoint.port()};
+  const auto deliver_stream = [this, peer](std::unique_ptr<Stream> stream) {
+    on_accepted_(std::move(stream), peer);
   };
   if (handshakes_) {
     handshakes_->start_handshake(std::move(socket), format_host_port(peer), deliver_stream);

@@ -38,7 +38,7 @@ class Acceptor {
 
  private:
   void accept_connection();
-  void start_stream(Stream::Socket socket, const HostPort& peer);
+  void start_stream(Stream::Socket socket);
 
   std::shared_ptr<boost::asio::ip::tcp::acceptor> socket_;
   Timer retry_timer_;

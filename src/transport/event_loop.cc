@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <deque>
 #include <optional>
 #include <utility>
 
@@ -14,8 +15,20 @@ namespace asio = boost::asio;
 using boost::system::error_code;
 
 struct EventLoop::State {
+  void schedule_long_task() {
+    asio::post(context, [this] {
+      const std::function<void()> task = std::move(long_tasks.front());
+      long_tasks.pop_front();
+      if (!long_tasks.empty()) {
+        schedule_long_task();
+      }
+      task();
+    });
+  }
+
   asio::io_context context{1};
   std::optional<asio::signal_set> signals;
+  std::deque<std::function<void()>> long_tasks;
 };
 
 EventLoop::EventLoop() : state_(std::make_unique<State>()) {}
@@ -31,6 +44,15 @@ void EventLoop::stop() { state_->context.stop(); }
 
 void EventLoop::post_task(std::function<void()> task) {
   asio::post(state_->context, std::move(task));
+}
+
+void EventLoop::post_long_task(std::function<void()> task) {
+  post_task([state = state_.get(), task = std::move(task)]() mutable {
+    state->long_tasks.push_back(std::move(task));
+    if (state->long_tasks.size() == 1) {
+      state->schedule_long_task();
+    }
+  });
 }
 
 void EventLoop::handle_stop_signals(std::function<void()> handler) {

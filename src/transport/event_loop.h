@@ -26,6 +26,8 @@ class EventLoop {
   void stop();
   // Thread-safe. Tasks run in the order in which they were posted.
   void post_task(std::function<void()> task);
+  // Thread-safe. These tasks run in order, and sockets and timers are served between any two.
+  void post_long_task(std::function<void()> task);
 
   // Runs `handler` on the loop at the first SIGTERM or SIGINT.
   void handle_stop_signals(std::function<void()> handler);

@@ -2,7 +2,11 @@
 
 import contextlib
 import glob
+import os
+import pathlib
 import resource
+import signal
+import socket
 import ssl
 import time
 
@@ -36,6 +40,35 @@ def test_connection_closes_when_the_certificate_expires(cluster):
             assert is_answered(valid)
             time.sleep(0.2)
         assert is_answered(valid)
+
+
+def test_no_handshake_is_computed_for_a_client_that_has_given_up(cluster):
+    output = ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        cluster.ssl_context.wrap_bio(ssl.MemoryBIO(), output, server_hostname="a").do_handshake()
+    client_hello = output.read()
+    process_id, _ = cluster.find_process("c1")
+
+    def is_stopped():
+        return all(") T " in path.read_text()
+                   for path in pathlib.Path(f"/proc/{process_id}/task").glob("*/stat"))
+
+    with contextlib.ExitStack() as stack:
+        os.kill(process_id, signal.SIGSTOP)
+        try:
+            wait_until(is_stopped, "the pause of c1")
+            sockets = [stack.enter_context(open_connection(cluster, "--switch-listen", None))
+                       for _ in range(100)]
+            for connection in sockets:
+                connection.sendall(client_hello)
+                connection.shutdown(socket.SHUT_WR)
+        finally:
+            os.kill(process_id, signal.SIGCONT)
+        for connection in sockets:
+            with contextlib.suppress(ConnectionError):
+                assert connection.recv(1) == b""
+    assert is_served(cluster, "--switch-listen", cluster.create_ssl_context(
+        cluster.issue_certificate("switch", "x")))
 
 
 def test_idle_sockets_are_evicted_and_lock_out_no_client(cluster):

@@ -37,5 +37,25 @@ TEST(Timer, ExpiredTimerStaysSilentAfterCancelRestartOrDestruction) {
   EXPECT_TRUE(run_until(loop, [&] { return is_finished; }));
 }
 
+TEST(EventLoopLongTasks, TimersRunBetweenThem) {
+  constexpr int kTaskCount = 20;
+  EventLoop loop;
+  Timer timer(loop);
+  int finished_count = 0;
+  int finished_count_at_expiry = kTaskCount;
+  loop.post_long_task(
+      [&] { timer.start(-1s, [&] { finished_count_at_expiry = finished_count; }); });
+  for (int index = 0; index < kTaskCount; ++index) {
+    loop.post_long_task([&, index] {
+      EXPECT_EQ(finished_count++, index);
+      std::this_thread::sleep_for(1ms);
+    });
+  }
+  loop.post_long_task([&] { loop.stop(); });
+  loop.run();
+  EXPECT_EQ(finished_count, kTaskCount);
+  EXPECT_LT(finished_count_at_expiry, kTaskCount);
+}
+
 }  // namespace
 }  // namespace zinnia

@@ -126,8 +126,8 @@ bool ReplicaSelector::is_selectable(const proto::VSwitchRecord& vswitch,
   // suspicions end only when a repair, which may need this switch, has removed the predecessor.
   const StoreIndexes& indexes = state_.store.get_indexes();
   if ((are_suspicions_ignored_ && state_.is_responsive(process)) ||
-      !std::ranges::includes(indexes.vswitches_by_incarnation.get_values(process.incarnation()),
-                             indexes.vswitches_by_address.get_values(process.address()))) {
+      indexes.vswitches_by_address.get_values(process.address()).size() >
+          indexes.vswitches_by_incarnation.get_values(process.incarnation()).size()) {
     return true;
   }
   return state_.get_liveness(process) == Liveness::kAlive &&
