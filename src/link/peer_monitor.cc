@@ -9,7 +9,6 @@ struct PeerMonitor::Peer {
   struct Status {
     PathState state = PathState::kUnknown;
     std::optional<Incarnation> incarnation;
-    Time proof_time = Time::min();
     bool has_low_loss = false;
     bool may_be_congested = false;
     Time random_loss_start = kNever;
@@ -127,7 +126,7 @@ void PeerMonitor::request_proof(Address address, Time min_time) {
 
 Time PeerMonitor::get_proof_time(Address address) const {
   const Peer* peer = find_peer(address);
-  return peer == nullptr ? Time::min() : peer->status.proof_time;
+  return peer == nullptr ? Time::min() : peer->prober.get_proof_time();
 }
 
 void PeerMonitor::measure_loss(Address address, Time now) {
@@ -192,10 +191,9 @@ Time PeerMonitor::run_prober(Peer& peer, Time now) {
 }
 
 void PeerMonitor::publish_state(Peer& peer) {
-  const Peer::Status status{
-      peer.prober.get_state(),        peer.tunnel.path.get_incarnation(),
-      peer.prober.get_proof_time(),   peer.prober.has_low_loss(),
-      peer.prober.may_be_congested(), peer.tunnel.path.get_random_loss_start()};
+  const Peer::Status status{peer.prober.get_state(), peer.tunnel.path.get_incarnation(),
+                            peer.prober.has_low_loss(), peer.prober.may_be_congested(),
+                            peer.tunnel.path.get_random_loss_start()};
   if (status == peer.status) {
     return;
   }

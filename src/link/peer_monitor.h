@@ -22,8 +22,7 @@ class PeerMonitor {
   ~PeerMonitor();
 
   // `address` is another switch's. `cipher` and `listener` must outlive the watch. `listener` is
-  // woken when the peer's state, incarnation or has_low_loss() changes, and when a requested proof
-  // arrives.
+  // woken when the peer's state, incarnation or has_low_loss() changes.
   Watch watch_peer(Address address, const SliceCipher& cipher, Task* listener = nullptr);
 
   // kUnknown unless `address` is watched.
@@ -50,7 +49,7 @@ class PeerMonitor {
   // Both have kMinDatagramSize if that has succeeded in the last 10 s.
   // The result is a get_proof_time() from `min_time` on, or kUnreachable.
   void request_proof(Address address, Time min_time);
-  // When the latest answered full-size probe was sent, or Time::min().
+  // When the latest answered full-size probe was sent, or Time::min(). A change wakes no listener.
   Time get_proof_time(Address address) const;
 
   // Probes a watched peer continuously for the next kMaxUsableRtt.

@@ -226,7 +226,8 @@ TEST_F(PeerMonitorTest, ProofRequestEndsInAProofOrASuspicion) {
   monitor.request_proof(peer, request_time);
   network.run_for(1ms);
   EXPECT_EQ(monitor.get_proof_time(peer), request_time);
-  EXPECT_EQ(wake_count, 1);
+  // Each move requests proofs, and a peer can have thousands of listeners.
+  EXPECT_EQ(wake_count, 0);
   for (const TestNetwork::Direction& direction : network.directions) {
     EXPECT_EQ(direction.last_datagram.size(), TestNetwork::kMaxDatagramSize);
   }
