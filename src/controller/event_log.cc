@@ -312,6 +312,13 @@ std::vector<proto::ClusterEvent> EventLog::update_record(std::string_view key,
   }
   if (name == reconciler::kMetaKey && record.ParseFromString(*value)) {
     store_id_ = record.meta().slice_id_offset();
+    const std::string level = std::to_string(record.meta().feature_level());
+    const std::vector<std::string> former = std::exchange(identities_by_key_[name], {level});
+    if (!former.empty() && former.front() != level) {
+      proto::ClusterEvent& event = events.emplace_back();
+      event.set_type("FeatureLevelActivated");
+      event.set_message(fmt::format("feature level {} is active", level));
+    }
   }
   // The large records of the planner have no slash in their keys, and imply no event.
   if (name.find('/') == std::string::npos || !record.ParseFromString(*value)) {

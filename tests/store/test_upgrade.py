@@ -172,6 +172,8 @@ def test_a_finalized_upgrade_keeps_every_flow_and_excludes_the_previous_release(
         assert fabric.get_upgrade_status()["active_level"] == 2
         backup = fabric.write_backup()
         assert fabric.run_command("upgrade", "finalize") == "feature level 3 is active\n"
+        assert [event["type"] for event in fabric.get_resource("events")["events"]
+                ].count("FeatureLevelActivated") == 1
         fabric.fail_over("s1", "s2", "s3")
 
         fabric.install_programs(PREVIOUS_PROGRAMS, "gw1", "c3")
