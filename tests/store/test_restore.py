@@ -388,3 +388,32 @@ def test_rebuild_from_three_old_disks_reopens_no_deleted_socket_after_every_swit
                or "apply the slice again" in str(fabric.get_resource("slices/acme")),
                "the attachment's confirmation")
     check_promise(not deleted_socket.exists(), "the deleted slice's socket is open")
+
+
+def test_a_takeover_while_all_controllers_are_stopped_raises_its_event(fabric):
+    fabric.start_switches("gw3")
+    fabric.wait_for_switches([*SWITCH_NAMES, "gw3"])
+    spec = build_spec("mobile", "lan-{gateway}")
+    del spec["attachments"][0]["gateway"]
+    spec["attachments"][0]["gateways"] = ["gw1", "gw3"]
+    fabric.apply_slice(spec)
+
+    def get_lan():
+        return fabric.get_resource("slices/mobile")["attachments"][0]
+
+    (standby,) = wait_until(lambda: get_lan()["standbys"], "a standby")
+    active = get_lan()["gateway"]
+    client = fabric.connect_client(f"lan-{standby}")
+    fabric.stop_controllers(*NAMES)
+    fabric.switches[active].kill()
+    # The start record.
+    client.receive_any_frame()
+    fabric.start_controllers(*NAMES)
+    fabric.wait_for_voters()
+    wait_until(lambda: get_lan()["gateway"] == standby, "the record of the new gateway")
+    assert get_lan()["takeover_count"] == "1"
+    # A controller that loads the store after the write has no event for it.
+    assert {event["message"] for name in NAMES for event in json.loads(wait_until(
+        lambda: fabric.send_request(name, "api", "/v1/events"), "events"))["events"]
+        if event["type"] == "GatewayTakeover"} == {
+            f"mobile/lan: gateway {standby} has taken over from {active}"}

@@ -4,6 +4,7 @@
 
 #include "reconciler/attachments/claims.h"
 #include "reconciler/attachments/gateways.h"
+#include "reconciler/attachments/takeovers.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/timeouts.h"
@@ -123,6 +124,10 @@ proto::AttachmentRecord& adopt_attachment(Step& step, const proto::SliceRecord& 
     if (is_later(*status, update)) {
       set_active_gateway(attachment, gateway, *status);
     }
+  }
+  if (stored != nullptr && !has_lost_writes && is_movable(update.spec()) &&
+      update.epoch() != stored->update().epoch()) {
+    record_takeovers(step, *stored, update.spec().gateway(), update.epoch());
   }
   if (const proto::LinkStatus& link = find_latest_link(step.state, slice, id);
       link.peer_epoch() > update.epoch()) {
