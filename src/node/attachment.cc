@@ -201,6 +201,7 @@ void Attachment::handle_ingress(Bytes records, Time now) {
     counters_.bytes_in += frame.size();
     if (frame.size() < kMinPacketSize || frame.size() > kMaxPacketSize) {
       counters_.drops.count_drop(proto::DROP_REASON_MALFORMED);
+      policer_.report_drop();
     } else if (!policer_.admit_frame(frame)) {
       counters_.drops.count_drop(proto::DROP_REASON_RATE_LIMIT);
     } else if (link_ == nullptr) {

@@ -36,6 +36,8 @@ class Attachment {
     policer_.credit_pause(pause);
     record_pause(pause);
   }
+  void report_unread_input() { policer_.report_unread_input(); }
+  void set_node_delay(Duration total) { policer_.set_node_delay(total); }
   void handle_link_message(const LinkMessage& message, Time now);
   void handle_gateway_message(const proto::GatewayMessage& message, Time now);
   void record_egress(Bytes records, Time now);

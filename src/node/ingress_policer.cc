@@ -1,5 +1,7 @@
 #include "node/ingress_policer.h"
 
+#include <utility>
+
 #include "base/gateway_timeouts.h"
 #include "base/protocol.h"
 #include "node/control_frame.h"
@@ -32,10 +34,6 @@ void IngressPolicer::set_limits(const proto::SliceLimits& limits) {
 }
 
 void IngressPolicer::credit_pause(IngressPause pause) {
-  if (pause.end == kNever) {
-    has_unread_input_ = true;
-    return;
-  }
   const Duration duration = pause.end - std::max(pause.start + kMaxGatewayStall, credited_until_);
   if (duration <= Duration{}) {
     return;
@@ -66,17 +64,25 @@ bool IngressPolicer::borrow_tokens(Bytes frame) {
 }
 
 void IngressPolicer::refill_tokens(Time now) {
+  const Duration node_delay = node_delay_ - std::exchange(node_delay_at_refill_, node_delay_);
+  // credit_pause() has covered the rest of a longer stall.
+  const Duration max_wait = has_dropped_frame_  ? 0s
+                            : has_unread_input_ ? kMaxGatewayStall
+                                                : std::min<Duration>(node_delay, kMaxGatewayStall);
   for (Limit* limit : {&packets_, &bytes_}) {
     if (limit->bucket.has_value()) {
       // The tokens that the full bucket loses go to the frames that wait. Without such frames they
-      // reduce that credit. credit_pause() has covered the rest of a longer stall.
+      // reduce that credit.
       const Duration overflow_time =
-          has_unread_input_ || limit->backlog_credit > 0
-              ? std::clamp<Duration>(now - limit->bucket->get_full_time(), 0s, kMaxGatewayStall)
+          max_wait > 0s || limit->backlog_credit > 0
+              ? std::max<Duration>(now - limit->bucket->get_full_time(), 0s)
               : 0s;
-      const double overflow = limit->tokens_per_s * Seconds(overflow_time).count();
+      const Duration wait = std::min(overflow_time, max_wait);
+      const Duration idle_time =
+          has_unread_input_ ? 0s : std::max<Duration>(overflow_time - node_delay, 0s);
       const double unused = std::min(limit->credit, limit->backlog_credit);
-      limit->backlog_credit = std::max(0.0, unused + (has_unread_input_ ? overflow : -overflow));
+      limit->backlog_credit =
+          std::max(0.0, unused + limit->tokens_per_s * Seconds(wait - idle_time).count());
       limit->credit += limit->backlog_credit - unused;
       limit->bucket->refill_tokens(now);
     }
@@ -85,7 +91,7 @@ void IngressPolicer::refill_tokens(Time now) {
     }
     limit->credit = now < credit_expiry_ ? limit->credit : limit->backlog_credit;
   }
-  has_unread_input_ = false;
+  has_unread_input_ = has_dropped_frame_ = false;
 }
 
 }  // namespace zinnia

@@ -11,7 +11,6 @@ namespace zinnia {
 // A period in which the gateway took no frames, so that the tenant or the kernel had to queue them.
 struct IngressPause {
   Time start{};
-  // kNever if the gateway has left input unread. The pause then lasts until the next batch.
   Time end{};
 };
 
@@ -23,10 +22,18 @@ class IngressPolicer {
   // Admits the backlog of `pause` beyond the burst. A later call may extend the same pause.
   void credit_pause(IngressPause pause);
 
+  // A slow gateway causes a backlog without one long pause. Frames may wait from a batch that left
+  // input unread until the next, and during the node's delays, of which `total` is the sum so far.
+  void report_unread_input() { has_unread_input_ = true; }
+  void set_node_delay(Duration total) { node_delay_ = total; }
+  // A flood causes its own wait, so the time after a batch with a dropped frame earns no credit.
+  void report_drop() { has_dropped_frame_ = true; }
+
   // Precedes each batch of admit_frame().
   void refill_tokens(Time now);
   bool admit_frame(Bytes frame) {
     if ((!packets_.has_tokens() || !bytes_.has_tokens()) && !borrow_tokens(frame)) {
+      report_drop();
       return false;
     }
     packets_.consume_tokens(1);
@@ -51,7 +58,7 @@ class IngressPolicer {
     // Limits the tokens that control frames take on debt. Present if `bucket` is.
     std::optional<TokenBucket> control_bucket;
     double credit = 0;
-    // The part of `credit` that unread input has earned. It does not expire.
+    // The part of `credit` for the backlog of a slow gateway. It decays instead of expiring.
     double backlog_credit = 0;
   };
 
@@ -63,7 +70,10 @@ class IngressPolicer {
   Limit bytes_;
   Time credited_until_{};
   Time credit_expiry_{};
+  Duration node_delay_{};
+  Duration node_delay_at_refill_{};
   bool has_unread_input_ = false;
+  bool has_dropped_frame_ = false;
 };
 
 }  // namespace zinnia

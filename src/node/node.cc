@@ -98,6 +98,7 @@ class Node::Implementation {
       if (Attachment* attachment = slice->find_attachment(id)) {
         record_stall(now);
         attachment->credit_pause(stall_);
+        attachment->set_node_delay(total_delay_);
         attachment->handle_ingress(records, now);
       }
     }
@@ -177,7 +178,11 @@ class Node::Implementation {
   }
 
   void record_stall(Time now) {
-    if (now - kMaxPollLateness > poll_deadline_ && now - poll_time_ > kMaxGatewayStall) {
+    if (now - kMaxPollLateness <= poll_deadline_) {
+      return;
+    }
+    total_delay_ += now - std::max(poll_time_, std::exchange(delay_end_, now));
+    if (now - poll_time_ > kMaxGatewayStall) {
       stall_ = {poll_time_, now};
     }
   }
@@ -213,6 +218,9 @@ class Node::Implementation {
   Time poll_deadline_ = kNever;
   // The latest one that the rate limits' burst does not cover.
   IngressPause stall_;
+  // The sum of all stalls, short ones included, and the end of the latest.
+  Duration total_delay_{};
+  Time delay_end_{};
 };
 
 Node::Node(const NodeOptions& options, Host& host, PageAllocator& allocator)
@@ -233,9 +241,9 @@ void Node::handle_ingress(EndpointId id, Bytes records, Time now) {
   implementation_->handle_ingress(id, records, now);
 }
 
-void Node::report_unread_ingress(EndpointId id, Time now) {
+void Node::report_unread_ingress(EndpointId id) {
   if (Attachment* attachment = implementation_->get_endpoints().find_attachment(id)) {
-    attachment->credit_pause({now, kNever});
+    attachment->report_unread_input();
   }
 }
 

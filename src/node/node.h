@@ -64,7 +64,7 @@ class Node {
 
   // Reports that more input was waiting after the last handle_ingress(). The slice's contract is
   // not charged for that wait.
-  void report_unread_ingress(EndpointId id, Time now);
+  void report_unread_ingress(EndpointId id);
 
   // Counts tenant input that the host dropped before handle_ingress().
   void count_ingress_drop(EndpointId id, proto::DropReason reason);

@@ -339,7 +339,7 @@ absl::Status PacketLoop::create_port(EndpointId id, const proto::AttachmentSpec&
       spec, *attachment_context_,
       {
           .on_ingress = [this, id](Bytes records) { node_.handle_ingress(id, records, now_); },
-          .on_unread_ingress = [this, id] { node_.report_unread_ingress(id, now_); },
+          .on_unread_ingress = [this, id] { node_.report_unread_ingress(id); },
           .on_drop = [this, id](proto::DropReason reason) { node_.count_ingress_drop(id, reason); },
           .on_sent = [this, id](Bytes records) { node_.record_egress(id, records, now_); },
           .on_egress_resumed = [this, id] { node_.resume_egress(id); },

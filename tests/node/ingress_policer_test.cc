@@ -23,7 +23,7 @@ class IngressPolicerTest : public testing::Test {
       admitted_count += policer_.admit_frame(frame_) ? 1 : 0;
     }
     if (has_unread_input) {
-      policer_.credit_pause({now_, kNever});
+      policer_.report_unread_input();
     }
     return admitted_count;
   }
@@ -37,8 +37,7 @@ class IngressPolicerTest : public testing::Test {
     return admitted_count;
   }
 
- private:
-  const ByteVector frame_ = ByteVector(64);
+  ByteVector frame_ = ByteVector(64);
   IngressPolicer policer_;
   Time now_ = 1s;
 };
@@ -62,6 +61,24 @@ TEST_F(IngressPolicerTest, UnusedCreditDecays) {
   read_batches(10, true);
   read_batches(10, false);
   read_batches(10, false);
+  EXPECT_EQ(read_batch(3500, false), 400);
+}
+
+TEST_F(IngressPolicerTest, UnusedCreditDecaysWithoutInput) {
+  read_batches(10, true);
+  read_batch(10, false);
+  now_ += 6s;
+  EXPECT_EQ(read_batch(3500, false), 400);
+}
+
+TEST_F(IngressPolicerTest, AFloodAboveTheBitRateEarnsNoPackets) {
+  proto::SliceLimits limits;
+  limits.set_packets_per_s(1000);
+  limits.set_bits_per_s(8'000'000);
+  policer_.set_limits(limits);
+  frame_.resize(9000);
+  read_batches(100, true);
+  frame_.resize(20);
   EXPECT_EQ(read_batch(3500, false), 400);
 }
 

@@ -415,6 +415,23 @@ TEST_F(PausedIngressTest, TheBacklogOfAnAbortedMoveIsNotRateLimited) {
   EXPECT_EQ(send_burst(2 * kPacketsPerS), 2 * kPacketsPerS);
 }
 
+// A blocked client with small writes has its backlog outside the socket, so no input stays unread.
+TEST_F(PausedIngressTest, TheBacklogOfManyShortStallsIsNotRateLimitedButALaterBurstIs) {
+  fabric.standby_nodes.clear();
+  start_attachments();
+  send_burst(1);
+  for (int stall = 0; stall < 30; ++stall) {
+    fabric.is_paused[0] = true;
+    fabric.run_for(200ms);
+    fabric.is_paused[0] = false;
+    fabric.inject_records(join_records({build_frame({})}), kStreamId);
+    fabric.run_for(1ms);
+  }
+  EXPECT_EQ(send_burst(4 * kPacketsPerS), 4 * kPacketsPerS);
+  fabric.run_for(5s);
+  EXPECT_LT(send_burst(kPacketsPerS), kPacketsPerS / 2);
+}
+
 TEST_F(PausedIngressTest, TheBacklogOfAStallIsNotRateLimitedButALaterBurstIs) {
   fabric.standby_nodes.clear();
   start_attachments();
