@@ -246,7 +246,7 @@ Time PrimaryTerm::run(Time now) {
     if (!primary_->is_settled()) {
       primary_->pace_literals(shipper_->get_slowest_position());
     }
-    primary_->limit_literals(shipper_->get_validated_window());
+    primary_->limit_literals(shipper_->get_validated_window(), shipper_->has_unsent_log());
     primary_->process_input(now);
   }
   if (gate_ != nullptr) {

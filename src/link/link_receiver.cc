@@ -58,7 +58,8 @@ bool LinkReceiver::unprotect_former_input() {
 void LinkReceiver::handle_skip(const LinkHeader& header, const Skip& skip) {
   if (header.to_view == end_.view && header.from_view == sender_.from_view) {
     skip_limit_ = std::max(skip_limit_, skip.floor);
-    if (skipped_size_ != 0 && consumed_.get_committed() >= skipped_range_.end) {
+    if (slice_.local.outbox.get_feature_level() < 3 && skipped_size_ != 0 &&
+        consumed_.get_committed() >= skipped_range_.end) {
       ByteVector body(sizeof(MoveNotice));
       append_object(body, SkipReport{end_.get_input_id(), sender_.from_view, skipped_range_.begin,
                                      skipped_size_});

@@ -17,7 +17,7 @@ class LinkReceiver {
   void set_retention_limit(uint64_t byte_count) { stream_.set_window(2 * byte_count); }
 
   void handle_segment(const LinkHeader& header, const Segment& segment, Time now);
-  // Answers with a SkipReport if earlier skips have committed.
+  // At feature level 2, answers with a SkipReport if earlier skips have committed.
   void handle_skip(const LinkHeader& header, const Skip& skip);
 
   // Fills `batch` with up to `max_count` packets; false if there is none. Passes over a gap that

@@ -43,6 +43,12 @@ Time BatchProcessor::process_turn(Time now) {
     arrivals_.record_outputs(time.get_arrival(), now);
   }
   append_record(must_log_clock, now);
+  if (uses_literal_policy()) {
+    literal_policy_.record_turn(
+        {has_more_input || has_unsent_log_ || has_congested_output(),
+         log_.get_position() - log_.get_commit_position(), max_port_literal_bytes_},
+        now);
+  }
   const Time next_timer = has_more_input ? clock : pipeline_.get_next_timer(time);
   return std::min(settlement_deadline, next_timer == kNever ? kNever : now + (next_timer - clock));
 }
@@ -116,18 +122,30 @@ bool BatchProcessor::process_link(uint32_t link_index, size_t link_count, Time n
   return !has_budget();
 }
 
-bool BatchProcessor::process_batch(uint32_t link_index, RecordBatch& batch, Time now) {
-  SwitchContext& local = context_.slice.local;
+bool BatchProcessor::has_congested_output() const {
+  return std::ranges::any_of(links_.get_active_indexes(), [&](uint32_t index) {
+    return is_congested(links_[index]->get_sender());
+  });
+}
+
+bool BatchProcessor::is_batch_literal(uint32_t link_index, Time now) const {
   const LinkReceiver& receiver = links_[link_index]->get_receiver();
+  const SwitchContext& local = context_.slice.local;
   const size_t max_literal_bytes = local.scheduler.is_cpu_contended()
                                        ? kContendedLiteralBatchBytes
                                        : local.max_literal_batch_bytes;
-  // A router's literal would overtake the earlier outputs that OutputRedelivery may have to send.
-  const bool prefers_literal =
-      receiver.count_unread_bytes() <= max_literal_bytes &&
-      (links_.get_port_count() <= 2 || !retention_.is_input_pinned(link_index));
-  const bool is_literal = prefers_literal || receiver.is_input_unprotected() ||
-                          context_.is_link_closing(links_[link_index]->get_end());
+  // A literal would overtake the earlier outputs that OutputRedelivery may have to send.
+  const bool may_overtake = links_.get_port_count() > 2 && !uses_literal_policy() &&
+                            retention_.is_input_pinned(link_index);
+  return (receiver.count_unread_bytes() <= max_literal_bytes && !may_overtake) ||
+         (uses_literal_policy() && literal_policy_.prefers_literals(now)) ||
+         receiver.is_input_unprotected() || context_.is_link_closing(links_[link_index]->get_end());
+}
+
+bool BatchProcessor::process_batch(uint32_t link_index, RecordBatch& batch, Time now) {
+  SwitchContext& local = context_.slice.local;
+  const LinkReceiver& receiver = links_[link_index]->get_receiver();
+  const bool is_literal = is_batch_literal(link_index, now);
   arrivals_.truncate_batch(link_index, batch, now);
   const Pipeline& pipeline = log_.get_state().get_pipeline();
   local.record.clear();
@@ -239,7 +257,7 @@ void BatchProcessor::queue_link_run(uint32_t link_index, Bytes records, size_t r
     return;
   }
   const bool is_literal = input.recipe == nullptr || port == input.port ||
-                          may_close_ring(input.port, port) || (may_overflow && !sender.has_room());
+                          may_close_ring(input.port, port) || (may_overflow && is_blocked(sender));
   queue_time_record(link_index, input.arrival, is_literal ? nullptr : input.recipe);
   const uint64_t begin = sender.get_cursor();
   sender.queue_records(records, record_count);

@@ -2,6 +2,7 @@
 
 #include "replication/arrival_tracker.h"
 #include "replication/guarded_pipeline.h"
+#include "replication/literal_policy.h"
 #include "replication/output_recipe.h"
 #include "replication/output_retention.h"
 
@@ -41,8 +42,11 @@ class BatchProcessor {
     pipeline_.list_hot_members(set);
   }
   // A turn reads no further batch from a port whose literals exceed `byte_count`. A record commits
-  // only as a whole, so it must not occupy a narrow path for long.
-  void limit_literals(uint64_t byte_count) { max_port_literal_bytes_ = byte_count; }
+  // only as a whole, so it must not occupy a narrow path for long. See also LiteralPolicy.
+  void limit_literals(uint64_t byte_count, bool has_unsent_log) {
+    max_port_literal_bytes_ = byte_count;
+    has_unsent_log_ = has_unsent_log;
+  }
 
  private:
   // The batch whose records an output may be one of.
@@ -69,6 +73,16 @@ class BatchProcessor {
     return config.ports(static_cast<int>(input_port)).closes_cycle() &&
            config.ports(static_cast<int>(output_port)).closes_cycle();
   }
+  bool uses_literal_policy() const {
+    return links_.get_port_count() > 2 && log_.get_state().get_feature_level() >= 3;
+  }
+  // The packets for such a link would pin their input for long.
+  bool is_blocked(const LinkSender& sender) const {
+    return !sender.has_room() && !(uses_literal_policy() && is_congested(sender));
+  }
+  bool has_congested_output() const;
+  // Whether the next batch from that link has no recipe.
+  bool is_batch_literal(uint32_t link_index, Time now) const;
   // Whether the turn has used up its time or its output.
   bool is_turn_exhausted() const;
   // Both return true if a budget has left input unread. `link_count` links share that of a port.
@@ -102,8 +116,11 @@ class BatchProcessor {
   uint64_t link_literal_bytes_ = 0;
   // The next turn starts at this link, so that a turn which ends early starves none.
   uint32_t first_link_index_ = 0;
+  bool has_unsent_log_ = false;
   std::array<bool, 2> is_blocked_{};
   GuardedPipeline pipeline_;
+  // Only for more than two ports.
+  LiteralPolicy literal_policy_;
 };
 
 }  // namespace zinnia

@@ -308,6 +308,12 @@ bool LogShipper::has_room() const {
          });
 }
 
+bool LogShipper::has_unsent_log() const {
+  return std::ranges::none_of(followers_, [&](const auto& follower) {
+    return follower->is_voter() && follower->stream.get_next_offset() >= log_.get_position();
+  });
+}
+
 uint64_t LogShipper::get_validated_window() const {
   uint64_t window = 0;
   for (const auto& follower : followers_) {

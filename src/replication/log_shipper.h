@@ -67,6 +67,8 @@ class LogShipper {
   bool is_commit_overdue(Time now) const;
   // False while the path to every voter holds back a part of the log.
   bool has_room() const;
+  // No voter has been sent the whole log.
+  bool has_unsent_log() const;
   // The largest Path::get_validated_window() of a voter.
   uint64_t get_validated_window() const;
   // The least Progress::position of the followers that answer.

@@ -115,7 +115,8 @@ void OutputRecovery::collect_recipes() {
       for (const RecipeRun& run : recipe.runs) {
         run_size += recipe.is_control_run(run) ? 0 : run.size;
       }
-      if (links_.get_port_count() > 2 && run_size != 0 && run_size == header.input_size) {
+      if (links_.get_port_count() > 2 && uses_redelivery() && run_size != 0 &&
+          run_size == header.input_size) {
         forwarded_batches_.try_emplace(
             {uint32_t{header.link_serial}, header.input_offset + run_size},
             ForwardedBatch{header.input_offset, recipe.runs});
@@ -243,7 +244,8 @@ bool OutputRecovery::awaits_gateway(const LinkStreamId& stream) const {
   const auto output =
       std::ranges::find(state.get_links(), stream,
                         [](const ReplicaState::Link& link) { return link.end.get_output_id(); });
-  return output != state.get_links().end() && std::ranges::any_of(inputs_, [&](const auto& entry) {
+  return uses_redelivery() && output != state.get_links().end() &&
+         std::ranges::any_of(inputs_, [&](const auto& entry) {
            const ReplicaState::Link* link = state.find_link(entry.first);
            if (link == nullptr || !entry.second.may_arrive()) {
              return false;
@@ -263,9 +265,14 @@ bool OutputRecovery::awaits_gateway(const LinkStreamId& stream) const {
 
 bool OutputRecovery::is_blocking_other_ports(size_t index, const Output& output) const {
   const LinkSender& sender = links_[index]->get_sender();
-  return links_.get_port_count() > 2 && sender.get_cursor() > output.inherited_end &&
-         (output.gateway_stall >= kSilentSenderTimeout ||
-          (sender.is_nearly_full() && output.stall >= kGapTimeout));
+  if (links_.get_port_count() <= 2 || sender.get_cursor() <= output.inherited_end) {
+    return false;
+  }
+  if (!uses_redelivery()) {
+    return !sender.can_retain(kMaxPacketSize) && output.stall >= kGapTimeout;
+  }
+  return output.gateway_stall >= kSilentSenderTimeout ||
+         (sender.is_nearly_full() && output.stall >= kGapTimeout);
 }
 
 uint64_t OutputRecovery::find_redeliverable_input(uint32_t input_serial,
@@ -337,7 +344,9 @@ Time OutputRecovery::fetch_outputs(size_t index, Duration elapsed, Time now) {
           ? std::min(output.gateway_stall + elapsed, output.stall)
           : Duration{};
   if (is_blocking_other_ports(index, output)) {
-    prepare_redelivery(link);
+    if (uses_redelivery()) {
+      prepare_redelivery(link);
+    }
     sender.set_hole_state(HoleState::kAbandoned);
   } else if (!has_progress && !find_input_hop_count(link.serial).has_value()) {
     sender.set_hole_state(output.wait < kGapTimeout ? HoleState::kUnrebuildable

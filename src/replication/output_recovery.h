@@ -16,9 +16,9 @@ inline Duration compute_holder_timeout(const SliceContext& slice, Address holder
 // normally produced those outputs, and also rebuilds them from the log's recipes and the input that
 // the senders retain. One machine's loss never defeats both.
 //
-// After a second fault a sender may be silent for any time. A router then abandons the holes of a
-// port rather than drop the packets of its other ports, or hold them back for a gateway. It passes
-// their recipes to OutputRedelivery.
+// After a second fault a sender may be silent for any time, and a link with holes waits for it. A
+// router normally has none (see LiteralPolicy), and abandons them only when the queue behind them
+// overflows. At feature level 2 it does so earlier, and passes their recipes to OutputRedelivery.
 class OutputRecovery {
  public:
   // Asks `holders` from `start_time` on, and the senders from `rebuild_time` on, which each
@@ -86,6 +86,7 @@ class OutputRecovery {
     uint64_t requested_offset = 0;
   };
 
+  bool uses_redelivery() const { return log_.get_state().get_feature_level() < 3; }
   bool has_open_holes(size_t index) const;
   // A `link_serial` of zero stands for every link.
   bool fills_hole(const Recipe& recipe, uint32_t link_serial) const;

@@ -7,7 +7,7 @@
 namespace zinnia {
 
 // Appends the outputs that a router has skipped to their link again, when the sender of their input
-// returns. That sender's later packets wait for them.
+// returns. That sender's later packets wait for them. A redelivery starts only at feature level 2.
 //
 // Only the receiver knows whether a former primary has delivered them, so it must report the skip.
 // Their recipes are then logged with kRedeliveryOffset, which passes them to later primaries.

@@ -57,7 +57,9 @@ class Primary {
   }
   bool is_input_pinned(size_t link_index) const { return retention_.is_input_pinned(link_index); }
   void pace_literals(uint64_t slowest_position) { retention_.pace_literals(slowest_position); }
-  void limit_literals(uint64_t byte_count) { processor_.limit_literals(byte_count); }
+  void limit_literals(uint64_t byte_count, bool has_unsent_log) {
+    processor_.limit_literals(byte_count, has_unsent_log);
+  }
   // Processes a bounded amount of input into one record.
   void process_input(Time now);
 

@@ -1,6 +1,4 @@
-// A router delivers the packets that it has skipped when their gateway returns.
-
-#include <gtest/gtest-spi.h>
+// At feature level 2, a router delivers the packets that it has skipped when their gateway returns.
 
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
@@ -50,7 +48,8 @@ class Redelivery : public ::testing::TestWithParam<bool> {
                              insert_vswitch(spec, 2);
                            }
                          },
-                     .host_sites = std::vector<size_t>(8)}};
+                     .host_sites = std::vector<size_t>(8),
+                     .profile = {.initial_feature_level = 2}}};
   MeshTenant& tenant = scenario.mesh_tenants[0];
 };
 
@@ -84,27 +83,6 @@ TEST_P(Redelivery, EndsIfTheGatewayRestarts) {
   scenario.expect_no_violation();
 }
 
-using RedeliveryKnownBug = Redelivery;
-
-// The last packet returns by its input port, and so has no recipe.
-TEST_P(RedeliveryKnownBug, OmitsThePacketsThatALiteralMayHaveOvertaken) {
-  scenario.cut_paths(scenario.list_hosts({0}), {&scenario.get_gateway(1)}, 20ms,
-                     PathDirection::kOutbound);
-  tenant.start_flow(0, 2, 1000, 500us, 3ms);
-  scenario.run_for(3ms);
-  tenant.start_flow(0, 0, 1000, 1ms, 1ms);
-  scenario.run_for(1ms);
-  scenario.isolate_processes({&scenario.get_host(0), &scenario.get_gateway(0)}, 12s);
-  tenant.start_flow(1, 2, 1000, 100ms, 2s);
-  scenario.run_for(15s);
-  scenario.finish_run();
-  EXPECT_THAT(scenario.environment.get_violations(),
-              ::testing::ElementsAre(::testing::Key("P2.packet_loss")));
-  EXPECT_EQ(tenant.get_flow(1, 2).delivered_count, tenant.get_flow(1, 2).sent_count);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scenario.count_lost_packets(), 0) << "MOV-25", "MOV-25");
-}
-
-INSTANTIATE_TEST_SUITE_P(Gateway, RedeliveryKnownBug, ::testing::Values(false));
 INSTANTIATE_TEST_SUITE_P(Receivers, Redelivery, ::testing::Bool());
 
 }  // namespace

@@ -102,8 +102,8 @@ TEST(Router, DeadNeighborDoesNotWaiveTheProofOfAnother) {
   scenario.expect_no_violation();
 }
 
-// The parameter is the number of backups.
-class RouterWithSilentGateway : public ::testing::TestWithParam<size_t> {
+// The parameters are the number of backups and the feature level.
+class RouterWithSilentGateway : public ::testing::TestWithParam<std::tuple<size_t, FeatureLevel>> {
  protected:
   // The primary crashes with committed outputs for attachment 2 that it has not delivered.
   void crash_primary_with_outputs() {
@@ -128,12 +128,16 @@ class RouterWithSilentGateway : public ::testing::TestWithParam<size_t> {
   void expect_repair() {
     const auto is_repaired = [&, former_epoch = scenario.get_vswitch_view().epoch()] {
       const proto::VSwitchView& view = scenario.get_vswitch_view();
-      return view.epoch() > former_epoch && std::cmp_equal(view.backups_size(), GetParam());
+      return view.epoch() > former_epoch && std::cmp_equal(view.backups_size(), backup_count);
     };
     EXPECT_TRUE(scenario.run_until(is_repaired, 1500ms));
   }
 
-  Scenario scenario{{.chain = {.backup_count = GetParam()}, .edit_spec = set_single_router}};
+  size_t backup_count = std::get<0>(GetParam());
+  FeatureLevel feature_level = std::get<1>(GetParam());
+  Scenario scenario{{.chain = {.backup_count = backup_count},
+                     .edit_spec = set_single_router,
+                     .profile = {.initial_feature_level = feature_level}}};
   MeshTenant& tenant = scenario.mesh_tenants[0];
 };
 
@@ -156,7 +160,7 @@ TEST_P(RouterWithSilentGateway, RebuildsItsOutputsInALaterReplicaSet) {
   scenario.run_for(3s);
   const std::vector<std::vector<size_t>> sets{{3, 4, 5}, {0, 1, 2}};
   for (std::vector<size_t> host_indexes : sets) {
-    host_indexes.resize(GetParam() + 1);
+    host_indexes.resize(backup_count + 1);
     scenario.request_move(host_indexes);
     ASSERT_TRUE(scenario.wait_for_move());
     scenario.run_for(2s);
@@ -175,12 +179,16 @@ TEST_P(RouterWithSilentGateway, SkipsItsOutputsBeforeOtherPacketsAreLost) {
   scenario.expect_no_violation();
 }
 
-TEST_P(RouterWithSilentGateway, SkipsItsOutputsWhenOtherPacketsHaveWaitedForTenSeconds) {
+TEST_P(RouterWithSilentGateway, HoldsBackOtherPacketsForTenSecondsOnlyAtFeatureLevel2) {
   crash_primary_with_outputs();
   scenario.crash_processes({&scenario.get_gateway(0)}, 15s);
   tenant.start_flow(1, 2, kFrameSize, 100ms, 2s);
   scenario.run_for(9s);
-  EXPECT_GE(tenant.get_flow(1, 2).pending_sizes.size(), 20);
+  if (feature_level == 2) {
+    EXPECT_GE(tenant.get_flow(1, 2).pending_sizes.size(), 20);
+  } else {
+    expect_complete_flow(scenario, 1, 2);
+  }
   scenario.run_for(3s);
   expect_complete_flow(scenario, 1, 2);
   scenario.expect_no_violation();
@@ -216,7 +224,8 @@ TEST_P(RouterWithSilentGateway, KeepsItsPacketsThroughALaterFailover) {
   scenario.expect_no_violation();
 }
 
-INSTANTIATE_TEST_SUITE_P(Backups, RouterWithSilentGateway, ::testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(Backups, RouterWithSilentGateway,
+                         ::testing::Combine(::testing::Values(1, 2), ::testing::Values(2, 3)));
 
 }  // namespace
 }  // namespace zinnia::simulation

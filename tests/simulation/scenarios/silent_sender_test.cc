@@ -7,7 +7,7 @@ namespace zinnia::simulation {
 namespace {
 
 // The router is on hosts 0 to 2. A vswitch on hosts 4 to 6 connects it to attachment 0.
-class RouterBehindAVSwitch : public ::testing::Test {
+class RouterBehindAVSwitch : public ::testing::TestWithParam<FeatureLevel> {
  protected:
   // Leaves the router's primary with committed outputs that attachment 2 has not received.
   RouterBehindAVSwitch() {
@@ -24,28 +24,31 @@ class RouterBehindAVSwitch : public ::testing::Test {
                            set_mesh_topology(spec, {});
                            insert_vswitch(spec, 0);
                          },
-                     .host_sites = std::vector<size_t>(8)}};
+                     .host_sites = std::vector<size_t>(8),
+                     .profile = {.initial_feature_level = GetParam()}}};
   MeshTenant& tenant = scenario.mesh_tenants[0];
 };
 
-TEST_F(RouterBehindAVSwitch, LosesNoPacketOfAPartitionedVSwitch) {
+TEST_P(RouterBehindAVSwitch, LosesNoPacketOfAPartitionedVSwitch) {
   scenario.isolate_processes(scenario.list_hosts({4, 5, 6}), 15s);
   scenario.expect_no_violation();
   EXPECT_EQ(scenario.count_lost_packets(), 0);
 }
 
-TEST_F(RouterBehindAVSwitch, RedeliversThePacketsOfAGatewayBehindThatVSwitch) {
+TEST_P(RouterBehindAVSwitch, RedeliversThePacketsOfAGatewayBehindThatVSwitch) {
   scenario.isolate_processes({&scenario.get_host(4), &scenario.get_gateway(0)}, 15s);
   scenario.expect_no_violation();
   EXPECT_EQ(scenario.count_lost_packets(), 0);
 }
 
-TEST_F(RouterBehindAVSwitch, SkipsThePacketsOfADeadGatewayBehindThatVSwitch) {
+TEST_P(RouterBehindAVSwitch, SkipsThePacketsOfADeadGatewayBehindThatVSwitch) {
   scenario.crash_processes({&scenario.get_host(4), &scenario.get_gateway(0)}, 15s);
   scenario.run_for(12s);
   EXPECT_THAT(tenant.get_flow(1, 2).pending_sizes, ::testing::IsEmpty());
   scenario.expect_no_violation();
 }
+
+INSTANTIATE_TEST_SUITE_P(FeatureLevels, RouterBehindAVSwitch, ::testing::Values(2, 3));
 
 }  // namespace
 }  // namespace zinnia::simulation
