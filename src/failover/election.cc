@@ -77,9 +77,9 @@ const proto::Member* Election::find_primary() const {
 // vswitches do not count: those that share a lossy uplink would all wait for each other.
 bool Election::are_most_gateways_degraded(const proto::Member& primary) const {
   std::vector<Address> gateways;
-  for (const proto::Port& port : log_.get_state().get_config().ports()) {
-    if (!is_vswitch(context_.slice, port.peer_id())) {
-      gateways.push_back(context_.slice.forwarding.get_location(port.peer_id()).address);
+  for (const ReplicaState::Link& link : log_.get_state().get_links()) {
+    if (!is_vswitch(context_.slice, link.end.peer_id)) {
+      gateways.push_back(context_.slice.forwarding.get_location(link.end.peer_id).address);
     }
   }
   remove_duplicates(gateways);
@@ -240,8 +240,7 @@ Time Election::measure_other_paths(Time now) {
   for (const proto::Member& member : get_members()) {
     context_.slice.local.monitor.measure_loss(Address{member.address()}, now);
   }
-  for (const Address neighbor :
-       list_neighbor_addresses(context_.slice, log_.get_state().get_config())) {
+  for (const Address neighbor : list_neighbor_addresses(context_.slice, log_.get_state())) {
     context_.slice.local.monitor.measure_loss(neighbor, now);
   }
   return now + kSuccessorTimeout;

@@ -24,8 +24,7 @@ HandoffGate::HandoffGate(const VSwitchContext& context, const ReplicaHeader& hea
 
 std::vector<Address> HandoffGate::list_required_neighbors(const proto::Placement& placement,
                                                           Time now) {
-  std::vector<Address> addresses =
-      list_neighbor_addresses(context_.slice, log_.get_state().get_config());
+  std::vector<Address> addresses = list_neighbor_addresses(context_.slice, log_.get_state());
   for (const uint64_t address : placement.neighbor_target_addresses()) {
     addresses.push_back({address});
   }

@@ -21,11 +21,11 @@ void remove_duplicates(std::vector<Address>& addresses) {
   addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
 }
 
-std::vector<Address> list_neighbor_addresses(const SliceContext& slice,
-                                             const proto::VSwitchConfig& config) {
+std::vector<Address> list_neighbor_addresses(const SliceContext& slice, const ReplicaState& state) {
   std::vector<Address> addresses;
-  for (const proto::Port& port : config.ports()) {
-    if (const Location peer = slice.forwarding.get_location(port.peer_id()); peer.view.epoch != 0) {
+  for (const ReplicaState::Link& link : state.get_links()) {
+    if (const Location peer = slice.forwarding.get_location(link.end.peer_id);
+        peer.view.epoch != 0) {
       addresses.push_back(peer.address);
     }
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "replication/vswitch_context.h"
+#include "replication/replica_state.h"
 
 namespace zinnia {
 
@@ -18,8 +18,7 @@ const proto::Member* find_member(const Members& members, ReplicaId replica_id);
 std::vector<const proto::Member*> list_named_members(const proto::Placement& placement);
 
 // The switches of the neighbors' primaries, as far as they are known, each once.
-std::vector<Address> list_neighbor_addresses(const SliceContext& slice,
-                                             const proto::VSwitchConfig& config);
+std::vector<Address> list_neighbor_addresses(const SliceContext& slice, const ReplicaState& state);
 
 // False for an attachment, and while the endpoint's location is unknown.
 bool is_vswitch(const SliceContext& slice, EndpointId endpoint_id);

@@ -160,10 +160,9 @@ void Replica::become_survivor(const proto::Member& member, Time now) {
 // It is repeated, because a neighbor without controllers may know no member that it could ask.
 void Replica::announce_location(Time now) {
   // Every replica of a neighbor hears of it, because that neighbor may be failing over too.
-  const proto::VSwitchConfig& config = log_.get_state().get_config();
-  std::vector<Address> addresses = list_neighbor_addresses(context_.slice, config);
-  for (const proto::Port& port : config.ports()) {
-    std::ranges::copy(context_.slice.forwarding.list_members(port.peer_id()),
+  std::vector<Address> addresses = list_neighbor_addresses(context_.slice, log_.get_state());
+  for (const ReplicaState::Link& link : log_.get_state().get_links()) {
+    std::ranges::copy(context_.slice.forwarding.list_members(link.end.peer_id),
                       std::back_inserter(addresses));
   }
   remove_duplicates(addresses);
@@ -299,8 +298,7 @@ Time Replica::run_control(Time now) {
 
 // A backup watches the neighbors too, so that it has their sessions and RTTs when it takes over.
 void Replica::update_watches() {
-  std::vector<Address> addresses =
-      list_neighbor_addresses(context_.slice, log_.get_state().get_config());
+  std::vector<Address> addresses = list_neighbor_addresses(context_.slice, log_.get_state());
   for (const Members* members :
        {&log_.get_state().get_replica_set().members(), &desired_.placement.current().members(),
         &desired_.placement.pending().members()}) {

@@ -60,8 +60,7 @@ std::pair<ReplicaId, Duration> TransferPolicy::choose_candidate(const LogShipper
 
 Time TransferPolicy::run(const LogShipper& shipper, bool may_restore, Time now) {
   const proto::ReplicaSet& replica_set = log_.get_state().get_replica_set();
-  const std::vector<Address> neighbors =
-      list_neighbor_addresses(context_.slice, log_.get_state().get_config());
+  const std::vector<Address> neighbors = list_neighbor_addresses(context_.slice, log_.get_state());
   int own_cost = 0;
   bool is_degraded = false;
   if (candidate_.first == 0) {
