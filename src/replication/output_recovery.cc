@@ -281,9 +281,11 @@ uint64_t OutputRecovery::find_redeliverable_input(uint32_t input_serial,
   uint64_t size = 0;
   // The packets of any other batch may be literals, whose input the log does not name.
   // A gap of the size of a time record holds no packet.
-  for (auto entry = forwarded_batches_.upper_bound({input_serial, offset});
-       entry != forwarded_batches_.begin() && (--entry)->first.first == input_serial &&
-       entry->first.second + sizeof(EncodedTimeRecord) >= offset;) {
+  for (auto entry =
+           std::make_reverse_iterator(forwarded_batches_.upper_bound({input_serial, offset}));
+       entry != forwarded_batches_.rend() && entry->first.first == input_serial &&
+       entry->first.second + sizeof(EncodedTimeRecord) >= offset;
+       ++entry) {
     const ForwardedBatch& batch = entry->second;
     for (const RecipeRun& run : batch.runs) {
       size += run.link_serial == output.serial ? run.size : 0;
