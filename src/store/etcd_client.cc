@@ -16,6 +16,10 @@ constexpr size_t kPageBytes = size_t{16} << 20;
 // Large values may follow small ones, so a read takes as many pages as its duration allows.
 constexpr size_t kMaxSmallPageCount = 512;
 constexpr size_t kInitialPageEntryCount = 4;
+// etcd counts all remaining keys for each page. A database of up to this size bounds a page by
+// itself, and is read in fewer of them.
+constexpr uint64_t kSmallDatabaseBytes = uint64_t{128} << 20;
+constexpr size_t kSmallDatabasePageEntryCount = 256;
 constexpr Duration kPageTimeout = 10s;
 
 absl::StatusOr<StoreVersion> decode_version(const Json& response) {
@@ -52,6 +56,8 @@ struct EtcdClient::PagedRead {
   Snapshot snapshot;
   Callback<absl::StatusOr<Snapshot>> callback;
   size_t page_entry_count = kInitialPageEntryCount;
+  size_t page_count = 0;
+  bool is_database_small = false;
 };
 
 EtcdClient::EtcdClient(boost::asio::io_context& io_context, const EtcdStoreOptions& options)
@@ -187,8 +193,17 @@ void EtcdClient::read_next_page(const std::shared_ptr<PagedRead>& read) {
     }
     read->page_entry_count =
         std::min({2 * read->page_entry_count, std::max<size_t>(kPageBytes / max_value_size, 1),
-                  std::max(total_count / kMaxSmallPageCount, kInitialPageEntryCount)});
+                  std::max(total_count / kMaxSmallPageCount, read->is_database_small
+                                                                 ? kSmallDatabasePageEntryCount
+                                                                 : kInitialPageEntryCount)});
     if (get_flag(*page, "more") && !entries.empty()) {
+      if (++read->page_count == 1) {
+        post_request(
+            kStatusPath, Json::object(), kPageTimeout, [read](const absl::StatusOr<Json>& status) {
+              read->is_database_small =
+                  status.ok() && get_unsigned(*status, "dbSizeInUse") <= kSmallDatabaseBytes;
+            });
+      }
       read->request["key"] = encode_bytes(entries.back().key + '\0');
       read_next_page(read);
       return;
