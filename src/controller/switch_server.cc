@@ -122,12 +122,11 @@ void SwitchServer::accept_connection(std::unique_ptr<Connection> connection) {
             close_connection(id, std::string(cause.message()));
           },
   });
-  sessions_[id] = {.connection = std::move(connection), .last_message_tick = tick_};
+  sessions_[id] = {.connection = std::move(connection), .last_input_tick = tick_};
 }
 
 void SwitchServer::handle_message(ConnectionId id, Bytes bytes) {
   Session& session = sessions_.at(id);
-  session.last_message_tick = tick_;
   proto::SwitchEnvelope envelope;
   if (!parse_message(bytes, envelope)) {
     refuse_connection(id, fmt::format("a message of {} bytes is not a SwitchEnvelope of control "
@@ -255,7 +254,12 @@ void SwitchServer::run_tick() {
           .callback(
               create_query_error(session.process, format_silence(options_.query_timeout_ticks)));
     }
-    if (has_elapsed(session.last_message_tick, options_.silence_timeout_ticks)) {
+    // The Hello of a switch with many slices can take longer than the timeout.
+    if (const uint64_t bytes = session.connection->get_received_bytes();
+        std::exchange(session.received_bytes, bytes) != bytes) {
+      session.last_input_tick = tick_ - 1;
+    }
+    if (has_elapsed(session.last_input_tick, options_.silence_timeout_ticks)) {
       silent_ids.push_back(id);
     }
   }

@@ -71,7 +71,8 @@ class SwitchServer {
     std::optional<SwitchProcess> process;
     Address tunnel_address;
     proto::Registration registration;
-    uint64_t last_message_tick = 0;
+    uint64_t last_input_tick = 0;
+    uint64_t received_bytes = 0;
     bool is_blocked = false;
     // By query ID, which is the order of sending.
     std::map<uint64_t, PendingQuery> queries;

@@ -147,8 +147,8 @@ struct ReconcilerOptions {
   // The active level of a store that this replica writes first, unless it was restored or rebuilt.
   FeatureLevel initial_feature_level = kMaxFeatureLevel;
   // Limits of all slices together, within which the controllers recover from a restart.
-  size_t max_endpoint_count = 32'768;
-  size_t max_spec_bytes = size_t{256} << 20;
+  size_t max_endpoint_count = 16'384;
+  size_t max_spec_bytes = size_t{128} << 20;
   // For tests: each poll recomputes the incremental totals, and aborts the process if they differ.
   bool verifies_totals = false;
 };

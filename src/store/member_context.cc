@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "store/backup.h"
 #include "store/blocking_calls.h"
@@ -21,6 +22,7 @@ constexpr std::string_view kVerificationPath = "/v1/verification";
 constexpr Duration kMembershipTimeout = 2s;
 constexpr Duration kDigestTimeout = 10s;
 constexpr Duration kTlsUpdateInterval = 500ms;
+constexpr size_t kMaxExitCauseLength = 300;
 constexpr size_t kMaxTailBytes = 64 << 20;
 constexpr size_t kExportPageBytes = 1 << 20;
 
@@ -340,6 +342,8 @@ EtcdConfig MemberContext::create_etcd_config() {
   if (options_.tls) {
     loaded_trust_ = options_.tls->get_controller_trust();
   }
+  initial_log_size_ =
+      std::max<std::streamoff>(std::ifstream(storage_->get_log_file(), std::ios::ate).tellg(), 0);
   return {.name = options_.name,
           .data_directory = storage_->create_member_directory(),
           .log_file = storage_->get_log_file(),
@@ -354,8 +358,21 @@ EtcdConfig MemberContext::create_etcd_config() {
 }
 
 absl::Status MemberContext::get_exit_error() const {
+  std::string cause;
+  std::ifstream log(storage_->get_log_file());
+  log.seekg(initial_log_size_);
+  for (std::string line; std::getline(log, line);) {
+    const Json entry = Json::parse(line, nullptr, /*allow_exceptions=*/false);
+    if (const std::string level = get_string(entry, "level");
+        level == "fatal" || level == "panic") {
+      const std::string error = get_string(entry, "error");
+      cause = fmt::format(
+          " with {:?}",
+          (error.empty() ? get_string(entry, "msg") : error).substr(0, kMaxExitCauseLength));
+    }
+  }
   return absl::UnavailableError(
-      fmt::format("etcd exited; its log is {}", storage_->get_log_file().string()));
+      fmt::format("etcd exited{}; its log is {}", cause, storage_->get_log_file().string()));
 }
 
 }  // namespace zinnia::kv

@@ -108,6 +108,7 @@ class MemberContext {
   bool has_untrusted_certificate() const;
   // The configuration of this member's etcd, with a new, empty data directory.
   EtcdConfig create_etcd_config();
+  // Includes the last fatal error that etcd has logged since create_etcd_config().
   absl::Status get_exit_error() const;
 
  private:
@@ -135,6 +136,7 @@ class MemberContext {
   absl::Status completion_status_;
   // At the start of etcd.
   std::shared_ptr<const Trust> loaded_trust_;
+  std::streamoff initial_log_size_ = 0;
   Timer tls_timer_{loop_};
   std::atomic<bool> is_comparison_requested_ = false;
   mutable std::mutex status_mutex_;

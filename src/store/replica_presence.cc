@@ -101,12 +101,14 @@ class ReplicaPresence final : public Subscription {
       grant_lease();
       return;
     }
+    // Reading a response takes several turns of a busy event loop, which must not delay the next.
+    schedule_renewal();
     post_request("/v3/lease/keepalive", {{"ID", std::to_string(lease_id_)}},
-                 [this](const absl::StatusOr<Json>& response) {
-                   if (response.ok() && get_integer(get_field(*response, "result"), "TTL") == 0) {
+                 [this, lease_id = lease_id_](const absl::StatusOr<Json>& response) {
+                   if (response.ok() && get_integer(get_field(*response, "result"), "TTL") == 0 &&
+                       lease_id == lease_id_) {
+                     timer_.cancel();
                      grant_lease();
-                   } else {
-                     schedule_renewal();
                    }
                  });
   }

@@ -113,6 +113,7 @@ void Connection::Channel::read_input() {
                            [self = shared_from_this()](error_code error, size_t size) {
                              if (self->check_result(error)) {
                                self->input_size_ += size;
+                               self->received_bytes_ += size;
                                self->deliver_messages();
                              }
                            });
@@ -152,7 +153,7 @@ void Connection::Channel::send_message(const google::protobuf::MessageLite& mess
   if (is_closed_ || is_flushing_) {
     return;
   }
-  if (get_queued_bytes() > limits_.max_queued_bytes) {
+  if (queued_.size() > limits_.max_queued_bytes) {
     close_with(absl::ResourceExhaustedError(fmt::format(
         "the peer does not read: the output queue exceeds {} bytes", limits_.max_queued_bytes)));
     return;

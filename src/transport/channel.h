@@ -25,6 +25,7 @@ class Connection::Channel : public std::enable_shared_from_this<Channel> {
   void detach();
 
   size_t get_queued_bytes() const { return queued_.size() + writing_.size(); }
+  uint64_t get_received_bytes() const { return received_bytes_; }
   const std::string& get_peer_name() const { return peer_name_; }
   std::optional<Principal> get_peer_principal() const { return stream_->get_peer_principal(); }
 
@@ -47,6 +48,7 @@ class Connection::Channel : public std::enable_shared_from_this<Channel> {
   ConnectionHandlers handlers_;
   ByteVector input_;
   size_t input_size_ = 0;
+  uint64_t received_bytes_ = 0;
   ByteVector queued_;
   ByteVector writing_;
   bool is_established_ = false;

@@ -29,6 +29,8 @@ void Connection::send_message(const google::protobuf::MessageLite& message) {
 
 void Connection::close_after_flush() { channel_->close_after_flush(); }
 size_t Connection::get_queued_bytes() const { return channel_->get_queued_bytes(); }
+
+uint64_t Connection::get_received_bytes() const { return channel_->get_received_bytes(); }
 const std::string& Connection::get_peer_name() const { return channel_->get_peer_name(); }
 
 std::optional<Principal> Connection::get_peer_principal() const {

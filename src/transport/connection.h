@@ -17,7 +17,8 @@ namespace zinnia {
 struct ConnectionLimits {
   // A longer incoming message closes the connection.
   size_t max_message_bytes = size_t{64} << 20;
-  // A message sent while more than this is queued closes the connection.
+  // A message sent while more than this is queued behind the write in progress closes the
+  // connection.
   size_t max_queued_bytes = size_t{64} << 20;
 };
 
@@ -60,6 +61,8 @@ class Connection {
   // Bytes that the kernel has not yet accepted. To coalesce updates for a slow peer, send only
   // while this is zero and again in on_drained.
   size_t get_queued_bytes() const;
+  // All input so far, including that of an incomplete message.
+  uint64_t get_received_bytes() const;
 
   // HOST:PORT of the peer, for logs.
   const std::string& get_peer_name() const;

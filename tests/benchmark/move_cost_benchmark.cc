@@ -68,6 +68,7 @@ TEST_P(MoveCostBenchmark, Consolidation) {
   skips_idle_switches = true;
   tick = 5ms;
   replica_options.verifies_totals = false;
+  replica_options.max_endpoint_count = SIZE_MAX;
   for (size_t index = 0; index < replicas.size(); ++index) {
     start_replica(index);
   }

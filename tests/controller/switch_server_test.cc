@@ -1,7 +1,6 @@
 #include "controller/switch_server.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -134,7 +133,7 @@ TEST_F(SwitchServerTest, ClosesASilentConnectionButNotAfterItsOwnPause) {
   EXPECT_EQ(disconnected_ids_, reporting_ids_);
 }
 
-TEST_F(SwitchServerTest, KnownBugClosesAConnectionWhileALongHelloArrives) {
+TEST_F(SwitchServerTest, KeepsAConnectionWhileALongHelloArrives) {
   start_server({.tick_interval = 2ms, .silence_timeout_ticks = 100});
   proto::SwitchEnvelope envelope;
   envelope.mutable_report()->mutable_hello()->set_name("s1");
@@ -153,7 +152,7 @@ TEST_F(SwitchServerTest, KnownBugClosesAConnectionWhileALongHelloArrives) {
     bool has_run = false;
     run_until([&] { return std::exchange(has_run, true); });
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(error) << "closed", "closed");
+  EXPECT_FALSE(error);
 }
 
 }  // namespace

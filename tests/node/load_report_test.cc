@@ -1,4 +1,5 @@
 #include <google/protobuf/util/message_differencer.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "node/test_fabric.h"
@@ -40,6 +41,21 @@ TEST(LoadReport, HasRuleCountersOnlyForAQueriedSlice) {
   EXPECT_TRUE(read_counters(fabric.get_statistics(1).slice_id()).contains("rule:all"));
   EXPECT_FALSE(read_counters(0).contains("rule:all"));
   EXPECT_TRUE(read_counters(0).contains("flows_created"));
+}
+
+// ISO-25: the lists make a report long enough to delay all others on a slow control link.
+TEST(LoadReport, KnownBugRepeatsEveryBackend) {
+  TestFabric fabric;
+  fabric.set_config(
+      "functions {id: 2 load_balancer {services {protocol: 'udp' address: '192.0.2.9' port: 53 "
+      "backends {address: '10.9.0.1'}}}}");
+  fabric.publish_placement();
+  fabric.run_for(100ms);
+  const auto count_backends = [&] {
+    return fabric.get_load_report(1).endpoints(0).functions(0).backends_size();
+  };
+  ASSERT_LE(count_backends(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_backends(), 0) << "repeated", "repeated");
 }
 
 TEST(ConfigMemoryTest, TheReportIncludesTheCompiledConfiguration) {

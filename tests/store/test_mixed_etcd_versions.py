@@ -41,3 +41,15 @@ def test_older_etcd_votes_after_a_rebuild(tmp_path, is_disk_empty):
         group.wait_for_voters()
         for key, value in values.items():
             assert group.read_values(key) == [value] * len(NAMES)
+
+
+def test_refused_older_etcd_names_the_cause(tmp_path):
+    install_older_etcd(tmp_path / "bin")
+    with ControllerGroup(tmp_path) as group:
+        group.start_controllers(*NAMES)
+        group.wait_for_voters()
+        group.stop_controllers("c3")
+        group.start_controller(
+            "c3", environment={**os.environ, "PATH": f"{tmp_path / 'bin'}:{os.environ['PATH']}"})
+        group.wait_for_log("voting in generation", "etcd exited")
+        assert 'etcd exited with "incompatible with current running' in group.read_log("c3")
