@@ -1,4 +1,4 @@
-# ISO-25: long load reports disconnect a switch on a slow control link (fixed for rule counters; the rest given up after a built attempt failed)
+# ISO-25: long load reports disconnect a switch on a slow control link (partly fixed)
 
 **Found by** a model reviewer, from a lead of a model tester of access control.
 
@@ -11,8 +11,11 @@ was disconnected and never registered again. Another slice's move from that swit
 
 **Failed attempt.** Counting the bytes of an incomplete message kept the connection open. The reconciler still took the switch as disconnected between two reports, and the move failed in 2 of 4 runs. It was removed.
 
-**Remainder.** Any other report that needs over 5 s has the same effect. The longest remaining part lists the backends of load balancers: from the source, up to about 0.5 MB per vswitch.
+It came back with RST-58, because a long Hello that is cut off is sent again without end. The connection now stays open.
+
+**Remainder.** While a report needs over 3.5 s, the switch still counts as unreachable. The longest remaining part lists the backends of load balancers: from the source, up to about 0.5 MB per vswitch.
+Unlike the rule counters, these lists have a reader: the metric `backend_healthy`. Removing them needs a new format, such as one bit per configured backend.
 
 **Cost.** None.
 
-**Test.** `LoadReport.HasRuleCountersOnlyForAQueriedSlice` fails without the fix. `SwitchServerTest.KnownBugClosesAConnectionWhileALongHelloArrives` shows the remainder.
+**Test.** `LoadReport.HasRuleCountersOnlyForAQueriedSlice` fails without the fix. So does `SwitchServerTest.KeepsAConnectionWhileALongHelloArrives`. `LoadReport.KnownBugRepeatsEveryBackend` shows the remainder.

@@ -1,6 +1,6 @@
 # RST-16: a used token forced a second rebuild
 
-**State.** Fixed, except for a rollback of the block device without a reboot, for which no fix is possible.
+**State.** Fixed.
 
 **Found by.** A model tester of backups and restores.
 
@@ -19,8 +19,9 @@ A snapshot of the block device keeps both, so the file also records the kernel's
 
 **Cost.** A token ends when its issuer's directory is emptied or copied, or its machine reboots.
 
-**No fix is possible** for a snapshot of the whole block device that was taken during the outage and is restored without a reboot. Its controller has the
-same kernel, disk, options and unreachable peers as at the start that the operator wanted to force.
+A snapshot of the block device from during the outage, restored without a reboot, was first called impossible to detect. But memory
+outlasts that rollback: a member that has taken part in a forced rebuild now leaves an empty file for its nonce in `/dev/shm`. Keeping the nonce
+itself there was rejected, because a container that gets a new `/dev/shm` at each start could never use its token. Such a container keeps the former gap.
 
-**Tests.** `test_used_token_forces_no_rebuild_from_an_old_disk`, `test_token_ends_with_a_reboot`, and the expected failure
+**Tests.** `test_used_token_forces_no_rebuild_from_an_old_disk`, `test_token_ends_with_a_reboot` and
 `test_used_token_is_invalid_after_a_rollback_of_the_block_device_without_a_reboot`.
