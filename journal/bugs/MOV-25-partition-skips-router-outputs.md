@@ -1,6 +1,6 @@
 # MOV-25: a router skipped committed packets after a partition
 
-**Fixed, except where a later packet may have overtaken the skipped ones. That remainder is given up after two built attempts.**
+**Fixed at feature level 3; see the last section. The earlier sections describe level 2.**
 
 **Found by** `zinnia-simulator --routers --site-diversity --seed 155`, with the product of a5a48f8.
 
@@ -46,4 +46,17 @@ which `DoesNotSkipForTheBacklogOfTheReturningGateway` requires.
 
 The report is also missing or does not match if the receiver is of 0.2.0, or if the partition ends or a primary changes during the skip.
 Of the other variants, 64 of 94 that were aimed at that moment lost packets, and 2 of 81 that were not.
-Of 250 random runs with routers and `site_diversity`, seed 113 lost two packets, and was not traced. It passes in a later build. `RedeliveryKnownBug.*` is an expected failure.
+Of 250 random runs with routers and `site_diversity`, seed 113 lost two packets, and was not traced. It passes in a later build.
+
+## Feature level 3
+
+**Cause.** A router logged a gateway's packets as edits, which only that gateway could complete, and put them into one stream with the packets of its other ports. A timer then had to choose between the two.
+
+**Fix.** A router logs literally, so its successor needs no sender. While that would overload it, it logs edits, and a successor waits for their input. The 10 s timer, the skip at half of the queue,
+`SkipReport` and `OutputRedelivery` apply only at level 2, and can be deleted with it. [The comparison](../router-outputs.md) has the options and their numbers.
+
+**Cost.** CPU time and a copy of the traffic to each backup. After a double fault, a port of an overloaded router waits until the gateway returns, restarts or is replaced.
+If its queue overflows first, it drops the missing packets too, and does not redeliver them as level 2 might.
+
+**Tests.** Two `RouterOutputs` tests, one of them the former expected failure, and two `OverloadedRouter` tests lose 5 to 19 packets with the rules of level 2. The other three cover the overflow and narrow links.
+The five scripts of MOV-4 and that of MOV-3 pass on real processes.
