@@ -153,9 +153,16 @@ function updateSection(id, children) {
   updateChildren(/** @type {Element} */ (document.getElementById(id)), children);
 }
 
-/** @param {string} id Also the subject of the section's request. @param {Node} table */
-function updateTable(id, table) {
-  updateSection(id, [state.loadedSubjects.has(id) ? table : createElement("p", { class: "muted" }, "Unknown")]);
+/** @param {string} id Also the subject of the section's request. @param {Node[]} nodes */
+function updateTable(id, ...nodes) {
+  updateSection(id, state.loadedSubjects.has(id) ? nodes : [createElement("p", { class: "muted" }, "Unknown")]);
+}
+
+/** @param {"events" | "operations" | "moves"} id @param {Node} table */
+function updateHistory(id, table) {
+  const notes = filter.value.trim() !== "" && state[id].length >= HISTORY_LENGTH
+    ? [createElement("p", { class: "muted" }, `Among the latest ${HISTORY_LENGTH} ${id}:`)] : [];
+  updateTable(id, ...notes, table);
 }
 
 function renderPage() {
@@ -172,10 +179,10 @@ function renderPage() {
   updateSection("slice", renderPlacement(slice));
   updateSection("sites", renderSites(switches, slice?.vswitches ?? []));
   updateTable("switches", renderRanking(switches, state.sortColumns.switches));
-  updateTable("events", tables.renderEvents(state.events.filter(predicates.matchesEvent)));
-  updateTable("operations",
+  updateHistory("events", tables.renderEvents(state.events.filter(predicates.matchesEvent)));
+  updateHistory("operations",
     tables.renderOperations(state.operations.filter(predicates.matchesOperation), banner.length > 0));
-  updateTable("moves", tables.renderMoves(state.moves.filter(predicates.matchesMove)));
+  updateHistory("moves", tables.renderMoves(state.moves.filter(predicates.matchesMove)));
 }
 
 /**

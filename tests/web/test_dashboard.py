@@ -374,6 +374,16 @@ def test_the_filter_selects_related_objects_in_every_section(browser, cluster, c
     assert "alpha" in get_text(browser, "slices")
 
 
+def test_the_filter_says_that_it_omits_older_events(browser, cluster):
+    events = [{"time_s": 1, "type": "AttachmentDown", "message": message}
+              for message in ["alpha/lan", *["omega/lan"] * 100]]
+    replace_reply(browser, "events", {"events": events, "next_cursor": "1-1", "gap_indexes": []})
+    open_dashboard(browser, cluster)
+    wait_for_text(browser, "events", "omega")
+    browser.find_element(By.ID, "filter").send_keys("alpha")
+    assert re.fullmatch(r"Among the latest 100 events:\s+None", get_text(browser, "events"))
+
+
 def test_slices_are_sorted_and_a_long_name_hides_no_column(browser, cluster, create_slice):
     view = create_slice({"meter": {}}).get_view()
     replace_reply(browser, "slices", {"slices": [
