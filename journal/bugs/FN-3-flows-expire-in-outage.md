@@ -1,4 +1,4 @@
-# FN-3: active flows expire while their packets wait (fixed; given up behind a blocked output or a saturated path, after built attempts failed)
+# FN-3: active flows expire while their packets wait
 
 **Found by** a model tester of tenant functions.
 
@@ -34,14 +34,21 @@ processed the backlog into the output's queue. The backlog's flows survived. But
 replies found no mapping ([FN-47](FN-47-read-ahead-expires-requests.md)), and health checks had to wait for that queue
 ([FN-48](FN-48-outputs-delay-health-checks.md)). It also let entries expire 0.75 s late. It is undone.
 
-**Test.** `IdleTimeoutTest.KnownBugFlowsOfTheBacklogExpire`, an expected failure.
-
 ## Behind a saturated path
 
-**Open.** The expiry clock keeps running while the path is the limit.
+The expiry clock kept running while the path was the limit.
 
 **Failed attempt.** The first version of reading ahead applied there too. A move away from the saturated machine then had to copy the queue over that
 path. On real processes, with 60 Mbit/s offered to an uplink of 20, the move took 15.2 instead of 11.9 s, and 56,382 packets overflowed instead
 of 40,969 (one run each). Four simulation tests failed, one with delays of 9.5 s against its limit of 8 s.
 
-**Test.** `IdleTimeoutTest.KnownBugAFlowExpiresBehindASaturatedPath`, an expected failure.
+## The fix of both, at feature level 3
+
+**Cause.** One clock decided both what a packet matches and what is deleted. Each attempt above traded one for the other.
+
+**Fix.** A lookup uses the packet's arrival, deletion uses the inputs' watermark, and a limit reclaims overdue entries. See
+[arrival times in the stream](../arrival-times-in-the-stream.md).
+
+**Cost.** Overdue entries take memory until the backlog is read. A vswitch at a limit can still lose them.
+
+**Tests.** `IdleTimeoutTest.FlowsOfTheBacklogSurvive` and `AFlowSurvivesBehindASaturatedPath`, which were the expected failures.

@@ -69,3 +69,7 @@ Simulated packets lost in 8 s, with 15% of loss, as sums of eight seeds:
 
 Tolerating the variation on every path lost none at 16 ms, but would change paths without stalls too. As an upper bound of the cost, it made `SaturatedLink` drop 8% more, 5% fewer and 8% fewer datagrams
 with queues of 1.5, 5 and 20 ms, in eight seeds each. `LossWithHostStalls.DropsNoPacket` fails in three of its six seeds without the fix.
+
+Over 200 seeds that test still lost packets in 7, and in 12 with time records, one of them among its six. The tolerance is now the sum of
+both switches' stalls, because one round trip can meet both. That leaves 2 of 200, as does tolerating the variation on every path.
+Tolerating the longer stall whatever the variation left 7.
