@@ -56,8 +56,8 @@ class ApiClient {
   absl::StatusOr<proto::SliceList> list_slices();
   absl::StatusOr<proto::SliceView> get_slice(std::string_view name);
   // With `dry_run`, the controller checks `slice` against the cluster and changes nothing.
-  absl::StatusOr<proto::ApplyReply> apply_slice(const proto::SliceSpec& slice,
-                                                bool dry_run = false);
+  absl::StatusOr<proto::ApplyReply> apply_slice(const proto::SliceSpec& slice, bool dry_run = false,
+                                                bool allows_packet_loss = false);
   absl::Status delete_slice(std::string_view name);
   absl::StatusOr<proto::ReservationList> list_reservations();
   absl::StatusOr<proto::ReleaseReply> release_addresses(const proto::ReleaseRequest& request);

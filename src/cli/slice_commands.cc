@@ -19,6 +19,7 @@ struct SliceOptions {
   std::vector<std::string> names;
   bool dry_run = false;
   bool wait = false;
+  bool allows_packet_loss = false;
   bool if_exists = false;
   Duration timeout = kDefaultWaitTimeout;
 };
@@ -47,10 +48,11 @@ absl::Status run_validate(const SliceOptions& options, ApiClient& /*client*/, Co
 }
 
 // Sends `documents` in order, and stops at the first that the controller does not accept.
-absl::Status send_slices(const std::vector<SliceDocument>& documents, bool dry_run,
+absl::Status send_slices(const std::vector<SliceDocument>& documents, const SliceOptions& options,
                          ApiClient& client, proto::ApplyOutput& output) {
   for (const SliceDocument& document : documents) {
-    absl::StatusOr<proto::ApplyReply> reply = client.apply_slice(document.spec, dry_run);
+    absl::StatusOr<proto::ApplyReply> reply =
+        client.apply_slice(document.spec, options.dry_run, options.allows_packet_loss);
     if (!reply.ok()) {
       return absl::IsUnavailable(reply.status()) ? reply.status()
                                                  : document.source.locate_error(reply.status());
@@ -130,12 +132,13 @@ absl::Status run_apply(const SliceOptions& options, ApiClient& client, Console& 
   // The controller applies one slice atomically. Several are first checked against the cluster.
   if (documents->size() > 1 && !options.dry_run) {
     proto::ApplyOutput plan;
-    if (absl::Status status = send_slices(*documents, true, client, plan); !status.ok()) {
+    if (absl::Status status = send_slices(*documents, {.dry_run = true}, client, plan);
+        !status.ok()) {
       return status;
     }
   }
   proto::ApplyOutput output;
-  absl::Status status = send_slices(*documents, options.dry_run, client, output);
+  absl::Status status = send_slices(*documents, options, client, output);
   if (console.get_format() == OutputFormat::kTable) {
     for (const proto::ApplyReply& reply : output.results()) {
       console.print_line(fmt::format("slice/{} {}{}", reply.slice().name(),
@@ -251,6 +254,8 @@ void add_slice_commands(CommandTable& commands) {
   CLI::Option* dry_run = apply.add_flag("--dry-run", options->dry_run,
                                         "Check against the cluster, and change nothing");
   apply.add_flag("--wait", options->wait, "Wait until every slice is protected")->excludes(dry_run);
+  apply.add_flag("--allow-packet-loss", options->allows_packet_loss,
+                 "Do not wait for the packets in a link that the update ends");
   add_duration_option(apply, "--timeout", options->timeout, "Limit for --wait; 0 means none");
 
   CLI::App& remove =

@@ -60,13 +60,14 @@ proto::SliceList list_visible_slices(const Reconciler& reconciler, const HttpReq
   return list;
 }
 
-absl::StatusOr<bool> parse_stale_parameter(const HttpRequest& request) {
-  const std::string text = get_parameter(request, "stale");
-  bool is_stale_allowed = false;
-  if (!text.empty() && !absl::SimpleAtob(text, &is_stale_allowed)) {
-    return absl::InvalidArgumentError(fmt::format("stale must be true or false, not '{}'", text));
+absl::StatusOr<bool> parse_flag(const HttpRequest& request, const std::string& name) {
+  const std::string text = get_parameter(request, name);
+  bool is_set = false;
+  if (!text.empty() && !absl::SimpleAtob(text, &is_set)) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} must be true or false, not '{}'", name, text));
   }
-  return is_stale_allowed;
+  return is_set;
 }
 
 }  // namespace
@@ -165,7 +166,7 @@ std::vector<HttpRoute> Api::create_slice_routes() {
           [](auto& views, auto& request) { return views.get_slice(request.path_parameter); }),
       {"PUT",
        "/v1/slices/*",
-       {},
+       {"allow_packet_loss"},
        [this](auto& request) { return apply_slice(request, false); },
        {"Create or update a slice", proto::SliceSpec::descriptor(),
         proto::ApplyReply::descriptor()},
@@ -371,7 +372,7 @@ absl::StatusOr<FlowPageRequest> Api::prepare_page_request(const HttpRequest& req
                          .vswitch_name = get_parameter(request, "vswitch"),
                          .cursor = *cursor,
                          .limit = static_cast<uint32_t>(*limit == 0 ? kDefaultFlowLimit : *limit),
-                         .is_stale_allowed = parse_stale_parameter(request).value_or(false)};
+                         .is_stale_allowed = parse_flag(request, "stale").value_or(false)};
 }
 
 Api::Reply Api::get_flows(const HttpRequest& request) {
@@ -411,8 +412,13 @@ Api::Reply Api::get_operation(const HttpRequest& request) {
 }
 
 Api::Reply Api::apply_slice(const HttpRequest& request, bool is_dry_run) {
+  const absl::StatusOr<bool> allows_packet_loss = parse_flag(request, "allow_packet_loss");
+  if (!allows_packet_loss.ok()) {
+    return allows_packet_loss.status();
+  }
   ApplySliceRequest apply{.dry_run = is_dry_run,
-                          .is_by_tenant = request.principal.role == Role::kTenant};
+                          .is_by_tenant = request.principal.role == Role::kTenant,
+                          .allows_packet_loss = *allows_packet_loss};
   if (absl::Status status = parse_body(request, apply.spec); !status.ok()) {
     return status;
   }
@@ -508,7 +514,7 @@ absl::Status Api::synchronize_cache(Duration timeout) {
 }
 
 absl::Status Api::synchronize_cache(const HttpRequest& request) {
-  const absl::StatusOr<bool> is_stale_allowed = parse_stale_parameter(request);
+  const absl::StatusOr<bool> is_stale_allowed = parse_flag(request, "stale");
   if (!is_stale_allowed.ok()) {
     return is_stale_allowed.status();
   }

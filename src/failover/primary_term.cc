@@ -45,6 +45,7 @@ PrimaryTerm::PrimaryTerm(const VSwitchContext& context, const DesiredVSwitch& de
                            {log.get_position(), LogStart::kNone});
   }
   apply_instructions(now);
+  drain_closing_links(now);
 }
 
 std::vector<Address> PrimaryTerm::list_holders() const {
@@ -64,12 +65,30 @@ void PrimaryTerm::secure_gateway_inputs(Time now) {
   for (size_t index = 0; index < primary_->get_ports().size(); ++index) {
     const LinkPort& port = *primary_->get_ports()[index];
     const Location peer = context_.slice.forwarding.get_location(port.get_end().peer_id);
-    if (context_.is_link_closing(port.get_end()) ||
+    if (context_.link_closures.is_closing(port.get_end()) ||
         (port.is_peer_gateway() &&
          get_path_state(context_.slice, peer.address) == PathState::kUnreachable)) {
       primary_->unsettle_input(index, now);
     }
   }
+}
+
+// Input from a link that stays may have outputs for a closing one, so it waits for the update.
+Time PrimaryTerm::drain_closing_links(Time now) {
+  LinkClosures& closures = context_.link_closures;
+  const LinkSet& ports = primary_->get_ports();
+  const bool stops_input = std::ranges::any_of(
+      ports, [&](const auto& port) { return closures.stops_input(port->get_end()); });
+  if (stops_input) {
+    context_.slice.moves.report_move();
+  }
+  Time deadline = kNever;
+  for (size_t index = 0; index < ports.size(); ++index) {
+    primary_->set_input_paused(index,
+                               stops_input && !closures.stops_input(ports[index]->get_end()));
+    deadline = std::min(deadline, closures.poll_port(*ports[index], now));
+  }
+  return deadline;
 }
 
 void PrimaryTerm::add_pending_followers(const proto::ReplicaSet& pending, Time now) {
@@ -278,6 +297,7 @@ Time PrimaryTerm::run_control(Time now) {
   apply_instructions(now);
   context_.task.wake();
   secure_gateway_inputs(now);
+  const Time drain_deadline = drain_closing_links(now);
   OutputRecovery* recovery = primary_->get_recovery();
   if (recovery != nullptr) {
     recovery->retain_holders(list_holders());
@@ -286,12 +306,13 @@ Time PrimaryTerm::run_control(Time now) {
   if (log_.get_undecided_handoff() != nullptr) {
     return kNever;
   }
-  return std::min(
-      {config_deadline_, gate_ != nullptr ? gate_->survey_paths(desired_.placement, now) : kNever,
-       resumption_gate_ != nullptr ? resumption_gate_->survey_paths(desired_.placement, now)
-                                   : kNever,
-       transfer_.run(*shipper_, gate_ == nullptr, now),
-       transfer_.get_successor_id() == 0 ? arbiter_.run(*primary_, now) : kNever});
+  return std::min({config_deadline_, drain_deadline,
+                   gate_ != nullptr ? gate_->survey_paths(desired_.placement, now) : kNever,
+                   resumption_gate_ != nullptr
+                       ? resumption_gate_->survey_paths(desired_.placement, now)
+                       : kNever,
+                   transfer_.run(*shipper_, gate_ == nullptr, now),
+                   transfer_.get_successor_id() == 0 ? arbiter_.run(*primary_, now) : kNever});
 }
 
 ReplicaId PrimaryTerm::get_ready_successor_id() const {
@@ -343,9 +364,11 @@ void PrimaryTerm::add_status(proto::ReplicaStatus& status) const {
   }
   for (size_t index = 0; !is_alone_ && index < primary_->get_ports().size(); ++index) {
     const LinkEnd& end = primary_->get_ports()[index]->get_end();
-    if (!context_.is_link_closing(end) || primary_->is_input_pinned(index)) {
+    if (!context_.link_closures.is_closing(end) || primary_->is_input_pinned(index)) {
       status.add_pinned_link_ids(end.link_id);
     }
+    context_.link_closures.add_drains(*primary_->get_ports()[index], /*has_unwritten_output=*/false,
+                                      *status.mutable_link_drains());
   }
   const std::vector<ReplicaState::Link>& committed_links = log_.get_committed_metadata().links;
   for (const auto& port : primary_->get_ports()) {

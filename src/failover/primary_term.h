@@ -57,6 +57,7 @@ class PrimaryTerm {
   // The switches that may have outputs which this replica lacks.
   std::vector<Address> list_holders() const;
   void secure_gateway_inputs(Time now);
+  Time drain_closing_links(Time now);
   bool is_lossy_backup(const proto::Member& member) const;
   bool takes_input(Time now) const;
   void run_handoff_gate(HandoffGate* gate, Time now);

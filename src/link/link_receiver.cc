@@ -70,7 +70,7 @@ void LinkReceiver::handle_skip(const LinkHeader& header, const Skip& skip) {
 }
 
 bool LinkReceiver::peek_packets(size_t max_count, RecordBatch& batch) {
-  if (held_offset_ != UINT64_MAX) {
+  if (is_paused_ || held_offset_ != UINT64_MAX) {
     return false;
   }
   while (!stream_.peek_records(max_count, batch, kMinPacketSize) ||
@@ -98,7 +98,7 @@ bool LinkReceiver::peek_packets(size_t max_count, RecordBatch& batch) {
 
 void LinkReceiver::consume_control_records() {
   RecordBatch& batch = slice_.local.batch;
-  while (held_offset_ == UINT64_MAX && count_unread_bytes() >= kRecordHeaderSize &&
+  while (!is_paused_ && held_offset_ == UINT64_MAX && count_unread_bytes() >= kRecordHeaderSize &&
          is_control_record(queue_.read_record_size(get_cursor()) - kRecordHeaderSize) &&
          stream_.peek_records(1, batch)) {
     times_.handle_control_record(batch.bodies[0]);

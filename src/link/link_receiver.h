@@ -50,6 +50,8 @@ class LinkReceiver {
   void set_free_limit(uint64_t offset) { free_limit_ = offset; }
   // Unless `offset` is UINT64_MAX, it is a second such limit, and peek_packets() returns nothing.
   void hold_input(uint64_t offset) { held_offset_ = offset; }
+  // While it is paused, peek_packets() returns nothing. Returns whether that has changed.
+  bool set_paused(bool is_paused) { return std::exchange(is_paused_, is_paused) != is_paused; }
 
   void stage_cursor(uint64_t log_position) { consumed_.stage_offset(get_cursor(), log_position); }
   void commit(uint64_t log_position) { consumed_.commit(log_position); }
@@ -85,6 +87,7 @@ class LinkReceiver {
   uint64_t unprotected_end_ = 0;
   // The latest sender is the target of a gateway's handoff, and retains what its source has sent.
   bool is_former_input_protected_ = false;
+  bool is_paused_ = false;
   uint64_t free_limit_ = UINT64_MAX;
   uint64_t held_offset_ = UINT64_MAX;
   uint64_t acked_freed_ = 0;

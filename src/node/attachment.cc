@@ -60,7 +60,10 @@ Attachment::Attachment(SliceContext& slice, RangeTransfers& transfers, EndpointI
           slice.local.scheduler, Priority::kForeground, [this](Time now) { return run(now); },
           &slice.tasks) {}
 
-Attachment::~Attachment() { close_port(); }
+Attachment::~Attachment() {
+  drop_held_ingress();
+  close_port();
+}
 
 void Attachment::apply_update(const proto::AttachmentUpdate& update) {
   last_update_ = update;
@@ -124,6 +127,7 @@ void Attachment::start_view(const View& view, uint32_t generation) {
 }
 
 std::unique_ptr<LinkPort> Attachment::take_link() {
+  drop_held_ingress();
   if (interface_.has_value()) {
     interface_->get_neighbors().drop_waiting_frames();
     interface_.reset();
@@ -214,7 +218,9 @@ void Attachment::handle_ingress(Bytes records, Time now) {
 
 void Attachment::offer_ingress(Bytes frame, Time now) {
   LinkSender& sender = link_->get_sender();
-  if (sender.can_retain(frame.size())) [[likely]] {
+  if (is_ingress_held()) [[unlikely]] {
+    hold_ingress(frame);
+  } else if (sender.can_retain(frame.size())) [[likely]] {
     excess_control_bytes_ -=
         std::min(excess_control_bytes_, frame.size() / (kControlShareDivisor - 1));
     queue_ingress(frame, now);
@@ -247,7 +253,8 @@ void Attachment::handle_link_message(const LinkMessage& message, Time now) {
   } else if (message.header.link_id == link_->get_end().link_id) {
     link_->handle_message(message, now);
     if (std::holds_alternative<WatermarkQuery>(message.content)) {
-      link_->answer_watermark_query(get_earliest_arrival(now));
+      link_->answer_watermark_query(is_ingress_held() ? drain_->hold_start_time
+                                                      : get_earliest_arrival(now));
     }
   }
   task_.wake();
@@ -436,6 +443,7 @@ Time Attachment::run(Time now) {
   }
   const Time role_deadline = role_ != nullptr ? role_->run(now) : kNever;
   const Time link_deadline = link_ != nullptr ? run_link(now) : kNever;
+  const Time drain_deadline = drain_ != nullptr ? run_drain(now) : kNever;
   const uint64_t keys_version = slice_.cipher.get_keys_version();
   is_report_due_ |= std::exchange(reported_keys_version_, keys_version) != keys_version;
   if (std::exchange(is_report_due_, false)) {
@@ -443,7 +451,7 @@ Time Attachment::run(Time now) {
     const Location peer = slice_.forwarding.get_location(end_.peer_id);
     watch_ = peer.view.epoch != 0 ? slice_.watch_peer(peer.address) : nullptr;
   }
-  return std::min({open_deadline, role_deadline, link_deadline});
+  return std::min({open_deadline, drain_deadline, role_deadline, link_deadline});
 }
 
 proto::AttachmentStatus Attachment::build_status() const {
@@ -465,6 +473,7 @@ proto::AttachmentStatus Attachment::build_status() const {
   if (role_ != nullptr) {
     role_->add_status(status);
   }
+  add_drains(status);
   status.set_keys_version(slice_.cipher.get_keys_version());
   status.set_error(open_error_);
   return status;

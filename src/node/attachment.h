@@ -1,6 +1,9 @@
 #pragma once
 
+#include <deque>
+
 #include "attachment/routed_interface.h"
+#include "link/link_closures.h"
 #include "link/link_port.h"
 #include "node/host.h"
 #include "node/ingress_policer.h"
@@ -40,6 +43,7 @@ class Attachment {
   void set_node_delay(Duration total) { policer_.set_node_delay(total); }
   void handle_link_message(const LinkMessage& message, Time now);
   void handle_gateway_message(const proto::GatewayMessage& message, Time now);
+  void handle_link_closure(const proto::LinkClosure& closure, Time now);
   void record_egress(Bytes records, Time now);
   void resume_egress();
   void reopen_port();
@@ -64,6 +68,20 @@ class Attachment {
 
  private:
   friend class AttachmentRole;
+
+  struct Drain {
+    LinkClosures closures;
+    // See LinkClosures::add_drains().
+    bool has_unwritten_output = true;
+    // Serialized.
+    std::string reported_drains;
+    // Unless it is kNever, the tenant's frames since then wait for the next link.
+    Time hold_start_time = kNever;
+    // Records, with their total size and number.
+    std::deque<ByteVector> held_batches;
+    size_t held_size = 0;
+    size_t held_count = 0;
+  };
 
   // What the active gateway has learned about the tenant, and the frames between the link and the
   // port. Both a handoff and a restart in place pass it on.
@@ -106,6 +124,12 @@ class Attachment {
   void check_port_backlog(Time now);
   bool must_wait_for_neighbors(Time now);
   bool write_egress(Time now);
+  bool is_ingress_held() const { return drain_ != nullptr && drain_->hold_start_time != kNever; }
+  void hold_ingress(Bytes frame);
+  void release_held_batch(Time now);
+  void drop_held_ingress();
+  void add_drains(proto::AttachmentStatus& status) const;
+  Time run_drain(Time now);
   Time run_link(Time now);
   Time run(Time now);
 
@@ -126,6 +150,8 @@ class Attachment {
   std::unique_ptr<LinkPort> link_;
   // Null unless the attachment is movable.
   std::unique_ptr<AttachmentRole> role_;
+  // Null unless an update is about to end the link, or has just done so.
+  std::unique_ptr<Drain> drain_;
   Time last_ingress_time_ = Time::min();
   // Empty if the attachment is bridged, and on a standby.
   std::optional<RoutedInterface> interface_;

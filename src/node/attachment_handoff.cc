@@ -186,7 +186,8 @@ void AttachmentRole::replace_partner() {
 }
 
 Time AttachmentRole::run_move(Time now) {
-  if (!move_.has_value() || is_fetching() || !is_handoff_confirmed()) {
+  if (!move_.has_value() || attachment_.is_ingress_held() || is_fetching() ||
+      !is_handoff_confirmed()) {
     return kNever;
   }
   // The first query makes the target ping, and this gateway must already watch for the reply.

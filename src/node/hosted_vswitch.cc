@@ -10,8 +10,6 @@ constexpr size_t kMaxConfigCount = 8;
 // encoded and the control thread is woken. One report follows after about these durations instead.
 constexpr Duration kStatusDelay = 3ms;
 constexpr Duration kCandidateStatusDelay = 25ms;
-// Covers the commit and the distribution of the update.
-constexpr Duration kLinkClosureLifetime = 5s;
 
 // Returns the IDs under which `placement` names this process, ascending.
 std::set<ReplicaId> list_replica_ids(const proto::Placement& placement,
@@ -123,8 +121,7 @@ void HostedVSwitch::handle_forwarding_change(EndpointId endpoint_id) {
 }
 
 void HostedVSwitch::handle_link_closure(const proto::LinkClosure& closure, Time now) {
-  context_.link_closures[closure.link_id()] = {now + kLinkClosureLifetime,
-                                               closure.next_peer_generation()};
+  context_.link_closures.add_closure(closure, now);
   control_task_.wake();
 }
 
@@ -246,12 +243,7 @@ Time HostedVSwitch::run(Time now) {
 
 Time HostedVSwitch::run_control(Time now) {
   remove_obsolete_configs();
-  Time deadline = kNever;
-  std::erase_if(context_.link_closures,
-                [&](const auto& entry) { return entry.second.expiry <= now; });
-  for (const auto& [link_id, closure] : context_.link_closures) {
-    deadline = std::min(deadline, closure.expiry);
-  }
+  Time deadline = context_.link_closures.expire_closures(now);
   for (const auto& replica : replicas_) {
     deadline = std::min(deadline, replica->run_control(now));
   }

@@ -72,9 +72,12 @@ class Node::Implementation {
       endpoints_.apply_update(update);
     }
     for (const proto::LinkClosure& closure : message.link_closures()) {
-      const HostedSlice* slice = endpoints_.find_slice_of(closure.vswitch_id());
-      if (auto* vswitch = slice != nullptr ? slice->find_vswitch(closure.vswitch_id()) : nullptr) {
+      const EndpointId id = std::max(closure.vswitch_id(), closure.attachment_id());
+      const HostedSlice* slice = endpoints_.find_slice_of(id);
+      if (auto* vswitch = slice != nullptr ? slice->find_vswitch(id) : nullptr) {
         vswitch->handle_link_closure(closure, now);
+      } else if (auto* attachment = slice != nullptr ? slice->find_attachment(id) : nullptr) {
+        attachment->handle_link_closure(closure, now);
       }
     }
     for (const proto::RttProbe& probe : message.rtt_probes()) {

@@ -70,7 +70,7 @@ void Attachment::restore_tenant_state(const proto::SavedAttachment& saved, Time 
 }
 
 bool Attachment::save_state(proto::SavedAttachment& saved) {
-  if (has_peer_change_ || (role_ != nullptr && role_->is_moving()) ||
+  if (has_peer_change_ || is_ingress_held() || (role_ != nullptr && role_->is_moving()) ||
       (link_ != nullptr && !link_->get_sender().get_queue().get_holes().empty())) {
     return false;
   }

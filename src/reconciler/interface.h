@@ -59,6 +59,8 @@ struct ApplySliceRequest {
   bool dry_run = false;
   // Allows only the changes in tenant_policy.h.
   bool is_by_tenant = false;
+  // Ends links without waiting for their packets.
+  bool allows_packet_loss = false;
 };
 struct RotateKeyRequest {
   std::string slice_name;

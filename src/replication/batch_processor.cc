@@ -139,7 +139,8 @@ bool BatchProcessor::is_batch_literal(uint32_t link_index, Time now) const {
                             retention_.is_input_pinned(link_index);
   return (receiver.count_unread_bytes() <= max_literal_bytes && !may_overtake) ||
          (uses_literal_policy() && literal_policy_.prefers_literals(now)) ||
-         receiver.is_input_unprotected() || context_.is_link_closing(links_[link_index]->get_end());
+         receiver.is_input_unprotected() ||
+         context_.link_closures.is_closing(links_[link_index]->get_end());
 }
 
 bool BatchProcessor::process_batch(uint32_t link_index, RecordBatch& batch, Time now) {

@@ -55,6 +55,11 @@ class Primary {
     retention_.unsettle_input(link_index, now);
     input_deadline_ = Time::min();
   }
+  void set_input_paused(size_t link_index, bool is_paused) {
+    if (links_[link_index]->get_receiver().set_paused(is_paused)) {
+      input_deadline_ = Time::min();
+    }
+  }
   bool is_input_pinned(size_t link_index) const { return retention_.is_input_pinned(link_index); }
   void pace_literals(uint64_t slowest_position) { retention_.pace_literals(slowest_position); }
   void limit_literals(uint64_t byte_count, bool has_unsent_log) {

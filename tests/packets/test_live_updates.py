@@ -179,12 +179,9 @@ def test_inserting_and_removing_a_vswitch(create_slice, during_move):
         del spec["vswitches"][1]
         spec["links"][3:] = [{"from": "site4", "to": "core.site4"}]
         apply_with_cli(tenant, during_move)
-    # A replaced link discards the packets in it, but repeats and reorders none.
-    for stream in (forward, reverse):
-        assert stream.numbers == sorted(set(stream.numbers))
-        assert stream.numbers[-1] == stream.sent_count - 1
-    print("lost:", [stream.sent_count - len(stream.numbers) for stream in (forward, reverse)],
-          "link_reset:", tenant.get_drop_count("link_reset"))
+    forward.assert_clean()
+    reverse.assert_clean()
+    assert tenant.get_drop_count("link_reset") == 0
 
 
 @WITH_AND_WITHOUT_MOVE

@@ -50,6 +50,8 @@ struct FakeSwitch {
   std::map<uint64_t, proto::VSwitchConfig> configs;
   std::map<uint64_t, proto::VSwitchStatus> statuses;
   std::map<uint64_t, proto::AttachmentUpdate> attachments;
+  // Of the last message that had any. The links are always empty.
+  google::protobuf::RepeatedPtrField<proto::LinkClosure> link_closures;
   // Not reported yet.
   google::protobuf::RepeatedPtrField<proto::AttachmentStatus> attachment_removals;
   std::map<uint64_t, proto::ForwardingEntry> forwarding;

@@ -58,6 +58,17 @@ void add_probe_results(const std::map<std::string, FakeSwitch>& switches, const 
   }
 }
 
+void add_link_drains(const FakeSwitch& fake, uint64_t endpoint_id, auto& status) {
+  for (const proto::LinkClosure& closure : fake.link_closures) {
+    if (closure.vswitch_id() == endpoint_id || closure.attachment_id() == endpoint_id) {
+      proto::LinkDrain& drain = *status.add_link_drains();
+      drain.set_drain_id(closure.drain_id());
+      drain.set_link_id(closure.link_id());
+      drain.set_is_drained(closure.stops_input());
+    }
+  }
+}
+
 }  // namespace
 
 void FakeCluster::apply_message(FakeSwitch& fake, const proto::ControllerMessage& message) const {
@@ -82,6 +93,9 @@ void FakeCluster::apply_message(FakeSwitch& fake, const proto::ControllerMessage
     message.AppendToString(&fake.received_bytes);
   }
   apply_forwarding(message.forwarding());
+  if (!message.link_closures().empty()) {
+    fake.link_closures = message.link_closures();
+  }
   if (message.has_registration()) {
     *fake.hello.mutable_registration() = message.registration();
   }
@@ -153,7 +167,9 @@ proto::SwitchMessage FakeCluster::build_report(const FakeSwitch& fake) const {
     suspicions.add_addresses(switches.at(name).hello.address());
   }
   for (const auto& [id, status] : fake.statuses) {
-    *report.add_vswitches() = status;
+    for (proto::ReplicaStatus& replica : *(*report.add_vswitches() = status).mutable_replicas()) {
+      add_link_drains(fake, id, replica);
+    }
   }
   for (const auto& [id, update] : fake.attachments) {
     proto::AttachmentStatus& status = *report.add_attachments();
@@ -167,6 +183,7 @@ proto::SwitchMessage FakeCluster::build_report(const FakeSwitch& fake) const {
     status.set_generation(update.generation());
     status.set_keys_version(fake.keys.at(update.slice_id()).version());
     *status.mutable_link() = fake.make_link_status(update.port().peer_id());
+    add_link_drains(fake, id, status);
   }
   return report;
 }

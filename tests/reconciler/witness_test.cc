@@ -38,7 +38,8 @@ TEST_F(WitnessTest, NeighborsOfAnUncommittedConfigurationProveNothing) {
   lose_backups();
   spec.mutable_links(0)->set_from("wan");
   spec.mutable_links(1)->set_to("lan");
-  ASSERT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
+  ASSERT_EQ(send_request(ApplySliceRequest{.spec = spec, .allows_packet_loss = true}).status,
+            absl::OkStatus());
   clear_accepted_views();
   expect_wait_until_backups_return();
 }

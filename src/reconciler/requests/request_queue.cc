@@ -17,7 +17,6 @@
 #include "reconciler/requests/views.h"
 #include "reconciler/slices/cluster_size.h"
 #include "reconciler/slices/key_rotation.h"
-#include "reconciler/slices/link_closures.h"
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slices.h"
 #include "reconciler/slices/tenant_policy.h"
@@ -32,9 +31,6 @@ constexpr size_t kMaxIdempotencyKeyLength = 256;
 constexpr size_t kMaxReceiptErrorLength = 1024;
 // How many request timeouts a request may spend behind conflicting ones.
 constexpr int kMaxTimeoutCount = 10;
-// Below the 10 s of a client's default timeout.
-constexpr Duration kLinkClosureTimeout = 8s;
-constexpr Duration kLinkClosureInterval = 200ms;
 
 // Checks what needs no cluster state, and fills in defaults.
 absl::Status normalize_request(ApiRequest& body, const ReconcilerOptions& options) {
@@ -136,8 +132,11 @@ void RequestQueue::add_request(RequestId id, ApiRequest request, const RequestOr
                    .origin = origin,
                    .deadline = now + options_.request_timeout,
                    .final_deadline = now + kMaxTimeoutCount * options_.request_timeout,
-                   .barrier = committer_.request_barrier(),
-                   .closure_deadline = now + kLinkClosureTimeout};
+                   .barrier = committer_.request_barrier()};
+  if (const auto* apply = std::get_if<ApplySliceRequest>(&requests_[id].body);
+      apply != nullptr && !apply->dry_run && !apply->allows_packet_loss) {
+    requests_[id].link_closer.emplace(options_, now);
+  }
 }
 
 // After an uncertain transaction, finding the work already done counts as having done it.
@@ -204,6 +203,10 @@ void RequestQueue::complete_request(RequestId id, const absl::Status& status, co
   const Request& request = node.mapped();
   ApiResponse& response = responses_.emplace_back(ApiResponse{.request_id = id, .status = status});
   if (!status.ok()) {
+    // The transaction of a refused retry holds only its receipt.
+    if (request.link_closer.has_value() && (request.uncertain_count == 0 || !request.status.ok())) {
+      request.link_closer->resume_input(messages_);
+    }
     return;
   }
   if (const auto* apply = std::get_if<ApplySliceRequest>(&request.body)) {
@@ -240,23 +243,15 @@ void RequestQueue::handle_result(RequestId id, TransactionOutcome outcome) {
   }
 }
 
-bool RequestQueue::must_wait_for_link_closures(const Step& step, Request& request) {
-  const auto* apply = std::get_if<ApplySliceRequest>(&request.body);
-  if (apply == nullptr || apply->dry_run) {
-    return false;
+absl::Status RequestQueue::close_links(const Step& step, Request& request) {
+  absl::Status status = request.link_closer->close_links(
+      step, std::get<ApplySliceRequest>(request.body).spec.name(), messages_);
+  if (absl::IsAborted(status)) {
+    request.deadline = step.now < request.link_closer->get_deadline()
+                           ? step.now + options_.request_timeout
+                           : step.now;
   }
-  std::vector<OutgoingMessage> messages;
-  const absl::Status status = request_link_closures(step, apply->spec.name(), messages);
-  if (step.now >= request.next_closure_time) {
-    request.next_closure_time = step.now + kLinkClosureInterval;
-    std::ranges::move(messages, std::back_inserter(messages_));
-  }
-  if (!status.ok()) {
-    request.obstacle = std::string(status.message());
-    request.deadline =
-        step.now < request.closure_deadline ? step.now + options_.request_timeout : step.now;
-  }
-  return !status.ok();
+  return status;
 }
 
 void RequestQueue::write_receipt(Step& step, const Request& request) const {
@@ -304,8 +299,11 @@ void RequestQueue::run_request(RequestId id, Request& request, Step step) {
   request.obstacle.clear();
   status = defer_until_registered(step, status);
   status.Update(check_placement_writes(step));
-  if (status.ok() && must_wait_for_link_closures(step, request)) {
-    return;
+  if (status.ok() && request.link_closer.has_value()) {
+    if (status = close_links(step, request); absl::IsAborted(status)) {
+      request.obstacle = std::string(status.message());
+      return;
+    }
   }
   const bool needs_transaction = (status.ok() && step.has_writes()) ||
                                  (request.origin.is_retry && !absl::IsUnavailable(status));

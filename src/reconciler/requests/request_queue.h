@@ -1,5 +1,6 @@
 #pragma once
 
+#include "reconciler/slices/link_closures.h"
 #include "reconciler/state/committer.h"
 
 namespace zinnia::reconciler {
@@ -32,9 +33,8 @@ class RequestQueue {
     int uncertain_count = 0;
     // What its last evaluation waited for, other than the store.
     std::string obstacle;
-    // Until then, a wait for request_link_closures() postpones `deadline`.
-    Time closure_deadline = kNever;
-    Time next_closure_time = Time::min();
+    // Present if the request may have to empty links. A wait for it postpones `deadline`.
+    std::optional<LinkCloser> link_closer;
     proto::ApplyReply::Outcome outcome = proto::ApplyReply::OUTCOME_UNSPECIFIED;
     std::vector<std::string> discarded_functions;
     uint64_t operation_id = 0;
@@ -45,7 +45,7 @@ class RequestQueue {
   };
 
   absl::Status evaluate_request(Step& step, Request& request) const;
-  bool must_wait_for_link_closures(const Step& step, Request& request);
+  absl::Status close_links(const Step& step, Request& request);
   void write_receipt(Step& step, const Request& request) const;
   // Returns whether an attempt has left a receipt, and if so copies its result to `request`.
   bool read_receipt(Request& request) const;

@@ -2,18 +2,41 @@
 
 #include <fmt/format.h>
 
+#include "base/bytes.h"
+#include "base/link_closure_timeouts.h"
+#include "reconciler/attachments/attachment_adoption.h"
+
 namespace zinnia::reconciler {
 namespace {
 
-// Zero unless `step` changes it.
-uint32_t find_next_peer_generation(const Step& step, const proto::Port& port) {
-  const proto::AttachmentRecord* peer = step.store.find_attachment(port.peer_id());
-  const auto* write = find_value(step.writes, make_key(kAttachmentPrefix, port.peer_id()));
-  if (peer == nullptr || write == nullptr || *write == nullptr) {
+constexpr FeatureLevel kDrainLevel = 3;
+
+// One end of a link that the update removes or resets.
+struct ClosingEnd {
+  proto::LinkClosure closure;
+  EndpointId id = 0;
+  EndpointId peer_id = 0;
+  // "vswitch NAME.PORT" or "attachment NAME".
+  std::string name;
+  // The primary or the active gateway, and then every switch that may replace it.
+  std::vector<proto::Member> recipients;
+  // Why its reports prove nothing yet, or empty.
+  std::string blocker;
+  google::protobuf::RepeatedPtrField<proto::LinkDrain> drains;
+  bool needs_drain = false;
+};
+
+// Of an attachment. Zero unless `step` changes it, and the maximum if `step` deletes the
+// attachment.
+uint32_t find_next_generation(const Step& step, EndpointId id) {
+  const proto::AttachmentRecord* stored = step.store.find_attachment(id);
+  const auto* write = find_value(step.writes, make_key(kAttachmentPrefix, id));
+  if (stored == nullptr || write == nullptr) {
     return 0;
   }
-  const uint32_t generation = (*write)->attachment().update().generation();
-  return generation != peer->update().generation() ? generation : 0;
+  const uint32_t generation =
+      *write != nullptr ? (*write)->attachment().update().generation() : UINT32_MAX;
+  return generation != stored->update().generation() ? generation : 0;
 }
 
 // After a restore, an update may only record the generation that the link already has.
@@ -22,49 +45,200 @@ uint32_t get_peer_generation(const proto::ReplicaStatus& primary, const proto::P
   return link != primary.links().end() ? link->peer_generation() : 0;
 }
 
+ClosingEnd build_vswitch_end(const ClusterState& state, const proto::VSwitchRecord& vswitch,
+                             const proto::Port& port, const proto::LinkClosure& closure) {
+  const proto::Placement& placement = vswitch.placement();
+  const proto::ReplicaStatus& primary = state.get_primary_status(placement);
+  ClosingEnd end{
+      .closure = closure,
+      .id = placement.vswitch_id(),
+      .peer_id = port.peer_id(),
+      .name = fmt::format("vswitch {}.{}", state.store.get_config(vswitch).name(), port.name()),
+      .recipients = {state.get_acting_primary(placement)},
+      .drains = primary.link_drains()};
+  end.closure.set_vswitch_id(end.id);
+  for (const proto::Member* member : list_replicas(placement)) {
+    end.recipients.push_back(*member);
+  }
+  if (!primary.committed() || primary.lacks_majority() || is_recovering(placement)) {
+    // After a restore, its recovery needs this update.
+    end.blocker =
+        is_confirmed(state.store, placement) ? "has no connected primary with a majority" : "";
+  } else if (std::ranges::count(primary.pinned_link_ids(), port.link_id()) != 0) {
+    end.blocker = "is still copying the packets from its link to its backups";
+  }
+  return end;
+}
+
+ClosingEnd build_attachment_end(const Step& step, const proto::AttachmentRecord& attachment,
+                                const proto::LinkClosure& closure) {
+  const ClusterState& state = step.state;
+  const proto::AttachmentUpdate& update = attachment.update();
+  ClosingEnd end{.closure = closure,
+                 .id = update.attachment_id(),
+                 .peer_id = update.port().peer_id(),
+                 .name = "attachment " + update.spec().name(),
+                 .recipients = {make_gateway_member(attachment)},
+                 .drains = state.get_attachment_status(attachment).link_drains()};
+  end.closure.set_attachment_id(end.id);
+  end.closure.set_next_peer_generation(find_next_generation(step, end.id));
+  end.recipients.insert(end.recipients.end(), update.members().begin(), update.members().end());
+  if (!state.is_reachable(end.recipients.front())) {
+    end.blocker = fmt::format("is at gateway {}, which is not connected", update.spec().gateway());
+  } else if (update.has_move()) {
+    end.blocker = fmt::format("is in move {}", update.move().id());
+  }
+  return end;
+}
+
+// Whether the packets of the attachment's link are lost with its gateway.
+bool is_gateway_lost(const ClusterState& state, const proto::AttachmentRecord& attachment,
+                     uint32_t link_generation) {
+  // A later generation belongs to a takeover that the store has yet to record.
+  return link_generation <= attachment.update().generation() &&
+         state.get_liveness(make_gateway_member(attachment)) >= Liveness::kUnresponsive;
+}
+
+void add_closing_ends(const Step& step, const proto::VSwitchRecord& vswitch,
+                      const proto::SliceRecord& next_slice, std::vector<ClosingEnd>& ends) {
+  const ClusterState& state = step.state;
+  for (const proto::Port& port : step.store.get_config(vswitch).ports()) {
+    const uint32_t generation =
+        get_peer_generation(state.get_primary_status(vswitch.placement()), port);
+    const bool is_removed = std::ranges::count(next_slice.link_ids(), port.link_id()) == 0;
+    proto::LinkClosure closure;
+    closure.set_link_id(port.link_id());
+    closure.set_next_peer_generation(is_removed ? 0 : find_next_generation(step, port.peer_id()));
+    if (!is_removed && closure.next_peer_generation() <= generation) {
+      continue;
+    }
+    // The switches may not have the links of a restored record.
+    const proto::AttachmentRecord* attachment = step.store.find_attachment(port.peer_id());
+    const bool can_drain =
+        state.get_feature_level() >= kDrainLevel && is_confirmed(step.store, vswitch.placement()) &&
+        (attachment != nullptr
+             ? is_confirmed(step.store, *attachment) &&
+                   !is_gateway_lost(state, *attachment, generation)
+             : is_confirmed(step.store, step.store.find_vswitch(port.peer_id())->placement()));
+    if (can_drain && attachment != nullptr) {
+      ends.emplace_back(build_attachment_end(step, *attachment, closure)).needs_drain = true;
+    }
+    ends.emplace_back(build_vswitch_end(state, vswitch, port, closure)).needs_drain = can_drain;
+  }
+}
+
+const proto::LinkDrain& find_drain(const ClosingEnd& end) {
+  const auto drain = std::ranges::find_if(end.drains, [&](const proto::LinkDrain& candidate) {
+    return candidate.drain_id() == end.closure.drain_id() &&
+           candidate.link_id() == end.closure.link_id();
+  });
+  return drain != end.drains.end() ? *drain : proto::LinkDrain::default_instance();
+}
+
+// Empty once the stage is complete.
+std::string describe_blocker(const std::vector<ClosingEnd>& ends, bool is_input_stopped) {
+  std::map<std::pair<LinkId, EndpointId>, uint64_t> consumed_offsets;
+  for (const ClosingEnd& end : ends) {
+    if (!end.blocker.empty()) {
+      return end.name + " " + end.blocker;
+    }
+    consumed_offsets[{end.closure.link_id(), end.id}] = find_drain(end).consumed_offset();
+  }
+  for (const ClosingEnd& end : ends) {
+    const proto::LinkDrain& drain = find_drain(end);
+    // A drained vswitch sends again if another closing link brings a packet. The offsets of that
+    // link then differ until the vswitch's next report.
+    const bool is_empty = drain.is_drained() &&
+                          drain.sent_offset() == consumed_offsets[{drain.link_id(), end.peer_id}];
+    if (end.needs_drain && !(is_input_stopped ? is_empty : drain.drain_id() != 0)) {
+      return end.name + " has not reported that its link has delivered its packets";
+    }
+  }
+  return "";
+}
+
+std::vector<OutgoingMessage> build_messages(const ClusterState& state,
+                                            const std::vector<ClosingEnd>& ends, bool stops_input) {
+  // A vswitch must learn of all its closing links at once.
+  std::map<ConnectionId, proto::ControllerMessage> messages_by_connection;
+  for (const ClosingEnd& end : ends) {
+    std::set<ConnectionId> connections;
+    for (const proto::Member& recipient : end.recipients) {
+      const Session* session = state.observations.find_session(recipient.incarnation());
+      if (session != nullptr && session->connection &&
+          connections.insert(*session->connection).second) {
+        proto::LinkClosure& closure =
+            *messages_by_connection[*session->connection].add_link_closures();
+        closure = end.closure;
+        closure.set_stops_input(stops_input && end.needs_drain);
+      }
+    }
+  }
+  std::vector<OutgoingMessage> messages;
+  messages.reserve(messages_by_connection.size());
+  for (auto& [connection, message] : messages_by_connection) {
+    messages.push_back({connection, std::move(message)});
+  }
+  return messages;
+}
+
+bool is_same_message(const OutgoingMessage& first, const OutgoingMessage& second) {
+  return first.connection == second.connection &&
+         first.message.SerializeAsString() == second.message.SerializeAsString();
+}
+
 }  // namespace
 
-absl::Status request_link_closures(const Step& step, const std::string& slice_name,
-                                   std::vector<OutgoingMessage>& messages) {
+LinkCloser::LinkCloser(const ReconcilerOptions& options, Time request_time)
+    : options_(&options), deadline_(request_time + kLinkClosureTimeout) {}
+
+absl::Status LinkCloser::close_links(const Step& step, const std::string& slice_name,
+                                     std::vector<OutgoingMessage>& messages) {
   const auto* write = find_value(step.writes, make_key(kSlicePrefix, slice_name));
-  if (write == nullptr) {
+  const proto::SliceRecord* stored = step.store.find_slice(slice_name);
+  if (write == nullptr || stored == nullptr) {
     return absl::OkStatus();
   }
-  const proto::SliceRecord& slice = (*write)->slice();
-  absl::Status status;
-  for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
-    const proto::VSwitchRecord* vswitch = step.store.find_vswitch(entry.id());
-    if (vswitch == nullptr) {
-      continue;
+  std::vector<ClosingEnd> ends;
+  for (const proto::SliceRecord::VSwitch& entry : stored->vswitches()) {
+    add_closing_ends(step, *step.store.find_vswitch(entry.id()), (*write)->slice(), ends);
+  }
+  for (ClosingEnd& end : ends) {
+    if (end.needs_drain && drain_id_ == 0) {
+      drain_id_ = load<uint64_t>(view_string(options_->generate_random_bytes(8)).data()) | 1;
     }
-    const proto::ReplicaStatus& primary = step.state.get_primary_status(vswitch->placement());
-    const Session* session = step.state.observations.find_session(
-        step.state.get_acting_primary(vswitch->placement()).incarnation());
-    if (!primary.committed() || primary.lacks_majority() || session == nullptr ||
-        !session->connection) {
-      continue;
-    }
-    for (const proto::Port& port : step.store.get_config(*vswitch).ports()) {
-      const bool is_removed = std::ranges::count(slice.link_ids(), port.link_id()) == 0;
-      const uint32_t next_generation = is_removed ? 0 : find_next_peer_generation(step, port);
-      if (!is_removed && next_generation <= get_peer_generation(primary, port)) {
-        continue;
-      }
-      proto::LinkClosure& closure =
-          *messages.emplace_back(OutgoingMessage{.connection = *session->connection})
-               .message.add_link_closures();
-      closure.set_vswitch_id(entry.id());
-      closure.set_link_id(port.link_id());
-      closure.set_next_peer_generation(next_generation);
-      if (std::ranges::count(primary.pinned_link_ids(), port.link_id()) != 0) {
-        status = absl::AbortedError(
-            fmt::format("vswitch {} is still copying the queued packets from port {} to its "
-                        "backups; apply the change again",
-                        entry.config().name(), port.name()));
-      }
+    end.closure.set_drain_id(end.needs_drain ? drain_id_ : 0);
+    if (step.state.is_reachable_only_elsewhere({&end.recipients.front()})) {
+      return absl::UnavailableError(
+          fmt::format("the update ends a link at switch {}, which only another controller reaches",
+                      end.recipients.front().switch_name()));
     }
   }
-  return status;
+  if (!stops_input_ && describe_blocker(ends, false).empty()) {
+    stops_input_ = true;
+    deadline_ = step.now + kLinkDrainTimeout;
+  }
+  if (std::vector<OutgoingMessage> due = build_messages(step.state, ends, stops_input_);
+      step.now >= next_send_time_ || !std::ranges::equal(due, sent_messages_, is_same_message)) {
+    next_send_time_ = step.now + kLinkClosureInterval;
+    messages.insert(messages.end(), due.begin(), due.end());
+    sent_messages_ = std::move(due);
+  }
+  const std::string blocker = describe_blocker(ends, stops_input_);
+  return blocker.empty() ? absl::OkStatus()
+                         : absl::AbortedError(fmt::format(
+                               "the update ends a link, but {}; apply it again, or discard the "
+                               "link's packets with --allow-packet-loss",
+                               blocker));
+}
+
+void LinkCloser::resume_input(std::vector<OutgoingMessage>& messages) const {
+  for (const OutgoingMessage& sent : sent_messages_) {
+    for (proto::LinkClosure& closure :
+         *messages.emplace_back(sent).message.mutable_link_closures()) {
+      closure.clear_stops_input();
+    }
+  }
 }
 
 }  // namespace zinnia::reconciler

@@ -4,12 +4,35 @@
 
 namespace zinnia::reconciler {
 
-// A vswitch's successor rebuilds its outputs from the input that their senders retain. Before an
-// update removes or resets a link, the primary must therefore log the outputs of that input.
+// Empties the links that one update removes or resets, before that update commits:
 //
-// Adds a LinkClosure to `messages` for each link of the slice that `step` removes or resets.
-// Returns kAborted while a primary has yet to log such outputs.
-absl::Status request_link_closures(const Step& step, const std::string& slice_name,
-                                   std::vector<OutgoingMessage>& messages);
+// 1. Each end shows that its peer takes packets. Each primary also logs the outputs of the links'
+//    input literally, because a successor could no longer rebuild them from that input.
+// 2. The ends stop their input, and report their offsets until each has consumed all that its peer
+//    has sent. An end continues when it applies the update.
+//
+// Feature level 2 has only the literals. See journal/link-drains.md.
+class LinkCloser {
+ public:
+  LinkCloser(const ReconcilerOptions& options, Time request_time);
+
+  // Adds a LinkClosure to `messages` for each end of a link of the slice that `step` removes or
+  // resets. Returns kAborted while committing `step` could lose an accepted packet.
+  absl::Status close_links(const Step& step, const std::string& slice_name,
+                           std::vector<OutgoingMessage>& messages);
+  // When the request must fail if close_links() has not succeeded.
+  Time get_deadline() const { return deadline_; }
+  // For a request that has changed nothing.
+  void resume_input(std::vector<OutgoingMessage>& messages) const;
+
+ private:
+  const ReconcilerOptions* options_;
+  // Zero until a link needs a drain.
+  uint64_t drain_id_ = 0;
+  Time deadline_;
+  bool stops_input_ = false;
+  std::vector<OutgoingMessage> sent_messages_;
+  Time next_send_time_ = Time::min();
+};
 
 }  // namespace zinnia::reconciler

@@ -1,4 +1,4 @@
-// An update that ends a link leaves the outputs of its input recoverable.
+// An update that ends a link loses no packet that a gateway has accepted.
 
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
@@ -7,13 +7,52 @@
 namespace zinnia::simulation {
 namespace {
 
-// A router with distant backups has committed packets of attachment 0, which attachment 1 has yet
+// A router between three attachments, with its backups in another site.
+class MeshUpdate : public ::testing::Test {
+ protected:
+  explicit MeshUpdate(Duration wan_delay, uint64_t seed = ScenarioOptions().seed)
+      : scenario(
+            {.seed = seed,
+             .chain = {.bits_per_s = 4'000'000'000},
+             .edit_spec = [](proto::SliceSpec& mesh) { set_mesh_topology(mesh, {}); },
+             .host_sites = {0, 1, 1, 0},
+             .profile = {
+                 .datagram_size = 8972, .wan_delay = wan_delay, .wan_bytes_per_s = 8'000'000}}) {}
+
+  absl::Status apply_spec(bool allows_packet_loss = false) {
+    apply_defaults(spec);
+    scenario.cluster.slices[0].submitted_specs[scenario.cluster.allocate_id()] = {
+        spec.SerializeAsString()};
+    status.reset();
+    scenario.cluster.controllers[0]->submit_request(
+        ApplySliceRequest{.spec = spec, .allows_packet_loss = allows_packet_loss},
+        [this](const ApiResponse& response) { status = response.status; });
+    scenario.run_until([&] { return status.has_value(); }, 10s);
+    return status.value_or(absl::DeadlineExceededError("the request has no response"));
+  }
+
+  void swap_ports() {
+    spec.mutable_links(0)->mutable_to()->swap(*spec.mutable_links(2)->mutable_to());
+  }
+
+  void expect_flow_delivered(size_t source, size_t destination, size_t min_count) {
+    const MeshTenant::Flow& flow = scenario.mesh_tenants[0].get_flow(source, destination);
+    EXPECT_GE(flow.sent_count, min_count);
+    EXPECT_EQ(flow.delivered_count, flow.sent_count) << source << " to " << destination;
+  }
+
+  Scenario scenario;
+  proto::SliceSpec spec = scenario.cluster.slices[0].spec;
+  std::optional<absl::Status> status;
+};
+
+// The router has committed packets of attachment 0, which attachment 1 has yet
 // to read.
-class LinkClosure : public ::testing::Test {
+class LinkClosure : public MeshUpdate {
  protected:
   static constexpr size_t kPacketCount = 900;
 
-  LinkClosure() {
+  LinkClosure() : MeshUpdate(50ms) {
     // The first packets of a link cause a checkpoint, and are logged literally.
     scenario.mesh_tenants[0].probe_flows(true);
     scenario.run_for(1s);
@@ -23,37 +62,12 @@ class LinkClosure : public ::testing::Test {
     scenario.run_for(2s);
   }
 
-  absl::Status apply_spec() {
-    apply_defaults(spec);
-    scenario.cluster.slices[0].submitted_specs[scenario.cluster.allocate_id()] = {
-        spec.SerializeAsString()};
-    status.reset();
-    scenario.cluster.controllers[0]->submit_request(
-        ApplySliceRequest{spec}, [this](const ApiResponse& response) { status = response.status; });
-    scenario.run_until([&] { return status.has_value(); }, 10s);
-    return status.value_or(absl::DeadlineExceededError("the request has no response"));
-  }
-
-  void swap_ports() {
-    spec.mutable_links(0)->mutable_to()->swap(*spec.mutable_links(2)->mutable_to());
-  }
-
   void expect_no_loss_in_failover() {
     scenario.run_for(100ms);
     scenario.crash_processes(scenario.list_hosts({0}));
     scenario.run_for(60s);
-    const MeshTenant::Flow& flow = scenario.mesh_tenants[0].get_flow(0, 1);
-    EXPECT_GE(flow.sent_count, kPacketCount);
-    EXPECT_EQ(flow.delivered_count, flow.sent_count);
+    expect_flow_delivered(0, 1, kPacketCount);
   }
-
-  Scenario scenario{
-      {.chain = {.bits_per_s = 4'000'000'000},
-       .edit_spec = [](proto::SliceSpec& mesh) { set_mesh_topology(mesh, {}); },
-       .host_sites = {0, 1, 1, 0},
-       .profile = {.datagram_size = 8972, .wan_delay = 50ms, .wan_bytes_per_s = 8'000'000}}};
-  proto::SliceSpec spec = scenario.cluster.slices[0].spec;
-  std::optional<absl::Status> status;
 };
 
 TEST_F(LinkClosure, PrecedesAChangeOfTheGateway) {
@@ -93,6 +107,51 @@ TEST_F(LinkClosure, ContinuesAfterItsRequestHasTimedOut) {
   }
   expect_no_loss_in_failover();
 }
+
+TEST_F(LinkClosure, ContinuesAtTheSuccessorOfACrashedPrimary) {
+  spec.mutable_attachments(0)->set_gateway(scenario.get_gateway(1).name);
+  scenario.environment.schedule_action(
+      300ms, [this] { scenario.crash_processes(scenario.list_hosts({0})); });
+  ASSERT_EQ(apply_spec(), absl::OkStatus());
+  scenario.run_for(60s);
+  expect_flow_delivered(0, 1, kPacketCount);
+}
+
+TEST_F(LinkClosure, RefusesToDiscardThePacketsOfABlockedReader) {
+  spec.mutable_attachments(1)->set_gateway(scenario.get_gateway(0).name);
+  EXPECT_THAT(apply_spec().ToString(), ::testing::HasSubstr("--allow-packet-loss"));
+  scenario.run_for(60s);
+  expect_flow_delivered(0, 1, kPacketCount);
+}
+
+TEST_F(LinkClosure, DiscardsThemOnRequest) {
+  spec.mutable_attachments(1)->set_gateway(scenario.get_gateway(0).name);
+  EXPECT_EQ(apply_spec(/*allows_packet_loss=*/true), absl::OkStatus());
+}
+
+// The parameters are the seed, and whether the primary crashes after the update.
+class LinkDrain : public MeshUpdate,
+                  public ::testing::WithParamInterface<std::tuple<uint64_t, bool>> {
+ protected:
+  LinkDrain() : MeshUpdate(10ms, std::get<0>(GetParam())) {}
+};
+
+TEST_P(LinkDrain, DeliversTheBacklogOfTheFormerGateway) {
+  scenario.start_fault(create_slow_reader(scenario.get_gateway(1)), 30s);
+  scenario.mesh_tenants[0].start_flow(0, 1, 9000, 100us, 1500 * 100us);
+  scenario.run_for(650ms);
+  spec.mutable_attachments(0)->set_gateway(scenario.get_gateway(1).name);
+  ASSERT_EQ(apply_spec(), absl::OkStatus());
+  scenario.run_for(100ms);
+  if (std::get<1>(GetParam())) {
+    scenario.crash_processes(scenario.list_hosts({0}));
+  }
+  scenario.run_for(40s);
+  expect_flow_delivered(0, 1, 1500);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LinkDrain,
+                         ::testing::Combine(::testing::Range<uint64_t>(1, 11), ::testing::Bool()));
 
 }  // namespace
 }  // namespace zinnia::simulation

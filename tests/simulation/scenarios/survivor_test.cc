@@ -36,7 +36,7 @@ void apply_spec(Scenario& scenario, proto::SliceSpec spec) {
   scenario.cluster.slices[0].submitted_specs[scenario.cluster.allocate_id()] = {
       spec.SerializeAsString()};
   scenario.cluster.controllers[0]->submit_request(
-      ApplySliceRequest{spec},
+      ApplySliceRequest{.spec = spec, .allows_packet_loss = true},
       [](const ApiResponse& response) { EXPECT_EQ(response.status, absl::OkStatus()); });
 }
 
