@@ -55,3 +55,10 @@ table is an error if its function exists on the learner, and is skipped otherwis
 
 Its switches are refused by their version, because they also call their formats 2. Code that reads its stores and backups stays, and so do three flags that 0.2.1
 needs to hear: `reads_refresh_sections`, `checks_logged_gateways` and `supports_socket_options`. Sockets that 0.2.0 opened can also survive through restarts in place.
+
+## Checks and limits
+
+- With `kMoveNotice` sent at level 2, the mixed-release test fails on the `tunnel_malformed` drops of the 0.2.1 switches. Without the registration's write of
+  `MetaRecord`, and without the adoption after a restore, one reconciler test fails for each.
+- A gateway that has not yet heard of a finalization can still restart in place as 0.2.1. The controllers then refuse it, and it cannot read its peers' level 3
+  until it runs the new release again. This case is not tested.

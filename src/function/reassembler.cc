@@ -88,8 +88,7 @@ std::optional<Reassembler::Datagram> Reassembler::add_fragment(const PacketView&
     return std::nullopt;
   }
   Key key = make_key(fragment, header, port);
-  // A primary of release 0.2.0 may have begun the datagram under the index.
-  if (port < port_ids_.size() && !datagrams_.find_stored_entry(key)) {
+  if (port < port_ids_.size()) {
     key.port = port_ids_[port];
   }
   const uint32_t hash = datagrams_.compute_hash(key);

@@ -85,22 +85,6 @@ TEST(FlowScanTest, ListsEachFlowOnceWhileFunctionsAreInsertedAndRemoved) {
   EXPECT_EQ(distinct_flows.size(), 100);
 }
 
-// Like release 0.2.0, a reassembler without ports keeps a datagram under its port's index.
-TEST_F(LiveUpdateTest, ARouterContinuesDatagramsThatWereBegunUnderAnIndex) {
-  ByteVector frame = build_frame({.payload_size = 1000});
-  PacketView view;
-  ASSERT_EQ(view.parse_frame(frame), ParseResult::kOk);
-  std::vector<ByteVector> fragments;
-  split_datagram(view, 600, 1, fragments);
-  Reassembler reassembler(store, drops);
-  ASSERT_EQ(view.parse_frame(fragments.at(0)), ParseResult::kOk);
-  EXPECT_FALSE(reassembler.add_fragment(view, 0, clock).has_value());
-  reassembler.configure(parse_message<proto::VSwitchConfig>(
-      "ports {name: 'outside'} ports {name: 'inside'} functions {router {}}"));
-  ASSERT_EQ(view.parse_frame(fragments.at(1)), ParseResult::kOk);
-  EXPECT_TRUE(reassembler.add_fragment(view, 0, clock).has_value());
-}
-
 TEST_F(LiveUpdateTest, InsertingARouterPortKeepsWaitingFragments) {
   const auto apply_ports = [&](std::string_view names) {
     std::string ports;
