@@ -37,5 +37,21 @@ Each change of the protocol changes what a seed does, so these replay only on th
 | 4811 | `StateLost` | REP-26, fixed |
 | 6568 | A stall of 19 s | REP-27, fixed. The run then stalls for over 4 s in a repair over 20 Mbit/s: MOV-12, by inference. |
 | 8898 | A stall, `StateLost` and lost packets | MOV-9, open. A repair over 20 Mbit/s had not committed after 5.06 s, when the survivor crashed. |
-| 1475, 3172, 7437, 7896 | A stall, or no convergence | A link of 20 Mbit/s. Not traced, and no test runs them. |
+| 1475, 3172, 7437, 7896 | A stall, or no convergence | A link of 20 Mbit/s. See the next section. |
 | 9693 | A stall of 2 s | MOV-45, open |
+
+## The four seeds behind a narrow link
+
+They replay on 558fa266, where a build that printed every primary's streams traced them.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 3172 | A livelock. A source never learned that its handoff had committed, and kept offering its log to a lagging member. That member alternated between the source and the new primary, over 300 times. Each change discarded its partial record, so it never completed one of 130 kB. | A replica ignores an earlier view while a working sender of a later one supplies it. That rule had covered only the senders of a handoff. |
+| 7437 | A survivor had to log megabytes of retained outputs to a remote learner before its handoff. | [MOV-9](MOV-9-repair-yields-to-packets.md#large-copies) gives it a local one. |
+| 1475 | After a site's partition, seven vswitches sent their retained outputs over one link at once. The only backup of one needed 240 kB of log before any commit, with a window of 5 kB. | None. It costs only time: MOV-12 and MOV-24. |
+| 7896 | A primary with 80% of loss stayed. By inference, the path between its backups was saturated, and so never measured under 10% of loss. | None. It costs only time: MOV-13. |
+
+**Test.** `Partition.LaggingMemberIgnoresASourceThatMissedItsHandoff` fails on 558fa266.
+
+It found a further bug. The source, which heard nobody, suspected both up-to-date members. The latest log of a responsive replica then lacked the handoff,
+so the controller counted every member as unable to commit, and fenced a working set for 3 s. A member that has itself reported the handoff no longer counts so.

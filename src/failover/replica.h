@@ -60,8 +60,8 @@ class Replica {
 
   // Returns false, and may answer, if the message is of a view in which this replica takes no part.
   bool admit_message(const ReplicaHeader& header, Address sender);
-  // Whether a working primary is sending this replica the handoff that started `epoch`.
-  bool is_following_primary_of(Epoch epoch, Time now) const;
+  // Whether a working sender of a view after `view` is sending this replica its log.
+  bool is_following_later_view(const View& view, Time now) const;
   bool handle_log_start(ByteReader reader, Address sender, Time now);
   bool handle_log_data(ByteReader reader, Address sender, Time now);
   bool handle_log_ack(ByteReader reader, Time now);

@@ -47,9 +47,9 @@ bool Replica::admit_message(const ReplicaHeader& header, Address sender) {
   return true;
 }
 
-bool Replica::is_following_primary_of(Epoch epoch, Time now) const {
+bool Replica::is_following_later_view(const View& view, Time now) const {
   const std::optional<Address> primary = follower_.find_last_sender();
-  return follower_.get_view() > View{epoch, 0} && primary.has_value() &&
+  return follower_.get_view() > view && primary.has_value() &&
          follower_.get_last_message_time() >=
              now - compute_successor_timeout(context_.slice, *primary) &&
          probe_switch(context_.slice, *primary);
@@ -74,8 +74,7 @@ bool Replica::handle_log_start(ByteReader reader, Address sender, Time now) {
     return true;
   }
   // Each change of view restarts the stream, so alternating senders would deliver nothing.
-  if ((header.view.term == 0 && is_following_primary_of(header.view.epoch, now)) ||
-      !admit_message(header, sender)) {
+  if (!admit_message(header, sender) || is_following_later_view(header.view, now)) {
     return true;
   }
   enter_view(header.view, now);

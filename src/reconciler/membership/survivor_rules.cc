@@ -487,7 +487,8 @@ Majority assess_majority(const ClusterState& state, const proto::VSwitchRecord& 
     return state.is_gone(member) || is_isolated(member) || may_lack_replica(member) ||
            state.is_lagging(placement, member) ||
            (state.is_reachable(member) && has_reported &&
-            (replicas.lacks_handoff(latest) || status.role() == ReplicaStatus::ROLE_LEARNER ||
+            ((replicas.lacks_handoff(status) && replicas.lacks_handoff(latest)) ||
+             status.role() == ReplicaStatus::ROLE_LEARNER ||
              status.role() == ReplicaStatus::ROLE_RETIRED));
   };
   if (intersects_every_majority(current, std::ranges::count_if(current.members(), cannot_commit))) {

@@ -294,6 +294,32 @@ TEST(Partition, MemberThatMissesTheHandoffCatchesUpFromOneSender) {
   }
 }
 
+// Host 0 never learns that its handoff has committed, so it keeps offering its log to host 2.
+TEST(Partition, LaggingMemberIgnoresASourceThatMissedItsHandoff) {
+  Scenario scenario({.host_sites = {0, 0, 1, 0},
+                     .is_first_host_on_gateway_machine = true,
+                     .profile = {.wan_delay = 30ms}});
+  const auto get_log = [&](size_t index) -> const ReplicaLog& {
+    return scenario.get_host(index).find_replica(scenario.get_vswitch_view().id())->get_log();
+  };
+  // The move stays armed until the target reaches the gateway.
+  scenario.cut_paths(scenario.list_hosts({3}), {&scenario.get_gateway(1)}, 900ms);
+  scenario.request_move({3, 1, 2});
+  scenario.run_for(850ms);
+  scenario.environment.profile.wan_bytes_per_s = 500'000;
+  scenario.tenants[0].tenant.send_packets(0, 700, 1400);
+  ASSERT_TRUE(scenario.run_until([&] { return get_log(0).get_position() > 500'000; }, 50ms));
+  while (get_log(0).get_undecided_handoff() == nullptr) {
+    ASSERT_LT(scenario.environment.get_time(), 10s);
+    scenario.run_for(10us);
+  }
+  const Processes others = scenario.cluster.list_other_processes(scenario.get_host(2));
+  scenario.cut_paths(scenario.list_hosts({0}), others, 12s, PathDirection::kInbound);
+  EXPECT_TRUE(scenario.run_until([&] { return get_log(2).get_view().epoch >= 2; }, 5s));
+  EXPECT_EQ(scenario.get_vswitch_view().epoch(), 2) << "the suspicions of host 0 caused a fence";
+  scenario.expect_no_violation();
+}
+
 TEST(WrongSuspicion, ShortPauseLosesAndCopiesNothing) {
   for (const size_t host_index : {0, 1}) {
     for (const Duration duration : {20ms, 60ms, 190ms}) {
