@@ -28,6 +28,11 @@ inline constexpr Duration kCopyProgressTimeout = 30s;
 inline constexpr Duration kSiblingPollInterval = 10ms;
 // A move fails if a path of a learner stays broken for this long. It includes the first contact.
 inline constexpr Duration kLearnerPathTimeout = 1s;
+// A move fails if a new path stays too narrow for this long. A burst raises the measured traffic
+// for up to 1.5 s.
+inline constexpr Duration kNarrowPathTimeout = 2s;
+// A set keeps a failed member for at most this long while a repair copies to another site.
+inline constexpr Duration kRemoteRepairTimeout = 1s;
 // A move fails if no controller replica has reached all its learners for this long.
 inline constexpr Duration kUnreachableLearnerTimeout = 10s;
 // A switch that failed in a move is not chosen for the same vswitch for this long.

@@ -101,7 +101,8 @@ bool repeats_failed_copy(const VSwitchStep& vswitch, const std::vector<std::stri
 
 // Returns the switches of a better set than the current one, or none. With site_diversity, one
 // remote backup is better than two local ones, and is not joined by a local one: only a set of two
-// survives the loss of either site.
+// survives the loss of either site. A primary without any backup gets a local one first, because a
+// copy to another site may take any time.
 std::vector<std::string> plan_repair(const VSwitchStep& vswitch, const RepairNeed& need,
                                      ReplicaSelector& selector) {
   const proto::SliceSpec& spec = vswitch.state.store.get_slice_of(vswitch.record).spec();
@@ -113,7 +114,7 @@ std::vector<std::string> plan_repair(const VSwitchStep& vswitch, const RepairNee
   std::vector<std::string> names =
       select_repair_replicas(vswitch, need, need.kept_backups, spec.site_diversity(), selector);
   if (spec.site_diversity() && need.kept_backups.empty() &&
-      (names.empty() || repeats_failed_copy(vswitch, names))) {
+      (names.empty() || need.usable_count == 0 || repeats_failed_copy(vswitch, names))) {
     std::vector<std::string> local_names =
         select_repair_replicas(vswitch, need, need.local_backups, false, selector);
     if (is_improvement(local_names)) {
@@ -148,6 +149,14 @@ bool is_site_diverse(const VSwitchStep& vswitch) {
           ? get_primary(current).replica_id()
           : current.planned_primary_id();
   return list_members_in_site_of(vswitch.state, current, primary_id).empty();
+}
+
+// Whether the recorded primary reports that it has a majority.
+bool has_recorded_majority(const VSwitchStep& vswitch) {
+  const proto::Placement& placement = vswitch.placement;
+  return has_reported_majority(vswitch.state, placement) &&
+         vswitch.state.get_primary_status(placement).replica_id() ==
+             get_primary(placement.current()).replica_id();
 }
 
 // For a vswitch whose recorded primary has a majority or is the survivor.
@@ -238,14 +247,8 @@ bool start_repair(const VSwitchStep& vswitch, const RepairNeed& need, ReplicaSel
 }
 
 void preempt_move(const VSwitchStep& vswitch) {
-  const proto::Placement& placement = vswitch.placement;
   const proto::MoveRecord* move = vswitch.find_first_move();
-  if (move == nullptr || is_recovering(placement)) {
-    return;
-  }
-  const proto::ReplicaStatus& status = vswitch.state.get_primary_status(placement);
-  if (status.replica_id() != get_primary(placement.current()).replica_id() ||
-      status.lacks_majority()) {
+  if (move == nullptr || !has_recorded_majority(vswitch)) {
     return;
   }
   // The failure of a pending member ends the attempt by itself, and may end the move.
@@ -263,6 +266,30 @@ void preempt_move(const VSwitchStep& vswitch) {
   }
   interrupt_move(vswitch, "it yields to an " + describe_repair(vswitch, *need));
   start_planned_repair(vswitch, *need, names);
+}
+
+void remove_failed_backup(const VSwitchStep& vswitch) {
+  const proto::Placement& placement = vswitch.placement;
+  const proto::Member& primary = get_primary(placement.current());
+  const proto::MoveRecord* move = find_started_move(vswitch);
+  const auto is_remote_copy = [&](const proto::Learner& learner) {
+    return !is_in_site_of(vswitch.state, learner.member().switch_name(),
+                          learner.snapshot_source()) &&
+           !vswitch.state.has_complete_replica(placement, learner.member());
+  };
+  if (placement.phase() != proto::Placement::PHASE_COPYING || move == nullptr ||
+      move->view().operation_id() != 0 || placement.current().members_size() != 3 ||
+      !has_recorded_majority(vswitch) ||
+      std::ranges::none_of(placement.learners(), is_remote_copy)) {
+    return;
+  }
+  const RepairNeed need = classify_backups(vswitch);
+  if (need.usable_count == 1 && !find_member_failure(vswitch) &&
+      vswitch.step.has_elapsed(vswitch.timers.phase_started_at, kRemoteRepairTimeout)) {
+    interrupt_move(vswitch,
+                   "the copy to another site is slow, so the failed backup is removed first");
+    start_planned_repair(vswitch, need, {primary.switch_name(), need.kept_backups.front()});
+  }
 }
 
 void drop_needless_copy(const VSwitchStep& vswitch) {

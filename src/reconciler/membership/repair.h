@@ -28,6 +28,10 @@ bool start_repair(const VSwitchStep& vswitch, const RepairNeed& need, ReplicaSel
 // Starts a repair ahead of a move that would delay it. A started move ends its attempt.
 void preempt_move(const VSwitchStep& vswitch);
 
+// Reduces a set of three to its two usable members ahead of a slow repair. Every commit is then on
+// both, so the loss of either loses no state.
+void remove_failed_backup(const VSwitchStep& vswitch);
+
 // Ends a recovery's copy when a member returns with which traffic can resume at once.
 void drop_needless_copy(const VSwitchStep& vswitch);
 

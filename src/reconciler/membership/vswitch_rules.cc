@@ -103,7 +103,8 @@ void reconcile_vswitch(const VSwitchStep& vswitch) {
   // In order of precedence: what the replicas have decided is recorded before anything else.
   for (const auto apply_rule :
        {record_handoff, record_election, advance_recovery, drop_needless_copy, preempt_move,
-        advance_move, stop_queued_moves, remove_retired_members, clear_copy_failures}) {
+        remove_failed_backup, advance_move, stop_queued_moves, remove_retired_members,
+        clear_copy_failures}) {
     apply_rule(vswitch);
     if (vswitch.step.has_writes()) {
       return;

@@ -92,13 +92,13 @@ ScenarioOptions create_narrow_link_options(uint32_t flow_count) {
       .profile = {.wan_delay = 10ms, .wan_bytes_per_s = 2'500'000, .max_flow_count = flow_count}};
 }
 
-// Slice 1 sends over the WAN, and slice 0 loses its backup behind it.
-void crash_backup_beside_traffic(Scenario& scenario, size_t packet_size,
-                                 Duration traffic_duration) {
+// Slice 1 sends over the WAN from `host_indexes`.
+void saturate_link(Scenario& scenario, size_t packet_size, Duration traffic_duration,
+                   std::array<size_t, 2> host_indexes) {
   proto::OperationRequest request;
   request.mutable_move()->set_slice("slice1");
-  request.mutable_move()->set_to(scenario.get_host(0).name);
-  request.mutable_move()->add_backups(scenario.get_host(2).name);
+  request.mutable_move()->set_to(scenario.get_host(host_indexes[0]).name);
+  request.mutable_move()->add_backups(scenario.get_host(host_indexes[1]).name);
   scenario.cluster.controllers[0]->submit_request(request, [](const ApiResponse&) {});
   scenario.run_for(2s);
   ASSERT_EQ(scenario.get_counter("moves.committed"), 1);
@@ -107,6 +107,12 @@ void crash_backup_beside_traffic(Scenario& scenario, size_t packet_size,
         delay, [&, packet_size] { scenario.tenants[1].tenant.send_packets(0, 2, packet_size); });
   }
   scenario.run_for(2s);
+}
+
+// Slice 0 loses its backup behind the WAN.
+void crash_backup_beside_traffic(Scenario& scenario, size_t packet_size,
+                                 Duration traffic_duration) {
+  saturate_link(scenario, packet_size, traffic_duration, {0, 2});
   scenario.crash_processes(scenario.list_hosts({1}));
 }
 
@@ -127,16 +133,41 @@ bool wait_for_delivery(Scenario& scenario, Duration timeout) {
                             timeout);
 }
 
-TEST(KnownBug, LargeRepairYieldsToTheTrafficOfOtherSlices) {
-  Scenario scenario(create_narrow_link_options(200'000));
+void create_large_table(Scenario& scenario) {
   for (int index = 0; index < 4; ++index) {
     scenario.tenants[0].tenant.send_packets(0, 5000, kMinFrameSize);
-    ASSERT_TRUE(wait_for_delivery(scenario, 5s));
+    ASSERT_TRUE(wait_for_delivery(scenario, 10s));
   }
+}
+
+TEST(RepairProgress, TakesALocalBackupBeforeALargeCopyOverASaturatedLink) {
+  Scenario scenario(create_narrow_link_options(200'000));
+  create_large_table(scenario);
   crash_backup_beside_traffic(scenario, 1400, 8s);
-  const bool is_repaired = wait_for_new_backup(scenario, 5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_repaired) << "MOV-9", "MOV-9");
+  EXPECT_TRUE(wait_for_new_backup(scenario, 5s));
+  EXPECT_EQ(scenario.get_vswitch_view().health(), proto::HEALTH_DEGRADED);
   scenario.expect_no_violation();
+  EXPECT_NE(scenario.get_vswitch_view().backups(0), scenario.get_host(2).name);
+}
+
+TEST(RepairProgress, SurvivesASecondCrashDuringALargeCopyOverASaturatedLink) {
+  ScenarioOptions options = create_narrow_link_options(200'000);
+  options.edit_spec = [](proto::SliceSpec& spec) {
+    spec.set_site_diversity(spec.name() == "slice0");
+    spec.set_backups(spec.site_diversity() ? 2 : 1);
+  };
+  options.host_sites = {1, 0, 0, 1, 0, 0, 1};
+  Scenario scenario(options);
+  create_large_table(scenario);
+  saturate_link(scenario, 1400, 9s, {4, 5});
+  scenario.crash_processes(scenario.list_hosts({0}));
+  scenario.start_traffic(50ms, kMinFrameSize);
+  scenario.run_for(5500ms);
+  scenario.crash_processes({&scenario.cluster.get_switch(scenario.get_vswitch_view().primary())},
+                           1s);
+  scenario.run_for(3s);
+  scenario.expect_no_violation();
+  EXPECT_EQ(scenario.get_vswitch_view().state_lost_at_s(), 0);
 }
 
 TEST(RepairProgress, LargeCopyCostsAnotherSliceNoPacket) {
