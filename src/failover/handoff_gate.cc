@@ -20,7 +20,8 @@ HandoffGate::HandoffGate(const VSwitchContext& context, const ReplicaHeader& hea
       pending_(std::move(pending)),
       is_armed_(is_armed),
       armed_position_(log.get_position()),
-      survey_(context, header, series) {}
+      survey_(context, header, series),
+      capacity_survey_(context.slice, context.id, &context.control_task) {}
 
 std::vector<Address> HandoffGate::list_required_neighbors(const proto::Placement& placement,
                                                           Time now) {
@@ -40,7 +41,8 @@ std::vector<Address> HandoffGate::list_required_neighbors(const proto::Placement
   return addresses;
 }
 
-Time HandoffGate::survey_paths(const proto::Placement& placement, Time now) {
+Time HandoffGate::survey_paths(const proto::Placement& placement, const TrafficMeter& traffic,
+                               Time now) {
   std::vector<Address> addresses = list_required_neighbors(placement, now);
   for (const proto::Member& member : pending_.members()) {
     addresses.push_back({member.address()});
@@ -64,8 +66,14 @@ Time HandoffGate::survey_paths(const proto::Placement& placement, Time now) {
       }
     }
   }
-  return survey_.ask_members(pending_.members(), addresses, now,
-                             are_paths_proven_ && !is_armed_ ? kProvenSurveyDelay : Duration{});
+  const Time deadline =
+      survey_.ask_members(pending_.members(), addresses, now,
+                          are_paths_proven_ && !is_armed_ ? kProvenSurveyDelay : Duration{});
+  const PathDemands demands =
+      placement.needs_capacity_proof() && pending_.epoch() == placement.pending().epoch()
+          ? traffic.list_demands(pending_)
+          : PathDemands();
+  return std::min(deadline, capacity_survey_.ask_switches(demands, now));
 }
 
 bool HandoffGate::has_applied(const LogShipper& shipper, const proto::Member& member,
@@ -88,17 +96,25 @@ bool HandoffGate::is_postponed(Time now) const {
          pending_.planned_primary_id() != source_id_ && !has_unreachable_member();
 }
 
-Duration HandoffGate::compute_repair_margin(Time now) const {
+bool HandoffGate::accepts_any_pause() const {
   const Members& members = log_.get_state().get_replica_set().members();
-  // Such a backup delays every commit, the barrier's too.
+  // Such a backup delays every commit, a barrier's too.
   const bool replaces_lossy_backup =
       members.size() == 2 && find_member(pending_.members(), members[1].replica_id()) == nullptr &&
       context_.slice.local.monitor.get_random_loss_start(Address{members[1].address()}) != kNever;
-  // No repair starts during a move, so a set that has just lost a member accepts any pause.
-  if (has_unreachable_member() || replaces_lossy_backup) {
-    return now - barrier_time_;
-  }
-  const bool restores_backup = pending_.members_size() > members.size();
+  // A survivor forwards nothing before its handoff. No repair starts during a move, so a set that
+  // has just lost a member must not wait either.
+  return members.size() == 1 || has_unreachable_member() || replaces_lossy_backup;
+}
+
+bool HandoffGate::lacks_capacity() const {
+  return accepts_any_pause() ? capacity_survey_.get_narrow_path().has_value()
+                             : !capacity_survey_.is_proven();
+}
+
+Duration HandoffGate::compute_repair_margin(Time now) const {
+  const bool restores_backup =
+      pending_.members_size() > log_.get_state().get_replica_set().members_size();
   return restores_backup ? std::max(now - first_barrier_time_ - kRepairBarrierTimeout, Duration{})
                          : Duration{};
 }
@@ -107,14 +123,13 @@ HandoffGate::Action HandoffGate::get_action(const LogShipper& shipper, Time now)
   const Members& members = pending_.members();
   const proto::Member* target = find_member(members, pending_.planned_primary_id());
   if (!is_armed_ || !are_paths_proven_ || target == nullptr || is_postponed(now) ||
-      !std::ranges::all_of(members, [&](const auto& member) {
+      lacks_capacity() || !std::ranges::all_of(members, [&](const auto& member) {
         return has_applied(shipper, member, armed_position_);
       })) {
     barrier_time_ = kNever;
     return Action::kWait;
   }
-  // A survivor forwards nothing before its handoff, so there is no pause to limit.
-  if (log_.get_state().get_replica_set().members_size() == 1) {
+  if (accepts_any_pause()) {
     return Action::kHandOff;
   }
   if (barrier_time_ != kNever) {

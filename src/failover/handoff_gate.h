@@ -1,16 +1,17 @@
 #pragma once
 
 #include "failover/path_survey.h"
+#include "failover/traffic_meter.h"
 #include "replication/log_shipper.h"
 
 namespace zinnia {
 
 // Decides when a primary appends the handoff of a move.
 //
-// Each new member must reach the new set and every neighbor that the primary reaches. The pause
-// lasts as long as the target needs to reach the handoff, so the gate then times a barrier record:
-// if the target and one of its backups apply it in little more than a round trip, they have no
-// backlog.
+// Each new member must reach the new set and every neighbor that the primary reaches, and the new
+// paths of a planned move must carry the present traffic. The pause lasts as long as the target
+// needs to reach the handoff, so the gate then times a barrier record: if the target and one of its
+// backups apply it in little more than a round trip, they have no backlog.
 class HandoffGate {
  public:
   enum class Action { kWait, kAppendBarrier, kHandOff };
@@ -20,7 +21,7 @@ class HandoffGate {
               const ReplicaLog& log, proto::ReplicaSet pending, bool is_armed);
 
   // Returns the next deadline.
-  Time survey_paths(const proto::Placement& placement, Time now);
+  Time survey_paths(const proto::Placement& placement, const TrafficMeter& traffic, Time now);
   void handle_survey_reply(ReplicaId replica_id, ByteReader reader) {
     survey_.handle_reply(replica_id, reader);
   }
@@ -28,6 +29,7 @@ class HandoffGate {
   const std::vector<std::pair<ReplicaId, Address>>& get_missing_paths() const {
     return missing_paths_;
   }
+  const CapacitySurvey& get_capacity_survey() const { return capacity_survey_; }
 
   // See GatewayArbiter::is_deciding().
   void set_takeover_pending(bool is_pending) { is_takeover_pending_ = is_pending; }
@@ -45,6 +47,9 @@ class HandoffGate {
   // A queue of the slice has no room for the pause, or a takeover is pending. A repair never waits
   // for those.
   bool is_postponed(Time now) const;
+  bool accepts_any_pause() const;
+  // A move that has to replace a failed member waits for no verdict that is still open.
+  bool lacks_capacity() const;
   // What a move that restores a backup adds to allowed_lag_. Requires an earlier barrier.
   Duration compute_repair_margin(Time now) const;
 
@@ -56,6 +61,7 @@ class HandoffGate {
   bool is_takeover_pending_ = false;
   uint64_t armed_position_;
   PathSurvey survey_;
+  CapacitySurvey capacity_survey_;
   bool are_paths_proven_ = false;
   std::vector<std::pair<ReplicaId, Address>> missing_paths_;
   // Since when each neighbor has been unreachable from the source.

@@ -306,13 +306,15 @@ Time PrimaryTerm::run_control(Time now) {
   if (log_.get_undecided_handoff() != nullptr) {
     return kNever;
   }
-  return std::min({config_deadline_, drain_deadline,
-                   gate_ != nullptr ? gate_->survey_paths(desired_.placement, now) : kNever,
-                   resumption_gate_ != nullptr
-                       ? resumption_gate_->survey_paths(desired_.placement, now)
-                       : kNever,
-                   transfer_.run(*shipper_, gate_ == nullptr, now),
-                   transfer_.get_successor_id() == 0 ? arbiter_.run(*primary_, now) : kNever});
+  traffic_.add_samples(*primary_, *shipper_, desired_.placement, now);
+  return std::min(
+      {config_deadline_, drain_deadline,
+       gate_ != nullptr ? gate_->survey_paths(desired_.placement, traffic_, now) : kNever,
+       resumption_gate_ != nullptr
+           ? resumption_gate_->survey_paths(desired_.placement, traffic_, now)
+           : kNever,
+       transfer_.run(*shipper_, gate_ == nullptr, now),
+       transfer_.get_successor_id() == 0 ? arbiter_.run(*primary_, now) : kNever});
 }
 
 ReplicaId PrimaryTerm::get_ready_successor_id() const {
@@ -360,6 +362,9 @@ void PrimaryTerm::add_status(proto::ReplicaStatus& status) const {
       proto::ReplicaStatus::MissingPath& path = *status.add_missing_paths();
       path.set_replica_id(replica_id);
       path.set_address(address.value);
+    }
+    if (const auto& path = gate_->get_capacity_survey().get_narrow_path()) {
+      *status.mutable_narrow_path() = *path;
     }
   }
   for (size_t index = 0; !is_alone_ && index < primary_->get_ports().size(); ++index) {

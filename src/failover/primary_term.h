@@ -85,6 +85,7 @@ class PrimaryTerm {
   Time handoff_time_ = kNever;
   Duration handoff_pause_{};
   Time start_time_;
+  TrafficMeter traffic_{context_.slice, log_};
   GatewayArbiter arbiter_{context_, log_, start_time_};
 };
 

@@ -90,6 +90,7 @@ void Inbox::handle_sections(SliceId frame_slice_id, const SectionOrigin& origin,
     }
     if (is_probe) {
       summary_.probe = load<PeerProbe>(body.data());
+      summary_.probe_payload = body.subspan(sizeof(PeerProbe));
     } else {
       summary_.has_messages = true;
       receiver_.handle_section(header.slice_id, origin, body, now);

@@ -36,6 +36,7 @@ class InteractiveControl final : public CongestionControl {
   void add_datagrams(int64_t total_count, int64_t lost_count, Time now);
   void set_host_stall(Duration stall) { random_loss_.set_host_stall(stall); }
   uint64_t get_validated_window() const { return validated_window_; }
+  double get_random_loss_ratio() const { return random_loss_.get_ratio(); }
   bool is_window_reduced() const { return window_ < kWindowAfterOutage; }
   Bottleneck describe_bottleneck() const;
   // Continues with the state of a path that has the same route.

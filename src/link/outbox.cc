@@ -133,19 +133,25 @@ bool Outbox::ensure_datagram(Tunnel& tunnel) {
   return tunnel.batch.is_started();
 }
 
-void Outbox::send_probe(Tunnel& tunnel, const PeerProbe& probe, size_t datagram_size) {
-  send_batch(tunnel);
-  start_batch(tunnel, std::max(datagram_size, kMinProbeSize));
-  tunnel.batch.start_datagram();
-  start_session_frame(tunnel);
-  // The loss of an MTU probe says nothing about the path's quality, so it takes no number.
-  if (probe.type != PeerProbe::Type::kMtuRequest) {
-    tunnel.path.add_datagram(now_);
+void Outbox::send_probe(Tunnel& tunnel, const PeerProbe& probe, size_t datagram_size, size_t count,
+                        Bytes payload) {
+  for (size_t index = 0; index < count; ++index) {
+    if (index == 0 || tunnel.batch.is_full()) {
+      send_batch(tunnel);
+      start_batch(tunnel, std::max(datagram_size, kMinProbeSize + payload.size()));
+    }
+    tunnel.batch.start_datagram();
+    start_session_frame(tunnel);
+    // The loss of an MTU probe says nothing about the path's quality, so it takes no number.
+    if (probe.type != PeerProbe::Type::kMtuRequest) {
+      tunnel.path.add_datagram(now_);
+    }
+    const MutableBytes body = tunnel.batch.append_to_section(
+        SliceSectionHeader::kProbe, tunnel.batch.get_room() - sizeof(SliceSectionHeader));
+    std::ranges::fill(body, 0);
+    store(body.data(), probe);
+    std::ranges::copy(payload, body.begin() + sizeof(probe));
   }
-  const MutableBytes body = tunnel.batch.append_to_section(
-      SliceSectionHeader::kProbe, tunnel.batch.get_room() - sizeof(SliceSectionHeader));
-  std::ranges::fill(body, 0);
-  store(body.data(), probe);
   if (probe.type == PeerProbe::Type::kProofRequest) {
     tunnel.path.request_ack(AckRequest::kImmediate, now_);
   }

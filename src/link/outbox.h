@@ -81,8 +81,10 @@ class Outbox {
 
   // Makes the next flush() send at least one datagram. Returns false if there is no key for one.
   bool ensure_datagram(Tunnel& tunnel);
-  // Sends `probe` at once, padded to at least `datagram_size`. Requires a confirmed session.
-  void send_probe(Tunnel& tunnel, const PeerProbe& probe, size_t datagram_size);
+  // Sends `count` datagrams with `probe` and `payload` at once, each padded to at least
+  // `datagram_size`. Requires a confirmed session.
+  void send_probe(Tunnel& tunnel, const PeerProbe& probe, size_t datagram_size, size_t count = 1,
+                  Bytes payload = {});
 
   void flush();
 
@@ -164,6 +166,9 @@ class MessageWriter {
     std::copy(payload.begin(), payload.end(),
               append_message(type, header, payload.size(), payload.size()).data());
   }
+
+  // The next message starts another send.
+  void flush() const { outbox_.flush(); }
 
   Path& get_path() const { return outbox_.get_binding(destination_, cipher_).tunnel->path; }
 

@@ -166,6 +166,9 @@ void Path::report_delivery(const SentDatagram& sum, Delivery delivery, Time now)
     delivery.byte_count = sum.byte_counts[index];
     budgets_[index].handle_delivery(delivery, now);
   }
+  delivered_bytes_ += static_cast<uint64_t>(
+      sum.byte_counts[get_budget_index(TrafficClass::kPackets)] * delivery.arrived_share);
+  update_rate(now);
 }
 
 Bottleneck Path::find_bottleneck(bool has_backlog) const {

@@ -11,6 +11,7 @@
 #include "link/interactive_control.h"
 #include "link/loss_meter.h"
 #include "link/mtu_search.h"
+#include "link/rate_meter.h"
 #include "link/rtt_estimator.h"
 #include "link/send_budget.h"
 #include "link/wire.h"
@@ -71,6 +72,9 @@ class Path {
   }
   // The part of the window for logs and packets that a measured delivery rate has justified.
   uint64_t get_validated_window() const { return interactive_control_.get_validated_window(); }
+  // The rate at which logs and packets have arrived in the 50 to 100 ms before update_rate().
+  uint64_t get_bytes_per_s() const { return rate_.get_bytes_per_s(); }
+  void update_rate(Time now) { rate_.add_sample(delivered_bytes_, 50ms, now); }
   // Empty unless congestion limits packets. On a short path only a backlog shows that, because a
   // busy host reduces the window too.
   Bottleneck find_bottleneck(bool has_backlog) const;
@@ -102,6 +106,7 @@ class Path {
   MtuSearch& get_mtu_search() { return mtu_search_; }
   // See RandomLossEstimator.
   void set_host_stall(Duration stall) { interactive_control_.set_host_stall(stall); }
+  double get_random_loss_ratio() const { return interactive_control_.get_random_loss_ratio(); }
   bool is_degraded() const { return send_loss_.is_lossy() || receive_loss_.is_lossy(); }
   // See LossMeter.
   Time get_random_loss_start() const {
@@ -155,6 +160,8 @@ class Path {
   BackgroundControl background_control_{rtt_};
   std::array<SendBudget, 2> budgets_{SendBudget(interactive_control_),
                                      SendBudget(background_control_)};
+  uint64_t delivered_bytes_ = 0;
+  RateMeter rate_;
   MtuSearch mtu_search_;
   LossMeter send_loss_;
   LossMeter receive_loss_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "link/capacity_prover.h"
+
 namespace zinnia {
 
 struct PeerMonitor::Peer {
@@ -27,7 +29,16 @@ struct PeerMonitor::Peer {
   Peer& operator=(const Peer&) = delete;
   ~Peer() { tunnel.path.set_task(nullptr, nullptr); }
 
+  CapacityProver& get_capacity_prover(Outbox& outbox) {
+    if (capacity_prover == nullptr) {
+      capacity_prover = std::make_unique<CapacityProver>(outbox, tunnel);
+    }
+    return *capacity_prover;
+  }
+
   Tunnel& tunnel;
+  // Null until the first proof in either direction.
+  std::unique_ptr<CapacityProver> capacity_prover;
   PeerProber prober;
   Status status;
   std::vector<Task*> listeners;
@@ -129,6 +140,17 @@ Time PeerMonitor::get_proof_time(Address address) const {
   return peer == nullptr ? Time::min() : peer->prober.get_proof_time();
 }
 
+CapacityVerdict PeerMonitor::add_demand(Address address, EndpointId endpoint_id,
+                                        uint64_t bytes_per_s, Time now) {
+  Peer* peer = find_peer(outbox_.get_tunnel(address).address);
+  if (peer == nullptr) {
+    return {CapacityVerdict::State::kProven};
+  }
+  peer->task.wake();
+  peer->tunnel.path.update_rate(now);
+  return peer->get_capacity_prover(outbox_).add_demand(endpoint_id, bytes_per_s, now);
+}
+
 void PeerMonitor::measure_loss(Address address, Time now) {
   if (Peer* peer = find_peer(address); peer != nullptr && peer->prober.is_watched()) {
     peer->prober.measure_loss(now);
@@ -173,6 +195,10 @@ void PeerMonitor::handle_datagram(Address sender, const DatagramSummary& datagra
   Peer& peer = *find_peer(sender);
   peer.receive_time = now;
   peer.prober.handle_datagram(datagram, now);
+  if (datagram.probe.has_value() && datagram.probe->type >= PeerProbe::Type::kCapacityLoad) {
+    peer.get_capacity_prover(outbox_).handle_probe(*datagram.probe, datagram.probe_payload,
+                                                   datagram.header.number, now);
+  }
   publish_state(peer);
 }
 
@@ -186,6 +212,9 @@ Time PeerMonitor::run_prober(Peer& peer, Time now) {
   }
   stalls_.contention.apply_decay(now);
   peer.deadline = std::min(peer.prober.send_probes(now), peer.tunnel.path.wake_streams(now));
+  if (peer.capacity_prover != nullptr) {
+    peer.deadline = std::min(peer.deadline, peer.capacity_prover->send_probes(now));
+  }
   publish_state(peer);
   return peer.deadline;
 }

@@ -52,6 +52,10 @@ class PeerMonitor {
   // When the latest answered full-size probe was sent, or Time::min(). A change wakes no listener.
   Time get_proof_time(Address address) const;
 
+  // See CapacityProver.
+  CapacityVerdict add_demand(Address address, EndpointId endpoint_id, uint64_t bytes_per_s,
+                             Time now);
+
   // Probes a watched peer continuously for the next kMaxUsableRtt.
   void measure_loss(Address address, Time now);
   // Whether a running measurement shows a kReachable path with under half the loss of a kDegraded

@@ -132,6 +132,8 @@ void PeerProber::handle_probe(const PeerProbe& probe, Time now) {
           probe.datagram_size > kMinDatagramSize ? proof_time_ : full_size_proof_time_;
       remaining_proof_count_ = proof_time_ >= min_proof_time_ ? 0 : remaining_proof_count_;
       break;
+    default:
+      break;
   }
 }
 

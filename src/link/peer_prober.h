@@ -25,6 +25,7 @@ struct DatagramSummary {
   // It has a section of a slice.
   bool has_messages = false;
   std::optional<PeerProbe> probe;
+  Bytes probe_payload;
 };
 
 // Sends one tunnel's probes and lone acknowledgements, and decides its PathState.

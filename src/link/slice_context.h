@@ -14,6 +14,8 @@
 
 namespace zinnia {
 
+class CapacitySurvey;
+
 // What all endpoints on a switch share.
 struct SwitchContext {
   // How much later than the round trip a reply may be because threads wait for CPUs.
@@ -101,6 +103,8 @@ struct SliceContext {
   std::map<LinkStreamId, ByteRange> quarantines;
   ForwardingTable forwarding;
   SliceCipher cipher;
+  // Each adds and removes itself.
+  std::vector<CapacitySurvey*> capacity_surveys;
 };
 
 // The traffic counters of one endpoint on one switch.

@@ -120,6 +120,8 @@ enum class MessageType : uint16_t {
 
   kWatermarkQuery = 28,   // EncodedLinkHeader, WatermarkQuery
   kWatermarkReport = 29,  // EncodedLinkHeader, WatermarkReport
+  kCapacityQuery = 32,    // CapacityQuery
+  kCapacityReply,         // CapacityQuery, CapacityVerdict
 };
 
 struct MessageHeader {
@@ -129,12 +131,52 @@ struct MessageHeader {
 
 struct PeerProbe {
   // A proof and its reply both have their path's full size, unless `datagram_size` is zero.
-  enum class Type : uint32_t { kMtuRequest, kMtuReply, kProofRequest, kProofReply };
+  enum class Type : uint32_t {
+    kMtuRequest,
+    kMtuReply,
+    kProofRequest,
+    kProofReply,
+    // From feature level 3. All probes of one round of a CapacityProver have the same time.
+    kCapacityLoad,
+    kCapacityTrain,
+    // In these two, `datagram_size` counts the round's earlier requests.
+    kCapacityRequest,
+    // Followed by a CapacityReport.
+    kCapacityReport,
+  };
 
   // The prober's clock and the size of its datagram, which the reply repeats.
   int64_t sent_at_ns;
   uint32_t datagram_size;
   Type type;
+};
+
+// What has arrived of one round's padding. The train's duration starts where the load's ends.
+struct CapacityReport {
+  uint32_t load_bytes;
+  uint32_t load_duration_us;
+  uint32_t train_bytes;
+  uint32_t train_duration_us;
+};
+
+// The move of an endpoint on the switch `source` would add `bytes_per_s` to the path from `from` to
+// `to`. `from` answers, and `to` relays both messages if it receives them.
+struct CapacityQuery {
+  EndpointId endpoint_id;
+  Address source;
+  Address from;
+  Address to;
+  uint64_t bytes_per_s;
+};
+
+struct CapacityVerdict {
+  // A narrow path keeps trying.
+  enum class State : uint64_t { kPending, kNarrow, kProven };
+
+  State state = State::kPending;
+  // Of a narrow path. The first includes its other traffic, and that of other moves.
+  uint64_t required_bytes_per_s = 0;
+  uint64_t measured_bytes_per_s = 0;
 };
 
 // Keeps sums of offsets and sizes from overflowing.

@@ -202,7 +202,8 @@ Time AttachmentRole::run_move(Time now) {
                   .has_unwritten_frames = interface.has_value() && !interface->get_output().empty(),
                   .has_path_proof = has_path_proof(port, move_->get_request().id()),
                   .path = build_source_path(port),
-                  .primary = get_primary()},
+                  .primary = get_primary(),
+                  .traffic = traffic_},
                  now);
   if (!is_floating() && move_->get_stage() == AttachmentMove::Stage::kDraining) {
     attachment_.credit_pause({move_->get_stage_start(), now});

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/narrow_path.h"
+
 namespace zinnia {
 namespace {
 
@@ -13,13 +15,14 @@ constexpr uint32_t kMaxUnansweredCount = 4;
 
 }  // namespace
 
-AttachmentMove::AttachmentMove(const SliceContext& slice, EndpointId attachment_id,
+AttachmentMove::AttachmentMove(SliceContext& slice, EndpointId attachment_id,
                                proto::AttachmentMove request, uint64_t version, bool is_floating)
     : slice_(slice),
       attachment_id_(attachment_id),
       request_(std::move(request)),
       version_(version),
-      is_floating_(is_floating) {}
+      is_floating_(is_floating),
+      capacity_survey_(slice, attachment_id) {}
 
 void AttachmentMove::handle_state(const proto::GatewayMessage& message) {
   if (is_attracting() && message.state().token() != target_.token()) {
@@ -77,6 +80,29 @@ std::string AttachmentMove::describe_bgp_obstacle(const Source& source) const {
              : "";
 }
 
+Time AttachmentMove::survey_capacity(const Source& source, Time now) {
+  PathDemands demands;
+  // A primary that is lossy or down would fail the proof of any path.
+  if (slice_.local.monitor.get_state(source.primary) == PathState::kReachable) {
+    source.traffic.add_demands(slice_.local, {request_.target().address()}, source.primary,
+                               demands);
+  }
+  return capacity_survey_.ask_switches(demands, now);
+}
+
+std::string AttachmentMove::describe_capacity_obstacle() const {
+  const std::string gateway = "gateway " + request_.target().switch_name();
+  if (const auto& path = capacity_survey_.get_narrow_path()) {
+    const auto describe_end = [&](uint64_t address) {
+      return address == request_.target().address() ? gateway : "the vswitch";
+    };
+    return describe_narrow_path(describe_end(path->from_address()),
+                                describe_end(path->to_address()), path->measured_bytes_per_s(),
+                                path->required_bytes_per_s());
+  }
+  return capacity_survey_.is_proven() ? "" : gateway + " has not proved the capacity of its paths";
+}
+
 void AttachmentMove::wait_for_target(const Source& source, Time now) {
   std::string obstacle = describe_obstacle(source);
   if (obstacle.empty() && is_floating_ && target_.lacks_tenant_path() &&
@@ -99,6 +125,9 @@ void AttachmentMove::wait_for_target(const Source& source, Time now) {
   }
   if (obstacle.empty() && is_floating_) {
     obstacle = PathProof(request_, source.path, target_).describe_blocker();
+  }
+  if (obstacle.empty()) {
+    obstacle = describe_capacity_obstacle();
   }
   if (obstacle.empty() && slice_.moves.has_full_queue(now)) {
     obstacle = "a queue of the slice has no room for the pause of a further move";
@@ -228,6 +257,7 @@ Time AttachmentMove::run(const Source& source, Time now) {
   Time deadline = kNever;
   switch (stage) {
     case Stage::kPreparing:
+      deadline = survey_capacity(source, now);
       wait_for_target(source, now);
       break;
     case Stage::kAttracting:

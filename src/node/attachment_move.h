@@ -2,6 +2,7 @@
 
 #include "attachment/path_proof.h"
 #include "base/gateway_timeouts.h"
+#include "link/capacity_survey.h"
 #include "link/gateway_message.h"
 #include "node/host.h"
 
@@ -33,9 +34,10 @@ class AttachmentMove {
     SourcePath path;
     // Relays the messages if the target does not answer.
     Address primary;
+    LinkRateMeter traffic;
   };
 
-  AttachmentMove(const SliceContext& slice, EndpointId attachment_id, proto::AttachmentMove request,
+  AttachmentMove(SliceContext& slice, EndpointId attachment_id, proto::AttachmentMove request,
                  uint64_t version, bool is_floating);
 
   void handle_state(const proto::GatewayMessage& message);
@@ -71,6 +73,8 @@ class AttachmentMove {
   void refuse_move(std::string error);
   std::string describe_obstacle(const Source& source) const;
   std::string describe_bgp_obstacle(const Source& source) const;
+  std::string describe_capacity_obstacle() const;
+  Time survey_capacity(const Source& source, Time now);
   void wait_for_target(const Source& source, Time now);
   void wait_for_route(const Source& source, Time now);
   void wait_for_retraction(Time now);
@@ -105,6 +109,7 @@ class AttachmentMove {
   // Since when egress has been stopped, with all of it sent.
   Time egress_end_time_ = kNever;
   uint32_t min_path_mtu_ = 0;
+  CapacitySurvey capacity_survey_;
   RetryTimer retry_;
   uint32_t unanswered_count_ = 0;
   std::string error_;

@@ -88,6 +88,7 @@ void AttachmentRole::apply_update(const proto::AttachmentUpdate& update) {
 
 void AttachmentRole::handle_activation() {
   lease_ = {};
+  traffic_ = {};
   handoff_confirmation_ = {};
   abandoned_handoff_.reset();
   move_.reset();
@@ -383,6 +384,7 @@ Time AttachmentRole::run(Time now) {
   run_attraction(now);
   if (attachment_.link_ != nullptr) {
     standby_updates_.send_updates(now);
+    traffic_.add_sample(*attachment_.link_, now);
   }
   Time deadline = run_fetcher(now);
   deadline = std::min(deadline, run_move(now));

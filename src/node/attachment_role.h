@@ -194,6 +194,7 @@ class AttachmentRole {
   // While active.
   AttachmentLease lease_;
   ClientConfirmation handoff_confirmation_;
+  LinkRateMeter traffic_;
   std::optional<AttachmentMove> move_;
   std::unique_ptr<RangeClient> fetcher_;
   LinkStreamId fetched_stream_{};

@@ -1,5 +1,7 @@
 #include "node/hosted_slice.h"
 
+#include "link/capacity_survey.h"
+
 namespace zinnia {
 
 HostedSlice::HostedSlice(SwitchContext& switch_context, SliceId id) : context_(switch_context, id) {
@@ -71,6 +73,9 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
       context_.quarantines[stream] = range;
       return !reader.has_failed();
     }
+    case MessageType::kCapacityQuery:
+    case MessageType::kCapacityReply:
+      return handle_capacity_message(context_, type, body, sender, now);
     case MessageType::kLocationQuery:
       return handle_location_query(reader, now);
     case MessageType::kGateway:

@@ -26,6 +26,7 @@ extern const FuzzTarget kAttachmentsTarget;
 extern const FuzzTarget kStreamTarget;
 extern const FuzzTarget kDatagramsTarget;
 extern const FuzzTarget kMessagesTarget;
+extern const FuzzTarget kCapacityTarget;
 extern const FuzzTarget kFailoversTarget;
 extern const FuzzTarget kGatewaysTarget;
 extern const FuzzTarget kTimesTarget;

@@ -157,6 +157,39 @@ void run_message_input(Bytes input) {
   fabric.run_for(50ms);
 }
 
+// Runs a move that needs a capacity proof. Each step edits a datagram that starts with one of its
+// probes or messages, after as many as the control byte says.
+void run_capacity_input(Bytes input) {
+  const std::vector<Step> steps = parse_steps(input);
+  TestFabric fabric;
+  fabric.packet_interval = 1ms;
+  fabric.packet_size = 400;
+  fabric.step_timeout = 100ms;
+  fabric.run_for(20ms);
+  auto step = steps.begin();
+  int skipped_count = 0;
+  const auto edit_text = [&](ByteVector& text) {
+    ByteReader reader(text);
+    const bool is_selected =
+        reader.read_object<SliceSectionHeader>().slice_id == SliceSectionHeader::kProbe
+            ? reader.read_object<PeerProbe>().type >= PeerProbe::Type::kCapacityLoad
+            : reader.read_object<MessageHeader>().type >= MessageType::kCapacityQuery;
+    skipped_count += is_selected ? 1 : 0;
+    if (step != steps.end() && skipped_count > step->control) {
+      skipped_count = 0;
+      apply_edit(text, (step++)->bytes);
+    }
+  };
+  fabric.filter = [&](size_t, size_t to, Bytes datagram) {
+    fabric.inject_datagram(to, edit_datagram(TestFabric::get_address(to), datagram, edit_text));
+    return false;
+  };
+  fabric.placement.set_needs_capacity_proof(true);
+  const bool is_moved = fabric.move_vswitch({4, 2, 5});
+  check_invariant((is_moved && skipped_count > 100) || !steps.empty(),
+                  "the move proves its paths without edits");
+}
+
 // Delivers `datagram` to node `to` after passing each message of its first frame to `edit_message`.
 void inject_edited_messages(TestFabric& fabric, size_t to, Bytes datagram,
                             const std::function<void(MessageType, ByteVector&)>& edit_message) {
@@ -452,6 +485,7 @@ std::vector<ByteVector> make_message_seeds() {
 
 const FuzzTarget kDatagramsTarget = {"datagrams", run_datagram_input, make_datagram_seeds, 20000};
 const FuzzTarget kMessagesTarget = {"messages", run_message_input, make_message_seeds, 500};
+const FuzzTarget kCapacityTarget = {"capacity", run_capacity_input, make_message_seeds, 50};
 const FuzzTarget kFailoversTarget = {"failovers", run_failover_input, make_failover_seeds, 200};
 const FuzzTarget kTimesTarget = {"times", run_time_input, make_time_seeds, 40};
 const FuzzTarget kGatewaysTarget = {"gateways", run_gateway_input, make_gateway_seeds, 40};

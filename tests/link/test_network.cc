@@ -119,7 +119,8 @@ void TestNetwork::send_datagram(size_t from, size_t to, Bytes datagram) {
         std::chrono::duration_cast<Duration>(datagram.size() * 1.0s / direction.bytes_per_s);
   }
   const Duration jitter(random() % (direction.jitter.count() + 1));
-  const Time departure_time = direction.is_policer ? now : direction.idle_time;
+  const Time departure_time =
+      direction.is_policer ? now : std::max(now, direction.idle_time - direction.bucket_depth);
   direction.last_arrival_time = std::max(departure_time + direction.latency + jitter,
                                          direction.is_ordered ? direction.last_arrival_time : now);
   machines_[to].arrivals.emplace(direction.last_arrival_time, direction.last_datagram);

@@ -68,6 +68,8 @@ class TestNetwork {
     Duration queue_limit = 1s;
     // No datagram waits, so that `queue_limit` is the depth of a token bucket.
     bool is_policer = false;
+    // A shaper's token bucket, which shortens each wait by up to this much.
+    Duration bucket_depth{};
     Time idle_time{};
     size_t overflow_count = 0;
     size_t datagram_count = 0;

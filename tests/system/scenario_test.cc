@@ -192,6 +192,12 @@ TEST_F(ScenarioTest, MoveToUnreachableTarget) {
   EXPECT_GE(moves.refused() + moves.aborted(), 1);
 }
 
+TEST_F(ScenarioTest, MoveToNarrowPath) {
+  const proto::Report::Moves moves = expect_lossless_run("move-to-narrow-path.yaml").moves();
+  EXPECT_EQ(moves.committed(), 0);
+  EXPECT_EQ(moves.aborted(), 1);
+}
+
 TEST_F(DelayScenarioTest, MoveAcrossSmallMtu) {
   expect_passing_run("move-across-small-mtu.yaml", 1);
 }

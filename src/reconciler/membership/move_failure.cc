@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/narrow_path.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -37,6 +38,16 @@ const char* find_failure_cause(const VSwitchStep& vswitch, const proto::Member& 
   return nullptr;
 }
 
+// Of two pending members, the next attempt can do without a backup, and best without a new one.
+const proto::Member& choose_failed_end(const proto::Placement& placement, const proto::Member& near,
+                                       uint64_t far_address) {
+  const auto& members = placement.pending().members();
+  const auto far = std::ranges::find(members, far_address, &proto::Member::address);
+  const bool replaces_far = far != members.end() && far != members.begin() &&
+                            (&near == &members[0] || is_learner(placement, *far));
+  return replaces_far ? *far : near;
+}
+
 std::optional<MemberFailure> find_missing_path(const VSwitchStep& vswitch) {
   const auto& paths = vswitch.state.get_primary_status(vswitch.placement).missing_paths();
   const Time since =
@@ -46,17 +57,34 @@ std::optional<MemberFailure> find_missing_path(const VSwitchStep& vswitch) {
   }
   const auto& members = vswitch.placement.pending().members();
   const auto near = std::ranges::find(members, paths[0].replica_id(), &proto::Member::replica_id);
-  const auto far = std::ranges::find(members, paths[0].address(), &proto::Member::address);
   if (near == members.end()) {
     return std::nullopt;
   }
-  // Of two pending members, the next attempt can do without a backup, and best without a new one.
-  const bool replaces_far = far != members.end() && far != members.begin() &&
-                            (near == members.begin() || is_learner(vswitch.placement, *far));
   return MemberFailure{
-      replaces_far ? &*far : &*near,
+      &choose_failed_end(vswitch.placement, *near, paths[0].address()),
       fmt::format("the path from {} to {} does not carry full-size datagrams", near->switch_name(),
                   vswitch.state.describe_address(paths[0].address()))};
+}
+
+// The log may overload a narrow link so far that its paths seem to be missing too.
+std::optional<MemberFailure> find_narrow_path(const VSwitchStep& vswitch, bool has_missing_path) {
+  const ClusterState& state = vswitch.state;
+  const proto::ReplicaStatus& status = state.get_primary_status(vswitch.placement);
+  const Time since =
+      track_condition(vswitch.timers.narrow_path_since, status.has_narrow_path(), vswitch.step.now);
+  // A repair may be waiting for the move.
+  const Duration timeout =
+      vswitch.timers.unreachable_since.empty() ? kNarrowPathTimeout : kMemberFailureTimeout;
+  if (!vswitch.step.has_elapsed(since, has_missing_path ? Duration{} : timeout)) {
+    return std::nullopt;
+  }
+  const proto::ReplicaStatus::NarrowPath& path = status.narrow_path();
+  const proto::Member& target = get_primary(vswitch.placement.pending());
+  return MemberFailure{
+      &choose_failed_end(vswitch.placement, target, path.to_address()),
+      describe_narrow_path(state.describe_address(path.from_address()),
+                           state.describe_address(path.to_address()), path.measured_bytes_per_s(),
+                           path.required_bytes_per_s())};
 }
 
 }  // namespace
@@ -85,7 +113,9 @@ std::optional<MemberFailure> find_member_failure(const VSwitchStep& vswitch) {
       return MemberFailure{member, fmt::format("switch {} {}", member->switch_name(), cause)};
     }
   }
-  return find_missing_path(vswitch);
+  const std::optional<MemberFailure> missing = find_missing_path(vswitch);
+  const std::optional<MemberFailure> narrow = find_narrow_path(vswitch, missing.has_value());
+  return narrow.has_value() ? narrow : missing;
 }
 
 }  // namespace zinnia::reconciler

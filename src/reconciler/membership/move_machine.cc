@@ -418,6 +418,7 @@ void start_move(const VSwitchStep& vswitch, proto::MoveRecord& move,
   Placement& edited = vswitch.edit_placement();
   edited.set_phase(Placement::PHASE_COPYING);
   edited.set_copy_bytes_per_s(move.copy_bytes_per_s());
+  edited.set_needs_capacity_proof(move.view().operation_id() != 0 && !move.rollback());
   *edited.mutable_pending() =
       allocate_replica_set(vswitch.state, vswitch.edit_record(), switch_names, current);
   for (const proto::Member& member : edited.pending().members()) {

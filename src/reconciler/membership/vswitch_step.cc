@@ -41,6 +41,7 @@ VSwitchStep::VSwitchStep(Step& step, const proto::VSwitchRecord& record, VSwitch
     timers.progress_seen_at = step.now;
     timers.min_unsettled_bytes = UINT64_MAX;
     timers.missing_path_since = kNever;
+    timers.narrow_path_since = kNever;
     timers.forced_since = kNever;
   }
   track_condition(
@@ -90,6 +91,7 @@ void VSwitchStep::drop_pending_set() const {
   edited.clear_pending();
   edited.clear_learners();
   edited.clear_copy_bytes_per_s();
+  edited.clear_needs_capacity_proof();
   edited.clear_tentative_term();
   edited.clear_neighbor_target_addresses();
 }

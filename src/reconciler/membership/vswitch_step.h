@@ -12,6 +12,7 @@ struct VSwitchTimers {
   std::array<uint64_t, 3> phase_identity{};
   Time phase_started_at = kNever;
   Time missing_path_since = kNever;
+  Time narrow_path_since = kNever;
   Time forced_since = kNever;
   Time progress_seen_at = kNever;
   uint64_t copied_entry_count = 0;

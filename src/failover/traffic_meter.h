@@ -1,0 +1,28 @@
+#pragma once
+
+#include "failover/members.h"
+#include "link/capacity_survey.h"
+#include "replication/log_shipper.h"
+#include "replication/primary.h"
+
+namespace zinnia {
+
+// Measures the packets and the log of a primary, which the new paths of a move must carry.
+class TrafficMeter {
+ public:
+  TrafficMeter(const SliceContext& slice, const ReplicaLog& log) : slice_(slice), log_(log) {}
+
+  void add_samples(const Primary& primary, const LogShipper& shipper,
+                   const proto::Placement& placement, Time now);
+  PathDemands list_demands(const proto::ReplicaSet& pending) const;
+
+ private:
+  const SliceContext& slice_;
+  const ReplicaLog& log_;
+  std::map<LinkId, LinkRateMeter> links_;
+  RateMeter commits_;
+  // The log that each follower applies.
+  std::map<ReplicaId, RateMeter> followers_;
+};
+
+}  // namespace zinnia

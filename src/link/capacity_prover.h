@@ -1,0 +1,106 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "link/outbox.h"
+
+namespace zinnia {
+
+// Proves that one direction of a path can carry its present traffic plus the *demands* of the moves
+// that would add to it. See journal/bugs/MOV-51-move-to-a-narrow-path.md.
+//
+// Each *round* sends padding: a paced *load*, and then an unpaced *train*. The load doubles while
+// the path does not delay it, which empties a shaper's token bucket. Once it does, the train's
+// duration at the receiver shows the bottleneck's rate. Other traffic does not lower that rate, and
+// must not: the slice's former path may cross the same bottleneck.
+class CapacityProver {
+ public:
+  // Every path must carry this rate, so it needs no proof.
+  static constexpr double kMinBytesPerS = 125e3;
+  // At a higher rate, the padding would measure the packet threads, and delay their packets.
+  static constexpr double kMaxBytesPerS = 250e6;
+
+  CapacityProver(Outbox& outbox, Tunnel& tunnel) : outbox_(outbox), tunnel_(tunnel) {}
+
+  // Renews the demand of an endpoint, which soon expires otherwise.
+  CapacityVerdict add_demand(EndpointId endpoint_id, uint64_t bytes_per_s, Time now);
+  // Takes a probe of one of the types kCapacity*, from the datagram with `number`.
+  void handle_probe(const PeerProbe& probe, Bytes payload, uint32_t number, Time now);
+  // Sends what is due, and returns the next deadline.
+  Time send_probes(Time now);
+
+ private:
+  struct Demand {
+    double bytes_per_s = 0;
+    Time expiry{};
+  };
+
+  struct Round {
+    // Identifies the round.
+    Time start_time;
+    double required_bytes_per_s;
+    Time load_end_time{};
+    uint64_t load_bytes = 0;
+    // Zero until the load is complete.
+    uint64_t train_bytes = 0;
+    uint32_t request_count = 0;
+  };
+
+  // Lasts as long as there are demands.
+  struct Attempt {
+    double load_size = 0;
+    // A policer or a short queue may have dropped a load, so the next ones are slower.
+    bool has_lost_load = false;
+    // Decaying sums of what has arrived of the trains.
+    uint64_t train_bytes = 0;
+    Duration train_duration{};
+    // Rises with each train that is fast enough behind a delayed load, and falls with each failure.
+    int score = 0;
+    // The failed rounds with this `load_size`, and the result of the latest.
+    int failure_count = 0;
+    double measured_bytes_per_s = 0;
+    Time next_send_time = Time::min();
+    std::optional<Round> round;
+  };
+
+  // Datagrams are compared by number and not by time, so that jitter does not bias a duration.
+  struct Arrival {
+    uint32_t number = 0;
+    Time time{};
+  };
+
+  // The peer's latest round.
+  struct ReceivedRound {
+    int64_t id = INT64_MIN;
+    Arrival first;
+    Arrival load_end;
+    Arrival train_end;
+    uint32_t load_bytes = 0;
+    uint32_t train_bytes = 0;
+  };
+
+  double get_required_bytes_per_s() const;
+  bool is_proven(Time now) const;
+  void start_round(Time now);
+  // Returns the bytes sent, which are `byte_count` rounded to whole datagrams.
+  uint64_t send_padding(PeerProbe::Type type, double byte_count);
+  void send_load(Time now);
+  void request_report(Time now);
+  void judge_round(const Round& round, const CapacityReport& report, Time now);
+  void record_proof(double bytes_per_s, Time now);
+  void record_arrival(const PeerProbe& probe, Arrival arrival);
+  void send_report(const PeerProbe& request);
+
+  Outbox& outbox_;
+  Tunnel& tunnel_;
+  std::map<EndpointId, Demand> demands_;
+  double demand_bytes_per_s_ = 0;
+  Time next_expiry_ = kNever;
+  Attempt attempt_;
+  double proven_bytes_per_s_ = 0;
+  Time proof_expiry_ = Time::min();
+  ReceivedRound received_;
+};
+
+}  // namespace zinnia

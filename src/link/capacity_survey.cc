@@ -1,0 +1,127 @@
+#include "link/capacity_survey.h"
+
+namespace zinnia {
+namespace {
+
+using enum CapacityVerdict::State;
+
+constexpr FeatureLevel kCapacityProofLevel = 3;
+constexpr Duration kMinWanRtt = 1ms;
+constexpr Duration kRecentLossDuration = 1s;
+
+// Whether `target` is next to this switch, whose long path to `neighbor` is congested.
+bool shares_congested_link(const SwitchContext& local, Address target, Address neighbor) {
+  const std::optional<Duration> target_rtt = local.monitor.get_rtt(target);
+  if (!target_rtt.has_value() || local.monitor.get_rtt(neighbor) < kMinWanRtt + 4 * *target_rtt) {
+    return false;
+  }
+  const Path& path = local.outbox.get_tunnel(neighbor).path;
+  return path.get_rtt().has_queue() ||
+         path.get_last_loss_time() > path.get_last_ack_time() - kRecentLossDuration;
+}
+
+}  // namespace
+
+void LinkRateMeter::add_sample(LinkPort& port, Time now) {
+  const LinkReceiver& receiver = port.get_receiver();
+  input_.add_sample(receiver.get_cursor() + receiver.count_unread_bytes(), kTrafficInterval, now);
+  output_.add_sample(port.get_sender().get_cursor(), kTrafficInterval, now);
+  committed_output_.add_sample(port.get_sender().get_peer_committed(), kTrafficInterval, now);
+}
+
+void LinkRateMeter::add_demands(const SwitchContext& local, Address target, Address neighbor,
+                                PathDemands& demands) const {
+  // That link carries the traffic already, and has no room for padding. Only the target's access to
+  // it is new.
+  if (shares_congested_link(local, target, neighbor)) {
+    neighbor = local.address;
+  }
+  demands[{neighbor, target}] += input_.get_bytes_per_s();
+  // Neither a queue that grows nor one that drains is traffic that the present path sustains.
+  demands[{target, neighbor}] +=
+      std::min(output_.get_bytes_per_s(), committed_output_.get_bytes_per_s());
+}
+
+CapacitySurvey::CapacitySurvey(SliceContext& slice, EndpointId endpoint_id, Task* listener)
+    : slice_(slice), endpoint_id_(endpoint_id), listener_(listener) {
+  slice.capacity_surveys.push_back(this);
+}
+
+CapacitySurvey::~CapacitySurvey() { std::erase(slice_.capacity_surveys, this); }
+
+Time CapacitySurvey::ask_switches(const PathDemands& demands, Time now) {
+  is_proven_ = true;
+  narrow_path_.reset();
+  if (slice_.local.outbox.get_feature_level() < kCapacityProofLevel) {
+    return kNever;
+  }
+  for (const auto& [path, bytes_per_s] : demands) {
+    const auto [from, to] = path;
+    const CapacityVerdict& verdict = verdicts_[path];
+    if (from == to || bytes_per_s == 0 || verdict.state == kProven) {
+      continue;
+    }
+    is_proven_ = false;
+    if (verdict.state == kNarrow && !narrow_path_.has_value()) {
+      narrow_path_.emplace().set_from_address(from.value);
+      narrow_path_->set_to_address(to.value);
+      narrow_path_->set_required_bytes_per_s(verdict.required_bytes_per_s);
+      narrow_path_->set_measured_bytes_per_s(verdict.measured_bytes_per_s);
+    }
+    if (now >= next_query_time_) {
+      // The gateways of an attachment need not reach each other.
+      const bool needs_relay = from != slice_.local.address &&
+                               slice_.local.monitor.get_state(from) > PathState::kDegraded;
+      const CapacityQuery query{endpoint_id_, slice_.local.address, from, to, bytes_per_s};
+      slice_.get_writer(needs_relay ? to : from)
+          .send_message(MessageType::kCapacityQuery, view_object(query));
+    }
+  }
+  if (is_proven_) {
+    return kNever;
+  }
+  if (now >= next_query_time_) {
+    next_query_time_ = now + query_interval_ + slice_.local.get_contention_margin();
+    query_interval_ = std::min(query_interval_ * 5 / 4, kMaxRetryInterval);
+  }
+  return next_query_time_;
+}
+
+void CapacitySurvey::handle_reply(const CapacityQuery& query, const CapacityVerdict& verdict) {
+  const auto entry = verdicts_.find({query.from, query.to});
+  // The first rates are kept, because each change of the status causes a report.
+  if (query.endpoint_id == endpoint_id_ && entry != verdicts_.end() &&
+      entry->second.state != kProven && entry->second.state != verdict.state) {
+    entry->second = verdict;
+    if (listener_ != nullptr) {
+      listener_->wake();
+    }
+  }
+}
+
+bool handle_capacity_message(SliceContext& slice, MessageType type, Bytes body, Address sender,
+                             Time now) {
+  ByteReader reader(body);
+  const auto query = reader.read_object<CapacityQuery>();
+  const bool is_query = type == MessageType::kCapacityQuery;
+  CapacityVerdict verdict = is_query ? CapacityVerdict{} : reader.read_object<CapacityVerdict>();
+  if (reader.has_failed() || !reader.is_empty() || verdict.state > kProven) {
+    return false;
+  }
+  if (const Address addressee = is_query ? query.from : query.source;
+      addressee != slice.local.address) {
+    if (query.to == slice.local.address) {
+      slice.get_writer(addressee).send_message(type, body);
+    }
+  } else if (is_query) {
+    verdict = slice.local.monitor.add_demand(query.to, query.endpoint_id, query.bytes_per_s, now);
+    slice.get_writer(sender).send_message(MessageType::kCapacityReply, body, view_object(verdict));
+  } else {
+    for (CapacitySurvey* survey : slice.capacity_surveys) {
+      survey->handle_reply(query, verdict);
+    }
+  }
+  return true;
+}
+
+}  // namespace zinnia

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "link/link_port.h"
+#include "link/rate_meter.h"
+
+namespace zinnia {
+
+// The bytes per second that a move would add to each path, from the first switch to the second.
+using PathDemands = std::map<std::pair<Address, Address>, uint64_t>;
+
+// The *present traffic* of an endpoint is its mean over at least this time.
+inline constexpr Duration kTrafficInterval = 500ms;
+
+// Measures the traffic that both directions of a link deliver.
+class LinkRateMeter {
+ public:
+  void add_sample(LinkPort& port, Time now);
+  // Adds what the link needs once its endpoint is on the switch `target`.
+  void add_demands(const SwitchContext& local, Address target, Address neighbor,
+                   PathDemands& demands) const;
+
+ private:
+  RateMeter input_;
+  RateMeter output_;
+  RateMeter committed_output_;
+};
+
+// The source of a move asks the sending switch of each new path for a proof by its CapacityProver.
+class CapacitySurvey {
+ public:
+  // `listener` is woken by each new verdict.
+  CapacitySurvey(SliceContext& slice, EndpointId endpoint_id, Task* listener = nullptr);
+  CapacitySurvey(const CapacitySurvey&) = delete;
+  CapacitySurvey& operator=(const CapacitySurvey&) = delete;
+  ~CapacitySurvey();
+
+  // Repeats the queries for the unproven paths of `demands`. Returns the next deadline.
+  Time ask_switches(const PathDemands& demands, Time now);
+  void handle_reply(const CapacityQuery& query, const CapacityVerdict& verdict);
+
+  // Both describe the last ask_switches().
+  bool is_proven() const { return is_proven_; }
+  const std::optional<proto::ReplicaStatus::NarrowPath>& get_narrow_path() const {
+    return narrow_path_;
+  }
+
+ private:
+  SliceContext& slice_;
+  EndpointId endpoint_id_;
+  Task* listener_;
+  std::map<std::pair<Address, Address>, CapacityVerdict> verdicts_;
+  bool is_proven_ = false;
+  std::optional<proto::ReplicaStatus::NarrowPath> narrow_path_;
+  Time next_query_time_ = Time::min();
+  Duration query_interval_ = 2ms;
+};
+
+// Takes a kCapacityQuery or a kCapacityReply. Returns false if it is malformed.
+bool handle_capacity_message(SliceContext& slice, MessageType type, Bytes body, Address sender,
+                             Time now);
+
+}  // namespace zinnia

@@ -1,0 +1,128 @@
+// A move commits only if its new paths carry the slice's present traffic.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace zinnia::simulation {
+namespace {
+
+using ::testing::HasSubstr;
+
+// 20 Mbit/s lead to the hosts from 3 on.
+ScenarioOptions create_options() {
+  return {.chain = {.bits_per_s = 100'000'000},
+          .host_sites = {0, 0, 0, 1, 1, 1},
+          .profile = {.wan_delay = 10ms, .wan_bytes_per_s = 2'500'000, .max_flow_count = 10}};
+}
+
+// 45 Mbit/s
+void start_heavy_traffic(Scenario& scenario) {
+  scenario.start_traffic(250us, 1400);
+  scenario.run_for(1500ms);
+}
+
+// The same for 14 s, in batches whose log fits the narrow link.
+void start_batched_traffic(Scenario& scenario) {
+  for (Duration delay{}; delay < 14s; delay += 10ms) {
+    scenario.environment.schedule_action(
+        delay, [&] { scenario.tenants[0].tenant.send_packets(0, 40, 1400); });
+  }
+  scenario.run_for(1500ms);
+}
+
+// A move that commits anyway overflows the ingress queue before this returns.
+std::string wait_for_abort(Scenario& scenario) {
+  if (scenario.wait_for_move()) {
+    scenario.run_for(12s);
+    return "the move has committed";
+  }
+  scenario.run_for(100ms);
+  return scenario.cluster.controllers[0]->get_reconciler().list_moves().moves(0).detail();
+}
+
+TEST(CapacityProof, AbortsAMoveBehindANarrowLink) {
+  Scenario scenario(create_options());
+  start_batched_traffic(scenario);
+  scenario.request_move({3, 4, 5});
+  EXPECT_THAT(wait_for_abort(scenario), HasSubstr("the path from gw0 to s5 carries about "));
+  scenario.expect_no_loss(2ms);
+}
+
+TEST(CapacityProof, CommitsThatMoveOnceTheTrafficFits) {
+  Scenario scenario(create_options());
+  start_heavy_traffic(scenario);
+  scenario.start_traffic(2ms, 1400);
+  scenario.request_move({3, 4, 5});
+  EXPECT_TRUE(scenario.wait_for_move());
+  scenario.run_for(2s);
+  scenario.expect_no_loss(500ms);
+}
+
+TEST(CapacityProof, CommitsAMoveWhoseFormerPathFillsTheSameLink) {
+  ScenarioOptions options = create_options();
+  options.gateway_sites = {1, 1};
+  Scenario scenario(options);
+  scenario.start_traffic(750us, 1400);
+  scenario.run_for(1500ms);
+  scenario.request_move({1, 0, 2});
+  EXPECT_TRUE(scenario.wait_for_move());
+  scenario.expect_no_loss(500ms);
+}
+
+TEST(CapacityProof, AbortsAMoveWhoseLogExceedsThePathToABackup) {
+  ScenarioOptions options = create_options();
+  options.profile.max_flow_count = 1000;
+  options.profile.wan_bytes_per_s = 500'000;
+  Scenario scenario(options);
+  start_heavy_traffic(scenario);
+  scenario.request_move({1, 2, 3});
+  EXPECT_THAT(wait_for_abort(scenario), HasSubstr("the path from s3 to s5 carries about "));
+  scenario.expect_no_loss(2ms);
+}
+
+TEST(CapacityProof, AbortsTheMoveOfAnAttachmentBehindANarrowLink) {
+  ScenarioOptions options = create_options();
+  options.chain.mobility = Mobility::kStream;
+  options.chain.gateway_indexes = {0, 0};
+  options.gateway_sites = {0, 1};
+  for (const auto& [attachment, path] : {std::pair{"lan", "from gateway gw1 to the vswitch"},
+                                         std::pair{"wan", "from the vswitch to gateway gw1"}}) {
+    Scenario scenario(options);
+    start_heavy_traffic(scenario);
+    proto::OperationRequest request;
+    request.mutable_move()->set_slice("slice0");
+    request.mutable_move()->set_vswitch(attachment);
+    request.mutable_move()->set_to("gw1");
+    scenario.submit_move(request);
+    EXPECT_THAT(wait_for_abort(scenario), HasSubstr(path));
+    scenario.expect_no_loss(2ms);
+    EXPECT_EQ(scenario.get_counter("datagrams_dropped_at_bottlenecks"), 0);
+  }
+}
+
+// Switches of the former release may be peers.
+TEST(CapacityProof, IsNotRequestedAtFeatureLevel2) {
+  ScenarioOptions options = create_options();
+  options.profile.initial_feature_level = 2;
+  Scenario scenario(options);
+  start_batched_traffic(scenario);
+  scenario.request_move({3, 4, 5});
+  EXPECT_TRUE(scenario.wait_for_move());
+}
+
+TEST(CapacityProof, DoesNotDelayARepair) {
+  ScenarioOptions options = create_options();
+  options.host_sites.push_back(0);
+  Scenario scenario(options);
+  start_heavy_traffic(scenario);
+  scenario.request_move({3, 4, 5});
+  scenario.run_for(500ms);
+  scenario.crash_processes(scenario.list_hosts({2}));
+  scenario.run_for(600ms);
+  EXPECT_THAT(scenario.get_vswitch_view().backups(),
+              ::testing::Contains(scenario.get_host(6).name));
+  EXPECT_FALSE(scenario.wait_for_move());
+  scenario.expect_no_loss(50ms);
+}
+
+}  // namespace
+}  // namespace zinnia::simulation
