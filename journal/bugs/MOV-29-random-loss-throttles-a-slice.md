@@ -50,7 +50,7 @@ The real sole backup now lost no packet in five runs. The cost is that senders b
 - On a host with a load average near 140, two of five real runs with a primary that loses 15% lost packets: 3,254 and 81,427. ebb3eb9 lost 76,561 in one of four. Those runs predate the next section's fix, and were not repeated.
   Simulated stalls of up to 80 ms with 15% of loss still cost 3,252 to 6,632 packets in each of 16 seeds, and none without the loss. `LossWithLongHostStalls.KnownBugCostsPackets` is the expected failure.
 - A sole backup that loses 80%, under a log of 3 MB/s, still costs up to about 1,000 simulated packets. At 60%, five of ten seeds lost 21 to 1,227.
-  Not counting the log beyond a gap against its limit left three of 16, and was not kept. `LossyBackupOfABusySlice.KnownBugCostsPacketsAtAHigherRate` is the expected failure.
+  Not counting the log beyond a gap against its limit left three of 16, and was not kept. The last section fixes the case of 60%.
 
 **Tests.** `LossyPrimary.DropsNoPacket` loses 10,245 to 20,184 packets without the fix. `HeavyLoss.ReplacesTheOnlyBackup` fails without it.
 
@@ -73,3 +73,17 @@ with queues of 1.5, 5 and 20 ms, in eight seeds each. `LossWithHostStalls.DropsN
 Over 200 seeds that test still lost packets in 7, and in 12 with time records, one of them among its six. The tolerance is now the sum of
 both switches' stalls, because one round trip can meet both. That leaves 2 of 200, as does tolerating the variation on every path.
 Tolerating the longer stall whatever the variation left 7.
+
+## Repairs of the log under heavy loss
+
+**Cause.** A commit waits for the last gap. At 60% of loss, each round trip closes only 40% of them, so a commit took about 0.5 s of 40 ms round trips. The replacement's handoff also timed a barrier whose result it ignored.
+
+**Fix.** While the measured random loss exceeds 30%, the log's repairs are sent two to four times, within the window. The earlier attempt put the copies into one send, which a real path loses as a whole; each now has its own.
+A handoff that accepts any pause times no barrier.
+
+| Packets/s | Seeds of 20 that lost packets before | After |
+|---|---|---|
+| 5,000 | 7, with 64 to 1,717 | 0 |
+| 7,692 | 20, with 1,084 to 4,706 | 0 |
+
+The two changes were measured only together.

@@ -19,6 +19,9 @@ constexpr uint64_t kAdoptedSegmentSize = 512;
 constexpr Duration kMaxProbeInterval = 100ms;
 // Probes back off only to this interval while a backlog of more than a window waits.
 constexpr Duration kBacklogProbeInterval = 20ms;
+// RandomLossEstimator exceeds this only in the first seconds of loss.
+constexpr double kMinCopiedLossRatio = 0.3;
+constexpr int kMaxRepairCopyCount = 4;
 
 }  // namespace
 
@@ -274,15 +277,32 @@ uint64_t StreamSender::repair_losses(const StreamRoute& route, uint64_t budget, 
   return byte_count;
 }
 
+// A commit waits for the last gap of the log. At 60% of loss, single repairs need over ten round
+// trips to close it. The copies count against the window, so they add no load to a full path.
+int StreamSender::count_repair_copies() const {
+  const double loss_ratio = path_->get_random_loss_ratio();
+  return traffic_class_ == TrafficClass::kLog && loss_ratio > kMinCopiedLossRatio
+             ? std::min(static_cast<int>(2 / (1 - loss_ratio)), kMaxRepairCopyCount)
+             : 1;
+}
+
 uint64_t StreamSender::retransmit(const StreamRoute& route, SentSegment& segment, Time now) {
-  uint64_t record = segment.record;
-  for (uint64_t offset = segment.begin; offset < segment.end;) {
-    offset = write_segment(route, offset, segment.end, record, SegmentMode::kRepair, now);
+  const int copy_count = count_repair_copies();
+  for (int index = 0; index < copy_count; ++index) {
+    // The datagrams of one send tend to be lost together.
+    if (index > 0) {
+      route.writer.flush();
+    }
+    uint64_t record = segment.record;
+    for (uint64_t offset = segment.begin; offset < segment.end;) {
+      offset = write_segment(route, offset, segment.end, record, SegmentMode::kRepair, now);
+    }
   }
   segment.serial = serial_;
   segment.sent_at = now;
-  retransmitted_bytes_ += segment.end - segment.begin;
-  return segment.end - segment.begin;
+  const uint64_t byte_count = copy_count * (segment.end - segment.begin);
+  retransmitted_bytes_ += byte_count;
+  return byte_count;
 }
 
 void StreamSender::send_probe(const StreamRoute& route, Time now) {

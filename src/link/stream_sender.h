@@ -113,6 +113,7 @@ class StreamSender {
                          SegmentMode mode, Time now);
   uint64_t send_new_bytes(const StreamRoute& route, uint64_t limit, uint64_t budget, Time now);
   uint64_t repair_losses(const StreamRoute& route, uint64_t budget, Time now);
+  int count_repair_copies() const;
   uint64_t retransmit(const StreamRoute& route, SentSegment& segment, Time now);
   void send_probe(const StreamRoute& route, Time now);
   void advance_next_offset(uint64_t offset);

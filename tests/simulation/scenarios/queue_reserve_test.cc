@@ -90,8 +90,32 @@ TEST_F(LastingBacklog, PostponesMovesWhenItsReserveIsFull) {
   scenario.expect_no_loss(8s);
 }
 
+constexpr size_t kMaxPacketCount = 4 * kQueueLimit / (kRecordHeaderSize + kFrameSize);
+
+// The moves continue until the queue has passed its reserve, or their pauses have used their share
+// of its extension. Only the latter may abort one.
 TEST_F(LastingBacklog, PermitsMovesAfterABurstHasFilledItsReserve) {
-  constexpr size_t kMaxPacketCount = 4 * kQueueLimit / (kRecordHeaderSize + kFrameSize);
+  ASSERT_TRUE(move_vswitch());
+  for (int index = 0; index < 4; ++index) {
+    keep_packets_outstanding(scenario, kMaxPacketCount - 600, 6s);
+  }
+  scenario.run_for(6s);
+  ASSERT_EQ(scenario.count_lost_packets(), 0) << "before the moves";
+  scenario.start_traffic(link_interval, kFrameSize);
+  for (bool is_committed = true;
+       is_committed && get_peak_queue_size(scenario) <= 4 * kQueueLimit + 10 * kFrameSize;) {
+    const std::string source = scenario.get_vswitch_view().primary();
+    is_committed = move_vswitch();
+    ASSERT_TRUE(is_committed || move_count > 2) << "the first move after the burst has aborted";
+    ASSERT_EQ(scenario.get_vswitch_view().primary() != source, is_committed);
+    ASSERT_EQ(scenario.count_lost_packets(), 0) << "after move " << move_count;
+    ASSERT_LT(move_count, 100);
+  }
+  scenario.run_for(4s);
+  scenario.expect_no_loss(10s);
+}
+
+TEST_F(LastingBacklog, ExtendsAFullReserveForAMove) {
   ASSERT_TRUE(move_vswitch());
   for (int index = 0; index < 4; ++index) {
     keep_packets_outstanding(scenario, kMaxPacketCount - 1000, 6s);
