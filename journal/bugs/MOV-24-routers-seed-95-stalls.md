@@ -44,3 +44,12 @@ just after a vswitch's move. Which of them the stalled direction waited for was 
 A site partition left two members with a new primary and one controller. Another controller, which heard only the deposed primary, fenced the set. The first named a survivor and then crashed,
 so no controller could start the repair. That is the first fence of [REP-17](REP-17-cut-off-controller-fences-the-survivor.md), followed by [MOV-11](MOV-11-fenced-set-needs-a-controller.md).
 The resumption set of MOV-11 addresses the wait; this run was not replayed with it. No change to the fence was tried.
+
+## Fixed: two faults of congestion control after a move
+
+Seed 5 of `--compare-moves` showed both during the work on [MOV-51](MOV-51-move-to-a-narrow-path.md).
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A gateway's window grew from 27 kB to 1.5 MB on 20 Mbit/s, while its stream advanced by 0.12 MB in 1.3 s. | A sender ignored every loss among the bytes that it had adopted after a move, even of its own repairs. | Only a segment that it has never transmitted is exempt. | `SharedPathTest.LostRepairsOfAdoptedBytesReduceTheWindow` overflows the link by 80,761 datagrams on 558fa266, and allows 5,000. |
+| With a move every 0.3 s, a backlog drained at half of the link's rate most of the time. | Each new path tested again whether its loss was random, at half of its rate for 0.45 s. | A path that inherits a window which a queue has reduced waits 1 s before that test. | `simulation.MovesAddNoLoss` |

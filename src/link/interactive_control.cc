@@ -190,12 +190,16 @@ Bottleneck InteractiveControl::describe_bottleneck() const {
           .rtt_variation_us = convert_to_us(get_rtt().get_variation())};
 }
 
-void InteractiveControl::inherit_state(const Bottleneck& bottleneck) {
+void InteractiveControl::inherit_state(const Bottleneck& bottleneck, Time now) {
   loss_floor_ =
       std::clamp<double>(bottleneck.loss_floor, kMinWindowUnderHeavyLoss, kMinWindowWithoutQueue);
   loss_ratio_ = bottleneck.loss_ppm / 1e6;
   raised_base_rtt_ = bottleneck.base_rtt_us * 1us;
   set_window(bottleneck.window);
+  // Only a queue reduces a window this far.
+  if (bottleneck.window < bottleneck.loss_floor) {
+    random_loss_.inherit_queue(now);
+  }
 }
 
 void InteractiveControl::limit_rate(const Bottleneck& bottleneck) {

@@ -40,7 +40,7 @@ class InteractiveControl final : public CongestionControl {
   bool is_window_reduced() const { return window_ < kWindowAfterOutage; }
   Bottleneck describe_bottleneck() const;
   // Continues with the state of a path that has the same route.
-  void inherit_state(const Bottleneck& bottleneck);
+  void inherit_state(const Bottleneck& bottleneck, Time now);
   // Only limits the window to the rate of a path that has another route.
   void limit_rate(const Bottleneck& bottleneck);
 

@@ -189,7 +189,7 @@ void Path::inherit_bottleneck(const Bottleneck& bottleneck) {
   const Duration margin = std::max(4 * variation, minimum / 4);
   if (rtt_.get_minimum() >= minimum - margin && rtt_.get_minimum() <= smoothed + margin) {
     rtt_.inherit_estimates(minimum, smoothed, variation);
-    interactive_control_.inherit_state(bottleneck);
+    interactive_control_.inherit_state(bottleneck, last_ack_time_);
   } else {
     interactive_control_.limit_rate(bottleneck);
   }

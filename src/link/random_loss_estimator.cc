@@ -67,6 +67,11 @@ void RandomLossEstimator::handle_standing_queue(Time now) {
   }
 }
 
+void RandomLossEstimator::inherit_queue(Time now) {
+  cancel_probe();
+  next_probe_time_ = std::max(next_probe_time_, now + 2 * kMaxProbeDuration);
+}
+
 void RandomLossEstimator::add_datagrams(int64_t total_count, int64_t lost_count, Time now) {
   update_loss_onset(total_count, lost_count, now);
   if (lost_count < 0) {

@@ -19,6 +19,9 @@ class RandomLossEstimator {
   void handle_lossy_round(double delivered_bytes_per_s, Time now);
   // Notes that every datagram of a round has waited in a queue, which explains the next losses.
   void handle_standing_queue(Time now);
+  // Notes that another path has found a queue on the same route. A probe after each move would
+  // halve the rate of a full link.
+  void inherit_queue(Time now);
   // See LossMeter.
   void add_datagrams(int64_t total_count, int64_t lost_count, Time now);
   // `stall` is the sum of the longest recent stalls of both switches' threads. See StallMeter.

@@ -37,7 +37,8 @@ void Path::restore_state(const proto::SavedPath& saved) {
   }
   next_ack_ = {saved.incarnation_hash(), saved.highest_number(), saved.missing_count()};
   if (saved.bottleneck().size() == sizeof(Bottleneck)) {
-    interactive_control_.inherit_state(load<Bottleneck>(view_string(saved.bottleneck()).data()));
+    interactive_control_.inherit_state(load<Bottleneck>(view_string(saved.bottleneck()).data()),
+                                       last_ack_time_);
   }
 }
 

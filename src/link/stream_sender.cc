@@ -50,6 +50,7 @@ void StreamSender::adopt_bytes(uint64_t end, Time now) {
   while (next_offset_ < end) {
     const uint64_t segment_end = std::min(next_offset_ + kAdoptedSegmentSize, end);
     segments_.push_back({next_offset_, segment_end, next_record_, now, serial_ + 1});
+    segments_.back().is_adopted = true;
     bytes_in_flight_ += segment_end - next_offset_;
     advance_next_offset(segment_end);
   }
@@ -259,17 +260,18 @@ uint64_t StreamSender::repair_losses(const StreamRoute& route, uint64_t budget, 
             return next.end > adopted_end_ || next.is_received || next.serial != segment.serial ||
                    byte_count + next.begin - segment.begin >= budget;
           });
-      if (segment.end > adopted_end_) {
-        path_->get_budget(traffic_class_)
-            .get_control()
-            .handle_loss(segment.end - segment.begin, segment.sent_at, now);
-      }
       SentSegment run = segment;
       run.end = (run_end - 1)->end;
+      if (!run.is_adopted) {
+        path_->get_budget(traffic_class_)
+            .get_control()
+            .handle_loss(run.end - run.begin, run.sent_at, now);
+      }
       byte_count += retransmit(route, run, now);
       std::for_each(iterator, run_end, [&](SentSegment& part) {
         part.serial = run.serial;
         part.sent_at = now;
+        part.is_adopted = false;
       });
     }
     repairs_in_flight += segment.end - segment.begin;
@@ -300,6 +302,7 @@ uint64_t StreamSender::retransmit(const StreamRoute& route, SentSegment& segment
   }
   segment.serial = serial_;
   segment.sent_at = now;
+  segment.is_adopted = false;
   const uint64_t byte_count = copy_count * (segment.end - segment.begin);
   retransmitted_bytes_ += byte_count;
   return byte_count;

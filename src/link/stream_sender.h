@@ -104,6 +104,8 @@ class StreamSender {
     Time sent_at;
     uint32_t serial;
     bool is_received = false;
+    // This sender has not transmitted it, so its loss says nothing about this path.
+    bool is_adopted = false;
   };
 
   void attach_path(Path& path);

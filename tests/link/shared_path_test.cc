@@ -321,5 +321,17 @@ TEST_F(SharedPathTest, LazyAcknowledgementsDoNotDelayTheRepairOfALastPacket) {
   EXPECT_NEAR(stream.max_delay_ms, 2.5, 0.5);
 }
 
+// After a move, the new sender repairs a backlog that its predecessor has lost.
+TEST_F(SharedPathTest, LostRepairsOfAdoptedBytesReduceTheWindow) {
+  create_link(15ms, 20e6);
+  network->directions[0].queue_limit = 5ms;
+  TestStream& stream = add_stream(TrafficClass::kPackets);
+  network->run_for(100ms);
+  stream.queue_bytes(3'000'000);
+  stream.get_sender().adopt_bytes(3'000'000, network->now);
+  EXPECT_LT(transfer_bytes(1, TestStream::kRecordSize), 2);
+  EXPECT_LT(network->directions[0].overflow_count, 5000);
+}
+
 }  // namespace
 }  // namespace zinnia
