@@ -8,4 +8,5 @@
 
 **Cost.** Ending a link of a vswitch that lastingly has no majority needs `--allow-packet-loss`.
 
-**Test.** `LinkClosure.ContinuesAtTheSuccessorOfACrashedPrimary`.
+**Test.** `LinkClosure.ContinuesAtTheSuccessorOfACrashedPrimary` delivers 62 of 901 packets without the fix. Its first version passed without the fix,
+until it cut the primary off from the controllers before the crash.

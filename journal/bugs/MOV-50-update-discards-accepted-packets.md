@@ -8,5 +8,6 @@
 
 **Cost.** The vswitch's other links pause during the drain and the commit.
 
-**Tests.** `LinkDrain.DeliversTheBacklogOfTheFormerGateway`, `LinkClosure.RefusesToDiscardThePacketsOfABlockedReader`, and on real processes
-`test_inserting_and_removing_a_vswitch`, which no longer permits a loss.
+**Tests.** `LinkClosure.WaitsForTheIngressThatACutPathDelays`, `LinkClosure.RefusesToDiscardThePacketsOfABlockedReader`, and on real processes
+`test_inserting_and_removing_a_vswitch`, which no longer permits a loss. All three fail without the fix. `LinkDrain.DeliversTheBacklogOfTheFormerGateway` has the workload
+that showed the bug. After other changes since 558fa266, it also passes without the drain.

@@ -109,6 +109,9 @@ TEST_F(LinkClosure, ContinuesAfterItsRequestHasTimedOut) {
 }
 
 TEST_F(LinkClosure, ContinuesAtTheSuccessorOfACrashedPrimary) {
+  // The controllers lose the primary before its backups do, as when its process is killed.
+  scenario.cut_paths(scenario.list_hosts({0}), scenario.cluster.list_controllers(), 10s);
+  scenario.run_for(5s);
   spec.mutable_attachments(0)->set_gateway(scenario.get_gateway(1).name);
   scenario.environment.schedule_action(
       300ms, [this] { scenario.crash_processes(scenario.list_hosts({0})); });
@@ -127,6 +130,16 @@ TEST_F(LinkClosure, RefusesToDiscardThePacketsOfABlockedReader) {
 TEST_F(LinkClosure, DiscardsThemOnRequest) {
   spec.mutable_attachments(1)->set_gateway(scenario.get_gateway(0).name);
   EXPECT_EQ(apply_spec(/*allows_packet_loss=*/true), absl::OkStatus());
+}
+
+TEST_F(LinkClosure, WaitsForTheIngressThatACutPathDelays) {
+  scenario.cut_paths({&scenario.get_gateway(0)}, scenario.list_hosts({0, 1, 2, 3}), 6s);
+  scenario.mesh_tenants[0].start_flow(0, 1, 100, 1ms, 50ms);
+  scenario.run_for(100ms);
+  spec.mutable_attachments(0)->set_gateway(scenario.get_gateway(1).name);
+  ASSERT_EQ(apply_spec(), absl::OkStatus());
+  scenario.run_for(60s);
+  expect_flow_delivered(0, 1, kPacketCount + 50);
 }
 
 // The parameters are the seed, and whether the primary crashes after the update.
