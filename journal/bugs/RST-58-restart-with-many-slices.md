@@ -38,9 +38,10 @@ The budget counts reads, not steps or time: an expensive step counts for more, a
 
 **Limits.** A view of all slices, a plan, a switch's report and the load of the store are still linear, and each runs in one turn. `apply` therefore refuses growth beyond
 16,384 vswitches and attachments, or 128 MiB of specifications. The first choice was 32,768. At that size the cluster recovered in 80 s, but load reports and the attachment monitor took half
-a core, a status took 1 s, and presence lapsed repeatedly.
+a core, a status took 1 s, and presence lapsed repeatedly. At the present limits, on the same loaded machine, 5,461 slices recovered in 21 s without a lapse. 480 slices of 4,096 rules,
+nearly 128 MiB, recovered in 67 s and lost no connection, but presence lapsed a few times; 230 of them took 28 s without a lapse. Parsing the store outside the event loop would be the next step.
 
 **Cost.** A step of an attachment can wait up to 10 ms for another shared transaction. Each load report updates the totals of its vswitches.
 
 **Tests.** `test_restart_confirms_the_slices_in_few_transactions` (616 revisions for 300 slices at 558fa266) and `test_no_handshake_is_computed_for_a_client_that_has_given_up`
-fail at 558fa266. `ManySlicesTest` asserts the counts of reads, transactions and updates; `ClaimKeys` and `EventLoopLongTasks` cover the rest.
+fail at 558fa266. `ManySlicesTest` asserts the counts of reads, transactions and updates, and was seen to fail with the window, the budget or the totals removed; `ClaimKeys` and `EventLoopLongTasks` cover the rest.

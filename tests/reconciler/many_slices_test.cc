@@ -88,6 +88,23 @@ TEST_F(ManySlicesTest, RestartOfAllControllersTakesBoundedTurnsAndFewTransaction
   EXPECT_LE(max_read_count, 30'000);
 }
 
+TEST_F(ManySlicesTest, EvaluationOfAllRecordsSpansSeveralTurns) {
+  // The budget, one step beyond it, and the totals of each vswitch.
+  constexpr uint64_t kMaxReadCount = 11'000;
+  // In two batches, so that no switch is silent for kSilenceTimeout.
+  create_slices(300);
+  create_slices(600);
+  set_switches_running(false);
+  start_replica(0);
+  uint64_t total_read_count = 0;
+  for (int turn = 0; turn < 20; ++turn) {
+    const uint64_t read_count = count_reads([&] { run_for(tick); });
+    EXPECT_LE(read_count, kMaxReadCount);
+    total_read_count += read_count;
+  }
+  EXPECT_GT(total_read_count, kMaxReadCount);
+}
+
 TEST_F(ManySlicesTest, StepsWithTheirOwnTransactionsAreSubmittedInLimitedNumbers) {
   constexpr int kAddedSwitchCount = 300;
   for (int index = 0; index < kAddedSwitchCount; ++index) {
