@@ -40,6 +40,8 @@ That argument was once taken for a proof that no fix exists. It assumes that saf
 A set of three with one failed member instead drops that member when a copy between sites has taken 1 s. A local third member would allow commits that only one site holds.
 Dropping it at once was not built: it would add a handoff to every such repair, and evict members that return within the second.
 
+The copy that then restores site diversity at first had no priority, because its set looks healthy. On real processes, 5,000 flows stayed `degraded` for 9.1 s. It now has the same first 2 MiB.
+
 A wrong guess: the first test crashed one of two remote backups, and passed without the fix. The other backup supplies that copy within its site. Only a learner whose source is in another site starts the timer.
 
 **Cost.** One more handoff, and a local copy or 1 s of a remote one. Meanwhile the loss of the primary's site loses a set that is all local, as it would have lost the lone primary.

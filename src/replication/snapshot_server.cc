@@ -22,7 +22,12 @@ bool has_lossy_only_backup(const SwitchContext& local, const proto::ReplicaSet& 
 // Whether the copy restores a vswitch's protection, and so must not yield to packets.
 bool is_repair(const SwitchContext& local, const proto::Placement& placement) {
   const proto::ReplicaSet& current = placement.current();
-  return placement.fence_epoch() > current.epoch() ||
+  // Also covers the return to site diversity. An earlier level's controller marks no planned move.
+  const bool is_unplanned =
+      local.outbox.get_feature_level() >= 3 && !placement.needs_capacity_proof() &&
+      !current.members().empty() &&
+      placement.pending().planned_primary_id() == current.members(0).replica_id();
+  return is_unplanned || placement.fence_epoch() > current.epoch() ||
          placement.pending().members_size() > current.members_size() ||
          std::ranges::any_of(current.members(), [&](const proto::Member& member) {
            return local.get_path_state(member) == PathState::kUnreachable;

@@ -120,7 +120,11 @@ TEST(RepairProgress, CopyDoesNotYieldToTheTrafficOfOtherSlices) {
   Scenario scenario(create_narrow_link_options(5000));
   scenario.tenants[0].tenant.send_packets(0, 10'000, kMinFrameSize);
   crash_backup_beside_traffic(scenario, 1400, 8s);
-  EXPECT_TRUE(wait_for_new_backup(scenario, 5s));
+  const auto is_protected_again = [&] {
+    const proto::VSwitchView& view = scenario.get_vswitch_view();
+    return view.epoch() > 1 && view.health() == proto::HEALTH_PROTECTED;
+  };
+  EXPECT_TRUE(scenario.run_until(is_protected_again, 5s));
   scenario.expect_no_violation();
 }
 
