@@ -55,3 +55,5 @@ They replay on 558fa266, where a build that printed every primary's streams trac
 
 It found a further bug. The source, which heard nobody, suspected both up-to-date members. The latest log of a responsive replica then lacked the handoff,
 so the controller counted every member as unable to commit, and fenced a working set for 3 s. A member that has itself reported the handoff no longer counts so.
+
+Sweeps during this work lost no packet or state, in somewhat over 1,000 seeds of a development build. Three stalled: 252 by MOV-11, and 251 and 1036, which were not traced.

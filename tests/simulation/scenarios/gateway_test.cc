@@ -60,11 +60,13 @@ class GatewayScenario : public Scenario {
     return api.get_operation(id).value();
   }
 
+  static constexpr Duration kBacklogDuration = 1900ms;
+
   // Moves `lan` with 5 MB of ingress to gw1, and returns the operation's ID just after the handoff.
-  // The backlog stays for another second.
+  // The backlog stays until kBacklogDuration after the call.
   uint64_t hand_off_backlog() {
     for (Process* host : list_hosts({4, 5, 6})) {
-      start_fault(create_pause(*host), 1900ms);
+      start_fault(create_pause(*host), kBacklogDuration);
     }
     start_traffic(200us, kMaxFrameSize);
     run_for(750ms);
@@ -297,8 +299,9 @@ TEST_P(Gateway, MoveWaitsForAPauseOfBothGateways) {
 TEST_P(Gateway, SourceSendsItsBacklogThatTheTargetCannotFetch) {
   GatewayScenario scenario(GetParam(), create_backlog_options());
   scenario.cut_paths({&scenario.get_switch(0)}, {&scenario.get_switch(1)}, 5s);
+  const Time backlog_end = scenario.environment.get_time() + GatewayScenario::kBacklogDuration;
   scenario.hand_off_backlog();
-  scenario.run_slowly_for(1s);
+  scenario.run_slowly_for(backlog_end - scenario.environment.get_time());
   EXPECT_EQ(scenario.get_counter("moves.committed_by_gateways"), 0);
   scenario.run_for(2s);
   EXPECT_EQ(scenario.get_counter("moves.committed_by_gateways"), 1);
