@@ -36,7 +36,8 @@ proto::DropReason ByteQuota::charge_packet(const PacketView& view, Time clock) {
     hosts_.update_entry(entry, sent_bytes, entry->deadline);
     return proto::DROP_REASON_UNSPECIFIED;
   }
-  const proto::DropReason reason = limiter_.admit_flow(hosts_.get_entry_count(), clock);
+  const proto::DropReason reason =
+      limiter_.admit_flow([&] { return hosts_.get_entry_count(); }, clock);
   if (reason == proto::DROP_REASON_UNSPECIFIED &&
       !hosts_.insert_entry(host, hash, sent_bytes, get_tick(clock + 1h) + 1)) {
     return proto::DROP_REASON_TABLE_FULL;

@@ -10,7 +10,7 @@ namespace zinnia {
 // packet.
 class ByteQuota final : public Function {
  public:
-  ByteQuota(StateStore& store, uint64_t id) : hosts_(store, {id, 0}), limiter_(store) {}
+  ByteQuota(StateStore& store, uint64_t id) : hosts_(store, {id, 0}), limiter_(store, id) {}
 
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   void process_batch(PacketBatch& batch) override;
