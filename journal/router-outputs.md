@@ -43,6 +43,9 @@ link between the sites with its round trip. A cell has the lost packets; the med
 Seeds 1 to 400 of `--routers --site-diversity`, with an earlier form of the policy, were too few to show MOV-25. None failed with edits. With literals, 81 did not converge, and 251 lost state and 7,184 packets.
 With the policy, 151 did not converge, on a link of 20 Mbit/s with 8% of loss. None of these was traced.
 
+With e640cbcb, a run of seeds 1 to 1,500 was stopped early. Seeds 251, 498 and 862 had lost state, on links of 20 Mbit/s: MOV-9, by inference. None of them does with its fix, in fcd32faf.
+There, of the first seeds with such a link and with crashes, none of 159 failed with edits, and one of 147 with the policy: 251 stalls for 4 s. That is too few to show whether the literals make such stalls more frequent.
+
 ## Decision
 
 Literals unless overloaded: only that column loses nothing. Where the backups' paths carry the traffic, the surviving site pauses for 36 ms instead of 10 s.
