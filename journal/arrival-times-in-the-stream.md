@@ -46,12 +46,25 @@ One NAT was offered 500,000 flows/s, about 1.5 times its capacity, and moved fou
 |---|---|---|---|
 | 558fa266 | 1 to 3 | Not recorded; 22M to 50M packets lost | 18 to 24 |
 | Bounded turns and reclaiming | 4 | 8,306 to 18,047 | 10 to 16 |
+| Also time records, and a bound on overdue entries | 4 | 0 | 0, 8, 21 |
 
 The first guess was that reclaiming at the limit is enough. But the tables then grew to that limit, and the NAT delivered 0.6M to 1.1M packets/s
 instead of 1.2M to 1.4M. An entry has only a deadline, so the exact rule, a timeout after both its packet's arrival and its processing,
 cannot be evaluated. Overdue entries are instead kept for one to two million insertions. An outage inserts nothing, and so loses nothing.
 
-With that bound, one run with two moves on a machine with a load average near 30 had no `table_full` and no uncounted loss, but still 6 elections.
+The last row's runs delivered all of their 41M to 115M packets, up to 21 to 56 s late. The bystanders' worst p99 of a second was 12 to 14 ms.
+The moves copied 41M to 42M entries with and without the bound. The elections remain unexplained. In one further run, the primary
+alternated between two switches every 2.1 s, which suggests transfers for lossy paths and returns to the planned primary (MOV-13).
+
+## Cost
+
+`throughput.yaml` for 8 s at a fixed 6M packets/s, which saturates the primary and so fails the lab's verdict in both versions.
+The runs alternated. The later commit has other changes too, and the difference is within the noise. Many thin slices were not measured.
+
+| | Million packets per second of the primary's core |
+|---|---|
+| 558fa266 | 2.48, 2.70, 2.73 |
+| 430483b3 | 2.45, 2.80, 2.54 |
 
 ## What remains
 
