@@ -1,6 +1,6 @@
 # Review of the changed tests of the lab and of operations
 
-The question for each existing test or checker that changed since 558fa266: is it as strict as before? The reviewer wrote none of
+The question for each existing test or checker that changed since 558fa266: is it as strict as before? The reviewer, a model, wrote none of
 the changes. The verdicts come from reading the differences, not from mutations. The simulator's scenarios and the tests of gateway moves,
 arrival times and routers are not covered.
 
@@ -15,7 +15,7 @@ arrival times and routers are not covered.
 | The wait ends once the drop counters equal the missing packets. | As strict: an early end can only increase `lost`. |
 | A sweep lags by at most 100 ms. | As strict: measured traffic still catches up. |
 | `compute_verdict()` for one tenant validates only its streams. | As strict: the report also computes the verdict of all. |
-| `overflowed` exempts exactly counted `queue_full` drops. | **Wider than the contract**, which exempts only the NAT of `nat-overload`. |
+| `overflowed` exempts exactly counted `queue_full` drops. | **Wider than intended**: only the NAT of `nat-overload` needs it. |
 
 The lab infers an intended overload from a contract above every switch's capacity and a backlog in the warm-up. A slow product
 also causes that backlog. `throughput` and `flow-setup` have such contracts; their searches still refuse the trial for its p99.
@@ -41,7 +41,7 @@ A future scenario with such a contract and no search would pass with counted los
 
 ## Regression scripts
 
-Of the 89 scripts of OPS, RST and SEC, 86 held.
+Of the 89 reproduction scripts of fixed OPS, RST and SEC bugs, which are not in this repository, 86 held.
 
 | Scripts | Cause | Adapted copy |
 |---|---|---|

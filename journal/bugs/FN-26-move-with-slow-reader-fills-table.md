@@ -16,7 +16,7 @@ writes no records (inferred).
 
 **Cost.** Expiry pauses for 0.5 s after a takeover. The successor cannot tell why a backlog waited: if that of a long
 outage blocks its output for 0.5 s, the outage counts as idle time for the flows that still wait, as in 0.2.0 (inferred).
-That widens the open part of FN-3. Replicating the expiry clock would be exact, but changes the log's format.
+That widened the part of FN-3 that feature level 3 has since fixed. Replicating the expiry clock would be exact, but changes the log's format.
 
 **Test.** `BlockedEgressTest.FlowsOfTheOppositeDirectionExpireAfterAMove` and
 `FlowsOfTheOppositeDirectionExpireAfterAFailover` each kept 100 idle flows without the fix.

@@ -1,5 +1,7 @@
 # FN-3: active flows expire while their packets wait
 
+**State.** Fixed at feature level 3.
+
 **Found by** a model tester of tenant functions.
 
 **How it showed.** With the only backup paused for 11 s and `udp_s: 8`, 10 of 10 mappings changed.

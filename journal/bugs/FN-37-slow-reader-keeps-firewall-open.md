@@ -10,6 +10,6 @@ of the other direction were matched by that clock too.
 **Fix.** That change is undone. Matching each packet by its own arrival time was rejected on paper: it would close the
 firewall, but the retained entries would still cause [FN-38](FN-38-slow-reader-exhausts-nat-address.md).
 
-**Cost.** [FN-3](FN-3-flows-expire-in-outage.md#behind-a-blocked-output) is open again behind a blocked output, at any table size.
+**Cost.** [FN-3](FN-3-flows-expire-in-outage.md#behind-a-blocked-output) was open again behind a blocked output, at any table size, until feature level 3.
 
 **Test.** `IdleTimeoutTest.AFirewallDropsLateRepliesWhileTheEgressIsBlocked` failed without the fix.

@@ -1,5 +1,7 @@
 # FN-43: flows expire while their packets wait at a paused or cut-off neighbor
 
+**State.** Fixed at feature level 3.
+
 **Found by** the model engineer who fixed [FN-3](FN-3-flows-expire-in-outage.md).
 
 **How it showed.** With the gateway cut off for 5 s and a timeout of 3 s, every packet arrived, but active flows were created again.

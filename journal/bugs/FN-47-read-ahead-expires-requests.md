@@ -11,6 +11,6 @@
 every new request. Extending deadlines by the delay was rejected on paper: the delay is unknown when a packet is processed.
 Stopping the expiry clock for it is [FN-37](FN-37-slow-reader-keeps-firewall-open.md).
 
-**Cost.** FN-3 behind a blocked output and [FN-42](FN-42-slow-reader-hides-dead-backend.md) are open again.
+**Cost.** FN-3 behind a blocked output and [FN-42](FN-42-slow-reader-hides-dead-backend.md) were open again. Feature level 3 has since fixed the former.
 
 **Test.** `IdleTimeoutTest.AReplyPassesAfterItsRequestWaitedLongerThanTheTimeout` failed without the fix.

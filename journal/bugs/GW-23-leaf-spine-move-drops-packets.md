@@ -13,10 +13,10 @@ target while the source's route still exists.
 
 No fix was found for the former route-map. FRR exports the metric as MED, which does not pass the leaf's AS, and a shorter prefix would cover other addresses.
 
-**Cost.** Operators of such an underlay must add four lines to FRR's configuration. Without them the loss remains.
+**Cost.** Operators of such an underlay must add four lines to FRR's configuration. Without them the loss remained until the third fix.
 
 **Test.** `namespaces.floating_leaf_spine`. With the new route-map and without the metric, it lost 5 or 6 echo replies in each of its four moves.
-`namespaces.floating_without_prepend` is the expected failure for the former route-map.
+`namespaces.floating_without_prepend` was the expected failure for the former route-map.
 
 **The transient loop.** [Rare TTL expiries](../review-of-changed-tests.md#a-loop-in-the-underlay) became repeatable by pausing one router's zebra for 0.6 s
 during a move. One run of six moves each, four of them with a pause:

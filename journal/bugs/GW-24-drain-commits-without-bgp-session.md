@@ -1,6 +1,6 @@
 # GW-24: a drain committed to a gateway without a BGP session
 
-**State.** Fixed by the fifth fix, which refutes the argument under "Why the rest is impossible".
+**State.** Fixed by the fifth fix, which refutes the argument under "Why the rest seemed impossible".
 
 **Found by** a model tester of the fabric's edge.
 
@@ -23,12 +23,12 @@ Its test is `MovableAttachmentTest.TheSourceKeepsItsRouteIfTheTargetsBgpSessionE
 remote endpoint from the floating address during a move. If the source gets a reply, the move needs one at the target. That takes `CAP_NET_RAW`.
 The tests are in `namespaces.floating_order` and `MovableAttachmentTest.ASilentTenantThatAnswersPingsStaysIfTheTargetGetsNoReply`.
 
-**Why the rest is impossible.** A router that keeps the older route and one that never got the new route send both gateways the same packets until the source withdraws.
+**Why the rest seemed impossible.** A router that keeps the older route and one that never got the new route send both gateways the same packets until the source withdraws.
 The configuration in the manual of 0.2.0 is of the first kind, so the source must withdraw, and with the second kind that loses frames.
 If the remote endpoint sends nothing at all, the two stay indistinguishable after the withdrawal.
 
-**Test.** `MovableAttachmentTest.AFloatingMoveAbortsIfIngressEndsWithTheWithdrawal`. `KnownBugASilentTenantMovesToAGatewayWithoutARoute` shows what remains.
-So does `KnownBugAMoveToAGatewayWithoutARouteLosesFramesBeforeItAborts`.
+**Former tests.** `MovableAttachmentTest.AFloatingMoveAbortsIfIngressEndsWithTheWithdrawal`. `KnownBugASilentTenantMovesToAGatewayWithoutARoute` showed what remained.
+So did `KnownBugAMoveToAGatewayWithoutARouteLosesFramesBeforeItAborts`.
 
 **Fifth fix.** That argument assumed that a route-map without a prepend must keep working. The source now keeps its route until the target has given a [proof](../path-proofs.md) of its own.
 A routed move whose remote endpoint answers no ping is refused before any announcement, unless the operator gives `--allow-unverified`.

@@ -9,6 +9,6 @@ aborts were lost, because the route pointed at the target.
 
 **Fix.** Only a frame after that second counts. If the source received an earlier one, both gateways go on announcing for up to 2 s, until the next frame reaches either.
 
-**Cost.** Such a move takes 4 s instead of 2. A tenant that sends nothing in those 2 s counts as silent, for which GW-24 remains open.
+**Cost.** Such a move takes 4 s instead of 2. A tenant that sends nothing in those 2 s counts as silent, for which GW-24 stayed open until its fifth fix.
 
 **Test.** `MovableAttachmentTest.AFloatingMoveCommitsAfterOneFrameDuringRouteConvergence`.

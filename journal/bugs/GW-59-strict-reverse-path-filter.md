@@ -8,7 +8,7 @@
 
 **Cause.** The router accepts the floating address only from the gateway that its route names, and the source sends until it learns of the change.
 
-**Why it stays.** A gateway learns of that change only afterwards, and VXLAN acknowledges nothing, so a resent frame could be a duplicate. Only a pause of egress from the announcement
+**Why it seemed unfixable.** A gateway learns of that change only afterwards, and VXLAN acknowledges nothing, so a resent frame could be a duplicate. Only a pause of egress from the announcement
 until the route has converged would lose nothing. That lasts up to 3 s, while a slice's queue holds 0.5 s at its rate, and no gateway can tell which underlays need it.
 
 **Attempts.** Both used the first reply to the target's ping as notice of the change. The first stopped the source's egress at that reply. The second treated the reply like a tenant's frame,
@@ -24,7 +24,7 @@ which also ends the move at once. The table has the lost packets of one run of f
 By inference, the pause overflowed the queue in the third row, and in the fourth the reply took another path than the tenant's frames. Limiting the second attempt to
 tenants without recent ingress would not help: tenants that sent about one frame in 2 s lost 4 of 486 in 30 drains.
 
-**Test.** An expected failure in `namespaces.floating_order`.
+**Test.** In `namespaces.floating_order`, at first as an expected failure.
 
 **Fix.** "No gateway can tell" was wrong. Before it announces, the target pings from the floating address, and the reply reaches the source. If only the source's own pings
 are answered, the move aborts and names the filter. See the [proof](../path-proofs.md) and its cost. The expected failure is a normal test: 558fa266 lost 287 of 325 frames, and now none

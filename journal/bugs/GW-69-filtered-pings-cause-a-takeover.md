@@ -18,13 +18,13 @@ a stopped bgpd causes no takeover, as in 7ed4113.
 **A filter that is added later** also looked like a withdrawn route. From 10 s after the last reply, ingress now makes a gateway with a BGP session send up to eight pings in 2 s.
 If none is answered and more ingress follows, the route exists, so the address counts as one that never had a reply. That costs two pings in 10 s for each address with ingress.
 
-**Remainder.** Without that ingress, or if the session ends within about 12 s of the filter, the gateway observes the same as after a withdrawal: no frame, and replies only to its own address.
+**What those fixes left.** Without that ingress, or if the session ends within about 12 s of the filter, the gateway observes the same as after a withdrawal: no frame, and replies only to its own address.
 Letting the reply expire without ingress would prevent real takeovers, because a route can vanish a hold time before the gateway's session ends.
 
 **Invalid checksums.** The gateway's kernel counted the replies as `IcmpInCsumErrors`. All their fields were zero; with sequence number 1 it counts them as `IcmpInEchoReps`.
 The switch reads no ICMP counter, so nobody can mislead it through one. From the source, it accepts a reply with the right addresses on any interface of its network namespace, so also from a TAP device there. That was not tested.
 
-**Tests.** `namespaces.bgp_session_loss`, with an expected failure for the remainder. Without their fixes, its test of the checksum fails, and that of a later filter sees no ping.
+**Their tests.** `namespaces.bgp_session_loss`, with an expected failure for the remainder. Without their fixes, its test of the checksum fails, and that of a later filter sees no ping.
 
 **Last fix.** The gateway is alive, so missing replies no longer cause a takeover. It sets `requests_move`, and the controller starts a move that needs the [proof](../path-proofs.md)
 of the target's route. A wrong suspicion aborts without loss, and the request is repeated after 5 s. The pings that detected filters are gone.

@@ -1,4 +1,4 @@
-# MOV-35: simulator seeds failed with routers and site diversity (the first eight are traced; others are open)
+# MOV-35: simulator seeds failed with routers and site diversity (the losses are fixed; stalls remain)
 
 **Found by** `zinnia-simulator --routers --site-diversity --keep-going` at efbd308: 8 of the first 2,700 seeds, in 254,310 moves.
 
@@ -32,11 +32,11 @@ Each change of the protocol changes what a seed does, so these replay only on th
 
 | Seeds | Violation | What is known |
 |---|---|---|
-| 1350, 1977, 2133, 5206, 8696 | Lost packets | MOV-25, open. A router skipped after waiting 10 s for a gateway, with room in its queue. Some or all of the recipes did not qualify for a redelivery. The missing input was a gateway's own in 1977 and 8696, and passed through a vswitch in the others. |
+| 1350, 1977, 2133, 5206, 8696 | Lost packets | MOV-25, since fixed. A router skipped after waiting 10 s for a gateway, with room in its queue. Some or all of the recipes did not qualify for a redelivery. The missing input was a gateway's own in 1977 and 8696, and passed through a vswitch in the others. |
 | 6167 | Lost packets | [MOV-47](MOV-47-retiring-replica-hides-outputs.md), fixed |
 | 4811 | `StateLost` | REP-26, fixed |
 | 6568 | A stall of 19 s | REP-27, fixed. The run then stalls for over 4 s in a repair over 20 Mbit/s: MOV-12, by inference. |
-| 8898 | A stall, `StateLost` and lost packets | MOV-9, open. A repair over 20 Mbit/s had not committed after 5.06 s, when the survivor crashed. |
+| 8898 | A stall, `StateLost` and lost packets | MOV-9, since fixed. A repair over 20 Mbit/s had not committed after 5.06 s, when the survivor crashed. |
 | 1475, 3172, 7437, 7896 | A stall, or no convergence | A link of 20 Mbit/s. See the next section. |
 | 9693 | A stall of 2 s | MOV-45, open |
 
@@ -56,4 +56,4 @@ They replay on 558fa266, where a build that printed every primary's streams trac
 It found a further bug. The source, which heard nobody, suspected both up-to-date members. The latest log of a responsive replica then lacked the handoff,
 so the controller counted every member as unable to commit, and fenced a working set for 3 s. A member that has itself reported the handoff no longer counts so.
 
-Sweeps during this work lost no packet or state, in somewhat over 1,000 seeds of a development build. Three stalled: 252 by MOV-11, and 251 and 1036, which were not traced.
+Later sweeps lost no packet or state, in somewhat over 1,000 seeds of a development build. Three stalled: 252 by MOV-11, and 251 and 1036, which were not traced.

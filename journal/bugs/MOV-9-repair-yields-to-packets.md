@@ -36,7 +36,7 @@ the copy either waits or drops another slice's packets, and a fault may cost onl
 
 That argument was once taken for a proof that no fix exists. It assumes that safety has to wait for the copy.
 
-**Fix.** A primary without a usable backup gets a local one at once. The review proposed doing so after 1 s, but traffic is stopped meanwhile, and an ingress queue lasts 0.5 s.
+**Fix.** A primary without a usable backup gets a local one at once. One proposal was to do so after 1 s, but traffic is stopped meanwhile, and an ingress queue lasts 0.5 s.
 A set of three with one failed member instead drops that member when a copy between sites has taken 1 s. A local third member would allow commits that only one site holds.
 Dropping it at once was not built: it would add a handoff to every such repair, and evict members that return within the second.
 
