@@ -36,10 +36,14 @@ struct EchoState {
   // To the requests of the active gateway, and to those of a move's target.
   EchoReply source_reply = EchoReply::kNone;
   EchoReply target_reply = EchoReply::kNone;
-  // To a request from the machine's own address. Only a source of feature level 2 needs it.
+  // To a request from the machine's own address.
   bool has_control_reply = false;
   // This gateway has sent too few requests for a missing reply to mean anything.
   bool is_pending = false;
+  // This machine's firewall drops datagrams from the floating address to the remote VXLAN port.
+  bool is_egress_filtered = false;
+  // The first router has sent ICMP Time Exceeded to the floating address, so it has a route to it.
+  bool has_router_reply = false;
 };
 
 }  // namespace zinnia

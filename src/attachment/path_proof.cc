@@ -52,6 +52,10 @@ std::string PathProof::describe_blocker() const {
     return fmt::format("gateway {} has an MTU of {} towards vxlan.remote, but the frames need {}",
                        request_.target().switch_name(), mtu, min_mtu);
   }
+  if (target_.path().is_egress_filtered() && !source_.echo.is_egress_filtered) {
+    return fmt::format("the firewall of gateway {} drops VXLAN packets to vxlan.remote",
+                       request_.target().switch_name());
+  }
   if (std::string blocker = describe_reverse_path_blocker(); !blocker.empty()) {
     return blocker;
   }

@@ -45,6 +45,7 @@ GatewayMessage::PathReport AttachmentRole::build_path_report(const PortState& po
   GatewayMessage::PathReport report;
   report.set_underlay_mtu(port.underlay_mtu);
   report.set_lacks_mtu(port.underlay_mtu < port.required_mtu);
+  report.set_is_egress_filtered(echo.is_egress_filtered);
   report.set_has_echo_reply(echo.has_reply());
   report.set_target_reply(static_cast<uint32_t>(echo.target_reply));
   const bool has_withdrawn =

@@ -163,10 +163,14 @@ void AttachmentMove::wait_for_route(const Source& source, Time now) {
   }
 }
 
-void AttachmentMove::wait_for_retraction(Time now) {
+void AttachmentMove::wait_for_retraction(const Source& source, Time now) {
   if (target_.has_held_ingress()) {
-    // The frame proves the route, and a refusal would drop it.
-    if (target_.is_attracting()) {
+    // The frame proves the route, and a refusal would drop it. The routers may still follow the
+    // withdrawal before the new announcement, so the source must receive until both have converged.
+    if (std::exchange(port_mode_, PortMode::kYielding) != PortMode::kYielding ||
+        !target_.is_attracting() || source.port.is_metric_pending) {
+      stage_start_ = now;
+    } else if (now >= stage_start_ + kRouteConvergenceTime) {
       enter_stage(Stage::kDraining, now);
     }
   } else if (target_.path().is_withdrawal_pending()) {
@@ -264,7 +268,7 @@ Time AttachmentMove::run(const Source& source, Time now) {
       wait_for_route(source, now);
       break;
     case Stage::kRetracting:
-      wait_for_retraction(now);
+      wait_for_retraction(source, now);
       break;
     case Stage::kDraining:
       deadline = wait_for_drain(source, now);

@@ -77,7 +77,7 @@ class AttachmentMove {
   Time survey_capacity(const Source& source, Time now);
   void wait_for_target(const Source& source, Time now);
   void wait_for_route(const Source& source, Time now);
-  void wait_for_retraction(Time now);
+  void wait_for_retraction(const Source& source, Time now);
   Time wait_for_drain(const Source& source, Time now);
   // Returns when a floating address has no frame on its way in either direction. Before that is
   // known, the result is the time of the next check.

@@ -124,22 +124,25 @@ bool AttachmentRole::can_take_over() const {
          !is_outdated() && slice_.local.monitor.get_state(get_primary()) != PathState::kUnreachable;
 }
 
-void AttachmentRole::set_move_request(bool is_requested) {
-  attachment_.is_report_due_ |= std::exchange(requests_move_, is_requested) != is_requested;
+void AttachmentRole::set_requested_move_targets(std::vector<Address> targets) {
+  attachment_.is_report_due_ |= requested_move_targets_ != targets;
+  requested_move_targets_ = std::move(targets);
 }
 
 Time AttachmentRole::handle_underlay_error(Time now) {
   if (attachment_.open_error_.empty() || attachment_.link_ == nullptr || is_moving() ||
       attachment_.get_port_state().underlay_error.empty()) {
-    set_move_request(false);
+    set_requested_move_targets({});
     ingress_drain_deadline_ = kNever;
     return kNever;
   }
   const bool is_suspected = attachment_.get_port_state().is_underlay_error_suspected;
-  set_move_request(is_suspected && now >= next_move_request_time_);
+  set_requested_move_targets(is_suspected && now >= next_move_request_time_
+                                 ? standby_leases_.list_successors(now)
+                                 : std::vector<Address>());
   if (is_suspected) {
     ingress_drain_deadline_ = kNever;
-    return requests_move_ ? kNever : next_move_request_time_;
+    return standby_leases_.request_leases(attachment_.last_update_, now);
   }
   // The lease shows that a primary can decide the takeover, which discards the link's ingress.
   ingress_drain_deadline_ =
@@ -420,7 +423,9 @@ void AttachmentRole::add_status(proto::AttachmentStatus& status) const {
   }
   status.set_source_move_id(move_.has_value() ? move_->get_request().id() : 0);
   status.set_is_fetching(is_fetching());
-  status.set_requests_move(requests_move_);
+  for (const Address target : requested_move_targets_) {
+    status.add_requested_move_targets(target.value);
+  }
   status.set_takeover_move_id(takeover_move_id_);
   status.mutable_takeovers()->Assign(takeovers_.begin(), takeovers_.end());
   if (move_.has_value() && move_->get_stage() == AttachmentMove::Stage::kRefused) {

@@ -139,7 +139,7 @@ class AttachmentRole {
   bool can_take_over() const;
   // Leaves the attachment to a standby while the port has a PortState::underlay_error.
   Time handle_underlay_error(Time now);
-  void set_move_request(bool is_requested);
+  void set_requested_move_targets(std::vector<Address> targets);
   void start_handoff(Time now);
   void send_handoff();
   // Returns whether `received_neighbors_` is complete.
@@ -204,7 +204,7 @@ class AttachmentRole {
   // From then on, handle_underlay_error() no longer waits for the vswitch to take the ingress.
   Time ingress_drain_deadline_ = kNever;
   // See AttachmentStatus.
-  bool requests_move_ = false;
+  std::vector<Address> requested_move_targets_;
   Time next_move_request_time_ = Time::min();
 
   // After a handoff. The link still transmits its ingress, and supplies it to the target.

@@ -58,10 +58,22 @@ Time StandbyLeases::request_leases(const proto::AttachmentUpdate& update, Time n
 }
 
 void StandbyLeases::handle_reply(const proto::GatewayMessage& message, Time now) {
-  expiries_[Address{message.origin()}] = compute_lease_expiry(message.standby_lease_reply(), now);
+  const Address origin{message.origin()};
+  expiries_[origin] = compute_lease_expiry(message.standby_lease_reply(), now);
   if (message.standby_lease_reply().can_take_over()) {
-    successor_expiry_ = expiries_[Address{message.origin()}];
+    successor_expiry_ = expiries_[origin];
+    successors_.insert(origin);
+  } else {
+    successors_.erase(origin);
   }
+}
+
+std::vector<Address> StandbyLeases::list_successors(Time now) const {
+  std::vector<Address> standbys;
+  std::ranges::copy_if(successors_, std::back_inserter(standbys), [&](Address standby) {
+    return now < expiries_.at(standby) + kLocationCheckInterval;
+  });
+  return standbys;
 }
 
 void StandbyLeases::handle_request(const proto::GatewayMessage& message, bool can_take_over,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/gateway_timeouts.h"
 #include "link/gateway_message.h"
@@ -27,6 +28,8 @@ class StandbyLeases {
   void handle_reply(const proto::GatewayMessage& message, Time now);
   // Whether a standby that can take over has granted a lease.
   bool has_successor(Time now) const { return now < successor_expiry_; }
+  // The standbys whose latest reply is recent and says that they can take over.
+  std::vector<Address> list_successors(Time now) const;
 
   // For a standby.
 
@@ -40,6 +43,7 @@ class StandbyLeases {
   const SliceContext& slice_;
   EndpointId attachment_id_;
   std::map<Address, Time> expiries_;
+  std::set<Address> successors_;
   Time successor_expiry_ = Time::min();
   Time next_request_time_ = Time::min();
   Time refusal_end_ = Time::min();

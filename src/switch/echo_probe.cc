@@ -1,6 +1,7 @@
 #include "switch/echo_probe.h"
 
 #include <netinet/ip_icmp.h>
+#include <netinet/udp.h>
 
 #include <array>
 
@@ -12,24 +13,62 @@ namespace {
 
 // Replies count as missing once this many rounds of requests have followed the first.
 constexpr int kMinRepetitionCount = 4;
+// For IP_TTL.
+constexpr int kDefaultTtl = -1;
+
+FileDescriptor open_raw_socket(int protocol) {
+  FileDescriptor descriptor(socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, protocol));
+  // The socket only sends.
+  set_socket_option(descriptor, SOL_SOCKET, SO_RCVBUF, 0);
+  // Permits a source address that the machine lacks.
+  set_socket_option(descriptor, IPPROTO_IP, IP_TRANSPARENT, 1);
+  // As in VxlanSender.
+  set_socket_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_INTERFACE);
+  return descriptor;
+}
+
+// Returns zero or an errno value.
+int send_packet(const FileDescriptor& descriptor, uint32_t source_ip, uint32_t remote_ip,
+                ByteVector& payload) {
+  sockaddr_in remote = convert_address(Address::from_parts(remote_ip, 0));
+  iovec data{payload.data(), payload.size()};
+  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in_pktinfo))> control{};
+  const msghdr message{&remote, sizeof(remote), &data, 1, control.data(), control.size()};
+  cmsghdr* header = CMSG_FIRSTHDR(&message);
+  *header = {CMSG_LEN(sizeof(in_pktinfo)), IPPROTO_IP, IP_PKTINFO};
+  store(CMSG_DATA(header), in_pktinfo{.ipi_spec_dst = {htonl(source_ip)}});
+  return sendmsg(descriptor.get_value(), &message, 0) < 0 ? errno : 0;
+}
+
+// Returns zero without a route. Unlike a netlink query, it never blocks.
+size_t query_route_mtu(uint32_t source_ip, uint32_t remote_ip) {
+  const FileDescriptor socket = open_raw_socket(IPPROTO_ICMP);
+  const sockaddr_in source = convert_address(Address::from_parts(source_ip, 0));
+  const sockaddr_in remote = convert_address(Address::from_parts(remote_ip, 0));
+  const int descriptor = socket.get_value();
+  int mtu = 0;
+  socklen_t size = sizeof(mtu);
+  return bind(descriptor, reinterpret_cast<const sockaddr*>(&source), sizeof(source)) == 0 &&
+                 connect(descriptor, reinterpret_cast<const sockaddr*>(&remote), sizeof(remote)) ==
+                     0 &&
+                 getsockopt(descriptor, IPPROTO_IP, IP_MTU, &mtu, &size) == 0
+             ? mtu
+             : 0;
+}
 
 }  // namespace
 
 EchoProbe::EchoProbe(const VxlanConfig& config, EchoSender sender, EventLoop& closing_thread)
     : flow_{config.local.get_ip(), config.remote.get_ip(), sender.move_id},
+      local_(config.local),
+      remote_(config.remote),
       is_target_(sender.is_target),
       monitor_(EchoReplyMonitor::get_instance(closing_thread)),
-      socket_(socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMP)) {
-  // The socket only sends.
-  set_socket_option(socket_, SOL_SOCKET, SO_RCVBUF, 0);
-  // Permits a source address that the machine lacks.
-  set_socket_option(socket_, IPPROTO_IP, IP_TRANSPARENT, 1);
-  // As in VxlanSender.
-  set_socket_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_INTERFACE);
+      socket_(open_raw_socket(IPPROTO_ICMP)) {
   monitor_->add_flow(flow_, state_);
 }
 
-void EchoProbe::send_request(uint32_t source_ip, size_t full_size) {
+int EchoProbe::send_request(uint32_t source_ip, size_t full_size) {
   ByteVector request;
   append_object(request, icmphdr{.type = ICMP_ECHO});
   append_object(request, EchoPayload{flow_.move_id, flow_.floating_ip, is_target_, full_size != 0});
@@ -39,20 +78,46 @@ void EchoProbe::send_request(uint32_t source_ip, size_t full_size) {
   Checksum checksum;
   checksum.add_bytes(request);
   store(&request[offsetof(icmphdr, checksum)], checksum.get_result());
+  return send_packet(socket_, source_ip, flow_.remote_ip, request);
+}
 
-  sockaddr_in remote = convert_address(Address::from_parts(flow_.remote_ip, 0));
-  iovec data{request.data(), request.size()};
-  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in_pktinfo))> control{};
-  const msghdr message{&remote, sizeof(remote), &data, 1, control.data(), control.size()};
-  cmsghdr* header = CMSG_FIRSTHDR(&message);
-  *header = {CMSG_LEN(sizeof(in_pktinfo)), IPPROTO_IP, IP_PKTINFO};
-  store(CMSG_DATA(header), in_pktinfo{.ipi_spec_dst = {htonl(source_ip)}});
-  sendmsg(socket_.get_value(), &message, 0);
+void EchoProbe::send_full_request(size_t full_size) {
+  if (send_request(flow_.floating_ip, full_size) == EMSGSIZE) {
+    send_request(flow_.floating_ip, query_route_mtu(flow_.floating_ip, flow_.remote_ip));
+  }
+}
+
+bool EchoProbe::is_egress_filtered() const {
+  // The checksum is wrong, and the VXLAN header is missing, so the remote endpoint discards it.
+  udphdr header{};
+  header.source = htons(local_.get_port());
+  header.dest = htons(remote_.get_port());
+  header.len = htons(sizeof(header));
+  ByteVector datagram;
+  append_object(datagram, std::array{htonl(flow_.floating_ip), htonl(flow_.remote_ip),
+                                     htonl(IPPROTO_UDP << 16 | sizeof(header))});
+  append_object(datagram, header);
+  Checksum checksum;
+  checksum.add_bytes(datagram);
+  header.check = checksum.get_result() == 1 ? 2 : 1;
+  datagram.clear();
+  append_object(datagram, header);
+  return send_packet(open_raw_socket(IPPROTO_UDP), flow_.floating_ip, flow_.remote_ip, datagram) ==
+         EPERM;
+}
+
+void EchoProbe::send_route_requests() {
+  send_request(flow_.floating_ip, 0);
+  send_request(0, 0);
+  set_socket_option(socket_, IPPROTO_IP, IP_TTL, 1);
+  send_request(flow_.floating_ip, 0);
+  set_socket_option(socket_, IPPROTO_IP, IP_TTL, kDefaultTtl);
 }
 
 bool EchoProbe::take_reply() {
   monitor_->read_replies();
-  return std::exchange(state_, {}).has_reply();
+  const EchoState state = std::exchange(state_, {.has_control_reply = state_.has_control_reply});
+  return state.has_reply() || (state.has_router_reply && !state.has_control_reply);
 }
 
 EchoState EchoProbe::poll_remote(size_t full_size, Time now) {
@@ -64,9 +129,10 @@ EchoState EchoProbe::poll_remote(size_t full_size, Time now) {
     next_round_time_ = now + kEchoRequestInterval;
     ++round_count_;
     // A rate limit that passes a request has passed the preceding ones of its round.
-    send_request(flow_.floating_ip, full_size);
-    send_small_request();
+    send_full_request(full_size);
+    send_request(flow_.floating_ip, 0);
     send_request(0, 0);
+    state_.is_egress_filtered = is_egress_filtered();
   }
   state_.is_pending = !is_complete && round_count_ <= kMinRepetitionCount;
   return state_;

@@ -19,19 +19,26 @@ class EchoProbe {
   // Of the last poll_remote().
   Time get_poll_time() const { return poll_time_; }
 
-  void send_small_request() { send_request(flow_.floating_ip, 0); }
-  // Returns whether a reply has arrived since the last call.
+  // For an active gateway. Asks the remote endpoint and the first router for a reply.
+  void send_route_requests();
+  // Returns whether a reply since the last call shows a route to this gateway. The router's counts
+  // only if the remote endpoint has answered no ping from the machine's own address.
   bool take_reply();
 
   // For a move. Returns all replies so far, and repeats the requests periodically until one with an
-  // IP packet of `full_size` bytes has had its reply here.
+  // IP packet of `full_size` bytes, or of the route's smaller MTU, has had its reply here.
   EchoState poll_remote(size_t full_size, Time now);
 
  private:
   // `source_ip` is zero for the machine's own address, and `full_size` for a small request.
-  void send_request(uint32_t source_ip, size_t full_size);
+  // Returns zero or an errno value.
+  int send_request(uint32_t source_ip, size_t full_size);
+  void send_full_request(size_t full_size);
+  bool is_egress_filtered() const;
 
   EchoReplyMonitor::Flow flow_;
+  Address local_;
+  Address remote_;
   bool is_target_;
   std::shared_ptr<EchoReplyMonitor> monitor_;
   FileDescriptor socket_;

@@ -6,7 +6,8 @@
 #include <netinet/ip_icmp.h>
 
 #include <array>
-#include <bit>
+
+#include "base/bytes.h"
 
 namespace zinnia {
 namespace {
@@ -20,22 +21,27 @@ constexpr int kReceiveBufferSize = 4 << 20;
 struct ReplyPrefix {
   iphdr ip;
   icmphdr icmp;
-  std::array<uint8_t, sizeof(EchoPayload)> payload;
+  // An EchoPayload, or the IP header of an expired request.
+  std::array<uint8_t, std::max(sizeof(EchoPayload), sizeof(iphdr))> payload;
 };
+
+constexpr ssize_t kMinReplySize = offsetof(ReplyPrefix, payload) + sizeof(EchoPayload);
 
 }  // namespace
 
 EchoReplyMonitor::EchoReplyMonitor()
     : socket_(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
-  // Accepts the first fragment of an echo reply to this machine's link-layer address.
+  // Accepts the first fragment of an echo reply or a Time Exceeded message to this machine's
+  // link-layer address.
   auto instructions = std::to_array<sock_filter>({
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(iphdr, protocol)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_ICMP, 0, 7),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_ICMP, 0, 8),
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_PKTTYPE)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, PACKET_HOST, 0, 5),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, PACKET_HOST, 0, 6),
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, offsetof(iphdr, frag_off)),
-      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, IP_OFFMASK, 3, 0),
+      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, IP_OFFMASK, 4, 0),
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, sizeof(iphdr) + offsetof(icmphdr, type)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ICMP_TIME_EXCEEDED, 1, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ICMP_ECHOREPLY, 0, 1),
       BPF_STMT(BPF_RET | BPF_K, sizeof(ReplyPrefix)),
       BPF_STMT(BPF_RET | BPF_K, 0),
@@ -69,9 +75,17 @@ void EchoReplyMonitor::read_replies() {
     if (size < 0) {
       return;
     }
-    const auto payload = std::bit_cast<EchoPayload>(reply.payload);
+    if (reply.icmp.type == ICMP_TIME_EXCEEDED) {
+      const auto request = load<iphdr>(reply.payload.data());
+      if (const auto flow = flows_.find({ntohl(reply.ip.daddr), ntohl(request.daddr)});
+          flow != flows_.end()) {
+        flow->second->has_router_reply = true;
+      }
+      continue;
+    }
+    const auto payload = load<EchoPayload>(reply.payload.data());
     const auto flow = flows_.find({payload.floating_ip, ntohl(reply.ip.saddr), payload.move_id});
-    if (size != sizeof(reply) || flow == flows_.end()) {
+    if (size < kMinReplySize || flow == flows_.end()) {
       continue;
     }
     EchoState& state = *flow->second;

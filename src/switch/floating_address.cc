@@ -384,9 +384,10 @@ void FloatingAddress::update_monitor(std::string_view link_error) {
   if (!monitor_.needs_echo_request()) {
     monitor_probe_.reset();
   } else if (monitor_probe_.has_value()) {
-    monitor_probe_->send_small_request();
+    monitor_probe_->send_route_requests();
   } else {
-    monitor_probe_.emplace(config_, EchoSender{}, context_.get_probe_thread()).send_small_request();
+    monitor_probe_.emplace(config_, EchoSender{}, context_.get_probe_thread())
+        .send_route_requests();
   }
   if (monitor_.get_fault().kind != UnderlayFault::Kind::kNone) {
     proof_time_.reset();

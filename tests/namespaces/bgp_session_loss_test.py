@@ -115,5 +115,29 @@ class AnsweredAddressTest(EchoFilterBase):
         self.check_graceful_restart()
 
 
+class FilteredTenantBehindRouterTest(EchoFilterBase):
+    def create_slice(self, port, **options):
+        """`self.tenant` becomes the router."""
+        endpoint = lab.Host("tenant", self.host_cpus)
+        self.tenant.run_command("sysctl net.ipv4.ip_forward=1 net.ipv4.icmp_ratelimit=0")
+        self.tenant.configure_network(f"""
+            link add downlink up type veth peer name underlay netns {endpoint.name}
+            address add 172.17.0.1/24 dev downlink""")
+        endpoint.run_command("sysctl net.ipv4.icmp_echo_ignore_all=1")
+        endpoint.configure_network("address add 172.17.0.2/24 dev underlay\nlink set underlay up")
+        for gateway in self.gateways.values():
+            gateway.configure_network(f"route add 172.17.0.0/24 via {self.tenant_address}")
+        super().create_slice({"vxlan": {**port["vxlan"], "remote": "172.17.0.2"}}, **options)
+
+    def test_a_route_is_suspected_only_once_the_first_router_has_lost_it(self):
+        self.stop_bgp_session()
+        time.sleep(OBSERVATION_TIME_S)
+        self.assertNotIn("lost its BGP session", self.get_lan()["detail"])
+        self.assertEqual(self.cluster.run_cli("get", "moves")["moves"], [])
+        self.set_route("gw2")
+        lab.wait_until(lambda: self.has_address("gw2", floating_order_test.FLOATING_ADDRESS),
+                       "announcement of gw2")
+
+
 if __name__ == "__main__":
     run_tests()

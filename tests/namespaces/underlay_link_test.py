@@ -1,4 +1,4 @@
-"""The MTU or the MAC address of an underlay link differs from what a VXLAN attachment had."""
+"""An underlay link's MTU, MAC address or firewall differs from what a VXLAN attachment had."""
 
 import time
 
@@ -15,9 +15,9 @@ ANNOUNCEMENT_TIME_S = 5
 
 
 class UnderlayLinkTest(tenant_path_test.TenantPathBase):
-    def start_traffic(self):
+    def start_traffic(self, frame_size=FULL_FRAME_SIZE):
         self.create_slice(self.floating_port, function={"meter": {}})
-        return TenantTraffic(self, FLOATING_ADDRESS, FULL_FRAME_SIZE)
+        return TenantTraffic(self, FLOATING_ADDRESS, frame_size)
 
     def test_a_move_needs_the_mtu_that_the_source_has(self):
         with self.start_traffic().check_delivery("ingress", "egress"):
@@ -29,6 +29,32 @@ class UnderlayLinkTest(tenant_path_test.TenantPathBase):
         for gateway in self.gateways.values():
             gateway.configure_network("link set underlay mtu 1400")
         self.move_lan()
+
+    def test_a_source_with_a_small_mtu_still_needs_that_mtu_on_the_targets_path(self):
+        for gateway in self.gateways.values():
+            gateway.configure_network("link set underlay mtu 1460")
+        lab.run_command(f"ip link set veth{self.standby.index} mtu 1300".split())
+        with self.start_traffic(1400).check_delivery("ingress", "egress"):
+            self.check_move_fails("path from gateway gw2 .* MTU")
+
+    def add_vxlan_filter(self, hook):
+        self.standby.run_command(
+            "nft", f"add table ip filter; add chain ip filter {hook} "
+            f"{{ type filter hook {hook} priority 0; udp dport 4789 counter drop; }}")
+
+    def test_a_move_aborts_if_the_targets_firewall_drops_egress(self):
+        self.add_vxlan_filter("output")
+        with self.start_traffic().check_delivery("ingress", "egress"):
+            self.check_move_fails("firewall of gateway gw2")
+            self.standby.run_command("nft flush ruleset")
+            self.move_lan()
+
+    def test_known_bug_gw_81_a_move_commits_if_the_targets_firewall_drops_ingress(self):
+        self.add_vxlan_filter("input")
+        with self.start_traffic().send_frames("ingress"):
+            self.move_lan()
+            lab.wait_until(lambda: "packets 0" not in self.standby.run_command("nft list ruleset"),
+                           "GW-81")
 
     def test_a_new_mac_address_is_announced(self):
         traffic = self.start_traffic()

@@ -125,5 +125,19 @@ TEST_F(PathProofMoveTest, CommitsIfAFrameReachesTheTargetDuringItsWithdrawal) {
   EXPECT_EQ(fabric.delivered.size(), 1);
 }
 
+TEST_F(PathProofMoveTest, TheSourceReceivesUntilTheTargetsWithdrawalHasConverged) {
+  source_echo = {EchoReply::kFullSize, EchoReply::kFullSize};
+  fabric.publish_movable_attachments(kTarget);
+  ASSERT_TRUE(wait_for_target_mode(PortMode::kDraining));
+  for (const size_t node : {kTarget, size_t{0}, kTarget}) {
+    fabric.set_gateway(kFloatingId, node);
+    fabric.inject_records(join_records({build_frame({.payload_size = 10})}), kFloatingId);
+    fabric.run_for(kRouteConvergenceTime / 2);
+  }
+  EXPECT_TRUE(wait_for_target_mode(PortMode::kActive));
+  fabric.run_for(500ms);
+  EXPECT_EQ(fabric.delivered.size(), 3);
+}
+
 }  // namespace
 }  // namespace zinnia

@@ -19,6 +19,7 @@ class UnderlayHandoverTest : public testing::Test {
                                     PortState& state) {
       state.underlay_error = has_fault && node == 0 && mode == PortMode::kActive ? "fault" : "";
       state.is_underlay_error_suspected = is_suspected;
+      state.lacks_bgp_session = node == node_without_session;
     };
     fabric.port_mode_observer = [this](size_t node, EndpointId id, PortMode mode) {
       if (has_fault && node == 0 && id == kFloatingId && mode == PortMode::kStandby) {
@@ -35,6 +36,7 @@ class UnderlayHandoverTest : public testing::Test {
   TestFabric fabric;
   bool has_fault = false;
   bool is_suspected = false;
+  std::optional<size_t> node_without_session;
   size_t handover_count = 0;
 };
 
@@ -73,7 +75,8 @@ TEST_F(UnderlayHandoverTest, ASuspectedFaultRequestsMovesInsteadOfATakeover) {
   start_fault();
   fabric.run_for(2 * kPortDrainTimeout);
   EXPECT_EQ(handover_count, 0);
-  EXPECT_TRUE(status.requests_move());
+  const auto requests_move = [&] { return !status.requested_move_targets().empty(); };
+  EXPECT_TRUE(requests_move());
 
   fabric.edit_attachment = [](proto::AttachmentUpdate& update) {
     update.mutable_move()->set_is_cancelled(true);
@@ -82,8 +85,23 @@ TEST_F(UnderlayHandoverTest, ASuspectedFaultRequestsMovesInsteadOfATakeover) {
   ASSERT_TRUE(fabric.run_until([&] { return status.refused_move_id() != 0; }));
   fabric.edit_attachment = [](proto::AttachmentUpdate&) {};
   fabric.publish_movable_attachments();
-  EXPECT_FALSE(fabric.run_until([&] { return status.requests_move(); }, kMoveRequestInterval / 2));
-  EXPECT_TRUE(fabric.run_until([&] { return status.requests_move(); }, kMoveRequestInterval));
+  EXPECT_FALSE(fabric.run_until(requests_move, kMoveRequestInterval / 2));
+  EXPECT_TRUE(fabric.run_until(requests_move, kMoveRequestInterval));
+}
+
+TEST_F(UnderlayHandoverTest, ASuspectedFaultRequestsNoMoveToAStandbyWithoutABgpSession) {
+  const proto::AttachmentStatus& status = fabric.attachment_statuses[0][kFloatingId];
+  is_suspected = true;
+  fabric.standby_nodes = {5, 6};
+  fabric.publish_movable_attachments();
+  fabric.run_for(200ms);
+  start_fault();
+  fabric.run_for(kPortDrainTimeout);
+  EXPECT_EQ(status.requested_move_targets_size(), 2);
+  node_without_session = 5;
+  fabric.run_for(kPortDrainTimeout);
+  ASSERT_EQ(status.requested_move_targets_size(), 1);
+  EXPECT_EQ(status.requested_move_targets(0), TestFabric::get_address(6).value);
 }
 
 }  // namespace

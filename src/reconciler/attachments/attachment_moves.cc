@@ -96,11 +96,14 @@ uint64_t start_attachment_move(Step& step, const proto::AttachmentRecord& attach
   return id;
 }
 
-// For AttachmentStatus.requests_move. The gateway repeats its request after an abort.
-void start_automatic_move(Step& step, const proto::AttachmentRecord& attachment) {
+// For AttachmentStatus.requested_move_targets. The gateway repeats its request after an abort.
+void start_automatic_move(Step& step, const proto::AttachmentRecord& attachment,
+                          const proto::AttachmentStatus& status) {
   std::vector<std::string> targets = list_ready_standbys(step.state, attachment);
   std::erase_if(targets, [&](const std::string& name) {
-    return !describe_obstacle(step.state, attachment, name).empty();
+    return std::ranges::count(status.requested_move_targets(),
+                              step.state.get_identity(name).address()) == 0 ||
+           !describe_obstacle(step.state, attachment, name).empty();
   });
   // The choice varies, so a standby that always fails its proof blocks no other.
   const auto choice = static_cast<uint64_t>(step.unix_time_s * 1000);
@@ -242,9 +245,9 @@ void advance_attachment_move(Step& step, const proto::AttachmentRecord& attachme
   const proto::AttachmentMove& request = update.move();
   const proto::MoveRecord* move = update.has_move() ? step.store.find_move(request.id()) : nullptr;
   const proto::AttachmentStatus& status = step.state.get_attachment_status(attachment);
-  if (status.requests_move() && !update.has_move() && !step.has_writes() &&
+  if (!status.requested_move_targets().empty() && !update.has_move() && !step.has_writes() &&
       step.state.is_reachable(make_gateway_member(attachment))) {
-    start_automatic_move(step, attachment);
+    start_automatic_move(step, attachment, status);
   }
   if (move == nullptr || step.has_writes()) {
     return;
