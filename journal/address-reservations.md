@@ -49,7 +49,7 @@ A tenant cannot choose addresses, list reservations or release them, so it never
 | A creation | Deleting that slice reserves the addresses that its gateways report. |
 | Both the claim of an address and its end | Nothing records the address, so it is free. Gateways keep no state on disk. |
 
-## Limits
+## A gateway that changes its machine or site
 
-A gateway that registers again from another machine or site leaves no reservation for its sockets at the former one. Recording that was rejected: a container whose machine name
-changes at each start would grow the record without a bound.
+At first that left no reservation, because a container whose machine name changes at each start would grow the record without a bound. It leaked frames on real processes (ISO-29, ISO-30).
+The gateway's record now gets one entry for each VXLAN address, which names only the first machine. Sockets and TAP names on a former machine are still not reserved.

@@ -220,5 +220,32 @@ TEST_F(FormerLevelReservationsTest, NothingIsReservedBeforeTheUpgradeIsFinal) {
   EXPECT_EQ(apply_slice("beta", "gateway: 'gw1'", kVni), absl::OkStatus());
 }
 
+TEST_F(ReservationsTest, AGatewayThatIsReplacedFromAnotherMachineNeedsAForcedRelease) {
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kVni), absl::OkStatus());
+  for (const char* machine : {"second", "third"}) {
+    run_for(1s);
+    start_switch("gw3").hello.set_machine(machine);
+  }
+  run_for(1s);
+  EXPECT_THAT(get_core().list_reservations().reservations(), SizeIs(1));
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  EXPECT_THAT(release_addresses("acme").ToString(),
+              HasSubstr("gw3 was replaced, and machine machine-gw3"));
+  EXPECT_EQ(release_addresses("acme", /*force=*/true), absl::OkStatus());
+}
+
+TEST_F(ReservationsTest, AGatewayThatLeavesItsSiteKeepsItsSocketsReserved) {
+  start_switch("gw5", "west");
+  start_switch("gw6", "west");
+  run_for(1s);
+  ASSERT_EQ(apply_slice("acme", "site: 'west'", kSocket), absl::OkStatus());
+  start_switch("gw6", "north");
+  run_for(1s);
+  EXPECT_THAT(apply_slice("beta", "site: 'north'", kSocket).ToString(),
+              HasSubstr("`zinnia release acme`"));
+  ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
+  EXPECT_EQ(apply_slice("beta", "site: 'north'", kSocket), absl::OkStatus());
+}
+
 }  // namespace
 }  // namespace zinnia::testing

@@ -175,6 +175,14 @@ Index<std::string, std::string> index_unconfirmed_gateways(const ClusterState& s
   return gateways;
 }
 
+// For an entry with `needs_force`.
+std::string describe_removal(const StoreCache& store, const Entry& entry) {
+  const proto::SwitchRecord* record = store.find_switch(entry.gateway().name());
+  const bool is_replaced =
+      record != nullptr && record->identity().machine() != entry.gateway().machine();
+  return is_replaced ? "replaced" : "deleted";
+}
+
 }  // namespace
 
 absl::Status check_reservations(const ClusterState& state, const proto::SliceRecord& slice,
@@ -281,6 +289,50 @@ void reserve_gateway_addresses(Step& step, const proto::SwitchRecord& gateway) {
   write_entries(step, key, entries);
 }
 
+void reserve_former_scope(Step& step, const proto::Hello& successor) {
+  const std::string& name = successor.name();
+  const proto::Hello& former = get_latest_identity(step.state, name);
+  const bool changes_machine = former.machine() != successor.machine();
+  const bool changes_site = former.site() != successor.site();
+  if (step.state.get_feature_level() < kReservationLevel || !former.gateway() ||
+      !(changes_machine || changes_site)) {
+    return;
+  }
+  const std::string key = make_key(kReservationPrefix, make_key(kSwitchPrefix, name));
+  Entries entries = read_entries(step.store, key);
+  // One entry forces an address's release, however often the gateway changes its machine.
+  std::set<std::pair<std::string, std::string>> forced_addresses;
+  const auto add_forced_address = [&](const Entry& entry) {
+    return forced_addresses.emplace(entry.slice_name(), entry.spec().SerializeAsString()).second;
+  };
+  for (const auto& [entry_key, entry] : entries) {
+    if (entry.needs_force()) {
+      add_forced_address(entry);
+    }
+  }
+  const auto add_entry = [&](const proto::AttachmentSpec& spec, SliceId slice_id,
+                             const std::string& full_name) {
+    Entry entry = build_entry(spec, former, slice_id, full_name, step.unix_time_s);
+    // The former process may only be paused, and VXLAN output leaves its machine.
+    entry.set_needs_force(changes_machine && spec.has_vxlan());
+    if (entry.needs_force() ? add_forced_address(entry) : changes_site && !spec.site().empty()) {
+      merge_entry(entries, entry);
+    }
+  };
+  for (const PendingRelease& release : step.store.find_switch(name)->pending_releases()) {
+    if (!is_released(step.state, former, release)) {
+      add_entry(release.spec(), release.slice_id(), release.full_name());
+    }
+  }
+  for (const proto::StoreRecord* record : step.store.list_records(kAttachmentPrefix)) {
+    if (const proto::AttachmentUpdate& update = record->attachment().update();
+        std::ranges::count(list_allowed_gateways(step.store, update.spec()), name) != 0) {
+      add_entry(update.spec(), update.slice_id(), get_full_name(record->attachment()));
+    }
+  }
+  write_entries(step, key, entries);
+}
+
 absl::StatusOr<uint32_t> release_reservations(Step& step, const proto::ReleaseRequest& request) {
   const std::string& name = request.slice();
   if (const proto::SliceRecord* slice = step.store.find_slice(name);
@@ -307,15 +359,17 @@ absl::StatusOr<uint32_t> release_reservations(Step& step, const proto::ReleaseRe
   for (const auto& [entry_key, entry] : released) {
     if (entry.needs_force() && !request.force()) {
       return absl::FailedPreconditionError(fmt::format(
-          "gateway {0} was deleted, and machine {1} may still hold frames of slice {2}; once that "
+          "gateway {0} was {3}, and machine {1} may still hold frames of slice {2}; once that "
           "machine is off or has rebooted, run `zinnia release --force {2}`",
-          entry.gateway().name(), entry.gateway().machine(), name));
+          entry.gateway().name(), entry.gateway().machine(), name,
+          describe_removal(step.store, entry)));
     }
     // The former tenant may have sent until now.
     begin_release_quarantine(step, entry);
     step.events.push_back(
         fmt::format("slice {} releases {} at {}gateway {}", name, describe_address(entry.spec()),
-                    entry.needs_force() ? "deleted " : "", entry.gateway().name()));
+                    entry.needs_force() ? describe_removal(step.store, entry) + " " : "",
+                    entry.gateway().name()));
   }
   return released.size();
 }
@@ -339,7 +393,7 @@ proto::ReservationList build_reservation_list(const ClusterState& state) {
     if (unconfirmed.get_values(view.slice()).contains(view.gateway())) {
       view.set_blocker("the gateway has not confirmed");
     } else if (entry.needs_force()) {
-      view.set_blocker("the gateway was deleted");
+      view.set_blocker("the gateway was " + describe_removal(state.store, entry));
     }
   }
   return list;

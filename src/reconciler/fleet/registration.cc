@@ -236,6 +236,7 @@ void register_switch(Step& step, const std::string& name) {
       step.schedule_retry(kMemberFailureTimeout);
       continue;
     }
+    reserve_former_scope(step, session.identity);
     proto::SwitchRecord& record =
         *step.edit_record(make_key(kSwitchPrefix, name)).mutable_switch_record();
     auto& former = *record.mutable_former_incarnations();
