@@ -11,9 +11,12 @@ class ArrivalTimeTest : public testing::Test {
  protected:
   // Returns how many of `packet_count` packets from the inside, each `age` old, are not forwarded.
   int count_drops(Duration age, int packet_count = 1, const FrameSpec& spec = {}) {
-    const Time arrival = vswitch.clock - age;
-    const BatchTime::Run run{1, {arrival, arrival}};
-    const BatchTime time(vswitch.clock, arrival, {&run, 1});
+    return count_interval_drops({vswitch.clock - age, vswitch.clock - age}, packet_count, spec);
+  }
+  // The same for packets that arrived at unknown times within `arrival`, as at a paused gateway.
+  int count_interval_drops(TimeInterval arrival, int packet_count, const FrameSpec& spec = {}) {
+    const BatchTime::Run run{1, arrival};
+    const BatchTime time(vswitch.clock, arrival.earliest, {&run, 1});
     int drop_count = 0;
     for (int index = 0; index < packet_count; ++index) {
       ByteVector frame = build_frame(spec);
@@ -59,6 +62,17 @@ class MergedInputTest : public ArrivalTimeTest {
       drop_count += count_drops(age);
     }
     return drop_count;
+  }
+
+  // A near and a distant site send 200 packets/s together for `duration`. Returns that interval.
+  TimeInterval run_other_sites(Duration duration) {
+    const Time start = vswitch.clock;
+    while (vswitch.clock < start + duration) {
+      vswitch.clock += 10ms;
+      EXPECT_EQ(count_drops(0ms), 0);
+      EXPECT_EQ(count_drops(15ms), 0);
+    }
+    return {start, vswitch.clock};
   }
 };
 
@@ -144,6 +158,55 @@ TEST_F(MergedInputTest, RandomStallsOfConformingSitesLoseNothing) {
     }
   }
   EXPECT_EQ(drop_count, 0);
+}
+
+TEST_F(MergedInputTest, APausedGatewayGetsTheRateThatWasUnusedDuringItsPause) {
+  for (const Duration transit_time : {0ms, 500ms}) {
+    run_other_sites(5s);
+    const TimeInterval pause = run_other_sites(2s);
+    run_other_sites(transit_time);
+    // The unused rate allows 400 packets.
+    EXPECT_EQ(count_interval_drops(pause, 380), 0) << transit_time / 1ms;
+    EXPECT_EQ(count_drops(0ms, 5), 0) << "the backlog has used another site's burst";
+  }
+}
+
+TEST_F(MergedInputTest, APausedGatewayGetsNoRateFromOutsideItsPause) {
+  for (const Duration transit_time : {0ms, 2000ms}) {
+    run_other_sites(5s);
+    const TimeInterval pause = run_other_sites(100ms);
+    run_other_sites(transit_time);
+    // The whole rate and one burst allow 50 packets.
+    EXPECT_GE(count_interval_drops(pause, 1000), 950) << transit_time / 1ms;
+  }
+}
+
+TEST_F(MergedInputTest, TheOnlyGatewayGetsTheRateOfItsPauseOnce) {
+  run_other_sites(5s);
+  vswitch.clock += 500ms;
+  EXPECT_NEAR(count_interval_drops({vswitch.clock - 100ms, vswitch.clock}, 1000), 950, 1);
+}
+
+TEST_F(MergedInputTest, AnUnknownArrivalAfterAFailoverGainsNothing) {
+  const TimeInterval recent = run_other_sites(5s);
+  EXPECT_GE(count_interval_drops({0s, recent.latest}, 1000), 990);
+}
+
+TEST_F(MergedInputTest, APausedGatewayGetsTheUnusedRateOfNewFlows) {
+  ASSERT_EQ(vswitch.configure("limits {new_flows_per_s: 100} functions {id: 2 meter {}}"),
+            absl::OkStatus());
+  uint16_t port = 0;
+  for (int index = 0; index < 1000; ++index) {
+    vswitch.clock += 20ms;
+    ASSERT_EQ(count_drops(0ms, 1, {.source_port = ++port}), 0);
+  }
+  int drop_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    drop_count +=
+        count_interval_drops({vswitch.clock - 10s, vswitch.clock}, 1, {.source_port = ++port});
+  }
+  // The unused rate allows 500 flows, and the burst 100.
+  EXPECT_NEAR(drop_count, 400, 5);
 }
 
 TEST_F(MergedInputTest, BacklogsShareTheRateOfNewFlows) {

@@ -4,6 +4,8 @@ namespace zinnia {
 namespace {
 
 constexpr double kBurstSeconds = 1;
+// The flows of a gateway's shorter pause use the burst.
+constexpr Duration kMinPauseDuration = 100ms;
 
 }  // namespace
 
@@ -47,6 +49,20 @@ void FlowLimiter::refill_tokens(Time time) {
   new_flow_tokens_->refill_tokens(time);
 }
 
+bool FlowLimiter::consume_idle_time(const TimeInterval& arrival) {
+  const Duration cost(std::nano::den / limits_.new_flows_per_s() + 1);
+  if (arrival.latest < refill_time_) {
+    return history_.consume_idle_time(refill_time_ - arrival.earliest, cost);
+  }
+  const Time charge_time = std::max(arrival.earliest, pause_charge_time_);
+  if (refill_time_ - arrival.earliest < kMinPauseDuration ||
+      !history_.consume_idle_time(refill_time_ - charge_time, cost)) {
+    return false;
+  }
+  pause_charge_time_ = charge_time + cost;
+  return true;
+}
+
 proto::DropReason FlowLimiter::admit_flow(FlowCounter count_flows, const BatchTime& time) {
   if (const proto::DropReason reason = reserve_capacity(count_flows)) {
     return reason;
@@ -56,10 +72,7 @@ proto::DropReason FlowLimiter::admit_flow(FlowCounter count_flows, const BatchTi
     const TimeInterval arrival = time.get_arrival();
     if (arrival.earliest > refill_time_) {
       refill_tokens(arrival.earliest);
-    } else if (arrival.latest < refill_time_ &&
-               history_.consume_idle_time(
-                   refill_time_ - arrival.earliest,
-                   Duration(std::nano::den / limits_.new_flows_per_s() + 1))) {
+    } else if (consume_idle_time(arrival)) {
       return proto::DROP_REASON_UNSPECIFIED;
     }
     if (!new_flow_tokens_->has_tokens() && new_flow_tokens_->get_ready_time() <= arrival.latest) {

@@ -37,6 +37,8 @@ class FlowLimiter {
   proto::DropReason check_capacity(size_t flow_count) const;
   proto::DropReason reserve_capacity(FlowCounter count_flows);
   void refill_tokens(Time time);
+  // Charges a flow to the rate that was unused since its `arrival`. Returns false if there is none.
+  bool consume_idle_time(const TimeInterval& arrival);
 
   StateStore& store_;
   uint64_t function_id_;
@@ -46,6 +48,9 @@ class FlowLimiter {
   Time refill_time_ = Time::min();
   // Ends at `refill_time_`.
   IdleHistory history_;
+  // Flows from a gateway's pause have used the rate up to this time. The history alone would not
+  // bound them, because its segments merge with older idle time.
+  Time pause_charge_time_ = Time::min();
 };
 
 }  // namespace zinnia

@@ -58,6 +58,10 @@ constexpr Duration kArrivalJitter = 2ms;
 constexpr uint64_t kFirstHistoryNumber = 1;
 constexpr uint64_t kFirstSecondaryNumber = 3;
 constexpr uint64_t kMaxSecondaryCount = 64;
+constexpr uint64_t kFirstRangeNumber = kFirstSecondaryNumber + kMaxSecondaryCount;
+constexpr uint64_t kRangeNumberCount = uint64_t{1} << 24;
+// Arrival ranges that begin within one such period share a secondary bucket.
+constexpr Duration kRangePeriod = 16ms;
 
 bool is_overtaken(const TimeInterval& arrival, int64_t updated_ns) {
   return arrival.latest + kArrivalJitter < Time(updated_ns);
@@ -184,6 +188,19 @@ std::optional<Policer::Key> Policer::select_secondary_key(const Key& key,
   return std::nullopt;
 }
 
+std::optional<Policer::Key> Policer::select_range_key(const Key& key, const TimeInterval& arrival,
+                                                      Time updated_time, bool may_create) const {
+  // An `earliest` of zero is unknown.
+  if (arrival.earliest + kArrivalJitter >= std::min(arrival.latest, updated_time) ||
+      arrival.earliest <= 0s) {
+    return std::nullopt;
+  }
+  const Key range_key =
+      key.make_related(kFirstRangeNumber + arrival.earliest / kRangePeriod % kRangeNumberCount);
+  return may_create || buckets_.find_stored_entry(range_key) ? std::optional(range_key)
+                                                             : std::nullopt;
+}
+
 IdleHistory Policer::read_history(const Key& key) const {
   if (const auto entry = histories_.find_stored_entry(key)) {
     return IdleHistory(entry->value.encoding);
@@ -250,16 +267,20 @@ proto::DropReason Policer::police_packet(const PacketBatch& batch, const Packet&
   };
   Bucket bucket = read_bucket(entry);
   const Time updated_time(int64_t{bucket.updated_ns});
-  std::optional<Key> secondary_key;
-  Bucket secondary{};
-  if (is_overtaken(arrival, bucket.updated_ns)) {
+  const bool is_late = is_overtaken(arrival, bucket.updated_ns);
+  std::optional<Key> secondary_key =
+      may_be_merged ? select_range_key(key, arrival, updated_time, has_room) : std::nullopt;
+  if (is_late && !secondary_key) {
     secondary_key = select_secondary_key(key, arrival, has_room);
-    if (secondary_key) {
-      secondary = read_bucket(buckets_.find_stored_entry(*secondary_key));
-      if (!charge_bucket(secondary, batch, packet, arrival)) {
-        return proto::DROP_REASON_POLICER;
-      }
+  }
+  Bucket secondary{};
+  if (secondary_key) {
+    secondary = read_bucket(buckets_.find_stored_entry(*secondary_key));
+    if (!charge_bucket(secondary, batch, packet, arrival)) {
+      return proto::DROP_REASON_POLICER;
     }
+  }
+  if (is_late) {
     // Without idle time in the history, it is charged after the packets that overtook it.
     arrival.latest = clock;
   }

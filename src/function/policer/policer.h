@@ -82,6 +82,10 @@ class Policer final : public Function {
   // `may_create`, the bucket must exist.
   std::optional<Key> select_secondary_key(const Key& key, const TimeInterval& arrival,
                                           bool may_create) const;
+  // A packet that a paused gateway has read late has a range of arrival times. Returns the key of
+  // that range's secondary bucket if the main bucket's `updated_time` has overtaken part of it.
+  std::optional<Key> select_range_key(const Key& key, const TimeInterval& arrival,
+                                      Time updated_time, bool may_create) const;
   IdleHistory read_history(const Key& key) const;
   void write_history(const Key& key, const IdleHistory& history, Tick deadline);
 

@@ -1,0 +1,17 @@
+# FN-52: a paused gateway's backlog was a burst at a policer that other sites shared (fixed)
+
+**How it showed.** On real processes, seven pauses of 3.5 s of a gateway cost 1,666 of 99,941 conforming packets, all counted as `policer`. 558fa266 lost 1,668.
+Only policers that also had another gateway's traffic dropped any. `limits.new_flows_per_s` had the same mistake.
+
+**Cause.** A gateway gives the packets that it reads after a pause a range of arrival times, from the pause's start until now. Both limiters called a packet overtaken only if the *end* of that
+range preceded the bucket's time. Other sites had advanced the bucket through the whole range, so the backlog got one burst, and none of the rate that was unused meanwhile.
+
+**Fix.** A range that is overtaken in part uses the bucket's idle history too. At a policer, each range has a secondary bucket of its own, because that of a distant site is as recent as the main one.
+The flow limiter keeps the time up to which such flows have used the rate. An unknown earliest arrival, as after the vswitch's own failover, is no range.
+
+**What failed.** The first version had no such bucket, and took the idle time within the range from the history alone. It admitted 975 of 1,000 packets where the rate allowed 50:
+the history has seven segments, and each merge spread older idle time into the range again.
+
+**Cost.** Two comparisons per packet of merged input, and one entry for about a second per overtaken range. Overlapping pauses of two gateways share one time in the flow limiter, so the second may still get only its burst.
+
+**Tests.** `MergedInputTest.APausedGatewayGetsTheRateThatWasUnusedDuringItsPause` and `APausedGatewayGetsTheUnusedRateOfNewFlows` fail without the fix. `APausedGatewayGetsNoRateFromOutsideItsPause` failed with the first version.
