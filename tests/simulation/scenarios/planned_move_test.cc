@@ -184,15 +184,19 @@ TEST(PlannedMove, CleanupOutlastsATenantThatDoesNotReadForMinutes) {
 }
 
 TEST(PlannedMove, DoesNotCommitToATargetThatCannotReachAGateway) {
-  Scenario scenario;
-  scenario.start_traffic(1ms, kMaxFrameSize);
-  scenario.cut_paths(scenario.list_hosts({3}), {&scenario.get_gateway(1)}, 8s);
-  scenario.run_for(1s);
-  scenario.request_move({3});
-  scenario.run_for(6900ms);
-  EXPECT_EQ(scenario.get_counter("moves.committed"), 0);
-  scenario.run_for(1s);
-  scenario.expect_no_loss(50ms);
+  // Small frames stay below the rate that needs a capacity proof, which also blocks the move.
+  for (const size_t frame_size : {size_t{kMaxFrameSize}, size_t{100}}) {
+    SCOPED_TRACE(fmt::format("frame size {}", frame_size));
+    Scenario scenario;
+    scenario.start_traffic(frame_size == kMaxFrameSize ? 1ms : 5ms, frame_size);
+    scenario.cut_paths(scenario.list_hosts({3}), {&scenario.get_gateway(1)}, 8s);
+    scenario.run_for(1s);
+    scenario.request_move({3});
+    scenario.run_for(6900ms);
+    EXPECT_EQ(scenario.get_counter("moves.committed"), 0);
+    scenario.run_for(1s);
+    scenario.expect_no_loss(50ms);
+  }
 }
 
 TEST(PlannedMove, AdaptsToASmallerPathMtu) {
