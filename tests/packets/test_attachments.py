@@ -23,13 +23,14 @@ ROUTED_WAN = {"name": "wan", "addresses": ["192.0.2.254/24", "2001:db8::fe/64"],
 
 
 class VxlanPeer:
-    """A remote endpoint on 127.0.0.1. The gateway listens on an address of its own."""
+    """A remote endpoint in a subnet of its own, so that no earlier slice has reserved its VNIs."""
 
     def __init__(self, peer_socket):
         self.socket = peer_socket
         self.socket.settimeout(TIMEOUT_S)
-        self.socket.bind(("127.0.0.1", 0))
-        self.gateway_address = (f"{reserve_subnet()}.1", FIXED_PORT)
+        subnet = reserve_subnet()
+        self.socket.bind((f"{subnet}.2", 0))
+        self.gateway_address = (f"{subnet}.1", FIXED_PORT)
 
     def make_spec(self, vni):
         return {"vni": vni, "remote": "{}:{}".format(*self.socket.getsockname()),

@@ -34,7 +34,8 @@ std::vector<std::string> list_move_scenarios() {
       return event->has_move() || event->has_operation();
     });
   });
-  // Its move must not commit.
+  // Their moves must not commit.
+  std::erase(names, "move-to-narrow-path");
   std::erase(names, "move-to-unreachable-target");
   // It moves only attachments, which have no snapshot.
   std::erase(names, "gateway-drain");
