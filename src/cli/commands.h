@@ -72,10 +72,12 @@ CLI::Validator make_name_validator();
 
 void add_status_command(CommandTable& commands);
 void add_slice_commands(CommandTable& commands);
+void add_export_command(CommandTable& commands);
 void add_get_commands(CommandTable& commands);
 void add_reservation_commands(CommandTable& commands, CLI::App& get_group);
 void add_operation_commands(CommandTable& commands);
 void add_fleet_commands(CommandTable& commands);
+void add_wait_commands(CommandTable& commands);
 void add_flows_command(CommandTable& commands);
 void add_mappings_command(CommandTable& commands);
 void add_events_command(CommandTable& commands);

@@ -150,8 +150,15 @@ absl::Status follow_operation(Operation& operation, const WaitOptions& options, 
     return false;
   };
   absl::Status status;
-  if (!options.no_wait && operation.state() == Operation::STATE_RUNNING) {
+  if (!options.no_wait && (operation.state() == Operation::STATE_RUNNING ||
+                           operation.state() == Operation::STATE_UNSPECIFIED)) {
     status = poll_until(check_done, options.timeout, console);
+  }
+  if (!status.ok() && operation.state() == Operation::STATE_UNSPECIFIED) {
+    return absl::IsDeadlineExceeded(status)
+               ? absl::DeadlineExceededError(std::string(status.message()) +
+                                             ": no controller with a quorum answered")
+               : status;
   }
   if (!console.print_if_structured(operation)) {
     print_result(operation, console);
@@ -160,6 +167,21 @@ absl::Status follow_operation(Operation& operation, const WaitOptions& options, 
     return absl::DeadlineExceededError(fmt::format(
         "{0}; operation {1} continues: see `zinnia describe operation {1}` or `zinnia cancel {1}`",
         std::string(status.message()), operation.id()));
+  }
+  return status;
+}
+
+absl::Status wait_for_success(Operation& operation, const WaitOptions& options, ApiClient& client,
+                              Console& console) {
+  absl::Status status = follow_operation(operation, options, client, console);
+  if (operation.state() == Operation::STATE_FAILED ||
+      operation.state() == Operation::STATE_CANCELLED) {
+    status.Update(absl::AbortedError(fmt::format("operation {} did not complete: {}{}",
+                                                 operation.id(), format_enum(operation.state()),
+                                                 format_detail(operation.detail()))));
+  }
+  if (is_unsafe_after_drain(operation)) {
+    status.Update(absl::FailedPreconditionError(operation.detail()));
   }
   return status;
 }
@@ -177,16 +199,7 @@ absl::Status run_operation(const OperationOptions& options, ApiClient& client, C
         fmt::format("operation {0} started; Ctrl-C leaves it running, `zinnia cancel {0}` stops it",
                     operation->id()));
   }
-  absl::Status status = follow_operation(*operation, options.wait, client, console);
-  if (operation->state() == Operation::STATE_FAILED ||
-      operation->state() == Operation::STATE_CANCELLED) {
-    status.Update(absl::AbortedError(fmt::format("operation {} did not complete: {}{}",
-                                                 operation->id(), format_enum(operation->state()),
-                                                 format_detail(operation->detail()))));
-  }
-  if (is_unsafe_after_drain(*operation)) {
-    status.Update(absl::FailedPreconditionError(operation->detail()));
-  }
+  absl::Status status = wait_for_success(*operation, options.wait, client, console);
   if (options.dry_run && request.has_drain() && !operation->blockers().empty()) {
     status.Update(absl::FailedPreconditionError("the drain would fail: " + operation->blockers(0)));
   }

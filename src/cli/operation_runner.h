@@ -25,11 +25,17 @@ void add_wait_options(CLI::App& command, WaitOptions& options);
 void add_operation_options(CLI::App& command, OperationOptions& options);
 
 // Shows progress and updates `operation` until it ends, unless `options.no_wait` is set. Then
-// prints it, also after a timeout. An operation that failed is not an error here.
+// prints it, also after a timeout. An operation that failed is not an error here. `operation` may
+// consist of only its ID.
 absl::Status follow_operation(proto::OperationView& operation, const WaitOptions& options,
                               ApiClient& client, Console& console);
 
-// Starts and follows an operation. Returns ABORTED if it failed or was cancelled.
+// Like follow_operation(), but returns ABORTED if `operation` failed or was cancelled, and
+// FAILED_PRECONDITION if it is a drain whose switches are not safe to stop.
+absl::Status wait_for_success(proto::OperationView& operation, const WaitOptions& options,
+                              ApiClient& client, Console& console);
+
+// Starts an operation and calls wait_for_success().
 absl::Status run_operation(const OperationOptions& options, ApiClient& client, Console& console);
 
 }  // namespace zinnia::cli

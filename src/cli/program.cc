@@ -64,9 +64,11 @@ absl::Status describe_usage_error(const CLI::App& app, const std::string& cause)
 void add_commands(CommandTable& commands) {
   add_status_command(commands);
   add_slice_commands(commands);
+  add_export_command(commands);
   add_get_commands(commands);
   add_operation_commands(commands);
   add_fleet_commands(commands);
+  add_wait_commands(commands);
   add_flows_command(commands);
   add_mappings_command(commands);
   add_events_command(commands);

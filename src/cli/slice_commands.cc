@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/polling.h"
 #include "cli/slice_files.h"
+#include "cli/slice_health.h"
 #include "config/scalar_text.h"
 #include "config/yaml_message.h"
 #include "spec/slice_defaults.h"
@@ -63,39 +64,6 @@ absl::Status send_slices(const std::vector<SliceDocument>& documents, const Slic
   return absl::OkStatus();
 }
 
-std::string describe_outdated_standbys(const proto::SliceView& slice) {
-  std::string text;
-  for (const proto::AttachmentView& view : slice.attachments()) {
-    for (const std::string& name : view.outdated_standbys()) {
-      text += fmt::format("; {}: waiting for standby {}", view.name(), name);
-    }
-  }
-  return text;
-}
-
-std::string describe_health(const proto::SliceView& slice) {
-  std::string text = fmt::format("slice/{} is {}", slice.name(), format_enum(slice.health()));
-  const auto append_details = [&text](const auto& views) {
-    for (const auto& view : views) {
-      text += view.detail().empty() ? "" : fmt::format("; {}: {}", view.name(), view.detail());
-    }
-  };
-  append_details(slice.vswitches());
-  append_details(slice.attachments());
-  return text + describe_outdated_standbys(slice);
-}
-
-// A controller cannot tell a stopped standby from a disconnected one, so no command waits for it.
-void print_unconfirmed_standbys(const proto::SliceView& slice, Console& console) {
-  for (const proto::AttachmentView& view : slice.attachments()) {
-    for (const std::string& name : view.unconfirmed_standbys()) {
-      console.print_note(fmt::format(
-          "slice/{}: standby {} of {} is not connected and has not confirmed the configuration",
-          slice.name(), name, view.name()));
-    }
-  }
-}
-
 // Updates the slices in `output` until each has been protected.
 absl::Status wait_for_slices(proto::ApplyOutput& output, Duration timeout, ApiClient& client,
                              Console& console) {
@@ -108,7 +76,7 @@ absl::Status wait_for_slices(proto::ApplyOutput& output, Duration timeout, ApiCl
         return reply.status();
       }
       slice = *std::move(reply);
-      if (slice.health() != proto::HEALTH_PROTECTED || !describe_outdated_standbys(slice).empty()) {
+      if (!is_slice_protected(slice)) {
         console.show_progress(describe_health(slice), describe_health(slice));
         return false;
       }
@@ -234,7 +202,8 @@ absl::Status run_delete(const SliceOptions& options, ApiClient& client, Console&
 }
 
 CLI::Option* add_file_option(CLI::App& command, SliceOptions& options) {
-  return command.add_option("-f,--file", options.paths, "Slice files; - is standard input")
+  return command
+      .add_option("-f,--file", options.paths, "Slice files or directories; - is standard input")
       ->type_name("FILE");
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <filesystem>
 #include <map>
 
 #include "config/yaml_message.h"
@@ -10,6 +12,33 @@
 
 namespace zinnia::cli {
 namespace {
+
+// Replaces each directory in `paths` with its slice files.
+absl::StatusOr<std::vector<std::string>> expand_directories(const std::vector<std::string>& paths) {
+  std::vector<std::string> file_paths;
+  for (const std::string& path : paths) {
+    std::error_code error;
+    if (path == "-" || !std::filesystem::is_directory(path, error)) {
+      file_paths.push_back(path);
+      continue;
+    }
+    const auto first_index = std::ssize(file_paths);
+    for (const auto& entry : std::filesystem::directory_iterator(path, error)) {
+      const std::string name = entry.path().filename();
+      if (!name.starts_with('.') && (name.ends_with(".yaml") || name.ends_with(".yml"))) {
+        file_paths.push_back(entry.path());
+      }
+    }
+    if (std::ssize(file_paths) == first_index) {
+      return absl::InvalidArgumentError(fmt::format(
+          "{}: {}", path,
+          error ? error.message()
+                : "the directory has no *.yaml or *.yml file; subdirectories are not read"));
+    }
+    std::sort(file_paths.begin() + first_index, file_paths.end());
+  }
+  return file_paths;
+}
 
 absl::Status append_documents(const std::string& path, std::vector<SliceDocument>& documents) {
   const absl::StatusOr<std::string> text = read_yaml_file(path);
@@ -33,8 +62,12 @@ absl::Status make_error(const SliceDocument& document, const std::string& path,
 }  // namespace
 
 absl::StatusOr<std::vector<SliceDocument>> read_slice_files(const std::vector<std::string>& paths) {
+  const auto file_paths = expand_directories(paths);
+  if (!file_paths.ok()) {
+    return file_paths.status();
+  }
   std::vector<SliceDocument> documents;
-  for (const std::string& path : paths) {
+  for (const std::string& path : *file_paths) {
     if (absl::Status status = append_documents(path, documents); !status.ok()) {
       return status;
     }

@@ -16,7 +16,8 @@ struct SliceDocument {
 };
 
 // Parses every document of every file, and checks only that the slices' names are valid and
-// distinct. The path "-" selects standard input.
+// distinct. The path "-" selects standard input, and a directory its *.yaml and *.yml files that
+// are not hidden, sorted by name.
 absl::StatusOr<std::vector<SliceDocument>> read_slice_files(const std::vector<std::string>& paths);
 
 // Also validates each slice, and checks that no two listen on the same address of a gateway.

@@ -1,0 +1,54 @@
+"""The commands that keep slice files in version control, and `zinnia wait`."""
+
+import json
+import os
+import pathlib
+import subprocess
+
+from harness import wait_until
+
+
+def run_cli(cluster, *arguments, expected_code=0):
+    program = pathlib.Path(os.environ["ZINNIA_BINARY_DIRECTORY"]) / "zinnia"
+    result = subprocess.run([program, "--endpoints", cluster.endpoint, "--retry-timeout", "60s",
+                             *arguments], env=cluster.environment, text=True, capture_output=True)
+    assert result.returncode == expected_code, result.stdout + result.stderr
+    return result
+
+
+def build_spec(cluster, name):
+    return {
+        "name": name, "description": "yes: \"caf\u00e9\"\n# second line",
+        "attachments": [{"name": port, "gateway": "gw1",
+                         "stream": {"listen": f"unix:{cluster.directory}/{name}-{port}"}}
+                        for port in ("lan", "wan")],
+        "vswitches": [{"name": "edge", "functions": [
+            {"firewall": {"rules": [{"action": "allow", "from": "inside"}]}}, {"meter": {}}]}],
+        "links": [{"from": "lan", "to": "edge.inside"}, {"from": "edge.outside", "to": "wan"}]}
+
+
+def test_applying_an_export_keeps_the_generation(cluster, tmp_path):
+    for name in ("first", "second"):
+        (tmp_path / f"{name}.yml").write_text(json.dumps(build_spec(cluster, name)))
+    run_cli(cluster, "apply", "-f", tmp_path)
+    run_cli(cluster, "wait", "slices")
+    (tmp_path / "export").write_text(run_cli(cluster, "export").stdout)
+    run_cli(cluster, "export", "--output-directory", tmp_path / "exports")
+    for path in ("export", "exports"):
+        output = json.loads(run_cli(cluster, "apply", "-f", tmp_path / path, "-o", "json").stdout)
+        results = {result["slice"]["name"]: (result["outcome"], result["slice"]["generation"])
+                   for result in output["results"]}
+        assert results["first"] == results["second"] == ("OUTCOME_UNCHANGED", "1")
+
+
+def test_wait_follows_the_restart_of_a_switch(cluster):
+    run_cli(cluster, "wait", "controllers", "--all")
+    machine = cluster.call_api("GET", "switches/gw2")["machine"]
+    arguments = cluster.kill_switch("gw2")
+    wait_until(lambda: not cluster.call_api("GET", "switches/gw2")["connected"], "gw2 disconnected")
+    result = run_cli(cluster, "wait", "switches", "--machine", machine, "--timeout", "100ms",
+                     expected_code=6)
+    assert result.stderr.endswith("timed out after 100ms: switch/gw2 is not connected\n")
+    cluster.launch_switch("gw2", arguments)
+    run_cli(cluster, "wait", "switches", "--site", "core")
+    assert cluster.call_api("GET", "switches/gw2")["connected"]
