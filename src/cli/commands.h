@@ -72,6 +72,7 @@ CLI::Validator make_name_validator();
 
 void add_status_command(CommandTable& commands);
 void add_slice_commands(CommandTable& commands);
+void add_diff_command(CommandTable& commands);
 void add_export_command(CommandTable& commands);
 void add_get_commands(CommandTable& commands);
 void add_reservation_commands(CommandTable& commands, CLI::App& get_group);

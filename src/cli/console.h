@@ -54,6 +54,10 @@ class Console {
   // Prints one record of a stream: a line of JSON, a YAML document, or else `line`.
   void print_record(const google::protobuf::Message& message, std::string_view line);
 
+  // Records that the output of `diff` is not empty, which selects the exit code.
+  void record_differences() { has_differences_ = true; }
+  bool has_differences() const { return has_differences_; }
+
   absl::Status flush_output();
   // False once a write has failed, as when the reader has closed the pipe.
   bool is_output_open() const { return output_.good(); }
@@ -65,6 +69,7 @@ class Console {
   std::ostream& error_output_;
   const bool is_terminal_;
   OutputFormat format_ = OutputFormat::kTable;
+  bool has_differences_ = false;
   bool is_progress_visible_ = false;
   std::string progress_phase_;
   std::string progress_line_;

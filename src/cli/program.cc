@@ -64,6 +64,7 @@ absl::Status describe_usage_error(const CLI::App& app, const std::string& cause)
 void add_commands(CommandTable& commands) {
   add_status_command(commands);
   add_slice_commands(commands);
+  add_diff_command(commands);
   add_export_command(commands);
   add_get_commands(commands);
   add_operation_commands(commands);
@@ -162,7 +163,7 @@ ExitCode run_program(std::vector<std::string> arguments, const std::string& vers
   if (!status.ok()) {
     console.print_note("error: " + std::string(status.message()));
   }
-  return get_exit_code(status);
+  return status.ok() && console.has_differences() ? kExitDifferences : get_exit_code(status);
 }
 
 }  // namespace zinnia::cli

@@ -15,6 +15,7 @@ enum ExitCode {
   kExitRefused = 4,
   kExitUnavailable = 5,
   kExitTimeout = 6,
+  kExitDifferences = 7,
 };
 
 // Runs `zinnia` with `arguments`, which exclude the program's name.

@@ -52,3 +52,27 @@ def test_wait_follows_the_restart_of_a_switch(cluster):
     cluster.launch_switch("gw2", arguments)
     run_cli(cluster, "wait", "switches", "--site", "core")
     assert cluster.call_api("GET", "switches/gw2")["connected"]
+
+
+def test_diff_reports_the_losses_of_each_change(cluster, tmp_path):
+    original = json.dumps(build_spec(cluster, "compared"))
+    path = tmp_path / "compared.yaml"
+    path.write_text(original)
+    assert "would be created" in run_cli(cluster, "diff", "-f", path, expected_code=7).stdout
+    run_cli(cluster, "apply", "-f", path, "--wait")
+    assert run_cli(cluster, "diff", "-f", tmp_path).stdout == ""
+    function = "vswitches[edge].functions"
+    for old_text, new_text, expected_path, state_loss, packet_loss in [
+            ("allow", "drop", f"{function}[firewall].firewall.rules[0]", "NO", "NO"),
+            (', {"meter": {}}', "", f"{function}[meter]", "YES", "NO"),
+            ('{"firewall"', '{"name": "new", "firewall"', f"{function}[new]", "YES", "UNKNOWN"),
+            ("gw1", "gw2", "attachments[lan].gateway", "NO", "YES"),
+            ("compared-lan", "other", "attachments[lan].stream.listen", "NO", "YES"),
+            ("{}", '{"idle_timeout_s": 1}', f"{function}[meter].meter.idle_timeout_s",
+             "UNKNOWN", "UNKNOWN")]:
+        path.write_text(original.replace(old_text, new_text, 1))
+        result = run_cli(cluster, "diff", "-f", path, "-o", "json", expected_code=7)
+        (diff,) = json.loads(result.stdout)["slices"]
+        assert (diff["changes"][0]["path"], diff["state"]["loss"], diff["packets"]["loss"]) == (
+            expected_path, f"LOSS_{state_loss}", f"LOSS_{packet_loss}")
+    assert cluster.call_api("GET", "slices/compared")["generation"] == "1"

@@ -1,0 +1,174 @@
+#include "cli/update_effects.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "cli/spec_changes.h"
+#include "spec/attachment_spec.h"
+
+namespace zinnia::cli {
+namespace {
+
+using Diff = proto::DiffOutput;
+
+constexpr uint32_t kLinkDrainLevel = 3;
+
+void add_reason(Diff::Effect* effect, Diff::Loss loss, const std::string& subject,
+                std::string_view reason) {
+  effect->set_loss(std::max(effect->loss(), loss));
+  effect->add_reasons(fmt::format("{}: {}", subject, reason));
+}
+
+void add_field_effects(const SpecChange& change, Diff::Slice& diff) {
+  const std::string& type = change.field->containing_type()->name();
+  const std::string field = type + "." + change.field->name();
+  const auto is_any_of = [&](std::initializer_list<std::string_view> names) {
+    return std::ranges::count(names, type) + std::ranges::count(names, field) != 0;
+  };
+  const auto add_packet_reason = [&](Diff::Loss loss, std::string_view reason) {
+    add_reason(diff.mutable_packets(), loss, change.path, reason);
+  };
+  const auto add_unknown_effects = [&](std::string_view reason) {
+    add_reason(diff.mutable_state(), Diff::LOSS_UNKNOWN, change.path, reason);
+    add_packet_reason(Diff::LOSS_UNKNOWN, reason);
+  };
+  // The other functions of this file cover the topology and the gateways.
+  if (is_any_of({"SliceSpec", "VSwitchSpec", "FunctionSpec", "AttachmentSpec.gateway",
+                 "AttachmentSpec.gateways", "AttachmentSpec.site"})) {
+    return;
+  }
+  if (is_any_of({"SliceLimits", "FirewallSpec.rules", "RouterSpec.routes", "VxlanAttachment.mtu",
+                 "NatSpec.ports", "NatSpec.ports_per_subscriber",
+                 "NatSpec.sessions_per_subscriber"}) ||
+      (change.old_value.empty() &&
+       is_any_of({"Service.backends", "NatSpec.pool", "RouterSpec.ports"}))) {
+    return;
+  }
+  if (field == "Service.backends") {
+    add_unknown_effects("a removed or drained backend's flows end at its drain deadline");
+  } else if (field == "NatSpec.static_mappings") {
+    add_unknown_effects("any session on the mapping's endpoints ends");
+  } else if (field == "NatSpec.pool") {
+    add_packet_reason(Diff::LOSS_UNKNOWN, "hairpinning to a removed address stops");
+  } else if (field == "NatSpec.filtering") {
+    add_packet_reason(Diff::LOSS_UNKNOWN,
+                      "a dependent mode drops inbound UDP and ICMP until the next outbound packet");
+  } else if (field == "StreamAttachment.peers") {
+    add_packet_reason(Diff::LOSS_UNKNOWN, "the client is disconnected if it is now excluded");
+  } else if (is_any_of({"StreamAttachment", "TapAttachment", "VxlanAttachment",
+                        "AttachmentSpec.stream", "AttachmentSpec.tap", "AttachmentSpec.vxlan"})) {
+    add_packet_reason(Diff::LOSS_YES, "traffic stops until the tenant uses the new port");
+  } else if (type == "AttachmentSpec") {
+    add_packet_reason(Diff::LOSS_UNKNOWN, "the effect depends on the tenant's network");
+  } else {
+    add_unknown_effects("the effect depends on the existing flows");
+  }
+}
+
+// VSWITCH/FUNCTION/KIND of each function that filters or rewrites by flow, in pipeline order.
+std::set<std::vector<std::string>> list_stateful_pipelines(const proto::SliceSpec& spec) {
+  std::set<std::vector<std::string>> pipelines;
+  for (const proto::VSwitchSpec& vswitch : spec.vswitches()) {
+    std::vector<std::string> names;
+    for (const proto::FunctionSpec& function : vswitch.functions()) {
+      if (function.has_firewall() || function.has_nat() || function.has_load_balancer()) {
+        names.push_back(fmt::format("{}/{}/{}", vswitch.name(), function.name(),
+                                    static_cast<int>(function.kind_case())));
+      }
+    }
+    if (!names.empty()) {
+      pipelines.insert(std::move(names));
+    }
+  }
+  return pipelines;
+}
+
+void add_attachment_effects(const proto::SliceView& current, const proto::SliceView& planned,
+                            Diff::Effect* packets) {
+  for (const proto::AttachmentView& view : current.attachments()) {
+    const std::string path = fmt::format("attachments[{}]", view.name());
+    const auto next =
+        std::ranges::find(planned.attachments(), view.name(), &proto::AttachmentView::name);
+    if (next == planned.attachments().end()) {
+      add_reason(packets, Diff::LOSS_YES, path,
+                 "the gateway closes the port and drops the frames that it holds");
+    } else if (next->gateway() != view.gateway()) {
+      add_reason(packets, Diff::LOSS_YES, path,
+                 fmt::format("traffic stops until the tenant uses gateway {} instead of {}",
+                             next->gateway(), view.gateway()));
+    }
+  }
+  for (const proto::AttachmentSpec& spec : current.spec().attachments()) {
+    const auto& next_specs = planned.spec().attachments();
+    const auto next = std::ranges::find(next_specs, spec.name(), &proto::AttachmentSpec::name);
+    if (next != next_specs.end() && is_movable(*next) != is_movable(spec)) {
+      add_reason(packets, Diff::LOSS_YES, fmt::format("attachments[{}]", spec.name()),
+                 "a change to or from one `gateway` reopens the port");
+    }
+  }
+}
+
+void add_link_effects(const proto::SliceView& current, const proto::SliceSpec& spec,
+                      uint32_t feature_level, Diff::Effect* packets) {
+  for (const proto::LinkSpec& link : current.spec().links()) {
+    if (std::ranges::any_of(spec.links(), [&link](const proto::LinkSpec& other) {
+          return std::minmax(link.from(), link.to()) == std::minmax(other.from(), other.to());
+        })) {
+      continue;
+    }
+    const std::string subject = fmt::format("link from {} to {}", link.from(), link.to());
+    if (feature_level < kLinkDrainLevel) {
+      add_reason(packets, feature_level == 0 ? Diff::LOSS_UNKNOWN : Diff::LOSS_YES, subject,
+                 fmt::format("its packets are discarded below feature level {}", kLinkDrainLevel));
+    } else if (current.health() != proto::HEALTH_PROTECTED) {
+      add_reason(packets, Diff::LOSS_UNKNOWN, subject,
+                 "it may not deliver its packets, because the slice is not protected");
+    }
+  }
+}
+
+}  // namespace
+
+Diff::Slice build_slice_diff(const proto::SliceView& current, const proto::ApplyReply& plan,
+                             uint32_t feature_level) {
+  const proto::SliceSpec& spec = plan.slice().spec();
+  Diff::Slice diff;
+  diff.set_name(plan.slice().name());
+  diff.set_outcome(plan.outcome());
+  diff.mutable_state()->set_loss(Diff::LOSS_NO);
+  diff.mutable_packets()->set_loss(Diff::LOSS_NO);
+  if (plan.outcome() == proto::ApplyReply::OUTCOME_UNCHANGED) {
+    return diff;
+  }
+  for (const std::string& name : plan.discarded_functions()) {
+    add_reason(diff.mutable_state(), Diff::LOSS_YES, name, "the function is removed or renamed");
+  }
+  for (const SpecChange& change : list_spec_changes(current.spec(), spec)) {
+    Diff::Change& output = *diff.add_changes();
+    output.set_path(change.path);
+    output.set_old_value(change.old_value);
+    output.set_new_value(change.new_value);
+    add_field_effects(change, diff);
+  }
+  if (plan.outcome() == proto::ApplyReply::OUTCOME_CREATED) {
+    return diff;
+  }
+  add_attachment_effects(current, plan.slice(), diff.mutable_packets());
+  add_link_effects(current, spec, feature_level, diff.mutable_packets());
+  if (list_stateful_pipelines(current.spec()) != list_stateful_pipelines(spec)) {
+    add_reason(diff.mutable_packets(), Diff::LOSS_UNKNOWN, "vswitches",
+               "adding, removing or reordering a firewall, NAT or load balancer may break "
+               "established connections");
+  }
+  if (diff.changes().empty() || plan.slice().generation() != current.generation() + 1) {
+    for (Diff::Effect* effect : {diff.mutable_state(), diff.mutable_packets()}) {
+      add_reason(effect, Diff::LOSS_UNKNOWN, "slice",
+                 "it has changed during the comparison, or the controller must rewrite its record");
+    }
+  }
+  return diff;
+}
+
+}  // namespace zinnia::cli

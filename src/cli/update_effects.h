@@ -1,0 +1,14 @@
+// What an update loses, by docs/updates.md. The controller's dry run decides which functions lose
+// their state and which attachments change their gateway. A field without a rule is `unknown`.
+#pragma once
+
+#include "zinnia/cli.pb.h"
+
+namespace zinnia::cli {
+
+// `plan` is the reply to a dry run, and `current` is empty unless that is an update.
+// `feature_level` is 0 if it is unknown.
+proto::DiffOutput::Slice build_slice_diff(const proto::SliceView& current,
+                                          const proto::ApplyReply& plan, uint32_t feature_level);
+
+}  // namespace zinnia::cli
