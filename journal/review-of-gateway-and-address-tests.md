@@ -32,9 +32,9 @@ Each test is compared with its version at 558fa266.
 | `AStoredConflictInTheSiteCostsNoStandby` | Writes the conflict into the store | As strict |
 | `GatewayThatMissedADeletion...`, two tests | Run at level 2 only | As strict there. Level 3 refuses their set-up, so they no longer cover a restore after such a history and a later `upgrade finalize`. |
 
-## Findings scripts
+## Regression scripts
 
-Of the 48 scripts for GW and ISO bugs, 45 held with the reservations and the path proofs. The others belong to GW-71 (two) and GW-75, which those changes do not address.
+Of the 48 reproduction scripts of GW and ISO bugs, which are not in this repository, 45 held with the reservations and the path proofs. The others belong to GW-71 (two) and GW-75, which those changes do not address.
 Four scripts reuse an address without a release. They also held with a forced release inserted.
 
 ## Runs on real processes
