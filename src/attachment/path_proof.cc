@@ -53,7 +53,7 @@ std::string PathProof::describe_blocker() const {
                        request_.target().switch_name(), mtu, min_mtu);
   }
   if (target_.path().is_egress_filtered() && !source_.echo.is_egress_filtered) {
-    return fmt::format("the firewall of gateway {} drops VXLAN packets to vxlan.remote",
+    return fmt::format("the firewall of gateway {} drops VXLAN packets to or from vxlan.remote",
                        request_.target().switch_name());
   }
   if (std::string blocker = describe_reverse_path_blocker(); !blocker.empty()) {

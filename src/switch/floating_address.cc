@@ -13,6 +13,7 @@
 
 #include "base/gateway_timeouts.h"
 #include "switch/bgp_session.h"
+#include "switch/ingress_probe.h"
 #include "switch/netlink.h"
 #include "switch/next_hop.h"
 #include "switch/route_lookup.h"
@@ -28,6 +29,8 @@ constexpr int kLoopbackIndex = 1;
 constexpr uint32_t kYieldingMetric = 1;
 // The kernel dates a neighbor's answer in clock ticks.
 constexpr Duration kProofTimeTolerance = 100ms;
+// The source of a move reports its firewall after this many lost probes.
+constexpr int kMinLostProbeCount = 4;
 
 bool attracts_traffic(PortMode mode) {
   return mode != PortMode::kStandby && mode != PortMode::kDraining;
@@ -302,8 +305,47 @@ EchoState FloatingAddress::ping_remote(EchoSender sender, size_t full_size) {
   if (move_probe_ == nullptr || move_probe_->get_sender() != sender) {
     // The probes overlap, because closing their EchoReplyMonitor would delay probe_path().
     move_probe_ = std::make_unique<EchoProbe>(config_, sender, context_.get_probe_thread());
+    ingress_probe_ = {};
   }
-  return move_probe_->poll_remote(full_size, read_clock());
+  probe_ingress();
+  EchoState state = move_probe_->poll_remote(full_size, read_clock());
+  // The flag blocks a move at the target, and lifts that requirement at the source.
+  state.is_egress_filtered |= !ingress_probe_.is_finished &&
+                              (sender.is_target || ingress_probe_.sent_count > kMinLostProbeCount);
+  return state;
+}
+
+void FloatingAddress::probe_ingress() {
+  // Without the ARP settings that `status_` covers, a local address would attract traffic.
+  if (ingress_probe_.is_finished || read_clock() < ingress_probe_.next_send_time || !status_.ok()) {
+    return;
+  }
+  ingress_probe_.next_send_time = kNever;
+  // Some firewalls drop packets for an address that is not local. A local one takes the packets
+  // that this machine routes to the active gateway, so only a repeated probe has it, and only
+  // briefly.
+  const bool needs_address = mode_ == PortMode::kStandby && ingress_probe_.sent_count > 0;
+  auto task = wrap_task([config = config_, needs_address] {
+    const auto set_loopback_mode = [&](PortMode mode) {
+      if (needs_address) {
+        set_address(open_netlink().get(), kLoopbackIndex, config.local.get_ip(), mode, 0);
+      }
+    };
+    set_loopback_mode(PortMode::kDraining);
+    const bool is_sent = send_ingress_probe(config);
+    set_loopback_mode(PortMode::kStandby);
+    return [is_sent](FloatingAddress& address) {
+      IngressProbe& probe = address.ingress_probe_;
+      probe.is_finished |= !is_sent;
+      ++probe.sent_count;
+      probe.next_send_time = read_clock() + kEchoRequestInterval;
+    };
+  });
+  if (needs_address) {
+    context_.post_address_task(std::move(task));
+  } else {
+    context_.get_probe_thread().post_task(std::move(task));
+  }
 }
 
 void FloatingAddress::close_idle_move_probe() {

@@ -46,9 +46,11 @@ class FloatingAddress {
   void set_mode(PortMode mode, Time decision_time);
   // Updates get_proof_time(). Unless the gateway is active, the status also follows the interface.
   void probe_path(Time min_proof_time);
-  // See Host::ping_remote() and EchoProbe::poll_remote().
+  // See Host::ping_remote() and EchoProbe::poll_remote(). The result's `is_egress_filtered` also
+  // covers the input rules, which send_ingress_probe() tests.
   EchoState ping_remote(EchoSender sender, size_t full_size);
   void record_ingress() { observation_.has_ingress = true; }
+  void finish_ingress_probe() { ingress_probe_.is_finished = true; }
   void record_filtered_egress() { observation_.has_filtered_egress = true; }
 
   const absl::Status& get_status() const { return status_; }
@@ -87,11 +89,19 @@ class FloatingAddress {
     std::mutex mutex;
     std::optional<Request> request;
   };
+  // The test of the input rules in one move.
+  struct IngressProbe {
+    // A probe has arrived, or none can be sent.
+    bool is_finished = false;
+    int sent_count = 0;
+    Time next_send_time = Time::min();
+  };
   using Completion = std::function<void(FloatingAddress&)>;
 
   // The function runs `task`, and then its result on the packet thread if this object exists.
   std::function<void()> wrap_task(std::function<Completion()> task) const;
   void close_idle_move_probe();
+  void probe_ingress();
   // Reports to `monitor_`.
   void probe_bgp_session();
   // After a renewal in kActive or kYielding.
@@ -119,6 +129,7 @@ class FloatingAddress {
   // While `monitor_` needs echo requests, and during a move.
   std::optional<EchoProbe> monitor_probe_;
   std::unique_ptr<EchoProbe> move_probe_;
+  IngressProbe ingress_probe_;
   Time announcement_end_{};
   Time expiry_ = Time::min();
   uint64_t request_serial_ = 0;

@@ -8,6 +8,7 @@
 #include "attachment/vxlan.h"
 #include "spec/attachment_spec.h"
 #include "switch/floating_address.h"
+#include "switch/ingress_probe.h"
 #include "switch/vxlan_queues.h"
 #include "switch/vxlan_sender.h"
 
@@ -71,6 +72,7 @@ class VxlanSocket {
 
  private:
   void receive_packets(VxlanQueues::Queue& queue);
+  void handle_invalid_packet(Address source, Bytes datagram);
   void start_receivers();
 
   Address address_;
@@ -233,6 +235,13 @@ class VxlanAttachment final : public AttachmentPort {
     }
     handlers_.on_ingress(records);
   }
+  // Returns false for a port that sends no probes.
+  bool accept_ingress_probe() {
+    if (floating_address_) {
+      floating_address_->finish_ingress_probe();
+    }
+    return floating_address_.has_value();
+  }
   void report_unread_ingress() const { handlers_.on_unread_ingress(); }
   void report_status_change() const { handlers_.on_status_changed(); }
 
@@ -320,6 +329,15 @@ void VxlanSocket::start_receivers() {
   }
 }
 
+void VxlanSocket::handle_invalid_packet(Address source, Bytes datagram) {
+  const auto entry = is_ingress_probe(datagram)
+                         ? attachments_.find(Key{source.get_ip(), get_vni(datagram)})
+                         : attachments_.end();
+  if (entry == attachments_.end() || !entry->second->accept_ingress_probe()) {
+    ++context_.drop_counts["vxlan_malformed"];
+  }
+}
+
 void VxlanSocket::receive_packets(VxlanQueues::Queue& queue) {
   ByteVector& records = context_.records;
   records.clear();
@@ -335,12 +353,13 @@ void VxlanSocket::receive_packets(VxlanQueues::Queue& queue) {
   const auto handle_aggregate = [&](Address source, MutableBytes aggregate, size_t segment_size) {
     byte_count += aggregate.size();
     queue.read_position += aggregate.size() + TunnelSocket::kMinDatagramOverhead;
+    const Bytes whole_aggregate = aggregate;
     // The remote endpoint has certainly written only this header.
     const Bytes first_header = aggregate.first(std::min(aggregate.size(), kVxlanHeaderSize));
     do {
       const std::optional<VxlanPacket> packet = take_vxlan_packet(aggregate, segment_size);
       if (!packet.has_value() || packet->vni != get_vni(first_header)) {
-        ++context_.drop_counts["vxlan_malformed"];
+        handle_invalid_packet(source, whole_aggregate);
         continue;
       }
       const auto entry = attachments_.find(Key{source.get_ip(), packet->vni});

@@ -49,12 +49,41 @@ class UnderlayLinkTest(tenant_path_test.TenantPathBase):
             self.standby.run_command("nft flush ruleset")
             self.move_lan()
 
-    def test_known_bug_gw_81_a_move_commits_if_the_targets_firewall_drops_ingress(self):
+    def test_a_move_aborts_if_the_targets_firewall_drops_ingress(self):
         self.add_vxlan_filter("input")
-        with self.start_traffic().send_frames("ingress"):
+        with self.start_traffic().check_delivery("ingress", "egress"):
+            self.check_move_fails("firewall of gateway gw2")
+            self.standby.run_command("nft flush ruleset")
             self.move_lan()
-            lab.wait_until(lambda: "packets 0" not in self.standby.run_command("nft list ruleset"),
-                           "GW-81")
+
+    def add_input_allowlist(self, gateway, condition):
+        gateway.run_command(
+            "nft", "flush ruleset; add table ip filter; add chain ip filter input "
+            "{ type filter hook input priority 0; iif lo accept; ct state established accept; "
+            "ct state invalid drop; fib daddr type != local drop; "
+            f"{condition} udp dport 4789 accept; udp dport 4789 drop; }}")
+
+    def test_a_stateful_firewall_must_allow_the_remote_endpoint_on_its_interface(self):
+        self.tenant.run_command(
+            "nft", "add table netdev capture; add chain netdev capture ingress { type filter hook "
+            f"ingress device underlay priority 0; ip saddr {self.tenant_address} counter; }}")
+        self.add_input_allowlist(self.standby, "ip saddr 192.0.2.1")
+        with self.start_traffic().check_delivery("ingress", "egress"):
+            self.check_move_fails("firewall of gateway gw2")
+            self.add_input_allowlist(self.standby, f"iif underlay ip saddr {self.tenant_address} "
+                                                   f"ip daddr {FLOATING_ADDRESS}")
+            self.move_lan()
+        self.assertIn("packets 0 ", self.tenant.run_command("nft list ruleset"),
+                      "a probe has left its gateway")
+        for name in self.gateways:
+            self.assertNotIn("vxlan_malformed",
+                             self.cluster.run_cli("get", "switch", name)["drops"])
+
+    def test_a_move_commits_if_both_firewalls_drop_only_the_probe(self):
+        for gateway in self.gateways.values():
+            self.add_input_allowlist(gateway, "ip ttl > 0")
+        with self.start_traffic().check_delivery("ingress", "egress"):
+            self.move_lan()
 
     def test_a_new_mac_address_is_announced(self):
         traffic = self.start_traffic()
