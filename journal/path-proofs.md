@@ -26,7 +26,7 @@ The request's payload names the move, the sender and the size, so either gateway
 | Let frames suffice if the remote endpoint answers no ping | Built and undone. Frames prove no reverse path, so GW-59 would have stayed behind any ICMP filter. Such a routed move needs `--allow-unverified`. |
 | Let that option override a failed proof | Not built. One silent tenant would remove the protection of all others in a drain. |
 | Compare only the interfaces' MTUs | It cannot see a switch port with a smaller MTU, which the full-sized ping finds in `namespaces.underlay_link`. Both checks are used. |
-| Let the gateway start the move of GW-69 without a controller | Not built. The target learns a move's outcome from the controller's update. |
+| Let the gateway start the move of GW-69 without a controller | Omitted at first, because the target learns a move's outcome from the controller's update. That caused [GW-77](bugs/GW-77-lost-route-needs-a-controller.md). |
 | Keep the evidence that GW-60 and GW-69 had required for a suspicion | Built and undone. With FRR, leaves and a spine that had no route to the gateways' own addresses, a stopped bgpd was not repaired in 120 s, at 558fa266 too. A wrong suspicion is now harmless, so the filter detection and its saved flag are deleted. |
 
 ## Cost

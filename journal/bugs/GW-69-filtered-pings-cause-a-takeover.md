@@ -29,7 +29,7 @@ The switch reads no ICMP counter, so nobody can mislead it through one. From the
 **Last fix.** The gateway is alive, so missing replies no longer cause a takeover. It sets `requests_move`, and the controller starts a move that needs the [proof](../path-proofs.md)
 of the target's route. A wrong suspicion aborts without loss, and the request is repeated after 5 s. The pings that detected filters are gone.
 
-That repair now needs a controller. A silent tenant that filters ICMP is `unavailable` during a graceful restart, because its route is unknown.
+That repair needed a controller until [GW-77](GW-77-lost-route-needs-a-controller.md) was fixed. A silent tenant that filters ICMP is `unavailable` during a graceful restart, because its route is unknown.
 
 The expected failure had sent no frame and cordoned the only standby (TST-14). Its successor keeps the standby, counts the frames of both directions under the stale route,
 and then requires the move once the route changes. At 558fa266 no ingress arrived in 120 s.

@@ -47,8 +47,11 @@ std::string PathProof::describe_reverse_path_blocker() const {
 
 std::string PathProof::describe_blocker() const {
   const uint32_t mtu = target_.path().underlay_mtu();
+  // Without its route the source carries no ingress of any size, so any MTU is an improvement.
+  const bool allows_any_mtu = source_.has_underlay_error && source_.is_last_candidate &&
+                              source_.echo.has_only_control_reply();
   if (const uint32_t min_mtu = std::min(source_.underlay_mtu, source_.required_mtu);
-      mtu != 0 && mtu < min_mtu) {
+      mtu != 0 && mtu < min_mtu && !allows_any_mtu) {
     return fmt::format("gateway {} has an MTU of {} towards vxlan.remote, but the frames need {}",
                        request_.target().switch_name(), mtu, min_mtu);
   }

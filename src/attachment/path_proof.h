@@ -21,6 +21,8 @@ struct SourcePath {
   // Of this move.
   EchoState echo;
   Time last_ingress_time{};
+  // Each other standby that can take over has had a refused move since the underlay error began.
+  bool is_last_candidate = false;
 };
 
 class PathProof {

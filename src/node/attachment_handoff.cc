@@ -32,12 +32,18 @@ SourcePath AttachmentRole::build_source_path(const PortState& port) const {
   const uint64_t move_id = move_->get_request().id();
   const bool has_new_probe =
       move_id == proof_move_id_ && port.path_probe_time >= proof_request_time_;
+  const auto is_target_or_refused = [&](Address standby) {
+    return standby.value == move_->get_request().target().address() ||
+           refused_targets_.contains(standby);
+  };
   return {.is_routed = port.is_routed,
           .underlay_mtu = has_new_probe ? port.underlay_mtu : port.required_mtu,
           .required_mtu = port.required_mtu,
           .has_underlay_error = !port.underlay_error.empty(),
           .echo = get_echo_state(move_id),
-          .last_ingress_time = attachment_.last_ingress_time_};
+          .last_ingress_time = attachment_.last_ingress_time_,
+          .is_last_candidate = std::ranges::all_of(
+              standby_leases_.list_successors(last_move_request_time_), is_target_or_refused)};
 }
 
 GatewayMessage::PathReport AttachmentRole::build_path_report(const PortState& port,
@@ -70,7 +76,8 @@ void AttachmentRole::handle_query(const GatewayMessage& message, Time now) {
   }
   if (query.should_attract() && query.token() == token_ &&
       get_attachment_view(message) == location.view) {
-    if (!attraction_.has_value() || attraction_->version < query.version()) {
+    if (!attraction_.has_value() || attraction_->version < query.version() ||
+        (is_route_trial(move_id) && attraction_->is_expired)) {
       end_attraction(now);
       attraction_ = {move_id, query.version(), location.view};
     }
@@ -120,8 +127,12 @@ void AttachmentRole::run_attraction(Time now) {
     return;
   }
   attraction_->is_expired = now > attraction_->lease_end + 2 * kAddressLifetime;
-  if (slice_.forwarding.get_location(id_).view != attraction_->source_view ||
-      (attachment_.version_ >= attraction_->version && move_id_ != attraction_->move_id)) {
+  // No update reports the end of a route trial.
+  const bool is_aborted =
+      is_route_trial(attraction_->move_id)
+          ? attraction_->is_expired
+          : attachment_.version_ >= attraction_->version && move_id_ != attraction_->move_id;
+  if (is_aborted || slice_.forwarding.get_location(id_).view != attraction_->source_view) {
     end_attraction(now);
   } else if (std::exchange(attraction_->is_ingress_notice_due, false)) {
     send_state(attraction_->source_route, attraction_->move_id, now);
@@ -198,6 +209,9 @@ Time AttachmentRole::run_move(Time now) {
   std::optional<RoutedInterface>& interface = attachment_.interface_;
   const AttachmentMove::Stage stage = move_->get_stage();
   const PortState port = attachment_.get_port_state();
+  if (has_route_trial() && port.underlay_error.empty()) {
+    move_->cancel_move();
+  }
   const Time deadline =
       move_->run({.port = port,
                   .has_unwritten_frames = interface.has_value() && !interface->get_output().empty(),
@@ -214,11 +228,31 @@ Time AttachmentRole::run_move(Time now) {
     attachment_.is_report_due_ |= std::exchange(takeover_move_id_, move_id) != move_id;
   }
   if (move_->get_stage() == AttachmentMove::Stage::kReady) {
+    if (has_route_trial()) {
+      return finish_route_trial(now);
+    }
     start_handoff(now);
   } else if (move_->get_stage() == AttachmentMove::Stage::kRefused) {
     next_move_request_time_ = now + kMoveRequestInterval;
+    refused_targets_.insert(Address{move_->get_request().target().address()});
+    if (has_route_trial()) {
+      move_.reset();
+      apply_update(attachment_.last_update_);
+      return now;
+    }
   }
   return deadline;
+}
+
+Time AttachmentRole::finish_route_trial(Time now) {
+  // The takeover discards the link's ingress.
+  const Time deadline = move_->get_stage_start() + kPortDrainTimeout;
+  if (!attachment_.link_->get_sender().is_drained() && now < deadline) {
+    return deadline;
+  }
+  takeover_holddown_end_ = now + kMaxGatewayLeaseTime;
+  abandon_link();
+  return now;
 }
 
 void AttachmentRole::start_handoff(Time now) {

@@ -65,6 +65,9 @@ std::string AttachmentMove::describe_obstacle(const Source& source) const {
   if (!target_.is_open()) {
     return gateway + " cannot open the port";
   }
+  if (is_route_trial(request_.id()) && !target_.has_path()) {
+    return gateway + " does not support route trials";
+  }
   if (!target_.reaches_vswitch()) {
     return gateway + " does not reach the vswitch";
   }

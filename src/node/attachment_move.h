@@ -8,6 +8,11 @@
 
 namespace zinnia {
 
+// A route trial is a move that a gateway starts without a controller, when it suspects that it has
+// lost its route. It needs the same proofs, and ends in a takeover instead of a handoff.
+inline constexpr uint64_t kRouteTrialFlag = uint64_t{1} << 63;
+inline bool is_route_trial(uint64_t move_id) { return (move_id & kRouteTrialFlag) != 0; }
+
 // A planned move at its source, up to the handoff. Until then the source may refuse the move, and
 // continues with nothing lost. Once the target may hold the tenant's frames, no silence makes it.
 class AttachmentMove {

@@ -5,7 +5,14 @@
 
 namespace zinnia {
 
+namespace {
+
 using proto::GatewayMessage;
+
+// A controller's move loses nothing, so it has this long to precede a route trial.
+constexpr Duration kMoveRequestTimeout = 1s;
+
+}  // namespace
 
 AttachmentRole::AttachmentRole(Attachment& attachment, RangeTransfers& transfers, uint64_t version)
     : attachment_(attachment),
@@ -70,14 +77,18 @@ void AttachmentRole::handle_port_opened() {
 void AttachmentRole::apply_update(const proto::AttachmentUpdate& update) {
   standby_updates_.set_spec_digest(update.spec_digest());
   const proto::AttachmentMove& request = update.move();
-  if (move_.has_value() && move_->get_request().id() != request.id()) {
+  // The target of a route trial may hold frames, so a requested move waits for its end.
+  if (has_route_trial()
+          ? std::ranges::count(update.members(), move_->get_request().target().address(),
+                               &proto::Member::address) == 0
+          : move_.has_value() && move_->get_request().id() != request.id()) {
     move_.reset();
   }
   if (!move_.has_value() && attachment_.link_ != nullptr &&
       View{request.source_epoch(), request.source_term()} == attachment_.end_.view) {
     move_.emplace(slice_, id_, request, update.version(), is_floating());
   }
-  if (move_.has_value() && request.is_cancelled()) {
+  if (move_.has_value() && !has_route_trial() && request.is_cancelled()) {
     move_->cancel_move();
   }
   move_id_ = request.id();
@@ -127,23 +138,52 @@ bool AttachmentRole::can_take_over() const {
 void AttachmentRole::set_requested_move_targets(std::vector<Address> targets) {
   attachment_.is_report_due_ |= requested_move_targets_ != targets;
   requested_move_targets_ = std::move(targets);
+  if (requested_move_targets_.empty()) {
+    route_trial_time_ = kNever;
+  }
+}
+
+Time AttachmentRole::request_move(Time now) {
+  last_move_request_time_ = now;
+  set_requested_move_targets(now >= next_move_request_time_ ? standby_leases_.list_successors(now)
+                                                            : std::vector<Address>());
+  if (!requested_move_targets_.empty()) {
+    route_trial_time_ = std::min(route_trial_time_, now + kMoveRequestTimeout);
+  }
+  // The lease shows that a primary can decide the takeover. Only a routed move takes no silence for
+  // a proof.
+  if (now >= route_trial_time_ && lease_.is_valid(now) && attachment_.get_port_state().is_routed) {
+    const Address target =
+        requested_move_targets_[route_trial_count_++ % requested_move_targets_.size()];
+    const auto& members = attachment_.last_update_.members();
+    if (const auto member = std::ranges::find(members, target.value, &proto::Member::address);
+        member != members.end()) {
+      proto::AttachmentMove request;
+      request.set_id(kRouteTrialFlag | static_cast<uint64_t>(now.count()));
+      *request.mutable_target() = *member;
+      // With version zero, it replaces no attraction of a controller's move.
+      move_.emplace(slice_, id_, std::move(request), 0, true);
+      return now;
+    }
+  }
+  return standby_leases_.request_leases(attachment_.last_update_, now);
 }
 
 Time AttachmentRole::handle_underlay_error(Time now) {
+  if (attachment_.open_error_.empty()) {
+    refused_targets_.clear();
+  }
   if (attachment_.open_error_.empty() || attachment_.link_ == nullptr || is_moving() ||
       attachment_.get_port_state().underlay_error.empty()) {
     set_requested_move_targets({});
     ingress_drain_deadline_ = kNever;
     return kNever;
   }
-  const bool is_suspected = attachment_.get_port_state().is_underlay_error_suspected;
-  set_requested_move_targets(is_suspected && now >= next_move_request_time_
-                                 ? standby_leases_.list_successors(now)
-                                 : std::vector<Address>());
-  if (is_suspected) {
+  if (attachment_.get_port_state().is_underlay_error_suspected) {
     ingress_drain_deadline_ = kNever;
-    return standby_leases_.request_leases(attachment_.last_update_, now);
+    return request_move(now);
   }
+  set_requested_move_targets({});
   // The lease shows that a primary can decide the takeover, which discards the link's ingress.
   ingress_drain_deadline_ =
       lease_.is_valid(now) ? std::min(ingress_drain_deadline_, now + kPortDrainTimeout) : kNever;

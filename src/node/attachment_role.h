@@ -48,7 +48,8 @@ class AttachmentRole {
 
   // A restart in place must wait while this holds.
   bool is_moving() const {
-    return move_id_ != 0 || is_fetching() || unconfirmed_handoff_.has_value() ||
+    return move_id_ != 0 || has_route_trial() || is_fetching() ||
+           unconfirmed_handoff_.has_value() ||
            (attraction_.has_value() && !attraction_->is_expired) || !is_handoff_confirmed();
   }
   void save_state(proto::SavedAttachment& saved) const;
@@ -140,6 +141,13 @@ class AttachmentRole {
   // Leaves the attachment to a standby while the port has a PortState::underlay_error.
   Time handle_underlay_error(Time now);
   void set_requested_move_targets(std::vector<Address> targets);
+  bool has_route_trial() const {
+    return move_.has_value() && is_route_trial(move_->get_request().id());
+  }
+  // Asks the controllers for a move, and starts a route trial if none arrives.
+  Time request_move(Time now);
+  // For a route trial in Stage::kReady. Returns the next deadline.
+  Time finish_route_trial(Time now);
   void start_handoff(Time now);
   void send_handoff();
   // Returns whether `received_neighbors_` is complete.
@@ -205,7 +213,14 @@ class AttachmentRole {
   Time ingress_drain_deadline_ = kNever;
   // See AttachmentStatus.
   std::vector<Address> requested_move_targets_;
+  // Standbys renew no leases during a move, so its candidates are those of this time.
+  Time last_move_request_time_{};
   Time next_move_request_time_ = Time::min();
+  // kNever while `requested_move_targets_` is empty.
+  Time route_trial_time_ = kNever;
+  size_t route_trial_count_ = 0;
+  // See SourcePath::is_last_candidate.
+  std::set<Address> refused_targets_;
 
   // After a handoff. The link still transmits its ingress, and supplies it to the target.
   std::unique_ptr<LinkPort> former_link_;

@@ -1,6 +1,7 @@
 """A gateway without its BGP session gives up a floating address only if packets are lost."""
 
 import re
+import signal
 import socket
 import time
 
@@ -99,6 +100,28 @@ class AnsweredAddressTest(EchoFilterBase):
         self.stop_bgp_session()
         self.set_route("gw2")
         lab.wait_until(lambda: self.get_lan()["gateway"] == "gw2", "takeover")
+
+    def test_a_lost_route_is_repaired_without_a_controller(self):
+        address = floating_order_test.FLOATING_ADDRESS
+        traffic = TenantTraffic(self, address)
+        self.stop_bgp_session()
+        self.processes["c1"].send_signal(signal.SIGSTOP)
+        self.set_route("gw2")
+        with traffic.send_frames("ingress"):
+            lab.wait_until(lambda: traffic.received["ingress"], "ingress through gw2")
+        with traffic.check_delivery("ingress", "egress"):
+            self.processes["c1"].send_signal(signal.SIGCONT)
+            lab.wait_until(lambda: self.get_lan()["gateway"] == "gw2", "report of the takeover")
+
+    def test_a_lost_route_is_repaired_by_a_standby_with_a_smaller_mtu(self):
+        self.standby.configure_network("link set underlay mtu 1400")
+        self.stop_bgp_session()
+        self.tenant.configure_network(
+            f"route replace blackhole {floating_order_test.FLOATING_ADDRESS}")
+        lab.wait_until(lambda: self.has_address("gw2", floating_order_test.FLOATING_ADDRESS),
+                       "announcement of gw2")
+        self.set_route("gw2")
+        lab.wait_until(lambda: self.get_lan()["gateway"] == "gw2", "move")
 
     def test_echo_replies_have_a_valid_checksum(self):
         def read_counters():
