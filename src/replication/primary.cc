@@ -196,6 +196,8 @@ void Primary::update_links(Time now) {
                                             link.cursors.input, link.outputs)
                : std::move(former_links[former_index]));
     link_port.set_end(end);
+    // A successor on another machine inherits the time records in this link's queue.
+    link_port.get_sender().set_clock_offset(log_.get_state().get_clock(now) - now);
     link_port.set_limits(log_.get_state().get_config().limits());
     link_port.follow_fence();
   }

@@ -79,7 +79,7 @@ class VSwitchChainTest : public testing::Test {
   }
 
   size_t sent_count = 0;
-  TestFabric fabric;
+  TestFabric fabric{/*seed=*/1, /*clock_offset=*/1h};
   proto::ControllerMessage message;
 };
 
@@ -127,6 +127,21 @@ TEST_F(VSwitchChainTest, OutputsThatANewPrimaryInheritsAreNoBurst) {
   fabric.filter = nullptr;
   send_for_one_second();
   fabric.run_for(1s);
+  EXPECT_EQ(fabric.delivered.size(), sent_count);
+}
+
+// The role passes to machines with later and with earlier clocks.
+TEST_F(VSwitchChainTest, InheritedOutputsKeepTheirArrivalTimesOnEveryMachine) {
+  send_for_one_second();
+  for (const size_t node : {1, 2, 3}) {
+    fabric.filter = [](size_t from, size_t to, Bytes) { return from == 0 || from > 3 || to <= 3; };
+    send_for_one_second();
+    fabric.is_paused[node] = true;
+    fabric.filter = nullptr;
+    send_for_one_second();
+    fabric.is_paused = {};
+    fabric.run_for(1s);
+  }
   EXPECT_EQ(fabric.delivered.size(), sent_count);
 }
 
