@@ -11,3 +11,15 @@
 **Cost.** One more thread.
 
 **Test.** `FloatingAddressTest.DoesNotWaitForAProbe`.
+
+## Slow netlink requests let no renewal finish
+
+**Symptom.** On a loaded machine, `namespaces.floating_order` once lost 192 of 426 frames in a move that aborted correctly. That test ends its route when the source's address is absent.
+The first guess was a wrong proof of the route, from the log of another test. Twelve further runs showed no absent address, so the cause below is an inference for that failure.
+
+**Cause.** A renewal makes three netlink requests, and was abandoned 300 ms after its decision, even if the gateway had repeated that decision meanwhile.
+The floating interface comes last, so slow requests never reached it, and the address expired.
+
+**Fix.** A waiting request for the same mode extends the running one's deadline. A stall of about 2 s still removes the address.
+
+**Test.** `SlowNetlinkTest` in `namespaces.underlay_fault` delays one request of each renewal by 400 ms.

@@ -194,11 +194,12 @@ std::string_view find_underlay_error(const VxlanConfig& config, const Interface&
              : "the gateway has no route to vxlan.remote";
 }
 
-// Blocks. Returns a DeadlineExceededError instead of taking a step after `deadline`.
+// Blocks. Returns a DeadlineExceededError instead of taking a step once `is_outdated` holds.
 absl::StatusOr<UnderlayState> apply_mode(const VxlanConfig& config, PortMode mode, uint32_t metric,
-                                         bool should_announce, Time deadline) {
+                                         bool should_announce,
+                                         const std::function<bool()>& is_outdated) {
   const auto make_timeout = [] { return absl::DeadlineExceededError("the request is outdated"); };
-  if (read_clock() >= deadline) {
+  if (is_outdated()) {
     return make_timeout();
   }
   const absl::StatusOr<Interface> interface = read_interface(config.floating_interface);
@@ -207,7 +208,7 @@ absl::StatusOr<UnderlayState> apply_mode(const VxlanConfig& config, PortMode mod
   }
   const uint32_t ip_address = config.local.get_ip();
   for (const int index : {kLoopbackIndex, rtnl_link_get_ifindex(interface->link.get())}) {
-    if (read_clock() >= deadline) {
+    if (is_outdated()) {
       return make_timeout();
     }
     if (const int error = set_address(interface->netlink.get(), index, ip_address, mode, metric);
@@ -216,7 +217,7 @@ absl::StatusOr<UnderlayState> apply_mode(const VxlanConfig& config, PortMode mod
     }
   }
   absl::Status status = interface->uses_arp() ? get_packet_socket().status() : absl::OkStatus();
-  if (status.ok() && interface->uses_arp() && should_announce && read_clock() < deadline) {
+  if (status.ok() && interface->uses_arp() && should_announce && !is_outdated()) {
     send_gratuitous_arp(interface->link.get(), ip_address);
   }
   if (mode == PortMode::kStandby) {
@@ -250,6 +251,13 @@ FloatingAddress::FloatingAddress(const VxlanConfig& config, AttachmentContext& c
   // Checks the privileges, and removes what a crashed process has left.
   set_mode(PortMode::kStandby, read_clock());
   flush_ = RemoteQueueFlush(read_clock());
+}
+
+bool FloatingAddress::RequestSlot::is_outdated(const Request& running) {
+  const std::lock_guard lock(mutex);
+  // A waiting renewal counts, or else slow netlink requests would let no renewal finish.
+  const Request& latest = request.has_value() && request->mode == running.mode ? *request : running;
+  return attracts_traffic(running.mode) && read_clock() >= latest.decision_time + kMaxGatewayStall;
 }
 
 bool FloatingAddress::is_local() const { return read_clock() < expiry_; }
@@ -294,9 +302,9 @@ void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
   }
   context_.post_address_task(wrap_task([config = config_, slot = request_slot_] {
     const Request request = *slot->exchange_request(std::nullopt);
-    const absl::StatusOr<UnderlayState> result = apply_mode(
-        config, request.mode, request.metric, request.should_announce,
-        attracts_traffic(request.mode) ? request.decision_time + kMaxGatewayStall : kNever);
+    const absl::StatusOr<UnderlayState> result =
+        apply_mode(config, request.mode, request.metric, request.should_announce,
+                   [&] { return slot->is_outdated(request); });
     return [request, result](FloatingAddress& address) { address.handle_result(request, result); };
   }));
 }

@@ -85,6 +85,8 @@ class FloatingAddress {
       const std::lock_guard lock(mutex);
       return std::exchange(request, replacement);
     }
+    // Whether a takeover may have followed the latest decision for the mode of `running`.
+    bool is_outdated(const Request& running);
 
     std::mutex mutex;
     std::optional<Request> request;

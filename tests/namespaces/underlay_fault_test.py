@@ -12,6 +12,20 @@ from namespace_test_base import run_tests
 ETHERNET_HEADER = bytes.fromhex("020000000001" "020000000002" "88b5")
 RECORD = (60).to_bytes(4, "big") + ETHERNET_HEADER.ljust(60)
 SYS_PIDFD_GETFD = 438
+# For LD_PRELOAD. While the file TRIGGER_PATH exists, reading an interface takes longer than
+# kMaxGatewayStall, as it does behind a contended rtnetlink lock.
+SLOW_NETLINK_SOURCE = """
+#include <dlfcn.h>
+#include <unistd.h>
+extern "C" int rtnl_link_get_kernel(void* socket, int index, const char* name, void* result) {
+  if (access(TRIGGER_PATH, F_OK) == 0) {
+    usleep(400'000);
+  }
+  return reinterpret_cast<decltype(&rtnl_link_get_kernel)>(dlsym(RTLD_NEXT, __func__))(
+      socket, index, name, result);
+}
+"""
+ADDRESS_LIFETIME_S = 2
 
 
 def limit_send_buffers(process_id, byte_count):
@@ -125,6 +139,27 @@ class UnderlayFaultTest(tenant_path_test.TenantPathBase):
                   for frame in frames]
         self.assertEqual([(len(trace["deliveries"]), trace["drops"]) for trace in traces],
                          [(0, {"underlay_mtu": "1"}), (1, {})])
+
+
+class SlowNetlinkTest(tenant_path_test.TenantPathBase):
+    def start_daemon(self, program, name, options, prefix=()):
+        if name == "gw1":
+            library = f"{self.directory}/slow_netlink.so"
+            lab.run_command(["c++", "-shared", "-fPIC", f'-DTRIGGER_PATH="{self.directory}/slow"',
+                             "-o", library, "-xc++", "-"], SLOW_NETLINK_SOURCE)
+            prefix = [*prefix, "env", f"LD_PRELOAD={library}",
+                      "ASAN_OPTIONS=verify_asan_link_order=0"]
+        super().start_daemon(program, name, options, prefix)
+
+    def test_a_floating_address_is_renewed_while_netlink_requests_are_slow(self):
+        self.create_slice(self.floating_port)
+        # A stall of gw1 on a loaded machine must not cause a takeover.
+        self.cluster.run_cli("cordon", "gw2")
+        self.wait_for_standbys([])
+        lab.wait_until(lambda: self.has_address("gw1", "172.16.0.100"), "floating address")
+        (self.directory / "slow").touch()
+        time.sleep(2 * ADDRESS_LIFETIME_S)
+        lab.wait_until(lambda: self.has_address("gw1", "172.16.0.100"), "renewed floating address")
 
 
 if __name__ == "__main__":
