@@ -33,3 +33,6 @@ The bug showed in 81 of 120 runs, and the test skipped itself in the others.
 **The drops are now exported.** The kernel reports success, so the frame is lost in the underlay, and the gateway cannot repeat it. The switch's counter `machine_qdisc` has the drops of all
 root qdiscs in its network namespace, which bound those losses. It costs one dump on the probe thread for each load report of a gateway with a VXLAN port.
 `test_the_switch_counts_the_drops_that_a_concurrent_enqueue_hides` replaces the test above, which could only pass or skip (TST-14). It fails at 558fa266.
+
+At first that test counted the competitor's drops towards the tenant's frames, so its last assertion could hardly fail. It now subtracts the competitor's datagrams, requires that the counter
+equals the qdisc's, and adds 20 frames that the qdisc always refuses. The gateway's repetitions count as drops too, so the counter remains an upper bound.

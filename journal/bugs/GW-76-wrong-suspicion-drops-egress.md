@@ -16,3 +16,6 @@ By inference, a first hop with a static route to the gateway hides a lost route 
 **Cost.** Three pings instead of one every 250 ms, while a gateway has neither its session nor ingress.
 
 **Test.** `FilteredTenantBehindRouterTest` in `namespaces.bgp_session_loss`.
+
+An expected failure in that program shows the remaining false report. No fix of it was built: a silent endpoint that answers no ping gives no evidence of its route,
+and trusting the route would leave a lost one unrepaired.

@@ -20,3 +20,5 @@ The MTU no longer blocks the move if the remote endpoint answers only the machin
 - A filter of only the floating address's pings can, in a graceful restart, move a silent tenant to a smaller MTU.
 
 **Test.** `RouteTrialTest`, and two tests `test_a_lost_route_is_repaired_...` in `namespaces.bgp_session_loss`.
+
+**Cost.** Ingress resumed after 4.0 s in one run on a loaded machine, of which 1 s is the wait for a controller.

@@ -11,3 +11,6 @@
 **Cost.** In this case only, the target holds its frames for 1 s on a shared segment, and 2 s in a routed underlay.
 
 **Test.** `PathProofMoveTest.TheSourceReceivesUntilTheTargetsWithdrawalHasConverged`.
+
+`KnownBugAFrameAtTheSourceOvertakes...` in that suite shows the reordering. Holding the source's frames too was considered and not built:
+the target receives frames both before and after them, so only arrival times on a common clock could merge the two queues.

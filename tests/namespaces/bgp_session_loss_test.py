@@ -123,6 +123,13 @@ class AnsweredAddressTest(EchoFilterBase):
         self.set_route("gw2")
         lab.wait_until(lambda: self.get_lan()["gateway"] == "gw2", "move")
 
+    def test_known_bug_gw_76_an_intact_route_is_suspected_without_a_router_or_echo_replies(self):
+        self.tenant.run_command("sysctl net.ipv4.icmp_echo_ignore_all=1")
+        # A stall of gw1 on a loaded machine must not cause a takeover.
+        self.cluster.run_cli("cordon", "gw2")
+        self.stop_bgp_session()
+        lab.wait_until(lambda: "lost its BGP session" in self.get_lan()["detail"], "GW-76")
+
     def test_echo_replies_have_a_valid_checksum(self):
         def read_counters():
             return re.findall(r"Icmp(InEchoReps|InCsumErrors) +[1-9]",

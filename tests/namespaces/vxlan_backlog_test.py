@@ -10,6 +10,7 @@ import namespace_lab as lab
 from namespace_test_base import FIREWALL, NamespaceTest, run_tests
 
 DATAGRAM_COUNT = 1500
+OVERSIZED_COUNT = 20
 MIN_WINDOW_SIZE = 96 * 1024
 # Switches report their counters once per second.
 REPORT_DELAY_S = 3
@@ -44,13 +45,17 @@ while time.monotonic() < deadline:
     time.sleep(0.01)
 """
 # Sends datagrams of 1,400 bytes to the address in its first argument, without a pause, for as many
-# seconds as the second says.
+# seconds as the second says. SIGTERM ends it, and it then prints the number of datagrams.
 OVERSIZED_SENDER = """
-import socket, sys, time
+import signal, socket, sys, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+sent_count = 0
 sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
 deadline = time.monotonic() + int(sys.argv[2])
-while time.monotonic() < deadline:
+while time.monotonic() < deadline and not signal.sigpending():
     sender.sendto(bytes(1400), (sys.argv[1], 9000))
+    sent_count += 1
+print(sent_count)
 """
 PING = f"ping -c 1 -w {lab.TIMEOUT_S // 2} -i 0.1 192.0.2.11"
 
@@ -84,8 +89,9 @@ class VxlanBacklogTest(NamespaceTest):
 
     def start_competitor(self, script):
         competitor = subprocess.Popen(
-            [sys.executable, "-c", script, f"172.16.{self.server.index}.2", str(lab.TIMEOUT_S)])
-        self.addCleanup(competitor.wait)
+            [sys.executable, "-c", script, f"172.16.{self.server.index}.2", str(lab.TIMEOUT_S)],
+            stdout=subprocess.PIPE)
+        self.enterContext(competitor)
         self.addCleanup(competitor.kill)
         return competitor
 
@@ -150,16 +156,19 @@ class VxlanBacklogTest(NamespaceTest):
         former_count = read_exported_count() - read_qdisc_count()
         competitor = self.start_competitor(OVERSIZED_SENDER)
         os.sched_setaffinity(competitor.pid, other_cpus)
+        lab.wait_until(read_qdisc_count, "first datagram of the competitor")
+        # These exceed `burst` too, so the tenant loses frames in every run.
+        self.send_datagrams(OVERSIZED_COUNT, 1300)
         self.send_datagrams(DATAGRAM_COUNT, 1000)
-        competitor.kill()
-        competitor.wait()
-        self.assertGreater(read_qdisc_count(), 0)
-        lab.wait_until(lambda: read_exported_count() - former_count >= read_qdisc_count(),
+        competitor.terminate()
+        competitor_count = int(competitor.communicate()[0])
+        lab.wait_until(lambda: read_exported_count() - former_count == read_qdisc_count(),
                        "count of the qdisc's drops")
         numbers = self.log_path.read_text().split()
         self.assertEqual(len(numbers), len(set(numbers)), "duplicated frames")
-        lab.wait_until(lambda: self.log_path.read_text().count("\n") + read_exported_count()
-                       - former_count >= DATAGRAM_COUNT, "delivery or count of each frame")
+        tenant_drop_count = read_exported_count() - former_count - competitor_count
+        lab.wait_until(lambda: self.log_path.read_text().count("\n") + tenant_drop_count
+                       >= DATAGRAM_COUNT + OVERSIZED_COUNT, "delivery or count of each frame")
 
 
 if __name__ == "__main__":
