@@ -111,7 +111,8 @@ void Attachment::restore_state(const proto::SavedAttachment& saved, Time now) {
     role_->restore_state(saved);
   }
   restore_tenant_state(saved, now);
-  record_pause({now - kMaxTakeoverWait, now});
+  // The pause lasts until the first poll, however long the rest of the state takes to load.
+  slice_.local.pauses.record_poll(now - kMaxTakeoverWait, Time::min());
   needs_close_ = saved.has_port();
 }
 

@@ -99,6 +99,18 @@ TEST_F(PolicedFabricTest, TheNewFlowRateDropsNothingAfterAStall) {
   EXPECT_EQ(count_lost_packets(), 0);
 }
 
+// The successor first reads its attachments 100 ms after it has begun to load its state.
+TEST_F(PolicedFabricTest, ASlowRestartInPlaceDropsNothing) {
+  ASSERT_EQ(count_lost_packets(), 0);
+  fabric.restart_gateway();
+  pause_nodes({0}, 100ms);
+  for (int index = 0; index < 80; ++index) {
+    fabric.inject_frame(build_frame({}), TestFabric::kIngressId);
+  }
+  fabric.run_for(1s);
+  EXPECT_EQ(fabric.delivered.size(), fabric.sent_count + 80);
+}
+
 // The egress does not read, so the packets of over a second wait at the ingress gateway.
 class GatewayBacklogTest : public PolicedFabricTest {
  protected:
