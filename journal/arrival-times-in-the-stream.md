@@ -54,7 +54,7 @@ cannot be evaluated. Overdue entries are instead kept for one to two million ins
 
 The last row's runs delivered all of their 41M to 115M packets, up to 21 to 56 s late. The bystanders' worst p99 of a second was 12 to 14 ms.
 The moves copied 41M to 42M entries with and without the bound. The elections remain unexplained. In one further run, the primary
-alternated between two switches every 2.1 s, which suggests transfers for lossy paths and returns to the planned primary (MOV-13).
+alternated between two switches every 2.1 s, which matches the restoration delay. [A trace](elections-under-overload.md) found no lossy path.
 
 ## Cost
 

@@ -14,3 +14,5 @@ per batch that delete overdue entries. No entry stays overdue for more than two 
 
 **Tests.** `ExpiryTest.NoTurnAfterAMoveDeletesManyEntries` deleted 5,716 entries at once without the fix. `ReclaimTest` failed for all
 three limits. `StateStoreTest.AHeldWatermarkKeepsABoundedNumberOfOverdueEntries` covers the growth.
+
+**Open.** A saturated primary can still be [deposed](../elections-under-overload.md).
