@@ -43,5 +43,5 @@ nearly 128 MiB, recovered in 67 s and lost no connection, but presence lapsed a 
 
 **Cost.** A step of an attachment can wait up to 10 ms for another shared transaction. Each load report updates the totals of its vswitches.
 
-**Tests.** `test_restart_confirms_the_slices_in_few_transactions` (616 revisions for 300 slices at 558fa266) and `test_no_handshake_is_computed_for_a_client_that_has_given_up`
+**Tests.** `test_restart_confirms_the_slices_in_few_transactions` (616 revisions for 300 slices at 558fa266) and `test_no_handshake_is_computed_for_a_client_that_has_disconnected`
 fail at 558fa266. `ManySlicesTest` asserts the counts of reads, transactions and updates, and was seen to fail with the window, the budget or the totals removed; `ClaimKeys` and `EventLoopLongTasks` cover the rest.

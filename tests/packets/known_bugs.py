@@ -1,4 +1,4 @@
-"""Marks the test of a bug in the README's known issues.
+"""Marks the test of a bug in docs/known-issues.md.
 
 Only a failed check_promise() counts as the expected failure. Any other error fails the test. In
 C++, EXPECT_NONFATAL_FAILURE around the one expectation has the same effect.

@@ -179,7 +179,7 @@ TEST_F(ReservationsTest, ARebuildAndARestoreKeepAReservation) {
   expect_reserved_until_release("gateway: 'gw3'", kVni);
 }
 
-TEST_F(ReservationsTest, ARestoreKeepsAnAddressThatALostUpdateGaveUp) {
+TEST_F(ReservationsTest, ARestoreKeepsAnAddressThatALostUpdateRemoved) {
   apply_acme("gateway: 'gw1'", kVni);
   const FakeStore backup = store;
   apply_acme("gateway: 'gw1'", kSocket);

@@ -42,7 +42,7 @@ def test_connection_closes_when_the_certificate_expires(cluster):
         assert is_answered(valid)
 
 
-def test_no_handshake_is_computed_for_a_client_that_has_given_up(cluster):
+def test_no_handshake_is_computed_for_a_client_that_has_disconnected(cluster):
     output = ssl.MemoryBIO()
     with contextlib.suppress(ssl.SSLWantReadError):
         cluster.ssl_context.wrap_bio(ssl.MemoryBIO(), output, server_hostname="a").do_handshake()

@@ -344,7 +344,8 @@ absl::StatusOr<uint32_t> release_reservations(Step& step, const proto::ReleaseRe
   if (const std::set<std::string>& gateways = unconfirmed.get_values(name); !gateways.empty()) {
     return absl::AbortedError(fmt::format(
         "gateway {0} has not confirmed that it holds no frame of slice {1}; it does so once it is "
-        "connected and its output has left the machine. If it is gone for good, run `zinnia delete "
+        "connected and its output has left the machine. If it is permanently lost, run `zinnia "
+        "delete "
         "switch {0}` and `zinnia release --force {1}`",
         *gateways.begin(), name));
   }
