@@ -46,7 +46,7 @@ The 63 comparisons with 20 Mbit/s among seeds 1 to 160 then made 17.2 moves each
 
 **Remaining errors.** In an earlier version, with both switches stalled all the time for up to 100 ms, 1 of 20 proofs of 1 Gbit/s was refused, and none of 60 at 20 or 200 Mbit/s.
 A policer with a bucket of 312 kB hid a link of half of 1 Gbit/s, because a load has at most 1 MiB.
-Several new paths that share one link are proven one by one, and other traffic on that link is not subtracted. A switch cannot tell which of it the move takes away.
+MOV-61 adds up new paths that share one link. Other traffic on that link is not subtracted (MOV-62). A switch cannot tell which of it the move takes away.
 
 **Cost.** A path carries up to 256 ms of the slice's traffic as padding, and at most about 2.5 MiB with the trains. Each acknowledgement updates one counter.
 During the 2 s before an abort, the learners' log still loads the narrow link, as any copy's does.

@@ -9,6 +9,40 @@ auto& retain_meter(auto& meters, auto& former_meters, uint64_t key) {
   return meters[key];
 }
 
+// The sum of the demands of several paths that cross one link in the same direction.
+struct SharedDemand {
+  uint64_t bytes_per_s = 0;
+  int path_count = 0;
+};
+
+// The paths between a distant `target` and the switches next to this one share a link, which each
+// of them may fit alone. This switch's path to `target` crosses it too, and proves their sum.
+// `learner_bytes_per_s` is the log on that path, which the handoff ends.
+void add_shared_demands(const SwitchContext& local, Address target, uint64_t learner_bytes_per_s,
+                        PathDemands& demands) {
+  SharedDemand inbound;
+  SharedDemand outbound;
+  for (const auto& [path, bytes_per_s] : demands) {
+    const bool is_inbound = path.second == target;
+    const Address peer = is_inbound ? path.first : path.second;
+    // The prover itself adds up the demands of a slice's vswitches that leave this switch together.
+    if (bytes_per_s != 0 && peer != local.address && is_much_closer(local, peer, target)) {
+      SharedDemand& shared = is_inbound ? inbound : outbound;
+      shared.bytes_per_s += bytes_per_s;
+      ++shared.path_count;
+    }
+  }
+  inbound.bytes_per_s -= std::min(inbound.bytes_per_s, learner_bytes_per_s);
+  const auto raise_demand = [&](Address from, Address to, const SharedDemand& shared) {
+    if (shared.path_count > 1) {
+      uint64_t& demand = demands[{from, to}];
+      demand = std::max(demand, shared.bytes_per_s);
+    }
+  };
+  raise_demand(local.address, target, inbound);
+  raise_demand(target, local.address, outbound);
+}
+
 }  // namespace
 
 void TrafficMeter::add_samples(const Primary& primary, const LogShipper& shipper,
@@ -45,10 +79,14 @@ PathDemands TrafficMeter::list_demands(const proto::ReplicaSet& pending) const {
     }
   }
   const uint64_t log_rate = commits_.get_bytes_per_s();
+  uint64_t target_applied_rate = 0;
   for (const proto::Member& member : pending.members()) {
     const auto follower = followers_.find(member.replica_id());
     const uint64_t applied_rate =
         follower == followers_.end() ? 0 : std::min(follower->second.get_bytes_per_s(), log_rate);
+    if (&member == new_primary) {
+      target_applied_rate = applied_rate;
+    }
     const bool is_backup =
         follower != followers_.end() &&
         find_member(log_.get_state().get_replica_set().members(), member.replica_id()) != nullptr;
@@ -59,6 +97,9 @@ PathDemands TrafficMeter::list_demands(const proto::ReplicaSet& pending) const {
     } else {
       demand += is_backup ? applied_rate : log_rate;
     }
+  }
+  if (!keeps_primary) {
+    add_shared_demands(slice_.local, target, target_applied_rate, demands);
   }
   return demands;
 }

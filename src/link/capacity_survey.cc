@@ -11,8 +11,7 @@ constexpr Duration kRecentLossDuration = 1s;
 
 // Whether `target` is next to this switch, whose long path to `neighbor` is congested.
 bool shares_congested_link(const SwitchContext& local, Address target, Address neighbor) {
-  const std::optional<Duration> target_rtt = local.monitor.get_rtt(target);
-  if (!target_rtt.has_value() || local.monitor.get_rtt(neighbor) < kMinWanRtt + 4 * *target_rtt) {
+  if (!is_much_closer(local, target, neighbor)) {
     return false;
   }
   const Path& path = local.outbox.get_tunnel(neighbor).path;
@@ -21,6 +20,11 @@ bool shares_congested_link(const SwitchContext& local, Address target, Address n
 }
 
 }  // namespace
+
+bool is_much_closer(const SwitchContext& local, Address near, Address distant) {
+  const std::optional<Duration> near_rtt = local.monitor.get_rtt(near);
+  return near_rtt.has_value() && local.monitor.get_rtt(distant) >= kMinWanRtt + 4 * *near_rtt;
+}
 
 void LinkRateMeter::add_sample(LinkPort& port, Time now) {
   const LinkReceiver& receiver = port.get_receiver();

@@ -11,6 +11,9 @@ using PathDemands = std::map<std::pair<Address, Address>, uint64_t>;
 // The *present traffic* of an endpoint is its mean over at least this time.
 inline constexpr Duration kTrafficInterval = 500ms;
 
+// Whether the round trips show `near` next to this switch, and `distant` behind a long link.
+bool is_much_closer(const SwitchContext& local, Address near, Address distant);
+
 // Measures the traffic that both directions of a link deliver.
 class LinkRateMeter {
  public:

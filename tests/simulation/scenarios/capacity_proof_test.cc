@@ -1,5 +1,7 @@
 // A move commits only if its new paths carry the slice's present traffic.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace zinnia::simulation {
@@ -66,6 +68,53 @@ TEST(CapacityProof, CommitsAMoveWhoseFormerPathFillsTheSameLink) {
   scenario.request_move({1, 0, 2});
   EXPECT_TRUE(scenario.wait_for_move());
   scenario.expect_no_loss(500ms);
+}
+
+// For 20 s, each gateway of each slice sends `batch_size` times 1.12 Mbit/s.
+void start_two_way_traffic(Scenario& scenario, size_t batch_size) {
+  for (Duration delay{}; delay < 20s; delay += 10ms) {
+    scenario.environment.schedule_action(delay, [&scenario, batch_size] {
+      for (CheckedTenant& checked : scenario.tenants) {
+        checked.tenant.send_packets(0, batch_size, 1400);
+        checked.tenant.send_packets(1, batch_size, 1400);
+      }
+    });
+  }
+  scenario.run_for(1500ms);
+}
+
+TEST(CapacityProof, AbortsAMoveWhosePathsExceedTheirSharedLink) {
+  Scenario scenario(create_options());
+  start_two_way_traffic(scenario, 12);
+  scenario.request_move({3, 4, 5});
+  EXPECT_THAT(wait_for_abort(scenario), HasSubstr(" carries about "));
+  scenario.expect_no_loss(2ms);
+}
+
+TEST(CapacityProof, CommitsAMoveWhosePathsFitTheirSharedLink) {
+  Scenario scenario(create_options());
+  start_two_way_traffic(scenario, 7);
+  scenario.request_move({3, 4, 5});
+  EXPECT_TRUE(scenario.wait_for_move());
+  scenario.expect_no_loss(500ms);
+}
+
+// Either slice fits the link, and both together exceed it by half.
+TEST(CapacityProof, KnownBugIgnoresAnotherSliceOnTheSharedLink) {
+  ScenarioOptions options = create_options();
+  options.slice_count = 2;
+  Scenario scenario(options);
+  start_two_way_traffic(scenario, 7);
+  scenario.request_move({3, 4, 5});
+  ASSERT_TRUE(scenario.wait_for_move());
+  proto::OperationRequest request;
+  request.mutable_move()->set_slice("slice1");
+  request.mutable_move()->set_to(scenario.get_host(4).name);
+  request.mutable_move()->add_backups(scenario.get_host(3).name);
+  request.mutable_move()->add_backups(scenario.get_host(5).name);
+  scenario.submit_move(request);
+  const bool is_committed = scenario.wait_for_move();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_committed) << "MOV-62", "MOV-62");
 }
 
 TEST(CapacityProof, AbortsAMoveWhoseLogExceedsThePathToABackup) {
