@@ -36,5 +36,5 @@ The other links of the changed vswitches pause for the drain, one transaction an
 
 ## Limits
 
-The pause is a lease of 5 s, so that a crashed controller cannot stop a slice. An end that gets the update later than that uses the old link again.
+The pause is a lease of 5 s, so that a crashed controller cannot stop a slice. An end that gets the update later than that uses the old link again (MOV-60).
 After a restore, links of unconfirmed records are not drained, because the switches may not have them.

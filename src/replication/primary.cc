@@ -202,7 +202,8 @@ void Primary::update_links(Time now) {
     link_port.follow_fence();
   }
   for (const auto& removed : former_links) {
-    if (removed != nullptr) {
+    // A drained link has delivered its queue, although a successor may have no acknowledgement yet.
+    if (removed != nullptr && !context_.link_closures.stops_input(removed->get_end())) {
       removed->get_sender().count_reset_drops();
     }
   }

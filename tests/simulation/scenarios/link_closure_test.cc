@@ -1,5 +1,9 @@
 // An update that ends a link loses no packet that a gateway has accepted.
 
+#include <gtest/gtest-spi.h>
+
+#include <gtest/gtest-spi.h>
+
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 #include "spec/slice_defaults.h"
@@ -19,7 +23,7 @@ class MeshUpdate : public ::testing::Test {
              .profile = {
                  .datagram_size = 8972, .wan_delay = wan_delay, .wan_bytes_per_s = 8'000'000}}) {}
 
-  absl::Status apply_spec(bool allows_packet_loss = false) {
+  void submit_spec(bool allows_packet_loss = false) {
     apply_defaults(spec);
     scenario.cluster.slices[0].submitted_specs[scenario.cluster.allocate_id()] = {
         spec.SerializeAsString()};
@@ -27,6 +31,10 @@ class MeshUpdate : public ::testing::Test {
     scenario.cluster.controllers[0]->submit_request(
         ApplySliceRequest{.spec = spec, .allows_packet_loss = allows_packet_loss},
         [this](const ApiResponse& response) { status = response.status; });
+  }
+
+  absl::Status apply_spec(bool allows_packet_loss = false) {
+    submit_spec(allows_packet_loss);
     scenario.run_until([&] { return status.has_value(); }, 10s);
     return status.value_or(absl::DeadlineExceededError("the request has no response"));
   }
@@ -140,6 +148,71 @@ TEST_F(LinkClosure, WaitsForTheIngressThatACutPathDelays) {
   ASSERT_EQ(apply_spec(), absl::OkStatus());
   scenario.run_for(60s);
   expect_flow_delivered(0, 1, kPacketCount + 50);
+}
+
+// An update replaces the link of attachment 1, and a fault starts between its drain and its commit.
+class DrainedLink : public MeshUpdate {
+ protected:
+  static constexpr size_t kPacketCount = 1000;
+
+  DrainedLink() : MeshUpdate(1ms) {}
+
+  void apply_with_fault(const std::function<void()>& start_fault) {
+    MeshTenant& tenant = scenario.mesh_tenants[0];
+    tenant.start_flow(0, 1, 100, 10ms, kPacketCount * 10ms);
+    tenant.start_flow(1, 0, 100, 10ms, kPacketCount * 10ms);
+    scenario.run_for(200ms);
+    const Duration store_delay = std::exchange(scenario.environment.profile.store_delay, 300ms);
+    auto& router = *spec.mutable_vswitches(0)->mutable_functions(2)->mutable_router();
+    router.mutable_ports(1)->set_name("renamed");
+    router.mutable_routes(1)->set_port("renamed");
+    spec.mutable_links(1)->set_to("v0.renamed");
+    submit_spec();
+    const MeshTenant::Flow& flow = tenant.get_flow(1, 0);
+    ASSERT_TRUE(scenario.run_until([&] { return flow.pending_sizes.size() > 4; }, 5s));
+    ASSERT_FALSE(status.has_value());
+    start_fault();
+    scenario.environment.profile.store_delay = store_delay;
+    scenario.run_until([&] { return status.has_value(); }, 2s);
+    ASSERT_EQ(status, absl::OkStatus());
+  }
+
+  void apply_with_late_gateway(Duration delay) {
+    apply_with_fault([&] {
+      scenario.cut_paths({&scenario.get_gateway(1)}, scenario.cluster.list_controllers(), delay);
+    });
+    scenario.run_for(20s);
+  }
+};
+
+TEST_F(DrainedLink, HoldsItsIngressForALateUpdate) {
+  apply_with_late_gateway(2s);
+  expect_flow_delivered(0, 1, kPacketCount);
+  expect_flow_delivered(1, 0, kPacketCount);
+}
+
+TEST_F(DrainedLink, KnownBugResumesBeforeAnUpdateThatIsLaterThanItsLease) {
+  apply_with_late_gateway(12s);
+  expect_flow_delivered(0, 1, kPacketCount);
+  const MeshTenant::Flow& flow = scenario.mesh_tenants[0].get_flow(1, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flow.delivered_count, flow.sent_count) << "MOV-60", "MOV-60");
+}
+
+// The successor applies the update before any acknowledgement of gateway 1 arrives.
+TEST_F(DrainedLink, CountsNoDropAtASuccessor) {
+  apply_with_fault([&] {
+    scenario.cut_paths(scenario.list_hosts({0}), scenario.cluster.list_controllers(), 3s);
+  });
+  scenario.crash_processes(scenario.list_hosts({0}));
+  scenario.run_for(500ms);
+  for (const size_t index : {1, 2, 3}) {
+    const proto::EndpointStatistics statistics = scenario.get_host(index).read_statistics(
+        scenario.get_slice_view().id(), scenario.get_vswitch_view().id());
+    EXPECT_THAT(statistics.drops(), ::testing::IsEmpty()) << "host " << index;
+  }
+  scenario.run_for(12s);
+  expect_flow_delivered(0, 1, kPacketCount);
+  expect_flow_delivered(1, 0, kPacketCount);
 }
 
 // The parameters are the seed, and whether the primary crashes after the update.
