@@ -156,6 +156,41 @@ TEST(Survivor, RemovalOfAnUnreachableStandbyRevivesNoDeposedPrimary) {
   EXPECT_EQ(scenario.get_vswitch_view().state_lost_at_s(), 0);
 }
 
+// Host 0 misses the term of its backups, which then pause. The update replaces both links, whose
+// gateways were the witnesses of that term.
+TEST(Survivor, ReplacementOfItsLinksRevivesNoDeposedPrimary) {
+  for (const bool renames_attachments : {false, true}) {
+    SCOPED_TRACE(renames_attachments ? "renamed attachments" : "swapped attachments");
+    Scenario scenario({.host_sites = {0, 0, 0, 0}});
+    scenario.start_traffic(5ms);
+    scenario.cut_paths(scenario.list_hosts({0, 3}),
+                       {&scenario.get_host(1), &scenario.get_host(2), &scenario.get_gateway(0),
+                        &scenario.get_gateway(1)},
+                       3s);
+    scenario.run_for(2s);
+    scenario.stop_traffic();
+    scenario.run_for(900ms);
+    ASSERT_NE(scenario.get_vswitch_view().primary(), scenario.get_host(0).name);
+    for (Process* host : scenario.list_hosts({1, 2})) {
+      scenario.start_fault(create_pause(*host), 15s);
+    }
+    scenario.run_for(6s);
+    proto::SliceSpec spec = scenario.cluster.slices[0].spec;
+    if (renames_attachments) {
+      spec.mutable_attachments(0)->set_name("lan2");
+      spec.mutable_attachments(1)->set_name("wan2");
+    }
+    spec.mutable_links(0)->set_from(spec.attachments(1).name());
+    spec.mutable_links(1)->set_to(spec.attachments(0).name());
+    apply_spec(scenario, spec);
+    scenario.run_for(8s);
+    EXPECT_EQ(scenario.get_vswitch_view().health(), proto::HEALTH_UNAVAILABLE);
+    scenario.run_for(8s);
+    EXPECT_EQ(scenario.get_vswitch_view().health(), proto::HEALTH_PROTECTED);
+    EXPECT_EQ(scenario.get_vswitch_view().state_lost_at_s(), 0);
+  }
+}
+
 TEST(Survivor, PrimaryNextToAMovableAttachmentContinuesWithoutItsBackups) {
   for (const Mobility mobility : {Mobility::kStream, Mobility::kFloating}) {
     for (const Duration duration : {Duration(100ms), kFaultDuration}) {
