@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cli/commands.h"
+#include "cli/slice_files.h"
 #include "config/yaml_message.h"
 #include "zinnia/cli.pb.h"
 
@@ -47,6 +48,15 @@ absl::StatusOr<proto::ValidateOutput> fetch_specs(const std::vector<std::string>
 
 absl::Status write_slice_file(const proto::SliceSpec& slice, const std::filesystem::path& path) {
   std::error_code error;
+  if (std::filesystem::exists(path, error) && !std::filesystem::is_empty(path, error)) {
+    const auto documents = read_slice_files({path.string()});
+    if (!documents.ok() || documents->size() != 1 ||
+        documents->front().spec.name() != slice.name()) {
+      return absl::FailedPreconditionError(
+          fmt::format("cannot replace {}: it does not define only slice \"{}\"; move or delete it",
+                      path.string(), slice.name()));
+    }
+  }
   std::filesystem::create_directories(path.parent_path(), error);
   if (!error) {
     std::ofstream file(path);

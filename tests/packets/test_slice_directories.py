@@ -76,3 +76,16 @@ def test_diff_reports_the_losses_of_each_change(cluster, tmp_path):
         assert (diff["changes"][0]["path"], diff["state"]["loss"], diff["packets"]["loss"]) == (
             expected_path, f"LOSS_{state_loss}", f"LOSS_{packet_loss}")
     assert cluster.call_api("GET", "slices/compared")["generation"] == "1"
+
+
+def test_export_replaces_only_a_file_of_the_same_slice(cluster, tmp_path):
+    path = tmp_path / "replaced.yaml"
+    original = json.dumps(build_spec(cluster, "replaced"))
+    path.write_text(original)
+    run_cli(cluster, "apply", "-f", path)
+    run_cli(cluster, "export", "replaced", "--output-directory", tmp_path)
+    assert "name: replaced" in path.read_text()
+    for text in (f"{original}\n---\n{json.dumps(build_spec(cluster, 'unapplied'))}", "jobs: []"):
+        path.write_text(text)
+        run_cli(cluster, "export", "replaced", "--output-directory", tmp_path, expected_code=4)
+        assert path.read_text() == text
