@@ -1,6 +1,8 @@
 // `export`.
 #include <fmt/core.h>
+#include <unistd.h>
 
+#include <cstdio>
 #include <filesystem>
 #include <fstream>
 #include <set>
@@ -59,13 +61,16 @@ absl::Status write_slice_file(const proto::SliceSpec& slice, const std::filesyst
   }
   std::filesystem::create_directories(path.parent_path(), error);
   if (!error) {
-    std::ofstream file(path);
+    // A failed write must leave the existing file intact.
+    const std::string temporary_path = fmt::format("{}.{}.tmp", path.string(), getpid());
+    std::ofstream file(temporary_path);
     file << format_yaml_message(slice);
     file.close();
-    if (file) {
+    if (file && std::rename(temporary_path.c_str(), path.c_str()) == 0) {
       return absl::OkStatus();
     }
     error.assign(errno, std::generic_category());
+    std::remove(temporary_path.c_str());
   }
   return absl::InternalError(fmt::format("cannot write {}: {}", path.string(), error.message()));
 }

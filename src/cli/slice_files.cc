@@ -25,7 +25,8 @@ absl::StatusOr<std::vector<std::string>> expand_directories(const std::vector<st
     const auto first_index = std::ssize(file_paths);
     for (const auto& entry : std::filesystem::directory_iterator(path, error)) {
       const std::string name = entry.path().filename();
-      if (!name.starts_with('.') && (name.ends_with(".yaml") || name.ends_with(".yml"))) {
+      if (!name.starts_with('.') && (name.ends_with(".yaml") || name.ends_with(".yml")) &&
+          !entry.is_directory(error)) {
         file_paths.push_back(entry.path());
       }
     }

@@ -8,10 +8,11 @@ import subprocess
 from harness import wait_until
 
 
-def run_cli(cluster, *arguments, expected_code=0):
+def run_cli(cluster, *arguments, expected_code=0, prefix=()):
     program = pathlib.Path(os.environ["ZINNIA_BINARY_DIRECTORY"]) / "zinnia"
-    result = subprocess.run([program, "--endpoints", cluster.endpoint, "--retry-timeout", "60s",
-                             *arguments], env=cluster.environment, text=True, capture_output=True)
+    result = subprocess.run(
+        [*prefix, program, "--endpoints", cluster.endpoint, "--retry-timeout", "60s", *arguments],
+        env=cluster.environment, text=True, capture_output=True)
     assert result.returncode == expected_code, result.stdout + result.stderr
     return result
 
@@ -84,7 +85,12 @@ def test_export_replaces_only_a_file_of_the_same_slice(cluster, tmp_path):
     path.write_text(original)
     run_cli(cluster, "apply", "-f", path)
     run_cli(cluster, "export", "replaced", "--output-directory", tmp_path)
+    run_cli(cluster, "export", "replaced", "--output-directory", tmp_path, expected_code=1,
+            prefix=["sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@"', "sh"])
     assert "name: replaced" in path.read_text()
+    assert list(tmp_path.iterdir()) == [path]
+    (tmp_path / "subdirectory.yaml").mkdir()
+    run_cli(cluster, "diff", "-f", tmp_path)
     for text in (f"{original}\n---\n{json.dumps(build_spec(cluster, 'unapplied'))}", "jobs: []"):
         path.write_text(text)
         run_cli(cluster, "export", "replaced", "--output-directory", tmp_path, expected_code=4)
