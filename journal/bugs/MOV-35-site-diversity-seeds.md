@@ -57,3 +57,12 @@ It found a further bug. The source, which heard nobody, suspected both up-to-dat
 so the controller counted every member as unable to commit, and fenced a working set for 3 s. A member that has itself reported the handoff no longer counts so.
 
 Later sweeps lost no packet or state, in somewhat over 1,000 seeds of a development build. Three stalled: 252 by MOV-11, and 251 and 1036, which were not traced.
+
+## Seeds 1 to 1,500 at 6e2db8f
+
+Three of them fail, in 151,749 moves. None has been traced, and the million moves have not run.
+
+| Seed | Failure | Lead |
+|---|---|---|
+| 1350 | One packet is lost after cuts of over a minute. | The cluster is still at level 2, whose routers skip as in MOV-25. |
+| 81, 151 | A vswitch ends `degraded`, with a backup in its primary's site and no move. | MOV-9's local repair creates that state, so this may be a regression of it. |
