@@ -116,6 +116,9 @@ class SliceValidator {
     if (!attachment.gateway().empty() || (!names.empty() && !attachment.site().empty())) {
       add_error(path, "expected only one of gateway, gateways and site");
     }
+    if (attachment.all_active()) {
+      add_error(path + ".all_active", "lanes are not supported yet");
+    }
     check_optional_name(path + ".site", attachment.site());
     if (names.size() > kMaxGatewayCount) {
       add_error(path + ".gateways", fmt::format("{} gateways is above the maximum of {}",
