@@ -7,11 +7,13 @@ Only policers that also had another gateway's traffic dropped any. `limits.new_f
 range preceded the bucket's time. Other sites had advanced the bucket through the whole range, so the backlog got one burst, and none of the rate that was unused meanwhile.
 
 **Fix.** A range that is overtaken in part uses the bucket's idle history too. At a policer, each range has a secondary bucket of its own, because that of a distant site is as recent as the main one.
-The flow limiter keeps the time up to which such flows have used the rate. An unknown earliest arrival, as after the vswitch's own failover, is no range.
+The flow limiter keeps, for each range, the time up to which its flows have used the rate. An unknown earliest arrival, as after the vswitch's own failover, is no range.
 
 **What failed.** The first version had no such bucket, and took the idle time within the range from the history alone. It admitted 975 of 1,000 packets where the rate allowed 50:
 the history has seven segments, and each merge spread older idle time into the range again.
+The flow limiter first kept one such time for all ranges. A short pause that ended first then moved it past the start of a longer one, which lost 302 of 600 conforming flows.
 
-**Cost.** Two comparisons per packet of merged input, and one entry for about a second per overtaken range. Overlapping pauses of two gateways share one time in the flow limiter, so the second may still get only its burst.
+**Cost.** Two comparisons per packet of merged input, and one entry for about a second per overtaken range. A flow limiter remembers its last 64 ranges, in 16 bytes each.
 
 **Tests.** `MergedInputTest.APausedGatewayGetsTheRateThatWasUnusedDuringItsPause` and `APausedGatewayGetsTheUnusedRateOfNewFlows` fail without the fix. `APausedGatewayGetsNoRateFromOutsideItsPause` failed with the first version.
+`PausedFlowsTest.APauseThatEnclosesAnotherKeepsItsUnusedRate` and `InterleavedBacklogsOfOverlappingPausesLoseNothing` failed with one time for all ranges.

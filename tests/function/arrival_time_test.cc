@@ -209,6 +209,61 @@ TEST_F(MergedInputTest, APausedGatewayGetsTheUnusedRateOfNewFlows) {
   EXPECT_NEAR(drop_count, 400, 5);
 }
 
+// The limit is 100 flows/s, of which a site that never pauses uses 20.
+class PausedFlowsTest : public MergedInputTest {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(vswitch.configure("limits {new_flows_per_s: 100} functions {id: 2 meter {}}"),
+              absl::OkStatus());
+    run_steady_site(20s);
+  }
+
+  void run_steady_site(Duration duration) {
+    for (const Time end = vswitch.clock + duration; vswitch.clock < end;) {
+      vswitch.clock += 50ms;
+      ASSERT_EQ(count_drops(0ms, 1, {.source_port = ++port_}), 0);
+    }
+  }
+
+  int count_refused_flows(const TimeInterval& pause, int flow_count) {
+    int drop_count = 0;
+    for (int index = 0; index < flow_count; ++index) {
+      drop_count += count_interval_drops(pause, 1, {.source_port = ++port_});
+    }
+    return drop_count;
+  }
+
+ private:
+  uint16_t port_ = 0;
+};
+
+TEST_F(PausedFlowsTest, APauseThatEnclosesAnotherKeepsItsUnusedRate) {
+  const Time begin = vswitch.clock;
+  run_steady_site(9s);
+  EXPECT_EQ(count_refused_flows({begin + 7s, vswitch.clock}, 40), 0);
+  run_steady_site(1s);
+  EXPECT_EQ(count_refused_flows({begin, vswitch.clock}, 600), 0);
+  // The rest of the rate allows 160 flows, and the burst 100.
+  EXPECT_NEAR(count_refused_flows({begin, vswitch.clock}, 1000), 740, 10);
+}
+
+TEST_F(PausedFlowsTest, InterleavedBacklogsOfOverlappingPausesLoseNothing) {
+  run_steady_site(10s);
+  int drop_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    drop_count += count_refused_flows({vswitch.clock - 3s, vswitch.clock}, 1);
+    drop_count += count_refused_flows({vswitch.clock - 10s, vswitch.clock}, 4);
+  }
+  EXPECT_EQ(drop_count, 0);
+}
+
+TEST_F(PausedFlowsTest, AnOvertakenPauseGetsNoRateFromBeforeItsStart) {
+  const TimeInterval pause{vswitch.clock - 1s, vswitch.clock};
+  run_steady_site(100ms);
+  // The whole rate and one burst allow 210 flows.
+  EXPECT_GE(count_refused_flows(pause, 1000), 790);
+}
+
 TEST_F(MergedInputTest, BacklogsShareTheRateOfNewFlows) {
   ASSERT_EQ(vswitch.configure("limits {new_flows_per_s: 100} functions {id: 2 meter {}}"),
             absl::OkStatus());

@@ -6,6 +6,10 @@ namespace {
 constexpr double kBurstSeconds = 1;
 // The flows of a gateway's shorter pause use the burst.
 constexpr Duration kMinPauseDuration = 100ms;
+// The ranges of one pause begin within this time, because each vswitch rounds them outward.
+constexpr Duration kMaxPauseBeginError = 16ms;
+// One for each attachment that a slice may have.
+constexpr size_t kMaxPauseCount = 64;
 
 }  // namespace
 
@@ -49,17 +53,31 @@ void FlowLimiter::refill_tokens(Time time) {
   new_flow_tokens_->refill_tokens(time);
 }
 
+FlowLimiter::Pause& FlowLimiter::find_or_add_pause(Time begin) {
+  Pause pause{begin, begin};
+  const auto known = std::ranges::find_if(pauses_, [&](const Pause& other) {
+    return std::chrono::abs(other.begin - begin) <= kMaxPauseBeginError;
+  });
+  if (known != pauses_.end()) {
+    pause = *known;
+    pauses_.erase(known);
+  } else if (pauses_.size() == kMaxPauseCount) {
+    pauses_.erase(pauses_.begin());
+  }
+  return pauses_.emplace_back(pause);
+}
+
 bool FlowLimiter::consume_idle_time(const TimeInterval& arrival) {
   const Duration cost(std::nano::den / limits_.new_flows_per_s() + 1);
-  if (arrival.latest < refill_time_) {
-    return history_.consume_idle_time(refill_time_ - arrival.earliest, cost);
+  if (std::min(arrival.latest, refill_time_) - arrival.earliest < kMinPauseDuration) {
+    return arrival.latest < refill_time_ &&
+           history_.consume_idle_time(refill_time_ - arrival.earliest, cost);
   }
-  const Time charge_time = std::max(arrival.earliest, pause_charge_time_);
-  if (refill_time_ - arrival.earliest < kMinPauseDuration ||
-      !history_.consume_idle_time(refill_time_ - charge_time, cost)) {
+  Pause& pause = find_or_add_pause(arrival.earliest);
+  if (!history_.consume_idle_time(refill_time_ - pause.charge_time, cost)) {
     return false;
   }
-  pause_charge_time_ = charge_time + cost;
+  pause.charge_time += cost;
   return true;
 }
 

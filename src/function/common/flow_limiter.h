@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <optional>
+#include <vector>
 
 #include "base/token_bucket.h"
 #include "function/common/idle_history.h"
@@ -34,9 +35,19 @@ class FlowLimiter {
   }
 
  private:
+  // The flows that a gateway read after one pause, whose ranges of arrival times start at `begin`.
+  struct Pause {
+    Time begin;
+    // They have used the rate up to this time. The history alone would not bound them, because its
+    // segments merge with older idle time.
+    Time charge_time;
+  };
+
   proto::DropReason check_capacity(size_t flow_count) const;
   proto::DropReason reserve_capacity(FlowCounter count_flows);
   void refill_tokens(Time time);
+  // Makes the pause the most recently used one.
+  Pause& find_or_add_pause(Time begin);
   // Charges a flow to the rate that was unused since its `arrival`. Returns false if there is none.
   bool consume_idle_time(const TimeInterval& arrival);
 
@@ -48,9 +59,8 @@ class FlowLimiter {
   Time refill_time_ = Time::min();
   // Ends at `refill_time_`.
   IdleHistory history_;
-  // Flows from a gateway's pause have used the rate up to this time. The history alone would not
-  // bound them, because its segments merge with older idle time.
-  Time pause_charge_time_ = Time::min();
+  // The least recently used is first.
+  std::vector<Pause> pauses_;
 };
 
 }  // namespace zinnia
