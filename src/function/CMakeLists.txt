@@ -1,2 +1,2 @@
-zinnia_add_core(function zinnia_packet zinnia_state absl::flat_hash_map absl::flat_hash_set
+zinnia_add_core(function zinnia_shard absl::flat_hash_map absl::flat_hash_set
                 absl::function_ref absl::inlined_vector)

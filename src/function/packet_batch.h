@@ -10,15 +10,9 @@
 #include "function/batch_time.h"
 #include "packet/frame_edit.h"
 #include "packet/rewrite.h"
+#include "packet/side.h"
 
 namespace zinnia {
-
-// Packets from the inside pass a vswitch's functions in order; those from the outside, in reverse.
-enum class Side : uint8_t { kInside, kOutside };
-
-inline Side get_opposite_side(Side side) {
-  return side == Side::kInside ? Side::kOutside : Side::kInside;
-}
 
 inline constexpr uint32_t kNoPort = ~uint32_t{0};
 

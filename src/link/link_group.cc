@@ -8,6 +8,7 @@ bool is_group_valid(const proto::EndpointGroup& group) {
   using Member = proto::EndpointGroup::Member;
   const auto& members = group.members();
   return !members.empty() && std::cmp_less_equal(members.size(), kMaxGroupSize) &&
+         (!group.has_steering() || is_shard_map_valid(group)) &&
          std::ranges::adjacent_find(members, std::greater_equal(), &Member::index) ==
              members.end() &&
          std::ranges::all_of(members, [&](const Member& member) {

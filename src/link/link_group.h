@@ -4,6 +4,7 @@
 // and the port then has one *link* to each member. See journal/link-groups.md.
 
 #include "link/link_port.h"
+#include "shard/shard_map.h"
 
 namespace zinnia {
 
@@ -12,13 +13,8 @@ using LinkPorts = absl::InlinedVector<std::unique_ptr<LinkPort>, 2>;
 inline constexpr uint32_t kMaxGroupSize = 16;
 inline constexpr uint32_t kMaxMemberIndex = 255;
 
-// Returns the ID of the link to or from the member with `member_index`. It is applied once for each
-// end of a link, in either order, and member 0 does not change the ID.
-constexpr LinkId derive_link_id(LinkId link_id, uint32_t member_index) {
-  return link_id ^ (LinkId{member_index} << 56);
-}
-
-// Whether `group` has 1 to kMaxGroupSize distinct endpoints, with valid and ascending indexes.
+// Whether `group` has 1 to kMaxGroupSize distinct endpoints, with valid and ascending indexes,
+// and a valid shard map if it has one.
 bool is_group_valid(const proto::EndpointGroup& group);
 
 // The links of one port, as a range of indexes in a LinkSet.

@@ -1,0 +1,1 @@
+zinnia_add_core(shard zinnia_packet zinnia_state)

@@ -1,0 +1,57 @@
+#include "shard/shard_map.h"
+
+#include <algorithm>
+
+namespace zinnia {
+namespace {
+
+// Returns members_size() if no member has `shard_index`.
+int find_member(const proto::EndpointGroup& group, uint8_t shard_index) {
+  return static_cast<int>(
+      std::ranges::find(group.members(), shard_index, &proto::EndpointGroup::Member::index) -
+      group.members().begin());
+}
+
+uint32_t count_buckets(const proto::EndpointGroup& group) {
+  return std::min(group.steering().modulus(), kMaxBucketCount);
+}
+
+}  // namespace
+
+bool is_shard_map_valid(const proto::EndpointGroup& group) {
+  return is_steering_valid(group.steering()) &&
+         group.bucket_owners().size() == count_buckets(group) &&
+         std::ranges::all_of(group.bucket_owners(), [&](uint8_t owner) {
+           return find_member(group, owner) < group.members_size();
+         });
+}
+
+void distribute_buckets(proto::EndpointGroup& group) {
+  std::string& owners = *group.mutable_bucket_owners();
+  owners.resize(count_buckets(group));
+  for (int bucket = 0; bucket < std::ssize(owners); ++bucket) {
+    owners[bucket] = static_cast<char>(group.members(bucket % group.members_size()).index());
+  }
+}
+
+void specialize_config(proto::VSwitchConfig& config, EndpointId vswitch_id,
+                       const proto::Steering& steering, uint32_t shard_index) {
+  config.mutable_shard()->set_vswitch_id(vswitch_id);
+  config.mutable_shard()->set_index(shard_index);
+  *config.mutable_shard()->mutable_steering() = steering;
+  for (proto::Port& port : *config.mutable_ports()) {
+    port.set_link_id(derive_link_id(port.link_id(), shard_index));
+  }
+}
+
+ShardSelector::ShardSelector(const proto::EndpointGroup& group, LinkId link_id)
+    : steering_(group.steering()),
+      side_(std::ranges::count(group.inside_link_ids(), get_logical_link_id(link_id),
+                               get_logical_link_id) != 0
+                ? Side::kInside
+                : Side::kOutside) {
+  std::ranges::transform(group.bucket_owners(), members_.begin(),
+                         [&](uint8_t owner) { return find_member(group, owner); });
+}
+
+}  // namespace zinnia

@@ -1,0 +1,1 @@
+zinnia_add_test(shard unit zinnia_function)
