@@ -1,1 +1,1 @@
-zinnia_add_core(node zinnia_attachment zinnia_failover)
+zinnia_add_core(node zinnia_failover zinnia_gateway)

@@ -3,7 +3,7 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 
-#include "node/attachment.h"
+#include "gateway/attachment.h"
 #include "node/hosted_vswitch.h"
 
 namespace zinnia {

@@ -1,5 +1,5 @@
 #include "node/hosted_vswitch.h"
-#include "node/standby_leases.h"
+#include "gateway/standby_leases.h"
 
 namespace zinnia {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/ingress_policer.h"
+#include "gateway/ingress_policer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 #include "simulation/simulated_switch.h"
 
-#include "node/attachment.h"
+#include "gateway/attachment.h"
 #include "node/hosted_vswitch.h"
 #include "simulation/cluster.h"
 #include "simulation/tenant_frame.h"

@@ -1,6 +1,6 @@
-#include "node/standby_leases.h"
+#include "gateway/standby_leases.h"
 
-#include "node/attachment_lease.h"
+#include "gateway/attachment_lease.h"
 
 namespace zinnia {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/partner_monitor.h"
+#include "gateway/partner_monitor.h"
 
 namespace zinnia {
 

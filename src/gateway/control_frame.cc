@@ -1,4 +1,4 @@
-#include "node/control_frame.h"
+#include "gateway/control_frame.h"
 
 #include "attachment/neighbor_message.h"
 #include "function/load_balancer/backend_pool.h"

@@ -1,8 +1,8 @@
-#include "node/attachment.h"
+#include "gateway/attachment.h"
 
 #include "attachment/records.h"
-#include "node/attachment_role.h"
-#include "node/control_frame.h"
+#include "gateway/attachment_role.h"
+#include "gateway/control_frame.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia {
@@ -46,7 +46,7 @@ size_t count_records(Bytes records) {
 }  // namespace
 
 Attachment::Attachment(SliceContext& slice, RangeTransfers& transfers, EndpointId id,
-                       EndpointCounters& counters, PacketCaptures& captures, Host& host,
+                       EndpointCounters& counters, PacketCaptures& captures, PortHost& host,
                        proto::SwitchMessage& report)
     : slice_(slice),
       transfers_(transfers),

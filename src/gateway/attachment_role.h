@@ -1,12 +1,12 @@
 #pragma once
 
+#include "gateway/attachment_lease.h"
+#include "gateway/attachment_move.h"
+#include "gateway/client_confirmation.h"
+#include "gateway/partner_monitor.h"
+#include "gateway/standby_leases.h"
+#include "gateway/standby_updates.h"
 #include "link/link_port.h"
-#include "node/attachment_lease.h"
-#include "node/attachment_move.h"
-#include "node/client_confirmation.h"
-#include "node/partner_monitor.h"
-#include "node/standby_leases.h"
-#include "node/standby_updates.h"
 
 namespace zinnia {
 

@@ -1,10 +1,10 @@
-#include "node/ingress_policer.h"
+#include "gateway/ingress_policer.h"
 
 #include <utility>
 
 #include "base/gateway_timeouts.h"
 #include "base/protocol.h"
-#include "node/control_frame.h"
+#include "gateway/control_frame.h"
 
 namespace zinnia {
 namespace {

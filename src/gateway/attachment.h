@@ -3,11 +3,11 @@
 #include <deque>
 
 #include "attachment/routed_interface.h"
+#include "gateway/ingress_policer.h"
+#include "gateway/packet_captures.h"
+#include "gateway/port_host.h"
 #include "link/link_closures.h"
 #include "link/link_port.h"
-#include "node/host.h"
-#include "node/ingress_policer.h"
-#include "node/packet_captures.h"
 
 namespace zinnia {
 
@@ -22,7 +22,7 @@ class Attachment {
  public:
   // Changes of status are appended to `report`. The caller then calls apply_update().
   Attachment(SliceContext& slice, RangeTransfers& transfers, EndpointId id,
-             EndpointCounters& counters, PacketCaptures& captures, Host& host,
+             EndpointCounters& counters, PacketCaptures& captures, PortHost& host,
              proto::SwitchMessage& report);
   Attachment(const Attachment&) = delete;
   Attachment& operator=(const Attachment&) = delete;
@@ -116,7 +116,7 @@ class Attachment {
   Time get_earliest_arrival(Time now) const;
   PortState get_port_state() const { return is_open_ ? host_.get_port_state(id_) : PortState{}; }
   void close_port();
-  // `error` is that of Host::open_attachment().
+  // `error` is that of PortHost::open_attachment().
   void update_port_error(std::string error);
   Time open_port(Time now);
   void update_routing();
@@ -137,7 +137,7 @@ class Attachment {
   RangeTransfers& transfers_;
   EndpointId id_;
   EndpointCounters& counters_;
-  Host& host_;
+  PortHost& host_;
   proto::SwitchMessage& report_;
   proto::AttachmentUpdate last_update_;
   uint64_t version_ = 0;

@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "gateway/port_host.h"
 #include "link/gateway_message.h"
-#include "node/host.h"
 
 namespace zinnia {
 
@@ -11,7 +11,7 @@ namespace zinnia {
 // gateway has learned, and the revision of a specification that has changed.
 class StandbyUpdates {
  public:
-  StandbyUpdates(const SliceContext& slice, Host& host, EndpointId attachment_id)
+  StandbyUpdates(const SliceContext& slice, PortHost& host, EndpointId attachment_id)
       : slice_(slice), host_(host), attachment_id_(attachment_id) {}
 
   // Called with the digest of each AttachmentUpdate.
@@ -28,7 +28,7 @@ class StandbyUpdates {
 
  private:
   const SliceContext& slice_;
-  Host& host_;
+  PortHost& host_;
   EndpointId attachment_id_;
   std::optional<uint64_t> spec_digest_;
   uint32_t spec_change_count_ = 0;

@@ -1,4 +1,4 @@
-#include "node/packet_captures.h"
+#include "gateway/packet_captures.h"
 
 #include <fmt/core.h>
 

@@ -2,9 +2,9 @@
 
 #include "attachment/path_proof.h"
 #include "base/gateway_timeouts.h"
+#include "gateway/port_host.h"
 #include "link/capacity_survey.h"
 #include "link/gateway_message.h"
-#include "node/host.h"
 
 namespace zinnia {
 

@@ -1,6 +1,6 @@
-#include "node/attachment_role.h"
+#include "gateway/attachment_role.h"
 
-#include "node/attachment.h"
+#include "gateway/attachment.h"
 #include "zinnia/restart.pb.h"
 
 namespace zinnia {

@@ -1,7 +1,7 @@
 // The part of AttachmentRole in a planned move, at its source and at its target.
 #include "attachment/records.h"
-#include "node/attachment.h"
-#include "node/attachment_role.h"
+#include "gateway/attachment.h"
+#include "gateway/attachment_role.h"
 #include "zinnia/restart.pb.h"
 
 namespace zinnia {

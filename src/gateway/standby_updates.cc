@@ -1,4 +1,4 @@
-#include "node/standby_updates.h"
+#include "gateway/standby_updates.h"
 
 #include "base/gateway_timeouts.h"
 #include "zinnia/restart.pb.h"

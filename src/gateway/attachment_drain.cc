@@ -1,7 +1,7 @@
 // The part of Attachment that empties its link before an update ends it.
 #include "attachment/records.h"
-#include "node/attachment.h"
-#include "node/attachment_role.h"
+#include "gateway/attachment.h"
+#include "gateway/attachment_role.h"
 
 namespace zinnia {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/attachment_move.h"
+#include "gateway/attachment_move.h"
 
 #include <fmt/format.h>
 

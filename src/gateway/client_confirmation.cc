@@ -1,4 +1,4 @@
-#include "node/client_confirmation.h"
+#include "gateway/client_confirmation.h"
 
 namespace zinnia {
 

@@ -1,4 +1,4 @@
-#include "node/attachment_lease.h"
+#include "gateway/attachment_lease.h"
 
 namespace zinnia {
 

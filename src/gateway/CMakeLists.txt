@@ -1,0 +1,1 @@
+zinnia_add_core(gateway zinnia_attachment zinnia_link zinnia_spec)

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <optional>
+
+#include "attachment/echo_state.h"
+#include "base/bytes.h"
+#include "base/protocol.h"
+#include "base/saved_state.h"
+#include "base/time.h"
+#include "base/view.h"
+#include "zinnia/control.pb.h"
+
+namespace zinnia {
+
+enum class EgressResult {
+  // The host took every record. It may keep an unwritten remainder and block the next call.
+  kWritten,
+  // The same, but the host may drop records, and passes the others to Node::record_egress().
+  kAccepted,
+  // The host took nothing and will call Node::resume_egress().
+  kBlocked,
+  // Nobody is attached. The node drops and counts the records.
+  kDown,
+};
+
+// The part that the port of a movable attachment plays at one gateway.
+enum class PortMode : uint8_t {
+  kStandby,
+  // The target of a move announces the floating address.
+  kAttracting,
+  kActive,
+  // Like kActive, but without gratuitous ARP, which would compete with the target's.
+  kYielding,
+  // The port asks the tenant to stop sending here, and still receives.
+  kDraining,
+};
+
+struct PortState {
+  bool has_client() const { return client_serial != 0; }
+
+  // Differs for each connection of a stream client, and is zero without one. A new connection gets
+  // no start record before the next PortHost::set_port_mode().
+  uint64_t client_serial = 0;
+  // The mode has taken effect, and all output is written. In kDraining, a stream client has also
+  // read it and sent its last frame.
+  bool is_settled = true;
+  // VXLAN input that arrived after this time may wait for the host's next ingress period.
+  Time unread_since = kNever;
+  // When a TCP client, or the next hop of a floating address, last answered. Absent if it has
+  // ceased to, and kNever for a port that needs no proof.
+  std::optional<Time> path_proof_time = kNever;
+  // About how many written bytes wait in the gateway's machine for a stream client.
+  size_t backlog_size = 0;
+  // A routing daemon must announce the floating address, and the last probe found no established
+  // BGP connection in the gateway's network namespace.
+  bool lacks_bgp_session = false;
+  // When the last finished probe of a floating address's next hop began.
+  Time path_probe_time = kNever;
+  // The MTU of the interface towards the next hop in that probe, or zero.
+  uint32_t underlay_mtu = 0;
+  // The outer IP packet for `vxlan.mtu`, or for a larger frame that the port has sent.
+  uint32_t required_mtu = 0;
+  // A routing daemon announces the floating address, instead of ARP.
+  bool is_routed = false;
+  // In kYielding, the route is still as preferred as in kActive.
+  bool is_metric_pending = false;
+  // A new floating address drops its input, which the remote endpoint may have queued for a former
+  // tenant. Node::resume_egress() follows a change of this member or the next.
+  bool is_flushing = false;
+  // Why an active floating address has lastingly lost its underlay, or empty. A static string.
+  std::string_view underlay_error;
+  // It has UnderlayFault::Kind::kSuspected.
+  bool is_underlay_error_suspected = false;
+  // Until then, the remote endpoint may queue packets that are older than a floating port.
+  Time remote_queue_expiry = Time::min();
+};
+
+// The part of a Host that operates the tenants' ports.
+class PortHost {
+ public:
+  virtual ~PortHost() = default;
+
+  // Opens the tenant's port. After an error the node reports it and retries every second, or at
+  // once after Node::reopen_attachment(). Whatever the result was, it closes the port before any
+  // change of `spec` that update_attachment() cannot apply.
+  virtual absl::Status open_attachment(EndpointId id, const proto::AttachmentSpec& spec) = 0;
+  // Applies `stream.peers` and `vxlan.mtu` if the port is open.
+  virtual void update_attachment(EndpointId /*id*/, const proto::AttachmentSpec& /*spec*/) {}
+  virtual void close_attachment(EndpointId id) = 0;
+
+  // Only for the open port of a movable attachment, which starts in kStandby. `view` is the latest
+  // in which this gateway was active. A floating address expires unless the call is repeated within
+  // kAddressLifetime. The host calls Node::resume_egress() when the state changes.
+  virtual void set_port_mode(EndpointId /*id*/, PortMode /*mode*/, const View& /*view*/) {}
+  virtual PortState get_port_state(EndpointId /*id*/) const { return {}; }
+  // Updates PortState::path_proof_time, and solicits an answer if that is before `min_proof_time`.
+  virtual void probe_tenant_path(EndpointId /*id*/, Time /*min_proof_time*/) {}
+  // Pings the remote endpoint of a floating address while the calls continue. Returns the replies
+  // of the sender's move that have reached this gateway.
+  virtual EchoState ping_remote(EndpointId /*id*/, EchoSender /*sender*/) { return {}; }
+
+  // What an open port has learned about the tenant's hosts, for a move or a restart in place.
+  virtual void save_learned_state(EndpointId /*id*/, proto::SavedAttachment& /*saved*/) const {}
+  virtual void restore_learned_state(EndpointId /*id*/, const proto::SavedAttachment& /*saved*/) {}
+  // The least path MTU in that state, or zero if it has none.
+  virtual uint32_t get_min_path_mtu(EndpointId /*id*/) const { return 0; }
+  // The number of changes of that state.
+  virtual uint32_t get_learned_state_version(EndpointId /*id*/) const { return 0; }
+
+  // `records` holds one or more whole records, each an Ethernet frame.
+  virtual EgressResult write_egress(EndpointId id, Bytes records) = 0;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,108 @@
+// An attachment's part of a restart in place.
+#include "attachment/records.h"
+#include "gateway/attachment.h"
+#include "gateway/attachment_role.h"
+#include "zinnia/restart.pb.h"
+
+namespace zinnia {
+
+void AttachmentRole::save_state(proto::SavedAttachment& saved) const {
+  saved.set_token(token_);
+  if (attraction_.has_value() && !attraction_->held_records.empty()) {
+    proto::SavedAttachment::Attraction& attraction = *saved.mutable_attraction();
+    attraction.set_move_id(attraction_->move_id);
+    attraction.set_version(attraction_->version);
+    attraction.set_source_epoch(attraction_->source_view.epoch);
+    attraction.set_source_term(attraction_->source_view.term);
+    attraction.set_first_arrival_ns(attraction_->first_arrival.count());
+    attraction.set_held_records(attraction_->held_records.data(), attraction_->held_records.size());
+  }
+}
+
+void AttachmentRole::restore_state(const proto::SavedAttachment& saved) {
+  token_ = saved.token();
+  has_inherited_address_ = saved.has_link() && saved.has_port();
+  if (saved.has_attraction()) {
+    const proto::SavedAttachment::Attraction& attraction = saved.attraction();
+    attraction_ = {
+        .move_id = attraction.move_id(),
+        .version = attraction.version(),
+        .source_view = {attraction.source_epoch(), attraction.source_term()},
+        .first_arrival = std::clamp(Time(attraction.first_arrival_ns()), Time{}, kMaxStreamClock),
+        .is_expired = true};
+    append_bytes(attraction_->held_records,
+                 get_whole_frames(view_string(attraction.held_records())));
+  }
+}
+
+void Attachment::save_tenant_state(proto::SavedAttachment& saved) {
+  host_.save_learned_state(id_, saved);
+  if (link_ != nullptr) {
+    saved.set_reserve_extension_use(link_->get_sender().get_reserve().estimate_extension_use());
+  }
+  if (interface_.has_value()) {
+    interface_->get_neighbors().save_state(saved);
+    saved.mutable_routed_output()->assign(interface_->get_output().begin(),
+                                          interface_->get_output().end());
+  }
+}
+
+void Attachment::restore_tenant_state(const proto::SavedAttachment& saved, Time now) {
+  host_.restore_learned_state(id_, saved);
+  if (link_ != nullptr) {
+    link_->get_sender().get_reserve().inherit_extension_use(saved.reserve_extension_use());
+  }
+  if (interface_.has_value()) {
+    append_bytes(interface_->get_output(), get_whole_frames(view_string(saved.routed_output())));
+    interface_->get_neighbors().restore_state(saved, now);
+  }
+}
+
+bool Attachment::save_state(proto::SavedAttachment& saved) {
+  if (has_peer_change_ || is_ingress_held() || (role_ != nullptr && role_->is_moving()) ||
+      (link_ != nullptr && !link_->get_sender().get_queue().get_holes().empty())) {
+    return false;
+  }
+  proto::AttachmentUpdate& update = *saved.mutable_update();
+  update = last_update_;
+  *update.mutable_keys() = slice_.cipher.get_keys();
+  update.mutable_port()->set_link_id(end_.link_id);
+  update.mutable_port()->set_peer_id(end_.peer_id);
+  saved.set_port_version(port_version_);
+  update.clear_neighbors();
+  for (const EndpointId endpoint_id : {id_, end_.peer_id}) {
+    *update.add_neighbors() = slice_.forwarding.build_entry(endpoint_id);
+  }
+  saved.set_epoch(end_.view.epoch);
+  saved.set_term(end_.view.term);
+  saved.set_generation(end_.generation);
+  if (role_ != nullptr) {
+    role_->save_state(saved);
+  }
+  if (link_ != nullptr) {
+    link_->save_state(*saved.mutable_link());
+  }
+  save_tenant_state(saved);
+  return true;
+}
+
+void Attachment::restore_state(const proto::SavedAttachment& saved, Time now) {
+  // apply_update() may have started the controller's view, which this gateway has since left.
+  take_link();
+  port_version_ = saved.port_version();
+  end_.view = {saved.epoch(), saved.term()};
+  end_.generation = saved.generation();
+  if (saved.has_link()) {
+    link_ = LinkPort::restore_link(slice_, counters_, end_, saved.link());
+    start_view(end_.view, end_.generation);
+  }
+  if (role_ != nullptr) {
+    role_->restore_state(saved);
+  }
+  restore_tenant_state(saved, now);
+  // The pause lasts until the first poll, however long the rest of the state takes to load.
+  slice_.local.pauses.record_poll(now - kMaxTakeoverWait, Time::min());
+  needs_close_ = saved.has_port();
+}
+
+}  // namespace zinnia
