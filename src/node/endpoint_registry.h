@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "node/host.h"
 #include "node/hosted_slice.h"
 
 namespace zinnia {
