@@ -7,6 +7,9 @@ namespace {
 
 // In a cost, replicas and primaries count as resources with this capacity, so idle ones spread too.
 constexpr double kNominalReplicaCapacity = 2000;
+// What each sibling's primary on the same switch, or else on its machine, adds to a cost's factor.
+constexpr double kSiblingSwitchWeight = 16;
+constexpr double kSiblingMachineWeight = 2;
 
 }  // namespace
 
@@ -104,7 +107,15 @@ double Assignment::compute_cost(Index vswitch, size_t replica_index, Index host)
     cost += (2 * usage[resource] + load[resource]) * load[resource] /
             (fleet_.switches[host].capacity[resource] * largest_capacity_[resource]);
   }
-  return cost;
+  double factor = 1;
+  for (const Index sibling : fleet_.vswitches[vswitch].siblings) {
+    const Index primary = replicas_[sibling].front();
+    if (replica_index == 0 && primary != kNoIndex &&
+        fleet_.switches[primary].machine == fleet_.switches[host].machine) {
+      factor += primary == host ? kSiblingSwitchWeight : kSiblingMachineWeight;
+    }
+  }
+  return cost * factor;
 }
 
 Index Assignment::find_target(Index vswitch, size_t replica_index, Index site,

@@ -30,6 +30,7 @@ class Assignment {
   bool has_capacity(Index host, const Load& load, const Load& max_utilization) const;
   // What the replica adds to the sum of the squared utilizations of `host`, taken without any
   // replica of `vswitch`. The sum over all switches is lowest when every resource is used evenly.
+  // A shard's primary costs a multiple of that beside the primaries of its siblings.
   double compute_cost(Index vswitch, size_t replica_index, Index host) const;
   // Returns the switch of `site` that can take the replica at the lowest cost, or kNoIndex. An
   // empty switch on standby comes last.

@@ -82,6 +82,8 @@ struct VSwitch {
   std::vector<Index> avoided_switches;
   // If not empty, `replicas` before a drain or a repair. kNoIndex stands for no preference.
   std::vector<Index> home;
+  // Of a shard: the other shards of its vswitch.
+  std::vector<Index> siblings;
 
   const Load& get_load(size_t replica_index) const {
     return replica_index == 0 ? primary_load : backup_load;

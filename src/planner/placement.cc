@@ -95,6 +95,11 @@ absl::Status select_named(const std::string& name, const Resources& demand,
 // Inserts a primary before the backups in `selection`.
 absl::Status choose_primary(const PlacementRequest& request, std::span<const Candidate> candidates,
                             Selection& selection) {
+  Selection siblings;
+  for (const Candidate& candidate : candidates) {
+    siblings.insert(siblings.end(), std::ranges::count(request.sibling_primaries, candidate.name),
+                    &candidate);
+  }
   const Candidate* primary = find_best(
       candidates,
       [&](const Candidate& candidate) {
@@ -104,6 +109,8 @@ absl::Status choose_primary(const PlacementRequest& request, std::span<const Can
       },
       [&](const Candidate& candidate) {
         return std::tuple(classify_fit(candidate, request.demand, request.max_utilization),
+                          std::ranges::count(siblings, &candidate),
+                          std::ranges::count(siblings, candidate.machine, &Candidate::machine),
                           candidate.primary_count, candidate.usage.cpu,
                           candidate.usage.packets_per_s, candidate.replica_count,
                           std::string_view(candidate.name));

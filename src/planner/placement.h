@@ -87,6 +87,8 @@ struct PlacementRequest {
   std::string primary;
   // If not empty, the site of a primary that the planner chooses.
   std::string site;
+  // The primaries of the vswitch's other shards. A chosen primary avoids them and their machines.
+  std::vector<std::string> sibling_primaries;
   // Always part of the result. The planner adds others up to `backup_count`.
   std::vector<std::string> required_backups;
   size_t backup_count = 2;

@@ -5,8 +5,10 @@
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/slices/deletions.h"
+#include "reconciler/slices/shards.h"
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_reports.h"
+#include "reconciler/state/endpoint_groups.h"
 #include "reconciler/state/turn_budget.h"
 #include "spec/attachment_spec.h"
 
@@ -72,6 +74,10 @@ void add_forwarding_entry(const ClusterState& state, EndpointId id, ForwardingEn
     proto::ForwardingEntry& entry = *entries.Add() = make_forwarding_entry(*vswitch);
     entry.set_version(vswitch->placement().version());
     apply_reported_location(state, vswitch->slice_name(), entry);
+    const proto::EndpointGroup& group = get_group(store.get_slice_of(*vswitch), id);
+    if (!group.members().empty() && group.members(0).endpoint_id() == id) {
+      *entry.mutable_group() = group;
+    }
   } else if (const proto::AttachmentRecord* attachment = store.find_attachment(id)) {
     proto::ForwardingEntry& entry = *entries.Add();
     entry.set_slice_id(attachment->update().slice_id());
@@ -91,6 +97,16 @@ void add_forwarding_entry(const ClusterState& state, EndpointId id, ForwardingEn
     }
     apply_reported_location(state, attachment->slice_name(), entry);
   }
+}
+
+// The endpoints that exchange messages with a vswitch: its peers, and the members of its own group.
+EndpointIds list_neighbor_ids(const StoreCache& store, const proto::VSwitchRecord& vswitch) {
+  EndpointIds ids = list_peer_ids(store, vswitch);
+  for (const proto::EndpointGroup::Member& member :
+       get_group(store.get_slice_of(vswitch), vswitch.placement().vswitch_id()).members()) {
+    ids.push_back(member.endpoint_id());
+  }
+  return ids;
 }
 
 std::set<IncarnationId> list_gateway_incarnations(const proto::AttachmentUpdate& update) {
@@ -122,7 +138,9 @@ void add_attachment_update(const ClusterState& state, const proto::AttachmentRec
       add_forwarding_entry(state, update.attachment_id(), *update.mutable_neighbors());
     }
     *update.mutable_keys() = slice->keys();
-    add_forwarding_entry(state, update.port().peer_id(), *update.mutable_neighbors());
+    for (const EndpointId id : list_peer_ids(state.store, attachment)) {
+      add_forwarding_entry(state, id, *update.mutable_neighbors());
+    }
   }
 }
 
@@ -180,13 +198,13 @@ Distributor::Outbox* Distributor::open_outbox(const IncarnationId& incarnation) 
   return session != nullptr && session->connection ? &open_outbox(*session->connection) : nullptr;
 }
 
-void Distributor::queue_forwarding(EndpointId endpoint_id, const proto::Port& port) {
+void Distributor::queue_forwarding(EndpointId endpoint_id, EndpointId recipient_id) {
   std::set<IncarnationId> recipients;
-  if (const proto::VSwitchRecord* neighbor = state_.store.find_vswitch(port.peer_id())) {
+  if (const proto::VSwitchRecord* neighbor = state_.store.find_vswitch(recipient_id)) {
     for (const proto::Member* member : list_named_members(neighbor->placement())) {
       recipients.insert(member->incarnation());
     }
-  } else if (const auto* attachment = state_.store.find_attachment(port.peer_id())) {
+  } else if (const auto* attachment = state_.store.find_attachment(recipient_id)) {
     recipients = list_gateway_incarnations(attachment->update());
   }
   for (const IncarnationId& incarnation : recipients) {
@@ -222,8 +240,8 @@ void Distributor::handle_vswitch_change(const RecordChange& change) {
       !google::protobuf::util::MessageDifferencer::Equals(
           make_forwarding_entry(change.before->vswitch()),
           make_forwarding_entry(change.after->vswitch()))) {
-    for (const proto::Port& port : state_.store.get_config(change.after->vswitch()).ports()) {
-      queue_forwarding(after.vswitch_id(), port);
+    for (const EndpointId id : list_neighbor_ids(state_.store, change.after->vswitch())) {
+      queue_forwarding(after.vswitch_id(), id);
     }
   }
 }
@@ -253,7 +271,9 @@ void Distributor::handle_attachment_change(const RecordChange& change) {
   if (change.before && change.after &&
       (before.epoch() != after.epoch() || before.term() != after.term() || has_other_members ||
        has_other_version)) {
-    queue_forwarding(after.attachment_id(), after.port());
+    for (const EndpointId id : list_peer_ids(state_.store, change.after->attachment())) {
+      queue_forwarding(after.attachment_id(), id);
+    }
   }
 }
 
@@ -487,12 +507,13 @@ void Distributor::add_vswitch_update(const proto::VSwitchRecord& vswitch,
   const proto::VSwitchConfig& config = state_.store.get_config(vswitch);
   const std::pair identity{member->replica_id(), config.version()};
   if (std::exchange(outbox.sent_configs[placement.vswitch_id()], identity) != identity) {
-    *update.mutable_config() = config;
+    *update.mutable_config() =
+        make_shard_config(state_.store.get_slice_of(vswitch), placement.vswitch_id());
   }
   *update.mutable_placement()->mutable_outline() = make_outline(state_.store, vswitch);
   *update.mutable_keys() = state_.store.get_slice_of(vswitch).keys();
-  for (const proto::Port& port : config.ports()) {
-    add_forwarding_entry(state_, port.peer_id(), *update.mutable_neighbors());
+  for (const EndpointId id : list_neighbor_ids(state_.store, vswitch)) {
+    add_forwarding_entry(state_, id, *update.mutable_neighbors());
   }
 }
 

@@ -60,7 +60,7 @@ class Distributor {
   void handle_meta_change(const RecordChange& change);
   void handle_vswitch_change(const RecordChange& change);
   void handle_attachment_change(const RecordChange& change);
-  void queue_forwarding(EndpointId endpoint_id, const proto::Port& port);
+  void queue_forwarding(EndpointId endpoint_id, EndpointId recipient_id);
   // Makes the gateway confirm each release that its record lists.
   void queue_pending_releases(const std::string& gateway);
   void check_held_endpoints(ConnectionId connection);

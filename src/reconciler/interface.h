@@ -127,6 +127,8 @@ struct EndpointLocation {
   std::string switch_name;
   // Absent if that switch is not connected to this replica.
   std::optional<ConnectionId> connection;
+  // Of the first shard of a vswitch. The others follow it.
+  proto::EndpointGroup shards;
   // The rest is set for an attachment only. Its gateway has reported to this replica recently.
   bool is_reachable = false;
   // The linked vswitch, if its primary suspects the gateway and no other replica reaches that.

@@ -17,6 +17,7 @@
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/key_rotation.h"
 #include "reconciler/slices/slices.h"
+#include "reconciler/state/endpoint_groups.h"
 #include "reconciler/state/turn_budget.h"
 #include "reconciler/timeouts.h"
 
@@ -138,8 +139,8 @@ void Scheduler::handle_record_change(const RecordChange& change) {
     mark_dirty(kPeaksKey);
   }
   if (record.has_slice()) {
-    for (const proto::SliceRecord::VSwitch& entry : record.slice().vswitches()) {
-      mark_dirty(make_key(kVSwitchPrefix, entry.id()));
+    for (const EndpointId id : list_shard_ids(record.slice())) {
+      mark_dirty(make_key(kVSwitchPrefix, id));
     }
   } else if (record.has_deletion()) {
     mark_dirty(kDeletionsKey);
@@ -178,15 +179,13 @@ void Scheduler::handle_report(const proto::SwitchMessage& message) {
       if (status.keys_version() > state_.store.get_slice_of(*vswitch).keys().version()) {
         mark_dirty(make_key(kSlicePrefix, vswitch->slice_name()));
       }
-      for (const proto::Port& port : state_.store.get_config(*vswitch).ports()) {
-        mark_if_waiting(port.peer_id());
-      }
+      std::ranges::for_each(list_peer_ids(state_.store, *vswitch), mark_if_waiting);
     }
   }
   for (const proto::AttachmentStatus& status : message.attachments()) {
     if (const auto* attachment = state_.store.find_attachment(status.attachment_id())) {
       mark_dirty(make_key(kAttachmentPrefix, status.attachment_id()));
-      mark_if_waiting(attachment->update().port().peer_id());
+      std::ranges::for_each(list_peer_ids(state_.store, *attachment), mark_if_waiting);
       if (status.keys_version() >
           state_.store.find_slice(attachment->slice_name())->keys().version()) {
         mark_dirty(make_key(kSlicePrefix, attachment->slice_name()));

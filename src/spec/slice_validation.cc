@@ -10,7 +10,9 @@
 #include "base/protocol.h"
 #include "base/suggestion.h"
 #include "function/router/router_settings.h"
+#include "function/sharding/steering_derivation.h"
 #include "function/validation.h"
+#include "shard/steering.h"
 #include "spec/attachment_spec.h"
 #include "spec/link_end.h"
 #include "spec/slice_defaults.h"
@@ -169,6 +171,38 @@ class SliceValidator {
     }
   }
 
+  void check_sharding(const std::string& path, const proto::ShardingSpec& sharding) {
+    for (const auto& [key, count] : {std::pair(".min_shards", sharding.min_shards()),
+                                     std::pair(".max_shards", sharding.max_shards())}) {
+      if (count == 0) {
+        add_error(path + key, fmt::format("a number from 1 to {} is required", kMaxShardCount));
+      }
+      check_maximum(path + key, count, kMaxShardCount);
+    }
+    if (sharding.min_shards() != sharding.max_shards()) {
+      add_error(path + ".max_shards", fmt::format("{} differs from min_shards {}, but the number "
+                                                  "of shards is fixed; give both the same value",
+                                                  sharding.max_shards(), sharding.min_shards()));
+    }
+    extra_shard_count_ += std::max(sharding.max_shards(), 1U) - 1;
+    check_maximum(path + ".max_shards", slice_.vswitches_size() + extra_shard_count_,
+                  kMaxVSwitchesPerSlice, " shards and unsharded vswitches in the slice");
+  }
+
+  // A gateway's handoff and takeover cover one link.
+  void check_sharded_peer(const std::string& path, const LinkEnd& end, const LinkEnd& peer) {
+    const auto attachment =
+        std::ranges::find(slice_.attachments(), end.endpoint, &proto::AttachmentSpec::name);
+    const auto vswitch =
+        std::ranges::find(slice_.vswitches(), peer.endpoint, &proto::VSwitchSpec::name);
+    if (attachment != slice_.attachments().end() && is_movable(*attachment) &&
+        vswitch != slice_.vswitches().end() && vswitch->has_sharding()) {
+      add_error(path, fmt::format("attachment \"{}\" moves between gateways, and cannot be linked "
+                                  "to the sharded vswitch \"{}\"; name one `gateway`",
+                                  end.endpoint, peer.endpoint));
+    }
+  }
+
   void check_vswitch(const std::string& path, const proto::VSwitchSpec& vswitch) {
     add_endpoint(path, vswitch.name(), get_port_names(vswitch));
     check_optional_name(path + ".site", vswitch.site());
@@ -206,6 +240,14 @@ class SliceValidator {
           !function_names.insert(name).second) {
         add_error(function_path + ".name",
                   fmt::format("two functions are named \"{}\"; give each its own name", name));
+      }
+    }
+    if (vswitch.has_sharding() && status_.ok()) {
+      check_sharding(path + ".sharding", vswitch.sharding());
+      proto::Steering steering;
+      if (const auto error =
+              derive_steering(vswitch.functions(), vswitch.sharding().max_shards(), steering)) {
+        add_error(path + "." + error->path, error->message);
       }
     }
   }
@@ -282,6 +324,8 @@ class SliceValidator {
     if (from->endpoint == to->endpoint) {
       add_error(path, fmt::format("a link cannot join vswitch \"{}\" to itself", to->endpoint));
     }
+    check_sharded_peer(path, *from, *to);
+    check_sharded_peer(path, *to, *from);
     endpoints_.at(from->endpoint).neighbors.push_back(to->endpoint);
     endpoints_.at(to->endpoint).neighbors.push_back(from->endpoint);
   }
@@ -319,6 +363,7 @@ class SliceValidator {
   const proto::SliceSpec& slice_;
   absl::Status status_;
   int route_prefix_count_ = 0;
+  uint64_t extra_shard_count_ = 0;
   std::map<std::string, Endpoint> endpoints_;
   // The values are the field paths of the first use.
   std::map<LinkEnd, std::string> link_paths_;

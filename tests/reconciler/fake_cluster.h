@@ -23,6 +23,9 @@ inline Duration read_thread_cpu_time() {
 // Reacts to updates as a switch does, without any packets or log records.
 struct FakeSwitch {
   proto::LinkStatus make_link_status(uint64_t peer_id) const;
+  // Adds one for each member of the peer's group after the first.
+  void add_shard_links(uint64_t peer_id,
+                       google::protobuf::RepeatedPtrField<proto::LinkStatus>& links) const;
 
   proto::Hello hello;
   // A switch that is not running keeps its connections, and neither reads nor writes.

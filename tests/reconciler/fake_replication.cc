@@ -29,6 +29,7 @@ class ReplicaStep {
       status_.clear_links();
       for (const proto::Port& port : host_.configs[placement_.vswitch_id()].ports()) {
         *status_.add_links() = host_.make_link_status(port.peer_id());
+        host_.add_shard_links(port.peer_id(), *status_.mutable_links());
       }
     }
     status_.set_config_version(host_.configs[placement_.vswitch_id()].version());

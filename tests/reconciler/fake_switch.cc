@@ -159,6 +159,15 @@ proto::LinkStatus FakeSwitch::make_link_status(uint64_t peer_id) const {
   return link;
 }
 
+void FakeSwitch::add_shard_links(
+    uint64_t peer_id, google::protobuf::RepeatedPtrField<proto::LinkStatus>& links) const {
+  if (const auto* entry = find_value(forwarding, peer_id)) {
+    for (int index = 1; index < entry->group().members_size(); ++index) {
+      links.Add(make_link_status(entry->group().members(index).endpoint_id()));
+    }
+  }
+}
+
 proto::SwitchMessage FakeCluster::build_report(const FakeSwitch& fake) const {
   proto::SwitchMessage report;
   report.set_predecessor(fake.predecessor);
@@ -183,6 +192,7 @@ proto::SwitchMessage FakeCluster::build_report(const FakeSwitch& fake) const {
     status.set_generation(update.generation());
     status.set_keys_version(fake.keys.at(update.slice_id()).version());
     *status.mutable_link() = fake.make_link_status(update.port().peer_id());
+    fake.add_shard_links(update.port().peer_id(), *status.mutable_shard_links());
     add_link_drains(fake, id, status);
   }
   return report;

@@ -41,6 +41,28 @@ TEST(SliceValidation, AcceptsASliceBeforeAndAfterDefaults) {
   EXPECT_EQ(get_error(slice), "");
 }
 
+TEST(SliceValidation, ShardingErrorsNameTheAlternative) {
+  const auto parse_sharded = [](const std::string& sharding) {
+    return parse_slice(
+        absl::StrReplaceAll(kSlice, {{"edge, ", "edge, sharding: {" + sharding + "}, "}}));
+  };
+  EXPECT_THAT(get_error(parse_sharded("max_shards: 4")),
+              StartsWith("vswitches[0].sharding.min_shards: a number from 1 to 16"));
+  EXPECT_THAT(get_error(parse_sharded("min_shards: 17, max_shards: 17")),
+              HasSubstr("17 is above the maximum of 16"));
+  EXPECT_THAT(get_error(parse_sharded("min_shards: 1, max_shards: 4")),
+              HasSubstr("give both the same value"));
+  proto::SliceSpec slice = parse_sharded("min_shards: 16, max_shards: 16");
+  EXPECT_EQ(get_error(slice), "");
+  slice.mutable_attachments(0)->clear_gateway();
+  slice.mutable_attachments(0)->set_site("east");
+  EXPECT_THAT(get_error(slice), StartsWith("links[0]: attachment \"lan\" moves between gateways"));
+  for (const char* name : {"a", "b", "c", "d"}) {
+    (*slice.add_vswitches() = slice.vswitches(0)).set_name(name);
+  }
+  EXPECT_THAT(get_error(slice), HasSubstr("in the slice is above the maximum of 64"));
+}
+
 TEST(SliceValidation, AttachmentErrorsNameFieldAndCause) {
   // The first attachment's kind, the second one's fields, and the error after "attachments[1].".
   const std::string tap = "tap: {name: t0}";

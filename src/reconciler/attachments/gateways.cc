@@ -11,6 +11,7 @@
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/name_checks.h"
 #include "reconciler/slices/slice_reports.h"
+#include "reconciler/state/endpoint_groups.h"
 #include "reconciler/timeouts.h"
 #include "spec/attachment_spec.h"
 
@@ -74,15 +75,17 @@ std::string choose_first_gateway(const ClusterState& state, const proto::Attachm
 }
 
 // Starts a new epoch and generation on the registered process of the gateway.
-void bind_attachment(Step& step, proto::AttachmentRecord& attachment) {
+void bind_attachment(Step& step, const proto::SliceRecord& slice,
+                     proto::AttachmentRecord& attachment) {
   const ClusterState& state = step.state;
   proto::AttachmentUpdate& update = *attachment.mutable_update();
   // The gateway opens the link in the peer's cached generation. If that were stale, the link would
   // be reset later and drop the packets admitted until then.
-  for (const std::string_view prefix : {kVSwitchPrefix, kAttachmentPrefix}) {
-    if (const std::string key = make_key(prefix, update.port().peer_id());
-        state.store.find_record(key) != nullptr) {
-      step.require_unchanged(key);
+  for (const EndpointId id : list_member_ids(slice, update.port().peer_id())) {
+    for (const std::string_view prefix : {kVSwitchPrefix, kAttachmentPrefix}) {
+      if (const std::string key = make_key(prefix, id); state.store.find_record(key) != nullptr) {
+        step.require_unchanged(key);
+      }
     }
   }
   const proto::Hello& gateway = state.get_identity(update.spec().gateway());
@@ -174,7 +177,7 @@ void record_active_gateway(Step& step, const proto::AttachmentRecord& attachment
     if (!allowed.empty() && std::ranges::count(allowed, member.switch_name()) == 0) {
       edited.mutable_update()->mutable_spec()->set_gateway(
           choose_first_gateway(step.state, update.spec()));
-      bind_attachment(step, edited);
+      bind_attachment(step, *step.store.find_slice(attachment.slice_name()), edited);
     }
     return;
   }
@@ -218,7 +221,7 @@ void resolve_unbound_attachment(Step& step, const proto::AttachmentRecord& attac
     proto::AttachmentRecord& edited = step.edit_attachment(id);
     edited.mutable_update()->mutable_spec()->set_gateway(
         choose_first_gateway(state, update.spec()));
-    bind_attachment(step, edited);
+    bind_attachment(step, *step.store.find_slice(attachment.slice_name()), edited);
   }
   step.schedule_retry(kMemberFailureTimeout);
 }
@@ -235,7 +238,7 @@ void follow_gateway_restart(Step& step, const proto::AttachmentRecord& attachmen
       edited.mutable_update()->clear_incarnation();
       return;
     }
-    bind_attachment(step, edited);
+    bind_attachment(step, *step.store.find_slice(attachment.slice_name()), edited);
     step.events.push_back(fmt::format("attachment {} restarts with gateway {}",
                                       get_full_name(attachment), gateway.name()));
   }
@@ -328,7 +331,7 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
     // A gateway that has not connected yet may already run the attachment.
     update.clear_incarnation();
   } else if (!is_bound) {
-    bind_attachment(step, attachment);
+    bind_attachment(step, slice.record, attachment);
   }
   set_members(step, update, select_members(step, slice.record, update));
   if (stored != nullptr) {

@@ -11,6 +11,7 @@
 #include "reconciler/fleet/name_checks.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/requests/dispatch.h"
+#include "reconciler/state/endpoint_groups.h"
 #include "spec/request_text.h"
 
 namespace zinnia::reconciler {
@@ -208,7 +209,7 @@ void add_planned_moves(const ClusterState& state, const proto::OperationRecord& 
     const proto::ReplicaSet& current = vswitch.placement().current();
     proto::MoveView& move = *view.add_moves();
     move.set_slice(vswitch.slice_name());
-    move.set_vswitch(state.store.get_config(vswitch).name());
+    move.set_vswitch(get_shard_name(state.store, vswitch));
     move.set_source(get_primary(current).switch_name());
     move.set_target(planned.switches(0));
     move.mutable_backups()->Assign(planned.switches().begin() + 1, planned.switches().end());

@@ -14,6 +14,7 @@
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/membership/recovery.h"
+#include "reconciler/state/endpoint_groups.h"
 #include "spec/request_text.h"
 
 namespace zinnia::reconciler {
@@ -56,6 +57,7 @@ class FleetSnapshot {
     for (const proto::StoreRecord* record : step.store.list_records(kVSwitchPrefix)) {
       add_vswitch(record->vswitch());
     }
+    add_siblings();
     add_site_rtts();
     if (request_.has_rebalance()) {
       add_background_cpu_load();
@@ -289,6 +291,24 @@ class FleetSnapshot {
       for (const EndpointId id : step_.store.get_slice_of(record).attachment_ids()) {
         const planner::Index gateway = intern_host(get_final_gateway(id));
         vswitch.gateway_sites.push_back(fleet_.switches[gateway].site);
+      }
+    }
+  }
+
+  void add_siblings() {
+    std::map<EndpointId, std::vector<planner::Index>> shards_by_vswitch;
+    for (planner::Index index = 0; index < vswitches_.size(); ++index) {
+      const proto::VSwitchRecord& record = *vswitches_[index];
+      const proto::SliceRecord::VSwitch& entry =
+          get_vswitch_entry(step_.store.get_slice_of(record), record.placement().vswitch_id());
+      if (entry.has_shards()) {
+        shards_by_vswitch[entry.id()].push_back(index);
+      }
+    }
+    for (const auto& [id, shards] : shards_by_vswitch) {
+      for (const planner::Index index : shards) {
+        std::ranges::remove_copy(shards, std::back_inserter(fleet_.vswitches[index].siblings),
+                                 index);
       }
     }
   }

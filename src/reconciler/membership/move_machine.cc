@@ -9,6 +9,7 @@
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/home_switches.h"
 #include "reconciler/membership/move_failure.h"
+#include "reconciler/state/endpoint_groups.h"
 #include "reconciler/state/relocation.h"
 #include "reconciler/timeouts.h"
 
@@ -161,10 +162,10 @@ std::optional<std::vector<uint64_t>> require_stationary_neighbors(const VSwitchS
   if (placement.pending().planned_primary_id() == get_primary(placement.current()).replica_id()) {
     return addresses;
   }
-  for (const proto::Port& port : vswitch.state.store.get_config(vswitch.record).ports()) {
-    if (!require_stationary_endpoint(vswitch.step, port.peer_id(),
+  for (const EndpointId id : list_peer_ids(vswitch.state.store, vswitch.record)) {
+    if (!require_stationary_endpoint(vswitch.step, id,
                                      get_primary(placement.pending()).switch_name())) {
-      const Relocation relocation = *find_relocation(vswitch.state, port.peer_id());
+      const Relocation relocation = *find_relocation(vswitch.state, id);
       if (relocation.is_observable) {
         return std::nullopt;
       }
@@ -402,7 +403,7 @@ proto::MoveRecord& enqueue_move(Step& step, const proto::VSwitchRecord& vswitch,
   view.set_id(id);
   view.set_operation_id(operation_id);
   view.set_slice(vswitch.slice_name());
-  view.set_vswitch(step.store.get_config(vswitch).name());
+  view.set_vswitch(get_shard_name(step.store, vswitch));
   view.set_source(get_primary(placement.current()).switch_name());
   view.set_target(target);
   view.set_state(MoveView::STATE_QUEUED);

@@ -9,6 +9,7 @@
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/membership/survivor_rules.h"
+#include "reconciler/state/endpoint_groups.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -169,10 +170,9 @@ void record_unfenced_replicas(const VSwitchStep& vswitch, const proto::Member& s
 void require_unchanged_neighbors(const VSwitchStep& vswitch) {
   const StoreCache& store = vswitch.state.store;
   vswitch.step.require_unchanged(make_key(kSlicePrefix, vswitch.record.slice_name()));
-  for (const proto::Port& port : store.get_config(vswitch.record).ports()) {
-    const bool is_vswitch = store.find_vswitch(port.peer_id()) != nullptr;
-    vswitch.step.require_unchanged(
-        make_key(is_vswitch ? kVSwitchPrefix : kAttachmentPrefix, port.peer_id()));
+  for (const EndpointId id : list_peer_ids(store, vswitch.record)) {
+    const bool is_vswitch = store.find_vswitch(id) != nullptr;
+    vswitch.step.require_unchanged(make_key(is_vswitch ? kVSwitchPrefix : kAttachmentPrefix, id));
   }
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include "reconciler/state/endpoint_groups.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -14,7 +15,7 @@ std::string describe_endpoint(const StoreCache& store, EndpointId id) {
     return "attachment " + attachment->update().spec().name();
   }
   const proto::VSwitchRecord* vswitch = store.find_vswitch(id);
-  return vswitch != nullptr ? "vswitch " + store.get_config(*vswitch).name()
+  return vswitch != nullptr ? "vswitch " + get_shard_name(store, *vswitch)
                             : fmt::format("endpoint {}", id);
 }
 
@@ -51,8 +52,12 @@ std::vector<std::string> list_stalled_paths(const ClusterState& state,
 std::vector<std::string> list_stalled_paths(const ClusterState& state,
                                             const proto::AttachmentRecord& attachment) {
   std::vector<std::string> paths;
-  add_stalled_path(state, attachment.update().spec().gateway(),
-                   state.get_attachment_status(attachment).link(), paths);
+  const std::string& gateway = attachment.update().spec().gateway();
+  const proto::AttachmentStatus& status = state.get_attachment_status(attachment);
+  add_stalled_path(state, gateway, status.link(), paths);
+  for (const proto::LinkStatus& link : status.shard_links()) {
+    add_stalled_path(state, gateway, link, paths);
+  }
   return paths;
 }
 

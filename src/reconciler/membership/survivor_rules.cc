@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "reconciler/fleet/copy_failures.h"
+#include "reconciler/state/endpoint_groups.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {
@@ -47,9 +48,16 @@ bool is_latest_version(const StoreCache& store, uint64_t stored_version) {
 }
 
 // Whether the store's neighbors are all that a view above that of `survivor` can have served. Such
-// a view starts from a configuration at least as new as the survivor's committed one.
+// a view starts from a configuration at least as new as the survivor's committed one. The members
+// of a group are not part of the configuration.
 bool knows_all_witnesses(const StoreCache& store, const proto::VSwitchRecord& vswitch,
                          const ReplicaStatus& survivor) {
+  const proto::SliceRecord& slice = store.get_slice_of(vswitch);
+  const auto is_in_group = [&](EndpointId id) { return !get_group(slice, id).members().empty(); };
+  if (is_in_group(vswitch.placement().vswitch_id()) ||
+      std::ranges::any_of(list_peer_ids(store, vswitch), is_in_group)) {
+    return false;
+  }
   const uint64_t version = store.get_config(vswitch).version();
   return survivor.committed_config_version() == version && is_latest_version(store, version);
 }
@@ -186,8 +194,8 @@ class FencedReplicas {
 
   std::vector<proto::Member> list_working_neighbors() const {
     std::vector<proto::Member> primaries;
-    for (const proto::Port& port : state.store.get_config(record).ports()) {
-      if (const proto::VSwitchRecord* neighbor = state.store.find_vswitch(port.peer_id())) {
+    for (const EndpointId id : list_peer_ids(state.store, record)) {
+      if (const proto::VSwitchRecord* neighbor = state.store.find_vswitch(id)) {
         const ReplicaStatus& status = state.get_primary_status(neighbor->placement());
         if (status.replica_id() != 0 && !status.lacks_majority()) {
           primaries.push_back(state.get_acting_primary(neighbor->placement()));
@@ -417,10 +425,12 @@ RecoveryDecision decide_from_replicas(const FencedReplicas& replicas) {
 // The latest view of the vswitch that any neighbor reports having accepted.
 View find_accepted_view(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
   View view;
-  for (const proto::Port& port : state.store.get_config(vswitch).ports()) {
-    if (const proto::AttachmentRecord* attachment = state.store.find_attachment(port.peer_id())) {
-      view = std::max(view, get_accepted_view(state.get_attachment_status(*attachment).link()));
-    } else if (const proto::VSwitchRecord* neighbor = state.store.find_vswitch(port.peer_id())) {
+  for (const EndpointId id : list_peer_ids(state.store, vswitch)) {
+    if (const proto::AttachmentRecord* attachment = state.store.find_attachment(id)) {
+      view =
+          std::max(view, get_accepted_view(get_link_status(state.get_attachment_status(*attachment),
+                                                           vswitch.placement().vswitch_id())));
+    } else if (const proto::VSwitchRecord* neighbor = state.store.find_vswitch(id)) {
       for (const proto::LinkStatus* link : list_links(
                state.get_primary_status(neighbor->placement()), vswitch.placement().vswitch_id())) {
         view = std::max(view, get_accepted_view(*link));

@@ -11,6 +11,7 @@
 #include "reconciler/fleet/home_switches.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/slices/slices.h"
+#include "reconciler/state/endpoint_groups.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -75,8 +76,8 @@ absl::Status enqueue_requested_moves(Step& step, proto::OperationRecord& operati
     proto::MoveRecord& move = enqueue_move(step, *vswitch, operation.view().id(), request.to());
     *move.mutable_backups() = request.backups();
     move.set_copy_bytes_per_s(operation.view().request().copy_bytes_per_s());
-    for (const proto::Port& port : step.store.get_config(*vswitch).ports()) {
-      if (const uint64_t* neighbor_move_id = find_value(move_ids, port.peer_id())) {
+    for (const EndpointId peer_id : list_peer_ids(step.store, *vswitch)) {
+      if (const uint64_t* neighbor_move_id = find_value(move_ids, peer_id)) {
         move.add_predecessor_ids(*neighbor_move_id);
       }
     }

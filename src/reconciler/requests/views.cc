@@ -18,6 +18,7 @@
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_reports.h"
+#include "reconciler/state/endpoint_groups.h"
 #include "spec/attachment_spec.h"
 #include "spec/request_text.h"
 
@@ -68,14 +69,15 @@ Diagnosis diagnose_attachment(const ClusterState& state,
           status.error()};
 }
 
-bool is_cut_from_peer(const ClusterState& state, const proto::AttachmentRecord& attachment) {
-  const EndpointId id = attachment.update().port().peer_id();
+bool is_cut_from_peers(const ClusterState& state, const proto::AttachmentRecord& attachment) {
   const proto::Member gateway = make_gateway_member(attachment);
-  if (const proto::VSwitchRecord* vswitch = state.store.find_vswitch(id)) {
-    return state.is_path_broken(gateway, state.get_acting_primary(vswitch->placement()));
-  }
-  const proto::AttachmentRecord* peer = state.store.find_attachment(id);
-  return peer != nullptr && state.is_path_broken(gateway, make_gateway_member(*peer));
+  return std::ranges::all_of(list_peer_ids(state.store, attachment), [&](EndpointId id) {
+    if (const proto::VSwitchRecord* vswitch = state.store.find_vswitch(id)) {
+      return state.is_path_broken(gateway, state.get_acting_primary(vswitch->placement()));
+    }
+    const proto::AttachmentRecord* peer = state.store.find_attachment(id);
+    return peer != nullptr && state.is_path_broken(gateway, make_gateway_member(*peer));
+  });
 }
 
 RecordPointer find_planned_record(const ClusterState& state, const Step* planned,
@@ -101,7 +103,7 @@ proto::AttachmentView build_attachment_view(const ClusterState& state, EndpointI
   if (view.ready()) {
     if (const auto paths = list_stalled_paths(state, *attachment); !paths.empty()) {
       diagnosis = {proto::HEALTH_UNAVAILABLE, paths.front()};
-      view.set_ready(!is_cut_from_peer(state, *attachment));
+      view.set_ready(!is_cut_from_peers(state, *attachment));
     }
   }
   view.set_health(diagnosis.health);
@@ -134,16 +136,54 @@ proto::AttachmentView build_attachment_view(const ClusterState& state, EndpointI
 EndpointId find_suspecting_vswitch(const ClusterState& state,
                                    const proto::AttachmentRecord& attachment) {
   const proto::Member gateway = make_gateway_member(attachment);
-  const EndpointId id = attachment.update().port().peer_id();
-  const proto::VSwitchRecord* vswitch = state.store.find_vswitch(id);
-  if (vswitch == nullptr || state.is_reachable_only_elsewhere({&gateway})) {
-    return 0;
-  }
-  const proto::Member& primary = state.get_acting_primary(vswitch->placement());
-  return state.observations.get_suspecting_switches(gateway.address())
-                 .contains(primary.incarnation())
-             ? id
+  const auto is_suspecting = [&](EndpointId id) {
+    const proto::VSwitchRecord* vswitch = state.store.find_vswitch(id);
+    return vswitch != nullptr &&
+           state.observations.get_suspecting_switches(gateway.address())
+               .contains(state.get_acting_primary(vswitch->placement()).incarnation());
+  };
+  const EndpointIds ids = list_peer_ids(state.store, attachment);
+  return std::ranges::all_of(ids, is_suspecting) && !state.is_reachable_only_elsewhere({&gateway})
+             ? ids.front()
              : 0;
+}
+
+proto::VSwitchView build_shard_view(const ClusterState& state, const proto::SliceRecord& slice,
+                                    EndpointId id, const Step* planned) {
+  proto::VSwitchView view;
+  view.set_health(proto::HEALTH_STARTING);
+  if (const RecordPointer record =
+          find_planned_record(state, planned, make_key(kVSwitchPrefix, id))) {
+    view = build_vswitch_view(state, record->vswitch());
+  }
+  view.set_name(get_shard_name(slice, id));
+  return view;
+}
+
+proto::VSwitchView build_sharded_view(const ClusterState& state, const proto::SliceRecord& slice,
+                                      const proto::SliceRecord::VSwitch& entry,
+                                      const Step* planned) {
+  proto::VSwitchView view;
+  view.set_name(entry.config().name());
+  view.set_id(entry.id());
+  view.set_health(proto::HEALTH_PROTECTED);
+  view.set_config_version(UINT64_MAX);
+  for (const EndpointId id : list_shard_ids(entry)) {
+    const proto::VSwitchView& shard = *view.add_shards() =
+        build_shard_view(state, slice, id, planned);
+    if (get_severity(shard.health()) > get_severity(view.health())) {
+      view.set_health(shard.health());
+      view.set_detail(fmt::format("shard {}: {}", shard.name(), shard.detail()));
+    }
+    view.set_config_version(std::min(view.config_version(), shard.config_version()));
+    view.set_flow_count(view.flow_count() + shard.flow_count());
+    view.set_state_bytes(view.state_bytes() + shard.state_bytes());
+    view.set_packets_per_s(view.packets_per_s() + shard.packets_per_s());
+    view.set_failover_count(view.failover_count() + shard.failover_count());
+    view.set_state_lost_at_s(std::max(view.state_lost_at_s(), shard.state_lost_at_s()));
+    view.set_active_move_id(std::max(view.active_move_id(), shard.active_move_id()));
+  }
+  return view;
 }
 
 // The rate at which the connected gateways read packets of `slice`.
@@ -256,13 +296,9 @@ proto::SliceView build_slice_view(const ClusterState& state, const proto::SliceR
     view.set_health(std::ranges::max(view.health(), health, {}, get_severity));
   };
   for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
-    proto::VSwitchView& vswitch_view = *view.add_vswitches();
-    vswitch_view.set_health(proto::HEALTH_STARTING);
-    if (const RecordPointer record =
-            find_planned_record(state, planned, make_key(kVSwitchPrefix, entry.id()))) {
-      vswitch_view = build_vswitch_view(state, record->vswitch());
-    }
-    vswitch_view.set_name(entry.config().name());
+    const proto::VSwitchView& vswitch_view = *view.add_vswitches() =
+        entry.has_shards() ? build_sharded_view(state, slice, entry, planned)
+                           : build_shard_view(state, slice, entry.id(), planned);
     include_health(vswitch_view.health());
     // A vswitch also counts the packets of gateways that are not connected.
     view.set_packets_per_s(std::max(view.packets_per_s(), vswitch_view.packets_per_s()));
@@ -455,9 +491,12 @@ std::vector<EndpointLocation> list_endpoint_locations(const ClusterState& state,
                          .switch_name = host.switch_name(),
                          .connection = session != nullptr ? session->connection : std::nullopt});
   };
-  for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
-    const Placement& placement = state.store.find_vswitch(entry.id())->placement();
-    add_location(entry.config().name(), entry.id(), true, state.get_acting_primary(placement));
+  for (const EndpointId id : list_shard_ids(slice)) {
+    const Placement& placement = state.store.find_vswitch(id)->placement();
+    add_location(get_shard_name(slice, id), id, true, state.get_acting_primary(placement));
+    if (const auto& entry = get_vswitch_entry(slice, id); entry.id() == id) {
+      locations.back().shards = entry.shards();
+    }
   }
   for (const EndpointId id : slice.attachment_ids()) {
     const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);

@@ -4,6 +4,7 @@
 
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/slices/slices.h"
+#include "reconciler/state/endpoint_groups.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -25,8 +26,8 @@ struct KeyHolder {
 std::vector<KeyHolder> list_key_holders(const ClusterState& state,
                                         const proto::SliceRecord& slice) {
   std::vector<KeyHolder> holders;
-  for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
-    const proto::Placement& placement = state.store.find_vswitch(entry.id())->placement();
+  for (const EndpointId id : list_shard_ids(slice)) {
+    const proto::Placement& placement = state.store.find_vswitch(id)->placement();
     const proto::ReplicaStatus& primary = state.get_primary_status(placement);
     for (const proto::Member* member : list_named_members(placement)) {
       const bool is_abandoned =
@@ -78,8 +79,8 @@ void advance_rotation(Step& step, const proto::SliceRecord& slice, const Reconci
     return;
   }
   // A switch that joins the slice concurrently has confirmed nothing.
-  for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
-    step.require_unchanged(make_key(kVSwitchPrefix, entry.id()));
+  for (const EndpointId id : list_shard_ids(slice)) {
+    step.require_unchanged(make_key(kVSwitchPrefix, id));
   }
   for (const EndpointId id : slice.attachment_ids()) {
     step.require_unchanged(make_key(kAttachmentPrefix, id));

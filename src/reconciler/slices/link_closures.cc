@@ -5,6 +5,8 @@
 #include "base/bytes.h"
 #include "base/link_closure_timeouts.h"
 #include "reconciler/attachments/attachment_adoption.h"
+#include "reconciler/state/endpoint_groups.h"
+#include "shard/shard_map.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -53,7 +55,7 @@ ClosingEnd build_vswitch_end(const ClusterState& state, const proto::VSwitchReco
       .closure = closure,
       .id = placement.vswitch_id(),
       .peer_id = port.peer_id(),
-      .name = fmt::format("vswitch {}.{}", state.store.get_config(vswitch).name(), port.name()),
+      .name = fmt::format("vswitch {}.{}", get_shard_name(state.store, vswitch), port.name()),
       .recipients = {state.get_acting_primary(placement)},
       .drains = primary.link_drains()};
   end.closure.set_vswitch_id(end.id);
@@ -102,10 +104,12 @@ bool is_gateway_lost(const ClusterState& state, const proto::AttachmentRecord& a
 void add_closing_ends(const Step& step, const proto::VSwitchRecord& vswitch,
                       const proto::SliceRecord& next_slice, std::vector<ClosingEnd>& ends) {
   const ClusterState& state = step.state;
-  for (const proto::Port& port : step.store.get_config(vswitch).ports()) {
+  for (const proto::Port& port : list_link_ports(step.store, vswitch)) {
     const uint32_t generation =
         get_peer_generation(state.get_primary_status(vswitch.placement()), port);
-    const bool is_removed = std::ranges::count(next_slice.link_ids(), port.link_id()) == 0;
+    const bool is_removed =
+        std::ranges::count(next_slice.link_ids(), get_logical_link_id(port.link_id()),
+                           get_logical_link_id) == 0;
     proto::LinkClosure closure;
     closure.set_link_id(port.link_id());
     closure.set_next_peer_generation(is_removed ? 0 : find_next_generation(step, port.peer_id()));
@@ -200,8 +204,8 @@ absl::Status LinkCloser::close_links(const Step& step, const std::string& slice_
     return absl::OkStatus();
   }
   std::vector<ClosingEnd> ends;
-  for (const proto::SliceRecord::VSwitch& entry : stored->vswitches()) {
-    add_closing_ends(step, *step.store.find_vswitch(entry.id()), (*write)->slice(), ends);
+  for (const EndpointId id : list_shard_ids(*stored)) {
+    add_closing_ends(step, *step.store.find_vswitch(id), (*write)->slice(), ends);
   }
   for (ClosingEnd& end : ends) {
     if (end.needs_drain && drain_id_ == 0) {

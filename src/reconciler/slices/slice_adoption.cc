@@ -8,6 +8,7 @@
 #include "reconciler/membership/adoption.h"
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/slice_reports.h"
+#include "reconciler/state/endpoint_groups.h"
 #include "reconciler/timeouts.h"
 #include "spec/link_end.h"
 
@@ -57,12 +58,10 @@ bool are_switches_reconnecting(const Step& step) {
 
 bool is_ahead(const proto::Placement& reported, const proto::SliceRecord& stored) {
   const proto::VSwitchOutline& outline = reported.outline();
-  const auto entry =
-      std::ranges::find(stored.vswitches(), reported.vswitch_id(), &VSwitchEntry::id);
+  const VSwitchEntry& entry = get_vswitch_entry(stored, reported.vswitch_id());
   return outline.slice_generation() > stored.generation() ||
-         (entry == stored.vswitches().end()
-              ? outline.slice_generation() == 0
-              : outline.config().version() > entry->config().version());
+         (entry.id() == 0 ? outline.slice_generation() == 0
+                          : outline.config().version() > entry.config().version());
 }
 
 const std::string& get_name(const VSwitchEntry& entry) { return entry.config().name(); }
@@ -127,7 +126,12 @@ void merge_outline(const proto::Placement& reported, proto::SliceRecord& slice) 
     slice.set_generation(outline.slice_generation());
     remove_unlisted_endpoints(outline, slice);
   }
-  VSwitchEntry& entry = assign_vswitch_id(slice, config.name(), reported.vswitch_id());
+  const auto& shards = outline.shards().members();
+  VSwitchEntry& entry = assign_vswitch_id(
+      slice, config.name(), shards.empty() ? reported.vswitch_id() : shards[0].endpoint_id());
+  if (entry.shards().version() < outline.shards().version()) {
+    *entry.mutable_shards() = outline.shards();
+  }
   if (entry.config().version() < config.version()) {
     *entry.mutable_config() = config;
   }
@@ -173,17 +177,17 @@ void merge_reports(const ReportedSlice& reported, RunningSlice& running) {
       vswitch_ids.insert(status->link().peer_id());
     }
   }
-  for (const VSwitchEntry& entry : slice.vswitches()) {
-    vswitch_ids.erase(entry.id());
+  for (const EndpointId id : list_shard_ids(slice)) {
+    vswitch_ids.erase(id);
   }
   running.has_unnamed_vswitch = !vswitch_ids.empty();
 }
 
 // Whether a switch reports a vswitch of `slice`, or has done so in this store generation.
 bool has_running_vswitch(const ClusterState& state, const proto::SliceRecord& slice) {
-  return std::ranges::any_of(slice.vswitches(), [&](const VSwitchEntry& entry) {
-    return is_confirmed(state.store, state.store.find_vswitch(entry.id())->placement()) ||
-           !state.observations.get_reporting_switches(entry.id()).empty();
+  return std::ranges::any_of(list_shard_ids(slice), [&](EndpointId id) {
+    return is_confirmed(state.store, state.store.find_vswitch(id)->placement()) ||
+           !state.observations.get_reporting_switches(id).empty();
   });
 }
 
@@ -217,6 +221,32 @@ absl::Status check_any_gateway_reported(const ClusterState& state, const proto::
                                spec.name(), fmt::join(silent_names, ", ")));
 }
 
+absl::Status make_unreported_error(const std::string& slice_name, const std::string& name) {
+  return absl::UnavailableError(
+      fmt::format("vswitch {0}/{1} may run on switches that have not connected since the store was "
+                  "restored; connect them, or discard its state with `zinnia delete {0}`",
+                  slice_name, name));
+}
+
+absl::Status check_shard_adoption(const Step& step, const RunningSlice& running,
+                                  const std::string& slice_name, EndpointId id) {
+  const std::string name = get_shard_name(running.record, id);
+  if (const proto::VSwitchRecord* stored = step.store.find_vswitch(id)) {
+    if (!is_confirmed(step.store, stored->placement()) && !can_adopt_placement(step, *stored) &&
+        !has_latest_outline(step, running, id)) {
+      return absl::UnavailableError(fmt::format("vswitch {}/{}: {}", slice_name, name,
+                                                describe_adoption(step.state, *stored)));
+    }
+    return absl::OkStatus();
+  }
+  const auto* reported = find_value(running.placements, id);
+  const bool is_reported = reported != nullptr && ((*reported)->outline().slice_generation() ==
+                                                       running.record.generation() ||
+                                                   (*reported)->outline().slice_generation() == 0 ||
+                                                   is_reported_by_majority(step.state, **reported));
+  return is_reported ? absl::OkStatus() : make_unreported_error(slice_name, name);
+}
+
 }  // namespace
 
 proto::VSwitchOutline make_outline(const StoreCache& store, const proto::VSwitchRecord& vswitch) {
@@ -229,6 +259,10 @@ proto::VSwitchOutline make_outline(const StoreCache& store, const proto::VSwitch
     outline.add_vswitch_ids(entry.id());
   }
   *outline.mutable_attachment_ids() = slice.attachment_ids();
+  if (const VSwitchEntry& entry = get_vswitch_entry(slice, vswitch.placement().vswitch_id());
+      entry.has_shards()) {
+    *outline.mutable_shards() = entry.shards();
+  }
   outline.mutable_config()->set_name(config.name());
   outline.mutable_config()->set_version(config.version());
   for (const proto::FunctionSpec& function : config.functions()) {
@@ -282,26 +316,17 @@ absl::Status check_slice_adoption(const Step& step, const RunningSlice& running,
   }
   for (const proto::VSwitchSpec& vswitch : spec.vswitches()) {
     const auto entry = std::ranges::find(slice.vswitches(), vswitch.name(), get_name);
-    bool is_reported = false;
     if (entry == slice.vswitches().end()) {
-      is_reported = !running.has_unnamed_vswitch;
-    } else if (const proto::VSwitchRecord* stored = step.store.find_vswitch(entry->id())) {
-      if (!is_confirmed(step.store, stored->placement()) && !can_adopt_placement(step, *stored) &&
-          !has_latest_outline(step, running, entry->id())) {
-        return absl::UnavailableError(fmt::format("vswitch {}/{}: {}", spec.name(), vswitch.name(),
-                                                  describe_adoption(step.state, *stored)));
+      if (running.has_unnamed_vswitch) {
+        return make_unreported_error(spec.name(), vswitch.name());
       }
-      is_reported = true;
-    } else if (const auto* reported = find_value(running.placements, entry->id())) {
-      is_reported = (*reported)->outline().slice_generation() == slice.generation() ||
-                    (*reported)->outline().slice_generation() == 0 ||
-                    is_reported_by_majority(step.state, **reported);
+      continue;
     }
-    if (!is_reported) {
-      return absl::UnavailableError(fmt::format(
-          "vswitch {0}/{1} may run on switches that have not connected since the store was "
-          "restored; connect them, or discard its state with `zinnia delete {0}`",
-          spec.name(), vswitch.name()));
+    for (const EndpointId id : list_shard_ids(*entry)) {
+      if (absl::Status status = check_shard_adoption(step, running, spec.name(), id);
+          !status.ok()) {
+        return status;
+      }
     }
   }
   return absl::OkStatus();
@@ -343,7 +368,9 @@ std::string describe_unknown_endpoint(const Session& session, EndpointId id) {
       placement != nullptr ? placement->outline().slice_name() : attachment->slice_name();
   return fmt::format(
       "{}, which the store lacks; `zinnia apply` adopts it, and `zinnia delete {}` ends it",
-      placement != nullptr ? slice_name + "/" + placement->outline().config().name()
+      placement != nullptr ? slice_name + "/" +
+                                 format_member_name(placement->outline().config().name(),
+                                                    placement->outline().shards(), id)
                            : "an attachment of " + slice_name,
       slice_name);
 }

@@ -6,6 +6,8 @@
 
 #include "function/router/router_settings.h"
 #include "reconciler/slices/cycle_ports.h"
+#include "reconciler/slices/shards.h"
+#include "reconciler/state/endpoint_groups.h"
 #include "spec/link_end.h"
 
 namespace zinnia::reconciler {
@@ -95,6 +97,16 @@ void compile_functions(const StoreCache& store, const proto::VSwitchSpec& spec,
   }
 }
 
+proto::EndpointGroup allocate_shards(Step& step, EndpointId vswitch_id, uint32_t shard_count) {
+  proto::EndpointGroup shards;
+  for (uint32_t index = 0; index < shard_count; ++index) {
+    proto::EndpointGroup::Member& member = *shards.add_members();
+    member.set_index(index);
+    member.set_endpoint_id(index == 0 ? vswitch_id : allocate_endpoint_id(step));
+  }
+  return shards;
+}
+
 }  // namespace
 
 CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
@@ -113,7 +125,13 @@ CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
   slice.set_keys_changed_at_s(previous.keys_changed_at_s());
   for (const proto::VSwitchSpec& vswitch : spec.vswitches()) {
     VSwitchEntry& entry = *slice.add_vswitches();
-    entry.set_id(keep_or_allocate(find_vswitch_entry(previous, vswitch.name()).id()));
+    const VSwitchEntry& previous_entry = find_vswitch_entry(previous, vswitch.name());
+    entry.set_id(keep_or_allocate(previous_entry.id()));
+    if (previous_entry.has_shards()) {
+      *entry.mutable_shards() = previous_entry.shards();
+    } else if (vswitch.has_sharding()) {
+      *entry.mutable_shards() = allocate_shards(step, entry.id(), vswitch.sharding().min_shards());
+    }
     entry.mutable_config()->set_name(vswitch.name());
   }
   for (const proto::AttachmentSpec& attachment : spec.attachments()) {
@@ -134,6 +152,9 @@ CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
       if (const proto::Port* port = find_value(ports, ResolvedEnd{entry.id(), port_name})) {
         *config.add_ports() = *port;
       }
+    }
+    if (entry.has_shards()) {
+      compile_shard_map(step.store, entry);
     }
     compile_routes(config);
   }

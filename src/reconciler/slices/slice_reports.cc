@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "reconciler/slices/deletions.h"
+#include "reconciler/state/endpoint_groups.h"
 
 namespace zinnia::reconciler {
 
@@ -44,9 +45,7 @@ bool has_reported_attachment(const ClusterState& state, const proto::SliceRecord
 }
 
 std::vector<EndpointId> list_endpoint_ids(const proto::SliceRecord& slice) {
-  std::vector<EndpointId> ids;
-  std::ranges::transform(slice.vswitches(), std::back_inserter(ids),
-                         &proto::SliceRecord::VSwitch::id);
+  std::vector<EndpointId> ids = list_shard_ids(slice);
   ids.insert(ids.end(), slice.attachment_ids().begin(), slice.attachment_ids().end());
   return ids;
 }
@@ -63,7 +62,7 @@ const proto::LinkStatus& find_latest_link(const ClusterState& state,
     for (const IncarnationId& incarnation : state.observations.get_reporting_switches(id)) {
       const Session& session = *state.observations.find_session(incarnation);
       if (const proto::AttachmentStatus* attachment = find_value(session.attachments, id)) {
-        compare_link(attachment->link());
+        compare_link(get_link_status(*attachment, peer_id));
       } else if (const proto::VSwitchStatus* vswitch = find_value(session.vswitches, id)) {
         for (const proto::ReplicaStatus& replica : vswitch->replicas()) {
           std::ranges::for_each(replica.links(), compare_link);
@@ -79,14 +78,15 @@ bool is_slice_outdated(const ClusterState& state, const proto::SliceRecord& slic
     return false;
   }
   uint64_t running_generation = 0;
-  for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
-    for (const IncarnationId& incarnation : state.observations.get_reporting_switches(entry.id())) {
+  for (const EndpointId id : list_shard_ids(slice)) {
+    for (const IncarnationId& incarnation : state.observations.get_reporting_switches(id)) {
       const proto::Placement* placement =
-          find_value(state.observations.find_session(incarnation)->placements, entry.id());
+          find_value(state.observations.find_session(incarnation)->placements, id);
       if (placement == nullptr || placement->slice_id() != slice.id()) {
         continue;
       }
-      if (placement->outline().config().version() > entry.config().version()) {
+      if (placement->outline().config().version() >
+          get_vswitch_entry(slice, id).config().version()) {
         return true;
       }
       running_generation = std::max(running_generation, placement->outline().slice_generation());
@@ -111,11 +111,11 @@ absl::Status check_slice_confirmed(const ClusterState& state, const proto::Slice
         "slice {} runs a newer configuration than the store holds; an operator must apply it again",
         slice.spec().name()));
   }
-  for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
-    if (!is_confirmed(state.store, state.store.find_vswitch(entry.id())->placement())) {
+  for (const EndpointId id : list_shard_ids(slice)) {
+    if (!is_confirmed(state.store, state.store.find_vswitch(id)->placement())) {
       return absl::UnavailableError(
           fmt::format("the store was rebuilt or restored, and vswitch {}/{} is not confirmed yet",
-                      slice.spec().name(), entry.config().name()));
+                      slice.spec().name(), get_shard_name(slice, id)));
     }
   }
   return absl::OkStatus();

@@ -12,15 +12,18 @@
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/attachments/reservations.h"
 #include "reconciler/fleet/candidates.h"
-#include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/home_switches.h"
 #include "reconciler/fleet/name_checks.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/key_rotation.h"
+#include "reconciler/slices/shards.h"
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_compiler.h"
 #include "reconciler/slices/slice_reports.h"
+#include "reconciler/slices/vswitch_creation.h"
+#include "reconciler/state/endpoint_groups.h"
+#include "spec/shard_names.h"
 #include "spec/slice_defaults.h"
 
 namespace zinnia::reconciler {
@@ -28,82 +31,16 @@ namespace {
 
 using google::protobuf::util::MessageDifferencer;
 
-absl::Status add_field_path(const absl::Status& status, const std::string& path) {
-  // An unknown name in a specification is a bad request, not a missing resource.
-  return {absl::IsNotFound(status) ? absl::StatusCode::kInvalidArgument : status.code(),
-          fmt::format("{}: {}", path, std::string(status.message()))};
-}
-
-// The gateway that the attachment has once `step` commits.
-std::string get_active_gateway(const Step& step, EndpointId attachment_id) {
-  const std::string key = make_key(kAttachmentPrefix, attachment_id);
-  const auto* write = find_value(step.writes, key);
-  const RecordPointer record = write != nullptr ? *write : step.store.find_record(key);
-  return record->attachment().update().spec().gateway();
-}
-
-absl::Status create_vswitch(Step& step, ReplicaSelector& selector, const proto::SliceRecord& slice,
-                            int index) {
-  const proto::VSwitchSpec& spec = slice.spec().vswitches(index);
-  const std::string path = fmt::format("vswitches[{}]", index);
-  absl::Status status;
-  if (!spec.initial_switch().empty()) {
-    status = check_host_switch(step.state, spec.initial_switch());
-    const std::string& site = step.state.get_identity(spec.initial_switch()).site();
-    if (status.ok() && !spec.site().empty() && site != spec.site()) {
-      status = absl::InvalidArgumentError(fmt::format("switch {} is in site {}, not in site {}",
-                                                      spec.initial_switch(), site, spec.site()));
-    }
-    if (!status.ok()) {
-      return add_field_path(status, path + ".initial_switch");
-    }
-  }
-  for (int backup = 0; backup < spec.initial_backups_size(); ++backup) {
-    if (status = check_host_switch(step.state, spec.initial_backups(backup)); !status.ok()) {
-      return add_field_path(status, fmt::format("{}.initial_backups[{}]", path, backup));
-    }
-  }
-  PlacementRequest request{
-      .primary = spec.initial_switch(),
-      .site = spec.site(),
-      .required_backups = {spec.initial_backups().begin(), spec.initial_backups().end()},
-      .backup_count = slice.spec().backups(),
-      .site_diversity = slice.spec().site_diversity()};
-  if (spec.site().empty() && !slice.spec().attachments().empty()) {
-    // The first gateway's site adds no WAN hop to the slice's path.
-    request.site =
-        step.state.get_identity(get_active_gateway(step, slice.attachment_ids(0))).site();
-  }
-  auto names = selector.select_replicas({}, request);
-  if (!names.ok() && !absl::IsAborted(names.status()) && request.site != spec.site()) {
-    request.site = spec.site();
-    names = selector.select_replicas({}, request);
-  }
-  if (!names.ok()) {
-    return add_field_path(defer_refusal(step.state, names.status()), path);
-  }
-  claim_switches(step, *names);
-  proto::VSwitchRecord& record = step.edit_vswitch(slice.vswitches(index).id());
-  proto::Placement& placement = *record.mutable_placement();
-  record.set_slice_name(slice.spec().name());
-  placement.set_slice_id(slice.id());
-  placement.set_vswitch_id(slice.vswitches(index).id());
-  placement.set_generation(1);
-  *placement.mutable_current() = allocate_replica_set(step.state, record, *names, {});
-  return absl::OkStatus();
-}
-
 // Deletes the endpoints of `previous` that `slice` lacks.
 void erase_endpoints(Step& step, const proto::SliceRecord& previous,
                      const proto::SliceRecord& slice) {
-  for (const proto::SliceRecord::VSwitch& entry : previous.vswitches()) {
-    const proto::VSwitchRecord* vswitch = step.store.find_vswitch(entry.id());
-    if (vswitch != nullptr &&
-        std::ranges::count(slice.vswitches(), entry.id(), &proto::SliceRecord::VSwitch::id) == 0) {
+  for (const EndpointId id : list_shard_ids(previous)) {
+    const proto::VSwitchRecord* vswitch = step.store.find_vswitch(id);
+    if (vswitch != nullptr && get_vswitch_entry(slice, id).id() == 0) {
       for (const uint64_t move_id : vswitch->move_ids()) {
         set_final_state(step, move_id, proto::MoveView::STATE_ABORTED, "the vswitch was deleted");
       }
-      step.erase_record(make_key(kVSwitchPrefix, entry.id()));
+      step.erase_record(make_key(kVSwitchPrefix, id));
     }
   }
   for (const EndpointId id : previous.attachment_ids()) {
@@ -193,6 +130,32 @@ absl::Status check_vswitch_sites(const StoreCache& store, const proto::SliceSpec
   return absl::OkStatus();
 }
 
+// Creates, adopts or updates the records of the vswitch at `index` in `slice`.
+absl::Status write_shards(Step& step, ReplicaSelector& selector, const RunningSlice& running,
+                          const proto::SliceRecord& slice, int index) {
+  const proto::SliceRecord::VSwitch& entry = slice.vswitches(index);
+  for (const EndpointId id : list_shard_ids(entry)) {
+    const proto::VSwitchRecord* vswitch = step.store.find_vswitch(id);
+    if (vswitch == nullptr && running.placements.contains(id)) {
+      adopt_vswitch(step, *running.placements.at(id));
+    } else if (vswitch == nullptr) {
+      if (absl::Status status = create_shard(step, selector, slice, index, id); !status.ok()) {
+        return status;
+      }
+    } else if (!is_confirmed(step.store, vswitch->placement())) {
+      // Its confirmation sends the configuration.
+      step.require_unchanged(make_key(kVSwitchPrefix, id));
+    } else {
+      discard_outdated_home(step, *vswitch, slice.spec());
+      if (step.store.get_config(*vswitch).version() != entry.config().version()) {
+        // A placement version thereby implies a configuration, whichever replica sends it.
+        step.edit_vswitch(id);
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<const proto::SliceRecord*> get_slice_record(const StoreCache& store,
@@ -229,6 +192,9 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
       return status;
     }
   }
+  if (absl::Status status = check_sharding(step.state, spec, previous); !status.ok()) {
+    return status;
+  }
   CompiledSlice compiled = compile_slice(step, spec, previous);
   proto::SliceRecord& slice = compiled.record;
   for (int index = 0; index < spec.attachments_size(); ++index) {
@@ -238,23 +204,8 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
   }
   ReplicaSelector selector(step.state);
   for (int index = 0; index < spec.vswitches_size(); ++index) {
-    const proto::SliceRecord::VSwitch& entry = slice.vswitches(index);
-    const proto::VSwitchRecord* vswitch = step.store.find_vswitch(entry.id());
-    if (vswitch == nullptr && running->placements.contains(entry.id())) {
-      adopt_vswitch(step, *running->placements.at(entry.id()));
-    } else if (vswitch == nullptr) {
-      if (absl::Status status = create_vswitch(step, selector, slice, index); !status.ok()) {
-        return status;
-      }
-    } else if (!is_confirmed(step.store, vswitch->placement())) {
-      // Its confirmation sends the configuration.
-      step.require_unchanged(make_key(kVSwitchPrefix, entry.id()));
-    } else {
-      discard_outdated_home(step, *vswitch, spec);
-      if (step.store.get_config(*vswitch).version() != entry.config().version()) {
-        // A placement version thereby implies a configuration, whichever replica sends it.
-        step.edit_vswitch(entry.id());
-      }
+    if (absl::Status status = write_shards(step, selector, *running, slice, index); !status.ok()) {
+      return status;
     }
   }
   erase_obsolete_endpoints(step, existing, previous, slice);
@@ -277,10 +228,9 @@ absl::StatusOr<std::vector<const proto::VSwitchRecord*>> select_vswitches(
   }
   std::vector<const proto::VSwitchRecord*> vswitches;
   std::vector<std::string> names;
-  for (const proto::SliceRecord::VSwitch& entry : (*slice)->vswitches()) {
-    names.push_back(entry.config().name());
-    if (vswitch_name.empty() || vswitch_name == entry.config().name()) {
-      vswitches.push_back(store.find_vswitch(entry.id()));
+  for (const EndpointId id : list_shard_ids(**slice)) {
+    if (selects_shard(vswitch_name, names.emplace_back(get_shard_name(**slice, id)))) {
+      vswitches.push_back(store.find_vswitch(id));
     }
   }
   if (vswitches.empty()) {

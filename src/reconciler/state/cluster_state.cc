@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/address.h"
+#include "reconciler/state/endpoint_groups.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -327,10 +328,10 @@ uint64_t ClusterState::count_copied_entries(const proto::Placement& placement, b
 
 std::vector<proto::Member> ClusterState::list_senders(const proto::VSwitchRecord& vswitch) const {
   std::vector<proto::Member> senders;
-  for (const proto::Port& port : store.get_config(vswitch).ports()) {
-    if (const proto::VSwitchRecord* neighbor = store.find_vswitch(port.peer_id())) {
+  for (const EndpointId id : list_peer_ids(store, vswitch)) {
+    if (const proto::VSwitchRecord* neighbor = store.find_vswitch(id)) {
       senders.push_back(get_acting_primary(neighbor->placement()));
-    } else if (const proto::AttachmentRecord* attachment = store.find_attachment(port.peer_id())) {
+    } else if (const proto::AttachmentRecord* attachment = store.find_attachment(id)) {
       senders.push_back(make_gateway_member(*attachment));
     }
   }

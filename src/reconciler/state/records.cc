@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include "reconciler/state/endpoint_groups.h"
 
 namespace zinnia::reconciler {
 
@@ -15,8 +16,7 @@ std::string make_key(std::string_view prefix, uint64_t id) {
 }
 
 SliceSize measure_slice(const proto::SliceRecord& slice) {
-  return {static_cast<size_t>(slice.vswitches_size() + slice.attachment_ids_size()),
-          slice.spec().ByteSizeLong()};
+  return {list_shard_ids(slice).size() + slice.attachment_ids_size(), slice.spec().ByteSizeLong()};
 }
 
 const proto::Member& get_primary(const proto::ReplicaSet& set) {

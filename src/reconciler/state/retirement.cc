@@ -1,6 +1,7 @@
 #include "reconciler/state/retirement.h"
 
 #include <algorithm>
+#include "reconciler/state/endpoint_groups.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -21,7 +22,7 @@ bool is_sender_updated(const ClusterState& state, const proto::Placement& placem
                              state.is_reachable(make_gateway_member(*attachment)) &&
                              std::ranges::count(attachment->unconfirmed_gateways(),
                                                 attachment->update().spec().gateway()) != 0;
-    return status.link().peer_epoch() >= epoch || is_withheld ||
+    return get_link_status(status, placement.vswitch_id()).peer_epoch() >= epoch || is_withheld ||
            is_sender_down(state, make_gateway_member(*attachment));
   }
   const proto::VSwitchRecord* neighbor = state.store.find_vswitch(sender_id);
@@ -49,8 +50,8 @@ bool is_current_set_independent(const ClusterState& state, const proto::Placemen
 }
 
 bool are_senders_updated(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
-  return std::ranges::all_of(state.store.get_config(vswitch).ports(), [&](const proto::Port& port) {
-    return is_sender_updated(state, vswitch.placement(), port.peer_id());
+  return std::ranges::all_of(list_peer_ids(state.store, vswitch), [&](EndpointId id) {
+    return is_sender_updated(state, vswitch.placement(), id);
   });
 }
 

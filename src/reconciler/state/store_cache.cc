@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "reconciler/state/claim_keys.h"
+#include "reconciler/state/endpoint_groups.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {
@@ -213,16 +214,11 @@ const proto::SliceRecord& StoreCache::get_slice_of(const proto::VSwitchRecord& v
 }
 
 const proto::VSwitchConfig& StoreCache::get_config(const proto::VSwitchRecord& vswitch) const {
-  for (const proto::SliceRecord::VSwitch& entry : get_slice_of(vswitch).vswitches()) {
-    if (entry.id() == vswitch.placement().vswitch_id()) {
-      return entry.config();
-    }
-  }
-  return proto::VSwitchConfig::default_instance();
+  return get_vswitch_entry(get_slice_of(vswitch), vswitch.placement().vswitch_id()).config();
 }
 
 std::string StoreCache::get_full_name(const proto::VSwitchRecord& vswitch) const {
-  return vswitch.slice_name() + "/" + get_config(vswitch).name();
+  return vswitch.slice_name() + "/" + get_shard_name(*this, vswitch);
 }
 
 bool is_confirmed(const StoreCache& store, const proto::Placement& placement) {

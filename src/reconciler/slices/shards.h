@@ -1,0 +1,18 @@
+#pragma once
+
+#include "reconciler/state/cluster_state.h"
+
+namespace zinnia::reconciler {
+
+// Refuses `sharding` below feature level 3, and any update of the `previous` record that would send
+// a flow to another shard than the one with its state.
+absl::Status check_sharding(const ClusterState& state, const proto::SliceSpec& spec,
+                            const proto::SliceRecord& previous);
+
+// Completes `entry.shards`, which has its members, from the valid `entry.config`.
+void compile_shard_map(const StoreCache& store, proto::SliceRecord::VSwitch& entry);
+
+// The configuration that the replicas of shard `id` run.
+proto::VSwitchConfig make_shard_config(const proto::SliceRecord& slice, EndpointId id);
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,105 @@
+#include "reconciler/slices/vswitch_creation.h"
+
+#include <fmt/format.h>
+
+#include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/membership/move_machine.h"
+#include "reconciler/state/endpoint_groups.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+// The record as it is once `step` commits.
+RecordPointer find_written_record(const Step& step, const std::string& key) {
+  const auto* write = find_value(step.writes, key);
+  return write != nullptr ? *write : step.store.find_record(key);
+}
+
+absl::Status check_initial_switches(const ClusterState& state, const proto::VSwitchSpec& spec,
+                                    const std::string& path) {
+  absl::Status status;
+  if (!spec.initial_switch().empty()) {
+    status = check_host_switch(state, spec.initial_switch());
+    const std::string& site = state.get_identity(spec.initial_switch()).site();
+    if (status.ok() && !spec.site().empty() && site != spec.site()) {
+      status = absl::InvalidArgumentError(fmt::format("switch {} is in site {}, not in site {}",
+                                                      spec.initial_switch(), site, spec.site()));
+    }
+    if (!status.ok()) {
+      return add_field_path(status, path + ".initial_switch");
+    }
+  }
+  for (int backup = 0; backup < spec.initial_backups_size(); ++backup) {
+    if (status = check_host_switch(state, spec.initial_backups(backup)); !status.ok()) {
+      return add_field_path(status, fmt::format("{}.initial_backups[{}]", path, backup));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// The site of a primary whose vswitch has no `site`; empty if there is no preference.
+std::string get_preferred_site(const Step& step, const proto::SliceRecord& slice,
+                               const std::vector<std::string>& sibling_primaries) {
+  if (!sibling_primaries.empty()) {
+    return step.state.get_identity(sibling_primaries.front()).site();
+  }
+  if (slice.attachment_ids().empty()) {
+    return "";
+  }
+  // The first gateway's site adds no WAN hop to the slice's path.
+  const RecordPointer record =
+      find_written_record(step, make_key(kAttachmentPrefix, slice.attachment_ids(0)));
+  return step.state.get_identity(record->attachment().update().spec().gateway()).site();
+}
+
+}  // namespace
+
+absl::Status add_field_path(const absl::Status& status, const std::string& path) {
+  // An unknown name in a specification is a bad request, not a missing resource.
+  return {absl::IsNotFound(status) ? absl::StatusCode::kInvalidArgument : status.code(),
+          fmt::format("{}: {}", path, std::string(status.message()))};
+}
+
+absl::Status create_shard(Step& step, ReplicaSelector& selector, const proto::SliceRecord& slice,
+                          int index, EndpointId id) {
+  const proto::VSwitchSpec& spec = slice.spec().vswitches(index);
+  const std::string path = fmt::format("vswitches[{}]", index);
+  PlacementRequest request{.site = spec.site(),
+                           .backup_count = slice.spec().backups(),
+                           .site_diversity = slice.spec().site_diversity()};
+  if (id == slice.vswitches(index).id()) {
+    if (absl::Status status = check_initial_switches(step.state, spec, path); !status.ok()) {
+      return status;
+    }
+    request.primary = spec.initial_switch();
+    request.required_backups = {spec.initial_backups().begin(), spec.initial_backups().end()};
+  }
+  for (const EndpointId sibling_id : list_shard_ids(slice.vswitches(index))) {
+    if (const auto sibling = find_written_record(step, make_key(kVSwitchPrefix, sibling_id))) {
+      request.sibling_primaries.push_back(
+          get_primary(sibling->vswitch().placement().current()).switch_name());
+    }
+  }
+  if (spec.site().empty()) {
+    request.site = get_preferred_site(step, slice, request.sibling_primaries);
+  }
+  auto names = selector.select_replicas({}, request);
+  if (!names.ok() && !absl::IsAborted(names.status()) && request.site != spec.site()) {
+    request.site = spec.site();
+    names = selector.select_replicas({}, request);
+  }
+  if (!names.ok()) {
+    return add_field_path(defer_refusal(step.state, names.status()), path);
+  }
+  claim_switches(step, *names);
+  proto::VSwitchRecord& record = step.edit_vswitch(id);
+  proto::Placement& placement = *record.mutable_placement();
+  record.set_slice_name(slice.spec().name());
+  placement.set_slice_id(slice.id());
+  placement.set_vswitch_id(id);
+  placement.set_generation(1);
+  *placement.mutable_current() = allocate_replica_set(step.state, record, *names, {});
+  return absl::OkStatus();
+}
+
+}  // namespace zinnia::reconciler
