@@ -62,26 +62,32 @@ groups:
       - alert: ZinniaVSwitchUnavailable
         # The second operand excludes deleted vswitches.
         expr: >-
-          min by (slice, vswitch) (zinnia_vswitch_health{health="unavailable"}
+          min by (slice, vswitch, shard) (zinnia_vswitch_health{health="unavailable"}
           unless on (instance) zinnia:redundant_controller) == 1
-          and on (slice, vswitch) (zinnia_vswitch_health unless on (instance) zinnia:outdated_controller)
+          and on (slice, vswitch, shard)
+          (zinnia_vswitch_health unless on (instance) zinnia:outdated_controller)
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.slice }}/{{ $labels.vswitch }} forwards no packets."
+          summary: >-
+            {{ $labels.slice }}/{{ $labels.vswitch }}{{ with $labels.shard }}:{{ . }}{{ end }}
+            forwards no packets.
       - alert: ZinniaVSwitchDegraded
         # A controller that is cut off from the primary reports `unavailable` instead.
         expr: >-
-          max by (slice, vswitch) (zinnia_vswitch_health{health="degraded"}
+          max by (slice, vswitch, shard) (zinnia_vswitch_health{health="degraded"}
           unless on (instance) zinnia:redundant_controller) == 1
-          and min by (slice, vswitch)
+          and min by (slice, vswitch, shard)
           (sum without (health) (zinnia_vswitch_health{health=~"degraded|unavailable"})
           unless on (instance) zinnia:redundant_controller) == 1
-          and on (slice, vswitch) (zinnia_vswitch_health unless on (instance) zinnia:outdated_controller)
+          and on (slice, vswitch, shard)
+          (zinnia_vswitch_health unless on (instance) zinnia:outdated_controller)
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.slice }}/{{ $labels.vswitch }} lacks a backup."
+          summary: >-
+            {{ $labels.slice }}/{{ $labels.vswitch }}{{ with $labels.shard }}:{{ . }}{{ end }}
+            lacks a backup.
       - alert: ZinniaStateLost
         expr: time() - max by (slice, vswitch) (zinnia_vswitch_state_lost_timestamp_seconds > 0) < 3600
         labels: {severity: critical}
@@ -119,7 +125,7 @@ groups:
           summary: "A backup of {{ $labels.slice }}/{{ $labels.vswitch }} is over 32 MiB behind."
       - alert: ZinniaFlowTableNearlyFull
         expr: >-
-          max by (slice, vswitch, function) (zinnia_function_flows)
+          sum without (shard) (max by (slice, vswitch, shard, function) (zinnia_function_flows))
           / on (slice) group_left max by (slice)
           (zinnia_slice_flow_limit unless on (instance) zinnia:outdated_controller) > 0.9
         for: 5m

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "config/scalar_text.h"
+#include "spec/shard_names.h"
 #include "spec/slice_validation.h"
 
 namespace zinnia::cli {
@@ -53,14 +54,15 @@ void add_vswitch_argument(CLI::App& command, std::string& slice, std::string& vs
     absl::Status status = validate_name(slice);
     if (separator != std::string::npos) {
       vswitch = text.substr(separator + 1);
-      status.Update(validate_name(vswitch));
+      status.Update(validate_name(strip_shard_index(vswitch)));
     }
     if (!status.ok()) {
       throw CLI::ValidationError("SLICE[/VSWITCH]", std::string(status.message()));
     }
   };
   command
-      .add_option_function<std::string>("slice", parse_value, "A slice, or one of its vswitches")
+      .add_option_function<std::string>(
+          "slice", parse_value, "A slice, one of its vswitches, or a shard such as acme/edge:2")
       ->type_name("SLICE[/VSWITCH]")
       ->required();
 }

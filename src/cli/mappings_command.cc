@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/format.h"
 #include "cli/polling.h"
+#include "spec/shard_names.h"
 
 namespace zinnia::cli {
 namespace {
@@ -23,7 +24,7 @@ struct MappingsOptions {
 };
 
 // Lines have no header and no alignment, so that the output of several runs can be concatenated.
-void print_records(const proto::MappingLogPage& page, Console& console) {
+void print_records(const proto::MappingLogPage& page, const std::string& prefix, Console& console) {
   if (!page.records().empty() && console.get_format() == OutputFormat::kYaml) {
     console.print_line("---");
   }
@@ -31,11 +32,98 @@ void print_records(const proto::MappingLogPage& page, Console& console) {
     return;
   }
   for (const proto::MappingRecord& record : page.records()) {
-    console.print_line(fmt::format("{} {} {} {} {}:{} {}:{}", record.sequence(),
+    console.print_line(fmt::format("{}{} {} {} {} {}:{} {}:{}", prefix, record.sequence(),
                                    format_time(record.time_s()), record.event(), record.protocol(),
                                    record.inside_address(), record.inside_port(),
                                    record.outside_address(), record.outside_port()));
   }
+}
+
+// The position in the log of one vswitch or shard.
+struct LogReader {
+  std::string vswitch;
+  // Starts each line if several logs are read.
+  std::string prefix;
+  uint64_t next_sequence = 0;
+  uint64_t log_id = 0;
+  uint64_t missed_count = 0;
+};
+
+// Prints up to the end that the log had at the first request, so that a busy NAT cannot prolong it.
+absl::Status print_new_records(const MappingsOptions& options, LogReader& reader, ApiClient& client,
+                               Console& console) {
+  for (std::optional<uint64_t> end_sequence;
+       !end_sequence || reader.next_sequence < *end_sequence;) {
+    const auto page = client.read_mapping_log(options.slice, reader.vswitch, options.function,
+                                              reader.next_sequence, options.is_stale_allowed);
+    if (!page.ok()) {
+      return page.status();
+    }
+    if (reader.log_id != 0 && page->log_id() != 0 && page->log_id() != reader.log_id) {
+      return absl::DataLossError(
+          reader.prefix +
+          fmt::format("the NAT was created again or lost state, and has a new log; the former "
+                      "log's records from {} on were not read",
+                      reader.next_sequence));
+    }
+    if (reader.next_sequence > page->end_sequence()) {
+      return absl::OutOfRangeError(fmt::format(
+          "the log's next record is {}, not {}; a NAT that is created again starts at 1",
+          page->end_sequence(), reader.next_sequence));
+    }
+    if (reader.next_sequence != 0 && reader.next_sequence < page->oldest_sequence()) {
+      reader.missed_count += page->oldest_sequence() - reader.next_sequence;
+      console.print_note(reader.prefix +
+                         fmt::format("Records {} to {} were overwritten before they were read.",
+                                     reader.next_sequence, page->oldest_sequence() - 1));
+    }
+    print_records(*page, reader.prefix, console);
+    if (reader.log_id == 0 && page->log_id() != 0) {
+      reader.log_id = page->log_id();
+      console.print_note(
+          reader.prefix +
+          fmt::format("This is log {0}; continue it with --log-id {0} and --from.", reader.log_id));
+    }
+    reader.next_sequence =
+        std::max(reader.next_sequence, page->oldest_sequence()) + page->records_size();
+    end_sequence = end_sequence.value_or(page->end_sequence());
+  }
+  return console.flush_output();
+}
+
+// The controller refuses a sharded vswitch, whose reader is then replaced with one for each shard.
+absl::Status print_logs(const MappingsOptions& options, std::vector<LogReader>& readers,
+                        ApiClient& client, Console& console) {
+  if (readers.size() == 1) {
+    absl::Status status = print_new_records(options, readers.front(), client, console);
+    if (!absl::IsFailedPrecondition(status) || readers.front().log_id != 0) {
+      return status;
+    }
+    const absl::StatusOr<proto::SliceView> slice = client.get_slice(options.slice);
+    if (!slice.ok()) {
+      return slice.status();
+    }
+    std::vector<LogReader> shard_readers;
+    for (const proto::VSwitchView* shard : list_shard_views(*slice)) {
+      if (is_shard_name(shard->name()) && selects_shard(options.vswitch, shard->name())) {
+        shard_readers.push_back({shard->name(), shard->name() + " ", options.first_sequence});
+      }
+    }
+    if (shard_readers.empty()) {
+      return status;
+    }
+    readers = std::move(shard_readers);
+  }
+  // The other logs would be overwritten while one shard is unavailable.
+  absl::Status failure;
+  for (LogReader& reader : readers) {
+    absl::Status status = print_new_records(options, reader, client, console);
+    if (!status.ok() && !absl::IsUnavailable(status)) {
+      return status;
+    }
+    failure.Update(status);
+  }
+  return failure;
 }
 
 absl::Status run_mappings(const MappingsOptions& options, ApiClient& client, Console& console) {
@@ -45,51 +133,19 @@ absl::Status run_mappings(const MappingsOptions& options, ApiClient& client, Con
         "prints the ID when it runs without --from",
         options.first_sequence));
   }
-  uint64_t next_sequence = options.first_sequence;
-  uint64_t missed_count = 0;
-  uint64_t log_id = options.log_id;
-  // Prints up to the end that the log had at the first request, so that a busy NAT cannot prolong
-  // it.
-  const auto print_new_records = [&]() -> absl::Status {
-    for (std::optional<uint64_t> end_sequence; !end_sequence || next_sequence < *end_sequence;) {
-      const auto page = client.read_mapping_log(options.slice, options.vswitch, options.function,
-                                                next_sequence, options.is_stale_allowed);
-      if (!page.ok()) {
-        return page.status();
-      }
-      if (log_id != 0 && page->log_id() != 0 && page->log_id() != log_id) {
-        return absl::DataLossError(
-            fmt::format("the NAT was created again or lost state, and has a new log; the former "
-                        "log's records from {} on were not read",
-                        next_sequence));
-      }
-      if (next_sequence > page->end_sequence()) {
-        return absl::OutOfRangeError(fmt::format(
-            "the log's next record is {}, not {}; a NAT that is created again starts at 1",
-            page->end_sequence(), next_sequence));
-      }
-      if (next_sequence != 0 && next_sequence < page->oldest_sequence()) {
-        missed_count += page->oldest_sequence() - next_sequence;
-        console.print_note(fmt::format("Records {} to {} were overwritten before they were read.",
-                                       next_sequence, page->oldest_sequence() - 1));
-      }
-      print_records(*page, console);
-      if (log_id == 0 && page->log_id() != 0) {
-        log_id = page->log_id();
-        console.print_note(
-            fmt::format("This is log {0}; continue it with --log-id {0} and --from.", log_id));
-      }
-      next_sequence = std::max(next_sequence, page->oldest_sequence()) + page->records_size();
-      end_sequence = end_sequence.value_or(page->end_sequence());
-    }
-    return console.flush_output();
-  };
+  std::vector<LogReader> readers{{.vswitch = options.vswitch,
+                                  .next_sequence = options.first_sequence,
+                                  .log_id = options.log_id}};
   const auto check_done = [&]() -> absl::StatusOr<bool> {
-    const absl::Status status = print_new_records();
+    const absl::Status status = print_logs(options, readers, client, console);
     return status.ok() ? absl::StatusOr<bool>(false) : status;
   };
   const absl::Status status =
-      options.follow ? poll_until(check_done, {}, console) : print_new_records();
+      options.follow ? poll_until(check_done, {}, console) : check_done().status();
+  uint64_t missed_count = 0;
+  for (const LogReader& reader : readers) {
+    missed_count += reader.missed_count;
+  }
   return status.ok() && missed_count > 0
              ? absl::DataLossError(fmt::format(
                    "{} records were missed; read more often, or raise log_records", missed_count))

@@ -51,7 +51,7 @@ absl::StatusOr<proto::TopOutput> read_loads(const TopOptions& options, ApiClient
     }
   }
   for (const proto::SliceView& slice : slices->slices()) {
-    for (const proto::VSwitchView& view : slice.vswitches()) {
+    const auto add_row = [&](const proto::VSwitchView& view) {
       proto::TopOutput::VSwitch& row = *output.add_vswitches();
       row.set_name(format_vswitch_path(slice.name(), view.name()));
       row.set_primary(view.primary());
@@ -59,6 +59,10 @@ absl::StatusOr<proto::TopOutput> read_loads(const TopOptions& options, ApiClient
       row.set_packets_per_s(view.packets_per_s());
       row.set_flow_count(view.flow_count());
       row.set_state_bytes(view.state_bytes());
+    };
+    for (const proto::VSwitchView& view : slice.vswitches()) {
+      add_row(view);
+      std::ranges::for_each(view.shards(), add_row);
     }
   }
   const auto get_load = [&](const auto& row) {

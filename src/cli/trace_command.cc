@@ -9,6 +9,7 @@
 #include "cli/format.h"
 #include "packet/ip_address.h"
 #include "packet/reply.h"
+#include "spec/link_end.h"
 
 namespace zinnia::cli {
 namespace {
@@ -101,8 +102,9 @@ std::string describe_changes(const proto::TraceStage& stage) {
 }
 
 void print_hop(const proto::TraceHop& hop, Console& console) {
-  console.print_line(fmt::format("{} > {}.{} on {}: {}", hop.input().peer(), hop.vswitch(),
-                                 hop.input().port(), hop.switch_name(), hop.input().summary()));
+  console.print_line(fmt::format("{} > {} on {}: {}", hop.input().peer(),
+                                 format_link_end({hop.vswitch(), hop.input().port()}),
+                                 hop.switch_name(), hop.input().summary()));
   std::vector<Row> rows;
   for (const proto::TraceStage& stage : hop.stages()) {
     if (!stage.drops().empty()) {

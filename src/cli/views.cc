@@ -9,6 +9,7 @@
 #include "cli/format.h"
 #include "config/scalar_text.h"
 #include "config/yaml_message.h"
+#include "spec/shard_names.h"
 
 namespace zinnia::cli {
 namespace {
@@ -34,13 +35,25 @@ std::string format_age(double unix_time_s) {
   return unix_time_s == 0 ? "" : format_seconds(now_s - unix_time_s);
 }
 
+// Each of `items`, followed by its shards.
+template <typename Item>
+std::vector<std::reference_wrapper<const Item>> list_with_shards(const Views<Item>& items) {
+  std::vector<std::reference_wrapper<const Item>> result;
+  for (const Item& item : items) {
+    result.emplace_back(item);
+    result.insert(result.end(), item.shards().begin(), item.shards().end());
+  }
+  return result;
+}
+
 void print_statistics(const proto::SliceStatistics& statistics, Console& console) {
   std::vector<Row> traffic{
       {"NAME", "SWITCH", "PACKETS-IN", "PACKETS-OUT", "BYTES-IN", "BYTES-OUT", "DROPS"}};
   std::vector<Row> functions{{"VSWITCH", "FUNCTION", "FLOWS", "COUNTERS"}};
   std::vector<Row> backends{
       {"VSWITCH", "SERVICE", "BACKEND", "HEALTH", "FLOWS", "PACKETS", "BYTES"}};
-  for (const auto& endpoint : statistics.endpoints()) {
+  for (const proto::SliceStatistics::Endpoint& endpoint :
+       list_with_shards(statistics.endpoints())) {
     if (!endpoint.has_statistics()) {
       Row row{endpoint.name(), endpoint.switch_name()};
       row.resize(traffic.front().size(), "unknown");
@@ -84,9 +97,9 @@ std::vector<Row> build_rows(const Views<proto::SliceView>& slices) {
   for (const proto::SliceView& slice : slices) {
     std::set<std::string> primaries;
     uint64_t flow_count = 0;
-    for (const proto::VSwitchView& vswitch : slice.vswitches()) {
-      primaries.insert(vswitch.primary());
-      flow_count += vswitch.flow_count();
+    for (const proto::VSwitchView* shard : list_shard_views(slice)) {
+      primaries.insert(shard->primary());
+      flow_count += shard->flow_count();
     }
     rows.push_back({slice.name(), format_enum(slice.health()), to_string(slice.vswitches_size()),
                     primaries.size() > 3 ? fmt::format("{} switches", primaries.size())
@@ -145,11 +158,11 @@ void print_slice_details(const proto::DescribeSliceOutput& description, Console&
                        {"Health:", format_enum(slice.health())}});
   std::vector<Row> vswitches{{"NAME", "HEALTH", "PRIMARY", "BACKUPS", "EPOCH", "FLOWS", "MEMORY",
                               "PACKETS/S", "MOVE", "DETAIL"}};
-  for (const proto::VSwitchView& view : slice.vswitches()) {
+  for (const proto::VSwitchView& view : list_with_shards(slice.vswitches())) {
     vswitches.push_back(
         {view.name(), format_enum(view.health()), view.primary(), join_names(view.backups()),
-         to_string(view.epoch()), to_string(view.flow_count()), format_bytes(view.state_bytes()),
-         format_count(view.packets_per_s()),
+         view.shards().empty() ? to_string(view.epoch()) : "", to_string(view.flow_count()),
+         format_bytes(view.state_bytes()), format_count(view.packets_per_s()),
          view.active_move_id() == 0 ? "" : to_string(view.active_move_id()), view.detail()});
   }
   console.print_section("Vswitches", vswitches);

@@ -12,6 +12,7 @@
 #include "config/scalar_text.h"
 #include "reconciler/attachments/takeovers.h"
 #include "reconciler/interface.h"
+#include "reconciler/state/endpoint_groups.h"
 #include "reconciler/state/records.h"
 #include "spec/request_text.h"
 
@@ -324,9 +325,9 @@ std::vector<proto::ClusterEvent> EventLog::update_record(std::string_view key,
   if (name.find('/') == std::string::npos || !record.ParseFromString(*value)) {
     return events;
   }
-  for (const proto::SliceRecord::VSwitch& vswitch : record.slice().vswitches()) {
-    vswitch_names_[reconciler::make_key(reconciler::kVSwitchPrefix, vswitch.id())] =
-        vswitch.config().name();
+  for (const EndpointId id : reconciler::list_shard_ids(record.slice())) {
+    vswitch_names_[reconciler::make_key(reconciler::kVSwitchPrefix, id)] =
+        reconciler::get_shard_name(record.slice(), id);
   }
   std::vector<std::string>& identities = identities_by_key_[name];
   const std::vector<std::string> former_identities = std::exchange(identities, {});

@@ -12,7 +12,9 @@
 #include "function/common/protocol_names.h"
 #include "packet/ip_address.h"
 #include "packet/packet_view.h"
+#include "shard/shard_map.h"
 #include "spec/link_end.h"
+#include "spec/shard_names.h"
 
 namespace zinnia {
 namespace {
@@ -158,6 +160,22 @@ absl::StatusOr<AttachmentTrace> trace_port_egress(EventLoop& loop, Controller& c
   return outputs;
 }
 
+// Returns the index in `shards.members` of the shard that processes `input`; zero without shards.
+ptrdiff_t select_shard(const proto::EndpointGroup& shards, const proto::TracedPacket& input) {
+  if (shards.members().empty()) {
+    return 0;
+  }
+  if (input.has_sibling_hop()) {
+    const std::string& owners = shards.bucket_owners();
+    const uint32_t owner =
+        static_cast<uint8_t>(owners[input.sibling_hop().bucket() % owners.size()]);
+    return std::ranges::find(shards.members(), owner, &proto::EndpointGroup::Member::index) -
+           shards.members().begin();
+  }
+  const LinkId link_id = input.port() == "inside" ? *shards.inside_link_ids().rbegin() : 0;
+  return ShardSelector(shards, link_id).select_member(view_string(input.frame()));
+}
+
 // Appends `input` to `query`, which holds the trace's earlier inputs to the vswitch.
 absl::StatusOr<proto::TraceHop> trace_hop(PrimaryReader& reader, const proto::SliceSpec& spec,
                                           const EndpointLocation& location,
@@ -177,8 +195,10 @@ absl::StatusOr<proto::TraceHop> trace_hop(PrimaryReader& reader, const proto::Sl
     add_summaries(*stage.mutable_returned());
   }
   add_summaries(*hop.mutable_outputs());
+  const std::string name(strip_shard_index(location.name));
   for (proto::TracedPacket& output : *hop.mutable_outputs()) {
-    output.set_peer(find_peer(spec, format_link_end({location.name, output.port()})));
+    output.set_peer(
+        output.has_sibling_hop() ? name : find_peer(spec, format_link_end({name, output.port()})));
   }
   return std::move(hop);
 }
@@ -272,11 +292,13 @@ absl::StatusOr<proto::Trace> trace_frame(EventLoop& loop, Controller& controller
   for (; !queue.empty(); queue.pop_front()) {
     auto& [packet, sender] = queue.front();
     const LinkEnd end = parse_link_end(packet.peer()).value_or(LinkEnd{});
-    const auto location = std::ranges::find(*locations, end.endpoint, &EndpointLocation::name);
+    auto location = std::ranges::find_if(*locations, [&](const EndpointLocation& candidate) {
+      return strip_shard_index(candidate.name) == end.endpoint;
+    });
     if (location == locations->end()) {
       return absl::UnavailableError("the slice's links changed during the trace");
     }
-    if (end.is_attachment()) {
+    if (!location->is_vswitch) {
       if (absl::Status status = check_port_state_known(reader, *slice, *locations, end.endpoint);
           !status.ok()) {
         return status;
@@ -295,12 +317,15 @@ absl::StatusOr<proto::Trace> trace_frame(EventLoop& loop, Controller& controller
     }
     packet.set_port(end.port);
     packet.set_peer(sender);
+    location += select_shard(location->shards, packet);
     auto hop = trace_hop(reader, slice->spec(), *location, packet, queries[location->endpoint_id]);
     if (!hop.ok()) {
       return hop.status();
     }
     for (const proto::TracedPacket& output : hop->outputs()) {
-      queue.emplace_back(output, format_link_end({end.endpoint, output.port()}));
+      queue.emplace_back(output, output.has_sibling_hop()
+                                     ? location->name
+                                     : format_link_end({end.endpoint, output.port()}));
     }
     for (const auto& drop : hop->drops()) {
       drops[drop.first] += drop.second;

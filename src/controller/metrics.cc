@@ -7,6 +7,7 @@
 
 #include "config/scalar_text.h"
 #include "controller/loop_call.h"
+#include "spec/shard_names.h"
 
 namespace zinnia {
 namespace {
@@ -68,10 +69,10 @@ Snapshot take_snapshot(Controller& controller) {
   }
   for (const proto::SliceView& slice : snapshot.slices.slices()) {
     snapshot.flow_limits.push_back(reconciler.get_slice_limits(slice.name()).flows());
-    for (const proto::VSwitchView& vswitch : slice.vswitches()) {
-      if (vswitch.active_move_id() != 0) {
+    for (const proto::VSwitchView* shard : list_shard_views(slice)) {
+      if (shard->active_move_id() != 0) {
         ++snapshot.move_counts
-              [reconciler.get_move(vswitch.active_move_id()).value_or(MoveView()).state()];
+              [reconciler.get_move(shard->active_move_id()).value_or(MoveView()).state()];
       }
     }
   }
@@ -213,10 +214,16 @@ void add_slice(const proto::SliceView& slice, uint64_t flow_limit, const Snapsho
   add_health("slice_health", labels, slice.health(), set);
   set.add_sample("slice_flow_limit", "Flows that each function of the slice may hold.", labels,
                  flow_limit);
-  for (const proto::VSwitchView& vswitch : slice.vswitches()) {
-    add_vswitch(append_label(labels, "vswitch", vswitch.name()), vswitch, snapshot, set);
-    add_traffic(get_endpoint_labels(vswitch.name(), "vswitch"),
-                snapshot.registry.find_totals(vswitch.id()), set);
+  for (const proto::VSwitchView* shard : list_shard_views(slice)) {
+    const std::string name(strip_shard_index(shard->name()));
+    const auto append_shard_label = [&](const Labels& vswitch_labels) {
+      return is_shard_name(shard->name())
+                 ? append_label(vswitch_labels, "shard", shard->name().substr(name.size() + 1))
+                 : vswitch_labels;
+    };
+    add_vswitch(append_shard_label(append_label(labels, "vswitch", name)), *shard, snapshot, set);
+    add_traffic(append_shard_label(get_endpoint_labels(name, "vswitch")),
+                snapshot.registry.find_totals(shard->id()), set);
   }
   for (const proto::AttachmentView& attachment : slice.attachments()) {
     set.add_sample("attachment_ready", "Whether the gateway has opened the attachment.",

@@ -9,6 +9,8 @@
 #include "base/clock.h"
 #include "base/suggestion.h"
 #include "controller/loop_call.h"
+#include "controller/shard_statistics.h"
+#include "spec/shard_names.h"
 
 namespace zinnia {
 namespace {
@@ -16,7 +18,7 @@ namespace {
 using QueryResult = absl::StatusOr<proto::QueryReply>;
 using Locations = std::vector<EndpointLocation>;
 
-// An API cursor holds the vswitch's index in the slice above the switch's own cursor. Slots are
+// An API cursor holds the shard's index in the slice above the switch's own cursor. Slots are
 // the same on every replica, so a scan continues across a move.
 constexpr int kSwitchCursorBits = 48;
 constexpr uint64_t kSwitchCursorMask = (uint64_t{1} << kSwitchCursorBits) - 1;
@@ -40,15 +42,15 @@ void fill_endpoint(const EndpointLocation& location, const proto::LoadReport& re
 // Returns the range of indexes in `locations` that the request selects.
 absl::StatusOr<std::pair<size_t, size_t>> select_vswitches(const Locations& locations,
                                                            const FlowPageRequest& request) {
-  if (request.vswitch_name.empty()) {
-    return std::pair<size_t, size_t>(
-        0, std::ranges::count(locations, true, &EndpointLocation::is_vswitch));
+  const auto is_selected = [&](const EndpointLocation& location) {
+    return location.is_vswitch && selects_shard(request.vswitch_name, location.name);
+  };
+  if (const size_t count = std::ranges::count_if(locations, is_selected); count != 0) {
+    const size_t index = std::ranges::find_if(locations, is_selected) - locations.begin();
+    return std::pair(index, index + count);
   }
   std::vector<std::string> names;
   for (size_t index = 0; index < locations.size() && locations[index].is_vswitch; ++index) {
-    if (locations[index].name == request.vswitch_name) {
-      return std::pair(index, index + 1);
-    }
     names.push_back(locations[index].name);
   }
   return absl::NotFoundError(fmt::format("slice '{}' has no vswitch '{}'; {}", request.slice_name,
@@ -185,6 +187,17 @@ QueryResult PrimaryReader::query_primary(EndpointId vswitch_id, const proto::Que
   }
 }
 
+QueryResult PrimaryReader::query_shard(const EndpointLocation& location,
+                                       const proto::Query& query) {
+  QueryResult reply = query_primary(location.endpoint_id, query);
+  if (reply.ok() || !is_shard_name(location.name)) {
+    return reply;
+  }
+  return absl::Status(reply.status().code(),
+                      fmt::format("shard {}/{} did not answer: {}", slice_name_, location.name,
+                                  std::string(reply.status().message())));
+}
+
 QueryResult PrimaryReader::attempt_query(EndpointId vswitch_id, proto::Query query, Time deadline) {
   const auto confirmed = confirmed_views_.find(vswitch_id);
   query.set_needs_barrier(!is_stale_allowed_ && confirmed == confirmed_views_.end());
@@ -261,18 +274,28 @@ absl::StatusOr<proto::MappingLogPage> query_mapping_log(EventLoop& loop, Control
   if (!range.ok()) {
     return range.status();
   }
-  if (range->second - range->first != 1) {
+  const EndpointLocation& location = (*locations)[range->first];
+  std::set<std::string_view> vswitch_names;
+  for (size_t index = range->first; index < range->second; ++index) {
+    vswitch_names.insert(strip_shard_index((*locations)[index].name));
+  }
+  if (vswitch_names.size() != 1) {
     return absl::InvalidArgumentError(
         fmt::format("slice '{}' has {} vswitches: name the one with the NAT", request.slice_name,
-                    range->second - range->first));
+                    vswitch_names.size()));
+  }
+  if (range->second - range->first != 1) {
+    return absl::FailedPreconditionError(
+        fmt::format("each shard of vswitch '{}' has its own log: name one, such as {}",
+                    *vswitch_names.begin(), location.name));
   }
   proto::Query query;
-  query.mutable_mapping_log()->set_vswitch_id((*locations)[range->first].endpoint_id);
+  query.mutable_mapping_log()->set_vswitch_id(location.endpoint_id);
   query.mutable_mapping_log()->set_function(function_name);
   query.mutable_mapping_log()->set_first_sequence(request.cursor);
   query.mutable_mapping_log()->set_limit(request.limit);
   QueryResult reply = PrimaryReader(loop, controller, request.slice_name, request.is_stale_allowed)
-                          .query_primary(query.mapping_log().vswitch_id(), query);
+                          .query_shard(location, query);
   if (!reply.ok()) {
     return reply.status();
   }
@@ -280,6 +303,9 @@ absl::StatusOr<proto::MappingLogPage> query_mapping_log(EventLoop& loop, Control
     return absl::NotFoundError(
         function_name.empty() ? "the vswitch has no NAT, or several: name the function"
                               : fmt::format("the vswitch has no NAT named '{}'", function_name));
+  }
+  if (is_shard_name(location.name)) {
+    reply->mutable_mapping_log()->set_shard(location.name);
   }
   return std::move(*reply->mutable_mapping_log());
 }
@@ -290,7 +316,11 @@ absl::StatusOr<proto::SliceStatistics> query_statistics(EventLoop& loop, Control
   for (const Time deadline = read_clock() + kPageTimeout;;
        std::this_thread::sleep_for(kRetryInterval)) {
     auto statistics = collect_statistics(loop, controller, slice_name);
-    if (!statistics.ok() || !has_outdated_location(*statistics) || read_clock() >= deadline) {
+    if (!statistics.ok()) {
+      return statistics;
+    }
+    if (!has_outdated_location(*statistics) || read_clock() >= deadline) {
+      group_shard_statistics(*statistics);
       return statistics;
     }
   }
@@ -325,7 +355,7 @@ absl::StatusOr<proto::FlowList> query_flows(EventLoop& loop, Controller& control
     query.mutable_flows()->set_cursor(switch_cursor);
     query.mutable_flows()->set_limit(
         std::min(kMaxFlowsPerQuery, request.limit - page.flows_size()));
-    QueryResult reply = reader.query_primary(location.endpoint_id, query);
+    QueryResult reply = reader.query_shard(location, query);
     if (!reply.ok()) {
       return reply.status();
     }

@@ -31,6 +31,9 @@ class PrimaryReader {
 
   // Retries for 2 s while the primary is unavailable or changing.
   absl::StatusOr<proto::QueryReply> query_primary(EndpointId vswitch_id, const proto::Query& query);
+  // The same, with an error that names the shard.
+  absl::StatusOr<proto::QueryReply> query_shard(const EndpointLocation& location,
+                                                const proto::Query& query);
 
  private:
   absl::StatusOr<proto::QueryReply> attempt_query(EndpointId vswitch_id, proto::Query query,

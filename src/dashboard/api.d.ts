@@ -17,7 +17,7 @@ interface SwitchView {
 
 interface VSwitchView {
   name: string; primary: string; backups: string[]; health: string; detail: string;
-  flow_count: string; packets_per_s: number;
+  flow_count: string; packets_per_s: number; shards?: VSwitchView[];
 }
 
 interface SliceView {

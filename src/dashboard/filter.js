@@ -1,8 +1,13 @@
 // The filter selects the objects whose names contain its text, and those that are related to them.
 
+/** Returns the views that have a primary. @param {VSwitchView} vswitch */
+export function listShards(vswitch) {
+  return vswitch.shards?.length ? vswitch.shards : [vswitch];
+}
+
 /** @param {SliceView} slice */
 function listSwitchNames(slice) {
-  return [...slice.vswitches.flatMap((view) => [view.primary, ...view.backups]),
+  return [...slice.vswitches.flatMap(listShards).flatMap((view) => [view.primary, ...view.backups]),
     ...slice.attachments.flatMap((view) => [view.gateway, ...view.standbys])];
 }
 

@@ -1,6 +1,7 @@
 // A slice's graph. Columns are distances from the first attachment, and each site is a horizontal band.
 
 import { createSvgElement, formatEnum } from "./elements.js";
+import { listShards } from "./filter.js";
 
 const NODE_HEIGHT = 42;
 const MIN_NODE_WIDTH = 96;
@@ -29,7 +30,7 @@ function listNodes(slice) {
       name: view.name, host: view.gateway,
       state: formatEnum(view.health), radius: NODE_HEIGHT / 2, x: 0, y: 0,
     })),
-    ...slice.vswitches.map((view) => ({
+    ...slice.vswitches.flatMap(listShards).map((view) => ({
       name: view.name, host: view.primary,
       state: formatEnum(view.health), radius: 4, x: 0, y: 0,
     })),
@@ -80,9 +81,10 @@ function createNode({ name, host, state, radius, x, y }, width) {
 /** @param {SliceView} slice @param {SwitchView[]} switches */
 export function renderGraph(slice, switches) {
   const nodes = listNodes(slice);
-  const links = (slice.spec?.links ?? []).map((link) =>
-    nodes.filter((node) => [link.from, link.to].some((end) => end.split(".")[0] === node.name)))
-    .filter((ends) => ends.length === 2);
+  /** @param {string} end */
+  const findNodes = (end) => nodes.filter((node) => node.name.split(":")[0] === end.split(".")[0]);
+  const links = (slice.spec?.links ?? []).flatMap((link) =>
+    findNodes(link.from).flatMap((from) => findNodes(link.to).map((to) => [from, to])));
   const distances = computeDistances(nodes, links);
   const sites = new Map(switches.map((view) => [view.name, view.site]));
   const nodeWidth = computeNodeWidth(nodes.flatMap((node) => [node.name, node.host]));

@@ -1,7 +1,7 @@
 // Polls the API and renders the page. The URL's fragment names the selected slice.
 
 import { createElement, createTime, updateChildren } from "./elements.js";
-import { createPredicates } from "./filter.js";
+import { createPredicates, listShards } from "./filter.js";
 import { renderGraph } from "./graph.js";
 import { renderRanking, renderSites } from "./sites.js";
 import * as tables from "./tables.js";
@@ -177,7 +177,7 @@ function renderPage() {
   updateTable("slices",
     tables.renderSlices(state.slices.filter(predicates.matchesSlice), getSelectedName(), state.sortColumns.slices));
   updateSection("slice", renderPlacement(slice));
-  updateSection("sites", renderSites(switches, slice?.vswitches ?? []));
+  updateSection("sites", renderSites(switches, slice?.vswitches.flatMap(listShards) ?? []));
   updateTable("switches", renderRanking(switches, state.sortColumns.switches));
   updateHistory("events", tables.renderEvents(state.events.filter(predicates.matchesEvent)));
   updateHistory("operations",

@@ -48,8 +48,9 @@ export function renderSlices(slices, selectedName, sortColumn) {
 
 /** @param {VSwitchView[]} vswitches */
 export function renderReplicas(vswitches) {
+  const views = vswitches.flatMap((view) => [view, ...view.shards ?? []]);
   return createTable(["Vswitch", "Health", "Primary", "Backups", "Flows", "Packets/s", "Detail"],
-    vswitches.map((view) => [view.name, createState(view.health), view.primary,
+    views.map((view) => [view.name, createState(view.health), view.primary,
       view.backups.join(", "), formatCount(view.flow_count), formatCount(view.packets_per_s),
       view.detail]));
 }

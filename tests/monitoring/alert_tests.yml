@@ -214,3 +214,25 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: The store refuses writes after an etcd alarm, which `zinnia status` names.
+
+  - name: one unavailable shard alerts, and the shards share the flow limit
+    interval: 1m
+    input_series:
+      - series: 'zinnia_vswitch_health{slice="acme",vswitch="edge",shard="0",health="unavailable"}'
+        values: 0x10
+      - series: 'zinnia_vswitch_health{slice="acme",vswitch="edge",shard="1",health="unavailable"}'
+        values: 1x10
+      - {series: 'zinnia_function_flows{slice="acme",vswitch="edge",shard="0",function="nat"}', values: 50x10}
+      - {series: 'zinnia_function_flows{slice="acme",vswitch="edge",shard="1",function="nat"}', values: 45x10}
+      - {series: 'zinnia_slice_flow_limit{slice="acme"}', values: 100x10}
+    alert_rule_test:
+      - alertname: ZinniaVSwitchUnavailable
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, slice: acme, vswitch: edge, shard: "1"}
+            exp_annotations: {summary: "acme/edge:1 forwards no packets."}
+      - alertname: ZinniaFlowTableNearlyFull
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, slice: acme, vswitch: edge, function: nat}
+            exp_annotations: {summary: nat of acme holds over 90% of its flow limit.}
