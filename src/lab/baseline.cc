@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lab/slice_path.h"
+#include "spec/shard_names.h"
 
 namespace zinnia::lab {
 namespace {
@@ -33,6 +34,7 @@ std::vector<RequestedMove> list_committed_moves(const EventResults& events,
 }
 
 // The delay of each hop of `path`, plus the round trip from each primary to its nearest backup.
+// Of several routes through shards, the longest counts.
 Duration compute_propagation_delay(NetworkModel& links, const proto::SliceView& slice,
                                    const proto::TrafficPath& path) {
   const auto get_delay = [&](const std::string& source, const std::string& destination) {
@@ -41,30 +43,47 @@ Duration compute_propagation_delay(NetworkModel& links, const proto::SliceView& 
   const auto find_gateway = [&](const std::string& name) {
     return std::ranges::find(slice.attachments(), name, &proto::AttachmentView::name)->gateway();
   };
-  Duration delay{};
-  std::string location = find_gateway(path.client());
+  // By the switch that the packet has reached.
+  std::map<std::string, Duration> delays{{find_gateway(path.client()), {}}};
+  const auto get_arrival_delay = [&](const std::string& destination) {
+    Duration longest{};
+    for (const auto& [location, delay] : delays) {
+      longest = std::max(longest, delay + get_delay(location, destination));
+    }
+    return longest;
+  };
   for (const std::string& name : list_path_vswitches(slice.spec(), path)) {
     const auto& vswitch = *std::ranges::find(slice.vswitches(), name, &proto::VSwitchView::name);
-    Duration backup_delay = vswitch.backups().empty() ? Duration{} : kNever;
-    for (const std::string& backup : vswitch.backups()) {
-      backup_delay = std::min(backup_delay, get_delay(vswitch.primary(), backup));
+    std::map<std::string, Duration> next_delays;
+    for (const proto::VSwitchView* shard : list_shard_views(vswitch)) {
+      Duration backup_delay = shard->backups().empty() ? Duration{} : kNever;
+      for (const std::string& backup : shard->backups()) {
+        backup_delay = std::min(backup_delay, get_delay(shard->primary(), backup));
+      }
+      Duration& delay = next_delays[shard->primary()];
+      delay = std::max(delay, get_arrival_delay(shard->primary()) + 2 * backup_delay);
     }
-    delay += get_delay(location, vswitch.primary()) + 2 * backup_delay;
-    location = vswitch.primary();
+    delays = std::move(next_delays);
   }
-  return delay + get_delay(location, find_gateway(path.server()));
+  return get_arrival_delay(find_gateway(path.server()));
+}
+
+void apply_move(const proto::MoveView& move,
+                google::protobuf::RepeatedPtrField<proto::VSwitchView>& views) {
+  for (proto::VSwitchView& view : views) {
+    if (view.name() == move.vswitch()) {
+      view.set_primary(move.target());
+      *view.mutable_backups() = move.backups();
+    }
+    apply_move(move, *view.mutable_shards());
+  }
 }
 
 void add_propagation(NetworkModel& links, const InitialPlacement& tenant,
                      const std::vector<RequestedMove>& moves, traffic::Baseline& baseline) {
   proto::SliceView slice = tenant.slice;
   for (size_t index = 0; index < moves.size(); ++index) {
-    for (proto::VSwitchView& vswitch : *slice.mutable_vswitches()) {
-      if (vswitch.name() == moves[index].view->vswitch()) {
-        vswitch.set_primary(moves[index].view->target());
-        *vswitch.mutable_backups() = moves[index].view->backups();
-      }
-    }
+    apply_move(*moves[index].view, *slice.mutable_vswitches());
     // Clients cannot see the handoff, so both placements apply during an operation.
     const traffic::Window window{
         moves[index].operation_window->begin - kInFlightTime,

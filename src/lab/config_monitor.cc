@@ -3,6 +3,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include <algorithm>
+#include "spec/shard_names.h"
 
 namespace zinnia::lab {
 
@@ -22,14 +23,14 @@ void ConfigMonitor::observe_slice(const proto::SliceView& slice) {
     }
   };
   observe_version(versions.generation, slice.generation());
-  for (const proto::VSwitchView& vswitch : slice.vswitches()) {
-    if (vswitch.config_version() == 0) {
+  for (const proto::VSwitchView* shard : list_shard_views(slice)) {
+    if (shard->config_version() == 0) {
       continue;
     }
-    uint64_t& known = versions.config_versions.try_emplace(vswitch.name(), vswitch.config_version())
-                          .first->second;
+    uint64_t& known =
+        versions.config_versions.try_emplace(shard->name(), shard->config_version()).first->second;
     if (known != 0) {
-      observe_version(known, vswitch.config_version());
+      observe_version(known, shard->config_version());
     }
   }
 }
@@ -46,7 +47,9 @@ void ConfigMonitor::record_update(const proto::SliceSpec& before, const proto::S
     if (concerns_all || std::ranges::none_of(before.vswitches(), [&](const auto& former) {
           return MessageDifferencer::Equals(former, vswitch);
         })) {
-      versions.config_versions[vswitch.name()] = 0;
+      for (const std::string& name : list_shard_names(vswitch)) {
+        versions.config_versions[name] = 0;
+      }
     }
   }
 }

@@ -23,11 +23,8 @@ absl::Status validate_vswitch_name(const Scenario& scenario, const std::string& 
   }
   const VSwitchName name = parse_vswitch_name(text);
   for (const proto::Tenant& tenant : scenario.tenants) {
-    for (const proto::VSwitchSpec& vswitch : tenant.slice().vswitches()) {
-      if (matches_pattern(name.slice, tenant.slice().name()) &&
-          matches_pattern(name.vswitch, vswitch.name())) {
-        return absl::OkStatus();
-      }
+    if (!list_matching_vswitches(name, tenant.slice()).empty()) {
+      return absl::OkStatus();
     }
   }
   return make_field_error(path, absl::StrCat("no tenant matches '", text, "'"));

@@ -7,6 +7,7 @@
 #include "lab/event_runner.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
+#include "spec/shard_names.h"
 
 namespace zinnia::lab {
 namespace {
@@ -60,11 +61,11 @@ size_t count_remaining_machines(const Cluster& cluster, const Nodes& lost_nodes)
 // Adds what `slice` loses with the process of `node`.
 void add_losses(const proto::SliceView& slice, uint32_t tenant, const NodeSpec& node,
                 size_t remaining_machine_count, FaultRecord& record) {
-  for (const proto::VSwitchView& vswitch : slice.vswitches()) {
-    if (holds_replica(vswitch, node.name)) {
+  for (const proto::VSwitchView* shard : list_shard_views(slice)) {
+    if (holds_replica(*shard, node.name)) {
       record.lost_replicas.push_back(
-          {tenant, vswitch.id(), vswitch.epoch(), node.name, node.machine,
-           std::cmp_greater(remaining_machine_count, vswitch.backups_size())});
+          {tenant, shard->id(), shard->epoch(), node.name, node.machine,
+           std::cmp_greater(remaining_machine_count, shard->backups_size())});
     }
   }
 }

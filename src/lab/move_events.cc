@@ -6,6 +6,7 @@
 #include "lab/event_runner.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
+#include "spec/shard_names.h"
 
 namespace zinnia::lab {
 namespace {
@@ -55,12 +56,8 @@ std::vector<VSwitchName> EventRunner::find_matches(const VSwitchName& pattern) {
   std::vector<VSwitchName> matches;
   const std::scoped_lock lock(mutex_);
   for (const std::string& slice : present_slices_) {
-    for (const proto::VSwitchSpec& vswitch : specs_by_slice_[slice].vswitches()) {
-      if (matches_pattern(pattern.slice, slice) &&
-          matches_pattern(pattern.vswitch, vswitch.name())) {
-        matches.push_back({slice, pattern.vswitch.empty() ? "" : vswitch.name()});
-      }
-    }
+    std::ranges::move(list_matching_vswitches(pattern, specs_by_slice_[slice]),
+                      std::back_inserter(matches));
   }
   return matches;
 }
@@ -83,7 +80,7 @@ absl::StatusOr<VSwitchName> EventRunner::claim_vswitch(const VSwitchName& patter
   return name;
 }
 
-// Replaces the patterns in `name` with one match, and returns the vswitches that it names.
+// Replaces the patterns in `name` with one match, and returns the shards that it names.
 absl::StatusOr<std::vector<proto::VSwitchView>> EventRunner::select_vswitches(VSwitchName& name,
                                                                               Action& action) {
   const std::vector<VSwitchName> matches = find_matches(name);
@@ -103,9 +100,11 @@ absl::StatusOr<std::vector<proto::VSwitchView>> EventRunner::select_vswitches(VS
         slice, lab_.fetch_value([&](ApiClient& api) { return api.get_slice(name.slice); }));
   }
   std::vector<proto::VSwitchView> vswitches;
-  std::ranges::copy_if(slice.vswitches(), std::back_inserter(vswitches), [&](const auto& vswitch) {
-    return matches_pattern(name.vswitch, vswitch.name());
-  });
+  for (const proto::VSwitchView* shard : list_shard_views(slice)) {
+    if (selects_shard(name.vswitch, shard->name())) {
+      vswitches.push_back(*shard);
+    }
+  }
   return vswitches;
 }
 
@@ -193,8 +192,10 @@ absl::Status EventRunner::follow_operation(Operation& operation,
         if (move.reason().empty() || move.state() > proto::MoveView::STATE_COMMITTED) {
           print_move(move);
         }
-        latest_moves_[move.slice() + "/"] = latest_moves_[move.slice() + "/" + move.vswitch()] =
-            move;
+        for (const std::string_view name : {std::string_view(), strip_shard_index(move.vswitch()),
+                                            std::string_view(move.vswitch())}) {
+          latest_moves_[fmt::format("{}/{}", move.slice(), name)] = move;
+        }
       }
     }
     operation.record.view = view;

@@ -11,6 +11,7 @@
 #include "lab/report.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
+#include "spec/shard_names.h"
 
 namespace zinnia::lab {
 namespace {
@@ -109,15 +110,15 @@ size_t compute_lower_bound(const PlacementSnapshot& snapshot) {
     }
   }
   for (const proto::SliceView& slice : snapshot.slices.slices()) {
-    for (const proto::VSwitchView& vswitch : slice.vswitches()) {
-      std::map<Site*, size_t> replica_counts{{sites_by_switch.at(vswitch.primary()), 1}};
-      replica_counts.begin()->first->demand[1] += vswitch.packets_per_s();
-      for (const std::string& backup : vswitch.backups()) {
+    for (const proto::VSwitchView* shard : list_shard_views(slice)) {
+      std::map<Site*, size_t> replica_counts{{sites_by_switch.at(shard->primary()), 1}};
+      replica_counts.begin()->first->demand[1] += shard->packets_per_s();
+      for (const std::string& backup : shard->backups()) {
         ++replica_counts[sites_by_switch.at(backup)];
       }
       for (const auto& [site, count] : replica_counts) {
-        site->demand[0] += static_cast<double>(count * vswitch.flow_count());
-        site->demand[2] += static_cast<double>(count * vswitch.state_bytes());
+        site->demand[0] += static_cast<double>(count * shard->flow_count());
+        site->demand[2] += static_cast<double>(count * shard->state_bytes());
         site->replica_count = std::max(site->replica_count, count);
       }
     }
@@ -151,6 +152,9 @@ void add_placement(const Observations& observations, proto::Report& report) {
   const PlacementSnapshot& after = observations.placement_after;
   proto::Report::Placement& placement = *report.mutable_placement();
   placement.set_creation_s(to_seconds(observations.creation_duration));
+  placement.set_final_shards(find_max_shard_count(after.slices));
+  placement.set_max_shards(
+      std::max<double>(observations.replicas.get_max_shard_count(), placement.final_shards()));
   placement.set_switches_before(count_used_switches(*before));
   placement.set_switches_after(count_used_switches(after));
   placement.set_lower_bound(static_cast<double>(compute_lower_bound(*before)));

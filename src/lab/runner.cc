@@ -12,6 +12,7 @@
 #include "lab/report.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
+#include "spec/shard_names.h"
 #include "transport/cpu_affinity.h"
 
 namespace zinnia::lab {
@@ -76,8 +77,10 @@ class Runner {
     if (lab_.get_scenario().measures_steady_state) {
       ZINNIA_RETURN_IF_ERROR(measure_steady_state(slice_monitor));
     }
-    if (observations_.events.placement_before) {
+    if (auto& before = observations_.events.placement_before;
+        before || slice_monitor.get_history().get_max_shard_count() > 1) {
       ZINNIA_ASSIGN_OR_RETURN(observations_.placement_after, read_placement(lab_));
+      before = before.value_or(observations_.placement_after);
     }
     observations_.traffic_window.end = observations_.measurement.end = workload_.get_time();
     workload_.stop_traffic();
@@ -169,8 +172,8 @@ class Runner {
   CpuUsage read_cpu_usage() {
     std::set<std::string> primaries;
     for (const proto::SliceView& slice : observations_.slices.slices()) {
-      for (const proto::VSwitchView& vswitch : slice.vswitches()) {
-        primaries.insert(vswitch.primary());
+      for (const proto::VSwitchView* shard : list_shard_views(slice)) {
+        primaries.insert(shard->primary());
       }
     }
     CpuUsage usage{.delivered_count = workload_.get_progress().delivered};

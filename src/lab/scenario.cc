@@ -14,6 +14,7 @@
 #include "lab/rate_search.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
+#include "spec/shard_names.h"
 #include "spec/slice_validation.h"
 #include "traffic/profile.h"
 #include "transport/cpu_affinity.h"
@@ -234,6 +235,20 @@ void add_default_links(proto::SliceSpec& slice) {
 VSwitchName parse_vswitch_name(const std::string& text) {
   const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('/', 1));
   return {parts.first, parts.second};
+}
+
+std::vector<VSwitchName> list_matching_vswitches(const VSwitchName& pattern,
+                                                 const proto::SliceSpec& slice) {
+  std::vector<VSwitchName> matches;
+  for (const proto::VSwitchSpec& vswitch : slice.vswitches()) {
+    for (const std::string& name :
+         is_shard_name(pattern.vswitch) ? list_shard_names(vswitch) : std::vector{vswitch.name()}) {
+      if (matches_pattern(pattern.slice, slice.name()) && matches_pattern(pattern.vswitch, name)) {
+        matches.push_back({slice.name(), pattern.vswitch.empty() ? "" : name});
+      }
+    }
+  }
+  return matches;
 }
 
 std::vector<const proto::Event*> list_actions(const proto::Scenario& file) {

@@ -38,12 +38,15 @@ absl::StatusOr<Scenario> load_scenario(const std::string& path);
 // Unless `slice` has links, puts its vswitches in series between its two attachments.
 void add_default_links(proto::SliceSpec& slice);
 
-// SLICE[/VSWITCH].
+// SLICE[/VSWITCH[:SHARD]].
 struct VSwitchName {
   std::string slice;
   std::string vswitch;
 };
 VSwitchName parse_vswitch_name(const std::string& text);
+// Returns the slice, its vswitches or its shards, whichever the shell patterns in `pattern` name.
+std::vector<VSwitchName> list_matching_vswitches(const VSwitchName& pattern,
+                                                 const proto::SliceSpec& slice);
 
 // The events of `file`, each followed by those of its cycle.
 std::vector<const proto::Event*> list_actions(const proto::Scenario& file);

@@ -1,6 +1,7 @@
 #include "lab/slice_monitor.h"
 
 #include <algorithm>
+#include "spec/shard_names.h"
 
 namespace zinnia::lab {
 namespace {
@@ -10,9 +11,20 @@ constexpr Duration kRefreshTimeout = 250ms;
 
 }  // namespace
 
+int find_max_shard_count(const proto::SliceList& list) {
+  int count = 0;
+  for (const proto::SliceView& slice : list.slices()) {
+    for (const proto::VSwitchView& vswitch : slice.vswitches()) {
+      count = std::max({count, 1, vswitch.shards_size()});
+    }
+  }
+  return count;
+}
+
 void ReplicaHistory::observe_slices(const proto::SliceList& list, Time time) {
   for (const proto::SliceView& slice : list.slices()) {
-    for (const proto::VSwitchView& view : slice.vswitches()) {
+    for (const proto::VSwitchView* shard : list_shard_views(slice)) {
+      const proto::VSwitchView& view = *shard;
       VSwitch& vswitch = vswitches_[view.id()];
       vswitch.last_listed_time = time;
       if (view.primary().empty()) {
@@ -31,6 +43,7 @@ void ReplicaHistory::observe_slices(const proto::SliceList& list, Time time) {
     }
   }
   last_observation_time_ = time;
+  max_shard_count_ = std::max(max_shard_count_, find_max_shard_count(list));
 }
 
 uint64_t ReplicaHistory::count_conflicts() const {

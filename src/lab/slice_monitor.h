@@ -14,11 +14,15 @@
 
 namespace zinnia::lab {
 
-// What the controllers have said about each vswitch.
+// Of the vswitch with the most. One without `sharding` has one.
+int find_max_shard_count(const proto::SliceList& list);
+
+// What the controllers have said about each vswitch or shard.
 class ReplicaHistory {
  public:
   void observe_slices(const proto::SliceList& list, Time time);
 
+  int get_max_shard_count() const { return max_shard_count_; }
   // The number of primaries that were named after the first one of their epoch and term.
   uint64_t count_conflicts() const;
   // The terms that began after the first observation, except the first of each epoch.
@@ -42,6 +46,7 @@ class ReplicaHistory {
 
   std::map<uint64_t, VSwitch> vswitches_;
   std::optional<Time> last_observation_time_;
+  int max_shard_count_ = 0;
 };
 
 // Polls the slices at every controller until its destruction. Thread-safe.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "lab/status_macros.h"
+#include "spec/shard_names.h"
 
 namespace zinnia::lab {
 namespace {
@@ -117,14 +118,15 @@ bool holds_replica(const proto::VSwitchView& vswitch, const std::string& switch_
 }
 
 bool is_on_packet_path(const proto::SliceView& slice, const std::string& switch_name) {
-  return std::ranges::count(slice.vswitches(), switch_name, &proto::VSwitchView::primary) > 0 ||
+  return std::ranges::count(list_shard_views(slice), switch_name, &proto::VSwitchView::primary) >
+             0 ||
          std::ranges::count(slice.attachments(), switch_name, &proto::AttachmentView::gateway) > 0;
 }
 
 bool uses_switch(const proto::SliceView& slice, const std::string& switch_name) {
   return std::ranges::any_of(
-             slice.vswitches(),
-             [&](const auto& vswitch) { return holds_replica(vswitch, switch_name); }) ||
+             list_shard_views(slice),
+             [&](const auto* shard) { return holds_replica(*shard, switch_name); }) ||
          is_on_packet_path(slice, switch_name);
 }
 
