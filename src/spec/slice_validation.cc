@@ -21,6 +21,8 @@ namespace zinnia {
 namespace {
 
 constexpr int kMaxGatewayCount = 8;
+// Each link has its own queues, and its cursors are in every checkpoint.
+constexpr int kMaxLinksPerVSwitch = 240;
 // Runs every check and keeps the first error.
 class SliceValidator {
  public:
@@ -50,6 +52,7 @@ class SliceValidator {
     // Empty for an attachment.
     std::vector<std::string> ports;
     std::vector<std::string> neighbors;
+    uint64_t link_count = 0;
   };
 
   void add_error(const std::string& path, const std::string& cause) {
@@ -189,17 +192,23 @@ class SliceValidator {
                   kMaxVSwitchesPerSlice, " shards and unsharded vswitches in the slice");
   }
 
-  // A gateway's handoff and takeover cover one link.
-  void check_sharded_peer(const std::string& path, const LinkEnd& end, const LinkEnd& peer) {
-    const auto attachment =
-        std::ranges::find(slice_.attachments(), end.endpoint, &proto::AttachmentSpec::name);
+  void check_peer_shards(const std::string& path, const LinkEnd& end, const LinkEnd& peer) {
     const auto vswitch =
         std::ranges::find(slice_.vswitches(), peer.endpoint, &proto::VSwitchSpec::name);
-    if (attachment != slice_.attachments().end() && is_movable(*attachment) &&
-        vswitch != slice_.vswitches().end() && vswitch->has_sharding()) {
-      add_error(path, fmt::format("attachment \"{}\" moves between gateways, and cannot be linked "
-                                  "to the sharded vswitch \"{}\"; name one `gateway`",
-                                  end.endpoint, peer.endpoint));
+    const bool is_sharded = vswitch != slice_.vswitches().end() && vswitch->has_sharding();
+    uint64_t& link_count = endpoints_.at(end.endpoint).link_count;
+    link_count += is_sharded ? vswitch->sharding().max_shards() : 1;
+    check_maximum(path, link_count, kMaxLinksPerVSwitch,
+                  fmt::format(" links of \"{}\", with one to each shard,", end.endpoint));
+    // A gateway's handoff and takeover cover one link.
+    const auto attachment =
+        std::ranges::find(slice_.attachments(), end.endpoint, &proto::AttachmentSpec::name);
+    if (is_sharded && attachment != slice_.attachments().end() && is_movable(*attachment) &&
+        !attachment->all_active()) {
+      add_error(path,
+                fmt::format("attachment \"{}\" moves between gateways, and cannot be linked to the "
+                            "sharded vswitch \"{}\"; set `all_active`, or name one `gateway`",
+                            end.endpoint, peer.endpoint));
     }
   }
 
@@ -324,8 +333,8 @@ class SliceValidator {
     if (from->endpoint == to->endpoint) {
       add_error(path, fmt::format("a link cannot join vswitch \"{}\" to itself", to->endpoint));
     }
-    check_sharded_peer(path, *from, *to);
-    check_sharded_peer(path, *to, *from);
+    check_peer_shards(path, *from, *to);
+    check_peer_shards(path, *to, *from);
     endpoints_.at(from->endpoint).neighbors.push_back(to->endpoint);
     endpoints_.at(to->endpoint).neighbors.push_back(from->endpoint);
   }

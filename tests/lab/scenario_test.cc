@@ -46,6 +46,24 @@ TEST(ScenarioTest, EveryScenarioInTheRepositoryIsValid) {
   EXPECT_GT(file_count, 0);
 }
 
+TEST(ScenarioTest, OnlyAPatternWithAColonSelectsShards) {
+  proto::SliceSpec slice;
+  slice.set_name("acme");
+  slice.add_vswitches()->set_name("edge");
+  slice.mutable_vswitches(0)->mutable_sharding()->set_min_shards(2);
+  slice.add_vswitches()->set_name("core");
+  const auto join_matches = [&](const std::string& pattern) {
+    std::string names;
+    for (const VSwitchName& name : list_matching_vswitches(parse_vswitch_name(pattern), slice)) {
+      names += name.vswitch + " ";
+    }
+    return names;
+  };
+  EXPECT_EQ(join_matches("acme/*"), "edge core ");
+  EXPECT_EQ(join_matches("acme/*:*"), "edge:0 edge:1 ");
+  EXPECT_EQ(join_matches("acme/edge:2"), "");
+}
+
 TEST(ScenarioTest, CountsMultiplyAndNamesCountThroughTheCluster) {
   const auto scenario = parse_scenario(R"(topology:
   controllers: {machines: [m1, m9]}

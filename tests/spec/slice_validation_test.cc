@@ -63,6 +63,30 @@ TEST(SliceValidation, ShardingErrorsNameTheAlternative) {
   EXPECT_THAT(get_error(slice), HasSubstr("in the slice is above the maximum of 64"));
 }
 
+TEST(SliceValidation, LimitsTheLinksToShards) {
+  proto::SliceSpec slice = parse_slice(kSlice);
+  slice.clear_vswitches();
+  slice.clear_links();
+  for (const char* name : {"a", "b"}) {
+    proto::VSwitchSpec& vswitch = *slice.add_vswitches();
+    vswitch.set_name(name);
+    vswitch.mutable_sharding()->set_min_shards(16);
+    vswitch.mutable_sharding()->set_max_shards(16);
+    vswitch.add_functions();
+  }
+  for (int index = 0; index < 16; ++index) {
+    const std::string name = "p" + std::to_string(index);
+    for (proto::VSwitchSpec& vswitch : *slice.mutable_vswitches()) {
+      auto& port = *vswitch.mutable_functions(0)->mutable_router()->add_ports();
+      port.set_name(name);
+      port.add_addresses("10.0." + std::to_string(index) + ".1/24");
+    }
+    slice.add_links()->set_from("a." + name);
+    slice.mutable_links(index)->set_to("b." + name);
+  }
+  EXPECT_THAT(get_error(slice), StartsWith("links[15]: 256 links of \"a\""));
+}
+
 TEST(SliceValidation, AttachmentErrorsNameFieldAndCause) {
   // The first attachment's kind, the second one's fields, and the error after "attachments[1].".
   const std::string tap = "tap: {name: t0}";

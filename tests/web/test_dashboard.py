@@ -118,6 +118,18 @@ def test_shows_placement_and_follows_a_move(browser, cluster, create_slice):
     assert browser.get_log("browser") == []
 
 
+def test_shows_a_sharded_vswitch_and_each_shard(browser, cluster, create_slice):
+    tenant = create_slice(
+        vswitches=[{"name": "edge", "sharding": {"min_shards": 3, "max_shards": 3}}])
+    open_dashboard(browser, cluster)
+    wait_for_text(browser, "summary", "3/3 vswitches protected")
+    browser.find_element(By.LINK_TEXT, tenant.spec["name"]).click()
+    wait_for_text(browser, "slice", r"edge\s+protected[\s\S]*edge:2\s+protected\s+s\d")
+    assert count_elements(browser, "#slice .node") == 5
+    assert count_elements(browser, "#slice line") == 6
+    wait_until(lambda: count_elements(browser, "#sites .primary") == 3, "three marked primaries")
+
+
 def test_markup_in_a_description_stays_text(browser, cluster, create_slice):
     create_slice({"meter": {}}, description=MARKUP)
     open_dashboard(browser, cluster)

@@ -88,9 +88,11 @@ std::vector<proto::Port> list_link_ports(const StoreCache& store,
 
 EndpointIds list_peer_ids(const StoreCache& store, const proto::VSwitchRecord& vswitch) {
   const proto::SliceRecord& slice = store.get_slice_of(vswitch);
-  EndpointIds ids;
-  for (const proto::Port& port :
-       get_vswitch_entry(slice, vswitch.placement().vswitch_id()).config().ports()) {
+  const EndpointId id = vswitch.placement().vswitch_id();
+  const proto::SliceRecord::VSwitch& entry = get_vswitch_entry(slice, id);
+  EndpointIds ids = list_shard_ids(entry);
+  std::erase(ids, id);
+  for (const proto::Port& port : entry.config().ports()) {
     add_member_ids(get_group(slice, port.peer_id()), port.peer_id(), ids);
   }
   return ids;

@@ -26,10 +26,10 @@ EndpointIds list_member_ids(const proto::SliceRecord& slice, EndpointId id);
 EndpointIds list_shard_ids(const proto::SliceRecord::VSwitch& entry);
 // The IDs of all VSwitchRecords of `slice`.
 EndpointIds list_shard_ids(const proto::SliceRecord& slice);
-// One for each link, with that link's ID and the member at its other end.
+// One for each link of a port, with that link's ID and the member at its other end.
 std::vector<proto::Port> list_link_ports(const StoreCache& store,
                                          const proto::VSwitchRecord& vswitch);
-// The other end of each link.
+// The other end of each link. A shard also has one to each of its siblings, outside any port.
 EndpointIds list_peer_ids(const StoreCache& store, const proto::VSwitchRecord& vswitch);
 EndpointIds list_peer_ids(const StoreCache& store, const proto::AttachmentRecord& attachment);
 
