@@ -14,7 +14,7 @@ The request empties each such link before its transaction. Nothing is stored, so
 3. Each end continues when it applies the update. A gateway then passes its held frames to the new link.
 
 Flags alone would not prove step 2. A vswitch between two closing links can report empty queues, and then take a packet whose sender reports an empty queue next.
-Every replica and standby gets the closure, so a successor starts paused.
+The primary logs the pause before it reports its drain, so a successor starts paused.
 
 None of these alternatives was built:
 
@@ -36,5 +36,5 @@ The other links of the changed vswitches pause for the drain, one transaction an
 
 ## Limits
 
-The pause is a lease of 5 s, so that a crashed controller cannot stop a slice. An end that gets the update later than that uses the old link again (MOV-60).
+The pause was at first a lease of 5 s, which [lost packets](bugs/MOV-60-update-later-than-its-lease.md). It now lasts until a controller with a quorum reaches the end.
 After a restore, links of unconfirmed records are not drained, because the switches may not have them.

@@ -11,7 +11,7 @@ namespace zinnia {
 inline constexpr Duration kLinkClosureTimeout = 8s;
 inline constexpr Duration kLinkDrainTimeout = 1500ms;
 inline constexpr Duration kLinkClosureInterval = 200ms;
-// At a switch. It covers the commit and the distribution of the update.
+// At a switch, which then asks the controllers to fence a request that has stopped its input.
 inline constexpr Duration kLinkClosureLifetime = 5s;
 
 static_assert(kLinkClosureTimeout + kLinkDrainTimeout < 10s, "the default timeout of a client");

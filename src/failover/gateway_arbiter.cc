@@ -300,7 +300,11 @@ Time GatewayArbiter::run_search(Primary& primary, const LinkEnd& end, Time now) 
         return link.end.peer_id == id &&
                link.admission.fence.version > slice.forwarding.get_fence(id).version;
       });
-  search.successor = has_majority() && knows_gateways
+  // A standby may have missed the closure of a drained link, and would send on that link.
+  const bool is_drained = std::ranges::any_of(primary.get_ports(), [&](const auto& port) {
+    return port->get_end().peer_id == id && context_.link_closures.stops_input(port->get_end());
+  });
+  search.successor = has_majority() && knows_gateways && !is_drained
                          ? choose_successor(id, search, is_unclaimed, now)
                          : Address{};
   if (search.successor != Address{}) {

@@ -9,6 +9,7 @@ using Members = google::protobuf::RepeatedPtrField<proto::Member>;
 // The newest instructions of the controller for one vswitch. VSwitchContext has the configuration.
 struct DesiredVSwitch {
   proto::Placement placement;
+  uint64_t drain_fence = 0;
 };
 
 // Returns null if there is no such member.

@@ -39,6 +39,7 @@ PrimaryTerm::PrimaryTerm(const VSwitchContext& context, const DesiredVSwitch& de
     }
   }
   const uint64_t begin = log.get_position();
+  context.link_closures.inherit_stops(log.get_state().get_metadata().link_stops);
   primary_->start_term(replica_set, generation, list_holders(), now);
   for (int index = 1; index < replica_set.members_size(); ++index) {
     shipper_->add_follower(replica_set.members(index), begin,
@@ -77,12 +78,21 @@ void PrimaryTerm::secure_gateway_inputs(Time now) {
 Time PrimaryTerm::drain_closing_links(Time now) {
   LinkClosures& closures = context_.link_closures;
   const LinkSet& ports = primary_->get_ports();
+  std::vector<LinkEnd> ends;
+  for (size_t index = 0; !closures.is_empty() && index < ports.size(); ++index) {
+    ends.push_back(ports[index]->get_end());
+  }
+  const bool has_config =
+      log_.get_state().get_config().version() >= context_.desired_config_version;
+  Time deadline = closures.expire_closures(ends, has_config ? desired_.drain_fence : 0, now);
+  if (log_.get_undecided_handoff() == nullptr) {
+    primary_->log_link_stops(now);
+  }
   const bool stops_input = std::ranges::any_of(
       ports, [&](const auto& port) { return closures.stops_input(port->get_end()); });
   if (stops_input) {
     context_.slice.moves.report_move();
   }
-  Time deadline = kNever;
   for (size_t index = 0; index < ports.size(); ++index) {
     primary_->set_input_paused(index,
                                stops_input && !closures.stops_input(ports[index]->get_end()));
@@ -367,13 +377,19 @@ void PrimaryTerm::add_status(proto::ReplicaStatus& status) const {
       *status.mutable_narrow_path() = *path;
     }
   }
+  // The update may commit once a drain is reported, so every successor must then be stopped too.
+  const bool are_stops_committed =
+      context_.link_closures.has_same_stops(log_.get_committed_metadata().link_stops);
   for (size_t index = 0; !is_alone_ && index < primary_->get_ports().size(); ++index) {
     const LinkEnd& end = primary_->get_ports()[index]->get_end();
     if (!context_.link_closures.is_closing(end) || primary_->is_input_pinned(index)) {
       status.add_pinned_link_ids(end.link_id);
     }
-    context_.link_closures.add_drains(*primary_->get_ports()[index], /*has_unwritten_output=*/false,
-                                      *status.mutable_link_drains());
+    if (are_stops_committed) {
+      context_.link_closures.add_drains(*primary_->get_ports()[index],
+                                        /*has_unwritten_output=*/false,
+                                        *status.mutable_link_drains());
+    }
   }
   const std::vector<ReplicaState::Link>& committed_links = log_.get_committed_metadata().links;
   for (const auto& port : primary_->get_ports()) {

@@ -66,7 +66,10 @@ Attachment::~Attachment() {
 }
 
 void Attachment::apply_update(const proto::AttachmentUpdate& update) {
+  // A controller replica that is behind may send the same version with an earlier fence.
+  const uint64_t drain_fence = std::max(last_update_.drain_fence(), update.drain_fence());
   last_update_ = update;
+  last_update_.set_drain_fence(drain_fence);
   is_report_due_ |= std::exchange(version_, update.version()) != update.version();
   if (update.spec().SerializeAsString() != spec_.SerializeAsString()) {
     if (serialize_port(update.spec()) != serialize_port(spec_)) {

@@ -53,6 +53,7 @@ void Attachment::drop_held_ingress() {
 }
 
 void Attachment::add_drains(proto::AttachmentStatus& status) const {
+  status.set_awaited_drain_fence(drain_ != nullptr ? drain_->closures.get_awaited_fence() : 0);
   if (drain_ != nullptr && link_ != nullptr &&
       (is_ingress_held() || !drain_->closures.stops_input(link_->get_end()))) {
     drain_->closures.add_drains(*link_, drain_->has_unwritten_output,
@@ -62,7 +63,8 @@ void Attachment::add_drains(proto::AttachmentStatus& status) const {
 
 Time Attachment::run_drain(Time now) {
   LinkClosures& closures = drain_->closures;
-  Time deadline = closures.expire_closures(now);
+  const auto ends = link_ != nullptr ? std::vector{link_->get_end()} : std::vector<LinkEnd>{};
+  Time deadline = closures.expire_closures(ends, last_update_.drain_fence(), now);
   if (link_ != nullptr) {
     deadline = std::min(deadline, closures.poll_port(*link_, now));
     // A handoff passes on only the frames in the link.

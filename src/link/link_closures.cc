@@ -18,20 +18,62 @@ bool LinkClosures::Closure::applies_to(const LinkEnd& end) const {
           attachment_generation < message.next_peer_generation());
 }
 
-void LinkClosures::add_closure(const proto::LinkClosure& closure, Time now) {
+LinkClosures::Closure& LinkClosures::open_closure(const proto::LinkClosure& message) {
   const auto known = std::ranges::find_if(closures_, [&](const Closure& other) {
-    return other.message.link_id() == closure.link_id() &&
-           other.message.drain_id() == closure.drain_id();
+    return other.message.link_id() == message.link_id() &&
+           other.message.drain_id() == message.drain_id();
   });
-  Closure& entry = known != closures_.end() ? *known : closures_.emplace_back();
+  return known != closures_.end() ? *known : closures_.emplace_back();
+}
+
+void LinkClosures::add_closure(const proto::LinkClosure& closure, Time now) {
+  Closure& entry = open_closure(closure);
   entry.message = closure;
   entry.expiry = now + kLinkClosureLifetime;
 }
 
-Time LinkClosures::expire_closures(Time now) {
-  std::erase_if(closures_, [&](const Closure& closure) { return closure.expiry <= now; });
-  return closures_.empty() ? kNever
-                           : std::ranges::min_element(closures_, {}, &Closure::expiry)->expiry;
+void LinkClosures::inherit_stops(const Messages& stops) {
+  for (const proto::LinkClosure& stop : stops) {
+    proto::LinkClosure& known = open_closure(stop).message;
+    if (!known.stops_input() || known.drain_fence() < stop.drain_fence()) {
+      known = stop;
+    }
+  }
+}
+
+Time LinkClosures::expire_closures(std::span<const LinkEnd> ends, uint64_t applied_fence,
+                                   Time now) {
+  Time next_expiry = kNever;
+  awaited_fence_ = 0;
+  std::erase_if(closures_, [&](const Closure& closure) {
+    if (closure.expiry > now) {
+      next_expiry = std::min(next_expiry, closure.expiry);
+      return false;
+    }
+    const bool is_overdue =
+        closure.message.stops_input() && closure.message.drain_fence() >= applied_fence &&
+        std::ranges::any_of(ends, [&](const LinkEnd& end) { return closure.applies_to(end); });
+    if (is_overdue) {
+      awaited_fence_ = std::max(awaited_fence_, closure.message.drain_fence() + 1);
+    }
+    return !is_overdue;
+  });
+  return next_expiry;
+}
+
+LinkClosures::Messages LinkClosures::list_stops() const {
+  Messages stops;
+  for (const Closure& closure : closures_) {
+    if (closure.message.stops_input()) {
+      *stops.Add() = closure.message;
+    }
+  }
+  return stops;
+}
+
+bool LinkClosures::has_same_stops(const Messages& stops) const {
+  return std::ranges::equal(list_stops(), stops, {}, &proto::LinkClosure::SerializeAsString,
+                            &proto::LinkClosure::SerializeAsString);
 }
 
 bool LinkClosures::stops_input(const LinkEnd& end) const {
@@ -62,6 +104,7 @@ void LinkClosures::add_drains(LinkPort& port, bool has_unwritten_output, Drains&
     }
     proto::LinkDrain& drain = *drains.Add();
     drain.set_drain_id(closure.message.drain_id());
+    drain.set_drain_fence(closure.message.drain_fence());
     drain.set_link_id(closure.message.link_id());
     const bool would_lose_output =
         has_unwritten_output && closure.message.next_peer_generation() != 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "link/link_end.h"
@@ -8,14 +9,23 @@ namespace zinnia {
 
 class LinkPort;
 
-// The unexpired proto::LinkClosure messages of one endpoint.
+// The proto::LinkClosure messages that are in force at one endpoint.
 class LinkClosures {
  public:
   using Drains = google::protobuf::RepeatedPtrField<proto::LinkDrain>;
+  using Messages = google::protobuf::RepeatedPtrField<proto::LinkClosure>;
 
   void add_closure(const proto::LinkClosure& closure, Time now);
-  // Returns the next expiry.
-  Time expire_closures(Time now);
+  // Adds the stops that a predecessor has logged. They are overdue unless this switch has them too.
+  void inherit_stops(const Messages& stops);
+  // A closure that stops the input of one of `ends` becomes overdue instead, until the endpoint has
+  // applied an update with a higher drain_fence. Returns the next expiry.
+  Time expire_closures(std::span<const LinkEnd> ends, uint64_t applied_fence, Time now);
+  // See VSwitchStatus.awaited_drain_fence.
+  uint64_t get_awaited_fence() const { return awaited_fence_; }
+  // The closures with `stops_input`.
+  Messages list_stops() const;
+  bool has_same_stops(const Messages& stops) const;
 
   bool is_empty() const { return closures_.empty(); }
   bool is_closing(const LinkEnd& end) const {
@@ -40,7 +50,10 @@ class LinkClosures {
     uint64_t preceding_end = UINT64_MAX;
   };
 
+  Closure& open_closure(const proto::LinkClosure& message);
+
   std::vector<Closure> closures_;
+  uint64_t awaited_fence_ = 0;
 };
 
 }  // namespace zinnia

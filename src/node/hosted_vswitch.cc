@@ -68,6 +68,7 @@ void HostedVSwitch::apply_update(const proto::VSwitchUpdate& update, ConfigPoint
           desired_.placement.outline().slice_generation()) {
     desired_.placement = update.placement();
   }
+  desired_.drain_fence = std::max(desired_.drain_fence, update.drain_fence());
   const uint64_t known_version = context_.desired_config_version;
   if (config == nullptr && update.config().version() > known_version) {
     config = compile_config(update.config()).value_or(nullptr);
@@ -243,7 +244,9 @@ Time HostedVSwitch::run(Time now) {
 
 Time HostedVSwitch::run_control(Time now) {
   remove_obsolete_configs();
-  Time deadline = context_.link_closures.expire_closures(now);
+  // A primary expires its own closures, and its successor gets the stops from the log.
+  const bool is_primary = !replicas_.empty() && replicas_.back()->get_term() != nullptr;
+  Time deadline = is_primary ? kNever : context_.link_closures.expire_closures({}, 0, now);
   for (const auto& replica : replicas_) {
     deadline = std::min(deadline, replica->run_control(now));
   }
@@ -268,6 +271,7 @@ void HostedVSwitch::report_status(Time now) {
   status_.set_slice_id(context_.slice.cipher.get_slice_id());
   status_.set_placement_version(desired_.placement.version());
   status_.set_slice_generation(desired_.placement.outline().slice_generation());
+  status_.set_awaited_drain_fence(context_.link_closures.get_awaited_fence());
   status_.set_keys_version(context_.slice.cipher.get_keys_version());
   for (const auto& replica : replicas_) {
     *status_.add_replicas() = replica->build_status();

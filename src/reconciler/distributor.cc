@@ -132,6 +132,7 @@ void add_attachment_update(const ClusterState& state, const proto::AttachmentRec
   if (is_named && slice != nullptr) {
     update.set_slice_name(attachment.slice_name());
     update.set_slice_generation(slice->generation());
+    update.set_drain_fence(slice->drain_fence());
     if (is_movable(update.spec())) {
       update.set_spec_digest(compute_spec_digest(update));
       *update.mutable_spec() = localize_spec(update.spec(), recipient.name());
@@ -277,10 +278,11 @@ void Distributor::handle_attachment_change(const RecordChange& change) {
   }
 }
 
-// New keys and generations travel in the updates of the slice's endpoints.
+// New keys, generations and drain fences travel in the updates of the slice's endpoints.
 void Distributor::handle_slice_change(const RecordChange& change) {
   const proto::SliceRecord& slice = get_or_empty(change.after).slice();
   if (!change.before || (change.before->slice().keys().version() == slice.keys().version() &&
+                         change.before->slice().drain_fence() == slice.drain_fence() &&
                          change.before->slice().generation() == slice.generation())) {
     return;
   }
@@ -512,6 +514,7 @@ void Distributor::add_vswitch_update(const proto::VSwitchRecord& vswitch,
   }
   *update.mutable_placement()->mutable_outline() = make_outline(state_.store, vswitch);
   *update.mutable_keys() = state_.store.get_slice_of(vswitch).keys();
+  update.set_drain_fence(state_.store.get_slice_of(vswitch).drain_fence());
   for (const EndpointId id : list_neighbor_ids(state_.store, vswitch)) {
     add_forwarding_entry(state_, id, *update.mutable_neighbors());
   }

@@ -16,6 +16,7 @@
 #include "reconciler/slices/cycle_ports.h"
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/key_rotation.h"
+#include "reconciler/slices/link_closures.h"
 #include "reconciler/slices/slices.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/state/turn_budget.h"
@@ -176,7 +177,8 @@ void Scheduler::handle_report(const proto::SwitchMessage& message) {
   for (const proto::VSwitchStatus& status : message.vswitches()) {
     if (const proto::VSwitchRecord* vswitch = state_.store.find_vswitch(status.vswitch_id())) {
       mark_dirty(make_key(kVSwitchPrefix, status.vswitch_id()));
-      if (status.keys_version() > state_.store.get_slice_of(*vswitch).keys().version()) {
+      if (status.keys_version() > state_.store.get_slice_of(*vswitch).keys().version() ||
+          status.awaited_drain_fence() != 0) {
         mark_dirty(make_key(kSlicePrefix, vswitch->slice_name()));
       }
       std::ranges::for_each(list_peer_ids(state_.store, *vswitch), mark_if_waiting);
@@ -187,7 +189,8 @@ void Scheduler::handle_report(const proto::SwitchMessage& message) {
       mark_dirty(make_key(kAttachmentPrefix, status.attachment_id()));
       std::ranges::for_each(list_peer_ids(state_.store, *attachment), mark_if_waiting);
       if (status.keys_version() >
-          state_.store.find_slice(attachment->slice_name())->keys().version()) {
+              state_.store.find_slice(attachment->slice_name())->keys().version() ||
+          status.awaited_drain_fence() != 0) {
         mark_dirty(make_key(kSlicePrefix, attachment->slice_name()));
       }
     }
@@ -291,6 +294,7 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
   } else if (record && record->has_slice()) {
     reconcile_keys(step, record->slice(), options_, task.key_timers);
     reconcile_cycle_ports(step, record->slice());
+    fence_overdue_drains(step, record->slice());
   } else if (record && record->has_operation()) {
     reconcile_operation(step, record->operation());
   }

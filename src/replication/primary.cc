@@ -105,6 +105,7 @@ void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
   checkpoint.set_confirmation_epoch(confirmation_view.epoch);
   checkpoint.set_confirmation_term(confirmation_view.term);
   checkpoint.set_feature_level(context_.slice.local.outbox.get_feature_level());
+  *checkpoint.mutable_link_stops() = context_.link_closures.list_stops();
   const ForwardingTable& forwarding = context_.slice.forwarding;
   const proto::VSwitchConfig& next_config = config != nullptr ? *config : state.get_config();
   const PeerGroups groups = find_peer_groups(next_config);
@@ -233,6 +234,12 @@ void Primary::refuse_epoch(Epoch epoch, Time now) {
 
 void Primary::log_feature_level(Time now) {
   if (log_.get_state().get_feature_level() < context_.slice.local.outbox.get_feature_level()) {
+    append_checkpoint(build_checkpoint(), now);
+  }
+}
+
+void Primary::log_link_stops(Time now) {
+  if (!context_.link_closures.has_same_stops(log_.get_state().get_metadata().link_stops)) {
     append_checkpoint(build_checkpoint(), now);
   }
 }

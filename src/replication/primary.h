@@ -25,6 +25,8 @@ class Primary {
   void refuse_epoch(Epoch epoch, Time now);
   // Appends nothing if the log has the level of the switch.
   void log_feature_level(Time now);
+  // Appends nothing if the log has the closures that stop this vswitch's input.
+  void log_link_stops(Time now);
   // Starts the link to `peer_id` again, in a generation that no location has yet. It keeps the
   // outputs that no primary has transmitted, or if the peer is known to have delivered nothing from
   // `delivered_end` on, all of those.

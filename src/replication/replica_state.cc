@@ -141,6 +141,7 @@ bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
   metadata_.links = std::move(links);
   metadata_.peer_groups = std::move(peer_groups);
   metadata_.replica_set = std::move(*checkpoint.mutable_replica_set());
+  metadata_.link_stops = std::move(*checkpoint.mutable_link_stops());
   metadata_.generation = checkpoint.generation();
   metadata_.last_link_serial = checkpoint.last_link_serial();
   metadata_.refused_epoch = checkpoint.refused_epoch();

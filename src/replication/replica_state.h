@@ -79,6 +79,7 @@ class ReplicaState {
     // See Checkpoint.
     std::vector<Link> links;
     PeerGroups peer_groups;
+    LinkClosures::Messages link_stops;
   };
 
   // The state before an uncommitted record.

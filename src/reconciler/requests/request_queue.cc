@@ -203,8 +203,9 @@ void RequestQueue::complete_request(RequestId id, const absl::Status& status, co
   const Request& request = node.mapped();
   ApiResponse& response = responses_.emplace_back(ApiResponse{.request_id = id, .status = status});
   if (!status.ok()) {
-    // The transaction of a refused retry holds only its receipt.
-    if (request.link_closer.has_value() && (request.uncertain_count == 0 || !request.status.ok())) {
+    // The receipt of a refused retry conflicts with the request's earlier transactions.
+    if (request.link_closer.has_value() &&
+        (request.uncertain_count == 0 || (!request.status.ok() && status == request.status))) {
       request.link_closer->resume_input(messages_);
     }
     return;

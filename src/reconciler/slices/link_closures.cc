@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "base/link_closure_timeouts.h"
 #include "reconciler/attachments/attachment_adoption.h"
+#include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "shard/shard_map.h"
 
@@ -73,7 +74,7 @@ ClosingEnd build_vswitch_end(const ClusterState& state, const proto::VSwitchReco
 }
 
 ClosingEnd build_attachment_end(const Step& step, const proto::AttachmentRecord& attachment,
-                                const proto::LinkClosure& closure) {
+                                const proto::LinkClosure& closure, uint32_t link_generation) {
   const ClusterState& state = step.state;
   const proto::AttachmentUpdate& update = attachment.update();
   ClosingEnd end{.closure = closure,
@@ -89,6 +90,8 @@ ClosingEnd build_attachment_end(const Step& step, const proto::AttachmentRecord&
     end.blocker = fmt::format("is at gateway {}, which is not connected", update.spec().gateway());
   } else if (update.has_move()) {
     end.blocker = fmt::format("is in move {}", update.move().id());
+  } else if (link_generation > update.generation()) {
+    end.blocker = "is in a takeover";
   }
   return end;
 }
@@ -125,7 +128,8 @@ void add_closing_ends(const Step& step, const proto::VSwitchRecord& vswitch,
                    !is_gateway_lost(state, *attachment, generation)
              : is_confirmed(step.store, step.store.find_vswitch(port.peer_id())->placement()));
     if (can_drain && attachment != nullptr) {
-      ends.emplace_back(build_attachment_end(step, *attachment, closure)).needs_drain = true;
+      ends.emplace_back(build_attachment_end(step, *attachment, closure, generation)).needs_drain =
+          true;
     }
     ends.emplace_back(build_vswitch_end(state, vswitch, port, closure)).needs_drain = can_drain;
   }
@@ -134,6 +138,7 @@ void add_closing_ends(const Step& step, const proto::VSwitchRecord& vswitch,
 const proto::LinkDrain& find_drain(const ClosingEnd& end) {
   const auto drain = std::ranges::find_if(end.drains, [&](const proto::LinkDrain& candidate) {
     return candidate.drain_id() == end.closure.drain_id() &&
+           candidate.drain_fence() == end.closure.drain_fence() &&
            candidate.link_id() == end.closure.link_id();
   });
   return drain != end.drains.end() ? *drain : proto::LinkDrain::default_instance();
@@ -212,6 +217,7 @@ absl::Status LinkCloser::close_links(const Step& step, const std::string& slice_
       drain_id_ = load<uint64_t>(view_string(options_->generate_random_bytes(8)).data()) | 1;
     }
     end.closure.set_drain_id(end.needs_drain ? drain_id_ : 0);
+    end.closure.set_drain_fence(stored->drain_fence());
     if (step.state.is_reachable_only_elsewhere({&end.recipients.front()})) {
       return absl::UnavailableError(
           fmt::format("the update ends a link at switch {}, which only another controller reaches",
@@ -242,6 +248,28 @@ void LinkCloser::resume_input(std::vector<OutgoingMessage>& messages) const {
          *messages.emplace_back(sent).message.mutable_link_closures()) {
       closure.clear_stops_input();
     }
+  }
+}
+
+void fence_overdue_drains(Step& step, const proto::SliceRecord& slice) {
+  const Observations& observations = step.state.observations;
+  uint64_t awaited_fence = 0;
+  for (const EndpointId id : list_endpoint_ids(slice)) {
+    for (const IncarnationId& incarnation : observations.get_reporting_switches(id)) {
+      const Session& session = *observations.find_session(incarnation);
+      if (const proto::VSwitchStatus* vswitch = find_value(session.vswitches, id)) {
+        awaited_fence = std::max(awaited_fence, vswitch->awaited_drain_fence());
+      } else if (const proto::AttachmentStatus* attachment = find_value(session.attachments, id)) {
+        awaited_fence = std::max(awaited_fence, attachment->awaited_drain_fence());
+      }
+    }
+  }
+  if (awaited_fence > slice.drain_fence()) {
+    step.edit_record(make_key(kSlicePrefix, slice.spec().name()))
+        .mutable_slice()
+        ->set_drain_fence(std::max(awaited_fence, step.store.get_successor(slice.drain_fence())));
+    step.events.push_back(
+        fmt::format("slice {}: an overdue drain of a link is fenced", slice.spec().name()));
   }
 }
 

@@ -9,7 +9,7 @@ namespace zinnia::reconciler {
 // 1. Each end shows that its peer takes packets. Each primary also logs the outputs of the links'
 //    input literally, because a successor could no longer rebuild them from that input.
 // 2. The ends stop their input, and report their offsets until each has consumed all that its peer
-//    has sent. An end continues when it applies the update.
+//    has sent. An end continues when it applies the update, or learns that it cannot commit.
 //
 // Feature level 2 has only the literals. See journal/link-drains.md.
 class LinkCloser {
@@ -34,5 +34,9 @@ class LinkCloser {
   std::vector<OutgoingMessage> sent_messages_;
   Time next_send_time_ = Time::min();
 };
+
+// Raises the slice's drain_fence if an endpoint waits for that. No earlier drain can then commit,
+// so the next update of each endpoint tells it whether its link stays.
+void fence_overdue_drains(Step& step, const proto::SliceRecord& slice);
 
 }  // namespace zinnia::reconciler

@@ -197,6 +197,7 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
   }
   CompiledSlice compiled = compile_slice(step, spec, previous);
   proto::SliceRecord& slice = compiled.record;
+  slice.set_drain_fence(existing != nullptr ? existing->drain_fence() : 0);
   for (int index = 0; index < spec.attachments_size(); ++index) {
     if (absl::Status status = write_attachment(step, compiled, index); !status.ok()) {
       return status;

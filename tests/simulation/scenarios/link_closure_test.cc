@@ -1,9 +1,5 @@
 // An update that ends a link loses no packet that a gateway has accepted.
 
-#include <gtest/gtest-spi.h>
-
-#include <gtest/gtest-spi.h>
-
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 #include "spec/slice_defaults.h"
@@ -157,52 +153,87 @@ class DrainedLink : public MeshUpdate {
 
   DrainedLink() : MeshUpdate(1ms) {}
 
-  void apply_with_fault(const std::function<void()>& start_fault) {
-    MeshTenant& tenant = scenario.mesh_tenants[0];
-    tenant.start_flow(0, 1, 100, 10ms, kPacketCount * 10ms);
-    tenant.start_flow(1, 0, 100, 10ms, kPacketCount * 10ms);
+  // Returns when the link is empty. The update's transaction then needs between 0.5 and 1.5 times
+  // `store_delay` to reach the store.
+  void drain_link(Duration store_delay = 300ms) {
+    scenario.mesh_tenants[0].start_flow(0, 1, 100, 10ms, kPacketCount * 10ms);
+    scenario.mesh_tenants[0].start_flow(1, 0, 100, 10ms, kPacketCount * 10ms);
     scenario.run_for(200ms);
-    const Duration store_delay = std::exchange(scenario.environment.profile.store_delay, 300ms);
     auto& router = *spec.mutable_vswitches(0)->mutable_functions(2)->mutable_router();
     router.mutable_ports(1)->set_name("renamed");
     router.mutable_routes(1)->set_port("renamed");
     spec.mutable_links(1)->set_to("v0.renamed");
+    const int64_t revision = scenario.cluster.store.revision;
     submit_spec();
-    const MeshTenant::Flow& flow = tenant.get_flow(1, 0);
+    // The request's barrier has the normal delay.
+    ASSERT_TRUE(scenario.run_until([&] { return scenario.cluster.store.revision > revision; }, 1s));
+    std::swap(scenario.environment.profile.store_delay, store_delay);
+    const MeshTenant::Flow& flow = scenario.mesh_tenants[0].get_flow(1, 0);
     ASSERT_TRUE(scenario.run_until([&] { return flow.pending_sizes.size() > 4; }, 5s));
-    ASSERT_FALSE(status.has_value());
-    start_fault();
     scenario.environment.profile.store_delay = store_delay;
+    ASSERT_FALSE(status.has_value());
+  }
+
+  void apply_with_fault(const std::function<void()>& start_fault) {
+    ASSERT_NO_FATAL_FAILURE(drain_link());
+    start_fault();
     scenario.run_until([&] { return status.has_value(); }, 2s);
     ASSERT_EQ(status, absl::OkStatus());
   }
 
-  void apply_with_late_gateway(Duration delay) {
-    apply_with_fault([&] {
-      scenario.cut_paths({&scenario.get_gateway(1)}, scenario.cluster.list_controllers(), delay);
-    });
-    scenario.run_for(20s);
+  void cut_from_controllers(const Processes& processes, Duration duration) {
+    scenario.cut_paths(processes, scenario.cluster.list_controllers(), duration);
+  }
+
+  void expect_no_loss(uint64_t expected_generation) {
+    scenario.run_for(30s);
+    expect_flow_delivered(0, 1, kPacketCount);
+    expect_flow_delivered(1, 0, kPacketCount);
+    EXPECT_EQ(scenario.get_slice_view().generation(), expected_generation);
   }
 };
 
 TEST_F(DrainedLink, HoldsItsIngressForALateUpdate) {
-  apply_with_late_gateway(2s);
-  expect_flow_delivered(0, 1, kPacketCount);
-  expect_flow_delivered(1, 0, kPacketCount);
+  apply_with_fault([&] { cut_from_controllers({&scenario.get_gateway(1)}, 2s); });
+  expect_no_loss(2);
 }
 
-TEST_F(DrainedLink, KnownBugResumesBeforeAnUpdateThatIsLaterThanItsLease) {
-  apply_with_late_gateway(12s);
-  expect_flow_delivered(0, 1, kPacketCount);
-  const MeshTenant::Flow& flow = scenario.mesh_tenants[0].get_flow(1, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flow.delivered_count, flow.sent_count) << "MOV-60", "MOV-60");
+TEST_F(DrainedLink, HoldsItsIngressForAnOverdueUpdate) {
+  apply_with_fault([&] { cut_from_controllers({&scenario.get_gateway(1)}, 12s); });
+  expect_no_loss(2);
+}
+
+TEST_F(DrainedLink, PausesItsVSwitchForAnOverdueUpdate) {
+  apply_with_fault([&] { cut_from_controllers(scenario.list_hosts({0, 1, 2, 3}), 12s); });
+  expect_no_loss(2);
+}
+
+TEST_F(DrainedLink, PausesASuccessorThatNoControllerHasReached) {
+  cut_from_controllers(scenario.list_hosts({1, 2, 3}), 12s);
+  apply_with_fault([&] { cut_from_controllers(scenario.list_hosts({0}), 12s); });
+  scenario.crash_processes(scenario.list_hosts({0}));
+  expect_no_loss(2);
+}
+
+TEST_F(DrainedLink, ResumesAfterItsControllerHasCrashedWithoutAQuorum) {
+  ASSERT_NO_FATAL_FAILURE(drain_link());
+  for (const auto& controller : scenario.cluster.controllers) {
+    scenario.start_fault(create_store_partition(*controller), 8s);
+  }
+  scenario.crash_processes({scenario.cluster.controllers[0].get()}, 60s);
+  expect_no_loss(1);
+}
+
+// The transaction reaches the store after the ends have resumed.
+TEST_F(DrainedLink, FencesALateTransactionBeforeItResumes) {
+  ASSERT_NO_FATAL_FAILURE(drain_link(14s));
+  scenario.crash_processes({scenario.cluster.controllers[0].get()}, 60s);
+  expect_no_loss(1);
 }
 
 // The successor applies the update before any acknowledgement of gateway 1 arrives.
 TEST_F(DrainedLink, CountsNoDropAtASuccessor) {
-  apply_with_fault([&] {
-    scenario.cut_paths(scenario.list_hosts({0}), scenario.cluster.list_controllers(), 3s);
-  });
+  apply_with_fault([&] { cut_from_controllers(scenario.list_hosts({0}), 3s); });
   scenario.crash_processes(scenario.list_hosts({0}));
   scenario.run_for(500ms);
   for (const size_t index : {1, 2, 3}) {
