@@ -1,6 +1,9 @@
 // The filter selects the objects whose names contain its text, and those that are related to them.
 
-/** Returns the views that have a primary. @param {VSwitchView} vswitch */
+/**
+ * Returns the views that have a primary.
+ * @param {VSwitchView} vswitch
+ */
 export function listShards(vswitch) {
   return vswitch.shards?.length ? vswitch.shards : [vswitch];
 }
