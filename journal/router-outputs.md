@@ -52,7 +52,7 @@ Literals unless overloaded: only that column loses nothing. Where the backups' p
 
 It has three costs. An unsaturated router writes 18 times the log here. On a narrow path each attempt at literals delays packets by 0.1 to 0.3 s, at last once in 64 s, and a nearly full link drains that slowly.
 An overloaded router also still has holes after a double fault. It waits for them, which took 16 s instead of 10 s above, and lasts until the gateway restarts or is replaced if it does not return.
-Only an overflow of the port's queue drops them, because packets are then lost either way. Deferral would end that wait for a single router.
+An overflow of the port's queue drops only new packets. Deferral would end that wait for a single router.
 
 ## What failed
 

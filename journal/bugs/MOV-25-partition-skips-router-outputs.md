@@ -60,3 +60,22 @@ If its queue overflows first, it drops the missing packets too, and does not red
 
 **Tests.** Two `RouterOutputs` tests, one of them the former expected failure, and two `OverloadedRouter` tests lose 5 to 19 packets with the rules of level 2. The other three cover the overflow and narrow links.
 The five scripts of MOV-4 and that of MOV-3 pass on real processes.
+
+## The overflow of a waiting port
+
+**Symptom.** An overloaded router lost its primary and a gateway to a partition. When the waiting port's queue overflowed, it skipped that gateway's committed packets, although the gateway returned.
+
+**Fix.** From level 3 on, a hole is skipped only when its input is gone: the gateway has restarted or been replaced, or its link has been removed. The overflow drops new packets, as `queue_full`, like that of any blocked port.
+
+| Option | Why not |
+|---|---|
+| No fallback to edits | It drops up to 80% of the packets behind a narrow path without any fault ([measurements](../router-outputs.md)). |
+| Deferral per input | Not built. Behind a second router, one input mixes the packets of all gateways, so it would still have to wait or to lose. |
+
+**Cost.** A port of an overloaded router no longer resumes by itself while a gateway without standbys stays silent. The slice reports the stalled link, and replacing that gateway ends the wait.
+MOV-4's other symptoms do not return: repairs and the other ports continue.
+
+**Tests.** `OverloadedRouter.DropsAndCountsOnlyNewPacketsWhenTheQueueOverflows` fails without the fix, and replaces the test that required the skip.
+`ServesItsOtherPortsWhileAQueueOverflows` and `StopsWaitingWhenTheGatewayRestarts` cover the rest.
+
+Routers now log literally at level 2 too ([MOV-35](MOV-35-site-diversity-seeds.md)). They keep that level's skips for the edits of an earlier release or of an overload, and with them the remainder above.

@@ -60,9 +60,16 @@ Later sweeps lost no packet or state, in somewhat over 1,000 seeds of a developm
 
 ## Seeds 1 to 1,500 at 6e2db8f
 
-Three of them fail, in 151,749 moves. None has been traced, and the million moves have not run.
+Three of them failed, in 151,749 moves. Both causes were in `LiteralPolicy`.
 
-| Seed | Failure | Lead |
-|---|---|---|
-| 1350 | One packet is lost after cuts of over a minute. | The cluster is still at level 2, whose routers skip as in MOV-25. |
-| 81, 151 | A vswitch ends `degraded`, with a backup in its primary's site and no move. | MOV-9's local repair creates that state, so this may be a regression of it. |
+| Seed | Failure | Cause | Fix |
+|---|---|---|---|
+| 1350 | One packet was lost after cuts of over a minute. | The cluster was at level 2, where routers logged only edits, and skipped them as in MOV-25. | Literals need no new format, so the policy applies at both levels. |
+| 81, 151 | A vswitch ended `degraded`, with a backup in its primary's site and no move. | The policy watched only the fastest voter. A local backup committed every literal at once, and the remote followers fell 11 MB behind on 20 Mbit/s. Repairs waited over 20 s for them, so the run ended during a last failback. | Log that the path to any answering follower holds back is a backlog. |
+
+MOV-9's local repair was the first suspect. It only makes a local backup beside a remote learner more common.
+
+**Cost.** Level 2 pays for the literals as level 3 does. A follower that catches up makes a router log edits meanwhile.
+
+**Tests.** `RouterOutputs.DoNotLeaveARemoteBackupBehind` has a lag of 12 MB without the fix. `SurviveACutOfThePrimaryAndAGatewayAfterAPacketHasTurnedBack` now also runs at level 2, where it lost packets.
+The tests of edits at level 2 clear `logs_router_literals`.

@@ -42,6 +42,7 @@ struct SwitchContext {
   // See NodeOptions.
   uint64_t machine_id = 0;
   size_t max_literal_batch_bytes = 0;
+  bool logs_router_literals = true;
   // Required by a primary.
   FunctionGuard* guard = nullptr;
   // For bytes that normally live for one poll.

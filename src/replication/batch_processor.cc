@@ -135,7 +135,8 @@ bool BatchProcessor::is_batch_literal(uint32_t link_index, Time now) const {
                                        ? kContendedLiteralBatchBytes
                                        : local.max_literal_batch_bytes;
   // A literal would overtake the earlier outputs that OutputRedelivery may have to send.
-  const bool may_overtake = links_.get_port_count() > 2 && !uses_literal_policy() &&
+  const bool may_overtake = links_.get_port_count() > 2 &&
+                            log_.get_state().get_feature_level() < 3 &&
                             retention_.is_input_pinned(link_index);
   return (receiver.count_unread_bytes() <= max_literal_bytes && !may_overtake) ||
          (uses_literal_policy() && literal_policy_.prefers_literals(now)) ||

@@ -74,7 +74,7 @@ class BatchProcessor {
            config.ports(static_cast<int>(output_port)).closes_cycle();
   }
   bool uses_literal_policy() const {
-    return links_.get_port_count() > 2 && log_.get_state().get_feature_level() >= 3;
+    return links_.get_port_count() > 2 && context_.slice.local.logs_router_literals;
   }
   // The packets for such a link would pin their input for long.
   bool is_blocked(const LinkSender& sender) const {

@@ -309,9 +309,15 @@ bool LogShipper::has_room() const {
 }
 
 bool LogShipper::has_unsent_log() const {
-  return std::ranges::none_of(followers_, [&](const auto& follower) {
+  const auto can_commit = [&](const auto& follower) {
     return follower->is_voter() && follower->stream.get_next_offset() >= log_.get_position();
-  });
+  };
+  // No commit waits for such a follower, but every repair and handoff does.
+  const auto is_held_back = [](const auto& follower) {
+    return follower->is_answering() && follower->stream.get_next_offset() < follower->limit;
+  };
+  return std::ranges::none_of(followers_, can_commit) ||
+         std::ranges::any_of(followers_, is_held_back);
 }
 
 uint64_t LogShipper::get_validated_window() const {

@@ -67,7 +67,7 @@ class LogShipper {
   bool is_commit_overdue(Time now) const;
   // False while the path to every voter holds back a part of the log.
   bool has_room() const;
-  // No voter has been sent the whole log.
+  // No voter has been sent the whole log, or the path to a follower that answers holds a part back.
   bool has_unsent_log() const;
   // The largest Path::get_validated_window() of a voter.
   uint64_t get_validated_window() const;

@@ -265,11 +265,9 @@ bool OutputRecovery::awaits_gateway(const LinkStreamId& stream) const {
 
 bool OutputRecovery::is_blocking_other_ports(size_t index, const Output& output) const {
   const LinkSender& sender = links_[index]->get_sender();
-  if (links_.get_port_count() <= 2 || sender.get_cursor() <= output.inherited_end) {
+  if (!uses_redelivery() || links_.get_port_count() <= 2 ||
+      sender.get_cursor() <= output.inherited_end) {
     return false;
-  }
-  if (!uses_redelivery()) {
-    return !sender.can_retain(kMaxPacketSize) && output.stall >= kGapTimeout;
   }
   return output.gateway_stall >= kSilentSenderTimeout ||
          (sender.is_nearly_full() && output.stall >= kGapTimeout);

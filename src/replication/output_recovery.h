@@ -16,9 +16,9 @@ inline Duration compute_holder_timeout(const SliceContext& slice, Address holder
 // normally produced those outputs, and also rebuilds them from the log's recipes and the input that
 // the senders retain. One machine's loss never defeats both.
 //
-// After a second fault a sender may be silent for any time, and a link with holes waits for it. A
-// router normally has none (see LiteralPolicy), and abandons them only when the queue behind them
-// overflows. At feature level 2 it does so earlier, and passes their recipes to OutputRedelivery.
+// After a second fault a sender may be silent for any time, and a link with holes waits until it
+// returns or its link is reset. A router normally has none (see LiteralPolicy). At feature level 2
+// its predecessor may lack that policy, so it skips them and passes them to OutputRedelivery.
 class OutputRecovery {
  public:
   // Asks `holders` from `start_time` on, and the senders from `rebuild_time` on, which each

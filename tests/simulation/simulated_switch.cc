@@ -45,6 +45,7 @@ void SimulatedSwitch::handle_start() {
                       .datagram_size = environment_.profile.datagram_size,
                       .machine = format_machine_name(machine),
                       .feature_level = kMinFeatureLevel};
+  options.logs_router_literals = environment_.profile.logs_router_literals;
   std::ranges::copy(environment_.random.draw_bytes(options.session_secret.size()),
                     options.session_secret.begin());
   incarnation_ = environment_.random.draw_bytes(options.incarnation.size());

@@ -376,7 +376,7 @@ TEST(Retention, RouterThatWaitsForAPausedGatewayDoesNotDeclareOutputsLost) {
   Scenario scenario({.chain = {.vswitch_count = 2},
                      .edit_spec = add_spare_link,
                      .host_sites = std::vector<size_t>(8),
-                     .profile = {.initial_feature_level = 2}});
+                     .profile = {.initial_feature_level = 2, .logs_router_literals = false}});
   crash_machine_of_both_primaries(scenario);
   scenario.start_fault(create_pause(scenario.get_gateway(0)), 5s);
   scenario.expect_no_loss(5200ms);
@@ -387,18 +387,18 @@ struct RoutingLoopCounts {
   uint64_t expired_count = 0;
 };
 
-// At feature level 2, routers log edits without an overload.
 RoutingLoopCounts run_double_fault_in_routing_loop(bool omits_cycle_flags) {
   const auto add_routing_loop = [](proto::SliceSpec& spec) {
     add_spare_link(spec);
     spec.mutable_vswitches(1)->mutable_functions(3)->mutable_router()->mutable_routes(1)->set_port(
         "spare");
   };
-  Scenario scenario(
-      {.chain = {.vswitch_count = 2},
-       .edit_spec = add_routing_loop,
-       .host_sites = std::vector<size_t>(8),
-       .profile = {.omits_cycle_flags = omits_cycle_flags, .initial_feature_level = 2}});
+  Scenario scenario({.chain = {.vswitch_count = 2},
+                     .edit_spec = add_routing_loop,
+                     .host_sites = std::vector<size_t>(8),
+                     .profile = {.omits_cycle_flags = omits_cycle_flags,
+                                 .initial_feature_level = 2,
+                                 .logs_router_literals = false}});
   crash_machine_of_both_primaries(scenario);
   scenario.crash_processes({&scenario.get_gateway(0)}, 100ms);
   scenario.run_for(6s);

@@ -8,14 +8,13 @@ namespace zinnia::simulation {
 namespace {
 
 // Attachment 3 of the first router is idle, and the only one on gateway 1. Backups are remote.
-// At feature level 2, routers log edits without an overload.
 ScenarioOptions create_options(size_t router_count) {
   return {
       .chain = {.bits_per_s = 400'000'000},
       .edit_spec =
           [=](proto::SliceSpec& spec) { set_mesh_topology(spec, {router_count, {0, 0, 0, 1}}); },
       .host_sites = {0, 1, 1, 0, 0, 1, 1, 0, 0, 1, 1},
-      .profile = {.initial_feature_level = 2}};
+      .profile = {.initial_feature_level = 2, .logs_router_literals = false}};
 }
 
 // Returns `wait_time` after the host with `expected_host_index` has started a later term.

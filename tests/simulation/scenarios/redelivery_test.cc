@@ -25,7 +25,9 @@ class Redelivery : public ::testing::TestWithParam<bool> {
     for (const size_t source : {0, 1}) {
       tenant.start_flow(source, 2, 1000, 100ms, 2s);
     }
-    scenario.run_for(13s);
+    scenario.run_for(9s);
+    ASSERT_GE(tenant.get_flow(1, 2).pending_sizes.size(), 20);
+    scenario.run_for(4s);
     ASSERT_THAT(tenant.get_flow(1, 2).pending_sizes, ::testing::IsEmpty());
   }
 
@@ -49,7 +51,7 @@ class Redelivery : public ::testing::TestWithParam<bool> {
                            }
                          },
                      .host_sites = std::vector<size_t>(8),
-                     .profile = {.initial_feature_level = 2}}};
+                     .profile = {.initial_feature_level = 2, .logs_router_literals = false}}};
   MeshTenant& tenant = scenario.mesh_tenants[0];
 };
 

@@ -41,19 +41,23 @@ void overload_router(Scenario& scenario) {
 }
 
 TEST(RouterOutputs, SurviveACutOfThePrimaryAndAGatewayAfterAPacketHasTurnedBack) {
-  Scenario scenario({.edit_spec = [](proto::SliceSpec& spec) { set_mesh_topology(spec, {}); },
-                     .host_sites = std::vector<size_t>(8)});
-  MeshTenant& tenant = scenario.mesh_tenants[0];
-  scenario.cut_paths(scenario.list_hosts({0}), {&scenario.get_gateway(1)}, 20ms,
-                     PathDirection::kOutbound);
-  tenant.start_flow(0, 2, 1000, 500us, 3ms);
-  scenario.run_for(3ms);
-  tenant.start_flow(0, 0, 1000, 1ms, 1ms);
-  scenario.run_for(1ms);
-  scenario.isolate_processes({&scenario.get_host(0), &scenario.get_gateway(0)}, 12s);
-  tenant.start_flow(1, 2, 1000, 100ms, 2s);
-  scenario.run_for(15s);
-  expect_no_lost_packet(scenario);
+  for (const FeatureLevel feature_level : {2, 3}) {
+    SCOPED_TRACE(fmt::format("feature_level {}", feature_level));
+    Scenario scenario({.edit_spec = [](proto::SliceSpec& spec) { set_mesh_topology(spec, {}); },
+                       .host_sites = std::vector<size_t>(8),
+                       .profile = {.initial_feature_level = feature_level}});
+    MeshTenant& tenant = scenario.mesh_tenants[0];
+    scenario.cut_paths(scenario.list_hosts({0}), {&scenario.get_gateway(1)}, 20ms,
+                       PathDirection::kOutbound);
+    tenant.start_flow(0, 2, 1000, 500us, 3ms);
+    scenario.run_for(3ms);
+    tenant.start_flow(0, 0, 1000, 1ms, 1ms);
+    scenario.run_for(1ms);
+    scenario.isolate_processes({&scenario.get_host(0), &scenario.get_gateway(0)}, 12s);
+    tenant.start_flow(1, 2, 1000, 100ms, 2s);
+    scenario.run_for(15s);
+    expect_no_lost_packet(scenario);
+  }
 }
 
 TEST(RouterOutputs, KeepFlowingInTheRemainingSite) {
@@ -83,6 +87,13 @@ class OverloadedRouter : public ::testing::Test {
     isolate_site(scenario, 15s);
   }
 
+  uint64_t count_queue_drops() {
+    const proto::VSwitchView& router = scenario.get_vswitch_view();
+    const auto statistics = scenario.cluster.get_switch(router.primary())
+                                .read_statistics(scenario.get_slice_view().id(), router.id());
+    return statistics.drops().contains("queue_full") ? statistics.drops().at("queue_full") : 0;
+  }
+
   Scenario scenario{create_options()};
   MeshTenant& tenant = scenario.mesh_tenants[0];
 };
@@ -95,15 +106,43 @@ TEST_F(OverloadedRouter, WaitsForTheInputOfItsEditsWhileTheQueueHasRoom) {
   expect_no_lost_packet(scenario);
 }
 
-TEST_F(OverloadedRouter, DropsItsEditsWhenTheQueueOverflows) {
+TEST_F(OverloadedRouter, DropsAndCountsOnlyNewPacketsWhenTheQueueOverflows) {
   isolate_site_after(700ms);
   tenant.start_flow(1, 2, 9000, 2ms, 8s);
+  scenario.run_for(14s);
+  const uint64_t drop_count = count_queue_drops();
+  EXPECT_GT(drop_count, 0);
+  EXPECT_TRUE(scenario.run_until(
+      [&] {
+        return tenant.get_flow(0, 2).pending_sizes.empty() &&
+               tenant.get_flow(1, 2).pending_sizes.size() == drop_count;
+      },
+      20s));
+  EXPECT_EQ(scenario.count_lost_packets(), 0);
+}
+
+// Attachment 1 sends 72 MB, which exceeds what its gateway retains.
+TEST_F(OverloadedRouter, ServesItsOtherPortsWhileAQueueOverflows) {
+  isolate_site_after(700ms);
+  for (const size_t destination : {1, 2}) {
+    tenant.start_flow(1, destination, 9000, 2ms, 8s);
+  }
   scenario.run_for(9s);
-  EXPECT_EQ(tenant.get_flow(1, 2).pending_sizes.size(), 0);
-  const proto::SliceView& view = scenario.get_slice_view();
-  EXPECT_GT(
-      scenario.get_gateway(1).read_statistics(view.id(), view.attachments(2).id()).skipped_bytes(),
-      0);
+  EXPECT_GT(count_queue_drops(), 0);
+  EXPECT_EQ(tenant.get_flow(1, 1).delivered_count, 4000);
+}
+
+TEST_F(OverloadedRouter, StopsWaitingWhenTheGatewayRestarts) {
+  isolate_site_after(700ms);
+  tenant.start_flow(1, 2, 9000, 10ms, 1s);
+  scenario.run_for(2s);
+  ASSERT_EQ(tenant.get_flow(1, 2).delivered_count, 0);
+  scenario.crash_processes({&scenario.get_host(0), &scenario.get_gateway(0)}, 1s);
+  scenario.run_for(16s);
+  EXPECT_EQ(tenant.get_flow(1, 2).delivered_count, 100);
+  // The final probes omit this flow, whose last packets were lost with its gateway.
+  tenant.send_packet(0, 0, 200);
+  scenario.expect_no_violation();
 }
 
 TEST_F(OverloadedRouter, LogsLiterallyAgainAfterTheOverload) {
@@ -129,6 +168,20 @@ TEST(RouterOutputs, DoNotFillALongAndNarrowPathToTheBackups) {
   Scenario scenario(options);
   scenario.mesh_tenants[0].start_flow(0, 3, 9000, 1500us, 4s);
   scenario.run_for(4s);
+  expect_no_lost_packet(scenario);
+}
+
+// The local backup commits at once, so only the remote one shows the overload.
+TEST(RouterOutputs, DoNotLeaveARemoteBackupBehind) {
+  Scenario scenario({.edit_spec = [](proto::SliceSpec& spec) { set_mesh_topology(spec, {}); },
+                     .host_sites = {0, 0, 1, 1},
+                     .profile = {.wan_delay = 5ms, .wan_bytes_per_s = kNarrowBytesPerSecond}});
+  scenario.mesh_tenants[0].start_flow(0, 2, 9000, 1500us, 3s);
+  scenario.run_for(3s);
+  EXPECT_LT(scenario.get_host(0)
+                .read_statistics(scenario.get_slice_view().id(), scenario.get_vswitch_view().id())
+                .replication_lag_bytes(),
+            kNarrowBytesPerSecond / 2);
   expect_no_lost_packet(scenario);
 }
 

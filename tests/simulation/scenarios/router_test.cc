@@ -137,7 +137,8 @@ class RouterWithSilentGateway : public ::testing::TestWithParam<std::tuple<size_
   FeatureLevel feature_level = std::get<1>(GetParam());
   Scenario scenario{{.chain = {.backup_count = backup_count},
                      .edit_spec = set_single_router,
-                     .profile = {.initial_feature_level = feature_level}}};
+                     .profile = {.initial_feature_level = feature_level,
+                                 .logs_router_literals = feature_level > 2}}};
   MeshTenant& tenant = scenario.mesh_tenants[0];
 };
 

@@ -19,13 +19,14 @@ class RouterBehindAVSwitch : public ::testing::TestWithParam<FeatureLevel> {
     tenant.start_flow(1, 2, 1000, 100ms, 2s);
   }
 
-  Scenario scenario{{.edit_spec =
-                         [](proto::SliceSpec& spec) {
-                           set_mesh_topology(spec, {});
-                           insert_vswitch(spec, 0);
-                         },
-                     .host_sites = std::vector<size_t>(8),
-                     .profile = {.initial_feature_level = GetParam()}}};
+  Scenario scenario{
+      {.edit_spec =
+           [](proto::SliceSpec& spec) {
+             set_mesh_topology(spec, {});
+             insert_vswitch(spec, 0);
+           },
+       .host_sites = std::vector<size_t>(8),
+       .profile = {.initial_feature_level = GetParam(), .logs_router_literals = GetParam() > 2}}};
   MeshTenant& tenant = scenario.mesh_tenants[0];
 };
 
