@@ -54,7 +54,8 @@ void add_drain_command(CommandTable& commands) {
       "Proceed although the measured CPU load does not fit on the remaining switches");
   drain.add_flag_callback(
       "--allow-unverified", [request] { request->set_allow_unverified(true); },
-      "Move a floating address whose remote endpoint sends no frame and answers no ping");
+      "Move a floating address whose remote endpoint sends no frame and answers no ping, and move "
+      "between sites without a proof of room beside other slices");
   add_operation_options(drain, *options);
 }
 

@@ -87,7 +87,8 @@ void add_move_command(CommandTable& commands) {
       ->check(make_name_validator());
   move.add_flag_callback(
       "--allow-unverified", [request] { request->set_allow_unverified(true); },
-      "Move a floating address whose remote endpoint sends no frame and answers no ping");
+      "Move a floating address whose remote endpoint sends no frame and answers no ping, and move "
+      "between sites without a proof of room beside other slices");
   add_operation_options(move, options->operation);
 }
 

@@ -40,6 +40,7 @@ class PrimaryTerm {
   const View& get_view() const { return header_.view; }
   Primary& get_primary() const { return *primary_; }
   LogShipper& get_shipper() const { return *shipper_; }
+  const TrafficMeter& get_traffic() const { return traffic_; }
   void add_status(proto::ReplicaStatus& status) const;
 
   // These leave the object unusable.

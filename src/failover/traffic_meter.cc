@@ -47,9 +47,13 @@ void add_shared_demands(const SwitchContext& local, Address target, uint64_t lea
 
 void TrafficMeter::add_samples(const Primary& primary, const LogShipper& shipper,
                                const proto::Placement& placement, Time now) {
+  first_sample_time_ = std::min(first_sample_time_, now);
+  covers_interval_ = now >= first_sample_time_ + kTrafficInterval;
   auto former_links = std::exchange(links_, {});
   for (const auto& port : primary.get_ports()) {
-    retain_meter(links_, former_links, port->get_end().link_id).add_sample(*port, now);
+    Link& link = retain_meter(links_, former_links, port->get_end().link_id);
+    link.peer_id = port->get_end().peer_id;
+    link.meter.add_sample(*port, now);
   }
   commits_.add_sample(log_.get_commit_position(), kTrafficInterval, now);
   auto former_followers = std::exchange(followers_, {});
@@ -57,6 +61,22 @@ void TrafficMeter::add_samples(const Primary& primary, const LogShipper& shipper
     const ReplicaId id = member->replica_id();
     if (const uint64_t position = shipper.get_progress(id).position; position != 0) {
       retain_meter(followers_, former_followers, id).add_sample(position, kTrafficInterval, now);
+    }
+  }
+}
+
+void TrafficMeter::add_statistics(proto::EndpointStatistics& statistics) const {
+  if (!covers_interval_) {
+    return;
+  }
+  proto::VSwitchTraffic& traffic = *statistics.mutable_traffic();
+  traffic.set_log_bytes_per_s(commits_.get_bytes_per_s());
+  for (const auto& [link_id, link] : links_) {
+    if (link.meter.get_input_bytes_per_s() + link.meter.get_output_bytes_per_s() != 0) {
+      proto::VSwitchTraffic::Link& rates = *traffic.add_links();
+      rates.set_peer_id(link.peer_id);
+      rates.set_input_bytes_per_s(link.meter.get_input_bytes_per_s());
+      rates.set_output_bytes_per_s(link.meter.get_output_bytes_per_s());
     }
   }
 }
@@ -69,13 +89,11 @@ PathDemands TrafficMeter::list_demands(const proto::ReplicaSet& pending) const {
   }
   const Address target{new_primary->address()};
   const bool keeps_primary = target == slice_.local.address;
-  for (const proto::Port& port : log_.get_state().get_config().ports()) {
-    const Address neighbor = slice_.forwarding.get_location(port.peer_id()).address;
+  for (const auto& [link_id, link] : links_) {
+    const Address neighbor = slice_.forwarding.get_location(link.peer_id).address;
     // A neighbor that is lossy or down would fail the proof of any path.
-    if (const auto link = links_.find(port.link_id());
-        link != links_.end() && !keeps_primary &&
-        get_path_state(slice_, neighbor) == PathState::kReachable) {
-      link->second.add_demands(slice_.local, target, neighbor, demands);
+    if (!keeps_primary && get_path_state(slice_, neighbor) == PathState::kReachable) {
+      link.meter.add_demands(slice_.local, target, neighbor, demands);
     }
   }
   const uint64_t log_rate = commits_.get_bytes_per_s();

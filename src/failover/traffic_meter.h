@@ -15,11 +15,20 @@ class TrafficMeter {
   void add_samples(const Primary& primary, const LogShipper& shipper,
                    const proto::Placement& placement, Time now);
   PathDemands list_demands(const proto::ReplicaSet& pending) const;
+  // Adds nothing until the samples cover kTrafficInterval.
+  void add_statistics(proto::EndpointStatistics& statistics) const;
 
  private:
+  struct Link {
+    EndpointId peer_id = 0;
+    LinkRateMeter meter;
+  };
+
   const SliceContext& slice_;
   const ReplicaLog& log_;
-  std::map<LinkId, LinkRateMeter> links_;
+  Time first_sample_time_ = kNever;
+  bool covers_interval_ = false;
+  std::map<LinkId, Link> links_;
   RateMeter commits_;
   // The log that each follower applies.
   std::map<ReplicaId, RateMeter> followers_;

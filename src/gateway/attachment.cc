@@ -256,8 +256,8 @@ void Attachment::handle_link_message(const LinkMessage& message, Time now) {
   } else if (message.header.link_id == link_->get_end().link_id) {
     link_->handle_message(message, now);
     if (std::holds_alternative<WatermarkQuery>(message.content)) {
-      link_->answer_watermark_query(is_ingress_held() ? drain_->hold_start_time
-                                                      : get_earliest_arrival(now));
+      link_->answer_watermark_query(
+          {is_ingress_held() ? drain_->hold_start_time : get_earliest_arrival(now)});
     }
   }
   task_.wake();

@@ -60,31 +60,45 @@ bool is_after(uint32_t number, uint32_t other) { return static_cast<int32_t>(num
 
 }  // namespace
 
-double CapacityProver::get_required_bytes_per_s() const {
-  return std::min(demand_bytes_per_s_ + static_cast<double>(tunnel_.path.get_bytes_per_s()),
-                  kMaxBytesPerS);
+double CapacityProver::get_required_bytes_per_s(double shared_bytes_per_s) const {
+  const double own_bytes_per_s =
+      demand_bytes_per_s_ + static_cast<double>(tunnel_.path.get_bytes_per_s());
+  return std::min(std::max(own_bytes_per_s, shared_bytes_per_s), kMaxBytesPerS);
 }
 
-bool CapacityProver::is_proven(Time now) const {
-  const double required = get_required_bytes_per_s();
-  return required <= kMinBytesPerS || demand_bytes_per_s_ < kMinDemandShare * required ||
+bool CapacityProver::is_proven(double shared_bytes_per_s, Time now) const {
+  const double required = get_required_bytes_per_s(shared_bytes_per_s);
+  return required <= kMinBytesPerS ||
+         (shared_bytes_per_s == 0 && demand_bytes_per_s_ < kMinDemandShare * required) ||
          (now < proof_expiry_ && required <= proven_bytes_per_s_);
 }
 
-CapacityVerdict CapacityProver::add_demand(EndpointId endpoint_id, uint64_t bytes_per_s, Time now) {
-  const Demand demand{std::min(static_cast<double>(bytes_per_s), kMaxBytesPerS),
-                      now + kDemandLifetime};
+std::optional<double> CapacityProver::find_unproven_demand(Time now) const {
+  std::optional<double> lowest;
+  for (const auto& [endpoint_id, demand] : demands_) {
+    if (const double shared = demand.shared_bytes_per_s; !is_proven(shared, now)) {
+      lowest = std::min(shared, lowest.value_or(shared));
+    }
+  }
+  return lowest;
+}
+
+CapacityVerdict CapacityProver::add_demand(const CapacityQuery& query, Time now) {
+  const Demand demand{std::min(static_cast<double>(query.bytes_per_s), kMaxBytesPerS),
+                      static_cast<double>(query.shared_bytes_per_s), now + kDemandLifetime};
   demand_bytes_per_s_ +=
-      demand.bytes_per_s - std::exchange(demands_[endpoint_id], demand).bytes_per_s;
+      demand.bytes_per_s - std::exchange(demands_[query.endpoint_id], demand).bytes_per_s;
   next_expiry_ = std::min(next_expiry_, demand.expiry);
-  if (is_proven(now)) {
+  if (is_proven(demand.shared_bytes_per_s, now)) {
     return {CapacityVerdict::State::kProven};
   }
+  const double required = get_required_bytes_per_s(demand.shared_bytes_per_s);
   if (attempt_.failure_count < kNarrowFailureCount) {
     return {};
   }
-  return {CapacityVerdict::State::kNarrow, static_cast<uint64_t>(get_required_bytes_per_s()),
-          static_cast<uint64_t>(attempt_.measured_bytes_per_s)};
+  return {CapacityVerdict::State::kNarrow, static_cast<uint64_t>(required),
+          static_cast<uint64_t>(attempt_.measured_bytes_per_s),
+          static_cast<uint64_t>(attempt_.max_train_bytes_per_s)};
 }
 
 Time CapacityProver::send_probes(Time now) {
@@ -100,13 +114,16 @@ Time CapacityProver::send_probes(Time now) {
       attempt_ = {};
     }
   }
-  if (demands_.empty() || !tunnel_.has_confirmed_session() ||
-      (!attempt_.round.has_value() && is_proven(now))) {
+  if (demands_.empty() || !tunnel_.has_confirmed_session()) {
     return next_expiry_;
   }
   if (now >= attempt_.next_send_time) {
     if (!attempt_.round.has_value()) {
-      start_round(now);
+      const std::optional<double> shared_bytes_per_s = find_unproven_demand(now);
+      if (!shared_bytes_per_s.has_value()) {
+        return next_expiry_;
+      }
+      start_round(get_required_bytes_per_s(*shared_bytes_per_s), now);
     }
     if (attempt_.round->train_bytes == 0) {
       send_load(now);
@@ -117,8 +134,7 @@ Time CapacityProver::send_probes(Time now) {
   return std::min(next_expiry_, attempt_.next_send_time);
 }
 
-void CapacityProver::start_round(Time now) {
-  const double required = get_required_bytes_per_s();
+void CapacityProver::start_round(double required, Time now) {
   attempt_.round = Round{now, required};
   attempt_.next_send_time = now;
   attempt_.load_size =
@@ -207,6 +223,9 @@ void CapacityProver::judge_round(const Round& round, const CapacityReport& repor
   const bool is_delayed = load_delay > kMaxLoadDelay;
   attempt_.train_bytes = attempt_.train_bytes * 3 / 4 + report.train_bytes;
   attempt_.train_duration = attempt_.train_duration * 3 / 4 + train_duration;
+  if (report.train_bytes == round.train_bytes) {
+    attempt_.max_train_bytes_per_s = std::max(attempt_.max_train_bytes_per_s, train_rate);
+  }
   // Jitter may hide the duration of one train.
   const double mean_train_rate = compute_bytes_per_s(attempt_.train_bytes, attempt_.train_duration);
   // Otherwise a stall or other traffic has caused any delay.

@@ -24,7 +24,7 @@ class CapacityProver {
   CapacityProver(Outbox& outbox, Tunnel& tunnel) : outbox_(outbox), tunnel_(tunnel) {}
 
   // Renews the demand of an endpoint, which soon expires otherwise.
-  CapacityVerdict add_demand(EndpointId endpoint_id, uint64_t bytes_per_s, Time now);
+  CapacityVerdict add_demand(const CapacityQuery& query, Time now);
   // Takes a probe of one of the types kCapacity*, from the datagram with `number`.
   void handle_probe(const PeerProbe& probe, Bytes payload, uint32_t number, Time now);
   // Sends what is due, and returns the next deadline.
@@ -33,6 +33,7 @@ class CapacityProver {
  private:
   struct Demand {
     double bytes_per_s = 0;
+    double shared_bytes_per_s = 0;
     Time expiry{};
   };
 
@@ -55,6 +56,7 @@ class CapacityProver {
     // Decaying sums of what has arrived of the trains.
     uint64_t train_bytes = 0;
     Duration train_duration{};
+    double max_train_bytes_per_s = 0;
     // Rises with each train that is fast enough behind a delayed load, and falls with each failure.
     int score = 0;
     // The failed rounds with this `load_size`, and the result of the latest.
@@ -80,9 +82,11 @@ class CapacityProver {
     uint32_t train_bytes = 0;
   };
 
-  double get_required_bytes_per_s() const;
-  bool is_proven(Time now) const;
-  void start_round(Time now);
+  double get_required_bytes_per_s(double shared_bytes_per_s) const;
+  bool is_proven(double shared_bytes_per_s, Time now) const;
+  // The lowest `shared_bytes_per_s` of an unproven demand. A higher one must not fail it.
+  std::optional<double> find_unproven_demand(Time now) const;
+  void start_round(double required, Time now);
   // Returns the bytes sent, which are `byte_count` rounded to whole datagrams.
   uint64_t send_padding(PeerProbe::Type type, double byte_count);
   void send_load(Time now);

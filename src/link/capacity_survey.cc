@@ -1,5 +1,7 @@
 #include "link/capacity_survey.h"
 
+#include "link/capacity_prover.h"
+
 namespace zinnia {
 namespace {
 
@@ -8,6 +10,8 @@ using enum CapacityVerdict::State;
 constexpr FeatureLevel kCapacityProofLevel = 3;
 constexpr Duration kMinWanRtt = 1ms;
 constexpr Duration kRecentLossDuration = 1s;
+// A bottleneck is at most this many times as fast as its fastest train.
+constexpr double kMaxTrainError = 1.25;
 
 // Whether `target` is next to this switch, whose long path to `neighbor` is congested.
 bool shares_congested_link(const SwitchContext& local, Address target, Address neighbor) {
@@ -40,10 +44,8 @@ void LinkRateMeter::add_demands(const SwitchContext& local, Address target, Addr
   if (shares_congested_link(local, target, neighbor)) {
     neighbor = local.address;
   }
-  demands[{neighbor, target}] += input_.get_bytes_per_s();
-  // Neither a queue that grows nor one that drains is traffic that the present path sustains.
-  demands[{target, neighbor}] +=
-      std::min(output_.get_bytes_per_s(), committed_output_.get_bytes_per_s());
+  demands[{neighbor, target}] += get_input_bytes_per_s();
+  demands[{target, neighbor}] += get_output_bytes_per_s();
 }
 
 CapacitySurvey::CapacitySurvey(SliceContext& slice, EndpointId endpoint_id, Task* listener)
@@ -52,6 +54,33 @@ CapacitySurvey::CapacitySurvey(SliceContext& slice, EndpointId endpoint_id, Task
 }
 
 CapacitySurvey::~CapacitySurvey() { std::erase(slice_.capacity_surveys, this); }
+
+const proto::SiteTraffic* CapacitySurvey::find_site_traffic(const PathEnds& path) const {
+  const auto entries = slice_.site_traffic.find(endpoint_id_);
+  if (entries == slice_.site_traffic.end() || unshared_paths_.contains(path)) {
+    return nullptr;
+  }
+  const auto entry = std::ranges::find_if(entries->second, [&](const proto::SiteTraffic& traffic) {
+    return PathEnds{{traffic.from_address()}, {traffic.to_address()}} == path &&
+           static_cast<double>(traffic.present_bytes_per_s()) < CapacityProver::kMaxBytesPerS;
+  });
+  return entry == entries->second.end() ? nullptr : &*entry;
+}
+
+uint64_t CapacitySurvey::sum_shared_traffic(const PathEnds& path,
+                                            const PathDemands& demands) const {
+  const proto::SiteTraffic* traffic = find_site_traffic(path);
+  if (traffic == nullptr) {
+    return 0;
+  }
+  uint64_t sum = traffic->planned_bytes_per_s();
+  for (const auto& [other_path, bytes_per_s] : demands) {
+    const proto::SiteTraffic* other = find_site_traffic(other_path);
+    sum += other != nullptr && other->site_pair_index() == traffic->site_pair_index() ? bytes_per_s
+                                                                                      : 0;
+  }
+  return sum;
+}
 
 Time CapacitySurvey::ask_switches(const PathDemands& demands, Time now) {
   is_proven_ = true;
@@ -76,7 +105,9 @@ Time CapacitySurvey::ask_switches(const PathDemands& demands, Time now) {
       // The gateways of an attachment need not reach each other.
       const bool needs_relay = from != slice_.local.address &&
                                slice_.local.monitor.get_state(from) > PathState::kDegraded;
-      const CapacityQuery query{endpoint_id_, slice_.local.address, from, to, bytes_per_s};
+      const CapacityQuery query{endpoint_id_, slice_.local.address,
+                                from,         to,
+                                bytes_per_s,  sum_shared_traffic(path, demands)};
       slice_.get_writer(needs_relay ? to : from)
           .send_message(MessageType::kCapacityQuery, view_object(query));
     }
@@ -93,9 +124,19 @@ Time CapacitySurvey::ask_switches(const PathDemands& demands, Time now) {
 
 void CapacitySurvey::handle_reply(const CapacityQuery& query, const CapacityVerdict& verdict) {
   const auto entry = verdicts_.find({query.from, query.to});
-  // The first rates are kept, because each change of the status causes a report.
-  if (query.endpoint_id == endpoint_id_ && entry != verdicts_.end() &&
-      entry->second.state != kProven && entry->second.state != verdict.state) {
+  if (query.endpoint_id != endpoint_id_ || entry == verdicts_.end()) {
+    return;
+  }
+  const proto::SiteTraffic* site_traffic = find_site_traffic(entry->first);
+  if ((query.shared_bytes_per_s == 0) != (site_traffic == nullptr)) {
+    return;
+  }
+  if (site_traffic != nullptr && verdict.state == kNarrow && verdict.train_bytes_per_s != 0 &&
+      static_cast<double>(verdict.train_bytes_per_s) * kMaxTrainError <
+          static_cast<double>(site_traffic->present_bytes_per_s())) {
+    unshared_paths_.insert(entry->first);
+  } else if (entry->second.state != kProven && entry->second.state != verdict.state) {
+    // The first rates are kept, because each change of the status causes a report.
     entry->second = verdict;
     if (listener_ != nullptr) {
       listener_->wake();
@@ -118,7 +159,7 @@ bool handle_capacity_message(SliceContext& slice, MessageType type, Bytes body, 
       slice.get_writer(addressee).send_message(type, body);
     }
   } else if (is_query) {
-    verdict = slice.local.monitor.add_demand(query.to, query.endpoint_id, query.bytes_per_s, now);
+    verdict = slice.local.monitor.add_demand(query, now);
     slice.get_writer(sender).send_message(MessageType::kCapacityReply, body, view_object(verdict));
   } else {
     for (CapacitySurvey* survey : slice.capacity_surveys) {

@@ -5,8 +5,10 @@
 
 namespace zinnia {
 
-// The bytes per second that a move would add to each path, from the first switch to the second.
-using PathDemands = std::map<std::pair<Address, Address>, uint64_t>;
+// The sending and the receiving switch.
+using PathEnds = std::pair<Address, Address>;
+// The bytes per second that a move would add to each path.
+using PathDemands = std::map<PathEnds, uint64_t>;
 
 // The *present traffic* of an endpoint is its mean over at least this time.
 inline constexpr Duration kTrafficInterval = 500ms;
@@ -18,6 +20,11 @@ bool is_much_closer(const SwitchContext& local, Address near, Address distant);
 class LinkRateMeter {
  public:
   void add_sample(LinkPort& port, Time now);
+  uint64_t get_input_bytes_per_s() const { return input_.get_bytes_per_s(); }
+  // Neither a queue that grows nor one that drains is traffic that the present path sustains.
+  uint64_t get_output_bytes_per_s() const {
+    return std::min(output_.get_bytes_per_s(), committed_output_.get_bytes_per_s());
+  }
   // Adds what the link needs once its endpoint is on the switch `target`.
   void add_demands(const SwitchContext& local, Address target, Address neighbor,
                    PathDemands& demands) const;
@@ -48,10 +55,16 @@ class CapacitySurvey {
   }
 
  private:
+  // Null unless a proof of `path` can show whether that traffic fits.
+  const proto::SiteTraffic* find_site_traffic(const PathEnds& path) const;
+  uint64_t sum_shared_traffic(const PathEnds& path, const PathDemands& demands) const;
+
   SliceContext& slice_;
   EndpointId endpoint_id_;
   Task* listener_;
-  std::map<std::pair<Address, Address>, CapacityVerdict> verdicts_;
+  std::map<PathEnds, CapacityVerdict> verdicts_;
+  // Their bottleneck is too slow to be the one that carries the traffic between their sites.
+  std::set<PathEnds> unshared_paths_;
   bool is_proven_ = false;
   std::optional<proto::ReplicaStatus::NarrowPath> narrow_path_;
   Time next_query_time_ = Time::min();

@@ -47,8 +47,14 @@ void InputTimes::handle_control_record(Bytes body) {
   }
 }
 
-void InputTimes::handle_report(const WatermarkReport& report, Time now) {
+void InputTimes::handle_report(const WatermarkReport& report, Bytes partial_ns, Time now) {
   report_ = {report.offset, std::min(report.watermark_ns, now.count())};
+  reported_partial_watermarks_.resize(
+      std::min<size_t>(partial_ns.size() / sizeof(int64_t), Watermarks::kMaxPassageCount));
+  ByteReader reader(partial_ns);
+  for (Time& watermark : reported_partial_watermarks_) {
+    watermark = std::min(Time(reader.read_object<int64_t>()), now);
+  }
 }
 
 void InputTimes::set_record(const TimeRecord& record) {
@@ -59,6 +65,7 @@ void InputTimes::set_record(const TimeRecord& record) {
 Time InputTimes::advance_watermark(uint64_t cursor) {
   if (cursor >= report_.offset) {
     watermark_ = std::max(watermark_, Time(report_.watermark_ns));
+    partial_watermarks_ = reported_partial_watermarks_;
   }
   return watermark_;
 }

@@ -35,6 +35,7 @@ bool parse_link_message(MessageType type, Bytes body, LinkMessage& message) {
       return !reader.has_failed();
     case MessageType::kWatermarkReport:
       message.content = reader.read_object<WatermarkReport>();
+      message.partial_watermarks = reader.get_remaining();
       return !reader.has_failed();
     case MessageType::kLinkAck:
       return set_content(parse_ack(reader));
@@ -141,12 +142,13 @@ bool LinkPort::handle_watermark_message(const LinkMessage& message, Time now) {
       header.from_view >= slice_.forwarding.get_location(get_end().peer_id).view) {
     // The former report may have come into effect.
     receiver_.advance_watermark();
-    receiver_.get_times().handle_report(*report, now);
+    receiver_.get_times().handle_report(*report, message.partial_watermarks, now);
   }
   return report != nullptr;
 }
 
-void LinkPort::query_watermark(Time now) {
+void LinkPort::query_watermark(uint64_t passage_count, Time now) {
+  query_passage_count_ = std::min(query_passage_count_, passage_count);
   if (std::max(query_time_, receiver_.advance_watermark()) > now - kWatermarkQueryInterval) {
     return;
   }
@@ -156,27 +158,45 @@ void LinkPort::query_watermark(Time now) {
     const EncodedLinkHeader header(get_end().build_header(peer.view, slice_.local));
     slice_.get_writer(peer.address)
         .send_message(MessageType::kWatermarkQuery, header.get_bytes(),
-                      view_object(WatermarkQuery{now.count()}));
+                      view_object(WatermarkQuery{now.count(),
+                                                 std::exchange(query_passage_count_, UINT64_MAX)}));
   }
 }
 
-bool LinkPort::answer_watermark_query(Time watermark) {
+std::optional<uint64_t> LinkPort::answer_watermark_query(const Watermarks& watermarks) {
   if (pending_query_ == nullptr) {
-    return false;
+    return std::nullopt;
   }
   PendingQuery& pending = *pending_query_;
-  const bool is_new = std::exchange(pending.is_new, false);
-  const Duration age = std::max(pending.receipt_time - watermark, 0ns);
-  if (age <= kWatermarkQueryInterval || pending.is_repeated) {
+  const auto passage_count = std::exchange(pending.is_new, false)
+                                 ? std::optional(pending.query.passage_count)
+                                 : std::nullopt;
+  const auto get_age = [&](Time watermark) {
+    return std::max(pending.receipt_time - watermark, 0ns);
+  };
+  const auto is_recent = [&](Time watermark) {
+    return get_age(watermark) <= kWatermarkQueryInterval;
+  };
+  const bool is_final = is_recent(watermarks.complete) || pending.is_repeated;
+  // The complete watermark may depend on the peer's receipt of the partial ones.
+  const ptrdiff_t recent_count = std::ranges::count_if(watermarks.partial, is_recent);
+  if (is_final || recent_count > std::exchange(pending.recent_count, recent_count)) {
     const Time sent_at =
         std::clamp(Time(pending.query.sent_at_ns), -kMaxStreamClock, kMaxStreamClock);
+    ByteVector report;
+    append_object(report, WatermarkReport{sender_.get_cursor(),
+                                          (sent_at - get_age(watermarks.complete)).count()});
+    for (const Time watermark : watermarks.partial) {
+      append_object(report, int64_t{(sent_at - get_age(watermark)).count()});
+    }
     const EncodedLinkHeader header(get_end().build_header(pending.view, slice_.local));
     slice_.get_writer(pending.origin)
-        .send_message(MessageType::kWatermarkReport, header.get_bytes(),
-                      view_object(WatermarkReport{sender_.get_cursor(), (sent_at - age).count()}));
+        .send_message(MessageType::kWatermarkReport, header.get_bytes(), report);
+  }
+  if (is_final) {
     pending_query_.reset();
   }
-  return is_new;
+  return passage_count;
 }
 
 void LinkPort::stage_cursors(uint64_t log_position) {

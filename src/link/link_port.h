@@ -17,6 +17,8 @@ struct LinkMessage {
   std::variant<Segment, Ack, Skip, WatermarkQuery, WatermarkReport> content;
   // The encoded message, from the header on.
   Bytes body;
+  // Of a WatermarkReport.
+  Bytes partial_watermarks;
   // See LinkAckHeader.
   uint64_t freed = 0;
   // See ArrivalTimeline. It follows a Skip of nothing, where release 0.2.0 ignores it.
@@ -82,10 +84,11 @@ class LinkPort {
   void request_skip_report();
 
   // Asks the peer for the watermark of the input, unless that or the last query is recent.
-  void query_watermark(Time now);
-  // No packet that is yet to be queued arrived before `watermark`. A query waits for a recent one
-  // until the peer repeats it. Returns true once for each query.
-  bool answer_watermark_query(Time watermark);
+  void query_watermark(uint64_t passage_count, Time now);
+  bool has_watermark_query() const { return pending_query_ != nullptr; }
+  // No packet that is yet to be queued arrived before `watermarks`. A query waits for recent ones
+  // until the peer repeats it. Returns its passage count, once for each query.
+  std::optional<uint64_t> answer_watermark_query(const Watermarks& watermarks);
 
   // Apply to both directions.
   void stage_cursors(uint64_t log_position);
@@ -119,6 +122,8 @@ class LinkPort {
     Time receipt_time;
     bool is_repeated;
     bool is_new = true;
+    // The partial watermarks that were recent in the last answer.
+    ptrdiff_t recent_count = 0;
   };
 
   // Returns false for any other message. These do not count as an admission of the peer's view.
@@ -138,6 +143,8 @@ class LinkPort {
   uint64_t coalesced_cursor_ = 0;
   Time coalesced_time_ = Time::min();
   Time query_time_ = Time::min();
+  // The lowest since the last query was sent.
+  uint64_t query_passage_count_ = UINT64_MAX;
   std::unique_ptr<PendingQuery> pending_query_;
 };
 

@@ -140,15 +140,14 @@ Time PeerMonitor::get_proof_time(Address address) const {
   return peer == nullptr ? Time::min() : peer->prober.get_proof_time();
 }
 
-CapacityVerdict PeerMonitor::add_demand(Address address, EndpointId endpoint_id,
-                                        uint64_t bytes_per_s, Time now) {
-  Peer* peer = find_peer(outbox_.get_tunnel(address).address);
+CapacityVerdict PeerMonitor::add_demand(const CapacityQuery& query, Time now) {
+  Peer* peer = find_peer(outbox_.get_tunnel(query.to).address);
   if (peer == nullptr) {
     return {CapacityVerdict::State::kProven};
   }
   peer->task.wake();
   peer->tunnel.path.update_rate(now);
-  return peer->get_capacity_prover(outbox_).add_demand(endpoint_id, bytes_per_s, now);
+  return peer->get_capacity_prover(outbox_).add_demand(query, now);
 }
 
 void PeerMonitor::measure_loss(Address address, Time now) {

@@ -53,8 +53,7 @@ class PeerMonitor {
   Time get_proof_time(Address address) const;
 
   // See CapacityProver.
-  CapacityVerdict add_demand(Address address, EndpointId endpoint_id, uint64_t bytes_per_s,
-                             Time now);
+  CapacityVerdict add_demand(const CapacityQuery& query, Time now);
 
   // Probes a watched peer continuously for the next kMaxUsableRtt.
   void measure_loss(Address address, Time now);

@@ -106,6 +106,8 @@ struct SliceContext {
   SliceCipher cipher;
   // Each adds and removes itself.
   std::vector<CapacitySurvey*> capacity_surveys;
+  // From the latest update of each moving endpoint.
+  std::map<EndpointId, std::vector<proto::SiteTraffic>> site_traffic;
 };
 
 // The traffic counters of one endpoint on one switch.

@@ -167,6 +167,8 @@ struct CapacityQuery {
   Address from;
   Address to;
   uint64_t bytes_per_s;
+  // The total of all paths that may share its bottleneck, or zero.
+  uint64_t shared_bytes_per_s;
 };
 
 struct CapacityVerdict {
@@ -177,6 +179,8 @@ struct CapacityVerdict {
   // Of a narrow path. The first includes its other traffic, and that of other moves.
   uint64_t required_bytes_per_s = 0;
   uint64_t measured_bytes_per_s = 0;
+  // Of its fastest complete train, which no congestion lowers. Zero without one.
+  uint64_t train_bytes_per_s = 0;
 };
 
 // Keeps sums of offsets and sizes from overflowing.
@@ -240,10 +244,12 @@ inline constexpr Time kMaxStreamClock = Time::max() / 4;
 struct WatermarkQuery {
   // The receiver's clock.
   int64_t sent_at_ns;
+  // How often the queries that caused it have passed between two ports that close a cycle.
+  uint64_t passage_count;
 };
 
 // No packet from `offset` on arrived before `watermark_ns`. That is on the query's clock, so a
-// delay of either message only makes it older.
+// delay of either message only makes it older. An int64_t for each of Watermarks::partial follows.
 struct WatermarkReport {
   uint64_t offset;
   int64_t watermark_ns;

@@ -62,7 +62,8 @@ bool EndpointRegistry::accept_version(EndpointId id, SliceId slice_id, uint64_t 
 
 // Returns null if the switch has no key for the slice and `update` brings none.
 template <typename Update>
-HostedSlice* EndpointRegistry::open_slice(SliceId id, const Update& update) {
+HostedSlice* EndpointRegistry::open_slice(SliceId id, EndpointId endpoint_id,
+                                          const Update& update) {
   std::unique_ptr<HostedSlice>& slice = slices_[id];
   if (slice == nullptr) {
     slice = std::make_unique<HostedSlice>(context_, id);
@@ -74,6 +75,12 @@ HostedSlice* EndpointRegistry::open_slice(SliceId id, const Update& update) {
   }
   for (const proto::ForwardingEntry& entry : update.neighbors()) {
     slice->update_forwarding(entry);
+  }
+  auto& site_traffic = slice->get_context().site_traffic;
+  if (update.site_traffic().empty()) {
+    site_traffic.erase(endpoint_id);
+  } else {
+    site_traffic[endpoint_id].assign(update.site_traffic().begin(), update.site_traffic().end());
   }
   return slice.get();
 }
@@ -121,7 +128,7 @@ void EndpointRegistry::apply_update(const proto::VSwitchUpdate& update, Time now
     status.set_slice_id(slice_id);
     status.set_placement_version(placement.version());
     status.set_removed(true);
-  } else if (HostedSlice* slice = open_slice(slice_id, update)) {
+  } else if (HostedSlice* slice = open_slice(slice_id, id, update)) {
     if (slice->find_vswitch(id) == nullptr) {
       slice->get_vswitches()[id] =
           std::make_unique<HostedVSwitch>(slice->get_context(), slice->get_transfers(), id,
@@ -154,7 +161,7 @@ void EndpointRegistry::apply_update(const proto::AttachmentUpdate& update) {
     status.set_slice_id(slice_id);
     status.set_version(update.version());
     status.set_removed(true);
-  } else if (HostedSlice* slice = open_slice(slice_id, update)) {
+  } else if (HostedSlice* slice = open_slice(slice_id, id, update)) {
     if (slice->find_attachment(id) == nullptr) {
       EndpointCounters& counters = register_endpoint(id, slice_id);
       std::unique_ptr<PacketCaptures>& captures = records_.at(id).captures;

@@ -50,7 +50,7 @@ class EndpointRegistry {
  private:
   bool accept_version(EndpointId id, SliceId slice_id, uint64_t version, bool is_deleted);
   template <typename Update>
-  HostedSlice* open_slice(SliceId id, const Update& update);
+  HostedSlice* open_slice(SliceId id, EndpointId endpoint_id, const Update& update);
   EndpointCounters& register_endpoint(EndpointId id, SliceId slice_id);
   void remove_endpoint(EndpointId id, bool is_deleted);
 

@@ -300,6 +300,7 @@ void HostedVSwitch::add_statistics(proto::EndpointStatistics& statistics) const 
   state.get_pipeline().read_statistics(*statistics.mutable_functions());
   if (const PrimaryTerm* term = replica->get_term()) {
     statistics.set_replication_lag_bytes(term->get_shipper().get_backup_lag());
+    term->get_traffic().add_statistics(statistics);
   }
 }
 

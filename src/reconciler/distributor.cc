@@ -4,6 +4,7 @@
 
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/fleet/registration.h"
+#include "reconciler/fleet/site_traffic.h"
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/shards.h"
 #include "reconciler/slices/slice_adoption.h"
@@ -139,6 +140,7 @@ void add_attachment_update(const ClusterState& state, const proto::AttachmentRec
       add_forwarding_entry(state, update.attachment_id(), *update.mutable_neighbors());
     }
     *update.mutable_keys() = slice->keys();
+    *update.mutable_site_traffic() = list_site_traffic(state, attachment);
     for (const EndpointId id : list_peer_ids(state.store, attachment)) {
       add_forwarding_entry(state, id, *update.mutable_neighbors());
     }
@@ -514,6 +516,9 @@ void Distributor::add_vswitch_update(const proto::VSwitchRecord& vswitch,
   }
   *update.mutable_placement()->mutable_outline() = make_outline(state_.store, vswitch);
   *update.mutable_keys() = state_.store.get_slice_of(vswitch).keys();
+  if (find_member(placement.current(), incarnation) != nullptr) {
+    *update.mutable_site_traffic() = list_site_traffic(state_, vswitch);
+  }
   update.set_drain_fence(state_.store.get_slice_of(vswitch).drain_fence());
   for (const EndpointId id : list_neighbor_ids(state_.store, vswitch)) {
     add_forwarding_entry(state_, id, *update.mutable_neighbors());

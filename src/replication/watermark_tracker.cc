@@ -8,49 +8,93 @@ constexpr Duration kUpdateInterval = 10ms;
 
 }  // namespace
 
-void WatermarkTracker::read_watermarks(Time now) {
-  next_update_ = now + kUpdateInterval;
+uint32_t WatermarkTracker::get_max_passage_count(uint32_t port) const {
+  const proto::Port& config = log_.get_state().get_config().ports(static_cast<int>(port));
+  return config.closes_cycle()
+             ? std::clamp(config.cycle_port_count(), 2U, Watermarks::kMaxPassageCount)
+             : 0;
+}
+
+WatermarkTracker::Minima WatermarkTracker::compute_minima(size_t passage_count, Time now) const {
   const Time clock_origin = now - log_.get_state().get_clock(now);
-  lowest_ = lowest_of_other_ports_ = lowest_outside_rings_ = now;
+  Minima minima{0, now, now, now};
   for (uint32_t port = 0; port < links_.get_port_count(); ++port) {
     Time watermark = now;
     for (uint32_t index = links_.get_group(port).begin; index < links_.get_group(port).end;
          ++index) {
       // A peer without a generation has never run.
       if (links_[index]->get_end().peer_generation != 0) {
-        watermark = std::min(watermark, links_[index]->get_receiver().advance_watermark());
+        LinkReceiver& receiver = links_[index]->get_receiver();
+        const Time complete = receiver.advance_watermark();
+        const std::vector<Time>& partial = receiver.get_times().get_partial_watermarks();
+        watermark = std::min(watermark, passage_count < partial.size()
+                                            ? std::max(complete, partial[passage_count])
+                                            : complete);
       }
     }
     watermark = std::max(watermark, clock_origin);
-    lowest_of_other_ports_ = std::min(lowest_of_other_ports_, std::max(lowest_, watermark));
-    if (watermark < lowest_) {
-      lowest_ = watermark;
-      lowest_port_ = port;
+    minima.lowest_of_other_ports =
+        std::min(minima.lowest_of_other_ports, std::max(minima.lowest, watermark));
+    if (watermark < minima.lowest) {
+      minima.lowest = watermark;
+      minima.lowest_port = port;
     }
-    if (!closes_cycle(port)) {
-      lowest_outside_rings_ = std::min(lowest_outside_rings_, watermark);
+    if (get_max_passage_count(port) == 0) {
+      minima.lowest_outside_rings = std::min(minima.lowest_outside_rings, watermark);
     }
   }
-  watermark_ = std::max(watermark_, lowest_);
+  return minima;
+}
+
+void WatermarkTracker::read_watermarks(Time now) {
+  next_update_ = now + kUpdateInterval;
+  complete_ = compute_minima(SIZE_MAX, now);
+  watermark_ = std::max(watermark_, complete_.lowest);
+  partial_.clear();
+  for (const auto& link : links_) {
+    while (partial_.size() < link->get_receiver().get_times().get_partial_watermarks().size()) {
+      partial_.push_back(compute_minima(partial_.size(), now));
+    }
+  }
 }
 
 Time WatermarkTracker::get_output_watermark(uint32_t port) const {
-  if (closes_cycle(port)) {
-    return lowest_outside_rings_;
+  const uint32_t max_passage_count = get_max_passage_count(port);
+  return max_passage_count == 0
+             ? complete_.get_lowest_except(port)
+             : std::min(complete_.lowest_outside_rings,
+                        get_minima(max_passage_count - 1).get_lowest_except(port));
+}
+
+Watermarks WatermarkTracker::get_output_watermarks(uint32_t port) const {
+  Watermarks watermarks{get_output_watermark(port)};
+  if (const uint32_t max_passage_count = get_max_passage_count(port); max_passage_count != 0) {
+    for (uint32_t count = 0; count < max_passage_count; ++count) {
+      const Time passing = count == 0 ? kNever : get_minima(count - 1).get_lowest_except(port);
+      watermarks.partial.push_back(std::min(get_minima(count).lowest_outside_rings, passing));
+    }
+  } else {
+    for (const Minima& minima : partial_) {
+      watermarks.partial.push_back(minima.get_lowest_except(port));
+    }
   }
-  return port == lowest_port_ ? lowest_of_other_ports_ : lowest_;
+  return watermarks;
 }
 
 void WatermarkTracker::answer_queries(Time now) {
   for (uint32_t output = 0; output < links_.size(); ++output) {
-    const uint32_t port = links_.get_port(output);
-    if (!links_[output]->answer_watermark_query(get_output_watermark(port))) {
+    if (!links_[output]->has_watermark_query()) {
       continue;
     }
-    for (uint32_t input = 0; input < links_.size(); ++input) {
+    const uint32_t port = links_.get_port(output);
+    const std::optional<uint64_t> passage_count =
+        links_[output]->answer_watermark_query(get_output_watermarks(port));
+    for (uint32_t input = 0; passage_count.has_value() && input < links_.size(); ++input) {
       const uint32_t input_port = links_.get_port(input);
-      if (input_port != port && !(closes_cycle(port) && closes_cycle(input_port))) {
-        links_[input]->query_watermark(now);
+      const bool is_passage =
+          get_max_passage_count(port) != 0 && get_max_passage_count(input_port) != 0;
+      if (input_port != port && (!is_passage || *passage_count < get_max_passage_count(port))) {
+        links_[input]->query_watermark(*passage_count + (is_passage ? 1 : 0), now);
       }
     }
   }
@@ -60,7 +104,7 @@ void WatermarkTracker::send_queries(Time now) {
   if (now >= next_query_) {
     next_query_ = now + kUpdateInterval;
     for (const auto& link : links_) {
-      link->query_watermark(now);
+      link->query_watermark(/*passage_count=*/0, now);
     }
   }
 }

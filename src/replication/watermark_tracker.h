@@ -29,9 +29,28 @@ class WatermarkTracker {
   Time get_output_watermark(uint32_t port) const;
 
  private:
-  bool closes_cycle(uint32_t port) const {
-    return log_.get_state().get_config().ports(static_cast<int>(port)).closes_cycle();
+  // Of one partial watermark of the inputs, or of the complete one.
+  struct Minima {
+    // An output ignores the input of its own port, or the ends of a link would wait for each other.
+    Time get_lowest_except(uint32_t port) const {
+      return port == lowest_port ? lowest_of_other_ports : lowest;
+    }
+
+    uint32_t lowest_port = 0;
+    Time lowest{};
+    Time lowest_of_other_ports{};
+    // Of the ports that close no cycle.
+    Time lowest_outside_rings{};
+  };
+
+  // The passages that the complete watermark of the output covers, or zero if `port` closes no
+  // cycle. A packet with more has left by one port twice, and so is in a routing loop.
+  uint32_t get_max_passage_count(uint32_t port) const;
+  const Minima& get_minima(size_t passage_count) const {
+    return passage_count < partial_.size() ? partial_[passage_count] : complete_;
   }
+  Watermarks get_output_watermarks(uint32_t port) const;
+  Minima compute_minima(size_t passage_count, Time now) const;
   void read_watermarks(Time now);
   void answer_queries(Time now);
 
@@ -39,14 +58,11 @@ class WatermarkTracker {
   const LinkSet& links_;
   Time next_update_ = Time::min();
   Time next_query_ = Time::min();
-  // Unlike `lowest_`, it does not decrease when a link is added.
+  // Unlike `complete_.lowest`, it does not decrease when a link is added.
   Time watermark_ = Time::min();
-  // Watermarks on a cycle would wait for each other. An output therefore ignores the input of its
-  // own port, and a port that closes a ring ignores all such ports.
-  uint32_t lowest_port_ = 0;
-  Time lowest_{};
-  Time lowest_of_other_ports_{};
-  Time lowest_outside_rings_{};
+  // See Watermarks.
+  Minima complete_;
+  std::vector<Minima> partial_;
 };
 
 }  // namespace zinnia

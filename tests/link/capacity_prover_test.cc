@@ -26,8 +26,9 @@ class CapacityProverTest : public testing::TestWithParam<std::tuple<int, int>> {
     const Time start_time = network.now;
     for (Time end = start_time + 10s; verdict.state != kProven && network.now < end;) {
       for (EndpointId id = 1; id <= endpoint_count; ++id) {
-        verdict = network[0].monitor.add_demand(TestNetwork::get_address(1), id,
-                                                static_cast<uint64_t>(demand), network.now);
+        verdict = network[0].monitor.add_demand(
+            {id, {}, {}, TestNetwork::get_address(1), static_cast<uint64_t>(demand), 0},
+            network.now);
       }
       end = verdict.state == kNarrow ? std::min(end, network.now + 2s) : start_time + 10s;
       disturb_path();

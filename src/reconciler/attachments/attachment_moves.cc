@@ -82,8 +82,7 @@ uint64_t start_attachment_move(Step& step, const proto::AttachmentRecord& attach
   *request.mutable_target() = step.state.make_member(view.target());
   request.set_source_epoch(update.epoch());
   request.set_source_term(update.term());
-  request.set_allow_unverified(operation.request().move().allow_unverified() ||
-                               operation.request().drain().allow_unverified());
+  request.set_allow_unverified(allows_unverified_moves(operation));
   view.set_id(id);
   view.set_operation_id(operation.id());
   view.set_state(MoveView::STATE_ARMED);

@@ -51,9 +51,15 @@ bool is_on_ring(const LinkGraph& graph, size_t start_index) {
   return reaches_start(start_index);
 }
 
+// Slices with one ring keep the configurations that earlier releases have stored.
+uint32_t get_cycle_port_count(const CyclePorts& cycle_ports, const proto::Port& port) {
+  return port.closes_cycle() && cycle_ports.size() > 2 ? cycle_ports.size() : 0;
+}
+
 bool has_marks(const CyclePorts& cycle_ports, EndpointId id, const proto::VSwitchConfig& config) {
   return std::ranges::all_of(config.ports(), [&](const proto::Port& port) {
-    return port.closes_cycle() == cycle_ports.contains({id, port.link_id()});
+    return port.closes_cycle() == cycle_ports.contains({id, port.link_id()}) &&
+           port.cycle_port_count() == get_cycle_port_count(cycle_ports, port);
   });
 }
 
@@ -98,6 +104,7 @@ CyclePorts find_cycle_ports(const proto::SliceRecord& slice) {
 void mark_cycle_ports(const CyclePorts& cycle_ports, proto::SliceRecord::VSwitch& entry) {
   for (proto::Port& port : *entry.mutable_config()->mutable_ports()) {
     port.set_closes_cycle(cycle_ports.contains({entry.id(), port.link_id()}));
+    port.set_cycle_port_count(get_cycle_port_count(cycle_ports, port));
   }
 }
 

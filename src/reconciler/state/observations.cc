@@ -162,6 +162,11 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
   }
   if (message.has_load() && record_load(session, message.load())) {
     attribute_cpu_load(session);
+    for (const proto::EndpointStatistics& endpoint : message.load().endpoints()) {
+      if (endpoint.has_traffic()) {
+        traffic_[endpoint.endpoint_id()] = endpoint.traffic();
+      }
+    }
   }
   for (const proto::VSwitchStatus& status : message.vswitches()) {
     record_status(session, session.vswitches, status.vswitch_id(), status);
@@ -174,6 +179,7 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
     if (status.removed() &&
         std::ranges::none_of(get_reporting_switches(status.vswitch_id()), has_replica)) {
       primary_rates_.erase(status.vswitch_id());
+      traffic_.erase(status.vswitch_id());
     }
   }
   for (const proto::AttachmentStatus& status : message.attachments()) {

@@ -110,6 +110,10 @@ class Observations {
   const Resources* find_primary_rates(EndpointId vswitch_id) const {
     return find_value(primary_rates_, vswitch_id);
   }
+  // The latest that any primary has reported, or null.
+  const proto::VSwitchTraffic* find_traffic(EndpointId vswitch_id) const {
+    return find_value(traffic_, vswitch_id);
+  }
   // Returns kAborted while a switch that connected with replicas has reported no rates.
   absl::Status check_rates_known() const;
   const auto& get_sessions() const { return sessions_.get_entries(); }
@@ -135,6 +139,7 @@ class Observations {
   std::set<std::pair<Time, IncarnationId>> silence_queue_;
   LivenessChanges changes_;
   absl::flat_hash_map<EndpointId, Resources> primary_rates_;
+  absl::flat_hash_map<EndpointId, proto::VSwitchTraffic> traffic_;
 };
 
 }  // namespace zinnia::reconciler

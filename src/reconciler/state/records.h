@@ -78,4 +78,9 @@ bool is_planned(const proto::OperationRecord& operation);
 // Whether the vswitch has no unfinished move and no recovery.
 bool is_idle(const proto::VSwitchRecord& vswitch);
 
+inline bool allows_unverified_moves(const proto::OperationView& operation) {
+  return operation.request().move().allow_unverified() ||
+         operation.request().drain().allow_unverified();
+}
+
 }  // namespace zinnia::reconciler

@@ -38,7 +38,12 @@ std::string wait_for_abort(Scenario& scenario) {
     return "the move has committed";
   }
   scenario.run_for(100ms);
-  return scenario.cluster.controllers[0]->get_reconciler().list_moves().moves(0).detail();
+  std::string details;
+  const auto list = scenario.cluster.controllers[0]->get_reconciler().list_moves();
+  for (const proto::MoveView& move : list.moves()) {
+    details += move.detail();
+  }
+  return details;
 }
 
 TEST(CapacityProof, AbortsAMoveBehindANarrowLink) {
@@ -99,22 +104,63 @@ TEST(CapacityProof, CommitsAMoveWhosePathsFitTheirSharedLink) {
   scenario.expect_no_loss(500ms);
 }
 
-// Either slice fits the link, and both together exceed it by half.
-TEST(CapacityProof, KnownBugIgnoresAnotherSliceOnTheSharedLink) {
-  ScenarioOptions options = create_options();
-  options.slice_count = 2;
-  Scenario scenario(options);
-  start_two_way_traffic(scenario, 7);
-  scenario.request_move({3, 4, 5});
-  ASSERT_TRUE(scenario.wait_for_move());
+// No two slices get the same primary, and so they share no path.
+proto::OperationRequest make_move_request(Scenario& scenario, size_t slice_index) {
   proto::OperationRequest request;
-  request.mutable_move()->set_slice("slice1");
-  request.mutable_move()->set_to(scenario.get_host(4).name);
-  request.mutable_move()->add_backups(scenario.get_host(3).name);
-  request.mutable_move()->add_backups(scenario.get_host(5).name);
+  request.mutable_move()->set_slice(fmt::format("slice{}", slice_index));
+  request.mutable_move()->set_to(scenario.get_host(3 + slice_index).name);
+  request.mutable_move()->add_backups(scenario.get_host(3 + (slice_index + 1) % 3).name);
+  request.mutable_move()->add_backups(scenario.get_host(3 + (slice_index + 2) % 3).name);
+  return request;
+}
+
+class SlicesOnASharedLink : public ::testing::Test {
+ protected:
+  static ScenarioOptions create_two_slices() {
+    ScenarioOptions options = create_options();
+    options.slice_count = 2;
+    return options;
+  }
+
+  void move_first_slice(size_t batch_size) {
+    start_two_way_traffic(scenario, batch_size);
+    scenario.submit_move(make_move_request(scenario, 0));
+    ASSERT_TRUE(scenario.wait_for_move());
+  }
+
+  Scenario scenario{create_two_slices()};
+};
+
+// Either slice fits the link, and both together exceed it by half.
+TEST_F(SlicesOnASharedLink, TheSecondMoveAbortsIfBothExceedIt) {
+  move_first_slice(7);
+  scenario.submit_move(make_move_request(scenario, 1));
+  EXPECT_THAT(wait_for_abort(scenario), HasSubstr(" carries about "));
+  // A violation or a loss would be a second failure. The delay is the known issue MOV-64.
+  EXPECT_NONFATAL_FAILURE(scenario.expect_no_loss(500ms), "worst_delay");
+}
+
+TEST_F(SlicesOnASharedLink, ConcurrentMovesLoseNothingIfBothExceedIt) {
+  start_two_way_traffic(scenario, 7);
+  scenario.submit_move(make_move_request(scenario, 0));
+  scenario.submit_move(make_move_request(scenario, 1));
+  scenario.run_for(18s);
+  scenario.expect_no_loss(500ms);
+}
+
+TEST_F(SlicesOnASharedLink, TheSecondMoveCommitsIfBothFit) {
+  move_first_slice(3);
+  scenario.submit_move(make_move_request(scenario, 1));
+  EXPECT_TRUE(scenario.wait_for_move());
+  scenario.expect_no_loss(500ms);
+}
+
+TEST_F(SlicesOnASharedLink, AnUnverifiedMoveIgnoresTheOtherSlice) {
+  move_first_slice(7);
+  proto::OperationRequest request = make_move_request(scenario, 1);
+  request.mutable_move()->set_allow_unverified(true);
   scenario.submit_move(request);
-  const bool is_committed = scenario.wait_for_move();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_committed) << "MOV-62", "MOV-62");
+  EXPECT_TRUE(scenario.wait_for_move());
 }
 
 TEST(CapacityProof, AbortsAMoveWhoseLogExceedsThePathToABackup) {

@@ -1,7 +1,5 @@
 // A flow's entry at the last router of a ring survives while its packets wait on an earlier link.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -52,9 +50,33 @@ TEST(RingWatermark, KeepsAFlowBehindASaturatedRingLink) {
 }
 
 // Router 0 closes the cycle.
-TEST(RingWatermarkKnownBug, KeepsAFlowThatWaitsBeforeTheClosingRouter) {
-  const uint64_t recreated_count = count_recreated_entries(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recreated_count, 0) << "FN-53", "FN-53");
+TEST(RingWatermark, KeepsAFlowThatWaitsBeforeTheClosingRouter) {
+  EXPECT_EQ(count_recreated_entries(2), 0);
+}
+
+TEST(RingWatermark, DeletesTheEntriesOfAnIdleRing) {
+  const MeshOptions mesh{.router_count = 5, .gateway_indexes = {0, 0, 0, 1, 1}};
+  Scenario scenario({.edit_spec = [&](proto::SliceSpec& spec) { set_mesh_topology(spec, mesh); },
+                     .host_sites = std::vector<size_t>(20)});
+  const auto count_entries = [&] {
+    uint64_t entry_count = 0;
+    for (int index = 0; index < 5; ++index) {
+      const proto::VSwitchView& view = scenario.get_vswitch_view(index);
+      entry_count += scenario.cluster.get_switch(view.primary())
+                         .read_statistics(scenario.get_slice_view().id(), view.id())
+                         .functions(1)
+                         .flow_count();
+    }
+    return entry_count;
+  };
+  for (size_t index = 0; index < 5; ++index) {
+    scenario.mesh_tenants[0].start_flow(index, (index + 4) % 5, 100, 10ms, 1s);
+  }
+  scenario.run_for(1s);
+  EXPECT_GT(count_entries(), 0);
+  scenario.run_for(3s);
+  EXPECT_EQ(count_entries(), 0);
+  scenario.expect_no_violation();
 }
 
 }  // namespace
