@@ -91,6 +91,28 @@ TEST_F(SafeToStopTest, AConsolidationCordonsTheStandbySwitchesOfAnEarlierOne) {
   EXPECT_THAT(run_operation("consolidate { cordon: true }").safe_to_stop(), ElementsAre("s5"));
 }
 
+// OPS-96
+TEST_F(SafeToStopTest, ARepeatedConsolidationListsTheSwitchesThatTheFirstCordoned) {
+  create_slice();
+  start_switch("w1", "west");
+  run_for(1s);
+  const std::string request =
+      fmt::format("consolidate {{ cordon: true site: '{}' }}", get_core().get_switch("s5")->site());
+  run_operation(request);
+  for (const bool is_stopped : {false, true}) {
+    if (is_stopped) {
+      disconnect_switch("s5");
+      run_for(10s);
+    }
+    EXPECT_THAT(run_dry(request).safe_to_stop(), ElementsAre("s5"));
+    const OperationView view = run_operation(request);
+    EXPECT_THAT(view.safe_to_stop(), ElementsAre("s5"));
+    EXPECT_EQ(view.detail(), "switches emptied and cordoned: 1");
+  }
+  EXPECT_THAT(run_operation("consolidate { cordon: true site: 'west' }").safe_to_stop(),
+              ::testing::Not(Contains("s5")));
+}
+
 class SafeToStopAtLevel2Test : public FakeCluster {
  protected:
   SafeToStopAtLevel2Test() : FakeCluster(2) {}

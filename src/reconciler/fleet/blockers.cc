@@ -163,10 +163,22 @@ void set_blockers(proto::OperationView& view, std::span<const std::string> block
   }
 }
 
-google::protobuf::RepeatedPtrField<std::string>& edit_emptied_switches(proto::OperationView& view) {
-  return view.request().has_drain() || view.request().consolidate().cordon()
-             ? *view.mutable_safe_to_stop()
-             : *view.mutable_standby_switches();
+void set_emptied_switches(const ClusterState& state, std::set<std::string> names,
+                          proto::OperationView& view) {
+  const proto::OperationRequest& request = view.request();
+  const std::string& site = request.consolidate().site();
+  if (request.consolidate().cordon()) {
+    for (const std::string& name : state.store.get_fleet().cordoned_standby_switches()) {
+      std::vector<std::string> blockers;
+      add_blockers(state, name, blockers);
+      if (blockers.empty() && (site.empty() || state.get_identity(name).site() == site)) {
+        names.insert(name);
+      }
+    }
+  }
+  (request.has_drain() || request.consolidate().cordon() ? view.mutable_safe_to_stop()
+                                                         : view.mutable_standby_switches())
+      ->Assign(names.begin(), names.end());
 }
 
 void update_verdict(const ClusterState& state, proto::OperationView& view) {

@@ -21,8 +21,10 @@ void add_blockers(const ClusterState& state, const std::string& name,
 // Replaces view.blockers with the first of `blockers` and the number of the others.
 void set_blockers(proto::OperationView& view, std::span<const std::string> blockers);
 
-// The field that lists the switches which the drain or consolidation `view` empties.
-google::protobuf::RepeatedPtrField<std::string>& edit_emptied_switches(proto::OperationView& view);
+// Lists `names` as the result of a drain or a consolidation. One that cordons also lists the empty
+// switches in its scope that earlier ones have cordoned.
+void set_emptied_switches(const ClusterState& state, std::set<std::string> names,
+                          proto::OperationView& view);
 
 // Replaces the stored verdict of a successful drain or consolidation by what is true now. That of a
 // drain covers the switches that its machine or site has now.

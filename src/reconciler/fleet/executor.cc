@@ -274,15 +274,17 @@ class OperationStep {
     if (should_cordon) {
       cordon_standby_switches(step_, empty_switches);
     }
+    set_emptied_switches(step_.state, {empty_switches.begin(), empty_switches.end()},
+                         *edit_operation().mutable_view());
+    const OperationView& result = edit_operation().view();
     OperationView& view = finish_operation(
         OperationView::STATE_SUCCEEDED,
         request_.has_drain()
             ? "safe to stop"
             : fmt::format("switches {}: {}",
                           should_cordon ? "emptied and cordoned" : "put on standby",
-                          empty_switches.size()));
+                          result.safe_to_stop_size() + result.standby_switches_size()));
     set_blockers(view, blockers);
-    edit_emptied_switches(view).Assign(empty_switches.begin(), empty_switches.end());
   }
 
   Step& step_;

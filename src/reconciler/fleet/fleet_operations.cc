@@ -149,7 +149,9 @@ absl::Status start_planned_operation(Step& step, proto::OperationRecord& operati
   install_plan(step, operation, std::move(plan));
   estimate_cost(step.state, operation);
   if (request.dry_run() && blockers.empty()) {
-    edit_emptied_switches(view) = operation.vacated_switches();
+    set_emptied_switches(step.state,
+                         {operation.vacated_switches().begin(), operation.vacated_switches().end()},
+                         view);
   }
   return absl::OkStatus();
 }
