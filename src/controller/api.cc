@@ -47,9 +47,10 @@ absl::Status set_idempotency_key(const std::string& header, proto::OperationRequ
   return absl::OkStatus();
 }
 
-proto::SliceList list_visible_slices(const Reconciler& reconciler, const HttpRequest& request) {
+ViewBuilder<proto::SliceList> scan_visible_slices(const Reconciler& reconciler,
+                                                  const HttpRequest& request) {
   if (request.principal.role != Role::kTenant) {
-    return reconciler.list_slices();
+    return reconciler.scan_slices();
   }
   proto::SliceList list;
   if (absl::StatusOr<proto::SliceView> slice = reconciler.get_slice(request.principal.name);
@@ -57,7 +58,7 @@ proto::SliceList list_visible_slices(const Reconciler& reconciler, const HttpReq
     slice->clear_spec();
     *list.add_slices() = *std::move(slice);
   }
-  return list;
+  return [list] { return list; };
 }
 
 absl::StatusOr<bool> parse_flag(const HttpRequest& request, const std::string& name) {
@@ -88,9 +89,12 @@ HttpRoute Api::create_view_route(const std::string& path, const std::string& sum
     if (absl::Status status = synchronize_cache(request); !status.ok()) {
       return status;
     }
-    return create_reply(run_on_loop(loop_, [&]() -> absl::StatusOr<Result> {
-      return get_view(controller_.get_reconciler(), request);
-    }));
+    const auto call_getter = [&] { return get_view(controller_.get_reconciler(), request); };
+    if constexpr (std::is_same_v<decltype(call_getter()), ViewBuilder<Result>>) {
+      return create_reply(build_view_on_loop(loop_, call_getter));
+    } else {
+      return create_reply(run_on_loop(loop_, call_getter));
+    }
   };
   return {"GET",
           path,
@@ -102,15 +106,14 @@ HttpRoute Api::create_view_route(const std::string& path, const std::string& sum
 
 template <typename Result>
 HttpRoute Api::create_history_route(const std::string& path, const std::string& summary,
-                                    Result (Reconciler::*list_history)(size_t) const) {
-  HttpRoute route = create_view_route<Result>(
-      path, summary, [=](auto& views, auto& request) -> absl::StatusOr<Result> {
-        const auto limit = parse_limit(request);
-        if (!limit.ok()) {
-          return limit.status();
-        }
-        return (views.*list_history)(*limit);
-      });
+                                    ViewBuilder<Result> (Reconciler::*scan_history)(size_t) const) {
+  HttpRoute route = create_view_route<Result>(path, summary, [=](auto& views, auto& request) {
+    return (views.*scan_history)(*parse_limit(request));
+  });
+  route.handler = [get_history = route.handler](const HttpRequest& request) -> Reply {
+    const absl::Status status = parse_limit(request).status();
+    return status.ok() ? get_history(request) : status;
+  };
   route.query_parameters.emplace_back("limit");
   return route;
 }
@@ -136,7 +139,7 @@ std::vector<HttpRoute> Api::create_routes() {
        Scheduling::kReserved},
       create_view_route<proto::SwitchList>(
           "/v1/switches", "List the switches",
-          [](auto& views, auto&) { return views.list_switches(); }),
+          [](auto& views, auto&) { return views.scan_switches(); }),
       create_view_route<proto::SwitchView>(
           "/v1/switches/*", "Get a switch",
           [](auto& views, auto& request) { return views.get_switch(request.path_parameter); }),
@@ -160,7 +163,7 @@ std::vector<HttpRoute> Api::create_routes() {
 
 std::vector<HttpRoute> Api::create_slice_routes() {
   return {
-      create_view_route<proto::SliceList>("/v1/slices", "List the slices", list_visible_slices),
+      create_view_route<proto::SliceList>("/v1/slices", "List the slices", scan_visible_slices),
       create_view_route<proto::SliceView>(
           "/v1/slices/*", "Get a slice",
           [](auto& views, auto& request) { return views.get_slice(request.path_parameter); }),
@@ -228,7 +231,7 @@ std::vector<HttpRoute> Api::create_reservation_routes() {
   };
   return {create_view_route<proto::ReservationList>(
               "/v1/reservations", "List the reserved addresses",
-              [](auto& views, auto&) { return views.list_reservations(); }),
+              [](auto& views, auto&) { return views.scan_reservations(); }),
           {"POST",
            "/v1/slices/*/release",
            {},
@@ -261,7 +264,7 @@ std::vector<HttpRoute> Api::create_operation_routes() {
   };
   const auto* operation = proto::OperationView::descriptor();
   return {
-      create_history_route("/v1/operations", "List the operations", &Reconciler::list_operations),
+      create_history_route("/v1/operations", "List the operations", &Reconciler::scan_operations),
       {"POST",
        "/v1/operations",
        {},
@@ -277,7 +280,7 @@ std::vector<HttpRoute> Api::create_operation_routes() {
        {},
        std::bind_front(&Api::cancel_operation, this),
        {"Cancel an operation", nullptr, operation}},
-      create_history_route("/v1/moves", "List the moves", &Reconciler::list_moves),
+      create_history_route("/v1/moves", "List the moves", &Reconciler::scan_moves),
       create_view_route<proto::MoveView>("/v1/moves/*", "Get a move", get_move),
       create_view_route<proto::PlannerSettings>(
           "/v1/settings", "Get the planner's settings",
@@ -306,11 +309,9 @@ proto::ClusterStatus Api::build_status() {
       loop_, [&](const auto& callback) { store.get_member_status(callback); });
   const bool has_quorum = synchronize_cache(kStatusTimeout).ok();
   const absl::StatusOr<kv::MemberStatus> member = member_future.get();
-  auto [status, programs] = run_on_loop(loop_, [this] {
-    proto::ClusterStatus counts = controller_.get_reconciler().get_cluster_status();
-    counts.set_is_loading_store(!controller_.get_reconciler().is_store_loaded());
-    return std::pair(std::move(counts), controller_.get_replica_programs());
-  });
+  proto::ClusterStatus status = build_view_on_loop(
+      loop_, [this] { return controller_.get_reconciler().scan_cluster_status(); });
+  auto programs = run_on_loop(loop_, [this] { return controller_.get_replica_programs(); });
 
   const int other_problem_count = status.problems_size();
   status.set_controller(options_.replica_name);

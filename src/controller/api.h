@@ -41,7 +41,7 @@ class Api {
                               GetView get_view);
   template <typename Result>
   HttpRoute create_history_route(const std::string& path, const std::string& summary,
-                                 Result (Reconciler::*list_history)(size_t) const);
+                                 ViewBuilder<Result> (Reconciler::*scan_history)(size_t) const);
   std::vector<HttpRoute> create_slice_routes();
   std::vector<HttpRoute> create_reservation_routes();
   std::vector<HttpRoute> create_key_routes();

@@ -4,13 +4,14 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/post.hpp>
 #include <utility>
 
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "controller/http_server.h"
+#include "controller/loop_call.h"
 #include "controller/random_bytes.h"
-#include "store/rebuild_history.h"
 
 namespace zinnia {
 namespace {
@@ -29,16 +30,6 @@ ReconcilerOptions create_reconciler_options(const std::string& name) {
   return {.replica_name = name,
           .generate_random_bytes = generate_random_bytes,
           .id_seed = load<uint64_t>(view_string(generate_random_bytes(sizeof(uint64_t))).data())};
-}
-
-template <typename Source>
-std::vector<StateEvent> convert_to_events(std::vector<Source> sources) {
-  std::vector<StateEvent> events;
-  events.reserve(sources.size());
-  for (Source& source : sources) {
-    events.push_back({std::move(source.key), std::move(source.value), source.revision});
-  }
-  return events;
 }
 
 TransactionOutcome convert_outcome(kv::Outcome outcome) {
@@ -60,6 +51,7 @@ Controller::Controller(EventLoop& loop, kv::Store& store, const std::string& nam
       name_(name),
       reconciler_(create_reconciler_options(name), read_clock()),
       switch_server_(loop, create_switch_handlers()),
+      store_feed_(loop, create_store_handlers()),
       read_barrier_(loop, store),
       event_log_([this](const proto::MoveView& move) { move_metrics_.record_move(move); }),
       poll_timer_(loop),
@@ -70,14 +62,7 @@ absl::Status Controller::start(const HostPort& switch_listen, TlsIdentityPointer
   if (absl::Status status = switch_server_.start(switch_listen, std::move(tls)); !status.ok()) {
     return status;
   }
-  watch_ = store_.watch_prefix(
-      kWatchedPrefix,
-      {.on_reload = [this](kv::Snapshot snapshot) { handle_store_reload(std::move(snapshot)); },
-       .on_changes = [this](auto changes) { handle_store_changes(std::move(changes)); },
-       .on_progress =
-           [this](kv::Revision revision) {
-             read_barrier_.handle_progress(store_generation_, revision);
-           }});
+  watch_ = store_.watch_prefix(kWatchedPrefix, store_feed_.create_watch_handlers());
   announcement_ =
       store_.announce_replica(name_, format_announcement(get_own_program()),
                               [this](const auto& replicas) { handle_live_replicas(replicas); });
@@ -109,9 +94,11 @@ void Controller::wait_until(std::function<bool()> condition, Duration timeout,
 }
 
 void Controller::sample_attachments() {
-  event_log_.add_observed_events(attachment_monitor_.add_sample(reconciler_.list_attachments()));
-  finish_waits();
-  attachment_timer_.start(kAttachmentSampleInterval, [this] { sample_attachments(); });
+  build_view_in_turns(loop_, reconciler_.scan_attachments(), [this](const auto& attachments) {
+    event_log_.add_observed_events(attachment_monitor_.add_sample(attachments));
+    finish_waits();
+    attachment_timer_.start(kAttachmentSampleInterval, [this] { sample_attachments(); });
+  });
 }
 
 void Controller::stop_waits() {
@@ -144,29 +131,40 @@ SwitchServerHandlers Controller::create_switch_handlers() {
           .check_hello = std::bind_front(&Reconciler::check_hello, &reconciler_)};
 }
 
-void Controller::handle_store_reload(kv::Snapshot snapshot) {
-  const kv::Revision former_revision =
-      kv::get_former_revision(snapshot.entries, snapshot.generation);
-  // Releases up to 0.2.0 write no history. Their lossless rebuilds add one to the generation, and
-  // their restores, like those of an external cluster, set it to the Unix time.
-  const uint32_t rebuild_count =
-      kv::take_lossless_rebuild_count(snapshot.entries, snapshot.generation).value_or(1);
-  spdlog::info("loaded {} records of store generation {} at revision {}", snapshot.entries.size(),
-               snapshot.generation, snapshot.revision);
-  store_generation_ = snapshot.generation;
-  generation_monitor_.handle_reload(snapshot.generation, rebuild_count);
-  event_log_.handle_reload(snapshot);
-  get_switch_server().get_load_registry().handle_reload(snapshot);
-  reconciler_.handle_store_snapshot(convert_to_events(std::move(snapshot.entries)),
-                                    snapshot.revision, static_cast<uint32_t>(snapshot.generation),
-                                    read_clock(), rebuild_count, former_revision);
+StoreFeedHandlers Controller::create_store_handlers() {
+  return {.on_snapshot_entries = std::bind_front(&Controller::handle_snapshot_entries, this),
+          .on_snapshot_end = std::bind_front(&Controller::handle_snapshot_end, this),
+          .on_changes = std::bind_front(&Controller::handle_store_changes, this),
+          .on_progress = [this](kv::Revision revision) {
+            read_barrier_.handle_progress(store_generation_, revision);
+          }};
+}
+
+void Controller::handle_snapshot_entries(const SnapshotHeader& header,
+                                         std::span<const StateEvent> entries) {
+  event_log_.add_snapshot_entries(entries);
+  switch_server_.get_load_registry().add_snapshot_entries(entries);
+  reconciler_.stage_snapshot_entries(entries, static_cast<uint32_t>(header.generation),
+                                     header.lossless_rebuild_count, header.former_revision);
+}
+
+void Controller::handle_snapshot_end(const SnapshotHeader& header) {
+  spdlog::info("loaded {} records of store generation {} at revision {}", header.entry_count,
+               header.generation, header.revision);
+  store_generation_ = header.generation;
+  generation_monitor_.handle_reload(header.generation, header.lossless_rebuild_count);
+  event_log_.finish_snapshot(header.generation, header.revision);
+  switch_server_.get_load_registry().finish_snapshot();
+  reconciler_.handle_store_snapshot({}, header.revision, static_cast<uint32_t>(header.generation),
+                                    read_clock(), header.lossless_rebuild_count,
+                                    header.former_revision);
   has_store_changed_ = true;
   schedule_poll();
 }
 
-void Controller::handle_store_changes(std::vector<kv::Change> changes) {
+void Controller::handle_store_changes(std::span<const StateEvent> changes) {
   event_log_.handle_changes(changes);
-  reconciler_.handle_store_events(convert_to_events(std::move(changes)), read_clock());
+  reconciler_.handle_store_events(changes, read_clock());
   has_store_changed_ = true;
   schedule_poll();
 }
@@ -209,6 +207,15 @@ void Controller::poll_reconciler() {
   for (ApiResponse& response : output.responses) {
     const auto request = request_callbacks_.extract(response.request_id);
     request.mapped()(std::move(response));
+  }
+  for (BackgroundJob& job : output.jobs) {
+    boost::asio::post(job_threads_, [this, job = std::move(job)] {
+      job.run();
+      loop_.post_task([this, on_completion = job.on_completion] {
+        on_completion();
+        schedule_poll();
+      });
+    });
   }
   for (const std::string& event : output.events) {
     spdlog::info("{}", event);
@@ -258,11 +265,8 @@ void Controller::finish_waits() {
 // If a slice is missing only because the cache is behind, the next load reports restore its
 // counters.
 void Controller::remove_deleted_slice_counters() {
-  absl::flat_hash_set<SliceId> slice_ids;
-  const proto::SliceList slices = reconciler_.list_slices();
-  for (const proto::SliceView& slice : slices.slices()) {
-    slice_ids.insert(slice.id());
-  }
+  const std::vector<uint64_t> ids = reconciler_.list_slice_ids();
+  const absl::flat_hash_set<SliceId> slice_ids(ids.begin(), ids.end());
   const auto is_deleted = [&](SliceId id) { return !slice_ids.contains(id); };
   switch_server_.get_drop_registry().remove_slices_if(is_deleted);
   switch_server_.get_load_registry().remove_slices_if(is_deleted);

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <boost/asio/thread_pool.hpp>
 #include <functional>
 #include <list>
 #include <memory>
@@ -14,6 +15,7 @@
 #include "controller/move_metrics.h"
 #include "controller/read_barrier.h"
 #include "controller/replica_program.h"
+#include "controller/store_feed.h"
 #include "controller/switch_server.h"
 #include "reconciler/reconciler.h"
 #include "store/store.h"
@@ -58,8 +60,10 @@ class Controller {
   };
 
   SwitchServerHandlers create_switch_handlers();
-  void handle_store_reload(kv::Snapshot snapshot);
-  void handle_store_changes(std::vector<kv::Change> changes);
+  StoreFeedHandlers create_store_handlers();
+  void handle_snapshot_entries(const SnapshotHeader& header, std::span<const StateEvent> entries);
+  void handle_snapshot_end(const SnapshotHeader& header);
+  void handle_store_changes(std::span<const StateEvent> changes);
   void handle_live_replicas(const std::vector<kv::Entry>& replicas);
   void schedule_poll();
   void poll_reconciler();
@@ -73,6 +77,7 @@ class Controller {
   const std::string name_;
   Reconciler reconciler_;
   SwitchServer switch_server_;
+  StoreFeed store_feed_;
   ReadBarrier read_barrier_;
   MoveMetrics move_metrics_;
   EventLog event_log_;
@@ -91,6 +96,8 @@ class Controller {
   std::list<Wait> waits_;
   std::unique_ptr<kv::Subscription> watch_;
   std::unique_ptr<kv::Subscription> announcement_;
+  // Two, so that the plan of a drain does not wait for that of a consolidation.
+  boost::asio::thread_pool job_threads_{2};
 };
 
 }  // namespace zinnia

@@ -126,7 +126,7 @@ absl::Status run_controller(const ControllerFlags& flags) {
   };
   EventLoop loop;
   const std::unique_ptr<kv::Store> store =
-      kv::create_etcd_store(loop.get_context(), settings->store);
+      kv::create_threaded_etcd_store(loop.get_context(), settings->store);
   Controller controller(loop, *store, flags.name);
   std::promise<void> stop_requested;
   loop.handle_stop_signals([&] {

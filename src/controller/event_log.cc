@@ -217,28 +217,33 @@ absl::StatusOr<EventCursor> parse_event_cursor(const std::string& text) {
   return cursor;
 }
 
-void EventLog::handle_reload(const kv::Snapshot& snapshot) {
-  identities_by_key_.clear();
-  vswitch_names_.clear();
-  const uint32_t former_store_id = std::exchange(store_id_, 0);
+void EventLog::add_snapshot_entries(std::span<const StateEvent> entries) {
+  if (!next_store_id_) {
+    next_store_id_ = 0;
+    identities_by_key_.clear();
+    vswitch_names_.clear();
+  }
   // A slice's key sorts before those of its vswitches.
-  for (const kv::Entry& entry : snapshot.entries) {
-    update_record(entry.key, entry.value, true);
+  for (const StateEvent& entry : entries) {
+    update_record(entry, true);
   }
-  if (store_id_ != former_store_id) {
-    events_.clear();
-  }
-  if (!events_.empty() &&
-      (snapshot.generation != position_.generation || snapshot.revision != position_.revision)) {
-    events_.back().precedes_gap = true;
-  }
-  horizon_ = position_ = {snapshot.generation, snapshot.revision};
 }
 
-void EventLog::handle_changes(const std::vector<kv::Change>& changes) {
-  for (const kv::Change& change : changes) {
-    position_ = {position_.generation, change.revision};
-    append_events(update_record(change.key, change.value, false));
+void EventLog::finish_snapshot(kv::Generation generation, kv::Revision revision) {
+  const uint32_t store_id = std::exchange(next_store_id_, std::nullopt).value_or(0);
+  if (std::exchange(store_id_, store_id) != store_id) {
+    events_.clear();
+  }
+  if (!events_.empty() && (generation != position_.generation || revision != position_.revision)) {
+    events_.back().precedes_gap = true;
+  }
+  horizon_ = position_ = {generation, revision};
+}
+
+void EventLog::handle_changes(std::span<const StateEvent> changes) {
+  for (const StateEvent& change : changes) {
+    position_ = {position_.generation, change.mod_revision};
+    append_events(update_record(change, false));
   }
 }
 
@@ -287,20 +292,21 @@ proto::EventList EventLog::read_events(std::optional<EventCursor> cursor, size_t
   return list;
 }
 
-std::vector<proto::ClusterEvent> EventLog::update_record(std::string_view key,
-                                                         const std::optional<std::string>& value,
-                                                         bool is_reload) {
-  const std::string name(key.substr(kStateKeyPrefix.size()));
+std::vector<proto::ClusterEvent> EventLog::update_record(const StateEvent& change, bool is_reload) {
   std::vector<proto::ClusterEvent> events;
-  proto::StoreRecord record;
-  if (name.starts_with(reconciler::kReservationPrefix) &&
-      record.ParseFromString(value.value_or(""))) {
+  if (!change.key.starts_with(kStateKeyPrefix) || (change.value && !change.record)) {
+    return events;
+  }
+  const std::string name = change.key.substr(kStateKeyPrefix.size());
+  const proto::StoreRecord& record =
+      change.record ? *change.record : proto::StoreRecord::default_instance();
+  if (name.starts_with(reconciler::kReservationPrefix)) {
     events = list_ended_reservations(record.reservation(), identities_by_key_[name]);
-    if (value) {
+    if (change.value) {
       return events;
     }
   }
-  if (!value) {
+  if (!change.value) {
     identities_by_key_.erase(name);
     vswitch_names_.erase(name);
     if (name.starts_with(reconciler::kSlicePrefix)) {
@@ -311,8 +317,8 @@ std::vector<proto::ClusterEvent> EventLog::update_record(std::string_view key,
     }
     return events;
   }
-  if (name == reconciler::kMetaKey && record.ParseFromString(*value)) {
-    store_id_ = record.meta().slice_id_offset();
+  if (name == reconciler::kMetaKey) {
+    (is_reload ? next_store_id_.emplace() : store_id_) = record.meta().slice_id_offset();
     const std::string level = std::to_string(record.meta().feature_level());
     const std::vector<std::string> former = std::exchange(identities_by_key_[name], {level});
     if (!former.empty() && former.front() != level) {
@@ -322,7 +328,7 @@ std::vector<proto::ClusterEvent> EventLog::update_record(std::string_view key,
     }
   }
   // The large records of the planner have no slash in their keys, and imply no event.
-  if (name.find('/') == std::string::npos || !record.ParseFromString(*value)) {
+  if (name.find('/') == std::string::npos) {
     return events;
   }
   for (const EndpointId id : reconciler::list_shard_ids(record.slice())) {

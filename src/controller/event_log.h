@@ -6,7 +6,9 @@
 #include <deque>
 #include <functional>
 #include <optional>
+#include <span>
 
+#include "reconciler/interface.h"
 #include "store/store.h"
 #include "zinnia/monitoring.pb.h"
 #include "zinnia/store.pb.h"
@@ -36,8 +38,10 @@ class EventLog {
   explicit EventLog(std::function<void(const proto::MoveView&)> on_move)
       : on_move_(std::move(on_move)) {}
 
-  void handle_reload(const kv::Snapshot& snapshot);
-  void handle_changes(const std::vector<kv::Change>& changes);
+  // These three take what a StoreFeed delivers.
+  void add_snapshot_entries(std::span<const StateEvent> entries);
+  void finish_snapshot(kv::Generation generation, kv::Revision revision);
+  void handle_changes(std::span<const StateEvent> changes);
   // Adds events that this replica has observed and that the store does not record.
   void add_observed_events(std::vector<proto::ClusterEvent> events);
 
@@ -58,10 +62,8 @@ class EventLog {
 
   // Adds `events` at `position_`.
   void append_events(std::vector<proto::ClusterEvent> events);
-  // Returns the events that `value` implies and the key's previous value did not.
-  std::vector<proto::ClusterEvent> update_record(std::string_view key,
-                                                 const std::optional<std::string>& value,
-                                                 bool is_reload);
+  // Returns the events that `change` implies and the key's previous value did not.
+  std::vector<proto::ClusterEvent> update_record(const StateEvent& change, bool is_reload);
 
   std::function<void(const proto::MoveView&)> on_move_;
   absl::flat_hash_map<std::string, std::vector<std::string>> identities_by_key_;
@@ -70,6 +72,8 @@ class EventLog {
   std::deque<Entry> events_;
   // The positions in this class have no `store_id`.
   uint32_t store_id_ = 0;
+  // That of the snapshot that is being loaded, if any.
+  std::optional<uint32_t> next_store_id_;
   // `events_` has every event after `horizon_`, up to `position_`.
   EventCursor horizon_;
   EventCursor position_;

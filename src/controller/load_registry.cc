@@ -52,15 +52,10 @@ const Statistics& LoadRegistry::LastReport::get_counters(EndpointId id) const {
   return reported != nullptr ? *reported : Statistics::default_instance();
 }
 
-void LoadRegistry::handle_reload(const kv::Snapshot& snapshot) {
-  if (std::exchange(has_snapshot_, true)) {
-    return;
-  }
-  const std::string prefix = std::string(kStateKeyPrefix).append(reconciler::kSwitchPrefix);
-  for (const kv::Entry& entry : snapshot.entries) {
-    if (proto::StoreRecord record;
-        entry.key.starts_with(prefix) && record.ParseFromString(entry.value)) {
-      known_incarnations_.insert(record.switch_record().identity().incarnation());
+void LoadRegistry::add_snapshot_entries(std::span<const StateEvent> entries) {
+  for (const StateEvent& entry : entries) {
+    if (!has_snapshot_ && entry.record && entry.record->has_switch_record()) {
+      known_incarnations_.insert(entry.record->switch_record().identity().incarnation());
     }
   }
 }

@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "controller/drop_registry.h"
-#include "store/store.h"
+#include "reconciler/interface.h"
 
 namespace zinnia {
 
@@ -16,7 +16,8 @@ namespace zinnia {
 class LoadRegistry {
  public:
   // The first snapshot names the switch processes that are older than this process.
-  void handle_reload(const kv::Snapshot& snapshot);
+  void add_snapshot_entries(std::span<const StateEvent> entries);
+  void finish_snapshot() { has_snapshot_ = true; }
   // An older process's first report only sets the base of later increases. Any other process is
   // counted from zero.
   void record_report(const SwitchProcess& sender, const proto::LoadReport& report);

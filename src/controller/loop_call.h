@@ -7,6 +7,7 @@
 #include <memory>
 #include <type_traits>
 
+#include "reconciler/interface.h"
 #include "transport/event_loop.h"
 
 namespace zinnia {
@@ -24,7 +25,7 @@ std::future<Result> start_on_loop(EventLoop& loop, Start start) {
 }
 
 // Runs `function` on the loop, and waits for its result. Its exception is rethrown to the caller.
-// A view may read every slice, so concurrent calls take one turn of the loop each.
+// Concurrent calls take one turn of the loop each.
 template <typename Function>
 auto run_on_loop(EventLoop& loop, Function function) {
   const auto task =
@@ -32,6 +33,31 @@ auto run_on_loop(EventLoop& loop, Function function) {
   auto future = task->get_future();
   loop.post_long_task([task] { (*task)(); });
   return future.get();
+}
+
+// Calls `builder` once per turn of the loop, and `callback` with the view.
+template <typename View, typename Callback>
+void build_view_in_turns(EventLoop& loop, ViewBuilder<View> builder, Callback callback) {
+  loop.post_long_task(
+      [&loop, builder = std::move(builder), callback = std::move(callback)]() mutable {
+        if (std::optional<View> view = builder()) {
+          callback(*std::move(view));
+        } else {
+          build_view_in_turns(loop, std::move(builder), std::move(callback));
+        }
+      });
+}
+
+// Runs `create_builder` and then its ViewBuilder on the loop, as run_on_loop() does.
+template <typename CreateBuilder>
+auto build_view_on_loop(EventLoop& loop, CreateBuilder create_builder) {
+  std::invoke_result_t<CreateBuilder> builder;
+  while (true) {
+    if (auto view =
+            run_on_loop(loop, [&] { return (builder ? builder : builder = create_builder())(); })) {
+      return *std::move(view);
+    }
+  }
 }
 
 }  // namespace zinnia

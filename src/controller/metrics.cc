@@ -57,11 +57,10 @@ class FamilySet {
   std::map<std::string_view, prometheus::MetricFamily> families_;
 };
 
-Snapshot take_snapshot(Controller& controller) {
+// Adds the fields that follow from `switches` and `slices`.
+void complete_snapshot(Controller& controller, Snapshot& snapshot) {
   const Reconciler& reconciler = controller.get_reconciler();
-  Snapshot snapshot{.switches = reconciler.list_switches(),
-                    .slices = reconciler.list_slices(),
-                    .registry = controller.get_switch_server().get_load_registry()};
+  snapshot.registry = controller.get_switch_server().get_load_registry();
   for (const proto::SwitchView& view : snapshot.switches.switches()) {
     if (view.connected()) {
       snapshot.connected_switch_names.insert(view.name());
@@ -76,7 +75,6 @@ Snapshot take_snapshot(Controller& controller) {
       }
     }
   }
-  return snapshot;
 }
 
 void add_controllers(const proto::ClusterStatus& status, FamilySet& set) {
@@ -241,7 +239,11 @@ void add_slice(const proto::SliceView& slice, uint64_t flow_limit, const Snapsho
 
 std::string format_metrics(EventLoop& loop, Controller& controller,
                            const proto::ClusterStatus& status, const TlsIdentityPointer& tls) {
-  Snapshot snapshot = run_on_loop(loop, [&] { return take_snapshot(controller); });
+  const Reconciler& reconciler = controller.get_reconciler();
+  Snapshot snapshot{
+      .switches = build_view_on_loop(loop, [&] { return reconciler.scan_switches(); }),
+      .slices = build_view_on_loop(loop, [&] { return reconciler.scan_slices(); })};
+  run_on_loop(loop, [&] { complete_snapshot(controller, snapshot); });
   FamilySet set;
   add_controllers(status, set);
   for (const auto& expiry : tls ? tls->list_expiries() : std::vector<CertificateExpiry>()) {

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -19,6 +20,10 @@
 
 namespace zinnia {
 
+namespace proto {
+class StoreRecord;
+}
+
 // The reconciler owns every store key with this prefix. Keys in this interface include it.
 inline constexpr std::string_view kStateKeyPrefix = "/zinnia/state/";
 
@@ -31,6 +36,8 @@ struct StateEvent {
   // Absent for a deletion.
   std::optional<std::string> value;
   int64_t mod_revision = 0;
+  // The parsed `value`, which is then not read. Optional.
+  std::shared_ptr<const proto::StoreRecord> record{};
 };
 
 struct StateTransaction {
@@ -106,11 +113,34 @@ struct OutgoingMessage {
   proto::ControllerMessage message;
 };
 
+// A computation that is too long for one turn of an event loop.
+struct BackgroundJob {
+  // Shares no mutable data with the reconciler, so any thread may run it.
+  std::function<void()> run;
+  // Must be called after `run`, on the reconciler's thread.
+  std::function<void()> on_completion = [] {};
+};
+
+// Each call builds a bounded part of a view, and the last one returns the view. The reconciler may
+// take input between the calls. It must outlive them.
+template <typename View>
+using ViewBuilder = std::function<std::optional<View>()>;
+
+template <typename View>
+View complete_view(const ViewBuilder<View>& builder) {
+  std::optional<View> view;
+  while (!view) {
+    view = builder();
+  }
+  return *std::move(view);
+}
+
 struct ReconcilerOutput {
   // Independent of each other: run them concurrently. Each needs exactly one result.
   std::vector<StateTransaction> transactions;
   std::vector<OutgoingMessage> messages;
   std::vector<ApiResponse> responses;
+  std::vector<BackgroundJob> jobs;
   // One line per decision that this replica committed, for the log.
   std::vector<std::string> events;
   // When poll() must be called again if no input arrives.
@@ -153,6 +183,8 @@ struct ReconcilerOptions {
   // Limits of all slices together, within which the controllers recover from a restart.
   size_t max_endpoint_count = 16'384;
   size_t max_spec_bytes = size_t{128} << 20;
+  // A plan for more switches and vswitches than this is a BackgroundJob.
+  size_t max_inline_plan_size = 256;
   // For tests: each poll recomputes the incremental totals, and aborts the process if they differ.
   bool verifies_totals = false;
 };

@@ -36,9 +36,11 @@ proto::OperationRequest make_periodic_request(const Step& step, const std::strin
   return request;
 }
 
-// Does nothing if the step already has writes, or if the request is refused.
+bool is_step_idle(const Step& step) { return !step.has_writes() && !step.awaits_plan; }
+
+// Does nothing unless the step is idle, or if the request is refused.
 void start_operation(Step& step, const proto::OperationRequest& request) {
-  if (!step.has_writes() && !create_operation(step, request).ok()) {
+  if (is_step_idle(step) && !create_operation(step, request).ok()) {
     step.writes.clear();
   }
 }
@@ -82,11 +84,11 @@ void start_automatic_spread(Step& step, PeriodicTimers& timers) {
     proto::OperationRequest request =
         make_periodic_request(step, "automatic-spread-" + site, kAutomaticPeriodS);
     request.mutable_spread()->set_site(site);
-    if (!step.has_writes() && !plan_request(step, request).moves.empty()) {
+    if (is_step_idle(step) && !plan_request(step, request).moves.empty()) {
       start_operation(step, request);
     }
   }
-  if (!step.has_writes()) {
+  if (is_step_idle(step)) {
     timers.load_checked_at = step.now;
   }
 }
@@ -104,11 +106,14 @@ void start_automatic_return(Step& step, PeriodicTimers& timers) {
   const bool can_return =
       std::ranges::any_of(step.store.list_records(kVSwitchPrefix), is_displaced) &&
       plan_request(step, request).has_returns;
+  if (step.awaits_plan) {
+    return;
+  }
   timers.returnable_since = can_return ? std::min(timers.returnable_since, step.now) : kNever;
   if (step.has_elapsed(timers.returnable_since, kReturnDelay)) {
     start_operation(step, request);
   }
-  if (!step.has_writes()) {
+  if (is_step_idle(step)) {
     timers.return_checked_at = step.now;
   }
 }
@@ -128,7 +133,7 @@ void start_periodic_rebalance(Step& step, const proto::PlannerSettings& settings
       !plan_request(step, request).moves.empty()) {
     start_operation(step, request);
   }
-  if (!step.has_writes()) {
+  if (is_step_idle(step)) {
     timers.balanced_at = step.now;
   }
 }
@@ -167,7 +172,7 @@ void run_periodic_tasks(Step& step, PeriodicTimers& timers, bool is_elected) {
     }
   }
   // Any replica may write the checkpoint, because it may have seen a peak that the others missed.
-  if (!step.has_writes() && step.has_elapsed(timers.checkpointed_at, kCheckpointInterval)) {
+  if (is_step_idle(step) && step.has_elapsed(timers.checkpointed_at, kCheckpointInterval)) {
     if (auto checkpoint = step.state.load_history.build_checkpoint(step.store)) {
       *step.edit_record(kPeaksKey).mutable_peaks() = *std::move(checkpoint);
     } else {

@@ -20,6 +20,7 @@
 #include "reconciler/slices/slices.h"
 #include "reconciler/state/connection_exchange.h"
 #include "reconciler/state/record_format.h"
+#include "reconciler/state/record_scan.h"
 #include "reconciler/state/turn_budget.h"
 
 namespace zinnia {
@@ -39,27 +40,58 @@ constexpr Duration kResumeDelay = 100ms;
 constexpr std::string_view kOutdatedHelloRefusal =
     "the store has lost placements that the switch received after its Hello";
 
-// Returns the newest `limit` records of one kind and the unfinished ones, or all if it is zero,
-// oldest first. IDs are ordered within one replica only.
-template <typename Record>
-std::vector<const Record*> list_by_creation(const StoreCache& store, std::string_view prefix,
-                                            const Record& (proto::StoreRecord::*get_body)() const,
-                                            size_t limit) {
-  std::vector<const Record*> records;
-  for (const proto::StoreRecord* record : store.list_records(prefix)) {
-    records.push_back(&(record->*get_body)());
-  }
-  std::ranges::sort(records, {}, [](const Record* record) {
-    return std::pair(record->created_at_s(), record->view().id());
-  });
-  if (limit != 0 && limit < records.size()) {
-    const auto newest = records.end() - static_cast<ptrdiff_t>(limit);
-    records.erase(std::remove_if(records.begin(), newest,
-                                 [](const Record* record) { return is_finished(*record); }),
-                  newest);
-  }
-  return records;
+// Calls `add_record(view, record)` for the newest `limit` records of one kind and the unfinished
+// ones, or all if it is zero, oldest first. IDs are ordered within one replica only.
+template <typename View, typename Record, typename AddRecord>
+ViewBuilder<View> scan_by_creation(const StoreCache& store, std::string_view prefix,
+                                   const Record& (proto::StoreRecord::*get_body)() const,
+                                   size_t limit, AddRecord add_record) {
+  return [=, &store, scan = RecordScan(prefix), view = View(),
+          records = std::map<std::pair<double, uint64_t>, RecordPointer>()]() mutable {
+    const TurnBudget budget(store);
+    const bool has_all_records =
+        scan.visit_records(store, budget, [&](const RecordPointer& record) {
+          const Record& body = (*record.*get_body)();
+          records[{body.created_at_s(), body.view().id()}] = record;
+        });
+    for (; has_all_records && !records.empty() && !budget.is_exhausted();
+         records.erase(records.begin())) {
+      const Record& body = (*records.begin()->second.*get_body)();
+      if (limit == 0 || records.size() <= limit || !is_finished(body)) {
+        add_record(view, body);
+      }
+    }
+    return has_all_records && records.empty() ? std::optional(std::move(view)) : std::nullopt;
+  };
 }
+
+// Appends the changes of `store` to `changes`. Sets `error` if a record cannot be parsed.
+void apply_events(std::span<const StateEvent> events, StoreCache& store,
+                  std::vector<RecordChange>& changes, std::string& error) {
+  for (const StateEvent& event : events) {
+    if (!event.key.starts_with(kStateKeyPrefix)) {
+      continue;
+    }
+    RecordPointer record = parse_event(event);
+    if (event.value && !record) {
+      error = fmt::format(
+          "store key {} is not in format version {} or {}; this controller makes no decisions",
+          event.key, kMinFeatureLevel, kMaxFeatureLevel);
+      continue;
+    }
+    std::string key = event.key.substr(kStateKeyPrefix.size());
+    RecordPointer before = store.find_record(key);
+    if (store.update_record(key, record, event.mod_revision)) {
+      changes.push_back({std::move(key), std::move(before), std::move(record)});
+    }
+  }
+}
+
+struct StagedSnapshot {
+  StoreCache store;
+  std::vector<RecordChange> changes{};
+  std::string error{};
+};
 
 }  // namespace
 
@@ -158,33 +190,6 @@ struct Reconciler::Components {
     }
   }
 
-  // Returns the changes without dispatching them.
-  std::vector<RecordChange> apply_events(std::span<const StateEvent> events) {
-    std::vector<RecordChange> changes;
-    for (const StateEvent& event : events) {
-      if (!event.key.starts_with(kStateKeyPrefix)) {
-        continue;
-      }
-      std::string key = event.key.substr(kStateKeyPrefix.size());
-      std::shared_ptr<proto::StoreRecord> record;
-      if (event.value) {
-        std::optional<proto::StoreRecord> parsed = parse_record(*event.value);
-        if (!parsed) {
-          store_error = fmt::format(
-              "store key {} is not in format version {} or {}; this controller makes no decisions",
-              event.key, kMinFeatureLevel, kMaxFeatureLevel);
-          continue;
-        }
-        record = std::make_shared<proto::StoreRecord>(*std::move(parsed));
-      }
-      RecordPointer before = state.store.find_record(key);
-      if (state.store.update_record(key, record, event.mod_revision)) {
-        changes.push_back({std::move(key), std::move(before), std::move(record)});
-      }
-    }
-    return changes;
-  }
-
   bool accept_hello(ConnectionId connection, const proto::Hello& hello) {
     if (const absl::Status status = reconciler::check_hello(state.store, hello); !status.ok()) {
       refuse_connection(connection, std::string(status.message()));
@@ -197,16 +202,45 @@ struct Reconciler::Components {
     return true;
   }
 
+  void add_replica_status(proto::ClusterStatus& status) const {
+    status.set_controller(options.replica_name);
+    status.set_is_loading_store(!has_snapshot);
+    status.set_feature_level(has_snapshot ? state.get_feature_level() : 0);
+    if (!has_snapshot) {
+      // The counts stay zero, because a client may place slices on the switches that they include.
+      // Without the store, every vswitch would also seem to belong to another one.
+      status.clear_problems();
+      status.add_problems(fmt::format(
+          "the store is not loaded yet; connected switches: {}",
+          std::ranges::count_if(state.observations.get_sessions(),
+                                [](const auto& entry) { return entry.second.reachable; })));
+    }
+    if (state.has_partial_view) {
+      status.set_has_partial_view(true);
+      status.add_problems(fmt::format(
+          "controller {} reaches fewer switches than another controller, so the problems "
+          "below may not be real",
+          status.controller()));
+      std::ranges::rotate(*status.mutable_problems(), status.mutable_problems()->end() - 1);
+    }
+    if (!store_error.empty()) {
+      status.add_problems(store_error);
+    }
+  }
+
   ReconcilerOptions options;
   ClusterState state;
   Committer committer{state, options,
                       [this](std::span<const RecordChange> changes) { handle_changes(changes); }};
   ConnectionExchange connection_exchange{state, options, committer};
-  Scheduler scheduler{state, options, committer};
-  RequestQueue requests{state, options, committer};
+  std::vector<BackgroundJob> jobs;
+  PlanQueue plan_queue{options.max_inline_plan_size, jobs};
+  Scheduler scheduler{state, options, committer, plan_queue};
+  RequestQueue requests{state, options, committer, plan_queue};
   Distributor distributor{state};
   SiteProber site_prober{state, options};
   std::vector<OutgoingMessage> refusals;
+  std::shared_ptr<StagedSnapshot> staged_snapshot;
   bool has_snapshot = false;
   std::string store_error;
 
@@ -221,6 +255,16 @@ Reconciler::Reconciler(ReconcilerOptions options, Time now)
 
 Reconciler::~Reconciler() = default;
 
+void Reconciler::stage_snapshot_entries(std::span<const StateEvent> entries, uint32_t generation,
+                                        uint32_t lossless_rebuild_count, int64_t former_revision) {
+  std::shared_ptr<StagedSnapshot>& staged = components_->staged_snapshot;
+  if (!staged) {
+    staged = std::make_shared<StagedSnapshot>(
+        StagedSnapshot{StoreCache(generation, lossless_rebuild_count, former_revision)});
+  }
+  apply_events(entries, staged->store, staged->changes, staged->error);
+}
+
 void Reconciler::handle_store_snapshot(std::span<const StateEvent> entries, int64_t revision,
                                        uint32_t generation, Time now,
                                        uint32_t lossless_rebuild_count, int64_t former_revision) {
@@ -229,10 +273,14 @@ void Reconciler::handle_store_snapshot(std::span<const StateEvent> entries, int6
   if (!std::exchange(core.has_snapshot, true) || generation != core.state.store.get_generation()) {
     core.state.generation_loaded_at = core.time;
   }
-  core.store_error.clear();
-  core.state.store = StoreCache(generation, lossless_rebuild_count, former_revision);
+  stage_snapshot_entries(entries, generation, lossless_rebuild_count, former_revision);
+  std::shared_ptr<StagedSnapshot> staged = std::move(core.staged_snapshot);
+  core.store_error = staged->error;
+  std::swap(core.state.store, staged->store);
   core.state.totals = {};
-  const std::vector<RecordChange> changes = core.apply_events(entries);
+  const std::vector<RecordChange> changes = std::move(staged->changes);
+  // Freeing the former cache takes about as long as loading it.
+  core.jobs.push_back({.run = [staged = std::move(staged)] { staged->store = StoreCache(); }});
   core.state.store.set_watch_revision(revision);
   core.committer.abandon_transactions(core.time);
   core.state.erase_unregistered_sessions();
@@ -263,7 +311,8 @@ void Reconciler::handle_store_events(std::span<const StateEvent> events, Time no
   Components& core = *components_;
   core.advance_time(now);
   if (!events.empty()) {
-    const std::vector<RecordChange> changes = core.apply_events(events);
+    std::vector<RecordChange> changes;
+    apply_events(events, core.state.store, changes, core.store_error);
     core.state.store.set_watch_revision(events.back().mod_revision);
     core.handle_changes(changes);
   }
@@ -378,6 +427,7 @@ ReconcilerOutput Reconciler::poll(Time now) {
     }
   }
   core.requests.flush_output(core.time, output);
+  output.jobs = std::exchange(core.jobs, {});
   core.poll_deadline = output.deadline;
   output.deadline += core.paused_duration;
   return output;
@@ -387,44 +437,26 @@ uint64_t Reconciler::get_read_count() const { return components_->state.store.ge
 
 bool Reconciler::is_store_loaded() const { return components_->has_snapshot; }
 
-proto::ClusterStatus Reconciler::get_cluster_status() const {
-  proto::ClusterStatus status = build_cluster_status(components_->state);
-  status.set_controller(components_->options.replica_name);
-  status.set_feature_level(components_->has_snapshot ? components_->state.get_feature_level() : 0);
-  if (!components_->has_snapshot) {
-    // The counts stay zero, because a client may place slices on the switches that they include.
-    // Without the store, every vswitch would also seem to belong to another one.
-    status.clear_problems();
-    status.add_problems(fmt::format(
-        "the store is not loaded yet; connected switches: {}",
-        std::ranges::count_if(components_->state.observations.get_sessions(),
-                              [](const auto& entry) { return entry.second.reachable; })));
-  }
-  if (components_->state.has_partial_view) {
-    status.set_has_partial_view(true);
-    status.add_problems(
-        fmt::format("controller {} reaches fewer switches than another controller, so the problems "
-                    "below may not be real",
-                    status.controller()));
-    std::ranges::rotate(*status.mutable_problems(), status.mutable_problems()->end() - 1);
-  }
-  if (!components_->store_error.empty()) {
-    status.add_problems(components_->store_error);
-  }
-  return status;
+ViewBuilder<proto::ClusterStatus> Reconciler::scan_cluster_status() const {
+  return [&core = *components_, builder = reconciler::scan_cluster_status(components_->state)] {
+    std::optional<proto::ClusterStatus> status = builder();
+    if (status) {
+      core.add_replica_status(*status);
+    }
+    return status;
+  };
 }
 
 proto::UpgradeStatus Reconciler::get_upgrade_status() const {
   return build_upgrade_status(components_->state);
 }
 
-proto::SwitchList Reconciler::list_switches() const {
+ViewBuilder<proto::SwitchList> Reconciler::scan_switches() const {
   const ClusterState& state = components_->state;
-  proto::SwitchList list;
-  for (const proto::StoreRecord* record : state.store.list_records(kSwitchPrefix)) {
-    *list.add_switches() = build_switch_view(state, record->switch_record().identity());
-  }
-  return list;
+  return scan_records<proto::SwitchList>(
+      state.store, kSwitchPrefix, [&state](auto& list, const auto& record) {
+        *list.add_switches() = build_switch_view(state, record.switch_record().identity());
+      });
 }
 
 absl::StatusOr<proto::SwitchView> Reconciler::get_switch(const std::string& name) const {
@@ -434,20 +466,32 @@ absl::StatusOr<proto::SwitchView> Reconciler::get_switch(const std::string& name
   return check_switch_name(components_->state.store, name);
 }
 
-std::vector<proto::AttachmentView> Reconciler::list_attachments() const {
-  return build_attachment_views(components_->state);
+ViewBuilder<std::vector<proto::AttachmentView>> Reconciler::scan_attachments() const {
+  const ClusterState& state = components_->state;
+  return scan_records<std::vector<proto::AttachmentView>>(
+      state.store, kAttachmentPrefix, [&state](auto& views, const auto& record) {
+        views.push_back(build_attachment_view(state, record.attachment()));
+      });
 }
 
-proto::SliceList Reconciler::list_slices() const {
-  proto::SliceList list;
+ViewBuilder<proto::SliceList> Reconciler::scan_slices() const {
+  const ClusterState& state = components_->state;
+  return scan_records<proto::SliceList>(
+      state.store, kSlicePrefix, [&state](auto& list, const auto& record) {
+        *list.add_slices() = build_slice_view(state, record.slice());
+      });
+}
+
+std::vector<uint64_t> Reconciler::list_slice_ids() const {
+  std::vector<uint64_t> ids;
   for (const proto::StoreRecord* record : components_->state.store.list_records(kSlicePrefix)) {
-    *list.add_slices() = build_slice_view(components_->state, record->slice());
+    ids.push_back(record->slice().id());
   }
-  return list;
+  return ids;
 }
 
-proto::ReservationList Reconciler::list_reservations() const {
-  return build_reservation_list(components_->state);
+ViewBuilder<proto::ReservationList> Reconciler::scan_reservations() const {
+  return reconciler::scan_reservations(components_->state);
 }
 
 proto::SliceLimits Reconciler::get_slice_limits(const std::string& name) const {
@@ -473,14 +517,16 @@ absl::StatusOr<proto::KeyStatus> Reconciler::get_key_status(const std::string& s
   return build_key_status(components_->state, **slice);
 }
 
-proto::OperationList Reconciler::list_operations(size_t limit) const {
+ViewBuilder<proto::OperationList> Reconciler::scan_operations(size_t limit) const {
   const ClusterState& state = components_->state;
-  proto::OperationList list;
-  for (const proto::OperationRecord* operation :
-       list_by_creation(state.store, kOperationPrefix, &proto::StoreRecord::operation, limit)) {
-    *list.add_operations() = build_operation_view(state, *operation, limit == 0);
-  }
-  return list;
+  return scan_by_creation<proto::OperationList>(
+      state.store, kOperationPrefix, &proto::StoreRecord::operation, limit,
+      [&state, limit](auto& list, const proto::OperationRecord& operation) {
+        // The moves are read now, so the record must be the present one too.
+        if (const auto* latest = state.store.find_operation(operation.view().id())) {
+          *list.add_operations() = build_operation_view(state, *latest, limit == 0);
+        }
+      });
 }
 
 absl::StatusOr<proto::OperationView> Reconciler::get_operation(uint64_t id) const {
@@ -499,14 +545,13 @@ proto::PlannerSettings Reconciler::get_settings() const {
   return reconciler::get_settings(components_->state.store);
 }
 
-proto::MoveList Reconciler::list_moves(size_t limit) const {
+ViewBuilder<proto::MoveList> Reconciler::scan_moves(size_t limit) const {
   const ClusterState& state = components_->state;
-  proto::MoveList list;
-  for (const proto::MoveRecord* move :
-       list_by_creation(state.store, kMovePrefix, &proto::StoreRecord::move, limit)) {
-    *list.add_moves() = build_move_view(state, *move);
-  }
-  return list;
+  return scan_by_creation<proto::MoveList>(state.store, kMovePrefix, &proto::StoreRecord::move,
+                                           limit,
+                                           [&state](auto& list, const proto::MoveRecord& move) {
+                                             *list.add_moves() = build_move_view(state, move);
+                                           });
 }
 
 absl::StatusOr<proto::MoveView> Reconciler::get_move(uint64_t id) const {

@@ -29,6 +29,9 @@ class Reconciler {
   void handle_store_snapshot(std::span<const StateEvent> entries, int64_t revision,
                              uint32_t generation, Time now, uint32_t lossless_rebuild_count = 0,
                              int64_t former_revision = 0);
+  // Loads a part of the next snapshot, without effect until handle_store_snapshot() adds the rest.
+  void stage_snapshot_entries(std::span<const StateEvent> entries, uint32_t generation,
+                              uint32_t lossless_rebuild_count, int64_t former_revision);
   // Watch events after the snapshot, in revision order. One revision is never split across calls.
   void handle_store_events(std::span<const StateEvent> events, Time now);
   // `revision` is the store's revision in the reply, and is ignored for kUnknown.
@@ -65,28 +68,40 @@ class Reconciler {
   bool is_store_loaded() const;
   // Views of the cache, which may be behind the store.
   // get_cluster_status() leaves `quorum` and `controllers` to the caller.
-  proto::ClusterStatus get_cluster_status() const;
+  proto::ClusterStatus get_cluster_status() const { return complete_view(scan_cluster_status()); }
   // Without the controllers and their blockers.
   proto::UpgradeStatus get_upgrade_status() const;
-  proto::SwitchList list_switches() const;
+  proto::SwitchList list_switches() const { return complete_view(scan_switches()); }
   absl::StatusOr<proto::SwitchView> get_switch(const std::string& name) const;
-  proto::SliceList list_slices() const;
-  proto::ReservationList list_reservations() const;
-  std::vector<proto::AttachmentView> list_attachments() const;
+  proto::SliceList list_slices() const { return complete_view(scan_slices()); }
+  std::vector<uint64_t> list_slice_ids() const;
+  proto::ReservationList list_reservations() const { return complete_view(scan_reservations()); }
   absl::StatusOr<proto::SliceView> get_slice(const std::string& name) const;
   // With defaults applied. Empty if the slice is absent.
   proto::SliceLimits get_slice_limits(const std::string& name) const;
   absl::StatusOr<proto::KeyStatus> get_key_status(const std::string& slice_name) const;
   // Oldest first. A `limit` selects the newest ones, and omits the moves of each operation.
-  proto::OperationList list_operations(size_t limit = 0) const;
+  proto::OperationList list_operations(size_t limit = 0) const {
+    return complete_view(scan_operations(limit));
+  }
   absl::StatusOr<proto::OperationView> get_operation(uint64_t id) const;
   bool is_operation_running(uint64_t id) const;
   proto::PlannerSettings get_settings() const;
-  proto::MoveList list_moves(size_t limit = 0) const;
+  proto::MoveList list_moves(size_t limit = 0) const { return complete_view(scan_moves(limit)); }
   absl::StatusOr<proto::MoveView> get_move(uint64_t id) const;
   // The slice's vswitches, then its attachments.
   absl::StatusOr<std::vector<EndpointLocation>> locate_endpoints(
       const std::string& slice_name) const;
+
+  // The views of the whole cluster, for a caller with an event loop. Each entry is as of the call
+  // that built it.
+  ViewBuilder<proto::ClusterStatus> scan_cluster_status() const;
+  ViewBuilder<proto::SwitchList> scan_switches() const;
+  ViewBuilder<proto::SliceList> scan_slices() const;
+  ViewBuilder<proto::ReservationList> scan_reservations() const;
+  ViewBuilder<std::vector<proto::AttachmentView>> scan_attachments() const;
+  ViewBuilder<proto::OperationList> scan_operations(size_t limit) const;
+  ViewBuilder<proto::MoveList> scan_moves(size_t limit) const;
 
  private:
   struct Components;

@@ -324,6 +324,7 @@ void Scheduler::submit_step(const std::string& key, Step& step, Task& task) {
   const auto resume = [this, key] {
     Task& resumed = tasks_[key];
     resumed.is_waiting = false;
+    resumed.plan_cache.clear();
     window_usage_ -= std::exchange(resumed.window_share, 0);
     mark_dirty(key);
   };
@@ -344,12 +345,20 @@ void Scheduler::run_task(const std::string& key, Time now, double unix_time_s) {
   Task& task = tasks_[key];
   timers_.erase({task.wakeup, key});
   Step step = committer_.create_step(now, unix_time_s);
+  step.plan_queue = &plan_queue_;
+  step.plan_cache = &task.plan_cache;
   evaluate_record(key, step, task);
+  if (step.awaits_plan) {
+    step.writes.clear();
+  }
   if (!key.starts_with(kVSwitchPrefix) && !check_placement_writes(step).ok()) {
     step.writes.clear();
     step.schedule_retry(kMemberFailureTimeout);
   }
   prioritize_repairs(key, step);
+  if (!step.has_writes() && !step.awaits_plan) {
+    task.plan_cache.clear();
+  }
   const int64_t revision = state_.store.get_mod_revision(key);
   if (!step.has_writes() || std::exchange(task.due_revision, revision) != revision) {
     task.due_since = kNever;

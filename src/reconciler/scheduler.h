@@ -17,8 +17,9 @@ namespace zinnia::reconciler {
 // evaluates every record, and a replica's rank for the record decides how long it waits to commit.
 class Scheduler {
  public:
-  Scheduler(const ClusterState& state, const ReconcilerOptions& options, Committer& committer)
-      : state_(state), options_(options), committer_(committer) {}
+  Scheduler(const ClusterState& state, const ReconcilerOptions& options, Committer& committer,
+            PlanQueue& plan_queue)
+      : state_(state), options_(options), committer_(committer), plan_queue_(plan_queue) {}
 
   void set_live_replicas(std::vector<std::string> names) { live_replicas_ = std::move(names); }
 
@@ -48,6 +49,7 @@ class Scheduler {
     ReleaseTimes release_times;
     DeletionTimes deletion_times;
     MountTableWrite mount_table_write;
+    PlanCache plan_cache;
   };
 
   void mark_vswitches_dirty(const std::set<EndpointId>& ids);
@@ -64,6 +66,7 @@ class Scheduler {
   const ClusterState& state_;
   const ReconcilerOptions& options_;
   Committer& committer_;
+  PlanQueue& plan_queue_;
   std::vector<std::string> live_replicas_;
   PassQueue<std::string> dirty_keys_{std::set<std::string>{kExecutorKey, kPeaksKey}};
   size_t window_usage_ = 0;

@@ -11,6 +11,7 @@
 #include "store/etcd_client.h"
 #include "store/etcd_json.h"
 #include "store/etcd_watch.h"
+#include "store/reader_thread.h"
 #include "store/record_checksum.h"
 #include "store/replica_presence.h"
 
@@ -85,7 +86,7 @@ MemberStatus decode_member_status(const Json& status, const Json& member_list) {
   return result;
 }
 
-class EtcdStore final : public Store {
+class EtcdStore : public Store {
  public:
   EtcdStore(boost::asio::io_context& io_context, const EtcdStoreOptions& options)
       : client_(io_context, options) {}
@@ -167,7 +168,7 @@ class EtcdStore final : public Store {
 
   std::unique_ptr<Subscription> announce_replica(const std::string& name, const std::string& value,
                                                  Callback<std::vector<Entry>> callback) override {
-    return start_presence(client_, name, value, std::move(callback));
+    return start_presence(*this, client_, name, value, std::move(callback));
   }
 
  private:
@@ -188,7 +189,31 @@ class EtcdStore final : public Store {
   CallbackGuard guard_;
 };
 
+class ThreadedEtcdStore final : public EtcdStore {
+ public:
+  ThreadedEtcdStore(boost::asio::io_context& io_context, const EtcdStoreOptions& options)
+      : EtcdStore(io_context, options), reader_(io_context, options) {}
+
+  void read_prefix(const std::string& prefix,
+                   Callback<absl::StatusOr<Snapshot>> callback) override {
+    reader_.read_prefix(prefix, std::move(callback));
+  }
+
+  std::unique_ptr<Subscription> watch_prefix(const std::string& prefix,
+                                             WatchHandlers handlers) override {
+    return reader_.watch_prefix(prefix, std::move(handlers));
+  }
+
+ private:
+  ReaderThread reader_;
+};
+
 }  // namespace
+
+std::unique_ptr<Store> create_threaded_etcd_store(boost::asio::io_context& io_context,
+                                                  const EtcdStoreOptions& options) {
+  return std::make_unique<ThreadedEtcdStore>(io_context, options);
+}
 
 std::unique_ptr<Store> create_etcd_store(boost::asio::io_context& io_context,
                                          const EtcdStoreOptions& options) {

@@ -24,5 +24,9 @@ struct EtcdStoreOptions {
 // Returns a store that uses etcd's v3 JSON gateway and runs on `io_context`. Connects on demand.
 std::unique_ptr<Store> create_etcd_store(boost::asio::io_context& io_context,
                                          const EtcdStoreOptions& options);
+// The same, but with the watches and read_prefix() on a ReaderThread. The lease of a replica is
+// still renewed on `io_context`, so that it expires if that loop hangs.
+std::unique_ptr<Store> create_threaded_etcd_store(boost::asio::io_context& io_context,
+                                                  const EtcdStoreOptions& options);
 
 }  // namespace zinnia::kv

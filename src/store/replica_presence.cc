@@ -5,7 +5,6 @@
 
 #include "store/callback_guard.h"
 #include "store/etcd_json.h"
-#include "store/etcd_watch.h"
 
 namespace zinnia::kv {
 namespace {
@@ -15,15 +14,15 @@ constexpr Duration kRenewalInterval = 400ms;
 
 class ReplicaPresence final : public Subscription {
  public:
-  ReplicaPresence(EtcdClient& client, std::string name, std::string value,
+  ReplicaPresence(Store& store, EtcdClient& client, std::string name, std::string value,
                   Callback<std::vector<Entry>> callback)
       : client_(client),
         name_(std::move(name)),
         value_(std::move(value)),
         callback_(std::move(callback)),
         timer_(client.get_io_context()) {
-    watch_ = start_watch(
-        client, std::string(kReplicaPrefix),
+    watch_ = store.watch_prefix(
+        std::string(kReplicaPrefix),
         {.on_reload = [this](const Snapshot& snapshot) { handle_reload(snapshot); },
          .on_changes = [this](const std::vector<Change>& changes) { handle_changes(changes); }});
   }
@@ -126,10 +125,10 @@ class ReplicaPresence final : public Subscription {
 
 }  // namespace
 
-std::unique_ptr<Subscription> start_presence(EtcdClient& client, const std::string& name,
-                                             const std::string& value,
+std::unique_ptr<Subscription> start_presence(Store& store, EtcdClient& client,
+                                             const std::string& name, const std::string& value,
                                              Callback<std::vector<Entry>> callback) {
-  return std::make_unique<ReplicaPresence>(client, name, value, std::move(callback));
+  return std::make_unique<ReplicaPresence>(store, client, name, value, std::move(callback));
 }
 
 }  // namespace zinnia::kv

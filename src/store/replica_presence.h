@@ -9,8 +9,8 @@
 namespace zinnia::kv {
 
 // Implements Store::announce_replica() with a leased key. Renewing a lease writes nothing to disk.
-std::unique_ptr<Subscription> start_presence(EtcdClient& client, const std::string& name,
-                                             const std::string& value,
+std::unique_ptr<Subscription> start_presence(Store& store, EtcdClient& client,
+                                             const std::string& name, const std::string& value,
                                              Callback<std::vector<Entry>> callback);
 
 }  // namespace zinnia::kv

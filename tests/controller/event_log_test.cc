@@ -9,12 +9,11 @@ namespace {
 proto::EventList read_store_events(uint32_t store_id, kv::Revision revision,
                                    std::optional<EventCursor> cursor) {
   EventLog log([](const proto::MoveView&) {});
-  kv::Snapshot snapshot{};
-  snapshot.revision = revision;
   proto::StoreRecord record;
   record.mutable_meta()->set_slice_id_offset(store_id);
-  snapshot.entries.push_back({"/zinnia/state/meta", record.SerializeAsString()});
-  log.handle_reload(snapshot);
+  log.add_snapshot_entries(
+      {{{"/zinnia/state/meta", "", 1, std::make_shared<proto::StoreRecord>(record)}}});
+  log.finish_snapshot(0, revision);
   log.add_observed_events({proto::ClusterEvent()});
   return log.read_events(cursor, 10);
 }
@@ -34,21 +33,22 @@ TEST(EventLogTest, CursorOfALostStoreHidesNoEvent) {
 TEST(EventLogTest, AReloadIsAGapAfterTheLastEarlierEvent) {
   EventLog log([](const proto::MoveView&) {});
   for (const kv::Revision revision : {10, 10, 20}) {
-    log.handle_reload({.revision = revision});
+    log.finish_snapshot(0, revision);
     log.add_observed_events({proto::ClusterEvent()});
   }
-  log.handle_reload({.revision = 30});
+  log.finish_snapshot(0, 30);
   EXPECT_THAT(log.read_events(EventCursor(), 10).gap_indexes(), testing::ElementsAre(1, 2));
 }
 
 TEST(EventLogTest, TheZeroCursorMissesEventsOnlyIfTheSnapshotImpliesAny) {
   EventLog log([](const proto::MoveView&) {});
-  log.handle_reload({.revision = 10});
+  log.finish_snapshot(0, 10);
   EXPECT_FALSE(log.read_events(EventCursor(), 10).incomplete());
   proto::StoreRecord record;
   record.mutable_switch_record();
-  log.handle_reload(
-      {.revision = 20, .entries = {{"/zinnia/state/switches/s1", record.SerializeAsString()}}});
+  log.add_snapshot_entries(
+      {{{"/zinnia/state/switches/s1", "", 1, std::make_shared<proto::StoreRecord>(record)}}});
+  log.finish_snapshot(0, 20);
   EXPECT_TRUE(log.read_events(EventCursor(), 10).incomplete());
 }
 

@@ -14,9 +14,9 @@ TEST(LoadRegistryTest, CountsTheFirstReportOfAProcessThatStartedAfterTheControll
   proto::StoreRecord record;
   record.mutable_switch_record()->mutable_identity()->set_incarnation("old");
   LoadRegistry registry;
-  registry.handle_reload(
-      {.revision = 1,
-       .entries = {{std::string(kStateKeyPrefix) + "switches/s1", record.SerializeAsString(), 1}}});
+  registry.add_snapshot_entries(
+      {{{"/zinnia/state/switches/s1", "", 1, std::make_shared<proto::StoreRecord>(record)}}});
+  registry.finish_snapshot();
   const auto report_packets = [&](const SwitchProcess& sender, uint64_t packet_count) {
     proto::LoadReport report;
     report.add_endpoints()->set_packets_in(packet_count);
@@ -35,7 +35,7 @@ TEST(LoadRegistryTest, CountsTheFirstReportOfAProcessThatStartedAfterTheControll
 TEST(LoadRegistryTest, CountsFinalStatisticsOnce) {
   const SwitchProcess sender{"s1", "first"};
   LoadRegistry registry;
-  registry.handle_reload({});
+  registry.finish_snapshot();
   // The second final statistics were delayed on an earlier connection.
   for (const auto& [final_count, periodic_count, expected_count] :
        {std::tuple(0, 10, 0), std::tuple(15, 15, 15), std::tuple(12, 15, 15)}) {

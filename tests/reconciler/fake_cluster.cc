@@ -130,7 +130,14 @@ void FakeCluster::run_replica(size_t index) {
     }
     replica.core->handle_transaction_result(transaction.id, outcome, store.revision, now);
   }
+  if (runs_jobs) {
+    for (const BackgroundJob& job : std::exchange(replica.jobs, {})) {
+      job.run();
+      job.on_completion();
+    }
+  }
   ReconcilerOutput output = replica.core->poll(now);
+  std::ranges::move(output.jobs, std::back_inserter(replica.jobs));
   EXPECT_GT(output.deadline, now);
   replica.transactions = std::move(output.transactions);
   for (OutgoingMessage& outgoing : output.messages) {

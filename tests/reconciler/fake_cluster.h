@@ -97,6 +97,7 @@ struct FakeReplica {
   // Successful transactions, without barriers.
   size_t commit_count = 0;
   std::vector<StateTransaction> transactions;
+  std::vector<BackgroundJob> jobs;
 };
 
 // Three reconcilers, a store and switches on a virtual clock. A message takes one tick of 1 ms.
@@ -149,6 +150,7 @@ class FakeCluster : public ::testing::Test {
   Duration tick = 1ms;
   // Runs a switch only when it has input. Changes to its fields then take up to a second.
   bool skips_idle_switches = false;
+  bool runs_jobs = true;
   bool records_messages = false;
   // For the next start_replica().
   ReconcilerOptions replica_options{.history_limit = 20, .verifies_totals = true};

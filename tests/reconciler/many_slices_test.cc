@@ -105,6 +105,28 @@ TEST_F(ManySlicesTest, EvaluationOfAllRecordsSpansSeveralTurns) {
   EXPECT_GT(total_read_count, kMaxReadCount);
 }
 
+TEST_F(ManySlicesTest, ViewsOfTheWholeClusterTakeBoundedTurns) {
+  create_slices(300);
+  create_slices(600);
+  const auto build_view = [&](const auto& builder) {
+    decltype(builder()) view;
+    int turn_count = 0;
+    for (; !view; ++turn_count) {
+      EXPECT_LE(count_reads([&] { view = builder(); }), 12'000);
+    }
+    EXPECT_GT(turn_count, 1);
+    return *view;
+  };
+  EXPECT_EQ(build_view(get_core().scan_cluster_status()).protected_vswitch_count(), slice_count);
+  EXPECT_EQ(build_view(get_core().scan_slices()).slices_size(), slice_count);
+
+  // The last slice in key order is deleted between two turns.
+  const ViewBuilder<proto::ClusterStatus> builder = get_core().scan_cluster_status();
+  ASSERT_FALSE(builder().has_value());
+  ASSERT_EQ(send_request(DeleteSliceRequest{"slice99"}).status, absl::OkStatus());
+  EXPECT_THAT(complete_view(builder).problems(), IsEmpty());
+}
+
 TEST_F(ManySlicesTest, StepsWithTheirOwnTransactionsAreSubmittedInLimitedNumbers) {
   constexpr int kAddedSwitchCount = 300;
   for (int index = 0; index < kAddedSwitchCount; ++index) {

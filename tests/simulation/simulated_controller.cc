@@ -47,6 +47,10 @@ void SimulatedController::handle_crash(bool is_silent) {
 
 Time SimulatedController::poll_core() {
   ReconcilerOutput output = reconciler_->poll(read_clock());
+  for (const BackgroundJob& job : output.jobs) {
+    job.run();
+    job.on_completion();
+  }
   if (!output.events.empty()) {
     cluster_.views.report_state_losses(reconciler_->list_slices());
   }

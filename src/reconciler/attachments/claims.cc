@@ -73,21 +73,19 @@ struct ClaimHolders {
   Index<IncarnationId, EndpointId> reported_ids;
 };
 
-ClaimHolders find_all_holders(const ClusterState& state) {
-  ClaimHolders holders;
-  for (const proto::StoreRecord* record : state.store.list_records(kAttachmentPrefix)) {
-    holders.stored_ids.insert(record->attachment().update().attachment_id());
+void add_holders(const ClusterState& state, EndpointId id, ClaimHolders& holders) {
+  if (state.store.find_attachment(id) != nullptr) {
+    holders.stored_ids.insert(id);
   }
-  for (const auto& [incarnation, session] : state.observations.get_sessions()) {
-    for (const auto& [id, status] : session.attachments) {
+  for (const IncarnationId& incarnation : state.observations.get_reporting_switches(id)) {
+    if (state.observations.find_session(incarnation)->attachments.contains(id)) {
       holders.reported_ids.update(incarnation, id, true);
     }
   }
-  return holders;
 }
 
-ClaimHolders find_holders(const ClusterState& state, const std::set<std::string>& keys) {
-  ClaimHolders holders;
+ClaimHolders find_holders(const ClusterState& state, const std::set<std::string>& keys,
+                          ClaimHolders holders = {}) {
   for (const std::string& key : keys) {
     const auto& ids = state.store.get_indexes().attachments_by_claim_key.get_values(key);
     holders.stored_ids.insert(ids.begin(), ids.end());
@@ -179,6 +177,24 @@ std::vector<std::string> list_claim_keys(const HeldClaim& held) {
                                             claim.stream->unix_path)
                               : "tap " + claim.tap_name);
   return keys;
+}
+
+void add_conflicts(const std::vector<HeldClaim>& claims,
+                   std::map<std::string, std::string>& conflicts_by_owner) {
+  std::map<std::pair<std::string, std::string>, std::vector<const HeldClaim*>> groups;
+  for (const HeldClaim& claim : claims) {
+    for (const std::string& key : list_claim_keys(claim)) {
+      std::vector<const HeldClaim*>& group = groups[{claim.gateway->site(), key}];
+      for (const HeldClaim* other : group) {
+        if (auto conflict = other->slice_id != claim.slice_id && !other->is_release_pending
+                                ? describe_conflict(*other, claim)
+                                : std::nullopt) {
+          conflicts_by_owner.try_emplace(other->owner, *std::move(conflict));
+        }
+      }
+      group.push_back(&claim);
+    }
+  }
 }
 
 }  // namespace
@@ -285,28 +301,38 @@ void record_mount_table(Step& step, const std::string& gateway, MountTableWrite&
   }
 }
 
-std::vector<std::string> list_claim_conflicts(const ClusterState& state) {
-  const std::vector<HeldClaim> claims =
-      list_held_claims(state, find_all_holders(state),
-                       [](const auto& /*spec*/, const auto& /*gateway*/) { return true; });
-  std::map<std::pair<std::string, std::string>, std::vector<const HeldClaim*>> groups;
-  std::map<std::string, std::string> conflicts_by_owner;
-  for (const HeldClaim& claim : claims) {
-    for (const std::string& key : list_claim_keys(claim)) {
-      std::vector<const HeldClaim*>& group = groups[{claim.gateway->site(), key}];
-      for (const HeldClaim* other : group) {
-        if (auto conflict = other->slice_id != claim.slice_id && !other->is_release_pending
-                                ? describe_conflict(*other, claim)
-                                : std::nullopt) {
-          conflicts_by_owner.try_emplace(other->owner, *std::move(conflict));
-        }
-      }
-      group.push_back(&claim);
+ClaimConflictScan::ClaimConflictScan(const ClusterState& state) {
+  for (const proto::StoreRecord* record : state.store.list_records(kAttachmentPrefix)) {
+    remaining_ids_.insert(record->attachment().update().attachment_id());
+  }
+  for (const auto& [incarnation, session] : state.observations.get_sessions()) {
+    for (const auto& [id, status] : session.attachments) {
+      remaining_ids_.insert(id);
     }
   }
+}
+
+bool ClaimConflictScan::compare_claims(const ClusterState& state, const TurnBudget& budget) {
+  // The claims of a batch are compared pairwise, with each other and with their index matches.
+  constexpr size_t kBatchSize = 64;
+  const auto is_relevant = [](const auto& /*spec*/, const auto& /*gateway*/) { return true; };
+  while (!remaining_ids_.empty() && !budget.is_exhausted()) {
+    ClaimHolders holders;
+    for (size_t count = 0; count < kBatchSize && !remaining_ids_.empty(); ++count) {
+      add_holders(state, remaining_ids_.extract(remaining_ids_.begin()).value(), holders);
+    }
+    const std::set<std::string> keys =
+        collect_lookup_keys(state, list_held_claims(state, holders, is_relevant));
+    add_conflicts(list_held_claims(state, find_holders(state, keys, holders), is_relevant),
+                  conflicts_by_owner_);
+  }
+  return remaining_ids_.empty();
+}
+
+std::vector<std::string> ClaimConflictScan::list_conflicts() const {
   std::vector<std::string> conflicts;
-  conflicts.reserve(conflicts_by_owner.size());
-  for (const auto& [owner, conflict] : conflicts_by_owner) {
+  conflicts.reserve(conflicts_by_owner_.size());
+  for (const auto& [owner, conflict] : conflicts_by_owner_) {
     conflicts.push_back(fmt::format("{}: {}", owner, conflict));
   }
   return conflicts;

@@ -5,6 +5,7 @@
 // describe what follows when it gives one up.
 
 #include "reconciler/state/step.h"
+#include "reconciler/state/turn_budget.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {
@@ -38,7 +39,19 @@ struct MountTableWrite {
 // Stores the mounts that `gateway` has reported since its registration, for while it is down.
 void record_mount_table(Step& step, const std::string& gateway, MountTableWrite& last_write);
 
-// Describes each stored attachment that shares an address with one of another slice.
-std::vector<std::string> list_claim_conflicts(const ClusterState& state);
+// Finds the attachments that share an address with one of another slice.
+class ClaimConflictScan {
+ public:
+  explicit ClaimConflictScan(const ClusterState& state);
+
+  // Returns whether all claims have been compared. `state` may change between two calls.
+  bool compare_claims(const ClusterState& state, const TurnBudget& budget);
+  std::vector<std::string> list_conflicts() const;
+
+ private:
+  // Of the stored and the reported attachments.
+  std::set<EndpointId> remaining_ids_;
+  std::map<std::string, std::string> conflicts_by_owner_;
+};
 
 }  // namespace zinnia::reconciler

@@ -7,6 +7,7 @@
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/attachments/held_claim.h"
 #include "reconciler/slices/slice_reports.h"
+#include "reconciler/state/record_scan.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -375,29 +376,41 @@ absl::StatusOr<uint32_t> release_reservations(Step& step, const proto::ReleaseRe
   return released.size();
 }
 
-proto::ReservationList build_reservation_list(const ClusterState& state) {
-  Entries entries;
-  for (const proto::StoreRecord* record : state.store.list_records(kReservationPrefix)) {
-    for (const Entry& entry : record->reservation().entries()) {
-      merge_entry(entries, entry);
+ViewBuilder<proto::ReservationList> scan_reservations(const ClusterState& state) {
+  // Several records may hold one entry.
+  using Views = std::map<std::string, proto::ReservationView>;
+  const auto add_record = [&state](Views& views, const proto::StoreRecord& record) {
+    for (const Entry& entry : record.reservation().entries()) {
+      proto::ReservationView& view = views[make_entry_key(entry)];
+      if (view.slice().empty()) {
+        view.set_slice(entry.slice_name());
+        view.set_attachment(entry.attachment_name());
+        view.set_address(describe_address(entry.spec()));
+        view.set_gateway(entry.gateway().name());
+        view.set_reserved_at_s(entry.reserved_at_s());
+      }
+      if (entry.needs_force()) {
+        view.set_blocker("the gateway was " + describe_removal(state.store, entry));
+      }
     }
-  }
-  const Index<std::string, std::string> unconfirmed = index_unconfirmed_gateways(state);
-  proto::ReservationList list;
-  for (const auto& [key, entry] : entries) {
-    proto::ReservationView& view = *list.add_reservations();
-    view.set_slice(entry.slice_name());
-    view.set_attachment(entry.attachment_name());
-    view.set_address(describe_address(entry.spec()));
-    view.set_gateway(entry.gateway().name());
-    view.set_reserved_at_s(entry.reserved_at_s());
-    if (unconfirmed.get_values(view.slice()).contains(view.gateway())) {
-      view.set_blocker("the gateway has not confirmed");
-    } else if (entry.needs_force()) {
-      view.set_blocker("the gateway was " + describe_removal(state.store, entry));
+  };
+  return [&state,
+          builder = scan_records<Views>(state.store, kReservationPrefix,
+                                        add_record)]() -> std::optional<proto::ReservationList> {
+    std::optional<Views> views = builder();
+    if (!views) {
+      return std::nullopt;
     }
-  }
-  return list;
+    const Index<std::string, std::string> unconfirmed = index_unconfirmed_gateways(state);
+    proto::ReservationList list;
+    for (auto& [key, view] : *views) {
+      if (unconfirmed.get_values(view.slice()).contains(view.gateway())) {
+        view.set_blocker("the gateway has not confirmed");
+      }
+      *list.add_reservations() = std::move(view);
+    }
+    return list;
+  };
 }
 
 }  // namespace zinnia::reconciler

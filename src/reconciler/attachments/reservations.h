@@ -34,6 +34,6 @@ void reserve_former_scope(Step& step, const proto::Hello& successor);
 // confirm that it holds no frame of them.
 absl::StatusOr<uint32_t> release_reservations(Step& step, const proto::ReleaseRequest& request);
 
-proto::ReservationList build_reservation_list(const ClusterState& state);
+ViewBuilder<proto::ReservationList> scan_reservations(const ClusterState& state);
 
 }  // namespace zinnia::reconciler

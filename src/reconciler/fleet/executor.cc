@@ -96,7 +96,7 @@ class OperationStep {
     return view;
   }
 
-  // Returns whether there is a new plan.
+  // Returns whether there is a new plan, or one is being computed.
   bool replan_operation() {
     if (operation_.replan_count() >= kMaxReplanCount ||
         !step_.has_elapsed(timers_.idle_since, kReplanDelay) ||
@@ -104,6 +104,9 @@ class OperationStep {
       return false;
     }
     OperationPlan plan = plan_operation(step_, operation_);
+    if (step_.awaits_plan) {
+      return true;
+    }
     const bool cannot_start = request_.has_drain() && !plan.blockers.empty() &&
                               step_.store.list_move_ids(operation_).empty();
     if (cannot_start || (plan.moves.empty() && !request_.has_consolidate())) {
@@ -206,8 +209,9 @@ class OperationStep {
     };
     count_switches(empty_switches, 1);
     count_switches(plan_operation(step_, operation_).vacated_switches, -1);
-    return std::ranges::any_of(excess_counts_by_site,
-                               [](const auto& entry) { return entry.second > 0; });
+    return step_.awaits_plan || std::ranges::any_of(excess_counts_by_site, [](const auto& entry) {
+             return entry.second > 0;
+           });
   }
 
   void restore_reserve() {
@@ -325,7 +329,7 @@ void run_executor(Step& step, ExecutorTimers& timers) {
             .advance_operation(waiting_priority < priority)) {
       waiting_priority = std::min(waiting_priority, priority);
     }
-    if (step.has_writes()) {
+    if (step.has_writes() || step.awaits_plan) {
       return;
     }
   }

@@ -138,6 +138,9 @@ absl::Status start_planned_operation(Step& step, proto::OperationRecord& operati
   // The write makes concurrent requests conflict, so that each sees the others.
   step.edit_record(kFleetKey).mutable_fleet();
   OperationPlan plan = plan_operation(step, operation);
+  if (step.awaits_plan) {
+    return absl::AbortedError("the plan is still being computed; nothing was changed");
+  }
   // A drain that cannot fit moves nothing. The executor plans it again for a few seconds.
   if (request.has_drain() && !plan.blockers.empty()) {
     plan.moves.Clear();

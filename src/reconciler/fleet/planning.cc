@@ -27,6 +27,7 @@ using planner::Load;
 constexpr double kConsolidatedCpuShare = 0.7;
 // A rebalance does not move a vswitch again within this time, whatever the measurements say.
 constexpr double kRebalanceCooldownS = 300;
+constexpr Duration kPlanPollInterval = 10ms;
 
 // A spike, such as that of a state copy, counts as just under `hot_utilization`.
 double get_cpu_load(const Session& session, double hot_utilization) {
@@ -34,19 +35,21 @@ double get_cpu_load(const Session& session, double hot_utilization) {
                   std::max(session.average_cpu_utilization, hot_utilization - 0.001));
 }
 
-// The planner's input, with the records that its indexes stand for.
+// The planner's input, with the records that its indexes stand for. It outlives changes of the
+// cache.
 class FleetSnapshot {
  public:
   FleetSnapshot(const Step& step, const proto::OperationRecord& operation)
-      : step_(step),
+      : state_(step.state),
+        unix_time_s_(step.unix_time_s),
         operation_(operation),
-        request_(operation.view().request()),
+        request_(operation_.view().request()),
         settings_(get_settings(step.store)) {
     fleet_.max_utilization = get_utilization_limits(settings_);
     if (request_.has_consolidate()) {
       fleet_.max_utilization[planner::kCpu] *= kConsolidatedCpuShare;
     }
-    for (const proto::StoreRecord* record : step.store.list_records(kSwitchPrefix)) {
+    for (const proto::StoreRecord* record : retain_records(kSwitchPrefix)) {
       add_switch(record->switch_record().identity());
     }
     if (request_.has_drain()) {
@@ -54,7 +57,7 @@ class FleetSnapshot {
         planned_gateways_[attachment->update().attachment_id()] = move.target();
       }
     }
-    for (const proto::StoreRecord* record : step.store.list_records(kVSwitchPrefix)) {
+    for (const proto::StoreRecord* record : retain_records(kVSwitchPrefix)) {
       add_vswitch(record->vswitch());
     }
     add_siblings();
@@ -77,12 +80,30 @@ class FleetSnapshot {
     return names;
   }
 
-  OperationPlan build_plan() {
-    const planner::Plan plan = run_planner();
+  size_t get_size() const { return fleet_.switches.size() + fleet_.vswitches.size(); }
+
+  // Does not read the cluster state, so any thread may call it.
+  void compute_plan() {
+    if (request_.has_drain() || request_.has_spread()) {
+      planner::complete_site_rtts(fleet_.site_rtts_ms);
+    }
+    plan_ = run_planner();
+    fits_with_overload_ =
+        !plan_.unplaced_vswitches.empty() &&
+        planner::plan_evacuation(fleet_, vacated_hosts_, {request_.drain().allow_degraded(), true})
+            .unplaced_vswitches.empty();
+  }
+
+  // Requires compute_plan().
+  OperationPlan convert_plan() const {
+    const planner::Plan& plan = plan_;
     OperationPlan result{.has_returns = !plan.returned_vswitches.empty()};
     const planner::Assignment before(fleet_);
     for (const planner::Move& move : plan.moves) {
       const proto::Placement& placement = vswitches_[move.vswitch]->placement();
+      if (state_.store.find_vswitch(placement.vswitch_id()) == nullptr) {
+        continue;
+      }
       proto::PlannedMove& planned = *result.moves.Add();
       planned.set_vswitch_id(placement.vswitch_id());
       planned.set_epoch(placement.current().epoch());
@@ -103,6 +124,15 @@ class FleetSnapshot {
 
  private:
   using NameIndexes = std::map<std::string, planner::Index>;
+
+  std::vector<const proto::StoreRecord*> retain_records(std::string_view prefix) {
+    std::vector<const proto::StoreRecord*> records;
+    for (std::string key(prefix);
+         RecordPointer record = state_.store.find_next_record(prefix, key);) {
+      records.push_back(retained_records_.emplace_back(std::move(record)).get());
+    }
+    return records;
+  }
 
   planner::Plan run_planner() const {
     if (request_.has_drain()) {
@@ -149,7 +179,7 @@ class FleetSnapshot {
       if (!is_spread_site(identities_[host]->site())) {
         continue;
       }
-      if (is_cordoned_by_consolidation(step_.store, identities_[host]->name())) {
+      if (is_cordoned_by_consolidation(state_.store, identities_[host]->name())) {
         cordoned.push_back(identities_[host]->name());
       } else if (fleet_.switches[host].was_vacated) {
         (fleet_.switches[host].is_available ? result.activated_switches : stopped)
@@ -169,9 +199,7 @@ class FleetSnapshot {
 
   void add_findings(const planner::Plan& plan, const planner::Assignment& before,
                     OperationPlan& result) const {
-    if (!plan.unplaced_vswitches.empty() &&
-        planner::plan_evacuation(fleet_, vacated_hosts_, {request_.drain().allow_degraded(), true})
-            .unplaced_vswitches.empty()) {
+    if (fits_with_overload_) {
       result.blockers.push_back(fmt::format(
           "the remaining switches would exceed {:.0f}% of their CPU; add switches, or pass "
           "--allow-overload",
@@ -180,7 +208,7 @@ class FleetSnapshot {
     for (const planner::Index vswitch : plan.unplaced_vswitches) {
       result.blockers.push_back(fmt::format(
           "vswitch {}: no switch in service has the capacity, machine, site and RTT that it needs",
-          step_.store.get_full_name(*vswitches_[vswitch])));
+          state_.store.get_full_name(*vswitches_[vswitch])));
     }
     for (const planner::Index host : plan.remaining_hotspots) {
       result.blockers.push_back(
@@ -211,7 +239,7 @@ class FleetSnapshot {
 
   void add_switch(const proto::Hello& identity) {
     const auto& vacated = operation_.vacated_switches();
-    const proto::Member process = step_.state.make_member(identity.name());
+    const proto::Member process = state_.make_member(identity.name());
     const bool is_vacated = std::binary_search(vacated.begin(), vacated.end(), identity.name());
     if (is_vacated) {
       vacated_hosts_.push_back(identities_.size());
@@ -220,22 +248,22 @@ class FleetSnapshot {
     identities_.push_back(&identity);
     // A consolidation may reconsider the switches that it has put on standby itself.
     const bool is_standby =
-        !is_vacated && is_on_standby(step_.store, identity) && !is_spread_site(identity.site());
+        !is_vacated && is_on_standby(state_.store, identity) && !is_spread_site(identity.site());
     // A switch on standby that has replicas is still being emptied.
     const bool is_withheld =
         is_vacated ? request_.has_drain()
-                   : is_standby && !step_.store.get_indexes()
+                   : is_standby && !state_.store.get_indexes()
                                         .vswitches_by_incarnation.get_values(identity.incarnation())
                                         .empty();
-    fleet_.switches.push_back(
-        {.site = intern_name(sites_, identity.site()),
-         .machine = intern_name(machines_, identity.machine()),
-         .capacity = convert_capacity(get_capacity(identity)),
-         .is_available = step_.state.get_liveness(process) == Liveness::kAlive,
-         .is_cordoned = identity.gateway() || is_withheld || is_excluded_site(identity.site()) ||
-                        is_cordoned(step_.store, identity),
-         .is_standby = is_standby,
-         .was_vacated = was_vacated(step_.store, identity.name())});
+    fleet_.switches.push_back({.site = intern_name(sites_, identity.site()),
+                               .machine = intern_name(machines_, identity.machine()),
+                               .capacity = convert_capacity(get_capacity(identity)),
+                               .is_available = state_.get_liveness(process) == Liveness::kAlive,
+                               .is_cordoned = identity.gateway() || is_withheld ||
+                                              is_excluded_site(identity.site()) ||
+                                              is_cordoned(state_.store, identity),
+                               .is_standby = is_standby,
+                               .was_vacated = was_vacated(state_.store, identity.name())});
   }
 
   // After a restore, a record may name a switch that has not registered. That switch is added as
@@ -255,26 +283,26 @@ class FleetSnapshot {
     // A restarted member is about to be replaced by a repair or a recovery.
     for (const proto::Member* member : list_replicas(placement)) {
       vswitch.replicas.push_back(intern_host(member->switch_name()));
-      vswitch.is_pinned |= step_.state.is_gone(*member) && !request_.has_drain();
+      vswitch.is_pinned |= state_.is_gone(*member) && !request_.has_drain();
     }
     vswitch.is_pinned |= !is_idle(record) || !fleet_.switches[vswitch.replicas[0]].is_available;
     vswitch.is_in_cooldown = record.rebalanced_at_s() != 0 &&
-                             step_.unix_time_s < record.rebalanced_at_s() + kRebalanceCooldownS;
+                             unix_time_s_ < record.rebalanced_at_s() + kRebalanceCooldownS;
     for (const std::string& name : record.home_switches()) {
       vswitch.home.push_back(find_index(hosts_, name));
     }
-    Resources demand = step_.state.get_demand(placement);
+    Resources demand = state_.get_demand(placement);
     if (request_.has_consolidate()) {
-      Resources peak = step_.state.load_history.get_peak(step_.store, placement.vswitch_id());
+      Resources peak = state_.load_history.get_peak(state_.store, placement.vswitch_id());
       peak.cpu = 0;
       demand.raise_to(peak);
     }
     vswitch.primary_load = convert_usage(demand);
     vswitch.backup_load = convert_usage(get_backup_demand(demand));
 
-    const proto::SliceSpec& slice = step_.store.get_slice_of(record).spec();
+    const proto::SliceSpec& slice = state_.store.get_slice_of(record).spec();
     vswitch.site_diversity = slice.site_diversity();
-    const auto spec = std::ranges::find(slice.vswitches(), step_.store.get_config(record).name(),
+    const auto spec = std::ranges::find(slice.vswitches(), state_.store.get_config(record).name(),
                                         &proto::VSwitchSpec::name);
     if (spec != slice.vswitches().end() && !spec->site().empty()) {
       vswitch.required_site = intern_name(sites_, spec->site());
@@ -288,7 +316,7 @@ class FleetSnapshot {
     }
     if (request_.has_drain() && slice.max_rtt_ms() != 0) {
       vswitch.max_rtt_ms = slice.max_rtt_ms();
-      for (const EndpointId id : step_.store.get_slice_of(record).attachment_ids()) {
+      for (const EndpointId id : state_.store.get_slice_of(record).attachment_ids()) {
         const planner::Index gateway = intern_host(get_final_gateway(id));
         vswitch.gateway_sites.push_back(fleet_.switches[gateway].site);
       }
@@ -300,7 +328,7 @@ class FleetSnapshot {
     for (planner::Index index = 0; index < vswitches_.size(); ++index) {
       const proto::VSwitchRecord& record = *vswitches_[index];
       const proto::SliceRecord::VSwitch& entry =
-          get_vswitch_entry(step_.store.get_slice_of(record), record.placement().vswitch_id());
+          get_vswitch_entry(state_.store.get_slice_of(record), record.placement().vswitch_id());
       if (entry.has_shards()) {
         shards_by_vswitch[entry.id()].push_back(index);
       }
@@ -318,7 +346,7 @@ class FleetSnapshot {
     if (const std::string* planned = find_value(planned_gateways_, id)) {
       return *planned;
     }
-    const proto::AttachmentUpdate& update = step_.store.find_attachment(id)->update();
+    const proto::AttachmentUpdate& update = state_.store.find_attachment(id)->update();
     return update.has_move() ? update.move().target().switch_name() : update.spec().gateway();
   }
 
@@ -328,19 +356,19 @@ class FleetSnapshot {
       if (std::ranges::find_first_of(replicas, vacated_hosts_) == replicas.end()) {
         continue;
       }
-      const proto::Member& primary = step_.state.get_acting_primary(vswitches_[index]->placement());
-      if (!step_.state.is_gone(primary) && step_.state.is_reachable(primary)) {
+      const proto::Member& primary = state_.get_acting_primary(vswitches_[index]->placement());
+      if (!state_.is_gone(primary) && state_.is_reachable(primary)) {
         continue;
       }
       if (std::ranges::count(vacated_hosts_, find_index(hosts_, primary.switch_name())) != 0 &&
-          can_depose_primary(step_.state, *vswitches_[index])) {
+          can_depose_primary(state_, *vswitches_[index])) {
         result.warnings.push_back(
             fmt::format("vswitch {} first needs a new primary, because switch {} is not connected",
-                        step_.store.get_full_name(*vswitches_[index]), primary.switch_name()));
+                        state_.store.get_full_name(*vswitches_[index]), primary.switch_name()));
       } else {
         result.blockers.push_back(
             fmt::format("vswitch {} cannot move: its primary on switch {} is unreachable",
-                        step_.store.get_full_name(*vswitches_[index]), primary.switch_name()));
+                        state_.store.get_full_name(*vswitches_[index]), primary.switch_name()));
       }
     }
   }
@@ -353,10 +381,9 @@ class FleetSnapshot {
         fleet_.site_rtts_ms[from].resize(sites_.size());
         for (const auto& [to_name, to] : sites_) {
           fleet_.site_rtts_ms[from][to] =
-              step_.state.load_history.get_site_rtt_ms(step_.store, from_name, to_name);
+              state_.load_history.get_site_rtt_ms(state_.store, from_name, to_name);
         }
       }
-      planner::complete_site_rtts(fleet_.site_rtts_ms);
     }
   }
 
@@ -364,8 +391,7 @@ class FleetSnapshot {
   void add_background_cpu_load() {
     const planner::Assignment assignment(fleet_);
     for (planner::Index host = 0; host < identities_.size(); ++host) {
-      const Session* session =
-          step_.state.observations.find_session(identities_[host]->incarnation());
+      const Session* session = state_.observations.find_session(identities_[host]->incarnation());
       if (session != nullptr && !identities_[host]->gateway()) {
         fleet_.switches[host].background[planner::kCpu] =
             get_cpu_load(*session, settings_.hot_utilization()) -
@@ -377,8 +403,8 @@ class FleetSnapshot {
   void avoid_failed_targets() {
     std::map<EndpointId, std::vector<planner::Index>> avoided;
     std::map<std::pair<EndpointId, planner::Index>, size_t> failed_promotion_counts;
-    for (const uint64_t id : step_.store.list_move_ids(operation_)) {
-      const proto::MoveRecord& move = *step_.store.find_move(id);
+    for (const uint64_t id : state_.store.list_move_ids(operation_)) {
+      const proto::MoveRecord& move = *state_.store.find_move(id);
       const proto::MoveView& view = move.view();
       if (view.state() == proto::MoveView::STATE_ABORTED) {
         std::vector<std::string> names(view.backups().begin(), view.backups().end());
@@ -432,8 +458,9 @@ class FleetSnapshot {
                        identities_[host]->name());
   }
 
-  const Step& step_;
-  const proto::OperationRecord& operation_;
+  const ClusterState& state_;
+  const double unix_time_s_;
+  const proto::OperationRecord operation_;
   const proto::OperationRequest& request_;
   const proto::PlannerSettings settings_;
   planner::Fleet fleet_;
@@ -445,15 +472,56 @@ class FleetSnapshot {
   NameIndexes machines_;
   NameIndexes sites_;
   std::vector<planner::Index> vacated_hosts_;
+  std::vector<RecordPointer> retained_records_;
+  planner::Plan plan_;
+  // A drain has unplaced vswitches only because of the CPU limit.
+  bool fits_with_overload_ = false;
 };
+
+// Identifies the inputs whose change invalidates a plan.
+std::string make_plan_key(const StoreCache& store, const proto::OperationRecord& operation) {
+  return fmt::format("{} {} {} {} {}", store.get_generation(), store.get_mod_revision(kFleetKey),
+                     store.get_mod_revision(get_operation_key(operation)),
+                     fmt::join(operation.vacated_switches(), ","),
+                     operation.view().request().SerializeAsString());
+}
 
 }  // namespace
 
-OperationPlan plan_operation(const Step& step, const proto::OperationRecord& operation) {
-  return FleetSnapshot(step, operation).build_plan();
+struct PlanJob {
+  std::function<OperationPlan()> convert_plan;
+  bool is_complete = false;
+};
+
+OperationPlan plan_operation(Step& step, const proto::OperationRecord& operation) {
+  PlanQueue& queue = *step.plan_queue;
+  const std::string key = make_plan_key(step.store, operation);
+  std::shared_ptr<PlanJob>& job = (*step.plan_cache)[key];
+  if (const auto* running = find_value(queue.running_jobs, key); running != nullptr && !job) {
+    job = *running;
+  }
+  if (!job) {
+    const auto snapshot = std::make_shared<FleetSnapshot>(step, operation);
+    if (snapshot->get_size() <= queue.max_inline_size) {
+      snapshot->compute_plan();
+      return snapshot->convert_plan();
+    }
+    job = queue.running_jobs[key] =
+        std::make_shared<PlanJob>(PlanJob{[snapshot] { return snapshot->convert_plan(); }});
+    queue.output.push_back(
+        {.run = [snapshot] { snapshot->compute_plan(); },
+         .on_completion = [&queue,
+                           key] { queue.running_jobs.extract(key).mapped()->is_complete = true; }});
+  }
+  if (job->is_complete) {
+    return job->convert_plan();
+  }
+  step.awaits_plan = true;
+  step.schedule_retry(kPlanPollInterval);
+  return {};
 }
 
-OperationPlan plan_request(const Step& step, const proto::OperationRequest& request) {
+OperationPlan plan_request(Step& step, const proto::OperationRequest& request) {
   proto::OperationRecord operation;
   *operation.mutable_view()->mutable_request() = request;
   return plan_operation(step, operation);

@@ -22,9 +22,13 @@ struct OperationPlan {
 // Plans a drain, rebalance, consolidation or spread from the present state. For a drain, and for a
 // consolidation that is planned again, `operation` lists the switches that it has cordoned or put
 // on standby.
-OperationPlan plan_operation(const Step& step, const proto::OperationRecord& operation);
+//
+// A large fleet is planned in the background. Until then the result is empty, `step.awaits_plan`
+// is set, and a retry is scheduled. Such a plan is as of the present fleet record. It may predate
+// changes of placements, like any plan by the time that its moves start.
+OperationPlan plan_operation(Step& step, const proto::OperationRecord& operation);
 // The first plan of a rebalance or a spread.
-OperationPlan plan_request(const Step& step, const proto::OperationRequest& request);
+OperationPlan plan_request(Step& step, const proto::OperationRequest& request);
 
 // The consolidated sites whose load has outgrown their switches in service.
 std::vector<std::string> list_sites_to_spread(const Step& step);

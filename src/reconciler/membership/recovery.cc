@@ -364,6 +364,9 @@ void depose_disconnected_primary(const VSwitchStep& vswitch) {
     since = kNever;
     return;
   }
+  if (vswitch.step.awaits_plan) {
+    return;
+  }
   const RecoveryDecision prediction = decide_recovery(state, vswitch.record, Evidence::kPredicted);
   start_recovery(vswitch, prediction, "the drained primary is not connected to a controller");
   if (!is_in_site_of(state, prediction.survivor->switch_name(), primary)) {

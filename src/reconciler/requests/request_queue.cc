@@ -291,7 +291,12 @@ void RequestQueue::run_request(RequestId id, Request& request, Step step) {
     return;
   }
   const uint64_t first_id = step.next_id;
+  step.plan_queue = &plan_queue_;
+  step.plan_cache = &request.plan_cache;
   absl::Status status = evaluate_request(step, request);
+  if (step.awaits_plan) {
+    request.deadline = std::min(step.now + options_.request_timeout, request.final_deadline);
+  }
   if (absl::IsAborted(status)) {
     // It waits for a switch's report, and the next poll evaluates the request again.
     request.obstacle = std::string(status.message());

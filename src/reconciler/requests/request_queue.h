@@ -9,8 +9,9 @@ namespace zinnia::reconciler {
 // replica without a quorum changes nothing. It is then evaluated until its transaction commits.
 class RequestQueue {
  public:
-  RequestQueue(const ClusterState& state, const ReconcilerOptions& options, Committer& committer)
-      : state_(state), options_(options), committer_(committer) {}
+  RequestQueue(const ClusterState& state, const ReconcilerOptions& options, Committer& committer,
+               PlanQueue& plan_queue)
+      : state_(state), options_(options), committer_(committer), plan_queue_(plan_queue) {}
 
   void add_request(RequestId id, ApiRequest request, const RequestOrigin& origin, Time now);
   // Evaluates the requests, oldest first, within a TurnBudget.
@@ -42,6 +43,7 @@ class RequestQueue {
     uint32_t released_count = 0;
     // The result if its transaction commits. That of a refused retry holds only the receipt.
     absl::Status status;
+    PlanCache plan_cache;
   };
 
   absl::Status evaluate_request(Step& step, Request& request) const;
@@ -57,6 +59,7 @@ class RequestQueue {
   const ClusterState& state_;
   const ReconcilerOptions& options_;
   Committer& committer_;
+  PlanQueue& plan_queue_;
   std::map<RequestId, Request> requests_;
   // Where run_requests() continues. Zero starts a new pass.
   RequestId next_request_id_ = 0;

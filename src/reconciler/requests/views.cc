@@ -19,6 +19,7 @@
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/endpoint_groups.h"
+#include "reconciler/state/record_scan.h"
 #include "spec/attachment_spec.h"
 #include "spec/request_text.h"
 
@@ -245,6 +246,95 @@ void add_switch_status(const ClusterState& state, proto::ClusterStatus& status) 
   }
 }
 
+class StatusScan {
+ public:
+  explicit StatusScan(const ClusterState& state) : state_(state) {}
+
+  std::optional<proto::ClusterStatus> advance_scan() {
+    const TurnBudget budget(state_.store);
+    if (!slices_.visit_records(
+            state_.store, budget,
+            [&](const RecordPointer&) { status_.set_slice_count(status_.slice_count() + 1); }) ||
+        !vswitches_.visit_records(
+            state_.store, budget,
+            [&](const RecordPointer& record) { add_vswitch(record->vswitch()); }) ||
+        !attachments_.visit_records(
+            state_.store, budget,
+            [&](const RecordPointer& record) { add_attachment(record->attachment()); }) ||
+        !claims_.compare_claims(state_, budget)) {
+      return std::nullopt;
+    }
+    // A lost switch is the cause of many other problems, so truncation must not remove it.
+    add_switch_status(state_, status_);
+    size_t problem_count = status_.problems_size();
+    std::vector<std::string> conflicts = claims_.list_conflicts();
+    for (const auto* problems : {&outages_, &conflicts, &minor_problems_, &past_problems_}) {
+      problem_count += problems->size();
+      status_.mutable_problems()->Add(
+          problems->begin(),
+          problems->begin() + std::min<ptrdiff_t>(std::ssize(*problems), kMaxListedProblems));
+    }
+    if (problem_count > kMaxListedProblems) {
+      status_.mutable_problems()->DeleteSubrange(kMaxListedProblems,
+                                                 status_.problems_size() - kMaxListedProblems);
+      status_.add_problems(fmt::format("and {} more", problem_count - kMaxListedProblems));
+    }
+    return std::move(status_);
+  }
+
+ private:
+  void add_problem(Health health, std::string text) {
+    (health == proto::HEALTH_UNAVAILABLE ? outages_ : minor_problems_).push_back(std::move(text));
+  }
+
+  void add_vswitch(const proto::VSwitchRecord& vswitch) {
+    status_.set_vswitch_count(status_.vswitch_count() + 1);
+    status_.set_active_move_count(status_.active_move_count() + vswitch.move_ids_size());
+    const Diagnosis diagnosis = diagnose_vswitch(state_, vswitch);
+    if (diagnosis.health == proto::HEALTH_PROTECTED) {
+      status_.set_protected_vswitch_count(status_.protected_vswitch_count() + 1);
+    } else {
+      add_problem(
+          diagnosis.health,
+          fmt::format("vswitch {}: {}", state_.store.get_full_name(vswitch), diagnosis.detail));
+    }
+    if (vswitch.state_lost_at_s() != 0) {
+      past_problems_.push_back(fmt::format(
+          "StateLost: vswitch {} lost state at {}", state_.store.get_full_name(vswitch),
+          absl::FormatTime("%FT%TZ", absl::UnixEpoch() + absl::Seconds(vswitch.state_lost_at_s()),
+                           absl::UTCTimeZone())));
+    }
+  }
+
+  void add_attachment(const proto::AttachmentRecord& attachment) {
+    const proto::AttachmentView view = build_attachment_view(state_, attachment);
+    const auto describe_problem = [&](const std::string& detail) {
+      return fmt::format("attachment {}/{}: {}", view.slice(), view.name(), detail);
+    };
+    if (!view.detail().empty()) {
+      add_problem(view.health(), describe_problem(view.detail()));
+    }
+    if (attachment.update().has_move()) {
+      status_.set_active_move_count(status_.active_move_count() + 1);
+    }
+    if (const absl::Status error = require_stream_peers(attachment.update().spec().stream());
+        !error.ok()) {
+      outages_.push_back(describe_problem(std::string(error.message())));
+    }
+  }
+
+  const ClusterState& state_;
+  RecordScan slices_{kSlicePrefix};
+  RecordScan vswitches_{kVSwitchPrefix};
+  RecordScan attachments_{kAttachmentPrefix};
+  ClaimConflictScan claims_{state_};
+  proto::ClusterStatus status_;
+  // Truncation must not remove an outage in favor of the other problems.
+  std::vector<std::string> outages_;
+  std::vector<std::string> minor_problems_;
+  std::vector<std::string> past_problems_;
+};
+
 }  // namespace
 
 proto::VSwitchView build_vswitch_view(const ClusterState& state,
@@ -311,14 +401,10 @@ proto::SliceView build_slice_view(const ClusterState& state, const proto::SliceR
   return view;
 }
 
-std::vector<proto::AttachmentView> build_attachment_views(const ClusterState& state) {
-  std::vector<proto::AttachmentView> views;
-  for (const proto::StoreRecord* record : state.store.list_records(kAttachmentPrefix)) {
-    const proto::AttachmentUpdate& update = record->attachment().update();
-    views.push_back(build_attachment_view(state, update.attachment_id(),
-                                          record->attachment().slice_name(), update.spec()));
-  }
-  return views;
+proto::AttachmentView build_attachment_view(const ClusterState& state,
+                                            const proto::AttachmentRecord& attachment) {
+  return build_attachment_view(state, attachment.update().attachment_id(), attachment.slice_name(),
+                               attachment.update().spec());
 }
 
 proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hello& identity) {
@@ -419,63 +505,8 @@ proto::OperationView build_operation_view(const ClusterState& state,
   return view;
 }
 
-proto::ClusterStatus build_cluster_status(const ClusterState& state) {
-  proto::ClusterStatus status;
-  // A lost switch is the cause of many other problems, so truncation must not remove it.
-  add_switch_status(state, status);
-  // Nor may it remove a present outage in favor of these.
-  std::vector<std::string> minor_problems;
-  std::vector<std::string> past_problems;
-  const auto add_problem = [&](Health health, std::string text) {
-    (health == proto::HEALTH_UNAVAILABLE ? *status.add_problems() : minor_problems.emplace_back()) =
-        std::move(text);
-  };
-  status.set_slice_count(state.store.list_records(kSlicePrefix).size());
-  for (const proto::StoreRecord* record : state.store.list_records(kVSwitchPrefix)) {
-    const proto::VSwitchRecord& vswitch = record->vswitch();
-    status.set_vswitch_count(status.vswitch_count() + 1);
-    status.set_active_move_count(status.active_move_count() + vswitch.move_ids_size());
-    const Diagnosis diagnosis = diagnose_vswitch(state, vswitch);
-    if (diagnosis.health == proto::HEALTH_PROTECTED) {
-      status.set_protected_vswitch_count(status.protected_vswitch_count() + 1);
-    } else {
-      add_problem(
-          diagnosis.health,
-          fmt::format("vswitch {}: {}", state.store.get_full_name(vswitch), diagnosis.detail));
-    }
-    if (vswitch.state_lost_at_s() != 0) {
-      past_problems.push_back(fmt::format(
-          "StateLost: vswitch {} lost state at {}", state.store.get_full_name(vswitch),
-          absl::FormatTime("%FT%TZ", absl::UnixEpoch() + absl::Seconds(vswitch.state_lost_at_s()),
-                           absl::UTCTimeZone())));
-    }
-  }
-  for (const proto::AttachmentView& attachment : build_attachment_views(state)) {
-    if (!attachment.detail().empty()) {
-      add_problem(attachment.health(), fmt::format("attachment {}/{}: {}", attachment.slice(),
-                                                   attachment.name(), attachment.detail()));
-    }
-  }
-  for (const proto::StoreRecord* record : state.store.list_records(kAttachmentPrefix)) {
-    if (record->attachment().update().has_move()) {
-      status.set_active_move_count(status.active_move_count() + 1);
-    }
-    const proto::AttachmentSpec& spec = record->attachment().update().spec();
-    if (const absl::Status error = require_stream_peers(spec.stream()); !error.ok()) {
-      status.add_problems(fmt::format("attachment {}/{}: {}", record->attachment().slice_name(),
-                                      spec.name(), std::string(error.message())));
-    }
-  }
-  for (const std::string& conflict : list_claim_conflicts(state)) {
-    status.add_problems(conflict);
-  }
-  status.mutable_problems()->Add(minor_problems.begin(), minor_problems.end());
-  status.mutable_problems()->Add(past_problems.begin(), past_problems.end());
-  if (const int excess = status.problems_size() - kMaxListedProblems; excess > 0) {
-    status.mutable_problems()->DeleteSubrange(kMaxListedProblems, excess);
-    status.add_problems(fmt::format("and {} more", excess));
-  }
-  return status;
+ViewBuilder<proto::ClusterStatus> scan_cluster_status(const ClusterState& state) {
+  return std::bind_front(&StatusScan::advance_scan, StatusScan(state));
 }
 
 std::vector<EndpointLocation> list_endpoint_locations(const ClusterState& state,

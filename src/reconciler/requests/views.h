@@ -12,13 +12,14 @@ proto::VSwitchView build_vswitch_view(const ClusterState& state,
 // The writes of `planned`, a dry run, take precedence over the cached endpoints.
 proto::SliceView build_slice_view(const ClusterState& state, const proto::SliceRecord& slice,
                                   const Step* planned = nullptr);
-std::vector<proto::AttachmentView> build_attachment_views(const ClusterState& state);
+proto::AttachmentView build_attachment_view(const ClusterState& state,
+                                            const proto::AttachmentRecord& attachment);
 proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hello& identity);
 proto::MoveView build_move_view(const ClusterState& state, const proto::MoveRecord& move);
 proto::OperationView build_operation_view(const ClusterState& state,
                                           const proto::OperationRecord& operation,
                                           bool include_moves = true);
-proto::ClusterStatus build_cluster_status(const ClusterState& state);
+ViewBuilder<proto::ClusterStatus> scan_cluster_status(const ClusterState& state);
 std::vector<EndpointLocation> list_endpoint_locations(const ClusterState& state,
                                                       const proto::SliceRecord& slice);
 

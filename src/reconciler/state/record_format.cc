@@ -46,4 +46,12 @@ std::optional<proto::StoreRecord> parse_record(const std::string& value) {
   return record;
 }
 
+std::shared_ptr<const proto::StoreRecord> parse_event(const StateEvent& event) {
+  if (event.record || !event.value) {
+    return event.record;
+  }
+  std::optional<proto::StoreRecord> record = parse_record(*event.value);
+  return record ? std::make_shared<proto::StoreRecord>(*std::move(record)) : nullptr;
+}
+
 }  // namespace zinnia::reconciler

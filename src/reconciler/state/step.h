@@ -1,12 +1,13 @@
 #pragma once
 
 #include "reconciler/state/cluster_state.h"
+#include "reconciler/state/plan_cache.h"
 
 namespace zinnia::reconciler {
 
 // One evaluation of a record or an API request. It reads the cluster state and collects at most one
 // transaction, which is conditional on the cached revision of every key that it writes or requires.
-// Evaluation has no other effect, so the caller may discard a step.
+// Evaluation has no other effect than to start plans, so the caller may discard a step.
 class Step {
  public:
   Step(const ClusterState& state, Time now, double unix_time_s, uint64_t next_id)
@@ -45,6 +46,11 @@ class Step {
   std::set<EndpointId> adopted_ids;
   // Logged if the transaction commits.
   std::vector<std::string> events;
+  // Required by plan_operation().
+  PlanQueue* plan_queue = nullptr;
+  PlanCache* plan_cache = nullptr;
+  // The evaluation needs a plan that is not ready, so its writes must be discarded.
+  bool awaits_plan = false;
 };
 
 std::string get_operation_key(const proto::OperationRecord& operation);

@@ -155,6 +155,19 @@ std::vector<const proto::StoreRecord*> StoreCache::list_records(std::string_view
   return records;
 }
 
+RecordPointer StoreCache::find_next_record(std::string_view prefix, std::string& key) const {
+  ++read_count_;
+  const auto& entries = entries_.get_entries();
+  for (auto entry = entries.upper_bound(key);
+       entry != entries.end() && entry->first.starts_with(prefix); ++entry) {
+    if (entry->second.record) {
+      key = entry->first;
+      return entry->second.record;
+    }
+  }
+  return nullptr;
+}
+
 const proto::SwitchRecord* StoreCache::find_switch(const std::string& name) const {
   const RecordPointer record = find_record(make_key(kSwitchPrefix, name));
   return record ? &record->switch_record() : nullptr;

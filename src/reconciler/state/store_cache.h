@@ -119,6 +119,8 @@ class StoreCache {
   int64_t get_mod_revision(const std::string& key) const;
   RecordPointer find_record(const std::string& key) const;
   std::vector<const proto::StoreRecord*> list_records(std::string_view prefix) const;
+  // Returns the first record of `prefix` after `key`, or null, and advances `key` to it.
+  RecordPointer find_next_record(std::string_view prefix, std::string& key) const;
   const StoreIndexes& get_indexes() const { return indexes_; }
   // The number of records that were looked up or listed. See TurnBudget.
   uint64_t get_read_count() const { return read_count_; }
