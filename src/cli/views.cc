@@ -82,7 +82,15 @@ void print_statistics(const proto::SliceStatistics& statistics, Console& console
   }
   const std::string drops = format_counters(statistics.drops());
   console.print_line("");
-  console.print_line("Total drops: " + (drops.empty() ? "none" : drops));
+  if (statistics.drops_incomplete()) {
+    console.print_line("Total drops: " +
+                       (drops.empty() ? "unknown, none counted" : "at least " + drops));
+    console.print_line(
+        "This controller may lack the counts of switch processes that have ended or do not "
+        "answer.");
+  } else {
+    console.print_line("Total drops: " + (drops.empty() ? "none" : drops));
+  }
   if (!statistics.unreachable_switches().empty()) {
     console.print_line("The counters omit these unreachable switches: " +
                        join_names(statistics.unreachable_switches()));

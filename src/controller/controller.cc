@@ -144,6 +144,7 @@ void Controller::handle_snapshot_entries(const SnapshotHeader& header,
                                          std::span<const StateEvent> entries) {
   event_log_.add_snapshot_entries(entries);
   switch_server_.get_load_registry().add_snapshot_entries(entries);
+  switch_server_.get_drop_registry().add_snapshot_entries(entries);
   reconciler_.stage_snapshot_entries(entries, static_cast<uint32_t>(header.generation),
                                      header.lossless_rebuild_count, header.former_revision);
 }
@@ -164,6 +165,7 @@ void Controller::handle_snapshot_end(const SnapshotHeader& header) {
 
 void Controller::handle_store_changes(std::span<const StateEvent> changes) {
   event_log_.handle_changes(changes);
+  switch_server_.get_drop_registry().handle_changes(changes);
   reconciler_.handle_store_events(changes, read_clock());
   has_store_changed_ = true;
   schedule_poll();

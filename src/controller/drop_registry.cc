@@ -2,15 +2,48 @@
 
 #include <algorithm>
 
+#include "zinnia/store.pb.h"
+
 namespace zinnia {
+
+void DropRegistry::add_snapshot_entries(std::span<const StateEvent> entries) {
+  for (const StateEvent& entry : entries) {
+    if (entry.record && entry.record->has_slice()) {
+      snapshot_slice_ids_.insert(entry.record->slice().id());
+    }
+  }
+}
+
+void DropRegistry::handle_changes(std::span<const StateEvent> changes) {
+  const auto add_holder = [this](SliceId slice_id, EndpointId id, const SwitchProcess& process) {
+    if (!process.incarnation.empty()) {
+      slices_[slice_id][process].is_removed_by_endpoint.try_emplace(id, false);
+    }
+  };
+  for (const StateEvent& change : changes) {
+    if (!change.record) {
+      continue;
+    }
+    const proto::Placement& placement = change.record->vswitch().placement();
+    for (const proto::Member& member : placement.current().members()) {
+      add_holder(placement.slice_id(), placement.vswitch_id(),
+                 {member.switch_name(), member.incarnation()});
+    }
+    const proto::AttachmentUpdate& update = change.record->attachment().update();
+    add_holder(update.slice_id(), update.attachment_id(),
+               {update.spec().gateway(), update.incarnation()});
+  }
+}
 
 void DropRegistry::record_message(const SwitchProcess& sender,
                                   const proto::SwitchMessage& message) {
   for (const proto::VSwitchStatus& status : message.vswitches()) {
-    slices_[status.slice_id()].try_emplace(sender);
+    slices_[status.slice_id()][sender].is_removed_by_endpoint[status.vswitch_id()] =
+        status.removed();
   }
   for (const proto::AttachmentStatus& status : message.attachments()) {
-    slices_[status.slice_id()].try_emplace(sender);
+    slices_[status.slice_id()][sender].is_removed_by_endpoint[status.attachment_id()] =
+        status.removed();
   }
   record_counters(sender, message.load());
   for (const proto::EndpointStatistics& endpoint : message.final_statistics()) {
@@ -26,7 +59,7 @@ void DropRegistry::record_counters(const SwitchProcess& sender, const proto::Loa
 
 void DropRegistry::record_drops(const SwitchProcess& sender,
                                 const proto::EndpointStatistics& endpoint) {
-  Drops& drops = slices_[endpoint.slice_id()][sender];
+  Drops& drops = slices_[endpoint.slice_id()][sender].drops;
   for (const auto& counter : endpoint.drops()) {
     uint64_t& recorded = drops[{endpoint.endpoint_id(), counter.first}];
     // A periodic report may have been taken before a query reply that it follows.
@@ -37,7 +70,7 @@ void DropRegistry::record_drops(const SwitchProcess& sender,
 std::vector<SwitchProcess> DropRegistry::get_holders(SliceId slice_id) const {
   std::vector<SwitchProcess> holders;
   if (const auto slice = slices_.find(slice_id); slice != slices_.end()) {
-    for (const auto& [process, drops] : slice->second) {
+    for (const auto& [process, holder] : slice->second) {
       holders.push_back(process);
     }
   }
@@ -47,12 +80,23 @@ std::vector<SwitchProcess> DropRegistry::get_holders(SliceId slice_id) const {
 void DropRegistry::add_totals(SliceId slice_id,
                               google::protobuf::Map<std::string, uint64_t>& totals) const {
   if (const auto slice = slices_.find(slice_id); slice != slices_.end()) {
-    for (const auto& [process, drops] : slice->second) {
-      for (const auto& [key, count] : drops) {
+    for (const auto& [process, holder] : slice->second) {
+      for (const auto& [key, count] : holder.drops) {
         totals[key.second] += count;
       }
     }
   }
+}
+
+bool DropRegistry::are_totals_complete(SliceId slice_id,
+                                       const std::set<SwitchProcess>& current_holders) const {
+  const auto slice = slices_.find(slice_id);
+  return slice != slices_.end() && !snapshot_slice_ids_.contains(slice_id) &&
+         std::ranges::all_of(slice->second, [&](const auto& entry) {
+           return current_holders.contains(entry.first) ||
+                  std::ranges::all_of(entry.second.is_removed_by_endpoint,
+                                      [](const auto& endpoint) { return endpoint.second; });
+         });
 }
 
 void DropRegistry::remove_slices_if(const std::function<bool(SliceId)>& predicate) {

@@ -4,10 +4,13 @@
 
 #include <functional>
 #include <map>
+#include <set>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/protocol.h"
+#include "reconciler/interface.h"
 #include "zinnia/control.pb.h"
 
 namespace zinnia {
@@ -23,15 +26,22 @@ struct SwitchProcess {
 // so that a slice's totals do not fall when a former primary is powered off.
 class DropRegistry {
  public:
+  // These two take what a StoreFeed delivers. A snapshot does not tell which processes have held
+  // its slices before.
+  void add_snapshot_entries(std::span<const StateEvent> entries);
+  void handle_changes(std::span<const StateEvent> changes);
+
   // Records the slices that `message` mentions and the counters of its load report.
   void record_message(const SwitchProcess& sender, const proto::SwitchMessage& message);
 
   void record_counters(const SwitchProcess& sender, const proto::LoadReport& report);
 
-  // Returns the processes that have reported the slice, sorted.
+  // Returns the processes that have reported the slice or that its records have named, sorted.
   std::vector<SwitchProcess> get_holders(SliceId slice_id) const;
 
   void add_totals(SliceId slice_id, google::protobuf::Map<std::string, uint64_t>& totals) const;
+  // Whether the totals lack no drop, given that `current_holders` have just sent their counters.
+  bool are_totals_complete(SliceId slice_id, const std::set<SwitchProcess>& current_holders) const;
 
   void remove_slices_if(const std::function<bool(SliceId)>& predicate);
 
@@ -39,9 +49,17 @@ class DropRegistry {
   // By endpoint and reason, because a switch forgets the counters of a deleted endpoint.
   using Drops = std::map<std::pair<EndpointId, std::string>, uint64_t>;
 
+  struct Holder {
+    Drops drops;
+    // Whether the process has removed each endpoint, and so sent its final counters.
+    std::map<EndpointId, bool> is_removed_by_endpoint;
+  };
+
   void record_drops(const SwitchProcess& sender, const proto::EndpointStatistics& endpoint);
 
-  absl::flat_hash_map<SliceId, std::map<SwitchProcess, Drops>> slices_;
+  absl::flat_hash_map<SliceId, std::map<SwitchProcess, Holder>> slices_;
+  // Outlasts remove_slices_if(), whose caller may lack a snapshot that is being loaded.
+  std::set<SliceId> snapshot_slice_ids_;
 };
 
 }  // namespace zinnia

@@ -134,8 +134,10 @@ absl::StatusOr<proto::SliceStatistics> collect_statistics(EventLoop& loop, Contr
   }
   std::map<std::string, proto::LoadReport> reports;
   std::set<std::string> unreachable_names;
+  std::set<SwitchProcess> current_holders;
   for (size_t index = 0; index < holders.size(); ++index) {
     if (QueryResult reply = replies[index].get(); reply.ok()) {
+      current_holders.insert(holders[index]);
       reports[holders[index].name] = std::move(*reply->mutable_statistics());
     } else {
       unreachable_names.insert(holders[index].name);
@@ -156,6 +158,8 @@ absl::StatusOr<proto::SliceStatistics> collect_statistics(EventLoop& loop, Contr
   // The replies have updated the registry.
   return run_on_loop(loop, [&] {
     server.get_drop_registry().add_totals(slice_id, *result.mutable_drops());
+    result.set_drops_incomplete(
+        !server.get_drop_registry().are_totals_complete(slice_id, current_holders));
     return result;
   });
 }

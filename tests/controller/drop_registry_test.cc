@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "zinnia/store.pb.h"
+
 namespace zinnia {
 namespace {
 
@@ -49,6 +51,28 @@ TEST(DropRegistry, KeepsTheCountsOfADeletedEndpoint) {
   registry.record_counters({"s1", "first"}, create_report(1, {1, 100}));
   registry.record_counters({"s1", "first"}, create_report(1, {5}));
   EXPECT_EQ(get_policy_drops(registry, 1), 105);
+}
+
+// OPS-95
+TEST(DropRegistry, TotalsNeedTheCurrentOrFinalCountersOfEveryMember) {
+  const SwitchProcess process{"s1", "first"};
+  const auto record = std::make_shared<proto::StoreRecord>();
+  proto::Placement& placement = *record->mutable_vswitch()->mutable_placement();
+  placement.set_slice_id(1);
+  proto::Member& member = *placement.mutable_current()->add_members();
+  member.set_switch_name(process.name);
+  member.set_incarnation(process.incarnation);
+  DropRegistry registry;
+  registry.handle_changes({{{.record = record}}});
+  EXPECT_FALSE(registry.are_totals_complete(1, {}));
+  EXPECT_TRUE(registry.are_totals_complete(1, {process}));
+  for (const bool is_removed : {false, true}) {
+    proto::SwitchMessage message;
+    message.add_vswitches()->set_slice_id(1);
+    message.mutable_vswitches(0)->set_removed(is_removed);
+    registry.record_message(process, message);
+    EXPECT_EQ(registry.are_totals_complete(1, {}), is_removed);
+  }
 }
 
 }  // namespace

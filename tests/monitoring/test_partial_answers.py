@@ -115,6 +115,20 @@ def test_a_deleted_switch_is_not_unreachable(cluster, create_slice):
     assert primary not in tenant.get_statistics()["unreachable_switches"]
 
 
+def test_a_restarted_controller_says_that_it_may_lack_drops(cluster, create_slice):
+    """OPS-95"""
+    tenant = create_slice(FIREWALL, backups=1)
+    primary = tenant.get_vswitch()["primary"]
+    run_zinnia(cluster, "drain", primary)
+    cluster.kill_switch(primary)
+    assert not tenant.get_statistics().get("drops_incomplete")
+    cluster.launch_switch("c1", cluster.kill_switch("c1"))
+    process = start_zinnia(cluster, "describe", "slice", tenant.spec["name"],
+                           "--retry-timeout", "50s")
+    assert "Total drops: unknown" in process.communicate()[0]
+    assert tenant.get_statistics()["drops_incomplete"]
+
+
 def test_a_restarted_controller_says_that_it_lacks_events(cluster, create_slice):
     create_slice(FIREWALL)
     cluster.launch_switch("c1", cluster.kill_switch("c1"))
