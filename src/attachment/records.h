@@ -34,6 +34,14 @@ std::span<Byte> take_record(std::span<Byte>& records) {
   return frame;
 }
 
+inline size_t count_records(Bytes records) {
+  size_t count = 0;
+  for (; !records.empty(); take_record(records)) {
+    ++count;
+  }
+  return count;
+}
+
 // Returns the longest prefix of unchecked `bytes` that consists of whole records with frames.
 inline Bytes get_whole_frames(Bytes bytes) {
   Bytes remaining = bytes;

@@ -3,21 +3,22 @@
 #include <deque>
 
 #include "attachment/routed_interface.h"
+#include "gateway/attachment_links.h"
 #include "gateway/ingress_policer.h"
 #include "gateway/packet_captures.h"
 #include "gateway/port_host.h"
 #include "link/link_closures.h"
-#include "link/link_port.h"
 
 namespace zinnia {
 
 class AttachmentRole;
+class Lane;
 namespace proto {
 class GatewayMessage;
 }
 
-// A tenant port on a gateway: polices frames from the host into a virtual link, and writes the
-// link's packets to the host. It has no log, so writing a packet is what commits it.
+// A tenant port on a gateway: polices frames from the host into its virtual links, and writes the
+// links' packets to the host. It has no log, so writing a packet is what commits it.
 class Attachment {
  public:
   // Changes of status are appended to `report`. The caller then calls apply_update().
@@ -31,7 +32,9 @@ class Attachment {
   // `update` is at least as new as the last.
   void apply_update(const proto::AttachmentUpdate& update);
   // Whether this gateway is active in a view later than `view`.
-  bool is_active_after(const View& view) const { return link_ != nullptr && end_.view > view; }
+  bool is_active_after(const View& view) const { return is_active() && end_.view > view; }
+  // Whether links and gateway messages know this gateway's part of the attachment as `lane_id`.
+  bool has_lane(EndpointId lane_id) const;
   void handle_forwarding_change(EndpointId endpoint_id);
 
   void handle_ingress(Bytes records, Time now);
@@ -49,12 +52,8 @@ class Attachment {
   void reopen_port();
 
   proto::AttachmentStatus build_status() const;
-  // The bytes that count against the limit of the ingress queue.
-  uint64_t get_queue_size() const {
-    return link_ == nullptr
-               ? 0
-               : link_->get_sender().get_cursor() - link_->get_sender().get_peer_committed();
-  }
+  // The bytes that count against the limits of the ingress queues.
+  uint64_t get_queue_size() const { return links_.count_uncommitted_bytes(); }
   // The tenant's packets that the vswitch may fetch again. Absent while some are still on their way
   // from another gateway.
   std::optional<RangeSource> find_outputs(const LinkStreamId& stream) const;
@@ -93,9 +92,22 @@ class Attachment {
   // Makes this gateway the active one.
   void start_view(const View& view, uint32_t generation);
   // Makes it a standby.
-  std::unique_ptr<LinkPort> take_link();
-  // Starts the link again unless `end_` continues it.
-  void update_link();
+  LinkPorts take_links();
+  bool is_active() const { return !links_.empty(); }
+  // The only link of an active movable attachment.
+  LinkPort& get_link() const { return links_[0]; }
+  LinkEnd build_link_end() const;
+  const proto::EndpointGroup& get_shards() const;
+  // Starts each link again unless build_link_end() continues it.
+  void update_links();
+  void update_lane(const proto::AttachmentUpdate& update);
+  // Follows each call that can start or end the lane's session.
+  void follow_lane_session();
+  Time run_lane(Time now);
+
+  // Polices the frames in `records`, and passes on those that it admits.
+  IngressUsage admit_frames(Bytes records, Time now);
+  void admit_lane_frames(Bytes records, Time now);
   // Returns whether the tenant's `frame` enters the link.
   bool filter_ingress(Bytes frame, Time now) {
     return !interface_.has_value() || interface_->filter_ingress(frame, now);
@@ -103,7 +115,11 @@ class Attachment {
   // Queues the tenant's `frame`, or counts it as `queue_full`.
   void offer_ingress(Bytes frame, Time now);
   // Ignores the limit of the queue.
-  void queue_ingress(Bytes frame, Time now);
+  void queue_ingress(Bytes frame, Time now) {
+    enter_link(links_.select_link(frame).get_sender(), frame, now);
+  }
+  // Gives `frame` its arrival time and its offset. Every frame enters a link here.
+  void enter_link(LinkSender& sender, Bytes frame, Time now);
   // The frames that are read at the end of `pause` may have arrived at any time during it.
   void record_pause(IngressPause pause) {
     if (pause.end >= last_pause_.end) {
@@ -120,17 +136,26 @@ class Attachment {
   void update_port_error(std::string error);
   Time open_port(Time now);
   void update_routing();
+  void block_egress(Time now);
+  // These return false if the host took nothing. `index` is that of a link.
   bool write_records(Bytes records, Time now);
+  bool write_pending_output(Time now);
+  bool write_batch(size_t index, const RecordBatch& batch, Time now);
+  // Returns false if the link has nothing that may be written now.
+  bool peek_egress(size_t index, size_t max_count, RecordBatch& batch, Time now);
   void check_port_backlog(Time now);
   bool must_wait_for_neighbors(Time now);
+  // Returns true if more packets may be ready.
   bool write_egress(Time now);
+
+  bool must_stop_ingress() const;
   bool is_ingress_held() const { return drain_ != nullptr && drain_->hold_start_time != kNever; }
   void hold_ingress(Bytes frame);
   void release_held_batch(Time now);
   void drop_held_ingress();
   void add_drains(proto::AttachmentStatus& status) const;
   Time run_drain(Time now);
-  Time run_link(Time now);
+  Time run_links(Time now);
   Time run(Time now);
 
   SliceContext& slice_;
@@ -146,10 +171,12 @@ class Attachment {
   // With the latest view in which this gateway was active, and without the peer's generation.
   LinkEnd end_;
   uint64_t port_version_ = 0;
-  // Null on a standby.
-  std::unique_ptr<LinkPort> link_;
-  // Null unless the attachment is movable.
+  AttachmentLinks links_;
+  // A fixed attachment has neither, one with standbys the first, and an all-active one the second.
   std::unique_ptr<AttachmentRole> role_;
+  std::unique_ptr<Lane> lane_;
+  // The link whose packets are written next.
+  size_t egress_index_ = 0;
   // Null unless an update is about to end the link, or has just done so.
   std::unique_ptr<Drain> drain_;
   Time last_ingress_time_ = Time::min();

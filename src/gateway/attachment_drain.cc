@@ -1,4 +1,4 @@
-// The part of Attachment that empties its link before an update ends it.
+// The part of Attachment that empties its links before an update ends them.
 #include "attachment/records.h"
 #include "gateway/attachment.h"
 #include "gateway/attachment_role.h"
@@ -52,24 +52,35 @@ void Attachment::drop_held_ingress() {
   }
 }
 
+bool Attachment::must_stop_ingress() const {
+  return std::ranges::any_of(
+      links_, [&](const auto& link) { return drain_->closures.stops_input(link->get_end()); });
+}
+
 void Attachment::add_drains(proto::AttachmentStatus& status) const {
   status.set_awaited_drain_fence(drain_ != nullptr ? drain_->closures.get_awaited_fence() : 0);
-  if (drain_ != nullptr && link_ != nullptr &&
-      (is_ingress_held() || !drain_->closures.stops_input(link_->get_end()))) {
-    drain_->closures.add_drains(*link_, drain_->has_unwritten_output,
-                                *status.mutable_link_drains());
+  if (drain_ != nullptr && (is_ingress_held() || !must_stop_ingress())) {
+    for (const auto& link : links_) {
+      drain_->closures.add_drains(*link, drain_->has_unwritten_output,
+                                  *status.mutable_link_drains());
+    }
   }
 }
 
 Time Attachment::run_drain(Time now) {
   LinkClosures& closures = drain_->closures;
-  const auto ends = link_ != nullptr ? std::vector{link_->get_end()} : std::vector<LinkEnd>{};
+  std::vector<LinkEnd> ends;
+  for (const auto& link : links_) {
+    ends.push_back(link->get_end());
+  }
   Time deadline = closures.expire_closures(ends, last_update_.drain_fence(), now);
-  if (link_ != nullptr) {
-    deadline = std::min(deadline, closures.poll_port(*link_, now));
+  if (is_active()) {
+    for (const auto& link : links_) {
+      deadline = std::min(deadline, closures.poll_port(*link, now));
+    }
     // A handoff passes on only the frames in the link.
     const bool is_moving = role_ != nullptr && role_->is_moving();
-    if (closures.stops_input(link_->get_end()) && !is_moving) {
+    if (must_stop_ingress() && !is_moving) {
       drain_->hold_start_time = std::min(drain_->hold_start_time, get_earliest_arrival(now));
       slice_.moves.report_move();
     } else {

@@ -98,7 +98,7 @@ void AttachmentRole::end_attraction(Time now) {
   for (Bytes records = attraction.has_value() ? attraction->held_records : Bytes();
        !records.empty();) {
     const Bytes frame = take_record(records);
-    if (attachment_.link_ == nullptr) {
+    if (!attachment_.is_active()) {
       attachment_.counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
     } else if (attachment_.filter_ingress(frame, now)) {
       // hold_frame() has admitted it, whatever the backlog of the source.
@@ -247,7 +247,7 @@ Time AttachmentRole::run_move(Time now) {
 Time AttachmentRole::finish_route_trial(Time now) {
   // The takeover discards the link's ingress.
   const Time deadline = move_->get_stage_start() + kPortDrainTimeout;
-  if (!attachment_.link_->get_sender().is_drained() && now < deadline) {
+  if (!attachment_.get_link().get_sender().is_drained() && now < deadline) {
     return deadline;
   }
   takeover_holddown_end_ = now + kMaxGatewayLeaseTime;
@@ -344,14 +344,15 @@ void AttachmentRole::accept_handoff(const GatewayMessage& message, Time now) {
       std::make_shared<SparseQueue>(slice_.local.allocator, handoff.ingress_begin());
   ingress->extend(handoff.ingress_end());
   attachment_.set_port(handoff.port(), handoff.version());
-  attachment_.link_ =
+  attachment_.links_.take_links();
+  attachment_.links_.adopt_link(
       std::make_unique<LinkPort>(slice_, attachment_.counters_, end,
                                  PeerAdmission{{handoff.fence_version(), link.fence_epoch()},
                                                {link.accepted_epoch(), link.accepted_term()}},
-                                 handoff.egress_cursor(), ingress);
-  attachment_.link_->get_sender().inherit_peer_committed(handoff.ingress_committed());
+                                 handoff.egress_cursor(), ingress));
+  attachment_.get_link().get_sender().inherit_peer_committed(handoff.ingress_committed());
   if (handoff.has_stream_clock_ns()) {
-    attachment_.link_->get_sender().set_clock_offset(
+    attachment_.get_link().get_sender().set_clock_offset(
         std::clamp(Time(handoff.stream_clock_ns()), Time{}, kMaxStreamClock) +
         slice_.estimate_rtt(Address{message.origin()}) / 2 - now);
   }
@@ -375,14 +376,14 @@ void AttachmentRole::accept_handoff(const GatewayMessage& message, Time now) {
 }
 
 void AttachmentRole::finish_fetch() {
-  attachment_.link_->get_sender().set_hole_state(HoleState::kAbandoned);
+  attachment_.get_link().get_sender().set_hole_state(HoleState::kAbandoned);
   fetcher_.reset();
   attachment_.is_report_due_ = true;
 }
 
 Time AttachmentRole::report_lost_ingress(Time now) {
-  if (attachment_.link_ == nullptr ||
-      attachment_.link_->get_sender().get_queue().get_holes().empty()) {
+  if (!attachment_.is_active() ||
+      attachment_.get_link().get_sender().get_queue().get_holes().empty()) {
     return kNever;
   }
   if (now >= next_loss_report_time_) {
@@ -417,7 +418,8 @@ Time AttachmentRole::run_fetcher(Time now) {
     return get_partner() == Address{} ? report_lost_ingress(now) : kNever;
   }
   const Time deadline = fetcher_->run(fetched_stream_, predecessor_, now);
-  if (fetcher_->is_exhausted() || attachment_.link_->get_sender().get_queue().get_holes().empty()) {
+  if (fetcher_->is_exhausted() ||
+      attachment_.get_link().get_sender().get_queue().get_holes().empty()) {
     finish_fetch();
     return deadline;
   }

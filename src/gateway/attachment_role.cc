@@ -84,7 +84,7 @@ void AttachmentRole::apply_update(const proto::AttachmentUpdate& update) {
           : move_.has_value() && move_->get_request().id() != request.id()) {
     move_.reset();
   }
-  if (!move_.has_value() && attachment_.link_ != nullptr &&
+  if (!move_.has_value() && attachment_.is_active() &&
       View{request.source_epoch(), request.source_term()} == attachment_.end_.view) {
     move_.emplace(slice_, id_, request, update.version(), is_floating());
   }
@@ -116,11 +116,11 @@ std::unique_ptr<LinkPort> AttachmentRole::step_down() {
   fetcher_.reset();
   unconfirmed_handoff_.reset();
   retry_ = {};
-  if (attachment_.link_ == nullptr) {
+  if (!attachment_.is_active()) {
     return nullptr;
   }
-  accepted_view_ = std::max(accepted_view_, attachment_.link_->get_admission().accepted_view);
-  return attachment_.take_link();
+  accepted_view_ = std::max(accepted_view_, attachment_.get_link().get_admission().accepted_view);
+  return std::move(attachment_.take_links().front());
 }
 
 void AttachmentRole::abandon_link() {
@@ -173,7 +173,7 @@ Time AttachmentRole::handle_underlay_error(Time now) {
   if (attachment_.open_error_.empty()) {
     refused_targets_.clear();
   }
-  if (attachment_.open_error_.empty() || attachment_.link_ == nullptr || is_moving() ||
+  if (attachment_.open_error_.empty() || !attachment_.is_active() || is_moving() ||
       attachment_.get_port_state().underlay_error.empty()) {
     set_requested_move_targets({});
     ingress_drain_deadline_ = kNever;
@@ -188,7 +188,7 @@ Time AttachmentRole::handle_underlay_error(Time now) {
   ingress_drain_deadline_ =
       lease_.is_valid(now) ? std::min(ingress_drain_deadline_, now + kPortDrainTimeout) : kNever;
   if (standby_leases_.has_successor(now) && lease_.is_valid(now) &&
-      (attachment_.link_->get_sender().is_drained() || now >= ingress_drain_deadline_)) {
+      (attachment_.get_link().get_sender().is_drained() || now >= ingress_drain_deadline_)) {
     takeover_holddown_end_ = now + kMaxGatewayLeaseTime;
     abandon_link();
     return now;
@@ -264,11 +264,11 @@ GatewayMessage AttachmentRole::build_state(uint64_t move_id, Time now) const {
   state.set_move_id(move_id);
   state.set_token(token_);
   state.set_sent_at_ns(now.count());
-  state.set_is_standby(attachment_.link_ == nullptr && !unconfirmed_handoff_.has_value());
+  state.set_is_standby(!attachment_.is_active() && !unconfirmed_handoff_.has_value());
   state.set_is_open(attachment_.is_open_ && (move_id != 0 || now >= takeover_holddown_end_));
   state.set_is_outdated(is_outdated());
   state.set_confirms_handoff(true);
-  state.set_lacks_link(attachment_.link_ == nullptr && former_link_ == nullptr);
+  state.set_lacks_link(!attachment_.is_active() && former_link_ == nullptr);
   if (abandoned_handoff_.has_value() && abandoned_handoff_->report.has_value()) {
     *state.mutable_abandoned_handoff() = *abandoned_handoff_->report;
   }
@@ -386,7 +386,7 @@ Time AttachmentRole::retain_address(PortMode mode, Time now) {
 }
 
 Time AttachmentRole::update_port_mode(Time now) {
-  const bool is_active = attachment_.link_ != nullptr;
+  const bool is_active = attachment_.is_active();
   PortMode mode = PortMode::kStandby;
   if (is_active) {
     mode = move_.has_value() ? move_->get_port_mode() : PortMode::kActive;
@@ -418,16 +418,16 @@ Time AttachmentRole::run_confirmation(Time now) {
   }
   const LinkEnd& end = attachment_.end_;
   const std::optional<uint32_t> generation =
-      attachment_.link_ != nullptr ? std::optional(end.generation) : std::nullopt;
+      attachment_.is_active() ? std::optional(end.generation) : std::nullopt;
   return std::min(confirmation_.run(slice_, id_, end.peer_id, generation, now),
                   handoff_confirmation_.run(slice_, id_, end.peer_id, generation, now));
 }
 
 Time AttachmentRole::run(Time now) {
   run_attraction(now);
-  if (attachment_.link_ != nullptr) {
+  if (attachment_.is_active()) {
     standby_updates_.send_updates(now);
-    traffic_.add_sample(*attachment_.link_, now);
+    traffic_.add_sample(attachment_.get_link(), now);
   }
   Time deadline = run_fetcher(now);
   deadline = std::min(deadline, run_move(now));
@@ -436,7 +436,7 @@ Time AttachmentRole::run(Time now) {
       std::min({deadline, run_confirmation(now),
                 partner_monitor_.run(slice_, id_, attachment_.end_.peer_id, get_partner(), now)});
   deadline =
-      std::min(deadline, attachment_.link_ != nullptr
+      std::min(deadline, attachment_.is_active()
                              ? lease_.run(slice_, id_, attachment_.end_.peer_id, is_floating(), now)
                              : run_standby(now));
   return std::min(deadline, update_port_mode(now));
@@ -455,7 +455,7 @@ void AttachmentRole::record_takeover(Epoch epoch) {
 }
 
 void AttachmentRole::add_status(proto::AttachmentStatus& status) const {
-  if (attachment_.link_ == nullptr) {
+  if (!attachment_.is_active()) {
     // A link that starts here later obeys the same fence.
     const LinkEnd& end = attachment_.end_;
     *status.mutable_link() = build_link_status(

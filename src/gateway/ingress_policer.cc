@@ -47,6 +47,25 @@ void IngressPolicer::credit_pause(IngressPause pause) {
   credit_expiry_ = pause.end + (pause.end - pause.start) + kCreditLifetime;
 }
 
+bool IngressPolicer::exceeds_allowance(const IngressUsage& usage, Duration duration) const {
+  const auto exceeds_limit = [&](const Limit& limit, uint64_t tokens) {
+    return limit.bucket.has_value() &&
+           static_cast<double>(tokens) > limit.tokens_per_s * Seconds(duration).count();
+  };
+  return exceeds_limit(packets_, usage.packet_count) || exceeds_limit(bytes_, usage.byte_count);
+}
+
+void IngressPolicer::charge_usage(const IngressUsage& usage, Time now) {
+  const auto charge_limit = [&](Limit& limit, uint64_t tokens) {
+    if (limit.bucket.has_value()) {
+      limit.bucket->refill_tokens(now);
+      limit.consume_tokens(static_cast<double>(tokens));
+    }
+  };
+  charge_limit(packets_, usage.packet_count);
+  charge_limit(bytes_, usage.byte_count);
+}
+
 bool IngressPolicer::borrow_tokens(Bytes frame) {
   const auto may_borrow = [](const Limit& limit) {
     return !limit.control_bucket.has_value() || limit.control_bucket->has_tokens();

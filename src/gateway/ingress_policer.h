@@ -14,6 +14,12 @@ struct IngressPause {
   Time end{};
 };
 
+// The frames that a policer has admitted.
+struct IngressUsage {
+  uint64_t packet_count = 0;
+  uint64_t byte_count = 0;
+};
+
 // Admits a slice's contracted rates at one attachment.
 class IngressPolicer {
  public:
@@ -28,6 +34,11 @@ class IngressPolicer {
   void set_node_delay(Duration total) { node_delay_ = total; }
   // A flood causes its own wait, so the time after a batch with a dropped frame earns no credit.
   void report_drop() { has_dropped_frame_ = true; }
+
+  // Whether `usage` is more than the contracted rates allow in `duration`.
+  bool exceeds_allowance(const IngressUsage& usage, Duration duration) const;
+  // Takes the tokens for what another lane of the attachment has admitted.
+  void charge_usage(const IngressUsage& usage, Time now);
 
   // Precedes each batch of admit_frame().
   void refill_tokens(Time now);

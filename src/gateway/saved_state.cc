@@ -2,6 +2,7 @@
 #include "attachment/records.h"
 #include "gateway/attachment.h"
 #include "gateway/attachment_role.h"
+#include "gateway/lane.h"
 #include "zinnia/restart.pb.h"
 
 namespace zinnia {
@@ -37,8 +38,10 @@ void AttachmentRole::restore_state(const proto::SavedAttachment& saved) {
 
 void Attachment::save_tenant_state(proto::SavedAttachment& saved) {
   host_.save_learned_state(id_, saved);
-  if (link_ != nullptr) {
-    saved.set_reserve_extension_use(link_->get_sender().get_reserve().estimate_extension_use());
+  // A queue that is not full discards the value.
+  for (const auto& link : links_) {
+    saved.set_reserve_extension_use(std::max(
+        saved.reserve_extension_use(), link->get_sender().get_reserve().estimate_extension_use()));
   }
   if (interface_.has_value()) {
     interface_->get_neighbors().save_state(saved);
@@ -49,8 +52,8 @@ void Attachment::save_tenant_state(proto::SavedAttachment& saved) {
 
 void Attachment::restore_tenant_state(const proto::SavedAttachment& saved, Time now) {
   host_.restore_learned_state(id_, saved);
-  if (link_ != nullptr) {
-    link_->get_sender().get_reserve().inherit_extension_use(saved.reserve_extension_use());
+  for (const auto& link : links_) {
+    link->get_sender().get_reserve().inherit_extension_use(saved.reserve_extension_use());
   }
   if (interface_.has_value()) {
     append_bytes(interface_->get_output(), get_whole_frames(view_string(saved.routed_output())));
@@ -60,7 +63,7 @@ void Attachment::restore_tenant_state(const proto::SavedAttachment& saved, Time 
 
 bool Attachment::save_state(proto::SavedAttachment& saved) {
   if (has_peer_change_ || is_ingress_held() || (role_ != nullptr && role_->is_moving()) ||
-      (link_ != nullptr && !link_->get_sender().get_queue().get_holes().empty())) {
+      (is_active() && !get_link().get_sender().get_queue().get_holes().empty())) {
     return false;
   }
   proto::AttachmentUpdate& update = *saved.mutable_update();
@@ -73,28 +76,41 @@ bool Attachment::save_state(proto::SavedAttachment& saved) {
   for (const EndpointId endpoint_id : {id_, end_.peer_id}) {
     *update.add_neighbors() = slice_.forwarding.build_entry(endpoint_id);
   }
+  for (const auto& link : links_) {
+    if (link->get_end().peer_id != end_.peer_id) {
+      *update.add_neighbors() = slice_.forwarding.build_entry(link->get_end().peer_id);
+    }
+  }
   saved.set_epoch(end_.view.epoch);
   saved.set_term(end_.view.term);
   saved.set_generation(end_.generation);
   if (role_ != nullptr) {
     role_->save_state(saved);
   }
-  if (link_ != nullptr) {
-    link_->save_state(*saved.mutable_link());
+  if (lane_ != nullptr) {
+    lane_->save_state(*saved.mutable_lane());
   }
+  links_.save_state(saved);
   save_tenant_state(saved);
   return true;
 }
 
 void Attachment::restore_state(const proto::SavedAttachment& saved, Time now) {
   // apply_update() may have started the controller's view, which this gateway has since left.
-  take_link();
+  take_links();
   port_version_ = saved.port_version();
   end_.view = {saved.epoch(), saved.term()};
   end_.generation = saved.generation();
+  if (lane_ != nullptr) {
+    lane_->restore_session(saved.lane());
+  }
   if (saved.has_link()) {
-    link_ = LinkPort::restore_link(slice_, counters_, end_, saved.link());
+    links_.restore_state(saved, build_link_end(), get_shards());
     start_view(end_.view, end_.generation);
+  }
+  if (lane_ != nullptr) {
+    lane_->restore_progress(saved.lane());
+    follow_lane_session();
   }
   if (role_ != nullptr) {
     role_->restore_state(saved);

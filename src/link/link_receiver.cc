@@ -70,16 +70,21 @@ void LinkReceiver::handle_skip(const LinkHeader& header, const Skip& skip) {
 }
 
 bool LinkReceiver::peek_packets(size_t max_count, RecordBatch& batch) {
+  while (peek_records(max_count, batch)) {
+    if (!is_control_record(batch.bodies[0].size())) {
+      return true;
+    }
+    times_.handle_control_record(batch.bodies[0]);
+    consume_batch(batch);
+  }
+  return false;
+}
+
+bool LinkReceiver::peek_records(size_t max_count, RecordBatch& batch) {
   if (is_paused_ || held_offset_ != UINT64_MAX) {
     return false;
   }
-  while (!stream_.peek_records(max_count, batch, kMinPacketSize) ||
-         is_control_record(batch.bodies[0].size())) {
-    if (!batch.bodies.empty()) {
-      times_.handle_control_record(batch.bodies[0]);
-      consume_batch(batch);
-      continue;
-    }
+  while (!stream_.peek_records(max_count, batch, kMinPacketSize)) {
     if (stream_.get_received() >= skip_limit_) {
       return false;
     }

@@ -24,6 +24,8 @@ class LinkReceiver {
   // the sender has abandoned, and over control records. That advances the cursor even when it
   // returns false. A batch ends before a control record.
   bool peek_packets(size_t max_count, RecordBatch& batch);
+  // The same, but a control record forms a batch of its own.
+  bool peek_records(size_t max_count, RecordBatch& batch);
   void consume_batch(const RecordBatch& batch);
 
   // Passes over the control records at the cursor.

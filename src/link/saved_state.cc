@@ -75,6 +75,9 @@ proto::ForwardingEntry ForwardingTable::build_entry(EndpointId endpoint_id) cons
   for (const Address member : list_members(endpoint_id)) {
     entry.add_member_addresses(member.value);
   }
+  if (const proto::EndpointGroup& group = get_group(endpoint_id); group.version() != 0) {
+    *entry.mutable_group() = group;
+  }
   return entry;
 }
 

@@ -147,7 +147,10 @@ void EndpointRegistry::apply_update(const proto::AttachmentUpdate& update) {
   const auto is_local = [&](const auto& named) {
     return std::ranges::equal(view_string(named.incarnation()), context_.incarnation);
   };
-  if (update.deleted() || (!is_local(update) && std::ranges::none_of(update.members(), is_local))) {
+  const bool is_named = update.spec().all_active()
+                            ? std::ranges::any_of(update.lanes().members(), is_local)
+                            : is_local(update) || std::ranges::any_of(update.members(), is_local);
+  if (update.deleted() || !is_named) {
     // The removal of a standby can arrive after it has become active. The controller then records
     // the later view, and makes this gateway a member again.
     if (const Attachment* attachment = find_attachment(id);

@@ -26,6 +26,15 @@ Attachment* HostedSlice::find_attachment(EndpointId id) const {
   return entry == attachments_.end() ? nullptr : entry->second.get();
 }
 
+Attachment* HostedSlice::find_link_attachment(EndpointId id) const {
+  if (Attachment* attachment = find_attachment(id)) {
+    return attachment;
+  }
+  const auto entry = std::ranges::find_if(
+      attachments_, [&](const auto& other) { return other.second->has_lane(id); });
+  return entry == attachments_.end() ? nullptr : entry->second.get();
+}
+
 void HostedSlice::update_keys(const proto::SliceKeys& keys) {
   // No further message may join an open frame under the former key.
   context_.local.outbox.flush();
@@ -116,7 +125,7 @@ bool HostedSlice::handle_link_message(MessageType type, Bytes body, Time now) {
   if (!parse_link_message(type, body, message)) {
     return false;
   }
-  if (Attachment* attachment = find_attachment(message.header.to_endpoint)) {
+  if (Attachment* attachment = find_link_attachment(message.header.to_endpoint)) {
     attachment->handle_link_message(message, now);
   } else if (HostedVSwitch* vswitch = find_vswitch(message.header.to_endpoint)) {
     vswitch->handle_link_message(message, now);
@@ -137,7 +146,7 @@ bool HostedSlice::handle_gateway_message(Bytes body, Time now) {
     return true;
   }
   context_.forwarding.apply_entry(message.location());
-  if (Attachment* attachment = find_attachment(message.to_endpoint())) {
+  if (Attachment* attachment = find_link_attachment(message.to_endpoint())) {
     attachment->handle_gateway_message(message, now);
   } else if (HostedVSwitch* vswitch = find_vswitch(message.to_endpoint())) {
     vswitch->handle_gateway_message(message, now);
@@ -174,7 +183,7 @@ bool HostedSlice::handle_range_message(MessageType type, ByteReader reader, Addr
     return ack.has_value();
   }
   const auto prefix = reader.read_object<LogPrefix>();
-  if (const Attachment* attachment = find_attachment(header.stream.from_endpoint)) {
+  if (const Attachment* attachment = find_link_attachment(header.stream.from_endpoint)) {
     if (const std::optional<RangeSource> source = attachment->find_outputs(header.stream)) {
       transfers_.handle_request(header, *source, sender);
     }

@@ -58,6 +58,8 @@ class HostedSlice {
   void update_working_sets();
 
  private:
+  // `id` is that of an attachment, or of its lane.
+  Attachment* find_link_attachment(EndpointId id) const;
   bool handle_message(MessageType type, Bytes body, Address sender, Time now);
   bool handle_link_message(MessageType type, Bytes body, Time now);
   bool handle_gateway_message(Bytes body, Time now);

@@ -295,6 +295,9 @@ class StreamAttachment final : public AttachmentPort {
   // Counts the records that were partly read or not completely written, so that the next client's
   // stream starts at a record boundary.
   void close_client() {
+    if (!client_.is_open()) {
+      return;
+    }
     StreamListener::reset_probe_interval(client_);
     poller_.unwatch_descriptor(client_);
     client_ = FileDescriptor();
@@ -303,9 +306,6 @@ class StreamAttachment final : public AttachmentPort {
     if (!partial_record_.empty()) {
       partial_record_.clear();
       handlers_.on_drop(proto::DROP_REASON_MALFORMED);
-    }
-    if (output_.empty()) {
-      return;
     }
     for (size_t end = 0; end < output_.size();) {
       const size_t size = load_be32(&output_[end]);

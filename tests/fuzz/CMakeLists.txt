@@ -1,5 +1,6 @@
 zinnia_add_test(fuzz unit zinnia_switch)
-target_sources(fuzz_test PRIVATE ../node/test_fabric.cc)
+target_sources(fuzz_test PRIVATE ../node/test_fabric.cc
+               ../gateway/test_gateway.cc ../link/test_network.cc)
 
 # scripts/fuzz configures a build with Clang and this option.
 option(ZINNIA_LIBFUZZER "Build bin/zinnia-fuzzer" OFF)

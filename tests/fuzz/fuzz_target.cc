@@ -8,10 +8,10 @@
 namespace zinnia::fuzz {
 
 std::span<const FuzzTarget* const> get_targets() {
-  static constexpr std::array kTargets = {&kHeadersTarget,   &kPacketsTarget,   &kAttachmentsTarget,
-                                          &kStreamTarget,    &kDatagramsTarget, &kMessagesTarget,
-                                          &kFailoversTarget, &kGatewaysTarget,  &kLogTarget,
-                                          &kSnapshotsTarget, &kTimesTarget,     &kCapacityTarget};
+  static constexpr std::array kTargets = {
+      &kHeadersTarget,  &kPacketsTarget,   &kAttachmentsTarget, &kStreamTarget, &kDatagramsTarget,
+      &kMessagesTarget, &kFailoversTarget, &kGatewaysTarget,    &kLogTarget,    &kSnapshotsTarget,
+      &kTimesTarget,    &kCapacityTarget,  &kLanesTarget};
   return kTargets;
 }
 

@@ -24,6 +24,7 @@ extern const FuzzTarget kHeadersTarget;
 extern const FuzzTarget kPacketsTarget;
 extern const FuzzTarget kAttachmentsTarget;
 extern const FuzzTarget kStreamTarget;
+extern const FuzzTarget kLanesTarget;
 extern const FuzzTarget kDatagramsTarget;
 extern const FuzzTarget kMessagesTarget;
 extern const FuzzTarget kCapacityTarget;

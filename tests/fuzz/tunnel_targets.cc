@@ -368,6 +368,8 @@ std::vector<ByteVector> make_time_seeds() {
 
 constexpr int kFirstGatewayKind = proto::GatewayMessage::kQuery;
 constexpr int kGatewayKindCount = proto::GatewayMessage::kStandbyUpdate - kFirstGatewayKind + 1;
+// lane_target.cc covers these.
+constexpr int kLaneKindCount = 3;
 
 // Runs a move of both attachments, one whose target is lost, a takeover, and an outage of the
 // vswitch. A step's control byte selects a message as in MessageEditor, by its kind. Its bytes are
@@ -425,8 +427,9 @@ void run_gateway_input(Bytes input) {
   }
   run_until_sent(proto::GatewayMessage::kStandbyLeaseReply);
   check_invariant(
-      !input.empty() || std::ssize(message_counts) ==
-                            proto::GatewayMessage::descriptor()->oneof_decl(0)->field_count(),
+      !input.empty() ||
+          std::ssize(message_counts) ==
+              proto::GatewayMessage::descriptor()->oneof_decl(0)->field_count() - kLaneKindCount,
       "every kind of gateway message is sent");
 }
 
@@ -456,7 +459,7 @@ std::vector<std::string> list_extreme_fields(const google::protobuf::FieldDescri
 std::vector<ByteVector> make_gateway_seeds() {
   std::vector<ByteVector> seeds(1);
   const google::protobuf::Descriptor& descriptor = *proto::GatewayMessage::descriptor();
-  for (int index = 0; index < descriptor.field_count(); ++index) {
+  for (int index = 0; index < descriptor.field_count() - kLaneKindCount; ++index) {
     const int number = descriptor.field(index)->number();
     for (const std::string& encoding : list_extreme_fields(*descriptor.field(index))) {
       const size_t kind = number >= kFirstGatewayKind ? number - kFirstGatewayKind

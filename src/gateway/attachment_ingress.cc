@@ -1,0 +1,107 @@
+// The part of Attachment that takes the tenant's frames from the port to the links.
+#include "attachment/records.h"
+#include "gateway/attachment.h"
+#include "gateway/attachment_role.h"
+#include "gateway/control_frame.h"
+#include "gateway/lane.h"
+
+namespace zinnia {
+
+void Attachment::handle_ingress(Bytes records, Time now) {
+  task_.wake();
+  last_ingress_time_ = now;
+  if (lane_ == nullptr) {
+    admit_frames(records, now);
+    return;
+  }
+  size_t frames_size = 0;
+  while (frames_size < records.size()) {
+    const size_t body_size = load_be32(&records[frames_size]);
+    if (body_size != kLaneRecordSize) [[likely]] {
+      frames_size += kRecordHeaderSize + body_size;
+      continue;
+    }
+    admit_lane_frames(records.first(frames_size), now);
+    records = records.subspan(std::exchange(frames_size, 0));
+    lane_->handle_client_record(take_record(records));
+    follow_lane_session();
+  }
+  admit_lane_frames(records, now);
+}
+
+void Attachment::admit_lane_frames(Bytes records, Time now) {
+  if (records.empty()) {
+    return;
+  }
+  if (lane_->is_serving()) {
+    lane_->share_usage(admit_frames(records, now), policer_);
+    return;
+  }
+  const size_t count = count_records(records);
+  counters_.packets_in += count;
+  counters_.bytes_in += records.size() - count * kRecordHeaderSize;
+  counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN, count);
+  lane_->report_dropped_ingress();
+}
+
+IngressUsage Attachment::admit_frames(Bytes records, Time now) {
+  for (const auto& link : links_) {
+    link->get_sender().get_queue().get_bytes().prefetch_tail(records.size());
+  }
+  IngressUsage usage;
+  captures_.record_frames(records, false, now);
+  policer_.refill_tokens(now);
+  for (ByteReader reader(records); !reader.is_empty();) {
+    const Bytes frame = reader.read_bytes(__builtin_bswap32(reader.read_object<uint32_t>()));
+    ++counters_.packets_in;
+    slice_.local.activity.add_packets(1, frame.size());
+    counters_.bytes_in += frame.size();
+    if (frame.size() < kMinPacketSize || frame.size() > kMaxPacketSize) {
+      counters_.drops.count_drop(proto::DROP_REASON_MALFORMED);
+      policer_.report_drop();
+    } else if (!policer_.admit_frame(frame)) {
+      counters_.drops.count_drop(proto::DROP_REASON_RATE_LIMIT);
+    } else {
+      ++usage.packet_count;
+      usage.byte_count += frame.size();
+      if (links_.empty()) {
+        role_->hold_frame(frame, now);
+      } else if (filter_ingress(frame, now)) {
+        offer_ingress(frame, now);
+      }
+    }
+  }
+  return usage;
+}
+
+void Attachment::offer_ingress(Bytes frame, Time now) {
+  LinkSender& sender = links_.select_link(frame).get_sender();
+  if (is_ingress_held()) [[unlikely]] {
+    hold_ingress(frame);
+  } else if (sender.can_retain(frame.size())) [[likely]] {
+    excess_control_bytes_ -=
+        std::min(excess_control_bytes_, frame.size() / (kControlShareDivisor - 1));
+    enter_link(sender, frame, now);
+  } else if (excess_control_bytes_ < kMaxExcessControlBytes && is_control_frame(frame)) {
+    excess_control_bytes_ += frame.size();
+    enter_link(sender, frame, now);
+  } else {
+    sender.offer_packet(frame);
+  }
+}
+
+void Attachment::enter_link(LinkSender& sender, Bytes frame, Time now) {
+  if (now > sender.get_last_arrival().latest && slice_.local.writes_time_records()) {
+    const Time earliest = get_earliest_arrival(now);
+    sender.queue_time_record({{earliest, now + kArrivalResolution}, earliest});
+  }
+  sender.queue_packet(frame);
+}
+
+Time Attachment::get_earliest_arrival(Time now) const {
+  return std::min(
+      slice_.local.pauses.get_receipt_time(now).earliest,
+      now < last_pause_.end + PauseDetector::kBacklogDuration ? last_pause_.start : now);
+}
+
+}  // namespace zinnia

@@ -1,0 +1,295 @@
+// One lane between a scripted client and three scripted shards.
+#include <gmock/gmock.h>
+
+#include "gateway/test_gateway.h"
+#include "link/lane_marker.h"
+
+namespace zinnia {
+namespace {
+
+using proto::LaneMap;
+using proto::LaneStatus;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using Type = LaneRecord::Type;
+
+constexpr EndpointId kOtherLaneId = 7;
+
+ByteVector encode_body(Type type, uint32_t number, EndpointId lane_id = TestGateway::kLaneId) {
+  const EncodedLaneRecord bytes = encode_lane_record({type, lane_id, number});
+  return ByteVector(bytes.begin() + kRecordHeaderSize, bytes.end());
+}
+
+class LaneTest : public testing::Test, public TestGateway {
+ protected:
+  LaneTest() : TestGateway(true) {}
+
+  std::vector<ByteVector> read_egress() {
+    run_network();
+    return std::exchange(egress, {});
+  }
+
+  void assign_lane(size_t shard_index, uint32_t version, LaneMap::State state,
+                   uint32_t released_version = 0) {
+    proto::GatewayMessage::LaneAssignment assignment;
+    assignment.set_map_version(version);
+    assignment.set_session(session);
+    assignment.set_state(state);
+    assignment.set_released_version(released_version);
+    *assignment.mutable_evicted_sessions() = shards[shard_index].report.lost_sessions();
+    shards[shard_index].send_assignment(assignment);
+  }
+
+  void open_session() {
+    set_client(100 + session);
+    start_shard_links(++session);
+    send_record({Type::kOpen, 0, kLaneProtocolVersion});
+    EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kOpen, session)));
+  }
+
+  void start_session(uint32_t version = 1) {
+    open_session();
+    for (size_t index = 0; index < kShardCount; ++index) {
+      assign_lane(index, version, LaneMap::STATE_ACTIVE);
+    }
+    EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kStart, session)));
+  }
+
+  void set_draining(bool is_draining) {
+    update.mutable_lanes()->mutable_members(0)->set_is_draining(is_draining);
+    publish_update();
+  }
+
+  LaneStatus get_status() {
+    run_network();
+    return attachment->build_status().lane();
+  }
+
+  uint32_t session = 0;
+};
+
+TEST(LaneRecordTest, HasTheDocumentedLayout) {
+  const LaneRecord record{Type::kLost, 0x0102030405060708, 0x090a0b0c};
+  const EncodedLaneRecord bytes = encode_lane_record(record);
+  EXPECT_THAT(bytes, ElementsAre(0, 0, 0, 13, 7, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12));
+  EXPECT_EQ(parse_lane_record(Bytes(bytes).subspan(kRecordHeaderSize)), record);
+  EXPECT_EQ(parse_lane_record(Bytes(bytes).first(kLaneRecordSize)), std::nullopt);
+}
+
+TEST_F(LaneTest, StartsOnlyWhenEveryShardHasAdmittedTheSession) {
+  open_session();
+  assign_lane(0, 1, LaneMap::STATE_ACTIVE);
+  assign_lane(1, 1, LaneMap::STATE_ACTIVE);
+  shards[0].send_record(create_frame(0));
+  EXPECT_THAT(read_egress(), ElementsAre(create_frame(0)));
+  EXPECT_EQ(shards[2].report.session(), 1);
+  assign_lane(2, 1, LaneMap::STATE_ACTIVE);
+  EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kStart, 1)));
+}
+
+TEST_F(LaneTest, ClientWithoutAnOpenRecordGetsNothingAndIsReported) {
+  send_frame(create_frame(0));
+  EXPECT_THAT(read_egress(), IsEmpty());
+  EXPECT_THAT(shards[0].ingress, IsEmpty());
+  EXPECT_EQ(slice.counters.drops.get_count(proto::DROP_REASON_ATTACHMENT_DOWN), 1);
+  EXPECT_THAT(attachment->build_status().error(), HasSubstr("without an open record"));
+  start_session();
+  EXPECT_EQ(attachment->build_status().error(), "");
+}
+
+TEST_F(LaneTest, RefusesAnotherProtocolVersion) {
+  send_record({Type::kOpen, 0, kLaneProtocolVersion + 1});
+  EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kClose, 0)));
+  EXPECT_THAT(attachment->build_status().error(), HasSubstr("version 1"));
+}
+
+TEST_F(LaneTest, ConfirmsAMarkerOnlyWhenTheClientHasReadTheEarlierFrames) {
+  start_session();
+  shards[1].send_record(create_frame(1));
+  shards[1].send_record(view_object(MapMarker{.version = 2}));
+  EXPECT_THAT(read_egress(), ElementsAre(create_frame(1), encode_body(Type::kBarrier, 1)));
+  network.run_for(2s);
+  EXPECT_EQ(shards[1].report.confirmed_version(), 0);
+  send_record({Type::kBarrier, kLaneId, 1});
+  run_network();
+  EXPECT_EQ(shards[1].report.confirmed_version(), 2);
+  EXPECT_EQ(shards[0].report.confirmed_version(), 0);
+}
+
+TEST_F(LaneTest, OnlyTheMarkersLinkWaitsForTheRelease) {
+  start_session();
+  shards[1].send_record(view_object(MapMarker{.version = 3, .wait_version = 3}));
+  shards[1].send_record(create_frame(1));
+  EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kBarrier, 1)));
+  shards[0].send_record(create_frame(0));
+  assign_lane(0, 3, LaneMap::STATE_ACTIVE, 3);
+  assign_lane(1, 3, LaneMap::STATE_ACTIVE, 2);
+  EXPECT_THAT(read_egress(), ElementsAre(create_frame(0)));
+  assign_lane(1, 3, LaneMap::STATE_ACTIVE, 3);
+  EXPECT_THAT(read_egress(), ElementsAre(create_frame(1)));
+}
+
+TEST_F(LaneTest, ClientHearsOfAnEvictionBeforeTheFramesBehindIt) {
+  start_session();
+  set_egress_blocked(true);
+  shards[2].send_record(view_object(EvictionMarker{.lane_id = kOtherLaneId, .session = 4}));
+  shards[2].send_record(create_frame(2));
+  run_network();
+  set_egress_blocked(false);
+  EXPECT_THAT(read_egress(),
+              ElementsAre(encode_body(Type::kClose, 4, kOtherLaneId), create_frame(2)));
+}
+
+TEST_F(LaneTest, FlushWaitsForEveryShardThatHasEarlierFrames) {
+  start_session();
+  network.pause_switch(2, 200ms);
+  send_frame(create_frame(0));
+  send_record({Type::kFlush, 0, 1});
+  EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kFlush, 1, 0)));
+  send_frame(create_frame(1));
+  send_record({Type::kFlush, 0, 2});
+  EXPECT_THAT(read_egress(), IsEmpty());
+  network.run_for(200ms);
+  EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kFlush, 2, 0)));
+}
+
+TEST_F(LaneTest, LostRecordIsAnsweredWhenEveryShardHasEvictedItsSession) {
+  start_session();
+  send_record({Type::kLost, kOtherLaneId, 4});
+  for (size_t index = 0; index < kShardCount; ++index) {
+    EXPECT_THAT(read_egress(), IsEmpty());
+    assign_lane(index, 2, LaneMap::STATE_ACTIVE);
+  }
+  EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kLost, 4, kOtherLaneId)));
+}
+
+TEST_F(LaneTest, EvictionByOneShardEndsTheSessionAtAllAndDropsItsFrames) {
+  start_session();
+  start_shard_links(0);
+  send_frame(create_frame(1));
+  assign_lane(0, 2, LaneMap::STATE_EVICTED);
+  EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kClose, 1)));
+  EXPECT_TRUE(shards[1].report.has_ended());
+  send_frame(create_frame(1));
+  start_session(3);
+  EXPECT_THAT(shards[1].ingress, IsEmpty());
+  EXPECT_EQ(slice.counters.drops.get_count(proto::DROP_REASON_LINK_RESET), 1);
+  EXPECT_EQ(slice.counters.drops.get_count(proto::DROP_REASON_ATTACHMENT_DOWN), 1);
+}
+
+TEST_F(LaneTest, LateAssignmentOfAnEarlierSessionEndsNoLaterOne) {
+  start_session();
+  start_session(3);
+  --session;
+  assign_lane(0, 2, LaneMap::STATE_EVICTED);
+  EXPECT_EQ(get_status().state(), LaneStatus::STATE_STARTED);
+}
+
+TEST_F(LaneTest, DeliversTheIngressOfAClosedConnectionButConfirmsNoMarker) {
+  start_session();
+  network.pause_switch(2, 200ms);
+  send_frame(create_frame(1));
+  set_client(0);
+  shards[0].send_record(view_object(MapMarker{.version = 2}));
+  EXPECT_EQ(get_status().state(), LaneStatus::STATE_CLOSING);
+  network.run_for(300ms);
+  EXPECT_THAT(shards[1].ingress, ElementsAre(create_frame(1)));
+  EXPECT_TRUE(shards[0].report.has_ended());
+  EXPECT_EQ(shards[0].report.confirmed_version(), 0);
+  for (size_t index = 0; index < kShardCount; ++index) {
+    assign_lane(index, 3, LaneMap::STATE_EVICTED);
+  }
+  EXPECT_EQ(get_status().state(), LaneStatus::STATE_IDLE);
+}
+
+TEST_F(LaneTest, NewConnectionGetsNoFrameOfTheFormerSession) {
+  start_session();
+  network.pause_switch(2, 100ms);
+  send_frame(create_frame(1));
+  set_client(200);
+  send_record({Type::kOpen, 0, kLaneProtocolVersion});
+  shards[0].send_record(create_frame(0));
+  EXPECT_THAT(read_egress(), IsEmpty());
+  network.run_for(100ms);
+  EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kOpen, 2)));
+  EXPECT_THAT(shards[1].ingress, ElementsAre(create_frame(1)));
+}
+
+TEST_F(LaneTest, IsDrainedOnlyWhenItsEgressIsReadAndItsIngressIsFreed) {
+  start_session();
+  set_draining(true);
+  for (size_t index = 0; index < kShardCount; ++index) {
+    EXPECT_THAT(read_egress(), IsEmpty());
+    assign_lane(index, 2, LaneMap::STATE_IDLE);
+  }
+  EXPECT_THAT(read_egress(),
+              ElementsAre(encode_body(Type::kStop, 1), encode_body(Type::kBarrier, 1)));
+  send_record({Type::kBarrier, kLaneId, 1});
+  EXPECT_FALSE(get_status().is_drained()) << "frames may precede the markers";
+  for (TestShard& shard : shards) {
+    shard.send_record(view_object(MapMarker{.version = 2}));
+  }
+  EXPECT_EQ(read_egress().size(), kShardCount);
+  shards[0].get_link().get_receiver().set_free_limit(0);
+  send_frame(create_frame(0));
+  send_record({Type::kBarrier, kLaneId, 1 + kShardCount});
+  EXPECT_FALSE(get_status().is_drained()) << "a successor may need the frame again";
+  shards[0].get_link().get_receiver().set_free_limit(UINT64_MAX);
+  EXPECT_TRUE(get_status().is_drained());
+
+  set_draining(false);
+  EXPECT_FALSE(attachment->build_status().lane().is_drained());
+  EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kStart, 1)));
+}
+
+TEST_F(LaneTest, RestartInPlaceKeepsTheSessionItsWaitsAndItsRequests) {
+  start_session();
+  shards[0].send_record(view_object(MapMarker{.version = 2, .wait_version = 2}));
+  shards[0].send_record(create_frame(0));
+  EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kBarrier, 1)));
+  send_frame(create_frame(1));
+  send_record({Type::kFlush, 0, 9});
+  restart_in_place();
+  EXPECT_THAT(read_egress(),
+              ElementsAre(encode_body(Type::kBarrier, 2), encode_body(Type::kFlush, 9, 0)));
+  EXPECT_THAT(shards[1].ingress, ElementsAre(create_frame(1)));
+  send_record({Type::kBarrier, kLaneId, 2});
+  assign_lane(0, 2, LaneMap::STATE_ACTIVE, 2);
+  EXPECT_THAT(read_egress(), ElementsAre(create_frame(0)));
+  EXPECT_EQ(shards[0].report.confirmed_version(), 2);
+  EXPECT_EQ(get_status().session(), 1);
+}
+
+TEST_F(LaneTest, LanesShareTheContractedRate) {
+  update.mutable_limits()->set_packets_per_s(1000);
+  proto::EndpointGroup::Member& other_lane = *update.mutable_lanes()->add_members();
+  other_lane.set_endpoint_id(kOtherLaneId);
+  other_lane.set_address(TestNetwork::get_address(1).value);
+  publish_update();
+  start_session();
+  proto::GatewayMessage message;
+  message.mutable_lane_usage()->set_packet_count(300);
+  attachment->handle_gateway_message(message, network.now);
+  for (int count = 0; count < 400; ++count) {
+    send_frame(create_frame(2));
+  }
+  run_network();
+  // The burst is 400 packets, and usage is shared in steps of 11.
+  EXPECT_EQ(shards[2].ingress.size(), 100);
+  EXPECT_EQ(shards[0].shared_packet_count, 99);
+}
+
+TEST_F(LaneTest, ClientThatReadsNoAnswerIsRefused) {
+  start_session();
+  set_egress_blocked(true);
+  for (uint32_t number = 0; number < 100'000; ++number) {
+    send_record({Type::kFlush, 0, number});
+  }
+  set_egress_blocked(false);
+  EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kClose, 1)));
+  EXPECT_TRUE(shards[0].report.has_ended());
+}
+
+}  // namespace
+}  // namespace zinnia

@@ -1,0 +1,137 @@
+// A fixed attachment whose peer has three shards.
+#include <gmock/gmock.h>
+
+#include "gateway/test_gateway.h"
+
+namespace zinnia {
+namespace {
+
+using testing::ElementsAre;
+using testing::UnorderedElementsAre;
+
+class ShardLinksTest : public testing::Test, public TestGateway {
+ protected:
+  ShardLinksTest() : TestGateway(false) {}
+
+  void send_to_each_shard(size_t payload_size = 100) {
+    for (uint32_t index = 0; index < kShardCount; ++index) {
+      send_frame(create_frame(index, payload_size));
+    }
+  }
+};
+
+TEST_F(ShardLinksTest, SteersEachFrameToItsShardWithItsArrivalTime) {
+  const Time arrival_time = network.now;
+  send_to_each_shard(1);
+  send_to_each_shard(2);
+  run_network();
+  for (uint32_t index = 0; index < kShardCount; ++index) {
+    EXPECT_THAT(shards[index].ingress, ElementsAre(create_frame(index, 1), create_frame(index, 2)));
+    const auto& record = shards[index].get_link().get_receiver().get_times().get_record();
+    ASSERT_TRUE(record.has_value());
+    EXPECT_LT(std::chrono::abs(record->arrival.latest - arrival_time), 2ms);
+  }
+}
+
+TEST_F(ShardLinksTest, EachIdleLinkReportsItsWatermark) {
+  const Time query_time = network.now;
+  for (TestShard& shard : shards) {
+    shard.get_link().query_watermark(0, query_time);
+  }
+  run_network();
+  for (TestShard& shard : shards) {
+    EXPECT_GT(shard.get_link().get_receiver().advance_watermark(), query_time - 10ms);
+  }
+}
+
+TEST_F(ShardLinksTest, StoppedShardWithAFullQueueStopsNoOtherShard) {
+  network.pause_switch(2, 3s);
+  const ByteVector large_frame = create_frame(1, 8000);
+  constexpr size_t kFrameCount = 1000;
+  for (size_t count = 0; count < kFrameCount; ++count) {
+    send_frame(large_frame);
+  }
+  const uint64_t drop_count = slice.counters.drops.get_count(proto::DROP_REASON_QUEUE_FULL);
+  EXPECT_GT(drop_count, 0);
+  for (const uint32_t index : {0, 2}) {
+    send_frame(create_frame(index, 8000));
+    shards[index].send_record(create_frame(index));
+  }
+  run_network();
+  EXPECT_EQ(shards[0].ingress.size(), 1);
+  EXPECT_EQ(shards[2].ingress.size(), 1);
+  EXPECT_THAT(egress, UnorderedElementsAre(create_frame(0), create_frame(2)));
+
+  network.run_for(2500ms);
+  const proto::AttachmentStatus status = attachment->build_status();
+  ASSERT_EQ(status.shard_links_size(), 2);
+  EXPECT_FALSE(status.link().is_stalled());
+  EXPECT_TRUE(status.shard_links(0).is_stalled());
+  EXPECT_FALSE(status.shard_links(1).is_stalled());
+  network.run_for(1s);
+  EXPECT_EQ(shards[1].ingress.size(), kFrameCount - drop_count);
+}
+
+TEST_F(ShardLinksTest, EgressOfOneShardDoesNotWaitForTheBacklogOfAnother) {
+  set_egress_blocked(true);
+  for (int count = 0; count < 1000; ++count) {
+    shards[0].send_record(create_frame(0, 1000));
+  }
+  shards[2].send_record(create_frame(2));
+  run_network();
+  set_egress_blocked(false);
+  run_network();
+  ASSERT_EQ(egress.size(), 1001);
+  EXPECT_LT(std::ranges::find(egress, create_frame(2)) - egress.begin(), 100);
+}
+
+TEST_F(ShardLinksTest, RestartInPlaceContinuesEveryLink) {
+  send_to_each_shard(1);
+  set_egress_blocked(true);
+  for (uint32_t index = 0; index < kShardCount; ++index) {
+    shards[index].send_record(create_frame(index));
+  }
+  run_network();
+  send_to_each_shard(2);
+  restart_in_place();
+  set_egress_blocked(false);
+  send_to_each_shard(3);
+  run_network();
+  EXPECT_THAT(egress, UnorderedElementsAre(create_frame(0), create_frame(1), create_frame(2)));
+  for (uint32_t index = 0; index < kShardCount; ++index) {
+    EXPECT_THAT(shards[index].ingress, ElementsAre(create_frame(index, 1), create_frame(index, 2),
+                                                   create_frame(index, 3)));
+  }
+}
+
+TEST_F(ShardLinksTest, EachLinkDrainsAloneAndHeldFramesEnterTheNextLinks) {
+  network.pause_switch(3, 100ms);
+  send_to_each_shard(1);
+  for (uint32_t index = 0; index < kShardCount; ++index) {
+    proto::LinkClosure closure;
+    closure.set_link_id(derive_link_id(update.port().link_id(), index));
+    closure.set_drain_id(1);
+    closure.set_stops_input(true);
+    attachment->handle_link_closure(closure, network.now);
+  }
+  const auto count_drained_links = [&] {
+    return std::ranges::count_if(attachment->build_status().link_drains(),
+                                 &proto::LinkDrain::is_drained);
+  };
+  run_network();
+  send_to_each_shard(2);
+  EXPECT_EQ(count_drained_links(), 2);
+  network.run_for(200ms);
+  EXPECT_EQ(count_drained_links(), 3);
+
+  update.mutable_port()->set_link_id(21);
+  start_shard_links(1);
+  publish_update();
+  run_network();
+  for (uint32_t index = 0; index < kShardCount; ++index) {
+    EXPECT_THAT(shards[index].ingress, ElementsAre(create_frame(index, 1), create_frame(index, 2)));
+  }
+}
+
+}  // namespace
+}  // namespace zinnia
