@@ -53,8 +53,8 @@ instead of 1.2M to 1.4M. An entry has only a deadline, so the exact rule, a time
 cannot be evaluated. Overdue entries are instead kept for one to two million insertions. An outage inserts nothing, and so loses nothing.
 
 The last row's runs delivered all of their 41M to 115M packets, up to 21 to 56 s late. The bystanders' worst p99 of a second was 12 to 14 ms.
-The moves copied 41M to 42M entries with and without the bound. The elections remain unexplained. In one further run, the primary
-alternated between two switches every 2.1 s, which matches the restoration delay. [A trace](elections-under-overload.md) found no lossy path.
+The moves copied 41M to 42M entries with and without the bound. In one further run, the primary
+alternated between two switches every 2.1 s, which matches the restoration delay. [A trace](elections-under-overload.md) found the cause.
 
 ## Cost
 

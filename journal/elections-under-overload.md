@@ -1,9 +1,9 @@
-# Elections under overload (open)
+# Elections under overload
 
 On an idle machine, three runs of `nat-overload.yaml` had 0, 8 and 21 elections ([MOV-48](arrival-times-in-the-stream.md#overload)).
-This trace did not reproduce the repeated elections, so their cause is unconfirmed and no rule was changed.
+A first trace missed the cause, and a [second one](#second-trace) found it.
 
-## Trace
+## First trace
 
 Temporary logging recorded each change of a `PathState`, each election and transfer, and the CPU time of long batches.
 The 32 cores had a load average of 40 to 75. That lowered the NAT's rate, and raised the failure timeouts to as much as 75 ms.
@@ -32,18 +32,35 @@ In the second run, four batches of s1 used 17 to 18 ms. Their phases were not re
 The NAT's restorations came 2.07 to 2.12 s after the end of each pause. The period of 2.1 s therefore matches `kRestorationDelay`,
 and is no evidence of loss.
 
-## Hypothesis
+## Second trace
 
-A saturated primary's acknowledgements can be later than the failure timeout of 10 ms. From the source:
+It timed each phase of a batch, and subtracted the time without a CPU. The load average was 40 to 100.
 
-- A turn is bounded by packets: 1,024, or 3,072 if no other slice is active. `kFunctionTimePerTurn` counts only guarded calls.
-- `Node::poll` sends lone acknowledgements after the foreground tasks. A probe that arrives just after `read_tunnel` can wait for two batches.
-- The stall that a switch reports is the lateness of its timers, about one batch, and the timeout is 1.5 times that.
+| Work of the primary | CPU time | Why |
+|---|---|---|
+| Timers | 3.4 ms in the median of 3,736 long calls, and up to 12 | A turn inserted sessions for 1 ms, and the sweep then repaid them all. A deletion costs several insertions, because its cache misses do not overlap. A step was credited with 32 deletions, but deleted a whole group of 64. |
+| Reading the tunnel | 3 to 11 ms, every 1 to 2 s | Congestion control raises a window until it has 8 ms of queue. On a fast path that queue is the receiver's socket, and a thread that has not emptied it for 5 ms reads all of it. The profile of these reads had only copying and decryption. |
 
-## Candidates, not built
+Both start suddenly, when a sweep begins, and they add up. Batches of 1.5 ms became 12 ms or more, against a timeout of 10 ms.
+Deletions also slow down as the table grows: the long calls of the timers averaged 2.3 ms after 5 s, and 4.7 ms after 40 s. Longer runs are thus more exposed.
 
-1. Bound every turn by time, also for unguarded functions. That would also lower the bystanders' delay, but needs a comparison on `throughput.yaml`.
-2. After a long batch, send the due acknowledgements before the foreground tasks. That costs up to one datagram per peer and long batch.
+| One run each | CPU time of the primary's batches over 2 ms: median | Longest |
+|---|---|---|
+| Before | 4.8 ms | 12.6 ms; 25.7 in a longer run |
+| Each batch repays the debt of the one before, and a step is credited with its deletions | 2.7 ms | 14.3 ms; 35.9 in a longer run |
+| Also at most 2 MiB of queue in a window | 2.6 ms | 5.8 ms in a longer run |
 
-Counting any datagram as proof of liveness would hide one-way cuts, and would not have prevented the election above.
-The next step is the same trace on an idle machine.
+Reads over 3 ms fell from 39 to none with the last change. The last run still had one deposal, on a machine where threads waited for a CPU for over 20 ms. A starved primary is meant to be replaced.
+
+## Wrong guesses
+
+- **A probe can wait for two batches**, so acknowledgements should precede the foreground tasks. In virtual time, sudden batches of 9 ms cause no election:
+  a primary waits for its commit after a long turn, and answers meanwhile. Not built.
+- **Unguarded functions escape the turn's limit.** Every call is guarded. The timers ran after the last check of the limit.
+
+Counting any datagram as proof of liveness would hide one-way cuts.
+
+## The run without a verdict
+
+It did not hang. The lab keeps the traffic running for up to 30 s after the last move, until the delay has returned, which under overload it never does.
+It then waits for the backlog, of up to 1 GiB. One traced run sent for 55 s, drained for 74 s and passed.

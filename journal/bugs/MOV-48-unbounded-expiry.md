@@ -15,4 +15,17 @@ per batch that delete overdue entries. No entry stays overdue for more than two 
 **Tests.** `ExpiryTest.NoTurnAfterAMoveDeletesManyEntries` deleted 5,716 entries at once without the fix. `ReclaimTest` failed for all
 three limits. `StateStoreTest.AHeldWatermarkKeepsABoundedNumberOfOverdueEntries` covers the growth.
 
-**Open.** A saturated primary can still be [deposed](../elections-under-overload.md).
+## The elections that remained
+
+**How it showed.** `nat-overload.yaml` still had 0 to 21 elections.
+
+**Cause.** Two pieces of work were outside the turn's limit of 1 ms, and began suddenly, so the failure timeout had not adapted. The sweep repaid a whole turn's insertions
+after that turn, and twice as many as intended: up to 12 ms. A path's window grew to megabytes, which the primary then read in one batch: up to 11 ms.
+
+**Fix.** Each batch first repays the debt of the one before, within the turn's time, and a step is credited with what it deleted. A window has room for 2 MiB of queue.
+[The trace](../elections-under-overload.md) has the figures.
+
+**Cost.** One comparison per table and batch.
+
+**Tests.** Without the fix, `OverloadTest.ASweepThatStartsUnderABacklogCausesNoElection` has an election, `TheSweepCountsTowardTheTimeOfATurn` a turn of 30 ms, and
+`InteractiveControlTest.ABusyReceiverOnAShortPathGetsABoundedQueue` a window of 64 MiB. Two more tests replace a saturated primary that pauses or loses datagrams.

@@ -128,6 +128,7 @@ std::span<const Pipeline::Output> Pipeline::process_frames(uint32_t port,
 std::optional<uint32_t> Pipeline::run_functions(uint32_t port, std::span<const MutableBytes> frames,
                                                 const BatchTime& time) {
   store_.set_times(time.clock, time.watermark);
+  store_.repay_sweep_debt();
   return chain_->run_functions(port, frames, time);
 }
 

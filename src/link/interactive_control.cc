@@ -25,6 +25,9 @@ constexpr int kRoundsAfterOverflow = 64;
 constexpr Duration kMinRoundDuration = 5ms;
 constexpr Duration kPacingInterval = 500us;
 constexpr Duration kPacingCredit = 1ms;
+// More than a thread sends. The window has room for this rate and a queue of kInitialWindow. On a
+// fast path that queue is in the socket of the peer, which answers no probe while it reads it.
+constexpr double kMaxBytesPerUs = 4000;
 // Heavy loss lowers the minimum burst to this fraction of the minimum window.
 constexpr uint64_t kBurstsPerLossFloor = 8;
 
@@ -173,8 +176,10 @@ Duration InteractiveControl::get_pacing_period() const {
 }
 
 void InteractiveControl::set_window(double byte_count) {
+  const double max_window = std::min<double>(
+      kMaxWindow, kInitialWindow + kMaxBytesPerUs * (get_rtt().get_minimum() / 1.0us));
   window_ = static_cast<uint64_t>(
-      std::clamp<double>(byte_count, std::min<double>(kMinWindow, loss_floor_), kMaxWindow));
+      std::clamp(byte_count, std::min<double>(kMinWindow, loss_floor_), max_window));
 }
 
 Bottleneck InteractiveControl::describe_bottleneck() const {

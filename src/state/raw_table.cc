@@ -400,7 +400,6 @@ void RawTable::run_sweep_step(Tick now) {
   size_t set_count = 0;
   size_t count = 0;
   const size_t max_count = get_step_size();
-  sweep_debt_ -= std::min(sweep_debt_, get_step_credit());
   for (int budget = kMaxGroupsPerStep;
        budget > 0 && count < max_count && sweep_cursor_ < slots.get_end_slot(); --budget) {
     const Slot slot = sweep_cursor_;
@@ -429,6 +428,8 @@ void RawTable::run_sweep_step(Tick now) {
   if (sweep_cursor_ >= slots.get_end_slot()) {
     sweep_cursor_ = kNoSlot;
   }
+  // The last group may have more than doubled the step.
+  sweep_debt_ -= std::min(sweep_debt_, kDeletionCredit * std::max(count, max_count));
   expire_slots(std::span(expired).first(set_count), now);
 }
 

@@ -177,7 +177,8 @@ class RawTable {
   // A sweep may delete 9 entries for every 8 insertions. More would end it early, and make the load
   // of each second uneven.
   static constexpr size_t kInsertionDebt = 9;
-  size_t get_step_credit() const { return 8 * get_step_size(); }
+  static constexpr size_t kDeletionCredit = 8;
+  size_t get_step_credit() const { return kDeletionCredit * get_step_size(); }
   // A change set passes the debt of at most this many steps on to the next one.
   static constexpr size_t kMaxCarriedStepCount = 2;
 

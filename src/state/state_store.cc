@@ -219,10 +219,18 @@ void StateStore::expire_entries(Time clock, Time watermark) {
   for (size_t index = 0; index < used_tables_.size(); ++index) {
     RawTable* table = used_tables_[index];
     if (table->get_next_expiry(times_.watermark) <= clock) {
-      do {
-        table->expire_entries();
-      } while (table->is_sweep_behind());
+      table->expire_entries();
       next_expiry_step_ = clock + kExpiryStepInterval;
+    }
+  }
+  repay_sweep_debt();
+}
+
+void StateStore::repay_sweep_debt() {
+  // An expiry handler may add to used_tables_.
+  for (size_t index = 0; index < used_tables_.size(); ++index) {
+    while (used_tables_[index]->is_sweep_behind()) {
+      used_tables_[index]->expire_entries();
     }
   }
 }

@@ -95,8 +95,11 @@ class StateStore {
   void set_times(Time clock, Time watermark);
   const ExpiryTimes& get_times() const { return times_; }
   // Calls set_times(), and deletes entries whose deadline both times have passed: a bounded number,
-  // plus 9/8 for each insertion since the last write_changes(). Only a primary calls it.
+  // plus 9/8 for each insertion that no step has repaid yet. Only a primary calls it.
   void expire_entries(Time clock, Time watermark = kNever);
+  // Runs only the steps of expire_entries() that insertions have made due. A call before each batch
+  // makes them count toward the time of the turn, and leaves the timers the debt of one batch.
+  void repay_sweep_debt();
   // The clock at which expire_entries() next has work with `watermark`, or kNever.
   Time get_next_expiry(Time watermark = kNever) const;
   // Calls Table::reclaim_entries() for all tables but the auxiliary ones, of `function_id` or of

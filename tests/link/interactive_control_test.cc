@@ -45,6 +45,13 @@ TEST_F(InteractiveControlTest, AnRttThatIncludesAStallDoesNotStopTransmission) {
   EXPECT_LE(misled.get_next_send_time(), now + 100ms);
 }
 
+TEST_F(InteractiveControlTest, ABusyReceiverOnAShortPathGetsABoundedQueue) {
+  estimator = create_estimator(50us);
+  deliver_windows(200, 3ms, 1);
+  EXPECT_GE(control.get_window(), 2 * kMebibyte);
+  EXPECT_LT(control.get_window(), 3 * kMebibyte);
+}
+
 TEST_F(InteractiveControlTest, LossOfLightTrafficLeavesTheWindow) {
   for (; now < 10s; now += 20ms) {
     control.handle_loss(1000, now - 20ms, now);

@@ -85,9 +85,9 @@ class TestFabric::Machine : public Host {
           !std::bernoulli_distribution(fabric_.loss_probability)(fabric_.random_) &&
           enter_bottleneck(datagram.size())) {
         const Duration jitter(fabric_.random_() % (fabric_.jitter.count() + 1));
-        fabric_.machines_[to]->inbox.emplace(
-            idle_time_ + fabric_.latency + fabric_.extra_latencies[index_] + jitter,
-            ByteVector(datagram.begin(), datagram.end()));
+        fabric_.machines_[to]->inbox.emplace(idle_time_ + poll_duration_ + fabric_.latency +
+                                                 fabric_.extra_latencies[index_] + jitter,
+                                             ByteVector(datagram.begin(), datagram.end()));
       }
     }
   }
@@ -161,6 +161,11 @@ class TestFabric::Machine : public Host {
 
   Outcome run_guarded(EndpointId, absl::FunctionRef<void()> call) override {
     call();
+    if (fabric_.measure_call) {
+      const Duration duration = fabric_.measure_call(index_);
+      fabric_.guarded_time += duration;
+      poll_duration_ += duration;
+    }
     return fabric_.select_outcome();
   }
 
@@ -173,7 +178,9 @@ class TestFabric::Machine : public Host {
 
   Time poll_node(Time now) {
     try {
-      return node.poll(now);
+      const Time next_poll_time = node.poll(now);
+      busy_until = fabric_.now_ + std::exchange(poll_duration_, {});
+      return next_poll_time;
     } catch (const ProcessExit&) {
       fabric_.is_paused[index_] = true;
       return kNever;
@@ -183,6 +190,7 @@ class TestFabric::Machine : public Host {
   Node node;
   std::multimap<Time, ByteVector> inbox;
   Time deadline{};
+  Time busy_until{};
   ReplicaStatus status;
   proto::Suspicions suspicions;
 
@@ -205,6 +213,8 @@ class TestFabric::Machine : public Host {
 
   TestFabric& fabric_;
   size_t index_;
+  // The CPU time of the running poll so far.
+  Duration poll_duration_{};
   std::map<EndpointId, PortMode> port_modes_;
   // When the bottleneck will have sent all that it has accepted.
   Time idle_time_{};
@@ -401,6 +411,9 @@ void TestFabric::run_step(Time limit) {
   Time next = packet_interval != kNever ? std::min(limit, next_packet_time_) : limit;
   for (size_t node = 0; node < kNodeCount; ++node) {
     Machine& machine = *machines_[node];
+    if (machine.busy_until > now_) {
+      continue;
+    }
     while (!is_paused[node] && !machine.inbox.empty() && machine.inbox.begin()->first <= now_) {
       machine.node.handle_datagram(machine.inbox.extract(machine.inbox.begin()).mapped(),
                                    get_clock(node));
@@ -414,8 +427,8 @@ void TestFabric::run_step(Time limit) {
   for (size_t node = 0; node < kNodeCount; ++node) {
     const Machine& machine = *machines_[node];
     if (!is_paused[node]) {
-      next = std::min(
-          {next, machine.deadline, machine.inbox.empty() ? kNever : machine.inbox.begin()->first});
+      const Time arrival = machine.inbox.empty() ? kNever : machine.inbox.begin()->first;
+      next = std::min(next, std::max(machine.busy_until, std::min(machine.deadline, arrival)));
     }
   }
   now_ = std::max(next, now_ + 2us);

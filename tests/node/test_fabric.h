@@ -129,6 +129,9 @@ class TestFabric {
   };
   // The result of FunctionGuard::get_guarded_time().
   Duration guarded_time{};
+  // Returns the CPU time of the guarded call that `node` has just made. It adds to `guarded_time`,
+  // and delays the node's later datagrams and its next poll.
+  std::function<Duration(size_t node)> measure_call;
   // Datagrams for a paused node wait.
   std::array<bool, kNodeCount> is_paused{};
   // publish_placement() skips these nodes too.
