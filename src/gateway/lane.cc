@@ -169,8 +169,13 @@ void Lane::handle_assignment(const proto::GatewayMessage::LaneAssignment& assign
     return;
   }
   Shard& shard = shards_[index];
+  const bool is_new_release = assignment.released_version() > shard.released_version;
   shard.released_version = std::max(shard.released_version, assignment.released_version());
   for (const proto::LaneSession& evicted : assignment.evicted_sessions()) {
+    // The release may rest on an eviction whose marker is behind the released packets.
+    if (is_new_release && is_serving()) {
+      send_record({Type::kClose, evicted.lane_id(), evicted.session()});
+    }
     for (LostSession& lost : connection_.lost_sessions) {
       if (lost.request == LaneRecord{Type::kLost, evicted.lane_id(), evicted.session()}) {
         lost.evictions.set(index);

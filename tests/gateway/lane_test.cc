@@ -141,6 +141,19 @@ TEST_F(LaneTest, ClientHearsOfAnEvictionBeforeTheFramesBehindIt) {
               ElementsAre(encode_body(Type::kClose, 4, kOtherLaneId), create_frame(2)));
 }
 
+TEST_F(LaneTest, ClientHearsOfAnEvictionBeforeTheFramesThatItReleases) {
+  start_session();
+  shards[0].send_record(view_object(MapMarker{.version = 2, .wait_version = 2}));
+  shards[0].send_record(create_frame(0));
+  EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kBarrier, 1)));
+  proto::LaneSession& evicted = *shards[0].report.add_lost_sessions();
+  evicted.set_lane_id(kOtherLaneId);
+  evicted.set_session(4);
+  assign_lane(0, 3, LaneMap::STATE_ACTIVE, 2);
+  EXPECT_THAT(read_egress(),
+              ElementsAre(encode_body(Type::kClose, 4, kOtherLaneId), create_frame(0)));
+}
+
 TEST_F(LaneTest, FlushWaitsForEveryShardThatHasEarlierFrames) {
   start_session();
   network.pause_switch(2, 200ms);
