@@ -6,8 +6,13 @@
 
 **Fix.** A registration from another machine reserves the former one's VXLAN addresses as `delete switch` does, so their release needs `--force`.
 
-**What remains.** A second process on the same machine still counts as a restart, even if the first is only paused.
+**The same machine.** That fix still took a second process on the same machine for a restart. With another tunnel port it started beside the paused one,
+and the release succeeded. The paused process then sent 21 frames into the next tenant's VNI.
+
+A paused process keeps its tunnel socket, so the kernel refuses its address to a second one. A registration now counts as a restart only with the same machine,
+network namespace, listen address and advertised address. A lock on the gateway's name was rejected: it cannot span containers, and two clusters on one machine may use the same name.
+A container that gets a new network namespace at each start therefore needs `--force` for its earlier VNIs.
 
 **Cost.** Such a registration reads all attachments, and writes one more record.
 
-**Test.** `ReservationsTest.AGatewayThatIsReplacedFromAnotherMachineNeedsAForcedRelease`.
+**Test.** `ReservationsTest.AGatewayThatIsReplacedFromAnotherMachineNeedsAForcedRelease` and `OnlyASuccessorOnTheSameTunnelSocketCountsAsARestart`; `test_a_second_process_...` in `namespaces.vni_release`.

@@ -39,7 +39,8 @@ void convert_to_unix_time(proto::CapturePage& page) {
 
 using ConnectionId = ControllerSession::ConnectionId;
 
-proto::Hello build_hello(const SwitchOptions& options, const NodeOptions& node_options) {
+proto::Hello build_hello(const SwitchOptions& options, const NodeOptions& node_options,
+                         Address listen_address) {
   proto::Hello hello;
   hello.set_version(ZINNIA_VERSION);
   hello.set_reads_refresh_sections(true);
@@ -48,10 +49,11 @@ proto::Hello build_hello(const SwitchOptions& options, const NodeOptions& node_o
   hello.set_machine(options.machine);
   hello.set_incarnation(node_options.incarnation.data(), node_options.incarnation.size());
   hello.set_address(node_options.address.value);
+  hello.set_listen_address(listen_address.value);
   hello.set_gateway(options.is_gateway);
   std::error_code error;
   hello.set_working_directory(std::filesystem::current_path(error).string());
-  struct stat network_namespace{};
+  struct stat network_namespace {};
   stat("/proc/self/ns/net", &network_namespace);
   hello.set_network_namespace(network_namespace.st_ino);
   hello.mutable_capacity()->set_flows(options.capacity_flows);
@@ -90,7 +92,7 @@ proto::SwitchEnvelope wrap_report(proto::SwitchMessage report,
 class SwitchDaemon {
  public:
   SwitchDaemon(const SwitchOptions& options, const NodeOptions& node_options, TunnelSocket tunnel)
-      : hello_(build_hello(options, node_options)),
+      : hello_(build_hello(options, node_options, tunnel.get_address())),
         packet_cpu_(options.packet_cpu),
         pool_([this](size_t page_count) {
           control_loop_.post_task([this, page_count] { supply_pages(page_count); });

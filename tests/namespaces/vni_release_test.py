@@ -1,6 +1,7 @@
 """A VNI gets no new tenant while frames of the former one wait in a gateway's kernel."""
 
 import json
+import signal
 import socket
 import sys
 
@@ -143,6 +144,27 @@ class VniReleaseTest(tenant_path_test.TenantPathBase):
         self.apply_slice("yellow", 102, "--wait")
         self.cluster.run_cli("delete", "slice", "yellow")
         lab.wait_until(lambda: self.is_successor_accepted(102, "yellow"), "release")
+
+    def test_a_second_process_on_the_machine_does_not_confirm_for_a_paused_one(self):
+        paused = self.processes["gw1"]
+        self.send_frames_until("red", self.list_received_names)
+        paused.send_signal(signal.SIGSTOP)
+        # Frames for gw1 wait in its tunnel socket.
+        frame_numbers = iter(range(20))
+        self.send_frames_until("red", lambda: next(frame_numbers) == 19)
+        self.start_command("same-port", paused.args)
+        self.assertNotEqual(self.processes["same-port"].wait(lab.TIMEOUT_S), 0)
+        self.start_command("gw1", [str(word).replace(":7400", ":7401") for word in paused.args])
+        lab.wait_until(lambda: "switch gw1 restarted" in (self.directory / "c1.log").read_text(),
+                       "registration")
+        self.cluster.run_cli("delete", "slice", "red")
+        with self.assertRaisesRegex(RuntimeError, "gw1 was replaced.*`zinnia release --force red`"):
+            self.cluster.run_cli("release", "red")
+        paused.kill()
+        paused.wait()
+        self.cluster.run_cli("release", "--force", "red")
+        self.apply_slice("blue", 100, "--wait")
+        self.send_frames_until("blue", lambda: "blue" in self.list_received_names())
 
     def test_the_vni_of_a_deleted_gateway_stays_reserved_until_a_forced_release(self):
         self.fill_neighbor_queue()

@@ -234,6 +234,29 @@ TEST_F(ReservationsTest, AGatewayThatIsReplacedFromAnotherMachineNeedsAForcedRel
   EXPECT_EQ(release_addresses("acme", /*force=*/true), absl::OkStatus());
 }
 
+TEST_F(ReservationsTest, OnlyASuccessorOnTheSameTunnelSocketCountsAsARestart) {
+  using EditHello = std::function<void(proto::Hello&)>;
+  const std::vector<std::pair<std::string, EditHello>> cases{
+      {"same", [](proto::Hello&) {}},
+      {"address", [](proto::Hello& hello) { hello.set_address(1000); }},
+      {"listen", [](proto::Hello& hello) { hello.set_listen_address(2); }},
+      {"namespace", [](proto::Hello& hello) { hello.set_network_namespace(2); }}};
+  for (const auto& [name, edit_hello] : cases) {
+    const std::string gateway = "gw-" + name;
+    start_switch(gateway).hello.set_listen_address(1);
+    run_for(10s);
+    ASSERT_EQ(apply_slice(name, "gateway: '" + gateway + "'", kVni), absl::OkStatus());
+    run_for(1s);
+    proto::Hello& successor = start_switch(gateway).hello;
+    successor.set_listen_address(1);
+    edit_hello(successor);
+    run_for(1s);
+    ASSERT_EQ(send_request(DeleteSliceRequest{name}).status, absl::OkStatus());
+    EXPECT_EQ(release_addresses(name).ok(), name == "same") << name;
+    release_addresses(name, /*force=*/true).IgnoreError();
+  }
+}
+
 TEST_F(ReservationsTest, AGatewayThatLeavesItsSiteKeepsItsSocketsReserved) {
   start_switch("gw5", "west");
   start_switch("gw6", "west");

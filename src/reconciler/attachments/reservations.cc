@@ -178,10 +178,15 @@ Index<std::string, std::string> index_unconfirmed_gateways(const ClusterState& s
 
 // For an entry with `needs_force`.
 std::string describe_removal(const StoreCache& store, const Entry& entry) {
-  const proto::SwitchRecord* record = store.find_switch(entry.gateway().name());
-  const bool is_replaced =
-      record != nullptr && record->identity().machine() != entry.gateway().machine();
-  return is_replaced ? "replaced" : "deleted";
+  return store.find_switch(entry.gateway().name()) != nullptr ? "replaced" : "deleted";
+}
+
+// A paused process keeps its tunnel socket, so a successor that has bound the same address in the
+// same network namespace proves that `former` has exited. Nothing else does.
+bool proves_exit(const proto::Hello& successor, const proto::Hello& former) {
+  return successor.machine() == former.machine() && successor.address() == former.address() &&
+         successor.network_namespace() == former.network_namespace() &&
+         (successor.listen_address() == former.listen_address() || former.listen_address() == 0);
 }
 
 }  // namespace
@@ -293,10 +298,10 @@ void reserve_gateway_addresses(Step& step, const proto::SwitchRecord& gateway) {
 void reserve_former_scope(Step& step, const proto::Hello& successor) {
   const std::string& name = successor.name();
   const proto::Hello& former = get_latest_identity(step.state, name);
-  const bool changes_machine = former.machine() != successor.machine();
+  const bool may_be_paused = !proves_exit(successor, former);
   const bool changes_site = former.site() != successor.site();
   if (step.state.get_feature_level() < kReservationLevel || !former.gateway() ||
-      !(changes_machine || changes_site)) {
+      !(may_be_paused || changes_site)) {
     return;
   }
   const std::string key = make_key(kReservationPrefix, make_key(kSwitchPrefix, name));
@@ -314,8 +319,8 @@ void reserve_former_scope(Step& step, const proto::Hello& successor) {
   const auto add_entry = [&](const proto::AttachmentSpec& spec, SliceId slice_id,
                              const std::string& full_name) {
     Entry entry = build_entry(spec, former, slice_id, full_name, step.unix_time_s);
-    // The former process may only be paused, and VXLAN output leaves its machine.
-    entry.set_needs_force(changes_machine && spec.has_vxlan());
+    // A former process that resumes needs no connection to send its VXLAN output.
+    entry.set_needs_force(may_be_paused && spec.has_vxlan());
     if (entry.needs_force() ? add_forced_address(entry) : changes_site && !spec.site().empty()) {
       merge_entry(entries, entry);
     }
@@ -362,7 +367,8 @@ absl::StatusOr<uint32_t> release_reservations(Step& step, const proto::ReleaseRe
     if (entry.needs_force() && !request.force()) {
       return absl::FailedPreconditionError(fmt::format(
           "gateway {0} was {3}, and machine {1} may still hold frames of slice {2}; once that "
-          "machine is off or has rebooted, run `zinnia release --force {2}`",
+          "machine is off or has rebooted, or the former process has exited and its output has "
+          "left, run `zinnia release --force {2}`",
           entry.gateway().name(), entry.gateway().machine(), name,
           describe_removal(step.store, entry)));
     }

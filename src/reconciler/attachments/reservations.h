@@ -27,7 +27,7 @@ void update_reservations(Step& step, const proto::SliceRecord& running,
 // For a step that deletes `gateway`: reserves each address whose frames it may still hold.
 void reserve_gateway_addresses(Step& step, const proto::SwitchRecord& gateway);
 // Before the registration of `successor`. Reserves the addresses that its predecessor leaves behind
-// on another machine or in another site.
+// in another site, or may still send from.
 void reserve_former_scope(Step& step, const proto::Hello& successor);
 
 // Returns the number of reservations that it ends. The code is kAborted while a gateway has yet to
