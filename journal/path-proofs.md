@@ -44,7 +44,6 @@ The proofs precede the pause of the traffic. A remote endpoint that answers no p
 ## What remains
 
 - A router that installs a route late can still form a loop (`namespaces.floating_loop`).
-- The move that a suspicion starts omits the reverse-path proof, because replies need the route that is in doubt. By inference, it loses egress
-  if the suspicion is wrong, the routers follow the target, and a strict filter exists.
-- By inference, a frame that reaches the target while it withdraws can be overtaken by one that reaches the source before the target has announced again.
+- Two inferences of this list proved right: a wrong suspicion was not harmless ([GW-76](bugs/GW-76-wrong-suspicion-drops-egress.md)), and a withdrawal after a timeout reordered frames ([GW-79](bugs/GW-79-withdrawal-outlives-the-move.md)).
+  A suspicion needs evidence again, and so does the target's withdrawal.
 - A target of 558fa266 proves only its route, and a source of 558fa266 behaves as before. Both combinations aborted and then moved without losing egress in one run each.

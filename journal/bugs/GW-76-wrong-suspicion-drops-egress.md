@@ -3,19 +3,24 @@
 **Symptom.** During a graceful BGP restart, a tenant only received frames and answered no ping. Behind a strict reverse-path filter it lost 4,006 of 10,251 frames,
 and the slice was `unavailable`. At 558fa266 it lost none.
 
-**Cause.** Since the fix of GW-69, silence alone starts a move. The router followed the target's announcement, and then dropped what the source sent.
+**Cause.** Since the fix of GW-69, silence alone started a move. That move made the routers prefer the target, and they then dropped what the source sent.
 
-**Fix.** A gateway without its session also sends a ping with a TTL of 1. The first router's Time Exceeded message needs its route to the floating address, so it ends the suspicion.
-It counts only if the remote endpoint answers no ping from the machine's own address, because an endpoint that answers gives evidence about the whole path.
+**First fix.** A ping with a TTL of 1 let the first router end the suspicion. The loss remained if the first hop was the remote endpoint, or if a filter dropped only the floating address's pings.
 
-**Rejected.** Holding egress during the move would stall it for 5 s of every 10, also behind loose filters. Requiring an earlier echo reply, as 558fa266 did, leaves such a tenant's lost route unrepaired. Neither was built.
+**Fix.**
 
-**What remains.** The loss is unchanged if the first hop sends no Time Exceeded message, as when it is the remote endpoint itself, or if a filter drops only the floating address's pings.
-By inference, a first hop with a static route to the gateway hides a lost route from a tenant that answers no ping, as at 558fa266.
+- Silence is now `kUnknown`: the attachment is `degraded`, says that its route is unknown, and stays.
+- A suspicion needs a change and a control: probes from the floating address were answered and no longer are, while those from the machine's own address still are.
+- The TTL 1 probe is a UDP datagram, so a first hop that ignores pings answers it too. It is also sent from the machine's own address, which gives a control where the spine has no route to that.
+- A filter that is added later can still imitate the evidence. The target of a repair therefore announces with the inferior metric, and the source keeps its own. A wrong suspicion then changes no route.
 
-**Cost.** Three pings instead of one every 250 ms, while a gateway has neither its session nor ingress.
+**Rejected, and not built.** Holding egress during the move would stall it for 5 s of every 10, and overflow a busy tenant's queue.
+Requiring ICMP Net Unreachable would repair nothing behind a default route to a blackhole, and Linux sends one a second for all addresses of a gateway.
 
-**Test.** `FilteredTenantBehindRouterTest` in `namespaces.bgp_session_loss`.
+**Conditions.** The last step needs the documented route-map. Routers that prefer the prepended route to a stale one still follow a wrong suspicion, which
+needs a filter of both probes, for the floating address alone, that appears after the session's end or less than 210 s before it.
 
-An expected failure in that program shows the remaining false report. No fix of it was built: a silent endpoint that answers no ping gives no evidence of its route,
-and trusting the route would leave a lost one unrepaired.
+**Cost.** Four probes every 30 s for each active routed address, during which a packet socket filters the machine's input for about 0.5 s.
+A lost route that leaves no evidence waits for the operator, as at 558fa266. So does one whose only standby still runs 558fa266.
+
+**Test.** Five tests of `namespaces.bgp_session_loss` failed without the fix: those with `unknown`, `never_had` and `filter_added` in their names. `UnderlayMonitorTest` has the rules.

@@ -2,15 +2,20 @@
 
 **Symptom.** A silent tenant began to send while a move's target withdrew the address. With a router that follows each change after 0.3 s, 79 of 1,751 frames were lost.
 
-**Cause.** The first frame completed the move within milliseconds. The router then acted on the withdrawal, and sent to the source, which had become a standby.
+**First fix.** The source keeps its route until the target's new announcement has converged. That ended the loss, but the frames that the source received meanwhile overtook those that the target held.
 
-**Fix.** The source raises its metric again, and keeps its route until the target's new announcement has had its convergence time.
+**Cause.** The target withdrew because a timer had run out, although the route might already lead to it. The withdrawal and the next announcement then moved the route twice under traffic.
 
-**What remains.** The frames that the source receives meanwhile overtake those that the target holds. Keeping their order needs a relay from the target to the source, which has not been attempted.
+**Fix.** The target withdraws only when a frame or a current echo reply shows that the route still leads to the source, so the withdrawal changes no route.
+Without evidence both gateways keep announcing, the attachment reports an unknown route, and the next frame or reply decides. The target now pings until the move ends.
+The loss of its BGP session no longer starts a withdrawal either.
 
-**Cost.** In this case only, the target holds its frames for 1 s on a shared segment, and 2 s in a routed underlay.
+The repair of a lost route keeps its timeout, so that it can try another standby. Its [backup route](GW-76-wrong-suspicion-drops-egress.md) is used only if the source has none, and then no frame reaches the source.
 
-**Test.** `PathProofMoveTest.TheSourceReceivesUntilTheTargetsWithdrawalHasConverged`.
+**Rejected, and not built.** Merging the two gateways' frames needs a common clock. A relay of the held frames to the source needs a second transfer protocol.
 
-`KnownBugAFrameAtTheSourceOvertakes...` in that suite shows the reordering. Holding the source's frames too was considered and not built:
-the target receives frames both before and after them, so only arrival times on a common clock could merge the two queues.
+**Conditions.** A router that follows an announcement after more than 3 s, where 1 s is required, still reaches the first fix's path. It loses nothing and can reorder.
+
+**Cost.** A move waits for as long as its remote endpoint stays silent after the announcement.
+
+**Test.** `PathProofMoveTest.ATenantThatStartsToSendOnAnUnprovedRouteKeepsItsOrder`, and `test_the_target_keeps_its_route_...` in `namespaces.floating_order`.

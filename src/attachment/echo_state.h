@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/time.h"
+
 namespace zinnia {
 
 // Gateways ping the remote VXLAN endpoint from the floating address. The underlay routes each reply
@@ -42,8 +44,13 @@ struct EchoState {
   bool is_pending = false;
   // This machine's firewall drops datagrams from the floating address to the remote VXLAN port.
   bool is_egress_filtered = false;
-  // The first router has sent ICMP Time Exceeded to the floating address, so it has a route to it.
-  bool has_router_reply = false;
+  // The first hop has answered a traceroute probe from the floating address, so it has a route to
+  // it.
+  bool has_first_hop_reply = false;
+  // It has answered one from the machine's own address.
+  bool has_first_hop_control_reply = false;
+  // Of the latest echo reply to the floating address.
+  Time last_reply_time = Time::min();
 };
 
 }  // namespace zinnia

@@ -86,7 +86,20 @@ PathProof::RouteState PathProof::get_route_state(Time change_time, Time now) con
       now >= (expects_ingress ? deadline : convergence_time)) {
     return RouteState::kAtTarget;
   }
-  return now < deadline ? RouteState::kConverging : RouteState::kUnchanged;
+  return get_source_route_state(change_time, now);
+}
+
+PathProof::RouteState PathProof::get_source_route_state(Time change_time, Time now) const {
+  const Time convergence_time = change_time + kRouteConvergenceTime;
+  if (now < convergence_time + kPortDrainTimeout) {
+    return RouteState::kConverging;
+  }
+  const bool is_at_source = source_.last_ingress_time >= convergence_time ||
+                            source_.echo.last_reply_time >= now - kEchoRequestInterval;
+  // A source without its underlay receives no frame that could overtake another. A target without
+  // a PathReport sends no request whose reply the source could attribute.
+  return is_at_source || source_.has_underlay_error || !target_.has_path() ? RouteState::kUnchanged
+                                                                           : RouteState::kUnknown;
 }
 
 std::string PathProof::describe_unchanged_route(Time change_time) const {

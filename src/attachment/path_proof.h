@@ -1,7 +1,7 @@
 #pragma once
 
 // What the target of a floating address's move must prove. It must carry whatever the source is
-// known to carry. A timeout only ever aborts the move.
+// known to carry. A timeout aborts the move only before the target's announcement.
 
 #include <string>
 
@@ -31,7 +31,11 @@ class PathProof {
     kConverging,
     // The source may withdraw its route.
     kAtTarget,
+    // The target may withdraw its route.
     kUnchanged,
+    // Neither may. If the route led to the target, its withdrawal would let the tenant's next
+    // frames overtake those that the target holds.
+    kUnknown,
   };
 
   // The arguments must outlive the object.
@@ -45,6 +49,8 @@ class PathProof {
 
   // Since `change_time`, the announcements have made the target's route the preferred one.
   RouteState get_route_state(Time change_time, Time now) const;
+  // The same without the target's evidence, so never kAtTarget.
+  RouteState get_source_route_state(Time change_time, Time now) const;
   // For RouteState::kUnchanged.
   std::string describe_unchanged_route(Time change_time) const;
 

@@ -85,6 +85,8 @@ void AttachmentRole::handle_query(const GatewayMessage& message, Time now) {
       apply_min_path_mtu(query.min_path_mtu());
       attraction_->source_route = route;
       attraction_->should_withdraw |= query.should_withdraw();
+      attraction_->announcing_mode =
+          query.should_announce_backup() ? PortMode::kBackup : PortMode::kAttracting;
       attraction_->lease_end =
           std::max(attraction_->lease_end,
                    compute_target_lease_end(query.state_sent_at_ns(), location.address, now));

@@ -65,8 +65,9 @@ std::string AttachmentMove::describe_obstacle(const Source& source) const {
   if (!target_.is_open()) {
     return gateway + " cannot open the port";
   }
-  if (is_route_trial(request_.id()) && !target_.has_path()) {
-    return gateway + " does not support route trials";
+  if (source.port.is_underlay_error_suspected && !request_.allow_unverified() && is_floating_ &&
+      !target_.has_path()) {
+    return gateway + " cannot announce a backup route; upgrade it, or use --allow-unverified";
   }
   if (!target_.reaches_vswitch()) {
     return gateway + " does not reach the vswitch";
@@ -137,7 +138,8 @@ void AttachmentMove::wait_for_target(const Source& source, Time now) {
   }
   if (obstacle.empty()) {
     enter_stage(is_floating_ ? Stage::kAttracting : Stage::kDraining, now);
-    port_mode_ = PortMode::kYielding;
+    is_route_repair_ = source.port.is_underlay_error_suspected && source.path.has_underlay_error;
+    port_mode_ = is_route_repair_ ? PortMode::kActive : PortMode::kYielding;
   } else if (now >= stage_start_ + kTargetReadyTimeout) {
     refuse_move(std::move(obstacle));
   }
@@ -152,16 +154,20 @@ void AttachmentMove::wait_for_route(const Source& source, Time now) {
     stage_start_ = now;
   }
   const PathProof proof(request_, source.path, target_);
-  const PathProof::RouteState route = proof.get_route_state(stage_start_, now);
-  error_ = target_.has_held_ingress() ? "" : describe_bgp_obstacle(source);
-  if (error_.empty() && route == PathProof::RouteState::kUnchanged) {
-    error_ = proof.describe_unchanged_route(stage_start_);
+  using enum PathProof::RouteState;
+  route_ = proof.get_route_state(stage_start_, now);
+  const std::string bgp_obstacle = describe_bgp_obstacle(source);
+  if (route_ == kAtTarget && !bgp_obstacle.empty() && !target_.has_held_ingress()) {
+    // The reply may have preceded the loss of the session.
+    route_ = proof.get_source_route_state(stage_start_, now);
   }
-  if (!error_.empty() && should_attract_) {
+  // The withdrawal of a backup route cannot return the tenant's frames to the source.
+  if (route_ == kUnchanged || (route_ == kUnknown && is_route_repair_)) {
+    error_ = bgp_obstacle.empty() ? proof.describe_unchanged_route(stage_start_) : bgp_obstacle;
     enter_stage(Stage::kRetracting, now);
     port_mode_ = PortMode::kActive;
     retry_ = {};
-  } else if (route == PathProof::RouteState::kAtTarget) {
+  } else if (route_ == kAtTarget) {
     enter_stage(Stage::kDraining, now);
   }
 }
@@ -243,6 +249,7 @@ Time AttachmentMove::query_target(const Source& source, Time now) {
     query.set_move_id(request_.id());
     query.set_should_attract(should_attract_);
     query.set_should_withdraw(stage_ == Stage::kRetracting);
+    query.set_should_announce_backup(is_route_repair_);
     query.set_token(target_.token());
     query.set_state_sent_at_ns(target_.sent_at_ns());
     query.set_version(version_);

@@ -22,7 +22,7 @@ class AttachmentMove {
     kPreparing,
     // Both gateways announce a floating address.
     kAttracting,
-    // The target has not proved its route. It withdraws the address before the move is refused.
+    // The underlay does not use the target's route. The target withdraws it before the refusal.
     kRetracting,
     // Waits for the tenant's last frame.
     kDraining,
@@ -68,6 +68,10 @@ class AttachmentMove {
   }
   // The tenant may be sending to the target.
   bool is_attracting() const { return should_attract_ && stage_ < Stage::kReady; }
+  // See PathProof::RouteState::kUnknown.
+  bool is_route_unknown() const {
+    return stage_ == Stage::kAttracting && route_ == PathProof::RouteState::kUnknown;
+  }
   bool has_replaced_target() const { return has_replaced_target_; }
   const proto::GatewayMessage::State& get_target_state() const { return target_; }
   // Why the move was refused, or will be after kRetracting.
@@ -100,6 +104,10 @@ class AttachmentMove {
   Time deadline_ = kNever;
   PortMode port_mode_ = PortMode::kActive;
   bool should_attract_ = false;
+  // The source's route was suspected, so the target's reverse path is unproved. Its announcement
+  // must not displace that route, because a strict filter would then drop the source's egress.
+  bool is_route_repair_ = false;
+  PathProof::RouteState route_ = PathProof::RouteState::kConverging;
   bool has_replaced_target_ = false;
   // The latest answer. Its move ID is zero before the first.
   proto::GatewayMessage::State target_;

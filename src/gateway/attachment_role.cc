@@ -196,6 +196,17 @@ Time AttachmentRole::handle_underlay_error(Time now) {
   return standby_leases_.request_leases(attachment_.last_update_, now);
 }
 
+void AttachmentRole::handle_port_change() {
+  has_port_change_ = true;
+  is_port_route_unknown_ = is_floating() && attachment_.get_port_state().is_route_unknown;
+}
+
+void AttachmentRole::update_route_status() {
+  const bool is_unknown =
+      is_port_route_unknown_ || (move_.has_value() && move_->is_route_unknown());
+  attachment_.is_report_due_ |= std::exchange(is_route_unknown_, is_unknown) != is_unknown;
+}
+
 void AttachmentRole::follow_location() {
   const Location location = slice_.forwarding.get_location(id_);
   if (location.view > attachment_.end_.view) {
@@ -286,7 +297,8 @@ GatewayMessage AttachmentRole::build_state(uint64_t move_id, Time now) const {
   }
   if (attraction_.has_value() && (move_id == 0 || move_id == attraction_->move_id)) {
     state.set_is_attracting(has_attraction_lease(now) && port_mode_.has_value() &&
-                            port_mode_->first == PortMode::kAttracting && port.is_settled);
+                            !attraction_->is_retracted() &&
+                            port_mode_->first == attraction_->get_port_mode() && port.is_settled);
     state.set_has_held_ingress(!attraction_->held_records.empty());
   }
   state.set_neighbors_size(move_id == received_move_id_ ? received_neighbors_.size() : 0);
@@ -391,7 +403,7 @@ Time AttachmentRole::update_port_mode(Time now) {
   if (is_active) {
     mode = move_.has_value() ? move_->get_port_mode() : PortMode::kActive;
   } else if (attraction_.has_value()) {
-    mode = attraction_->is_retracted() ? PortMode::kDraining : PortMode::kAttracting;
+    mode = attraction_->get_port_mode();
   }
   // Without its lease or confirmation, a gateway could draw the tenant from one that has replaced
   // it.
@@ -432,6 +444,7 @@ Time AttachmentRole::run(Time now) {
   Time deadline = run_fetcher(now);
   deadline = std::min(deadline, run_move(now));
   deadline = std::min(deadline, handle_underlay_error(now));
+  update_route_status();
   deadline =
       std::min({deadline, run_confirmation(now),
                 partner_monitor_.run(slice_, id_, attachment_.end_.peer_id, get_partner(), now)});
@@ -462,6 +475,7 @@ void AttachmentRole::add_status(proto::AttachmentStatus& status) const {
         slice_.forwarding, end, {slice_.forwarding.get_fence(end.peer_id), accepted_view_});
   }
   status.set_source_move_id(move_.has_value() ? move_->get_request().id() : 0);
+  status.set_is_route_unknown(is_route_unknown_);
   status.set_is_fetching(is_fetching());
   for (const Address target : requested_move_targets_) {
     status.add_requested_move_targets(target.value);

@@ -33,7 +33,7 @@ class AttachmentRole {
   void follow_location();
   void handle_port_opened();
   // The host's PortState may have changed.
-  void handle_port_change() { has_port_change_ = true; }
+  void handle_port_change();
 
   bool may_write_frames(Time now) const;
   bool may_take_egress() const { return !move_.has_value() || !move_->has_stopped_egress(); }
@@ -61,6 +61,9 @@ class AttachmentRole {
   struct Attraction {
     // A frame proves the route, so the move then continues.
     bool is_retracted() const { return should_withdraw && held_records.empty(); }
+    PortMode get_port_mode() const {
+      return is_retracted() ? PortMode::kDraining : announcing_mode;
+    }
 
     uint64_t move_id = 0;
     // Of an AttachmentUpdate that has the move.
@@ -78,6 +81,7 @@ class AttachmentRole {
     bool is_expired = false;
     // See GatewayMessage.Query.
     bool should_withdraw = false;
+    PortMode announcing_mode = PortMode::kAttracting;
   };
 
   // A handoff that the target is not known to have started.
@@ -141,6 +145,7 @@ class AttachmentRole {
   // Leaves the attachment to a standby while the port has a PortState::underlay_error.
   Time handle_underlay_error(Time now);
   void set_requested_move_targets(std::vector<Address> targets);
+  void update_route_status();
   bool has_route_trial() const {
     return move_.has_value() && is_route_trial(move_->get_request().id());
   }
@@ -211,7 +216,10 @@ class AttachmentRole {
   Time next_predecessor_query_time_{};
   // From then on, handle_underlay_error() no longer waits for the vswitch to take the ingress.
   Time ingress_drain_deadline_ = kNever;
+  // See PortState.
+  bool is_port_route_unknown_ = false;
   // See AttachmentStatus.
+  bool is_route_unknown_ = false;
   std::vector<Address> requested_move_targets_;
   // Standbys renew no leases during a move, so its candidates are those of this time.
   Time last_move_request_time_{};

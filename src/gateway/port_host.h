@@ -30,6 +30,8 @@ enum class PortMode : uint8_t {
   kStandby,
   // The target of a move announces the floating address.
   kAttracting,
+  // Like kAttracting, but with a route that the underlay uses only if the source has none.
+  kBackup,
   kActive,
   // Like kActive, but without gratuitous ARP, which would compete with the target's.
   kYielding,
@@ -73,6 +75,8 @@ struct PortState {
   std::string_view underlay_error;
   // It has UnderlayFault::Kind::kSuspected.
   bool is_underlay_error_suspected = false;
+  // See UnderlayFault::Kind::kUnknown.
+  bool is_route_unknown = false;
   // Until then, the remote endpoint may queue packets that are older than a floating port.
   Time remote_queue_expiry = Time::min();
 };

@@ -13,8 +13,7 @@ namespace {
 
 // Replies count as missing once this many rounds of requests have followed the first.
 constexpr int kMinRepetitionCount = 4;
-// For IP_TTL.
-constexpr int kDefaultTtl = -1;
+constexpr uint16_t kTraceroutePort = 33434;
 
 FileDescriptor open_raw_socket(int protocol) {
   FileDescriptor descriptor(socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, protocol));
@@ -59,7 +58,7 @@ size_t query_route_mtu(uint32_t source_ip, uint32_t remote_ip) {
 }  // namespace
 
 EchoProbe::EchoProbe(const VxlanConfig& config, EchoSender sender, EventLoop& closing_thread)
-    : flow_{config.local.get_ip(), config.remote.get_ip(), sender.move_id},
+    : flow_{config.remote.get_ip(), config.local.get_ip(), sender.move_id},
       local_(config.local),
       remote_(config.remote),
       is_target_(sender.is_target),
@@ -107,17 +106,24 @@ bool EchoProbe::is_egress_filtered() const {
 }
 
 void EchoProbe::send_route_requests() {
-  send_request(flow_.floating_ip, 0);
-  send_request(0, 0);
-  set_socket_option(socket_, IPPROTO_IP, IP_TTL, 1);
-  send_request(flow_.floating_ip, 0);
-  set_socket_option(socket_, IPPROTO_IP, IP_TTL, kDefaultTtl);
+  // A router answers with Time Exceeded and the remote endpoint with Port Unreachable, so a filter
+  // of pings hides neither.
+  const FileDescriptor traceroute_socket = open_raw_socket(IPPROTO_UDP);
+  set_socket_option(traceroute_socket, IPPROTO_IP, IP_TTL, 1);
+  udphdr header{};
+  header.source = header.dest = htons(kTraceroutePort);
+  header.len = htons(sizeof(header));
+  ByteVector datagram;
+  append_object(datagram, header);
+  for (const uint32_t source_ip : {flow_.floating_ip, 0U}) {
+    send_request(source_ip, 0);
+    send_packet(traceroute_socket, source_ip, flow_.remote_ip, datagram);
+  }
 }
 
-bool EchoProbe::take_reply() {
+EchoState EchoProbe::take_replies() {
   monitor_->read_replies();
-  const EchoState state = std::exchange(state_, {.has_control_reply = state_.has_control_reply});
-  return state.has_reply() || (state.has_router_reply && !state.has_control_reply);
+  return std::exchange(state_, {});
 }
 
 EchoState EchoProbe::poll_remote(size_t full_size, Time now) {
@@ -125,7 +131,7 @@ EchoState EchoProbe::poll_remote(size_t full_size, Time now) {
   monitor_->read_replies();
   const bool is_complete =
       (is_target_ ? state_.target_reply : state_.source_reply) == EchoReply::kFullSize;
-  if (!is_complete && now >= next_round_time_) {
+  if ((!is_complete || is_target_) && now >= next_round_time_) {
     next_round_time_ = now + kEchoRequestInterval;
     ++round_count_;
     // A rate limit that passes a request has passed the preceding ones of its round.

@@ -19,14 +19,15 @@ class EchoProbe {
   // Of the last poll_remote().
   Time get_poll_time() const { return poll_time_; }
 
-  // For an active gateway. Asks the remote endpoint and the first router for a reply.
+  // For an active gateway. Asks the remote endpoint and the first hop for a reply, from the
+  // floating address and from the machine's own.
   void send_route_requests();
-  // Returns whether a reply since the last call shows a route to this gateway. The router's counts
-  // only if the remote endpoint has answered no ping from the machine's own address.
-  bool take_reply();
+  // Returns the replies since the last call.
+  EchoState take_replies();
 
   // For a move. Returns all replies so far, and repeats the requests periodically until one with an
-  // IP packet of `full_size` bytes, or of the route's smaller MTU, has had its reply here.
+  // IP packet of `full_size` bytes, or of the route's smaller MTU, has had its reply here. A
+  // target continues after that, because its replies show both gateways where the route leads.
   EchoState poll_remote(size_t full_size, Time now);
 
  private:

@@ -3,11 +3,13 @@
 #include <linux/filter.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
+#include <net/if_arp.h>
 #include <netinet/ip_icmp.h>
 
 #include <array>
 
 #include "base/bytes.h"
+#include "base/clock.h"
 
 namespace zinnia {
 namespace {
@@ -21,7 +23,7 @@ constexpr int kReceiveBufferSize = 4 << 20;
 struct ReplyPrefix {
   iphdr ip;
   icmphdr icmp;
-  // An EchoPayload, or the IP header of an expired request.
+  // An EchoPayload, or the IP header of the packet that has caused an error.
   std::array<uint8_t, std::max(sizeof(EchoPayload), sizeof(iphdr))> payload;
 };
 
@@ -31,16 +33,19 @@ constexpr ssize_t kMinReplySize = offsetof(ReplyPrefix, payload) + sizeof(EchoPa
 
 EchoReplyMonitor::EchoReplyMonitor()
     : socket_(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
-  // Accepts the first fragment of an echo reply or a Time Exceeded message to this machine's
-  // link-layer address.
+  // Accepts the first fragment of an echo reply or an error that another machine has sent to this
+  // one's link-layer address.
   auto instructions = std::to_array<sock_filter>({
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(iphdr, protocol)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_ICMP, 0, 8),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_ICMP, 0, 11),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_HATYPE)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ARPHRD_LOOPBACK, 9, 0),
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_PKTTYPE)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, PACKET_HOST, 0, 6),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, PACKET_HOST, 0, 7),
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, offsetof(iphdr, frag_off)),
-      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, IP_OFFMASK, 4, 0),
+      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, IP_OFFMASK, 5, 0),
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, sizeof(iphdr) + offsetof(icmphdr, type)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ICMP_DEST_UNREACH, 2, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ICMP_TIME_EXCEEDED, 1, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ICMP_ECHOREPLY, 0, 1),
       BPF_STMT(BPF_RET | BPF_K, sizeof(ReplyPrefix)),
@@ -68,6 +73,17 @@ std::shared_ptr<EchoReplyMonitor> EchoReplyMonitor::get_instance(EventLoop& clos
   return instance;
 }
 
+void EchoReplyMonitor::record_first_hop_reply(uint32_t source_ip, uint32_t remote_ip) {
+  if (const auto flow = flows_.find({remote_ip, source_ip}); flow != flows_.end()) {
+    flow->second->has_first_hop_reply = true;
+    return;
+  }
+  for (auto flow = flows_.lower_bound({remote_ip});
+       flow != flows_.end() && flow->first.remote_ip == remote_ip; ++flow) {
+    flow->second->has_first_hop_control_reply = true;
+  }
+}
+
 void EchoReplyMonitor::read_replies() {
   ReplyPrefix reply{};
   for (int count = 0; count < kMaxReadCount; ++count) {
@@ -75,16 +91,15 @@ void EchoReplyMonitor::read_replies() {
     if (size < 0) {
       return;
     }
-    if (reply.icmp.type == ICMP_TIME_EXCEEDED) {
-      const auto request = load<iphdr>(reply.payload.data());
-      if (const auto flow = flows_.find({ntohl(reply.ip.daddr), ntohl(request.daddr)});
-          flow != flows_.end()) {
-        flow->second->has_router_reply = true;
+    if (reply.icmp.type != ICMP_ECHOREPLY) {
+      if (size == sizeof(reply)) {
+        record_first_hop_reply(ntohl(reply.ip.daddr),
+                               ntohl(load<iphdr>(reply.payload.data()).daddr));
       }
       continue;
     }
     const auto payload = load<EchoPayload>(reply.payload.data());
-    const auto flow = flows_.find({payload.floating_ip, ntohl(reply.ip.saddr), payload.move_id});
+    const auto flow = flows_.find({ntohl(reply.ip.saddr), payload.floating_ip, payload.move_id});
     if (size < kMinReplySize || flow == flows_.end()) {
       continue;
     }
@@ -93,6 +108,7 @@ void EchoReplyMonitor::read_replies() {
       state.has_control_reply = true;
       continue;
     }
+    state.last_reply_time = read_clock();
     EchoReply& largest = payload.is_from_target != 0 ? state.target_reply : state.source_reply;
     largest =
         std::max(largest, payload.is_full_size != 0 ? EchoReply::kFullSize : EchoReply::kSmall);

@@ -17,14 +17,14 @@ struct EchoPayload {
   uint16_t is_full_size = 0;
 };
 
-// Sees the ICMP echo replies that reach the machine, even if its firewall drops them.
+// Sees the ICMP echo replies and errors that reach the machine, even if its firewall drops them.
 class EchoReplyMonitor {
  public:
   struct Flow {
     auto operator<=>(const Flow&) const = default;
 
-    uint32_t floating_ip = 0;
     uint32_t remote_ip = 0;
+    uint32_t floating_ip = 0;
     uint64_t move_id = 0;
   };
 
@@ -39,6 +39,8 @@ class EchoReplyMonitor {
 
  private:
   EchoReplyMonitor();
+  // The arguments are the addresses of the traceroute probe.
+  void record_first_hop_reply(uint32_t source_ip, uint32_t remote_ip);
 
   FileDescriptor socket_;
   std::map<Flow, EchoState*> flows_;

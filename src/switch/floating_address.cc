@@ -243,7 +243,8 @@ FloatingAddress::FloatingAddress(const VxlanConfig& config, AttachmentContext& c
                                  const proto::SavedPort* inherited)
     : config_(config), context_(context), handlers_(handlers) {
   if (inherited != nullptr) {
-    monitor_ = UnderlayMonitor(inherited->had_bgp_session());
+    monitor_ =
+        UnderlayMonitor(inherited->had_bgp_session(), inherited->had_echo_reply(), read_clock());
     flush_ = RemoteQueueFlush(inherited->flush());
     status_ = absl::OkStatus();
     return;
@@ -286,7 +287,8 @@ void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
   if (mode != mode_) {
     metric_time_ = decision_time + kRouteConvergenceTime;
   }
-  metric_ = mode == PortMode::kYielding && decision_time >= metric_time_ ? kYieldingMetric : 0;
+  const bool is_yielding = mode == PortMode::kYielding && decision_time >= metric_time_;
+  metric_ = is_yielding || mode == PortMode::kBackup ? kYieldingMetric : 0;
   if (std::exchange(mode_, mode) != mode || !is_local()) {
     announcement_end_ = decision_time + kAnnouncementTime;
     change_serial_ = request_serial_ + 1;
@@ -317,6 +319,9 @@ EchoState FloatingAddress::ping_remote(EchoSender sender, size_t full_size) {
   }
   probe_ingress();
   EchoState state = move_probe_->poll_remote(full_size, read_clock());
+  if (state.has_reply()) {
+    monitor_.record_echo_reply(state.last_reply_time);
+  }
   // The flag blocks a move at the target, and lifts that requirement at the source.
   state.is_egress_filtered |= !ingress_probe_.is_finished &&
                               (sender.is_target || ingress_probe_.sent_count > kMinLostProbeCount);
@@ -388,8 +393,7 @@ void FloatingAddress::probe_path(Time min_proof_time) {
       address.proof_time_ = status.ok() && next_hop.proof_time.has_value()
                                 ? std::max(address.proof_time_, next_hop.proof_time)
                                 : std::nullopt;
-      if (!status.ok() &&
-          (address.mode_ == PortMode::kStandby || address.mode_ == PortMode::kAttracting)) {
+      if (!status.ok() && address.mode_ < PortMode::kActive) {
         address.set_status(status);
       }
     };
@@ -429,7 +433,7 @@ void FloatingAddress::update_monitor(std::string_view link_error) {
     probe_bgp_session();
   }
   observation_.link_error = link_error;
-  observation_.has_echo_reply = monitor_probe_.has_value() && monitor_probe_->take_reply();
+  observation_.replies = monitor_probe_.has_value() ? monitor_probe_->take_replies() : EchoState{};
   monitor_.update_state(std::exchange(observation_, {}), read_clock());
   if (!monitor_.needs_echo_request()) {
     monitor_probe_.reset();

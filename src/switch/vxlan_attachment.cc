@@ -166,6 +166,7 @@ class VxlanAttachment final : public AttachmentPort {
       const UnderlayFault fault = floating_address_->get_monitor().get_fault();
       state.underlay_error = fault.message;
       state.is_underlay_error_suspected = fault.kind == UnderlayFault::Kind::kSuspected;
+      state.is_route_unknown = fault.kind == UnderlayFault::Kind::kUnknown;
     }
     return state;
   }
@@ -203,6 +204,7 @@ class VxlanAttachment final : public AttachmentPort {
       saved.mutable_output()->assign(output.begin(), output.end());
       if (floating_address_) {
         saved.set_had_bgp_session(floating_address_->get_monitor().had_bgp_session());
+        saved.set_had_echo_reply(floating_address_->get_monitor().expects_replies());
         *saved.mutable_flush() = floating_address_->get_flush().save_state();
       }
     }

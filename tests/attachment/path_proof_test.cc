@@ -72,7 +72,7 @@ TEST_F(PathProofTest, ASourceWithAnUnderlayErrorNeedsOnlyTheTargetsRoute) {
 TEST_F(PathProofTest, SilenceSufficesOnlyOnASharedSegmentOrWithTheOption) {
   source.echo = {};
   EXPECT_THAT(describe_blocker(), HasSubstr("--allow-unverified"));
-  EXPECT_EQ(get_route_state(kDeadline), kUnchanged);
+  EXPECT_EQ(get_route_state(kDeadline), kUnknown);
   for (const bool is_routed : {false, true}) {
     source.is_routed = is_routed;
     request.set_allow_unverified(is_routed);
@@ -83,6 +83,9 @@ TEST_F(PathProofTest, SilenceSufficesOnlyOnASharedSegmentOrWithTheOption) {
 
 TEST_F(PathProofTest, AReplyAtTheTargetCountsOnceTheRouteHasConverged) {
   EXPECT_EQ(get_route_state(kConvergenceTime), kConverging);
+  source.echo.last_reply_time = kConvergenceTime;
+  EXPECT_EQ(get_route_state(kDeadline), kUnknown);
+  source.echo.last_reply_time = kDeadline;
   EXPECT_EQ(get_route_state(kDeadline), kUnchanged);
   target.mutable_path()->set_has_echo_reply(true);
   EXPECT_EQ(get_route_state(kStartTime), kConverging);

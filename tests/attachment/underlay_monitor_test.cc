@@ -10,7 +10,8 @@ namespace {
 using enum UnderlayFault::Kind;
 using Observation = UnderlayMonitor::Observation;
 
-constexpr Observation kAnswered{.has_echo_reply = true};
+constexpr Observation kAnswered{.replies = {EchoReply::kSmall}};
+constexpr Observation kControlOnly{.replies = {.has_control_reply = true}};
 
 class UnderlayMonitorTest : public testing::Test {
  protected:
@@ -23,7 +24,7 @@ class UnderlayMonitorTest : public testing::Test {
     return monitor.get_fault().kind;
   }
 
-  UnderlayMonitor monitor{true};
+  UnderlayMonitor monitor{true, false, {}};
   Time now = 100s;
   int request_count = 0;
 };
@@ -34,20 +35,54 @@ TEST_F(UnderlayMonitorTest, ALinkErrorIsConfirmedAfterTheTimeout) {
   EXPECT_EQ(repeat_observation({}, kAddressRefreshInterval), kNone);
 }
 
-TEST_F(UnderlayMonitorTest, SilenceIsOnlyASuspicionAndOnlyWithoutASession) {
+TEST_F(UnderlayMonitorTest, SilenceLeavesTheRouteUnknownAndOnlyWithoutASession) {
   EXPECT_EQ(repeat_observation({}), kNone);
-  EXPECT_EQ(request_count, 0);
   monitor.record_missing_bgp_session(false);
   EXPECT_EQ(repeat_observation(kAnswered), kNone);
-  EXPECT_EQ(repeat_observation({}, 600s), kSuspected);
+  EXPECT_EQ(repeat_observation({}, 600s), kUnknown);
   EXPECT_TRUE(monitor.needs_echo_request());
   EXPECT_EQ(repeat_observation({.has_ingress = true}, kAddressRefreshInterval), kNone);
-  EXPECT_FALSE(monitor.needs_echo_request());
+}
+
+TEST_F(UnderlayMonitorTest, ASuspicionNeedsAnEarlierReplyAndACurrentControlReply) {
+  monitor.record_missing_bgp_session(false);
+  EXPECT_EQ(repeat_observation(kControlOnly), kUnknown);
+  EXPECT_EQ(repeat_observation(kAnswered), kNone);
+  EXPECT_EQ(repeat_observation({}), kUnknown);
+  EXPECT_EQ(repeat_observation(kControlOnly, 600s), kSuspected);
+}
+
+TEST_F(UnderlayMonitorTest, RepliesThatStoppedLongBeforeTheSessionEndedAreNoEvidence) {
+  for (const auto& [duration, expected] : {std::pair{60s, kSuspected}, {600s, kUnknown}}) {
+    monitor.record_bgp_session();
+    repeat_observation(kAnswered);
+    repeat_observation(kControlOnly, duration);
+    monitor.record_missing_bgp_session(false);
+    EXPECT_EQ(repeat_observation(kControlOnly), expected);
+  }
+}
+
+TEST_F(UnderlayMonitorTest, AReplyOfTheFirstHopPreventsASuspicion) {
+  repeat_observation(kAnswered);
+  monitor.record_missing_bgp_session(false);
+  EXPECT_EQ(repeat_observation({.replies = {.has_first_hop_reply = true}}), kNone);
+  EXPECT_EQ(
+      repeat_observation({.replies = {.has_control_reply = true, .has_first_hop_reply = true}}),
+      kUnknown);
+  EXPECT_EQ(repeat_observation({.replies = {.has_first_hop_control_reply = true}}), kSuspected);
+}
+
+TEST_F(UnderlayMonitorTest, AnAnsweredGatewayWithASessionSendsTwoRequestsPerMinute) {
+  repeat_observation(kAnswered);
+  request_count = 0;
+  repeat_observation(kAnswered, 600s);
+  EXPECT_EQ(request_count, 20);
 }
 
 TEST_F(UnderlayMonitorTest, ASuspicionDoesNotShortenTheTimeoutOfAConfirmation) {
   monitor.record_missing_bgp_session(false);
-  repeat_observation({});
+  repeat_observation(kAnswered);
+  repeat_observation(kControlOnly);
   monitor.record_missing_bgp_session(true);
   EXPECT_EQ(repeat_observation({}, kUnderlayTimeout), kSuspected);
   EXPECT_EQ(repeat_observation({}), kConfirmed);

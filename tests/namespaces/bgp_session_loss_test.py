@@ -56,27 +56,25 @@ class SessionLossTest(floating_order_test.RoutedUnderlayBase):
 
 
 class EchoFilterBase(floating_order_test.RoutedUnderlayBase):
-    def add_echo_filter(self):
-        self.tenant.run_command(
-            "nft", "add table ip filter; add chain ip filter input { type filter hook input "
-            f"priority 0; ip saddr {floating_order_test.FLOATING_ADDRESS} "
-            "icmp type echo-request counter drop; }")
+    def add_input_filter(self, condition):
+        self.tenant.run_command("nft", "add table ip filter; add chain ip filter input "
+                                f"{{ type filter hook input priority 0; {condition} drop; }}")
+
+    def add_probe_filter(self, source=floating_order_test.FLOATING_ADDRESS):
+        """The remote endpoint accepts only VXLAN from `source`."""
+        self.add_input_filter(f"udp dport 4789 accept; ip saddr {source}")
 
     def stop_bgp_session(self):
         # gw1 must have noticed its session.
         time.sleep(OBSERVATION_TIME_S / 2)
         self.processes["gw1-bgp"].kill()
 
-    def check_graceful_restart(self):
-        traffic = TenantTraffic(self, floating_order_test.FLOATING_ADDRESS)
-        # The router keeps its route to gw1, although gw2 announces the address.
-        lab.wait_until(lambda: self.has_address("gw2", floating_order_test.FLOATING_ADDRESS),
-                       "suspicion of gw1's route")
-        with traffic.check_delivery("ingress", "egress"):
-            lab.wait_until(lambda: "stopped: the underlay does not send to gateway gw2" in
-                           (self.directory / "c1.log").read_text(), "abort of the move")
-            lab.wait_until(lambda: self.get_lan()["ready"], "end of the suspicion")
-        self.assertEqual(self.get_lan()["gateway"], "gw1")
+    def check_no_move_starts(self, traffic):
+        with traffic.check_delivery("egress"):
+            time.sleep(OBSERVATION_TIME_S)
+        self.assertEqual(self.cluster.run_cli("get", "moves")["moves"], [])
+
+    def check_repair_of_lost_route(self, traffic):
         # The stale route expires, and only the tenant's frames can prove that of gw2.
         self.set_route("gw2")
         with traffic.send_frames("ingress"):
@@ -84,15 +82,39 @@ class EchoFilterBase(floating_order_test.RoutedUnderlayBase):
         with traffic.check_delivery("ingress", "egress"):
             lab.wait_until(lambda: self.get_lan()["ready"], "ready attachment")
 
+    def check_unknown_route(self):
+        traffic = TenantTraffic(self, floating_order_test.FLOATING_ADDRESS)
+        lab.wait_until(lambda: self.get_lan()["detail"], "report of the silence")
+        self.check_no_move_starts(traffic)
+        self.assertIn("the route to vxlan.listen is unknown", self.get_lan()["detail"])
+        self.assertEqual(self.get_lan()["health"], "HEALTH_DEGRADED")
+        with traffic.check_delivery("ingress", "egress"):
+            lab.wait_until(lambda: self.get_lan()["ready"], "proof of the route")
+
+
+class PermanentFilterTest(EchoFilterBase):
+    def create_slice(self, *arguments, **options):
+        self.add_probe_filter()
+        super().create_slice(*arguments, **options)
+
+    def test_an_address_that_never_had_a_reply_moves_only_on_request(self):
+        self.stop_bgp_session()
+        self.check_unknown_route()
+        self.set_route("gw2")
+        self.move_lan("--allow-unverified")
+
 
 class PermanentEchoFilterTest(EchoFilterBase):
     def create_slice(self, *arguments, **options):
-        self.add_echo_filter()
+        self.tenant.run_command("sysctl net.ipv4.icmp_echo_ignore_all=1 net.ipv4.icmp_ratelimit=0")
         super().create_slice(*arguments, **options)
 
     def test_an_address_that_never_had_an_echo_reply_moves_only_when_its_route_is_lost(self):
+        traffic = TenantTraffic(self, floating_order_test.FLOATING_ADDRESS)
         self.stop_bgp_session()
-        self.check_graceful_restart()
+        self.check_no_move_starts(traffic)
+        self.assertEqual(self.get_lan()["detail"], "")
+        self.check_repair_of_lost_route(traffic)
 
 
 class AnsweredAddressTest(EchoFilterBase):
@@ -123,12 +145,17 @@ class AnsweredAddressTest(EchoFilterBase):
         self.set_route("gw2")
         lab.wait_until(lambda: self.get_lan()["gateway"] == "gw2", "move")
 
-    def test_known_bug_gw_76_an_intact_route_is_suspected_without_a_router_or_echo_replies(self):
-        self.tenant.run_command("sysctl net.ipv4.icmp_echo_ignore_all=1")
-        # A stall of gw1 on a loaded machine must not cause a takeover.
-        self.cluster.run_cli("cordon", "gw2")
+    def test_the_route_is_unknown_if_the_replies_to_every_address_stop(self):
         self.stop_bgp_session()
-        lab.wait_until(lambda: "lost its BGP session" in self.get_lan()["detail"], "GW-76")
+        self.add_probe_filter("0.0.0.0/0")
+        self.check_unknown_route()
+
+    def test_the_route_is_unknown_if_only_the_pings_of_the_floating_address_are_dropped(self):
+        self.stop_bgp_session()
+        self.tenant.run_command("sysctl net.ipv4.icmp_ratelimit=0")
+        self.add_input_filter(
+            f"ip saddr {floating_order_test.FLOATING_ADDRESS} icmp type echo-request")
+        self.check_unknown_route()
 
     def test_echo_replies_have_a_valid_checksum(self):
         def read_counters():
@@ -140,9 +167,25 @@ class AnsweredAddressTest(EchoFilterBase):
         self.assertEqual(read_counters(), ["InEchoReps"])
 
     def test_a_filter_added_after_the_last_ingress_loses_nothing_in_a_graceful_restart(self):
+        address = floating_order_test.FLOATING_ADDRESS
+        traffic = TenantTraffic(self, address)
         self.stop_bgp_session()
-        self.add_echo_filter()
-        self.check_graceful_restart()
+        self.add_probe_filter()
+
+        def read_announcement():
+            return self.standby.run_command("ip address show zinnia0")
+
+        lab.wait_until(lambda: address in read_announcement(), "suspicion of gw1's route")
+        with traffic.check_delivery("ingress", "egress"):
+            # A router that followed gw2 would drop the egress of gw1 in a reverse-path filter.
+            self.assertIn("metric 1", read_announcement())
+            time.sleep(OBSERVATION_TIME_S / 2)
+            self.assertNotIn("metric 1", self.read_announcement())
+            lab.wait_until(lambda: "stopped: the underlay does not send to gateway gw2" in
+                           (self.directory / "c1.log").read_text(), "abort of the move")
+            lab.wait_until(lambda: self.get_lan()["ready"], "end of the suspicion")
+        self.assertEqual(self.get_lan()["gateway"], "gw1")
+        self.check_repair_of_lost_route(traffic)
 
 
 class FilteredTenantBehindRouterTest(EchoFilterBase):

@@ -62,6 +62,20 @@ class RoutedMoveTest(RoutedUnderlayBase):
             move.result()
             self.set_route("gw1")
 
+    def test_the_target_keeps_its_route_while_nothing_shows_where_the_underlay_sends(self):
+        traffic = TenantTraffic(self, FLOATING_ADDRESS)
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            move = pool.submit(self.move_lan)
+            lab.wait_until(lambda: move.done() or self.has_address("gw2", FLOATING_ADDRESS),
+                           "announcement")
+            self.tenant.run_command("sysctl net.ipv4.icmp_echo_ignore_all=1")
+            self.set_route("gw2")
+            lab.wait_until(lambda: move.done() or "is unknown" in self.get_lan()["detail"],
+                           "timeout of the proof")
+            with traffic.check_delivery("ingress"):
+                move.result()
+        self.assertEqual(traffic.received["ingress"][:20], list(range(20)))
+
     def test_a_silent_tenant_that_answers_no_ping_moves_only_with_an_option(self):
         self.tenant.run_command("sysctl net.ipv4.icmp_echo_ignore_all=1")
         self.check_move_fails("answers no ping.*--allow-unverified")

@@ -1,6 +1,7 @@
 // The source of a floating address's move keeps its route until the target has proved its own.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
+
+#include <deque>
 
 #include "attachment/frames.h"
 #include "base/gateway_timeouts.h"
@@ -38,7 +39,12 @@ class PathProofMoveTest : public testing::Test {
         has_target_announced |= mode == PortMode::kAttracting;
       }
     };
-    fabric.get_echo_state = [this](size_t node) { return node == 0 ? source_echo : target_echo; };
+    fabric.get_echo_state = [this](size_t node) {
+      if (are_replies_at_source && source_echo.has_reply()) {
+        source_echo.last_reply_time = fabric.get_clock(0);
+      }
+      return node == 0 ? source_echo : target_echo;
+    };
     fabric.publish_movable_attachments();
     fabric.run_for(200ms);
   }
@@ -63,6 +69,7 @@ class PathProofMoveTest : public testing::Test {
 
   TestFabric fabric;
   bool allow_unverified = false;
+  bool are_replies_at_source = true;
   EchoState source_echo;
   EchoState target_echo;
   std::map<size_t, PortMode> modes;
@@ -140,19 +147,39 @@ TEST_F(PathProofMoveTest, TheSourceReceivesUntilTheTargetsWithdrawalHasConverged
   EXPECT_EQ(fabric.delivered.size(), 3);
 }
 
-TEST_F(PathProofMoveTest, KnownBugAFrameAtTheSourceOvertakesOneThatAWithdrawingTargetHolds) {
+TEST_F(PathProofMoveTest, ATenantThatStartsToSendOnAnUnprovedRouteKeepsItsOrder) {
   std::vector<size_t> frame_sizes;
   fabric.egress_observer = [&](EndpointId, Bytes frame) { frame_sizes.push_back(frame.size()); };
   source_echo = {EchoReply::kFullSize, EchoReply::kFullSize};
+  are_replies_at_source = false;
   fabric.publish_movable_attachments(kTarget);
-  ASSERT_TRUE(wait_for_target_mode(PortMode::kDraining));
-  fabric.set_gateway(kFloatingId, kTarget);
-  fabric.inject_records(join_records({build_frame({.payload_size = 100})}), kFloatingId);
-  fabric.run_for(kRouteConvergenceTime / 2);
-  fabric.set_gateway(kFloatingId, 0);
-  fabric.inject_records(join_records({build_frame({.payload_size = 200})}), kFloatingId);
-  ASSERT_TRUE(fabric.run_until([&] { return frame_sizes.size() == 2; }, 10s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(frame_sizes[0], frame_sizes[1]) << "GW-79", "GW-79");
+  // The tenant starts at the withdrawal, if there is one.
+  wait_for_target_mode(PortMode::kDraining);
+  // The router follows each change after 300 ms.
+  std::deque<size_t> next_hops(3, kTarget);
+  constexpr size_t kFrameCount = 20;
+  for (size_t index = 0; index < kFrameCount; ++index) {
+    next_hops.push_back(modes[kTarget] == PortMode::kDraining ? 0 : kTarget);
+    fabric.set_gateway(kFloatingId, next_hops.front());
+    next_hops.pop_front();
+    fabric.inject_records(join_records({build_frame({.payload_size = 100 + index})}), kFloatingId);
+    fabric.run_for(100ms);
+  }
+  ASSERT_TRUE(fabric.run_until([&] { return frame_sizes.size() == kFrameCount; }, 10s));
+  EXPECT_TRUE(std::ranges::is_sorted(frame_sizes));
+}
+
+TEST_F(PathProofMoveTest, ReportsAnUnknownRouteAndAbortsOnceAReplyReachesTheSource) {
+  const proto::AttachmentStatus& status = fabric.attachment_statuses[0][kFloatingId];
+  source_echo = {EchoReply::kFullSize, EchoReply::kFullSize};
+  are_replies_at_source = false;
+  fabric.publish_movable_attachments(kTarget);
+  EXPECT_FALSE(wait_for_target_mode(PortMode::kDraining));
+  EXPECT_TRUE(status.is_route_unknown());
+  are_replies_at_source = true;
+  EXPECT_TRUE(fabric.run_until([&] { return status.refused_move_id() != 0; }, 10s));
+  EXPECT_FALSE(status.is_route_unknown());
+  EXPECT_FALSE(has_source_withdrawn);
 }
 
 }  // namespace

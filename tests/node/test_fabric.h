@@ -56,6 +56,7 @@ class TestFabric {
   // Tells `nodes` that kMaxFeatureLevel is active, and publishes the placement.
   void raise_feature_level(const std::vector<size_t>& nodes = {0, 1, 2, 3, 4, 5, 6});
   FeatureLevel get_feature_level(size_t node) const;
+  Time get_clock(size_t node) const { return now_ + static_cast<int64_t>(node) * clock_offset_; }
   // Of the latest replica on `node`: as last reported, and as it is now.
   const proto::ReplicaStatus& get_status(size_t node) const;
   proto::ReplicaStatus build_current_status(size_t node) const;
@@ -150,7 +151,6 @@ class TestFabric {
   class Machine;
 
   proto::Member create_member(size_t node);
-  Time get_clock(size_t node) const { return now_ + static_cast<int64_t>(node) * clock_offset_; }
   void publish_attachments();
   void send_packet();
   void run_step(Time limit);

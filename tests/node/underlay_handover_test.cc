@@ -148,8 +148,8 @@ class RouteTrialTest : public UnderlayHandoverTest {
 };
 
 TEST_F(RouteTrialTest, TheStandbyThatReceivesAFrameTakesOverAndDeliversIt) {
-  ASSERT_TRUE(wait_for_mode(5, PortMode::kAttracting));
-  ASSERT_TRUE(wait_for_mode(6, PortMode::kAttracting));
+  ASSERT_TRUE(wait_for_mode(5, PortMode::kBackup));
+  ASSERT_TRUE(wait_for_mode(6, PortMode::kBackup));
   EXPECT_FALSE(has_source_withdrawn);
   // An update without a move does not end the trial.
   fabric.publish_movable_attachments();
@@ -164,7 +164,7 @@ TEST_F(RouteTrialTest, TheStandbyThatReceivesAFrameTakesOverAndDeliversIt) {
 }
 
 TEST_F(RouteTrialTest, AWrongSuspicionLosesNoFrame) {
-  ASSERT_TRUE(wait_for_mode(5, PortMode::kAttracting));
+  ASSERT_TRUE(wait_for_mode(5, PortMode::kBackup));
   fabric.packet_interval = 10ms;
   fabric.packets_per_interval = 1;
   ASSERT_TRUE(wait_for_mode(5, PortMode::kStandby));
@@ -178,9 +178,9 @@ TEST_F(RouteTrialTest, AWrongSuspicionLosesNoFrame) {
 TEST_F(RouteTrialTest, AStandbyWithTheRequiredMtuPrecedesOneWithout) {
   set_small_mtus({5});
   ASSERT_TRUE(fabric.run_until(
-      [&] { return modes[5] == PortMode::kAttracting || modes[6] == PortMode::kAttracting; }, 30s));
+      [&] { return modes[5] == PortMode::kBackup || modes[6] == PortMode::kBackup; }, 30s));
   EXPECT_EQ(modes[5], PortMode::kStandby);
-  EXPECT_TRUE(wait_for_mode(5, PortMode::kAttracting));
+  EXPECT_TRUE(wait_for_mode(5, PortMode::kBackup));
 }
 
 }  // namespace

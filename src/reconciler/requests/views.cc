@@ -63,6 +63,14 @@ Diagnosis diagnose_attachment(const ClusterState& state,
   if (status.version() < attachment->update().version() || status.error() == kPortOpeningMessage) {
     return {proto::HEALTH_STARTING, fmt::format("waiting for gateway {}", gateway)};
   }
+  if (status.error().empty() && status.is_route_unknown()) {
+    return {proto::HEALTH_DEGRADED,
+            fmt::format("the route to vxlan.listen is unknown: {}, and no frame or reply shows "
+                        "whether the underlay sends to gateway {}",
+                        attachment->update().has_move() ? "a move is in progress"
+                                                        : "the BGP session has ended",
+                        gateway)};
+  }
   if (status.error().empty() && !address_status.ok()) {
     return {proto::HEALTH_DEGRADED, std::string(address_status.message())};
   }
