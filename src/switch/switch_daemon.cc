@@ -53,7 +53,7 @@ proto::Hello build_hello(const SwitchOptions& options, const NodeOptions& node_o
   hello.set_gateway(options.is_gateway);
   std::error_code error;
   hello.set_working_directory(std::filesystem::current_path(error).string());
-  struct stat network_namespace {};
+  struct stat network_namespace{};
   stat("/proc/self/ns/net", &network_namespace);
   hello.set_network_namespace(network_namespace.st_ino);
   hello.mutable_capacity()->set_flows(options.capacity_flows);

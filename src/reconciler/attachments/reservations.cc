@@ -176,9 +176,9 @@ Index<std::string, std::string> index_unconfirmed_gateways(const ClusterState& s
   return gateways;
 }
 
-// For an entry with `needs_force`.
-std::string describe_removal(const StoreCache& store, const Entry& entry) {
-  return store.find_switch(entry.gateway().name()) != nullptr ? "replaced" : "deleted";
+// For an entry with `needs_force`. Only that of a replaced process has its tunnel address.
+std::string describe_removal(const Entry& entry) {
+  return entry.gateway().address() != 0 ? "replaced" : "deleted";
 }
 
 // A paused process keeps its tunnel socket, so a successor that has bound the same address in the
@@ -321,6 +321,7 @@ void reserve_former_scope(Step& step, const proto::Hello& successor) {
     Entry entry = build_entry(spec, former, slice_id, full_name, step.unix_time_s);
     // A former process that resumes needs no connection to send its VXLAN output.
     entry.set_needs_force(may_be_paused && spec.has_vxlan());
+    entry.mutable_gateway()->set_address(entry.needs_force() ? former.address() : 0);
     if (entry.needs_force() ? add_forced_address(entry) : changes_site && !spec.site().empty()) {
       merge_entry(entries, entry);
     }
@@ -369,15 +370,13 @@ absl::StatusOr<uint32_t> release_reservations(Step& step, const proto::ReleaseRe
           "gateway {0} was {3}, and machine {1} may still hold frames of slice {2}; once that "
           "machine is off or has rebooted, or the former process has exited and its output has "
           "left, run `zinnia release --force {2}`",
-          entry.gateway().name(), entry.gateway().machine(), name,
-          describe_removal(step.store, entry)));
+          entry.gateway().name(), entry.gateway().machine(), name, describe_removal(entry)));
     }
     // The former tenant may have sent until now.
     begin_release_quarantine(step, entry);
-    step.events.push_back(
-        fmt::format("slice {} releases {} at {}gateway {}", name, describe_address(entry.spec()),
-                    entry.needs_force() ? describe_removal(step.store, entry) + " " : "",
-                    entry.gateway().name()));
+    step.events.push_back(fmt::format(
+        "slice {} releases {} at {}gateway {}", name, describe_address(entry.spec()),
+        entry.needs_force() ? describe_removal(entry) + " " : "", entry.gateway().name()));
   }
   return released.size();
 }
@@ -396,7 +395,7 @@ ViewBuilder<proto::ReservationList> scan_reservations(const ClusterState& state)
         view.set_reserved_at_s(entry.reserved_at_s());
       }
       if (entry.needs_force()) {
-        view.set_blocker("the gateway was " + describe_removal(state.store, entry));
+        view.set_blocker("the gateway was " + describe_removal(entry));
       }
     }
   };
