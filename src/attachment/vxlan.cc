@@ -7,7 +7,7 @@
 #include "attachment/records.h"
 #include "packet/address_hash.h"
 #include "packet/checksum.h"
-#include "packet/rewrite.h"
+#include "packet/traffic_class.h"
 #include "zinnia/restart.pb.h"
 
 namespace zinnia {
@@ -15,6 +15,10 @@ namespace {
 
 constexpr uint8_t kVniFlag = 0x08;
 constexpr size_t kMinPathMtu = 296;
+constexpr uint8_t kEcnCapable1 = 1;
+constexpr uint8_t kEcnCapable0 = 2;
+// CS6 and above are for the underlay's routing protocols (RFC 4594).
+constexpr uint8_t kMinNetworkControlDscp = 48;
 
 void lower_path_mtu(uint16_t& entry, size_t mtu) {
   entry = std::min<size_t>(entry, std::max(mtu, kMinPathMtu));
@@ -50,14 +54,25 @@ size_t find_mss_option(const PacketView& view) {
   return 0;
 }
 
-}  // namespace
-
-size_t select_source_port(Bytes frame) {
-  PacketView view;
-  if (!parse_constant_frame(frame, view) ||
-      view.get_network_protocol() == NetworkProtocol::kOther) {
-    return 0;
+// RFC 6040, section 4.2. Returns false if the packet must be dropped.
+bool merge_outer_ecn(const PacketView& view, uint8_t outer_ecn) {
+  if (outer_ecn == 0 || view.get_network_protocol() == NetworkProtocol::kOther) {
+    return true;
   }
+  const uint8_t traffic_class = get_traffic_class(view);
+  const uint8_t inner_ecn = traffic_class & kEcnMask;
+  if (inner_ecn == 0) {
+    return outer_ecn != kEcnCongestionExperienced;
+  }
+  if (outer_ecn == kEcnCongestionExperienced ||
+      (outer_ecn == kEcnCapable1 && inner_ecn == kEcnCapable0)) {
+    set_traffic_class(view, traffic_class - inner_ecn + outer_ecn);
+  }
+  return true;
+}
+
+// `view` is an IP packet.
+uint32_t hash_flow(const PacketView& view) {
   uint32_t hash = hash_addresses(view);
   constexpr uint8_t kDontFragment = 0x40;
   if (view.has_ports() && view.get_protocol() == kProtocolTcp &&
@@ -65,8 +80,10 @@ size_t select_source_port(Bytes frame) {
        (view.get_network_header()[6] & kDontFragment) != 0)) {
     hash = extend_hash(hash, view.get_transport_bytes().data());
   }
-  return uint64_t{hash} * kVxlanSourcePortCount >> 32;
+  return hash;
 }
+
+}  // namespace
 
 std::optional<VxlanPacket> take_vxlan_packet(MutableBytes& aggregate, size_t segment_size) {
   const bool is_split = segment_size > 0 && segment_size < aggregate.size();
@@ -115,8 +132,12 @@ uint32_t VxlanCodec::get_min_path_mtu() const {
 std::optional<proto::DropReason> VxlanCodec::append_frames(const VxlanPacket& packet,
                                                            ByteVector& records) {
   PacketView view;
+  const bool is_parsed = view.parse_frame(packet.frame) == ParseResult::kOk;
+  if (is_parsed && !merge_outer_ecn(view, packet.traffic_class & kEcnMask)) {
+    return proto::DROP_REASON_MALFORMED;
+  }
   // A complete checksum that happens to look partial is recomputed to the same value.
-  if (view.parse_frame(packet.frame) != ParseResult::kOk || !has_partial_checksum(view)) {
+  if (!is_parsed || !has_partial_checksum(view)) {
     append_record(records, packet.frame);
     return std::nullopt;
   }
@@ -134,11 +155,21 @@ std::optional<proto::DropReason> VxlanCodec::append_frames(const VxlanPacket& pa
   return std::nullopt;
 }
 
-void VxlanCodec::encapsulate_frame(Bytes frame, ByteVector& datagram) {
-  learn_path_mtu(frame);
-  datagram.clear();
-  append_object(datagram, std::array<uint32_t, 2>{kVniFlag, __builtin_bswap32(vni_ << 8)});
-  append_bytes(datagram, frame);
+OuterFields VxlanCodec::inspect_frame(Bytes frame, std::optional<uint8_t> fixed_dscp) {
+  PacketView view;
+  if (!parse_constant_frame(frame, view) ||
+      view.get_network_protocol() == NetworkProtocol::kOther) {
+    return {.traffic_class = static_cast<uint8_t>(fixed_dscp.value_or(0) << 2)};
+  }
+  learn_path_mtu(view);
+  const uint8_t inner = get_traffic_class(view);
+  const uint8_t dscp = fixed_dscp.value_or(inner >> 2 < kMinNetworkControlDscp ? inner >> 2 : 0);
+  return {hash_flow(view), static_cast<uint8_t>(dscp << 2 | (inner & kEcnMask))};
+}
+
+void VxlanCodec::append_datagram(Bytes frame, ByteVector& datagrams) const {
+  append_object(datagrams, std::array<uint32_t, 2>{kVniFlag, __builtin_bswap32(vni_ << 8)});
+  append_bytes(datagrams, frame);
 }
 
 uint16_t& VxlanCodec::find_path_mtu(Bytes address) {
@@ -147,11 +178,7 @@ uint16_t& VxlanCodec::find_path_mtu(Bytes address) {
   return path_mtus_[hash.get_result() * 40503U / 64 % path_mtus_.size()];
 }
 
-void VxlanCodec::learn_path_mtu(Bytes frame) {
-  PacketView view;
-  if (!parse_constant_frame(frame, view)) {
-    return;
-  }
+void VxlanCodec::learn_path_mtu(const PacketView& view) {
   const size_t address_size = view.get_address_size();
   const bool is_ipv4 = address_size == 4;
   const size_t ip_header_size = is_ipv4 ? 20 : 40;

@@ -20,6 +20,8 @@ struct VxlanPacket {
   MutableBytes frame;
   // Non-zero if `frame` is a UDP packet that the sender left to be segmented to this size.
   size_t udp_segment_size = 0;
+  // Of the outer IP header.
+  uint8_t traffic_class = 0;
 };
 
 // Removes the first packet from `aggregate`, which one read returned along with `segment_size`.
@@ -29,9 +31,15 @@ std::optional<VxlanPacket> take_vxlan_packet(MutableBytes& aggregate, size_t seg
 
 inline constexpr size_t kVxlanSourcePortCount = 8;
 
-// Returns an index below kVxlanSourcePortCount that is the same for all frames of a flow, its
-// fragments included. Ports therefore count only for TCP segments that cannot be fragmented.
-size_t select_source_port(Bytes frame);
+// What a frame decides about its outer headers.
+struct OuterFields {
+  size_t get_source_port_index() const { return uint64_t{flow_hash} * kVxlanSourcePortCount >> 32; }
+
+  // The same for all frames of a flow, its fragments included. Ports therefore count only for TCP
+  // segments that cannot be fragmented.
+  uint32_t flow_hash = 0;
+  uint8_t traffic_class = 0;
+};
 
 // Translates between the frames of a virtual link and the packets of one VNI.
 //
@@ -45,8 +53,10 @@ class VxlanCodec {
   // Appends the frames of `packet`, or returns why it is dropped.
   std::optional<proto::DropReason> append_frames(const VxlanPacket& packet, ByteVector& records);
 
-  // Replaces the content of `datagram`.
-  void encapsulate_frame(Bytes frame, ByteVector& datagram);
+  // Learns from an egress frame. Its ECN field is copied (RFC 6040), and so is its DSCP, unless
+  // `fixed_dscp` is present.
+  OuterFields inspect_frame(Bytes frame, std::optional<uint8_t> fixed_dscp = std::nullopt);
+  void append_datagram(Bytes frame, ByteVector& datagrams) const;
 
   // For a restart in place, a move or a takeover.
   void save_state(proto::SavedAttachment& saved) const;
@@ -58,7 +68,7 @@ class VxlanCodec {
 
  private:
   uint16_t& find_path_mtu(Bytes address);
-  void learn_path_mtu(Bytes frame);
+  void learn_path_mtu(const PacketView& view);
   void lower_entry(uint16_t& entry, size_t mtu);
 
   uint32_t vni_;

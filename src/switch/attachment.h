@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "attachment/vxlan.h"
+#include "base/feature_level.h"
 #include "node/host.h"
 #include "switch/arrival_filter.h"
 #include "switch/poller.h"
@@ -128,6 +129,9 @@ class AttachmentContext {
 
   Poller& poller;
   TaskQueue& tasks;
+  // See SwitchOptions.
+  std::optional<uint8_t> vxlan_dscp;
+  std::function<FeatureLevel()> get_feature_level = [] { return kMaxFeatureLevel; };
   // Scratch space, valid within one handler or one write.
   ByteVector buffer = ByteVector(kAttachmentBufferSize);
   ByteVector records;

@@ -72,6 +72,13 @@ void define_options(CLI::App& app, SwitchOptions& options) {
                "Terminate attachments instead of hosting vswitches");
   add_integer_option(app, "--mtu", options.mtu, kMinPathMtu, 65000,
                      "Largest IP packet that path MTU discovery tries");
+  constexpr int kMaxDscp = 63;
+  add_integer_option(app, "--tunnel-dscp", options.tunnel_dscp, 0, kMaxDscp,
+                     "DSCP of all datagrams to other switches");
+  app.add_option("--vxlan-dscp", options.vxlan_dscp,
+                 "DSCP of a gateway's VXLAN packets (default: that of the tenant's packet)")
+      ->transform(remove_leading_zeros)
+      ->check(CLI::Range(0, kMaxDscp));
   add_integer_option(app, "--failure-timeout-ms", options.failure_timeout_ms, 1, 3'600'000,
                      "Least silence after which a peer is unreachable; measured stalls raise it");
   add_integer_option(app, "--poll-us", options.poll_us, 0, 1'000'000,

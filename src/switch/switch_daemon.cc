@@ -430,6 +430,10 @@ absl::Status run_switch(const SwitchOptions& options) {
   if (!tunnel.ok()) {
     return tunnel.status();
   }
+  if (!set_socket_option(tunnel->get_descriptor(), IPPROTO_IP, IP_TOS,
+                         static_cast<int>(options.tunnel_dscp << 2))) {
+    return make_errno_status("cannot apply --tunnel-dscp");
+  }
   NodeOptions node_options{
       .address = options.advertised_address.value != 0 ? options.advertised_address
                                                        : tunnel->get_address(),

@@ -26,6 +26,8 @@ struct SwitchOptions {
   TlsFlags tls;
   bool is_gateway = false;
   size_t mtu = 1500;
+  uint32_t tunnel_dscp = 0;
+  std::optional<uint32_t> vxlan_dscp;
   uint32_t failure_timeout_ms = kDefaultFailureTimeout / 1ms;
   uint32_t poll_us = 250;
   uint32_t batch_interval_us = 300;

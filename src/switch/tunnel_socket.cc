@@ -26,6 +26,15 @@ struct alignas(cmsghdr) ControlBuffer {
   std::array<uint8_t, CMSG_SPACE(sizeof(Value))> bytes;
 };
 
+// The control buffer of `message` must have room for it.
+template <typename Value>
+void append_control_message(msghdr& message, int level, int type, Value value) {
+  uint8_t* end = static_cast<uint8_t*>(message.msg_control) + message.msg_controllen;
+  store(end, cmsghdr{CMSG_LEN(sizeof(value)), level, type});
+  store(end + CMSG_LEN(0), value);
+  message.msg_controllen += CMSG_SPACE(sizeof(value));
+}
+
 std::shared_ptr<ByteVector> allocate_buffer(size_t batch_size) {
   return std::make_shared<ByteVector>(std::min(batch_size, kMaxBatchSize) * kBufferStride);
 }
@@ -153,20 +162,19 @@ absl::StatusOr<TunnelSocket> TunnelSocket::open_send_socket(uint32_t ip) {
 TunnelSocket::TunnelSocket(FileDescriptor socket, Address address, Buffer receive_buffer)
     : socket_(std::move(socket)), address_(address), receive_buffer_(std::move(receive_buffer)) {}
 
-int TunnelSocket::send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) {
+int TunnelSocket::send_datagrams(Address destination, Bytes datagrams, size_t datagram_size,
+                                 uint8_t traffic_class) {
   sockaddr_in remote = convert_address(destination);
   iovec data{const_cast<uint8_t*>(datagrams.data()), datagrams.size()};
   msghdr message{
       .msg_name = &remote, .msg_namelen = sizeof(remote), .msg_iov = &data, .msg_iovlen = 1};
-  ControlBuffer<uint16_t> control{};
+  std::array<ControlBuffer<int>, 2> control{};
+  message.msg_control = &control;
   if (datagrams.size() > datagram_size) {
-    message.msg_control = &control;
-    message.msg_controllen = sizeof(control);
-    cmsghdr* header = CMSG_FIRSTHDR(&message);
-    header->cmsg_level = SOL_UDP;
-    header->cmsg_type = UDP_SEGMENT;
-    header->cmsg_len = CMSG_LEN(sizeof(uint16_t));
-    store(CMSG_DATA(header), static_cast<uint16_t>(datagram_size));
+    append_control_message<uint16_t>(message, SOL_UDP, UDP_SEGMENT, datagram_size);
+  }
+  if (traffic_class != 0) {
+    append_control_message<int>(message, IPPROTO_IP, IP_TOS, traffic_class);
   }
   return sendmsg(socket_.get_value(), &message, 0) < 0 ? errno : 0;
 }
@@ -232,9 +240,11 @@ bool TunnelSocket::receive_aggregates(
     msghdr& message = messages[index].msg_hdr;
     for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
          control = CMSG_NXTHDR(&message, control)) {
-      // A socket asks only for UDP_GRO and IP_PKTINFO.
+      // A socket asks only for UDP_GRO, IP_RECVTOS and IP_PKTINFO.
       if (control->cmsg_level == SOL_UDP) {
         segment_size = load<int>(CMSG_DATA(control));
+      } else if (control->cmsg_type == IP_TOS) {
+        arrival_traffic_class_ = *CMSG_DATA(control);
       } else {
         arrival_interface_ = load<in_pktinfo>(CMSG_DATA(control)).ipi_ifindex;
       }

@@ -50,8 +50,9 @@ class TunnelSocket {
   Address get_address() const { return address_; }
 
   // Sends all or none of `datagrams`, which are as in Host::send_datagrams(), in one system call.
-  // Returns zero or the errno. Thread-safe.
-  int send_datagrams(Address destination, Bytes datagrams, size_t datagram_size);
+  // Returns zero or the errno. Thread-safe. A `traffic_class` of zero selects the socket's.
+  int send_datagrams(Address destination, Bytes datagrams, size_t datagram_size,
+                     uint8_t traffic_class = 0);
 
   // The same, but sends them one by one if the route refuses GSO, and counts a failure.
   void send_or_drop_datagrams(Address destination, Bytes datagrams, size_t datagram_size);
@@ -68,6 +69,8 @@ class TunnelSocket {
   bool receive_aggregates(absl::FunctionRef<void(Address, MutableBytes, size_t)> handler);
   // Of the aggregate that `handler` has. Zero unless the socket has IP_PKTINFO.
   int get_arrival_interface() const { return arrival_interface_; }
+  // The same for IP_RECVTOS.
+  uint8_t get_arrival_traffic_class() const { return arrival_traffic_class_; }
 
   // Returns false and keeps GRO while input waits, whose aggregates would lose their sizes.
   bool disable_gro();
@@ -100,6 +103,7 @@ class TunnelSocket {
   FileDescriptor socket_;
   Address address_;
   int arrival_interface_ = 0;
+  uint8_t arrival_traffic_class_ = 0;
   // The sockets of a group share one.
   Buffer receive_buffer_;
   std::unique_ptr<SendFailures> send_failures_ = std::make_unique<SendFailures>();

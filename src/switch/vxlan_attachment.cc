@@ -341,6 +341,11 @@ void VxlanSocket::handle_invalid_packet(Address source, Bytes datagram) {
 }
 
 void VxlanSocket::receive_packets(VxlanQueues::Queue& queue) {
+  // After a rollback, a program of level 2 would take this control message for IP_PKTINFO.
+  if (!queue.reports_traffic_class && context_.get_feature_level() >= 3) {
+    queue.reports_traffic_class =
+        set_socket_option(queue.socket.get_descriptor(), IPPROTO_IP, IP_RECVTOS, 1);
+  }
   ByteVector& records = context_.records;
   records.clear();
   VxlanAttachment* owner = nullptr;
@@ -359,7 +364,7 @@ void VxlanSocket::receive_packets(VxlanQueues::Queue& queue) {
     // The remote endpoint has certainly written only this header.
     const Bytes first_header = aggregate.first(std::min(aggregate.size(), kVxlanHeaderSize));
     do {
-      const std::optional<VxlanPacket> packet = take_vxlan_packet(aggregate, segment_size);
+      std::optional<VxlanPacket> packet = take_vxlan_packet(aggregate, segment_size);
       if (!packet.has_value() || packet->vni != get_vni(first_header)) {
         handle_invalid_packet(source, whole_aggregate);
         continue;
@@ -380,6 +385,7 @@ void VxlanSocket::receive_packets(VxlanQueues::Queue& queue) {
         deliver_records();
         owner = entry->second;
       }
+      packet->traffic_class = queue.socket.get_arrival_traffic_class();
       owner->append_frames(*packet, records);
     } while (!aggregate.empty());
   };

@@ -84,11 +84,13 @@ bool VxlanSender::send_frame(Bytes frame, bool may_wait) {
     }
   }
   ByteVector& datagram = context_.datagram;
-  codec_.encapsulate_frame(frame, datagram);
-  TunnelSocket& socket = sockets_[select_source_port(frame)];
+  datagram.clear();
+  codec_.append_datagram(frame, datagram);
+  const OuterFields fields = codec_.inspect_frame(frame, context_.vxlan_dscp);
+  TunnelSocket& socket = sockets_[fields.get_source_port_index()];
   int error = 0;
   for (int attempt = 0; attempt < kMaxSendAttemptCount; ++attempt) {
-    error = socket.send_datagrams(remote_, datagram, datagram.size());
+    error = socket.send_datagrams(remote_, datagram, datagram.size(), fields.traffic_class);
     is_filtered_ = error == EPERM;
     if (error == 0) {
       unchecked_size_ += datagram.size() + kDatagramOverhead;

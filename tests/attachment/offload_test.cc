@@ -120,7 +120,8 @@ class OffloadTest : public testing::TestWithParam<bool> {
   Frames write_vxlan_frames(const Frames& frames) {
     Frames sends;
     for (const ByteVector& frame : frames) {
-      codec.encapsulate_frame(frame, sends.emplace_back());
+      codec.inspect_frame(frame);
+      codec.append_datagram(frame, sends.emplace_back());
     }
     return sends;
   }

@@ -46,9 +46,8 @@ void run_egress(ByteVector records, VxlanCodec& codec, RoutedInterface& interfac
     append_tap_packet(packet, segmented);
   }
   check_invariant(segmented == records, "coalesced packets segment into their frames");
-  ByteVector datagram;
   for (Bytes rest = records; !rest.empty();) {
-    codec.encapsulate_frame(take_record(rest), datagram);
+    codec.inspect_frame(take_record(rest));
   }
   const Bytes routed = interface.route_egress(records, now);
   check_records(routed);
