@@ -175,11 +175,21 @@ void print_slice_details(const proto::DescribeSliceOutput& description, Console&
   }
   console.print_section("Vswitches", vswitches);
   std::vector<Row> attachments{{"NAME", "GATEWAY", "STANDBYS", "READY", "DETAIL"}};
+  std::vector<Row> lanes{{"ATTACHMENT", "GATEWAY", "STATE", "IN/S", "OUT/S", "DETAIL"}};
   for (const proto::AttachmentView& view : slice.attachments()) {
-    attachments.push_back({view.name(), view.gateway(), absl::StrJoin(view.standbys(), ","),
-                           format_bool(view.ready()), view.detail()});
+    std::vector<std::string> gateways;
+    for (const proto::LaneView& lane : view.lanes()) {
+      gateways.push_back(lane.gateway());
+      lanes.push_back({view.name(), lane.gateway(), format_enum(lane.state()),
+                       format_count(lane.ingress_packets_per_s()),
+                       format_count(lane.egress_packets_per_s()), lane.detail()});
+    }
+    attachments.push_back(
+        {view.name(), gateways.empty() ? view.gateway() : absl::StrJoin(gateways, ","),
+         absl::StrJoin(view.standbys(), ","), format_bool(view.ready()), view.detail()});
   }
   console.print_section("Attachments", attachments);
+  console.print_section("Lanes", lanes);
   if (description.has_statistics()) {
     print_statistics(description.statistics(), console);
   }

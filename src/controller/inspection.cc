@@ -206,15 +206,23 @@ absl::StatusOr<proto::TraceHop> trace_hop(PrimaryReader& reader, const proto::Sl
 // An attachment that was added after the start has no cursor, and a removed one has no location.
 std::vector<std::string> list_captured_attachments(const Locations& locations,
                                                    const proto::CaptureRequest& request) {
-  if (!request.attachment().empty()) {
-    return {request.attachment()};
-  }
+  const auto is_captured = [&](std::string_view attachment) {
+    if (!request.attachment().empty()) {
+      return attachment == request.attachment();
+    }
+    return request.action() == proto::CaptureRequest::ACTION_START ||
+           std::any_of(request.cursors().begin(), request.cursors().end(), [&](const auto& cursor) {
+             return strip_shard_index(cursor.first) == attachment;
+           });
+  };
   std::vector<std::string> names;
   for (const EndpointLocation& location : locations) {
-    if (!location.is_vswitch && (request.action() == proto::CaptureRequest::ACTION_START ||
-                                 request.cursors().contains(location.name))) {
+    if (!location.is_vswitch && is_captured(strip_shard_index(location.name))) {
       names.push_back(location.name);
     }
+  }
+  if (names.empty() && !request.attachment().empty()) {
+    return {request.attachment()};
   }
   const auto removed = std::find_if(
       request.cursors().begin(), request.cursors().end(),
@@ -349,8 +357,9 @@ absl::StatusOr<proto::CaptureReply> read_capture(EventLoop& loop, Controller& co
   proto::CaptureReply result;
   absl::Status failure;
   bool has_packets = false;
-  for (const std::string& name : list_captured_attachments(*locations, request)) {
-    auto page = read_capture_page(loop, controller, slice_name, *locations, name, request);
+  const Locations ports = expand_lanes(*locations);
+  for (const std::string& name : list_captured_attachments(ports, request)) {
+    auto page = read_capture_page(loop, controller, slice_name, ports, name, request);
     if (page.ok()) {
       has_packets |= !page->packets().empty();
       *result.add_pages() = *std::move(page);

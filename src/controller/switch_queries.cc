@@ -59,16 +59,19 @@ absl::StatusOr<std::pair<size_t, size_t>> select_vswitches(const Locations& loca
 }
 
 QueryResult query_endpoint(EventLoop& loop, Controller& controller, const std::string& slice_name,
-                           EndpointId endpoint_id, const proto::Query& query) {
+                           EndpointId endpoint_id, const proto::Query& query,
+                           const std::string& lane_name = "") {
   const auto send_query = [&](const auto& callback) {
     const auto locations = controller.get_reconciler().locate_endpoints(slice_name);
     if (!locations.ok()) {
       callback(locations.status());
       return;
     }
-    const auto location =
-        std::ranges::find(*locations, endpoint_id, &EndpointLocation::endpoint_id);
-    if (location == locations->end()) {
+    const Locations candidates = expand_lanes(*locations);
+    const auto location = std::ranges::find_if(candidates, [&](const EndpointLocation& other) {
+      return other.endpoint_id == endpoint_id && (lane_name.empty() || other.name == lane_name);
+    });
+    if (location == candidates.end()) {
       callback(absl::NotFoundError("the endpoint was deleted during the request"));
     } else if (!location->connection) {
       callback(absl::UnavailableError(fmt::format(
@@ -144,7 +147,7 @@ absl::StatusOr<proto::SliceStatistics> collect_statistics(EventLoop& loop, Contr
     }
   }
 
-  for (const EndpointLocation& location : *locations) {
+  for (const EndpointLocation& location : expand_lanes(*locations)) {
     proto::SliceStatistics::Endpoint& endpoint = *result.add_endpoints();
     endpoint.set_name(location.name);
     endpoint.set_switch_name(location.switch_name);
@@ -177,6 +180,15 @@ absl::StatusOr<Locations> locate_endpoints(EventLoop& loop, const Controller& co
                                            const std::string& slice_name) {
   return run_on_loop(loop,
                      [&] { return controller.get_reconciler().locate_endpoints(slice_name); });
+}
+
+Locations expand_lanes(const Locations& locations) {
+  Locations result;
+  for (const EndpointLocation& location : locations) {
+    std::ranges::copy(location.lanes.empty() ? std::span(&location, 1) : location.lanes,
+                      std::back_inserter(result));
+  }
+  return result;
 }
 
 QueryResult PrimaryReader::query_primary(EndpointId vswitch_id, const proto::Query& query) {
@@ -237,8 +249,11 @@ QueryResult PrimaryReader::attempt_query(EndpointId vswitch_id, proto::Query que
 
 QueryResult query_capture(EventLoop& loop, Controller& controller, const std::string& slice_name,
                           const EndpointLocation& attachment, const proto::Query& query) {
-  QueryResult result = query_endpoint(loop, controller, slice_name, attachment.endpoint_id, query);
-  if (result.ok() || query.capture().request().action() == proto::CaptureRequest::ACTION_START) {
+  QueryResult result =
+      query_endpoint(loop, controller, slice_name, attachment.endpoint_id, query, attachment.name);
+  // A lane never changes its gateway.
+  if (result.ok() || is_shard_name(attachment.name) ||
+      query.capture().request().action() == proto::CaptureRequest::ACTION_START) {
     return result;
   }
   for (const SwitchProcess& holder :

@@ -46,6 +46,9 @@ class PrimaryReader {
   std::map<EndpointId, View> confirmed_views_;
 };
 
+// Replaces each attachment that has lanes by them.
+std::vector<EndpointLocation> expand_lanes(const std::vector<EndpointLocation>& locations);
+
 // Asks the gateway on which the capture started, which may no longer be that of `attachment`.
 absl::StatusOr<proto::QueryReply> query_capture(EventLoop& loop, Controller& controller,
                                                 const std::string& slice_name,

@@ -22,7 +22,7 @@ interface VSwitchView {
 
 interface SliceView {
   name: string; health: string; packets_per_s: number; vswitches: VSwitchView[];
-  attachments: { name: string; gateway: string; standbys: string[]; health: string; detail: string }[];
+  attachments: { name: string; gateway: string; standbys: string[]; lanes: { gateway: string }[]; health: string; detail: string }[];
   spec?: { description: string; links: { from: string; to: string }[] };
 }
 

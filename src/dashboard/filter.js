@@ -11,7 +11,7 @@ export function listShards(vswitch) {
 /** @param {SliceView} slice */
 function listSwitchNames(slice) {
   return [...slice.vswitches.flatMap(listShards).flatMap((view) => [view.primary, ...view.backups]),
-    ...slice.attachments.flatMap((view) => [view.gateway, ...view.standbys])];
+    ...slice.attachments.flatMap((view) => [view.gateway, ...view.standbys, ...view.lanes.map((lane) => lane.gateway)])];
 }
 
 /** @param {string} filterText @param {SwitchView[]} switches @param {SliceView[]} slices */

@@ -391,6 +391,7 @@ void Lane::add_status(proto::AttachmentStatus& status) const {
   lane.set_state(state_);
   lane.set_session(session_);
   lane.set_is_drained(is_drained_);
+  *lane.mutable_group() = group_;
   if (!connection_.error.empty()) {
     status.set_error(std::string(connection_.error));
   }

@@ -83,11 +83,15 @@ void add_forwarding_entry(const ClusterState& state, EndpointId id, ForwardingEn
     proto::ForwardingEntry& entry = *entries.Add();
     entry.set_slice_id(attachment->update().slice_id());
     entry.set_endpoint_id(id);
+    entry.set_version(attachment->update().version());
+    if (attachment->update().has_lanes()) {
+      *entry.mutable_group() = attachment->update().lanes();
+      return;
+    }
     entry.set_epoch(attachment->update().epoch());
     entry.set_generation(attachment->update().generation());
     entry.set_address(attachment->address());
     entry.set_term(attachment->update().term());
-    entry.set_version(attachment->update().version());
     entry.set_is_movable_attachment(is_movable(attachment->update().spec()));
     if (entry.is_movable_attachment()) {
       entry.set_spec_version(entry.version());

@@ -163,6 +163,8 @@ struct EndpointLocation {
   bool is_reachable = false;
   // The linked vswitch, if its primary suspects the gateway and no other replica reaches that.
   uint64_t suspecting_vswitch_id = 0;
+  // With `all_active`. Each is named ATTACHMENT:GATEWAY, and has the attachment's ID.
+  std::vector<EndpointLocation> lanes;
 };
 
 struct ReconcilerOptions {

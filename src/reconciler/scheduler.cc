@@ -287,8 +287,12 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
              !is_confirmed(state_.store, record->attachment())) {
     confirm_attachment(step, record->attachment());
   } else if (record && record->has_attachment()) {
-    reconcile_attachment(step, record->attachment());
-    advance_attachment_move(step, record->attachment());
+    if (record->attachment().update().has_lanes()) {
+      reconcile_lanes(step, record->attachment(), task.lane_move_times);
+    } else {
+      reconcile_attachment(step, record->attachment());
+      advance_attachment_move(step, record->attachment());
+    }
     record_stalled_paths(step, record->attachment(), task.vswitch_timers.stalled_paths_changed_at);
     confirm_gateways(step, record->attachment());
   } else if (record && record->has_slice()) {

@@ -4,6 +4,7 @@
 
 #include "reconciler/attachments/claim_releases.h"
 #include "reconciler/attachments/claims.h"
+#include "reconciler/attachments/lanes.h"
 #include "reconciler/fleet/executor.h"
 #include "reconciler/membership/vswitch_step.h"
 #include "reconciler/periodic_tasks.h"
@@ -47,6 +48,7 @@ class Scheduler {
     VSwitchTimers vswitch_timers;
     KeyTimers key_timers;
     ReleaseTimes release_times;
+    LaneMoveTimes lane_move_times;
     DeletionTimes deletion_times;
     MountTableWrite mount_table_write;
     PlanCache plan_cache;

@@ -41,6 +41,8 @@ inline constexpr Duration kFailedLearnerExclusion = 5s;
 inline constexpr Duration kFailbackTimeout = 10s;
 // From arming to the handoff.
 inline constexpr Duration kArmedTimeout = 5s;
+// An operation keeps a lane that has not drained after this long.
+inline constexpr Duration kLaneDrainTimeout = 10s;
 
 // After a rebuild or a restore, the time in which every running switch connects.
 inline constexpr Duration kReconnectTimeout = 3s;

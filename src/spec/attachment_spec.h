@@ -14,6 +14,9 @@
 
 namespace zinnia {
 
+// Of `gateways`, and of the lanes that are not draining.
+inline constexpr size_t kMaxGatewayCount = 8;
+
 // The parsed forms of an AttachmentSpec. Errors have the message "PATH: CAUSE", where PATH is
 // relative to the attachment.
 

@@ -20,7 +20,6 @@
 namespace zinnia {
 namespace {
 
-constexpr int kMaxGatewayCount = 8;
 // Each link has its own queues, and its cursors are in every checkpoint.
 constexpr int kMaxLinksPerVSwitch = 240;
 // Runs every check and keeps the first error.
@@ -121,11 +120,8 @@ class SliceValidator {
     if (!attachment.gateway().empty() || (!names.empty() && !attachment.site().empty())) {
       add_error(path, "expected only one of gateway, gateways and site");
     }
-    if (attachment.all_active()) {
-      add_error(path + ".all_active", "lanes are not supported yet");
-    }
     check_optional_name(path + ".site", attachment.site());
-    if (names.size() > kMaxGatewayCount) {
+    if (std::cmp_greater(names.size(), kMaxGatewayCount)) {
       add_error(path + ".gateways", fmt::format("{} gateways is above the maximum of {}",
                                                 names.size(), kMaxGatewayCount));
     }
@@ -150,8 +146,23 @@ class SliceValidator {
     }
   }
 
+  void check_all_active(const std::string& path, const proto::AttachmentSpec& attachment) {
+    if (attachment.has_tap()) {
+      add_error(path, "a TAP device belongs to one machine; only a `stream` can have lanes");
+    } else if (attachment.has_vxlan()) {
+      add_error(path, "a VXLAN peer sends to one gateway; only a `stream` can have lanes");
+    } else if (!is_movable(attachment)) {
+      add_error(path, "lanes need `gateways` or `site` instead of `gateway`");
+    } else if (!attachment.addresses().empty()) {
+      add_error(path, "lanes share no neighbor table, so the attachment cannot have `addresses`");
+    }
+  }
+
   void check_attachment(const std::string& path, const proto::AttachmentSpec& attachment) {
     add_endpoint(path, attachment.name(), {});
+    if (attachment.all_active()) {
+      check_all_active(path + ".all_active", attachment);
+    }
     check_gateways(path, attachment);
     if (attachment.kind_case() == proto::AttachmentSpec::KIND_NOT_SET) {
       add_error(path, "the attachment has no kind; expected stream, tap or vxlan");
@@ -197,9 +208,15 @@ class SliceValidator {
         std::ranges::find(slice_.vswitches(), peer.endpoint, &proto::VSwitchSpec::name);
     const bool is_sharded = vswitch != slice_.vswitches().end() && vswitch->has_sharding();
     uint64_t& link_count = endpoints_.at(end.endpoint).link_count;
-    link_count += is_sharded ? vswitch->sharding().max_shards() : 1;
-    check_maximum(path, link_count, kMaxLinksPerVSwitch,
-                  fmt::format(" links of \"{}\", with one to each shard,", end.endpoint));
+    const bool has_lanes = std::ranges::any_of(slice_.attachments(), [&](const auto& other) {
+      return other.all_active() && other.name() == peer.endpoint;
+    });
+    // As many lanes again may be draining.
+    const uint64_t lane_count = has_lanes ? 2 * kMaxGatewayCount : 1;
+    link_count += is_sharded ? vswitch->sharding().max_shards() : lane_count;
+    check_maximum(
+        path, link_count, kMaxLinksPerVSwitch,
+        fmt::format(" links of \"{}\", with one to each shard and 16 for lanes,", end.endpoint));
     // A gateway's handoff and takeover cover one link.
     const auto attachment =
         std::ranges::find(slice_.attachments(), end.endpoint, &proto::AttachmentSpec::name);

@@ -37,6 +37,10 @@ struct FakeSwitch {
   bool applies_forwarding = true;
   bool settles_outputs = true;
   bool has_stalled_links = false;
+  proto::LaneStatus::State lane_state = proto::LaneStatus::STATE_STARTED;
+  bool drains_lanes = true;
+  // As a primary.
+  bool has_evicted_lanes = false;
   // Whether its first message has the keys in use. That of release 0.2.0 does not.
   bool returns_keys = false;
   std::set<std::string> suspects;

@@ -58,6 +58,14 @@ void add_probe_results(const std::map<std::string, FakeSwitch>& switches, const 
   }
 }
 
+const proto::EndpointGroup::Member* find_lane(const FakeSwitch& fake,
+                                              const proto::AttachmentUpdate& update) {
+  const auto& lanes = update.lanes().members();
+  const auto lane = std::ranges::find(lanes, fake.hello.incarnation(),
+                                      &proto::EndpointGroup::Member::incarnation);
+  return lane != lanes.end() ? &*lane : nullptr;
+}
+
 void add_link_drains(const FakeSwitch& fake, uint64_t endpoint_id, auto& status) {
   for (const proto::LinkClosure& closure : fake.link_closures) {
     if (closure.vswitch_id() == endpoint_id || closure.attachment_id() == endpoint_id) {
@@ -125,7 +133,8 @@ void FakeCluster::apply_message(FakeSwitch& fake, const proto::ControllerMessage
         known != nullptr && !update.deleted() && update.version() < known->version()) {
       continue;
     }
-    if (update.deleted() || update.incarnation() != fake.hello.incarnation()) {
+    if (update.deleted() ||
+        (update.incarnation() != fake.hello.incarnation() && find_lane(fake, update) == nullptr)) {
       EXPECT_EQ(update.has_keys(), std::ranges::count(update.members(), fake.hello.incarnation(),
                                                       &proto::Member::incarnation) != 0);
       fake.attachments.erase(update.attachment_id());
@@ -162,8 +171,12 @@ proto::LinkStatus FakeSwitch::make_link_status(uint64_t peer_id) const {
 void FakeSwitch::add_shard_links(
     uint64_t peer_id, google::protobuf::RepeatedPtrField<proto::LinkStatus>& links) const {
   if (const auto* entry = find_value(forwarding, peer_id)) {
-    for (int index = 1; index < entry->group().members_size(); ++index) {
-      links.Add(make_link_status(entry->group().members(index).endpoint_id()));
+    const proto::EndpointGroup& group = entry->group();
+    for (int index = group.is_lane_group() ? 0 : 1; index < group.members_size(); ++index) {
+      links.Add(make_link_status(group.members(index).endpoint_id()));
+      if (group.is_lane_group() && !has_evicted_lanes) {
+        links.rbegin()->set_peer_generation(1);
+      }
     }
   }
 }
@@ -194,6 +207,13 @@ proto::SwitchMessage FakeCluster::build_report(const FakeSwitch& fake) const {
     *status.mutable_link() = fake.make_link_status(update.port().peer_id());
     fake.add_shard_links(update.port().peer_id(), *status.mutable_shard_links());
     add_link_drains(fake, id, status);
+    if (const auto* member = find_lane(fake, update)) {
+      proto::LaneStatus& lane = *status.mutable_lane();
+      lane.set_lane_id(member->endpoint_id());
+      lane.set_state(fake.lane_state);
+      lane.set_is_drained(member->is_draining() && fake.drains_lanes);
+      *lane.mutable_group() = update.lanes();
+    }
   }
   return report;
 }

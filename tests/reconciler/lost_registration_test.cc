@@ -125,7 +125,7 @@ TEST_F(LostRegistrationTest, ProcessOutranksOneWhoseDeletionRecordedNoVersion) {
   backup = store;
   run_for(5s);
   // As a controller of release 0.2.0 deletes a switch.
-  const std::string key = std::string(kStateKeyPrefix) + "switches/s5";
+  const std::string key = fmt::format("{}switches/s5", kStateKeyPrefix);
   ASSERT_TRUE(store.entries.contains(key));
   store.commit_transaction({.writes = {{key, std::nullopt}}});
   start_process("third");

@@ -4,6 +4,7 @@
 
 #include "reconciler/attachments/claims.h"
 #include "reconciler/attachments/gateways.h"
+#include "reconciler/attachments/lanes.h"
 #include "reconciler/attachments/takeovers.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/slices/slice_reports.h"
@@ -120,7 +121,8 @@ proto::AttachmentRecord& adopt_attachment(Step& step, const proto::SliceRecord& 
   bool has_lost_writes = false;
   for (const auto& [gateway, status] : list_attachment_reports(step.state, slice.id(), id)) {
     has_lost_writes |= status->version() > stored_version;
-    add_member(step.store, gateway, update);
+    status->has_lane() ? adopt_lanes(step.state, *status, attachment)
+                       : add_member(step.store, gateway, update);
     if (is_later(*status, update)) {
       set_active_gateway(attachment, gateway, *status);
     }

@@ -4,6 +4,7 @@
 
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/gateways.h"
+#include "reconciler/attachments/lanes.h"
 #include "reconciler/attachments/takeovers.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
@@ -59,14 +60,7 @@ std::string describe_obstacle(const ClusterState& state, const proto::Attachment
 }
 
 MoveView build_view(const proto::AttachmentRecord& attachment, const std::string& target) {
-  MoveView view;
-  view.set_slice(attachment.slice_name());
-  view.set_vswitch(attachment.update().spec().name());
-  view.set_is_attachment(true);
-  view.set_source(attachment.update().spec().gateway());
-  view.set_target(target);
-  view.set_state(MoveView::STATE_QUEUED);
-  return view;
+  return build_attachment_move(attachment, attachment.update().spec().gateway(), target);
 }
 
 // `operation` is empty for a move that a gateway has requested.
@@ -75,7 +69,8 @@ uint64_t start_attachment_move(Step& step, const proto::AttachmentRecord& attach
   // A cordon that commits first must prevent the move.
   step.require_unchanged(kFleetKey);
   const proto::AttachmentUpdate& update = attachment.update();
-  const uint64_t id = step.allocate_id();
+  view.set_operation_id(operation.id());
+  const uint64_t id = record_attachment_move(step, update.attachment_id(), view);
   proto::AttachmentMove& request =
       *step.edit_attachment(update.attachment_id()).mutable_update()->mutable_move();
   request.set_id(id);
@@ -83,15 +78,6 @@ uint64_t start_attachment_move(Step& step, const proto::AttachmentRecord& attach
   request.set_source_epoch(update.epoch());
   request.set_source_term(update.term());
   request.set_allow_unverified(allows_unverified_moves(operation));
-  view.set_id(id);
-  view.set_operation_id(operation.id());
-  view.set_state(MoveView::STATE_ARMED);
-  view.set_started_at_s(step.unix_time_s);
-  view.set_armed_at_s(step.unix_time_s);
-  proto::MoveRecord& move = step.edit_move(id);
-  move.set_attachment_id(update.attachment_id());
-  move.set_created_at_s(step.unix_time_s);
-  *move.mutable_view() = std::move(view);
   return id;
 }
 
@@ -124,7 +110,11 @@ class AttachmentPlanner {
     for (const uint64_t id : state.store.list_move_ids(operation)) {
       const proto::MoveRecord& move = *state.store.find_move(id);
       if (move.view().state() == MoveView::STATE_ABORTED) {
-        failures_[{move.attachment_id(), move.view().target()}] = move.view().detail();
+        const proto::AttachmentRecord* attachment =
+            state.store.find_attachment(move.attachment_id());
+        const bool is_lane = attachment != nullptr && attachment->update().has_lanes();
+        failures_[{move.attachment_id(), is_lane ? move.view().source() : move.view().target()}] =
+            move.view().detail();
       }
     }
   }
@@ -158,6 +148,39 @@ class AttachmentPlanner {
         .second.set_reason("drains switch " + update.spec().gateway());
   }
 
+  // The lane's flows move to all remaining lanes. It is tried once in an operation.
+  void add_lane_drain(const proto::AttachmentRecord& attachment, const std::string& gateway,
+                      AttachmentPlan& plan) const {
+    const proto::AttachmentUpdate& update = attachment.update();
+    std::vector<std::string> targets = list_remaining_gateways(update);
+    if (std::ranges::count(targets, gateway) == 0) {
+      return;
+    }
+    std::erase_if(targets, [&](const std::string& name) {
+      return std::ranges::binary_search(operation_.vacated_switches(), name);
+    });
+    std::string obstacle;
+    if (const auto* failure = find_value(failures_, std::pair(update.attachment_id(), gateway))) {
+      obstacle = *failure;
+    } else if (!is_confirmed(state_.store, attachment)) {
+      obstacle = describe_obstacle(state_, attachment, gateway);
+    } else if (std::ranges::none_of(targets, [&](const std::string& name) {
+                 const proto::Member target = state_.make_member(name);
+                 return state_.is_reachable(target) && is_gateway_confirmed(attachment, name);
+               })) {
+      obstacle = "no other connected gateway has a lane of it";
+    }
+    if (!obstacle.empty()) {
+      plan.blockers.push_back(
+          fmt::format("attachment {}: {}", get_full_name(attachment), obstacle));
+      return;
+    }
+    plan.moves
+        .emplace_back(&attachment, build_attachment_move(attachment, gateway,
+                                                         fmt::to_string(fmt::join(targets, ","))))
+        .second.set_reason("drains switch " + gateway);
+  }
+
   void add_return(const proto::AttachmentRecord& attachment, AttachmentPlan& plan) const {
     const proto::AttachmentUpdate& update = attachment.update();
     const std::string& home = attachment.home_gateway();
@@ -182,12 +205,37 @@ class AttachmentPlanner {
 
   const ClusterState& state_;
   const proto::OperationRecord& operation_;
-  // By attachment and target.
+  // By attachment and target, or the gateway of a lane.
   std::map<std::pair<EndpointId, std::string>, std::string> failures_;
   std::map<std::string, size_t> counts_;
 };
 
 }  // namespace
+
+MoveView build_attachment_move(const proto::AttachmentRecord& attachment, const std::string& source,
+                               const std::string& target) {
+  MoveView view;
+  view.set_slice(attachment.slice_name());
+  view.set_vswitch(attachment.update().spec().name());
+  view.set_is_attachment(true);
+  view.set_source(source);
+  view.set_target(target);
+  view.set_state(MoveView::STATE_QUEUED);
+  return view;
+}
+
+uint64_t record_attachment_move(Step& step, EndpointId attachment_id, MoveView view) {
+  const uint64_t id = step.allocate_id();
+  view.set_id(id);
+  view.set_state(MoveView::STATE_ARMED);
+  view.set_started_at_s(step.unix_time_s);
+  view.set_armed_at_s(step.unix_time_s);
+  proto::MoveRecord& move = step.edit_move(id);
+  move.set_attachment_id(attachment_id);
+  move.set_created_at_s(step.unix_time_s);
+  *move.mutable_view() = std::move(view);
+  return id;
+}
 
 const proto::AttachmentRecord* find_moved_attachment(const StoreCache& store,
                                                      const proto::MoveRequest& request) {
@@ -207,6 +255,11 @@ absl::Status start_requested_move(Step& step, const proto::AttachmentRecord& att
   const std::string name = get_full_name(attachment);
   if (!request.backups().empty()) {
     return absl::InvalidArgumentError(fmt::format("attachment {} has no backups", name));
+  }
+  if (update.has_lanes()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "attachment {} is active at all its gateways; drain a gateway, or change `gateways`",
+        name));
   }
   if (update.has_move()) {
     return absl::FailedPreconditionError(
@@ -302,6 +355,9 @@ AttachmentPlan plan_attachment_moves(const ClusterState& state,
       const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
       if (!is_movable(attachment.update().spec())) {
         plan.blockers.push_back(describe_gateway_use(attachment, name));
+      } else if (attachment.update().has_lanes()) {
+        (planner ? *planner : planner.emplace(state, operation))
+            .add_lane_drain(attachment, name, plan);
       } else if (attachment.update().spec().gateway() == name && !attachment.update().has_move()) {
         (planner ? *planner : planner.emplace(state, operation)).add_evacuation(attachment, plan);
       }
@@ -315,13 +371,20 @@ bool dispatch_attachment_moves(Step& step, const proto::OperationRecord& operati
   plan.moves.resize(std::min(plan.moves.size(), kMaxMovesPerTransaction));
   bool is_waiting = false;
   for (auto& [attachment, view] : plan.moves) {
-    if (!require_stationary_endpoint(step, attachment->update().port().peer_id(), view.target())) {
+    const proto::AttachmentUpdate& update = attachment->update();
+    if (!update.has_lanes() &&
+        !require_stationary_endpoint(step, update.port().peer_id(), view.target())) {
       is_waiting = true;
       continue;
     }
     // A cancellation that commits first must prevent the start.
     step.require_unchanged(get_operation_key(operation));
-    start_attachment_move(step, *attachment, std::move(view), operation.view());
+    if (update.has_lanes()) {
+      view.set_operation_id(operation.view().id());
+      start_lane_move(step, update.attachment_id(), std::move(view));
+    } else {
+      start_attachment_move(step, *attachment, std::move(view), operation.view());
+    }
   }
   return is_waiting;
 }
@@ -329,6 +392,10 @@ bool dispatch_attachment_moves(Step& step, const proto::OperationRecord& operati
 std::string describe_gateway_use(const proto::AttachmentRecord& attachment,
                                  const std::string& gateway) {
   const proto::AttachmentSpec& spec = attachment.update().spec();
+  if (spec.all_active()) {
+    return fmt::format("gateway {} has a lane of attachment {}", gateway,
+                       get_full_name(attachment));
+  }
   return fmt::format("gateway {} {} attachment {}{}{}", gateway,
                      spec.gateway() == gateway ? "terminates" : "is a standby of",
                      get_full_name(attachment),

@@ -7,6 +7,11 @@
 
 namespace zinnia::reconciler {
 
+proto::MoveView build_attachment_move(const proto::AttachmentRecord& attachment,
+                                      const std::string& source, const std::string& target);
+// Writes the armed MoveRecord of `view`, and returns its ID.
+uint64_t record_attachment_move(Step& step, EndpointId attachment_id, proto::MoveView view);
+
 // Returns null unless `request` names an attachment.
 const proto::AttachmentRecord* find_moved_attachment(const StoreCache& store,
                                                      const proto::MoveRequest& request);

@@ -33,8 +33,13 @@ bool is_released(const ClusterState& state, const proto::Hello& gateway,
   const uint64_t* version = session != nullptr
                                 ? find_value(session->attachment_versions, release.attachment_id())
                                 : nullptr;
-  return version != nullptr && *version >= release.version() &&
-         !awaits_orphaned_output(gateway, release);
+  if (version == nullptr || *version < release.version() ||
+      awaits_orphaned_output(gateway, release)) {
+    return false;
+  }
+  // A lane that its specification excludes keeps the port open until it has drained.
+  const proto::AttachmentStatus* status = find_value(session->attachments, release.attachment_id());
+  return status == nullptr || !status->has_lane() || is_gateway_allowed(status->spec(), gateway);
 }
 
 void begin_claim_releases(Step& step, const proto::AttachmentRecord& attachment,

@@ -6,6 +6,7 @@
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/claim_releases.h"
 #include "reconciler/attachments/claims.h"
+#include "reconciler/attachments/lanes.h"
 #include "reconciler/attachments/reservations.h"
 #include "reconciler/attachments/takeovers.h"
 #include "reconciler/fleet/fleet_policy.h"
@@ -62,6 +63,7 @@ absl::Status check_attachment(const ClusterState& state, const proto::SliceRecor
       !reservation.ok() && !absl::IsFailedPrecondition(status)) {
     status = std::move(reservation);
   }
+  status.Update(check_lanes(state, slice.id(), slice.attachment_ids(index), spec));
   return {status.code(), fmt::format("attachments[{}].{}", index, std::string(status.message()))};
 }
 
@@ -96,19 +98,6 @@ void bind_attachment(Step& step, const proto::SliceRecord& slice,
   update.clear_term();
   update.clear_is_observed();
   attachment.set_address(gateway.address());
-}
-
-// A gateway that registered after the `apply` may put two claims into one scope. A conflict in the
-// active gateway's site exists without this standby too.
-bool may_open_address(const ClusterState& state, const proto::SliceRecord& slice,
-                      const proto::AttachmentSpec& spec, const proto::Hello& standby) {
-  const bool is_in_active_site = standby.site() == state.get_identity(spec.gateway()).site();
-  // The `apply` has checked the reservations at named gateways, and those of the whole cluster.
-  return check_claims(state, slice, spec, {standby.name()},
-                      is_in_active_site ? ClaimScope::kMachine : ClaimScope::kSite)
-             .ok() &&
-         (spec.site().empty() || spec.has_vxlan() || standby.name() == spec.gateway() ||
-          check_reservations(state, slice, spec, {standby.name()}).ok());
 }
 
 // A gateway that is out of service stays only while it is active or takes part in a move.
@@ -246,6 +235,17 @@ void follow_gateway_restart(Step& step, const proto::AttachmentRecord& attachmen
 
 }  // namespace
 
+bool may_open_address(const ClusterState& state, const proto::SliceRecord& slice,
+                      const proto::AttachmentSpec& spec, const proto::Hello& standby) {
+  const bool is_in_active_site = standby.site() == state.get_identity(spec.gateway()).site();
+  // The `apply` has checked the reservations at named gateways, and those of the whole cluster.
+  return check_claims(state, slice, spec, {standby.name()},
+                      is_in_active_site ? ClaimScope::kMachine : ClaimScope::kSite)
+             .ok() &&
+         (spec.site().empty() || spec.has_vxlan() || standby.name() == spec.gateway() ||
+          check_reservations(state, slice, spec, {standby.name()}).ok());
+}
+
 bool is_later(const proto::AttachmentStatus& status, const proto::AttachmentUpdate& update) {
   return View{status.epoch(), status.term()} > View{update.epoch(), update.term()};
 }
@@ -321,12 +321,18 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
   } else if (!is_bound) {
     update.set_had_tap_device(spec.has_tap());
   }
-  if (std::ranges::count(names, attachment.home_gateway()) == 0) {
+  if (!spec.all_active() && std::ranges::count(names, attachment.home_gateway()) == 0) {
     attachment.set_home_gateway(spec.gateway());
   }
   *update.mutable_spec() = std::move(spec);
   *update.mutable_limits() = slice_spec.limits();
   *update.mutable_port() = slice.attachment_ports[index];
+  if (stored != nullptr) {
+    begin_claim_releases(step, *stored, &update);
+  }
+  if (update.spec().all_active()) {
+    return write_lanes(step, slice.record, previous.spec(), attachment);
+  }
   if (!is_bound && (is_adopted || (stored != nullptr && is_unbound(previous)))) {
     // A gateway that has not connected yet may already run the attachment.
     update.clear_incarnation();
@@ -334,9 +340,6 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
     bind_attachment(step, slice.record, attachment);
   }
   set_members(step, update, select_members(step, slice.record, update));
-  if (stored != nullptr) {
-    begin_claim_releases(step, *stored, &update);
-  }
   return absl::OkStatus();
 }
 
@@ -380,6 +383,11 @@ std::vector<std::string> list_allowed_gateways(const StoreCache& store,
   }
   const std::set<std::string>& names = store.get_indexes().gateways_by_site.get_values(spec.site());
   return {names.begin(), names.end()};
+}
+
+bool is_gateway_allowed(const proto::AttachmentSpec& spec, const proto::Hello& gateway) {
+  return spec.site().empty() ? std::ranges::count(list_named_gateways(spec), gateway.name()) != 0
+                             : spec.site() == gateway.site();
 }
 
 std::vector<std::string> list_ready_standbys(const ClusterState& state,

@@ -93,7 +93,8 @@ void add_unrecorded_attachment_blockers(const ClusterState& state, const proto::
             0 ||
         std::ranges::count(state.store.find_switch(name)->pending_releases(), id,
                            &proto::SwitchRecord::PendingRelease::attachment_id) != 0;
-    if (may_be_standby && !recorded_ids.contains(id) && !is_location_confirmed(state, attachment)) {
+    if (may_be_standby && !attachment.update().has_lanes() && !recorded_ids.contains(id) &&
+        !is_location_confirmed(state, attachment)) {
       blockers.push_back(
           fmt::format("gateway {} is not connected, and may have taken over attachment {}", name,
                       get_full_name(attachment)));

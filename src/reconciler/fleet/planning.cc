@@ -54,7 +54,9 @@ class FleetSnapshot {
     }
     if (request_.has_drain()) {
       for (const auto& [attachment, move] : plan_attachment_moves(step.state, operation).moves) {
-        planned_gateways_[attachment->update().attachment_id()] = move.target();
+        if (!attachment->update().has_lanes()) {
+          planned_gateways_[attachment->update().attachment_id()] = move.target();
+        }
       }
     }
     for (const proto::StoreRecord* record : retain_records(kVSwitchPrefix)) {

@@ -19,6 +19,18 @@ std::string describe_endpoint(const StoreCache& store, EndpointId id) {
                             : fmt::format("endpoint {}", id);
 }
 
+// Returns `peer_id`, or the ID of its attachment if it is a lane.
+EndpointId find_logical_peer(const StoreCache& store, const proto::VSwitchRecord& vswitch,
+                             EndpointId peer_id) {
+  for (const EndpointId id : list_peer_ids(store, vswitch)) {
+    const proto::AttachmentRecord* attachment = store.find_attachment(id);
+    if (attachment != nullptr && get_member_index(attachment->update().lanes(), peer_id) != 0) {
+      return id;
+    }
+  }
+  return peer_id;
+}
+
 void add_stalled_path(const ClusterState& state, const std::string& switch_name,
                       const proto::LinkStatus& link, std::vector<std::string>& paths) {
   if (link.is_stalled()) {
@@ -44,7 +56,11 @@ std::vector<std::string> list_stalled_paths(const ClusterState& state,
   const std::string& primary = state.get_acting_primary(vswitch.placement()).switch_name();
   std::vector<std::string> paths;
   for (const proto::LinkStatus& link : state.get_primary_status(vswitch.placement()).links()) {
-    add_stalled_path(state, primary, link, paths);
+    if (link.is_stalled()) {
+      proto::LinkStatus logical_link = link;
+      logical_link.set_peer_id(find_logical_peer(state.store, vswitch, link.peer_id()));
+      add_stalled_path(state, primary, logical_link, paths);
+    }
   }
   return paths;
 }
@@ -52,11 +68,16 @@ std::vector<std::string> list_stalled_paths(const ClusterState& state,
 std::vector<std::string> list_stalled_paths(const ClusterState& state,
                                             const proto::AttachmentRecord& attachment) {
   std::vector<std::string> paths;
-  const std::string& gateway = attachment.update().spec().gateway();
-  const proto::AttachmentStatus& status = state.get_attachment_status(attachment);
-  add_stalled_path(state, gateway, status.link(), paths);
-  for (const proto::LinkStatus& link : status.shard_links()) {
-    add_stalled_path(state, gateway, link, paths);
+  for (const proto::Member& gateway : list_active_gateways(attachment)) {
+    // The vswitch may have evicted such a lane since its last report.
+    if (attachment.update().has_lanes() && !state.is_reachable(gateway)) {
+      continue;
+    }
+    const proto::AttachmentStatus& status = state.get_attachment_status(attachment, gateway);
+    add_stalled_path(state, gateway.switch_name(), status.link(), paths);
+    for (const proto::LinkStatus& link : status.shard_links()) {
+      add_stalled_path(state, gateway.switch_name(), link, paths);
+    }
   }
   return paths;
 }

@@ -53,7 +53,11 @@ bool is_latest_version(const StoreCache& store, uint64_t stored_version) {
 bool knows_all_witnesses(const StoreCache& store, const proto::VSwitchRecord& vswitch,
                          const ReplicaStatus& survivor) {
   const proto::SliceRecord& slice = store.get_slice_of(vswitch);
-  const auto is_in_group = [&](EndpointId id) { return !get_group(slice, id).members().empty(); };
+  const auto is_in_group = [&](EndpointId id) {
+    const proto::AttachmentRecord* attachment = store.find_attachment(id);
+    return attachment != nullptr ? attachment->update().has_lanes()
+                                 : !get_group(slice, id).members().empty();
+  };
   if (is_in_group(vswitch.placement().vswitch_id()) ||
       std::ranges::any_of(list_peer_ids(store, vswitch), is_in_group)) {
     return false;
@@ -62,12 +66,12 @@ bool knows_all_witnesses(const StoreCache& store, const proto::VSwitchRecord& vs
   return survivor.committed_config_version() == version && is_latest_version(store, version);
 }
 
-std::vector<proto::Member> list_active_gateways(const StoreCache& store,
-                                                const proto::VSwitchRecord& vswitch) {
+std::vector<proto::Member> list_slice_gateways(const StoreCache& store,
+                                               const proto::VSwitchRecord& vswitch) {
   std::vector<proto::Member> gateways;
   for (const EndpointId id : store.get_slice_of(vswitch).attachment_ids()) {
     if (const proto::AttachmentRecord* attachment = store.find_attachment(id)) {
-      gateways.push_back(make_gateway_member(*attachment));
+      std::ranges::move(list_active_gateways(*attachment), std::back_inserter(gateways));
     }
   }
   return gateways;
@@ -98,7 +102,7 @@ class FencedReplicas {
       return ignore_replicas_cut_from(senders);
     }
     return ignore_replicas_cut_from(
-               remove_inconclusive_peers(list_active_gateways(state.store, record))) ||
+               remove_inconclusive_peers(list_slice_gateways(state.store, record))) ||
            ignore_replicas_cut_from(list_working_neighbors());
   }
 
@@ -427,9 +431,11 @@ View find_accepted_view(const ClusterState& state, const proto::VSwitchRecord& v
   View view;
   for (const EndpointId id : list_peer_ids(state.store, vswitch)) {
     if (const proto::AttachmentRecord* attachment = state.store.find_attachment(id)) {
-      view =
-          std::max(view, get_accepted_view(get_link_status(state.get_attachment_status(*attachment),
-                                                           vswitch.placement().vswitch_id())));
+      for (const proto::Member& gateway : list_active_gateways(*attachment)) {
+        const proto::AttachmentStatus& status = state.get_attachment_status(*attachment, gateway);
+        view = std::max(
+            view, get_accepted_view(get_link_status(status, vswitch.placement().vswitch_id())));
+      }
     } else if (const proto::VSwitchRecord* neighbor = state.store.find_vswitch(id)) {
       for (const proto::LinkStatus* link : list_links(
                state.get_primary_status(neighbor->placement()), vswitch.placement().vswitch_id())) {

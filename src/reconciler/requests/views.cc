@@ -9,6 +9,7 @@
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/claims.h"
 #include "reconciler/attachments/gateways.h"
+#include "reconciler/attachments/lane_views.h"
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/registration.h"
@@ -107,6 +108,15 @@ proto::AttachmentView build_attachment_view(const ClusterState& state, EndpointI
   view.set_slice(slice_name);
   view.set_name(spec.name());
   view.set_gateway(spec.gateway());
+  if (attachment != nullptr && spec.all_active()) {
+    view.set_gateway(attachment->update().spec().gateway());
+    view.set_health(diagnosis.health);
+    view.set_detail(std::move(diagnosis.detail));
+    if (is_confirmed(state.store, *attachment)) {
+      add_lane_views(state, *attachment, view);
+    }
+    return view;
+  }
   view.set_ready(diagnosis.health == proto::HEALTH_PROTECTED);
   // On a working path, another attachment's client can cause the stall, and egress continues.
   if (view.ready()) {
@@ -322,9 +332,8 @@ class StatusScan {
     if (!view.detail().empty()) {
       add_problem(view.health(), describe_problem(view.detail()));
     }
-    if (attachment.update().has_move()) {
-      status_.set_active_move_count(status_.active_move_count() + 1);
-    }
+    status_.set_active_move_count(status_.active_move_count() + attachment.lane_move_ids_size() +
+                                  (attachment.update().has_move() ? 1 : 0));
     if (const absl::Status error = require_stream_peers(attachment.update().spec().stream());
         !error.ok()) {
       outages_.push_back(describe_problem(std::string(error.message())));
@@ -520,26 +529,34 @@ ViewBuilder<proto::ClusterStatus> scan_cluster_status(const ClusterState& state)
 std::vector<EndpointLocation> list_endpoint_locations(const ClusterState& state,
                                                       const proto::SliceRecord& slice) {
   std::vector<EndpointLocation> locations;
-  const auto add_location = [&](const std::string& name, EndpointId id, bool is_vswitch,
-                                const proto::Member& host) {
+  const auto build_location = [&](const std::string& name, EndpointId id, bool is_vswitch,
+                                  const proto::Member& host) {
     const Session* session = state.observations.find_session(host.incarnation());
-    locations.push_back({.name = name,
-                         .slice_id = slice.id(),
-                         .endpoint_id = id,
-                         .is_vswitch = is_vswitch,
-                         .switch_name = host.switch_name(),
-                         .connection = session != nullptr ? session->connection : std::nullopt});
+    return EndpointLocation{.name = name,
+                            .slice_id = slice.id(),
+                            .endpoint_id = id,
+                            .is_vswitch = is_vswitch,
+                            .switch_name = host.switch_name(),
+                            .connection = session != nullptr ? session->connection : std::nullopt};
   };
   for (const EndpointId id : list_shard_ids(slice)) {
     const Placement& placement = state.store.find_vswitch(id)->placement();
-    add_location(get_shard_name(slice, id), id, true, state.get_acting_primary(placement));
+    locations.push_back(
+        build_location(get_shard_name(slice, id), id, true, state.get_acting_primary(placement)));
     if (const auto& entry = get_vswitch_entry(slice, id); entry.id() == id) {
       locations.back().shards = entry.shards();
     }
   }
   for (const EndpointId id : slice.attachment_ids()) {
     const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
-    add_location(attachment.update().spec().name(), id, false, make_gateway_member(attachment));
+    const std::string& name = attachment.update().spec().name();
+    locations.push_back(build_location(name, id, false, make_gateway_member(attachment)));
+    if (attachment.update().has_lanes()) {
+      for (const proto::Member& gateway : attachment.update().members()) {
+        locations.back().lanes.push_back(
+            build_location(name + ":" + gateway.switch_name(), id, false, gateway));
+      }
+    }
     locations.back().is_reachable = state.is_reachable(make_gateway_member(attachment));
     locations.back().suspecting_vswitch_id = find_suspecting_vswitch(state, attachment);
   }

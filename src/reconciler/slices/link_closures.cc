@@ -119,8 +119,11 @@ void add_closing_ends(const Step& step, const proto::VSwitchRecord& vswitch,
     if (!is_removed && closure.next_peer_generation() <= generation) {
       continue;
     }
-    // The switches may not have the links of a restored record.
     const proto::AttachmentRecord* attachment = step.store.find_attachment(port.peer_id());
+    if (attachment != nullptr && attachment->update().has_lanes()) {
+      continue;
+    }
+    // The switches may not have the links of a restored record.
     const bool can_drain =
         state.get_feature_level() >= kDrainLevel && is_confirmed(step.store, vswitch.placement()) &&
         (attachment != nullptr
@@ -133,6 +136,29 @@ void add_closing_ends(const Step& step, const proto::VSwitchRecord& vswitch,
     }
     ends.emplace_back(build_vswitch_end(state, vswitch, port, closure)).needs_drain = can_drain;
   }
+}
+
+// A new link could send a flow through another lane before the client has read its earlier frames.
+absl::Status check_closing_lanes(const ClusterState& state, const proto::SliceRecord& slice,
+                                 const proto::SliceRecord& next_slice) {
+  for (const EndpointId id : slice.attachment_ids()) {
+    const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
+    const proto::AttachmentUpdate& update = attachment.update();
+    const auto is_idle = [&](const proto::Member& gateway) {
+      return state.is_reachable(gateway) &&
+             state.get_attachment_status(attachment, gateway).lane().state() ==
+                 proto::LaneStatus::STATE_IDLE;
+    };
+    if (update.has_lanes() && is_confirmed(state.store, attachment) &&
+        std::ranges::count(next_slice.link_ids(), update.port().link_id()) == 0 &&
+        !std::ranges::all_of(update.members(), is_idle)) {
+      return absl::FailedPreconditionError(
+          fmt::format("the update ends the link of attachment {}, whose lanes may have a client; "
+                      "disconnect it, or discard the link's packets with --allow-packet-loss",
+                      update.spec().name()));
+    }
+  }
+  return absl::OkStatus();
 }
 
 const proto::LinkDrain& find_drain(const ClosingEnd& end) {
@@ -207,6 +233,10 @@ absl::Status LinkCloser::close_links(const Step& step, const std::string& slice_
   const proto::SliceRecord* stored = step.store.find_slice(slice_name);
   if (write == nullptr || stored == nullptr) {
     return absl::OkStatus();
+  }
+  if (absl::Status status = check_closing_lanes(step.state, *stored, (*write)->slice());
+      !status.ok()) {
+    return status;
   }
   std::vector<ClosingEnd> ends;
   for (const EndpointId id : list_shard_ids(*stored)) {

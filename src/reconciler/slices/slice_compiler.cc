@@ -19,11 +19,6 @@ using VSwitchEntry = proto::SliceRecord::VSwitch;
 using ResolvedEnd = std::pair<EndpointId, std::string>;
 using EndPair = std::pair<ResolvedEnd, ResolvedEnd>;
 
-// Also for links.
-uint64_t allocate_endpoint_id(Step& step) {
-  return step.allocate_id() + step.store.get_meta().endpoint_id_offset();
-}
-
 const VSwitchEntry& find_vswitch_entry(const proto::SliceRecord& slice, const std::string& name) {
   for (const VSwitchEntry& entry : slice.vswitches()) {
     if (entry.config().name() == name) {
@@ -108,6 +103,10 @@ proto::EndpointGroup allocate_shards(Step& step, EndpointId vswitch_id, uint32_t
 }
 
 }  // namespace
+
+uint64_t allocate_endpoint_id(Step& step) {
+  return step.allocate_id() + step.store.get_meta().endpoint_id_offset();
+}
 
 CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
                             const proto::SliceRecord& previous) {

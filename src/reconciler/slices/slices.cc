@@ -51,6 +51,10 @@ void erase_endpoints(Step& step, const proto::SliceRecord& previous,
                         "the attachment was deleted");
       }
       if (attachment != nullptr) {
+        for (const uint64_t move_id : attachment->lane_move_ids()) {
+          set_final_state(step, move_id, proto::MoveView::STATE_ABORTED,
+                          "the attachment was deleted");
+        }
         begin_claim_releases(step, *attachment, nullptr);
       }
       step.erase_record(make_key(kAttachmentPrefix, id));

@@ -45,6 +45,14 @@ bool is_discarded(const proto::VSwitchRecord& vswitch, View view) {
   });
 }
 
+std::vector<proto::Member> list_active_gateways(const proto::AttachmentRecord& attachment) {
+  const proto::AttachmentUpdate& update = attachment.update();
+  if (update.has_lanes()) {
+    return {update.members().begin(), update.members().end()};
+  }
+  return {make_gateway_member(attachment)};
+}
+
 proto::Member make_gateway_member(const proto::AttachmentRecord& attachment) {
   proto::Member member;
   member.set_switch_name(attachment.update().spec().gateway());
@@ -332,7 +340,7 @@ std::vector<proto::Member> ClusterState::list_senders(const proto::VSwitchRecord
     if (const proto::VSwitchRecord* neighbor = store.find_vswitch(id)) {
       senders.push_back(get_acting_primary(neighbor->placement()));
     } else if (const proto::AttachmentRecord* attachment = store.find_attachment(id)) {
-      senders.push_back(make_gateway_member(*attachment));
+      std::ranges::move(list_active_gateways(*attachment), std::back_inserter(senders));
     }
   }
   return senders;

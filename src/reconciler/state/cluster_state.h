@@ -116,6 +116,8 @@ struct ClusterState {
 };
 
 proto::Member make_gateway_member(const proto::AttachmentRecord& attachment);
+// The gateway of each lane, or else the active one.
+std::vector<proto::Member> list_active_gateways(const proto::AttachmentRecord& attachment);
 bool is_in_site_of(const ClusterState& state, const std::string& switch_name,
                    const proto::Member& member);
 // The other members of `set` in the site of the one with `replica_id`.

@@ -113,6 +113,20 @@ const proto::LinkStatus& get_link_status(const proto::AttachmentStatus& status,
   return link != status.shard_links().end() ? *link : proto::LinkStatus::default_instance();
 }
 
+const proto::EndpointGroup::Member& get_lane(const proto::AttachmentUpdate& update,
+                                             const proto::Member& gateway) {
+  const auto& lanes = update.lanes().members();
+  const auto lane =
+      std::ranges::find(lanes, gateway.incarnation(), &proto::EndpointGroup::Member::incarnation);
+  return lane != lanes.end() ? *lane : proto::EndpointGroup::Member::default_instance();
+}
+
+bool is_lane_evicted(const proto::ReplicaStatus& primary, EndpointId lane_id) {
+  const auto link = std::ranges::find(primary.links(), lane_id, &proto::LinkStatus::peer_id);
+  return primary.committed() && !primary.lacks_majority() && link != primary.links().end() &&
+         link->peer_generation() == 0;
+}
+
 std::string get_shard_name(const proto::SliceRecord& slice, EndpointId id) {
   const proto::SliceRecord::VSwitch& entry = get_vswitch_entry(slice, id);
   return format_member_name(entry.config().name(), entry.shards(), id);

@@ -36,6 +36,13 @@ EndpointIds list_peer_ids(const StoreCache& store, const proto::AttachmentRecord
 // The gateway's end of the link to `peer_id`; empty if it reports none.
 const proto::LinkStatus& get_link_status(const proto::AttachmentStatus& status, EndpointId peer_id);
 
+// The lanes of an attachment share its record, so the functions above treat it as one endpoint.
+// Returns the lane of `gateway`; empty if it has none.
+const proto::EndpointGroup::Member& get_lane(const proto::AttachmentUpdate& update,
+                                             const proto::Member& gateway);
+// Whether `primary` shows that the lane exchanges no packets with its vswitch.
+bool is_lane_evicted(const proto::ReplicaStatus& primary, EndpointId lane_id);
+
 // Returns VSWITCH:INDEX, or VSWITCH without `sharding`.
 std::string get_shard_name(const proto::SliceRecord& slice, EndpointId id);
 std::string get_shard_name(const StoreCache& store, const proto::VSwitchRecord& vswitch);

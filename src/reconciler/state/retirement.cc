@@ -16,14 +16,17 @@ bool is_sender_updated(const ClusterState& state, const proto::Placement& placem
                        EndpointId sender_id) {
   const Epoch epoch = placement.current().epoch();
   if (const proto::AttachmentRecord* attachment = state.store.find_attachment(sender_id)) {
-    const proto::AttachmentStatus& status = state.get_attachment_status(*attachment);
-    // Such a gateway gets the location with its first update of the attachment.
-    const bool is_withheld = status.version() == 0 &&
-                             state.is_reachable(make_gateway_member(*attachment)) &&
-                             std::ranges::count(attachment->unconfirmed_gateways(),
-                                                attachment->update().spec().gateway()) != 0;
-    return get_link_status(status, placement.vswitch_id()).peer_epoch() >= epoch || is_withheld ||
-           is_sender_down(state, make_gateway_member(*attachment));
+    return std::ranges::all_of(list_active_gateways(*attachment), [&](const auto& gateway) {
+      const proto::AttachmentStatus& status = state.get_attachment_status(*attachment, gateway);
+      // Such a gateway gets the location with its first update of the attachment.
+      const bool is_withheld =
+          status.version() == 0 && state.is_reachable(gateway) &&
+          std::ranges::count(attachment->unconfirmed_gateways(), gateway.switch_name()) != 0;
+      return get_link_status(status, placement.vswitch_id()).peer_epoch() >= epoch || is_withheld ||
+             is_sender_down(state, gateway) ||
+             is_lane_evicted(state.get_primary_status(placement),
+                             get_lane(attachment->update(), gateway).endpoint_id());
+    });
   }
   const proto::VSwitchRecord* neighbor = state.store.find_vswitch(sender_id);
   if (neighbor == nullptr) {

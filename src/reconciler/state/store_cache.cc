@@ -65,6 +65,10 @@ void StoreCache::update_indexes(const std::string& key, const proto::StoreRecord
                                                   present);
     for (const proto::Member& member : update.members()) {
       indexes_.attachments_by_gateway.update(member.switch_name(), update.attachment_id(), present);
+      if (update.has_lanes()) {
+        indexes_.attachments_by_active_gateway.update(member.switch_name(), update.attachment_id(),
+                                                      present);
+      }
     }
     for (const std::string& claim_key : list_claim_index_keys(update.spec())) {
       indexes_.attachments_by_claim_key.update(claim_key, update.attachment_id(), present);

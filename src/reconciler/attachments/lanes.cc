@@ -1,0 +1,327 @@
+#include "reconciler/attachments/lanes.h"
+
+#include <fmt/format.h>
+
+#include "link/link_group.h"
+#include "reconciler/attachments/attachment_moves.h"
+#include "reconciler/attachments/gateways.h"
+#include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/membership/move_machine.h"
+#include "reconciler/slices/slice_reports.h"
+#include "reconciler/state/endpoint_groups.h"
+#include "reconciler/timeouts.h"
+#include "spec/attachment_spec.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+using Lane = proto::EndpointGroup::Member;
+using proto::MoveView;
+
+constexpr FeatureLevel kLanesLevel = 3;
+constexpr Duration kClaimRetryInterval = 1s;
+// The reports of a vswitch cause no evaluation of its attachments.
+constexpr Duration kEvictionPollInterval = 50ms;
+
+void raise_version(const StoreCache& store, proto::EndpointGroup& lanes) {
+  lanes.set_version(store.get_successor(lanes.version()));
+}
+
+void set_recorded_gateway(proto::AttachmentRecord& attachment) {
+  proto::AttachmentUpdate& update = *attachment.mutable_update();
+  const auto recorded =
+      std::ranges::find(update.members(), update.spec().gateway(), &proto::Member::switch_name);
+  const proto::Member& member = recorded != update.members().end() ? *recorded : update.members(0);
+  update.mutable_spec()->set_gateway(member.switch_name());
+  update.set_incarnation(member.incarnation());
+  attachment.set_address(member.address());
+}
+
+void add_lane(Step& step, const std::string& gateway, proto::AttachmentRecord& attachment) {
+  step.require_unchanged(kFleetKey);
+  step.require_unchanged(make_key(kSwitchPrefix, gateway));
+  proto::AttachmentUpdate& update = *attachment.mutable_update();
+  proto::EndpointGroup& lanes = *update.mutable_lanes();
+  lanes.set_is_lane_group(true);
+  // The index follows the version, so a link ID is not reused soon.
+  const auto get_index = [&] {
+    return 1 + static_cast<uint32_t>(lanes.version() % kMaxMemberIndex);
+  };
+  raise_version(step.store, lanes);
+  while (std::ranges::count(lanes.members(), get_index(), &Lane::index) != 0) {
+    raise_version(step.store, lanes);
+  }
+  const proto::Member& member = *update.add_members() = step.state.make_member(gateway);
+  Lane& lane = *lanes.add_members();
+  lane.set_index(get_index());
+  lane.set_endpoint_id(allocate_endpoint_id(step));
+  lane.set_address(member.address());
+  lane.set_incarnation(member.incarnation());
+  std::ranges::sort(*lanes.mutable_members(), {}, &Lane::index);
+  std::ranges::sort(*update.mutable_members(), {}, &proto::Member::switch_name);
+}
+
+void remove_lane(const StoreCache& store, const IncarnationId& incarnation,
+                 proto::AttachmentUpdate& update) {
+  auto& lanes = *update.mutable_lanes()->mutable_members();
+  lanes.erase(std::ranges::find(lanes, incarnation, &Lane::incarnation));
+  update.mutable_members()->erase(
+      std::ranges::find(update.members(), incarnation, &proto::Member::incarnation));
+  raise_version(store, *update.mutable_lanes());
+}
+
+void set_draining(const StoreCache& store, const std::string& gateway, bool is_draining,
+                  proto::AttachmentUpdate& update) {
+  const IncarnationId& incarnation =
+      std::ranges::find(update.members(), gateway, &proto::Member::switch_name)->incarnation();
+  std::ranges::find(*update.mutable_lanes()->mutable_members(), incarnation, &Lane::incarnation)
+      ->set_is_draining(is_draining);
+  raise_version(store, *update.mutable_lanes());
+}
+
+struct LaneChanges {
+  std::vector<IncarnationId> removed_incarnations;
+  std::vector<std::string> added_gateways;
+};
+
+// A gateway that is out of service gets a lane only if the attachment would have no other. With
+// `is_port_replaced`, a gateway that the specification no longer allows must not open the new port.
+LaneChanges plan_lane_changes(Step& step, const proto::SliceRecord& slice,
+                              const proto::AttachmentUpdate& update, bool is_port_replaced) {
+  const ClusterState& state = step.state;
+  LaneChanges changes;
+  std::vector<std::string> candidates = list_allowed_gateways(step.store, update.spec());
+  size_t lane_count = 0;
+  size_t remaining_count = 0;
+  for (const proto::Member& member : update.members()) {
+    const bool is_allowed = std::ranges::count(candidates, member.switch_name()) != 0;
+    if (state.is_gone(member) || (is_port_replaced && !is_allowed)) {
+      changes.removed_incarnations.push_back(member.incarnation());
+      continue;
+    }
+    std::erase(candidates, member.switch_name());
+    ++lane_count;
+    remaining_count += is_allowed && !get_lane(update, member).is_draining() ? 1 : 0;
+  }
+  const auto is_usable = [&](const std::string& name) {
+    return is_in_service(step.store, state.get_identity(name));
+  };
+  // Any other gateway may have been declared safe to stop.
+  std::erase_if(candidates, [&](const std::string& name) {
+    return !is_usable(name) && name != update.spec().gateway();
+  });
+  std::ranges::stable_partition(candidates, is_usable);
+  for (const std::string& name : candidates) {
+    const proto::Hello& identity = state.get_identity(name);
+    if (!identity.gateway() || lane_count == kMaxGroupSize ||
+        remaining_count >= (is_usable(name) ? kMaxGatewayCount : 1)) {
+      continue;
+    }
+    if (!may_open_address(state, slice, update.spec(), identity)) {
+      step.schedule_retry(kClaimRetryInterval);
+      continue;
+    }
+    changes.added_gateways.push_back(name);
+    ++lane_count;
+    ++remaining_count;
+  }
+  // A group is never empty.
+  return lane_count != 0 ? changes : LaneChanges{};
+}
+
+void apply_lane_changes(Step& step, const LaneChanges& changes,
+                        proto::AttachmentRecord& attachment) {
+  for (const IncarnationId& incarnation : changes.removed_incarnations) {
+    remove_lane(step.store, incarnation, *attachment.mutable_update());
+  }
+  for (const std::string& name : changes.added_gateways) {
+    add_lane(step, name, attachment);
+  }
+  set_recorded_gateway(attachment);
+}
+
+// The gateway's own report, or without one, the vswitch's eviction of the lane.
+bool is_lane_drained(const ClusterState& state, const proto::AttachmentRecord& attachment,
+                     const proto::Member& gateway) {
+  const proto::AttachmentStatus& status = state.get_attachment_status(attachment, gateway);
+  if (state.is_reachable(gateway) && status.has_lane()) {
+    return status.version() >= attachment.update().version() && status.lane().is_drained();
+  }
+  const EndpointId lane_id = get_lane(attachment.update(), gateway).endpoint_id();
+  return !state.is_reachable_only_elsewhere({&gateway}) &&
+         std::ranges::all_of(list_peer_ids(state.store, attachment), [&](EndpointId id) {
+           return is_lane_evicted(
+               state.get_primary_status(state.store.find_vswitch(id)->placement()), lane_id);
+         });
+}
+
+std::string describe_undrained_lane(const ClusterState& state,
+                                    const proto::AttachmentRecord& attachment,
+                                    const proto::Member& gateway) {
+  if (!state.is_reachable(gateway)) {
+    return fmt::format("gateway {} is not connected, and the vswitch may still use its lane",
+                       gateway.switch_name());
+  }
+  return state.get_attachment_status(attachment, gateway).lane().state() ==
+                 proto::LaneStatus::STATE_STARTED
+             ? "no other lane has taken its flows; the client must connect to another gateway"
+             : "the lane has not delivered its packets; a client may have stopped reading";
+}
+
+// Returns whether it has finished the move.
+bool advance_lane_move(Step& step, const proto::AttachmentRecord& attachment, const MoveView& move,
+                       Time start_time) {
+  const proto::AttachmentUpdate& update = attachment.update();
+  const auto finish_move = [&](MoveView::State state,
+                               const std::string& detail) -> proto::AttachmentRecord& {
+    set_final_state(step, move.id(), state, detail);
+    proto::AttachmentRecord& edited = step.edit_attachment(update.attachment_id());
+    edited.mutable_lane_move_ids()->erase(std::ranges::find(edited.lane_move_ids(), move.id()));
+    return edited;
+  };
+  const auto keep_lane = [&](MoveView::State state, const std::string& detail) {
+    set_draining(step.store, move.source(), false, *finish_move(state, detail).mutable_update());
+  };
+  const auto gateway =
+      std::ranges::find(update.members(), move.source(), &proto::Member::switch_name);
+  const proto::OperationRecord* operation = step.store.find_operation(move.operation_id());
+  if (gateway == update.members().end() || !get_lane(update, *gateway).is_draining()) {
+    finish_move(MoveView::STATE_ABORTED, "the lane ended before its drain was recorded");
+  } else if (operation != nullptr
+                 ? operation->cancel_requested()
+                 : is_gateway_allowed(update.spec(), step.state.get_identity(move.source()))) {
+    keep_lane(MoveView::STATE_CANCELLED, "");
+  } else if (update.members_size() > 1 && is_lane_drained(step.state, attachment, *gateway)) {
+    proto::AttachmentRecord& edited = finish_move(MoveView::STATE_COMMITTED, "");
+    remove_lane(step.store, gateway->incarnation(), *edited.mutable_update());
+    set_recorded_gateway(edited);
+  } else if (operation != nullptr && step.has_elapsed(start_time, kLaneDrainTimeout)) {
+    keep_lane(MoveView::STATE_ABORTED, describe_undrained_lane(step.state, attachment, *gateway));
+  } else {
+    step.schedule_retry(kEvictionPollInterval);
+    return false;
+  }
+  return true;
+}
+
+// After a restore, a gateway may also report a draining lane whose move the store has lost.
+void start_or_stop_drains(Step& step, const proto::AttachmentRecord& attachment) {
+  const proto::AttachmentUpdate& update = attachment.update();
+  const auto is_excluded = [&](const std::string& name) {
+    return !is_gateway_allowed(update.spec(), step.state.get_identity(name));
+  };
+  for (const proto::Member& member : update.members()) {
+    const std::string& name = member.switch_name();
+    if (std::ranges::any_of(attachment.lane_move_ids(), [&](uint64_t id) {
+          return step.store.find_move(id)->view().source() == name;
+        })) {
+      continue;
+    }
+    if (is_excluded(name)) {
+      std::vector<std::string> targets = list_remaining_gateways(update);
+      std::erase_if(targets, is_excluded);
+      MoveView view =
+          build_attachment_move(attachment, name, fmt::to_string(fmt::join(targets, ",")));
+      view.set_reason("the slice no longer lists gateway " + name);
+      start_lane_move(step, update.attachment_id(), std::move(view));
+    } else if (get_lane(update, member).is_draining()) {
+      set_draining(step.store, name, false,
+                   *step.edit_attachment(update.attachment_id()).mutable_update());
+    }
+  }
+}
+
+}  // namespace
+
+absl::Status check_lanes(const ClusterState& state, SliceId slice_id, EndpointId id,
+                         const proto::AttachmentSpec& spec) {
+  const proto::AttachmentRecord* stored = state.store.find_attachment(id);
+  const auto differs = [&](const AttachmentReport& report) {
+    return report.status->has_lane() != spec.all_active();
+  };
+  if (stored != nullptr
+          ? stored->update().spec().all_active() != spec.all_active()
+          : std::ranges::any_of(list_attachment_reports(state, slice_id, id), differs)) {
+    return absl::FailedPreconditionError(
+        fmt::format("all_active: cannot change in the existing attachment {}; replace it with an "
+                    "attachment of another name",
+                    spec.name()));
+  }
+  return spec.all_active() ? state.check_feature_level(kLanesLevel, "all_active: a lane")
+                           : absl::OkStatus();
+}
+
+absl::Status write_lanes(Step& step, const proto::SliceRecord& slice,
+                         const proto::AttachmentSpec& former_spec,
+                         proto::AttachmentRecord& attachment) {
+  proto::AttachmentUpdate& update = *attachment.mutable_update();
+  const LaneChanges changes = plan_lane_changes(
+      step, slice, update, former_spec.stream().listen() != update.spec().stream().listen());
+  if (update.members().empty() && changes.added_gateways.empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("no gateway may open the address of attachment {}", update.spec().name()));
+  }
+  apply_lane_changes(step, changes, attachment);
+  return absl::OkStatus();
+}
+
+void adopt_lanes(const ClusterState& state, const proto::AttachmentStatus& status,
+                 proto::AttachmentRecord& attachment) {
+  proto::AttachmentUpdate& update = *attachment.mutable_update();
+  const proto::EndpointGroup& lanes = status.lane().group();
+  if (lanes.version() <= update.lanes().version() || lanes.members().empty()) {
+    return;
+  }
+  *update.mutable_lanes() = lanes;
+  update.clear_members();
+  for (const Lane& lane : lanes.members()) {
+    const Session* session = state.observations.find_session(lane.incarnation());
+    proto::Member& member = *update.add_members();
+    member.set_switch_name(session != nullptr && !session->identity.name().empty()
+                               ? session->identity.name()
+                               : state.describe_address(lane.address()));
+    member.set_incarnation(lane.incarnation());
+    member.set_address(lane.address());
+  }
+  set_recorded_gateway(attachment);
+}
+
+void reconcile_lanes(Step& step, const proto::AttachmentRecord& attachment, LaneMoveTimes& times) {
+  LaneMoveTimes previous_times = std::exchange(times, {});
+  for (const uint64_t id : attachment.lane_move_ids()) {
+    times[id] = previous_times.try_emplace(id, step.now).first->second;
+  }
+  const LaneChanges changes = plan_lane_changes(
+      step, *step.store.find_slice(attachment.slice_name()), attachment.update(), false);
+  if (!changes.removed_incarnations.empty() || !changes.added_gateways.empty()) {
+    proto::AttachmentRecord& edited = step.edit_attachment(attachment.update().attachment_id());
+    apply_lane_changes(step, changes, edited);
+    step.events.push_back(fmt::format("attachment {} has lanes at {}", get_full_name(attachment),
+                                      fmt::join(list_remaining_gateways(edited.update()), ", ")));
+    return;
+  }
+  for (const auto& [id, start_time] : times) {
+    if (advance_lane_move(step, attachment, step.store.find_move(id)->view(), start_time)) {
+      return;
+    }
+  }
+  start_or_stop_drains(step, attachment);
+}
+
+std::vector<std::string> list_remaining_gateways(const proto::AttachmentUpdate& update) {
+  std::vector<std::string> names;
+  for (const proto::Member& member : update.members()) {
+    if (!get_lane(update, member).is_draining()) {
+      names.push_back(member.switch_name());
+    }
+  }
+  return names;
+}
+
+void start_lane_move(Step& step, EndpointId attachment_id, MoveView view) {
+  proto::AttachmentRecord& edited = step.edit_attachment(attachment_id);
+  set_draining(step.store, view.source(), true, *edited.mutable_update());
+  edited.add_lane_move_ids(record_attachment_move(step, attachment_id, std::move(view)));
+}
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,217 @@
+#include "reconciler/claims_fixture.h"
+
+namespace zinnia::testing {
+namespace {
+
+using proto::MoveView;
+
+constexpr const char* kLaneSocket = R"(all_active: true stream { listen: "unix:/run/shared" })";
+constexpr const char* kAllGateways = "gateways: ['gw1', 'gw3', 'gw4']";
+
+class LanesTest : public ClaimsFixture {
+ protected:
+  LanesTest() { apply_gateways(kAllGateways); }
+
+  void apply_gateways(const std::string& gateways) {
+    EXPECT_EQ(apply_slice("acme", gateways, kLaneSocket), absl::OkStatus());
+    run_for(1s);
+  }
+  static std::string format_drain(const std::string& name) {
+    return fmt::format("drain {{ of {{ name: '{}' }} }}", name);
+  }
+  proto::AttachmentView read_attachment() { return get_core().get_slice("acme")->attachments(0); }
+  std::vector<std::string> list_lanes() {
+    std::vector<std::string> names;
+    for (const proto::AttachmentView view = read_attachment(); const auto& lane : view.lanes()) {
+      names.push_back(lane.gateway() + (lane.state() == proto::LaneView::STATE_ACTIVE
+                                            ? ""
+                                            : " " + proto::LaneView::State_Name(lane.state())));
+    }
+    return names;
+  }
+  // As the primary of the vswitch has it.
+  proto::EndpointGroup read_group() {
+    return switches["s1"].forwarding.at(read_slice().attachment_ids(0)).group();
+  }
+  uint64_t read_lane_id(const std::string& gateway) {
+    for (const proto::EndpointGroup group = read_group(); const auto& lane : group.members()) {
+      if (lane.incarnation() == switches[gateway].hello.incarnation()) {
+        return lane.endpoint_id();
+      }
+    }
+    return 0;
+  }
+  void restore_store(const FakeStore& backup) {
+    store = backup;
+    store.generation = 1'800'000'000;
+    for (auto& [name, fake] : switches) {
+      fake.returns_keys = true;
+    }
+    restart_replicas();
+  }
+};
+
+TEST_F(LanesTest, EveryGatewayGetsALane) {
+  EXPECT_THAT(list_lanes(), ElementsAre("gw1", "gw3", "gw4"));
+  EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_TRUE(read_group().is_lane_group());
+  EXPECT_THAT(read_group().members(), SizeIs(3));
+  EXPECT_THAT(get_core().get_switch("gw4")->attachments(), ElementsAre("acme/lan"));
+  EXPECT_THAT(get_refusal("move { slice: 'acme' vswitch: 'lan' to: 'gw3' }"),
+              HasSubstr("is active at all its gateways"));
+}
+
+TEST_F(LanesTest, DrainWaitsForTheLaneAndUncordonAddsANewOne) {
+  const uint64_t former_id = read_lane_id("gw1");
+  switches["gw1"].drains_lanes = false;
+  const uint64_t id = start_operation(parse_request(format_drain("gw1")));
+  run_for(7s);
+  EXPECT_THAT(list_lanes(), ElementsAre("gw1 STATE_DRAINING", "gw3", "gw4"));
+  switches["gw1"].drains_lanes = true;
+  const OperationView drain = wait_for_operation(id);
+  EXPECT_THAT(drain.safe_to_stop(), ElementsAre("gw1"));
+  ASSERT_THAT(drain.moves(), SizeIs(1));
+  EXPECT_EQ(drain.moves(0).state(), MoveView::STATE_COMMITTED);
+  EXPECT_EQ(read_lane_id("gw1"), 0);
+  start_switch("gw1");
+  run_for(1s);
+  EXPECT_THAT(list_lanes(), ElementsAre("gw3", "gw4"));
+  run_operation("uncordon { name: 'gw1' }");
+  run_for(1s);
+  EXPECT_THAT(read_lane_id("gw1"), AllOf(Not(0), Not(former_id)));
+}
+
+TEST_F(LanesTest, DrainKeepsALaneThatDoesNotEmpty) {
+  switches["gw3"].drains_lanes = false;
+  const OperationView drain = run_operation(format_drain("gw3"));
+  EXPECT_EQ(drain.state(), OperationView::STATE_FAILED);
+  EXPECT_THAT(drain.blockers(), Contains(HasSubstr("must connect to another gateway")));
+  EXPECT_THAT(list_lanes(), ElementsAre("gw1", "gw3", "gw4"));
+}
+
+TEST_F(LanesTest, CancellationKeepsTheLane) {
+  switches["gw3"].drains_lanes = false;
+  const uint64_t id = start_operation(parse_request(format_drain("gw3")));
+  run_for(1s);
+  EXPECT_EQ(send_request(CancelRequest{id}).status, absl::OkStatus());
+  EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_CANCELLED);
+  EXPECT_THAT(list_lanes(), ElementsAre("gw1", "gw3", "gw4"));
+}
+
+TEST_F(LanesTest, LastLaneIsNotDrainedAndSurvivesARestart) {
+  run_operation(format_drain("gw1"));
+  run_operation(format_drain("gw3"));
+  EXPECT_THAT(run_operation(format_drain("gw4")).blockers(),
+              Contains(HasSubstr("no other connected gateway has a lane")));
+  start_switch("gw4");
+  run_for(1s);
+  EXPECT_THAT(list_lanes(), ElementsAre("gw4"));
+  EXPECT_NE(read_lane_id("gw4"), 0);
+}
+
+TEST_F(LanesTest, DisconnectedLaneIsRemovedOnlyAfterItsEviction) {
+  disconnect_switch("gw1");
+  EXPECT_TRUE(wait_for_health(proto::HEALTH_DEGRADED));
+  EXPECT_TRUE(read_attachment().ready());
+  EXPECT_THAT(run_operation(format_drain("gw1")).blockers(),
+              Contains(HasSubstr("the vswitch may still use its lane")));
+  switches["s1"].has_evicted_lanes = true;
+  EXPECT_THAT(run_operation(format_drain("gw1")).safe_to_stop(), ElementsAre("gw1"));
+  apply_gateways("gateways: ['gw3', 'gw4']");
+  EXPECT_EQ(run_operation("delete_switch: 'gw1'").state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+}
+
+TEST_F(LanesTest, ExcludedLaneDrainsBeforeItReleasesItsAddress) {
+  switches["gw1"].drains_lanes = false;
+  apply_gateways("gateways: ['gw3', 'gw4']");
+  run_for(15s);
+  EXPECT_THAT(list_lanes(), ElementsAre("gw1 STATE_DRAINING", "gw3", "gw4"));
+  release_addresses("acme").IgnoreError();
+  EXPECT_FALSE(apply_slice("other", "gateway: 'gw1'", kSocket).ok());
+  switches["gw1"].drains_lanes = true;
+  run_for(1s);
+  EXPECT_THAT(list_lanes(), ElementsAre("gw3", "gw4"));
+  release_addresses("acme").IgnoreError();
+  EXPECT_EQ(apply_slice("other", "gateway: 'gw1'", kSocket), absl::OkStatus());
+}
+
+TEST_F(LanesTest, ListingAGatewayAgainCancelsItsDrain) {
+  const uint64_t lane_id = read_lane_id("gw1");
+  switches["gw1"].drains_lanes = false;
+  apply_gateways("gateways: ['gw3', 'gw4']");
+  apply_gateways(kAllGateways);
+  EXPECT_THAT(list_lanes(), ElementsAre("gw1", "gw3", "gw4"));
+  EXPECT_EQ(read_lane_id("gw1"), lane_id);
+  EXPECT_EQ(count_moves(MoveView::STATE_CANCELLED), 1);
+}
+
+TEST_F(LanesTest, DeletionAbortsTheMoveOfALane) {
+  switches["gw1"].drains_lanes = false;
+  apply_gateways("gateways: ['gw3', 'gw4']");
+  EXPECT_EQ(get_core().get_cluster_status().active_move_count(), 1);
+  EXPECT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  run_for(1s);
+  EXPECT_EQ(count_moves(MoveView::STATE_ABORTED), 1);
+  EXPECT_THAT(switches["gw1"].attachments, IsEmpty());
+}
+
+TEST_F(LanesTest, FormerPrimaryRetiresOnlyWhenEveryLaneHasTheNewLocation) {
+  switches["gw4"].applies_forwarding = false;
+  const uint64_t id = start_operation(parse_request(format_drain("s1")));
+  run_for(5s);
+  EXPECT_THAT(read_placement().retiring(), SizeIs(1));
+  switches["gw4"].applies_forwarding = true;
+  EXPECT_THAT(wait_for_operation(id).safe_to_stop(), ElementsAre("s1"));
+}
+
+TEST_F(LanesTest, RestoreKeepsTheRunningLanes) {
+  const FakeStore backup = store;
+  start_switch("gw3");
+  run_for(1s);
+  const std::string group = read_group().DebugString();
+  restore_store(backup);
+  EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_EQ(read_group().DebugString(), group);
+  EXPECT_THAT(run_operation(format_drain("gw3")).safe_to_stop(), ElementsAre("gw3"));
+  EXPECT_THAT(read_group().members(), SizeIs(2));
+}
+
+TEST_F(LanesTest, ApplyAdoptsLanesThatTheBackupLacks) {
+  EXPECT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  run_for(1s);
+  const FakeStore backup = store;
+  apply_gateways(kAllGateways);
+  const std::string group = read_group().DebugString();
+  restore_store(backup);
+  apply_gateways(kAllGateways);
+  EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_EQ(read_group().DebugString(), group);
+}
+
+TEST_F(LanesTest, UnsafeUpdatesAreRefused) {
+  EXPECT_THAT(apply_slice("acme", kAllGateways, kSocket).ToString(),
+              HasSubstr("all_active: cannot change"));
+  proto::SliceSpec spec = read_slice().spec();
+  spec.mutable_links(0)->mutable_to()->swap(*spec.mutable_links(1)->mutable_from());
+  EXPECT_THAT(send_request(ApplySliceRequest{spec}).status.ToString(),
+              HasSubstr("whose lanes may have a client"));
+  for (auto& [name, fake] : switches) {
+    fake.lane_state = proto::LaneStatus::STATE_IDLE;
+  }
+  run_for(1s);
+  EXPECT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
+}
+
+class FormerLevelLanesTest : public ClaimsFixture {
+ protected:
+  FormerLevelLanesTest() : ClaimsFixture(2) {}
+};
+
+TEST_F(FormerLevelLanesTest, LanesAreRefused) {
+  EXPECT_THAT(apply_slice("acme", kAllGateways, kLaneSocket).ToString(),
+              HasSubstr("needs feature level 3"));
+}
+
+}  // namespace
+}  // namespace zinnia::testing
