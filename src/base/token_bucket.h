@@ -19,6 +19,9 @@ class TokenBucket {
     }
     last_refill_ = now;
   }
+  // Applies from the last refill on.
+  void set_rate(double tokens_per_s) { tokens_per_ns_ = tokens_per_s / 1e9; }
+  Duration get_token_interval() const { return Duration(static_cast<int64_t>(1 / tokens_per_ns_)); }
   bool has_tokens() const { return tokens_ > 0; }
   void consume_tokens(double tokens) { tokens_ -= tokens; }
 

@@ -7,10 +7,12 @@
 #include "function/firewall/classifier.h"
 #include "function/load_balancer/backend_pool.h"
 #include "function/nat/nat_settings.h"
+#include "function/nat/sharded_pool.h"
 #include "function/reassembler.h"
 #include "function/router/router.h"
 #include "function/router/router_settings.h"
 #include "function/settings_memory.h"
+#include "function/sharding/steering_derivation.h"
 #include "function/validation.h"
 
 namespace zinnia {
@@ -60,6 +62,14 @@ absl::Status validate_config(const proto::VSwitchConfig& config) {
           fmt::format("function ID {} is repeated or reserved", spec.id()));
     }
   }
+  if (config.has_shard()) {
+    if (config.shard().index() >= kMaxShardCount || !is_steering_valid(config.shard().steering())) {
+      return absl::InvalidArgumentError("shard has an invalid index or invalid steering settings");
+    }
+    if (const auto error = check_steering(config.functions(), config.shard().steering())) {
+      return absl::InvalidArgumentError(fmt::format("{}: {}", error->path, error->message));
+    }
+  }
   return validate_ports(config);
 }
 
@@ -72,6 +82,10 @@ std::any compile_function(const proto::FunctionSpec& spec, const proto::VSwitchC
   if (spec.has_nat()) {
     NatSettings settings;
     parse_nat_settings(spec.nat(), settings);
+    if (config.has_shard()) {
+      settings.sharded_pool =
+          std::make_shared<ShardedPool>(settings.pool, config.shard().steering());
+    }
     return settings;
   }
   if (spec.has_router()) {

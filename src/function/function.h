@@ -1,11 +1,15 @@
 #pragma once
 
 #include <any>
+#include <optional>
 
 #include "function/packet_batch.h"
 #include "zinnia/slice.pb.h"
 
 namespace zinnia {
+
+class Shard;
+class SharedValues;
 
 // A network function. Everything that can affect a later packet lives in its Tables, which it opens
 // in its constructor under its own ID; the members of the object are not replicated.
@@ -34,6 +38,20 @@ class Function {
   // Runs with an empty batch once the clock reaches get_next_timer(), to originate packets.
   virtual void run_timer(PacketBatch& /*batch*/) {}
   virtual Time get_next_timer() const { return kNever; }
+
+  // Precedes each configure(). `shard` is valid until the next call, or null in a whole vswitch.
+  virtual void use_shard(Shard* /*shard*/) {}
+  // Runs on a shard's primary before its first batch, and soon after each batch or timer. Publishes
+  // the function's shared values, and reads those of the other shards. It must not write entries.
+  virtual void share_values(SharedValues& /*values*/, Time /*clock*/) {}
+  // Whether find_bucket_address() can return an address.
+  virtual bool has_bucket_addresses() const { return false; }
+  // `view` comes from `side`, and has the addresses that it has on the function's outside. Returns
+  // the IPv4 address whose bucket has the packet's entries, if senders steer it by another.
+  virtual std::optional<uint32_t> find_bucket_address(const PacketView& /*view*/,
+                                                      Side /*side*/) const {
+    return std::nullopt;
+  }
 
   // Fills in `flow` from an entry of the function's table `table_index`. Returns false if the entry
   // is not a flow.

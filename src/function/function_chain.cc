@@ -22,10 +22,22 @@ void FunctionChain::configure(std::vector<Function*> functions, uint32_t inside_
   reports_edits_ = edits_frames_ && std::ranges::all_of(functions_, &Function::reports_edits);
 }
 
+void FunctionChain::use_shard(Shard* shard, const proto::VSwitchConfig& config) {
+  shard_ = shard;
+  config_ = &config;
+  sibling_port_ = shard != nullptr ? config.ports_size() : kNoPort;
+  translator_index_ =
+      std::ranges::find_if(functions_, &Function::has_bucket_addresses) - functions_.begin();
+}
+
 std::optional<uint32_t> FunctionChain::run_functions(uint32_t port,
                                                      std::span<const MutableBytes> frames,
                                                      const BatchTime& time) {
   begin_call(time, false);
+  if (port == sibling_port_) [[unlikely]] {
+    process_sibling_records(frames);
+    return std::nullopt;
+  }
   batch_.side_ = port == side_ports_[0] ? Side::kInside : Side::kOutside;
   if (batch_.side_ == Side::kOutside) {
     batch_.outside_port_ = port;
@@ -50,6 +62,9 @@ std::optional<uint32_t> FunctionChain::run_functions(uint32_t port,
     }
   }
   packets.resize(next - packets.data());
+  if (shard_ != nullptr) {
+    select_own_input();
+  }
   run_steps(0, 0);
   return find_common_port(frames);
 }
@@ -105,6 +120,9 @@ void FunctionChain::begin_call(const BatchTime& time, bool is_from_timer) {
 }
 
 [[gnu::noinline]] bool FunctionChain::reassemble_packet(Packet& packet, uint32_t port) {
+  if (shard_ != nullptr && !check_steering(packet.view)) {
+    return false;
+  }
   std::optional<Reassembler::Datagram> datagram =
       reassembler_.add_fragment(packet.view, port, batch_.time_);
   if (!datagram) {
@@ -136,10 +154,12 @@ void FunctionChain::append_fragments(const Packet& packet, uint32_t port) {
 
 void FunctionChain::run_steps(size_t first_step, int reversal_count) {
   for (size_t step = first_step; step < functions_.size() && !batch_.packets_.empty(); ++step) {
-    const size_t index = batch_.side_ == Side::kInside ? step : functions_.size() - 1 - step;
+    const size_t index = convert_step(step, batch_.side_);
     functions_[index]->process_batch(batch_);
     if (step_observer_) [[unlikely]] {
-      step_observer_(index, batch_.packets_, batch_.forward_packets_, batch_.reverse_packets_);
+      std::vector<Packet> returned = batch_.reverse_packets_;
+      std::ranges::copy(batch_.reentering_packets_, std::back_inserter(returned));
+      step_observer_(index, batch_.packets_, batch_.forward_packets_, returned);
     }
     finish_step(step, reversal_count);
   }
@@ -194,6 +214,11 @@ void FunctionChain::finish_step(size_t step, int reversal_count) {
                                  get_opposite_side(batch_.side_), functions_.size() - step,
                                  reversal_count + 1});
   }
+  if (!batch_.reentering_packets_.empty()) {
+    reversed_batches_.push_back({std::exchange(batch_.reentering_packets_, {}),
+                                 get_opposite_side(batch_.side_), functions_.size() - step - 1,
+                                 reversal_count + 1, true});
+  }
 }
 
 void FunctionChain::run_reversed_batches() {
@@ -206,6 +231,9 @@ void FunctionChain::run_reversed_batches() {
     }
     batch_.side_ = reversed.side;
     batch_.packets_ = reversed.packets;
+    if (shard_ != nullptr && reversed.first_step < functions_.size()) {
+      relay_foreign_packets(reversed);
+    }
     run_steps(reversed.first_step, reversed.reversal_count);
     append_outputs();
   }

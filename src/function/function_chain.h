@@ -8,6 +8,7 @@
 #include "function/function.h"
 #include "function/pipeline.h"
 #include "function/reassembler.h"
+#include "shard/steering.h"
 
 namespace zinnia {
 
@@ -28,6 +29,8 @@ class FunctionChain {
 
   // A side without a port has kNoPort.
   void configure(std::vector<Function*> functions, uint32_t inside_port, uint32_t outside_port);
+  // Follows configure(). `shard` may be null. Both arguments outlive their use.
+  void use_shard(Shard* shard, const proto::VSwitchConfig& config);
 
   // See Pipeline.
   std::span<const PipelineOutput> process_frames(uint32_t port,
@@ -54,6 +57,8 @@ class FunctionChain {
     Side side;
     size_t first_step;
     int reversal_count;
+    // The function of `first_step` has reversed the packets, and not the one before it.
+    bool repeats_function = false;
   };
 
   void begin_call(const BatchTime& time, bool is_from_timer);
@@ -62,22 +67,43 @@ class FunctionChain {
   void append_fragments(const Packet& packet, uint32_t port);
   // A step is a function's position, counted from the side from which the batch came.
   void run_steps(size_t first_step, int reversal_count);
+  // Converts a step to a function's index, or the reverse.
+  size_t convert_step(size_t step, Side side) const {
+    return side == Side::kInside ? step : functions_.size() - 1 - step;
+  }
   std::optional<uint32_t> find_common_port(std::span<const MutableBytes> frames) const;
   uint32_t get_output_port(const Packet& packet) const;
   void append_outputs();
   void finish_step(size_t step, int reversal_count);
   void run_reversed_batches();
 
+  // The remaining functions are for shards. This one returns the bucket with the entries that the
+  // functions from `first_step` on have for `view`.
+  Bucket find_bucket(const PacketView& view, Side side, size_t first_step) const;
+  // Counts a drop and returns false if a sender should have passed `view` to another shard.
+  bool check_steering(const PacketView& view);
+  // Drops or relays the batch's packets whose buckets other shards own.
+  void select_own_input();
+  // Moves such packets to the sibling port. The batch is at `position`.
+  void relay_foreign_packets(const ReversedBatch& position);
+  void process_sibling_records(std::span<const MutableBytes> records);
+  void add_sibling_packet(MutableBytes record, uint16_t order);
+
   std::vector<Function*> functions_;
   // Indexed by Side.
   std::array<uint32_t, 2> side_ports_{kNoPort, kNoPort};
   bool edits_frames_ = false;
   bool reports_edits_ = false;
+  uint32_t sibling_port_ = kNoPort;
+  Shard* shard_ = nullptr;
   PacketBatch batch_;
   Reassembler reassembler_;
   std::vector<ReversedBatch> reversed_batches_;
   std::vector<PipelineOutput> outputs_;
   StepObserver step_observer_;
+  const proto::VSwitchConfig* config_ = nullptr;
+  // Of the function that has_bucket_addresses(), or the function count.
+  size_t translator_index_ = 0;
 };
 
 }  // namespace zinnia

@@ -45,6 +45,12 @@ void PacketBatch::reverse_packet(Packet& packet) {
   consume_packet(packet);
 }
 
+void PacketBatch::reenter_packet(Packet& packet) {
+  reverse_packet(packet);
+  reentering_packets_.push_back(reverse_packets_.back());
+  reverse_packets_.pop_back();
+}
+
 void PacketBatch::answer_packet(Packet& packet, ByteVector reply) {
   const size_t index = reverse_packets_.size();
   originate_packet(std::move(reply), get_opposite_side(side_));

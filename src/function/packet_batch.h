@@ -108,6 +108,8 @@ class PacketBatch {
 
   // Sends `packet` back to the side from which it came, and swaps its MAC addresses.
   void reverse_packet(Packet& packet);
+  // The same, but the packet passes the calling function again, in the shard of its new bucket.
+  void reenter_packet(Packet& packet);
   // Consumes `packet` and sends `reply` to the side from which it came, in fragments if `packet`
   // arrived in fragments.
   void answer_packet(Packet& packet, ByteVector reply);
@@ -141,6 +143,7 @@ class PacketBatch {
   // Packets that the current function originated, in and against the batch's direction.
   std::vector<Packet> forward_packets_;
   std::vector<Packet> reverse_packets_;
+  std::vector<Packet> reentering_packets_;
   std::vector<ByteVector> originated_frames_;
   // For each probe, its frame and its handler.
   std::vector<std::pair<const uint8_t*, std::function<void()>>> refusal_handlers_;

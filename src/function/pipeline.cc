@@ -11,6 +11,7 @@
 #include "function/nat/nat.h"
 #include "function/policer/policer.h"
 #include "function/router/router.h"
+#include "function/sharding/shard.h"
 
 namespace zinnia {
 namespace {
@@ -89,6 +90,10 @@ void Pipeline::install_config(ConfigPointer compiled) {
       store_.drop_tables(stage.id);
     }
   }
+  if (config.has_shard() && shard_ == nullptr) {
+    shard_ = std::make_unique<Shard>(store_, config.shard());
+  }
+  Shard* shard = config.has_shard() ? shard_.get() : nullptr;
   std::vector<Function*> functions;
   for (int index = 0; index < config.functions_size(); ++index) {
     std::unique_ptr<Function>& function = stages_[index].function;
@@ -96,6 +101,7 @@ void Pipeline::install_config(ConfigPointer compiled) {
       store_.register_function(stages_[index].id);
       function = create_function(config.functions(index), store_);
     }
+    function->use_shard(shard);
     function->use_compiled(compiled->functions[index]);
     function->configure(config.functions(index), config);
     functions.push_back(function.get());
@@ -108,6 +114,10 @@ void Pipeline::install_config(ConfigPointer compiled) {
   }
   chain_->get_reassembler().configure(config);
   chain_->configure(std::move(functions), side_ports[0], side_ports[1]);
+  chain_->use_shard(shard, config);
+  if (shard == nullptr) {
+    shard_.reset();
+  }
   fragment_factor_ = compute_fragment_factor(config);
   config_ = std::move(compiled);
 }
@@ -117,6 +127,18 @@ void Pipeline::recreate_functions(DropCounters& drops) {
   chain_ = std::make_unique<FunctionChain>(store_, drops);
   install_config(config_);
 }
+
+void Pipeline::set_bucket_owners(std::string_view owners) { shard_->set_bucket_owners(owners); }
+
+ByteVector Pipeline::share_values(Time clock, bool is_complete) {
+  shard_->get_values().start_publishing();
+  for (const Stage& stage : stages_) {
+    stage.function->share_values(shard_->get_values(), clock);
+  }
+  return shard_->get_values().take_report(is_complete);
+}
+
+bool Pipeline::has_changing_values() const { return shard_->get_values().needs_update(); }
 
 std::span<const Pipeline::Output> Pipeline::process_frames(uint32_t port,
                                                            std::span<const MutableBytes> frames,

@@ -23,12 +23,14 @@ namespace zinnia {
 class Function;
 class FunctionChain;
 class NatLog;
+class Shard;
 
 inline constexpr size_t kMaxBatchSize = 256;
 
 struct PipelineOutput {
   Bytes frame;
-  // Index into VSwitchConfig.ports.
+  // Index into VSwitchConfig.ports. In a shard, the next index is the *sibling port*, whose inputs
+  // and outputs are the records of shard/sibling_record.h.
   uint32_t port;
 };
 
@@ -52,6 +54,15 @@ class Pipeline {
   // Replaces everything but the tables, after a call that did not finish. `config` is the current
   // configuration.
   void recreate_functions(DropCounters& drops);
+
+  // Null unless the configuration is that of a shard.
+  const Shard* get_shard() const { return shard_.get(); }
+  // For a shard. See Shard. Every replica calls this at the same log position.
+  void set_bucket_owners(std::string_view owners);
+  // For a shard. Calls Function::share_values(), and returns SharedValues::take_report().
+  ByteVector share_values(Time clock, bool is_complete);
+  // Whether the next such call may have a report even if no batch or timer precedes it.
+  bool has_changing_values() const;
 
   // Processes at most kMaxBatchSize frames that arrived on `port`, and may edit them in place. The
   // result is in order, and valid until the next call while `frames` are.
@@ -110,6 +121,7 @@ class Pipeline {
   std::unique_ptr<FunctionChain> chain_;
   // By how much a router's smallest MTU can multiply the fragments of a batch.
   size_t fragment_factor_ = 1;
+  std::unique_ptr<Shard> shard_;
 };
 
 }  // namespace zinnia

@@ -6,6 +6,7 @@
 #include "base/protocol.h"
 #include "function/function_chain.h"
 #include "function/pipeline.h"
+#include "function/sharding/shard.h"
 
 namespace zinnia {
 namespace {
@@ -38,6 +39,19 @@ void record_changes(const Function& function, proto::FunctionStatistics& statist
   }
 }
 
+void record_output(const PipelineOutput& output, const proto::VSwitchConfig& config,
+                   proto::TracedPacket& packet) {
+  ByteReader reader(output.frame);
+  if (std::cmp_less(output.port, config.ports_size())) {
+    packet.set_port(config.ports(static_cast<int>(output.port)).name());
+  } else {
+    const auto header = reader.read_object<SiblingPacketHeader>();
+    packet.mutable_sibling_hop()->set_bucket(header.bucket);
+    packet.mutable_sibling_hop()->set_position(&header, sizeof(header));
+  }
+  packet.set_frame(reader.get_remaining().data(), reader.get_remaining().size());
+}
+
 }  // namespace
 
 absl::Status Pipeline::trace_frame(const proto::TraceQuery& query, Time clock,
@@ -47,6 +61,10 @@ absl::Status Pipeline::trace_frame(const proto::TraceQuery& query, Time clock,
   DropCounters drops;
   Pipeline copy(overlay, drops);
   copy.install_config(config_);
+  if (shard_ != nullptr) {
+    copy.shard_->copy_bucket_owners(*shard_);
+    copy.share_values(clock, false);
+  }
   const proto::VSwitchConfig& config = config_->spec;
   std::vector<proto::FunctionStatistics> statistics(stages_.size());
   const auto record_stage = [&](size_t index, auto packets, auto originated, auto returned) {
@@ -69,8 +87,11 @@ absl::Status Pipeline::trace_frame(const proto::TraceQuery& query, Time clock,
   };
 
   for (const proto::TracedPacket& input : query.inputs()) {
-    const auto port = std::ranges::find(config.ports(), input.port(), &proto::Port::name);
-    if (port == config.ports().end()) {
+    const bool is_from_sibling = shard_ != nullptr && input.has_sibling_hop();
+    const auto port = is_from_sibling
+                          ? config.ports().end()
+                          : std::ranges::find(config.ports(), input.port(), &proto::Port::name);
+    if (port == config.ports().end() && !is_from_sibling) {
       return absl::UnavailableError(
           fmt::format("configuration {} has no port '{}'", config.version(), input.port()));
     }
@@ -82,13 +103,13 @@ absl::Status Pipeline::trace_frame(const proto::TraceQuery& query, Time clock,
     if (&input == &*query.inputs().rbegin()) {
       start_recording();
     }
-    ByteVector frame(input.frame().begin(), input.frame().end());
+    ByteVector frame;
+    append_bytes(frame, is_from_sibling ? view_string(input.sibling_hop().position()) : Bytes());
+    append_bytes(frame, view_string(input.frame()));
     const MutableBytes view(frame);
     for (const Output& output :
          copy.process_frames(port - config.ports().begin(), {&view, 1}, clock)) {
-      proto::TracedPacket& packet = *hop.add_outputs();
-      packet.set_frame(output.frame.data(), output.frame.size());
-      packet.set_port(config.ports(static_cast<int>(output.port)).name());
+      record_output(output, config, *hop.add_outputs());
     }
     std::exchange(drops, {}).add_to(*hop.mutable_drops());
   }

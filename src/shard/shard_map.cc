@@ -22,7 +22,7 @@ bool is_shard_map_valid(const proto::EndpointGroup& group) {
   return is_steering_valid(group.steering()) &&
          group.bucket_owners().size() == count_buckets(group) &&
          std::ranges::all_of(group.bucket_owners(), [&](uint8_t owner) {
-           return find_member(group, owner) < group.members_size();
+           return owner < kMaxShardCount && find_member(group, owner) < group.members_size();
          });
 }
 

@@ -5,7 +5,7 @@
 
 #include <string>
 
-#include "function/pipeline.h"
+#include "function/pipeline_group.h"
 #include "packet/frame_builder.h"
 
 namespace zinnia {
@@ -19,6 +19,12 @@ Message parse_message(const std::string& text) {
   Message message;
   EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &message));
   return message;
+}
+
+// The test `function.sharded` sets the variable.
+inline uint32_t get_default_shard_count() {
+  const char* text = std::getenv("ZINNIA_TEST_SHARD_COUNT");  // NOLINT(concurrency-mt-unsafe)
+  return text != nullptr ? std::stoi(text) : 1;
 }
 
 struct TestVSwitch {
@@ -73,10 +79,11 @@ struct TestVSwitch {
     return changes;
   }
 
+  uint32_t shard_count = get_default_shard_count();
   HeapPageAllocator allocator;
   StateStore store{allocator};
   DropCounters drops;
-  Pipeline pipeline{store, drops};
+  PipelineGroup pipeline{store, drops, shard_count};
   Time clock = 0s;
 };
 

@@ -24,11 +24,26 @@ void FlowLimiter::set_limits(const proto::SliceLimits& limits) {
   limits_ = limits;
 }
 
+void FlowLimiter::share_limits(SharedValues& values, size_t flow_count, Time clock) {
+  if (limits_.flows() != 0) {
+    sibling_flow_count_ = values.share_count({function_id_, 0}, flow_count, limits_.flows());
+  }
+  if (limits_.memory_bytes() != 0) {
+    sibling_memory_bytes_ =
+        values.share_count({function_id_, 1}, store_.get_charged_bytes(), limits_.memory_bytes());
+  }
+  if (new_flow_tokens_) {
+    new_flow_tokens_->set_rate(new_flow_rate_.share_rate(
+        values, {function_id_, 2}, static_cast<double>(limits_.new_flows_per_s()), 1, clock));
+  }
+}
+
 proto::DropReason FlowLimiter::check_capacity(size_t flow_count) const {
-  if (limits_.flows() != 0 && flow_count >= limits_.flows()) {
+  if (limits_.flows() != 0 && flow_count + sibling_flow_count_ >= limits_.flows()) {
     return proto::DROP_REASON_TABLE_FULL;
   }
-  if (limits_.memory_bytes() != 0 && store_.get_charged_bytes() >= limits_.memory_bytes()) {
+  if (limits_.memory_bytes() != 0 &&
+      store_.get_charged_bytes() + sibling_memory_bytes_ >= limits_.memory_bytes()) {
     return proto::DROP_REASON_MEMORY_LIMIT;
   }
   return proto::DROP_REASON_UNSPECIFIED;
@@ -68,7 +83,7 @@ FlowLimiter::Pause& FlowLimiter::find_or_add_pause(Time begin) {
 }
 
 bool FlowLimiter::consume_idle_time(const TimeInterval& arrival) {
-  const Duration cost(std::nano::den / limits_.new_flows_per_s() + 1);
+  const Duration cost = new_flow_tokens_->get_token_interval() + 1ns;
   if (std::min(arrival.latest, refill_time_) - arrival.earliest < kMinPauseDuration) {
     return arrival.latest < refill_time_ &&
            history_.consume_idle_time(refill_time_ - arrival.earliest, cost);
@@ -86,6 +101,7 @@ proto::DropReason FlowLimiter::admit_flow(FlowCounter count_flows, const BatchTi
     return reason;
   }
   if (new_flow_tokens_) {
+    new_flow_rate_.count_demand(1);
     // The flow takes its token at the earliest time at which it may have arrived and had one.
     const TimeInterval arrival = time.get_arrival();
     if (arrival.earliest > refill_time_) {

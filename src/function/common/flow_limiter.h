@@ -8,6 +8,7 @@
 #include "base/token_bucket.h"
 #include "function/common/idle_history.h"
 #include "function/packet_batch.h"
+#include "function/sharding/shared_values.h"
 #include "state/state_store.h"
 #include "zinnia/slice.pb.h"
 
@@ -24,6 +25,10 @@ class FlowLimiter {
 
   // A limit of zero sets none.
   void set_limits(const proto::SliceLimits& limits);
+
+  // For Function::share_values(). Uses the value IDs below kSharedValueCount.
+  static constexpr uint64_t kSharedValueCount = 3;
+  void share_limits(SharedValues& values, size_t flow_count, Time clock);
 
   // Call once before creating a flow. Returns DROP_REASON_UNSPECIFIED if the flow is admitted, and
   // otherwise the limit that refuses it.
@@ -61,6 +66,10 @@ class FlowLimiter {
   IdleHistory history_;
   // The least recently used is first.
   std::vector<Pause> pauses_;
+  // What the other shards of the vswitch use.
+  uint64_t sibling_flow_count_ = 0;
+  uint64_t sibling_memory_bytes_ = 0;
+  SharedRate new_flow_rate_;
 };
 
 }  // namespace zinnia

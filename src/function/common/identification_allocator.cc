@@ -4,19 +4,22 @@
 #include <utility>
 
 #include "function/common/mix_hash.h"
+#include "shard/steering.h"
 
 namespace zinnia {
 namespace {
 
-// A Feistel network, which is a bijection for every `hasher`.
-uint16_t permute_value(uint16_t value, const KeyHasher& hasher) {
-  uint8_t high = value >> 8;
-  uint8_t low = value;
+// A Feistel network on the low `bit_count` bits, which is a bijection for every `hasher`.
+uint16_t permute_value(uint16_t value, int bit_count, const KeyHasher& hasher) {
+  const uint8_t mask = (1 << bit_count / 2) - 1;
+  uint8_t high = value >> bit_count / 2 & mask;
+  uint8_t low = value & mask;
   for (uint64_t round = 0; round < 6; ++round) {
     const uint64_t input = round << 8 | low;
-    high = std::exchange(low, high ^ hasher.compute_hash(view_object(input).data(), sizeof(input)));
+    high = std::exchange(
+        low, high ^ (hasher.compute_hash(view_object(input).data(), sizeof(input)) & mask));
   }
-  return high << 8 | low;
+  return high << bit_count / 2 | low;
 }
 
 }  // namespace
@@ -35,8 +38,11 @@ void IdentificationAllocator::replace_identification(const PacketView& view, Tim
     const uint64_t nonce = uint64_t{get_tick(clock) + 1} << 32 | key;
     counter.secret = uint64_t{counters_.compute_hash(nonce)} << 32 | counters_.compute_hash(~nonce);
   }
-  set_identification(view,
-                     permute_value(counter.datagram_count, KeyHasher(counter.secret ^ tuple_hash)));
+  const std::optional<uint32_t> shard_index = find_shard_(load_be32(view.get_source_address()));
+  const int bit_count = shard_index ? 16 - std::countr_zero(kMaxShardCount) : 16;
+  set_identification(view, shard_index.value_or(0) << bit_count |
+                               permute_value(counter.datagram_count, bit_count,
+                                             KeyHasher(counter.secret ^ tuple_hash)));
   ++counter.datagram_count;
   counters_.write_entry(entry, key, counter, get_tick(clock + kLifetime) + 1);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "function/packet_batch.h"
 #include "packet/rewrite.h"
 #include "state/table.h"
@@ -22,6 +24,11 @@ class IdentificationAllocator {
   // `id` has an auxiliary table index.
   IdentificationAllocator(StateStore& store, TableId id) : counters_(store, id) {}
 
+  // Shards that send from one address divide its identifications. `finder` returns the own shard's
+  // index for such a source address.
+  using ShardFinder = std::function<std::optional<uint32_t>(uint32_t source)>;
+  void set_shard_finder(ShardFinder finder) { find_shard_ = std::move(finder); }
+
   // Call this for an IPv4 packet after the translation of its addresses.
   void update_packet(PacketBatch& batch, const Packet& packet) {
     // The frame's size is the cheaper test, and decides for small packets.
@@ -43,6 +50,7 @@ class IdentificationAllocator {
   void replace_identification(const PacketView& view, Time clock);
 
   Table<uint64_t, Counter> counters_;
+  ShardFinder find_shard_ = [](uint32_t) { return std::nullopt; };
 };
 
 }  // namespace zinnia

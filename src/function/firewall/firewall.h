@@ -22,6 +22,9 @@ class Firewall final : public Function {
   Time get_next_timer() const override {
     return rule_counters_.is_current() ? kNever : next_counter_update_;
   }
+  void share_values(SharedValues& values, Time clock) override {
+    filter_.get_limiter().share_limits(values, filter_.get_flow_count(), clock);
+  }
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
   void read_statistics(proto::FunctionStatistics& statistics) const override;
 

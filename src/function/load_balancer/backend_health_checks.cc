@@ -140,11 +140,15 @@ void BackendPool::run_check(PacketBatch& batch, const ServiceSettings& service,
   if (!service.health_check) {
     return;
   }
+  const Record record = find_record(backend_id, get_tick(batch.get_clock()));
+  if (!sends_checks(service)) {
+    write_record(record, adopt_check_results(*record.entry));
+    return;
+  }
   const HealthCheckSettings& check = *service.health_check;
   const int64_t completed_rounds = batch.get_clock() / check.interval;
   next_check_ = std::min(next_check_, (completed_rounds + 1) * check.interval);
   const auto round = static_cast<uint32_t>(completed_rounds + 1);
-  const Record record = find_record(backend_id, get_tick(batch.get_clock()));
   BackendRecord value = record->value;
   if (value.is_awaiting_reply == 0 && value.check_round == round) {
     return;

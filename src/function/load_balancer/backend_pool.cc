@@ -32,7 +32,8 @@ void set_drain_timeout(BackendRecord& record, const ServiceSettings& service) {
 }  // namespace
 
 BackendPool::BackendPool(StateStore& store, uint64_t function_id)
-    : records_(store, {function_id, kFirstAuxiliaryTableIndex}),
+    : function_id_(function_id),
+      records_(store, {function_id, kFirstAuxiliaryTableIndex}),
       flow_counts_(store, {function_id, kFirstAuxiliaryTableIndex + 1}) {}
 
 BackendPool::CompiledServices BackendPool::compile_services(const proto::LoadBalancerSpec& spec) {
@@ -181,7 +182,8 @@ void BackendPool::update_removed_backends(Tick now) {
     const bool is_down = fails_checks(value) && service != nullptr && service->health_check &&
                          trusts_checks(*service, now);
     set_ended_flows(record, is_down || value.has_ended_flows != 0, now);
-    if (value.packet_count == 0 || (value.has_ended_flows != 0 && value.needs_sweep == 0)) {
+    if ((value.packet_count == 0 || (value.has_ended_flows != 0 && value.needs_sweep == 0)) &&
+        (!has_sibling_flows(*record.entry) || value.drain_deadline <= now)) {
       sent_checks_.erase(id);
       records_.erase_entry(record);
     }

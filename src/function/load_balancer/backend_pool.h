@@ -9,6 +9,7 @@
 #include "function/load_balancer/load_balancer_settings.h"
 #include "function/load_balancer/maglev_table.h"
 #include "function/packet_batch.h"
+#include "function/sharding/shard.h"
 #include "state/table.h"
 
 namespace zinnia {
@@ -75,6 +76,11 @@ class BackendPool {
   // `compiled` outlives its use.
   void set_services(const CompiledServices& compiled);
   void set_backend_side(Side side) { backend_side_ = side; }
+  // Of the shards of a vswitch, the owner of a service address's bucket receives the replies to its
+  // health checks. It alone sends them, and the others copy its results.
+  void use_shard(Shard* shard) { shard_ = shard; }
+  // For Function::share_values().
+  void share_backends(Time clock);
   // Creates and retires records after set_services(). Call it before any other use of the records.
   void synchronize_records(Time clock) {
     if (needs_synchronization_) {
@@ -156,6 +162,16 @@ class BackendPool {
   void update_removed_backends(Tick now);
   void set_ended_flows(Records::Reference record, bool is_down, Tick now);
 
+  bool sends_checks(const ServiceSettings& service) const;
+  // The union of the flags that the other shards have published for a backend.
+  uint64_t get_sibling_flags(uint64_t backend_id) const;
+  // Returns the value of `entry` with the check results of the shard that sends the checks.
+  BackendRecord adopt_check_results(const Records::Entry& entry) const;
+  // Whether another shard needs the checks of a removed backend.
+  bool has_sibling_flows(const Records::Entry& entry) const;
+
+  uint64_t function_id_;
+  Shard* shard_ = nullptr;
   Records records_;
   Table<FlowCountKey, uint32_t> flow_counts_;
   std::span<const Service> services_;

@@ -25,6 +25,12 @@ void LoadBalancer::configure(const proto::FunctionSpec& spec, const proto::VSwit
   context_.pool.set_backend_side(context_.backend_side);
 }
 
+void LoadBalancer::share_values(SharedValues& values, Time clock) {
+  context_.limiter.share_limits(values, ipv4_flows_.get_flow_count() + ipv6_flows_.get_flow_count(),
+                                clock);
+  context_.pool.share_backends(clock);
+}
+
 void LoadBalancer::process_batch(PacketBatch& batch) {
   context_.pool.synchronize_records(batch.get_clock());
   context_.set_clock(batch.get_time());

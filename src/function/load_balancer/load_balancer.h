@@ -22,6 +22,8 @@ class LoadBalancer final : public Function {
   void use_compiled(const std::any& compiled) override {
     context_.pool.set_services(std::any_cast<const BackendPool::CompiledServices&>(compiled));
   }
+  void use_shard(Shard* shard) override { context_.pool.use_shard(shard); }
+  void share_values(SharedValues& values, Time clock) override;
   bool reports_edits() const override { return true; }
   void process_batch(PacketBatch& batch) override;
   void run_timer(PacketBatch& batch) override;

@@ -13,6 +13,9 @@ class Meter final : public Function {
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   bool edits_frames() const override { return false; }
   void process_batch(PacketBatch& batch) override;
+  void share_values(SharedValues& values, Time clock) override {
+    flows_.get_limiter().share_limits(values, flows_.get_flow_count(), clock);
+  }
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
   void read_statistics(proto::FunctionStatistics& statistics) const override;
 

@@ -7,6 +7,7 @@
 #include "function/common/connection.h"
 #include "function/common/prefetch_trigger.h"
 #include "function/settings_memory.h"
+#include "function/sharding/shard.h"
 #include "function/verdict.h"
 #include "packet/rewrite.h"
 
@@ -95,6 +96,35 @@ void Nat::configure(const proto::FunctionSpec& /*spec*/, const proto::VSwitchCon
   remote_masks_ = {get_remote_mask(settings_.filtering),
                    get_remote_mask(proto::NatSpec::FILTERING_ADDRESS_AND_PORT_DEPENDENT)};
   sweep_cursor_ = 0;
+  identifications_.set_shard_finder([this](uint32_t source) {
+    return shard_ != nullptr && settings_.static_mappings.has_outside_address(source)
+               ? std::optional(shard_->get_index())
+               : std::nullopt;
+  });
+}
+
+void Nat::share_values(SharedValues& values, Time clock) {
+  ipv6_filter_.get_limiter().share_limits(values, get_flow_count(), clock);
+  mappings_.share_held_ports(values, {id_, FlowLimiter::kSharedValueCount});
+}
+
+std::optional<uint32_t> Nat::find_bucket_address(const PacketView& view, Side side) const {
+  PacketView subject = view;
+  if (view.get_network_protocol() != NetworkProtocol::kIpv4) {
+    return std::nullopt;
+  }
+  if (is_icmp_error(view)) {
+    if (subject.parse_quoted_packet(view) != ParseResult::kOk) {
+      return std::nullopt;
+    }
+    side = get_opposite_side(side);
+  }
+  const NatEndpoint outside = read_endpoints(subject, side).local;
+  const std::optional<NatEndpoint> inside =
+      settings_.static_mappings.uses_port(outside.get_port())
+          ? settings_.static_mappings.find_translation(Side::kOutside, outside)
+          : std::nullopt;
+  return inside ? std::optional(inside->get_address()) : std::nullopt;
 }
 
 [[gnu::always_inline]] inline NatSessionKey Nat::make_key(const PacketView& view, Side side) const {
@@ -260,6 +290,9 @@ size_t Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
   if (is_own_echo_request(packet.view)) {
     reply = make_echo_reply(packet.view);
     inbound.parse_frame(reply);
+  } else if (shard_ != nullptr) {
+    batch.reenter_packet(packet);
+    return;
   }
   if (const proto::DropReason reason = translate_packet(inbound, Side::kOutside)) {
     batch.drop_packet(packet, reason);

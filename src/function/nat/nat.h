@@ -23,6 +23,11 @@ class Nat final : public Function {
     settings_ = std::any_cast<const NatSettings&>(compiled);
   }
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
+  void use_shard(Shard* shard) override { shard_ = shard; }
+  void share_values(SharedValues& values, Time clock) override;
+  bool has_bucket_addresses() const override { return !settings_.static_mappings.is_empty(); }
+  // The sessions of a static mapping are in the bucket of its inside host.
+  std::optional<uint32_t> find_bucket_address(const PacketView& view, Side side) const override;
   bool reports_edits() const override { return true; }
   void process_batch(PacketBatch& batch) override;
   void run_timer(PacketBatch& batch) override;
@@ -86,6 +91,7 @@ class Nat final : public Function {
 
   StateStore& store_;
   uint64_t id_;
+  const Shard* shard_ = nullptr;
   NatSettings settings_;
   // The parts of a remote endpoint that belong to the session's key: for UDP and ICMP, and for TCP.
   std::array<NatEndpoint, 2> remote_masks_{};

@@ -1,6 +1,7 @@
 // The flow list and the statistics of a Nat.
 #include "function/common/protocol_names.h"
 #include "function/nat/nat.h"
+#include "function/nat/sharded_pool.h"
 
 namespace zinnia {
 
@@ -34,8 +35,10 @@ void Nat::read_statistics(proto::FunctionStatistics& statistics) const {
   auto& counters = *statistics.mutable_counters();
   counters["flows_created"] = created_session_count_ + ipv6_filter_.get_created_flow_count();
   counters["icmp_errors_suppressed"] = icmp_sender_.get_suppressed_count();
-  counters["pool_ports"] = uint64_t{settings_.pool.get_address_count()} *
-                           (settings_.ports.last - settings_.ports.first + 1);
+  const uint64_t address_count = shard_ != nullptr
+                                     ? settings_.sharded_pool->count_addresses(*shard_)
+                                     : settings_.pool.get_address_count();
+  counters["pool_ports"] = address_count * (settings_.ports.last - settings_.ports.first + 1);
   mappings_.read_counters(counters);
 }
 

@@ -143,7 +143,7 @@ void NatMappings::release_mapping(const NatMapping& mapping, Time clock, Time ho
           outside->value.port == mapping.outside.get_port()) {
         outside_endpoints_.erase_entry(outside);
       }
-      if (get_held_port_count() > settings_.max_held_port_count) {
+      if (get_held_port_count() + sibling_held_port_count_ > settings_.max_held_port_count) {
         ports_.erase_entry(port);
         allocator_.free_port(mapping.outside);
       }

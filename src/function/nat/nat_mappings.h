@@ -48,6 +48,11 @@ class NatMappings {
   // Reverts acquire_mapping(). The last session starts the port's hold, at `hold_begin`.
   void release_mapping(const NatMapping& mapping, Time clock, Time hold_begin);
 
+  void share_held_ports(SharedValues& values, const SharedValueKey& key) {
+    sibling_held_port_count_ =
+        values.share_count(key, get_held_port_count(), settings_.max_held_port_count);
+  }
+
   NatLog& get_log() { return log_; }
   const NatLog& get_log() const { return log_; }
   void read_counters(google::protobuf::Map<std::string, uint64_t>& counters) const;
@@ -86,6 +91,7 @@ class NatMappings {
   Table<uint64_t, Subscriber> subscribers_;
   NatPortAllocator allocator_;
   NatLog log_;
+  uint64_t sibling_held_port_count_ = 0;
 };
 
 }  // namespace zinnia

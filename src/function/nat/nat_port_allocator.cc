@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "function/nat/sharded_pool.h"
 #include "state/batch_lookup.h"
 
 namespace zinnia {
@@ -47,6 +48,12 @@ uint32_t NatPortAllocator::draw_below(uint32_t bound, Bytes nonce) const {
   return uint64_t{random_hasher_.compute_hash(nonce.data(), nonce.size())} * bound >> 32;
 }
 
+uint32_t NatPortAllocator::count_addresses(uint32_t subscriber) const {
+  return settings_.sharded_pool != nullptr
+             ? settings_.sharded_pool->get_addresses(subscriber).size()
+             : settings_.pool.get_address_count();
+}
+
 NatEndpoint NatPortAllocator::get_candidate(const Request& request, uint32_t address_offset) const {
   const auto draw_for_request = [&](uint64_t purpose, uint32_t bound) {
     const std::array<uint64_t, 3> words = {std::bit_cast<uint64_t>(request.inside), batch_count_,
@@ -54,18 +61,21 @@ NatEndpoint NatPortAllocator::get_candidate(const Request& request, uint32_t add
     return draw_below(bound, view_object(words));
   };
   const PortRange ports = settings_.ports;
-  const uint32_t address_count = settings_.pool.get_address_count();
   // The first address depends on the subscriber alone, so that a trace predicts it. The others are
   // random, so that repeated requests reach the whole pool.
   const auto select_address = [&] {
-    const uint64_t subscriber = request.inside.get_address();
+    const uint32_t subscriber = request.inside.get_address();
+    const ShardedPool* sharded_pool = settings_.sharded_pool.get();
+    const uint32_t address_count = count_addresses(subscriber);
+    // The hash of the subscriber alone has selected its bucket.
+    const uint64_t key = subscriber | uint64_t{sharded_pool != nullptr} << 32;
     uint32_t index =
-        address_hasher_.compute_hash(view_object(subscriber).data(), sizeof(subscriber)) %
-        address_count;
+        address_hasher_.compute_hash(view_object(key).data(), sizeof(key)) % address_count;
     if (address_offset != 0) {
       index += 1 + (draw_for_request(0, address_count - 1) + address_offset) % (address_count - 1);
     }
-    return settings_.pool.get_address(index % address_count);
+    return sharded_pool != nullptr ? sharded_pool->get_addresses(subscriber)[index % address_count]
+                                   : settings_.pool.get_address(index % address_count);
   };
   const uint32_t address = request.address ? *request.address : select_address();
   return {address,
@@ -83,7 +93,9 @@ void NatPortAllocator::prefetch_blocks(std::span<const NatEndpoint> candidates) 
 
 std::optional<NatEndpoint> NatPortAllocator::allocate_port(const Request& request) {
   const uint32_t attempt_count =
-      request.address ? 1 : std::min(settings_.pool.get_address_count(), kMaxAddressAttemptCount);
+      request.address
+          ? 1
+          : std::min(count_addresses(request.inside.get_address()), kMaxAddressAttemptCount);
   for (uint32_t offset = 0; offset < attempt_count; ++offset) {
     if (const auto outside = allocate_from_candidate(get_candidate(request, offset))) {
       return outside;

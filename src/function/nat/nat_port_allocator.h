@@ -39,6 +39,8 @@ class NatPortAllocator {
     uint32_t used_count;
   };
 
+  // The pool addresses that `subscriber` may use.
+  uint32_t count_addresses(uint32_t subscriber) const;
   std::optional<NatEndpoint> allocate_from_candidate(NatEndpoint candidate);
   std::optional<NatEndpoint> allocate_in_block(NatEndpoint first);
   // Returns false if `outside` is used or reserved, or if the table is full.

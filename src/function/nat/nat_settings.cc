@@ -198,6 +198,7 @@ bool StaticMappings::add_mapping(NatEndpoint inside, NatEndpoint outside) {
   if (translations_[0].contains(inside) || translations_[1].contains(outside)) {
     return false;
   }
+  outside_addresses_.insert(outside.get_address());
   translations_[0][inside] = outside;
   translations_[1][outside] = inside;
   ports_.set(inside.get_port()).set(outside.get_port());

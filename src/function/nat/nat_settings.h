@@ -2,7 +2,9 @@
 
 #include <bitset>
 #include <map>
+#include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/time.h"
@@ -11,6 +13,8 @@
 #include "function/nat/nat_endpoint.h"
 
 namespace zinnia {
+
+class ShardedPool;
 
 // The outside addresses of dynamic mappings. They need not be contiguous.
 class AddressPool {
@@ -64,6 +68,7 @@ class StaticMappings {
   std::optional<NatEndpoint> find_translation(Side side, NatEndpoint endpoint) const;
   // The mapped outside ports of a block.
   PortBitmap get_reserved_ports(NatEndpoint block_key) const;
+  bool has_outside_address(uint32_t address) const { return outside_addresses_.contains(address); }
   bool is_empty() const { return translations_[0].empty(); }
   // False if no mapping has `port` on either side.
   bool uses_port(uint16_t port) const { return ports_[port]; }
@@ -72,6 +77,7 @@ class StaticMappings {
   // Indexed by Side.
   std::array<std::map<NatEndpoint, NatEndpoint>, 2> translations_;
   std::map<NatEndpoint, PortBitmap> reserved_ports_;
+  std::set<uint32_t> outside_addresses_;
   std::bitset<65536> ports_;
 };
 
@@ -90,6 +96,8 @@ struct NatSettings {
   ConnectionFilter::Settings make_filter_settings() const;
 
   AddressPool pool;
+  // Null unless the NAT is in a shard.
+  std::shared_ptr<const ShardedPool> sharded_pool;
   // The pool and the outside addresses of static mappings.
   AddressPool own_addresses;
   PortRange ports{1024, 65535};

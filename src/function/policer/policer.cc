@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 namespace zinnia {
 namespace {
@@ -11,6 +12,7 @@ constexpr uint64_t kUnitsPerToken = 1'000'000'000;
 // These keep every sum of units within 64 bits.
 constexpr uint64_t kMaxBurst = 1'000'000'000;
 constexpr uint64_t kMaxRate = 1'000'000'000'000;
+constexpr double kTypicalPacketBits = 1500 * 8;
 
 std::optional<FunctionError> validate_limit(const proto::PolicerLimit& limit,
                                             std::string_view path) {
@@ -112,6 +114,12 @@ void Policer::process_batch(PacketBatch& batch) {
   if (packet_limits_[index].rate == 0 && bit_limits_[index].rate == 0) {
     return;
   }
+  if (is_in_shard_ && !is_per_subscriber_) {
+    shared_packet_rates_[index].count_demand(batch.get_packets().size());
+    for (const Packet& packet : batch.get_packets()) {
+      shared_bit_rates_[index].count_demand(packet.view.get_frame().size() * 8);
+    }
+  }
   batch.visit_chunks(kMaxProbeCount, [&](std::span<Packet> packets) {
     BatchLookup lookups(buckets_);
     for (const Packet& packet : packets) {
@@ -126,6 +134,24 @@ void Policer::process_batch(PacketBatch& batch) {
       }
     }
   });
+}
+
+void Policer::share_values(SharedValues& values, Time clock) {
+  uint64_t value_id = 0;
+  const auto share_rate = [&](Limit& limit, SharedRate& shared_rate, double typical_amount) {
+    const SharedValueKey key{id_, value_id++};
+    if (limit.total_rate == 0 || is_per_subscriber_) {
+      shared_rate = {};
+      return;
+    }
+    const double rate = shared_rate.share_rate(values, key, static_cast<double>(limit.total_rate),
+                                               typical_amount, clock);
+    limit.rate = static_cast<uint64_t>(std::ceil(rate));
+  };
+  for (size_t index = 0; index < 2; ++index) {
+    share_rate(packet_limits_[index], shared_packet_rates_[index], 1);
+    share_rate(bit_limits_[index], shared_bit_rates_[index], kTypicalPacketBits);
+  }
 }
 
 Policer::Key Policer::make_key(const PacketView& view, Side side) const {

@@ -6,6 +6,7 @@
 #include "function/common/idle_history.h"
 #include "function/common/settings.h"
 #include "function/function.h"
+#include "function/sharding/shared_values.h"
 #include "state/batch_lookup.h"
 
 namespace zinnia {
@@ -21,11 +22,13 @@ std::optional<FunctionError> validate_policer(const proto::PolicerSpec& spec);
 class Policer final : public Function {
  public:
   Policer(StateStore& store, uint64_t id)
-      : store_(store), buckets_(store, {id, 0}), histories_(store, {id, 1}) {}
+      : store_(store), id_(id), buckets_(store, {id, 0}), histories_(store, {id, 1}) {}
 
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
+  void use_shard(Shard* shard) override { is_in_shard_ = shard != nullptr; }
   bool edits_frames() const override { return false; }
   void process_batch(PacketBatch& batch) override;
+  void share_values(SharedValues& values, Time clock) override;
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
   void read_statistics(proto::FunctionStatistics& statistics) const override;
 
@@ -33,8 +36,10 @@ class Policer final : public Function {
   // Usage is counted in billionths of a packet or a bit, so a rate per second drains a whole number
   // of units per nanosecond.
   struct Limit {
+    // Less than `total_rate` while other shards use that too.
     uint64_t rate = 0;
     uint64_t burst_units = 0;
+    uint64_t total_rate = rate;
 
     // How long `used_units` must drain until `cost_units` fit.
     Duration compute_wait(uint64_t used_units, uint64_t cost_units) const;
@@ -90,6 +95,7 @@ class Policer final : public Function {
   void write_history(const Key& key, const IdleHistory& history, Tick deadline);
 
   const StateStore& store_;
+  uint64_t id_;
   Table<Key, Bucket> buckets_;
   // By the key of the main bucket.
   Table<Key, History> histories_;
@@ -99,6 +105,10 @@ class Policer final : public Function {
   std::array<Limit, 2> packet_limits_;
   std::array<Limit, 2> bit_limits_;
   bool is_per_subscriber_ = false;
+  bool is_in_shard_ = false;
+  // Indexed by Side.
+  std::array<SharedRate, 2> shared_packet_rates_;
+  std::array<SharedRate, 2> shared_bit_rates_;
 };
 
 }  // namespace zinnia

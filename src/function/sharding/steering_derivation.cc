@@ -165,15 +165,6 @@ std::optional<FunctionError> check_steering(const FunctionSpecs& functions,
       }
     }
   }
-  for (int index = 0; index < functions.size(); ++index) {
-    const proto::FunctionSpec& function = functions[index];
-    if (function.has_nat() || function.has_load_balancer() ||
-        (function.has_policer() && !function.policer().per_subscriber())) {
-      return make_error(index, "",
-                        fmt::format("shards do not support \"{}\"; put it in an unsharded vswitch",
-                                    get_function_name(function)));
-    }
-  }
   return std::nullopt;
 }
 
