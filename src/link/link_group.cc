@@ -36,13 +36,19 @@ uint64_t LinkSet::count_retained_bytes(uint32_t port) const {
 
 LinkPorts LinkSet::take_links() { return std::exchange(*this, {}).links_; }
 
-LinkPort& LinkSet::add_link(uint32_t port, std::unique_ptr<LinkPort> link) {
+LinkPort& LinkSet::add_link(uint32_t port, std::unique_ptr<LinkPort> link, bool is_sibling) {
+  port_count_ = is_sibling ? port : port + 1;
   const auto index = static_cast<uint32_t>(links_.size());
   groups_.resize(port + 1, {index, index});
   ++groups_.back().end;
   entries_.push_back({link->get_end().link_id, port});
   links_.push_back(std::move(link));
   return activate_link(index);
+}
+
+void LinkSet::set_shard_selector(uint32_t port, ShardSelector selector) {
+  shard_selectors_.resize(std::max<size_t>(shard_selectors_.size(), port + 1));
+  shard_selectors_[port] = std::make_unique<ShardSelector>(std::move(selector));
 }
 
 }  // namespace zinnia

@@ -44,9 +44,20 @@ class LinkSet {
     return std::ranges::find(entries_, link_id, &Entry::link_id) - entries_.begin();
   }
 
-  size_t get_port_count() const { return groups_.size(); }
+  // Without the sibling port of a shard, which follows the others.
+  size_t get_port_count() const { return port_count_; }
+  bool is_sibling_link(size_t index) const { return get_port(index) == port_count_; }
+  LinkGroup get_siblings() const {
+    return groups_.size() > port_count_ ? groups_.back() : LinkGroup();
+  }
   uint32_t get_port(size_t index) const { return entries_[index].port; }
   const LinkGroup& get_group(size_t port) const { return groups_[port]; }
+  // Returns the index of the link by which `frame` leaves `port`.
+  uint32_t select_link(uint32_t port, Bytes frame) const {
+    return port < shard_selectors_.size() && shard_selectors_[port] != nullptr
+               ? groups_[port].begin + shard_selectors_[port]->select_member(frame)
+               : groups_[port].select_link(frame);
+  }
   // Whether every link of `port` has room. An inactive one does.
   bool has_room(uint32_t port) const {
     return std::ranges::all_of(active_indexes_, [&](uint32_t index) {
@@ -59,7 +70,9 @@ class LinkSet {
   // Leaves the set empty.
   LinkPorts take_links();
   // Appends an active link. `port` is that of the last link, or the next port.
-  LinkPort& add_link(uint32_t port, std::unique_ptr<LinkPort> link);
+  LinkPort& add_link(uint32_t port, std::unique_ptr<LinkPort> link, bool is_sibling = false);
+  // For a port whose peer is sharded.
+  void set_shard_selector(uint32_t port, ShardSelector selector);
 
   // Ascending, and valid until a link is activated or deactivated.
   std::span<const uint32_t> get_active_indexes() const { return active_indexes_; }
@@ -97,6 +110,9 @@ class LinkSet {
   // By port.
   absl::InlinedVector<LinkGroup, 2> groups_;
   absl::InlinedVector<uint32_t, 4> active_indexes_;
+  uint32_t port_count_ = 0;
+  // By port, up to the last one that has one.
+  std::vector<std::unique_ptr<ShardSelector>> shard_selectors_;
 };
 
 }  // namespace zinnia

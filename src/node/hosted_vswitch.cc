@@ -114,7 +114,9 @@ void HostedVSwitch::update_replicas(Time now) {
 }
 
 void HostedVSwitch::handle_forwarding_change(EndpointId endpoint_id) {
-  if (endpoint_id != context_.id) {
+  // The group of a sharded vswitch has the ID of its first shard.
+  if (endpoint_id != context_.id ||
+      context_.slice.forwarding.get_group(endpoint_id).has_steering()) {
     std::ranges::for_each(replicas_, &Replica::handle_forwarding_change);
     task_.wake();
     control_task_.wake();

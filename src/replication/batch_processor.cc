@@ -1,5 +1,7 @@
 #include "replication/batch_processor.h"
 
+#include "function/sharding/shard.h"
+
 namespace zinnia {
 namespace {
 
@@ -34,7 +36,10 @@ Time BatchProcessor::process_turn(Time now) {
   is_blocked_ = {!has_room_for(0), !has_room_for(1)};
   guarded_time_limit_ = context_.slice.local.guard->get_guarded_time() + kFunctionTimePerTurn;
   output_byte_limit_ = traffic_.bytes_out + kOutputBytesPerTurn;
-  has_more_input |= process_links(now);
+  if (log_.get_state().can_process_input()) {
+    exchange_shared_values(now);
+    has_more_input |= process_links(now);
+  }
   const BatchTime time = arrivals_.compute_timer_time(now);
   const Time clock = time.clock;
   const bool must_log_clock = arrivals_.request_watermarks(time, now);
@@ -50,7 +55,22 @@ Time BatchProcessor::process_turn(Time now) {
         now);
   }
   const Time next_timer = has_more_input ? clock : pipeline_.get_next_timer(time);
-  return std::min(settlement_deadline, next_timer == kNever ? kNever : now + (next_timer - clock));
+  return std::min({settlement_deadline, next_timer == kNever ? kNever : now + (next_timer - clock),
+                   reporter_ != nullptr ? reporter_->finish_turn(log_.get_position()) : kNever});
+}
+
+void BatchProcessor::exchange_shared_values(Time now) {
+  if (log_.get_state().get_pipeline().get_shard() == nullptr) {
+    reporter_.reset();
+    return;
+  }
+  if (reporter_ == nullptr) {
+    reporter_ = std::make_unique<SiblingReporter>(log_.get_state(), links_);
+  }
+  const auto queue_report = [&](uint32_t link_index, Bytes report) {
+    queue_link_literal(link_index, report, {.arrival = {now, now}});
+  };
+  reporter_->start_turn(pipeline_, queue_report, now);
 }
 
 bool BatchProcessor::is_unblocked() const {
@@ -117,8 +137,10 @@ bool BatchProcessor::process_link(uint32_t link_index, size_t link_count, Time n
     byte_count += batch.bytes.size();
     receiver.consume_batch(batch);
   }
-  traffic_.packets_in += packet_count;
-  traffic_.bytes_in += byte_count - packet_count * kRecordHeaderSize;
+  if (!links_.is_sibling_link(link_index)) {
+    traffic_.packets_in += packet_count;
+    traffic_.bytes_in += byte_count - packet_count * kRecordHeaderSize;
+  }
   return !has_budget();
 }
 
@@ -140,7 +162,7 @@ bool BatchProcessor::is_batch_literal(uint32_t link_index, Time now) const {
                             retention_.is_input_pinned(link_index);
   return (receiver.count_unread_bytes() <= max_literal_bytes && !may_overtake) ||
          (uses_literal_policy() && literal_policy_.prefers_literals(now)) ||
-         receiver.is_input_unprotected() ||
+         receiver.is_input_unprotected() || links_.is_sibling_link(link_index) ||
          context_.link_closures.is_closing(links_[link_index]->get_end());
 }
 
@@ -183,7 +205,7 @@ bool BatchProcessor::process_batch(uint32_t link_index, RecordBatch& batch, Time
                       {batch.bodies, pipeline.get_reported_edits()});
   queue_result(&recipe);
   // No port has several links before feature level 3.
-  if (links_.size() > links_.get_port_count()) {
+  if (links_.size() - links_.get_siblings().get_size() > links_.get_port_count()) {
     recipe.index_runs(batch.bytes);
   }
   recipe.finish_recipe();
@@ -215,7 +237,25 @@ void BatchProcessor::queue_outputs(std::span<const Pipeline::Output> outputs, co
 }
 
 void BatchProcessor::queue_literal(uint32_t port, Bytes frame, const Input& input) {
-  const uint32_t link_index = links_.get_group(port).select_link(frame);
+  if (port == links_.get_port_count()) {
+    queue_sibling_packet(frame, input);
+    return;
+  }
+  queue_link_literal(links_.select_link(port, frame), frame, input);
+  ++traffic_.packets_out;
+  traffic_.bytes_out += frame.size();
+}
+
+void BatchProcessor::queue_sibling_packet(Bytes record, const Input& input) {
+  const ReplicaState& state = log_.get_state();
+  const uint32_t owner =
+      state.get_pipeline().get_shard()->get_owner(load<SiblingPacketHeader>(record.data()).bucket);
+  const LinkId link_id = derive_link_id(get_sibling_link_id(state.get_config().shard()), owner);
+  queue_link_literal(links_.find_index(link_id), record, input);
+}
+
+void BatchProcessor::queue_link_literal(uint32_t link_index, Bytes frame, const Input& input) {
+  const uint32_t port = links_.get_port(link_index);
   LinkSender& sender = links_.activate_link(link_index).get_sender();
   if (has_backpressure(input.port, port) ||
       sender.can_retain(frame.size() + sizeof(EncodedTimeRecord))) {
@@ -224,8 +264,6 @@ void BatchProcessor::queue_literal(uint32_t port, Bytes frame, const Input& inpu
   const uint64_t begin = sender.get_cursor();
   has_backpressure(input.port, port) ? sender.queue_packet(frame) : sender.offer_packet(frame);
   add_literal(link_index, begin);
-  ++traffic_.packets_out;
-  traffic_.bytes_out += frame.size();
 }
 
 void BatchProcessor::queue_run(uint32_t port, Bytes records, size_t record_count,
@@ -233,15 +271,15 @@ void BatchProcessor::queue_run(uint32_t port, Bytes records, size_t record_count
   if (const LinkGroup& group = links_.get_group(port); group.get_size() == 1) {
     queue_link_run(group.begin, records, record_count, input, now);
   } else {
-    steer_run(group, records, input, now);
+    steer_run(port, records, input, now);
   }
 }
 
-void BatchProcessor::steer_run(const LinkGroup& group, Bytes records, const Input& input,
-                               Time now) {
+void BatchProcessor::steer_run(uint32_t port, Bytes records, const Input& input, Time now) {
   while (!records.empty()) {
     const Bytes record = records.first(kRecordHeaderSize + load_be32(records.data()));
-    queue_link_run(group.select_link(record.subspan(kRecordHeaderSize)), record, 1, input, now);
+    queue_link_run(links_.select_link(port, record.subspan(kRecordHeaderSize)), record, 1, input,
+                   now);
     records = records.subspan(record.size());
   }
 }

@@ -5,6 +5,7 @@
 #include "replication/literal_policy.h"
 #include "replication/output_recipe.h"
 #include "replication/output_retention.h"
+#include "replication/sibling_reporter.h"
 
 namespace zinnia {
 
@@ -13,8 +14,8 @@ namespace zinnia {
 //
 // A vswitch with up to two ports takes input only while every link of the opposite port has room,
 // so backlogs wait at the ingress. With more ports, one blocked port must not stop the others, so
-// each link has a queue that drops what overflows. Packets that turn back use that queue too, which
-// avoids a cycle.
+// each link has a queue that drops what overflows. Packets that turn back, or pass between shards,
+// use that queue too and are logged literally, which avoids cycles of waits and of pins.
 class BatchProcessor {
  public:
   BatchProcessor(const VSwitchContext& context, ReplicaLog& log, LinkSet& links,
@@ -65,7 +66,7 @@ class BatchProcessor {
     return links_.get_port_count() != 2 || links_.has_room(1 - input_port);
   }
   bool has_backpressure(uint32_t input_port, uint32_t output_port) const {
-    return links_.get_port_count() == 2 && input_port == 1 - output_port;
+    return links_.get_port_count() == 2 && (input_port ^ output_port) == 1;
   }
   // A link is freed in order, so the pins of routers on a ring would wait for each other.
   bool may_close_ring(uint32_t input_port, uint32_t output_port) const {
@@ -93,10 +94,13 @@ class BatchProcessor {
   void queue_outputs(std::span<const Pipeline::Output> outputs, const Input& input, Time now);
   // `records` are `record_count` consecutive records of the input.
   void queue_run(uint32_t port, Bytes records, size_t record_count, const Input& input, Time now);
-  void steer_run(const LinkGroup& group, Bytes records, const Input& input, Time now);
+  void steer_run(uint32_t port, Bytes records, const Input& input, Time now);
   void queue_link_run(uint32_t link_index, Bytes records, size_t record_count, const Input& input,
                       Time now);
   void queue_literal(uint32_t port, Bytes frame, const Input& input);
+  void queue_link_literal(uint32_t link_index, Bytes frame, const Input& input);
+  void queue_sibling_packet(Bytes record, const Input& input);
+  void exchange_shared_values(Time now);
   // Precedes each output. Without `recipe`, a new time record is logged literally.
   void queue_time_record(uint32_t link_index, const TimeInterval& arrival, RecipeWriter* recipe);
   void add_literal(uint32_t link_index, uint64_t begin);
@@ -109,6 +113,8 @@ class BatchProcessor {
   TrafficCounts& traffic_ = log_.get_state().get_processed_traffic();
   ArrivalTracker arrivals_{context_, log_, links_};
   std::vector<LiteralHeader> literals_;
+  // Only for a shard.
+  std::unique_ptr<SiblingReporter> reporter_;
   // The values of the guard's time and of the output counter that end the turn.
   Duration guarded_time_limit_{};
   uint64_t output_byte_limit_ = 0;

@@ -45,6 +45,14 @@ std::optional<GuardedPipeline::BatchResult> GuardedPipeline::process_batch(uint3
   return BatchResult();
 }
 
+std::optional<ByteVector> GuardedPipeline::share_values(Time clock, bool is_complete) {
+  ByteVector report;
+  if (run_or_undo({}, [&] { report = state_.get_pipeline().share_values(clock, is_complete); })) {
+    return report;
+  }
+  return std::nullopt;
+}
+
 GuardedPipeline::Outputs GuardedPipeline::run_timers(const BatchTime& time) {
   Outputs outputs;
   if (run_or_undo({}, [&] { outputs = state_.get_pipeline().run_timers(time); })) {

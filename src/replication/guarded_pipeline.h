@@ -28,6 +28,9 @@ class GuardedPipeline {
                                            const RecordBatch& batch, Bytes original,
                                            const BatchTime& time);
 
+  // See Pipeline. Returns nullopt after a fault.
+  std::optional<ByteVector> share_values(Time clock, bool is_complete);
+
   Outputs run_timers(const BatchTime& time);
   Time get_next_timer(const BatchTime& time) const {
     return std::max(state_.get_pipeline().get_next_timer(time), timer_retry_time_);

@@ -164,16 +164,28 @@ void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
 PeerGroups Primary::find_peer_groups(const proto::VSwitchConfig& config) const {
   const PeerGroups& logged_groups = log_.get_state().get_metadata().peer_groups;
   PeerGroups groups;
-  for (const proto::Port& port : config.ports()) {
-    const proto::EndpointGroup& group = context_.slice.forwarding.get_group(port.peer_id());
-    if (const auto logged = logged_groups.find(port.peer_id());
+  for (const LinkIdentity& port : list_ports(config)) {
+    const proto::EndpointGroup& group = context_.slice.forwarding.get_group(port.peer_id);
+    if (const auto logged = logged_groups.find(port.peer_id);
         logged != logged_groups.end() && logged->second.version() >= group.version()) {
       groups.insert(*logged);
     } else if (group.version() != 0 && context_.slice.local.outbox.get_feature_level() >= 3) {
-      groups.emplace(port.peer_id(), group);
+      groups.emplace(port.peer_id, group);
     }
   }
   return groups;
+}
+
+void Primary::update_shard_selectors() {
+  const ReplicaState& state = log_.get_state();
+  const PeerGroups& groups = state.get_metadata().peer_groups;
+  for (int index = 0; index < state.get_config().ports_size(); ++index) {
+    const proto::Port& port = state.get_config().ports(index);
+    if (const auto group = groups.find(port.peer_id());
+        group != groups.end() && group->second.has_steering()) {
+      links_.set_shard_selector(index, ShardSelector(group->second, port.link_id()));
+    }
+  }
 }
 
 void Primary::update_links(Time now) {
@@ -195,13 +207,15 @@ void Primary::update_links(Time now) {
         link.port,
         is_new ? std::make_unique<LinkPort>(context_.slice, context_.counters, end, link.admission,
                                             link.cursors.input, link.outputs)
-               : std::move(former_links[former_index]));
+               : std::move(former_links[former_index]),
+        std::cmp_equal(link.port, log_.get_state().get_config().ports_size()));
     link_port.set_end(end);
     // A successor on another machine inherits the time records in this link's queue.
     link_port.get_sender().set_clock_offset(log_.get_state().get_clock(now) - now);
     link_port.set_limits(log_.get_state().get_config().limits());
     link_port.follow_fence();
   }
+  update_shard_selectors();
   for (const auto& removed : former_links) {
     // A drained link has delivered its queue, although a successor may have no acknowledgement yet.
     if (removed != nullptr && !context_.link_closures.stops_input(removed->get_end())) {

@@ -119,6 +119,7 @@ class Primary {
                          const proto::VSwitchConfig* config = nullptr, const LinkReset& reset = {});
   // The later version of each peer's group, from the log or the forwarding table.
   PeerGroups find_peer_groups(const proto::VSwitchConfig& config) const;
+  void update_shard_selectors();
   // Makes `links_` match the logged links.
   void update_links(Time now);
   void log_peer_changes(Time now);

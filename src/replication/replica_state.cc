@@ -1,6 +1,7 @@
 #include "replication/replica_state.h"
 
 #include "base/check.h"
+#include "shard/sibling_record.h"
 #include "state/section_codec.h"
 
 namespace zinnia {
@@ -63,21 +64,50 @@ void set_primary(proto::ReplicaSet& replica_set, ReplicaId primary_id) {
   }
 }
 
+std::vector<LinkIdentity> list_ports(const proto::VSwitchConfig& config) {
+  std::vector<LinkIdentity> ports;
+  uint32_t index = 0;
+  for (const proto::Port& port : config.ports()) {
+    ports.push_back({index++, port.link_id(), port.peer_id()});
+  }
+  if (config.has_shard()) {
+    ports.push_back({index, get_sibling_link_id(config.shard()), config.shard().vswitch_id()});
+  }
+  return ports;
+}
+
 std::vector<LinkIdentity> list_links(const proto::VSwitchConfig& config, const PeerGroups& groups) {
   std::vector<LinkIdentity> links;
-  for (uint32_t index = 0; std::cmp_less(index, config.ports_size()); ++index) {
-    const proto::Port& port = config.ports(static_cast<int>(index));
-    const auto group = groups.find(port.peer_id());
+  for (const LinkIdentity& port : list_ports(config)) {
+    const bool is_sibling_port = std::cmp_equal(port.port, config.ports_size());
+    const auto group = groups.find(port.peer_id);
     if (group == groups.end()) {
-      links.push_back({index, port.link_id(), port.peer_id()});
+      if (!is_sibling_port) {
+        links.push_back(port);
+      }
       continue;
     }
     for (const proto::EndpointGroup::Member& member : group->second.members()) {
-      links.push_back(
-          {index, derive_link_id(port.link_id(), member.index()), member.endpoint_id()});
+      if (!is_sibling_port || member.index() != config.shard().index()) {
+        links.push_back(
+            {port.port, derive_link_id(port.link_id, member.index()), member.endpoint_id()});
+      }
     }
   }
   return links;
+}
+
+const proto::EndpointGroup* ReplicaState::find_shards() const {
+  const auto entry = metadata_.peer_groups.find(get_config().shard().vswitch_id());
+  return entry != metadata_.peer_groups.end() && entry->second.has_steering() ? &entry->second
+                                                                              : nullptr;
+}
+
+void ReplicaState::update_bucket_owners() {
+  if (pipeline_.get_shard() != nullptr) {
+    const proto::EndpointGroup* shards = find_shards();
+    pipeline_.set_bucket_owners(shards != nullptr ? shards->bucket_owners() : std::string_view());
+  }
 }
 
 ConfigPointer ReplicaState::resolve_config(const std::string& serialized_spec) const {
@@ -140,6 +170,7 @@ bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
   }
   metadata_.links = std::move(links);
   metadata_.peer_groups = std::move(peer_groups);
+  update_bucket_owners();
   metadata_.replica_set = std::move(*checkpoint.mutable_replica_set());
   metadata_.link_stops = std::move(*checkpoint.mutable_link_stops());
   metadata_.generation = checkpoint.generation();
@@ -208,6 +239,7 @@ void ReplicaState::restore(const RestorePoint& point) {
       reclaim_dropped_tables();
     }
     metadata_ = *point.metadata;
+    update_bucket_owners();
     store_->set_feature_level(metadata_.feature_level);
   }
   for (size_t index = 0; index < metadata_.links.size(); ++index) {

@@ -29,6 +29,9 @@ struct LinkIdentity {
   EndpointId peer_id;
 };
 
+// Returns the ports of a vswitch as if each had one link. A shard's last is its sibling port, whose
+// peer is its own vswitch.
+std::vector<LinkIdentity> list_ports(const proto::VSwitchConfig& config);
 // Returns the links of a vswitch, in the order of their indexes.
 std::vector<LinkIdentity> list_links(const proto::VSwitchConfig& config, const PeerGroups& groups);
 
@@ -61,7 +64,7 @@ class ReplicaState {
     // A backup has holes for the outputs that the log holds as recipes.
     std::shared_ptr<SparseQueue> outputs;
     OutputTimes output_times;
-    // Index into VSwitchConfig.ports.
+    // Index into the result of list_ports().
     uint32_t port = 0;
   };
 
@@ -109,6 +112,10 @@ class ReplicaState {
   const proto::VSwitchConfig& get_config() const { return metadata_.config->spec; }
   const proto::ReplicaSet& get_replica_set() const { return metadata_.replica_set; }
   const std::vector<Link>& get_links() const { return metadata_.links; }
+  // False for a shard whose log does not yet name its buckets.
+  bool can_process_input() const {
+    return pipeline_.get_shard() == nullptr || find_shards() != nullptr;
+  }
   // Returns null if the link has been removed or reset.
   const Link* find_link(uint32_t serial) const;
 
@@ -144,6 +151,9 @@ class ReplicaState {
   void list_hot_memory(WorkingSet& set) const;
 
  private:
+  // Returns the group of this shard, or null.
+  const proto::EndpointGroup* find_shards() const;
+  void update_bucket_owners();
   // Returns null if `serialized_spec` is invalid.
   ConfigPointer resolve_config(const std::string& serialized_spec) const;
 

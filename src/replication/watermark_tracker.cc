@@ -9,30 +9,37 @@ constexpr Duration kUpdateInterval = 10ms;
 }  // namespace
 
 uint32_t WatermarkTracker::get_max_passage_count(uint32_t port) const {
+  if (port == links_.get_port_count()) {
+    return 0;
+  }
   const proto::Port& config = log_.get_state().get_config().ports(static_cast<int>(port));
   return config.closes_cycle()
              ? std::clamp(config.cycle_port_count(), 2U, Watermarks::kMaxPassageCount)
              : 0;
 }
 
-WatermarkTracker::Minima WatermarkTracker::compute_minima(size_t passage_count, Time now) const {
+Time WatermarkTracker::compute_input_watermark(const LinkGroup& group, size_t passage_count,
+                                               Time now) const {
+  Time watermark = now;
+  for (uint32_t index = group.begin; index < group.end; ++index) {
+    // A peer without a generation has never run.
+    if (links_[index]->get_end().peer_generation != 0) {
+      LinkReceiver& receiver = links_[index]->get_receiver();
+      const Time complete = receiver.advance_watermark();
+      const std::vector<Time>& partial = receiver.get_times().get_partial_watermarks();
+      watermark = std::min(watermark, passage_count < partial.size()
+                                          ? std::max(complete, partial[passage_count])
+                                          : complete);
+    }
+  }
   const Time clock_origin = now - log_.get_state().get_clock(now);
+  return std::max(watermark, clock_origin);
+}
+
+WatermarkTracker::Minima WatermarkTracker::compute_minima(size_t passage_count, Time now) const {
   Minima minima{0, now, now, now};
   for (uint32_t port = 0; port < links_.get_port_count(); ++port) {
-    Time watermark = now;
-    for (uint32_t index = links_.get_group(port).begin; index < links_.get_group(port).end;
-         ++index) {
-      // A peer without a generation has never run.
-      if (links_[index]->get_end().peer_generation != 0) {
-        LinkReceiver& receiver = links_[index]->get_receiver();
-        const Time complete = receiver.advance_watermark();
-        const std::vector<Time>& partial = receiver.get_times().get_partial_watermarks();
-        watermark = std::min(watermark, passage_count < partial.size()
-                                            ? std::max(complete, partial[passage_count])
-                                            : complete);
-      }
-    }
-    watermark = std::max(watermark, clock_origin);
+    const Time watermark = compute_input_watermark(links_.get_group(port), passage_count, now);
     minima.lowest_of_other_ports =
         std::min(minima.lowest_of_other_ports, std::max(minima.lowest, watermark));
     if (watermark < minima.lowest) {
@@ -49,7 +56,9 @@ WatermarkTracker::Minima WatermarkTracker::compute_minima(size_t passage_count, 
 void WatermarkTracker::read_watermarks(Time now) {
   next_update_ = now + kUpdateInterval;
   complete_ = compute_minima(SIZE_MAX, now);
-  watermark_ = std::max(watermark_, complete_.lowest);
+  watermark_ = std::max(
+      watermark_,
+      std::min(complete_.lowest, compute_input_watermark(links_.get_siblings(), SIZE_MAX, now)));
   partial_.clear();
   for (const auto& link : links_) {
     while (partial_.size() < link->get_receiver().get_times().get_partial_watermarks().size()) {
@@ -73,7 +82,7 @@ Watermarks WatermarkTracker::get_output_watermarks(uint32_t port) const {
       const Time passing = count == 0 ? kNever : get_minima(count - 1).get_lowest_except(port);
       watermarks.partial.push_back(std::min(get_minima(count).lowest_outside_rings, passing));
     }
-  } else {
+  } else if (port < links_.get_port_count()) {
     for (const Minima& minima : partial_) {
       watermarks.partial.push_back(minima.get_lowest_except(port));
     }
@@ -93,7 +102,8 @@ void WatermarkTracker::answer_queries(Time now) {
       const uint32_t input_port = links_.get_port(input);
       const bool is_passage =
           get_max_passage_count(port) != 0 && get_max_passage_count(input_port) != 0;
-      if (input_port != port && (!is_passage || *passage_count < get_max_passage_count(port))) {
+      if (input_port != port && !links_.is_sibling_link(input) &&
+          (!is_passage || *passage_count < get_max_passage_count(port))) {
         links_[input]->query_watermark(*passage_count + (is_passage ? 1 : 0), now);
       }
     }

@@ -8,6 +8,9 @@ namespace zinnia {
 // arrived before it. A busy link's advances with its time records. The sender of any other link is
 // queried, but only while entries await expiry, so an idle slice sends nothing. A sender that does
 // not answer holds the watermark. All times are on the local clock.
+//
+// A shard's siblings hold its watermark, but not those of its outputs. Otherwise the shards of two
+// adjacent vswitches would wait for each other.
 class WatermarkTracker {
  public:
   WatermarkTracker(const ReplicaLog& log, const LinkSet& links) : log_(log), links_(links) {}
@@ -50,6 +53,7 @@ class WatermarkTracker {
     return passage_count < partial_.size() ? partial_[passage_count] : complete_;
   }
   Watermarks get_output_watermarks(uint32_t port) const;
+  Time compute_input_watermark(const LinkGroup& group, size_t passage_count, Time now) const;
   Minima compute_minima(size_t passage_count, Time now) const;
   void read_watermarks(Time now);
   void answer_queries(Time now);
