@@ -113,7 +113,7 @@ void FunctionChain::add_sibling_packet(MutableBytes record, uint16_t order) {
       config_->ports(), header.outside_link_id,
       [](const proto::Port& candidate) { return get_logical_link_id(candidate.link_id()); });
   const uint32_t outside_port =
-      port == config_->ports().end() ? kNoPort : port - config_->ports().begin();
+      port == config_->ports().end() ? side_ports_[1] : port - config_->ports().begin();
   if (outside_port != batch_.outside_port_) {
     run_reversed_batches();
     batch_.outside_port_ = outside_port;

@@ -1,6 +1,7 @@
 #include "simulation/api_views.h"
 
 #include "simulation/cluster.h"
+#include "spec/shard_names.h"
 
 namespace zinnia::simulation {
 namespace {
@@ -18,6 +19,17 @@ Switches find_switches(const Cluster& cluster, const std::string& primary,
 }
 
 }  // namespace
+
+void flatten_shards(proto::SliceView& view) {
+  const std::vector<const proto::VSwitchView*> shards = list_shard_views(view);
+  if (std::ssize(shards) > view.vswitches_size()) {
+    google::protobuf::RepeatedPtrField<proto::VSwitchView> copies;
+    for (const proto::VSwitchView* shard : shards) {
+      *copies.Add() = *shard;
+    }
+    view.mutable_vswitches()->Swap(&copies);
+  }
+}
 
 void ApiViews::read_if_newer(const SimulatedController& controller) {
   if (controller.get_view_revision() > revision_) {
@@ -53,6 +65,7 @@ void ApiViews::report_state_losses(const proto::SliceList& list) {
 
 void ApiViews::read_slices(const Reconciler& api) {
   proto::SliceList list = api.list_slices();
+  std::ranges::for_each(*list.mutable_slices(), flatten_shards);
   report_state_losses(list);
   for (proto::SliceView& view : *list.mutable_slices()) {
     Slice& slice = cluster_.get_slice(view.name());

@@ -56,4 +56,7 @@ class ApiViews {
   std::map<uint64_t, Switches> last_sets_;
 };
 
+// Replaces each sharded vswitch by its shards, which the checkers treat as vswitches.
+void flatten_shards(proto::SliceView& view);
+
 }  // namespace zinnia::simulation

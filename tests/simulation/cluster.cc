@@ -1,8 +1,17 @@
 #include "simulation/cluster.h"
 
 #include "spec/attachment_spec.h"
+#include "spec/shard_names.h"
 
 namespace zinnia::simulation {
+
+std::vector<std::string> Slice::list_shard_names() const {
+  std::vector<std::string> names;
+  for (const proto::VSwitchSpec& vswitch : spec.vswitches()) {
+    std::ranges::copy(zinnia::list_shard_names(vswitch), std::back_inserter(names));
+  }
+  return names;
+}
 
 std::optional<size_t> Slice::find_side(EndpointId attachment_id) const {
   for (size_t side = 0; side < gateways.size(); ++side) {

@@ -27,7 +27,7 @@ struct Slice {
   std::map<uint64_t, SubmittedSpec> submitted_specs;
   // By side, those that the tenant sends to.
   std::vector<SimulatedSwitch*> gateways;
-  // The API's latest answer.
+  // The API's latest answer, after flatten_shards().
   proto::SliceView view;
 
   // See mesh_specs.h.
@@ -36,6 +36,8 @@ struct Slice {
   EndpointId get_attachment_id(size_t side) const {
     return is_created() ? view.attachments(static_cast<int>(side)).id() : 0;
   }
+  // In the order of `view.vswitches`.
+  std::vector<std::string> list_shard_names() const;
   // Absent if the attachment belongs to another slice.
   std::optional<size_t> find_side(EndpointId attachment_id) const;
   // Null if the vswitch belongs to another slice.

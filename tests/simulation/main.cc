@@ -20,6 +20,7 @@ struct ProgramOptions {
   size_t job_count = 1;
   RunVariant variant = RunVariant::kChains;
   bool has_site_diversity = false;
+  bool has_shards = false;
   bool compares_moves = false;
 };
 
@@ -35,7 +36,7 @@ RunResult run_seed(const ProgramOptions& options, uint64_t seed) {
   run.seed = seed;
   return options.compares_moves ? compare_with_and_without_moves(run)
                                 : run_with_faults(run, options.move_count, options.variant,
-                                                  options.has_site_diversity);
+                                                  options.has_site_diversity, options.has_shards);
 }
 
 void add_result(const ProgramOptions& options, uint64_t seed, const RunResult& result,
@@ -50,9 +51,10 @@ void add_result(const ProgramOptions& options, uint64_t seed, const RunResult& r
                      "  replay: zinnia-simulator --seed {} {} --trace\n", seed,
                      options.compares_moves
                          ? "--compare-moves"
-                         : fmt::format("--moves {}{}{}", options.move_count,
+                         : fmt::format("--moves {}{}{}{}", options.move_count,
                                        kVariantFlags[static_cast<size_t>(options.variant)],
-                                       options.has_site_diversity ? " --site-diversity" : ""))
+                                       options.has_site_diversity ? " --site-diversity" : "",
+                                       options.has_shards ? " --shards" : ""))
               << std::flush;
   }
   summary.digest ^= result.digest;
@@ -121,6 +123,8 @@ int run_program(int argument_count, char** arguments) {
   app.add_flag("--site-diversity", options.has_site_diversity,
                "Use two or three sites, and set site_diversity in some slices")
       ->excludes("--compare-moves");
+  app.add_flag("--shards", options.has_shards, "Shard the vswitches of one slice")
+      ->excludes("--compare-moves", "--standbys");
   app.add_flag("--trace", is_tracing, "Print every fault, report and decision")->excludes(jobs);
   app.add_flag("--keep-going", options.run.continues_after_violation, "Continue after a violation");
   CLI11_PARSE(app, argument_count, arguments);

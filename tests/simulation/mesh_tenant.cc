@@ -106,8 +106,8 @@ void MeshTenant::handle_crash(const SimulatedSwitch& crashing) {
 
 void MeshTenant::handle_state_loss(const Slice& slice, int vswitch_index) {
   if (&slice == &slice_ && !protection_.has_double_fault(vswitch_index)) {
-    environment_.report_violation("P1.state_lost", "{}/v{} raised StateLost without a double fault",
-                                  slice.spec.name(), vswitch_index);
+    environment_.report_violation("P1.state_lost", "{}/{} raised StateLost without a double fault",
+                                  slice.spec.name(), slice.list_shard_names()[vswitch_index]);
   }
 }
 

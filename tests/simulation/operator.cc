@@ -88,7 +88,7 @@ proto::OperationRequest Operator::draw_move(const Client& client) {
   }
   move.set_to(cluster_.draw_host_switch().name);
   if (random.draw_boolean(0.7)) {
-    move.set_vswitch(random.draw_element(spec.vswitches()).name());
+    move.set_vswitch(random.draw_element(client.slice.list_shard_names()));
   }
   if (random.draw_boolean(0.4)) {
     for (uint32_t index = 0; index < spec.backups(); ++index) {

@@ -51,6 +51,8 @@ struct Profile {
   std::vector<ProcessLocation> switch_locations;
   std::array<ProcessLocation, kControllerCount> controller_locations;
   std::vector<proto::SliceSpec> slice_specs;
+  // Flows take different routes, as through shards, so their packets may pass each other.
+  bool has_parallel_routes = false;
   // Switches receive configurations without Port.closes_cycle, as version 0.2.0 stored them.
   bool omits_cycle_flags = false;
   FeatureLevel initial_feature_level = kMaxFeatureLevel;

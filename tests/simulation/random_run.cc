@@ -70,7 +70,7 @@ void add_counters(const Counters& counters, Counters& totals) {
 }
 
 RunResult run_with_faults(const RunOptions& options, uint64_t move_count, RunVariant variant,
-                          bool has_site_diversity) {
+                          bool has_site_diversity, bool has_shards) {
   Profile profile = draw_profile(options.seed);
   Random random(options.seed);
   if (variant == RunVariant::kRouters) {
@@ -88,7 +88,10 @@ RunResult run_with_faults(const RunOptions& options, uint64_t move_count, RunVar
     draw_site_diversity(random, profile);
   }
   std::optional<uint64_t> finalization_move_count;
-  if (options.seed % kUpgradeSeedPeriod == 0) {
+  if (has_shards) {
+    profile.has_parallel_routes = true;
+    draw_sharding(random, profile.slice_specs.back());
+  } else if (options.seed % kUpgradeSeedPeriod == 0) {
     profile.initial_feature_level = kMinFeatureLevel;
     finalization_move_count = random.draw_integer(0, move_count);
   }

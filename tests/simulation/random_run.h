@@ -25,7 +25,7 @@ enum class RunVariant {
 // virtual time. The result depends on the arguments alone. `has_site_diversity` sets that field in
 // the last slice and in about half of the others.
 RunResult run_with_faults(const RunOptions& options, uint64_t move_count, RunVariant variant,
-                          bool has_site_diversity = false);
+                          bool has_site_diversity = false, bool has_shards = false);
 
 // Runs the seed's traffic, bursts, slow readers and narrow links without and with moves. Each move
 // may need only the further room in the ingress queues that one round trip plus 3 ms fills.

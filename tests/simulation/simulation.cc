@@ -91,8 +91,9 @@ bool Simulation::probe_links(size_t side) {
       if (const std::optional<Time> start = checked.delivery.find_stall_start(side)) {
         problem = fmt::format("no packet from side {} of {} has arrived since {} us", side,
                               checked.tenant.get_slice().spec.name(), *start / 1us);
-        checked.tenant.send_packets(side,
-                                    is_probe_due && environment.get_time() - *start > 1s ? 1 : 0);
+        if (is_probe_due && environment.get_time() - *start > 1s) {
+          checked.tenant.probe_routes(side);
+        }
       }
     }
     return problem;

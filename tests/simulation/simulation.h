@@ -4,6 +4,7 @@
 #include "simulation/checkers/liveness_checker.h"
 #include "simulation/checkers/move_checker.h"
 #include "simulation/checkers/replica_checker.h"
+#include "simulation/checkers/shard_checker.h"
 #include "simulation/checkers/state_checker.h"
 #include "simulation/mesh_tenant.h"
 
@@ -52,6 +53,7 @@ class Simulation {
   IsolationChecker isolation_{cluster};
   MoveChecker moves_{cluster};
   ReplicaChecker replicas_{cluster};
+  ShardChecker shards_{cluster};
 };
 
 }  // namespace zinnia::simulation

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <google/protobuf/text_format.h>
 
+#include "simulation/tenant.h"
+
 namespace zinnia::simulation {
 namespace {
 
@@ -84,6 +86,35 @@ void set_mobility(proto::SliceSpec& spec, size_t slice_index, int side, Mobility
     vxlan.set_remote("172.16.0.2");
     vxlan.set_listen(fmt::format("172.16.1.{}", vxlan.vni()));
     vxlan.set_floating_interface("eth0");
+  }
+}
+
+void set_shard_count(proto::VSwitchSpec& vswitch, uint32_t shard_count) {
+  vswitch.mutable_sharding()->set_min_shards(shard_count);
+  vswitch.mutable_sharding()->set_max_shards(shard_count);
+}
+
+void add_static_mappings(proto::NatSpec& nat) {
+  for (uint32_t index = 0; index < Tenant::kHostCount * Tenant::kPublishedPortCount; ++index) {
+    proto::NatStaticMapping& mapping = *nat.add_static_mappings();
+    mapping.set_protocol("udp");
+    mapping.set_inside(fmt::format("10.0.0.{}:{}", 1 + index % Tenant::kHostCount,
+                                   Tenant::kFirstPort + index / Tenant::kHostCount));
+    mapping.set_outside(fmt::format("203.0.113.1:{}", 100 + index));
+  }
+}
+
+void draw_sharding(Random& random, proto::SliceSpec& spec) {
+  for (proto::VSwitchSpec& vswitch : *spec.mutable_vswitches()) {
+    if (&vswitch != &*spec.vswitches().rbegin() && random.draw_boolean(0.5)) {
+      continue;
+    }
+    set_shard_count(vswitch, random.draw_option({2, 2, 3, 4}));
+    for (proto::FunctionSpec& function : *vswitch.mutable_functions()) {
+      if (function.has_nat() && random.draw_boolean(0.7)) {
+        add_static_mappings(*function.mutable_nat());
+      }
+    }
   }
 }
 

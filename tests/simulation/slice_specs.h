@@ -29,6 +29,13 @@ proto::SliceSpec draw_slice_spec(Random& random, size_t slice_index, const Chain
 // Gives a fixed attachment the other gateway as its standby, unless `mobility` is kFixed.
 void set_mobility(proto::SliceSpec& spec, size_t slice_index, int side, Mobility mobility);
 
+// Shards the last vswitch and some others. A sharded NAT may get static mappings, whose inbound
+// packets pass between shards.
+void draw_sharding(Random& random, proto::SliceSpec& spec);
+void set_shard_count(proto::VSwitchSpec& vswitch, uint32_t shard_count);
+// Maps the published ports of all hosts of Tenant to one outside address.
+void add_static_mappings(proto::NatSpec& nat);
+
 // Changes the functions of one vswitch in a way that changes the fate of no packet.
 void draw_spec_change(Random& random, proto::SliceSpec& spec);
 

@@ -6,16 +6,30 @@ namespace {
 // Slices share all tuples except one in this many, which only the other slices open.
 constexpr size_t kTupleGroupSize = 4;
 
-FlowTuple create_tuple(size_t number) {
-  return {static_cast<uint32_t>(0x0a000001 + number / 64), 0xc0000201,
-          static_cast<uint16_t>(2000 + number % 64), 80};
-}
-
 }  // namespace
 
 Tenant::Tenant(Cluster& cluster, const Slice& slice)
     : environment_(cluster.environment), random_(environment_.random.draw_seed()), slice_(slice) {
   cluster.add_observer(*this);
+}
+
+FlowTuple Tenant::create_tuple(size_t number) const {
+  const size_t group = number / kTupleGroupSize;
+  const auto [host_index, port_index] =
+      environment_.profile.has_parallel_routes
+          ? std::pair(group % kHostCount,
+                      group / kHostCount * kTupleGroupSize + number % kTupleGroupSize)
+          : std::pair(number / 64, number % 64);
+  return {static_cast<uint32_t>(0x0a000001 + host_index), 0xc0000201,
+          static_cast<uint16_t>(kFirstPort + port_index), 80};
+}
+
+size_t Tenant::get_route(uint32_t flow_index) const {
+  const FlowTuple& tuple = flows_[flow_index].tuple;
+  const bool is_published = tuple.source_port < kFirstPort + kPublishedPortCount;
+  return environment_.profile.has_parallel_routes
+             ? tuple.source % kHostCount + (is_published ? kHostCount : 0)
+             : 0;
 }
 
 size_t Tenant::draw_outbound_flow() {
@@ -58,6 +72,20 @@ void Tenant::probe_flows() {
   for (const uint32_t flow_index : open_flow_indexes_) {
     if (can_send(1)) {
       send_packet(1, flow_index, kMinFrameSize);
+    }
+  }
+}
+
+void Tenant::probe_routes(size_t side) {
+  if (!environment_.profile.has_parallel_routes) {
+    send_packets(side, 1);
+    return;
+  }
+  std::array<bool, kRouteCount> is_probed{};
+  for (uint32_t index = first_valid_flow_; index < flows_.size() && can_send(side); ++index) {
+    if ((side == 0 || flows_[index].translated_tuple.has_value()) &&
+        !std::exchange(is_probed[get_route(index)], true)) {
+      send_packet(side, index, kMinFrameSize);
     }
   }
 }

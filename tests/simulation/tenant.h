@@ -13,6 +13,13 @@ inline constexpr Duration kMaxBurstDuration = 200ms;
 // All slices use the same addresses.
 class Tenant : public Observer {
  public:
+  // With parallel routes, the flows are spread over this many hosts of `lan`.
+  static constexpr uint32_t kHostCount = 8;
+  static constexpr uint16_t kFirstPort = 2000;
+  // A sharded NAT may have static mappings for this many ports of each.
+  static constexpr uint16_t kPublishedPortCount = 4;
+  static constexpr size_t kRouteCount = 2 * kHostCount;
+
   struct Flow {
     // As `lan` sends it, and as `wan` first received it.
     FlowTuple tuple;
@@ -36,11 +43,15 @@ class Tenant : public Observer {
   void send_packets(size_t side, size_t count, size_t size = 0);
   // Sends one packet from `wan` on every flow that it has seen.
   void probe_flows();
+  // Sends one packet on each route.
+  void probe_routes(size_t side);
 
   const Slice& get_slice() const { return slice_; }
   const std::vector<Flow>& get_flows() const { return flows_; }
   // By sequence number.
   const std::vector<Packet>& get_packets(size_t side) const { return senders_[side].packets; }
+  // The packets of flows with the same route keep their order.
+  size_t get_route(uint32_t flow_index) const;
   // Returns the tag of `frame` if it is a packet of this tenant at the correct attachment.
   std::optional<PacketTag> identify_packet(EndpointId attachment_id, Bytes frame) const;
   // Earlier flows predate a StateLost. They are no longer used, and their state is not checked.
@@ -61,6 +72,7 @@ class Tenant : public Observer {
   void handle_crash(const SimulatedSwitch& crashing) override;
   void handle_state_loss(const Slice& slice, int vswitch_index) override;
 
+  FlowTuple create_tuple(size_t number) const;
   size_t draw_outbound_flow();
   bool can_send(size_t side) const;
   void send_packet(size_t side, uint32_t flow_index, uint32_t size);

@@ -54,6 +54,7 @@ std::string find_unconverged_view(const Cluster& cluster, const Reconciler& api)
   for (const Slice& slice : cluster.slices) {
     proto::SliceView view = api.get_slice(slice.spec.name()).value_or(proto::SliceView());
     view.clear_spec();
+    flatten_shards(view);
     const auto unsettled =
         std::ranges::max_element(view.vswitches(), {}, [](const proto::VSwitchView& vswitch) {
           return std::pair(vswitch.health(), vswitch.active_move_id());

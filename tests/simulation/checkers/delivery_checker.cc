@@ -22,16 +22,37 @@ DeliveryChecker::DeliveryChecker(Cluster& cluster, const Tenant& tenant,
       tenant_(tenant),
       slice_(tenant.get_slice()),
       protection_(protection) {
+  for (Direction& direction : directions_) {
+    direction.routes.resize(environment_.profile.has_parallel_routes ? Tenant::kRouteCount : 1);
+  }
   cluster.add_observer(*this);
 }
 
-std::optional<Time> DeliveryChecker::find_stall_start(size_t side) const {
-  const auto undelivered =
-      std::span(tenant_.get_packets(side)).subspan(directions_[side].is_delivered.size());
-  const auto oldest = std::ranges::find(undelivered, false, &Tenant::Packet::is_overflow);
-  return oldest == undelivered.end()
-             ? std::nullopt
-             : std::optional(std::max(oldest->sent_at, directions_[side].last_delivery_time));
+const Tenant::Packet* DeliveryChecker::find_waiting_packet(size_t side, size_t route_index) const {
+  const auto undelivered = std::span(tenant_.get_packets(side))
+                               .subspan(directions_[side].routes[route_index].delivered_end);
+  // After a StateLost, no further packet may take one of several routes.
+  const size_t first_flow =
+      environment_.profile.has_parallel_routes ? tenant_.get_first_valid_flow() : 0;
+  const auto oldest = std::ranges::find_if(undelivered, [&](const Tenant::Packet& packet) {
+    return !packet.is_overflow && packet.flow_index >= first_flow &&
+           tenant_.get_route(packet.flow_index) == route_index;
+  });
+  return oldest == undelivered.end() ? nullptr : &*oldest;
+}
+
+std::optional<Time> DeliveryChecker::find_stall_start(size_t side, Routes routes) const {
+  const Direction& direction = directions_[side];
+  std::optional<Time> start;
+  for (size_t index = 0; index < direction.routes.size(); ++index) {
+    const Route& route = direction.routes[index];
+    const Tenant::Packet* oldest = find_waiting_packet(side, index);
+    if (oldest != nullptr &&
+        (routes == Routes::kAll || route.delivered_end > direction.window_end)) {
+      start = std::min(start.value_or(kNever), std::max(oldest->sent_at, route.last_delivery_time));
+    }
+  }
+  return start;
 }
 
 void DeliveryChecker::handle_egress(EndpointId attachment_id, Bytes frame) {
@@ -46,6 +67,8 @@ void DeliveryChecker::handle_egress(EndpointId attachment_id, Bytes frame) {
   };
   Direction& direction = directions_[tag->side];
   const Tenant::Packet& packet = tenant_.get_packets(tag->side)[tag->sequence];
+  const size_t route_index = tenant_.get_route(packet.flow_index);
+  Route& route = direction.routes[route_index];
   if (frame.size() != packet.size) {
     report_packet("P2.corruption", "changed its size");
   }
@@ -54,26 +77,29 @@ void DeliveryChecker::handle_egress(EndpointId attachment_id, Bytes frame) {
   }
   if (is_delivered(tag->side, tag->sequence)) {
     report_packet("P2.duplication", "arrived twice");
-  } else if (tag->sequence < direction.is_delivered.size()) {
+  } else if (tag->sequence < route.delivered_end) {
     report_packet("P2.reordering", "arrived after a later one");
   } else {
-    account_for_gap(*tag);
-    direction.is_delivered.push_back(true);
-    direction.awaits_link_restart &= !is_established(tag->side);
-    direction.last_delivery_time = environment_.get_time();
+    account_for_gap(*tag, route_index);
+    route.delivered_end = tag->sequence + 1;
+    direction.is_delivered.resize(std::max(direction.is_delivered.size(), route.delivered_end));
+    direction.is_delivered[tag->sequence] = true;
+    route.awaits_link_restart &= route.delivered_end <= direction.window_end;
+    route.last_delivery_time = environment_.get_time();
     worst_delay_ = std::max(worst_delay_, environment_.get_time() - packet.sent_at);
     ++environment_.counters["packets.delivered"];
   }
 }
 
-void DeliveryChecker::account_for_gap(const PacketTag& tag) {
-  Direction& direction = directions_[tag.side];
-  for (size_t sequence = direction.is_delivered.size(); sequence < tag.sequence; ++sequence) {
+void DeliveryChecker::account_for_gap(const PacketTag& tag, size_t route_index) {
+  const Direction& direction = directions_[tag.side];
+  const Route& route = direction.routes[route_index];
+  for (size_t sequence = route.delivered_end; sequence < tag.sequence; ++sequence) {
     const Tenant::Packet& packet = tenant_.get_packets(tag.side)[sequence];
-    if (packet.is_overflow) {
+    if (packet.is_overflow || tenant_.get_route(packet.flow_index) != route_index) {
       continue;
     }
-    if (sequence < direction.window_end || direction.awaits_link_restart || had_double_fault_ ||
+    if (sequence < direction.window_end || route.awaits_link_restart || had_double_fault_ ||
         direction.exempt_sequences.contains(sequence)) {
       ++environment_.counters["packets.lost_in_fault_window"];
       continue;
@@ -84,12 +110,13 @@ void DeliveryChecker::account_for_gap(const PacketTag& tag) {
         "packets {} to {} from side {} of {}, sent from {} us, were lost outside any fault window",
         sequence, tag.sequence - 1, tag.side, slice_.spec.name(), packet.sent_at / 1us);
   }
-  direction.is_delivered.resize(tag.sequence);
 }
 
 void DeliveryChecker::extend_window(size_t side, bool awaits_link_restart) {
   directions_[side].window_end = tenant_.get_packets(side).size();
-  directions_[side].awaits_link_restart |= awaits_link_restart;
+  for (Route& route : directions_[side].routes) {
+    route.awaits_link_restart |= awaits_link_restart;
+  }
 }
 
 void DeliveryChecker::handle_crash(const SimulatedSwitch& crashing) {
@@ -179,7 +206,12 @@ void DeliveryChecker::check_overflows(size_t side) {
     direction.recent_offsets.clear();
     return;
   }
-  direction.recent_offsets.push_back(packets[direction.is_delivered.size() - 1].offset);
+  uint64_t offset = packets[direction.is_delivered.size() - 1].offset;
+  for (size_t index = 0; index < direction.routes.size(); ++index) {
+    const Tenant::Packet* oldest = find_waiting_packet(side, index);
+    offset = oldest != nullptr ? std::min(offset, oldest->offset) : offset;
+  }
+  direction.recent_offsets.push_back(offset);
   if (std::ssize(direction.recent_offsets) > kAcknowledgementTimeout / kTickInterval) {
     direction.freed_offset = direction.recent_offsets.front();
     direction.recent_offsets.pop_front();

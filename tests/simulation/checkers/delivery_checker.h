@@ -5,11 +5,11 @@
 
 namespace zinnia::simulation {
 
-// The packets of one slice arrive once and in order. A packet may be lost only as a counted
-// overflow of a full ingress queue, or in a fault window. A double fault or the crash of a fixed
-// gateway opens one for all packets. The loss of a movable attachment's gateway opens one only for
-// those that it holds or the tenant sends to it, and for those on their way to it that have left
-// their own gateway.
+// The packets of one slice arrive once, and in order on each route. A packet may be lost only as a
+// counted overflow of a full ingress queue, or in a fault window. A double fault or the crash of a
+// fixed gateway opens one for all packets. The loss of a movable attachment's gateway opens one
+// only for those that it holds or the tenant sends to it, and for those on their way to it that
+// have left their own gateway.
 class DeliveryChecker : public Observer {
  public:
   DeliveryChecker(Cluster& cluster, const Tenant& tenant, const ProtectionTracker& protection);
@@ -18,12 +18,10 @@ class DeliveryChecker : public Observer {
     return sequence < directions_[side].is_delivered.size() &&
            directions_[side].is_delivered[sequence];
   }
-  // Since when a packet from `side` has waited without any delivery. Absent if none waits.
-  std::optional<Time> find_stall_start(size_t side) const;
-  // Whether a packet from `side` has arrived that was sent after the last fault window.
-  bool is_established(size_t side) const {
-    return directions_[side].is_delivered.size() > directions_[side].window_end;
-  }
+  // Since when a packet from `side` has waited without any delivery on its route. Absent if none
+  // waits. A route is established once it has delivered a packet from after the last fault window.
+  enum class Routes { kAll, kEstablished };
+  std::optional<Time> find_stall_start(size_t side, Routes routes = Routes::kAll) const;
   // Whether the last packet from `side` need not arrive.
   bool is_last_packet_exempt(size_t side) const {
     return directions_[side].exempt_sequences.contains(tenant_.get_packets(side).size() - 1);
@@ -31,15 +29,21 @@ class DeliveryChecker : public Observer {
   Duration get_worst_delay() const { return worst_delay_; }
 
  private:
-  struct Direction {
-    // By sequence number, up to the last delivered packet.
-    std::vector<bool> is_delivered;
+  struct Route {
+    // The sequence number after that of the last delivered packet.
+    size_t delivered_end = 0;
     Time last_delivery_time{};
-    // Lower sequence numbers were sent before the end of the last fault window.
-    size_t window_end = 0;
     // The window lasts until a packet from `window_end` on arrives, because the link restarts only
     // when both of its ends have heard from a controller.
     bool awaits_link_restart = false;
+  };
+  struct Direction {
+    // By sequence number, up to the last delivered packet.
+    std::vector<bool> is_delivered;
+    // By Tenant::get_route().
+    std::vector<Route> routes;
+    // Lower sequence numbers were sent before the end of the last fault window.
+    size_t window_end = 0;
     // The packets that the loss of a movable attachment's gateway may have cost.
     std::set<size_t> exempt_sequences;
     // Lower sequence numbers have been seen leaving their gateway.
@@ -63,7 +67,9 @@ class DeliveryChecker : public Observer {
   void handle_tick() override;
 
   void extend_window(size_t side, bool awaits_link_restart);
-  void account_for_gap(const PacketTag& tag);
+  // Returns the oldest packet that waits on a route, or null.
+  const Tenant::Packet* find_waiting_packet(size_t side, size_t route_index) const;
+  void account_for_gap(const PacketTag& tag, size_t route_index);
   void check_overflows(size_t side);
 
   Cluster& cluster_;

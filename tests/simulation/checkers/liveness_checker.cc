@@ -165,8 +165,9 @@ void LivenessChecker::check_direction(size_t side) {
   Environment& environment = cluster_.environment;
   const Time now = environment.get_time();
   std::map<SwitchMask, Time> previous = std::exchange(serving_since_[side], {});
-  const Time stall_start = delivery_.find_stall_start(side).value_or(now);
-  if (!was_protected_ || !delivery_.is_established(side) || delivery_.is_last_packet_exempt(side) ||
+  const Time stall_start =
+      delivery_.find_stall_start(side, DeliveryChecker::Routes::kEstablished).value_or(now);
+  if (!was_protected_ || delivery_.is_last_packet_exempt(side) ||
       now - stall_start < kMinStallDuration) {
     return;
   }

@@ -16,8 +16,8 @@ bool is_registered(const Reconciler& api, const SimulatedSwitch& host) {
 ProtectionTracker::ProtectionTracker(Cluster& cluster, const Slice& slice)
     : cluster_(cluster),
       slice_(slice),
-      lost_machines_(slice.spec.vswitches_size()),
-      recent_members_(slice.spec.vswitches_size()) {
+      lost_machines_(slice.list_shard_names().size()),
+      recent_members_(lost_machines_.size()) {
   cluster.add_observer(*this);
 }
 

@@ -1,6 +1,7 @@
 #include "simulation/checkers/state_checker.h"
 
 #include "simulation/slice_specs.h"
+#include "spec/shard_names.h"
 
 namespace zinnia::simulation {
 
@@ -35,9 +36,9 @@ void StateChecker::handle_state_loss(const Slice& slice, int vswitch_index) {
     return;
   }
   ++cluster_.environment.counters["state_losses.without_double_fault"];
-  cluster_.environment.report_violation(
-      "P1.state_lost", "{}/{} raised StateLost without a double fault", slice.spec.name(),
-      slice.spec.vswitches(vswitch_index).name());
+  cluster_.environment.report_violation("P1.state_lost",
+                                        "{}/{} raised StateLost without a double fault",
+                                        slice.spec.name(), slice.list_shard_names()[vswitch_index]);
 }
 
 std::vector<StateChecker::MeterBounds> StateChecker::compute_meter_bounds() const {
@@ -59,9 +60,7 @@ std::vector<StateChecker::MeterBounds> StateChecker::compute_meter_bounds() cons
   return bounds;
 }
 
-std::map<std::string, StateChecker::MeterTotals> StateChecker::query_meter(
-    const proto::VSwitchView& vswitch) const {
-  std::map<std::string, MeterTotals> totals;
+void StateChecker::add_meter_totals(const proto::VSwitchView& vswitch, FlowTotals& totals) const {
   proto::Query query;
   query.mutable_flows()->set_vswitch_id(vswitch.id());
   query.mutable_flows()->set_limit(256);
@@ -69,19 +68,21 @@ std::map<std::string, StateChecker::MeterTotals> StateChecker::query_meter(
     const proto::QueryReply reply = cluster_.get_switch(vswitch.primary()).answer_query(query);
     for (const proto::Flow& flow : reply.flows()) {
       if (flow.function() == kExactMeterName) {
-        totals[fmt::format("{}:{}", flow.source(), flow.source_port())] = {flow.packets(),
-                                                                           flow.bytes()};
+        MeterTotals& total = totals[fmt::format("{}:{}", flow.source(), flow.source_port())];
+        total = {total.packet_count + flow.packets(), total.byte_count + flow.bytes()};
       }
     }
     query.mutable_flows()->set_cursor(reply.next_cursor());
   } while (query.flows().cursor() != 0);
-  return totals;
 }
 
 void StateChecker::check_final_state() {
   const std::vector<MeterBounds> bounds = compute_meter_bounds();
+  std::map<std::string_view, FlowTotals> totals_by_vswitch;
   for (const proto::VSwitchView& vswitch : tenant_.get_slice().view.vswitches()) {
-    std::map<std::string, MeterTotals> metered = query_meter(vswitch);
+    add_meter_totals(vswitch, totals_by_vswitch[strip_shard_index(vswitch.name())]);
+  }
+  for (auto& [name, metered] : totals_by_vswitch) {
     for (size_t index = tenant_.get_first_valid_flow(); index < bounds.size(); ++index) {
       const FlowTuple& tuple = tenant_.get_flows()[index].tuple;
       const MeterTotals actual =
@@ -93,9 +94,9 @@ void StateChecker::check_final_state() {
           actual.byte_count > accepted.byte_count) {
         cluster_.environment.report_violation(
             is_missing ? "P1.missing_state" : "P3.repeated_processing",
-            "vswitch {} metered {} packets and {} bytes of flow {}; expected {} to {} packets",
-            vswitch.id(), actual.packet_count, actual.byte_count, index, delivered.packet_count,
-            accepted.packet_count);
+            "{}/{} metered {} packets and {} bytes of flow {}; expected {} to {} packets",
+            tenant_.get_slice().spec.name(), name, actual.packet_count, actual.byte_count, index,
+            delivered.packet_count, accepted.packet_count);
       }
     }
   }

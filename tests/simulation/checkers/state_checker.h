@@ -30,7 +30,8 @@ class StateChecker : public Observer {
   // By flow index.
   std::vector<MeterBounds> compute_meter_bounds() const;
   // By the flow's source, as ADDRESS:PORT.
-  std::map<std::string, MeterTotals> query_meter(const proto::VSwitchView& vswitch) const;
+  using FlowTotals = std::map<std::string, MeterTotals>;
+  void add_meter_totals(const proto::VSwitchView& vswitch, FlowTotals& totals) const;
 
   Cluster& cluster_;
   const Tenant& tenant_;

@@ -1,0 +1,104 @@
+// Sharded vswitches with a NAT whose static mappings pass packets between the shards.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace zinnia::simulation {
+namespace {
+
+// The last vswitch has the NAT.
+ScenarioOptions create_options(const std::vector<uint32_t>& shard_counts, uint64_t flow_limit = 0) {
+  const auto edit_spec = [=](proto::SliceSpec& spec) {
+    for (int index = 0; index < spec.vswitches_size(); ++index) {
+      if (shard_counts[index] > 1) {
+        set_shard_count(*spec.mutable_vswitches(index), shard_counts[index]);
+      }
+    }
+    proto::VSwitchSpec& edge = *spec.mutable_vswitches()->rbegin();
+    edge.mutable_functions()->DeleteSubrange(3, edge.functions_size() - 3);
+    add_function(edge, "nat { pool: '203.0.113.0/28' timeouts { udp_s: 86400 } }");
+    add_static_mappings(*edge.mutable_functions(3)->mutable_nat());
+    spec.mutable_limits()->set_flows(flow_limit);
+  };
+  return {.chain = {.vswitch_count = shard_counts.size()},
+          .edit_spec = edit_spec,
+          .host_sites = std::vector<size_t>(8),
+          .profile = {.has_parallel_routes = true}};
+}
+
+proto::EndpointStatistics read_statistics(Scenario& scenario, const proto::VSwitchView& shard) {
+  return scenario.cluster.get_switch(shard.primary())
+      .read_statistics(scenario.get_slice_view().id(), shard.id());
+}
+
+uint64_t count_flows(Scenario& scenario) {
+  uint64_t flow_count = 0;
+  for (const proto::VSwitchView& shard : scenario.get_slice_view().vswitches()) {
+    flow_count += read_statistics(scenario, shard).functions(0).flow_count();
+  }
+  return flow_count;
+}
+
+void crash_primary(Scenario& scenario, int shard_index) {
+  scenario.crash_processes(
+      {&scenario.cluster.get_switch(scenario.get_vswitch_view(shard_index).primary())}, 1s);
+}
+
+class ShardedChain : public ::testing::TestWithParam<std::vector<uint32_t>> {};
+
+TEST_P(ShardedChain, LosesNothingInAMoveAndAFailoverWithoutControllers) {
+  Scenario scenario(create_options(GetParam()));
+  const int last_index = scenario.get_slice_view().vswitches_size() - 1;
+  scenario.start_traffic(200us);
+  scenario.request_move({7}, std::nullopt);
+  EXPECT_TRUE(scenario.wait_for_move());
+  EXPECT_TRUE(scenario.run_until(
+      [&] {
+        return std::ranges::all_of(scenario.get_slice_view().vswitches(), [&](const auto& shard) {
+          return shard.primary() == scenario.get_host(7).name && shard.active_move_id() == 0;
+        });
+      },
+      5s));
+  scenario.isolate_controllers(500ms);
+  crash_primary(scenario, last_index);
+  scenario.run_for(300ms);
+  scenario.expect_no_loss(100ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(ShardCounts, ShardedChain,
+                         ::testing::ValuesIn(std::vector<std::vector<uint32_t>>{
+                             {4}, {16}, {1, 4}, {4, 1}, {3, 4}}));
+
+TEST(Shards, TheFlowLimitHoldsForAllShardsAndThroughAFailover) {
+  constexpr uint64_t kFlowLimit = 400;
+  Scenario scenario(create_options({4}, kFlowLimit));
+  // One new flow in 2 ms, so at most 15 in the 30 ms for which a report can be outdated.
+  scenario.start_traffic(1ms);
+  scenario.run_for(1s);
+  const uint64_t flow_count = count_flows(scenario);
+  EXPECT_GE(flow_count, kFlowLimit);
+  EXPECT_LE(flow_count, kFlowLimit + 15);
+  crash_primary(scenario, 1);
+  scenario.run_for(900ms);
+  EXPECT_EQ(count_flows(scenario), flow_count);
+}
+
+TEST(Shards, IdleShardsAppendNoRecords) {
+  Scenario scenario(create_options({4}));
+  const auto sum_log_positions = [&] {
+    uint64_t sum = 0;
+    for (const proto::VSwitchView& shard : scenario.get_slice_view().vswitches()) {
+      proto::Query query;
+      query.mutable_mapping_log()->set_vswitch_id(shard.id());
+      sum += scenario.cluster.get_switch(shard.primary()).answer_query(query).log_position();
+    }
+    return sum;
+  };
+  scenario.run_for(4s);
+  const uint64_t position_sum = sum_log_positions();
+  EXPECT_GT(position_sum, 0);
+  scenario.run_for(3s);
+  EXPECT_EQ(sum_log_positions(), position_sum);
+}
+
+}  // namespace
+}  // namespace zinnia::simulation
