@@ -78,9 +78,14 @@ const proto::Member* Election::find_primary() const {
 bool Election::are_most_gateways_degraded(const proto::Member& primary) const {
   std::vector<Address> gateways;
   for (const ReplicaState::Link& link : log_.get_state().get_links()) {
-    if (!is_vswitch(context_.slice, link.end.peer_id)) {
+    if (!link.is_lane() && !is_vswitch(context_.slice, link.end.peer_id)) {
       gateways.push_back(context_.slice.forwarding.get_location(link.end.peer_id).address);
     }
+  }
+  // A port counts once, with its best lane.
+  for (const std::vector<Address>& lanes : list_lane_gateways(log_.get_state())) {
+    gateways.push_back(std::ranges::min(
+        lanes, {}, [&](Address lane) { return get_path_state(context_.slice, lane); }));
   }
   remove_duplicates(gateways);
   int balance = 0;

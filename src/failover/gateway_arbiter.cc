@@ -6,14 +6,11 @@
 namespace zinnia {
 
 bool GatewayArbiter::has_majority() const {
-  return std::ranges::count_if(
-             log_.get_state().get_replica_set().members(), [&](const proto::Member& member) {
-               return get_path_state(context_.slice, member) != PathState::kUnreachable;
-             }) > 1;
+  return zinnia::has_majority(context_.slice, log_.get_state());
 }
 
 Time GatewayArbiter::get_commit_poll_time(Time now) const {
-  return now + (has_majority() ? kMinRetryInterval : kMaxRetryInterval);
+  return now + get_commit_poll_interval(context_.slice, log_.get_state());
 }
 
 Duration GatewayArbiter::get_lease_time(Address gateway) const {
@@ -190,9 +187,7 @@ Time GatewayArbiter::send_confirmations(Primary& primary, Time now) {
 Address GatewayArbiter::choose_successor(EndpointId id, const Search& search, bool is_unclaimed,
                                          Time now) const {
   const Location location = context_.slice.forwarding.get_location(id);
-  const bool may_be_congested =
-      context_.slice.estimate_rtt(location.address) > kMaxLocalGatewayRtt ||
-      !context_.slice.local.monitor.is_silent(location.address);
+  const bool may_be_congested = may_gateway_be_congested(context_.slice, location.address);
   if (const auto granted = lease_ends_.find(id);
       granted != lease_ends_.end() && now < granted->second) {
     return {};
@@ -301,9 +296,7 @@ Time GatewayArbiter::run_search(Primary& primary, const LinkEnd& end, Time now) 
                link.admission.fence.version > slice.forwarding.get_fence(id).version;
       });
   // A standby may have missed the closure of a drained link, and would send on that link.
-  const bool is_drained = std::ranges::any_of(primary.get_ports(), [&](const auto& port) {
-    return port->get_end().peer_id == id && context_.link_closures.stops_input(port->get_end());
-  });
+  const bool is_drained = primary.is_input_stopped(id);
   search.successor = has_majority() && knows_gateways && !is_drained
                          ? choose_successor(id, search, is_unclaimed, now)
                          : Address{};

@@ -1,5 +1,7 @@
 #include "failover/members.h"
 
+#include "base/gateway_timeouts.h"
+
 namespace zinnia {
 
 const proto::Member* find_member(const Members& members, ReplicaId replica_id) {
@@ -24,13 +26,44 @@ void remove_duplicates(std::vector<Address>& addresses) {
 std::vector<Address> list_neighbor_addresses(const SliceContext& slice, const ReplicaState& state) {
   std::vector<Address> addresses;
   for (const ReplicaState::Link& link : state.get_links()) {
-    if (const Location peer = slice.forwarding.get_location(link.end.peer_id);
-        peer.view.epoch != 0) {
+    // A lane without a session has no location, and may start one at any time.
+    if (link.is_lane()) {
+      addresses.push_back(link.lane_address);
+    } else if (const Location peer = slice.forwarding.get_location(link.end.peer_id);
+               peer.view.epoch != 0) {
       addresses.push_back(peer.address);
     }
   }
   remove_duplicates(addresses);
   return addresses;
+}
+
+std::vector<std::vector<Address>> list_lane_gateways(const ReplicaState& state) {
+  std::vector<std::vector<Address>> ports;
+  for (const auto& [port_id, group] : state.get_metadata().peer_groups) {
+    if (group.is_lane_group()) {
+      std::vector<Address>& gateways = ports.emplace_back();
+      for (const proto::EndpointGroup::Member& lane : group.members()) {
+        gateways.push_back({lane.address()});
+      }
+    }
+  }
+  return ports;
+}
+
+bool has_majority(const SliceContext& slice, const ReplicaState& state) {
+  return std::ranges::count_if(state.get_replica_set().members(), [&](const proto::Member& member) {
+           return get_path_state(slice, member) != PathState::kUnreachable;
+         }) > 1;
+}
+
+Duration get_commit_poll_interval(const SliceContext& slice, const ReplicaState& state) {
+  return has_majority(slice, state) ? kMinRetryInterval : kMaxRetryInterval;
+}
+
+bool may_gateway_be_congested(const SliceContext& slice, Address gateway) {
+  return slice.estimate_rtt(gateway) > kMaxLocalGatewayRtt ||
+         !slice.local.monitor.is_silent(gateway);
 }
 
 bool is_vswitch(const SliceContext& slice, EndpointId endpoint_id) {

@@ -20,6 +20,15 @@ std::vector<const proto::Member*> list_named_members(const proto::Placement& pla
 
 // The switches of the neighbors' primaries, as far as they are known, each once.
 std::vector<Address> list_neighbor_addresses(const SliceContext& slice, const ReplicaState& state);
+// For each port with lanes, their gateways.
+std::vector<std::vector<Address>> list_lane_gateways(const ReplicaState& state);
+
+// Whether this replica may reach another member of its set.
+bool has_majority(const SliceContext& slice, const ReplicaState& state);
+// For the control task of a primary, which no commit wakes.
+Duration get_commit_poll_interval(const SliceContext& slice, const ReplicaState& state);
+// Whether congestion would explain why `gateway` is unreachable.
+bool may_gateway_be_congested(const SliceContext& slice, Address gateway);
 
 // False for an attachment, and while the endpoint's location is unknown.
 bool is_vswitch(const SliceContext& slice, EndpointId endpoint_id);

@@ -214,6 +214,14 @@ void PrimaryTerm::handle_link_message(const LinkMessage& message, Time now) {
   }
 }
 
+void PrimaryTerm::handle_gateway_message(const proto::GatewayMessage& message, Time now) {
+  if (!message.has_lane_report()) {
+    arbiter_.handle_message(message, now);
+  } else if (!is_alone_) {
+    lane_arbiter_.handle_report(message, now);
+  }
+}
+
 void PrimaryTerm::handle_survey_reply(const ReplicaHeader& header, ByteReader reader) {
   if (header.view == header_.view) {
     transfer_.handle_survey_reply(header.from_replica, reader);
@@ -237,7 +245,7 @@ void PrimaryTerm::run_handoff_gate(HandoffGate* gate, Time now) {
   if (gate == nullptr || !primary_->is_settled()) {
     return;
   }
-  gate->set_takeover_pending(arbiter_.is_deciding(now));
+  gate->set_takeover_pending(arbiter_.is_deciding(now) || lane_arbiter_.is_deciding());
   switch (gate->get_action(*shipper_, now)) {
     case HandoffGate::Action::kHandOff:
       primary_->append_handoff(gate->get_pending(), now);
@@ -324,6 +332,7 @@ Time PrimaryTerm::run_control(Time now) {
            ? resumption_gate_->survey_paths(desired_.placement, traffic_, now)
            : kNever,
        transfer_.run(*shipper_, gate_ == nullptr, now),
+       may_append_barrier() ? lane_arbiter_.run(*primary_, now) : kNever,
        transfer_.get_successor_id() == 0 ? arbiter_.run(*primary_, now) : kNever});
 }
 

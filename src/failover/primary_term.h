@@ -2,6 +2,7 @@
 
 #include "failover/gateway_arbiter.h"
 #include "failover/handoff_gate.h"
+#include "failover/lane_arbiter.h"
 #include "failover/transfer_policy.h"
 #include "replication/primary.h"
 
@@ -20,9 +21,7 @@ class PrimaryTerm {
   void handle_log_ack(const LogAckHeader& header, const Ack& ack, Time now);
   void handle_link_message(const LinkMessage& message, Time now);
   void handle_survey_reply(const ReplicaHeader& header, ByteReader reader);
-  void handle_gateway_message(const proto::GatewayMessage& message, Time now) {
-    arbiter_.handle_message(message, now);
-  }
+  void handle_gateway_message(const proto::GatewayMessage& message, Time now);
 
   // Both return the next deadline. run() handles packets and the log.
   Time run(Time now);
@@ -88,6 +87,7 @@ class PrimaryTerm {
   Time start_time_;
   TrafficMeter traffic_{context_.slice, log_};
   GatewayArbiter arbiter_{context_, log_, start_time_};
+  LaneArbiter lane_arbiter_{context_, log_};
 };
 
 }  // namespace zinnia

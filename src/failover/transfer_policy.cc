@@ -10,6 +10,26 @@ int get_path_cost(PathState state) {
   return state == PathState::kReachable ? 0 : state == PathState::kDegraded ? 1 : 2;
 }
 
+// A port without any reachable peer outweighs all single lanes. Without lanes, the paths' costs
+// count the ports already.
+int compute_port_cost(const SliceContext& slice, const ReplicaState& state,
+                      absl::FunctionRef<bool(Address)> is_reachable) {
+  if (state.get_metadata().lane_maps.empty()) {
+    return 0;
+  }
+  std::vector<bool> has_peer(state.get_config().ports_size());
+  for (const ReplicaState::Link& link : state.get_links()) {
+    const Address peer = link.is_lane() ? link.lane_address
+                                        : slice.forwarding.get_location(link.end.peer_id).address;
+    if (link.port < has_peer.size() &&
+        (peer == Address{} || peer == slice.local.address || is_reachable(peer))) {
+      has_peer[link.port] = true;
+    }
+  }
+  return static_cast<int>(std::ranges::count(has_peer, false) * std::ssize(state.get_links())) *
+         get_path_cost(PathState::kUnreachable);
+}
+
 }  // namespace
 
 void TransferPolicy::handle_survey_reply(ReplicaId replica_id, ByteReader reader) {
@@ -40,7 +60,9 @@ std::pair<ReplicaId, Duration> TransferPolicy::choose_candidate(const LogShipper
         state > PathState::kDegraded) {
       continue;
     }
-    int cost = 0;
+    int cost = compute_port_cost(context_.slice, log_.get_state(), [&](Address peer) {
+      return survey_->get_state(id, peer) <= PathState::kDegraded;
+    });
     for (const Address neighbor : neighbors) {
       // A neighbor on this switch has the same bad paths, and would otherwise hold both here.
       if (own_cost == 0 || neighbor != context_.slice.local.address) {
@@ -61,7 +83,9 @@ std::pair<ReplicaId, Duration> TransferPolicy::choose_candidate(const LogShipper
 Time TransferPolicy::run(const LogShipper& shipper, bool may_restore, Time now) {
   const proto::ReplicaSet& replica_set = log_.get_state().get_replica_set();
   const std::vector<Address> neighbors = list_neighbor_addresses(context_.slice, log_.get_state());
-  int own_cost = 0;
+  int own_cost = compute_port_cost(context_.slice, log_.get_state(), [&](Address peer) {
+    return get_path_state(context_.slice, peer) != PathState::kUnreachable;
+  });
   bool is_degraded = false;
   if (candidate_.first == 0) {
     degraded_neighbors_.clear();

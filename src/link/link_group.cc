@@ -51,4 +51,9 @@ void LinkSet::set_shard_selector(uint32_t port, ShardSelector selector) {
   shard_selectors_[port] = std::make_unique<ShardSelector>(std::move(selector));
 }
 
+void LinkSet::set_lane_selector(uint32_t port, LaneSelector selector) {
+  lane_selectors_.resize(std::max<size_t>(lane_selectors_.size(), port + 1));
+  lane_selectors_[port] = std::make_unique<LaneSelector>(std::move(selector));
+}
+
 }  // namespace zinnia

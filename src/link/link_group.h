@@ -3,6 +3,7 @@
 // A *port* is what the functions and the configuration see. Its peer may be a group of endpoints,
 // and the port then has one *link* to each member. See journal/link-groups.md.
 
+#include "link/lane_selector.h"
 #include "link/link_port.h"
 #include "shard/shard_map.h"
 
@@ -52,16 +53,23 @@ class LinkSet {
   }
   uint32_t get_port(size_t index) const { return entries_[index].port; }
   const LinkGroup& get_group(size_t port) const { return groups_[port]; }
-  // Returns the index of the link by which `frame` leaves `port`.
+  bool has_lanes(uint32_t port) const {
+    return port < lane_selectors_.size() && lane_selectors_[port] != nullptr;
+  }
+  // Returns the index of the link by which `frame` leaves `port`, or LaneSelector::kNoLink.
   uint32_t select_link(uint32_t port, Bytes frame) const {
+    if (has_lanes(port)) {
+      return lane_selectors_[port]->select_link(frame);
+    }
     return port < shard_selectors_.size() && shard_selectors_[port] != nullptr
                ? groups_[port].begin + shard_selectors_[port]->select_member(frame)
                : groups_[port].select_link(frame);
   }
-  // Whether every link of `port` has room. An inactive one does.
+  // Whether every link of `port` has room. An inactive or suspected one does.
   bool has_room(uint32_t port) const {
     return std::ranges::all_of(active_indexes_, [&](uint32_t index) {
-      return !groups_[port].contains(index) || links_[index]->get_sender().has_room();
+      return !groups_[port].contains(index) || links_[index]->get_sender().has_room() ||
+             links_[index]->is_suspected();
     });
   }
   // The bytes that the receivers of `port` have not freed.
@@ -73,6 +81,7 @@ class LinkSet {
   LinkPort& add_link(uint32_t port, std::unique_ptr<LinkPort> link, bool is_sibling = false);
   // For a port whose peer is sharded.
   void set_shard_selector(uint32_t port, ShardSelector selector);
+  void set_lane_selector(uint32_t port, LaneSelector selector);
 
   // Ascending, and valid until a link is activated or deactivated.
   std::span<const uint32_t> get_active_indexes() const { return active_indexes_; }
@@ -113,6 +122,7 @@ class LinkSet {
   uint32_t port_count_ = 0;
   // By port, up to the last one that has one.
   std::vector<std::unique_ptr<ShardSelector>> shard_selectors_;
+  std::vector<std::unique_ptr<LaneSelector>> lane_selectors_;
 };
 
 }  // namespace zinnia

@@ -57,6 +57,10 @@ class LinkPort {
   const PeerAdmission& get_admission() const { return admission_; }
   // False until a message of the peer has been accepted.
   bool is_peer_gateway() const { return is_peer_gateway_; }
+  // A suspected lane must not stop the others. Its outputs cause no backpressure, and wait in a
+  // bounded queue. They and the results of its input are logged literally, and so pin nothing.
+  bool is_suspected() const { return is_suspected_; }
+  void set_suspected(bool is_suspected) { is_suspected_ = is_suspected; }
   // Only a vswitch reads them.
   bool needs_time_records() const;
   LinkSender& get_sender() { return sender_; }
@@ -133,6 +137,7 @@ class LinkPort {
   SliceContext& slice_;
   PeerAdmission admission_;
   bool is_peer_gateway_ = false;
+  bool is_suspected_ = false;
   LinkSender sender_;
   LinkReceiver receiver_;
   InputArrivals input_arrivals_{slice_};

@@ -162,7 +162,8 @@ bool BatchProcessor::is_batch_literal(uint32_t link_index, Time now) const {
                             retention_.is_input_pinned(link_index);
   return (receiver.count_unread_bytes() <= max_literal_bytes && !may_overtake) ||
          (uses_literal_policy() && literal_policy_.prefers_literals(now)) ||
-         receiver.is_input_unprotected() || links_.is_sibling_link(link_index) ||
+         receiver.is_input_unprotected() || links_[link_index]->is_suspected() ||
+         links_.is_sibling_link(link_index) ||
          context_.link_closures.is_closing(links_[link_index]->get_end());
 }
 
@@ -241,7 +242,12 @@ void BatchProcessor::queue_literal(uint32_t port, Bytes frame, const Input& inpu
     queue_sibling_packet(frame, input);
     return;
   }
-  queue_link_literal(links_.select_link(port, frame), frame, input);
+  const uint32_t link_index = links_.select_link(port, frame);
+  if (link_index == LaneSelector::kNoLink) {
+    context_.counters.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
+    return;
+  }
+  queue_link_literal(link_index, frame, input);
   ++traffic_.packets_out;
   traffic_.bytes_out += frame.size();
 }
@@ -255,20 +261,21 @@ void BatchProcessor::queue_sibling_packet(Bytes record, const Input& input) {
 }
 
 void BatchProcessor::queue_link_literal(uint32_t link_index, Bytes frame, const Input& input) {
-  const uint32_t port = links_.get_port(link_index);
   LinkSender& sender = links_.activate_link(link_index).get_sender();
-  if (has_backpressure(input.port, port) ||
+  if (has_backpressure(input.port, link_index) ||
       sender.can_retain(frame.size() + sizeof(EncodedTimeRecord))) {
     queue_time_record(link_index, input.arrival, nullptr);
   }
   const uint64_t begin = sender.get_cursor();
-  has_backpressure(input.port, port) ? sender.queue_packet(frame) : sender.offer_packet(frame);
+  has_backpressure(input.port, link_index) ? sender.queue_packet(frame)
+                                           : sender.offer_packet(frame);
   add_literal(link_index, begin);
 }
 
 void BatchProcessor::queue_run(uint32_t port, Bytes records, size_t record_count,
                                const Input& input, Time now) {
-  if (const LinkGroup& group = links_.get_group(port); group.get_size() == 1) {
+  if (const LinkGroup& group = links_.get_group(port);
+      group.get_size() == 1 && !links_.has_lanes(port)) {
     queue_link_run(group.begin, records, record_count, input, now);
   } else {
     steer_run(port, records, input, now);
@@ -278,8 +285,12 @@ void BatchProcessor::queue_run(uint32_t port, Bytes records, size_t record_count
 void BatchProcessor::steer_run(uint32_t port, Bytes records, const Input& input, Time now) {
   while (!records.empty()) {
     const Bytes record = records.first(kRecordHeaderSize + load_be32(records.data()));
-    queue_link_run(links_.select_link(port, record.subspan(kRecordHeaderSize)), record, 1, input,
-                   now);
+    const uint32_t link_index = links_.select_link(port, record.subspan(kRecordHeaderSize));
+    if (link_index == LaneSelector::kNoLink) {
+      context_.counters.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
+    } else {
+      queue_link_run(link_index, record, 1, input, now);
+    }
     records = records.subspan(record.size());
   }
 }
@@ -288,7 +299,7 @@ void BatchProcessor::queue_link_run(uint32_t link_index, Bytes records, size_t r
                                     const Input& input, Time now) {
   LinkSender& sender = links_.activate_link(link_index).get_sender();
   const uint32_t port = links_.get_port(link_index);
-  const bool may_overflow = !has_backpressure(input.port, port);
+  const bool may_overflow = !has_backpressure(input.port, link_index);
   if (may_overflow && !sender.can_retain(records.size())) {
     for (ByteReader reader(records); !reader.is_empty();) {
       queue_literal(port, reader.read_bytes(load_be32(reader.read_bytes(kRecordHeaderSize).data())),

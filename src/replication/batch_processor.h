@@ -65,8 +65,9 @@ class BatchProcessor {
   bool has_room_for(uint32_t input_port) const {
     return links_.get_port_count() != 2 || links_.has_room(1 - input_port);
   }
-  bool has_backpressure(uint32_t input_port, uint32_t output_port) const {
-    return links_.get_port_count() == 2 && (input_port ^ output_port) == 1;
+  bool has_backpressure(uint32_t input_port, uint32_t output_index) const {
+    return links_.get_port_count() == 2 && (input_port ^ links_.get_port(output_index)) == 1 &&
+           !links_[output_index]->is_suspected();
   }
   // A link is freed in order, so the pins of routers on a ring would wait for each other.
   bool may_close_ring(uint32_t input_port, uint32_t output_port) const {

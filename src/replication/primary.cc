@@ -17,6 +17,37 @@ void write_link(const ReplicaState::Link& link, proto::Checkpoint::Link& entry) 
   entry.set_accepted_term(link.admission.accepted_view.term);
 }
 
+struct LaneLink {
+  // Zero unless it is admitted.
+  uint32_t session = 0;
+  std::string markers;
+};
+
+// Adds `groups` and their lane maps to `checkpoint`. Returns the link of each lane.
+std::map<EndpointId, LaneLink> write_groups(const PeerGroups& groups,
+                                            const ReplicaState::Metadata& former,
+                                            const LaneDecisions& decisions,
+                                            proto::Checkpoint& checkpoint) {
+  std::map<EndpointId, LaneLink> links;
+  for (const auto& [peer_id, group] : groups) {
+    proto::Checkpoint::PeerGroup& entry = *checkpoint.add_peer_groups();
+    entry.set_peer_id(peer_id);
+    *entry.mutable_group() = group;
+    if (!group.is_lane_group()) {
+      continue;
+    }
+    LaneMapChange change =
+        advance_lane_map(former.get_lane_map(peer_id, checkpoint.generation()), group, decisions);
+    for (const proto::EndpointGroup::Member& member : group.members()) {
+      const proto::LaneMap::Lane& lane = get_lane_entry(change.map, member.endpoint_id());
+      links[member.endpoint_id()] = {is_admitted(lane) ? lane.session() : 0,
+                                     std::move(change.markers[member.endpoint_id()])};
+    }
+    *entry.mutable_lane_map() = std::move(change.map);
+  }
+  return links;
+}
+
 }  // namespace
 
 Primary::Primary(const VSwitchContext& context, ReplicaLog& log)
@@ -48,6 +79,7 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
   *checkpoint.mutable_replica_set() = replica_set;
   checkpoint.set_generation(generation);
   append_checkpoint(std::move(checkpoint), now);
+  has_peer_change_ |= handoff != nullptr;
   processor_.get_arrivals().start_term(inherited_arrival, was_primary ? nullptr : handoff, now);
   // Its links know what they have transmitted, and its search for outputs continues.
   if (was_primary) {
@@ -98,7 +130,8 @@ proto::Checkpoint Primary::build_checkpoint() const {
 }
 
 void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
-                                const proto::VSwitchConfig* config, const LinkReset& reset) {
+                                const proto::VSwitchConfig* config, const LinkReset& reset,
+                                const LaneDecisions& decisions) {
   const ReplicaState& state = log_.get_state();
   const View logged_view = state.get_metadata().confirmation_view;
   const View confirmation_view = logged_view.epoch != 0 ? logged_view : view_;
@@ -109,12 +142,9 @@ void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
   const ForwardingTable& forwarding = context_.slice.forwarding;
   const proto::VSwitchConfig& next_config = config != nullptr ? *config : state.get_config();
   const PeerGroups groups = find_peer_groups(next_config);
-  for (const auto& [peer_id, group] : groups) {
-    proto::Checkpoint::PeerGroup& entry = *checkpoint.add_peer_groups();
-    entry.set_peer_id(peer_id);
-    *entry.mutable_group() = group;
-  }
+  const auto lanes = write_groups(groups, state.get_metadata(), decisions, checkpoint);
   for (const LinkIdentity& identity : list_links(next_config, groups)) {
+    const auto lane = lanes.find(identity.peer_id);
     const uint32_t peer_generation = identity.peer_id == reset.peer_id
                                          ? reset.peer_generation
                                          : forwarding.get_location(identity.peer_id).generation;
@@ -127,14 +157,23 @@ void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
       }
     }
     if (link.end.generation != checkpoint.generation() || link.serial == 0 ||
-        link.end.is_reset_by(peer_generation)) {
+        (lane != lanes.end() ? link.end.peer_generation != lane->second.session
+                             : link.end.is_reset_by(peer_generation))) {
       checkpoint.set_last_link_serial(checkpoint.last_link_serial() + 1);
       link = {checkpoint.last_link_serial(), link.end, link.admission};
       link.cursors.output = identity.peer_id == reset.peer_id ? reset.output_size : 0;
     }
-    link.end.peer_generation = std::max(link.end.peer_generation, peer_generation);
+    proto::Checkpoint::Link& entry = *checkpoint.add_links();
+    if (lane != lanes.end()) {
+      link.end.peer_generation = lane->second.session;
+      link.admission.accepted_view = {lane->second.session, 0};
+      link.cursors.output += lane->second.markers.size();
+      entry.set_markers(lane->second.markers);
+    } else {
+      link.end.peer_generation = std::max(link.end.peer_generation, peer_generation);
+    }
     link.admission.follow_fence(forwarding, identity.peer_id);
-    write_link(link, *checkpoint.add_links());
+    write_link(link, entry);
   }
   std::vector<LinkId> new_gateway_link_ids;
   for (size_t index = 0; index < links_.size(); ++index) {
@@ -163,6 +202,10 @@ void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
 
 PeerGroups Primary::find_peer_groups(const proto::VSwitchConfig& config) const {
   const PeerGroups& logged_groups = log_.get_state().get_metadata().peer_groups;
+  // A handoff describes the links by their indexes, so the record after it keeps them.
+  if (log_.get_final_handoff() != nullptr) {
+    return logged_groups;
+  }
   PeerGroups groups;
   for (const LinkIdentity& port : list_ports(config)) {
     const proto::EndpointGroup& group = context_.slice.forwarding.get_group(port.peer_id);
@@ -176,7 +219,7 @@ PeerGroups Primary::find_peer_groups(const proto::VSwitchConfig& config) const {
   return groups;
 }
 
-void Primary::update_shard_selectors() {
+void Primary::update_selectors() {
   const ReplicaState& state = log_.get_state();
   const PeerGroups& groups = state.get_metadata().peer_groups;
   for (int index = 0; index < state.get_config().ports_size(); ++index) {
@@ -184,6 +227,15 @@ void Primary::update_shard_selectors() {
     if (const auto group = groups.find(port.peer_id());
         group != groups.end() && group->second.has_steering()) {
       links_.set_shard_selector(index, ShardSelector(group->second, port.link_id()));
+    } else if (group != groups.end() && group->second.is_lane_group()) {
+      std::vector<LaneSelector::Lane> active_lanes;
+      for (const auto& lane : state.get_metadata().lane_maps.at(port.peer_id()).lanes()) {
+        if (const uint32_t link_index = find_link_index(lane.lane_id());
+            lane.state() == proto::LaneMap::STATE_ACTIVE && link_index < links_.size()) {
+          active_lanes.push_back({lane.lane_id(), link_index});
+        }
+      }
+      links_.set_lane_selector(index, LaneSelector(std::move(active_lanes)));
     }
   }
 }
@@ -215,7 +267,7 @@ void Primary::update_links(Time now) {
     link_port.set_limits(log_.get_state().get_config().limits());
     link_port.follow_fence();
   }
-  update_shard_selectors();
+  update_selectors();
   for (const auto& removed : former_links) {
     // A drained link has delivered its queue, although a successor may have no acknowledgement yet.
     if (removed != nullptr && !context_.link_closures.stops_input(removed->get_end())) {
@@ -295,6 +347,25 @@ void Primary::set_link_suspended(EndpointId peer_id, bool is_suspended) {
   }
 }
 
+void Primary::apply_lane_decisions(const LaneDecisions& decisions, Time now) {
+  append_checkpoint(build_checkpoint(), now, nullptr, {}, decisions);
+}
+
+void Primary::set_lane_suspected(EndpointId lane_id, bool is_suspected, Time now) {
+  if (const uint32_t index = find_link_index(lane_id);
+      index < links_.size() && links_[index]->is_suspected() != is_suspected) {
+    links_[index]->set_suspected(is_suspected);
+    if (is_suspected) {
+      unsettle_input(index, now);
+    }
+  }
+}
+
+bool Primary::is_input_stopped(EndpointId peer_id) const {
+  const uint32_t index = find_link_index(peer_id);
+  return index < links_.size() && context_.link_closures.stops_input(links_[index]->get_end());
+}
+
 void Primary::append_barrier(Time now) {
   log_.append_batch({}, {}, {}, retention_.get_recipe_floor(), now);
 }
@@ -337,6 +408,11 @@ void Primary::handle_message(const LinkMessage& message, Time now) {
   if (index == links_.size()) {
     return;
   }
+  // A removed lane may have had the same link ID.
+  if (const ReplicaState::Link& logged = log_.get_state().get_links()[index];
+      logged.is_lane() && message.header.origin != logged.lane_address) {
+    return;
+  }
   LinkPort& link = links_.activate_link(index);
   has_peer_change_ |= message.header.from_view > link.get_admission().accepted_view;
   link.handle_message(message, now);
@@ -360,8 +436,9 @@ void Primary::log_peer_changes(Time now) {
                link_port->get_admission().fence.epoch == link.admission.fence.epoch &&
                (!context_.slice.forwarding.is_movable_attachment(link.end.peer_id) ||
                 link_port->get_admission().fence.version == link.admission.fence.version) &&
-               context_.slice.forwarding.get_location(link.end.peer_id).generation <=
-                   link.end.peer_generation;
+               (link.is_lane() ||
+                context_.slice.forwarding.get_location(link.end.peer_id).generation <=
+                    link.end.peer_generation);
       });
   const auto get_version = [](const auto& entry) { return entry.second.version(); };
   if (!is_logged || !std::ranges::equal(find_peer_groups(log_.get_state().get_config()),

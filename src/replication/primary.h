@@ -36,6 +36,8 @@ class Primary {
   void log_peer_view(EndpointId peer_id, Time now);
   // Input for a suspended link waits at its sender, as it does for a link without room.
   void set_link_suspended(EndpointId peer_id, bool is_suspended);
+  // Logs the lane maps that follow from `decisions`, and their markers.
+  void apply_lane_decisions(const LaneDecisions& decisions, Time now);
   void append_barrier(Time now);
   void append_handoff(const proto::ReplicaSet& replica_set, Time now);
 
@@ -57,6 +59,10 @@ class Primary {
     retention_.unsettle_input(link_index, now);
     input_deadline_ = Time::min();
   }
+  // See LinkPort::is_suspected().
+  void set_lane_suspected(EndpointId lane_id, bool is_suspected, Time now);
+  // Whether the link to `peer_id` is being drained for an update.
+  bool is_input_stopped(EndpointId peer_id) const;
   void set_input_paused(size_t link_index, bool is_paused) {
     if (links_[link_index]->get_receiver().set_paused(is_paused)) {
       input_deadline_ = Time::min();
@@ -116,10 +122,11 @@ class Primary {
   proto::Checkpoint build_checkpoint() const;
   // Adds the links of `config`, or if that is null of the current one, and appends `checkpoint`.
   void append_checkpoint(proto::Checkpoint checkpoint, Time now,
-                         const proto::VSwitchConfig* config = nullptr, const LinkReset& reset = {});
+                         const proto::VSwitchConfig* config = nullptr, const LinkReset& reset = {},
+                         const LaneDecisions& decisions = {});
   // The later version of each peer's group, from the log or the forwarding table.
   PeerGroups find_peer_groups(const proto::VSwitchConfig& config) const;
-  void update_shard_selectors();
+  void update_selectors();
   // Makes `links_` match the logged links.
   void update_links(Time now);
   void log_peer_changes(Time now);

@@ -16,7 +16,24 @@ bool are_valid_offsets(uint64_t freed, uint64_t cursor) {
   return freed <= cursor && cursor - freed <= kMaxRetainedBytes && cursor <= kMaxStreamOffset;
 }
 
+bool are_valid_markers(const proto::Checkpoint::Link& link) {
+  Bytes records = view_string(link.markers());
+  while (records.size() >= kRecordHeaderSize && is_control_record(load_be32(records.data())) &&
+         kRecordHeaderSize + load_be32(records.data()) <= records.size()) {
+    records = records.subspan(kRecordHeaderSize + load_be32(records.data()));
+  }
+  return records.empty() && link.markers().size() <= link.output_cursor();
+}
+
 }  // namespace
+
+const proto::LaneMap& ReplicaState::Metadata::get_lane_map(EndpointId port_id,
+                                                           uint32_t expected_generation) const {
+  const auto entry = lane_maps.find(port_id);
+  return entry != lane_maps.end() && generation == expected_generation
+             ? entry->second
+             : proto::LaneMap::default_instance();
+}
 
 ReplicaState::ReplicaState(const VSwitchContext& context, Time now)
     : context_(context),
@@ -125,6 +142,28 @@ ConfigPointer ReplicaState::resolve_config(const std::string& serialized_spec) c
                                                : nullptr;
 }
 
+void ReplicaState::apply_lane_maps(const proto::Checkpoint& checkpoint) {
+  metadata_.lane_maps.clear();
+  for (const proto::Checkpoint::PeerGroup& entry : checkpoint.peer_groups()) {
+    const proto::EndpointGroup& group = metadata_.peer_groups.at(entry.peer_id());
+    if (!group.is_lane_group()) {
+      continue;
+    }
+    metadata_.lane_maps.emplace(entry.peer_id(), entry.lane_map());
+    for (Link& link : metadata_.links) {
+      const auto lane = std::ranges::find(group.members(), link.end.peer_id,
+                                          &proto::EndpointGroup::Member::endpoint_id);
+      if (lane != group.members().end()) {
+        const uint32_t session = link.end.peer_generation;
+        link.lane_address = {lane->address()};
+        // No controller knows a lane's session.
+        context_.slice.forwarding.update_location(link.end.peer_id,
+                                                  {{session, 0}, session, link.lane_address});
+      }
+    }
+  }
+}
+
 bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
   const ConfigPointer config = resolve_config(checkpoint.config());
   const FeatureLevel level = std::max(checkpoint.feature_level(), kMinFeatureLevel);
@@ -132,7 +171,7 @@ bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
       !std::ranges::all_of(checkpoint.peer_groups(),
                            [](const auto& entry) { return is_group_valid(entry.group()); }) ||
       !std::ranges::all_of(checkpoint.links(), [](const auto& link) {
-        return are_valid_offsets(link.freed(), link.output_cursor());
+        return are_valid_offsets(link.freed(), link.output_cursor()) && are_valid_markers(link);
       })) {
     return false;
   }
@@ -166,10 +205,13 @@ bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
     links.back().output_times = former != nullptr ? former->output_times : OutputTimes{};
     links.back().port = identity.port;
     links.back().outputs->extend(entry.output_cursor());
+    links.back().outputs->fill(entry.output_cursor() - entry.markers().size(),
+                               view_string(entry.markers()));
     links.back().outputs->trim(entry.freed());
   }
   metadata_.links = std::move(links);
   metadata_.peer_groups = std::move(peer_groups);
+  apply_lane_maps(checkpoint);
   update_bucket_owners();
   metadata_.replica_set = std::move(*checkpoint.mutable_replica_set());
   metadata_.link_stops = std::move(*checkpoint.mutable_link_stops());

@@ -2,6 +2,7 @@
 
 #include "function/pipeline.h"
 #include "link/link_group.h"
+#include "replication/lane_map.h"
 #include "replication/log_record.h"
 #include "replication/vswitch_context.h"
 #include "zinnia/log.pb.h"
@@ -54,6 +55,8 @@ class ReplicaState {
   };
 
   struct Link {
+    bool is_lane() const { return lane_address != Address{}; }
+
     uint32_t serial = 0;
     // Without a view.
     LinkEnd end;
@@ -66,10 +69,16 @@ class ReplicaState {
     OutputTimes output_times;
     // Index into the result of list_ports().
     uint32_t port = 0;
+    // The gateway of a lane. `end.peer_generation` is then its admitted session, or zero.
+    Address lane_address;
   };
 
   // Everything except the tables and the clock.
   struct Metadata {
+    // Returns an empty map unless `generation` is `expected_generation`: a new one resets the
+    // links.
+    const proto::LaneMap& get_lane_map(EndpointId port_id, uint32_t expected_generation) const;
+
     ConfigPointer config = std::make_shared<CompiledConfig>();
     // Its first member wrote the last record, or after a handoff is the planned primary.
     proto::ReplicaSet replica_set;
@@ -82,6 +91,8 @@ class ReplicaState {
     // See Checkpoint.
     std::vector<Link> links;
     PeerGroups peer_groups;
+    // For those of `peer_groups` that are lanes.
+    std::map<EndpointId, proto::LaneMap> lane_maps;
     LinkClosures::Messages link_stops;
   };
 
@@ -154,6 +165,8 @@ class ReplicaState {
   // Returns the group of this shard, or null.
   const proto::EndpointGroup* find_shards() const;
   void update_bucket_owners();
+  // Call once `metadata_` has the links of `checkpoint`.
+  void apply_lane_maps(const proto::Checkpoint& checkpoint);
   // Returns null if `serialized_spec` is invalid.
   ConfigPointer resolve_config(const std::string& serialized_spec) const;
 

@@ -1,0 +1,250 @@
+#include "failover/lane_arbiter.h"
+
+#include <ranges>
+
+#include "base/gateway_timeouts.h"
+
+namespace zinnia {
+namespace {
+
+using Member = proto::EndpointGroup::Member;
+using proto::LaneMap;
+
+// The delay of a takeover, so that a stall which costs a standby nothing costs a lane nothing.
+Duration compute_eviction_delay(const SliceContext& slice, Address gateway) {
+  return kGatewayLeaseTime + 2 * slice.estimate_rtt(gateway) +
+         (may_gateway_be_congested(slice, gateway) ? kDisputedTakeoverDelay : kMaxGatewayStall);
+}
+
+}  // namespace
+
+const proto::EndpointGroup& LaneArbiter::get_group(EndpointId port_id) const {
+  return log_.get_state().get_metadata().peer_groups.at(port_id);
+}
+
+const LaneMap& LaneArbiter::get_committed_map(EndpointId port_id) const {
+  return log_.get_committed_metadata().get_lane_map(port_id,
+                                                    log_.get_state().get_metadata().generation);
+}
+
+uint32_t LaneArbiter::get_confirmed_version(const LaneMap::Lane& entry) const {
+  const auto lane = lanes_.find(entry.lane_id());
+  return lane != lanes_.end() && lane->second.session == entry.session()
+             ? lane->second.confirmed_version
+             : 0;
+}
+
+uint32_t LaneArbiter::compute_released_version(const LaneMap& map) const {
+  uint32_t version = map.version();
+  for (const LaneMap::Lane& entry : map.lanes()) {
+    if (is_admitted(entry)) {
+      version = std::min(version, get_confirmed_version(entry));
+    }
+  }
+  return version;
+}
+
+bool LaneArbiter::record_report(EndpointId port_id, EndpointId lane_id,
+                                const proto::GatewayMessage::LaneReport& report, Time now) {
+  const ReplicaState::Metadata& metadata = log_.get_state().get_metadata();
+  const LaneMap& map = metadata.lane_maps.at(port_id);
+  Lane& lane = get_lane(lane_id, now);
+  const bool was_silent = now - std::exchange(lane.report_time, now) >= kMaxAttachmentSilence;
+  const std::tuple former(lane.session, lane.confirmed_version, lane.ended_session);
+  if (report.session() > lane.session) {
+    lane.session = report.session();
+    lane.confirmed_version = 0;
+  }
+  if (report.session() == lane.session && report.vswitch_generation() == metadata.generation) {
+    lane.confirmed_version = std::max(lane.confirmed_version, report.confirmed_version());
+  }
+  lane.ended_session =
+      std::max(lane.ended_session, report.session() - (report.has_ended() ? 0 : 1));
+  // The lane repeats a further request after the answer.
+  const bool has_new_request = lane.lost_sessions.empty() && !report.lost_sessions().empty();
+  if (has_new_request) {
+    lane.lost_sessions = report.lost_sessions();
+  }
+  for (const proto::LaneSession& lost : report.lost_sessions()) {
+    // The client chooses these numbers, and must end no future session, nor one of another port.
+    if (const uint32_t logged = get_lane_entry(map, lost.lane_id()).session(); logged != 0) {
+      uint32_t& ended_session = get_lane(lost.lane_id(), now).ended_session;
+      ended_session = std::max(ended_session, std::min(lost.session(), logged));
+    }
+  }
+  return was_silent || has_new_request ||
+         former != std::tuple(lane.session, lane.confirmed_version, lane.ended_session);
+}
+
+void LaneArbiter::handle_report(const proto::GatewayMessage& message, Time now) {
+  const EndpointId lane_id = message.location().endpoint_id();
+  const proto::GatewayMessage::LaneReport& report = message.lane_report();
+  if (report.session() == 0 || std::cmp_greater(report.lost_sessions_size(), kMaxGroupSize)) {
+    return;
+  }
+  for (const EndpointId port_id : std::views::keys(log_.get_state().get_metadata().lane_maps)) {
+    for (const Member& member : get_group(port_id).members()) {
+      if (member.endpoint_id() != lane_id || member.address() != message.origin()) {
+        continue;
+      }
+      if (record_report(port_id, lane_id, report, now)) {
+        context_.control_task.wake();
+      }
+      // The client's packets for a crashed gateway cause no traffic here.
+      context_.slice.local.monitor.probe_frequently(Address{member.address()},
+                                                    now + 2 * kLocationCheckInterval);
+      send_assignment(port_id, member);
+    }
+  }
+}
+
+Time LaneArbiter::update_suspicions(Primary& primary, EndpointId port_id, Time now) {
+  const LaneMap& map = log_.get_state().get_metadata().lane_maps.at(port_id);
+  const auto has_session = [&](const Member& member) {
+    return is_admitted(get_lane_entry(map, member.endpoint_id()));
+  };
+  const auto is_working = [&](const Member& member) {
+    return has_session(member) &&
+           now < get_lane(member.endpoint_id(), now).report_time + kMaxAttachmentSilence &&
+           get_path_state(context_.slice, Address{member.address()}) != PathState::kUnreachable;
+  };
+  // Otherwise the fault may be here, and an eviction would only lose packets.
+  const bool may_evict = std::ranges::any_of(get_group(port_id).members(), is_working) &&
+                         has_majority(context_.slice, log_.get_state());
+  Time deadline = kNever;
+  for (const Member& member : get_group(port_id).members()) {
+    Lane& lane = get_lane(member.endpoint_id(), now);
+    const bool is_suspected = may_evict && has_session(member) && !is_working(member);
+    primary.set_lane_suspected(member.endpoint_id(), is_suspected, now);
+    lane.suspected_since = is_suspected ? std::min(lane.suspected_since, now) : kNever;
+    if (is_working(member)) {
+      deadline = std::min(deadline, lane.report_time + kMaxAttachmentSilence);
+    } else if (is_suspected) {
+      const Time eviction_time =
+          lane.suspected_since + compute_eviction_delay(context_.slice, Address{member.address()});
+      deadline = std::min(deadline, eviction_time);
+      if (now >= eviction_time) {
+        lane.ended_session =
+            std::max(lane.ended_session, get_lane_entry(map, member.endpoint_id()).session());
+      }
+    }
+  }
+  return deadline;
+}
+
+void LaneArbiter::log_decisions(Primary& primary, EndpointId port_id, Time now) {
+  const uint64_t former_position = log_.get_position();
+  LaneDecisions decisions;
+  for (const Member& member : get_group(port_id).members()) {
+    const Lane& lane = get_lane(member.endpoint_id(), now);
+    // After a one-way cut, each new session would lose its flows' packets until its eviction. A
+    // lane may also have missed the closure of a drained link.
+    const bool may_admit =
+        get_path_state(context_.slice, Address{member.address()}) <= PathState::kDegraded &&
+        !primary.is_input_stopped(member.endpoint_id());
+    decisions[member.endpoint_id()] = {lane.ended_session, may_admit ? lane.session : 0,
+                                       lane.confirmed_version};
+  }
+  const LaneMap& map = log_.get_state().get_metadata().lane_maps.at(port_id);
+  if (advance_lane_map(map, get_group(port_id), decisions).map.version() != map.version()) {
+    primary.apply_lane_decisions(decisions, now);
+  }
+  // A deposed primary commits no record, so it answers for no session that its successor admitted.
+  for (const EndpointId lane_id : std::views::keys(decisions)) {
+    if (Lane& lane = lanes_.at(lane_id); !lane.lost_sessions.empty() && lane.lost_position == 0) {
+      if (log_.get_position() == former_position) {
+        primary.append_barrier(now);
+      }
+      lane.lost_position = log_.get_position();
+    }
+  }
+}
+
+void LaneArbiter::send_assignment(EndpointId port_id, const Member& member,
+                                  Sessions lost_sessions) const {
+  const LaneMap& map = get_committed_map(port_id);
+  const LaneMap::Lane& entry = get_lane_entry(map, member.endpoint_id());
+  proto::GatewayMessage message;
+  proto::GatewayMessage::LaneAssignment& assignment = *message.mutable_lane_assignment();
+  assignment.set_vswitch_id(context_.id);
+  assignment.set_vswitch_generation(log_.get_state().get_metadata().generation);
+  assignment.set_map_version(map.version());
+  assignment.set_session(entry.session());
+  assignment.set_state(entry.state());
+  assignment.set_released_version(compute_released_version(map));
+  assignment.set_confirmed_version(get_confirmed_version(entry));
+  *assignment.mutable_evicted_sessions() = std::move(lost_sessions);
+  // An eviction can release packets that precede its marker.
+  for (const LaneMap::Eviction& eviction : map.evictions()) {
+    proto::LaneSession& evicted = *assignment.add_evicted_sessions();
+    evicted.set_lane_id(eviction.lane_id());
+    evicted.set_session(eviction.session());
+  }
+  const Address gateway{member.address()};
+  context_.slice.send_redirect(gateway, context_.id);
+  send_gateway_message(context_.slice, member.endpoint_id(), {member.endpoint_id(), gateway},
+                       std::move(message));
+}
+
+Time LaneArbiter::send_assignments(EndpointId port_id, Time now) {
+  const LaneMap& map = get_committed_map(port_id);
+  const uint32_t released_version = compute_released_version(map);
+  Announcement& announcement = announcements_[port_id];
+  const bool has_changed = announcement.map_version != map.version() ||
+                           announcement.released_version != released_version;
+  if (has_changed) {
+    announcement = {map.version(), released_version};
+  }
+  const bool is_retry_due = announcement.retry.is_due(now);
+  if (is_retry_due) {
+    announcement.retry.record_attempt(now);
+  }
+  bool awaits_commit =
+      map.version() != log_.get_state().get_metadata().lane_maps.at(port_id).version();
+  bool awaits_confirmation = false;
+  for (const Member& member : get_group(port_id).members()) {
+    Lane& lane = get_lane(member.endpoint_id(), now);
+    const LaneMap::Lane& entry = get_lane_entry(map, member.endpoint_id());
+    // The lane may have confirmed it to a former primary.
+    const bool is_unconfirmed =
+        is_admitted(entry) && get_confirmed_version(entry) < map.transfer_version();
+    if (lane.lost_position != 0 && lane.lost_position <= log_.get_commit_position()) {
+      lane.lost_position = 0;
+      send_assignment(port_id, member, std::exchange(lane.lost_sessions, {}));
+    } else if ((has_changed && entry.session() != 0) || (is_unconfirmed && is_retry_due)) {
+      send_assignment(port_id, member);
+    }
+    awaits_commit |= lane.lost_position != 0;
+    awaits_confirmation |= is_unconfirmed;
+  }
+  return std::min(
+      awaits_commit ? now + get_commit_poll_interval(context_.slice, log_.get_state()) : kNever,
+      awaits_confirmation ? announcement.retry.get_deadline() : kNever);
+}
+
+bool LaneArbiter::is_deciding() const {
+  return std::ranges::any_of(std::views::values(lanes_),
+                             [](const Lane& lane) { return lane.suspected_since != kNever; });
+}
+
+Time LaneArbiter::run(Primary& primary, Time now) {
+  const ReplicaState::Metadata& metadata = log_.get_state().get_metadata();
+  std::erase_if(lanes_, [&](const auto& entry) {
+    return std::ranges::none_of(metadata.links, [&](const ReplicaState::Link& link) {
+      return link.end.peer_id == entry.first;
+    });
+  });
+  std::erase_if(announcements_,
+                [&](const auto& entry) { return !metadata.lane_maps.contains(entry.first); });
+  // Each checkpoint replaces the maps.
+  const auto keys = std::views::keys(metadata.lane_maps);
+  Time deadline = kNever;
+  for (const EndpointId port_id : std::vector(keys.begin(), keys.end())) {
+    deadline = std::min(deadline, update_suspicions(primary, port_id, now));
+    log_decisions(primary, port_id, now);
+    deadline = std::min(deadline, send_assignments(port_id, now));
+  }
+  return deadline;
+}
+
+}  // namespace zinnia

@@ -1,0 +1,75 @@
+#pragma once
+
+#include "failover/members.h"
+#include "link/gateway_message.h"
+#include "replication/primary.h"
+
+namespace zinnia {
+
+// Admits and evicts the sessions of neighboring lanes, and releases the packets that wait behind
+// their markers. It holds only what the lanes have reported in this term. Its decisions take effect
+// in the log, and it tells the lanes only what has committed. See journal/lanes-at-the-vswitch.md.
+class LaneArbiter {
+ public:
+  LaneArbiter(const VSwitchContext& context, const ReplicaLog& log)
+      : context_(context), log_(log) {}
+
+  void handle_report(const proto::GatewayMessage& message, Time now);
+
+  // May append to the log. Returns the next deadline.
+  Time run(Primary& primary, Time now);
+  // An eviction may follow soon, whose delay another primary would start again.
+  bool is_deciding() const;
+
+ private:
+  using Sessions = google::protobuf::RepeatedPtrField<proto::LaneSession>;
+
+  struct Lane {
+    // Of its last report, or when this primary began to expect one.
+    Time report_time;
+    // The latest that it has reported, and the version that this session has confirmed.
+    uint32_t session = 0;
+    uint32_t confirmed_version = 0;
+    // The latest that has ended or timed out.
+    uint32_t ended_session = 0;
+    // Since when it is suspected while another lane could take its flows.
+    Time suspected_since = kNever;
+    // LaneReport.lost_sessions. They are answered when the log commits up to `lost_position`, which
+    // is zero until a record follows the request.
+    Sessions lost_sessions;
+    uint64_t lost_position = 0;
+  };
+
+  // What all lanes of a port were last sent.
+  struct Announcement {
+    uint32_t map_version = 0;
+    uint32_t released_version = 0;
+    RetryTimer retry;
+  };
+
+  Lane& get_lane(EndpointId id, Time now) {
+    return lanes_.try_emplace(id, Lane{now}).first->second;
+  }
+  // `port_id` is the Port.peer_id of a port with lanes.
+  const proto::EndpointGroup& get_group(EndpointId port_id) const;
+  const proto::LaneMap& get_committed_map(EndpointId port_id) const;
+  uint32_t get_confirmed_version(const proto::LaneMap::Lane& entry) const;
+  uint32_t compute_released_version(const proto::LaneMap& map) const;
+  // Returns whether run() has work.
+  bool record_report(EndpointId port_id, EndpointId lane_id,
+                     const proto::GatewayMessage::LaneReport& report, Time now);
+  // Ends the sessions of the lanes that have been suspected for too long.
+  Time update_suspicions(Primary& primary, EndpointId port_id, Time now);
+  void log_decisions(Primary& primary, EndpointId port_id, Time now);
+  void send_assignment(EndpointId port_id, const proto::EndpointGroup::Member& member,
+                       Sessions lost_sessions = {}) const;
+  Time send_assignments(EndpointId port_id, Time now);
+
+  const VSwitchContext& context_;
+  const ReplicaLog& log_;
+  std::map<EndpointId, Lane> lanes_;
+  // By port.
+  std::map<EndpointId, Announcement> announcements_;
+};
+
+}  // namespace zinnia

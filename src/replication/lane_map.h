@@ -1,0 +1,43 @@
+#pragma once
+
+// The transitions of a port's proto::LaneMap. See journal/lanes-at-the-vswitch.md.
+
+#include <map>
+#include <string>
+
+#include "base/view.h"
+#include "zinnia/log.pb.h"
+
+namespace zinnia {
+
+// What a primary has decided about one lane. Applying it again changes nothing.
+struct LaneDecision {
+  // No session up to this one is admitted any longer.
+  uint32_t evicted_session = 0;
+  // It is admitted if it is later than that one and than the logged one.
+  uint32_t admitted_session = 0;
+  // The client has read the markers of this version.
+  uint32_t confirmed_version = 0;
+};
+
+// By lane.
+using LaneDecisions = std::map<EndpointId, LaneDecision>;
+
+struct LaneMapChange {
+  // It keeps its version if nothing has changed.
+  proto::LaneMap map;
+  // By lane: the records to append to its link.
+  std::map<EndpointId, std::string> markers;
+};
+
+// A lane without an entry is evicted, in session zero.
+const proto::LaneMap::Lane& get_lane_entry(const proto::LaneMap& map, EndpointId lane_id);
+
+inline bool is_admitted(const proto::LaneMap::Lane& lane) {
+  return lane.state() != proto::LaneMap::STATE_EVICTED;
+}
+
+LaneMapChange advance_lane_map(const proto::LaneMap& former, const proto::EndpointGroup& group,
+                               const LaneDecisions& decisions);
+
+}  // namespace zinnia
