@@ -79,3 +79,4 @@ MOV-4's other symptoms do not return: repairs and the other ports continue.
 `ServesItsOtherPortsWhileAQueueOverflows` and `StopsWaitingWhenTheGatewayRestarts` cover the rest.
 
 Routers now log literally at level 2 too ([MOV-35](MOV-35-site-diversity-seeds.md)). They keep that level's skips for the edits of an earlier release or of an overload, and with them the remainder above.
+A review agreed, because waiting there would bring back MOV-4. `OverloadedRouterAtLevel2.KnownBugSkipsThePacketsOfAGatewayThatReturns` is its expected failure.

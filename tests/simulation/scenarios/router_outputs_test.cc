@@ -1,5 +1,7 @@
 // A router's packets neither wait for a silent gateway, nor are lost to a timer.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -9,7 +11,8 @@ namespace {
 constexpr uint64_t kNarrowBytesPerSecond = 2'500'000;
 
 // The primaries and gateway 0 are in site 0, and everything else is in site 1.
-ScenarioOptions create_options(bool has_egress_vswitch = false) {
+ScenarioOptions create_options(bool has_egress_vswitch = false,
+                               FeatureLevel feature_level = kMaxFeatureLevel) {
   return {.edit_spec =
               [=](proto::SliceSpec& spec) {
                 set_mesh_topology(spec, {.gateway_indexes = {0, 1, 1, 0}});
@@ -21,7 +24,7 @@ ScenarioOptions create_options(bool has_egress_vswitch = false) {
           .host_sites = {0, 1, 1, 1, 0, 1, 1},
           .gateway_sites = {0, 1},
           .controller_site = 1,
-          .profile = {.wan_delay = 5ms}};
+          .profile = {.initial_feature_level = feature_level, .wan_delay = 5ms}};
 }
 
 void isolate_site(Scenario& scenario, Duration duration) {
@@ -79,6 +82,9 @@ TEST(RouterOutputs, KeepFlowingInTheRemainingSite) {
 
 class OverloadedRouter : public ::testing::Test {
  protected:
+  explicit OverloadedRouter(FeatureLevel feature_level = kMaxFeatureLevel)
+      : scenario(create_options(/*has_egress_vswitch=*/false, feature_level)) {}
+
   void isolate_site_after(Duration delay) {
     overload_router(scenario);
     tenant.start_flow(0, 0, 200, 3ms, delay);
@@ -94,7 +100,7 @@ class OverloadedRouter : public ::testing::Test {
     return statistics.drops().contains("queue_full") ? statistics.drops().at("queue_full") : 0;
   }
 
-  Scenario scenario{create_options()};
+  Scenario scenario;
   MeshTenant& tenant = scenario.mesh_tenants[0];
 };
 
@@ -159,6 +165,18 @@ TEST_F(OverloadedRouter, LeavesTheLinkBetweenTheSitesToItsPackets) {
   tenant.start_flow(0, 2, 9000, 1700us, 4s);
   scenario.run_for(4s);
   expect_no_lost_packet(scenario);
+}
+
+class OverloadedRouterAtLevel2 : public OverloadedRouter {
+ protected:
+  OverloadedRouterAtLevel2() : OverloadedRouter(2) {}
+};
+
+TEST_F(OverloadedRouterAtLevel2, KnownBugSkipsThePacketsOfAGatewayThatReturns) {
+  isolate_site_after(700ms);
+  tenant.start_flow(1, 2, 9000, 10ms, 4s);
+  scenario.finish_run();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scenario.count_lost_packets(), 0) << "MOV-25", "MOV-25");
 }
 
 TEST(RouterOutputs, DoNotFillALongAndNarrowPathToTheBackups) {
