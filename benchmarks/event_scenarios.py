@@ -58,6 +58,10 @@ FIELDS = {
     "outage_median_ms": ("faults", "Median outage after a primary's loss, ms", 1),
     "outage_max_ms": ("faults", "Longest outage, ms", 1),
     "backup_outage_max_ms": ("faults", "Longest wait after a backup's loss, ms", 1),
+    "other_lane_lost": ("faults", "Lost packets of the other lanes' flows", 1),
+    "other_lane_worst_delay_ms": ("faults", "Worst delay of the other lanes' flows, ms", 1),
+    "killed_lane_outage_ms": ("faults", "Outage of a killed lane's flows, ms", 1),
+    "silent_lane_outage_ms": ("faults", "Outage of a silently lost lane's flows, ms", 1),
     "reprotection_max_s": ("faults", "Protected again after, s", 1),
     "safe_to_stop_s": ("placement", "Safe to stop after, s", 1),
     "switches_after": ("placement", "Switches in use", 1),
@@ -114,6 +118,7 @@ LOAD_SCENARIOS = {
     "controller-partition": EventScenario(list_figures(unrequested=0, median_delay_ms=3)),
     "nearest-backups": EventScenario(list_figures(median_delay_ms=10, worst_delay_ms=50)),
     "gateway-drain": EventScenario(list_figures(worst_delay_ms=25)),
+    "lane-drain": EventScenario(list_figures(worst_delay_ms=25)),
     "thin-slices": EventScenario(list_figures(one_way_p99_us=5)),
 }
 FAILOVER_SCENARIOS = {
@@ -128,6 +133,9 @@ FAILOVER_SCENARIOS = {
     "lossy-primary": EventScenario(list_figures(worst_delay_ms=500)),
     "pause-with-backlog": EventScenario(list_figures(worst_delay_ms=1400)),
     "gateway-crash": EventScenario(list_figures(outage_max_ms=100, lost=None)),
+    "lane-crash": EventScenario(list_figures(
+        other_lane_lost=0, other_lane_worst_delay_ms=25, killed_lane_outage_ms=50,
+        silent_lane_outage_ms=450, lost=None)),
 }
 LONG_SCENARIOS = {
     "move-storm": EventScenario(list_figures(unfinished=0, committed=None, aborted=None)),

@@ -50,7 +50,12 @@ struct FaultRecord {
   std::vector<uint32_t> gateway_tenants;
   // Those of the tenants with a movable attachment whose active gateway it hit.
   std::vector<uint32_t> standby_tenants;
+  // Those of the tenants with a lane at one of `lane_gateways`, which it hit.
+  std::set<uint32_t> lane_tenants;
+  std::set<std::string> lane_gateways;
   std::vector<LostReplica> lost_replicas;
+  // It closed the connections of its processes.
+  bool is_kill = false;
   bool is_repaired = false;
   bool expects_no_loss = false;
   // It left the controllers without a quorum, or partitioned controller connections.

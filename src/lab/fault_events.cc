@@ -91,7 +91,8 @@ absl::StatusOr<Nodes> EventRunner::select_nodes(const proto::Target& target, siz
 
 FaultRecord EventRunner::make_fault_record(const proto::Event& event, const Nodes& nodes,
                                            const proto::SliceList& slices) {
-  FaultRecord record{.expects_no_loss = find_fault(event)->expect_no_loss()};
+  FaultRecord record{.is_kill = event.has_kill() || event.has_restart(),
+                     .expects_no_loss = find_fault(event)->expect_no_loss()};
   if (!get_channels(*find_fault(event)).contains(proto::CHANNEL_TUNNEL)) {
     return record;
   }
@@ -116,7 +117,14 @@ FaultRecord EventRunner::make_fault_record(const proto::Event& event, const Node
     }
     for (const proto::AttachmentView& attachment : slice.attachments()) {
       const bool is_movable = workload_.is_attachment_movable(*id, attachment.name());
-      if (std::ranges::count(nodes, attachment.gateway(), &NodeSpec::name) > 0 &&
+      for (const proto::LaneView& lane : attachment.lanes()) {
+        if (std::ranges::count(nodes, lane.gateway(), &NodeSpec::name) > 0) {
+          record.lane_tenants.insert(*id);
+          record.lane_gateways.insert(lane.gateway());
+        }
+      }
+      if (attachment.lanes().empty() &&
+          std::ranges::count(nodes, attachment.gateway(), &NodeSpec::name) > 0 &&
           (ends_processes || is_movable)) {
         (is_movable ? record.standby_tenants : record.gateway_tenants).push_back(*id);
       }

@@ -5,6 +5,7 @@
 
 #include "lab/wait.h"
 #include "traffic/delay_analysis.h"
+#include "traffic/lane_analysis.h"
 
 namespace zinnia::lab {
 namespace {
@@ -102,11 +103,55 @@ bool has_forked_state(const Observations& observations, const TenantResult& tena
          tenant.meters.count_violations(verdict.lost) > 0;
 }
 
+traffic::LaneFaultEffect analyze_lanes(const Observations& observations, const FaultRecord& fault,
+                                       uint32_t tenant_id) {
+  // A later fault or drain can disturb the flows of the other lanes.
+  Time next_event_time = kNever;
+  for (const FaultRecord& other : observations.events.faults) {
+    if (&other != &fault && !other.injection.tenants.empty() &&
+        other.injection.begin > fault.injection.begin - kSettlingTime) {
+      next_event_time = std::min(next_event_time, other.injection.begin - kSettlingTime);
+    }
+  }
+  for (const OperationRecord& operation : observations.events.operations) {
+    if (operation.view.request().has_drain() && operation.window.end > fault.injection.begin) {
+      next_event_time = std::min(next_event_time, operation.window.begin);
+    }
+  }
+  return traffic::analyze_lane_fault(
+      observations.workload.traffic, tenant_id, {fault.injection.begin, fault.get_end_time()},
+      next_event_time, [&](const std::string& address) {
+        // See Lab::assign_sockets().
+        return fault.lane_gateways.contains(address.substr(address.rfind('.') + 1));
+      });
+}
+
+void add_lane_outages(const Observations& observations, proto::Report::Faults& faults) {
+  for (const FaultRecord& fault : observations.events.faults) {
+    for (const uint32_t tenant_id : fault.lane_tenants) {
+      const traffic::LaneFaultEffect effect = analyze_lanes(observations, fault, tenant_id);
+      faults.set_other_lane_packets(faults.other_lane_packets() + effect.other_lane_packet_count);
+      faults.set_other_lane_lost(faults.other_lane_lost() + effect.other_lane_lost_count);
+      faults.set_other_lane_worst_delay_ms(std::max(faults.other_lane_worst_delay_ms(),
+                                                    1e3 * to_seconds(effect.other_lane_max_delay)));
+      const double outage_ms = 1e3 * to_seconds(effect.outage);
+      if (fault.is_kill) {
+        faults.set_killed_lane_outage_ms(std::max(faults.killed_lane_outage_ms(), outage_ms));
+      } else {
+        faults.set_silent_lane_outage_ms(std::max(faults.silent_lane_outage_ms(), outage_ms));
+      }
+    }
+  }
+}
+
 std::vector<Window> make_fault_windows(const Observations& observations, uint32_t tenant_id) {
   std::vector<Window> windows;
   for (const FaultRecord& fault : observations.events.faults) {
     if (fault.expects_no_loss) {
       continue;
+    }
+    if (fault.lane_tenants.contains(tenant_id)) {
+      windows.push_back(analyze_lanes(observations, fault, tenant_id).window);
     }
     const Time begin = fault.injection.begin - kInFlightTime;
     if (std::ranges::count(fault.gateway_tenants, tenant_id) > 0) {
@@ -207,6 +252,7 @@ void add_faults(const Observations& observations, const traffic::ExcessAnalysis&
       }));
   if (!observations.workload.tenants.empty()) {
     add_outages(observations, analysis, windows, faults);
+    add_lane_outages(observations, faults);
     add_reprotection(observations, faults);
   }
 }

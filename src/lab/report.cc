@@ -207,6 +207,7 @@ void add_violations(const Observations& observations, proto::Report& report) {
       {report.flows().mapping_changed(), "changed address translations"},
       {report.flows().meter_mismatched(), "meter entries that differ from what was sent"},
       {report.faults().concurrent_writers(), "signs of concurrent writers"},
+      {report.faults().other_lane_lost(), "lost packets of flows that used no failed lane"},
       {report.moves().unfinished(), "unfinished moves"},
       {report.moves().neighbor_config_changes(), "configuration changes that nobody requested"}};
   for (const auto& [count, description] : counters) {

@@ -120,7 +120,10 @@ bool holds_replica(const proto::VSwitchView& vswitch, const std::string& switch_
 bool is_on_packet_path(const proto::SliceView& slice, const std::string& switch_name) {
   return std::ranges::count(list_shard_views(slice), switch_name, &proto::VSwitchView::primary) >
              0 ||
-         std::ranges::count(slice.attachments(), switch_name, &proto::AttachmentView::gateway) > 0;
+         std::ranges::any_of(slice.attachments(), [&](const proto::AttachmentView& view) {
+           return view.gateway() == switch_name ||
+                  std::ranges::count(view.lanes(), switch_name, &proto::LaneView::gateway) > 0;
+         });
 }
 
 bool uses_switch(const proto::SliceView& slice, const std::string& switch_name) {

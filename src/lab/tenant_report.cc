@@ -93,6 +93,7 @@ void check_denial_counters(const Observations& observations, const TenantResult&
       std::ranges::any_of(observations.events.faults, [&](const FaultRecord& fault) {
         return std::ranges::count(fault.gateway_tenants, tenant.id) > 0 ||
                std::ranges::count(fault.standby_tenants, tenant.id) > 0 ||
+               fault.lane_tenants.contains(tenant.id) ||
                std::ranges::count(fault.lost_replicas, tenant.id, &LostReplica::tenant) > 0;
       });
   const uint64_t denied = verdict.denied_sent - verdict.denied_delivered;

@@ -8,6 +8,7 @@
 #include "lab/wait.h"
 #include "spec/attachment_spec.h"
 #include "spec/slice_defaults.h"
+#include "traffic/lane_client.h"
 
 namespace zinnia::lab {
 namespace {
@@ -33,7 +34,8 @@ std::string list_sockets(const proto::AttachmentSpec& attachment,
       sockets.push_back(localize_spec(attachment, node.name).stream().listen());
     }
   }
-  return sockets.empty() ? attachment.stream().listen() : absl::StrJoin(sockets, ",");
+  const std::string prefix(attachment.all_active() ? traffic::kLanesPrefix : "");
+  return sockets.empty() ? attachment.stream().listen() : prefix + absl::StrJoin(sockets, ",");
 }
 
 proto::TenantTraffic make_tenant_traffic(uint32_t id, const proto::Tenant& tenant,

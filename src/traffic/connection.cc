@@ -16,8 +16,8 @@ namespace zinnia::traffic {
 namespace {
 
 constexpr Duration kConnectInterval = 10ms;
-// 256 MiB: about 1 s of one direction of IMIX at 600,000 packets/s.
-constexpr size_t kMaxChunkCount = 2048;
+// The further gateways of a site get no lane.
+constexpr size_t kMaxLaneCount = 8;
 constexpr int kKeepaliveIntervalS = 1;
 // The kernel's maximum, so that a connection outlasts a short partition.
 constexpr int kKeepaliveCount = 127;
@@ -66,10 +66,15 @@ absl::StatusOr<SocketAddress> resolve_attachment(const std::string& text) {
 }
 
 Connection::Connection(const std::vector<SocketAddress>& addresses, int epoll_descriptor,
-                       uint64_t epoll_key)
-    : epoll_descriptor_(epoll_descriptor), is_movable_(addresses.size() > 1), output_(1) {
+                       uint64_t epoll_key, bool has_lanes)
+    : epoll_descriptor_(epoll_descriptor),
+      is_movable_(has_lanes || addresses.size() > 1),
+      lanes_(has_lanes ? std::make_unique<LaneClient>(addresses.size()) : nullptr) {
   for (const SocketAddress& address : addresses) {
     sockets_.push_back({address, epoll_key | sockets_.size() << 32});
+    if (has_lanes) {
+      lane_record_.add_lane_addresses(address.text);
+    }
   }
 }
 
@@ -77,14 +82,6 @@ Connection::~Connection() {
   for (Socket& socket : sockets_) {
     close_socket(socket, 0);
   }
-}
-
-bool Connection::add_chunk() {
-  if (output_.size() == kMaxChunkCount) {
-    return false;
-  }
-  output_.emplace_back();
-  return true;
 }
 
 void Connection::watch_socket(Socket& socket, int operation, bool is_blocked) {
@@ -137,21 +134,16 @@ void Connection::close_socket(Socket& socket, int error) {
   socket.final_output.clear();
   if (active_ == &socket) {
     active_ = nullptr;
-    output_.front().offset = find_unwritten_record();
+    output_.rewind_record();
+  } else if (lanes_ != nullptr) {
+    lanes_->handle_disconnection(&socket - sockets_.data());
   }
 }
 
-size_t Connection::find_unwritten_record() const {
-  const Buffer& chunk = output_.front();
-  size_t boundary = 0;
-  while (boundary < chunk.offset) {
-    const size_t next = boundary + kRecordHeaderSize + load_be32(&chunk.bytes[boundary]);
-    if (next > chunk.offset) {
-      break;
-    }
-    boundary = next;
+void Connection::handle_lane_record(size_t socket_index, const LaneRecord& record) {
+  if (const std::optional<size_t> index = lanes_->handle_record(socket_index, record)) {
+    close_socket(sockets_[*index], ECONNABORTED);
   }
-  return boundary;
 }
 
 void Connection::handle_start_record(Socket& socket, Bytes view, size_t frame_count) {
@@ -179,12 +171,7 @@ void Connection::handle_start_record(Socket& socket, Bytes view, size_t frame_co
 void Connection::handle_stop_record(Socket& socket) {
   if (active_ == &socket) {
     active_ = nullptr;
-    Buffer& chunk = output_.front();
-    if (const size_t begin = find_unwritten_record(); begin < chunk.offset) {
-      const size_t end = begin + kRecordHeaderSize + load_be32(&chunk.bytes[begin]);
-      append_bytes(socket.final_output, {&chunk.bytes[chunk.offset], end - chunk.offset});
-      chunk.offset = end;
-    }
+    output_.finish_record(socket.final_output);
   }
   append_object(socket.final_output, uint32_t{0});
 }
@@ -204,6 +191,9 @@ void Connection::handle_writable(size_t socket_index) {
     }
     socket.is_connected = true;
     active_ = is_movable_ ? active_ : &socket;
+    if (lanes_ != nullptr) {
+      lanes_->handle_connection(socket_index);
+    }
   }
   watch_socket(socket, EPOLL_CTL_MOD, false);
 }
@@ -216,6 +206,21 @@ size_t Connection::send_bytes(Socket& socket, Bytes bytes) {
     watch_socket(socket, EPOLL_CTL_MOD, true);
   }
   return std::max<ssize_t>(written, 0);
+}
+
+void Connection::send_queue(Socket& socket, FrameQueue& queue) {
+  while (socket.is_connected && !socket.is_blocked && !queue.peek_bytes().empty()) {
+    // An error closes the socket, which rewinds or clears the queue.
+    if (const size_t written = send_bytes(socket, queue.peek_bytes()); socket.is_connected) {
+      queue.consume_bytes(written);
+    }
+  }
+}
+
+bool Connection::is_connected() const {
+  return lanes_ != nullptr
+             ? lanes_->count_started_lanes() >= std::min(sockets_.size(), kMaxLaneCount)
+             : active_ != nullptr;
 }
 
 Time Connection::get_connect_time() const {
@@ -236,25 +241,29 @@ void Connection::flush_output(Time now) {
                   bytes.begin() + static_cast<ptrdiff_t>(std::min(written, bytes.size())));
     }
   }
-  while (active_ != nullptr && !active_->is_blocked && output_.front().size > 0) {
-    Buffer& chunk = output_.front();
-    const size_t written =
-        send_bytes(*active_, {chunk.bytes.get() + chunk.offset, chunk.size - chunk.offset});
-    chunk.offset += written;
-    if (chunk.offset < chunk.size) {
-      return;
-    }
-    if (output_.size() > 1) {
-      output_.pop_front();
-    } else {
-      chunk.size = chunk.offset = 0;
+  if (active_ != nullptr) {
+    send_queue(*active_, output_);
+  }
+  if (lanes_ == nullptr) {
+    return;
+  }
+  // A write error queues a record for the sockets before it.
+  for (size_t count = 0; count < 2 * sockets_.size(); ++count) {
+    send_queue(sockets_[count % sockets_.size()], lanes_->get_output(count % sockets_.size()));
+  }
+  for (const LaneClient::Change& change : lanes_->take_changes()) {
+    proto::ReceiverRecord::LaneChange& entry = *lane_record_.add_lane_changes();
+    entry.set_time_ns(now.count());
+    if (change.evicted_index != LaneClient::kNoLane) {
+      entry.set_evicted_index(change.evicted_index);
     }
   }
 }
 
 void Connection::receive_frames(size_t socket_index, std::vector<Bytes>& frames) {
   Socket& socket = sockets_[socket_index];
-  Buffer& input = socket.input;
+  StreamBuffer& input = socket.input;
+  receiving_index_ = socket_index;
   frames.clear();
   takeover_index_.reset();
   if (socket.descriptor < 0) {
@@ -264,7 +273,8 @@ void Connection::receive_frames(size_t socket_index, std::vector<Bytes>& frames)
   input.size -= input.offset;
   std::memmove(bytes, bytes + input.offset, input.size);
   input.offset = 0;
-  const ssize_t received = recv(socket.descriptor, bytes + input.size, kBufferSize - input.size, 0);
+  const ssize_t received =
+      recv(socket.descriptor, bytes + input.size, StreamBuffer::kCapacity - input.size, 0);
   if (received <= 0) {
     if (received == 0 || errno != EAGAIN) {
       close_socket(socket, received == 0 ? ECONNRESET : errno);
@@ -284,7 +294,10 @@ void Connection::receive_frames(size_t socket_index, std::vector<Bytes>& frames)
     }
     const Bytes body(bytes + input.offset + kRecordHeaderSize, size);
     input.offset += kRecordHeaderSize + size;
-    if (size == view_.size()) {
+    if (lanes_ != nullptr) {
+      const std::optional<LaneRecord> record = parse_lane_record(body);
+      record.has_value() ? handle_lane_record(socket_index, *record) : frames.push_back(body);
+    } else if (size == view_.size()) {
       handle_start_record(socket, body, frames.size());
     } else if (size == 0 && is_movable_) {
       handle_stop_record(socket);
@@ -305,14 +318,7 @@ std::string Connection::describe_failure() const {
 }
 
 uint64_t Connection::count_queued_frames() const {
-  uint64_t count = 0;
-  for (const Buffer& chunk : output_) {
-    for (size_t end = 0; end < chunk.size;) {
-      end += kRecordHeaderSize + load_be32(&chunk.bytes[end]);
-      count += end > chunk.offset ? 1 : 0;
-    }
-  }
-  return count;
+  return lanes_ != nullptr ? lanes_->count_queued_frames() : output_.count_frames();
 }
 
 }  // namespace zinnia::traffic

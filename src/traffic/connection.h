@@ -5,7 +5,6 @@
 
 #include <array>
 #include <cstdint>
-#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -14,6 +13,9 @@
 #include "base/bytes.h"
 #include "base/protocol.h"
 #include "base/time.h"
+#include "traffic/frame_queue.h"
+#include "traffic/lane_client.h"
+#include "zinnia/traffic.pb.h"
 
 namespace zinnia::traffic {
 
@@ -30,26 +32,24 @@ absl::StatusOr<SocketAddress> resolve_attachment(const std::string& text);
 // disconnected, so that an outage shows as delay and not as a smaller load.
 //
 // It stays connected to every gateway of a movable attachment, and follows their start and stop
-// records as docs/gateways.md describes.
+// records as docs/gateways.md describes. With `has_lanes`, a LaneClient uses all of them at once.
 class Connection {
  public:
   // Sockets are registered with `epoll_descriptor` under `epoll_key`, with their index in its
   // upper 32 bits.
-  Connection(const std::vector<SocketAddress>& addresses, int epoll_descriptor, uint64_t epoll_key);
+  Connection(const std::vector<SocketAddress>& addresses, int epoll_descriptor, uint64_t epoll_key,
+             bool has_lanes = false);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
   ~Connection();
 
   // Returns space for a frame of `size` bytes, or null if the queue is at its limit.
-  uint8_t* append_frame(uint32_t size) {
-    if (output_.back().size + kRecordHeaderSize + size > kBufferSize && !add_chunk()) {
-      return nullptr;
-    }
-    Buffer& chunk = output_.back();
-    uint8_t* record = chunk.bytes.get() + chunk.size;
-    chunk.size += kRecordHeaderSize + size;
-    store_be32(record, size);
-    return record + kRecordHeaderSize;
+  uint8_t* append_frame(uint32_t size, uint32_t flow) {
+    return lanes_ != nullptr ? lanes_->append_frame(size, flow) : output_.append_frame(size);
+  }
+  // See SentSamples.lane_indexes.
+  uint32_t get_lane_index(uint32_t flow) const {
+    return lanes_ != nullptr ? lanes_->get_lane_index(flow) : 0;
   }
 
   // Connects if get_connect_time() has come, then writes what the socket accepts.
@@ -60,24 +60,19 @@ class Connection {
   void receive_frames(size_t socket_index, std::vector<Bytes>& frames);
   // If that call has read the start record of a takeover, the number of frames before it.
   std::optional<size_t> get_takeover_index() const { return takeover_index_; }
+  // The `socket_index` of that call.
+  uint32_t get_receiving_index() const { return receiving_index_; }
 
   Time get_connect_time() const;
-  bool is_connected() const { return active_ != nullptr; }
+  // With lanes, whether all have started.
+  bool is_connected() const;
   // The address and the last error.
   std::string describe_failure() const;
   // Frames that are not completely written yet.
   uint64_t count_queued_frames() const;
+  void write_lanes(proto::ReceiverRecord& record) const { record.MergeFrom(lane_record_); }
 
  private:
-  static constexpr size_t kBufferSize = 128 * 1024;
-
-  // Holds whole records, except at the end of the input. `offset` bytes are consumed.
-  struct Buffer {
-    std::unique_ptr<uint8_t[]> bytes = std::make_unique_for_overwrite<uint8_t[]>(kBufferSize);
-    size_t size = 0;
-    size_t offset = 0;
-  };
-
   struct Socket {
     SocketAddress address;
     uint64_t epoll_key = 0;
@@ -88,19 +83,18 @@ class Connection {
     // It was opened before `view_` arrived.
     bool predates_view = false;
     Time connect_time{};
-    Buffer input;
+    StreamBuffer input;
     // The rest of a partly written frame, and answers to stop records.
     ByteVector final_output;
   };
 
-  bool add_chunk();
   void open_socket(Socket& socket, Time now);
   void close_socket(Socket& socket, int error);
   void watch_socket(Socket& socket, int operation, bool is_blocked);
   // Returns the number of bytes written.
   size_t send_bytes(Socket& socket, Bytes bytes);
-  // The offset in the first chunk of the first record that is not completely written.
-  size_t find_unwritten_record() const;
+  void send_queue(Socket& socket, FrameQueue& queue);
+  void handle_lane_record(size_t socket_index, const LaneRecord& record);
   void handle_start_record(Socket& socket, Bytes view, size_t frame_count);
   void handle_stop_record(Socket& socket);
 
@@ -113,8 +107,12 @@ class Connection {
   std::optional<size_t> takeover_index_;
   // Without start and stop records, the only socket is active whenever it is connected.
   bool is_movable_;
-  // Never empty.
-  std::deque<Buffer> output_;
+  FrameQueue output_;
+  // Unless it is null, `active_` and `output_` are unused.
+  std::unique_ptr<LaneClient> lanes_;
+  // Only the addresses and changes of the lanes.
+  proto::ReceiverRecord lane_record_;
+  uint32_t receiving_index_ = 0;
 };
 
 }  // namespace zinnia::traffic

@@ -66,7 +66,13 @@ absl::Status add_to_port(std::map<std::string, PortPlan>& ports, const std::stri
   PortPlan& port = ports[address];
   if (port.paths.empty()) {
     port = {{}, is_server, path_count};
-    for (const auto text : absl::StrSplit(address, ',')) {
+    port.has_lanes = address.starts_with(kLanesPrefix);
+    const std::string list = address.substr(port.has_lanes ? kLanesPrefix.size() : 0);
+    for (const auto text : absl::StrSplit(list, ',')) {
+      if (port.addresses.size() == LaneClient::kNoLane) {
+        return absl::InvalidArgumentError(
+            fmt::format("an attachment has more than {} addresses", port.addresses.size()));
+      }
       absl::StatusOr<SocketAddress> resolved = resolve_attachment(std::string(text));
       if (!resolved.ok()) {
         return resolved.status();

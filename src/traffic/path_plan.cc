@@ -6,6 +6,7 @@
 #include <bit>
 #include <cmath>
 
+#include "traffic/lane_client.h"
 #include "traffic/profile.h"
 #include "traffic/random.h"
 
@@ -14,6 +15,7 @@ namespace {
 
 constexpr uint32_t kClientsPerPath = 65536;
 constexpr uint32_t kFirstClientPort = 1024;
+constexpr double kMaxSamplesPerSecond = 1000;
 
 uint32_t parse_ipv4(const std::string& text) { return ntohl(inet_addr(text.c_str())); }
 
@@ -51,6 +53,12 @@ PathPlan::PathPlan(const proto::TenantTraffic& tenant, uint32_t path)
   tcp_share_ = mix.tcp() / total;
   tcp_threshold_ = make_threshold(tcp_share_);
   udp_threshold_ = make_threshold((mix.tcp() + mix.udp()) / total);
+  if (tenant.paths(path).client().starts_with(kLanesPrefix) ||
+      tenant.paths(path).server().starts_with(kLanesPrefix)) {
+    sample_mask_ = std::bit_ceil(static_cast<uint32_t>(
+                       std::ceil(profile_.packets_per_s() / kMaxSamplesPerSecond))) -
+                   1;
+  }
 }
 
 Tuple PathPlan::make_tuple(uint32_t flow) const {

@@ -43,6 +43,11 @@ class PathPlan {
   // Tags number the flows of all paths together.
   uint32_t get_tag_flow(uint32_t flow) const { return flow * path_count_ + path_; }
 
+  // See proto::SentSamples.
+  bool is_sampled(uint32_t flow) const {
+    return (flow & sample_mask_) == sample_mask_ && flow < persistent_count_;
+  }
+
   // The tuple as the client sends it.
   Tuple make_tuple(uint32_t flow) const;
   std::optional<uint32_t> find_flow(const Tuple& tuple) const;
@@ -66,6 +71,7 @@ class PathPlan {
   uint64_t tcp_threshold_;
   uint64_t udp_threshold_;
   uint64_t ipv6_threshold_;
+  uint32_t sample_mask_ = UINT32_MAX;
 };
 
 }  // namespace zinnia::traffic

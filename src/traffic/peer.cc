@@ -180,7 +180,7 @@ uint8_t* Peer::queue_frame(Packet& packet, uint32_t flow, Time time) {
   if (has_written_records_) {
     return nullptr;
   }
-  uint8_t* frame = connection_.append_frame(packet.frame_size);
+  uint8_t* frame = connection_.append_frame(packet.frame_size, flow);
   if (frame == nullptr) {
     sender_.set_dropped(sender_.dropped() + 1);
     return nullptr;
@@ -191,7 +191,15 @@ uint8_t* Peer::queue_frame(Packet& packet, uint32_t flow, Time time) {
   } else if (tag.kind == PacketKind::kDenied) {
     sender_.set_denied_sent(sender_.denied_sent() + 1);
   } else {
-    tag.sequence = send_log_.assign_sequence(time) % (1U << kSequenceBits);
+    const uint64_t sequence = send_log_.assign_sequence(time);
+    tag.sequence = sequence % (1U << kSequenceBits);
+    if (plan_.is_sampled(flow)) {
+      proto::SentSamples& samples = *sender_.mutable_samples();
+      samples.add_sequences(sequence);
+      samples.add_flows(flow);
+      samples.add_lane_indexes(connection_.get_lane_index(flow));
+      samples.add_times_ns(time.count());
+    }
   }
   tag.tenant = plan_.get_tenant();
   tag.flow = plan_.get_tag_flow(flow);
@@ -289,6 +297,12 @@ void Peer::receive_sequenced(const Packet& packet, uint32_t flow, Time now) {
   const auto delay_ticks = static_cast<uint32_t>(std::max<Duration>(now - send_time, 0s) / kTick);
   delays_.record_delay(send_time, delay_ticks);
   max_delay_ticks_ = std::max(max_delay_ticks_, delay_ticks);
+  if (plan_.is_sampled(flow)) {
+    proto::ReceivedSamples& samples = *receiver_.mutable_samples();
+    samples.add_sequences(sequence);
+    samples.add_lane_indexes(connection_.get_receiving_index());
+    samples.add_delays(delay_ticks);
+  }
 
   FlowState* state = find_flow(flow);
   if (is_server_ && (state == nullptr || !state->is_accepted)) {
@@ -378,6 +392,7 @@ void Peer::write_records(uint64_t unsent_count, proto::TrafficResults& results) 
   send_log_.write_record(sender);
   proto::ReceiverRecord& receiver = *results.add_receivers() = receiver_;
   tracker_.write_record(receiver);
+  connection_.write_lanes(receiver);
   delays_.write_record(*receiver.mutable_delays());
 }
 

@@ -42,7 +42,7 @@ double PortPlan::get_packet_rate() const {
 }
 
 Port::Port(const PortPlan& plan, uint64_t seed, int epoll_descriptor, uint64_t epoll_key)
-    : connection(plan.addresses, epoll_descriptor, epoll_key) {
+    : connection(plan.addresses, epoll_descriptor, epoll_key, plan.has_lanes) {
   for (const PathPlan& path : plan.paths) {
     if (plan.is_server) {
       peers.push_back(std::make_unique<Server>(path, seed, connection));

@@ -23,6 +23,7 @@ struct PortPlan {
   bool is_server = false;
   uint32_t path_count = 0;
   std::vector<PathPlan> paths;
+  bool has_lanes = false;
 
   // Sent and received together.
   double get_packet_rate() const;

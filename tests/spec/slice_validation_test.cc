@@ -63,6 +63,22 @@ TEST(SliceValidation, ShardingErrorsNameTheAlternative) {
   EXPECT_THAT(get_error(slice), HasSubstr("in the slice is above the maximum of 64"));
 }
 
+TEST(SliceValidation, OnlyABridgedStreamOnSeveralGatewaysHasLanes) {
+  proto::SliceSpec slice = parse_slice(kSlice);
+  proto::AttachmentSpec& attachment = *slice.mutable_attachments(0);
+  attachment.set_all_active(true);
+  EXPECT_THAT(get_error(slice), StartsWith("attachments[0].all_active: lanes need `gateways`"));
+  attachment.clear_gateway();
+  attachment.set_site("east");
+  EXPECT_EQ(get_error(slice), "");
+  attachment.add_addresses("10.0.0.1/24");
+  EXPECT_THAT(get_error(slice), HasSubstr("cannot have `addresses`"));
+  attachment.mutable_vxlan();
+  EXPECT_THAT(get_error(slice), HasSubstr("a VXLAN peer sends to one gateway"));
+  attachment.mutable_tap();
+  EXPECT_THAT(get_error(slice), HasSubstr("only a `stream` can have lanes"));
+}
+
 TEST(SliceValidation, LimitsTheLinksToShards) {
   proto::SliceSpec slice = parse_slice(kSlice);
   slice.clear_vswitches();

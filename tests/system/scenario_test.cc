@@ -219,6 +219,19 @@ TEST_F(ScenarioTest, GatewayCrash) {
   EXPECT_EQ(report.faults().injected(), 3);
 }
 
+TEST_F(ScenarioTest, LaneDrain) {
+  const proto::Report report = expect_lossless_run("lane-drain.yaml");
+  EXPECT_EQ(report.moves().committed(), 60);
+  EXPECT_EQ(report.faults().injected(), 3);
+}
+
+TEST_F(ScenarioTest, LaneCrash) {
+  const proto::Report report =
+      run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/lane-crash.yaml", 0);
+  EXPECT_EQ(report.faults().injected(), 3);
+  EXPECT_GT(report.faults().other_lane_packets(), 0);
+}
+
 TEST_F(DelayScenarioTest, WanDrain) { expect_passing_run("wan-drain.yaml", 5); }
 
 TEST_F(DelayScenarioTest, WanCopyJitter) { expect_passing_run("wan-copy-jitter.yaml", 1); }
