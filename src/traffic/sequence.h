@@ -54,7 +54,7 @@ class SequenceTracker {
       return fill_gap(sequence);
     }
     if (sequence > end_) {
-      gaps_.emplace_hint(gaps_.end(), sequence, end_);
+      add_gap(sequence);
     }
     end_ = sequence + 1;
     return Arrival::kNewest;
@@ -65,12 +65,18 @@ class SequenceTracker {
   void write_record(proto::ReceiverRecord& record) const;
 
  private:
+  // From `end_`.
+  void add_gap(uint64_t end);
   Arrival fill_gap(uint64_t sequence);
 
   uint64_t end_ = 0;
   Time newest_send_time_{};
   // Maps the end of each gap to its beginning.
   std::map<uint64_t, uint64_t> gaps_;
+  // The recent gaps, which follow those, with one bit for each sequence number from 64 times
+  // `first_word_index_` on. Lanes and shards open and fill one with nearly every packet.
+  std::deque<uint64_t> missing_words_;
+  uint64_t first_word_index_ = 0;
 };
 
 }  // namespace zinnia::traffic
