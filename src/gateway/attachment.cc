@@ -60,6 +60,8 @@ void Attachment::apply_update(const proto::AttachmentUpdate& update) {
     spec_ = update.spec();
     host_.update_attachment(id_, spec_);
     has_kernel_port_ = spec_.has_tap() || spec_.has_vxlan();
+    queue_delay_ = get_queue_delay_ms(spec_) * 1ms;
+    policer_.set_priority_class(queue_delay_ != Duration{});
     update_routing();
   }
   if (update.limits().SerializeAsString() != limits_.SerializeAsString()) {
@@ -150,6 +152,7 @@ void Attachment::start_view(const View& view, uint32_t generation) {
 }
 
 LinkPorts Attachment::take_links() {
+  flush_scheduled_ingress();
   drop_held_ingress();
   if (interface_.has_value()) {
     interface_->get_neighbors().drop_waiting_frames();
@@ -170,6 +173,7 @@ const proto::EndpointGroup& Attachment::get_shards() const {
 }
 
 void Attachment::update_links() {
+  flush_scheduled_ingress();
   is_report_due_ = true;
   links_.update_links(build_link_end(), get_shards(), limits_);
   if (lane_ != nullptr) {
@@ -216,8 +220,7 @@ void Attachment::handle_link_message(const LinkMessage& message, Time now) {
   } else if (LinkPort* link = links_.find_link(message.header.link_id)) {
     link->handle_message(message, now);
     if (std::holds_alternative<WatermarkQuery>(message.content)) {
-      link->answer_watermark_query(
-          {is_ingress_held() ? drain_->hold_start_time : get_earliest_arrival(now)});
+      link->answer_watermark_query({get_watermark(link->get_sender(), now)});
     }
   }
   task_.wake();
@@ -250,11 +253,13 @@ Time Attachment::run_links(Time now) {
           ? std::min(interface_->get_deadline(),
                      neighbor_wait_end_.has_value() ? next_backlog_check_time_ : kNever)
           : kNever;
+  release_scheduled_ingress(now);
   const Time link_deadline = links_.transmit_links(now);
   is_report_due_ |= links_.take_stall_change();
-  return has_more_egress ? now
-                         : std::min({link_deadline, neighbor_deadline,
-                                     is_egress_blocked_ ? egress_retry_time_ : kNever});
+  return has_more_egress || std::ranges::any_of(ingress_queues_, &IngressQueue::can_release_frames)
+             ? now
+             : std::min({link_deadline, neighbor_deadline,
+                         is_egress_blocked_ ? egress_retry_time_ : kNever});
 }
 
 Time Attachment::run(Time now) {
@@ -267,6 +272,9 @@ Time Attachment::run(Time now) {
     if (is_active()) {
       update_links();
     }
+  }
+  if (!ingress_queues_.empty() && !may_schedule_ingress()) {
+    flush_scheduled_ingress();
   }
   const Time role_deadline = role_ != nullptr ? role_->run(now) : kNever;
   const Time link_deadline = is_active() ? run_links(now) : kNever;

@@ -5,6 +5,7 @@
 #include "attachment/routed_interface.h"
 #include "gateway/attachment_links.h"
 #include "gateway/ingress_policer.h"
+#include "gateway/ingress_queue.h"
 #include "gateway/packet_captures.h"
 #include "gateway/port_host.h"
 #include "link/link_closures.h"
@@ -114,11 +115,19 @@ class Attachment {
   }
   // Queues the tenant's `frame`, or counts it as `queue_full`.
   void offer_ingress(Bytes frame, Time now);
+  // Whether frames may wait in an IngressQueue. A move or a drain needs them in their links.
+  bool may_schedule_ingress() const;
+  // Returns false if `frame` enters its link directly.
+  bool schedule_ingress(LinkSender& sender, Bytes frame, Time now);
+  void release_scheduled_ingress(Time now);
+  void flush_scheduled_ingress();
+  // No frame that has yet to enter `sender` has arrived before the result.
+  Time get_watermark(const LinkSender& sender, Time now) const;
   // Ignores the limit of the queue.
   void queue_ingress(Bytes frame, Time now) {
     enter_link(links_.select_link(frame).get_sender(), frame, now);
   }
-  // Gives `frame` its arrival time and its offset. Every frame enters a link here.
+  // Gives `frame` its arrival time and its offset.
   void enter_link(LinkSender& sender, Bytes frame, Time now);
   // The frames that are read at the end of `pause` may have arrived at any time during it.
   void record_pause(IngressPause pause) {
@@ -183,6 +192,10 @@ class Attachment {
   // Empty if the attachment is bridged, and on a standby.
   std::optional<RoutedInterface> interface_;
   IngressPolicer policer_;
+  // Zero selects FIFO queues.
+  Duration queue_delay_{};
+  // For the links that were recently busy.
+  std::vector<std::unique_ptr<IngressQueue>> ingress_queues_;
   IngressPause last_pause_;
   // Queued beyond the limit, less a share of what was queued within it afterwards.
   size_t excess_control_bytes_ = 0;

@@ -78,6 +78,8 @@ void Attachment::offer_ingress(Bytes frame, Time now) {
   LinkSender& sender = links_.select_link(frame).get_sender();
   if (is_ingress_held()) [[unlikely]] {
     hold_ingress(frame);
+  } else if (queue_delay_ != Duration{} && schedule_ingress(sender, frame, now)) {
+    return;
   } else if (sender.can_retain(frame.size())) [[likely]] {
     excess_control_bytes_ -=
         std::min(excess_control_bytes_, frame.size() / (kControlShareDivisor - 1));
@@ -88,6 +90,48 @@ void Attachment::offer_ingress(Bytes frame, Time now) {
   } else {
     sender.offer_packet(frame);
   }
+}
+
+bool Attachment::may_schedule_ingress() const {
+  return slice_.local.writes_time_records() && !slice_.moves.is_move_recent() &&
+         drain_ == nullptr && (role_ == nullptr || !role_->is_moving());
+}
+
+bool Attachment::schedule_ingress(LinkSender& sender, Bytes frame, Time now) {
+  auto queue = std::ranges::find(ingress_queues_, &sender, &IngressQueue::get_sender);
+  if (queue == ingress_queues_.end() ? !IngressQueue::is_link_busy(sender) : (*queue)->may_bypass())
+      [[likely]] {
+    return false;
+  }
+  if (!may_schedule_ingress()) {
+    flush_scheduled_ingress();
+    return false;
+  }
+  if (queue == ingress_queues_.end()) {
+    queue = ingress_queues_.insert(
+        queue, std::make_unique<IngressQueue>(sender, counters_.drops, queue_delay_, now));
+  }
+  (*queue)->add_frame(frame, {get_earliest_arrival(now), now});
+  return true;
+}
+
+void Attachment::release_scheduled_ingress(Time now) {
+  std::erase_if(ingress_queues_, [&](const auto& queue) {
+    queue->release_frames(now);
+    return queue->is_idle(now);
+  });
+}
+
+void Attachment::flush_scheduled_ingress() {
+  for (const auto& queue : std::exchange(ingress_queues_, {})) {
+    queue->flush_frames();
+  }
+}
+
+Time Attachment::get_watermark(const LinkSender& sender, Time now) const {
+  const auto queue = std::ranges::find(ingress_queues_, &sender, &IngressQueue::get_sender);
+  return std::min(is_ingress_held() ? drain_->hold_start_time : get_earliest_arrival(now),
+                  queue == ingress_queues_.end() ? kNever : (*queue)->find_earliest_arrival());
 }
 
 void Attachment::enter_link(LinkSender& sender, Bytes frame, Time now) {

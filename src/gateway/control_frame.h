@@ -15,4 +15,7 @@ inline constexpr size_t kControlShareDivisor = 5;
 // would stop other traffic.
 bool is_control_frame(Bytes frame);
 
+// True for an IP packet with the DSCP CS5 or a higher one, such as EF.
+bool has_priority_dscp(Bytes frame);
+
 }  // namespace zinnia

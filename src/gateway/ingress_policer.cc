@@ -24,7 +24,8 @@ void IngressPolicer::set_limits(const proto::SliceLimits& limits) {
     const double burst = std::max(rate * Seconds(kBurstDuration).count(), min_burst);
     return rate == 0 ? Limit{}
                      : Limit{rate, TokenBucket(rate, burst),
-                             TokenBucket(rate / kControlShareDivisor, std::min(burst, max_debt))};
+                             TokenBucket(rate / kControlShareDivisor, std::min(burst, max_debt)),
+                             TokenBucket(rate, burst)};
   };
   has_unread_input_ = false;
   packets_ = create_limit(static_cast<double>(limits.packets_per_s()), kMinBurstPackets,
@@ -67,19 +68,23 @@ void IngressPolicer::charge_usage(const IngressUsage& usage, Time now) {
 }
 
 bool IngressPolicer::borrow_tokens(Bytes frame) {
-  const auto may_borrow = [](const Limit& limit) {
-    return !limit.control_bucket.has_value() || limit.control_bucket->has_tokens();
+  const auto borrow_from = [&](std::optional<TokenBucket> Limit::* bucket, auto is_eligible) {
+    const auto may_borrow = [&](const Limit& limit) {
+      return !(limit.*bucket).has_value() || (limit.*bucket)->has_tokens();
+    };
+    if (!may_borrow(packets_) || !may_borrow(bytes_) || !is_eligible(frame)) {
+      return false;
+    }
+    if ((packets_.*bucket).has_value()) {
+      (packets_.*bucket)->consume_tokens(1);
+    }
+    if ((bytes_.*bucket).has_value()) {
+      (bytes_.*bucket)->consume_tokens(static_cast<double>(frame.size()));
+    }
+    return true;
   };
-  if (!may_borrow(packets_) || !may_borrow(bytes_) || !is_control_frame(frame)) {
-    return false;
-  }
-  if (packets_.control_bucket.has_value()) {
-    packets_.control_bucket->consume_tokens(1);
-  }
-  if (bytes_.control_bucket.has_value()) {
-    bytes_.control_bucket->consume_tokens(static_cast<double>(frame.size()));
-  }
-  return true;
+  return borrow_from(&Limit::control_bucket, is_control_frame) ||
+         (has_priority_class_ && borrow_from(&Limit::priority_bucket, has_priority_dscp));
 }
 
 void IngressPolicer::refill_tokens(Time now) {
@@ -107,6 +112,7 @@ void IngressPolicer::refill_tokens(Time now) {
     }
     if (limit->control_bucket.has_value()) {
       limit->control_bucket->refill_tokens(now);
+      limit->priority_bucket->refill_tokens(now);
     }
     limit->credit = now < credit_expiry_ ? limit->credit : limit->backlog_credit;
   }

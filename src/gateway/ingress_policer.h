@@ -24,6 +24,7 @@ struct IngressUsage {
 class IngressPolicer {
  public:
   void set_limits(const proto::SliceLimits& limits);
+  void set_priority_class(bool is_enabled) { has_priority_class_ = is_enabled; }
 
   // Admits the backlog of `pause` beyond the burst. A later call may extend the same pause.
   void credit_pause(IngressPause pause);
@@ -68,13 +69,15 @@ class IngressPolicer {
     std::optional<TokenBucket> bucket;
     // Limits the tokens that control frames take on debt. Present if `bucket` is.
     std::optional<TokenBucket> control_bucket;
+    // The same for frames with a priority DSCP.
+    std::optional<TokenBucket> priority_bucket;
     double credit = 0;
     // The part of `credit` for the backlog of a slow gateway. It decays instead of expiring.
     double backlog_credit = 0;
   };
 
-  // Returns true if `frame` is a control frame that may take its tokens on debt, which the other
-  // frames repay.
+  // Returns true if `frame` is a control or priority frame that may take its tokens on debt, which
+  // the other frames repay.
   bool borrow_tokens(Bytes frame);
 
   Limit packets_;
@@ -85,6 +88,7 @@ class IngressPolicer {
   Duration node_delay_at_refill_{};
   bool has_unread_input_ = false;
   bool has_dropped_frame_ = false;
+  bool has_priority_class_ = false;
 };
 
 }  // namespace zinnia

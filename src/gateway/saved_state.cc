@@ -62,6 +62,7 @@ void Attachment::restore_tenant_state(const proto::SavedAttachment& saved, Time 
 }
 
 bool Attachment::save_state(proto::SavedAttachment& saved) {
+  flush_scheduled_ingress();
   if (has_peer_change_ || is_ingress_held() || (role_ != nullptr && role_->is_moving()) ||
       (is_active() && !get_link().get_sender().get_queue().get_holes().empty())) {
     return false;

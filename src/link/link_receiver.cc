@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kAckDelay = 500us;
 // The freed offset only returns memory, so it waits this long for an acknowledgement to carry it.
 constexpr Duration kFreeAckDelay = 20ms;
+// An IngressWindow may be waiting for a larger step.
+constexpr uint64_t kPromptFreeAckSize = uint64_t{16} << 10;
 // The senders retransmit whatever a handoff does not relay.
 constexpr uint64_t kMaxRelayBytes = 1 << 20;
 
@@ -120,7 +122,8 @@ Time LinkReceiver::send_acks(Time now, bool has_reverse_data) {
   const uint64_t freed =
       std::max(acked_freed_, std::min({consumed_.get_committed(), free_limit_, held_offset_}));
   if (freed > acked_freed_ && sender_.from_view.epoch != 0) {
-    stream_.get_sender(sender_count_, sender_.origin).schedule_ack(kFreeAckDelay, now);
+    stream_.get_sender(sender_count_, sender_.origin)
+        .schedule_ack(freed - acked_freed_ < kPromptFreeAckSize ? kFreeAckDelay : kAckDelay, now);
   }
   const auto send_ack = [&](const StreamReceiver::Sender& sender, Bytes ack) {
     if (sender.epoch + 1 < sender_count_) {

@@ -80,6 +80,7 @@ class LinkSender {
            end - queue_->get_begin() <=
                kMaxUnfreedFactor * allowed_size_ + reserve_.get_extension(allowed_size_);
   }
+  uint64_t get_allowed_size() const { return allowed_size_; }
   bool is_nearly_full() const { return !can_retain(allowed_size_ / 2); }
 
   // More packets than the retention limit are committed and not freed.
@@ -114,6 +115,14 @@ class LinkSender {
   bool is_suspended() const { return is_suspended_; }
   // More released packets wait than one send takes.
   bool has_backlog() const;
+  // More than `byte_count` released bytes are untransmitted.
+  bool has_unsent_bytes(uint64_t byte_count) const {
+    return released_.get_committed() > stream_.get_next_offset() + byte_count;
+  }
+  // Includes the unreleased ones.
+  uint64_t count_unsent_bytes() const {
+    return get_cursor() - std::min(get_cursor(), stream_.get_next_offset());
+  }
 
   Duration get_rtt() const { return stream_.get_rtt(); }
 
@@ -181,9 +190,6 @@ class LinkSender {
   static_assert(kMaxUnfreedFactor * kMaxRetention + QueueReserve::kMaxExtension <
                 kMaxRetainedBytes);
 
-  bool has_unsent_bytes(uint64_t byte_count) const {
-    return released_.get_committed() > stream_.get_next_offset() + byte_count;
-  }
   bool is_within_contracted_backlog(size_t byte_count) const;
   uint64_t count_records(uint64_t begin, uint64_t end) const;
   // Returns an unknown location if the forwarding table is as at the last call.

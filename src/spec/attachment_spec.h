@@ -113,4 +113,11 @@ std::optional<ClaimConflict> add_named_claims(std::map<std::string, GatewayClaim
                                               const proto::AttachmentSpec& spec,
                                               const std::string& owner);
 
+inline uint32_t get_queue_delay_ms(const proto::AttachmentSpec& spec) {
+  constexpr uint32_t kDefaultQueueDelayMs = 5;
+  return spec.has_queue_delay_ms()            ? spec.queue_delay_ms()
+         : spec.has_tap() || spec.has_vxlan() ? kDefaultQueueDelayMs
+                                              : 0;
+}
+
 }  // namespace zinnia

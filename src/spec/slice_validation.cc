@@ -120,6 +120,10 @@ class SliceValidator {
     if (!attachment.gateway().empty() || (!names.empty() && !attachment.site().empty())) {
       add_error(path, "expected only one of gateway, gateways and site");
     }
+    check_maximum(path + ".queue_delay_ms", attachment.queue_delay_ms(), kMaxQueueDelayMs, "");
+    if (attachment.all_active() && attachment.queue_delay_ms() != 0) {
+      add_error(path + ".queue_delay_ms", "must be 0 with `all_active`");
+    }
     check_optional_name(path + ".site", attachment.site());
     if (std::cmp_greater(names.size(), kMaxGatewayCount)) {
       add_error(path + ".gateways", fmt::format("{} gateways is above the maximum of {}",

@@ -14,6 +14,7 @@ inline constexpr size_t kMaxNameLength = 63;
 inline constexpr size_t kMaxDescriptionBytes = 1024;
 inline constexpr int kMaxAttachmentsPerSlice = 64;
 // Each shard counts as one.
+inline constexpr uint32_t kMaxQueueDelayMs = 100;
 inline constexpr int kMaxVSwitchesPerSlice = 64;
 inline constexpr int kMaxFunctionsPerVSwitch = 16;
 inline constexpr uint32_t kMaxBackups = 2;

@@ -196,6 +196,11 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
       return status;
     }
   }
+  if (absl::Status status = step.state.check_feature_level(3, "`queue_delay_ms` above 0");
+      !status.ok() &&
+      std::ranges::any_of(spec.attachments(), &proto::AttachmentSpec::queue_delay_ms)) {
+    return status;
+  }
   if (absl::Status status = check_sharding(step.state, spec, previous); !status.ok()) {
     return status;
   }

@@ -1,0 +1,161 @@
+#include "gateway/flow_queues.h"
+
+#include <cmath>
+
+#include "gateway/control_frame.h"
+#include "packet/address_hash.h"
+#include "packet/fragment.h"
+#include "packet/traffic_class.h"
+
+namespace zinnia {
+namespace {
+
+constexpr ptrdiff_t kQuantum = 1514;
+// The priority class gets at most this multiple of the other flows' bytes while those wait, after a
+// burst.
+constexpr ptrdiff_t kPriorityWeight = 3;
+constexpr ptrdiff_t kPriorityBurstSize = 16 * kQuantum;
+// A flow whose queue returns within this time resumes near its former rate of signals.
+constexpr Duration kSignalMemory = 4 * FlowQueues::kInterval;
+// A priority flow must be this many times as long as any other to lose frames first.
+constexpr size_t kPriorityLengthFactor = 64;
+// Repays the search for the longest flow.
+constexpr size_t kMaxDropCount = 64;
+
+size_t scale_hash(uint32_t hash, size_t size) { return uint64_t{hash} * size >> 32; }
+
+}  // namespace
+
+FlowQueues::Flow& FlowQueues::select_flow(Bytes bytes) {
+  PacketView view;
+  if (!parse_constant_frame(bytes, view) ||
+      view.get_network_protocol() == NetworkProtocol::kOther) {
+    return flows_[0];
+  }
+  const uint32_t address_hash = hash_addresses(view);
+  const auto get_index = [&](uint8_t protocol, Bytes transport) {
+    const bool has_ports =
+        (protocol == kProtocolTcp || protocol == kProtocolUdp) && transport.size() >= 4;
+    return scale_hash(has_ports ? extend_hash(address_hash, transport.data()) : address_hash,
+                      flows_.size());
+  };
+  if (!view.is_fragment()) {
+    return flows_[get_index(view.get_protocol(), view.get_transport_bytes())];
+  }
+  const FragmentHeader header = read_fragment_header(view);
+  const uint32_t datagram_hash =
+      extend_hash(address_hash, view_object(header.identification).data());
+  uint16_t& index = fragment_flows_[scale_hash(datagram_hash, fragment_flows_.size())];
+  if (header.offset == 0) {
+    index = get_index(view.get_protocol(), view.get_transport_bytes());
+  }
+  return flows_[index];
+}
+
+void FlowQueues::schedule_flow(Flow& flow, Schedule& default_schedule) {
+  flow.is_scheduled = true;
+  (!flow.frames.empty() && flow.frames.front().has_priority ? priority_flows_ : default_schedule)
+      .push_back(&flow);
+}
+
+void FlowQueues::add_frame(Bytes bytes, TimeInterval arrival) {
+  Flow& flow = select_flow(bytes);
+  flow.frames.push_back(
+      {{bytes.begin(), bytes.end()}, arrival, next_sequence_++, has_priority_dscp(bytes)});
+  flow.byte_count += bytes.size();
+  byte_count_ += bytes.size();
+  if (!flow.is_scheduled) {
+    flow.deficit = kQuantum;
+    schedule_flow(flow, new_flows_);
+  }
+}
+
+FlowQueues::Flow& FlowQueues::find_next_flow() {
+  while (true) {
+    Schedule& others = new_flows_.empty() ? old_flows_ : new_flows_;
+    const bool has_priority = !priority_flows_.empty() && (others.empty() || priority_debt_ <= 0);
+    Schedule& schedule = has_priority ? priority_flows_ : others;
+    Flow& flow = *schedule.front();
+    if (!flow.frames.empty() && flow.deficit > 0) {
+      const ptrdiff_t size = std::ssize(flow.frames.front().bytes);
+      flow.deficit -= size;
+      priority_debt_ =
+          others.empty()
+              ? 0
+              : std::max(priority_debt_ + (has_priority ? size : -kPriorityWeight * size),
+                         -kPriorityBurstSize);
+      if (has_priority && flow.frames.size() == 1) {
+        schedule.pop_front();
+        flow.is_scheduled = false;
+      }
+      return flow;
+    }
+    schedule.pop_front();
+    flow.deficit += flow.deficit > 0 ? 0 : kQuantum;
+    // An empty new flow becomes an old one, or a series of new flows could starve those.
+    if (!flow.frames.empty() || &schedule == &new_flows_) {
+      schedule_flow(flow, old_flows_);
+    } else {
+      flow.is_scheduled = false;
+    }
+  }
+}
+
+bool FlowQueues::is_signal_due(Flow& flow, bool exceeds_target, Time now) {
+  if (!exceeds_target) {
+    flow.next_signal_time = kNever;
+  } else if (flow.next_signal_time == kNever) {
+    flow.next_signal_time = now + kInterval;
+    flow.signal_count = now < flow.last_signal_time + kSignalMemory ? flow.signal_count / 2 : 0;
+  } else if (now >= flow.next_signal_time) {
+    flow.last_signal_time = now;
+    flow.next_signal_time =
+        now + std::chrono::duration_cast<Duration>(kInterval / std::sqrt(++flow.signal_count));
+    return true;
+  }
+  return false;
+}
+
+std::optional<FlowQueues::Frame> FlowQueues::take_frame(Duration target_delay, bool may_drop,
+                                                        Time now) {
+  Flow& flow = find_next_flow();
+  Frame frame = std::move(flow.frames.front());
+  flow.frames.pop_front();
+  flow.byte_count -= frame.bytes.size();
+  byte_count_ -= frame.bytes.size();
+  const bool exceeds_target = !flow.frames.empty() && now - frame.arrival.latest > target_delay;
+  if (is_signal_due(flow, exceeds_target, now) && !mark_congestion(frame.bytes)) {
+    if (may_drop) {
+      return std::nullopt;
+    }
+    flow.signal_count = 0;
+  }
+  return frame;
+}
+
+size_t FlowQueues::drop_from_longest_flow() {
+  Flow& flow = *std::ranges::max_element(flows_, {}, [](const Flow& candidate) {
+    const bool has_priority = !candidate.frames.empty() && candidate.frames.front().has_priority;
+    return candidate.byte_count * (has_priority ? 1 : kPriorityLengthFactor);
+  });
+  const size_t count = std::min((flow.frames.size() + 1) / 2, kMaxDropCount);
+  for (size_t index = 0; index < count; ++index) {
+    flow.byte_count -= flow.frames.front().bytes.size();
+    byte_count_ -= flow.frames.front().bytes.size();
+    flow.frames.pop_front();
+  }
+  return count;
+}
+
+Time FlowQueues::find_earliest_arrival() const {
+  Time earliest = kNever;
+  for (const Schedule* schedule : {&priority_flows_, &new_flows_, &old_flows_}) {
+    for (const Flow* flow : *schedule) {
+      earliest =
+          std::min(earliest, flow->frames.empty() ? kNever : flow->frames.front().arrival.earliest);
+    }
+  }
+  return earliest;
+}
+
+}  // namespace zinnia

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <list>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/time_interval.h"
+
+namespace zinnia {
+
+// Schedules frames fairly by flow, and signals each flow's standing queue, as FQ-CoDel does
+// (RFC 8290). A flow's frames keep their order, also if their DSCPs differ.
+class FlowQueues {
+ public:
+  // A delay must last this long before it is signaled.
+  static constexpr Duration kInterval = 100ms;
+
+  struct Frame {
+    ByteVector bytes;
+    TimeInterval arrival;
+    // Rises with each added frame.
+    uint64_t sequence;
+    bool has_priority;
+  };
+
+  void add_frame(Bytes bytes, TimeInterval arrival);
+  // Requires a frame. Marks it if its flow is due a signal, or else returns nullopt for a drop
+  // if `may_drop`.
+  std::optional<Frame> take_frame(Duration target_delay, bool may_drop, Time now);
+  // Removes a few frames from the longest flow, preferably one without priority. Returns their
+  // number.
+  size_t drop_from_longest_flow();
+
+  size_t get_byte_count() const { return byte_count_; }
+  // kNever without frames.
+  Time find_earliest_arrival() const;
+
+ private:
+  struct Flow {
+    std::list<Frame> frames;
+    size_t byte_count = 0;
+    ptrdiff_t deficit = 0;
+    bool is_scheduled = false;
+    // kNever while its delay is below the target.
+    Time next_signal_time = kNever;
+    Time last_signal_time = Time::min();
+    uint32_t signal_count = 0;
+  };
+  using Schedule = std::deque<Flow*>;
+
+  Flow& select_flow(Bytes bytes);
+  void schedule_flow(Flow& flow, Schedule& default_schedule);
+  Flow& find_next_flow();
+  static bool is_signal_due(Flow& flow, bool exceeds_target, Time now);
+
+  std::array<Flow, 1024> flows_;
+  // By a hash of a datagram's identification: the flow of its first fragment.
+  std::array<uint16_t, 1024> fragment_flows_{};
+  // Each flow with frames is in one of these. They are served in this order.
+  Schedule priority_flows_;
+  Schedule new_flows_;
+  Schedule old_flows_;
+  // The priority class waits for the others while this is positive.
+  ptrdiff_t priority_debt_ = 0;
+  size_t byte_count_ = 0;
+  uint64_t next_sequence_ = 0;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,116 @@
+#include "gateway/ingress_queue.h"
+
+namespace zinnia {
+namespace {
+
+// A larger burst waits in the link. This bounds the turn of flush_frames().
+constexpr size_t kMaxByteCount = size_t{4} << 20;
+// The link's untransmitted bytes cover this time, within the two limits.
+constexpr Duration kUnsentDuration = 1ms;
+constexpr uint64_t kMinUnsentBytes = uint64_t{16} << 10;
+constexpr uint64_t kMaxUnsentBytes = uint64_t{256} << 10;
+constexpr Duration kMaxExemptionDuration = 1s;
+constexpr int kGapDecayDivisor = 16;
+constexpr Duration kIdleTimeout = 10s;
+
+}  // namespace
+
+void IngressQueue::add_frame(Bytes frame, TimeInterval arrival) {
+  if (const Duration pause = arrival.latest - arrival.earliest; pause > 2 * target_delay_) {
+    exempt_wait(pause, arrival.latest);
+  }
+  use_time_ = arrival.latest;
+  flows_.add_frame(frame, arrival);
+}
+
+bool IngressQueue::is_idle(Time now) const {
+  return flows_.get_byte_count() == 0 && now >= use_time_ + kIdleTimeout;
+}
+
+uint64_t IngressQueue::count_link_room() const {
+  const uint64_t max_unsent_size =
+      std::clamp(window_.estimate_byte_count(kUnsentDuration), kMinUnsentBytes, kMaxUnsentBytes);
+  return std::min(max_unsent_size - std::min(max_unsent_size, sender_.count_unsent_bytes()),
+                  window_.get_size() - std::min(window_.get_size(), count_unfreed_bytes()));
+}
+
+void IngressQueue::exempt_wait(Duration duration, Time now) {
+  exemption_end_ = std::max(exemption_end_, now + std::min(duration, kMaxExemptionDuration));
+}
+
+void IngressQueue::update_excess(Time now) {
+  // A bottleneck is slow but steady. Any other gap in the progress is a fault's.
+  const Duration gap = now - progress_time_;
+  const Duration max_gap = std::max(2 * target_delay_, 2 * recent_gap_);
+  if (gap > max_gap) {
+    exempt_wait(gap, now);
+  }
+  if (std::exchange(freed_offset_, sender_.get_queue().get_begin()) != freed_offset_) {
+    recent_gap_ = std::max(std::min(gap, max_gap), recent_gap_ - gap / kGapDecayDivisor);
+    progress_time_ = now;
+  }
+  const uint64_t backlog = flows_.get_byte_count() + count_unfreed_bytes();
+  min_backlog_ = now < exemption_end_ ? backlog : std::min(min_backlog_, backlog);
+  const bool has_excess = flows_.get_byte_count() != 0 &&
+                          backlog - min_backlog_ > window_.estimate_byte_count(target_delay_);
+  excess_start_time_ = has_excess ? std::min(excess_start_time_, now) : kNever;
+}
+
+void IngressQueue::release_frames(Time now) {
+  update_excess(now);
+  const size_t max_byte_count = std::min(kMaxByteCount, sender_.get_allowed_size() / 4);
+  const bool may_drop = excess_start_time_ <= now - FlowQueues::kInterval;
+  min_backlog_ = may_drop ? 0 : min_backlog_;
+  while (flows_.get_byte_count() > max_byte_count &&
+         (may_drop || !sender_.can_retain(flows_.get_byte_count() - max_byte_count))) {
+    drops_.count_drop(may_drop ? proto::DROP_REASON_QUEUE_DELAY : proto::DROP_REASON_QUEUE_FULL,
+                      flows_.drop_from_longest_flow());
+    sender_.get_reserve().record_overflow();
+  }
+  if (can_release_frames() || flows_.get_byte_count() > max_byte_count) {
+    const Time watermark = flows_.find_earliest_arrival();
+    std::vector<FlowQueues::Frame> frames;
+    for (uint64_t room = count_link_room();
+         flows_.get_byte_count() > (room == 0 ? max_byte_count : 0);) {
+      if (std::optional<FlowQueues::Frame> frame =
+              flows_.take_frame(target_delay_, may_drop, now)) {
+        room -= std::min(room, kRecordHeaderSize + frame->bytes.size());
+        frames.push_back(*std::move(frame));
+      } else {
+        drops_.count_drop(proto::DROP_REASON_QUEUE_DELAY);
+      }
+    }
+    write_frames(frames, watermark);
+  }
+  window_.add_sample(
+      {sender_.get_queue().get_begin(), sender_.get_cursor(), flows_.get_byte_count() != 0},
+      target_delay_, now);
+}
+
+void IngressQueue::flush_frames() {
+  const Time watermark = flows_.find_earliest_arrival();
+  std::vector<FlowQueues::Frame> frames;
+  while (flows_.get_byte_count() != 0) {
+    frames.push_back(flows_.take_frame(Duration::max(), /*may_drop=*/false, use_time_).value());
+  }
+  write_frames(frames, watermark);
+}
+
+void IngressQueue::write_frames(std::vector<FlowQueues::Frame>& frames, Time watermark) {
+  // They leave together, and in this order they need the fewest time records.
+  std::ranges::sort(frames, {}, &FlowQueues::Frame::sequence);
+  for (const auto& [bytes, arrival, sequence, has_priority] : frames) {
+    if (!sender_.can_retain(bytes.size())) {
+      sender_.offer_packet(bytes);
+      continue;
+    }
+    if (const TimeInterval& last = sender_.get_last_arrival();
+        arrival.earliest < last.earliest || arrival.latest > last.latest) {
+      sender_.queue_time_record(
+          {{arrival.earliest, arrival.latest + kArrivalResolution}, watermark});
+    }
+    sender_.queue_packet(bytes);
+  }
+}
+
+}  // namespace zinnia

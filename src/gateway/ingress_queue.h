@@ -1,0 +1,68 @@
+#pragma once
+
+#include "gateway/flow_queues.h"
+#include "gateway/ingress_window.h"
+#include "link/link_sender.h"
+
+namespace zinnia {
+
+// Holds a tenant's frames while their link is busy, so that flows share it fairly and a standing
+// queue is signaled. See AttachmentSpec.queue_delay_ms.
+//
+// A wait that a move or a fault causes must not lead to a drop. The *backlog* is what this queue
+// and the link retain. Without that wait it would be smaller by its minimum since the wait, so only
+// the excess over that minimum counts. Once that excess is a standing queue, the rest would never
+// drain, and counts too.
+class IngressQueue {
+ public:
+  IngressQueue(LinkSender& sender, DropCounters& drops, Duration target_delay, Time now)
+      : sender_(sender), drops_(drops), target_delay_(target_delay), progress_time_(now) {}
+
+  // Whether a link without an IngressQueue needs one.
+  static bool is_link_busy(const LinkSender& sender) { return sender.has_unsent_bytes(kPageSize); }
+  // Whether a frame may enter the link directly.
+  bool may_bypass() const {
+    return flows_.get_byte_count() == 0 && !is_link_busy(sender_) &&
+           count_unfreed_bytes() < window_.get_size();
+  }
+  void add_frame(Bytes frame, TimeInterval arrival);
+
+  // Passes on what the link has room for. Call after each acknowledgement and batch of frames.
+  void release_frames(Time now);
+  bool can_release_frames() const { return flows_.get_byte_count() != 0 && count_link_room() != 0; }
+  // Passes on all frames.
+  void flush_frames();
+  // Whether it has been empty for so long that its measurements are outdated.
+  bool is_idle(Time now) const;
+
+  const LinkSender* get_sender() const { return &sender_; }
+  Time find_earliest_arrival() const { return flows_.find_earliest_arrival(); }
+
+ private:
+  uint64_t count_unfreed_bytes() const {
+    return sender_.get_cursor() - sender_.get_queue().get_begin();
+  }
+  uint64_t count_link_room() const;
+  void exempt_wait(Duration duration, Time now);
+  void update_excess(Time now);
+  // `watermark` is find_earliest_arrival() from before the frames were taken.
+  void write_frames(std::vector<FlowQueues::Frame>& frames, Time watermark);
+
+  LinkSender& sender_;
+  DropCounters& drops_;
+  Duration target_delay_;
+  IngressWindow window_;
+  // The link's freed offset, when that last rose, and the decaying peak of the time between rises.
+  uint64_t freed_offset_ = sender_.get_queue().get_begin();
+  Time progress_time_;
+  Duration recent_gap_{};
+  Time use_time_ = progress_time_;
+  // Until then, the backlog may still grow because of a wait.
+  Time exemption_end_ = Time::min();
+  uint64_t min_backlog_ = UINT64_MAX;
+  // Since when the excess has been over the target.
+  Time excess_start_time_ = kNever;
+  FlowQueues flows_;
+};
+
+}  // namespace zinnia

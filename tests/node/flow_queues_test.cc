@@ -1,0 +1,101 @@
+#include "gateway/flow_queues.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "gateway/ingress_policer.h"
+#include "packet/fragment.h"
+#include "packet/frame_builder.h"
+#include "packet/traffic_class.h"
+
+namespace zinnia {
+namespace {
+
+constexpr uint8_t kExpeditedForwarding = 46 << 2;
+
+ByteVector build_classified_frame(const FrameSpec& spec, uint8_t traffic_class) {
+  ByteVector frame = build_frame(spec);
+  PacketView view;
+  EXPECT_EQ(view.parse_frame(frame), ParseResult::kOk);
+  set_traffic_class(view, traffic_class);
+  return frame;
+}
+
+TEST(FlowQueues, KeepTheOrderOfAFlowWithFragmentsAndMixedDscps) {
+  std::mt19937 random(1);
+  const auto queues = std::make_unique<FlowQueues>();
+  // By the sequence of each frame.
+  std::vector<uint16_t> ports;
+  for (uint32_t id = 0; id < 1000; ++id) {
+    const auto port = static_cast<uint16_t>(random() % 5);
+    ByteVector frame = build_classified_frame({.source = "2001:db8::1",
+                                               .destination = "2001:db8::2",
+                                               .source_port = port,
+                                               .payload_size = random() % 4000},
+                                              random() % 2 == 0 ? kExpeditedForwarding : 0);
+    std::vector<ByteVector> frames;
+    if (PacketView view; frame.size() > 1514 && view.parse_frame(frame) == ParseResult::kOk) {
+      split_datagram(view, 1500, id, frames);
+    } else {
+      frames = {frame};
+    }
+    for (const ByteVector& part : frames) {
+      queues->add_frame(part, {});
+      ports.push_back(port);
+    }
+  }
+  std::vector<uint64_t> sequences;
+  std::array<std::vector<uint64_t>, 5> sequences_by_port;
+  while (queues->get_byte_count() != 0) {
+    sequences.push_back(queues->take_frame(5ms, /*may_drop=*/false, {}).value().sequence);
+    sequences_by_port[ports[sequences.back()]].push_back(sequences.back());
+  }
+  EXPECT_EQ(sequences.size(), ports.size());
+  EXPECT_FALSE(std::ranges::is_sorted(sequences));
+  EXPECT_TRUE(std::ranges::all_of(sequences_by_port, std::ranges::is_sorted));
+}
+
+TEST(TrafficClass, OnlyAnEcnCapablePacketIsMarked) {
+  for (const FrameSpec& spec :
+       {FrameSpec{}, FrameSpec{.source = "2001:db8::1", .destination = "2001:db8::2"}}) {
+    ByteVector frame = build_classified_frame(spec, kExpeditedForwarding);
+    EXPECT_FALSE(mark_congestion(frame));
+    frame = build_classified_frame(spec, kExpeditedForwarding | 1);
+    EXPECT_TRUE(mark_congestion(frame));
+    EXPECT_EQ(frame, build_classified_frame(spec, kExpeditedForwarding | 3));
+  }
+}
+
+// Returns the admitted priority and bulk frames of 10 s, under a contract of 1,000 packets/s.
+std::array<int, 2> police_frames(int priority_count_per_10_ms) {
+  proto::SliceLimits limits;
+  limits.set_packets_per_s(1000);
+  IngressPolicer policer;
+  policer.set_limits(limits);
+  policer.set_priority_class(true);
+  const std::array frames{build_classified_frame({}, kExpeditedForwarding), build_frame({})};
+  std::array<int, 2> admitted_counts{};
+  for (Time now{}; now < 10s; now += 10ms) {
+    policer.refill_tokens(now);
+    for (int index = 0; index < 50 + priority_count_per_10_ms; ++index) {
+      const size_t kind = index < 50 ? 1 : 0;
+      admitted_counts[kind] += policer.admit_frame(frames[kind]) ? 1 : 0;
+    }
+  }
+  return admitted_counts;
+}
+
+TEST(PriorityClass, LosesNothingWhileBulkTrafficExceedsTheContract) {
+  const auto [priority_count, bulk_count] = police_frames(8);
+  EXPECT_EQ(priority_count, 8000);
+  EXPECT_NEAR(bulk_count, 2400, 20);
+}
+
+TEST(PriorityClass, GetsNoMoreThanTheContractAndTwoBursts) {
+  const auto [priority_count, bulk_count] = police_frames(50);
+  EXPECT_NEAR(priority_count + bulk_count, 10'800, 20);
+}
+
+}  // namespace
+}  // namespace zinnia
