@@ -40,6 +40,14 @@ TEST_F(PolicerTest, APacketLargerThanTheBurstStillGetsTheBitRate) {
   EXPECT_EQ(count_forwarded(kOutside, {.payload_size = 958}, 100, 100ms), 10);
 }
 
+TEST_F(PolicerTest, TheDefaultByteBurstKeepsTheTokensOfARetransmissionTimeout) {
+  ASSERT_TRUE(configure("from_inside {bits_per_s: 8000000}").ok());
+  const FrameSpec kilobyte_frame{.payload_size = 958};
+  EXPECT_EQ(count_forwarded(kInside, kilobyte_frame, 400), 250);
+  vswitch.advance_clock(210ms);
+  EXPECT_EQ(count_forwarded(kInside, kilobyte_frame, 400), 210);
+}
+
 TEST_F(PolicerTest, SubscribersAreInsideAddressesOrIpv6Prefixes) {
   ASSERT_TRUE(configure("per_subscriber: true from_inside {packets_per_s: 50} "
                         "from_outside {packets_per_s: 30}")

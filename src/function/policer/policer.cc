@@ -13,6 +13,9 @@ constexpr uint64_t kUnitsPerToken = 1'000'000'000;
 constexpr uint64_t kMaxBurst = 1'000'000'000;
 constexpr uint64_t kMaxRate = 1'000'000'000'000;
 constexpr double kTypicalPacketBits = 1500 * 8;
+constexpr Duration kDefaultPacketBurstTime = 100ms;
+// Holds the tokens that accrue during TCP's least retransmission timeout on Linux, 200 ms.
+constexpr Duration kDefaultByteBurstTime = 250ms;
 
 std::optional<FunctionError> validate_limit(const proto::PolicerLimit& limit,
                                             std::string_view path) {
@@ -98,14 +101,18 @@ void Policer::configure(const proto::FunctionSpec& spec, const proto::VSwitchCon
   };
   max_bucket_counts_ = {compute_max_count(1), compute_max_count(kFirstSecondaryNumber)};
   is_per_subscriber_ = spec.policer().per_subscriber();
-  const auto make_limit = [](uint64_t rate, uint64_t burst) {
-    return Limit{rate, (burst == 0 ? std::min(rate / 10, kMaxBurst * 8) : burst) * kUnitsPerToken};
+  const auto make_limit = [](uint64_t rate, uint64_t burst, Duration default_time) {
+    const uint64_t default_burst =
+        std::min<uint64_t>(rate * (default_time / 1ms) / 1000, kMaxBurst * 8);
+    return Limit{rate, (burst == 0 ? default_burst : burst) * kUnitsPerToken};
   };
   for (size_t index = 0; index < 2; ++index) {
     const proto::PolicerLimit& limit =
         index == 0 ? spec.policer().from_inside() : spec.policer().from_outside();
-    packet_limits_[index] = make_limit(limit.packets_per_s(), limit.burst_packets());
-    bit_limits_[index] = make_limit(limit.bits_per_s(), limit.burst_bytes() * 8);
+    packet_limits_[index] =
+        make_limit(limit.packets_per_s(), limit.burst_packets(), kDefaultPacketBurstTime);
+    bit_limits_[index] =
+        make_limit(limit.bits_per_s(), limit.burst_bytes() * 8, kDefaultByteBurstTime);
   }
 }
 
