@@ -57,12 +57,17 @@ def provide_slice_factory(cluster):
 
         `spec` adds or replaces fields of the SliceSpec, in the JSON form of the HTTP API.
         """
-        slices.append(Slice(cluster, {
+        spec = {
             "name": f"slice{next(cluster.slice_numbers)}",
             "attachments": [{"name": "lan"}, {"name": "wan"}],
             "vswitches": [{"name": "edge", "functions": list(functions)}],
             "links": [{"from": "lan", "to": "edge.inside"}, {"from": "edge.outside", "to": "wan"}],
-            **spec}))
+            **spec}
+        # Runs any test on shards. Some depend on the order of flows, or on one pool address.
+        if shard_count := int(os.environ.get("ZINNIA_TEST_SHARD_COUNT", 0)):
+            for vswitch in spec["vswitches"]:
+                vswitch["sharding"] = {"min_shards": shard_count, "max_shards": shard_count}
+        slices.append(Slice(cluster, spec))
         return slices[-1]
 
     yield create_slice

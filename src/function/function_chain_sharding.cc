@@ -121,7 +121,8 @@ void FunctionChain::add_sibling_packet(MutableBytes record, uint16_t order) {
   if (reversed_batches_.empty() || reversed_batches_.back().side != side ||
       reversed_batches_.back().first_step != first_step ||
       reversed_batches_.back().reversal_count != header.reversal_count) {
-    reversed_batches_.push_back({{}, side, first_step, header.reversal_count});
+    reversed_batches_.push_back(
+        {{}, side, first_step, header.reversal_count, header.has_passed_function == 0});
   }
   reversed_batches_.back().packets.push_back(packet);
 }

@@ -137,6 +137,11 @@ class Slice:
     def get_vswitch(self, name=None):
         return next(view for view in self.get_view()["vswitches"] if name in (None, view["name"]))
 
+    def list_shards(self, name=None):
+        """A vswitch without `sharding` is its own only shard."""
+        view = self.get_vswitch(name)
+        return view.get("shards") or [view]
+
     def wait_until_protected(self):
         wait_until(lambda: self.get_view()["health"] == "HEALTH_PROTECTED", "HEALTH_PROTECTED")
 
@@ -172,8 +177,11 @@ class Slice:
         assert self.get_drop_count(reason) == expected
 
     def move_vswitch(self, name=None, **options):
-        """Moves a vswitch to a switch without a replica, so that its state is copied."""
-        view = self.get_vswitch(name)
+        """Moves each shard to a switch without its replica, so that its state is copied."""
+        for view in self.list_shards(name):
+            self.move_shard(view, **options)
+
+    def move_shard(self, view, **options):
         target = next(switch["name"] for switch in self.cluster.get_switches()
                       if not switch["gateway"] and switch["connected"]
                       and switch["name"] not in [view["primary"], *view["backups"]])
@@ -185,12 +193,13 @@ class Slice:
         self.wait_until_protected()
 
     def kill_primary(self, name=None):
-        """Kills the primary's process, waits for the failover and restarts the process."""
-        primary = self.get_vswitch(name)["primary"]
-        arguments = self.cluster.kill_switch(primary)
-        wait_until(lambda: self.get_vswitch(name)["primary"] != primary, "a new primary")
-        self.cluster.start_switch(primary, arguments)
-        self.wait_until_protected()
+        """Kills each shard's primary process, waits for the failover and restarts the process."""
+        for index in range(len(self.list_shards(name))):
+            primary = self.list_shards(name)[index]["primary"]
+            arguments = self.cluster.kill_switch(primary)
+            wait_until(lambda: self.list_shards(name)[index]["primary"] != primary, "a new primary")
+            self.cluster.start_switch(primary, arguments)
+            self.wait_until_protected()
 
     def delete_slice(self):
         for attachment in self.attachments.values():

@@ -151,8 +151,11 @@ TEST_F(ShardedFunctionsTest, AddedPoolAddressesAreUsedAndMappingsContinue) {
   EXPECT_EQ(statistics[1].counters().at("pool_ports"), 40 * 64512);
 }
 
-TEST_F(ShardedFunctionsTest, PacketsAndErrorsHairpinBetweenShards) {
-  configure_nat("");
+class ShardedHairpinTest : public ShardedFunctionsTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(HasFirewalls, ShardedHairpinTest, testing::Bool());
+
+TEST_P(ShardedHairpinTest, PacketsAndErrorsPassBetweenShards) {
+  GetParam() ? configure_nat("") : configure("functions {id: 1 nat {pool: '203.0.113.0/29'}}");
   const FrameSpec server = forward_packet(kInside, {.source = "10.1.0.1"});
   for (int index = 0; index < kHostCount; ++index) {
     const ByteVector request = forward_frame(kInside,

@@ -28,9 +28,14 @@ add_test(NAME simulation.SeededSampleWithRouters
 add_test(NAME simulation.SeededSampleWithSiteDiversity
          COMMAND zinnia-simulator --routers --site-diversity --seeds 30 --jobs ${job_count}
                  --keep-going)
+add_test(NAME simulation.SeededSampleWithShards
+         COMMAND zinnia-simulator --shards --seeds 16 --jobs ${job_count} --keep-going)
+add_test(NAME simulation.SeededSampleWithShardedRouters
+         COMMAND zinnia-simulator --shards --routers --seeds 8 --jobs ${job_count} --keep-going)
 set_tests_properties(simulation.SeededSample simulation.SeededSampleWithStandbys
                      simulation.SeededSampleWithRouters simulation.MovesAddNoLoss
                      simulation.SeededSampleWithSiteDiversity
+                     simulation.SeededSampleWithShards simulation.SeededSampleWithShardedRouters
                      PROPERTIES LABELS unit TIMEOUT 900 PROCESSORS 2)
 
 # Two processes have different addresses and hash seeds, and only one of them writes a trace.

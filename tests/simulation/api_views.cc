@@ -52,8 +52,9 @@ bool ApiViews::is_current() const { return revision_ == cluster_.store.revision;
 
 void ApiViews::report_state_losses(const proto::SliceList& list) {
   for (const proto::SliceView& view : list.slices()) {
-    for (int index = 0; index < view.vswitches_size(); ++index) {
-      const proto::VSwitchView& vswitch = view.vswitches(index);
+    const std::vector<const proto::VSwitchView*> shards = list_shard_views(view);
+    for (int index = 0; index < std::ssize(shards); ++index) {
+      const proto::VSwitchView& vswitch = *shards[index];
       if (vswitch.state_lost_at_s() != 0 &&
           state_losses_.emplace(vswitch.id(), vswitch.state_lost_at_s()).second) {
         cluster_.notify_observers(&Observer::handle_state_loss, cluster_.get_slice(view.name()),
