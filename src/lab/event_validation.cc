@@ -147,8 +147,8 @@ absl::Status validate_cycle(const Scenario& scenario, const proto::Event& event,
   for (int index = 0; index < event.cycle_size(); ++index) {
     const std::string item_path = absl::StrCat(path, ".cycle[", index, "]");
     proto::Event item = event.cycle(index);
-    if (find_fault(item) == nullptr && !item.has_move()) {
-      return make_field_error(item_path, "expected a move or a fault");
+    if (find_fault(item) == nullptr && !item.has_move() && !item.has_operation()) {
+      return make_field_error(item_path, "expected a move, an operation or a fault");
     }
     ZINNIA_RETURN_IF_ERROR(validate_action(scenario, {}, item, item_path));
     item.clear_action();

@@ -109,8 +109,8 @@ absl::StatusOr<std::vector<proto::VSwitchView>> EventRunner::select_vswitches(VS
 }
 
 absl::StatusOr<proto::OperationRequest> EventRunner::make_move_request(Action& action) {
-  if (action.state.event.has_operation()) {
-    proto::OperationRequest request = action.state.event.operation();
+  if (action.event->has_operation()) {
+    proto::OperationRequest request = action.event->operation();
     request.set_idempotency_key(fmt::format("lab-{:016x}", action.random()));
     return request;
   }

@@ -225,6 +225,10 @@ TEST_F(ScenarioTest, LaneDrain) {
   EXPECT_EQ(report.faults().injected(), 3);
 }
 
+TEST_F(ScenarioTest, LaneChangesDuringFaults) {
+  EXPECT_GE(expect_lossless_run("lane-faults.yaml").moves().committed(), 96);
+}
+
 TEST_F(ScenarioTest, LaneCrash) {
   const proto::Report report =
       run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/lane-crash.yaml", 0);
