@@ -29,9 +29,12 @@ class LanesTest : public ClaimsFixture {
     }
     return names;
   }
-  // As the primary of the vswitch has it.
+  // As the primary of the vswitch has it, without its version.
   proto::EndpointGroup read_group() {
-    return switches["s1"].forwarding.at(read_slice().attachment_ids(0)).group();
+    proto::EndpointGroup group =
+        switches["s1"].forwarding.at(read_slice().attachment_ids(0)).group();
+    group.clear_version();
+    return group;
   }
   uint64_t read_lane_id(const std::string& gateway) {
     for (const proto::EndpointGroup group = read_group(); const auto& lane : group.members()) {
@@ -176,6 +179,35 @@ TEST_F(LanesTest, RestoreKeepsTheRunningLanes) {
   EXPECT_THAT(run_operation(format_drain("gw3")).safe_to_stop(), ElementsAre("gw3"));
   EXPECT_THAT(read_group().members(), SizeIs(2));
 }
+
+// gw3 has restarted since the backup, and gw5 has joined the site.
+class LateLanesTest : public LanesTest,
+                      public ::testing::WithParamInterface<std::vector<std::string>> {};
+
+TEST_P(LateLanesTest, RestoreKeepsTheLanesOfLateGateways) {
+  apply_gateways("site: 'east'");
+  const FakeStore backup = store;
+  start_switch("gw3");
+  start_switch("gw5");
+  run_for(1s);
+  ASSERT_THAT(list_lanes(), ElementsAre("gw1", "gw2", "gw3", "gw4", "gw5"));
+  const std::string group = read_group().DebugString();
+  for (const std::string& name : GetParam()) {
+    switches[name].is_running = false;
+  }
+  restore_store(backup);
+  for (const std::string& name : GetParam()) {
+    switches[name].is_running = true;
+  }
+  run_for(5s);
+  EXPECT_EQ(read_group().DebugString(), group);
+  EXPECT_THAT(list_lanes(), ElementsAre("gw1", "gw2", "gw3", "gw4", "gw5"));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Gateways, LateLanesTest,
+    ::testing::Values(std::vector<std::string>{"gw3"}, std::vector<std::string>{"gw5"},
+                      std::vector<std::string>{"gw1", "gw2", "gw3", "gw4", "gw5"}));
 
 TEST_F(LanesTest, ApplyAdoptsLanesThatTheBackupLacks) {
   EXPECT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());

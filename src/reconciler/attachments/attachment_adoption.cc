@@ -127,6 +127,10 @@ proto::AttachmentRecord& adopt_attachment(Step& step, const proto::SliceRecord& 
       set_active_gateway(attachment, gateway, *status);
     }
   }
+  if (update.has_lanes()) {
+    // The vswitch may have a later group than every gateway that has reported.
+    update.mutable_lanes()->set_version(step.store.get_successor(update.lanes().version()));
+  }
   if (stored != nullptr && !has_lost_writes && is_movable(update.spec()) &&
       update.epoch() != stored->update().epoch()) {
     record_takeovers(step, *stored, update.spec().gateway(), update.epoch());
@@ -236,9 +240,12 @@ void confirm_attachment(Step& step, const proto::AttachmentRecord& attachment) {
   const auto is_reachable = [&](const std::string& name) {
     return state.is_reachable(state.make_member(name));
   };
+  const bool may_lack_lanes =
+      update.has_lanes() && may_have_lost_writes(step.store, attachment) &&
+      list_attachment_reports(state, slice.id(), update.attachment_id()).empty();
   // A restarted gateway reports nothing, so a vswitch must show that the slice has not changed.
   if (std::ranges::any_of(slice.vswitches(), is_vswitch_confirmed) &&
-      (step.now >= state.generation_loaded_at + kReconnectTimeout ||
+      ((step.now >= state.generation_loaded_at + kReconnectTimeout && !may_lack_lanes) ||
        std::ranges::all_of(list_allowed_gateways(step.store, update.spec()), is_reachable)) &&
       can_adopt_attachment(state, slice.id(), update.attachment_id()) &&
       !is_slice_outdated(state, slice)) {

@@ -19,7 +19,7 @@ using Lane = proto::EndpointGroup::Member;
 using proto::MoveView;
 
 constexpr FeatureLevel kLanesLevel = 3;
-constexpr Duration kClaimRetryInterval = 1s;
+constexpr Duration kRetryInterval = 1s;
 // The reports of a vswitch cause no evaluation of its attachments.
 constexpr Duration kEvictionPollInterval = 50ms;
 
@@ -29,12 +29,33 @@ void raise_version(const StoreCache& store, proto::EndpointGroup& lanes) {
 
 void set_recorded_gateway(proto::AttachmentRecord& attachment) {
   proto::AttachmentUpdate& update = *attachment.mutable_update();
+  std::ranges::sort(*update.mutable_members(), {}, &proto::Member::switch_name);
   const auto recorded =
       std::ranges::find(update.members(), update.spec().gateway(), &proto::Member::switch_name);
   const proto::Member& member = recorded != update.members().end() ? *recorded : update.members(0);
   update.mutable_spec()->set_gateway(member.switch_name());
   update.set_incarnation(member.incarnation());
   attachment.set_address(member.address());
+}
+
+// A lane's gateway is named by its address while it is neither registered nor connected.
+std::string find_gateway_name(const ClusterState& state, const auto& process) {
+  const Session* session = state.observations.find_session(process.incarnation());
+  return session != nullptr && !session->identity.name().empty()
+             ? session->identity.name()
+             : state.describe_address(process.address());
+}
+
+void derive_members(const ClusterState& state, proto::AttachmentRecord& attachment) {
+  proto::AttachmentUpdate& update = *attachment.mutable_update();
+  update.clear_members();
+  for (const Lane& lane : update.lanes().members()) {
+    proto::Member& member = *update.add_members();
+    member.set_switch_name(find_gateway_name(state, lane));
+    member.set_incarnation(lane.incarnation());
+    member.set_address(lane.address());
+  }
+  set_recorded_gateway(attachment);
 }
 
 void add_lane(Step& step, const std::string& gateway, proto::AttachmentRecord& attachment) {
@@ -58,7 +79,6 @@ void add_lane(Step& step, const std::string& gateway, proto::AttachmentRecord& a
   lane.set_address(member.address());
   lane.set_incarnation(member.incarnation());
   std::ranges::sort(*lanes.mutable_members(), {}, &Lane::index);
-  std::ranges::sort(*update.mutable_members(), {}, &proto::Member::switch_name);
 }
 
 void remove_lane(const StoreCache& store, const IncarnationId& incarnation,
@@ -79,6 +99,15 @@ void set_draining(const StoreCache& store, const std::string& gateway, bool is_d
   raise_version(store, *update.mutable_lanes());
 }
 
+bool is_evicted_everywhere(const ClusterState& state, const proto::SliceRecord& slice,
+                           const proto::AttachmentUpdate& update, const proto::Member& gateway) {
+  return std::ranges::all_of(list_member_ids(slice, update.port().peer_id()), [&](EndpointId id) {
+    const proto::VSwitchRecord* shard = state.store.find_vswitch(id);
+    return shard != nullptr && is_lane_evicted(state.get_primary_status(shard->placement()),
+                                               get_lane(update, gateway).endpoint_id());
+  });
+}
+
 struct LaneChanges {
   std::vector<IncarnationId> removed_incarnations;
   std::vector<std::string> added_gateways;
@@ -95,11 +124,21 @@ LaneChanges plan_lane_changes(Step& step, const proto::SliceRecord& slice,
   size_t remaining_count = 0;
   for (const proto::Member& member : update.members()) {
     const bool is_allowed = std::ranges::count(candidates, member.switch_name()) != 0;
-    if (state.is_gone(member) || (is_port_replaced && !is_allowed)) {
+    // After a restore, the registered process may be an earlier one than that of the lane.
+    const bool is_replaced =
+        state.is_gone(member) && (state.is_reachable(state.make_member(member.switch_name())) ||
+                                  is_evicted_everywhere(state, slice, update, member));
+    if (is_replaced || (is_port_replaced && !is_allowed)) {
       changes.removed_incarnations.push_back(member.incarnation());
       continue;
     }
-    std::erase(candidates, member.switch_name());
+    if (state.is_gone(member)) {
+      step.schedule_retry(kRetryInterval);
+    }
+    std::erase_if(candidates, [&](const std::string& name) {
+      return name == member.switch_name() ||
+             state.get_identity(name).incarnation() == member.incarnation();
+    });
     ++lane_count;
     remaining_count += is_allowed && !get_lane(update, member).is_draining() ? 1 : 0;
   }
@@ -118,7 +157,7 @@ LaneChanges plan_lane_changes(Step& step, const proto::SliceRecord& slice,
       continue;
     }
     if (!may_open_address(state, slice, update.spec(), identity)) {
-      step.schedule_retry(kClaimRetryInterval);
+      step.schedule_retry(kRetryInterval);
       continue;
     }
     changes.added_gateways.push_back(name);
@@ -147,12 +186,9 @@ bool is_lane_drained(const ClusterState& state, const proto::AttachmentRecord& a
   if (state.is_reachable(gateway) && status.has_lane()) {
     return status.version() >= attachment.update().version() && status.lane().is_drained();
   }
-  const EndpointId lane_id = get_lane(attachment.update(), gateway).endpoint_id();
   return !state.is_reachable_only_elsewhere({&gateway}) &&
-         std::ranges::all_of(list_peer_ids(state.store, attachment), [&](EndpointId id) {
-           return is_lane_evicted(
-               state.get_primary_status(state.store.find_vswitch(id)->placement()), lane_id);
-         });
+         is_evicted_everywhere(state, *state.store.find_slice(attachment.slice_name()),
+                               attachment.update(), gateway);
 }
 
 std::string describe_undrained_lane(const ClusterState& state,
@@ -273,23 +309,20 @@ void adopt_lanes(const ClusterState& state, const proto::AttachmentStatus& statu
     return;
   }
   *update.mutable_lanes() = lanes;
-  update.clear_members();
-  for (const Lane& lane : lanes.members()) {
-    const Session* session = state.observations.find_session(lane.incarnation());
-    proto::Member& member = *update.add_members();
-    member.set_switch_name(session != nullptr && !session->identity.name().empty()
-                               ? session->identity.name()
-                               : state.describe_address(lane.address()));
-    member.set_incarnation(lane.incarnation());
-    member.set_address(lane.address());
-  }
-  set_recorded_gateway(attachment);
+  derive_members(state, attachment);
 }
 
 void reconcile_lanes(Step& step, const proto::AttachmentRecord& attachment, LaneMoveTimes& times) {
   LaneMoveTimes previous_times = std::exchange(times, {});
   for (const uint64_t id : attachment.lane_move_ids()) {
     times[id] = previous_times.try_emplace(id, step.now).first->second;
+  }
+  if (std::ranges::any_of(attachment.update().members(), [&](const proto::Member& member) {
+        return step.state.is_reachable(member) &&
+               member.switch_name() != find_gateway_name(step.state, member);
+      })) {
+    derive_members(step.state, step.edit_attachment(attachment.update().attachment_id()));
+    return;
   }
   const LaneChanges changes = plan_lane_changes(
       step, *step.store.find_slice(attachment.slice_name()), attachment.update(), false);
