@@ -49,6 +49,7 @@ void add_statistics(const proto::EndpointStatistics& shard, proto::EndpointStati
   sum.set_retransmitted_bytes(sum.retransmitted_bytes() + shard.retransmitted_bytes());
   sum.set_skipped_gaps(sum.skipped_gaps() + shard.skipped_gaps());
   sum.set_skipped_bytes(sum.skipped_bytes() + shard.skipped_bytes());
+  sum.clear_traffic();
   add_counters(shard.drops(), *sum.mutable_drops());
   // During an update, the shards can have different functions.
   for (const proto::FunctionStatistics& function : shard.functions()) {

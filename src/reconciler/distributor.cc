@@ -104,16 +104,6 @@ void add_forwarding_entry(const ClusterState& state, EndpointId id, ForwardingEn
   }
 }
 
-// The endpoints that exchange messages with a vswitch: its peers, and the members of its own group.
-EndpointIds list_neighbor_ids(const StoreCache& store, const proto::VSwitchRecord& vswitch) {
-  EndpointIds ids = list_peer_ids(store, vswitch);
-  for (const proto::EndpointGroup::Member& member :
-       get_group(store.get_slice_of(vswitch), vswitch.placement().vswitch_id()).members()) {
-    ids.push_back(member.endpoint_id());
-  }
-  return ids;
-}
-
 std::set<IncarnationId> list_gateway_incarnations(const proto::AttachmentUpdate& update) {
   std::set<IncarnationId> incarnations{update.incarnation()};
   for (const proto::Member& member : update.members()) {
@@ -247,7 +237,7 @@ void Distributor::handle_vswitch_change(const RecordChange& change) {
       !google::protobuf::util::MessageDifferencer::Equals(
           make_forwarding_entry(change.before->vswitch()),
           make_forwarding_entry(change.after->vswitch()))) {
-    for (const EndpointId id : list_neighbor_ids(state_.store, change.after->vswitch())) {
+    for (const EndpointId id : list_peer_ids(state_.store, change.after->vswitch())) {
       queue_forwarding(after.vswitch_id(), id);
     }
   }
@@ -524,7 +514,13 @@ void Distributor::add_vswitch_update(const proto::VSwitchRecord& vswitch,
     *update.mutable_site_traffic() = list_site_traffic(state_, vswitch);
   }
   update.set_drain_fence(state_.store.get_slice_of(vswitch).drain_fence());
-  for (const EndpointId id : list_neighbor_ids(state_.store, vswitch)) {
+  // The entry of shard 0 has the shard map.
+  if (const auto& entry =
+          get_vswitch_entry(state_.store.get_slice_of(vswitch), placement.vswitch_id());
+      entry.has_shards() && entry.id() == placement.vswitch_id()) {
+    add_forwarding_entry(state_, entry.id(), *update.mutable_neighbors());
+  }
+  for (const EndpointId id : list_peer_ids(state_.store, vswitch)) {
     add_forwarding_entry(state_, id, *update.mutable_neighbors());
   }
 }

@@ -73,6 +73,8 @@ void add_link_drains(const FakeSwitch& fake, uint64_t endpoint_id, auto& status)
       drain.set_drain_id(closure.drain_id());
       drain.set_link_id(closure.link_id());
       drain.set_is_drained(closure.stops_input());
+      drain.set_sent_offset(closure.link_id());
+      drain.set_consumed_offset(closure.link_id());
     }
   }
 }

@@ -118,8 +118,10 @@ TEST_F(ShardsTest, OneShardMovesAndItsSourceWaitsForEverySender) {
   }
   const proto::SliceView slice = *get_core().get_slice("acme");
   for (const proto::VSwitchView* shard : list_shard_views(slice)) {
-    EXPECT_EQ(switches[shard->primary()].forwarding.at(moved.id()).address(),
-              switches["s6"].hello.address());
+    if (shard->id() != moved.id()) {
+      EXPECT_EQ(switches[shard->primary()].forwarding.at(moved.id()).address(),
+                switches["s6"].hello.address());
+    }
   }
   EXPECT_THAT(send_request(make_move("s6", "v0:4")).status.ToString(),
               HasSubstr("has no vswitch \"v0:4\""));

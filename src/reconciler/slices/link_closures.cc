@@ -74,12 +74,13 @@ ClosingEnd build_vswitch_end(const ClusterState& state, const proto::VSwitchReco
 }
 
 ClosingEnd build_attachment_end(const Step& step, const proto::AttachmentRecord& attachment,
-                                const proto::LinkClosure& closure, uint32_t link_generation) {
+                                EndpointId peer_id, const proto::LinkClosure& closure,
+                                uint32_t link_generation) {
   const ClusterState& state = step.state;
   const proto::AttachmentUpdate& update = attachment.update();
   ClosingEnd end{.closure = closure,
                  .id = update.attachment_id(),
-                 .peer_id = update.port().peer_id(),
+                 .peer_id = peer_id,
                  .name = "attachment " + update.spec().name(),
                  .recipients = {make_gateway_member(attachment)},
                  .drains = state.get_attachment_status(attachment).link_drains()};
@@ -131,8 +132,9 @@ void add_closing_ends(const Step& step, const proto::VSwitchRecord& vswitch,
                    !is_gateway_lost(state, *attachment, generation)
              : is_confirmed(step.store, step.store.find_vswitch(port.peer_id())->placement()));
     if (can_drain && attachment != nullptr) {
-      ends.emplace_back(build_attachment_end(step, *attachment, closure, generation)).needs_drain =
-          true;
+      ends.emplace_back(build_attachment_end(step, *attachment, vswitch.placement().vswitch_id(),
+                                             closure, generation))
+          .needs_drain = true;
     }
     ends.emplace_back(build_vswitch_end(state, vswitch, port, closure)).needs_drain = can_drain;
   }
