@@ -305,6 +305,12 @@ void Peer::receive_sequenced(const Packet& packet, uint32_t flow, Time now) {
   }
 
   FlowState* state = find_flow(flow);
+  // A stalled shard can deliver a flow's first packet after a later flow has taken its slot.
+  if (const FlowState& slot = flows_[plan_.get_slot(flow)];
+      state == nullptr && slot.has_received && arrival == SequenceTracker::Arrival::kLate &&
+      is_after(slot.last_sequence, sequence)) {
+    return;
+  }
   if (is_server_ && (state == nullptr || !state->is_accepted)) {
     // A packet that precedes its flow's opening packet takes the slot too, to detect reordering.
     if (state == nullptr && arrival == SequenceTracker::Arrival::kNewest) {
