@@ -90,6 +90,15 @@ TEST_F(ScenarioTest, TrafficResumesDuringEachPartialPartitionOfAPrimary) {
   EXPECT_EQ(report.faults().injected(), 7);
 }
 
+TEST_F(ScenarioTest, MovesAndFaultsOfShardsLoseNoPacket) {
+  const proto::Report report = expect_lossless_run("shards.yaml");
+  EXPECT_EQ(report.faults().injected(), 3);
+  EXPECT_GE(report.moves().committed(), 6);
+  EXPECT_GE(report.flows().meter_checked(), 4000);
+  EXPECT_EQ(report.placement().max_shards(), 4);
+  EXPECT_EQ(report.placement().final_shards(), 4);
+}
+
 TEST_F(DelayScenarioTest, RoutedSites) { expect_passing_run("routed-sites.yaml", 8); }
 
 TEST_F(DelayScenarioTest, HotFirewall) {
