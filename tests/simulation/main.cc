@@ -11,7 +11,7 @@ namespace {
 
 constexpr size_t kMaxListedSeeds = 10;
 // By RunVariant.
-constexpr std::array kVariantFlags{"", " --standbys", " --routers"};
+constexpr std::array kVariantFlags{"", " --standbys", " --routers", " --lanes"};
 
 struct ProgramOptions {
   RunOptions run;
@@ -34,6 +34,9 @@ struct Summary {
 RunResult run_seed(const ProgramOptions& options, uint64_t seed) {
   RunOptions run = options.run;
   run.seed = seed;
+  if (options.variant == RunVariant::kLanes) {
+    return run_with_lanes(run, options.move_count);
+  }
   return options.compares_moves ? compare_with_and_without_moves(run)
                                 : run_with_faults(run, options.move_count, options.variant,
                                                   options.has_site_diversity, options.has_shards);
@@ -126,6 +129,10 @@ int run_program(int argument_count, char** arguments) {
   app.add_flag("--shards", options.has_shards, "Shard the vswitches of one slice")
       ->excludes("--compare-moves", "--standbys");
   app.add_flag("--trace", is_tracing, "Print every fault, report and decision")->excludes(jobs);
+  app.add_flag_callback(
+         "--lanes", [&] { options.variant = RunVariant::kLanes; },
+         "Drain and add the gateways of one slice with all-active attachments")
+      ->excludes("--compare-moves", "--standbys", "--routers", "--site-diversity");
   app.add_flag("--keep-going", options.run.continues_after_violation, "Continue after a violation");
   CLI11_PARSE(app, argument_count, arguments);
   // A child process must inherit no buffered output.

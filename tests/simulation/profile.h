@@ -49,6 +49,8 @@ struct ProcessLocation {
 struct Profile {
   // The gateways come first.
   std::vector<ProcessLocation> switch_locations;
+  // Only a LaneSimulation has more.
+  size_t gateway_count = kGatewayCount;
   std::array<ProcessLocation, kControllerCount> controller_locations;
   std::vector<proto::SliceSpec> slice_specs;
   // Flows take different routes, as through shards, so their packets may pass each other.
@@ -103,7 +105,10 @@ struct Profile {
   double connection_reset_probability = 0;
 
   // Either all attachments have standbys or none has.
-  bool has_standbys() const { return !slice_specs[0].attachments(0).gateways().empty(); }
+  bool has_standbys() const {
+    const proto::AttachmentSpec& attachment = slice_specs[0].attachments(0);
+    return !attachment.gateways().empty() && !attachment.all_active();
+  }
   std::string format_summary() const;
 };
 

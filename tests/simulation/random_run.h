@@ -19,6 +19,8 @@ enum class RunVariant {
   kStandbys,
   // The last slice is a mesh.
   kRouters,
+  // See run_with_lanes().
+  kLanes,
 };
 
 // Runs the seed's profile. Faults and requests stop after `move_count` moves, or after a minute of
@@ -26,6 +28,9 @@ enum class RunVariant {
 // the last slice and in about half of the others.
 RunResult run_with_faults(const RunOptions& options, uint64_t move_count, RunVariant variant,
                           bool has_site_diversity = false, bool has_shards = false);
+
+// Runs `request_count` drains, uncordons and moves in a LaneSimulation, on the seed's network.
+RunResult run_with_lanes(const RunOptions& options, uint64_t request_count);
 
 // Runs the seed's traffic, bursts, slow readers and narrow links without and with moves. Each move
 // may need only the further room in the ingress queues that one round trip plus 3 ms fills.

@@ -61,6 +61,9 @@ void SimulatedSwitch::handle_start() {
 
 void SimulatedSwitch::handle_crash(bool is_silent) {
   cluster_.notify_observers(&Observer::handle_crash, *this);
+  for (auto& [id, port] : open_attachments_) {
+    port.lane_client = is_silent ? nullptr : port.lane_client;
+  }
   node_.reset();
   for (size_t controller_index = 0; controller_index < kControllerCount; ++controller_index) {
     const ConnectionId connection = std::exchange(connections_[controller_index], 0);
@@ -110,7 +113,41 @@ void SimulatedSwitch::receive_datagram(ByteVector datagram) {
 absl::Status SimulatedSwitch::open_attachment(EndpointId id, const proto::AttachmentSpec& spec) {
   open_attachments_[id] = {spec.has_vxlan(),
                            is_movable(spec) ? PortMode::kStandby : PortMode::kActive};
+  open_attachments_[id].client_serial = spec.all_active() ? 0 : 1;
   return absl::OkStatus();
+}
+
+void SimulatedSwitch::close_attachment(EndpointId id) {
+  if (const auto port = open_attachments_.extract(id); port && port.mapped().lane_client) {
+    port.mapped().lane_client({});
+  }
+}
+
+void SimulatedSwitch::accept_lane_client(EndpointId id, uint64_t client_serial,
+                                         std::function<void(Bytes)> client) {
+  const auto port = open_attachments_.find(id);
+  // A connection that was opened earlier and is delayed replaces no other.
+  if (port == open_attachments_.end() || port->second.client_serial > client_serial) {
+    client({});
+    return;
+  }
+  port->second.client_serial = client_serial;
+  port->second.lane_client = std::move(client);
+  node_->resume_egress(id);
+}
+
+void SimulatedSwitch::read_lane_client(EndpointId id, uint64_t client_serial, Bytes records) {
+  const auto port = open_attachments_.find(id);
+  if (port == open_attachments_.end() || port->second.client_serial != client_serial) {
+    return;
+  }
+  if (records.empty()) {
+    port->second.client_serial = 0;
+    port->second.lane_client = nullptr;
+    node_->resume_egress(id);
+  } else {
+    node_->handle_ingress(id, records, read_clock());
+  }
 }
 
 void SimulatedSwitch::set_port_mode(EndpointId id, PortMode mode, const View& view) {
@@ -169,6 +206,12 @@ void SimulatedSwitch::send_ingress(EndpointId id, Bytes records) {
 EgressResult SimulatedSwitch::write_egress(EndpointId id, Bytes records) {
   if (egress_block_count_ > 0) {
     return EgressResult::kBlocked;
+  }
+  if (const Port& port = open_attachments_.at(id); port.client_serial == 0) {
+    return EgressResult::kDown;
+  } else if (port.lane_client) {
+    port.lane_client(records);
+    return EgressResult::kWritten;
   }
   if (cluster_.ports.is_egress_ignored(*this, id)) {
     return EgressResult::kWritten;
@@ -255,7 +298,7 @@ void SimulatedSwitch::open_connection(size_t controller_index) {
   hello.set_machine(format_machine_name(machine));
   hello.set_incarnation(incarnation_);
   hello.set_address(get_address().value);
-  hello.set_gateway(is_gateway());
+  hello.set_gateway(index < environment_.profile.gateway_count);
   hello.mutable_capacity()->set_memory_bytes(get_memory_capacity());
   send_message(controller_index, std::move(message));
 }

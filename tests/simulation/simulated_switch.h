@@ -32,6 +32,10 @@ class SimulatedSwitch : public Process, private Host {
   // Does nothing unless `id` is an open stream attachment.
   void replace_client(EndpointId id);
   void send_ingress(EndpointId id, Bytes records);
+  // These two run in an action posted to this process. In both directions, empty records stand for
+  // the end of the connection.
+  void accept_lane_client(EndpointId id, uint64_t client_serial, std::function<void(Bytes)> client);
+  void read_lane_client(EndpointId id, uint64_t client_serial, Bytes records);
   // Blocks nest.
   void block_egress() { ++egress_block_count_; }
   void unblock_egress();
@@ -64,6 +68,8 @@ class SimulatedSwitch : public Process, private Host {
     // When the mode takes effect.
     Time settling_time = Time::min();
     uint64_t client_serial = 1;
+    // Takes the egress of an all-active attachment.
+    std::function<void(Bytes)> lane_client;
   };
 
   void handle_start() override;
@@ -73,7 +79,7 @@ class SimulatedSwitch : public Process, private Host {
   void send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) override;
   bool defer_datagrams(const PlaintextDatagrams& datagrams) override;
   absl::Status open_attachment(EndpointId id, const proto::AttachmentSpec& spec) override;
-  void close_attachment(EndpointId id) override { open_attachments_.erase(id); }
+  void close_attachment(EndpointId id) override;
   void set_port_mode(EndpointId id, PortMode mode, const View& view) override;
   PortState get_port_state(EndpointId id) const override;
   EgressResult write_egress(EndpointId id, Bytes records) override;

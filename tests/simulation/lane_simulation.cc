@@ -1,0 +1,290 @@
+#include "simulation/lane_simulation.h"
+
+#include "simulation/slice_specs.h"
+#include "simulation/tenant_frame.h"
+#include "spec/shard_names.h"
+
+namespace zinnia::simulation {
+namespace {
+
+// A suspicion or a keepalive may end a session this long after its fault.
+constexpr Duration kEvictionSettlingTime = 1500ms;
+
+proto::SliceSpec build_slice_spec(const LaneOptions& options) {
+  proto::SliceSpec spec;
+  spec.set_name("slice0");
+  spec.mutable_limits()->set_bits_per_s(1'000'000'000);
+  spec.mutable_limits()->set_packets_per_s(1'000'000);
+  for (const std::string name : {"lan", "wan"}) {
+    proto::AttachmentSpec& attachment = *spec.add_attachments();
+    attachment.set_name(name);
+    attachment.set_all_active(true);
+    attachment.mutable_stream()->set_listen("unix:/run/" + name);
+    for (size_t index = 0; index < options.gateway_count; ++index) {
+      attachment.add_gateways(format_switch_name(index));
+    }
+  }
+  spec.add_links()->set_from("lan");
+  for (const uint32_t shard_count : options.shard_counts) {
+    proto::VSwitchSpec& vswitch = *spec.add_vswitches();
+    vswitch.set_name(fmt::format("v{}", spec.vswitches_size() - 1));
+    add_function(vswitch, "meter {}");
+    if (shard_count > 1) {
+      vswitch.mutable_sharding()->set_min_shards(shard_count);
+      vswitch.mutable_sharding()->set_max_shards(shard_count);
+    }
+    spec.mutable_links()->rbegin()->set_to(vswitch.name() + ".inside");
+    spec.add_links()->set_from(vswitch.name() + ".outside");
+  }
+  spec.mutable_links()->rbegin()->set_to("wan");
+  return spec;
+}
+
+Profile build_profile(const LaneOptions& options) {
+  Profile profile = options.profile;
+  profile.gateway_count = options.gateway_count;
+  profile.switch_locations.resize(options.gateway_count + LaneSimulation::kHostCount);
+  size_t machine = 0;
+  const auto allocate_machine = [&] { return ProcessLocation{0, machine++}; };
+  std::ranges::generate(profile.switch_locations, allocate_machine);
+  std::ranges::generate(profile.controller_locations, allocate_machine);
+  profile.slice_specs = {build_slice_spec(options)};
+  return profile;
+}
+
+}  // namespace
+
+LaneSimulation::LaneSimulation(const RunOptions& run_options, const LaneOptions& options)
+    : environment(run_options, build_profile(options)) {
+  const Slice& slice = cluster.slices[0];
+  // The switches must have registered, and the store may lose a write.
+  for (int count = 0; count < 20 && !slice.is_created(); ++count) {
+    cluster.controllers[0]->submit_request(
+        ApplySliceRequest{slice.spec}, [this](const ApiResponse& response) {
+          environment.write_trace("apply: {}", response.status.ToString());
+        });
+    environment.run_for(100ms);
+  }
+  for (const size_t side : {0, 1}) {
+    clients.emplace_back(
+        cluster, slice.get_attachment_id(side), options.max_client_delay,
+        [this](Bytes frame, size_t lane) { packets[read_tag(frame).sequence].ingress_lane = lane; },
+        std::bind_front(&LaneSimulation::check_delivery, this, side));
+  }
+  wait_for_convergence();
+}
+
+// A gateway that outlived the clients would tell them that their connections end.
+LaneSimulation::~LaneSimulation() {
+  for (const auto& process : cluster.switches) {
+    process->crash_process(true);
+  }
+}
+
+void LaneSimulation::start_traffic(Duration interval) {
+  schedule_packet(++traffic_version_, interval);
+}
+
+void LaneSimulation::schedule_packet(uint64_t traffic_version, Duration interval) {
+  environment.schedule_action(environment.random.draw_duration(2 * interval), [=, this] {
+    if (traffic_version == traffic_version_) {
+      // Packets that follow each other closely are the likeliest to be reordered.
+      const bool repeats_flow = !packets.empty() && environment.random.draw_boolean(0.5);
+      send_packet(repeats_flow ? packets.back().flow_index
+                               : environment.random.draw_index(kFlowCount));
+      schedule_packet(traffic_version, interval);
+    }
+  });
+}
+
+void LaneSimulation::send_packet(uint32_t flow_index) {
+  const uint16_t side = flow_index % 2;
+  const FlowTuple tuple{0x0a000001 + flow_index, 0xc0000201, 1000, 80};
+  ByteVector record;
+  append_frame_record(
+      side == 0 ? tuple : tuple.get_reverse(), {0, side, static_cast<uint32_t>(packets.size())},
+      environment.random.draw_option({kMinFrameSize, kMinFrameSize, kMaxFrameSize}), record);
+  packets.push_back({flow_index, environment.get_time()});
+  clients[side].send_frame(flow_index, std::move(record));
+}
+
+void LaneSimulation::check_delivery(size_t side, Bytes frame, size_t gateway_index) {
+  if (frame.size() < kMinFrameSize || !is_frame_intact(frame) || read_tag(frame).side == side) {
+    environment.report_violation("P2.corruption", "side {} received a wrong frame of {} bytes",
+                                 side, frame.size());
+    return;
+  }
+  const uint32_t sequence = read_tag(frame).sequence;
+  Packet& packet = packets.at(sequence);
+  if (packet.delivery_time != kNever) {
+    environment.report_violation("P2.duplicate", "packet {} arrived twice", sequence);
+  } else if (sequence < delivered_ends_[packet.flow_index]) {
+    environment.report_violation("P2.reordering", "packet {} of flow {} arrived after packet {}",
+                                 sequence, packet.flow_index,
+                                 delivered_ends_[packet.flow_index] - 1);
+  }
+  delivered_ends_[packet.flow_index] = sequence + 1;
+  packet.delivery_time = environment.get_time();
+  packet.egress_lane = gateway_index;
+  ++environment.counters["packets.delivered"];
+}
+
+bool LaneSimulation::run_until(const std::function<bool()>& condition, Duration timeout) {
+  for (const Time deadline = environment.get_time() + timeout; !condition();
+       environment.run_for(500us)) {
+    if (environment.get_time() >= deadline || environment.is_stopped()) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool LaneSimulation::wait_for_lanes(const std::vector<size_t>& gateway_indexes) {
+  return run_until([&] {
+    return std::ranges::count(clients, gateway_indexes, &LaneClient::list_started_lanes) == 2;
+  });
+}
+
+void LaneSimulation::submit_operation(proto::OperationRequest request) {
+  environment.write_trace("request: {}", request.ShortDebugString());
+  request.set_idempotency_key(std::to_string(++request_count_));
+  operation_id_ = 0;
+  environment.random.draw_element(cluster.controllers)
+      ->submit_request(request,
+                       [this, request_count = request_count_](const ApiResponse& response) {
+                         if (response.status.ok() && request_count == request_count_) {
+                           operation_id_ = std::get<proto::OperationView>(response.body).id();
+                         }
+                       });
+}
+
+void LaneSimulation::drain_gateway(size_t index) {
+  proto::OperationRequest request;
+  request.mutable_drain()->mutable_of()->set_name(get_gateway(index).name);
+  submit_operation(std::move(request));
+}
+
+void LaneSimulation::uncordon_gateway(size_t index) {
+  proto::OperationRequest request;
+  request.mutable_uncordon()->set_name(get_gateway(index).name);
+  submit_operation(std::move(request));
+}
+
+void LaneSimulation::cancel_last_operation() {
+  cluster.controllers[0]->submit_request(CancelRequest{operation_id_}, [](const ApiResponse&) {});
+}
+
+proto::OperationView LaneSimulation::get_last_operation() const {
+  for (const auto& controller : cluster.controllers) {
+    if (controller->is_running() && controller->get_view_revision() == cluster.store.revision) {
+      return controller->get_reconciler()
+          .get_operation(operation_id_)
+          .value_or(proto::OperationView());
+    }
+  }
+  return {};
+}
+
+bool LaneSimulation::is_safe_to_stop(size_t gateway_index) const {
+  return std::ranges::count(get_last_operation().safe_to_stop(),
+                            format_switch_name(gateway_index)) != 0;
+}
+
+void LaneSimulation::inject_lane_fault(Fault fault, Duration duration) {
+  inject_fault(cluster, std::move(fault), duration);
+  last_fault_time_ = environment.get_time();
+  if (fault_windows_.empty() || fault_windows_.back().latest != kNever) {
+    fault_windows_.push_back({environment.get_time(), kNever});
+    close_fault_window();
+  }
+}
+
+void LaneSimulation::close_fault_window() {
+  const Time now = environment.get_time();
+  last_fault_time_ = cluster.active_fault_count > 0 ? now : last_fault_time_;
+  if (now >= last_fault_time_ + kEvictionSettlingTime) {
+    fault_windows_.back().latest = now;
+  } else {
+    environment.schedule_action(kTickInterval, [this] { close_fault_window(); });
+  }
+}
+
+void LaneSimulation::check_losses() {
+  // By flow: a lost packet was in flight until a later one arrived.
+  std::array<Time, kFlowCount> next_delivery_times{};
+  for (size_t sequence = packets.size(); sequence-- > 0;) {
+    const Packet& packet = packets[sequence];
+    Time& next_delivery_time = next_delivery_times[packet.flow_index];
+    if (packet.delivery_time != kNever) {
+      next_delivery_time = packet.delivery_time;
+    } else if (std::ranges::any_of(fault_windows_, [&](const TimeInterval& window) {
+                 return packet.send_time <= window.latest && window.earliest <= next_delivery_time;
+               })) {
+      ++environment.counters["packets.lost_in_fault_window"];
+    } else {
+      environment.report_violation(
+          "P2.loss", "packet {} of flow {}, sent at {} us, is lost without a fault of a lane",
+          sequence, packet.flow_index, packet.send_time / 1us);
+    }
+  }
+}
+
+bool LaneSimulation::wait_for_convergence() {
+  const size_t gateway_count = environment.profile.gateway_count;
+  const auto has_converged = [&] {
+    return get_slice_view().health() == proto::HEALTH_PROTECTED &&
+           std::ranges::all_of(clients, [&](const LaneClient& client) {
+             return client.list_started_lanes().size() == gateway_count;
+           });
+  };
+  for (int count = 0; count < 60 && !run_until(has_converged, 1s); ++count) {
+    for (size_t index = 0; index < gateway_count; ++index) {
+      uncordon_gateway(index);
+    }
+  }
+  if (!has_converged()) {
+    proto::SliceView view = get_slice_view();
+    view.clear_spec();
+    environment.report_violation("convergence", "the clients use lanes [{}] and [{}] of {}",
+                                 fmt::join(clients[0].list_started_lanes(), ","),
+                                 fmt::join(clients[1].list_started_lanes(), ","),
+                                 view.ShortDebugString());
+  }
+  return has_converged();
+}
+
+void LaneSimulation::finish_run() {
+  ++traffic_version_;
+  const auto is_quiescent = [&] {
+    return cluster.active_fault_count == 0 &&
+           (fault_windows_.empty() || fault_windows_.back().latest != kNever) &&
+           std::ranges::count(
+               cluster.controllers[0]->get_reconciler().list_operations().operations(),
+               proto::OperationView::STATE_RUNNING, &proto::OperationView::state) == 0;
+  };
+  for (int count = 0; count < 1200 && !is_quiescent(); ++count) {
+    environment.run_for(50ms);
+  }
+  if (environment.is_stopped()) {
+    return;
+  }
+  if (!is_quiescent()) {
+    environment.report_violation("convergence", "an operation is unfinished");
+  }
+  if (!wait_for_convergence()) {
+    return;
+  }
+  const size_t first_probe = packets.size();
+  for (uint32_t index = 0; index < kFlowCount; ++index) {
+    send_packet(index);
+  }
+  if (run_until([&] { return std::ranges::min(delivered_ends_) > first_probe; })) {
+    check_losses();
+  } else {
+    environment.report_violation(
+        "convergence", "flow {} does not resume",
+        std::ranges::min_element(delivered_ends_) - delivered_ends_.begin());
+  }
+}
+
+}  // namespace zinnia::simulation

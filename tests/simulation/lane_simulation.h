@@ -1,0 +1,96 @@
+#pragma once
+
+#include "base/time_interval.h"
+#include "simulation/checkers/replica_checker.h"
+#include "simulation/faults.h"
+#include "simulation/lane_client.h"
+
+namespace zinnia::simulation {
+
+struct LaneOptions {
+  size_t gateway_count = 3;
+  // Of each vswitch of the chain.
+  std::vector<uint32_t> shard_counts{1};
+  // Between a client and a gateway.
+  Duration max_client_delay = 2ms;
+  // The simulation fills in the locations and the slice.
+  Profile profile;
+};
+
+// One slice whose attachments `lan` and `wan` have a lane at every gateway, with its clients and
+// the checker of their record. The caller adds requests and faults, and crashes at most one host
+// while the slice is unprotected.
+class LaneSimulation {
+ public:
+  static constexpr size_t kHostCount = 5;
+  static constexpr uint32_t kFlowCount = 64;
+
+  struct Packet {
+    uint32_t flow_index = 0;
+    Time send_time{};
+    Time delivery_time = kNever;
+    // Gateway indexes.
+    std::optional<size_t> ingress_lane;
+    std::optional<size_t> egress_lane;
+  };
+
+  // Returns once all lanes have started.
+  LaneSimulation(const RunOptions& run_options, const LaneOptions& options);
+  LaneSimulation(const LaneSimulation&) = delete;
+  LaneSimulation& operator=(const LaneSimulation&) = delete;
+  ~LaneSimulation();
+
+  SimulatedSwitch& get_gateway(size_t index) { return *cluster.switches.at(index); }
+  SimulatedSwitch& get_host(size_t index) {
+    return *cluster.switches.at(environment.profile.gateway_count + index);
+  }
+  const proto::SliceView& get_slice_view() const { return cluster.slices[0].view; }
+
+  // The flows with even indexes run from `lan` to `wan`, and the others back.
+  void start_traffic(Duration interval);
+  // Returns false after `timeout`.
+  bool run_until(const std::function<bool()>& condition, Duration timeout = 30s);
+  // Waits until both clients send to exactly these gateways.
+  bool wait_for_lanes(const std::vector<size_t>& gateway_indexes);
+
+  void submit_operation(proto::OperationRequest request);
+  void drain_gateway(size_t index);
+  void uncordon_gateway(size_t index);
+  void cancel_last_operation();
+  // As a controller with current views reports it. Empty while there is none.
+  proto::OperationView get_last_operation() const;
+  bool is_safe_to_stop(size_t gateway_index) const;
+
+  // For a fault that may end a session. Only packets in flight until shortly after its end, and
+  // after that of each fault which overlaps it, may be lost.
+  void inject_lane_fault(Fault fault, Duration duration);
+
+  // Lets the faults end, uncordons all gateways, and checks that every lane and flow works.
+  void finish_run();
+
+  Environment environment;
+  Cluster cluster{environment};
+  // By side.
+  std::deque<LaneClient> clients;
+  // By sequence number.
+  std::vector<Packet> packets;
+
+ private:
+  void schedule_packet(uint64_t traffic_version, Duration interval);
+  void send_packet(uint32_t flow_index);
+  void check_delivery(size_t side, Bytes frame, size_t gateway_index);
+  void close_fault_window();
+  void check_losses();
+  bool wait_for_convergence();
+
+  ReplicaChecker replicas_{cluster};
+  uint64_t traffic_version_ = 0;
+  uint64_t request_count_ = 0;
+  uint64_t operation_id_ = 0;
+  // By flow: the end of the delivered sequence numbers.
+  std::array<uint32_t, kFlowCount> delivered_ends_{};
+  std::vector<TimeInterval> fault_windows_;
+  Time last_fault_time_{};
+};
+
+}  // namespace zinnia::simulation

@@ -1,0 +1,276 @@
+// All-active attachments, with the controllers, the vswitches and a client.
+#include <gmock/gmock.h>
+
+#include <iostream>
+#include <ranges>
+
+#include "simulation/lane_simulation.h"
+#include "spec/shard_names.h"
+
+namespace zinnia::simulation {
+namespace {
+
+class LaneScenario : public LaneSimulation {
+ public:
+  explicit LaneScenario(const LaneOptions& options, uint64_t seed = 1)
+      : LaneSimulation({.seed = seed,
+                        .trace = std::getenv("ZINNIA_TRACE") != nullptr ? &std::cerr : nullptr,
+                        .continues_after_violation = true},
+                       options) {}
+
+  SimulatedSwitch& get_primary() {
+    return cluster.get_switch(list_shard_views(get_slice_view())[0]->primary());
+  }
+
+  // Dense during a lane change that starts now, and then sparse.
+  void start_dense_traffic(Duration duration) {
+    start_traffic(30us);
+    environment.schedule_action(duration, [this] { start_traffic(1ms); });
+  }
+
+  void expect_no_violation() {
+    finish_run();
+    EXPECT_THAT(environment.get_violations(), ::testing::IsEmpty());
+  }
+
+  // The flows with a packet that has passed the gateway.
+  std::set<uint32_t> list_flows(size_t gateway_index) const {
+    std::set<uint32_t> flow_indexes;
+    for (const Packet& packet : packets) {
+      if (packet.ingress_lane == gateway_index || packet.egress_lane == gateway_index) {
+        flow_indexes.insert(packet.flow_index);
+      }
+    }
+    return flow_indexes;
+  }
+
+  // A lost packet has an unbounded delay.
+  double find_worst_delay_ms(const std::function<bool(const Packet&)>& filter = [](const Packet&) {
+    return true;
+  }) const {
+    Duration delay{};
+    for (const Packet& packet : packets) {
+      delay = std::max(delay, filter(packet) ? packet.delivery_time - packet.send_time : 0ns);
+    }
+    return delay / 1.0ms;
+  }
+};
+
+// The parameter is the number of shards.
+class Lanes : public ::testing::TestWithParam<uint32_t> {
+ protected:
+  LaneOptions options{.shard_counts = {GetParam(), 1}, .max_client_delay = 500us};
+
+  void expect_only_its_flows_disturbed(const std::function<Fault(LaneScenario&)>& create_fault,
+                                       Duration max_outage) const {
+    LaneScenario scenario(options);
+    scenario.start_traffic(100us);
+    scenario.environment.run_for(200ms);
+    const std::set<uint32_t> disturbed_flows = scenario.list_flows(1);
+    ASSERT_THAT(disturbed_flows.size(), ::testing::AllOf(::testing::Gt(10), ::testing::Lt(54)));
+    const Time resumption_time = scenario.environment.get_time() + max_outage;
+    scenario.inject_lane_fault(create_fault(scenario), 800ms);
+    scenario.environment.run_for(1s);
+    scenario.expect_no_violation();
+    EXPECT_LE(scenario.find_worst_delay_ms([&](const LaneScenario::Packet& packet) {
+      return !disturbed_flows.contains(packet.flow_index) || packet.send_time >= resumption_time;
+    }),
+              25);
+  }
+};
+
+TEST_P(Lanes, EachGatewayIsDrainedAndRestartedWithoutLoss) {
+  LaneScenario scenario(options);
+  scenario.start_traffic(50us);
+  for (size_t index = 0; index < options.gateway_count; ++index) {
+    scenario.environment.run_for(50ms);
+    EXPECT_THAT(scenario.list_flows(index), ::testing::SizeIs(::testing::Gt(10)));
+    scenario.drain_gateway(index);
+    ASSERT_TRUE(scenario.run_until([&] { return scenario.is_safe_to_stop(index); }, 500ms));
+    inject_fault(scenario.cluster, create_crash(scenario.cluster, {&scenario.get_gateway(index)}),
+                 20ms);
+    scenario.environment.run_for(50ms);
+    scenario.uncordon_gateway(index);
+    ASSERT_TRUE(scenario.wait_for_lanes({0, 1, 2}));
+  }
+  scenario.expect_no_violation();
+  EXPECT_LE(scenario.find_worst_delay_ms(), 10);
+}
+
+TEST_P(Lanes, LastLaneIsNotDrained) {
+  options.gateway_count = 2;
+  LaneScenario scenario(options);
+  scenario.start_traffic(5ms);
+  scenario.drain_gateway(0);
+  scenario.environment.run_for(1ms);
+  scenario.drain_gateway(1);
+  scenario.environment.run_for(2s);
+  EXPECT_THAT(scenario.clients[0].list_started_lanes(), ::testing::Not(::testing::IsEmpty()));
+  scenario.expect_no_violation();
+  EXPECT_LE(scenario.find_worst_delay_ms(), 10);
+}
+
+TEST_P(Lanes, KilledGatewayDisturbsOnlyItsFlows) {
+  expect_only_its_flows_disturbed(
+      [](LaneScenario& scenario) {
+        return create_crash(scenario.cluster, {&scenario.get_gateway(1)}, false);
+      },
+      25ms);
+}
+
+TEST_P(Lanes, SilentlyLostGatewayDisturbsOnlyItsFlows) {
+  expect_only_its_flows_disturbed(
+      [](LaneScenario& scenario) {
+        return create_crash(scenario.cluster, {&scenario.get_gateway(1)});
+      },
+      425ms);
+}
+
+TEST_P(Lanes, PausedGatewayDeliversNothingAfterItsEviction) {
+  expect_only_its_flows_disturbed(
+      [](LaneScenario& scenario) { return create_pause(scenario.get_gateway(1)); }, 425ms);
+}
+
+TEST_P(Lanes, ClientIgnoresTheBacklogOfAnIsolatedGateway) {
+  LaneScenario scenario(options);
+  scenario.start_traffic(1ms);
+  SimulatedSwitch& gateway = scenario.get_gateway(1);
+  inject_fault(scenario.cluster, create_blocked_egress(gateway), 1s);
+  scenario.environment.run_for(100ms);
+  scenario.inject_lane_fault(create_path_fault(scenario.cluster, kCut, {&gateway},
+                                               scenario.cluster.list_other_processes(gateway)),
+                             1500ms);
+  scenario.environment.run_for(2s);
+  scenario.expect_no_violation();
+}
+
+TEST_P(Lanes, ShortPauseOfAGatewayLosesNothing) {
+  LaneScenario scenario(options);
+  scenario.start_traffic(200us);
+  scenario.environment.run_for(50ms);
+  inject_fault(scenario.cluster, create_pause(scenario.get_gateway(1)), 300ms);
+  scenario.environment.run_for(500ms);
+  scenario.expect_no_violation();
+}
+
+TEST_P(Lanes, LaneIsEvictedAndReadmittedWithoutControllers) {
+  LaneScenario scenario(options);
+  Cluster& cluster = scenario.cluster;
+  scenario.start_traffic(1ms);
+  inject_fault(cluster, create_crash(cluster, cluster.list_controllers()), 3s);
+  scenario.inject_lane_fault(create_pause(scenario.get_gateway(1)), 1s);
+  scenario.environment.run_for(500ms);
+  EXPECT_THAT(scenario.clients[0].list_started_lanes(), ::testing::ElementsAre(0, 2));
+  scenario.environment.run_for(2s);
+  EXPECT_THAT(scenario.clients[0].list_started_lanes(), ::testing::ElementsAre(0, 1, 2));
+  scenario.expect_no_violation();
+}
+
+INSTANTIATE_TEST_SUITE_P(Shards, Lanes, ::testing::Values(1, 3),
+                         ::testing::PrintToStringParamName());
+
+// Gateway 0 is the one that is drained or added.
+const std::map<std::string, void (*)(LaneScenario&)> kPhaseFaults{
+    {"PrimaryCrash",
+     [](LaneScenario& scenario) {
+       inject_fault(scenario.cluster, create_crash(scenario.cluster, {&scenario.get_primary()}),
+                    500ms);
+     }},
+    {"PrimaryPause",
+     [](LaneScenario& scenario) {
+       inject_fault(scenario.cluster, create_pause(scenario.get_primary()), 500ms);
+     }},
+    {"PrimaryPartition",
+     [](LaneScenario& scenario) {
+       Cluster& cluster = scenario.cluster;
+       SimulatedSwitch& primary = scenario.get_primary();
+       const Processes hosts = cluster.list_processes([&](const Process& process) {
+         return process.index >= scenario.environment.profile.gateway_count;
+       });
+       inject_fault(cluster, create_path_fault(cluster, kCut, {&primary}, hosts), 500ms);
+     }},
+    {"ControllerCrash",
+     [](LaneScenario& scenario) {
+       inject_fault(scenario.cluster,
+                    create_crash(scenario.cluster, scenario.cluster.list_controllers()), 500ms);
+     }},
+    {"Cancellation", [](LaneScenario& scenario) { scenario.cancel_last_operation(); }},
+    {"ChangingLaneCrash",
+     [](LaneScenario& scenario) {
+       scenario.inject_lane_fault(create_crash(scenario.cluster, {&scenario.get_gateway(0)}, false),
+                                  500ms);
+     }},
+    {"ChangingLanePause",
+     [](LaneScenario& scenario) {
+       scenario.inject_lane_fault(create_pause(scenario.get_gateway(0)), 500ms);
+     }},
+    {"OtherLaneCrash",
+     [](LaneScenario& scenario) {
+       scenario.inject_lane_fault(create_crash(scenario.cluster, {&scenario.get_gateway(1)}),
+                                  500ms);
+     }},
+};
+
+// The parameters are whether the change is an addition, and a key of kPhaseFaults.
+class LaneChange : public ::testing::TestWithParam<std::tuple<bool, std::string>> {};
+
+// The phases are the moments at which a run without the fault has a lane record or a store write,
+// and each fault also comes slightly before, while the vswitch commits the cause.
+TEST_P(LaneChange, SurvivesAFaultInEachPhase) {
+  const auto& [is_addition, fault_name] = GetParam();
+  const LaneOptions options{.shard_counts = {2}};
+  const auto start_change = [&](LaneScenario& scenario) {
+    scenario.drain_gateway(0);
+    if (is_addition) {
+      EXPECT_TRUE(scenario.run_until([&] { return scenario.is_safe_to_stop(0); }));
+      scenario.uncordon_gateway(0);
+    }
+    scenario.start_dense_traffic(40ms);
+  };
+  std::set<Time> phase_times;
+  LaneScenario reference(options);
+  start_change(reference);
+  const auto add_phase = [&] {
+    for (const Duration lead : {0us, 200us}) {
+      phase_times.insert((reference.environment.get_time() - lead) / 100us * 100us);
+    }
+  };
+  reference.clients[0].record_observer = [&](const LaneRecord&) { add_phase(); };
+  reference.run_until(
+      [&, revision = reference.cluster.store.revision]() mutable {
+        if (std::exchange(revision, reference.cluster.store.revision) !=
+            reference.cluster.store.revision) {
+          add_phase();
+        }
+        return false;
+      },
+      200ms);
+  ASSERT_GE(phase_times.size(), 6);
+
+  for (const Time time : phase_times) {
+    SCOPED_TRACE(fmt::format("fault at {} us", time / 1us));
+    LaneScenario scenario(options);
+    start_change(scenario);
+    scenario.environment.run_for(std::max(time - scenario.environment.get_time(), 0ns));
+    kPhaseFaults.at(fault_name)(scenario);
+    scenario.environment.run_for(600ms);
+    scenario.expect_no_violation();
+  }
+  RecordProperty("phase_count", static_cast<int>(phase_times.size()));
+}
+
+std::vector<std::string> list_fault_names() {
+  const auto names = std::views::keys(kPhaseFaults);
+  return {names.begin(), names.end()};
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, LaneChange,
+                         ::testing::Combine(::testing::Bool(),
+                                            ::testing::ValuesIn(list_fault_names())),
+                         [](const auto& test) {
+                           return std::get<1>(test.param) +
+                                  (std::get<0>(test.param) ? "InAddition" : "InDrain");
+                         });
+
+}  // namespace
+}  // namespace zinnia::simulation
