@@ -169,6 +169,10 @@ void LaneArbiter::send_assignment(EndpointId port_id, const Member& member,
   assignment.set_vswitch_id(context_.id);
   assignment.set_vswitch_generation(log_.get_state().get_metadata().generation);
   assignment.set_map_version(map.version());
+  if (const PeerGroups& groups = log_.get_committed_metadata().peer_groups;
+      groups.contains(port_id)) {
+    assignment.set_group_version(groups.at(port_id).version());
+  }
   assignment.set_session(entry.session());
   assignment.set_state(entry.state());
   assignment.set_released_version(compute_released_version(map));

@@ -27,10 +27,10 @@ const proto::EndpointGroup::Member* find_lane(const proto::AttachmentUpdate& upd
 }
 
 void Lane::set_group(const proto::EndpointGroup& group) {
+  is_drained_ &= group.version() == group_.version();
   group_ = group;
   is_draining_ = std::ranges::find(group.members(), id_, &proto::EndpointGroup::Member::endpoint_id)
                      ->is_draining();
-  is_drained_ &= is_draining_;
 }
 
 LinkEnd Lane::build_link_end(const LinkEnd& port) const {
@@ -185,6 +185,7 @@ void Lane::handle_assignment(const proto::GatewayMessage::LaneAssignment& assign
   if (assignment.map_version() < shard.map_version) {
     return;
   }
+  shard.group_version = std::max(shard.group_version, assignment.group_version());
   shard.map_version = assignment.map_version();
   shard.state = assignment.session() == session_ ? assignment.state() : LaneMap::STATE_EVICTED;
   shard.has_evicted_session = assignment.session() >= session_ && !shard.is_admitted();
@@ -259,9 +260,14 @@ void Lane::follow_drain() {
   }
 }
 
+// A shard with an older group may yet learn of the end of an earlier drain.
+bool Lane::has_followed_drain(const Shard& shard) const {
+  return shard.state == LaneMap::STATE_IDLE && shard.group_version >= group_.version();
+}
+
 bool Lane::is_drained(bool has_held_ingress) const {
-  const auto has_ended_egress = [](const Shard& shard) {
-    return shard.state == LaneMap::STATE_IDLE && shard.confirmed_version >= shard.map_version;
+  const auto has_ended_egress = [&](const Shard& shard) {
+    return has_followed_drain(shard) && shard.confirmed_version >= shard.map_version;
   };
   return get_generation() == 0 ||
          (state_ == Status::STATE_STOPPED &&
@@ -311,7 +317,7 @@ bool Lane::awaits_shard(size_t index) const {
     return !shard.has_evicted_session;
   }
   return shard.needs_report || !shard.is_admitted() || !may_read_link(index) ||
-         (is_draining_ && shard.state == LaneMap::STATE_ACTIVE) ||
+         (is_draining_ && !has_followed_drain(shard)) ||
          std::ranges::any_of(connection_.lost_sessions,
                              [&](const LostSession& lost) { return !lost.evictions[index]; });
 }

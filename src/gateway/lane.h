@@ -94,6 +94,7 @@ class Lane {
     // Of its primary.
     View view;
     // From its latest LaneAssignment. `state` is STATE_EVICTED before the admission too.
+    uint64_t group_version = 0;
     uint32_t map_version = 0;
     proto::LaneMap::State state = proto::LaneMap::STATE_EVICTED;
     bool has_evicted_session = false;
@@ -145,6 +146,7 @@ class Lane {
   void start_session();
   void advance_state(bool has_held_ingress);
   void follow_drain();
+  bool has_followed_drain(const Shard& shard) const;
   bool is_drained(bool has_held_ingress) const;
   void answer_flushes(bool has_held_ingress);
   void answer_lost_sessions();

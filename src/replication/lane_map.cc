@@ -51,9 +51,17 @@ LaneMap assign_states(const LaneMap& former, const proto::EndpointGroup& group,
       lane.set_state(member.is_draining() ? LaneMap::STATE_IDLE : LaneMap::STATE_ACTIVE);
     }
   }
-  if (std::ranges::none_of(map.lanes(), is_active)) {
+  // An idle lane may have reported that it is drained, and may be removed at any moment. It becomes
+  // active again only if no active lane is left to keep.
+  for (const bool keeps_active_lanes : {true, false}) {
+    if (std::ranges::any_of(map.lanes(), is_active)) {
+      break;
+    }
     for (LaneMap::Lane& lane : *map.mutable_lanes()) {
-      lane.set_state(is_admitted(lane) ? LaneMap::STATE_ACTIVE : LaneMap::STATE_EVICTED);
+      if (is_admitted(lane) &&
+          (!keeps_active_lanes || is_active(get_lane_entry(former, lane.lane_id())))) {
+        lane.set_state(LaneMap::STATE_ACTIVE);
+      }
     }
   }
   return map;

@@ -34,6 +34,7 @@ class LaneTest : public testing::Test, public TestGateway {
                    uint32_t released_version = 0) {
     proto::GatewayMessage::LaneAssignment assignment;
     assignment.set_map_version(version);
+    assignment.set_group_version(update.lanes().version());
     assignment.set_session(session);
     assignment.set_state(state);
     assignment.set_released_version(released_version);
@@ -58,6 +59,7 @@ class LaneTest : public testing::Test, public TestGateway {
 
   void set_draining(bool is_draining) {
     update.mutable_lanes()->mutable_members(0)->set_is_draining(is_draining);
+    update.mutable_lanes()->set_version(update.lanes().version() + 1);
     publish_update();
   }
 
@@ -249,6 +251,13 @@ TEST_F(LaneTest, IsDrainedOnlyWhenItsEgressIsReadAndItsIngressIsFreed) {
   send_record({Type::kBarrier, kLaneId, 1 + kShardCount});
   EXPECT_FALSE(get_status().is_drained()) << "a successor may need the frame again";
   shards[0].get_link().get_receiver().set_free_limit(UINT64_MAX);
+  EXPECT_TRUE(get_status().is_drained());
+
+  set_draining(true);
+  EXPECT_FALSE(get_status().is_drained()) << "a version between the two may end the drain";
+  for (size_t index = 0; index < kShardCount; ++index) {
+    assign_lane(index, 2, LaneMap::STATE_IDLE);
+  }
   EXPECT_TRUE(get_status().is_drained());
 
   set_draining(false);
