@@ -32,7 +32,10 @@ add_test(NAME simulation.SeededSampleWithShards
          COMMAND zinnia-simulator --shards --seeds 16 --jobs ${job_count} --keep-going)
 add_test(NAME simulation.SeededSampleWithShardedRouters
          COMMAND zinnia-simulator --shards --routers --seeds 8 --jobs ${job_count} --keep-going)
-set_tests_properties(simulation.SeededSample simulation.SeededSampleWithStandbys
+add_test(NAME simulation.SeededSampleWithLanes
+         COMMAND zinnia-simulator --lanes --seeds 30 --jobs ${job_count} --keep-going)
+set_tests_properties(simulation.SeededSampleWithLanes
+                     simulation.SeededSample simulation.SeededSampleWithStandbys
                      simulation.SeededSampleWithRouters simulation.MovesAddNoLoss
                      simulation.SeededSampleWithSiteDiversity
                      simulation.SeededSampleWithShards simulation.SeededSampleWithShardedRouters

@@ -132,7 +132,7 @@ int run_program(int argument_count, char** arguments) {
   app.add_flag_callback(
          "--lanes", [&] { options.variant = RunVariant::kLanes; },
          "Drain and add the gateways of one slice with all-active attachments")
-      ->excludes("--compare-moves", "--standbys", "--routers", "--site-diversity");
+      ->excludes("--compare-moves", "--standbys", "--routers", "--site-diversity", "--shards");
   app.add_flag("--keep-going", options.run.continues_after_violation, "Continue after a violation");
   CLI11_PARSE(app, argument_count, arguments);
   // A child process must inherit no buffered output.
