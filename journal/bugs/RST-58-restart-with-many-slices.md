@@ -36,12 +36,43 @@ The budget counts reads, not steps or time: an expensive step counts for more, a
 
 `many-slices` then passed, and accepted a move 13 s after the restart, before the change of the pages.
 
-**Limits.** A view of all slices, a plan, a switch's report and the load of the store are still linear, and each runs in one turn. `apply` therefore refuses growth beyond
+**Limits.** A view of all slices, a plan, a switch's report and the load of the store were still linear after this first fix, and each ran in one turn. `apply` therefore refuses growth beyond
 16,384 vswitches and attachments, or 128 MiB of specifications. The first choice was 32,768. At that size the cluster recovered in 80 s, but load reports and the attachment monitor took half
 a core, a status took 1 s, and presence lapsed repeatedly. At the present limits, on the same loaded machine, 5,461 slices recovered in 21 s without a lapse. 480 slices of 4,096 rules,
-nearly 128 MiB, recovered in 67 s and lost no connection, but presence lapsed a few times; 230 of them took 28 s without a lapse. Parsing the store outside the event loop would be the next step.
+nearly 128 MiB, recovered in 67 s and lost no connection, but presence lapsed a few times; 230 of them took 28 s without a lapse.
 
 **Cost.** A step of an attachment can wait up to 10 ms for another shared transaction. Each load report updates the totals of its vswitches.
 
 **Tests.** `test_restart_confirms_the_slices_in_few_transactions` (616 revisions for 300 slices at 558fa266) and `test_no_handshake_is_computed_for_a_client_that_has_disconnected`
 fail at 558fa266. `ManySlicesTest` asserts the counts of reads, transactions and updates, and was seen to fail with the window, the budget or the totals removed; `ClaimKeys` and `EventLoopLongTasks` cover the rest.
+
+## The remaining long turns
+
+| Was one turn | Is |
+|---|---|
+| JSON, base64 and checksums of the store's pages and watch events | `ReaderThread`. The lease is still renewed on the event loop, so a hung controller still loses its presence. |
+| Parsing a snapshot, once for the event log and once for the reconciler | `StoreFeed` parses it once, 1 MiB or 1,024 records per turn, into a staged cache. Another thread frees the former cache. |
+| `GenerationMonitor` parsed the whole store again after each rebuild | It parses only vswitches, attachments and deletions. |
+| 4 MiB of configurations per connection | Copied bytes count against the budget, and a message is full at 512 KiB. |
+| Lists, the status, metrics and the attachment monitor. The status compared all VXLAN claims of one address pairwise. | `ViewBuilder`s within the budget. Claims are compared in batches, through their index. |
+| The planner, up to 7 s | A `BackgroundJob` above 256 switches and vswitches. A change of the fleet record discards the plan. |
+
+Restarts of all three controllers on real processes, at a load average of 50 to 80:
+
+| Cluster | Build | Runs | Presence lapses | Longest stall |
+|---|---|---|---|---|
+| 480 slices of 4,096 rules (a database of 206 MiB) | 8e885e3a | 1 | 3 | 5.5 s |
+| | Without the third and fourth row | 3 | 2, 2, 3 | 3.3, 2.0, 5.4 s |
+| | All rows | 1 | 0 | 0.23 s between two polls |
+| 5,461 slices, the limit of endpoints | Without the third and fourth row | 1 | 0 | 1.1 s |
+
+Except where noted, a stall is the latency of a request that needs several turns.
+
+**A wrong guess.** The stall that remained came 5 to 10 s after the load, and was blamed on the configurations. One run with only that change had no lapse, by luck of timing.
+The profile of the stall showed `FirewallRule::_InternalParse`, which no distribution calls, and so led to the monitor.
+
+**Still linear in one turn,** in the number of records but not in their bytes: marking a loaded snapshot dirty, collecting the planner's input, and one switch's report. The limit of endpoints bounds them.
+
+**Cost.** Three more threads. A large plan is noticed up to 10 ms after it is ready. The entries of a long list can be from different moments.
+
+**Tests.** `StoreFeedTest`, `BackgroundPlanTest`, `ManySlicesTest.ViewsOfTheWholeClusterTakeBoundedTurns` and `GenerationMonitorTest.RecordsOfSlicesAreNotParsed`.

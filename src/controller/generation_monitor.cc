@@ -20,6 +20,16 @@ bool is_plausible_generation(kv::Generation generation) {
   return std::cmp_less(generation, (read_unix_time() + kMaxClockOffset) / 1s);
 }
 
+// Skips the other records, because parsing the slices would block the event loop for seconds.
+std::optional<proto::StoreRecord> parse_endpoint_record(const kv::Entry& entry) {
+  const std::string_view key = std::string_view(entry.key).substr(kStateKeyPrefix.size());
+  return key.starts_with(reconciler::kVSwitchPrefix) ||
+                 key.starts_with(reconciler::kAttachmentPrefix) ||
+                 key.starts_with(reconciler::kDeletionPrefix)
+             ? reconciler::parse_record(entry.value)
+             : std::nullopt;
+}
+
 }  // namespace
 
 void GenerationMonitor::handle_reload(kv::Generation generation, uint32_t lossless_rebuild_count) {
@@ -88,7 +98,7 @@ void GenerationMonitor::handle_records(const kv::Snapshot& snapshot) {
   bool has_vswitch = false;
   bool is_endpoint_deleted = false;
   for (const kv::Entry& entry : snapshot.entries) {
-    if (const std::optional<proto::StoreRecord> record = reconciler::parse_record(entry.value)) {
+    if (const std::optional<proto::StoreRecord> record = parse_endpoint_record(entry)) {
       confirmed_generation =
           std::max(confirmed_generation, record->vswitch().placement().version() >> 32);
       has_vswitch |= record->has_vswitch();

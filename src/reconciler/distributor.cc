@@ -16,8 +16,8 @@
 namespace zinnia::reconciler {
 namespace {
 
-// With one more configuration, a message stays far below the 64 MiB that a switch accepts.
-constexpr size_t kFullMessageBytes = size_t{4} << 20;
+// Copying this much takes most of a TurnBudget.
+constexpr size_t kFullMessageBytes = size_t{512} << 10;
 // Per kind of update. A switch applies a message's attachments without serving packets in between.
 constexpr size_t kMaxUpdatesPerMessage = 64;
 
@@ -507,6 +507,7 @@ void Distributor::add_vswitch_update(const proto::VSwitchRecord& vswitch,
   if (std::exchange(outbox.sent_configs[placement.vswitch_id()], identity) != identity) {
     *update.mutable_config() =
         make_shard_config(state_.store.get_slice_of(vswitch), placement.vswitch_id());
+    state_.store.count_copy(update.config().ByteSizeLong());
   }
   *update.mutable_placement()->mutable_outline() = make_outline(state_.store, vswitch);
   *update.mutable_keys() = state_.store.get_slice_of(vswitch).keys();

@@ -77,6 +77,15 @@ TEST_F(GenerationMonitorTest, AttachmentVersionThatTheStoreLacksRaisesTheGenerat
   EXPECT_EQ(increase_count, 1);
 }
 
+// RST-58. If it were parsed, the record would keep the generation.
+TEST_F(GenerationMonitorTest, RecordsOfSlicesAreNotParsed) {
+  proto::StoreRecord record;
+  record.mutable_deletion()->add_endpoint_ids(kAttachmentId);
+  add_record(reconciler::kSlicePrefix, record);
+  report_attachment();
+  EXPECT_EQ(increase_count, 1);
+}
+
 TEST_F(GenerationMonitorTest, OnlyVSwitchReportsCountOnceAnAttachmentIsConfirmed) {
   proto::StoreRecord record;
   record.mutable_attachment()->mutable_update()->set_version(kRebuiltVersion);

@@ -28,6 +28,7 @@ proto::StoreRecord& Step::edit_record(const std::string& key) {
     record = std::make_shared<proto::StoreRecord>();
     if (const RecordPointer cached = store.find_record(key)) {
       *record = *cached;
+      store.count_copy(record->has_slice() ? record->ByteSizeLong() : 0);
     }
     record->set_format_version(store.get_feature_level());
   }

@@ -124,6 +124,8 @@ class StoreCache {
   const StoreIndexes& get_indexes() const { return indexes_; }
   // The number of records that were looked up or listed. See TurnBudget.
   uint64_t get_read_count() const { return read_count_; }
+  // Counts a copy of `byte_count` encoded bytes of a record as the reads that take as long.
+  void count_copy(size_t byte_count) const { read_count_ += byte_count / 64; }
 
   // Each returns null if the record is absent. Pointers are valid until the next update.
   const proto::SwitchRecord* find_switch(const std::string& name) const;
