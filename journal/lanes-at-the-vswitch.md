@@ -25,3 +25,5 @@ Each assignment therefore lists the committed evictions, and a lane passes them 
 ## Tests
 
 `LaneMapTest.FlowWaitsForEachFormerSessionOrFollowsItsEviction` checks the markers of 300 random changes against the real steering.
+`LaneArbitration.*` cover the rules for a lost lane, and three mutations keep them strict. Two more of them failed when a move did not wait for an eviction, and when a lost lane's outputs were not logged.
+`LaneTransfer.*` cover the weight of a port. No test aims at a group that changes during a handoff; the random runs of `--lanes` mix moves and drains.

@@ -1,0 +1,126 @@
+// When a vswitch evicts and admits lanes, and what a lost lane costs the others.
+#include "simulation/scenarios/lane_scenario.h"
+
+namespace zinnia::simulation {
+namespace {
+
+class LaneArbitration : public ::testing::Test {
+ protected:
+  LaneArbitration() {
+    scenario.start_traffic(200us);
+    environment.run_for(300ms);
+  }
+
+  Processes list_switches(bool is_gateway) {
+    return cluster.list_processes([&](const Process& process) {
+      return process.index < cluster.switches.size() &&
+             (process.index < environment.profile.gateway_count) == is_gateway;
+    });
+  }
+
+  void request_move(size_t host_index) {
+    proto::OperationRequest request;
+    request.mutable_move()->set_slice(scenario.get_slice_view().name());
+    request.mutable_move()->set_to(scenario.get_host(host_index).name);
+    scenario.submit_operation(request);
+  }
+
+  // Includes the flows of gateway 1 only from `max_outage` after the fault on.
+  void expect_max_delay(double max_delay_ms, Duration max_outage = 450ms) {
+    scenario.expect_no_violation();
+    EXPECT_LE(scenario.find_worst_delay_ms([&](const LaneScenario::Packet& packet) {
+      return !disturbed_flows.contains(packet.flow_index) ||
+             packet.send_time >= fault_time + max_outage;
+    }),
+              max_delay_ms);
+  }
+
+  void disturb_gateway(Fault fault, Duration duration) {
+    disturbed_flows = scenario.list_flows(1);
+    fault_time = environment.get_time();
+    scenario.inject_lane_fault(std::move(fault), duration);
+  }
+
+  LaneScenario scenario{{.max_client_delay = 500us}};
+  Environment& environment = scenario.environment;
+  Cluster& cluster = scenario.cluster;
+  SimulatedSwitch& gateway = scenario.get_gateway(1);
+  std::set<uint32_t> disturbed_flows;
+  Time fault_time{};
+};
+
+// The lane's outputs exceed its path's window and the limit of unsent bytes before the eviction.
+TEST_F(LaneArbitration, SuspectedLaneCausesNoBackpressure) {
+  scenario.start_traffic(8us);
+  disturb_gateway(create_crash(cluster, {&gateway}), 600ms);
+  environment.run_for(400ms);
+  expect_max_delay(25);
+}
+
+// Gateway 0 lacks outputs whose input only gateway 1 had.
+TEST_F(LaneArbitration, FailoverAfterTheLossOfALaneNeedsNoInputFromIt) {
+  SimulatedSwitch& primary = scenario.get_primary();
+  inject_fault(cluster,
+               create_path_fault(cluster, kCut, list_switches(false), {&scenario.get_gateway(0)},
+                                 PathDirection::kOutbound),
+               150ms);
+  environment.run_for(5ms);
+  disturb_gateway(create_crash(cluster, {&gateway}), 2s);
+  environment.run_for(140ms);
+  inject_fault(cluster, create_crash(cluster, {&primary}), 1s);
+  environment.run_for(700ms);
+  expect_max_delay(300, 650ms);
+}
+
+TEST_F(LaneArbitration, PrimaryThatIsCutFromOneLaneHandsOver) {
+  inject_fault(cluster, create_path_fault(cluster, kCut, {&scenario.get_primary()}, {&gateway}),
+               1s);
+  environment.run_for(700ms);
+  expect_max_delay(100);
+}
+
+// The lanes return one after another.
+TEST_F(LaneArbitration, PrimaryThatReachesNoLaneEvictsNone) {
+  inject_fault(cluster, create_path_fault(cluster, kCut, list_switches(false), list_switches(true)),
+               1s);
+  inject_fault(cluster, create_path_fault(cluster, kCut, list_switches(false), {&gateway}), 1200ms);
+  environment.run_for(500ms);
+  expect_max_delay(1400);
+}
+
+// The client keeps reconnecting to gateway 1, whose reports arrive.
+TEST_F(LaneArbitration, LaneBehindAOneWayCutIsNotReadmitted) {
+  // A lane with uncommitted ingress would start no further session.
+  scenario.start_traffic(1000s);
+  environment.run_for(20ms);
+  disturb_gateway(
+      create_path_fault(cluster, kCut, list_switches(false), {&gateway}, PathDirection::kOutbound),
+      2s);
+  for (LaneClient& client : scenario.clients) {
+    client.close_connection(1);
+  }
+  scenario.start_traffic(1ms);
+  environment.run_for(2s);
+  expect_max_delay(25, 700ms);
+}
+
+// Each new primary would start the delay again.
+TEST_F(LaneArbitration, MovesDoNotPostponeAnEviction) {
+  disturb_gateway(create_crash(cluster, {&gateway}), 2s);
+  for (size_t index = 0; index < 10; ++index) {
+    request_move(index % LaneScenario::kHostCount);
+    environment.run_for(100ms);
+  }
+  expect_max_delay(25);
+}
+
+TEST_F(LaneArbitration, LanesKeepTheirSessionsAfterALossOfState) {
+  const uint64_t session_count = environment.counters["lane_sessions"];
+  scenario.inject_lane_fault(create_crash(cluster, list_switches(false)), 100ms);
+  environment.run_for(200ms);
+  scenario.expect_no_violation();
+  EXPECT_EQ(environment.counters["lane_sessions"], session_count);
+}
+
+}  // namespace
+}  // namespace zinnia::simulation
