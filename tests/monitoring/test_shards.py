@@ -1,5 +1,6 @@
 """The commands and metrics show a sharded vswitch as a whole, and each of its shards."""
 
+import base64
 import collections
 import re
 
@@ -124,3 +125,18 @@ def test_mappings_prints_the_log_of_each_shard(cluster, create_slice):
         assert [line.split()[4] for line in own_lines] == [
             line.split()[5] for line in lines if line.startswith(f"{shard} ")] != []
     assert "has its own log" in run_zinnia(cluster, "mappings", name, "--log-id", 1, exit_code=4)
+
+
+def test_trace_follows_a_hairpinned_packet_to_another_shard(cluster, create_slice):
+    tenant = create_slice(vswitches=[make_vswitch("edge", NAT)])
+    send_requests(tenant, HOSTS)
+    flows = {flow["vswitch"]: flow for flow in tenant.get_flows()}
+    source, target = flows["edge:1"], flows["edge:2"]
+    packet = (IP(src=source["source"], dst=target["outside_address"])
+              / UDP(sport=1000, dport=target["outside_port"]))
+    trace = run_zinnia_json(cluster, "trace", tenant.spec["name"], "--from", "lan",
+                            "--hex", serialize_frame(packet).hex())
+    assert [hop["vswitch"] for hop in trace["hops"]] == ["edge:1", "edge:2"]
+    (delivery,) = trace["deliveries"]
+    tenant.lan.send_packets(packet)
+    tenant.lan.expect_packets(base64.b64decode(delivery["frame"]))

@@ -99,6 +99,13 @@ TEST_F(ScenarioTest, MovesAndFaultsOfShardsLoseNoPacket) {
   EXPECT_EQ(report.placement().final_shards(), 4);
 }
 
+TEST_F(ScenarioTest, ShardsBetweenLanesKeepEveryMapping) {
+  const proto::Report report = expect_lossless_run("large-tenant.yaml");
+  EXPECT_EQ(report.faults().injected(), 1);
+  EXPECT_GE(report.moves().committed(), 4);
+  EXPECT_GE(report.flows().probed(), 4000);
+}
+
 TEST_F(DelayScenarioTest, RoutedSites) { expect_passing_run("routed-sites.yaml", 8); }
 
 TEST_F(DelayScenarioTest, HotFirewall) {

@@ -1,0 +1,41 @@
+version: 1
+description: >
+  The search of large-tenant.yaml with frames of 1,514 bytes.
+  Sized for 32 cores.
+topology:
+  controllers: {cpus: 28-31}
+  traffic_cpus: 24-27
+  sites:
+    - name: core
+      machines:
+        - name: host
+          count: 12
+          switches:
+            - {name: s, cpus: 0-11, cpus_per_switch: 1, capacity: {flows: 40000000, packets_per_s: 40000000}}
+        - name: edge
+          count: 8
+          switches:
+            - {name: gw, gateway: true, cpus: 12-19, cpus_per_switch: 1}
+tenants:
+  - slice:
+      name: acme
+      limits: {packets_per_s: 40000000, flows: 20000000}
+      attachments:
+        - {name: lan, gateways: ["gw[1-4]"], all_active: true}
+        - {name: wan, gateways: ["gw[5-8]"], all_active: true}
+      vswitches:
+        - name: edge
+          sharding: {min_shards: 4, max_shards: 4}
+          functions:
+            - firewall:
+                rules: [{action: allow, from: inside}]
+                timeouts: {udp_s: 120, icmp_s: 120}
+            - nat: {pool: [203.0.113.0/24]}
+    traffic:
+      sizes: [{bytes: 1514}]
+      persistent_flows: 4000000
+      translated: true
+      setup_packets_per_s: 1000000
+warmup_s: 2
+duration_s: 30
+search: {rate: packets_per_s, minimum: 300000, maximum: 3000000}
