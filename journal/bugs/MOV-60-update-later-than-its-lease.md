@@ -28,4 +28,4 @@ It sent on the old link, which its peer had already removed. The same mistake ha
 That window is normally one transaction. A drain adds two checkpoints to the log, and one commit to the pause. The packet path is unchanged.
 
 **Tests.** In `DrainedLink`, `HoldsItsIngressForAnOverdueUpdate`, `PausesItsVSwitchForAnOverdueUpdate` and `PausesASuccessorThatNoControllerHasReached` each deliver 22 of 1,000 packets without the fix.
-`FencesALateTransactionBeforeItResumes` fails too. `ResumesAfterItsControllerHasCrashedWithoutAQuorum` shows that the pause ends.
+`FencesALateTransactionBeforeItResumes` fails too. `DrainedLinkWithStandby` loses 375 packets if the primary orders the takeover. `ResumesAfterItsControllerHasCrashedWithoutAQuorum` shows that the pause ends.

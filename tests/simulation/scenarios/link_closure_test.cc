@@ -7,14 +7,25 @@
 namespace zinnia::simulation {
 namespace {
 
+void set_topology(bool has_standbys, proto::SliceSpec& spec) {
+  set_mesh_topology(spec, {});
+  for (int index = 0; has_standbys && index < spec.attachments_size(); ++index) {
+    proto::AttachmentSpec& attachment = *spec.mutable_attachments(index);
+    attachment.add_gateways(attachment.gateway());
+    attachment.add_gateways(attachment.gateway() == "gw0" ? "gw1" : "gw0");
+    attachment.clear_gateway();
+  }
+}
+
 // A router between three attachments, with its backups in another site.
 class MeshUpdate : public ::testing::Test {
  protected:
-  explicit MeshUpdate(Duration wan_delay, uint64_t seed = ScenarioOptions().seed)
+  explicit MeshUpdate(Duration wan_delay, uint64_t seed = ScenarioOptions().seed,
+                      bool has_standbys = false)
       : scenario(
             {.seed = seed,
              .chain = {.bits_per_s = 4'000'000'000},
-             .edit_spec = [](proto::SliceSpec& mesh) { set_mesh_topology(mesh, {}); },
+             .edit_spec = std::bind_front(set_topology, has_standbys),
              .host_sites = {0, 1, 1, 0},
              .profile = {
                  .datagram_size = 8972, .wan_delay = wan_delay, .wan_bytes_per_s = 8'000'000}}) {}
@@ -151,7 +162,7 @@ class DrainedLink : public MeshUpdate {
  protected:
   static constexpr size_t kPacketCount = 1000;
 
-  DrainedLink() : MeshUpdate(1ms) {}
+  explicit DrainedLink(bool has_standbys = false) : MeshUpdate(1ms, 1, has_standbys) {}
 
   // Returns when the link is empty. The update's transaction then needs between 0.5 and 1.5 times
   // `store_delay` to reach the store.
@@ -244,6 +255,26 @@ TEST_F(DrainedLink, CountsNoDropAtASuccessor) {
   scenario.run_for(12s);
   expect_flow_delivered(0, 1, kPacketCount);
   expect_flow_delivered(1, 0, kPacketCount);
+}
+
+class DrainedLinkWithStandby : public DrainedLink {
+ protected:
+  DrainedLinkWithStandby() : DrainedLink(/*has_standbys=*/true) {}
+};
+
+// The standby gets neither the closure nor, until long after the vswitch, the update.
+TEST_F(DrainedLinkWithStandby, LosesOnlyTheFramesOfACrashedGateway) {
+  const MeshTenant::Flow& flow = scenario.mesh_tenants[0].get_flow(1, 0);
+  size_t held_count = 0;
+  cut_from_controllers({&scenario.get_gateway(0)}, 6s);
+  apply_with_fault([&] {
+    held_count = flow.pending_sizes.size();
+    cut_from_controllers(scenario.list_hosts({0, 1, 2, 3}), 2s);
+    scenario.crash_processes({&scenario.get_gateway(1)}, 60s);
+  });
+  scenario.run_for(20s);
+  EXPECT_GT(flow.delivered_count, 200);
+  EXPECT_EQ(flow.delivered_count + held_count, flow.sent_count);
 }
 
 // The parameters are the seed, and whether the primary crashes after the update.

@@ -1,0 +1,30 @@
+"""What the operator's commands show of an all-active attachment."""
+
+import concurrent.futures
+import json
+
+from scapy.utils import rdpcap
+
+from test_gateway_moves import run_cli
+from test_lanes import FLOW_COUNT, FRAMES, TRAILER, create_tenant  # noqa: F401
+
+
+def test_describe_counts_each_lane_and_their_sum(tenant):
+    tenant.wait_for_delivery()
+    result = run_cli(tenant.cluster, "describe", "slice", "lanes", "-o", "json")
+    description = json.loads(result.stdout)
+    lan = next(entry for entry in description["statistics"]["endpoints"] if entry["name"] == "lan")
+    counts = {lane["name"]: int(lane["statistics"]["packets_in"]) for lane in lan["shards"]}
+    assert sorted(counts) == ["lan:gw1", "lan:gw2"] and min(counts.values()) > 0
+    assert int(lan["statistics"]["packets_in"]) == FLOW_COUNT * tenant.sent_count
+
+
+def test_a_capture_has_the_frames_of_every_lane(tenant, tmp_path):
+    path = tmp_path / "lan.pcap"
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        capture = executor.submit(
+            run_cli, tenant.cluster, "capture", "lanes", "--attachment", "lan",
+            "--direction", "in", "--duration", "1s", "--write", str(path))
+        tenant.run_until(capture.done)
+    assert capture.result().returncode == 0, capture.result().stderr
+    assert {bytes(packet)[:-TRAILER.size] for packet in rdpcap(str(path))} == set(FRAMES)
