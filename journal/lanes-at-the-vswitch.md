@@ -3,7 +3,7 @@
 ## Problem
 
 An all-active attachment has a lane at each gateway. The vswitch must spread its outputs over them, keep each flow in order when it changes lanes, and keep one lost lane from stopping the others.
-All of that must survive its own moves and failovers, without a controller. [The design](stream-lanes.md) has the messages and the client's part.
+All of that must survive its own moves and failovers, without a controller. [The design](lane-records.md) has the messages and the client's part.
 
 ## Decisions
 
@@ -26,4 +26,5 @@ Each assignment therefore lists the committed evictions, and a lane passes them 
 
 `LaneMapTest.FlowWaitsForEachFormerSessionOrFollowsItsEviction` checks the markers of 300 random changes against the real steering.
 `LaneArbitration.*` cover the rules for a lost lane, and three mutations keep them strict. Two more of them failed when a move did not wait for an eviction, and when a lost lane's outputs were not logged.
-`LaneTransfer.*` cover the weight of a port. No test aims at a group that changes during a handoff; the random runs of `--lanes` mix moves and drains.
+`LaneTransfer.*` cover the weight of a port. `SuccessorCountsNoDropsForADrainedLane` changes a group during a handoff.
+It found that the successor counted a drained lane's delivered packets as `link_reset`, because it had no acknowledgement yet.

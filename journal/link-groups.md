@@ -32,6 +32,8 @@ only active links can lack room. The cycle search needed no change: it reads the
 
 ## Left for shards and lanes
 
+[Lanes at the vswitch](lanes-at-the-vswitch.md) has since added the markers, the suspected lanes and the counting by port.
+
 - No controller sends a group. A change of members moves flows between links without markers, and so can reorder them. Removing a link drops its queue.
 - A suspended link stops the opposite port, also if its own port has other links.
 - `TransferPolicy` and the election count links, not ports. A `LinkClosure` names one link, and the ID of member 0 is also that of the whole port.

@@ -19,7 +19,7 @@ const proto::EndpointGroup::Member* find_lane(const proto::AttachmentUpdate& upd
                                               const Incarnation& incarnation);
 
 // One gateway process's part of an all-active attachment. Each client connection is a *session*,
-// with links of its own, which each shard admits and evicts alone. See journal/stream-lanes.md.
+// with links of its own, which each shard admits and evicts alone. See journal/lane-records.md.
 //
 //   Idle --open--> Joining --admitted by all--> Started <--drain--> Stopped
 //                     |                            |                   |

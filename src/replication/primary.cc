@@ -175,6 +175,16 @@ void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
     link.admission.follow_fence(forwarding, identity.peer_id);
     write_link(link, entry);
   }
+  // An idle lane is removed once it has delivered its queue, which a successor may not know yet.
+  for (const auto& [port_id, map] : state.get_metadata().lane_maps) {
+    for (const proto::LaneMap::Lane& lane : map.lanes()) {
+      if (const uint32_t index = find_link_index(lane.lane_id());
+          lane.state() == proto::LaneMap::STATE_IDLE && !lanes.contains(lane.lane_id()) &&
+          index < links_.size()) {
+        links_[index]->get_sender().withdraw_packets(0);
+      }
+    }
+  }
   std::vector<LinkId> new_gateway_link_ids;
   for (size_t index = 0; index < links_.size(); ++index) {
     if (links_[index]->is_peer_gateway() &&

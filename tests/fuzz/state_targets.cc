@@ -99,6 +99,14 @@ ByteVector make_log_seed(uint8_t selector, uint8_t conversation_index) {
   indexed_recipe.finish_recipe();
   primary.log.append_batch(std::array{LinkUpdate{0, 100, kSize, 0}, LinkUpdate{1, 0, kSize, 0}},
                            std::array{LiteralHeader{0, kSize, 0}}, recipes, 0, clock);
+  checkpoint.clear_config();
+  *checkpoint.add_peer_groups() = parse_text<proto::Checkpoint::PeerGroup>(
+      "group { is_lane_group: true members { endpoint_id: 9 address: 1 } } "
+      "lane_map { version: 1 lanes { lane_id: 9 session: 1 state: STATE_ACTIVE } }");
+  checkpoint.mutable_peer_groups(0)->set_peer_id(primary.state.get_config().ports(0).peer_id());
+  *checkpoint.mutable_links(0) = parse_text<proto::Checkpoint::Link>(
+      R"(serial: 3 peer_generation: 1 output_cursor: 13 markers: "\0\0\0\t123456789")");
+  check_invariant(primary.log.append_checkpoint(checkpoint, clock), "the lane map is valid");
   primary.log.append_handoff(parse_text<proto::Handoff>("replica_set { epoch: 2 members {} }"),
                              clock);
 

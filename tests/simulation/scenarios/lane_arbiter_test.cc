@@ -114,6 +114,38 @@ TEST_F(LaneArbitration, MovesDoNotPostponeAnEviction) {
   expect_max_delay(25);
 }
 
+// The successor removes the link before the lane has told it what is delivered.
+TEST_F(LaneArbitration, SuccessorCountsNoDropsForADrainedLane) {
+  SimulatedSwitch& primary = scenario.get_primary();
+  // No record follows the delivery of the lane's last outputs.
+  inject_fault(cluster, create_blocked_egress(gateway), 50ms);
+  SimulatedSwitch& target = cluster.get_switch(scenario.get_slice_view().vswitches(0).backups(0));
+  const auto delay_control = [&](Process& process, PathDirection direction, Duration duration) {
+    inject_fault(cluster,
+                 create_path_fault(cluster, kControlDelay, {&process}, cluster.list_controllers(),
+                                   direction),
+                 duration);
+  };
+  // The move is armed before the removal, of which the source does not hear, and hands off after
+  // it.
+  delay_control(gateway, PathDirection::kOutbound, 70ms);
+  delay_control(primary, PathDirection::kInbound, 25ms);
+  scenario.drain_gateway(1);
+  request_move(target.index - environment.profile.gateway_count);
+  environment.run_for(24ms);
+  scenario.start_traffic(1000s);
+  inject_fault(cluster, create_pause(target), 150ms);
+  environment.run_for(40ms);
+  delay_control(primary, PathDirection::kInbound, 1s);
+  delay_control(gateway, PathDirection::kInbound, 1s);
+  environment.run_for(300ms);
+  ASSERT_NE(&scenario.get_primary(), &primary);
+  const proto::SliceView& view = scenario.get_slice_view();
+  EXPECT_THAT(scenario.get_primary().read_statistics(view.id(), view.vswitches(0).id()).drops(),
+              ::testing::IsEmpty());
+  scenario.expect_no_violation();
+}
+
 TEST_F(LaneArbitration, LanesKeepTheirSessionsAfterALossOfState) {
   const uint64_t session_count = environment.counters["lane_sessions"];
   scenario.inject_lane_fault(create_crash(cluster, list_switches(false)), 100ms);
