@@ -51,27 +51,26 @@ void IngressQueue::update_excess(Time now) {
   }
   const uint64_t backlog = flows_.get_byte_count() + count_unfreed_bytes();
   min_backlog_ = now < exemption_end_ ? backlog : std::min(min_backlog_, backlog);
-  const bool has_excess = flows_.get_byte_count() != 0 &&
-                          backlog - min_backlog_ > window_.estimate_byte_count(target_delay_);
+  const bool has_excess =
+      is_saturated() && backlog - min_backlog_ > window_.estimate_byte_count(target_delay_);
   excess_start_time_ = has_excess ? std::min(excess_start_time_, now) : kNever;
 }
 
 void IngressQueue::release_frames(Time now) {
   update_excess(now);
-  const size_t max_byte_count = std::min(kMaxByteCount, sender_.get_allowed_size() / 4);
   const bool may_drop = excess_start_time_ <= now - FlowQueues::kInterval;
   min_backlog_ = may_drop ? 0 : min_backlog_;
-  while (flows_.get_byte_count() > max_byte_count &&
-         (may_drop || !sender_.can_retain(flows_.get_byte_count() - max_byte_count))) {
-    drops_.count_drop(may_drop ? proto::DROP_REASON_QUEUE_DELAY : proto::DROP_REASON_QUEUE_FULL,
-                      flows_.drop_from_longest_flow());
-    sender_.get_reserve().record_overflow();
+  is_recovering_ = now < exemption_end_ || (is_recovering_ && !may_drop && is_link_busy(sender_));
+  const size_t max_byte_count = std::min(kMaxByteCount, sender_.get_allowed_size() / 4);
+  while (may_drop && flows_.get_byte_count() > max_byte_count) {
+    drops_.count_drop(proto::DROP_REASON_QUEUE_DELAY, flows_.drop_from_longest_flow());
   }
-  if (can_release_frames() || flows_.get_byte_count() > max_byte_count) {
+  if (is_recovering_ || flows_.get_byte_count() > max_byte_count) {
+    flush_frames();
+  } else if (can_release_frames()) {
     const Time watermark = flows_.find_earliest_arrival();
     std::vector<FlowQueues::Frame> frames;
-    for (uint64_t room = count_link_room();
-         flows_.get_byte_count() > (room == 0 ? max_byte_count : 0);) {
+    for (uint64_t room = count_link_room(); room != 0 && flows_.get_byte_count() != 0;) {
       if (std::optional<FlowQueues::Frame> frame =
               flows_.take_frame(target_delay_, may_drop, now)) {
         room -= std::min(room, kRecordHeaderSize + frame->bytes.size());
@@ -82,9 +81,8 @@ void IngressQueue::release_frames(Time now) {
     }
     write_frames(frames, watermark);
   }
-  window_.add_sample(
-      {sender_.get_queue().get_begin(), sender_.get_cursor(), flows_.get_byte_count() != 0},
-      target_delay_, now);
+  window_.add_sample({sender_.get_queue().get_begin(), sender_.get_cursor(), is_saturated()},
+                     target_delay_, now);
 }
 
 void IngressQueue::flush_frames() {

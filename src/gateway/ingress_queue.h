@@ -21,10 +21,7 @@ class IngressQueue {
   // Whether a link without an IngressQueue needs one.
   static bool is_link_busy(const LinkSender& sender) { return sender.has_unsent_bytes(kPageSize); }
   // Whether a frame may enter the link directly.
-  bool may_bypass() const {
-    return flows_.get_byte_count() == 0 && !is_link_busy(sender_) &&
-           count_unfreed_bytes() < window_.get_size();
-  }
+  bool may_bypass() const { return is_recovering_ || !is_saturated(); }
   void add_frame(Bytes frame, TimeInterval arrival);
 
   // Passes on what the link has room for. Call after each acknowledgement and batch of frames.
@@ -41,6 +38,10 @@ class IngressQueue {
  private:
   uint64_t count_unfreed_bytes() const {
     return sender_.get_cursor() - sender_.get_queue().get_begin();
+  }
+  bool is_saturated() const {
+    return flows_.get_byte_count() != 0 || is_link_busy(sender_) ||
+           count_unfreed_bytes() >= window_.get_size();
   }
   uint64_t count_link_room() const;
   void exempt_wait(Duration duration, Time now);
@@ -59,6 +60,9 @@ class IngressQueue {
   Time use_time_ = progress_time_;
   // Until then, the backlog may still grow because of a wait.
   Time exemption_end_ = Time::min();
+  // The backlog of a wait keeps its order. It drains as a burst, of which a policer would otherwise
+  // drop the overtaken packets.
+  bool is_recovering_ = false;
   uint64_t min_backlog_ = UINT64_MAX;
   // Since when the excess has been over the target.
   Time excess_start_time_ = kNever;

@@ -373,7 +373,9 @@ class FullQueueTest : public GatewayFaultTest {
   FullQueueTest() {
     fabric.edit_attachment = [](proto::AttachmentUpdate& update) {
       update.mutable_spec()->clear_addresses();
+      update.mutable_spec()->set_queue_delay_ms(0);
     };
+    fabric.publish_movable_attachments();
     fabric.bottleneck_bytes_per_s = 2e5;
     fabric.queue_limit = 20ms;
     fabric.packet_size = 1400;
