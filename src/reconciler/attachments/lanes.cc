@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/sort_by_key.h"
 #include "link/link_group.h"
 #include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/attachments/gateways.h"
@@ -149,7 +150,8 @@ LaneChanges plan_lane_changes(Step& step, const proto::SliceRecord& slice,
   std::erase_if(candidates, [&](const std::string& name) {
     return !is_usable(name) && name != update.spec().gateway();
   });
-  std::ranges::stable_partition(candidates, is_usable);
+  sort_by_key(candidates,
+              [&](const std::string& name) { return std::pair(!is_usable(name), name); });
   for (const std::string& name : candidates) {
     const proto::Hello& identity = state.get_identity(name);
     if (!identity.gateway() || lane_count == kMaxGroupSize ||
