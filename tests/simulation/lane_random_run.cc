@@ -64,8 +64,7 @@ class LaneRun : public LaneSimulation {
     }
   }
 
-  Fault draw_lane_fault() {
-    const size_t index = draw_gateway_index();
+  Fault draw_lane_fault(size_t index) {
     SimulatedSwitch& gateway = get_gateway(index);
     switch (random_.draw_index(5)) {
       case 0:
@@ -121,7 +120,15 @@ class LaneRun : public LaneSimulation {
     }
     const Duration duration = random_.draw_scaled_duration(10ms, 3s);
     if (profile.allows_fault_windows && random_.draw_boolean(0.6)) {
-      inject_lane_fault(draw_lane_fault(), duration);
+      const size_t index = draw_gateway_index();
+      // The gateway then has old packets, which it writes before it hears of its eviction.
+      const bool has_backlog = random_.draw_boolean(0.3);
+      if (has_backlog) {
+        inject_fault(cluster, create_blocked_egress(get_gateway(index)), duration);
+      }
+      environment.schedule_action(has_backlog ? duration / 10 : 0ms, [=, this] {
+        inject_lane_fault(draw_lane_fault(index), duration);
+      });
     } else {
       inject_fault(cluster, draw_other_fault(), duration);
     }
