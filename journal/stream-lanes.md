@@ -29,6 +29,7 @@ VXLAN lanes will need the leases and the claims. They can use the same maps, mar
 | An eviction released waiting packets whose lane had not yet read the eviction's marker. | Writing [the vswitch's side](lanes-at-the-vswitch.md) | A release carries the evictions on which it rests. |
 | If all lanes were draining, the vswitch activated all. One had already reported that it was drained, and the controller removed it. I had seen this race, and wrongly thought that it needed a fault. Two overlapping drains suffice. | Seeds 52, 126 and 293 of the first 300 | The active lanes stay active, and an idle one returns only if there is no other. |
 | A lane could see a drain, its abort and a second drain, and report success while a shard had yet to see the abort. | Reading the code after that failure | A lane is drained only when every shard has its version of the group. |
+| A primary that was cut off from all gateways evicted the busy lanes, because it noticed the failure of an idle lane's path 0.4 s later. | Seed 945 | The delay of an eviction begins when another lane has answered a new probe. |
 
 ## Links to shards
 

@@ -48,6 +48,7 @@ class LaneSimulation {
 
   // The flows with even indexes run from `lan` to `wan`, and the others back.
   void start_traffic(Duration interval);
+  void send_packet(uint32_t flow_index);
   // Returns false after `timeout`.
   bool run_until(const std::function<bool()>& condition, Duration timeout = 30s);
   // Waits until both clients send to exactly these gateways.
@@ -77,7 +78,6 @@ class LaneSimulation {
 
  private:
   void schedule_packet(uint64_t traffic_version, Duration interval);
-  void send_packet(uint32_t flow_index);
   void check_delivery(size_t side, Bytes frame, size_t gateway_index);
   void close_fault_window();
   void check_losses();

@@ -103,6 +103,26 @@ TEST_P(Lanes, ShortPauseOfAGatewayLosesNothing) {
   scenario.expect_no_violation();
 }
 
+// The failure of a path without traffic is noticed later than an eviction would be due.
+TEST_P(Lanes, IdleLaneJustifiesNoEvictionWhileAllAreUnreachable) {
+  LaneScenario scenario(options);
+  Cluster& cluster = scenario.cluster;
+  const auto is_gateway = [&](const Process& process) {
+    return process.index < options.gateway_count;
+  };
+  scenario.environment.schedule_action(200ms, [&] {
+    inject_fault(cluster,
+                 create_path_fault(cluster, kCut, cluster.list_processes(is_gateway),
+                                   cluster.list_processes(std::not_fn(is_gateway))),
+                 1s);
+  });
+  for (int count = 0; count < 1500; ++count) {
+    scenario.send_packet(0);
+    scenario.environment.run_for(1ms);
+  }
+  scenario.expect_no_violation();
+}
+
 TEST_P(Lanes, LaneIsEvictedAndReadmittedWithoutControllers) {
   LaneScenario scenario(options);
   Cluster& cluster = scenario.cluster;
