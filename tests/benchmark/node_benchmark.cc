@@ -24,6 +24,8 @@ struct Workload {
   Duration poll_interval;
   std::span<const size_t> frame_sizes;
   double zipf_exponent = 0;
+  // Of each port.
+  uint32_t link_count = 1;
 };
 
 constexpr std::array<size_t, 1> kSmallFrames{64};
@@ -34,6 +36,9 @@ constexpr Workload kLonePackets{200, 100'000, 40us, 40us, kSmallFrames};
 // As in scenarios/thin-slices.yaml.
 constexpr Workload kThinSlices{200, 800'000, 1ms, 50us, kImix, 0.7};
 constexpr Workload kBulk{1, 800'000, 100us, 50us, kLargeFrames};
+// One of four shards at 10M packets/s, without and with steering of its outputs.
+constexpr Workload kBusy{1, 2'500'000, 100us, 50us, kSmallFrames};
+constexpr Workload kSteered{1, 2'500'000, 100us, 50us, kSmallFrames, 0, 4};
 
 void open_flows(WideFabric& fabric, size_t slice_count) {
   for (size_t slice = 0; slice < slice_count; ++slice) {
@@ -102,7 +107,7 @@ Duration replay_turns(Node& node, std::span<const WideFabric::Turn> turns) {
 }
 
 void measure_node(benchmark::State& state, WideFabric::NodeIndex node, const Workload& workload) {
-  WideFabric fabric(workload.slice_count, get_allocator(), node);
+  WideFabric fabric(workload.slice_count, get_allocator(), node, workload.link_count);
   fabric.turn_duration = workload.poll_interval;
   open_flows(fabric, workload.slice_count);
   const size_t setup_turn_count = fabric.recorded_turns.size();
@@ -116,7 +121,7 @@ void measure_node(benchmark::State& state, WideFabric::NodeIndex node, const Wor
   const std::span turns(fabric.recorded_turns);
   std::vector<double> costs_ns;
   while (state.KeepRunning()) {
-    WideFabric::Machine machine(node, workload.slice_count, get_allocator());
+    WideFabric::Machine machine(node, workload.slice_count, get_allocator(), workload.link_count);
     machine.is_output_discarded = true;
     replay_turns(machine.node, turns.first(setup_turn_count));
     costs_ns.push_back(replay_turns(machine.node, turns.subspan(setup_turn_count)) /
@@ -137,6 +142,8 @@ BENCHMARK_CAPTURE(measure_node, thin_primary, WideFabric::kPrimary, kThinSlices)
 BENCHMARK_CAPTURE(measure_node, thin_backup, WideFabric::kBackup, kThinSlices)->Iterations(7);
 BENCHMARK_CAPTURE(measure_node, thin_gateway, WideFabric::kInside, kThinSlices)->Iterations(7);
 BENCHMARK_CAPTURE(measure_node, bulk_primary, WideFabric::kPrimary, kBulk)->Iterations(7);
+BENCHMARK_CAPTURE(measure_node, busy_primary, WideFabric::kPrimary, kBusy)->Iterations(7);
+BENCHMARK_CAPTURE(measure_node, steering_primary, WideFabric::kPrimary, kSteered)->Iterations(7);
 
 }  // namespace
 }  // namespace zinnia

@@ -6,16 +6,22 @@
 
 #include "attachment/records.h"
 #include "packet/frame_builder.h"
+#include "shard/shard_map.h"
 
 namespace zinnia {
 namespace {
 
-// A slice's IDs are consecutive: its own, two attachments, the vswitch, two links, three replicas.
+// A slice's IDs are consecutive: its own, two attachments, the vswitch, two links, three replicas
+// and six further attachments.
 constexpr uint64_t kIdsPerSlice = 16;
 
 SliceId get_slice_id(size_t slice) { return (slice + 1) * kIdsPerSlice; }
 // `node` is a gateway or the primary.
 EndpointId get_endpoint_id(size_t slice, size_t node) { return get_slice_id(slice) + 1 + node; }
+EndpointId get_member_id(size_t slice, size_t side, uint32_t member_index) {
+  return member_index == 0 ? get_endpoint_id(slice, side)
+                           : get_slice_id(slice) + 8 + 3 * side + member_index;
+}
 LinkId get_link_id(size_t slice, size_t side) { return get_slice_id(slice) + 4 + side; }
 Address get_address(size_t node) { return Address::from_parts(0x7f000001, node + 1); }
 std::string get_incarnation(size_t node) {
@@ -41,7 +47,8 @@ void add_keys_and_neighbors(size_t slice, Update& update) {
   }
 }
 
-proto::ControllerMessage create_attachment_message(size_t slice, size_t side) {
+proto::ControllerMessage create_attachment_message(size_t slice, size_t side,
+                                                   uint32_t member_index) {
   proto::ControllerMessage message;
   proto::AttachmentUpdate& update = *message.add_attachments();
   add_keys_and_neighbors(slice, update);
@@ -49,14 +56,29 @@ proto::ControllerMessage create_attachment_message(size_t slice, size_t side) {
   update.set_generation(1);
   update.set_epoch(1);
   update.set_slice_id(get_slice_id(slice));
-  update.set_attachment_id(get_endpoint_id(slice, side));
+  update.set_attachment_id(get_member_id(slice, side, member_index));
   update.set_incarnation(get_incarnation(side));
-  update.mutable_port()->set_link_id(get_link_id(slice, side));
+  update.mutable_port()->set_link_id(derive_link_id(get_link_id(slice, side), member_index));
   update.mutable_port()->set_peer_id(get_endpoint_id(slice, WideFabric::kPrimary));
   return message;
 }
 
-proto::ControllerMessage create_vswitch_message(size_t slice) {
+void add_group(size_t slice, size_t side, uint32_t link_count, proto::VSwitchUpdate& update) {
+  proto::ForwardingEntry& entry = *update.mutable_neighbors(static_cast<int>(side));
+  proto::EndpointGroup group;
+  group.set_version(1);
+  group.mutable_steering()->set_modulus(kMaxBucketCount);
+  for (uint32_t index = 0; index < link_count; ++index) {
+    proto::EndpointGroup::Member& member = *group.add_members();
+    member.set_index(index);
+    member.set_endpoint_id(get_member_id(slice, side, index));
+    (*update.add_neighbors() = entry).set_endpoint_id(member.endpoint_id());
+  }
+  distribute_buckets(group);
+  *entry.mutable_group() = group;
+}
+
+proto::ControllerMessage create_vswitch_message(size_t slice, uint32_t link_count) {
   proto::ControllerMessage message;
   proto::VSwitchUpdate& update = *message.add_vswitches();
   add_keys_and_neighbors(slice, update);
@@ -84,22 +106,29 @@ proto::ControllerMessage create_vswitch_message(size_t slice) {
     port.set_name(side == WideFabric::kInside ? "inside" : "outside");
     port.set_link_id(get_link_id(slice, side));
     port.set_peer_id(get_endpoint_id(slice, side));
+    if (link_count > 1) {
+      add_group(slice, side, link_count, update);
+    }
   }
   return message;
 }
 
 }  // namespace
 
-WideFabric::Machine::Machine(size_t index, size_t slice_count, PageAllocator& allocator)
+WideFabric::Machine::Machine(size_t index, size_t slice_count, PageAllocator& allocator,
+                             uint32_t link_count)
     : node({.address = get_address(index),
             .incarnation = {static_cast<uint8_t>(index + 1)},
             .machine = std::to_string(index)},
            *this, allocator),
       delivered(slice_count) {
   for (size_t slice = 0; slice < slice_count; ++slice) {
-    node.handle_control(
-        index < kPrimary ? create_attachment_message(slice, index) : create_vswitch_message(slice),
-        1s);
+    for (uint32_t member_index = 0; index < kPrimary && member_index < link_count; ++member_index) {
+      node.handle_control(create_attachment_message(slice, index, member_index), 1s);
+    }
+    if (index >= kPrimary) {
+      node.handle_control(create_vswitch_message(slice, link_count), 1s);
+    }
   }
 }
 
@@ -119,11 +148,12 @@ EgressResult WideFabric::Machine::write_egress(EndpointId id, Bytes records) {
   return EgressResult::kWritten;
 }
 
-WideFabric::WideFabric(size_t slice_count, PageAllocator& allocator, NodeIndex recorded_node)
-    : recorded_node(recorded_node) {
+WideFabric::WideFabric(size_t slice_count, PageAllocator& allocator, NodeIndex recorded_node,
+                       uint32_t link_count)
+    : recorded_node(recorded_node), link_count_(link_count) {
   sent_counts_.fill(std::vector<uint32_t>(slice_count));
   for (size_t index = 0; index < kNodeCount; ++index) {
-    machines.emplace_back(index, slice_count, allocator);
+    machines.emplace_back(index, slice_count, allocator, link_count);
   }
   run_until_idle();
 }
@@ -178,7 +208,7 @@ void WideFabric::run_until_idle() {
 }
 
 void WideFabric::delete_vswitch(size_t node, size_t slice) {
-  proto::ControllerMessage message = create_vswitch_message(slice);
+  proto::ControllerMessage message = create_vswitch_message(slice, link_count_);
   message.mutable_vswitches(0)->mutable_placement()->set_deleted(true);
   machines[node].node.handle_control(message, now_);
 }
@@ -187,7 +217,11 @@ bool WideFabric::has_delivered_all(size_t slice) const {
   return std::ranges::all_of(std::array{kInside, kOutside}, [&](size_t side) {
     std::vector<uint32_t> expected(sent_counts_[side][slice]);
     std::iota(expected.begin(), expected.end(), 0);
-    return machines[1 - side].delivered[slice] == expected;
+    std::vector<uint32_t> delivered = machines[1 - side].delivered[slice];
+    if (link_count_ > 1) {
+      std::ranges::sort(delivered);
+    }
+    return delivered == expected;
   });
 }
 

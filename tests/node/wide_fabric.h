@@ -17,7 +17,7 @@ class WideFabric {
 
   // A node whose output stays in these members.
   struct Machine final : Host {
-    Machine(size_t index, size_t slice_count, PageAllocator& allocator);
+    Machine(size_t index, size_t slice_count, PageAllocator& allocator, uint32_t link_count = 1);
 
     void send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) override;
     absl::Status open_attachment(EndpointId, const proto::AttachmentSpec&) override { return {}; }
@@ -41,7 +41,10 @@ class WideFabric {
     std::map<EndpointId, ByteVector> ingress;
   };
 
-  WideFabric(size_t slice_count, PageAllocator& allocator, NodeIndex recorded_node = kPrimary);
+  // The firewall steers the outputs of each port to `link_count` attachments, as if they were up
+  // to 4 shards.
+  WideFabric(size_t slice_count, PageAllocator& allocator, NodeIndex recorded_node = kPrimary,
+             uint32_t link_count = 1);
 
   // Passes the next numbered packet of this side and slice to the gateway in the next turn.
   void send_packet(size_t side, size_t slice, uint32_t flow, size_t payload_size = 22);
@@ -50,7 +53,7 @@ class WideFabric {
   void run_until_idle();
   void delete_vswitch(size_t node, size_t slice);
 
-  // True if every packet of `slice` has left the opposite gateway once and in order.
+  // True if every packet of `slice` has left the opposite gateway once, and with one link in order.
   bool has_delivered_all(size_t slice) const;
 
   Duration turn_duration = 40us;
@@ -59,6 +62,7 @@ class WideFabric {
   std::vector<Turn> recorded_turns;
 
  private:
+  uint32_t link_count_;
   Time now_ = 1s;
   std::array<Turn, kNodeCount> next_turns_{};
   std::array<std::vector<uint32_t>, 2> sent_counts_;
