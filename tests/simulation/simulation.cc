@@ -92,7 +92,9 @@ bool Simulation::probe_links(size_t side) {
         problem = fmt::format("no packet from side {} of {} has arrived since {} us", side,
                               checked.tenant.get_slice().spec.name(), *start / 1us);
         if (is_probe_due && environment.get_time() - *start > 1s) {
-          checked.tenant.probe_routes(side);
+          for (const size_t route_index : checked.delivery.list_waiting_routes(side)) {
+            checked.tenant.probe_route(side, route_index);
+          }
         }
       }
     }

@@ -76,16 +76,16 @@ void Tenant::probe_flows() {
   }
 }
 
-void Tenant::probe_routes(size_t side) {
+void Tenant::probe_route(size_t side, size_t route_index) {
   if (!environment_.profile.has_parallel_routes) {
     send_packets(side, 1);
     return;
   }
-  std::array<bool, kRouteCount> is_probed{};
   for (uint32_t index = first_valid_flow_; index < flows_.size() && can_send(side); ++index) {
     if ((side == 0 || flows_[index].translated_tuple.has_value()) &&
-        !std::exchange(is_probed[get_route(index)], true)) {
+        get_route(index) == route_index) {
       send_packet(side, index, kMinFrameSize);
+      return;
     }
   }
 }

@@ -43,8 +43,8 @@ class Tenant : public Observer {
   void send_packets(size_t side, size_t count, size_t size = 0);
   // Sends one packet from `wan` on every flow that it has seen.
   void probe_flows();
-  // Sends one packet on each route.
-  void probe_routes(size_t side);
+  // Sends one packet on that route, if it has a valid flow.
+  void probe_route(size_t side, size_t route_index);
 
   const Slice& get_slice() const { return slice_; }
   const std::vector<Flow>& get_flows() const { return flows_; }

@@ -41,6 +41,16 @@ const Tenant::Packet* DeliveryChecker::find_waiting_packet(size_t side, size_t r
   return oldest == undelivered.end() ? nullptr : &*oldest;
 }
 
+std::vector<size_t> DeliveryChecker::list_waiting_routes(size_t side) const {
+  std::vector<size_t> route_indexes;
+  for (size_t index = 0; index < directions_[side].routes.size(); ++index) {
+    if (find_waiting_packet(side, index) != nullptr) {
+      route_indexes.push_back(index);
+    }
+  }
+  return route_indexes;
+}
+
 std::optional<Time> DeliveryChecker::find_stall_start(size_t side, Routes routes) const {
   const Direction& direction = directions_[side];
   std::optional<Time> start;

@@ -22,6 +22,7 @@ class DeliveryChecker : public Observer {
   // waits. A route is established once it has delivered a packet from after the last fault window.
   enum class Routes { kAll, kEstablished };
   std::optional<Time> find_stall_start(size_t side, Routes routes = Routes::kAll) const;
+  std::vector<size_t> list_waiting_routes(size_t side) const;
   // Whether the last packet from `side` need not arrive.
   bool is_last_packet_exempt(size_t side) const {
     return directions_[side].exempt_sequences.contains(tenant_.get_packets(side).size() - 1);

@@ -175,7 +175,8 @@ void LivenessChecker::check_direction(size_t side) {
       environment.profile.loss_probability > 0 ? kLossyStallTimeout : kStallTimeout;
   for (const SwitchMask group : list_serving_groups(stall_start)) {
     const Time since = serving_since_[side][group] = previous.try_emplace(group, now).first->second;
-    if (now - since > timeout - kMinStallDuration) {
+    // The stalls of several routes may overlap, and none of them need be long.
+    if (now - since > timeout - kMinStallDuration && now - stall_start > timeout) {
       environment.report_violation(
           "liveness",
           "no packet from side {} of {} has arrived since {} us, although [{}] run and reach each "

@@ -82,6 +82,25 @@ TEST(Shards, TheFlowLimitHoldsForAllShardsAndThroughAFailover) {
   EXPECT_EQ(count_flows(scenario), flow_count);
 }
 
+TEST(Shards, AShardServesMovesAndFailsOverWhileItsSiblingIsUnavailable) {
+  ScenarioOptions options = create_options({2});
+  options.host_sites.resize(9);
+  Scenario scenario(options);
+  scenario.request_move({3, 4, 5}, 1);
+  ASSERT_TRUE(scenario.wait_for_move());
+  scenario.start_traffic(1ms);
+  scenario.isolate_processes(scenario.list_hosts({3, 4, 5}), 6s);
+  scenario.run_for(3s);
+  scenario.request_move({6, 7, 8}, 0);
+  EXPECT_TRUE(scenario.run_until(
+      [&] { return scenario.get_vswitch_view(0).primary() == scenario.get_host(6).name; }, 1s));
+  scenario.run_for(200ms);
+  crash_primary(scenario, 0);
+  scenario.run_for(500ms);
+  EXPECT_GT(read_statistics(scenario, scenario.get_vswitch_view(0)).packets_out(), 100);
+  scenario.expect_no_loss(7s);
+}
+
 TEST(Shards, IdleShardsAppendNoRecords) {
   Scenario scenario(create_options({4}));
   const auto sum_log_positions = [&] {
