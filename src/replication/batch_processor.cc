@@ -272,56 +272,87 @@ void BatchProcessor::queue_link_literal(uint32_t link_index, Bytes frame, const 
   add_literal(link_index, begin);
 }
 
+inline BatchProcessor::LinkOutput BatchProcessor::open_output(uint32_t link_index,
+                                                              size_t max_byte_count,
+                                                              const Input& input) {
+  LinkSender& sender = links_.activate_link(link_index).get_sender();
+  const uint32_t port = links_.get_port(link_index);
+  const bool may_overflow = !has_backpressure(input.port, link_index);
+  if (may_overflow && !sender.can_retain(max_byte_count)) {
+    return {.link_index = link_index};
+  }
+  const bool is_literal = input.recipe == nullptr || port == input.port ||
+                          may_close_ring(input.port, port) || (may_overflow && is_blocked(sender));
+  RecipeWriter* recipe = is_literal ? nullptr : input.recipe;
+  queue_time_record(link_index, input.arrival, recipe);
+  return {&sender, recipe, sender.get_cursor(), link_index,
+          log_.get_state().get_links()[link_index].serial};
+}
+
+inline void BatchProcessor::append_output(const LinkOutput& output, Bytes records,
+                                          size_t record_count, const Input& input) {
+  if (output.sender == nullptr) [[unlikely]] {
+    for (ByteReader reader(records); !reader.is_empty();) {
+      queue_literal(links_.get_port(output.link_index),
+                    reader.read_bytes(load_be32(reader.read_bytes(kRecordHeaderSize).data())),
+                    input);
+    }
+    return;
+  }
+  if (output.recipe != nullptr) {
+    output.recipe->add_run({output.sender->get_cursor(), output.link_serial,
+                            static_cast<uint32_t>(records.data() - input.records.data()),
+                            static_cast<uint32_t>(records.size())});
+  }
+  output.sender->queue_records(records, record_count);
+  traffic_.packets_out += record_count;
+  traffic_.bytes_out += records.size() - record_count * kRecordHeaderSize;
+}
+
+inline void BatchProcessor::close_output(const LinkOutput& output, const Input& input, Time now) {
+  if (output.recipe != nullptr) {
+    retention_.add_pin(input.link_index, input.offset, output.link_index,
+                       output.sender->get_cursor(), now);
+  } else if (output.sender != nullptr) {
+    add_literal(output.link_index, output.begin);
+  }
+}
+
 void BatchProcessor::queue_run(uint32_t port, Bytes records, size_t record_count,
                                const Input& input, Time now) {
   if (const LinkGroup& group = links_.get_group(port);
       group.get_size() == 1 && !links_.has_lanes(port)) {
-    queue_link_run(group.begin, records, record_count, input, now);
+    const LinkOutput output = open_output(group.begin, records.size(), input);
+    append_output(output, records, record_count, input);
+    close_output(output, input, now);
   } else {
     steer_run(port, records, input, now);
   }
 }
 
 void BatchProcessor::steer_run(uint32_t port, Bytes records, const Input& input, Time now) {
-  while (!records.empty()) {
-    const Bytes record = records.first(kRecordHeaderSize + load_be32(records.data()));
-    const uint32_t link_index = links_.select_link(port, record.subspan(kRecordHeaderSize));
+  const uint32_t first_link_index = links_.get_group(port).begin;
+  // Only the elements with a bit in `open_mask` are initialized.
+  std::array<LinkOutput, kMaxGroupSize> outputs;
+  uint32_t open_mask = 0;
+  for (size_t size = 0; !records.empty(); records = records.subspan(size)) {
+    size = kRecordHeaderSize + load_be32(records.data());
+    const uint32_t link_index =
+        links_.select_link(port, records.first(size).subspan(kRecordHeaderSize));
     if (link_index == LaneSelector::kNoLink) {
       context_.counters.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
-    } else {
-      queue_link_run(link_index, record, 1, input, now);
+      continue;
     }
-    records = records.subspan(record.size());
-  }
-}
-
-void BatchProcessor::queue_link_run(uint32_t link_index, Bytes records, size_t record_count,
-                                    const Input& input, Time now) {
-  LinkSender& sender = links_.activate_link(link_index).get_sender();
-  const uint32_t port = links_.get_port(link_index);
-  const bool may_overflow = !has_backpressure(input.port, link_index);
-  if (may_overflow && !sender.can_retain(records.size())) {
-    for (ByteReader reader(records); !reader.is_empty();) {
-      queue_literal(port, reader.read_bytes(load_be32(reader.read_bytes(kRecordHeaderSize).data())),
-                    input);
+    const uint32_t member = link_index - first_link_index;
+    if ((open_mask >> member & 1) == 0) {
+      open_mask |= 1U << member;
+      outputs[member] = open_output(link_index, records.size(), input);
     }
-    return;
+    append_output(outputs[member], records.first(size), 1, input);
   }
-  const bool is_literal = input.recipe == nullptr || port == input.port ||
-                          may_close_ring(input.port, port) || (may_overflow && is_blocked(sender));
-  queue_time_record(link_index, input.arrival, is_literal ? nullptr : input.recipe);
-  const uint64_t begin = sender.get_cursor();
-  sender.queue_records(records, record_count);
-  traffic_.packets_out += record_count;
-  traffic_.bytes_out += records.size() - record_count * kRecordHeaderSize;
-  if (is_literal) {
-    add_literal(link_index, begin);
-    return;
+  for (; open_mask != 0; open_mask &= open_mask - 1) {
+    close_output(outputs[std::countr_zero(open_mask)], input, now);
   }
-  input.recipe->add_run({begin, log_.get_state().get_links()[link_index].serial,
-                         static_cast<uint32_t>(records.data() - input.records.data()),
-                         static_cast<uint32_t>(records.size())});
-  retention_.add_pin(input.link_index, input.offset, link_index, sender.get_cursor(), now);
 }
 
 void BatchProcessor::queue_time_record(uint32_t link_index, const TimeInterval& arrival,

@@ -61,6 +61,15 @@ class BatchProcessor {
     // Of the outputs, on the local clock.
     TimeInterval arrival;
   };
+  struct LinkOutput {
+    // Null if the link may overflow, so that each packet is offered alone.
+    LinkSender* sender;
+    // Null if the records are logged literally.
+    RecipeWriter* recipe;
+    uint64_t begin;
+    uint32_t link_index;
+    uint32_t link_serial;
+  };
 
   bool has_room_for(uint32_t input_port) const {
     return links_.get_port_count() != 2 || links_.has_room(1 - input_port);
@@ -96,8 +105,12 @@ class BatchProcessor {
   // `records` are `record_count` consecutive records of the input.
   void queue_run(uint32_t port, Bytes records, size_t record_count, const Input& input, Time now);
   void steer_run(uint32_t port, Bytes records, const Input& input, Time now);
-  void queue_link_run(uint32_t link_index, Bytes records, size_t record_count, const Input& input,
-                      Time now);
+  // A run's records for one link are queued by one call of the first, any of the second and one of
+  // the third.
+  LinkOutput open_output(uint32_t link_index, size_t max_byte_count, const Input& input);
+  void append_output(const LinkOutput& output, Bytes records, size_t record_count,
+                     const Input& input);
+  void close_output(const LinkOutput& output, const Input& input, Time now);
   void queue_literal(uint32_t port, Bytes frame, const Input& input);
   void queue_link_literal(uint32_t link_index, Bytes frame, const Input& input);
   void queue_sibling_packet(Bytes record, const Input& input);

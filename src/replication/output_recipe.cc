@@ -141,6 +141,42 @@ RecordBoundaries list_record_boundaries(Bytes input) {
   return boundaries;
 }
 
+// Joins each run to the latest one of its link, if it continues that in the output and follows it
+// in the input.
+class RunMerger {
+ public:
+  // Returns the index of the joined run, or kNoRun if there are too many.
+  uint8_t add_run(const RecipeRun& run, bool is_control_run) {
+    // A search would mispredict a branch for most packets.
+    size_t index = hints_[run.link_serial % hints_.size()];
+    if (index >= count_ || runs_[index].link_serial != run.link_serial) {
+      for (index = count_ - 1; index < count_ && runs_[index].link_serial != run.link_serial;) {
+        --index;
+      }
+    }
+    if (index < count_ && !is_control_run && input_ends_[index] <= run.input_index &&
+        runs_[index].output_offset + runs_[index].size == run.output_offset) {
+      runs_[index].size += run.size;
+    } else if (count_ == Recipe::kNoRun) {
+      return Recipe::kNoRun;
+    } else {
+      index = count_++;
+      runs_[index] = run;
+    }
+    input_ends_[index] = is_control_run ? UINT32_MAX : run.input_index + run.size;
+    return hints_[run.link_serial % hints_.size()] = index;
+  }
+
+  std::span<const RecipeRun> get_runs() const { return {runs_.data(), count_}; }
+
+ private:
+  size_t count_ = 0;
+  std::array<RecipeRun, Recipe::kNoRun> runs_;
+  std::array<uint32_t, Recipe::kNoRun> input_ends_;
+  // By the low bits of a link's serial: the likely index of its latest run.
+  std::array<uint8_t, 64> hints_{};
+};
+
 // Up to the end of the last control record that a run addresses.
 uint64_t count_control_bytes(const Recipe& recipe) {
   uint64_t end = recipe.header.input_size;
@@ -179,64 +215,57 @@ void RecipeWriter::add_control_record(uint64_t output_offset, uint32_t link_seri
 }
 
 void RecipeWriter::index_runs(Bytes input) {
-  if (header_.run_count < 2) {
+  if (runs_.size() < 2) {
     return;
   }
-  struct MergedRun {
-    RecipeRun run;
-    uint32_t input_end;
-  };
-  absl::InlinedVector<MergedRun, 16> merged_runs;
+  RunMerger merger;
   const RecordBoundaries boundaries = list_record_boundaries(input);
-  absl::InlinedVector<uint8_t, 320> run_indexes(boundaries.size() - 1, Recipe::kNoRun);
-  const size_t runs_begin = output_.size() - header_.run_count * sizeof(RecipeRun);
-  for (ByteReader reader(Bytes(output_).subspan(runs_begin)); !reader.is_empty();) {
-    const auto run = reader.read_object<RecipeRun>();
-    if (run.input_index >= header_.input_size) {
-      merged_runs.push_back({run, UINT32_MAX});
+  decltype(run_indexes_) run_indexes(boundaries.size() - 1, Recipe::kNoRun);
+  const std::span<const uint32_t> offsets = boundaries;
+  const MutableBytes indexes = run_indexes;
+  size_t record = 0;
+  for (const RecipeRun& run : runs_) {
+    const bool is_control_run = run.input_index >= header_.input_size;
+    const uint8_t run_index = merger.add_run(run, is_control_run);
+    if (run_index == Recipe::kNoRun) {
+      return;
+    }
+    if (is_control_run) {
       continue;
     }
-    auto* merged = std::ranges::find_if(merged_runs, [&](const MergedRun& earlier) {
-      return earlier.run.link_serial == run.link_serial && earlier.input_end <= run.input_index &&
-             earlier.run.output_offset + earlier.run.size == run.output_offset;
-    });
-    if (merged == merged_runs.end()) {
-      merged = &merged_runs.emplace_back(MergedRun{run, 0});
-    } else {
-      merged->run.size += run.size;
+    if (offsets[record] != run.input_index) {
+      record = std::ranges::lower_bound(offsets, uint32_t{run.input_index}) - offsets.begin();
     }
-    merged->input_end = run.input_index + run.size;
-    for (const uint32_t* record = std::ranges::lower_bound(boundaries, uint32_t{run.input_index});
-         *record < merged->input_end; ++record) {
+    for (const uint32_t end = run.input_index + run.size; offsets[record] < end; ++record) {
       // An index names one run, and a record may be in several.
-      if (std::exchange(run_indexes[record - boundaries.begin()],
-                        static_cast<uint8_t>(merged - merged_runs.begin())) != Recipe::kNoRun) {
+      if (std::exchange(indexes[record], run_index) != Recipe::kNoRun) {
         return;
       }
     }
   }
-  const size_t indexed_size =
-      merged_runs.size() * sizeof(RecipeRun) + sizeof(uint16_t) + run_indexes.size();
-  if (merged_runs.size() > Recipe::kNoRun || runs_begin + indexed_size >= output_.size()) {
-    return;
+  const std::span<const RecipeRun> merged = merger.get_runs();
+  if (merged.size_bytes() + sizeof(uint16_t) + indexes.size() < std::span(runs_).size_bytes()) {
+    runs_.assign(merged.begin(), merged.end());
+    run_indexes_ = std::move(run_indexes);
   }
-  output_.resize(runs_begin);
-  header_.run_count = 0;
-  header_.is_indexed = 1;
-  for (const MergedRun& merged : merged_runs) {
-    add_run(merged.run);
-  }
-  append_object(output_, static_cast<uint16_t>(run_indexes.size()));
-  append_bytes(output_, run_indexes);
 }
 
 void RecipeWriter::finish_recipe() {
-  if (header_.run_count == 0) {
+  if (runs_.empty()) {
     output_.resize(begin_);
-  } else {
-    store(&output_[begin_], header_);
-    append_bytes(output_, control_records_);
+    return;
   }
+  header_.run_count = runs_.size();
+  header_.is_indexed = run_indexes_.empty() ? 0 : 1;
+  store(&output_[begin_], header_);
+  for (const RecipeRun& run : runs_) {
+    append_object(output_, run);
+  }
+  if (!run_indexes_.empty()) {
+    append_object(output_, static_cast<uint16_t>(run_indexes_.size()));
+    append_bytes(output_, run_indexes_);
+  }
+  append_bytes(output_, control_records_);
 }
 
 std::optional<Recipe> read_recipe(ByteReader& reader) {

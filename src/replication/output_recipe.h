@@ -72,10 +72,7 @@ class RecipeWriter {
   RecipeWriter(ByteVector& output, uint32_t link_serial, uint64_t input_offset, Bytes input,
                Bytes original, const ReportedEdits& reported = {});
 
-  void add_run(const RecipeRun& run) {
-    append_object(output_, run);
-    ++header_.run_count;
-  }
+  void add_run(const RecipeRun& run) { runs_.push_back(run); }
 
   void add_control_record(uint64_t output_offset, uint32_t link_serial, Bytes record);
 
@@ -88,6 +85,10 @@ class RecipeWriter {
   ByteVector& output_;
   size_t begin_;
   RecipeHeader header_;
+  // A steered batch has a run for each of its 256 records.
+  absl::InlinedVector<RecipeRun, 288> runs_;
+  // Empty unless the recipe is indexed.
+  absl::InlinedVector<uint8_t, 256> run_indexes_;
   absl::InlinedVector<uint8_t, 40> control_records_;
 };
 
