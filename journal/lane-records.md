@@ -34,5 +34,8 @@ The checker numbers the packets of a stream, not of a flow, so a lost packet has
 
 The sample has about 1,000 packets/s of each path, so the scenarios in `scenarios/ci` follow nearly every persistent flow.
 
+The window first began 1 s before the fault. On a saturated machine, `lane-crash` then failed with 509 packets that had been sent 1 to 2 s before a kill,
+while the delay was 2.2 s. The window now starts 1 s before the oldest packet that was in flight. The check of the other lanes covers the same span.
+
 Flows overtake each other across lanes, so most packets open or fill a gap. Recent gaps are therefore bits instead of tree nodes.
 The first version of that omitted them from the results, and a run with 919 missing packets reported none lost. The tracker's unit tests caught it.

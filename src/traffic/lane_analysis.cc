@@ -10,7 +10,7 @@
 namespace zinnia::traffic {
 namespace {
 
-// Bounds the backlog of a lane before a fault, and the fault's effects after its eviction or
+// Bounds a lane's backlog beyond that of the others, and a fault's effects after its eviction or
 // repair.
 constexpr Duration kMargin = 1s;
 
@@ -34,6 +34,17 @@ Time find_eviction_time(const proto::ReceiverRecord& receiver, uint32_t index,
     }
   }
   return eviction_time;
+}
+
+// Of the delivered packets that were in flight at `time`.
+Time find_oldest_send_time(const proto::DelayRecord& delays, Time time) {
+  for (int index = 0; index < delays.maximum_delays_size(); ++index) {
+    const Time send_time = delays.maximum_milliseconds(index) * 1ms;
+    if (send_time + delays.maximum_delays(index) * kTick >= time) {
+      return std::min(send_time, time);
+    }
+  }
+  return time;
 }
 
 // Each flow has kept its lanes from `stable_since` until the fault.
@@ -93,6 +104,7 @@ LaneFaultEffect analyze_lane_fault(const proto::TrafficResults& results, uint32_
       streams[{sender.stream().path(), sender.stream().reverse()}].sender = &sender;
     }
   }
+  Time oldest_send_time = fault.begin;
   Time stable_since{};
   Time eviction_time{};
   for (const proto::ReceiverRecord& receiver : results.receivers()) {
@@ -101,6 +113,8 @@ LaneFaultEffect analyze_lane_fault(const proto::TrafficResults& results, uint32_
     }
     Stream& stream = streams[{receiver.stream().path(), receiver.stream().reverse()}];
     stream.receiver = &receiver;
+    oldest_send_time =
+        std::min(oldest_send_time, find_oldest_send_time(receiver.delays(), fault.begin));
     for (int index = 0; index < receiver.lane_addresses_size(); ++index) {
       if (is_hit(receiver.lane_addresses(index))) {
         stream.hit_indexes.insert(index);
@@ -115,9 +129,9 @@ LaneFaultEffect analyze_lane_fault(const proto::TrafficResults& results, uint32_
   }
   LaneFaultEffect effect;
   if (eviction_time != Time{}) {
-    effect.window = {fault.begin - kMargin, eviction_time};
+    effect.window = {oldest_send_time - kMargin, eviction_time};
   }
-  const Window analyzed{fault.begin - kMargin,
+  const Window analyzed{oldest_send_time - kMargin,
                         std::min(std::max(eviction_time, fault.begin) + kMargin, next_event_time)};
   for (const auto& [key, stream] : streams) {
     const auto opposite = streams.find({key.first, !key.second});

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "traffic/frame.h"
 #include "traffic/lane_analysis.h"
 
 namespace zinnia::traffic {
@@ -108,6 +109,12 @@ TEST(LaneAnalysis, SeparatesTheFlowsOfOtherLanes) {
   EXPECT_EQ(analyze_fault().window.end, 5300ms);
   EXPECT_EQ(analyze_fault().other_lane_lost_count, 1);
   EXPECT_EQ(analyze_fault().outage, 200ms);
+
+  // A packet that took from 2 s to 6 s shows that the lane may have held equally old ones.
+  EXPECT_EQ(analyze_fault().window.begin, 4s);
+  client.mutable_delays()->add_maximum_milliseconds(2000);
+  client.mutable_delays()->add_maximum_delays(4s / kTick);
+  EXPECT_EQ(analyze_fault().window.begin, 1s);
 
   // The lanes of both flows are unknown after a change.
   client.add_lane_changes()->set_time_ns(Time(4s).count());
