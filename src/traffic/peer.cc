@@ -287,7 +287,7 @@ void Peer::verify_mapping(const Packet& packet, FlowState& state) {
 
 void Peer::receive_sequenced(const Packet& packet, uint32_t flow, Time now) {
   const Time send_time = restore_send_time(packet.tag.time, now);
-  const uint64_t sequence = tracker_.restore_sequence(packet.tag.sequence, send_time);
+  const uint64_t sequence = tracker_.restore_sequence(packet.tag.sequence, send_time, now);
   const SequenceTracker::Arrival arrival = tracker_.record_arrival(sequence);
   if (arrival == SequenceTracker::Arrival::kDuplicate) {
     receiver_.set_duplicated(receiver_.duplicated() + 1);

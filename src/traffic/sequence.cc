@@ -39,11 +39,14 @@ void SendLog::write_record(proto::SenderRecord& record) const {
   }
 }
 
-uint64_t SequenceTracker::restore_sequence(uint32_t tag_sequence, Time send_time) {
+uint64_t SequenceTracker::restore_sequence(uint32_t tag_sequence, Time send_time,
+                                           Time arrival_time) {
   constexpr uint64_t kModulus = uint64_t{1} << kSequenceBits;
   // Send times follow sequence order only roughly, since replies overtake a generator's backlog.
   constexpr Duration kLongGap = 1s;
-  const bool is_ahead = send_time > newest_send_time_ + kLongGap;
+  // Such a reply can still be overtaken through another shard or lane.
+  const bool is_ahead = send_time > std::max(newest_send_time_ + kLongGap, last_arrival_time_);
+  last_arrival_time_ = arrival_time;
   newest_send_time_ = std::max(newest_send_time_, send_time);
   const uint64_t lowest = is_ahead ? end_ : end_ - std::min(end_, kModulus / 2);
   return lowest + (tag_sequence - lowest) % kModulus;

@@ -47,7 +47,7 @@ class SequenceTracker {
   // The sequence number with the low bits `tag_sequence` that is nearest to the next one expected.
   // A packet sent long after all earlier arrivals is taken as ahead of them. After a gap of 16M
   // packets or more, the number of lost packets stays exact but their send times do not.
-  uint64_t restore_sequence(uint32_t tag_sequence, Time send_time);
+  uint64_t restore_sequence(uint32_t tag_sequence, Time send_time, Time arrival_time = {});
 
   Arrival record_arrival(uint64_t sequence) {
     if (sequence < end_) {
@@ -71,6 +71,7 @@ class SequenceTracker {
 
   uint64_t end_ = 0;
   Time newest_send_time_{};
+  Time last_arrival_time_{};
   // Maps the end of each gap to its beginning.
   std::map<uint64_t, uint64_t> gaps_;
   // The recent gaps, which follow those, with one bit for each sequence number from 64 times

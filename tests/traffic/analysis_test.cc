@@ -87,6 +87,12 @@ TEST(SequenceTrackerTest, PacketAfterALongGapIsNotADuplicate) {
   EXPECT_EQ(tracker.restore_sequence(kModulus - 20, 30s), 2 * kModulus - 20);
 }
 
+TEST(SequenceTrackerTest, LateReplyAmongOverduePacketsFillsItsGap) {
+  SequenceTracker tracker;
+  tracker.record_arrival(tracker.restore_sequence(1, 10s, 16s));
+  EXPECT_EQ(tracker.restore_sequence(0, 15s, 16s), 0);
+}
+
 TEST(SequenceTrackerTest, SplitsGapsAndRestoresWrappedNumbers) {
   using Arrival = SequenceTracker::Arrival;
   constexpr uint64_t kModulus = 1U << kSequenceBits;
