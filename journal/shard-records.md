@@ -29,7 +29,7 @@ Two alerts needed a change. `min by (slice, vswitch)` of the health would have h
 - An update that ended a gateway's link to shards timed out, because each link's offset was compared with that of shard 0. The fake switches had reported zero for every offset. They now report a different one for each link.
 - The lab's checker assumed that a stream is nearly in order. With one shard stopped for 6 s, old short flows took the server's slots from later ones, and 151 meter entries looked too high.
 - With the generator over 1 s behind, a reply that another shard had overtaken was taken as 16M packets ahead. A run that had delivered all 40.7M packets reported 6.5M lost and one corrupted.
-  A packet now counts as ahead only if it was sent after the last arrival.
+  A packet now counts as ahead only if it was sent after the last arrival. The cause is inferred from the source, and that run was not repeated.
 
 ## What a split still needs
 

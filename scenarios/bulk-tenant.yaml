@@ -1,7 +1,5 @@
 version: 1
-description: >
-  The search of large-tenant.yaml with frames of 1,514 bytes.
-  Sized for 32 cores.
+description: The search of large-tenant.yaml with frames of 1,514 bytes. Sized for 32 cores.
 topology:
   controllers: {cpus: 28-31}
   traffic_cpus: 24-27
@@ -11,15 +9,15 @@ topology:
         - name: host
           count: 12
           switches:
-            - {name: s, cpus: 0-11, cpus_per_switch: 1, capacity: {flows: 40000000, packets_per_s: 40000000}}
+            - {name: s, cpus: 0-15, capacity: {flows: 40000000, packets_per_s: 40000000}}
         - name: edge
           count: 8
           switches:
-            - {name: gw, gateway: true, cpus: 12-19, cpus_per_switch: 1}
+            - {name: gw, gateway: true, cpus: 16-23}
 tenants:
   - slice:
       name: acme
-      limits: {packets_per_s: 40000000, flows: 20000000}
+      limits: {packets_per_s: 20000000, flows: 20000000}
       attachments:
         - {name: lan, gateways: ["gw[1-4]"], all_active: true}
         - {name: wan, gateways: ["gw[5-8]"], all_active: true}

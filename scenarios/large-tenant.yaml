@@ -1,8 +1,7 @@
 version: 1
 description: >
-  The highest lossless rate of 64-byte packets of one tenant, through a firewall and a NAT in 4
-  shards, with 4 lanes on each side and 4 million flows.
-  Sized for 32 cores.
+  The highest lossless rate of 64-byte packets of one tenant with 4 million flows, through a firewall
+  and a NAT in four shards, with four lanes on each side. Sized for 32 cores.
 topology:
   controllers: {cpus: 28-31}
   traffic_cpus: 24-27
@@ -12,15 +11,15 @@ topology:
         - name: host
           count: 12
           switches:
-            - {name: s, cpus: 0-11, cpus_per_switch: 1, capacity: {flows: 40000000, packets_per_s: 40000000}}
+            - {name: s, cpus: 0-15, capacity: {flows: 40000000, packets_per_s: 40000000}}
         - name: edge
           count: 8
           switches:
-            - {name: gw, gateway: true, cpus: 12-19, cpus_per_switch: 1}
+            - {name: gw, gateway: true, cpus: 16-23}
 tenants:
   - slice:
       name: acme
-      limits: {packets_per_s: 40000000, flows: 20000000}
+      limits: {packets_per_s: 20000000, flows: 20000000}
       attachments:
         - {name: lan, gateways: ["gw[1-4]"], all_active: true}
         - {name: wan, gateways: ["gw[5-8]"], all_active: true}
@@ -39,4 +38,4 @@ tenants:
       setup_packets_per_s: 1000000
 warmup_s: 2
 duration_s: 30
-search: {rate: packets_per_s, minimum: 2500000, maximum: 20000000}
+search: {rate: packets_per_s, minimum: 2000000, maximum: 18000000}
