@@ -10,10 +10,11 @@
 #include <optional>
 #include <thread>
 
-#include "attachment/vxlan.h"
+#include "attachment/vxlan_batch.h"
 #include "base/feature_level.h"
 #include "node/host.h"
 #include "switch/arrival_filter.h"
+#include "switch/gso_monitor.h"
 #include "switch/poller.h"
 #include "switch/qdisc_drop_counter.h"
 #include "switch/restart_channel.h"
@@ -135,13 +136,15 @@ class AttachmentContext {
   // Scratch space, valid within one handler or one write.
   ByteVector buffer = ByteVector(kAttachmentBufferSize);
   ByteVector records;
-  ByteVector datagram;
+  ByteVector datagrams;
+  VxlanBatch vxlan_batch;
   // By local address. A socket removes its own entry.
   std::map<Address, std::weak_ptr<VxlanSocket>> vxlan_sockets;
   ArrivalFilter arrival_filter;
   // Drops that belong to no attachment, by counter name.
   std::map<std::string_view, uint64_t> drop_counts;
   QdiscDropCounter qdisc_drops;
+  GsoMonitor gso_monitor;
 
  private:
   void run_address_tasks();

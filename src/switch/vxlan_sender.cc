@@ -9,7 +9,7 @@ namespace {
 
 constexpr uint64_t kMaxWindowSize = 8 << 20;
 constexpr size_t kQueueCheckInterval = 32 * 1024;
-// About what the kernel charges for a datagram beyond its size.
+// About what the kernel charges for a send beyond its size.
 constexpr size_t kDatagramOverhead = 768;
 // The kernel has no event for a drained queue.
 constexpr Duration kPollInterval = 250us;
@@ -24,6 +24,11 @@ constexpr Duration kWaitBackoff = 10s;
 constexpr size_t kMinPollCount = 8;
 // With IP_RECVERR, an ICMP error for an earlier datagram fails one send.
 constexpr int kMaxSendAttemptCount = 4;
+constexpr size_t kMaxBatchFrameCount = 512;
+
+Bytes get_record(Bytes frame) {
+  return {frame.data() - kRecordHeaderSize, kRecordHeaderSize + frame.size()};
+}
 
 }  // namespace
 
@@ -64,39 +69,104 @@ uint64_t VxlanSender::read_queue_size() const {
   return size;
 }
 
-Bytes VxlanSender::send_frames(Bytes records) {
-  const bool may_wait = read_clock() >= next_wait_time_;
-  for (Bytes rest = records; !rest.empty() && send_frame(take_record(rest), may_wait);) {
-    records = rest;
+void VxlanSender::send_records(Bytes records) {
+  send_frames(records);
+  if (!unsent_records_.empty()) {
+    poll_count_ = 0;
+    start_timer();
   }
-  return records;
 }
 
-bool VxlanSender::send_frame(Bytes frame, bool may_wait) {
-  if (may_wait && unchecked_size_ >= kQueueCheckInterval) {
-    unchecked_size_ = 0;
-    const uint64_t size = read_queue_size();
-    const Time now = read_clock();
-    window_size_ = now > window_use_time_ + kWindowLifetime ? kMinWindowSize : window_size_;
-    window_use_time_ = size >= kMinWindowSize ? now : window_use_time_;
-    if (size >= window_size_) {
-      return false;
+void VxlanSender::send_frames(Bytes records) {
+  const bool may_wait = read_clock() >= next_wait_time_;
+  VxlanBatch& batch = context_.vxlan_batch;
+  ByteVector unsent;
+  while (!records.empty() && unsent.empty()) {
+    batch.clear_frames();
+    bool may_aggregate = false;
+    for (size_t count = 0; count < kMaxBatchFrameCount && !records.empty(); ++count) {
+      // A single frame needs no check.
+      may_aggregate |=
+          count == 1 && context_.gso_monitor.are_sends_atomic(context_.get_probe_thread());
+      const Bytes frame = take_record(records);
+      batch.add_frame(frame, codec_.inspect_frame(frame, context_.vxlan_dscp), may_aggregate);
+    }
+    for (const VxlanBatch::Aggregate& aggregate : batch.get_aggregates()) {
+      for (const Bytes frame :
+           unsent.empty() ? send_aggregate(aggregate, may_wait) : std::span(aggregate.frames)) {
+        append_bytes(unsent, get_record(frame));
+      }
     }
   }
-  ByteVector& datagram = context_.datagram;
-  datagram.clear();
-  codec_.append_datagram(frame, datagram);
-  const OuterFields fields = codec_.inspect_frame(frame, context_.vxlan_dscp);
-  TunnelSocket& socket = sockets_[fields.get_source_port_index()];
+  append_bytes(unsent, records);
+  buffer_ = std::move(unsent);
+  unsent_records_ = buffer_;
+}
+
+bool VxlanSender::is_window_full() {
+  if (unchecked_size_ < kQueueCheckInterval) {
+    return false;
+  }
+  unchecked_size_ = 0;
+  const uint64_t size = read_queue_size();
+  const Time now = read_clock();
+  window_size_ = now > window_use_time_ + kWindowLifetime ? kMinWindowSize : window_size_;
+  window_use_time_ = size >= kMinWindowSize ? now : window_use_time_;
+  return size >= window_size_;
+}
+
+int VxlanSender::send_datagrams(std::span<const Bytes> frames, OuterFields fields) {
+  ByteVector& datagrams = context_.datagrams;
+  datagrams.clear();
+  for (const Bytes frame : frames) {
+    codec_.append_datagram(frame, datagrams);
+  }
+  const int error = sockets_[fields.get_source_port_index()].send_datagrams(
+      remote_, datagrams, kVxlanHeaderSize + frames.front().size(), fields.traffic_class);
+  is_filtered_ = error == EPERM;
+  if (error != 0) {
+    return error;
+  }
+  unchecked_size_ += datagrams.size() + kDatagramOverhead;
+  max_frame_size_ = std::max(max_frame_size_, frames.front().size());
+  poll_count_ = 0;
+  Bytes adjacent = get_record(frames.front());
+  for (const Bytes frame : frames.subspan(1)) {
+    if (const Bytes record = get_record(frame);
+        record.data() == adjacent.data() + adjacent.size()) {
+      adjacent = {adjacent.data(), adjacent.size() + record.size()};
+    } else {
+      handlers_.on_sent(std::exchange(adjacent, record));
+    }
+  }
+  handlers_.on_sent(adjacent);
+  return 0;
+}
+
+std::span<const Bytes> VxlanSender::send_aggregate(const VxlanBatch::Aggregate& aggregate,
+                                                   bool may_wait) {
+  std::span<const Bytes> frames = aggregate.frames;
+  if (may_wait && is_window_full()) {
+    return frames;
+  }
+  if (frames.size() > 1 && send_datagrams(frames, aggregate.fields) == 0) {
+    return {};
+  }
+  // A route, a filter or a short queue that refuses an aggregate may accept its datagrams.
+  while (!frames.empty() && send_frame(frames.front(), aggregate.fields, may_wait)) {
+    frames = frames.subspan(1);
+  }
+  return frames;
+}
+
+bool VxlanSender::send_frame(Bytes frame, OuterFields fields, bool may_wait) {
+  if (may_wait && is_window_full()) {
+    return false;
+  }
   int error = 0;
   for (int attempt = 0; attempt < kMaxSendAttemptCount; ++attempt) {
-    error = socket.send_datagrams(remote_, datagram, datagram.size(), fields.traffic_class);
-    is_filtered_ = error == EPERM;
+    error = send_datagrams({&frame, 1}, fields);
     if (error == 0) {
-      unchecked_size_ += datagram.size() + kDatagramOverhead;
-      max_frame_size_ = std::max(max_frame_size_, frame.size());
-      poll_count_ = 0;
-      handlers_.on_sent({frame.data() - kRecordHeaderSize, kRecordHeaderSize + frame.size()});
       return true;
     }
     if (may_wait && (error == EAGAIN || error == ENOBUFS)) {
@@ -151,7 +221,7 @@ void VxlanSender::resume_output() {
   } else {
     adapt_window(now);
   }
-  unsent_records_ = send_frames(unsent_records_);
+  send_frames(unsent_records_);
   if (unsent_records_.empty()) {
     handlers_.on_egress_resumed();
   } else {

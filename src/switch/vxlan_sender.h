@@ -7,9 +7,9 @@ namespace zinnia {
 
 // Sends the frames of one VXLAN attachment, in order and no faster than they leave the machine.
 //
-// The kernel drops silently what overflows the queue of an unresolved neighbor, what waits too long
-// in a CoDel queue, and parts of a send with GSO. The sender therefore sends single datagrams, and
-// lets the kernel's queues drain when they hold a window of its output or refuse a datagram.
+// The kernel drops silently what overflows the queue of an unresolved neighbor, and what waits too
+// long in a CoDel queue. The sender therefore lets the kernel's queues drain when they hold a
+// window of its output or refuse a datagram. It sends aggregates while GsoMonitor permits that.
 class VxlanSender {
  public:
   // `codec` and `handlers` must outlive the sender.
@@ -20,7 +20,7 @@ class VxlanSender {
   absl::Status watch_timer() { return context_.poller.watch_descriptor(timer_, EPOLLIN, handler_); }
 
   // Only without unsent records. Calls `on_egress_resumed` once it has sent those that remain.
-  void send_records(Bytes records) { defer_records(send_frames(records)); }
+  void send_records(Bytes records);
   // The same, but sends nothing before the poller's next dispatch.
   void defer_records(Bytes records);
   Bytes get_unsent_records() const { return unsent_records_; }
@@ -36,13 +36,19 @@ class VxlanSender {
   std::vector<TunnelSocket> take_sockets() { return std::move(sockets_); }
 
  private:
-  // With kQueueCheckInterval, it is below the default of net.ipv4.neigh.*.unres_qlen_bytes.
+  // With kQueueCheckInterval and an aggregate, it is below the default of
+  // net.ipv4.neigh.*.unres_qlen_bytes.
   static constexpr uint64_t kMinWindowSize = 96 * 1024;
 
-  // Returns the records that must wait.
-  Bytes send_frames(Bytes records);
-  // `frame` is the body of a record. Returns false if it must wait.
-  bool send_frame(Bytes frame, bool may_wait);
+  // Replaces `unsent_records_` with those of `records` that must wait.
+  void send_frames(Bytes records);
+  // Returns the frames that must wait.
+  std::span<const Bytes> send_aggregate(const VxlanBatch::Aggregate& aggregate, bool may_wait);
+  // Returns false if `frame` must wait.
+  bool send_frame(Bytes frame, OuterFields fields, bool may_wait);
+  // Each of `frames` is the body of a record. Returns zero or an errno value.
+  int send_datagrams(std::span<const Bytes> frames, OuterFields fields);
+  bool is_window_full();
   void start_timer();
   void resume_output();
   // After the kernel's queues have drained.
