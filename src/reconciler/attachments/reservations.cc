@@ -27,6 +27,10 @@ std::string make_entry_key(const Entry& entry) {
 void merge_entry(Entries& entries, const Entry& entry) {
   Entry& merged = entries.try_emplace(make_entry_key(entry), entry).first->second;
   merged.set_needs_force(merged.needs_force() || entry.needs_force());
+  // See describe_removal().
+  if (entry.gateway().address() != 0) {
+    merged.mutable_gateway()->set_address(entry.gateway().address());
+  }
 }
 
 Entries read_entries(const StoreCache& store, const std::string& key) {
