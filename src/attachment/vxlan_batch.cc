@@ -6,13 +6,14 @@ namespace {
 // Bounds the search for an aggregate that a frame can join.
 constexpr size_t kMaxCandidateCount = 8;
 
-bool can_join(const VxlanBatch::Aggregate& aggregate, size_t frame_size, OuterFields fields) {
+bool can_join(const VxlanBatch::Aggregate& aggregate, size_t frame_size, OuterFields fields,
+              bool is_newest) {
   const size_t segment_size = aggregate.frames.front().size();
   const size_t new_count = aggregate.frames.size() + 1;
   // A shorter frame closes the aggregate, so it joins only at the end of its own flow's run.
   const bool has_valid_size =
       frame_size == segment_size ||
-      (frame_size < segment_size && fields.flow_hash == aggregate.fields.flow_hash);
+      (frame_size < segment_size && is_newest && fields.flow_hash == aggregate.fields.flow_hash);
   return has_valid_size && aggregate.frames.back().size() == segment_size &&
          fields.traffic_class == aggregate.fields.traffic_class &&
          new_count <= VxlanBatch::kMaxAggregateFrameCount &&
@@ -36,7 +37,8 @@ void VxlanBatch::add_frame(Bytes frame, OuterFields fields, bool may_aggregate) 
       std::span(indexes).last(may_aggregate ? std::min(indexes.size(), kMaxCandidateCount) : 0);
   // The earliest one leaves the most choices for the flow's next frame.
   const auto found = std::ranges::find_if(candidates, [&](uint32_t index) {
-    return index >= flow_index && can_join(aggregates_[index], frame.size(), fields);
+    return index >= flow_index &&
+           can_join(aggregates_[index], frame.size(), fields, index == indexes.back());
   });
   if (found != candidates.end()) {
     flow_index = *found;

@@ -117,7 +117,7 @@ class AttachmentContext {
  public:
   AttachmentContext(Poller& poller, TaskQueue& tasks) : poller(poller), tasks(tasks) {}
 
-  // Opens and closes TAP devices, which takes tens of milliseconds each.
+  // Opens and closes TAP devices, which takes tens of milliseconds each, and serves `gso_monitor`.
   EventLoop& get_setup_thread() { return setup_thread_.get_loop(); }
   // Reads the kernel's routes and TCP connections, which can take seconds.
   EventLoop& get_probe_thread() { return probe_thread_.get_loop(); }

@@ -8,6 +8,7 @@
 #include <sys/ioctl.h>
 
 #include "attachment/vxlan_batch.h"
+#include "base/clock.h"
 #include "switch/netlink.h"
 
 namespace zinnia {
@@ -19,6 +20,8 @@ constexpr auto kAtomicQdiscKinds = std::to_array<std::string_view>(
      "pfifo",  "pfifo_fast", "pie",   "prio",    "red", "sfq"});
 // Bounds one call of are_sends_atomic().
 constexpr int kMaxNotificationCount = 64;
+// The kernel reports no change of an interface's GSO limits.
+constexpr Duration kCheckInterval = 5s;
 
 // `words` are the request's header, and `body_size` the size of its result.
 std::optional<ByteVector> query_ethtool(const FileDescriptor& socket, ifreq interface,
@@ -72,22 +75,22 @@ bool accepts_aggregates(int interface_index) {
          has_udp_segmentation(interface_index);
 }
 
-// Blocks.
-bool check_interfaces() {
+// Blocks. Returns an empty string if no interface can split an aggregate.
+std::string describe_obstacle() {
   size_t qdisc_count = 0;
-  bool are_atomic = true;
+  std::string obstacle;
   visit_objects<rtnl_tc>(open_netlink().get(), rtnl_qdisc_alloc_cache, [&](rtnl_tc* qdisc) {
     ++qdisc_count;
     const std::string_view kind = rtnl_tc_get_kind(qdisc);
     const int interface_index = rtnl_tc_get_ifindex(qdisc);
-    if (are_atomic && (kind == "noqueue" ? !accepts_aggregates(interface_index)
-                                         : std::ranges::count(kAtomicQdiscKinds, kind) == 0)) {
-      are_atomic = false;
-      spdlog::info("sending single VXLAN datagrams: interface {} with qdisc {} may split a batch",
-                   interface_index, kind);
+    if (obstacle.empty() &&
+        (kind == "noqueue" ? !accepts_aggregates(interface_index)
+                           : std::ranges::count(kAtomicQdiscKinds, kind) == 0)) {
+      obstacle =
+          fmt::format("interface {} with qdisc {} may split aggregates", interface_index, kind);
     }
   });
-  return are_atomic && qdisc_count > 0;
+  return qdisc_count > 0 ? obstacle : "cannot list the qdiscs";
 }
 
 }  // namespace
@@ -108,10 +111,17 @@ bool GsoMonitor::are_sends_atomic(EventLoop& worker) {
        ++count) {
     ++change_count_;
   }
-  if (checked_count_ != change_count_ && !is_checking_.exchange(true)) {
+  const Time now = read_clock();
+  if ((checked_count_ != change_count_ || now >= next_check_time_) &&
+      !is_checking_.exchange(true)) {
     checked_count_ = change_count_;
+    next_check_time_ = now + kCheckInterval;
     worker.post_task([this, count = change_count_] {
-      approved_count_ = check_interfaces() ? count : 0;
+      const std::string obstacle = describe_obstacle();
+      approved_count_ = obstacle.empty() ? count : 0;
+      if (std::exchange(obstacle_, obstacle) != obstacle && !obstacle.empty()) {
+        spdlog::info("sending single VXLAN datagrams: {}", obstacle);
+      }
       is_checking_ = false;
     });
   }

@@ -25,6 +25,9 @@ class GsoMonitor {
   uint64_t checked_count_ = 0;
   std::atomic<uint64_t> approved_count_ = 0;
   std::atomic<bool> is_checking_ = false;
+  Time next_check_time_{};
+  // Of the last check. Only the worker uses it.
+  std::string obstacle_;
 };
 
 }  // namespace zinnia

@@ -87,7 +87,7 @@ void VxlanSender::send_frames(Bytes records) {
     for (size_t count = 0; count < kMaxBatchFrameCount && !records.empty(); ++count) {
       // A single frame needs no check.
       may_aggregate |=
-          count == 1 && context_.gso_monitor.are_sends_atomic(context_.get_probe_thread());
+          count == 1 && context_.gso_monitor.are_sends_atomic(context_.get_setup_thread());
       const Bytes frame = take_record(records);
       batch.add_frame(frame, codec_.inspect_frame(frame, context_.vxlan_dscp), may_aggregate);
     }

@@ -62,7 +62,11 @@ PING = f"ping -c 1 -w {lab.TIMEOUT_S // 2} -i 0.1 192.0.2.11"
 
 class VxlanBacklogTest(NamespaceTest):
     def start_receiver(self, name):
-        self.client, self.server, _ = self.create_path(name, "vxlan", [FIREWALL])
+        self.client, self.server, spec = self.create_path(name, "vxlan", [FIREWALL])
+        # Flow queues would let the echo request of send_datagrams() overtake the datagrams.
+        for attachment in spec["attachments"]:
+            attachment["queue_delay_ms"] = 0
+        self.cluster.apply_slice(spec)
         self.log_path = self.directory / f"{name}.log"
         self.start_process(self.server, name, sys.executable, "-c", RECEIVER)
         self.server.wait_for_listener(9000)
@@ -95,9 +99,48 @@ class VxlanBacklogTest(NamespaceTest):
         self.addCleanup(competitor.kill)
         return competitor
 
+    def count_gso_refusals(self):
+        (log_path,) = self.directory.glob("**/gw2.log")
+        return log_path.read_text().count("sending single VXLAN datagrams")
+
     def read_refused_count(self, slice_name):
         statistics = self.cluster.run_cli("describe", "slice", slice_name)["statistics"]
         return int(statistics["drops"].get("attachment_down", 0))
+
+    def test_aggregates_are_sent_only_while_nothing_can_split_them(self):
+        self.start_receiver("aggregates")
+        self.disable_neighbor_discovery()
+        device = f"veth{self.server.index}"
+        for qdisc in json.loads(lab.run_command("tc -json qdisc show".split())):
+            if qdisc["kind"] == "tbf":
+                lab.run_command(f"tc qdisc del dev {qdisc['dev']} root".split())
+
+        def read_send_count():
+            return int(self.server.run_command("cat /sys/class/net/underlay/statistics/rx_packets"))
+
+        def is_burst_aggregated():
+            line_count, send_count = self.log_path.read_text().count("\n"), read_send_count()
+            self.send_datagrams(DATAGRAM_COUNT, 1000)
+            self.assertGreater(self.server.read_received_count(), line_count + DATAGRAM_COUNT)
+            lab.wait_until(lambda: self.log_path.read_text().count("\n")
+                           >= line_count + DATAGRAM_COUNT, "output")
+            self.assertEqual(list(map(int, self.log_path.read_text().split()[line_count:])),
+                             list(range(DATAGRAM_COUNT)))
+            return read_send_count() - send_count < DATAGRAM_COUNT
+
+        for change, reversal in (
+                (f"tc qdisc add dev {device} root tbf rate 50mbit burst 4k limit 20k",
+                 f"tc qdisc del dev {device} root"),
+                (f"ethtool -K {device} tx-udp-segmentation off",
+                 f"ethtool -K {device} tx-udp-segmentation on"),
+                (f"ip link set {device} gso_max_segs 1", f"ip link set {device} gso_max_segs 64")):
+            lab.wait_until(is_burst_aggregated, "aggregates")
+            refusal_count = self.count_gso_refusals()
+            lab.run_command(change.split())
+            self.assertFalse(is_burst_aggregated())
+            lab.wait_until(lambda: not is_burst_aggregated()
+                           and self.count_gso_refusals() > refusal_count, f"log of `{change}`")
+            lab.run_command(reversal.split())
 
     def test_a_backlog_passes_a_short_qdisc_in_order(self):
         self.start_receiver("qdisc")
