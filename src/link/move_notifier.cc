@@ -16,7 +16,7 @@ constexpr Duration kLifetimePerHop = 5ms;
 
 MoveNotifier::MoveNotifier(SliceContext& slice)
     : slice_(slice),
-      task_(slice.local.scheduler, Priority::kPath, [this](Time now) { return run(now); }) {}
+      task_(slice.local.scheduler, Priority::kControl, [this](Time now) { return run(now); }) {}
 
 void MoveNotifier::start_period() { period_count_ += std::exchange(is_move_recent_, true) ? 0 : 1; }
 

@@ -17,16 +17,18 @@ class Scheduler;
 using TaskId = TimerHeap::TimerId;
 inline constexpr TaskId kNoTask = UINT32_MAX;
 
-// The output of each priority but kPath is sent before the tasks of the next one run.
+// The output of kRelease and kForeground is sent before the tasks of the next priority run.
 enum class Priority {
   kRelease,
   kForeground,
   // Probes and lone acknowledgements, most of which the foreground's datagrams make unnecessary.
   kPath,
+  // Elections and the steps of moves. They follow a verdict of kPath in the same poll.
+  kControl,
   kBackground
 };
 inline constexpr std::array kPriorities{Priority::kRelease, Priority::kForeground, Priority::kPath,
-                                        Priority::kBackground};
+                                        Priority::kControl, Priority::kBackground};
 
 // Tasks that take one share of the thread together, by deficit round robin. They are deferred while
 // their cost exceeds what the rounds so far have granted.

@@ -143,20 +143,6 @@ proto::QueryReply answer_endpoint_query(const EndpointRegistry& endpoints,
   return reply;
 }
 
-void add_endpoint_statuses(const EndpointRegistry& endpoints, proto::SwitchMessage& report) {
-  for (const auto& [id, record] : endpoints.get_counter_records()) {
-    if (const HostedVSwitch* vswitch = endpoints.find_vswitch(id)) {
-      *report.add_vswitches() = vswitch->get_status();
-      *report.mutable_hello()->add_placements() = vswitch->get_placement();
-    } else if (const Attachment* attachment = endpoints.find_attachment(id)) {
-      *report.add_attachments() = attachment->build_status();
-    }
-    if (HostedSlice* slice = endpoints.find_slice_of(id)) {
-      (*report.mutable_slice_keys())[record.slice_id] = slice->get_context().cipher.get_keys();
-    }
-  }
-}
-
 EndpointId add_endpoint_statistics(const EndpointRegistry& endpoints, SliceId slice_id,
                                    EndpointId first_id, size_t max_count,
                                    proto::LoadReport& report) {

@@ -10,9 +10,6 @@ namespace zinnia {
 proto::QueryReply answer_endpoint_query(const EndpointRegistry& endpoints,
                                         const proto::Query& query, Time now);
 
-// Adds every current status, and the placements of the hello.
-void add_endpoint_statuses(const EndpointRegistry& endpoints, proto::SwitchMessage& report);
-
 // Adds the endpoints of `slice_id`, or of all slices if it is zero, in the order of their IDs.
 // Reads at most `max_count` endpoints from `first_id` on. Returns the next ID, or zero at the end.
 EndpointId add_endpoint_statistics(const EndpointRegistry& endpoints, SliceId slice_id,

@@ -95,12 +95,14 @@ void FrameDispatcher::prefetch_entry(HostedSlice& slice, const SectionQueue& que
 
 void FrameDispatcher::serve_replica_queue(Time now) {
   inbox_.handle_local_sections(now);
-  serve_queue(replica_queue_, SIZE_MAX, now);
+  serve_queue(replica_queue_, kMaxSlicesPerPoll, now);
 }
 
 void FrameDispatcher::serve_link_queue(Time now) {
   serve_queue(link_queue_,
-              std::max(kSlicesPerPoll, link_queue_.get_entries().size() / kBacklogDivisor), now);
+              std::clamp(link_queue_.get_entries().size() / kBacklogDivisor, kSlicesPerPoll,
+                         kMaxSlicesPerPoll),
+              now);
   admitted_count_ = 0;
 }
 

@@ -10,14 +10,16 @@ namespace zinnia {
 //
 // The state of hundreds of slices does not fit in the cache, so the messages of uncached slices
 // wait. A poll then visits the slices one at a time, oldest first: it handles the messages of one
-// and runs its tasks while the memory of the next is loading. It visits every slice with messages
-// between replicas, and a bounded number with link messages. The round over those lengthens with
+// and runs its tasks while the memory of the next is loading. It visits the slices with messages
+// between replicas first, and then fewer with link messages. The round over those lengthens with
 // the load, and so do the batches. See journal/slice-rounds.md and journal/slice-visits.md.
 class FrameDispatcher final : private Inbox::Receiver {
  public:
   // The least number of slices with link messages that a poll visits. Each poll costs a send to
   // most peers, and every packet waits for about two polls.
   static constexpr size_t kSlicesPerPoll = 64;
+  // The most slices that a poll visits for each kind of message.
+  static constexpr size_t kMaxSlicesPerPoll = 128;
 
   FrameDispatcher(SwitchContext& context, const EndpointRegistry& endpoints, RttProber& rtt_prober,
                   DropCounters& drops, PageAllocator& section_allocator);
@@ -34,6 +36,7 @@ class FrameDispatcher final : private Inbox::Receiver {
   void serve_replica_queue(Time now);
   void serve_link_queue(Time now);
   size_t count_waiting_slices() const { return link_queue_.get_entries().size(); }
+  bool is_idle() const { return link_queue_.is_empty() && replica_queue_.is_empty(); }
 
  private:
   bool is_cached(const SliceCacheState& state, Time now) const;

@@ -42,7 +42,7 @@ HostedVSwitch::HostedVSwitch(SliceContext& slice, RangeTransfers& transfers, End
           &slice.tasks),
       context_{slice, transfers, id, counters, reclaimer, task_, control_task_},
       // At this priority, the packets of a poll leave first.
-      control_task_(slice.local.scheduler, Priority::kPath,
+      control_task_(slice.local.scheduler, Priority::kControl,
                     [this](Time now) {
                       const Time deadline = run_control(now);
                       schedule_status(now);

@@ -6,16 +6,32 @@
 #include "base/page_cache.h"
 #include "node/endpoint_queries.h"
 #include "node/frame_dispatcher.h"
+#include "node/full_report.h"
 
 namespace zinnia {
 namespace {
 
 // An endpoint that is not in the cache takes about 5 us.
 constexpr size_t kEndpointsPerReportStep = 16;
-// A step of a copy takes up to 100 us, and a drain runs dozens of copies on one switch.
-constexpr size_t kBackgroundTasksPerPoll = 2;
 // An idle switch holds no pages, and those of one that sleeps this long leave the CPU's cache.
 constexpr Duration kMaxPageCacheIdleTime = 5ms;
+
+// One event, such as the failure of a peer, can wake a task of each of thousands of slices.
+size_t get_max_tasks_per_poll(Priority priority) {
+  switch (priority) {
+    case Priority::kRelease:
+    case Priority::kForeground:
+      return FrameDispatcher::kMaxSlicesPerPoll;
+    case Priority::kPath:
+      return SIZE_MAX;
+    case Priority::kControl:
+      return 64;
+    case Priority::kBackground:
+      // A step of a copy takes up to 100 us, and a drain runs dozens of copies on one switch.
+      return 2;
+  }
+  std::abort();
+}
 
 // Never zero. Two machines with the same ID cost only speed.
 uint64_t compute_machine_id(const std::string& machine) {
@@ -119,12 +135,11 @@ class Node::Implementation {
     outbox_.set_time(now);
     dispatcher_.serve_replica_queue(now);
     for (const Priority priority : kPriorities) {
-      scheduler_.run_tasks(priority, now,
-                           priority == Priority::kBackground ? kBackgroundTasksPerPoll : SIZE_MAX);
+      scheduler_.run_tasks(priority, now, get_max_tasks_per_poll(priority));
       if (priority == Priority::kForeground) {
         dispatcher_.serve_link_queue(now);
       }
-      if (priority != Priority::kPath &&
+      if (priority != Priority::kPath && priority != Priority::kControl &&
           (priority != Priority::kRelease || should_flush_releases())) {
         outbox_.flush();
       }
@@ -133,11 +148,8 @@ class Node::Implementation {
     if (monitor_.take_suspects_change()) {
       add_suspicions(report_);
     }
-    if (!report_.vswitches().empty() || !report_.attachments().empty() ||
-        report_.has_suspicions() || !report_.probed_rtts_ns().empty()) {
-      host_.send_report(std::exchange(report_, {}));
-    }
-    const Time deadline = !outbox_.has_local_sections() && dispatcher_.count_waiting_slices() == 0
+    send_changes();
+    const Time deadline = !outbox_.has_local_sections() && dispatcher_.is_idle()
                               ? scheduler_.get_next_deadline(now)
                               : now;
     context_.pauses.record_poll(now, deadline);
@@ -150,12 +162,21 @@ class Node::Implementation {
     return deadline;
   }
 
-  proto::SwitchMessage build_full_report() const {
-    proto::SwitchMessage report;
+  std::shared_ptr<FullReport> start_full_report() {
+    auto report = std::make_shared<FullReport>(endpoints_);
+    std::erase_if(full_reports_, [](const auto& other) { return other.expired(); });
+    full_reports_.push_back(report);
+    return report;
+  }
+
+  proto::SwitchMessage finish_full_report(FullReport& full_report) {
+    // These statuses may be older than those in `full_report`, so they must not follow it.
+    send_changes();
+    proto::SwitchMessage report = full_report.take_message();
     report.mutable_hello()->set_protocol_version(outbox_.get_feature_level());
     report.mutable_hello()->set_max_feature_level(kMaxFeatureLevel);
     add_suspicions(report);
-    add_endpoint_statuses(endpoints_, report);
+    add_switch_statistics(*report.mutable_load());
     return report;
   }
 
@@ -165,14 +186,31 @@ class Node::Implementation {
             add_endpoint_statistics(endpoints_, slice_id, first_id, max_count, report)) {
       return next_id;
     }
-    drops_.add_to(*report.mutable_drops());
-    for (const auto& [address, rtt] : monitor_.list_rtts()) {
-      (*report.mutable_peer_rtts_ns())[address.value] = rtt.count();
-    }
+    add_switch_statistics(report);
     return 0;
   }
 
  private:
+  void add_switch_statistics(proto::LoadReport& report) const {
+    drops_.add_to(*report.mutable_drops());
+    for (const auto& [address, rtt] : monitor_.list_rtts()) {
+      (*report.mutable_peer_rtts_ns())[address.value] = rtt.count();
+    }
+  }
+
+  void send_changes() {
+    if (report_.vswitches().empty() && report_.attachments().empty() && !report_.has_suspicions() &&
+        report_.probed_rtts_ns().empty()) {
+      return;
+    }
+    for (const std::weak_ptr<FullReport>& pointer : full_reports_) {
+      if (const std::shared_ptr<FullReport> full_report = pointer.lock()) {
+        full_report->follow_changes(report_);
+      }
+    }
+    host_.send_report(std::exchange(report_, {}));
+  }
+
   // A controller's cache may lag, so the level never falls under an endpoint. A switch without any
   // may have come from another cluster.
   void follow_feature_level(FeatureLevel level) {
@@ -216,6 +254,7 @@ class Node::Implementation {
   // What has changed since the last poll.
   proto::SwitchMessage report_;
   EndpointRegistry endpoints_;
+  std::vector<std::weak_ptr<FullReport>> full_reports_;
   RttProber rtt_prober_;
   FrameDispatcher dispatcher_;
   Time poll_time_{};
@@ -309,8 +348,14 @@ proto::QueryReply Node::answer_query(const proto::Query& query, Time now) {
   return reply;
 }
 
-proto::SwitchMessage Node::build_full_report() const {
-  return implementation_->build_full_report();
+std::shared_ptr<FullReport> Node::start_full_report() {
+  return implementation_->start_full_report();
+}
+
+std::optional<proto::SwitchMessage> Node::extend_full_report(FullReport& report, size_t max_count) {
+  return report.read_endpoints(max_count)
+             ? std::optional(implementation_->finish_full_report(report))
+             : std::nullopt;
 }
 
 proto::LoadReport Node::build_load_report(SliceId slice_id) const {

@@ -14,6 +14,7 @@
 namespace zinnia {
 
 class Attachment;
+class FullReport;
 class HostedVSwitch;
 
 struct NodeOptions {
@@ -97,9 +98,11 @@ class Node {
 
   proto::QueryReply answer_query(const proto::Query& query, Time now);
 
-  // Returns every current status and suspicion, and the hello's placements and feature levels, for
-  // a new connection. The caller fills in the rest of the hello.
-  proto::SwitchMessage build_full_report() const;
+  // The report for a new connection has every current status and suspicion, the load report of all
+  // slices, and the hello's placements and feature levels. The caller fills in the rest of the
+  // hello. Each step reads at most `max_count` endpoints, and the last one returns the report.
+  std::shared_ptr<FullReport> start_full_report();
+  std::optional<proto::SwitchMessage> extend_full_report(FullReport& report, size_t max_count);
 
   // Returns `endpoints` and `drops` of one slice, or of all if `slice_id` is zero.
   proto::LoadReport build_load_report(SliceId slice_id) const;

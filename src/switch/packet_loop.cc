@@ -241,11 +241,10 @@ void PacketLoop::schedule_ingress() {
   next_ingress_time_ = delay > Duration::zero() ? read_clock() + delay : kNever;
 }
 
-proto::SwitchMessage PacketLoop::build_full_report() {
-  proto::SwitchMessage report = node_.build_full_report();
+void PacketLoop::complete_full_report(proto::SwitchMessage& report) {
   closed_ports_.defer_releases(report);
   report.mutable_hello()->set_has_orphaned_output(has_orphaned_output_);
-  return report;
+  complete_load_report(*report.mutable_load());
 }
 
 void PacketLoop::set_orphaned_output(bool is_present) {

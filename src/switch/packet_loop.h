@@ -44,8 +44,8 @@ class PacketLoop final : private Host {
   // The time to pass to the node.
   Time get_time() const { return now_; }
 
-  // The node's, without the releases that must wait.
-  proto::SwitchMessage build_full_report();
+  // Adds this thread's part to the node's report, and removes the releases that must wait.
+  void complete_full_report(proto::SwitchMessage& report);
   bool exceeds_underlay_mtu(const proto::Query::EgressFrame& frame) const;
   // See Hello.has_orphaned_output. The getter is thread-safe.
   bool has_orphaned_output() const { return has_orphaned_output_; }

@@ -39,6 +39,9 @@ void convert_to_unix_time(proto::CapturePage& page) {
 
 using ConnectionId = ControllerSession::ConnectionId;
 
+// An endpoint takes about 20 us, and three controllers may connect at once.
+constexpr size_t kEndpointsPerHelloStep = 16;
+
 proto::Hello build_hello(const SwitchOptions& options, const NodeOptions& node_options,
                          Address listen_address) {
   proto::Hello hello;
@@ -119,7 +122,9 @@ class SwitchDaemon {
           ControllerSession::Handlers{
               .on_connected =
                   [this, index](ConnectionId id) {
-                    packet_loop_->post_task([this, index, id] { post_hello(index, id); });
+                    packet_loop_->post_task([this, index, id] {
+                      post_hello(index, id, packet_loop_->get_node().start_full_report());
+                    });
                   },
               .on_message =
                   [this, index](ConnectionId id, proto::ControllerMessage message) {
@@ -196,12 +201,18 @@ class SwitchDaemon {
     next_load_id_ = 0;
   }
 
-  void post_hello(size_t session_index, ConnectionId id) {
-    proto::SwitchMessage report = packet_loop_->build_full_report();
+  void post_hello(size_t session_index, ConnectionId id,
+                  const std::shared_ptr<FullReport>& partial_report) {
+    std::optional<proto::SwitchMessage> result =
+        packet_loop_->get_node().extend_full_report(*partial_report, kEndpointsPerHelloStep);
+    if (!result.has_value()) {
+      packet_loop_->post_task([=, this] { post_hello(session_index, id, partial_report); });
+      return;
+    }
+    proto::SwitchMessage& report = *result;
+    packet_loop_->complete_full_report(report);
     report.mutable_hello()->MergeFrom(hello_);
     // The controller's metrics count from this report on.
-    *report.mutable_load() = packet_loop_->get_node().build_load_report(0);
-    packet_loop_->complete_load_report(*report.mutable_load());
     discard_partial_load_report();
     control_loop_.post_task(
         [this, session_index, id,

@@ -290,8 +290,10 @@ void SimulatedSwitch::open_connection(size_t controller_index) {
     schedule_connection(controller_index);
     return;
   }
+  auto message = std::make_shared<proto::SwitchMessage>(
+      *node_->extend_full_report(*node_->start_full_report(), SIZE_MAX));
+  message->clear_load();
   connections_[controller_index] = controller.accept_connection(*this);
-  auto message = std::make_shared<proto::SwitchMessage>(node_->build_full_report());
   proto::Hello& hello = *message->mutable_hello();
   hello.set_name(name);
   hello.set_site(fmt::format("site{}", site));
