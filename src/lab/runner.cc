@@ -134,9 +134,14 @@ class Runner {
       window = plan_last_steady_window(workload_.collect_medians());
       observations_.replicas = slice_monitor.get_history();
       const Time now = workload_.get_time();
+      // A backlog that outlasts the deadline voids the remaining control windows, and only grows.
+      const Duration delay = recent_max_delay_.load();
+      if (now > deadline && delay > kSettlingTime) {
+        return absl::OkStatus();
+      }
       // Behind a long backlog, the packets that were sent in `window` have yet to arrive.
       const bool has_recovered =
-          window.begin + recent_max_delay_.load() < now && has_protection_returned(observations_);
+          window.begin + delay < now && has_protection_returned(observations_);
       if (has_recovered ? window.end <= now || window.begin > deadline : now > deadline) {
         return absl::OkStatus();
       }
