@@ -34,6 +34,7 @@ class EndpointRegistry {
   void count_drop(EndpointId id, proto::DropReason reason);
 
   bool is_empty() const { return slices_by_endpoint_.empty(); }
+  size_t get_endpoint_count() const { return slices_by_endpoint_.size(); }
   // These return null if the switch does not hold the object.
   HostedSlice* find_slice(SliceId id) const;
   HostedSlice* find_slice_of(EndpointId id) const;

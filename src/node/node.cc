@@ -320,6 +320,10 @@ FeatureLevel Node::get_feature_level() const {
 
 const ActivityMeter& Node::get_activity() const { return implementation_->get_activity(); }
 
+size_t Node::get_endpoint_count() const {
+  return implementation_->get_endpoints().get_endpoint_count();
+}
+
 bool Node::is_peer_unreachable(Address address) const {
   return implementation_->get_monitor().get_suspects().contains(address);
 }

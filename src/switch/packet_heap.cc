@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 
 #include <new>
+#include <utility>
 
 #include "switch/page_arena.h"
 
@@ -14,6 +15,11 @@ namespace {
 constexpr int kRetentionBytes = 16 << 20;
 // Covers the default --capacity-flows: a table takes about half a byte of heap for each entry.
 constexpr size_t kReservedBytes = kRetentionBytes * 3 / 4;
+
+void advise_kernel(uintptr_t address, size_t size, int advice) {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): the range belongs to no single object.
+  madvise(reinterpret_cast<void*>(address), size, advice);
+}
 
 }  // namespace
 
@@ -28,16 +34,19 @@ PacketHeap::PacketHeap() {
   operator delete(block);
 }
 
-void PacketHeap::prefault_pages() const { advise_kernel(MADV_POPULATE_WRITE); }
-
-void PacketHeap::collapse_into_huge_pages() const {
-  prefault_pages();
-  advise_kernel(MADV_COLLAPSE);
+void PacketHeap::prefault_pages() const {
+  advise_kernel(begin_, kReservedBytes, MADV_POPULATE_WRITE);
 }
 
-void PacketHeap::advise_kernel(int advice) const {
-  // NOLINTNEXTLINE(performance-no-int-to-ptr): the range belongs to no single object.
-  madvise(reinterpret_cast<void*>(begin_), kReservedBytes, advice);
+bool PacketHeap::has_uncollapsed_pages() const { return collapsed_bytes_ < kReservedBytes; }
+
+uintptr_t PacketHeap::take_uncollapsed_page() {
+  return begin_ + std::exchange(collapsed_bytes_, collapsed_bytes_ + PageArena::kHugePageSize);
+}
+
+void PacketHeap::collapse_huge_page(uintptr_t address) {
+  advise_kernel(address, PageArena::kHugePageSize, MADV_POPULATE_WRITE);
+  advise_kernel(address, PageArena::kHugePageSize, MADV_COLLAPSE);
 }
 
 }  // namespace zinnia

@@ -16,16 +16,19 @@ class PacketHeap {
   // waits for the control thread's changes of the address space.
   PacketHeap();
 
-  // Any thread may call these, and neither changes the contents.
   void prefault_pages() const;
+
+  bool has_uncollapsed_pages() const;
+  // Returns the address of the next range for collapse_huge_page().
+  uintptr_t take_uncollapsed_page();
   // The 4 KiB pages of dozens of slices exceed the TLB. See journal/slice-visits.md. This has no
-  // effect before Linux 6.1, and blocks the users of each huge page while it is copied.
-  void collapse_into_huge_pages() const;
+  // effect before Linux 6.1, and blocks the users of the page while it is copied. Any thread may
+  // call it.
+  static void collapse_huge_page(uintptr_t address);
 
  private:
-  void advise_kernel(int advice) const;
-
   uintptr_t begin_;
+  size_t collapsed_bytes_ = 0;
 };
 
 }  // namespace zinnia

@@ -38,13 +38,18 @@ bool PagePool::has_reserve() {
   return free_pages_.size() >= compute_reserve_target() / 4;
 }
 
+void PagePool::set_expected_page_count(size_t page_count) {
+  expected_count_ = std::min(page_count, kMaxReservePages);
+  request_missing_pages(expected_count_ - std::min(expected_count_, used_count_));
+}
+
 void PagePool::add_pages(std::span<uint8_t* const> pages) {
   requested_count_ -= pages.size();
   free_pages_.insert(free_pages_.begin(), pages.begin(), pages.end());
 }
 
 PageList PagePool::take_surplus_pages() {
-  const size_t target = used_count_ > 0 || has_demand_ ? compute_reserve_target() : 0;
+  const size_t target = used_count_ > 0 || has_demand_ ? compute_reserve_target() : expected_count_;
   PageList surplus = take_oldest_pages(min_free_count_ - std::min(min_free_count_, target));
   min_used_count_ = used_count_;
   min_free_count_ = free_pages_.size();
@@ -54,12 +59,16 @@ PageList PagePool::take_surplus_pages() {
 
 size_t PagePool::compute_reserve_target() const {
   const size_t growth = used_count_ - min_used_count_;
-  return std::min(kMaxReservePages, kMinReservePages + used_count_ / 4 + growth);
+  return std::clamp(kMinReservePages + used_count_ / 4 + growth,
+                    expected_count_ - std::min(expected_count_, used_count_), kMaxReservePages);
 }
 
 void PagePool::refill_reserve() {
   has_demand_ = true;
-  const size_t target = compute_reserve_target();
+  request_missing_pages(compute_reserve_target());
+}
+
+void PagePool::request_missing_pages(size_t target) {
   const size_t available_count = free_pages_.size() + requested_count_;
   if (available_count < target * 3 / 4) {
     requested_count_ += target - available_count;

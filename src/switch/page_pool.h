@@ -14,8 +14,8 @@ using PageList = std::vector<uint8_t*>;
 // The packet thread's page allocator: a LIFO list of resident pages, which a PageArena on the
 // control thread refills ahead of use. Not thread-safe.
 //
-// The reserve follows the number of pages in use and its recent growth. An unused switch has no
-// reserve, because it has no tenant that a page fault could delay. If the reserve runs out, pages
+// The reserve follows the number of pages in use and its recent growth. An idle switch keeps only
+// the pages that its endpoints need for their first packets. If the reserve runs out, pages
 // come from the heap and are first touched by the caller.
 class PagePool final : public PageAllocator {
  public:
@@ -29,6 +29,9 @@ class PagePool final : public PageAllocator {
   bool is_over_capacity() const override { return used_count_ * kPageSize > capacity_bytes_; }
 
   void set_capacity(uint64_t byte_count) { capacity_bytes_ = byte_count; }
+
+  // The reserve covers a sudden growth to `page_count` pages in use.
+  void set_expected_page_count(size_t page_count);
 
   void add_pages(std::span<uint8_t* const> pages);
 
@@ -45,6 +48,7 @@ class PagePool final : public PageAllocator {
  private:
   size_t compute_reserve_target() const;
   void refill_reserve();
+  void request_missing_pages(size_t target);
   PageList take_oldest_pages(size_t count);
 
   std::function<void(size_t)> request_pages_;
@@ -52,6 +56,7 @@ class PagePool final : public PageAllocator {
   std::deque<uint8_t*> free_pages_;
   uint64_t capacity_bytes_ = UINT64_MAX;
   size_t used_count_ = 0;
+  size_t expected_count_ = 0;
   size_t requested_count_ = 0;
   uint64_t reserve_miss_count_ = 0;
   // These three describe the time since the last take_surplus_pages().

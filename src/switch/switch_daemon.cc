@@ -41,6 +41,9 @@ using ConnectionId = ControllerSession::ConnectionId;
 
 // An endpoint takes about 20 us, and three controllers may connect at once.
 constexpr size_t kEndpointsPerHelloStep = 16;
+// The first packets of an endpoint take a page for each queue, and two for each table.
+constexpr size_t kPagesPerAttachment = 2;
+constexpr size_t kPagesPerReplica = 16;
 
 proto::Hello build_hello(const SwitchOptions& options, const NodeOptions& node_options,
                          Address listen_address) {
@@ -245,6 +248,8 @@ class SwitchDaemon {
                       std::span<const ConfigPointer> configs) {
     packet_loop_->record_former_tap_devices(message);
     packet_loop_->get_node().handle_control(message, packet_loop_->get_time(), configs);
+    pool_.set_expected_page_count(packet_loop_->get_node().get_endpoint_count() *
+                                  (hello_.gateway() ? kPagesPerAttachment : kPagesPerReplica));
   }
 
   void answer_query(size_t session_index, ConnectionId id, const proto::Query& query) {
@@ -264,13 +269,15 @@ class SwitchDaemon {
   }
 
   bool handle_tick() {
-    if (heap_.has_value() && packet_loop_->get_node().get_activity().is_shared()) {
-      control_loop_.post_task([heap = *heap_] { heap.collapse_into_huge_pages(); });
-      heap_.reset();
-    }
     next_load_id_ = packet_loop_->get_node().extend_load_report(next_load_id_, partial_load_);
     if (next_load_id_ != 0) {
       return false;
+    }
+    // Each huge page can stall this thread for milliseconds, and several for a failure timeout.
+    if (heap_.has_value() && heap_->has_uncollapsed_pages() &&
+        packet_loop_->get_node().get_activity().is_shared()) {
+      control_loop_.post_task(
+          [address = heap_->take_uncollapsed_page()] { PacketHeap::collapse_huge_page(address); });
     }
     packet_loop_->complete_load_report(partial_load_);
     proto::SwitchMessage report;

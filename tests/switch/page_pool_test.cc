@@ -68,6 +68,19 @@ TEST_F(PagePoolTest, UnusedPoolRequestsNothing) {
   EXPECT_EQ(requested_count, 0);
 }
 
+TEST_F(PagePoolTest, AnIdlePoolKeepsTheExpectedPagesForASuddenStart) {
+  PageList pages(600);
+  pool.set_expected_page_count(800);
+  serve_requests();
+  run_ticks(5);
+  std::ranges::generate(pages, [&] { return pool.allocate_page(); });
+  EXPECT_EQ(pool.get_reserve_miss_count(), 0);
+  free_pages(pages);
+  pool.set_expected_page_count(0);
+  run_ticks(3);
+  EXPECT_EQ(std::ranges::count_if(pages, is_resident), 0);
+}
+
 TEST_F(PagePoolTest, AllocatesWithoutReserveAndReusesLastFreedPage) {
   uint8_t* first = pool.allocate_page();
   uint8_t* second = pool.allocate_page();
