@@ -52,6 +52,17 @@ Deletions also slow down as the table grows: the long calls of the timers averag
 
 Reads over 3 ms fell from 39 to none with the last change. The last run still had one deposal, on a machine where threads waited for a CPU for over 20 ms. A starved primary is meant to be replaced.
 
+## Result
+
+Alternating runs of `nat-overload.yaml` on 32 idle cores. A limit of 95 s interrupted the first run of 4c506b77.
+
+| | 8e885e3a | 4c506b77 |
+|---|---|---|
+| Elections | 10, 2, 16 | unknown, 0, 0 |
+| The bystanders' worst p99 of a second, ms | 15.5, 12.3, 16.5 | unknown, 10.7, 5.4 |
+| `control_max`, ms | 42, 16, 46 | unknown, 10, 14 |
+| Million packets per second of the whole run | 0.72, 0.83, 0.72 | unknown, 0.79, 0.66 |
+
 ## Wrong guesses
 
 - **A probe can wait for two batches**, so acknowledgements should precede the foreground tasks. In virtual time, sudden batches of 9 ms cause no election:
@@ -62,5 +73,6 @@ Counting any datagram as proof of liveness would hide one-way cuts.
 
 ## The run without a verdict
 
-It did not hang. The lab keeps the traffic running for up to 30 s after the last move, until the delay has returned, which under overload it never does.
-It then waits for the backlog, of up to 1 GiB. One traced run sent for 55 s, drained for 74 s and passed.
+It did not hang. The lab keeps the traffic running after the last move until the delay has returned, which under overload it never does, and then for its control windows.
+It then waits for the backlog, of up to 1 GiB. One traced run sent for 55 s, drained for 74 s and passed. Another sent for 78 s.
+A backlog now ends the traffic once the recovery timeout of 30 s has passed.
