@@ -21,9 +21,24 @@ class LaneTransfer : public testing::Test {
       lane.set_index(node);
       lane.set_endpoint_id(100 + node);
       lane.set_address(TestFabric::get_address(node).value);
+      send_keys(node);
     }
     fabric.inject_control_message(1, message);
     fabric.run_for(100ms);
+  }
+
+  // A switch answers probes only for a slice of which it has an endpoint.
+  void send_keys(uint32_t node) {
+    proto::ControllerMessage message;
+    proto::AttachmentUpdate& update = *message.add_attachments();
+    update.set_slice_id(fabric.placement.slice_id());
+    update.set_attachment_id(200 + node);
+    update.set_version(1);
+    update.set_epoch(1);
+    update.set_generation(1);
+    update.set_incarnation(static_cast<char>(node + 1) + std::string(15, '\0'));
+    *update.mutable_keys() = TestFabric::create_keys();
+    fabric.inject_control_message(node, message);
   }
 
   // Each replica loses either node 0, or two of the lanes.
