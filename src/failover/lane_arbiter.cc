@@ -10,12 +10,19 @@ namespace {
 using Member = proto::EndpointGroup::Member;
 using proto::LaneMap;
 
-constexpr Duration kProofPollInterval = 10ms;
+constexpr Duration kContactProbeInterval = 20ms;
 
 // The delay of a takeover, so that a stall which costs a standby nothing costs a lane nothing.
 Duration compute_eviction_delay(const SliceContext& slice, Address gateway) {
   return kGatewayLeaseTime + 2 * slice.estimate_rtt(gateway) +
          (may_gateway_be_congested(slice, gateway) ? kDisputedTakeoverDelay : kMaxGatewayStall);
+}
+
+// An idle path stays reachable for longer than an eviction takes, so only its datagrams count.
+bool probe_recent_contact(const SliceContext& slice, Address address, Time now) {
+  return address != slice.local.address && probe_switch(slice, address) &&
+         slice.local.monitor.get_receive_time(address) >
+             now - compute_successor_timeout(slice, address);
 }
 
 }  // namespace
@@ -100,17 +107,6 @@ void LaneArbiter::handle_report(const proto::GatewayMessage& message, Time now) 
   }
 }
 
-Time LaneArbiter::prove_any_path(const std::vector<Address>& gateways, Time min_time) const {
-  PeerMonitor& monitor = context_.slice.local.monitor;
-  for (const Address gateway : gateways) {
-    if (monitor.get_proof_time(gateway) >= min_time) {
-      return monitor.get_proof_time(gateway);
-    }
-    monitor.request_proof(gateway, min_time);
-  }
-  return kNever;
-}
-
 Time LaneArbiter::update_suspicions(Primary& primary, EndpointId port_id, Time now) {
   const LaneMap& map = log_.get_state().get_metadata().lane_maps.at(port_id);
   const auto has_session = [&](const Member& member) {
@@ -121,34 +117,31 @@ Time LaneArbiter::update_suspicions(Primary& primary, EndpointId port_id, Time n
            now < get_lane(member.endpoint_id(), now).report_time + kMaxAttachmentSilence &&
            get_path_state(context_.slice, Address{member.address()}) != PathState::kUnreachable;
   };
-  std::vector<Address> working_gateways;
-  for (const Member& member : get_group(port_id).members()) {
-    if (is_working(member)) {
-      working_gateways.push_back({member.address()});
-    }
-  }
-  // Otherwise the fault may be here, and an eviction would only lose packets. The failure of an
-  // idle path shows late, so the delay begins only with a proof.
-  const bool may_evict =
-      !working_gateways.empty() && has_majority(context_.slice, log_.get_state());
+  const auto has_contact = [&](const auto& peer) {
+    return probe_recent_contact(context_.slice, Address{peer.address()}, now);
+  };
+  const auto& members = get_group(port_id).members();
+  // Otherwise the fault may be here, and an eviction would only lose packets.
+  const auto may_evict = [&] {
+    return std::ranges::any_of(
+               members,
+               [&](const Member& other) { return is_working(other) && has_contact(other); }) &&
+           std::ranges::any_of(log_.get_state().get_replica_set().members(), has_contact);
+  };
+  const bool has_working_lane = std::ranges::any_of(members, is_working);
   Time deadline = kNever;
-  for (const Member& member : get_group(port_id).members()) {
+  for (const Member& member : members) {
     Lane& lane = get_lane(member.endpoint_id(), now);
-    const bool is_suspected = may_evict && has_session(member) && !is_working(member);
+    const bool is_suspected = has_working_lane && has_session(member) && !is_working(member);
     primary.set_lane_suspected(member.endpoint_id(), is_suspected, now);
     lane.suspected_since = is_suspected ? std::min(lane.suspected_since, now) : kNever;
-    if (!is_suspected) {
-      lane.alternative_proof_time = kNever;
-    } else if (lane.alternative_proof_time == kNever) {
-      lane.alternative_proof_time = prove_any_path(working_gateways, lane.suspected_since);
-      deadline = std::min(deadline, now + kProofPollInterval);
-    }
     if (is_working(member)) {
       deadline = std::min(deadline, lane.report_time + kMaxAttachmentSilence);
-    } else if (lane.alternative_proof_time != kNever) {
-      const Time eviction_time = lane.alternative_proof_time +
-                                 compute_eviction_delay(context_.slice, Address{member.address()});
-      deadline = std::min(deadline, eviction_time);
+    } else if (is_suspected) {
+      lane.suspected_since = may_evict() ? lane.suspected_since : now;
+      const Time eviction_time =
+          lane.suspected_since + compute_eviction_delay(context_.slice, Address{member.address()});
+      deadline = std::min({deadline, eviction_time, now + kContactProbeInterval});
       if (now >= eviction_time) {
         lane.ended_session =
             std::max(lane.ended_session, get_lane_entry(map, member.endpoint_id()).session());

@@ -34,8 +34,6 @@ class LaneArbiter {
     uint32_t ended_session = 0;
     // Since when it is suspected while another lane could take its flows.
     Time suspected_since = kNever;
-    // Of the first answered probe to such a lane since then.
-    Time alternative_proof_time = kNever;
     // LaneReport.lost_sessions. They are answered when the log commits up to `lost_position`, which
     // is zero until a record follows the request.
     Sessions lost_sessions;
@@ -60,8 +58,6 @@ class LaneArbiter {
   // Returns whether run() has work.
   bool record_report(EndpointId port_id, EndpointId lane_id,
                      const proto::GatewayMessage::LaneReport& report, Time now);
-  // Returns kNever, and probes `gateways`, until one answers a probe from `min_time` on.
-  Time prove_any_path(const std::vector<Address>& gateways, Time min_time) const;
   // Ends the sessions of the lanes that have been suspected for too long.
   Time update_suspicions(Primary& primary, EndpointId port_id, Time now);
   void log_decisions(Primary& primary, EndpointId port_id, Time now);

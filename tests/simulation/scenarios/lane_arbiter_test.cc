@@ -88,6 +88,20 @@ TEST_F(LaneArbitration, PrimaryThatReachesNoLaneEvictsNone) {
   expect_max_delay(1400);
 }
 
+// Only the path to gateway 1 has unacknowledged packets, so the others' verdicts come 0.4 s later.
+TEST_F(LaneArbitration, IsolatedPrimaryEvictsNoLaneBeforeItSuspectsTheOthers) {
+  const Processes hosts = list_switches(false);
+  inject_fault(cluster, create_path_fault(cluster, kCut, hosts, {&gateway}), 1s);
+  environment.run_for(5ms);
+  scenario.start_traffic(1000s);
+  environment.run_for(75ms);
+  inject_fault(cluster,
+               create_path_fault(cluster, kCut, hosts, cluster.list_other_processes(gateway)),
+               920ms);
+  environment.run_for(1s);
+  scenario.expect_no_violation();
+}
+
 // The client keeps reconnecting to gateway 1, whose reports arrive.
 TEST_F(LaneArbitration, LaneBehindAOneWayCutIsNotReadmitted) {
   // A lane with uncommitted ingress would start no further session.
