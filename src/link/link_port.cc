@@ -112,7 +112,12 @@ void LinkPort::handle_message(const LinkMessage& message, Time now) {
       input_arrivals_.handle_segment(header, receiver_.queue_.get_end(), now);
     }
   } else if (const auto* ack = std::get_if<Ack>(&message.content)) {
-    sender_.handle_ack({header, message.freed}, *ack, now);
+    const bool may_be_discarded =
+        get_end().is_replicated && !is_peer_gateway_ && header.from_view > committed_view_;
+    if (may_be_discarded) {
+      deferred_freed_ = std::max(deferred_freed_, message.freed);
+    }
+    sender_.handle_ack({header, may_be_discarded ? 0 : message.freed}, *ack, now);
   } else if (!message.arrival_notice.empty()) {
     input_arrivals_.handle_notice(header, message.arrival_notice, now);
   } else {
@@ -207,6 +212,20 @@ void LinkPort::stage_cursors(uint64_t log_position) {
 void LinkPort::commit(uint64_t log_position) {
   sender_.commit(log_position);
   receiver_.commit(log_position);
+  if (log_position >= staged_view_position_) [[unlikely]] {
+    staged_view_position_ = UINT64_MAX;
+    committed_view_ = staged_view_;
+    if (committed_view_ >= admission_.accepted_view) {
+      sender_.free_packets(std::exchange(deferred_freed_, 0));
+    }
+  }
+}
+
+void LinkPort::stage_accepted_view(const View& view, uint64_t log_position) {
+  if (view > staged_view_) {
+    staged_view_ = view;
+    staged_view_position_ = log_position;
+  }
 }
 
 void LinkPort::announce_arrivals(Time now) {

@@ -82,6 +82,10 @@ class LinkPort {
     admission_.accepted_view = std::max(admission_.accepted_view, view);
   }
 
+  // The record that ends at `log_position` has `view` as the accepted one. A recovery may discard a
+  // view of the peer that no committed record has, so a vswitch frees nothing for it until then.
+  void stage_accepted_view(const View& view, uint64_t log_position);
+
   // Also learns the peer's location from the header.
   void handle_message(const LinkMessage& message, Time now);
 
@@ -136,6 +140,12 @@ class LinkPort {
 
   SliceContext& slice_;
   PeerAdmission admission_;
+  // Of stage_accepted_view(). The position is UINT64_MAX once it has committed.
+  View staged_view_;
+  uint64_t staged_view_position_ = UINT64_MAX;
+  View committed_view_;
+  // What views above `committed_view_` have freed.
+  uint64_t deferred_freed_ = 0;
   bool is_peer_gateway_ = false;
   bool is_suspected_ = false;
   LinkSender sender_;

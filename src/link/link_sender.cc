@@ -215,15 +215,19 @@ void LinkSender::handle_ack(const LinkAckHeader& header, Ack ack, Time now) {
   } else {
     stream_.handle_consumed(ack.header.consumed);
   }
-  // Behind a slow reader, a vswitch takes its input in bursts, and frees it steadily.
-  if (const uint64_t freed = std::min(header.freed, peer_committed_); freed > queue_->get_begin()) {
-    queue_->trim(freed);
-    waiting_since_ = kNever;
-    is_stalled_ = false;
-  }
+  free_packets(header.freed);
   while (!count_marks_.empty() && count_marks_.front().first < peer_committed_) {
     committed_count_ = count_marks_.front().second;
     count_marks_.pop_front();
+  }
+}
+
+void LinkSender::free_packets(uint64_t offset) {
+  // Behind a slow reader, a vswitch takes its input in bursts, and frees it steadily.
+  if (const uint64_t freed = std::min(offset, peer_committed_); freed > queue_->get_begin()) {
+    queue_->trim(freed);
+    waiting_since_ = kNever;
+    is_stalled_ = false;
   }
 }
 

@@ -199,6 +199,7 @@ class LinkSender {
   // Moves `stream_` to the first range that the receiver lacks and this sender holds. With
   // `must_restart`, it also forgets what it has transmitted.
   void align_stream(bool must_restart);
+  void free_packets(uint64_t offset);
   uint64_t get_send_limit() const;
   void resolve_foreign_flight(Time now);
   bool is_behind_hole() const {

@@ -276,6 +276,7 @@ void Primary::update_links(Time now) {
     link_port.get_sender().set_clock_offset(log_.get_state().get_clock(now) - now);
     link_port.set_limits(log_.get_state().get_config().limits());
     link_port.follow_fence();
+    link_port.stage_accepted_view(link.admission.accepted_view, log_.get_position());
   }
   update_selectors();
   for (const auto& removed : former_links) {
