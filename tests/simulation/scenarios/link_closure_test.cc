@@ -197,7 +197,7 @@ class DrainedLink : public MeshUpdate {
   }
 
   void expect_no_loss(uint64_t expected_generation) {
-    scenario.run_for(30s);
+    scenario.run_for(20s);
     expect_flow_delivered(0, 1, kPacketCount);
     expect_flow_delivered(1, 0, kPacketCount);
     EXPECT_EQ(scenario.get_slice_view().generation(), expected_generation);
