@@ -32,6 +32,10 @@ struct Slice {
 
   // See mesh_specs.h.
   bool is_mesh() const { return gateways.size() > 2; }
+  bool has_parallel_routes() const {
+    return std::ranges::any_of(spec.vswitches(), &proto::VSwitchSpec::has_sharding) ||
+           std::ranges::any_of(spec.attachments(), &proto::AttachmentSpec::all_active);
+  }
   bool is_created() const { return view.id() != 0; }
   EndpointId get_attachment_id(size_t side) const {
     return is_created() ? view.attachments(static_cast<int>(side)).id() : 0;

@@ -53,7 +53,7 @@ struct Profile {
   size_t gateway_count = kGatewayCount;
   std::array<ProcessLocation, kControllerCount> controller_locations;
   std::vector<proto::SliceSpec> slice_specs;
-  // Flows take different routes, as through shards, so their packets may pass each other.
+  // Spreads the flows of every slice over several hosts, so that they can take different routes.
   bool has_parallel_routes = false;
   // Switches receive configurations without Port.closes_cycle, as version 0.2.0 stored them.
   bool omits_cycle_flags = false;

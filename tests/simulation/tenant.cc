@@ -27,9 +27,7 @@ FlowTuple Tenant::create_tuple(size_t number) const {
 size_t Tenant::get_route(uint32_t flow_index) const {
   const FlowTuple& tuple = flows_[flow_index].tuple;
   const bool is_published = tuple.source_port < kFirstPort + kPublishedPortCount;
-  return environment_.profile.has_parallel_routes
-             ? tuple.source % kHostCount + (is_published ? kHostCount : 0)
-             : 0;
+  return route_count_ > 1 ? tuple.source % kHostCount + (is_published ? kHostCount : 0) : 0;
 }
 
 size_t Tenant::draw_outbound_flow() {
@@ -77,7 +75,7 @@ void Tenant::probe_flows() {
 }
 
 void Tenant::probe_route(size_t side, size_t route_index) {
-  if (!environment_.profile.has_parallel_routes) {
+  if (route_count_ == 1) {
     send_packets(side, 1);
     return;
   }

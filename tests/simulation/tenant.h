@@ -18,7 +18,6 @@ class Tenant : public Observer {
   static constexpr uint16_t kFirstPort = 2000;
   // A sharded NAT may have static mappings for this many ports of each.
   static constexpr uint16_t kPublishedPortCount = 4;
-  static constexpr size_t kRouteCount = 2 * kHostCount;
 
   struct Flow {
     // As `lan` sends it, and as `wan` first received it.
@@ -52,6 +51,7 @@ class Tenant : public Observer {
   const std::vector<Packet>& get_packets(size_t side) const { return senders_[side].packets; }
   // The packets of flows with the same route keep their order.
   size_t get_route(uint32_t flow_index) const;
+  size_t get_route_count() const { return route_count_; }
   // Returns the tag of `frame` if it is a packet of this tenant at the correct attachment.
   std::optional<PacketTag> identify_packet(EndpointId attachment_id, Bytes frame) const;
   // Earlier flows predate a StateLost. They are no longer used, and their state is not checked.
@@ -82,6 +82,8 @@ class Tenant : public Observer {
   Environment& environment_;
   Random random_;
   const Slice& slice_;
+  size_t route_count_ =
+      environment_.profile.has_parallel_routes && slice_.has_parallel_routes() ? 2 * kHostCount : 1;
   std::vector<Flow> flows_;
   size_t first_valid_flow_ = 0;
   // The valid flows that `wan` has seen.

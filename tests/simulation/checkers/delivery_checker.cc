@@ -23,7 +23,7 @@ DeliveryChecker::DeliveryChecker(Cluster& cluster, const Tenant& tenant,
       slice_(tenant.get_slice()),
       protection_(protection) {
   for (Direction& direction : directions_) {
-    direction.routes.resize(environment_.profile.has_parallel_routes ? Tenant::kRouteCount : 1);
+    direction.routes.resize(tenant.get_route_count());
   }
   cluster.add_observer(*this);
 }
@@ -32,8 +32,7 @@ const Tenant::Packet* DeliveryChecker::find_waiting_packet(size_t side, size_t r
   const auto undelivered = std::span(tenant_.get_packets(side))
                                .subspan(directions_[side].routes[route_index].delivered_end);
   // After a StateLost, no further packet may take one of several routes.
-  const size_t first_flow =
-      environment_.profile.has_parallel_routes ? tenant_.get_first_valid_flow() : 0;
+  const size_t first_flow = tenant_.get_route_count() > 1 ? tenant_.get_first_valid_flow() : 0;
   const auto oldest = std::ranges::find_if(undelivered, [&](const Tenant::Packet& packet) {
     return !packet.is_overflow && packet.flow_index >= first_flow &&
            tenant_.get_route(packet.flow_index) == route_index;
