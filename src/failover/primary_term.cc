@@ -82,14 +82,21 @@ Time PrimaryTerm::drain_closing_links(Time now) {
   for (size_t index = 0; !closures.is_empty() && index < ports.size(); ++index) {
     ends.push_back(ports[index]->get_end());
   }
+  // A shard's sibling links drain together with a closing link, but may outlast it.
+  bool stops_input = false;
+  for (size_t index = 0; index < ends.size(); ++index) {
+    if (!ports.is_sibling_link(index)) {
+      stops_input |= closures.stops_input(ends[index]);
+    } else if (!stops_input) {
+      closures.remove_stops(ends[index]);
+    }
+  }
   const bool has_config =
       log_.get_state().get_config().version() >= context_.desired_config_version;
   Time deadline = closures.expire_closures(ends, has_config ? desired_.drain_fence : 0, now);
   if (log_.get_undecided_handoff() == nullptr) {
     primary_->log_link_stops(now);
   }
-  const bool stops_input = std::ranges::any_of(
-      ports, [&](const auto& port) { return closures.stops_input(port->get_end()); });
   if (stops_input) {
     context_.slice.moves.report_move();
   }

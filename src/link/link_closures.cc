@@ -61,6 +61,12 @@ Time LinkClosures::expire_closures(std::span<const LinkEnd> ends, uint64_t appli
   return next_expiry;
 }
 
+void LinkClosures::remove_stops(const LinkEnd& end) {
+  std::erase_if(closures_, [&](const Closure& closure) {
+    return closure.message.stops_input() && closure.applies_to(end);
+  });
+}
+
 LinkClosures::Messages LinkClosures::list_stops() const {
   Messages stops;
   for (const Closure& closure : closures_) {

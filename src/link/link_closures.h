@@ -21,6 +21,7 @@ class LinkClosures {
   // A closure that stops the input of one of `ends` becomes overdue instead, until the endpoint has
   // applied an update with a higher drain_fence. Returns the next expiry.
   Time expire_closures(std::span<const LinkEnd> ends, uint64_t applied_fence, Time now);
+  void remove_stops(const LinkEnd& end);
   // See VSwitchStatus.awaited_drain_fence.
   uint64_t get_awaited_fence() const { return awaited_fence_; }
   // The closures with `stops_input`.

@@ -93,6 +93,9 @@ EndpointCounters& EndpointRegistry::register_endpoint(EndpointId id, SliceId sli
 
 void EndpointRegistry::remove_endpoint(EndpointId id, bool is_deleted) {
   if (HostedSlice* slice = find_slice_of(id)) {
+    if (HostedVSwitch* vswitch = slice->find_vswitch(id); vswitch != nullptr && is_deleted) {
+      vswitch->count_deletion_drops();
+    }
     slice->get_vswitches().erase(id);
     slice->get_attachments().erase(id);
     slices_by_endpoint_.erase(id);

@@ -113,6 +113,14 @@ void HostedVSwitch::update_replicas(Time now) {
   }
 }
 
+void HostedVSwitch::count_deletion_drops() {
+  for (const auto& replica : replicas_) {
+    if (auto* term = replica->get_term()) {
+      term->get_primary().count_deletion_drops();
+    }
+  }
+}
+
 void HostedVSwitch::handle_forwarding_change(EndpointId endpoint_id) {
   // The group of a sharded vswitch has the ID of its first shard.
   if (endpoint_id != context_.id ||

@@ -20,6 +20,8 @@ class HostedVSwitch {
   // The placement in `update` is at least as new as the last. `config` replaces its
   // configuration, and may be null.
   void apply_update(const proto::VSwitchUpdate& update, ConfigPointer config, Time now);
+  // See Primary.
+  void count_deletion_drops();
   void handle_forwarding_change(EndpointId endpoint_id);
   void handle_link_closure(const proto::LinkClosure& closure, Time now);
 

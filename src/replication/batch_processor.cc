@@ -65,7 +65,7 @@ void BatchProcessor::exchange_shared_values(Time now) {
     return;
   }
   if (reporter_ == nullptr) {
-    reporter_ = std::make_unique<SiblingReporter>(log_.get_state(), links_);
+    reporter_ = std::make_unique<SiblingReporter>(log_.get_state(), links_, context_.link_closures);
   }
   const auto queue_report = [&](uint32_t link_index, Bytes report) {
     queue_link_literal(link_index, report, {.arrival = {now, now}});

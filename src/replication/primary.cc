@@ -250,6 +250,19 @@ void Primary::update_selectors() {
   }
 }
 
+void Primary::count_link_drops(LinkPort& link) {
+  // A drained link has delivered its queue, although a successor may have no acknowledgement yet.
+  if (!context_.link_closures.stops_input(link.get_end())) {
+    link.get_sender().count_reset_drops();
+  }
+}
+
+void Primary::count_deletion_drops() {
+  for (const auto& link : links_) {
+    count_link_drops(*link);
+  }
+}
+
 void Primary::update_links(Time now) {
   LinkPorts former_links = links_.take_links();
   const std::vector<uint32_t> former_serials = std::exchange(serials_, {});
@@ -280,9 +293,8 @@ void Primary::update_links(Time now) {
   }
   update_selectors();
   for (const auto& removed : former_links) {
-    // A drained link has delivered its queue, although a successor may have no acknowledgement yet.
-    if (removed != nullptr && !context_.link_closures.stops_input(removed->get_end())) {
-      removed->get_sender().count_reset_drops();
+    if (removed != nullptr) {
+      count_link_drops(*removed);
     }
   }
   if (serials_ != former_serials) {

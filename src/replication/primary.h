@@ -108,6 +108,9 @@ class Primary {
   // What only process_input() reads.
   void list_input_memory(WorkingSet& set) const;
 
+  // Counts the packets that are lost with the vswitch.
+  void count_deletion_drops();
+
  private:
   struct LinkReset {
     EndpointId peer_id;
@@ -127,6 +130,8 @@ class Primary {
   // The later version of each peer's group, from the log or the forwarding table.
   PeerGroups find_peer_groups(const proto::VSwitchConfig& config) const;
   void update_selectors();
+  // Call before `link` ends.
+  void count_link_drops(LinkPort& link);
   // Makes `links_` match the logged links.
   void update_links(Time now);
   void log_peer_changes(Time now);

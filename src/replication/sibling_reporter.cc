@@ -17,9 +17,10 @@ void SiblingReporter::start_turn(GuardedPipeline& pipeline, QueueReport queue_re
   std::vector<uint32_t> serials;
   bool is_complete = false;
   for (uint32_t index = siblings.begin; index < siblings.end; ++index) {
-    // Reports would fill the link of an unavailable sibling.
+    // Reports would fill the link of an unavailable sibling, and keep a closing one from draining.
     if (const LinkSender& sender = links_[index]->get_sender();
-        !sender.is_stalled() && !sender.is_nearly_full()) {
+        !sender.is_stalled() && !sender.is_nearly_full() &&
+        !closures_.stops_input(sender.get_end())) {
       link_indexes.push_back(index);
       serials.push_back(state_.get_links()[index].serial);
       is_complete |= std::ranges::count(informed_serials_, serials.back()) == 0;

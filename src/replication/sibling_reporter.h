@@ -10,7 +10,8 @@ class SiblingReporter {
  public:
   using QueueReport = absl::FunctionRef<void(uint32_t link_index, Bytes report)>;
 
-  SiblingReporter(const ReplicaState& state, const LinkSet& links) : state_(state), links_(links) {}
+  SiblingReporter(const ReplicaState& state, const LinkSet& links, const LinkClosures& closures)
+      : state_(state), links_(links), closures_(closures) {}
 
   // Call before the batches of each turn.
   void start_turn(GuardedPipeline& pipeline, QueueReport queue_report, Time now);
@@ -20,6 +21,7 @@ class SiblingReporter {
  private:
   const ReplicaState& state_;
   const LinkSet& links_;
+  const LinkClosures& closures_;
   Time next_exchange_ = Time::min();
   bool needs_exchange_ = false;
   // At the end of the last turn. Whatever changes a value appends a record.

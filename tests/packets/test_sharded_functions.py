@@ -1,5 +1,8 @@
 """The functions of a sharded vswitch on a running cluster, with packets that Scapy builds."""
 
+import os
+import signal
+
 from scapy.layers.inet import ICMP, IP, UDP, fragment
 
 from harness import serialize_frame, wait_until
@@ -90,3 +93,21 @@ def test_the_flow_limit_covers_all_shards(create_slice):
     tenant.move_vswitch()
     with tenant.expect_drops("table_full", len(HOSTS)):
         tenant.lan.send_packets(*(make_udp(host, 2000) for host in HOSTS))
+
+
+def test_a_removal_without_a_drain_counts_the_undelivered_outputs(create_slice, cluster):
+    tenant = create_sharded_slice(create_slice, {"meter": {}})
+    tenant.lan.send_packets(make_udp(HOSTS[0], 1000))
+    tenant.wan.expect_packets(make_udp(HOSTS[0], 1000))
+    process_id, _ = cluster.find_process("gw2")
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        tenant.lan.send_packets(*(make_udp(host, 1000) for host in HOSTS))
+        wait_until(lambda: len(tenant.get_flows()) == len(HOSTS), "all flows")
+        tenant.spec["vswitches"][0]["name"] = "next"
+        tenant.spec["links"] = [{"from": "lan", "to": "next.inside"},
+                                {"from": "next.outside", "to": "wan"}]
+        cluster.call_api("PUT", f"{tenant.path}?allow_packet_loss=true", tenant.spec)
+        wait_until(lambda: tenant.get_drop_count("link_reset") >= len(HOSTS), "link_reset")
+    finally:
+        os.kill(process_id, signal.SIGCONT)

@@ -7,7 +7,7 @@
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/endpoint_groups.h"
-#include "shard/shard_map.h"
+#include "shard/sibling_record.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -140,6 +140,49 @@ void add_closing_ends(const Step& step, const proto::VSwitchRecord& vswitch,
   }
 }
 
+// A packet from a closing link may be on its way from one shard to another.
+void add_sibling_ends(const Step& step, const proto::SliceRecord::VSwitch& entry,
+                      std::vector<ClosingEnd>& ends) {
+  proto::ShardIdentity identity;
+  identity.set_vswitch_id(entry.id());
+  for (const proto::EndpointGroup::Member& shard : entry.shards().members()) {
+    identity.set_index(shard.index());
+    for (const proto::EndpointGroup::Member& sibling : entry.shards().members()) {
+      if (&sibling == &shard) {
+        continue;
+      }
+      proto::Port port;
+      port.set_peer_id(sibling.endpoint_id());
+      port.set_link_id(derive_link_id(get_sibling_link_id(identity), sibling.index()));
+      proto::LinkClosure closure;
+      closure.set_link_id(port.link_id());
+      const proto::VSwitchRecord& vswitch = *step.store.find_vswitch(shard.endpoint_id());
+      ClosingEnd& end = ends.emplace_back(build_vswitch_end(step.state, vswitch, port, closure));
+      end.name = fmt::format("shard {} (to shard {})", get_shard_name(step.store, vswitch),
+                             sibling.index());
+      end.needs_drain = true;
+    }
+  }
+}
+
+std::vector<ClosingEnd> list_closing_ends(const Step& step, const proto::SliceRecord& slice,
+                                          const proto::SliceRecord& next_slice) {
+  std::vector<ClosingEnd> ends;
+  for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
+    bool is_draining = true;
+    for (const EndpointId id : list_shard_ids(entry)) {
+      const size_t former_count = ends.size();
+      add_closing_ends(step, *step.store.find_vswitch(id), next_slice, ends);
+      is_draining &=
+          std::ranges::any_of(std::span(ends).subspan(former_count), &ClosingEnd::needs_drain);
+    }
+    if (is_draining) {
+      add_sibling_ends(step, entry, ends);
+    }
+  }
+  return ends;
+}
+
 // A new link could send a flow through another lane before the client has read its earlier frames.
 absl::Status check_closing_lanes(const ClusterState& state, const proto::SliceRecord& slice,
                                  const proto::SliceRecord& next_slice) {
@@ -240,10 +283,7 @@ absl::Status LinkCloser::close_links(const Step& step, const std::string& slice_
       !status.ok()) {
     return status;
   }
-  std::vector<ClosingEnd> ends;
-  for (const EndpointId id : list_shard_ids(*stored)) {
-    add_closing_ends(step, *step.store.find_vswitch(id), (*write)->slice(), ends);
-  }
+  std::vector<ClosingEnd> ends = list_closing_ends(step, *stored, (*write)->slice());
   for (ClosingEnd& end : ends) {
     if (end.needs_drain && drain_id_ == 0) {
       drain_id_ = load<uint64_t>(view_string(options_->generate_random_bytes(8)).data()) | 1;

@@ -59,6 +59,9 @@ bool ProtectionTracker::is_protected(const Reconciler& api, int vswitch_index) c
 }
 
 void ProtectionTracker::handle_views(const Reconciler& api) {
+  // An update may have added vswitches.
+  lost_machines_.resize(std::max<size_t>(lost_machines_.size(), slice_.view.vswitches_size()));
+  recent_members_.resize(lost_machines_.size());
   for (int index = 0; index < slice_.view.vswitches_size(); ++index) {
     if (slice_.view.vswitches(index).health() != proto::HEALTH_UNAVAILABLE) {
       recent_members_[index] = cluster_.views.list_members(slice_.view.vswitches(index));

@@ -1,6 +1,7 @@
 // Sharded vswitches with a NAT whose static mappings pass packets between the shards.
 
 #include "simulation/scenarios/scenario.h"
+#include "spec/slice_defaults.h"
 
 namespace zinnia::simulation {
 namespace {
@@ -99,6 +100,48 @@ TEST(Shards, AShardServesMovesAndFailsOverWhileItsSiblingIsUnavailable) {
   scenario.run_for(500ms);
   EXPECT_GT(read_statistics(scenario, scenario.get_vswitch_view(0)).packets_out(), 100);
   scenario.expect_no_loss(7s);
+}
+
+// With true, the former vswitch stays, behind the new one.
+class ShardReplacement : public ::testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(KeepsVSwitch, ShardReplacement, ::testing::Bool());
+
+TEST_P(ShardReplacement, DeliversThePacketsBetweenTheShards) {
+  ScenarioOptions options = create_options({4});
+  // Every flow has a static mapping and passes no firewall, so it needs no state.
+  options.profile.max_flow_count = 24;
+  options.edit_spec = [edit_spec = options.edit_spec](proto::SliceSpec& spec) {
+    edit_spec(spec);
+    spec.mutable_vswitches(0)->mutable_functions()->DeleteSubrange(0, 3);
+  };
+  options.host_sites.back() = 1;
+  Scenario scenario(options);
+  // It owns the outside address.
+  scenario.request_move({7}, 1);
+  ASSERT_TRUE(scenario.wait_for_move());
+  scenario.start_traffic(20us);
+  scenario.run_for(10ms);
+  proto::SliceSpec spec = scenario.cluster.slices[0].spec;
+  spec.mutable_links(0)->set_to("next.inside");
+  if (GetParam()) {
+    add_function(*spec.add_vswitches(), "meter {}");
+    spec.add_links()->set_to("v0.inside");
+  }
+  spec.mutable_vswitches()->rbegin()->set_name("next");
+  spec.mutable_links()->rbegin()->set_from("next.outside");
+  apply_defaults(spec);
+  scenario.cluster.slices[0].submitted_specs[1] = {spec.SerializeAsString()};
+  std::optional<absl::Status> status;
+  scenario.cluster.controllers[0]->submit_request(
+      ApplySliceRequest{spec}, [&](const ApiResponse& response) { status = response.status; });
+  ASSERT_TRUE(scenario.run_until([&] { return status.has_value(); }, 2s));
+  EXPECT_EQ(status, absl::OkStatus());
+  scenario.run_for(50ms);
+  scenario.stop_traffic();
+  scenario.run_for(500ms);
+  const Tenant& tenant = scenario.tenants[0].tenant;
+  EXPECT_EQ(scenario.get_counter("packets.delivered"),
+            tenant.get_packets(0).size() + tenant.get_packets(1).size());
 }
 
 TEST(Shards, IdleShardsAppendNoRecords) {
