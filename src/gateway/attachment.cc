@@ -14,6 +14,7 @@ std::string serialize_port(proto::AttachmentSpec spec) {
   spec.clear_proxy_prefixes();
   spec.clear_mac_address();
   spec.clear_mtu();
+  spec.clear_queue_delay_ms();
   spec.set_site(is_movable(spec) ? "any" : "");
   spec.clear_gateways();
   if (spec.has_stream()) {

@@ -26,42 +26,46 @@ size_t scale_hash(uint32_t hash, size_t size) { return uint64_t{hash} * size >> 
 
 }  // namespace
 
-FlowQueues::Flow& FlowQueues::select_flow(Bytes bytes) {
+uint32_t FlowQueues::hash_flow(Bytes bytes) {
   PacketView view;
   if (!parse_constant_frame(bytes, view) ||
       view.get_network_protocol() == NetworkProtocol::kOther) {
-    return flows_[0];
+    return 0;
   }
   const uint32_t address_hash = hash_addresses(view);
-  const auto get_index = [&](uint8_t protocol, Bytes transport) {
+  const auto hash_ports = [&](uint8_t protocol, Bytes transport) {
     const bool has_ports =
         (protocol == kProtocolTcp || protocol == kProtocolUdp) && transport.size() >= 4;
-    return scale_hash(has_ports ? extend_hash(address_hash, transport.data()) : address_hash,
-                      flows_.size());
+    return has_ports ? extend_hash(address_hash, transport.data()) : address_hash;
   };
   if (!view.is_fragment()) {
-    return flows_[get_index(view.get_protocol(), view.get_transport_bytes())];
+    return hash_ports(view.get_protocol(), view.get_transport_bytes());
   }
   const FragmentHeader header = read_fragment_header(view);
   const uint32_t datagram_hash =
       extend_hash(address_hash, view_object(header.identification).data());
-  uint16_t& index = fragment_flows_[scale_hash(datagram_hash, fragment_flows_.size())];
+  uint32_t& flow_hash = fragment_flows_[scale_hash(datagram_hash, fragment_flows_.size())];
   if (header.offset == 0) {
-    index = get_index(view.get_protocol(), view.get_transport_bytes());
+    flow_hash = hash_ports(view.get_protocol(), view.get_transport_bytes());
   }
-  return flows_[index];
+  return flow_hash;
 }
 
 void FlowQueues::schedule_flow(Flow& flow, Schedule& default_schedule) {
   flow.is_scheduled = true;
-  (!flow.frames.empty() && flow.frames.front().has_priority ? priority_flows_ : default_schedule)
-      .push_back(&flow);
+  (has_priority(flow) ? priority_flows_ : default_schedule).push_back(&flow);
 }
 
 void FlowQueues::add_frame(Bytes bytes, TimeInterval arrival) {
-  Flow& flow = select_flow(bytes);
-  flow.frames.push_back(
-      {{bytes.begin(), bytes.end()}, arrival, next_sequence_++, has_priority_dscp(bytes)});
+  const uint32_t flow_hash = hash_flow(bytes);
+  Assignment& assignment = assignments_[flow_hash];
+  if (assignment.frame_count++ == 0) {
+    assignment.flow = &flows_[has_priority_dscp(bytes)
+                                  ? kOrdinaryFlowCount + scale_hash(flow_hash, kPriorityFlowCount)
+                                  : scale_hash(flow_hash, kOrdinaryFlowCount)];
+  }
+  Flow& flow = *assignment.flow;
+  flow.frames.push_back({{bytes.begin(), bytes.end()}, arrival, next_sequence_++, flow_hash});
   flow.byte_count += bytes.size();
   byte_count_ += bytes.size();
   if (!flow.is_scheduled) {
@@ -73,8 +77,9 @@ void FlowQueues::add_frame(Bytes bytes, TimeInterval arrival) {
 FlowQueues::Flow& FlowQueues::find_next_flow() {
   while (true) {
     Schedule& others = new_flows_.empty() ? old_flows_ : new_flows_;
-    const bool has_priority = !priority_flows_.empty() && (others.empty() || priority_debt_ <= 0);
-    Schedule& schedule = has_priority ? priority_flows_ : others;
+    const bool is_priority_turn =
+        !priority_flows_.empty() && (others.empty() || priority_debt_ <= 0);
+    Schedule& schedule = is_priority_turn ? priority_flows_ : others;
     Flow& flow = *schedule.front();
     if (!flow.frames.empty() && flow.deficit > 0) {
       const ptrdiff_t size = std::ssize(flow.frames.front().bytes);
@@ -82,9 +87,9 @@ FlowQueues::Flow& FlowQueues::find_next_flow() {
       priority_debt_ =
           others.empty()
               ? 0
-              : std::max(priority_debt_ + (has_priority ? size : -kPriorityWeight * size),
+              : std::max(priority_debt_ + (is_priority_turn ? size : -kPriorityWeight * size),
                          -kPriorityBurstSize);
-      if (has_priority && flow.frames.size() == 1) {
+      if (is_priority_turn && flow.frames.size() == 1) {
         schedule.pop_front();
         flow.is_scheduled = false;
       }
@@ -99,6 +104,18 @@ FlowQueues::Flow& FlowQueues::find_next_flow() {
       flow.is_scheduled = false;
     }
   }
+}
+
+FlowQueues::Frame FlowQueues::remove_first_frame(Flow& flow) {
+  Frame frame = std::move(flow.frames.front());
+  flow.frames.pop_front();
+  flow.byte_count -= frame.bytes.size();
+  byte_count_ -= frame.bytes.size();
+  if (const auto assignment = assignments_.find(frame.flow_hash);
+      --assignment->second.frame_count == 0) {
+    assignments_.erase(assignment);
+  }
+  return frame;
 }
 
 bool FlowQueues::is_signal_due(Flow& flow, bool exceeds_target, Time now) {
@@ -119,10 +136,7 @@ bool FlowQueues::is_signal_due(Flow& flow, bool exceeds_target, Time now) {
 std::optional<FlowQueues::Frame> FlowQueues::take_frame(Duration target_delay, bool may_drop,
                                                         Time now) {
   Flow& flow = find_next_flow();
-  Frame frame = std::move(flow.frames.front());
-  flow.frames.pop_front();
-  flow.byte_count -= frame.bytes.size();
-  byte_count_ -= frame.bytes.size();
+  Frame frame = remove_first_frame(flow);
   const bool exceeds_target = !flow.frames.empty() && now - frame.arrival.latest > target_delay;
   if (is_signal_due(flow, exceeds_target, now) && !mark_congestion(frame.bytes)) {
     if (may_drop) {
@@ -134,15 +148,12 @@ std::optional<FlowQueues::Frame> FlowQueues::take_frame(Duration target_delay, b
 }
 
 size_t FlowQueues::drop_from_longest_flow() {
-  Flow& flow = *std::ranges::max_element(flows_, {}, [](const Flow& candidate) {
-    const bool has_priority = !candidate.frames.empty() && candidate.frames.front().has_priority;
-    return candidate.byte_count * (has_priority ? 1 : kPriorityLengthFactor);
+  Flow& flow = *std::ranges::max_element(flows_, {}, [&](const Flow& candidate) {
+    return candidate.byte_count * (has_priority(candidate) ? 1 : kPriorityLengthFactor);
   });
   const size_t count = std::min((flow.frames.size() + 1) / 2, kMaxDropCount);
   for (size_t index = 0; index < count; ++index) {
-    flow.byte_count -= flow.frames.front().bytes.size();
-    byte_count_ -= flow.frames.front().bytes.size();
-    flow.frames.pop_front();
+    remove_first_frame(flow);
   }
   return count;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <deque>
 #include <list>
@@ -22,7 +24,7 @@ class FlowQueues {
     TimeInterval arrival;
     // Rises with each added frame.
     uint64_t sequence;
-    bool has_priority;
+    uint32_t flow_hash;
   };
 
   void add_frame(Bytes bytes, TimeInterval arrival);
@@ -50,14 +52,27 @@ class FlowQueues {
   };
   using Schedule = std::deque<Flow*>;
 
-  Flow& select_flow(Bytes bytes);
+  // The queue that holds a flow's waiting frames.
+  struct Assignment {
+    Flow* flow = nullptr;
+    size_t frame_count = 0;
+  };
+
+  static constexpr size_t kOrdinaryFlowCount = 1024;
+  static constexpr size_t kPriorityFlowCount = 256;
+
+  uint32_t hash_flow(Bytes bytes);
+  bool has_priority(const Flow& flow) const { return &flow >= &flows_[kOrdinaryFlowCount]; }
+  Frame remove_first_frame(Flow& flow);
   void schedule_flow(Flow& flow, Schedule& default_schedule);
   Flow& find_next_flow();
   static bool is_signal_due(Flow& flow, bool exceeds_target, Time now);
 
-  std::array<Flow, 1024> flows_;
+  std::array<Flow, kOrdinaryFlowCount + kPriorityFlowCount> flows_;
+  // By `flow_hash`.
+  absl::flat_hash_map<uint32_t, Assignment> assignments_;
   // By a hash of a datagram's identification: the flow of its first fragment.
-  std::array<uint16_t, 1024> fragment_flows_{};
+  std::array<uint32_t, 1024> fragment_flows_{};
   // Each flow with frames is in one of these. They are served in this order.
   Schedule priority_flows_;
   Schedule new_flows_;

@@ -43,6 +43,7 @@ void IngressPolicer::credit_pause(IngressPause pause) {
     limit->credit = (pause.end < credit_expiry_ ? limit->credit
                                                 : std::min(limit->credit, limit->backlog_credit)) +
                     limit->tokens_per_s * Seconds(duration).count();
+    limit->priority_credit = limit->credit;
   }
   credited_until_ = pause.end;
   credit_expiry_ = pause.end + (pause.end - pause.start) + kCreditLifetime;
@@ -68,6 +69,13 @@ void IngressPolicer::charge_usage(const IngressUsage& usage, Time now) {
 }
 
 bool IngressPolicer::borrow_tokens(Bytes frame) {
+  for (const auto& [limit, tokens] :
+       {std::pair(&packets_, 1.0), {&bytes_, double{kMaxPacketSize}}}) {
+    if (limit->priority_credit > 0 && !limit->priority_bucket->has_tokens()) {
+      limit->priority_credit -= tokens;
+      limit->priority_bucket->consume_tokens(-tokens);
+    }
+  }
   const auto borrow_from = [&](std::optional<TokenBucket> Limit::* bucket, auto is_eligible) {
     const auto may_borrow = [&](const Limit& limit) {
       return !(limit.*bucket).has_value() || (limit.*bucket)->has_tokens();
@@ -115,6 +123,7 @@ void IngressPolicer::refill_tokens(Time now) {
       limit->priority_bucket->refill_tokens(now);
     }
     limit->credit = now < credit_expiry_ ? limit->credit : limit->backlog_credit;
+    limit->priority_credit = now < credit_expiry_ ? limit->priority_credit : 0;
   }
   has_unread_input_ = has_dropped_frame_ = false;
 }

@@ -72,6 +72,8 @@ class IngressPolicer {
     // The same for frames with a priority DSCP.
     std::optional<TokenBucket> priority_bucket;
     double credit = 0;
+    // The tokens of pauses, which enter `priority_bucket` when it is empty.
+    double priority_credit = 0;
     // The part of `credit` for the backlog of a slow gateway. It decays instead of expiring.
     double backlog_credit = 0;
   };

@@ -53,12 +53,20 @@ void IngressQueue::update_excess(Time now) {
   min_backlog_ = now < exemption_end_ ? backlog : std::min(min_backlog_, backlog);
   const bool has_excess =
       is_saturated() && backlog - min_backlog_ > window_.estimate_byte_count(target_delay_);
+  excess_start_offset_ = excess_start_time_ == kNever ? freed_offset_ : excess_start_offset_;
   excess_start_time_ = has_excess ? std::min(excess_start_time_, now) : kNever;
+}
+
+// A backlog drains in steps, and a wrong verdict exposes all of it to drops. A larger one therefore
+// needs a longer proof.
+bool IngressQueue::is_queue_standing(Time now) const {
+  return excess_start_time_ <= now - FlowQueues::kInterval &&
+         freed_offset_ - excess_start_offset_ >= 2 * min_backlog_;
 }
 
 void IngressQueue::release_frames(Time now) {
   update_excess(now);
-  const bool may_drop = excess_start_time_ <= now - FlowQueues::kInterval;
+  const bool may_drop = is_queue_standing(now);
   min_backlog_ = may_drop ? 0 : min_backlog_;
   is_recovering_ = now < exemption_end_ || (is_recovering_ && !may_drop && is_link_busy(sender_));
   const size_t max_byte_count = std::min(kMaxByteCount, sender_.get_allowed_size() / 4);
@@ -97,7 +105,7 @@ void IngressQueue::flush_frames() {
 void IngressQueue::write_frames(std::vector<FlowQueues::Frame>& frames, Time watermark) {
   // They leave together, and in this order they need the fewest time records.
   std::ranges::sort(frames, {}, &FlowQueues::Frame::sequence);
-  for (const auto& [bytes, arrival, sequence, has_priority] : frames) {
+  for (const auto& [bytes, arrival, sequence, flow_hash] : frames) {
     if (!sender_.can_retain(bytes.size())) {
       sender_.offer_packet(bytes);
       continue;

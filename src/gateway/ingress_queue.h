@@ -46,6 +46,7 @@ class IngressQueue {
   uint64_t count_link_room() const;
   void exempt_wait(Duration duration, Time now);
   void update_excess(Time now);
+  bool is_queue_standing(Time now) const;
   // `watermark` is find_earliest_arrival() from before the frames were taken.
   void write_frames(std::vector<FlowQueues::Frame>& frames, Time watermark);
 
@@ -66,6 +67,7 @@ class IngressQueue {
   uint64_t min_backlog_ = UINT64_MAX;
   // Since when the excess has been over the target.
   Time excess_start_time_ = kNever;
+  uint64_t excess_start_offset_ = 0;
   FlowQueues flows_;
 };
 

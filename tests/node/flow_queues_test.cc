@@ -56,6 +56,20 @@ TEST(FlowQueues, KeepTheOrderOfAFlowWithFragmentsAndMixedDscps) {
   EXPECT_TRUE(std::ranges::all_of(sequences_by_port, std::ranges::is_sorted));
 }
 
+TEST(FlowQueues, PriorityFlowsShareNoQueueWithBulkFlows) {
+  const auto queues = std::make_unique<FlowQueues>();
+  for (uint16_t port = 0; port < 5020; ++port) {
+    queues->add_frame(
+        build_classified_frame({.source_port = port}, port < 5000 ? 0 : kExpeditedForwarding), {});
+  }
+  int priority_count = 0;
+  for (int index = 0; index < 30; ++index) {
+    priority_count +=
+        queues->take_frame(5ms, /*may_drop=*/false, {}).value().sequence >= 5000 ? 1 : 0;
+  }
+  EXPECT_EQ(priority_count, 20);
+}
+
 TEST(TrafficClass, OnlyAnEcnCapablePacketIsMarked) {
   for (const FrameSpec& spec :
        {FrameSpec{}, FrameSpec{.source = "2001:db8::1", .destination = "2001:db8::2"}}) {
@@ -90,6 +104,25 @@ TEST(PriorityClass, LosesNothingWhileBulkTrafficExceedsTheContract) {
   const auto [priority_count, bulk_count] = police_frames(8);
   EXPECT_EQ(priority_count, 8000);
   EXPECT_NEAR(bulk_count, 2400, 20);
+}
+
+TEST(PriorityClass, LosesNothingInTheBacklogOfAPause) {
+  proto::SliceLimits limits;
+  limits.set_packets_per_s(1000);
+  IngressPolicer policer;
+  policer.set_limits(limits);
+  policer.set_priority_class(true);
+  policer.refill_tokens(1s);
+  policer.credit_pause({1s, 4s});
+  policer.refill_tokens(4s);
+  int admitted_count = 0;
+  for (int index = 0; index < 2700; ++index) {
+    for (int bulk_index = 0; bulk_index < 5; ++bulk_index) {
+      policer.admit_frame(build_frame({}));
+    }
+    admitted_count += policer.admit_frame(build_classified_frame({}, kExpeditedForwarding)) ? 1 : 0;
+  }
+  EXPECT_EQ(admitted_count, 2700);
 }
 
 TEST(PriorityClass, GetsNoMoreThanTheContractAndTwoBursts) {

@@ -175,6 +175,13 @@ TEST_F(IngressQueueTest, ATargetOfZeroSelectsOneQueueWithoutDrops) {
   EXPECT_EQ(count_lost_frames(), 0);
 }
 
+TEST_F(IngressQueueTest, AChangeOfTheTargetKeepsThePortOpen) {
+  start_fabric(0);
+  const size_t open_count = fabric.port_open_count;
+  start_fabric(7);
+  EXPECT_EQ(fabric.port_open_count, open_count);
+}
+
 TEST_F(IngressQueueTest, EcnCapableFlowsAreMarkedInsteadOfDropped) {
   start_fabric();
   add_bulk_flows(kEcnCapable);
@@ -224,6 +231,22 @@ TEST_F(IngressQueueTest, TheBacklogOfAPauseIsNotDropped) {
   fabric.is_paused = {};
   run_traffic(4s);
   EXPECT_GT(get_median_delay_ms(0), 50);
+  EXPECT_EQ(count_lost_frames(), 0);
+}
+
+// Without the pause, the later hops would absorb the dip.
+TEST_F(IngressQueueTest, ADipOfTheCapacityDoesNotExposeThatBacklog) {
+  start_fabric();
+  flows = {{.frames_per_tick = 8}};
+  run_traffic(200ms);
+  fabric.is_paused[1] = fabric.is_paused[2] = fabric.is_paused[3] = true;
+  run_traffic(1s);
+  fabric.is_paused = {};
+  run_traffic(1500ms);
+  egress_frames_per_tick = 6;
+  run_traffic(150ms);
+  egress_frames_per_tick = kFramesPerTick;
+  run_traffic(3s);
   EXPECT_EQ(count_lost_frames(), 0);
 }
 

@@ -92,7 +92,10 @@ class TestFabric::Machine : public Host {
     }
   }
 
-  absl::Status open_attachment(EndpointId, const proto::AttachmentSpec&) override { return {}; }
+  absl::Status open_attachment(EndpointId, const proto::AttachmentSpec&) override {
+    ++fabric_.port_open_count;
+    return {};
+  }
   void close_attachment(EndpointId) override {}
   PortState get_port_state(EndpointId id) const override {
     PortState state{id == kEgressId ? 1U : 0U};

@@ -143,6 +143,7 @@ class TestFabric {
   std::function<bool(size_t from, size_t to, Bytes datagram)> filter;
   // As each node has last reported them.
   std::array<std::map<EndpointId, proto::AttachmentStatus>, kNodeCount> attachment_statuses;
+  size_t port_open_count = 0;
   uint32_t sent_count = 0;
   // The numbers of the packets that left an attachment.
   std::vector<uint32_t> delivered;
