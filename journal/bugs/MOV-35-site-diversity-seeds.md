@@ -73,3 +73,15 @@ MOV-9's local repair was the first suspect. It only makes a local backup beside 
 
 **Tests.** `RouterOutputs.DoNotLeaveARemoteBackupBehind` has a lag of 12 MB without the fix. `SurviveACutOfThePrimaryAndAGatewayAfterAPacketHasTurnedBack` now also runs at level 2, where it lost packets.
 The tests of edits at level 2 clear `logs_router_literals`.
+
+## Seeds 1 to 4,000 with these fixes
+
+They ran on a development build of 219e8b96, which was stopped shortly after seed 4,060. The five earlier seeds passed.
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| 3639 | Lost packets | [REP-28](REP-28-discarded-term-frees-packets.md), fixed |
+| 1556, 1583, 2986, 4060 | Stalls of 2.6 to 13 s, among further faults | All have 20 Mbit/s between the sites: MOV-12 and MOV-24, by inference |
+| 3975 | A stall of 4 s | A partition began as a handoff committed. The new set's majority had not received that record, and waited. The checker expected it to serve. |
+
+Seeds 95 and 97 of the first 120 of `--compare-moves` exceed the allowed backlog, and lose nothing. That kind of failure is [still open](../moves-under-a-backlog.md#open).
