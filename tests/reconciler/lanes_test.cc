@@ -209,6 +209,35 @@ INSTANTIATE_TEST_SUITE_P(
     ::testing::Values(std::vector<std::string>{"gw3"}, std::vector<std::string>{"gw5"},
                       std::vector<std::string>{"gw1", "gw2", "gw3", "gw4", "gw5"}));
 
+// The parameter is whether the late gateway has crashed.
+class UnreportedLaneTest : public LanesTest, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(UnreportedLaneTest, RestoreKeepsALaneThatOnlyTheVSwitchReportsUntilItIsEvicted) {
+  apply_gateways("site: 'east'");
+  const FakeStore backup = store;
+  const auto former_attachments = switches["gw1"].attachments;
+  start_switch("gw5");
+  run_for(1s);
+  const uint64_t lane_id = read_lane_id("gw5");
+  ASSERT_NE(lane_id, 0);
+  switches["gw1"].attachments = former_attachments;
+  for (const char* name : {"gw2", "gw3", "gw4", "gw5"}) {
+    switches[name].is_running = false;
+  }
+  restore_store(backup);
+  run_for(20s);
+  EXPECT_EQ(read_lane_id("gw5"), lane_id);
+
+  for (auto& [name, fake] : switches) {
+    (GetParam() ? fake.has_evicted_lanes : fake.is_running) = true;
+  }
+  run_for(5s);
+  EXPECT_EQ(read_lane_id("gw5"), GetParam() ? 0 : lane_id);
+  EXPECT_EQ(std::ranges::count(list_lanes(), "gw5"), GetParam() ? 0 : 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Crashed, UnreportedLaneTest, ::testing::Bool());
+
 TEST_F(LanesTest, ApplyAdoptsLanesThatTheBackupLacks) {
   EXPECT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
   run_for(1s);

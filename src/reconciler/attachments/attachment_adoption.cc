@@ -248,6 +248,8 @@ void confirm_attachment(Step& step, const proto::AttachmentRecord& attachment) {
       ((step.now >= state.generation_loaded_at + kReconnectTimeout && !may_lack_lanes) ||
        std::ranges::all_of(list_allowed_gateways(step.store, update.spec()), is_reachable)) &&
       can_adopt_attachment(state, slice.id(), update.attachment_id()) &&
+      !(update.has_lanes() && !step.store.is_lossless_since(update.version()) &&
+        may_have_unreported_lane(state, slice)) &&
       !is_slice_outdated(state, slice)) {
     adopt_attachment(step, slice, update.attachment_id());
     confirm_gateways(step, attachment);

@@ -271,7 +271,9 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
   const proto::AttachmentRecord* stored = step.store.find_attachment(id);
   const bool is_adopted =
       stored != nullptr ? !is_confirmed(step.store, *stored) : !step.store.is_current(id);
-  if (is_adopted && !can_adopt_attachment(step.state, slice.record.id(), id)) {
+  if (is_adopted && (!can_adopt_attachment(step.state, slice.record.id(), id) ||
+                     (slice_spec.attachments(index).all_active() &&
+                      may_have_unreported_lane(step.state, slice.record)))) {
     return absl::UnavailableError(
         fmt::format("attachments[{}]: {}", index, kUnconfirmedAttachmentMessage));
   }

@@ -303,6 +303,49 @@ absl::Status write_lanes(Step& step, const proto::SliceRecord& slice,
   return absl::OkStatus();
 }
 
+bool may_have_unreported_lane(const ClusterState& state, const proto::SliceRecord& slice) {
+  std::vector<EndpointId> known_ids = list_endpoint_ids(slice);
+  std::set<EndpointId> shard_ids;
+  const auto add_lanes = [&](const proto::EndpointGroup& lanes, EndpointId vswitch_id) {
+    if (!lanes.members().empty()) {
+      std::ranges::transform(lanes.members(), std::back_inserter(known_ids), &Lane::endpoint_id);
+      std::ranges::copy(list_member_ids(slice, vswitch_id),
+                        std::inserter(shard_ids, shard_ids.end()));
+    }
+  };
+  for (const EndpointId id : slice.attachment_ids()) {
+    if (const proto::AttachmentRecord* stored = state.store.find_attachment(id)) {
+      add_lanes(stored->update().lanes(), stored->update().port().peer_id());
+    }
+    for (const auto& [gateway, status] : list_attachment_reports(state, slice.id(), id)) {
+      add_lanes(status->lane().group(), status->link().peer_id());
+    }
+  }
+  // A connected gateway that does not report the lane has restarted or removed it.
+  const auto is_unreported = [&](const proto::LinkStatus& link) {
+    return link.peer_generation() != 0 && std::ranges::count(known_ids, link.peer_id()) == 0 &&
+           !state.is_reachable(state.make_member(state.describe_address(link.peer_address())));
+  };
+  return std::ranges::any_of(shard_ids, [&](EndpointId id) {
+    // Until a stored shard has a primary, nothing shows which lanes it has admitted.
+    bool lacks_primary = state.store.find_vswitch(id) != nullptr;
+    for (const IncarnationId& incarnation : state.observations.get_reporting_switches(id)) {
+      const Session& session = *state.observations.find_session(incarnation);
+      const proto::VSwitchStatus* status = find_value(session.vswitches, id);
+      if (!session.reachable || status == nullptr) {
+        continue;
+      }
+      for (const proto::ReplicaStatus& replica : status->replicas()) {
+        if (std::ranges::any_of(replica.links(), is_unreported)) {
+          return true;
+        }
+        lacks_primary &= !replica.committed();
+      }
+    }
+    return lacks_primary;
+  });
+}
+
 void adopt_lanes(const ClusterState& state, const proto::AttachmentStatus& status,
                  proto::AttachmentRecord& attachment) {
   proto::AttachmentUpdate& update = *attachment.mutable_update();

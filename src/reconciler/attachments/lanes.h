@@ -20,6 +20,10 @@ absl::Status write_lanes(Step& step, const proto::SliceRecord& slice,
                          const proto::AttachmentSpec& former_spec,
                          proto::AttachmentRecord& attachment);
 
+// Whether a vswitch of `slice` may use a lane that neither the store nor a gateway's report names.
+// An adoption would remove that lane, so it waits for the report or for the lane's eviction.
+bool may_have_unreported_lane(const ClusterState& state, const proto::SliceRecord& slice);
+
 // Takes the lanes that a gateway reports, if the store has lost them.
 void adopt_lanes(const ClusterState& state, const proto::AttachmentStatus& status,
                  proto::AttachmentRecord& attachment);
