@@ -77,13 +77,12 @@ void Attachment::apply_update(const proto::AttachmentUpdate& update) {
   }
   set_port(update.port(), version_);
   const View view{update.epoch(), update.term()};
-  if (lane_ != nullptr) {
-    update_links();
-  } else if (role_ == nullptr ||
-             (!update.is_observed() && may_start_view(view) &&
-              std::ranges::equal(view_string(update.incarnation()), slice_.local.incarnation))) {
+  if (role_ == nullptr
+          ? lane_ == nullptr
+          : (!update.is_observed() && may_start_view(view) &&
+             std::ranges::equal(view_string(update.incarnation()), slice_.local.incarnation))) {
     start_view(view, update.generation());
-  } else if (is_active()) {
+  } else if (is_active() || lane_ != nullptr) {
     update_links();
   }
   if (role_ != nullptr) {

@@ -27,7 +27,6 @@ const proto::EndpointGroup::Member* find_lane(const proto::AttachmentUpdate& upd
 }
 
 void Lane::set_group(const proto::EndpointGroup& group) {
-  is_drained_ &= group.version() == group_.version();
   group_ = group;
   is_draining_ = std::ranges::find(group.members(), id_, &proto::EndpointGroup::Member::endpoint_id)
                      ->is_draining();
@@ -112,7 +111,7 @@ void Lane::handle_client_record(Bytes body) {
     handle_request(*record);
   } else if (record->type != Type::kOpen || record->number != kLaneProtocolVersion) {
     refuse_client("the client's first lane record is not an open record of version 1");
-  } else if (is_closing()) {
+  } else if (is_closing() || is_draining_) {
     connection_.stage = Connection::Stage::kAwaitingSession;
   } else {
     start_session();
@@ -214,6 +213,10 @@ void Lane::share_usage(const IngressUsage& usage, const IngressPolicer& policer)
 }
 
 void Lane::advance_state(bool has_held_ingress) {
+  // A draining lane without a session has reported that it is drained. A controller may act on that
+  // at any later time, so only the end of the drain allows another session.
+  const bool may_start_session =
+      connection_.stage == Connection::Stage::kAwaitingSession && !is_draining_;
   switch (state_) {
     case Status::STATE_JOINING:
     case Status::STATE_STARTED:
@@ -222,27 +225,34 @@ void Lane::advance_state(bool has_held_ingress) {
       if (std::ranges::all_of(shards_, &Shard::is_admitted)) {
         follow_drain();
       }
+      if (has_finished_drain(has_held_ingress)) {
+        answer_flushes(false);
+        send_record({Type::kClose, id_, session_});
+        set_state(Status::STATE_LEAVING);
+      }
       break;
     case Status::STATE_CLOSING:
       if (has_held_ingress || links_.count_uncommitted_bytes() != 0) {
         break;
       }
       // The ingress may be freed only after the new client has read its results.
-      if (connection_.stage == Connection::Stage::kAwaitingSession) {
+      if (may_start_session) {
         start_session();
       } else if (links_.is_ingress_freed()) {
         set_state(Status::STATE_LEAVING);
       }
       break;
     case Status::STATE_LEAVING:
-      if (connection_.stage == Connection::Stage::kAwaitingSession) {
+      if (may_start_session) {
         start_session();
       } else if (std::ranges::all_of(shards_, &Shard::has_evicted_session)) {
         set_state(Status::STATE_IDLE);
       }
       break;
     default:
-      break;
+      if (may_start_session) {
+        start_session();
+      }
   }
 }
 
@@ -260,20 +270,21 @@ void Lane::follow_drain() {
   }
 }
 
-// A shard with an older group may yet learn of the end of an earlier drain.
+// A shard with an older group may yet learn of the end of an earlier drain. The release proves
+// that the other lanes work, and have taken the flows.
 bool Lane::has_followed_drain(const Shard& shard) const {
-  return shard.state == LaneMap::STATE_IDLE && shard.group_version >= group_.version();
+  return shard.state == LaneMap::STATE_IDLE && shard.group_version >= group_.version() &&
+         shard.released_version >= shard.map_version;
 }
 
-bool Lane::is_drained(bool has_held_ingress) const {
+bool Lane::has_finished_drain(bool has_held_ingress) const {
   const auto has_ended_egress = [&](const Shard& shard) {
     return has_followed_drain(shard) && shard.confirmed_version >= shard.map_version;
   };
-  return get_generation() == 0 ||
-         (state_ == Status::STATE_STOPPED &&
-          connection_.answered_barrier_number == connection_.sent_barrier_number &&
-          connection_.output.empty() && std::ranges::all_of(shards_, has_ended_egress) &&
-          !has_held_ingress && links_.is_ingress_freed());
+  return state_ == Status::STATE_STOPPED &&
+         connection_.answered_barrier_number == connection_.sent_barrier_number &&
+         connection_.output.empty() && std::ranges::all_of(shards_, has_ended_egress) &&
+         !has_held_ingress && links_.is_ingress_freed();
 }
 
 void Lane::answer_flushes(bool has_held_ingress) {
@@ -386,8 +397,6 @@ Time Lane::run_session(bool has_held_ingress, Time now) {
     answer_flushes(has_held_ingress);
     answer_lost_sessions();
   }
-  const bool was_drained = std::exchange(is_drained_, is_draining_ && is_drained(has_held_ingress));
-  has_status_change_ |= is_drained_ != was_drained;
   return state_ == Status::STATE_IDLE ? kNever : send_due_reports(now);
 }
 
@@ -396,7 +405,7 @@ void Lane::add_status(proto::AttachmentStatus& status) const {
   lane.set_lane_id(id_);
   lane.set_state(state_);
   lane.set_session(session_);
-  lane.set_is_drained(is_drained_);
+  lane.set_is_drained(is_draining_ && get_generation() == 0);
   *lane.mutable_group() = group_;
   if (!connection_.error.empty()) {
     status.set_error(std::string(connection_.error));

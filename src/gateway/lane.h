@@ -24,7 +24,7 @@ const proto::EndpointGroup::Member* find_lane(const proto::AttachmentUpdate& upd
 //   Idle --open--> Joining --admitted by all--> Started <--drain--> Stopped
 //                     |                            |                   |
 //                     +----------------------------+-------------------+
-//                       | the connection ends         | a shard evicts the session
+//                       | the connection ends         | an eviction, or the drain is finished
 //                       v                             v
 //                    Closing --ingress delivered--> Leaving --evicted by all--> Idle
 //
@@ -147,7 +147,7 @@ class Lane {
   void advance_state(bool has_held_ingress);
   void follow_drain();
   bool has_followed_drain(const Shard& shard) const;
-  bool is_drained(bool has_held_ingress) const;
+  bool has_finished_drain(bool has_held_ingress) const;
   void answer_flushes(bool has_held_ingress);
   void answer_lost_sessions();
   static void schedule_report(Shard& shard);
@@ -162,7 +162,6 @@ class Lane {
   Status::State state_ = Status::STATE_IDLE;
   uint32_t session_ = 0;
   bool is_draining_ = false;
-  bool is_drained_ = false;
   bool has_status_change_ = false;
   // By link.
   std::vector<Shard> shards_;

@@ -236,7 +236,7 @@ TEST_F(LaneTest, IsDrainedOnlyWhenItsEgressIsReadAndItsIngressIsFreed) {
   set_draining(true);
   for (size_t index = 0; index < kShardCount; ++index) {
     EXPECT_THAT(read_egress(), IsEmpty());
-    assign_lane(index, 2, LaneMap::STATE_IDLE);
+    assign_lane(index, 2, LaneMap::STATE_IDLE, 2);
   }
   EXPECT_THAT(read_egress(),
               ElementsAre(encode_body(Type::kStop, 1), encode_body(Type::kBarrier, 1)));
@@ -251,18 +251,20 @@ TEST_F(LaneTest, IsDrainedOnlyWhenItsEgressIsReadAndItsIngressIsFreed) {
   send_record({Type::kBarrier, kLaneId, 1 + kShardCount});
   EXPECT_FALSE(get_status().is_drained()) << "a successor may need the frame again";
   shards[0].get_link().get_receiver().set_free_limit(UINT64_MAX);
-  EXPECT_TRUE(get_status().is_drained());
-
   set_draining(true);
   EXPECT_FALSE(get_status().is_drained()) << "a version between the two may end the drain";
   for (size_t index = 0; index < kShardCount; ++index) {
-    assign_lane(index, 2, LaneMap::STATE_IDLE);
+    assign_lane(index, 2, LaneMap::STATE_IDLE, 2);
   }
   EXPECT_TRUE(get_status().is_drained());
+  EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kClose, 1)));
 
+  set_client(200);
+  send_record({Type::kOpen, 0, kLaneProtocolVersion});
+  EXPECT_THAT(read_egress(), IsEmpty());
   set_draining(false);
   EXPECT_FALSE(attachment->build_status().lane().is_drained());
-  EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kStart, 1)));
+  EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kOpen, 2)));
 }
 
 TEST_F(LaneTest, RestartInPlaceKeepsTheSessionItsWaitsAndItsRequests) {

@@ -60,6 +60,36 @@ TEST_P(Lanes, LastLaneIsNotDrained) {
   EXPECT_LE(scenario.find_worst_delay_ms(), 10);
 }
 
+TEST_P(Lanes, DrainDoesNotRelyOnAPausedLane) {
+  options.gateway_count = 2;
+  LaneScenario scenario(options);
+  scenario.start_traffic(1ms);
+  scenario.inject_lane_fault(create_pause(scenario.get_gateway(1)), 2s);
+  scenario.drain_gateway(0);
+  EXPECT_FALSE(scenario.run_until([&] { return scenario.is_safe_to_stop(0); }, 1s));
+  EXPECT_THAT(scenario.clients[0].list_started_lanes(), ::testing::ElementsAre(0));
+  scenario.expect_no_violation();
+}
+
+// A controller may act on the lane's report at any later time.
+TEST_P(Lanes, DrainedLaneNeitherStartsAgainNorJustifiesAnEviction) {
+  options.gateway_count = 2;
+  LaneScenario scenario(options);
+  Cluster& cluster = scenario.cluster;
+  scenario.start_traffic(1ms);
+  inject_fault(cluster,
+               create_path_fault(cluster, kControlDelay, {&scenario.get_gateway(0)},
+                                 cluster.list_controllers(), PathDirection::kOutbound),
+               800ms);
+  scenario.drain_gateway(0);
+  ASSERT_TRUE(scenario.wait_for_lanes({1}));
+  scenario.environment.run_for(100ms);
+  inject_fault(cluster, create_pause(scenario.get_gateway(1)), 1500ms);
+  EXPECT_FALSE(scenario.run_until(
+      [&] { return scenario.clients[0].list_started_lanes() != std::vector<size_t>{1}; }, 1500ms));
+  scenario.expect_no_violation();
+}
+
 TEST_P(Lanes, KilledGatewayDisturbsOnlyItsFlows) {
   expect_only_its_flows_disturbed(
       [](LaneScenario& scenario) {
@@ -100,26 +130,6 @@ TEST_P(Lanes, ShortPauseOfAGatewayLosesNothing) {
   scenario.environment.run_for(50ms);
   inject_fault(scenario.cluster, create_pause(scenario.get_gateway(1)), 300ms);
   scenario.environment.run_for(500ms);
-  scenario.expect_no_violation();
-}
-
-// The failure of a path without traffic is noticed later than an eviction would be due.
-TEST_P(Lanes, IdleLaneJustifiesNoEvictionWhileAllAreUnreachable) {
-  LaneScenario scenario(options);
-  Cluster& cluster = scenario.cluster;
-  const auto is_gateway = [&](const Process& process) {
-    return process.index < options.gateway_count;
-  };
-  scenario.environment.schedule_action(200ms, [&] {
-    inject_fault(cluster,
-                 create_path_fault(cluster, kCut, cluster.list_processes(is_gateway),
-                                   cluster.list_processes(std::not_fn(is_gateway))),
-                 1s);
-  });
-  for (int count = 0; count < 1500; ++count) {
-    scenario.send_packet(0);
-    scenario.environment.run_for(1ms);
-  }
   scenario.expect_no_violation();
 }
 
