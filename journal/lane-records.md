@@ -19,7 +19,7 @@ An all-active attachment keeps one record, which lists its lanes. A record for e
 The first version took the lanes from the gateways' reports, and then applied the normal rules. That replaced a working lane in all three cases of
 `RestoreKeepsTheLanesOfLateGateways`: its gateway had restarted since the backup, had joined since, or was late like all others.
 A lane now counts as restarted only once the registered process has connected, or the vswitch has evicted it. The adoption also waits for one report.
-If the only gateway that reports was cut off from the controllers before the last change, the lanes that it lacks are still replaced.
+It also waits for each admitted lane that no gateway has reported.
 
 ## What the lab checks after a crash
 

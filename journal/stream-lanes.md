@@ -29,7 +29,22 @@ VXLAN lanes will need the leases and the claims. They can use the same maps, mar
 | An eviction released waiting packets whose lane had not yet read the eviction's marker. | Writing [the vswitch's side](lanes-at-the-vswitch.md) | A release carries the evictions on which it rests. |
 | If all lanes were draining, the vswitch activated all. One had already reported that it was drained, and the controller removed it. I had seen this race, and wrongly thought that it needed a fault. Two overlapping drains suffice. | Seeds 52, 126 and 293 of the first 300 | The active lanes stay active, and an idle one returns only if there is no other. |
 | A lane could see a drain, its abort and a second drain, and report success while a shard had yet to see the abort. | Reading the code after that failure | A lane is drained only when every shard has its version of the group. |
-| A primary that was cut off from all gateways evicted the busy lanes, because it noticed the failure of an idle lane's path 0.4 s later. | Seed 945 | The delay of an eviction begins when another lane has answered a new probe. |
+| A primary that was cut off from all gateways evicted the busy lanes, because it noticed the failure of an idle lane's path 0.4 s later. | Seed 945 | The delay of an eviction runs only while another lane and a backup keep answering. |
+| A drain moved its flows to a paused lane and reported success. That lane's eviction activated the drained one again, which the controller then removed. The first fix of this race had only made it rarer. | A test on real processes with a slow store | A drain needs the release of its marker, which proves that the other lanes work. The lane then ends its session, and starts none until the drain is aborted. |
+| After a restore, a timer ended the wait for the gateways, and a report with an older group replaced a working lane. | Reading the code | The adoption waits until each lane that a shard has admitted is reported or evicted. A lane without a session can still be replaced. |
+
+## Measurements
+
+Commit aaa24342, on 32 idle virtual cores (AMD EPYC). No run lost a packet outside a failed lane, except in the last row.
+
+| Scenario | Target | Result |
+|---|---|---|
+| `lane-drain`, three runs of 720 drains | Worst delay 25 ms | 163, 39 and 52 ms, with 50, 20 and 0 elections. The steady p99 is already 13 to 15 ms. |
+| `lane-crash`, other lanes | No loss, and 25 ms | No loss; 20, 34 and 48 ms |
+| `lane-crash`, the killed lane | 50 ms | 21, 25 and 26 ms |
+| `lane-crash`, the silently lost lane | 450 ms | 374, 371 and 372 ms |
+| `bulk-tenant`, one run of 15 s at each rate | 1.5M packets/s | 0.7M has a p99 of 3.6 ms. 1.1M builds a backlog of 3.7 s, and 1.5M one of 10 s. The bottleneck was not located. |
+| `large-tenant` | 10M packets/s | No valid run. At 5M the generator, which has one thread for each attachment, sent 55% of its packets, and half of those were lost. |
 
 ## Links to shards
 

@@ -1,6 +1,7 @@
 """A client of an all-active stream attachment, as docs/lanes.md describes it."""
 
 import dataclasses
+import errno
 import itertools
 import socket
 import struct
@@ -51,8 +52,8 @@ class Flow:
 
 
 class LaneClient:
-    def __init__(self, paths):
-        self.paths = paths
+    def __init__(self, addresses):
+        self.addresses = addresses
         self.connections = {}
         self.flows = {}
         self.closed_sessions = {}
@@ -67,7 +68,7 @@ class LaneClient:
 
     def poll_connections(self):
         """Yields each received frame with the name of its gateway."""
-        for name in self.paths.keys() - self.connections.keys():
+        for name in self.addresses.keys() - self.connections.keys():
             self.open_connection(name)
         for index, flow in self.flows.items():
             self.advance_flow(index, flow)
@@ -81,9 +82,10 @@ class LaneClient:
                     yield name, body
 
     def open_connection(self, name):
-        stream = socket.socket(socket.AF_UNIX)
+        address = self.addresses[name]
+        stream = socket.socket(socket.AF_INET if isinstance(address, tuple) else socket.AF_UNIX)
         stream.setblocking(False)
-        if stream.connect_ex(str(self.paths[name])) != 0:
+        if stream.connect_ex(address) not in (0, errno.EINPROGRESS):
             stream.close()
             return
         self.connections[name] = Connection(stream)

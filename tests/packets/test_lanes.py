@@ -1,6 +1,7 @@
 """All-active attachments on real processes, without and with shards."""
 
 import collections
+import socket
 import struct
 import time
 
@@ -37,7 +38,7 @@ class Tenant:
             "links": [{"from": "lan", "to": "edge.inside"}, {"from": "edge.outside", "to": "wan"}]}
         cluster.call_api("PUT", "slices/lanes", self.spec)
         self.clients = {
-            side: LaneClient({name: cluster.directory / f"{side}-{name}" for name in GATEWAYS})
+            side: LaneClient({name: f"{cluster.directory}/{side}-{name}" for name in GATEWAYS})
             for side in ("lan", "wan")}
         self.sent_count = self.lost_count = 0
         self.received_ends = {(side, index): 0
@@ -143,6 +144,35 @@ def test_every_flow_continues_after_a_kill(tenant):
     wait_for_eviction(tenant)
     tenant.cluster.start_switch("gw1", arguments)
     tenant.expect_both_lanes()
+    assert tenant.lost_count == 0
+
+
+def test_a_dead_gateway_is_drained(tenant):
+    arguments = tenant.cluster.kill_switch("gw1")
+    wait_for_eviction(tenant)
+    assert tenant.run_operation(drain={"of": {"name": "gw1"}})["safe_to_stop"] == ["gw1"]
+    tenant.cluster.start_switch("gw1", arguments)
+    tenant.run_operation(uncordon={"name": "gw1"})
+    tenant.expect_both_lanes()
+    assert tenant.lost_count == 0
+
+
+def test_a_tcp_client_opens_one_session_after_another(tenant):
+    """The gateways share a network namespace, so only one can have the TCP port."""
+    client = tenant.clients["lan"]
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        client.addresses = {"gw1": reservation.getsockname()}
+        tenant.spec["attachments"][0].update(
+            gateways=["gw1"], stream={"listen": f"127.0.0.1:{reservation.getsockname()[1]}"})
+        tenant.cluster.call_api("PUT", "slices/lanes", tenant.spec)
+        for _ in range(3):
+            for name in list(client.connections):
+                client.close_connection(name)
+            tenant.run_until(lambda: client.list_started_gateways() == ["gw1"]
+                             and not client.unanswered_losses, sends_frames=False)
+            tenant.wait_for_delivery()
     assert tenant.lost_count == 0
 
 
