@@ -17,12 +17,15 @@ The source adds its own demands, and the path proves that total.
 | A path whose failed proof measures under half of the sites' present traffic omits the total | Built. A full queue dropped the padding, so the shared link itself measured that little. Only complete trains count now. |
 | The total is written with the move's record | Not built. The attachments of one drain start in one transaction, and would not see each other. It is computed for each update from the committed store instead. |
 
+A model tester moved three slices of 5.6 Mbit/s behind 20 Mbit/s on real processes. All committed, and their delay rose by 0.1 s per second, because headers, acknowledgements and
+retransmissions take the rest. The other slices now count 1.5 times. Two slices of 13.6 Mbit/s were refused before that too. A drain whose moves exceed a link together repeats them together, and moves none.
+
 **Limits.** A proof ends at 2 Gbit/s, and one path cannot measure a link that is wider than itself. A path whose own bottleneck is between 80% and all of the sites' total is refused although it shares
 no link; `--allow-unverified` moves there. Links that several pairs of sites share are unknown.
 
 **Cost.** A small slice now sends the padding of the total, at most about 2.5 MiB on each new path between sites. Each update of such a move visits the vswitches of both sites. Moves within a site cost nothing.
 
-**MOV-64.** The test first also required a delay of at most 500 ms. While the second move waits 2 s for its abort, the link is congested, and the first slice's packets wait up to 1.4 s.
+**MOV-70.** The test first also required a delay of at most 500 ms. While the second move waits 2 s for its abort, the link is congested, and the first slice's packets wait up to 1.4 s.
 The padding was under 8 kB per round, so the log of the three learners is the inferred cause. That limit is now an expected failure.
 
 **Tests.** `SlicesOnASharedLink.*`. The first was the expected failure.

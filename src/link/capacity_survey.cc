@@ -73,7 +73,8 @@ uint64_t CapacitySurvey::sum_shared_traffic(const PathEnds& path,
   if (traffic == nullptr) {
     return 0;
   }
-  uint64_t sum = traffic->planned_bytes_per_s();
+  // Competing senders do not fill a link: one was congested at 80% of its rate.
+  uint64_t sum = traffic->planned_bytes_per_s() * 3 / 2;
   for (const auto& [other_path, bytes_per_s] : demands) {
     const proto::SiteTraffic* other = find_site_traffic(other_path);
     sum += other != nullptr && other->site_pair_index() == traffic->site_pair_index() ? bytes_per_s

@@ -136,8 +136,15 @@ TEST_F(SlicesOnASharedLink, TheSecondMoveAbortsIfBothExceedIt) {
   move_first_slice(7);
   scenario.submit_move(make_move_request(scenario, 1));
   EXPECT_THAT(wait_for_abort(scenario), HasSubstr(" carries about "));
-  // A violation or a loss would be a second failure. The delay is the known issue MOV-64.
+  // A violation or a loss would be a second failure. The delay is the known issue MOV-70.
   EXPECT_NONFATAL_FAILURE(scenario.expect_no_loss(500ms), "worst_delay");
+}
+
+// Together they would use 90% of the link.
+TEST_F(SlicesOnASharedLink, TheSecondMoveAbortsWithoutAMargin) {
+  move_first_slice(4);
+  scenario.submit_move(make_move_request(scenario, 1));
+  EXPECT_THAT(wait_for_abort(scenario), HasSubstr(" carries about "));
 }
 
 TEST_F(SlicesOnASharedLink, ConcurrentMovesLoseNothingIfBothExceedIt) {
