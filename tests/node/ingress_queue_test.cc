@@ -1,6 +1,6 @@
 // AttachmentSpec.queue_delay_ms, in front of an egress that carries 200 Mbit/s.
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "node/test_fabric.h"
 #include "packet/frame_builder.h"
@@ -209,6 +209,20 @@ TEST_F(IngressQueueTest, ThePriorityClassGetsThreeQuartersOfABottleneck) {
   run_traffic(1s);
   measure_traffic(1s);
   EXPECT_NEAR(flows[0].delays.size(), 15'000, 500);
+}
+
+TEST_F(IngressQueueTest, APolicerAdmitsConformingFramesThatWereOvertaken) {
+  fabric.set_config(
+      "functions {id: 2 policer {from_inside {packets_per_s: 32000 burst_packets: 400}}}");
+  start_fabric();
+  flows = {{.frames_per_tick = 1}, {.frames_per_tick = 13}};
+  run_traffic(2s);
+  fabric.restart_gateway();
+  egress_frames_per_tick = 100 * kFramesPerTick;
+  run_traffic(500ms);
+  const uint64_t drop_count = (*fabric.get_statistics(1).mutable_drops())["policer"];
+  EXPECT_LT(drop_count, 50);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0) << "FN-70", "FN-70");
 }
 
 TEST_F(IngressQueueTest, TheWindowDoesNotThrottleALongPath) {
