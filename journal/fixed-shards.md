@@ -53,7 +53,9 @@ has used it: an unsharded pool forgets a removed backend without packets at once
   order between two flows, and an exact policer.
 - `--shards`, seeds 1 to 400: 41,609 moves without a lost, duplicated or reordered packet outside a fault window. Seed 88 fails `liveness`: all backups are behind a saturated link of 20 Mbit/s,
   and one shard delivers nothing for 2 s during a move while its log advances by about 70 kB/s. It resembles MOV-24, and I did not isolate it further.
-  With `--routers`, 80 seeds (8,401 moves) and 50 with site diversity (5,249 moves) pass.
+  With `--routers`, seed 95 of 150 (15,524 moves) fails `liveness` in an unsharded slice, which I did not examine.
+- With `--routers --site-diversity`, seed 251 loses a shard's state and packets. Two of its machines crash 5.1 s apart, and the repair over the 20 Mbit/s link has not finished. Its primary survives,
+  but the controller uses no neighbors' reports to prove that a shard's survivor is complete. Both seeds failed just before the fix of MOV-64.
 - An unsharded primary executes 0.3% more instructions in `lone_primary` and `thin_primary` of `node_benchmark` (88a0c09c against c308ad74, under Callgrind).
 
 Two defects passed all of these in-process tests, and showed only on a running cluster. A hairpinned packet crashed a receiving NAT that was the last function, because my tests had a firewall on each side.
