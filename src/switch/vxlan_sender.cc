@@ -1,5 +1,6 @@
 #include "switch/vxlan_sender.h"
 
+#include <linux/net_tstamp.h>
 #include <sys/timerfd.h>
 
 #include "attachment/records.h"
@@ -15,7 +16,7 @@ constexpr size_t kDatagramOverhead = 768;
 constexpr Duration kPollInterval = 250us;
 // A window that takes longer to drain is halved. CoDel drops after 100 ms of a standing queue.
 constexpr Duration kMaxDrainTime = 30ms;
-// An unused window returns to kMinWindowSize, before the next hop needs resolving again.
+// An unused window returns to kMinWindowSize, because the interface's rate may have changed.
 constexpr Duration kWindowLifetime = 5s;
 // A neighbor that is down, or a frame that the device always refuses, must not block the link.
 constexpr Duration kProgressTimeout = 300ms;
@@ -25,9 +26,30 @@ constexpr size_t kMinPollCount = 8;
 // With IP_RECVERR, an ICMP error for an earlier datagram fails one send.
 constexpr int kMaxSendAttemptCount = 4;
 constexpr size_t kMaxBatchFrameCount = 512;
+// The minimal receive buffer of a send socket holds fewer entries.
+constexpr int kMaxErrorQueueLength = 8;
 
 Bytes get_record(Bytes frame) {
   return {frame.data() - kRecordHeaderSize, kRecordHeaderSize + frame.size()};
+}
+
+// Calls `send_datagrams`, and returns whether its packet has passed the neighbor queue. The kernel
+// then queues a timestamp on `socket` during the system call, before the packet enters the qdisc.
+bool send_with_neighbor_probe(const FileDescriptor& socket,
+                              absl::FunctionRef<void()> send_datagrams) {
+  // Returns zero for a timestamp, which has no payload, and -1 if the queue is empty.
+  const auto read_error_queue = [&] {
+    uint8_t byte = 0;
+    return recv(socket.get_value(), &byte, sizeof(byte), MSG_ERRQUEUE);
+  };
+  // Discards ICMP errors and late timestamps.
+  for (int count = 0; count < kMaxErrorQueueLength && read_error_queue() >= 0; ++count) {
+  }
+  set_socket_option(socket, SOL_SOCKET, SO_TIMESTAMPING,
+                    SOF_TIMESTAMPING_TX_SCHED | SOF_TIMESTAMPING_OPT_TSONLY);
+  send_datagrams();
+  set_socket_option(socket, SOL_SOCKET, SO_TIMESTAMPING, 0);
+  return read_error_queue() == 0;
 }
 
 }  // namespace
@@ -112,7 +134,7 @@ bool VxlanSender::is_window_full() {
   const Time now = read_clock();
   window_size_ = now > window_use_time_ + kWindowLifetime ? kMinWindowSize : window_size_;
   window_use_time_ = size >= kMinWindowSize ? now : window_use_time_;
-  return size >= window_size_;
+  return size >= (is_next_hop_resolved_ ? window_size_ : kMinWindowSize);
 }
 
 int VxlanSender::send_datagrams(std::span<const Bytes> frames, OuterFields fields) {
@@ -121,13 +143,25 @@ int VxlanSender::send_datagrams(std::span<const Bytes> frames, OuterFields field
   for (const Bytes frame : frames) {
     codec_.append_datagram(frame, datagrams);
   }
-  const int error = sockets_[fields.get_source_port_index()].send_datagrams(
-      remote_, datagrams, kVxlanHeaderSize + frames.front().size(), fields.traffic_class);
+  TunnelSocket& socket = sockets_[fields.get_source_port_index()];
+  int error = 0;
+  const auto send_buffer = [&] {
+    error = socket.send_datagrams(remote_, datagrams, kVxlanHeaderSize + frames.front().size(),
+                                  fields.traffic_class);
+  };
+  const size_t new_unchecked_size = unchecked_size_ + datagrams.size() + kDatagramOverhead;
+  // Only the last send before a check of an enlarged window needs the probe.
+  if (window_size_ > kMinWindowSize && new_unchecked_size >= kQueueCheckInterval) {
+    is_next_hop_resolved_ = send_with_neighbor_probe(socket.get_descriptor(), send_buffer);
+  } else {
+    is_next_hop_resolved_ = false;
+    send_buffer();
+  }
   is_filtered_ = error == EPERM;
   if (error != 0) {
     return error;
   }
-  unchecked_size_ += datagrams.size() + kDatagramOverhead;
+  unchecked_size_ = new_unchecked_size;
   max_frame_size_ = std::max(max_frame_size_, frames.front().size());
   poll_count_ = 0;
   Bytes adjacent = get_record(frames.front());

@@ -66,6 +66,8 @@ class VxlanSender {
   // The end of `buffer_`.
   Bytes unsent_records_;
   uint64_t window_size_ = kMinWindowSize;
+  // The last send is known to have passed the neighbor queue. Otherwise kMinWindowSize applies.
+  bool is_next_hop_resolved_ = false;
   // When read_queue_size() was last found to be at least kMinWindowSize.
   Time window_use_time_{};
   // An estimate of what has been added to read_queue_size() since the last check.

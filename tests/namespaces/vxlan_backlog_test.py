@@ -12,6 +12,9 @@ from namespace_test_base import FIREWALL, NamespaceTest, run_tests
 DATAGRAM_COUNT = 1500
 OVERSIZED_COUNT = 20
 MIN_WINDOW_SIZE = 96 * 1024
+# kProgressTimeout and kWaitBackoff of VxlanSender.
+PROGRESS_TIMEOUT_S = 0.3
+WAIT_BACKOFF_S = 10
 # Switches report their counters once per second.
 REPORT_DELAY_S = 3
 # Prints the number in each datagram. Option 33 is SO_RCVBUFFORCE.
@@ -25,10 +28,11 @@ receiver.bind(("192.0.2.11", 9000))
 while True:
     print(int(receiver.recv(2000)), flush=True)
 """
-# Arguments: the number of datagrams and their size.
+# Arguments: the number of datagrams and their size. Prints the monotonic time of its start.
 SENDER = """
-import socket, sys
+import socket, sys, time
 sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+print(time.monotonic())
 for number in range(int(sys.argv[1])):
     sender.sendto(b"%*d" % (int(sys.argv[2]), number), ("192.0.2.11", 9000))
 """
@@ -153,6 +157,35 @@ class VxlanBacklogTest(NamespaceTest):
         lab.wait_until(lambda: self.log_path.read_text().count("\n") >= DATAGRAM_COUNT, "output")
         self.assertEqual(list(map(int, self.log_path.read_text().split())),
                          list(range(DATAGRAM_COUNT)))
+
+    def test_output_waits_for_each_resolution_of_the_next_hop(self):
+        self.start_receiver("resolution")
+        self.server.run_command("ip link set underlay arp off")
+        self.disable_neighbor_discovery()
+        neighbor = f"172.16.{self.server.index}.2 dev veth{self.server.index}"
+        remote_mac = self.server.run_command("ip -brief link show underlay").split()[2]
+        datagram_count = 400
+
+        def send_during_resolution():
+            """Returns False if the resolution took so long that output need not wait for it."""
+            line_count = self.log_path.read_text().count("\n")
+            lab.run_command(f"ip neighbor del {neighbor}".split())
+            start_time = float(self.client.run_command(sys.executable, "-c", SENDER,
+                                                       str(datagram_count), "1300"))
+            time.sleep(0.03)
+            lab.run_command(f"ip neighbor replace {neighbor} lladdr {remote_mac}".split())
+            if time.monotonic() - start_time >= PROGRESS_TIMEOUT_S:
+                time.sleep(WAIT_BACKOFF_S)
+                return False
+            lab.wait_until(lambda: self.log_path.read_text().count("\n")
+                           >= line_count + datagram_count, "output")
+            self.assertCountEqual(map(int, self.log_path.read_text().split()[line_count:]),
+                                  range(datagram_count))
+            return True
+
+        # The first wait enlarges the window beyond the limit of the neighbor queue.
+        for _ in range(2):
+            lab.wait_until(send_during_resolution, "resolution within PROGRESS_TIMEOUT_S")
 
     def test_the_window_grows_behind_a_standing_queue_of_another_sender(self):
         self.start_receiver("standing")
