@@ -30,3 +30,9 @@ A model that wrote none of these changes read their differences from 8e885e3a, a
 | `DrainedLink`'s store delay starts after the barrier | The fault still starts after the drain and before the reply. |
 | `PathProofTest`, `UnderlayMonitorTest`, `RouteTrialTest` | They follow the new states, and still cover `kUnchanged` and `kSuspected` with evidence. |
 | The reconciler's fake switch, the packet harness, `TestVSwitch`, the lab's `ConfigMonitor` | Without shards and lanes they check the same or more. |
+
+## Added after the review
+
+- A lab run fails if a lane fault exempts losses and `other_lane_packets` is 0. That figure is a sum over the run's faults.
+- Four `ManagedIngress` scenarios put a backlog of one flow in the default queue of a floating address, during moves, a failover and a takeover. They found no bug.
+  Several flows, and the seeded runs, still need a checker with an order per flow.

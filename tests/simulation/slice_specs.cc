@@ -81,7 +81,7 @@ void set_mobility(proto::SliceSpec& spec, size_t slice_index, int side, Mobility
       format_switch_name(attachment.gateway() == format_switch_name(0) ? 1 : 0));
   attachment.clear_gateway();
   if (mobility == Mobility::kFloating) {
-    // DeliveryChecker expects one FIFO queue. IngressQueueTest covers the managed ones.
+    // DeliveryChecker expects one FIFO queue. ManagedIngress scenarios use a single flow instead.
     attachment.set_queue_delay_ms(0);
     proto::VxlanAttachment& vxlan = *attachment.mutable_vxlan();
     vxlan.set_vni(1 + 2 * slice_index + side);

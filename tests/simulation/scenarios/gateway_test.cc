@@ -308,6 +308,59 @@ TEST_P(Gateway, SourceSendsItsBacklogThatTheTargetCannotFetch) {
   scenario.expect_no_loss(3s);
 }
 
+// VXLAN's default ingress queue. DeliveryChecker expects one order, so the tenant has one flow.
+class ManagedIngress : public ::testing::Test {
+ protected:
+  static ScenarioOptions create_options() {
+    ScenarioOptions options = create_backlog_options();
+    options.profile.max_flow_count = 1;
+    options.edit_spec = [](proto::SliceSpec& spec) {
+      for (proto::AttachmentSpec& attachment : *spec.mutable_attachments()) {
+        attachment.clear_queue_delay_ms();
+      }
+    };
+    return options;
+  }
+
+  void expect_delivered_backlog() {
+    scenario.run_slowly_for(4s);
+    scenario.expect_no_loss(3s);
+    EXPECT_GT(scenario.tenants[0].delivery.get_worst_delay(), 1s);
+    EXPECT_EQ(scenario.get_lan().gateway(), "gw1");
+  }
+
+  GatewayScenario scenario{Mobility::kFloating, create_options()};
+};
+
+TEST_F(ManagedIngress, MoveKeepsTheBacklog) {
+  scenario.hand_off_backlog();
+  expect_delivered_backlog();
+}
+
+TEST_F(ManagedIngress, MoveKeepsTheBacklogThatTheTargetCannotFetch) {
+  scenario.cut_paths({&scenario.get_switch(0)}, {&scenario.get_switch(1)}, 5s);
+  scenario.hand_off_backlog();
+  expect_delivered_backlog();
+}
+
+TEST_F(ManagedIngress, FailoverDuringAMoveKeepsTheBacklog) {
+  scenario.hand_off_backlog();
+  scenario.crash_processes(scenario.list_hosts({0}), 1s);
+  expect_delivered_backlog();
+}
+
+TEST_F(ManagedIngress, TakeoverFromTheTargetKeepsTheBacklogOfTheSource) {
+  scenario.cut_paths({&scenario.get_switch(0)}, {&scenario.get_switch(1)}, 1s);
+  scenario.hand_off_backlog();
+  // Frames that reach the crashed target would be lost.
+  scenario.stop_traffic();
+  scenario.crash_processes({&scenario.get_switch(1)}, 5s);
+  scenario.run_for(4s);
+  EXPECT_EQ(scenario.get_gateway(0).name, "gw0");
+  scenario.expect_no_loss(4s);
+  EXPECT_GT(scenario.tenants[0].delivery.get_worst_delay(), 1s);
+}
+
 // The burst arrives before the vswitch's first acknowledgement to the target.
 TEST(GatewayMove, TargetHasAsMuchRoomAsTheSource) {
   ScenarioOptions options = create_backlog_options();
