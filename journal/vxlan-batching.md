@@ -1,0 +1,65 @@
+# Batching VXLAN packets
+
+## Problem
+
+Since the fix of [GW-8](bugs/GW-8-vxlan-backlog-overflows-qdisc.md), egress made one system call per frame. The egress gateway's core was full at 0.95 Gbit/s or 0.13 Mpps.
+
+## The kernel's interfaces
+
+`benchmarks/vxlan_io.py` sends and receives on one core over a veth pair, in batches of 128. A cell has the nanoseconds per frame of sending, which includes the receiver's softirq,
+and of receiving. They are medians of three runs on an otherwise idle EPYC virtual machine with Linux 7.3. Single runs of the rings and AF_XDP differed by up to two thirds.
+
+| Sender, receiver | 64 B | 1,464 B | IMIX, 1,000 flows | IMIX, one flow |
+|---|---|---|---|---|
+| `sendmsg`, `recvmmsg` (before) | 4,965 + 883 | 4,830 + 880 | 5,223 + 928 | 4,774 + 852 |
+| Connected `sendmmsg`, `recvmmsg` | 3,523 + 848 | 3,563 + 874 | 3,479 + 840 | 3,520 + 862 |
+| Packet ring, `recvmmsg` | 3,007 + 1,097 | 4,859 + 1,274 | 4,249 + 1,365 | 3,229 + 1,107 |
+| AF_XDP, `recvmmsg` | 1,944 + 838 | 3,397 + 949 | 2,236 + 860 | 2,084 + 819 |
+| **GSO, `recvmmsg` (chosen)** | 745 + 845 | 845 + 926 | 1,639 + 922 | 2,893 + 939 |
+| GSO with connected `sendmmsg`, `recvmmsg` | 713 + 840 | 884 + 939 | 1,297 + 862 | 2,052 + 861 |
+| GSO, GRO (as if a card segmented) | 341 + 72 | 462 + 224 | 1,097 + 208 | 2,164 + 394 |
+| AF_XDP, packet ring | 2,833 + 13 | 4,183 + 15 | 3,304 + 14 | 2,956 + 13 |
+| AF_XDP, generic AF_XDP | 1,625 + 8 | 4,129 + 13 | 2,215 + 10 | 1,876 + 9 |
+
+GSO is the cheapest sender except for a single flow of mixed sizes. It needs no privilege, and keeps the firewall, the qdisc and their backpressure, which both rings bypass.
+
+- `VxlanBatch` lets a frame overtake other flows to join frames of its size. That is the difference between the two IMIX columns.
+- `GsoMonitor` returns to single sends while a qdisc or a device could split an aggregate. It first relied on notifications alone, but a test showed that the kernel sends none for `gso_max_segs`.
+- Connected `sendmmsg` adds nothing for equal sizes, and saves 21 to 29% of sending for IMIX. A first run on a busy machine had shown under 8%, so the gateway does not have it yet.
+  A floating address can connect only once it is local.
+
+## Linux hosts
+
+A firewall and a NAT with two backups, one CPU for each gateway, and eight CUBIC connections. Three runs each; the versions alternated.
+
+| | Before (8e885e3a) | With aggregates and ingress queues | Linux router |
+|---|---|---|---|
+| Hosts send aggregates, Gbit/s | 1.07, 0.94, 1.10 | 3.89, 3.74, 3.62 | 14.7, 15.8, 11.2 |
+| Hosts send MTU-sized packets, Gbit/s | 0.94, 0.95, 0.99 | 2.70, 2.52, 2.42 | 3.39, 3.91, 4.17 |
+| Median ping beside that, ms | 110, 103, 97 | 42, 48, 45 | 2.3, 2.1, 2.1 |
+| 64-byte frames from three senders, best Mpps | 0.13, 0.14, 0.14 | 0.30, 0.30, 0.34 | 0.13, 0.13, 0.13 |
+| The same with 0.6 Mpps requested | 0.12, 0.11, 0.13 | 0, 0.16, 0.19 | 0.02, 0.02, 0.02 |
+| Ping behind 200 Mbit/s, ms | | 8.2, 6.4, 7.8 | 5.8, 5.8, 5.8 |
+| Goodput there, Mbit/s | | 182, 184, 180 | 184, 184, 184 |
+
+The run that delivered nothing in its measured second was not traced. The ingress gateway's core was full and the others idle, which suggests that the softirq starved the packet thread.
+
+`FlowQueues` reuses its frames' memory. With only one spare frame, the first row was 3.17, 3.51 and 2.97, so reuse alone gains 18%. The second row did not change measurably (2.75, 2.62, 2.09).
+
+## The roofline
+
+The limit is now the ingress gateway's core, at 4.4 us for each MTU-sized frame. Linux's 3.9 Gbit/s allow 2.9 us. One profile on a busy machine divided that core's time:
+
+| Step | Share |
+|---|---|
+| The kernel's receive softirq | 35% |
+| `recvmmsg` | 27% |
+| Tunnel and VXLAN sends | 10% |
+| Allocation, before the reuse | 10% |
+| Copies, encryption and the rest | 18% |
+
+The first two take about 2.8 us, so with one datagram per read a core ends near 4 Gbit/s even if all else were free. The targets, Linux's TCP rate and four times its packet rate, are missed.
+GRO is the ambiguity of [ISO-1](bugs/ISO-1-udp-payload-enters-other-slice.md). Against `recvmmsg`, a receiving packet ring saved nothing in total, and generic AF_XDP 1.1 us for small frames and 0.2 us for large ones.
+AF_XDP ingress was built only in the benchmark: it bypasses the firewall and reassembly, and needs a limit per tenant before its shared ring.
+
+With that core full, the queue is probably in the UDP socket, where the ingress queues cannot see it. That would explain the ping of 45 ms. The same slice had 4.2 ms when the hosts sent aggregates, and the limit was inside the fabric.
