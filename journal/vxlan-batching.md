@@ -44,7 +44,8 @@ A firewall and a NAT with two backups, one CPU for each gateway, and eight CUBIC
 
 The run that delivered nothing in its measured second was not traced. The ingress gateway's core was full and the others idle, which suggests that the softirq starved the packet thread.
 
-`FlowQueues` reuses its frames' memory. With only one spare frame, the first row was 3.17, 3.51 and 2.97, so reuse alone gains 18%. The second row did not change measurably (2.75, 2.62, 2.09).
+These runs include [a patch](alternatives/flow-queue-reuse.patch) with which `FlowQueues` reuses its frames' memory. It is not applied, because bugs that lose packets were open.
+With only one spare frame, which is close to the present code, the first row was 3.17, 3.51 and 2.97, so reuse alone gains 18%. The second row did not change measurably (2.75, 2.62, 2.09).
 
 ## The roofline
 

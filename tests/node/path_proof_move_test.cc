@@ -1,5 +1,6 @@
 // The source of a floating address's move keeps its route until the target has proved its own.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -180,6 +181,21 @@ TEST_F(PathProofMoveTest, ReportsAnUnknownRouteAndAbortsOnceAReplyReachesTheSour
   EXPECT_TRUE(fabric.run_until([&] { return status.refused_move_id() != 0; }, 10s));
   EXPECT_FALSE(status.is_route_unknown());
   EXPECT_FALSE(has_source_withdrawn);
+}
+
+TEST_F(PathProofMoveTest, KnownBugARouterThatFollowsOnlyAfterTheWithdrawalReordersFrames) {
+  std::vector<size_t> frame_sizes;
+  fabric.egress_observer = [&](EndpointId, Bytes frame) { frame_sizes.push_back(frame.size()); };
+  source_echo = {EchoReply::kFullSize, EchoReply::kFullSize};
+  fabric.publish_movable_attachments(kTarget);
+  ASSERT_TRUE(wait_for_target_mode(PortMode::kDraining));
+  fabric.set_gateway(kFloatingId, kTarget);
+  fabric.inject_records(join_records({build_frame({.payload_size = 100})}), kFloatingId);
+  fabric.run_for(kRouteConvergenceTime / 2);
+  fabric.set_gateway(kFloatingId, 0);
+  fabric.inject_records(join_records({build_frame({.payload_size = 200})}), kFloatingId);
+  ASSERT_TRUE(fabric.run_until([&] { return frame_sizes.size() == 2; }, 10s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(frame_sizes[0], frame_sizes[1]) << "GW-79", "GW-79");
 }
 
 }  // namespace
