@@ -32,7 +32,7 @@ A wait is a gap in the freed offset of over twice the target and twice the recen
 | A fault's backlog was scheduled fairly too | It drains as a burst with the original arrival times. A policer dropped 474 of 1,600 conforming packets that others had overtaken. | FIFO until it has drained |
 | Frames that an overflow had put into the link did not count as saturation | The window stayed too small on a long path, which carried 85% of its rate. | They count |
 
-A model tester then found five more on real processes:
+A model tester then found six more on real processes:
 
 | Symptom | Cause | Now |
 |---|---|---|
@@ -41,5 +41,8 @@ A model tester then found five more on real processes:
 | 100 EF calls lost 783 of 34,736 frames beside 64 bulk flows. | They shared hash buckets. | The class has its own. A flow stays in its bucket while it has frames, so a change of DSCP keeps its order. |
 | EF within the contract lost 1,235 frames after a gateway's pause. | Bulk traffic took the pause's tokens. | The class gets them too. |
 | A policer dropped 1,394 conforming frames of an overloaded slice. | It expected arrival times in order between two gateways. | The first overtaking packet selects its rules for merged input. The project's test went from 2,877 such drops to 15, with a burst of 12 ms (FN-70). |
+| After the first of these fixes, EF beside a flood lost 2,931 of 22,409 frames. | Each scheduling gap restarted the longer proof, so the queue stayed FIFO. | A wait under 100 ms does not interrupt an excess that is older. Priority frames are dropped only at the size limit. |
+
+Beside eight CUBIC connections, that tester's EF ping rose from 27 to 185 ms for 8 s after each move, because TCP gets no signal while the backlog is exempt. That remains.
 
 The flood test first required no loss of the small flow. It lost 1 of 12,000 frames while the flood's first 100 ms drained, and the test now requires its rate and delay.

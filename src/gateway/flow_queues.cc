@@ -139,7 +139,8 @@ std::optional<FlowQueues::Frame> FlowQueues::take_frame(Duration target_delay, b
   Frame frame = remove_first_frame(flow);
   const bool exceeds_target = !flow.frames.empty() && now - frame.arrival.latest > target_delay;
   if (is_signal_due(flow, exceeds_target, now) && !mark_congestion(frame.bytes)) {
-    if (may_drop) {
+    // A priority flow may be waiting for bulk frames that are already in the link.
+    if (may_drop && !has_priority(flow)) {
       return std::nullopt;
     }
     flow.signal_count = 0;

@@ -35,6 +35,11 @@ uint64_t IngressQueue::count_link_room() const {
 }
 
 void IngressQueue::exempt_wait(Duration duration, Time now) {
+  // On a busy machine, short waits would otherwise keep a standing queue exempt for good.
+  if (duration < FlowQueues::kInterval &&
+      excess_start_time_ <= now - duration - FlowQueues::kInterval) {
+    return;
+  }
   exemption_end_ = std::max(exemption_end_, now + std::min(duration, kMaxExemptionDuration));
 }
 

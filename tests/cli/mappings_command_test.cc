@@ -24,7 +24,7 @@ TEST_F(CliTest, MappingsReadsEachShard) {
       {"name":"edge","shards":[{"name":"edge:0"},{"name":"edge:1"}]}]})");
   for (const char* suffix : {"%3A0", "%3A1"}) {
     server_.add_reply(
-        route + suffix + query,
+        std::string(route).append(suffix).append(query),
         R"({"log_id":1,"oldest_sequence":7,"end_sequence":8,"records":[{"sequence":7}]})");
   }
   EXPECT_EQ(run_cli("mappings acme/edge"), kExitSuccess) << error_output_;

@@ -202,6 +202,25 @@ TEST_F(IngressQueueTest, AFloodLeavesAnotherFlowItsRate) {
   EXPECT_GT(count_lost_frames(), 0);
 }
 
+TEST_F(IngressQueueTest, ShortPausesDoNotExemptAFlood) {
+  start_fabric();
+  flows = {{.frames_per_tick = 5, .traffic_class = kExpeditedForwarding}, {.frames_per_tick = 20}};
+  const auto run_with_pauses = [&] {
+    for (int index = 0; index < 8; ++index) {
+      run_traffic(300ms);
+      egress_frames_per_tick = 0;
+      run_traffic(40ms);
+      egress_frames_per_tick = kFramesPerTick;
+    }
+  };
+  run_with_pauses();
+  flows[0].delays.clear();
+  run_with_pauses();
+  EXPECT_LT(get_median_delay_ms(0), 20);
+  EXPECT_GT(count_lost_frames(), 0);
+  EXPECT_EQ(flows[0].delivered_count, flows[0].send_times.size());
+}
+
 TEST_F(IngressQueueTest, ThePriorityClassGetsThreeQuartersOfABottleneck) {
   start_fabric();
   flows = {{.frames_per_tick = 12, .traffic_class = kExpeditedForwarding}};

@@ -388,7 +388,7 @@ absl::StatusOr<uint32_t> release_reservations(Step& step, const proto::ReleaseRe
 ViewBuilder<proto::ReservationList> scan_reservations(const ClusterState& state) {
   // Several records may hold one entry.
   using Views = std::map<std::string, proto::ReservationView>;
-  const auto add_record = [&state](Views& views, const proto::StoreRecord& record) {
+  const auto add_record = [](Views& views, const proto::StoreRecord& record) {
     for (const Entry& entry : record.reservation().entries()) {
       proto::ReservationView& view = views[make_entry_key(entry)];
       if (view.slice().empty()) {
