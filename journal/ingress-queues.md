@@ -41,7 +41,7 @@ A model tester then found six more on real processes:
 | 100 EF calls lost 783 of 34,736 frames beside 64 bulk flows. | They shared hash buckets. | The class has its own. A flow stays in its bucket while it has frames, so a change of DSCP keeps its order. |
 | EF within the contract lost 1,235 frames after a gateway's pause. | Bulk traffic took the pause's tokens. | The class gets them too. |
 | A policer dropped 1,394 conforming frames of an overloaded slice. | It expected arrival times in order between two gateways. | The first overtaking packet selects its rules for merged input. The project's test went from 2,877 such drops to 15, with a burst of 12 ms (FN-70). |
-| After the first of these fixes, EF beside a flood lost 2,931 of 22,409 frames. | Each scheduling gap restarted the longer proof, so the queue stayed FIFO. | A wait under 100 ms does not interrupt an excess that is older. Priority frames are dropped only at the size limit. |
+| After the first of these fixes, EF beside a flood lost 2,931 of 22,409 frames. | Each scheduling gap restarted the longer proof, so the queue stayed FIFO. | A wait under 100 ms does not interrupt an excess that is older. Priority frames are dropped only at the size limit, which they can reach while the start of the flood drains (GW-91). |
 
 Beside eight CUBIC connections, that tester's EF ping rose from 27 to 185 ms for 8 s after each move, because TCP gets no signal while the backlog is exempt. That remains.
 

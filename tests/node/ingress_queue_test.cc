@@ -218,7 +218,8 @@ TEST_F(IngressQueueTest, ShortPausesDoNotExemptAFlood) {
   run_with_pauses();
   EXPECT_LT(get_median_delay_ms(0), 20);
   EXPECT_GT(count_lost_frames(), 0);
-  EXPECT_EQ(flows[0].delivered_count, flows[0].send_times.size());
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(flows[0].delivered_count, flows[0].send_times.size()) << "GW-91", "GW-91");
 }
 
 TEST_F(IngressQueueTest, ThePriorityClassGetsThreeQuartersOfABottleneck) {

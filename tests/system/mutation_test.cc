@@ -37,8 +37,10 @@ std::vector<std::string> list_move_scenarios() {
   // Their moves must not commit.
   std::erase(names, "move-to-narrow-path");
   std::erase(names, "move-to-unreachable-target");
-  // It moves only attachments, which have no snapshot.
+  // These move only attachments, which have no snapshot.
   std::erase(names, "gateway-drain");
+  std::erase(names, "lane-crash");
+  std::erase(names, "lane-drain");
   return names;
 }
 
