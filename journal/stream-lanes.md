@@ -46,6 +46,10 @@ Commit aaa24342, on 32 idle virtual cores (AMD EPYC). No run lost a packet outsi
 | `bulk-tenant`, one run of 15 s at each rate | 1.5M packets/s | 0.7M has a p99 of 3.6 ms. 1.1M builds a backlog of 3.7 s, and 1.5M one of 10 s. The bottleneck was not located. |
 | `large-tenant` | 10M packets/s | No valid run. At 5M the generator, which has one thread for each attachment, sent 55% of its packets, and half of those were lost. |
 
+With 7.5M and 10M packets/s offered, the lab also reported millions of reordered packets. Its sequence numbers have 24 bits, and backlogs of tens of seconds let lanes drift apart by more than that.
+With 31 bits, two overloaded runs on a busy machine delivered 67M and 60M packets in order. The second ran to its end, and lost no packet. Its NAT had lost 1.3% of the flows, probably to timeouts behind 60 s of backlog.
+The switches used about 20% of a core each, and `SequenceTracker::fill_gap` took 27% of the lab's time. Measuring this tenant needs a generator with several threads for one attachment, and a wider sequence number.
+
 ## Links to shards
 
 A fixed attachment has the same links as a lane. Each has the whole ingress queue, because one flow may use the whole contract. A stream is never blocked by a full one: the frame is dropped and counted.

@@ -6,7 +6,9 @@
 
 **Fix.** A lane finishes its drain only when its last marker is released, so every other admitted lane has confirmed it. It then ends its session, and opens none until the drain is aborted.
 The report therefore stays true, and the lane justifies no eviction.
+That alone lost packets in seed 1500 of the simulator: a cancellation made a shard activate the session that had just ended. A shard now activates an idle session only once its lane reports the new group.
 
 **Cost.** A drain waits for one more round trip, or for the eviction of a silent lane. If the remaining lanes fail, a drained one returns only through a controller.
 
-**Tests.** `Lanes.DrainDoesNotRelyOnAPausedLane` and `Lanes.DrainedLaneNeitherStartsAgainNorJustifiesAnEviction` fail without the fix.
+**Tests.** `Lanes.DrainDoesNotRelyOnAPausedLane` and `Lanes.DrainedLaneNeitherStartsAgainNorJustifiesAnEviction` fail without the fix,
+and `Lanes.CancelledDrainActivatesNoSessionThatHasEnded` without its second part.

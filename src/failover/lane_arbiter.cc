@@ -59,7 +59,8 @@ bool LaneArbiter::record_report(EndpointId port_id, EndpointId lane_id,
   const LaneMap& map = metadata.lane_maps.at(port_id);
   Lane& lane = get_lane(lane_id, now);
   const bool was_silent = now - std::exchange(lane.report_time, now) >= kMaxAttachmentSilence;
-  const std::tuple former(lane.session, lane.confirmed_version, lane.ended_session);
+  const std::tuple former(lane.session, lane.confirmed_version, lane.ended_session,
+                          lane.group_version);
   if (report.session() > lane.session) {
     lane.session = report.session();
     lane.confirmed_version = 0;
@@ -67,6 +68,7 @@ bool LaneArbiter::record_report(EndpointId port_id, EndpointId lane_id,
   if (report.session() == lane.session && report.vswitch_generation() == metadata.generation) {
     lane.confirmed_version = std::max(lane.confirmed_version, report.confirmed_version());
   }
+  lane.group_version = std::max(lane.group_version, report.group_version());
   lane.ended_session =
       std::max(lane.ended_session, report.session() - (report.has_ended() ? 0 : 1));
   // The lane repeats a further request after the answer.
@@ -82,7 +84,8 @@ bool LaneArbiter::record_report(EndpointId port_id, EndpointId lane_id,
     }
   }
   return was_silent || has_new_request ||
-         former != std::tuple(lane.session, lane.confirmed_version, lane.ended_session);
+         former != std::tuple(lane.session, lane.confirmed_version, lane.ended_session,
+                              lane.group_version);
 }
 
 void LaneArbiter::handle_report(const proto::GatewayMessage& message, Time now) {
@@ -162,7 +165,7 @@ void LaneArbiter::log_decisions(Primary& primary, EndpointId port_id, Time now) 
         get_path_state(context_.slice, Address{member.address()}) <= PathState::kDegraded &&
         !primary.is_input_stopped(member.endpoint_id());
     decisions[member.endpoint_id()] = {lane.ended_session, may_admit ? lane.session : 0,
-                                       lane.confirmed_version};
+                                       lane.confirmed_version, lane.group_version};
   }
   const LaneMap& map = log_.get_state().get_metadata().lane_maps.at(port_id);
   if (advance_lane_map(map, get_group(port_id), decisions).map.version() != map.version()) {

@@ -30,6 +30,7 @@ class LaneArbiter {
     // The latest that it has reported, and the version that this session has confirmed.
     uint32_t session = 0;
     uint32_t confirmed_version = 0;
+    uint64_t group_version = 0;
     // The latest that has ended or timed out.
     uint32_t ended_session = 0;
     // Since when it is suspected while another lane could take its flows.

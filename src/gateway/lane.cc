@@ -27,6 +27,9 @@ const proto::EndpointGroup::Member* find_lane(const proto::AttachmentUpdate& upd
 }
 
 void Lane::set_group(const proto::EndpointGroup& group) {
+  if (group.version() != group_.version()) {
+    std::ranges::for_each(shards_, schedule_report);
+  }
   group_ = group;
   is_draining_ = std::ranges::find(group.members(), id_, &proto::EndpointGroup::Member::endpoint_id)
                      ->is_draining();
@@ -338,6 +341,7 @@ void Lane::send_report(size_t index) const {
   proto::GatewayMessage message;
   proto::GatewayMessage::LaneReport& report = *message.mutable_lane_report();
   report.set_session(session_);
+  report.set_group_version(group_.version());
   report.set_has_ended(state_ == Status::STATE_LEAVING);
   report.set_confirmed_version(shards_[index].confirmed_version);
   report.set_vswitch_generation(end.peer_generation);

@@ -48,7 +48,10 @@ LaneMap assign_states(const LaneMap& former, const proto::EndpointGroup& group,
     lane.set_lane_id(member.endpoint_id());
     lane.set_session(session);
     if (session > decision.evicted_session && (session > logged.session() || is_admitted(logged))) {
-      lane.set_state(member.is_draining() ? LaneMap::STATE_IDLE : LaneMap::STATE_ACTIVE);
+      // An idle session may end itself until its lane has heard that the drain is aborted.
+      const bool may_end = logged.state() == LaneMap::STATE_IDLE && session == logged.session() &&
+                           decision.group_version < group.version();
+      lane.set_state(member.is_draining() || may_end ? LaneMap::STATE_IDLE : LaneMap::STATE_ACTIVE);
     }
   }
   // An idle lane may have reported that it is drained, and may be removed at any moment. It becomes

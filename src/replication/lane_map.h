@@ -18,6 +18,8 @@ struct LaneDecision {
   uint32_t admitted_session = 0;
   // The client has read the markers of this version.
   uint32_t confirmed_version = 0;
+  // LaneReport.group_version.
+  uint64_t group_version = 0;
 };
 
 // By lane.

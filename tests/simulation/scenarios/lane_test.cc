@@ -90,6 +90,28 @@ TEST_P(Lanes, DrainedLaneNeitherStartsAgainNorJustifiesAnEviction) {
   scenario.expect_no_violation();
 }
 
+TEST_P(Lanes, CancelledDrainActivatesNoSessionThatHasEnded) {
+  LaneScenario scenario(options);
+  Cluster& cluster = scenario.cluster;
+  SimulatedSwitch& gateway = scenario.get_gateway(0);
+  scenario.start_traffic(100us);
+  inject_fault(cluster,
+               create_path_fault(cluster, kControlDelay, {&gateway}, cluster.list_controllers(),
+                                 PathDirection::kOutbound),
+               500ms);
+  scenario.drain_gateway(0);
+  // The lane then waits only for the client and for its ingress to be freed.
+  ASSERT_TRUE(scenario.wait_for_lanes({1, 2}));
+  scenario.environment.run_for(2ms);
+  inject_fault(cluster,
+               create_path_fault(cluster, kDatagramCut, {&gateway},
+                                 cluster.list_other_processes(gateway), PathDirection::kOutbound),
+               200ms);
+  scenario.cancel_last_operation();
+  ASSERT_TRUE(scenario.wait_for_lanes({0, 1, 2}));
+  scenario.expect_no_violation();
+}
+
 TEST_P(Lanes, KilledGatewayDisturbsOnlyItsFlows) {
   expect_only_its_flows_disturbed(
       [](LaneScenario& scenario) {
