@@ -18,11 +18,16 @@ Duration compute_eviction_delay(const SliceContext& slice, Address gateway) {
          (may_gateway_be_congested(slice, gateway) ? kDisputedTakeoverDelay : kMaxGatewayStall);
 }
 
-// An idle path stays reachable for longer than an eviction takes, so only its datagrams count.
+// An idle path stays reachable for longer than an eviction takes, and datagrams still arrive after
+// a one-way cut. So only a round trip counts, for less than the shortest eviction delay.
 bool probe_recent_contact(const SliceContext& slice, Address address, Time now) {
-  return address != slice.local.address && probe_switch(slice, address) &&
-         slice.local.monitor.get_receive_time(address) >
-             now - compute_successor_timeout(slice, address);
+  PeerMonitor& monitor = slice.local.monitor;
+  const Time proof_time = monitor.get_proof_time(address);
+  if (proof_time < now - kContactProbeInterval) {
+    monitor.request_proof(address, now - kContactProbeInterval);
+  }
+  return get_path_state(slice, address) <= PathState::kDegraded &&
+         proof_time > now - std::min(compute_successor_timeout(slice, address), kMaxGatewayStall);
 }
 
 }  // namespace
