@@ -215,6 +215,14 @@ void add_violations(const Observations& observations, proto::Report& report) {
       report.add_violations(fmt::format("{}: {}", description, format_count(count)));
     }
   }
+  // A lane fault's window exempts all of the tenant's losses. Only the sample checks other lanes.
+  if (report.faults().other_lane_packets() == 0 &&
+      std::ranges::any_of(observations.events.faults, [](const FaultRecord& fault) {
+        return !fault.expects_no_loss && !fault.lane_tenants.empty();
+      })) {
+    report.add_violations(
+        "other_lane_packets is 0: a lane fault needs sampled persistent flows on another lane");
+  }
   for (const std::string& violation : observations.events.violations) {
     report.add_violations(violation);
   }

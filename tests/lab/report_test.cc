@@ -91,6 +91,14 @@ TEST_F(ReportTest, EachPacketViolationFails) {
   }
 }
 
+TEST_F(ReportTest, ALaneFaultWithoutPacketsOfOtherLanesFails) {
+  observations.events.faults = {{.injection = {1s, 1s, {1}}, .repair_time = 1s}};
+  ASSERT_TRUE(has_run_passed());
+  observations.events.faults[0].lane_tenants = {1};
+  EXPECT_FALSE(has_run_passed());
+  EXPECT_THAT(format_report(build_report(observations)), HasSubstr("other_lane_packets is 0"));
+}
+
 TEST_F(ReportTest, TheLossOfOneMachineExemptsNoPacket) {
   lose_packet();
   observations.events.faults = {make_crash(9s, "s1"), make_crash(9s, "s2", 2),
