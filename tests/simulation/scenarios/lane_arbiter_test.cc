@@ -103,6 +103,22 @@ TEST_F(LaneArbitration, IsolatedPrimaryEvictsNoLaneBeforeItSuspectsTheOthers) {
 }
 
 // The client keeps reconnecting to gateway 1, whose reports arrive.
+TEST_F(LaneArbitration, DatagramsFromAnUnreachableLaneJustifyNoEviction) {
+  // Stalls raise the failure timeout of gateway 0 above the delay of an eviction.
+  scenario.start_traffic(1ms);
+  for (int count = 0; count < 8; ++count) {
+    inject_fault(cluster, create_pause(scenario.get_gateway(0)), 340ms);
+    environment.run_for(400ms);
+  }
+  const Processes hosts = list_switches(false);
+  inject_fault(cluster, create_path_fault(cluster, kCut, hosts, {&gateway}), 1s);
+  inject_fault(
+      cluster,
+      create_path_fault(cluster, kCut, hosts, list_switches(true), PathDirection::kOutbound), 1s);
+  environment.run_for(1s);
+  scenario.expect_no_violation();
+}
+
 TEST_F(LaneArbitration, LaneBehindAOneWayCutIsNotReadmitted) {
   // A lane with uncommitted ingress would start no further session.
   scenario.start_traffic(1000s);

@@ -100,13 +100,15 @@ TEST_P(Lanes, CancelledDrainActivatesNoSessionThatHasEnded) {
                                  PathDirection::kOutbound),
                500ms);
   scenario.drain_gateway(0);
-  // The lane then waits only for the client and for its ingress to be freed.
   ASSERT_TRUE(scenario.wait_for_lanes({1, 2}));
-  scenario.environment.run_for(2ms);
+  // The lane ends its session 20 ms later, when it can tell neither a shard nor the client.
+  scenario.environment.run_for(3ms);
+  inject_fault(cluster, create_blocked_egress(gateway), 200ms);
   inject_fault(cluster,
                create_path_fault(cluster, kDatagramCut, {&gateway},
                                  cluster.list_other_processes(gateway), PathDirection::kOutbound),
                200ms);
+  scenario.environment.run_for(30ms);
   scenario.cancel_last_operation();
   ASSERT_TRUE(scenario.wait_for_lanes({0, 1, 2}));
   scenario.expect_no_violation();
