@@ -29,3 +29,7 @@ That window is normally one transaction. A drain adds two checkpoints to the log
 
 **Tests.** In `DrainedLink`, `HoldsItsIngressForAnOverdueUpdate`, `PausesItsVSwitchForAnOverdueUpdate` and `PausesASuccessorThatNoControllerHasReached` each deliver 22 of 1,000 packets without the fix.
 `FencesALateTransactionBeforeItResumes` fails too. `DrainedLinkWithStandby` loses 375 packets if the primary orders the takeover. `ResumesAfterItsControllerHasCrashedWithoutAQuorum` shows that the pause ends.
+
+**A new peer.** An update that inserted a vswitch still lost 3,889 of 21,014 frames if the attachment had a standby. The new vswitch heard only the standby, and queried both gateways.
+The late gateway addressed its answer to its former vswitch, so it counted as silent and was replaced. A query now names its vswitch, and the answer goes there.
+`DrainedLinkWithNewPeer` loses 811 of 2,000 packets without that. If the late gateway is really dead, the takeover still discards what the new vswitch had sent to it, as any takeover does.

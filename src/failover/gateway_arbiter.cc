@@ -316,7 +316,7 @@ Time GatewayArbiter::run_search(Primary& primary, const LinkEnd& end, Time now) 
   if (search.retry.is_due(now)) {
     search.retry.record_attempt(now);
     proto::GatewayMessage query;
-    query.mutable_query();
+    query.mutable_query()->set_vswitch_id(context_.id);
     for (const Address gateway : slice.forwarding.list_members(id)) {
       send_gateway_message(slice, id, {id, gateway}, query);
     }

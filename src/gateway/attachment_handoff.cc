@@ -65,8 +65,9 @@ void AttachmentRole::handle_query(const GatewayMessage& message, Time now) {
   const GatewayMessage::Query& query = message.query();
   const uint64_t move_id = query.move_id();
   const Location location = slice_.forwarding.get_location(id_);
-  const GatewayRoute route =
-      get_reply_route(message, move_id != 0 ? id_ : attachment_.end_.peer_id);
+  const EndpointId vswitch_id =
+      query.vswitch_id() != 0 ? query.vswitch_id() : attachment_.end_.peer_id;
+  const GatewayRoute route = get_reply_route(message, move_id != 0 ? id_ : vswitch_id);
   slice_.local.monitor.request_proof(move_id != 0 ? get_primary() : location.address, now);
   if (move_id == 0) {
     standby_leases_.handle_search(now);

@@ -164,16 +164,21 @@ class DrainedLink : public MeshUpdate {
 
   explicit DrainedLink(bool has_standbys = false) : MeshUpdate(1ms, 1, has_standbys) {}
 
+  // Ends the link of attachment 1.
+  virtual void edit_spec() {
+    auto& router = *spec.mutable_vswitches(0)->mutable_functions(2)->mutable_router();
+    router.mutable_ports(1)->set_name("renamed");
+    router.mutable_routes(1)->set_port("renamed");
+    spec.mutable_links(1)->set_to("v0.renamed");
+  }
+
   // Returns when the link is empty. The update's transaction then needs between 0.5 and 1.5 times
   // `store_delay` to reach the store.
   void drain_link(Duration store_delay = 300ms) {
     scenario.mesh_tenants[0].start_flow(0, 1, 100, 10ms, kPacketCount * 10ms);
     scenario.mesh_tenants[0].start_flow(1, 0, 100, 10ms, kPacketCount * 10ms);
     scenario.run_for(200ms);
-    auto& router = *spec.mutable_vswitches(0)->mutable_functions(2)->mutable_router();
-    router.mutable_ports(1)->set_name("renamed");
-    router.mutable_routes(1)->set_port("renamed");
-    spec.mutable_links(1)->set_to("v0.renamed");
+    edit_spec();
     const int64_t revision = scenario.cluster.store.revision;
     submit_spec();
     // The request's barrier has the normal delay.
@@ -275,6 +280,16 @@ TEST_F(DrainedLinkWithStandby, LosesOnlyTheFramesOfACrashedGateway) {
   scenario.run_for(20s);
   EXPECT_GT(flow.delivered_count, 200);
   EXPECT_EQ(flow.delivered_count + held_count, flow.sent_count);
+}
+
+class DrainedLinkWithNewPeer : public DrainedLinkWithStandby {
+  void edit_spec() override { insert_vswitch(spec, 1); }
+};
+
+// The new vswitch hears the standby, while the active gateway still addresses the former one.
+TEST_F(DrainedLinkWithNewPeer, CausesNoTakeoverFromAGatewayWithAnOverdueUpdate) {
+  apply_with_fault([&] { cut_from_controllers({&scenario.get_gateway(1)}, 12s); });
+  expect_no_loss(2);
 }
 
 // The parameters are the seed, and whether the primary crashes after the update.
