@@ -17,3 +17,18 @@ The flow limiter first kept one such time for all ranges. A short pause that end
 
 **Tests.** `MergedInputTest.APausedGatewayGetsTheRateThatWasUnusedDuringItsPause` and `APausedGatewayGetsTheUnusedRateOfNewFlows` fail without the fix. `APausedGatewayGetsNoRateFromOutsideItsPause` failed with the first version.
 `PausedFlowsTest.APauseThatEnclosesAnotherKeepsItsUnusedRate` and `InterleavedBacklogsOfOverlappingPausesLoseNothing` failed with one time for all ranges.
+
+## A backlog that takes long to read
+
+**How it showed.** With one gateway at 1,000 packets/s under a policer of 1,300, pauses of 3 to 15 s lost up to 6,737 packets over VXLAN, and 14,231 over a stream.
+
+**Cause.** A timer ended the pause's range 20 ms after the pause, whatever the port still held.
+
+**Fix.** `IngressBacklog` keeps the range while each read leaves input unread, or is large enough to have unblocked a client. A VXLAN socket reports unread input to every attachment of that read, not only to the last.
+
+**Limits.** A flood never empties its port, and must not hold the watermark, so the range ends at the latest once reading has taken as long as the pause.
+A VXLAN attachment none of whose packets is read in the first 20 ms, behind those of others on its socket, gets no range.
+
+**Cost.** A few comparisons per read.
+
+**Tests.** `SlowBacklogTest.AConformingBacklogLosesNothing` lost 1,972 packets without the fix. Two more show that no sender gains rate. Both runs on real processes then lost nothing.

@@ -4,6 +4,7 @@
 
 #include "attachment/routed_interface.h"
 #include "gateway/attachment_links.h"
+#include "gateway/ingress_backlog.h"
 #include "gateway/ingress_policer.h"
 #include "gateway/ingress_queue.h"
 #include "gateway/packet_captures.h"
@@ -43,7 +44,10 @@ class Attachment {
     policer_.credit_pause(pause);
     record_pause(pause);
   }
-  void report_unread_input() { policer_.report_unread_input(); }
+  void report_unread_input() {
+    policer_.report_unread_input();
+    backlog_.report_unread_input();
+  }
   void set_node_delay(Duration total) { policer_.set_node_delay(total); }
   void handle_link_message(const LinkMessage& message, Time now);
   void handle_gateway_message(const proto::GatewayMessage& message, Time now);
@@ -139,6 +143,8 @@ class Attachment {
   }
   // No frame that is read at `now` or later has arrived before the result.
   Time get_earliest_arrival(Time now) const;
+  // `now` unless a pause has just ended.
+  Time get_pause_begin(Time now) const;
   PortState get_port_state() const { return is_open_ ? host_.get_port_state(id_) : PortState{}; }
   void close_port();
   // `error` is that of PortHost::open_attachment().
@@ -192,6 +198,7 @@ class Attachment {
   // Empty if the attachment is bridged, and on a standby.
   std::optional<RoutedInterface> interface_;
   IngressPolicer policer_;
+  IngressBacklog backlog_;
   // Zero selects FIFO queues.
   Duration queue_delay_{};
   // For the links that were recently busy.

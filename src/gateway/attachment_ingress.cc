@@ -6,10 +6,20 @@
 #include "gateway/lane.h"
 
 namespace zinnia {
+namespace {
+
+// A read of this size may have emptied a full socket, whose client then holds the rest.
+constexpr size_t kMinBacklogReadSize = 32 * 1024;
+
+}  // namespace
 
 void Attachment::handle_ingress(Bytes records, Time now) {
   task_.wake();
   last_ingress_time_ = now;
+  backlog_.start_read(get_pause_begin(now), now);
+  if (records.size() >= kMinBacklogReadSize) {
+    backlog_.report_unread_input();
+  }
   if (lane_ == nullptr) {
     admit_frames(records, now);
     return;
@@ -143,6 +153,10 @@ void Attachment::enter_link(LinkSender& sender, Bytes frame, Time now) {
 }
 
 Time Attachment::get_earliest_arrival(Time now) const {
+  return std::min(get_pause_begin(now), backlog_.get_earliest_arrival(now));
+}
+
+Time Attachment::get_pause_begin(Time now) const {
   return std::min(
       slice_.local.pauses.get_receipt_time(now).earliest,
       now < last_pause_.end + PauseDetector::kBacklogDuration ? last_pause_.start : now);

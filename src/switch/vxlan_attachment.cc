@@ -1,6 +1,7 @@
 #include "switch/vxlan_attachment.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 #include <linux/if_ether.h>
 #include <spdlog/spdlog.h>
@@ -349,6 +350,7 @@ void VxlanSocket::receive_packets(VxlanQueues::Queue& queue) {
   ByteVector& records = context_.records;
   records.clear();
   VxlanAttachment* owner = nullptr;
+  absl::InlinedVector<VxlanAttachment*, 8> owners;
   const auto deliver_records = [&] {
     if (!records.empty()) {
       owner->deliver_records(records);
@@ -384,6 +386,9 @@ void VxlanSocket::receive_packets(VxlanQueues::Queue& queue) {
       if (entry->second != owner || records.size() >= kAttachmentBufferSize / 4) {
         deliver_records();
         owner = entry->second;
+        if (std::ranges::count(owners, owner) == 0) {
+          owners.push_back(owner);
+        }
       }
       packet->traffic_class = queue.socket.get_arrival_traffic_class();
       owner->append_frames(*packet, records);
@@ -399,8 +404,8 @@ void VxlanSocket::receive_packets(VxlanQueues::Queue& queue) {
   // No further event follows if the last batch was full and has emptied the socket.
   if (is_drained || !wait_until_readable(queue.socket.get_descriptor(), {})) {
     ++queue.drain_count;
-  } else if (owner != nullptr) {
-    owner->report_unread_ingress();
+  } else {
+    std::ranges::for_each(owners, &VxlanAttachment::report_unread_ingress);
   }
   start_receivers();
   if (queue.has_gro && is_drained) {

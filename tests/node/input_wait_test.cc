@@ -62,6 +62,43 @@ TEST_F(PolicedFabricTest, PausesOfTheReplicasDropNothing) {
   EXPECT_EQ(count_lost_packets(), 0);
 }
 
+class SlowBacklogTest : public PolicedFabricTest {
+ protected:
+  // The gateway pauses for 3 s, and then reads `count` packets in each of 100 reads, 2 ms apart.
+  void read_backlog(size_t count) {
+    fabric.run_for(100ms);
+    fabric.packet_interval = kNever;
+    pause_nodes({0}, 3s);
+    fabric.packets_per_interval = count;
+    fabric.packet_interval = 2ms;
+    for (int index = 0; index < 100; ++index) {
+      fabric.run_for(2us);
+      fabric.report_unread_ingress();
+      fabric.run_for(1998us);
+    }
+    fabric.packets_per_interval = 1;
+  }
+};
+
+TEST_F(SlowBacklogTest, AConformingBacklogLosesNothing) {
+  read_backlog(24);
+  EXPECT_EQ(count_lost_packets(), 0);
+}
+
+TEST_F(SlowBacklogTest, ABacklogGetsOnlyTheRateOfItsPause) {
+  read_backlog(50);
+  EXPECT_NEAR(static_cast<double>(count_lost_packets()), 5000 - 3200, 30);
+}
+
+TEST_F(SlowBacklogTest, ABurstAfterThePortWasEmptyGainsNothing) {
+  read_backlog(2);
+  fabric.run_for(100ms);
+  fabric.packets_per_interval = 100;
+  fabric.run_for(10ms);
+  fabric.packets_per_interval = 1;
+  EXPECT_GE(count_lost_packets(), 470);
+}
+
 TEST_F(PolicedFabricTest, APartitionOfTheGatewayDropsNothing) {
   fabric.run_for(100ms);
   fabric.filter = [](size_t from, size_t to, Bytes) { return from != 0 && to != 0; };

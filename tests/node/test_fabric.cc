@@ -397,6 +397,10 @@ void TestFabric::inject_records(Bytes records, EndpointId id) {
   gateway.deadline = now_;
 }
 
+void TestFabric::report_unread_ingress() {
+  machines_[gateway_nodes_[kIngressId]]->node.report_unread_ingress(kIngressId);
+}
+
 void TestFabric::inject_frame(Bytes frame, EndpointId id) {
   ByteVector record(kRecordHeaderSize);
   store_be32(record.data(), frame.size());

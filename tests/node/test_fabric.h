@@ -84,6 +84,7 @@ class TestFabric {
   void inject_control_message(size_t node, const proto::ControllerMessage& message);
   void inject_datagram(size_t node, ByteVector datagram);
   void inject_records(Bytes records, EndpointId id = kIngressId);
+  void report_unread_ingress();
   void inject_frame(Bytes frame, EndpointId id);
   static proto::SliceKeys create_keys();
 
