@@ -6,7 +6,7 @@ were lost, and no counter rose. No release had it.
 **Cause.** A drain covered only the links in the slice's file. A draining shard pauses its other links, so it left its siblings' packets unread, and was then deleted.
 I had checked this for a vswitch that stays, where those packets continue after the update, and overlooked the one that goes.
 
-**Fix.** When every shard of a vswitch drains a link, the controller also closes the links between them, and compares their offsets in the same way. A shard sends no reports on a
+**Fix** (later [limited to removed vswitches](MOV-64-regression-shards-that-stay.md)). When every shard of a vswitch drains a link, the controller also closes the links between them, and compares their offsets in the same way. A shard sends no reports on a
 stopped link, because the decay of a shared rate would keep it from draining. Those links may outlast the update, so a shard ends their stops with its last other stop.
 
 With `--allow-packet-loss`, a deleted vswitch counted none of its undelivered outputs, with or without shards. Its primary now counts them as `link_reset`.

@@ -140,7 +140,7 @@ void add_closing_ends(const Step& step, const proto::VSwitchRecord& vswitch,
   }
 }
 
-// A packet from a closing link may be on its way from one shard to another.
+// The packets on their way from one shard to another would be deleted with the vswitch.
 void add_sibling_ends(const Step& step, const proto::SliceRecord::VSwitch& entry,
                       std::vector<ClosingEnd>& ends) {
   proto::ShardIdentity identity;
@@ -176,7 +176,11 @@ std::vector<ClosingEnd> list_closing_ends(const Step& step, const proto::SliceRe
       is_draining &=
           std::ranges::any_of(std::span(ends).subspan(former_count), &ClosingEnd::needs_drain);
     }
-    if (is_draining) {
+    // The shards of a vswitch that stays pause their sibling links instead. Otherwise one that has
+    // applied the update would send packets to one that still outputs them to the drained link.
+    const bool is_removed = std::ranges::count(next_slice.vswitches(), entry.id(),
+                                               &proto::SliceRecord::VSwitch::id) == 0;
+    if (is_draining && is_removed) {
       add_sibling_ends(step, entry, ends);
     }
   }

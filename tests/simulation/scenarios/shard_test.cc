@@ -102,11 +102,8 @@ TEST(Shards, AShardServesMovesAndFailsOverWhileItsSiblingIsUnavailable) {
   scenario.expect_no_loss(7s);
 }
 
-// With true, the former vswitch stays, behind the new one.
-class ShardReplacement : public ::testing::TestWithParam<bool> {};
-INSTANTIATE_TEST_SUITE_P(KeepsVSwitch, ShardReplacement, ::testing::Bool());
-
-TEST_P(ShardReplacement, DeliversThePacketsBetweenTheShards) {
+// Host 7 is in a remote site.
+ScenarioOptions create_relink_options() {
   ScenarioOptions options = create_options({4});
   // Every flow has a static mapping and passes no firewall, so it needs no state.
   options.profile.max_flow_count = 24;
@@ -115,15 +112,16 @@ TEST_P(ShardReplacement, DeliversThePacketsBetweenTheShards) {
     spec.mutable_vswitches(0)->mutable_functions()->DeleteSubrange(0, 3);
   };
   options.host_sites.back() = 1;
-  Scenario scenario(options);
-  // It owns the outside address.
-  scenario.request_move({7}, 1);
-  ASSERT_TRUE(scenario.wait_for_move());
+  return options;
+}
+
+// With `keeps_vswitch`, the former vswitch stays, behind the new one.
+void expect_lossless_relink(Scenario& scenario, bool keeps_vswitch) {
   scenario.start_traffic(20us);
   scenario.run_for(10ms);
   proto::SliceSpec spec = scenario.cluster.slices[0].spec;
   spec.mutable_links(0)->set_to("next.inside");
-  if (GetParam()) {
+  if (keeps_vswitch) {
     add_function(*spec.add_vswitches(), "meter {}");
     spec.add_links()->set_to("v0.inside");
   }
@@ -142,6 +140,25 @@ TEST_P(ShardReplacement, DeliversThePacketsBetweenTheShards) {
   const Tenant& tenant = scenario.tenants[0].tenant;
   EXPECT_EQ(scenario.get_counter("packets.delivered"),
             tenant.get_packets(0).size() + tenant.get_packets(1).size());
+}
+
+class ShardReplacement : public ::testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(KeepsVSwitch, ShardReplacement, ::testing::Bool());
+
+TEST_P(ShardReplacement, DeliversThePacketsBetweenTheShards) {
+  Scenario scenario(create_relink_options());
+  // It owns the outside address.
+  scenario.request_move({7}, 1);
+  ASSERT_TRUE(scenario.wait_for_move());
+  expect_lossless_relink(scenario, GetParam());
+}
+
+TEST_P(ShardReplacement, DeliversThePacketsForAShardThatAppliesTheUpdateLate) {
+  Scenario scenario(create_relink_options());
+  // A primary applies a configuration once its backups have compiled it.
+  scenario.request_move({5, 6, 7}, 2);
+  ASSERT_TRUE(scenario.wait_for_move());
+  expect_lossless_relink(scenario, GetParam());
 }
 
 TEST(Shards, IdleShardsAppendNoRecords) {
