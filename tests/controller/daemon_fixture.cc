@@ -46,7 +46,7 @@ void DaemonTest::start_cluster(size_t replica_count, size_t switch_count) {
   for (Replica& replica : replicas_) {
     replica.api_address = addresses_->allocate_address();
     replica.switch_address = addresses_->allocate_address();
-    replica.arguments = {std::string(ZINNIA_BINARY_DIRECTORY) + "/zinnia-controller",
+    replica.arguments = {fmt::format("{}/zinnia-controller", ZINNIA_BINARY_DIRECTORY),
                          "--insecure",
                          "--name=" + replica.name,
                          "--data-directory=" + (directory_->get_path() / replica.name).string(),
