@@ -32,9 +32,10 @@ The checker can fail. With a client that omits its flush records, and drops, rep
 | H3 | That shard returned 4 s later and sent its backlog to the closed session, which lost about 400 packets. | Not fixed. docs/lanes.md now states it. |
 | H4 | A lane reported that it was drained. The only other lane was then evicted, so it started again, and the controller's commit closed it. With a slow store, 4 of 5 drains lost about 700 packets each. | Fixed: no such loss in 10 drains. |
 | H5 | An attachment's packet counters omit a drained lane: 1,691 instead of 3,218. | Not fixed. docs/lanes.md now states it. |
-| H6 | All gateways were cut off from all other switches for about 1 s, soon after a lane's addition. Lanes were evicted although the vswitch reached none, which lost about 1,000 packets. | Open at 4790b8bb. |
-| H7 | After H1's fix, inserting or removing a vswitch beside a sharded NAT lost hairpinned and statically mapped packets, uncounted: 116 of 26,809 in 167 updates. | Open at 4790b8bb. |
+| H6 | All gateways were cut off from all other switches for about 1 s, soon after a lane's addition. Lanes were evicted although the vswitch reached none, which lost about 1,000 packets. | Fixed: no eviction in 42 such faults. |
+| H7 | After H1's fix, inserting or removing a vswitch beside a sharded NAT lost hairpinned and statically mapped packets, uncounted: 116 of 26,809 in 167 updates. | Fixed: 0 of 27,380 in 110 updates. |
 | H8 | Inserting or removing a vswitch between two fragments of a datagram loses that datagram, also without shards. | Not fixed. |
+| H9 | Without a fault, 1 to 3 delivered packets of a slice were counted as `link_reset` during 50 to 70 lane drains. That showed in 3 of 4 runs from 41b57188 on, and in none of 3 earlier ones. | Open at 0791d97a. |
 
 After an eviction, `link_reset` is an upper bound: one slice counted 166 for 152 missing frames.
 
@@ -42,12 +43,12 @@ Once, traffic was delayed by up to 6.7 s after 2 s of loss towards a gateway, at
 
 ## Counts
 
-91 runs on commits from edbaaf8d to 4790b8bb checked 9.9M packets, with 4,616 moves, 3,873 lane drains, 5,125 updates,
-786 restarts in place and 641 faults. None showed a duplicate, a reordering, a leak, a changed mapping or lost state.
-The checker attributed 109,227 lost packets to failed lanes.
+116 runs on commits from edbaaf8d to 0791d97a checked 11.8M packets, with 6,319 moves, 5,605 lane drains, 6,375 updates,
+975 restarts in place and 797 faults. None showed a duplicate, a reordering, a leak, a changed mapping or lost state.
+The checker attributed 136,520 lost packets to failed lanes.
 
 In one run without controllers, a lane's sessions ended 6 ms after a kill, 0.42 to 0.44 s after a pause or a partition, and 0.64 s after a one-way partition. The other lanes' flows lost nothing.
-With 51 lane drains, 70 moves and 38 restarts in place, the drop counters equaled the 29,820 missing packets exactly.
+Before H9, with 51 lane drains, 70 moves and 38 restarts in place, the drop counters equaled the 29,820 missing packets exactly.
 
 ## Not covered
 
