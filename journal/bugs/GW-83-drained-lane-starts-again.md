@@ -12,3 +12,6 @@ That alone lost packets in seed 1500 of the simulator: a cancellation made a sha
 
 **Tests.** `Lanes.DrainDoesNotRelyOnAPausedLane` and `Lanes.DrainedLaneNeitherStartsAgainNorJustifiesAnEviction` fail without the fix,
 and `Lanes.CancelledDrainActivatesNoSessionThatHasEnded` without its second part.
+
+**A false count after that fix.** A drained lane ended its session before a delayed acknowledgement was due, so the vswitch counted 1 to 3 delivered packets as `link_reset`.
+It now acknowledges first. `LaneTest.AcknowledgesItsDeliveredEgressWhenItsSessionEnds` fails without that.

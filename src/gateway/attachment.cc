@@ -114,6 +114,10 @@ bool Attachment::has_lane(EndpointId lane_id) const {
 
 void Attachment::follow_lane_session() {
   if (links_[0].get_end().generation != lane_->get_generation()) {
+    // The vswitch counts the frames without an acknowledgement as drops, so none may stay delayed.
+    for (const auto& link : links_) {
+      link->get_receiver().send_acks(slice_.local.outbox.get_time() + 1s);
+    }
     // Later frames of their flows may have taken another lane.
     drop_held_ingress();
     update_links();

@@ -267,6 +267,21 @@ TEST_F(LaneTest, IsDrainedOnlyWhenItsEgressIsReadAndItsIngressIsFreed) {
   EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kOpen, 2)));
 }
 
+TEST_F(LaneTest, AcknowledgesItsDeliveredEgressWhenItsSessionEnds) {
+  start_session();
+  for (size_t count = 1; count <= 50; ++count) {
+    shards[0].send_record(create_frame(0));
+    for (int step = 0; step < 10'000 && egress.size() < count; ++step) {
+      network.run_for(5us);
+    }
+    ASSERT_EQ(egress.size(), count);
+  }
+  assign_lane(1, 2, LaneMap::STATE_EVICTED, 2);
+  run_network();
+  const LinkSender& sender = shards[0].get_link().get_sender();
+  EXPECT_EQ(sender.get_peer_committed(), sender.get_cursor());
+}
+
 TEST_F(LaneTest, RestartInPlaceKeepsTheSessionItsWaitsAndItsRequests) {
   start_session();
   shards[0].send_record(view_object(MapMarker{.version = 2, .wait_version = 2}));
