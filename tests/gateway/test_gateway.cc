@@ -68,7 +68,10 @@ void TestShard::start_link(LinkId port_link_id, EndpointId peer_id, uint32_t pee
   link_->set_limits({});
 }
 
-void TestShard::send_record(Bytes body) { get_link().get_sender().queue_packet(body); }
+void TestShard::send_record(Bytes body) {
+  // memcpy() requires a pointer also for an empty body.
+  get_link().get_sender().queue_packet(body.empty() ? view_string("") : body);
+}
 
 void TestShard::send_assignment(proto::GatewayMessage::LaneAssignment assignment) {
   assignment.set_vswitch_id(link_->get_end().id);
