@@ -49,6 +49,8 @@ struct SwitchContext {
   PageAllocator& transient_allocator = allocator;
   ActivityMeter activity;
   PauseDetector pauses;
+  // See Node::transfer_primaries().
+  bool is_stopping = false;
   // Scratch space for the running task.
   RecordBatch batch;
   ByteVector record;

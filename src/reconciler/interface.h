@@ -171,6 +171,8 @@ struct ReconcilerOptions {
   std::string replica_name;
   // Returns `size` random bytes. Slice keys come from it.
   std::function<std::string(size_t size)> generate_random_bytes;
+  // Returns a slice's reported drops by reason. Without it, no move gets a MoveTraffic.
+  std::function<google::protobuf::Map<std::string, uint64_t>(uint64_t slice_id)> get_slice_drops{};
   // Unix time minus the `now` arguments. Used for the timestamps in views only.
   Duration unix_time_offset{};
   // An API request that the store has not confirmed by then fails as Unavailable.
