@@ -26,6 +26,15 @@ inline MutableBytes append_record(ByteVector& records, Bytes headers, Bytes payl
   return MutableBytes(records).last(size);
 }
 
+// In the ingress of a VXLAN lane, a record with a body of this size has the outer UDP source port
+// of the frames that follow it.
+inline constexpr size_t kSourcePortRecordSize = 2;
+
+inline void append_source_port_record(ByteVector& records, uint16_t source_port) {
+  append_object(records, __builtin_bswap32(kSourcePortRecordSize));
+  append_object(records, __builtin_bswap16(source_port));
+}
+
 // Removes the first record from `records`, which holds whole records, and returns its frame.
 template <typename Byte>
 std::span<Byte> take_record(std::span<Byte>& records) {

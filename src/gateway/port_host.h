@@ -105,6 +105,15 @@ class PortHost {
   // of the sender's move that have reached this gateway.
   virtual EchoState ping_remote(EndpointId /*id*/, EchoSender /*sender*/) { return {}; }
 
+  // These three are for the open port of a VXLAN lane. The route belongs to the port's address, so
+  // the latest call for any port of that address applies. An announcement expires unless the call
+  // is repeated within kAddressLifetime.
+  virtual void set_anycast_route(EndpointId /*id*/, bool /*is_announced*/) {}
+  // Whether Node::handle_ingress() has got every datagram that reached the machine before `time`.
+  virtual bool has_read_ingress(EndpointId /*id*/, Time /*time*/) { return true; }
+  // Whether every written frame has left the machine.
+  virtual bool is_egress_flushed(EndpointId /*id*/) { return true; }
+
   // What an open port has learned about the tenant's hosts, for a move or a restart in place.
   virtual void save_learned_state(EndpointId /*id*/, proto::SavedAttachment& /*saved*/) const {}
   virtual void restore_learned_state(EndpointId /*id*/, const proto::SavedAttachment& /*saved*/) {}
