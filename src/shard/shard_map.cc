@@ -5,6 +5,8 @@
 namespace zinnia {
 namespace {
 
+constexpr int kLinkTagCount = 256 / kMaxShardCount;
+
 // Returns members_size() if no member has `shard_index`.
 int find_member(const proto::EndpointGroup& group, uint8_t shard_index) {
   return static_cast<int>(
@@ -17,6 +19,18 @@ uint32_t count_buckets(const proto::EndpointGroup& group) {
 }
 
 }  // namespace
+
+uint32_t get_link_index(const proto::EndpointGroup& group, uint32_t member_index) {
+  const Bytes tags = view_string(group.link_tags());
+  return member_index + (member_index < tags.size() ? tags[member_index] * kMaxShardCount : 0);
+}
+
+void remove_shard(proto::EndpointGroup& group, uint32_t shard_index) {
+  group.mutable_members()->DeleteSubrange(find_member(group, shard_index), 1);
+  std::string& tags = *group.mutable_link_tags();
+  tags.resize(kMaxShardCount);
+  tags[shard_index] = static_cast<char>((tags[shard_index] + 1) % kLinkTagCount);
+}
 
 bool is_shard_map_valid(const proto::EndpointGroup& group) {
   return is_steering_valid(group.steering()) &&

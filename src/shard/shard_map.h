@@ -20,6 +20,12 @@ constexpr LinkId derive_link_id(LinkId link_id, uint32_t member_index) {
 // Returns the ID from which `link_id` was derived.
 constexpr LinkId get_logical_link_id(LinkId link_id) { return link_id << 8 >> 8; }
 
+// Returns the argument of derive_link_id() for the member of `group` with `member_index`.
+uint32_t get_link_index(const proto::EndpointGroup& group, uint32_t member_index);
+
+// Removes the member with `shard_index`, which owns no bucket. The next one gets other link IDs.
+void remove_shard(proto::EndpointGroup& group, uint32_t shard_index);
+
 // Whether `group`, which has steering settings, gives each bucket to one of its members.
 bool is_shard_map_valid(const proto::EndpointGroup& group);
 
