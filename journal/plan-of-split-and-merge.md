@@ -1,7 +1,5 @@
 # Plan of split and merge
 
-`alternatives/shards-transfer.patch` has the first step, which is not in the programs yet.
-
 ## Data plane
 
 Built and tested (tests/shard/bucket_copy_test.cc: 30 transfers under traffic between two pipelines with different clocks; it fails without deletions or without the expiry filter, as in rule T1):

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "function/packet_batch.h"
+#include "function/sharding/entry_addresses.h"
 #include "zinnia/slice.pb.h"
 
 namespace zinnia {
@@ -52,6 +53,20 @@ class Function {
                                                       Side /*side*/) const {
     return std::nullopt;
   }
+
+  // The same for the inside end of a flow there.
+  virtual std::optional<uint32_t> find_bucket_address(uint32_t /*address*/, uint16_t /*port*/,
+                                                      uint8_t /*protocol*/) const {
+    return std::nullopt;
+  }
+  // Returns nothing for an entry that belongs to its shard, and so never transfers.
+  virtual std::optional<EntryAddresses> get_entry_addresses(uint8_t /*table_index*/,
+                                                            const uint8_t* /*entry*/) const {
+    return std::nullopt;
+  }
+  // Adds `offset` to the times in the value of an entry from another shard.
+  virtual void shift_entry_times(uint8_t /*table_index*/, uint8_t* /*entry*/,
+                                 Duration /*offset*/) const {}
 
   // Fills in `flow` from an entry of the function's table `table_index`. Returns false if the entry
   // is not a flow.

@@ -14,7 +14,8 @@
 #include "function/batch_time.h"
 #include "function/compiled_config.h"
 #include "packet/frame_edit.h"
-#include "state/state_store.h"
+#include "shard/steering.h"
+#include "state/entry_copier.h"
 #include "zinnia/inspection.pb.h"
 #include "zinnia/slice.pb.h"
 
@@ -63,6 +64,15 @@ class Pipeline {
   ByteVector share_values(Time clock, bool is_complete);
   // Whether the next such call may have a report even if no batch or timer precedes it.
   bool has_changing_values() const;
+
+  // For a shard. These apply EntryCopier to the entries of `buckets`.
+  bool copy_buckets(const BucketSet& buckets, EntryCopier::Cursor& cursor, size_t max_count,
+                    ByteVector& output) const;
+  void copy_bucket_changes(const BucketSet& buckets, UndoLog::Mark mark, ByteVector& output) const;
+  bool erase_buckets(const BucketSet& buckets, EntryCopier::Cursor& cursor, size_t max_count);
+  bool apply_copied_entries(Bytes records, Duration clock_offset);
+  // While it is set, the entries of other shards' buckets do not expire.
+  void set_transferring(bool is_transferring);
 
   // Processes at most kMaxBatchSize frames that arrived on `port`, and may edit them in place. The
   // result is in order, and valid until the next call while `frames` are.
@@ -113,6 +123,9 @@ class Pipeline {
     proto::FunctionSpec::KindCase kind;
     std::unique_ptr<Function> function;
   };
+
+  std::optional<Bucket> find_entry_bucket(TableId table, const uint8_t* entry) const;
+  bool is_entry_in(const BucketSet& buckets, TableId table, const uint8_t* entry) const;
 
   StateStore& store_;
   // The functions refer to its parts.

@@ -52,7 +52,12 @@ Bucket Steering::get_general_bucket(const PacketView& view, Side side) const {
     addresses = quoted.get_source_address();
     side = get_opposite_side(side);
   }
-  if (view.get_network_protocol() == NetworkProtocol::kIpv4) {
+  return get_pair_bucket({addresses, 2 * view.get_address_size()}, side);
+}
+
+Bucket Steering::get_pair_bucket(Bytes pair, Side side) const {
+  const uint8_t* addresses = pair.data();
+  if (pair.size() == 8) {
     return get_ipv4_bucket(addresses, side);
   }
   if (!is_address_pair_) {

@@ -3,6 +3,7 @@
 // A packet belongs to one of at most 256 *buckets*, and a *shard* is a vswitch that owns some of
 // them. See journal/fixed-shards.md.
 
+#include <bitset>
 #include <vector>
 
 #include "packet/packet_view.h"
@@ -16,6 +17,8 @@ using Bucket = uint32_t;
 
 inline constexpr uint32_t kMaxBucketCount = 256;
 inline constexpr uint32_t kMaxShardCount = 16;
+
+using BucketSet = std::bitset<kMaxBucketCount>;
 
 bool is_steering_valid(const proto::Steering& settings);
 
@@ -43,6 +46,8 @@ class Steering {
                : parse_bucket(frame, side);
   }
 
+  // `pair` is a source address and a destination address.
+  Bucket get_pair_bucket(Bytes pair, Side side) const;
   // If the key is one address: the bucket of the packets that have the IPv4 `address` there.
   Bucket get_address_bucket(uint32_t address) const {
     return address - first_range_address_ < range_span_ ? search_ranges(address)

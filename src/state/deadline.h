@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <limits>
 
 #include "base/time.h"
+#include "state/table_id.h"
 
 namespace zinnia {
 
@@ -33,6 +35,8 @@ struct ExpiryTimes {
   int reclaim_step_count = 0;
   // Into all tables, in the current period of StateStore::set_times().
   uint64_t insertion_count = 0;
+  // If it is set, the sweep deletes only the entries that it accepts.
+  std::function<bool(TableId, const uint8_t* entry)> may_expire;
 };
 
 // The deadlines that satisfy an idle timeout at one instant. An entry never expires early, and

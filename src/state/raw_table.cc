@@ -81,6 +81,29 @@ void RawTable::erase_slot(Slot slot, uint32_t hash) {
   mark_dirty(slot);
 }
 
+Slot RawTable::find_slot(const uint8_t* key) const {
+  return storage_->index.find_slot(hash_entry(key), [&](Slot candidate) {
+    return have_equal_keys(storage_->slots.get_entry(candidate), key, key_size_);
+  });
+}
+
+bool RawTable::write_entry(const uint8_t* entry) {
+  Slot slot = find_slot(entry);
+  if (slot != kNoSlot) {
+    prepare_update(slot, {storage_->slots.get_entry(slot), entry_size_}, get_deadline(entry));
+  } else if (slot = insert_slot(hash_entry(entry), get_deadline(entry)); slot == kNoSlot) {
+    return false;
+  }
+  copy_entry(storage_->slots.get_entry(slot), entry, entry_size_);
+  return true;
+}
+
+void RawTable::erase_key(const uint8_t* key) {
+  if (const Slot slot = find_slot(key); slot != kNoSlot) {
+    erase_slot(slot, hash_entry(key));
+  }
+}
+
 void RawTable::expire_slot(Slot slot, uint32_t hash, Tick now) {
   if (expiry_handler_) {
     expiry_handler_(storage_->slots.get_entry(slot), now);
@@ -332,6 +355,14 @@ uint64_t RawTable::find_expired_slots(Slot first_slot, Tick now) {
     expired_bits |= uint64_t{is_expired} << index;
     earliest = std::min(earliest, deadline | -is_expired);
   });
+  if (times_.may_expire) [[unlikely]] {
+    visit_bits(expired_bits, [&](uint32_t index) {
+      if (!times_.may_expire(id_, entries + index * entry_size_)) {
+        expired_bits &= ~(uint64_t{1} << index);
+        earliest = now + 1;
+      }
+    });
+  }
   group.earliest_deadline = earliest;
   return expired_bits;
 }

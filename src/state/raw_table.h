@@ -41,6 +41,7 @@ class RawTable {
            ExpiryTimes& times, KeyHasher hasher, TableId id, size_t key_size, size_t entry_size);
 
   TableId get_id() const { return id_; }
+  size_t get_key_size() const { return key_size_; }
   size_t get_entry_size() const { return entry_size_; }
   size_t get_entry_count() const {
     return is_used_ ? storage_->slots.get_occupied_count() + uncopied_count_ : 0;
@@ -69,6 +70,11 @@ class RawTable {
     refreshes_.push_back({deadline, slot});
   }
   void erase_slot(Slot slot, uint32_t hash);
+  // For entries of unknown types. The first returns kNoSlot if `key` is absent, and the second
+  // false if the table is full.
+  Slot find_slot(const uint8_t* key) const;
+  bool write_entry(const uint8_t* entry);
+  void erase_key(const uint8_t* key);
   // Runs the expiry handler and erases the slot.
   void expire_slot(Slot slot, uint32_t hash, Tick now);
   // The same, except that a flow's entry stays if the watermark has not reached its deadline.

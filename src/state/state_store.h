@@ -48,6 +48,8 @@ class StateStore {
   RawTable& open_table(TableId id, size_t key_size, size_t entry_size);
   // Declares that the function exists, with or without tables, until drop_tables().
   void register_function(uint64_t function_id) { function_ids_.insert(function_id); }
+  // Null if there is no such table.
+  RawTable* find_table(TableId id) const;
   // Returns the table with the lowest ID that is not below `id`, or null.
   const RawTable* find_next_table(TableId id) const;
   // Removes the tables of a function, with their unwritten changes.
@@ -60,6 +62,7 @@ class StateStore {
   // While recording is on, writes through a Table and drop_tables() can be undone.
   void set_undo_recording(bool is_recording) { undo_log_.set_recording(is_recording); }
   UndoLog::Mark get_undo_mark() const { return undo_log_.get_mark(); }
+  const UndoLog& get_undo_log() const { return undo_log_; }
   // Makes the changes before `mark` final.
   void commit_changes(UndoLog::Mark mark);
   // Reverts the changes since `mark`. Slots that write_changes() has not taken stay in its next
@@ -94,6 +97,9 @@ class StateStore {
   // most two periods of 2^20 insertions, so that a lasting overload does not inflate the tables.
   void set_times(Time clock, Time watermark);
   const ExpiryTimes& get_times() const { return times_; }
+  void set_expiry_filter(decltype(ExpiryTimes::may_expire) filter) {
+    times_.may_expire = std::move(filter);
+  }
   // Calls set_times(), and deletes entries whose deadline both times have passed: a bounded number,
   // plus 9/8 for each insertion that no step has repaid yet. Only a primary calls it.
   void expire_entries(Time clock, Time watermark = kNever);
@@ -122,8 +128,6 @@ class StateStore {
   void list_hot_memory(WorkingSet& set) const;
 
  private:
-  // Null if there is no such table.
-  RawTable* find_table(TableId id) const;
   bool validate_sections(Bytes sections, bool is_snapshot) const;
 
   PageAllocator& allocator_;

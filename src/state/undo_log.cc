@@ -13,6 +13,20 @@ void UndoLog::record_drop(std::unique_ptr<RawTable> table) {
   append_image(nullptr, 0);
 }
 
+void UndoLog::visit_slots(Mark mark, SlotVisitor visit) const {
+  ZINNIA_CHECK(origin_ <= mark);
+  for (size_t end = size_; origin_ + end > mark;) {
+    const auto trailer = load<Trailer>(&images_[end - sizeof(Trailer)]);
+    end -= trailer.image_size + sizeof(Trailer);
+    for (size_t offset = 0; offset < trailer.image_size;
+         offset += sizeof(Slot) + trailer.table->get_entry_size()) {
+      const uint8_t* image = &images_[end + offset];
+      visit(*trailer.table, load<Slot>(image),
+            trailer.image_size == sizeof(Slot) ? nullptr : image + sizeof(Slot));
+    }
+  }
+}
+
 UndoLog::Tables UndoLog::commit(Mark mark) {
   ZINNIA_CHECK(origin_ <= mark && mark <= get_mark());
   // Moves at most one byte for each that was committed.

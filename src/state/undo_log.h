@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <memory>
 #include <vector>
@@ -48,6 +50,10 @@ class UndoLog {
 
   // Keeps a dropped table until the drop is committed or undone.
   void record_drop(std::unique_ptr<RawTable> table);
+
+  // Visits the writes since `mark`, the latest first. `former` is null if the slot was free.
+  using SlotVisitor = absl::FunctionRef<void(const RawTable&, Slot, const uint8_t* former)>;
+  void visit_slots(Mark mark, SlotVisitor visit) const;
 
   // Forgets everything below `mark`. Returns the tables whose drop is now final.
   Tables commit(Mark mark);

@@ -2,8 +2,10 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "function/packet_batch.h"
+#include "function/sharding/entry_addresses.h"
 
 namespace zinnia {
 
@@ -21,6 +23,21 @@ struct FlowKey {
   uint16_t get_port(Side side) const { return transport >> (side == Side::kInside ? 0 : 16); }
   uint8_t get_protocol() const { return transport >> 32; }
 };
+
+// `table_offset` is 0 for the IPv4 table of a FlowTable and 1 for its IPv6 table. Returns nothing
+// for any other.
+inline std::optional<EntryAddresses> get_flow_addresses(int table_offset, const uint8_t* entry) {
+  const auto convert_key = [](const auto& key) {
+    EntryAddresses addresses(key.addresses[0], key.addresses[1]);
+    addresses.inside_port = key.get_port(Side::kInside);
+    addresses.protocol = key.get_protocol();
+    return std::optional(addresses);
+  };
+  if (table_offset == 0) {
+    return convert_key(load<FlowKey<4>>(entry));
+  }
+  return table_offset == 1 ? convert_key(load<FlowKey<16>>(entry)) : std::nullopt;
+}
 
 // `view` is an IP packet whose addresses have kAddressSize bytes, and came from `side`.
 template <size_t kAddressSize>

@@ -25,6 +25,10 @@ class Firewall final : public Function {
   void share_values(SharedValues& values, Time clock) override {
     filter_.get_limiter().share_limits(values, filter_.get_flow_count(), clock);
   }
+  std::optional<EntryAddresses> get_entry_addresses(uint8_t table_index,
+                                                    const uint8_t* entry) const override {
+    return get_flow_addresses(table_index, entry);
+  }
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
   void read_statistics(proto::FunctionStatistics& statistics) const override;
 

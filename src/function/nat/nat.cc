@@ -120,6 +120,12 @@ std::optional<uint32_t> Nat::find_bucket_address(const PacketView& view, Side si
     side = get_opposite_side(side);
   }
   const NatEndpoint outside = read_endpoints(subject, side).local;
+  return find_bucket_address(outside.get_address(), outside.get_port(), outside.get_protocol());
+}
+
+std::optional<uint32_t> Nat::find_bucket_address(uint32_t address, uint16_t port,
+                                                 uint8_t protocol) const {
+  const NatEndpoint outside(address, port, protocol);
   const std::optional<NatEndpoint> inside =
       settings_.static_mappings.uses_port(outside.get_port())
           ? settings_.static_mappings.find_translation(Side::kOutside, outside)

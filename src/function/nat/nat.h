@@ -28,6 +28,10 @@ class Nat final : public Function {
   bool has_bucket_addresses() const override { return !settings_.static_mappings.is_empty(); }
   // The sessions of a static mapping are in the bucket of its inside host.
   std::optional<uint32_t> find_bucket_address(const PacketView& view, Side side) const override;
+  std::optional<uint32_t> find_bucket_address(uint32_t address, uint16_t port,
+                                              uint8_t protocol) const override;
+  std::optional<EntryAddresses> get_entry_addresses(uint8_t table_index,
+                                                    const uint8_t* entry) const override;
   bool reports_edits() const override { return true; }
   void process_batch(PacketBatch& batch) override;
   void run_timer(PacketBatch& batch) override;

@@ -343,6 +343,26 @@ proto::DropReason Policer::police_packet(const PacketBatch& batch, const Packet&
              : proto::DROP_REASON_TABLE_FULL;
 }
 
+std::optional<EntryAddresses> Policer::get_entry_addresses(uint8_t /*table_index*/,
+                                                           const uint8_t* entry) const {
+  const auto key = load<Key>(entry);
+  const auto protocol = static_cast<NetworkProtocol>(key.scope >> 8);
+  if (protocol == NetworkProtocol::kOther) {
+    return std::nullopt;
+  }
+  const std::array<uint64_t, 2> address = {key.subscriber, 0};
+  return EntryAddresses(view_object(address).first(protocol == NetworkProtocol::kIpv4 ? 4 : 16),
+                        {});
+}
+
+void Policer::shift_entry_times(uint8_t table_index, uint8_t* entry, Duration offset) const {
+  if (table_index == 0) {
+    auto bucket = load<Bucket>(entry + sizeof(Key));
+    bucket.updated_ns += offset.count();
+    store(entry + sizeof(Key), bucket);
+  }
+}
+
 bool Policer::describe_entry(uint8_t /*table_index*/, const uint8_t* /*entry*/,
                              proto::Flow& /*flow*/) const {
   return false;
