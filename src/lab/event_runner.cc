@@ -1,6 +1,7 @@
 #include "lab/event_runner.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <thread>
 
 #include "lab/console.h"
@@ -8,6 +9,18 @@
 #include "lab/wait.h"
 
 namespace zinnia::lab {
+namespace {
+
+absl::Status wait_for_file(Lab& lab, const std::string& path) {
+  print_progress("waiting for the file {}", path);
+  return lab.wait_until([&] {
+    std::error_code error;
+    return std::filesystem::exists(path, error) ? absl::OkStatus()
+                                                : absl::UnavailableError(path + " does not exist");
+  });
+}
+
+}  // namespace
 
 EventRunner::EventRunner(Lab& lab, Workload& workload, ConfigMonitor& config_monitor,
                          SliceMonitor& slice_monitor, uint64_t seed)
@@ -158,6 +171,8 @@ absl::Status EventRunner::run_action(Action& action) {
       return update_slice(action);
     case proto::Event::kDelete:
       return delete_tenant(action);
+    case proto::Event::kWaitForFile:
+      return wait_for_file(lab_, action.event->wait_for_file());
     default:
       return inject_fault(action);
   }

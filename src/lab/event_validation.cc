@@ -110,6 +110,10 @@ absl::Status validate_action(const Scenario& scenario, const EventsByName& earli
   switch (event.action_case()) {
     case proto::Event::kMove:
       return validate_vswitch_name(scenario, event.move().of(), path + ".move.of");
+    case proto::Event::kSplit:
+      return validate_vswitch_name(scenario, event.split().of(), path + ".split.of");
+    case proto::Event::kMerge:
+      return validate_vswitch_name(scenario, event.merge().of(), path + ".merge.of");
     case proto::Event::kOperation:
       return event.operation().kind_case() > proto::OperationRequest::kMove
                  ? absl::OkStatus()
@@ -133,6 +137,10 @@ absl::Status validate_action(const Scenario& scenario, const EventsByName& earli
     case proto::Event::kPartition:
     case proto::Event::kImpair:
       return validate_fault(scenario, event, path);
+    case proto::Event::kWaitForFile:
+      return event.wait_for_file().empty()
+                 ? make_field_error(path + ".wait_for_file", "expected a path")
+                 : absl::OkStatus();
     case proto::Event::ACTION_NOT_SET:
       break;
   }
