@@ -71,6 +71,9 @@ class Pipeline {
   void copy_bucket_changes(const BucketSet& buckets, UndoLog::Mark mark, ByteVector& output) const;
   bool erase_buckets(const BucketSet& buckets, EntryCopier::Cursor& cursor, size_t max_count);
   bool apply_copied_entries(Bytes records, Duration clock_offset);
+  // For a shard without buckets. Removes a bounded part of the state that belongs to no bucket, and
+  // appends it for apply_copied_entries(). Returns true when none is left.
+  bool take_residue(ByteVector& output);
   // While it is set, the entries of other shards' buckets do not expire.
   void set_transferring(bool is_transferring);
 

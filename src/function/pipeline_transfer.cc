@@ -58,6 +58,8 @@ bool Pipeline::apply_copied_entries(Bytes records, Duration clock_offset) {
       });
 }
 
+bool Pipeline::take_residue(ByteVector& /*output*/) { return true; }
+
 void Pipeline::set_transferring(bool is_transferring) {
   if (!is_transferring) {
     store_.set_expiry_filter(nullptr);

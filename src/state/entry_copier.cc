@@ -29,12 +29,14 @@ bool EntryCopier::scan_entries(Cursor& cursor, size_t max_count, EntryVisitor vi
   }
   const TableId id = next->get_id();
   RawTable& table = *store_.find_table(id);
-  cursor = {
-      id, table.scan_entries(id == cursor.table ? cursor.slot : 0, max_count,
-                             [&](Slot slot, const uint8_t* entry) { visit(table, slot, entry); })};
+  cursor.slot =
+      table.scan_entries(id == cursor.table ? cursor.slot : 0, max_count,
+                         [&](Slot slot, const uint8_t* entry) { visit(table, slot, entry); });
+  cursor.table = id;
   if (cursor.slot == kNoSlot) {
     // No table has the highest index.
-    cursor = {{id.function_id, static_cast<uint8_t>(id.index + 1)}};
+    ++cursor.table.index;
+    cursor.slot = 0;
   }
   return false;
 }
@@ -44,6 +46,7 @@ bool EntryCopier::copy_entries(Cursor& cursor, size_t max_count, EntryFilter is_
   return scan_entries(cursor, max_count, [&](RawTable& table, Slot, const uint8_t* entry) {
     if (is_selected(table.get_id(), entry)) {
       append_entry(table, entry, false, output);
+      ++cursor.selected_count;
     }
   });
 }

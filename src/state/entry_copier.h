@@ -22,6 +22,8 @@ class EntryCopier {
   struct Cursor {
     TableId table;
     Slot slot = 0;
+    // The entries that copy_entries() has appended.
+    uint64_t selected_count = 0;
   };
   using EntryFilter = absl::FunctionRef<bool(TableId, const uint8_t* entry)>;
   // Adds the offset to the times in an entry's value.
