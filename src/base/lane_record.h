@@ -18,7 +18,7 @@ inline constexpr size_t kLaneRecordSize = 13;
 static_assert(kLaneRecordSize < kMinPacketSize);
 
 struct LaneRecord {
-  enum class Type : uint8_t { kOpen = 1, kStart, kStop, kBarrier, kFlush, kClose, kLost };
+  enum class Type : uint8_t { kOpen = 1, kStart, kStop, kBarrier, kFlush, kClose, kLost, kFence };
 
   Type type{};
   uint64_t lane_id = 0;
@@ -46,7 +46,7 @@ inline EncodedLaneRecord encode_lane_record(const LaneRecord& record) {
 inline std::optional<LaneRecord> parse_lane_record(Bytes body) {
   using Type = LaneRecord::Type;
   if (body.size() != kLaneRecordSize || Type{body[0]} < Type::kOpen ||
-      Type{body[0]} > Type::kLost) {
+      Type{body[0]} > Type::kFence) {
     return std::nullopt;
   }
   return LaneRecord{Type{body[0]}, uint64_t{load_be32(&body[1])} << 32 | load_be32(&body[5]),

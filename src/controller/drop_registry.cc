@@ -47,22 +47,27 @@ void DropRegistry::record_message(const SwitchProcess& sender,
   }
   record_counters(sender, message.load());
   for (const proto::EndpointStatistics& endpoint : message.final_statistics()) {
-    record_drops(sender, endpoint);
+    record_endpoint(sender, endpoint);
   }
 }
 
 void DropRegistry::record_counters(const SwitchProcess& sender, const proto::LoadReport& report) {
   for (const proto::EndpointStatistics& endpoint : report.endpoints()) {
-    record_drops(sender, endpoint);
+    record_endpoint(sender, endpoint);
   }
 }
 
-void DropRegistry::record_drops(const SwitchProcess& sender,
-                                const proto::EndpointStatistics& endpoint) {
-  Drops& drops = slices_[endpoint.slice_id()][sender].drops;
+void DropRegistry::record_endpoint(const SwitchProcess& sender,
+                                   const proto::EndpointStatistics& endpoint) {
+  Holder& holder = slices_[endpoint.slice_id()][sender];
+  // A periodic report may have been taken before a query reply that it follows.
+  Traffic& traffic = holder.traffic_by_endpoint[endpoint.endpoint_id()];
+  traffic = {std::max(traffic.packets_in, endpoint.packets_in()),
+             std::max(traffic.bytes_in, endpoint.bytes_in()),
+             std::max(traffic.packets_out, endpoint.packets_out()),
+             std::max(traffic.bytes_out, endpoint.bytes_out())};
   for (const auto& counter : endpoint.drops()) {
-    uint64_t& recorded = drops[{endpoint.endpoint_id(), counter.first}];
-    // A periodic report may have been taken before a query reply that it follows.
+    uint64_t& recorded = holder.drops[{endpoint.endpoint_id(), counter.first}];
     recorded = std::max(recorded, counter.second);
   }
 }
@@ -97,6 +102,30 @@ bool DropRegistry::are_totals_complete(SliceId slice_id,
                   std::ranges::all_of(entry.second.is_removed_by_endpoint,
                                       [](const auto& endpoint) { return endpoint.second; });
          });
+}
+
+void DropRegistry::add_former_counters(SliceId slice_id, EndpointId id,
+                                       const std::set<SwitchProcess>& excluded,
+                                       proto::EndpointStatistics& totals) const {
+  const auto slice = slices_.find(slice_id);
+  if (slice == slices_.end()) {
+    return;
+  }
+  for (const auto& [process, holder] : slice->second) {
+    if (excluded.contains(process) || !holder.traffic_by_endpoint.contains(id)) {
+      continue;
+    }
+    const Traffic& traffic = holder.traffic_by_endpoint.at(id);
+    totals.set_packets_in(totals.packets_in() + traffic.packets_in);
+    totals.set_bytes_in(totals.bytes_in() + traffic.bytes_in);
+    totals.set_packets_out(totals.packets_out() + traffic.packets_out);
+    totals.set_bytes_out(totals.bytes_out() + traffic.bytes_out);
+    for (const auto& [key, count] : holder.drops) {
+      if (key.first == id) {
+        (*totals.mutable_drops())[key.second] += count;
+      }
+    }
+  }
 }
 
 void DropRegistry::remove_slices_if(const std::function<bool(SliceId)>& predicate) {

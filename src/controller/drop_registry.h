@@ -22,8 +22,8 @@ struct SwitchProcess {
   auto operator<=>(const SwitchProcess&) const = default;
 };
 
-// Remembers which switch processes hold counters of each slice, and the last drop counts of each,
-// so that a slice's totals do not fall when a former primary is powered off.
+// Remembers which switch processes hold counters of each slice, and the last counts of each, so
+// that a slice's totals do not fall when a former primary or lane is powered off.
 class DropRegistry {
  public:
   // These two take what a StoreFeed delivers. A snapshot does not tell which processes have held
@@ -43,19 +43,31 @@ class DropRegistry {
   // Whether the totals lack no drop, given that `current_holders` have just sent their counters.
   bool are_totals_complete(SliceId slice_id, const std::set<SwitchProcess>& current_holders) const;
 
+  // Adds the packet, byte and drop counts of the endpoint `id` at all processes but `excluded`.
+  void add_former_counters(SliceId slice_id, EndpointId id, const std::set<SwitchProcess>& excluded,
+                           proto::EndpointStatistics& totals) const;
+
   void remove_slices_if(const std::function<bool(SliceId)>& predicate);
 
  private:
   // By endpoint and reason, because a switch forgets the counters of a deleted endpoint.
   using Drops = std::map<std::pair<EndpointId, std::string>, uint64_t>;
 
+  struct Traffic {
+    uint64_t packets_in = 0;
+    uint64_t bytes_in = 0;
+    uint64_t packets_out = 0;
+    uint64_t bytes_out = 0;
+  };
+
   struct Holder {
     Drops drops;
+    std::map<EndpointId, Traffic> traffic_by_endpoint;
     // Whether the process has removed each endpoint, and so sent its final counters.
     std::map<EndpointId, bool> is_removed_by_endpoint;
   };
 
-  void record_drops(const SwitchProcess& sender, const proto::EndpointStatistics& endpoint);
+  void record_endpoint(const SwitchProcess& sender, const proto::EndpointStatistics& endpoint);
 
   absl::flat_hash_map<SliceId, std::map<SwitchProcess, Holder>> slices_;
   // Outlasts remove_slices_if(), whose caller may lack a snapshot that is being loaded.

@@ -113,6 +113,23 @@ std::future<QueryResult> start_query(EventLoop& loop, Controller& controller,
   });
 }
 
+// `processes` are those that have answered.
+void add_former_lanes(const DropRegistry& registry, const EndpointLocation& location,
+                      std::set<SwitchProcess> processes, proto::SliceStatistics& statistics) {
+  if (location.lanes.empty()) {
+    return;
+  }
+  std::erase_if(processes, [&](const SwitchProcess& process) {
+    return std::ranges::count(location.lanes, process.name, &EndpointLocation::switch_name) == 0;
+  });
+  for (proto::SliceStatistics::Endpoint& endpoint : *statistics.mutable_endpoints()) {
+    if (endpoint.statistics().endpoint_id() == location.endpoint_id) {
+      registry.add_former_counters(location.slice_id, location.endpoint_id, processes,
+                                   *endpoint.mutable_statistics());
+    }
+  }
+}
+
 absl::StatusOr<proto::SliceStatistics> collect_statistics(EventLoop& loop, Controller& controller,
                                                           const std::string& slice_name) {
   const absl::StatusOr<Locations> locations = locate_endpoints(loop, controller, slice_name);
@@ -158,8 +175,12 @@ absl::StatusOr<proto::SliceStatistics> collect_statistics(EventLoop& loop, Contr
     }
   }
   result.mutable_unreachable_switches()->Add(unreachable_names.begin(), unreachable_names.end());
+  group_shard_statistics(result);
   // The replies have updated the registry.
   return run_on_loop(loop, [&] {
+    for (const EndpointLocation& location : *locations) {
+      add_former_lanes(server.get_drop_registry(), location, current_holders, result);
+    }
     server.get_drop_registry().add_totals(slice_id, *result.mutable_drops());
     result.set_drops_incomplete(
         !server.get_drop_registry().are_totals_complete(slice_id, current_holders));
@@ -168,9 +189,13 @@ absl::StatusOr<proto::SliceStatistics> collect_statistics(EventLoop& loop, Contr
 }
 
 bool has_outdated_location(const proto::SliceStatistics& statistics) {
-  return std::ranges::any_of(statistics.endpoints(), [&](const auto& endpoint) {
+  const auto is_outdated = [&](const auto& endpoint) {
     return !endpoint.has_statistics() &&
            std::ranges::count(statistics.unreachable_switches(), endpoint.switch_name()) == 0;
+  };
+  return std::ranges::any_of(statistics.endpoints(), [&](const auto& endpoint) {
+    return endpoint.shards().empty() ? is_outdated(endpoint)
+                                     : std::ranges::any_of(endpoint.shards(), is_outdated);
   });
 }
 
@@ -335,11 +360,7 @@ absl::StatusOr<proto::SliceStatistics> query_statistics(EventLoop& loop, Control
   for (const Time deadline = read_clock() + kPageTimeout;;
        std::this_thread::sleep_for(kRetryInterval)) {
     auto statistics = collect_statistics(loop, controller, slice_name);
-    if (!statistics.ok()) {
-      return statistics;
-    }
-    if (!has_outdated_location(*statistics) || read_clock() >= deadline) {
-      group_shard_statistics(*statistics);
+    if (!statistics.ok() || !has_outdated_location(*statistics) || read_clock() >= deadline) {
       return statistics;
     }
   }

@@ -11,6 +11,8 @@ using Member = proto::EndpointGroup::Member;
 using proto::LaneMap;
 
 constexpr Duration kContactProbeInterval = 20ms;
+// A shorter pause adds no more to a failed lane's loss than the detection of that failure does.
+constexpr Duration kMinOutageDuration = 50ms;
 
 // The delay of a takeover, so that a stall which costs a standby nothing costs a lane nothing.
 Duration compute_eviction_delay(const SliceContext& slice, Address gateway) {
@@ -88,6 +90,11 @@ bool LaneArbiter::record_report(EndpointId port_id, EndpointId lane_id,
       ended_session = std::max(ended_session, std::min(lost.session(), logged));
     }
   }
+  const auto poll = polls_.find(port_id);
+  if (poll != polls_.end() && poll->second.time == Time{report.poll_time_ns()}) {
+    poll->second.is_answered = true;
+    return true;
+  }
   return was_silent || has_new_request ||
          former != std::tuple(lane.session, lane.confirmed_version, lane.ended_session,
                               lane.group_version);
@@ -115,16 +122,18 @@ void LaneArbiter::handle_report(const proto::GatewayMessage& message, Time now) 
   }
 }
 
+bool LaneArbiter::is_lane_working(const LaneMap& map, const Member& member, Time now) {
+  return is_admitted(get_lane_entry(map, member.endpoint_id())) &&
+         now < get_lane(member.endpoint_id(), now).report_time + kMaxAttachmentSilence &&
+         get_path_state(context_.slice, Address{member.address()}) != PathState::kUnreachable;
+}
+
 Time LaneArbiter::update_suspicions(Primary& primary, EndpointId port_id, Time now) {
   const LaneMap& map = log_.get_state().get_metadata().lane_maps.at(port_id);
   const auto has_session = [&](const Member& member) {
     return is_admitted(get_lane_entry(map, member.endpoint_id()));
   };
-  const auto is_working = [&](const Member& member) {
-    return has_session(member) &&
-           now < get_lane(member.endpoint_id(), now).report_time + kMaxAttachmentSilence &&
-           get_path_state(context_.slice, Address{member.address()}) != PathState::kUnreachable;
-  };
+  const auto is_working = [&](const Member& member) { return is_lane_working(map, member, now); };
   const auto has_contact = [&](const auto& peer) {
     return probe_recent_contact(context_.slice, Address{peer.address()}, now);
   };
@@ -137,6 +146,9 @@ Time LaneArbiter::update_suspicions(Primary& primary, EndpointId port_id, Time n
            std::ranges::any_of(log_.get_state().get_replica_set().members(), has_contact);
   };
   const bool has_working_lane = std::ranges::any_of(members, is_working);
+  if (!has_working_lane && std::ranges::any_of(members, has_session)) {
+    polls_[port_id] = {now};
+  }
   Time deadline = kNever;
   for (const Member& member : members) {
     Lane& lane = get_lane(member.endpoint_id(), now);
@@ -187,6 +199,52 @@ void LaneArbiter::log_decisions(Primary& primary, EndpointId port_id, Time now) 
   }
 }
 
+void LaneArbiter::report_outage(Primary& primary) {
+  if (!log_.get_state().get_metadata().lane_maps.empty()) {
+    primary.set_input_held(true);
+    hold_end_ = kNever;
+  }
+}
+
+void LaneArbiter::detect_pause(Primary& primary, Time now) {
+  const Time begin =
+      lanes_.empty() ? now : context_.slice.local.pauses.get_receipt_time(now).earliest;
+  if (now - begin >= kMinOutageDuration && std::exchange(last_pause_begin_, begin) != begin) {
+    report_outage(primary);
+    context_.control_task.wake();
+  }
+}
+
+Time LaneArbiter::run_poll(Primary& primary, EndpointId port_id, Time now) {
+  const auto entry = polls_.find(port_id);
+  if (entry == polls_.end()) {
+    return kNever;
+  }
+  Poll& poll = entry->second;
+  const LaneMap& map = log_.get_state().get_metadata().lane_maps.at(port_id);
+  const bool is_finished = poll.is_answered || std::ranges::none_of(map.lanes(), is_admitted);
+  std::vector<const Member*> recipients;
+  for (const Member& member : get_group(port_id).members()) {
+    primary.set_link_suspended(member.endpoint_id(), !is_finished);
+    if (is_lane_working(map, member, now)) {
+      recipients.push_back(&member);
+    }
+  }
+  if (is_finished) {
+    polls_.erase(entry);
+  }
+  if (is_finished || recipients.empty()) {
+    return kNever;
+  }
+  if (poll.retry.is_due(now)) {
+    poll.retry.record_attempt(now);
+    for (const Member* member : recipients) {
+      send_assignment(port_id, *member);
+    }
+  }
+  return poll.retry.get_deadline();
+}
+
 void LaneArbiter::send_assignment(EndpointId port_id, const Member& member,
                                   Sessions lost_sessions) const {
   const LaneMap& map = get_committed_map(port_id);
@@ -204,6 +262,10 @@ void LaneArbiter::send_assignment(EndpointId port_id, const Member& member,
   assignment.set_state(entry.state());
   assignment.set_released_version(compute_released_version(map));
   assignment.set_confirmed_version(get_confirmed_version(entry));
+  if (const auto poll = polls_.find(port_id);
+      poll != polls_.end() && poll->second.retry.get_attempt_count() != 0) {
+    assignment.set_poll_time_ns(poll->second.time.count());
+  }
   *assignment.mutable_evicted_sessions() = std::move(lost_sessions);
   // An eviction can release packets that precede its marker.
   for (const LaneMap::Eviction& eviction : map.evictions()) {
@@ -265,17 +327,35 @@ Time LaneArbiter::run(Primary& primary, Time now) {
       return link.end.peer_id == entry.first;
     });
   });
-  std::erase_if(announcements_,
-                [&](const auto& entry) { return !metadata.lane_maps.contains(entry.first); });
+  const auto is_removed = [&](const auto& entry) {
+    return !metadata.lane_maps.contains(entry.first);
+  };
+  std::erase_if(announcements_, is_removed);
+  std::erase_if(polls_, is_removed);
   // Each checkpoint replaces the maps.
   const auto keys = std::views::keys(metadata.lane_maps);
+  const std::vector port_ids(keys.begin(), keys.end());
+  if (!has_majority(context_.slice, log_.get_state())) {
+    report_outage(primary);
+  } else if (primary.is_input_held() && hold_end_ == kNever) {
+    hold_end_ = now + kSuccessorTimeout;
+    for (const EndpointId port_id : port_ids) {
+      polls_[port_id] = {now};
+    }
+  }
   Time deadline = kNever;
-  for (const EndpointId port_id : std::vector(keys.begin(), keys.end())) {
+  for (const EndpointId port_id : port_ids) {
     deadline = std::min(deadline, update_suspicions(primary, port_id, now));
     log_decisions(primary, port_id, now);
-    deadline = std::min(deadline, send_assignments(port_id, now));
+    deadline =
+        std::min({deadline, run_poll(primary, port_id, now), send_assignments(port_id, now)});
   }
-  return deadline;
+  // A port whose lanes have all failed must not stop the others.
+  if (hold_end_ != kNever && (polls_.empty() || now >= hold_end_)) {
+    primary.set_input_held(false);
+    hold_end_ = kNever;
+  }
+  return std::min(deadline, hold_end_);
 }
 
 }  // namespace zinnia

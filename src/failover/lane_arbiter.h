@@ -16,6 +16,12 @@ class LaneArbiter {
 
   void handle_report(const proto::GatewayMessage& message, Time now);
 
+  // A lane may have failed while the vswitch was unavailable, and must not get the backlog. So the
+  // input waits until one lane of each port has reported the lost sessions.
+  void report_outage(Primary& primary);
+  // Precedes each turn.
+  void detect_pause(Primary& primary, Time now);
+
   // May append to the log. Returns the next deadline.
   Time run(Primary& primary, Time now);
   // An eviction may follow soon, whose delay another primary would start again.
@@ -48,6 +54,13 @@ class LaneArbiter {
     RetryTimer retry;
   };
 
+  // A request for a report that is sent after `time`. The port gets no packets meanwhile.
+  struct Poll {
+    Time time;
+    bool is_answered = false;
+    RetryTimer retry;
+  };
+
   Lane& get_lane(EndpointId id, Time now) {
     return lanes_.try_emplace(id, Lane{now}).first->second;
   }
@@ -59,9 +72,12 @@ class LaneArbiter {
   // Returns whether run() has work.
   bool record_report(EndpointId port_id, EndpointId lane_id,
                      const proto::GatewayMessage::LaneReport& report, Time now);
+  bool is_lane_working(const proto::LaneMap& map, const proto::EndpointGroup::Member& member,
+                       Time now);
   // Ends the sessions of the lanes that have been suspected for too long.
   Time update_suspicions(Primary& primary, EndpointId port_id, Time now);
   void log_decisions(Primary& primary, EndpointId port_id, Time now);
+  Time run_poll(Primary& primary, EndpointId port_id, Time now);
   void send_assignment(EndpointId port_id, const proto::EndpointGroup::Member& member,
                        Sessions lost_sessions = {}) const;
   Time send_assignments(EndpointId port_id, Time now);
@@ -71,6 +87,10 @@ class LaneArbiter {
   std::map<EndpointId, Lane> lanes_;
   // By port.
   std::map<EndpointId, Announcement> announcements_;
+  std::map<EndpointId, Poll> polls_;
+  // When held input stops waiting for unanswered polls. kNever until they start.
+  Time hold_end_ = kNever;
+  Time last_pause_begin_ = Time::min();
 };
 
 }  // namespace zinnia

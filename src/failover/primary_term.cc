@@ -40,6 +40,9 @@ PrimaryTerm::PrimaryTerm(const VSwitchContext& context, const DesiredVSwitch& de
   }
   const uint64_t begin = log.get_position();
   context.link_closures.inherit_stops(log.get_state().get_metadata().link_stops);
+  if (log.get_final_handoff() == nullptr) {
+    lane_arbiter_.report_outage(*primary_);
+  }
   primary_->start_term(replica_set, generation, list_holders(), now);
   for (int index = 1; index < replica_set.members_size(); ++index) {
     shipper_->add_follower(replica_set.members(index), begin,
@@ -286,6 +289,7 @@ Time PrimaryTerm::run(Time now) {
   if (log_.get_undecided_handoff() == nullptr) {
     primary_->follow_peers(now);
   }
+  lane_arbiter_.detect_pause(*primary_, now);
   if (primary_->get_input_deadline() <= now && takes_input(now)) {
     if (!primary_->is_settled()) {
       primary_->pace_literals(shipper_->get_slowest_position());

@@ -235,7 +235,7 @@ void Attachment::handle_gateway_message(const proto::GatewayMessage& message, Ti
     role_->handle_message(message, now);
     task_.wake();
   } else if (lane_ != nullptr && message.has_lane_assignment()) {
-    lane_->handle_assignment(message.lane_assignment());
+    lane_->handle_assignment(message.lane_assignment(), now);
     follow_lane_session();
     task_.wake();
   } else if (lane_ != nullptr && message.has_lane_usage()) {

@@ -1,5 +1,7 @@
 #include "gateway/lane.h"
 
+#include <bit>
+
 #include "base/gateway_timeouts.h"
 #include "link/lane_marker.h"
 #include "zinnia/restart.pb.h"
@@ -14,6 +16,9 @@ constexpr size_t kMaxUnansweredRequestCount = 4096;
 // A lane shares its usage once it amounts to this time at the contracted rate. The unshared usage
 // of kMaxGroupSize lanes stays below half of the policer's burst.
 constexpr Duration kMaxUnsharedUsage = 10ms;
+// A fence delays all of a lane's ingress by a round trip, so it is used only if one shard answers
+// this much later than another.
+constexpr Duration kFenceDelay = 50ms;
 
 }  // namespace
 
@@ -50,6 +55,9 @@ void Lane::follow_links() {
     Shard& shard = shards_[index];
     if (shard.stream != end.get_input_id()) {
       shard = {.stream = end.get_input_id()};
+      for (LostSession& lost : lost_sessions_) {
+        lost.evictions.reset(index);
+      }
     }
     // A new primary knows no confirmation.
     if (const View view = slice_.forwarding.get_location(end.peer_id).view;
@@ -57,6 +65,7 @@ void Lane::follow_links() {
       schedule_report(shard);
     }
   }
+  apply_fences();
 }
 
 void Lane::set_state(Status::State state) {
@@ -82,6 +91,9 @@ void Lane::set_client(uint64_t client_serial) {
   }
   has_status_change_ |= !connection_.error.empty();
   connection_ = {.serial = client_serial};
+  // The frames behind a fence outlast their connection.
+  std::erase_if(lost_sessions_,
+                [](const LostSession& lost) { return lost.request.type != Type::kFence; });
   if (is_serving()) {
     set_state(Status::STATE_CLOSING);
   }
@@ -122,7 +134,7 @@ void Lane::handle_client_record(Bytes body) {
 }
 
 void Lane::handle_request(const LaneRecord& record) {
-  if (connection_.queued_flushes.size() + connection_.lost_sessions.size() +
+  if (connection_.queued_flushes.size() + lost_sessions_.size() +
           connection_.output.size() / sizeof(EncodedLaneRecord) >=
       kMaxUnansweredRequestCount) {
     refuse_client("the client has too many lane records whose answers it has not read");
@@ -131,9 +143,30 @@ void Lane::handle_request(const LaneRecord& record) {
         std::max(connection_.answered_barrier_number, record.number);
   } else if (record.type == Type::kFlush) {
     connection_.queued_flushes.push_back(record);
-  } else if (record.type == Type::kLost) {
-    connection_.lost_sessions.push_back({record});
+  } else if (record.type == Type::kLost || record.type == Type::kFence) {
+    add_lost_session(record);
+  }
+}
+
+void Lane::add_lost_session(const LaneRecord& request) {
+  const auto lost = std::ranges::find_if(lost_sessions_, [&](const LostSession& other) {
+    return other.request.lane_id == request.lane_id && other.request.number == request.number;
+  });
+  if (lost == lost_sessions_.end()) {
+    lost_sessions_.push_back({request});
     std::ranges::for_each(shards_, schedule_report);
+  } else if (request.type == Type::kFence) {
+    lost->request = request;
+  }
+  apply_fences();
+}
+
+void Lane::apply_fences() {
+  for (size_t index = 0; index < links_.size(); ++index) {
+    links_[index].get_sender().set_suspended(
+        std::ranges::any_of(lost_sessions_, [&](const LostSession& lost) {
+          return lost.request.type == Type::kFence && !lost.evictions[index];
+        }));
   }
 }
 
@@ -164,7 +197,7 @@ void Lane::handle_marker(size_t index, Bytes body) {
   }
 }
 
-void Lane::handle_assignment(const proto::GatewayMessage::LaneAssignment& assignment) {
+void Lane::handle_assignment(const proto::GatewayMessage::LaneAssignment& assignment, Time now) {
   const size_t index = links_.find_index(assignment.vswitch_id());
   if (index == links_.size() ||
       assignment.vswitch_generation() != links_[index].get_end().peer_generation) {
@@ -178,12 +211,14 @@ void Lane::handle_assignment(const proto::GatewayMessage::LaneAssignment& assign
     if (is_new_release && is_serving()) {
       send_record({Type::kClose, evicted.lane_id(), evicted.session()});
     }
-    for (LostSession& lost : connection_.lost_sessions) {
-      if (lost.request == LaneRecord{Type::kLost, evicted.lane_id(), evicted.session()}) {
+    for (LostSession& lost : lost_sessions_) {
+      if (lost.request.lane_id == evicted.lane_id() && lost.request.number == evicted.session()) {
+        lost.fence_time = lost.evictions.none() ? now + kFenceDelay : lost.fence_time;
         lost.evictions.set(index);
       }
     }
   }
+  apply_fences();
   if (assignment.map_version() < shard.map_version) {
     return;
   }
@@ -192,6 +227,12 @@ void Lane::handle_assignment(const proto::GatewayMessage::LaneAssignment& assign
   shard.state = assignment.session() == session_ ? assignment.state() : LaneMap::STATE_EVICTED;
   shard.has_evicted_session = assignment.session() >= session_ && !shard.is_admitted();
   shard.needs_report = assignment.confirmed_version() < shard.confirmed_version;
+  if (assignment.poll_time_ns() != 0) {
+    shard.needs_report = true;
+    if (std::exchange(shard.poll_time_ns, assignment.poll_time_ns()) != assignment.poll_time_ns()) {
+      schedule_report(shard);
+    }
+  }
   if (shard.has_evicted_session && get_generation() != 0) {
     if (is_serving()) {
       send_record({Type::kClose, id_, session_});
@@ -310,14 +351,20 @@ void Lane::answer_flushes(bool has_held_ingress) {
   }
 }
 
-void Lane::answer_lost_sessions() {
-  std::erase_if(connection_.lost_sessions, [&](const LostSession& lost) {
-    const bool is_evicted = lost.evictions.count() >= shards_.size();
-    if (is_evicted) {
-      send_record(lost.request);
+Time Lane::answer_lost_sessions(Time now) {
+  Time deadline = kNever;
+  std::erase_if(lost_sessions_, [&](LostSession& lost) {
+    const bool is_evicted =
+        std::cmp_greater_equal(std::countr_one(lost.evictions.to_ulong()), shards_.size());
+    if (is_evicted || (now >= lost.fence_time && lost.request.type == Type::kLost)) {
+      send_record(
+          {is_evicted ? Type::kLost : Type::kFence, lost.request.lane_id, lost.request.number});
     }
+    lost.fence_time = is_evicted || now >= lost.fence_time ? kNever : lost.fence_time;
+    deadline = std::min(deadline, lost.fence_time);
     return is_evicted;
   });
+  return deadline;
 }
 
 void Lane::schedule_report(Shard& shard) {
@@ -332,7 +379,7 @@ bool Lane::awaits_shard(size_t index) const {
   }
   return shard.needs_report || !shard.is_admitted() || !may_read_link(index) ||
          (is_draining_ && !has_followed_drain(shard)) ||
-         std::ranges::any_of(connection_.lost_sessions,
+         std::ranges::any_of(lost_sessions_,
                              [&](const LostSession& lost) { return !lost.evictions[index]; });
 }
 
@@ -345,7 +392,8 @@ void Lane::send_report(size_t index) const {
   report.set_has_ended(state_ == Status::STATE_LEAVING);
   report.set_confirmed_version(shards_[index].confirmed_version);
   report.set_vswitch_generation(end.peer_generation);
-  for (const LostSession& lost : connection_.lost_sessions) {
+  report.set_poll_time_ns(shards_[index].poll_time_ns);
+  for (const LostSession& lost : lost_sessions_) {
     if (!lost.evictions[index] && std::cmp_less(report.lost_sessions_size(), kMaxGroupSize)) {
       proto::LaneSession& entry = *report.add_lost_sessions();
       entry.set_lane_id(lost.request.lane_id);
@@ -390,6 +438,7 @@ Time Lane::run_session(bool has_held_ingress, Time now) {
     // The links are still those of the former generation.
     return now;
   }
+  Time deadline = kNever;
   if (is_serving()) {
     for (Shard& shard : shards_) {
       if (shard.confirmed_version != shard.marker_version &&
@@ -399,9 +448,9 @@ Time Lane::run_session(bool has_held_ingress, Time now) {
       }
     }
     answer_flushes(has_held_ingress);
-    answer_lost_sessions();
+    deadline = answer_lost_sessions(now);
   }
-  return state_ == Status::STATE_IDLE ? kNever : send_due_reports(now);
+  return state_ == Status::STATE_IDLE ? kNever : std::min(deadline, send_due_reports(now));
 }
 
 void Lane::add_status(proto::AttachmentStatus& status) const {
@@ -416,7 +465,12 @@ void Lane::add_status(proto::AttachmentStatus& status) const {
   }
 }
 
-void Lane::save_state(proto::SavedLane& saved) const {
+bool Lane::save_state(proto::SavedLane& saved) const {
+  if (std::ranges::any_of(links_, [](const auto& link) {
+        return link->get_sender().is_suspended() && link->get_sender().count_unsent_bytes() != 0;
+      })) {
+    return false;
+  }
   saved.mutable_status()->set_state(state_);
   saved.mutable_status()->set_session(session_);
   for (const Shard& shard : shards_) {
@@ -437,11 +491,12 @@ void Lane::save_state(proto::SavedLane& saved) const {
   if (connection_.stage == Connection::Stage::kAwaitingSession) {
     save_request({Type::kOpen, 0, kLaneProtocolVersion});
   } else if (!is_serving()) {
-    return;
+    return true;
   }
   std::ranges::for_each(connection_.started_flushes, save_request);
   std::ranges::for_each(connection_.queued_flushes, save_request);
-  std::ranges::for_each(connection_.lost_sessions, save_request, &LostSession::request);
+  std::ranges::for_each(lost_sessions_, save_request, &LostSession::request);
+  return true;
 }
 
 void Lane::restore_session(const proto::SavedLane& saved) {

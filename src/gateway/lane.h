@@ -67,7 +67,7 @@ class Lane {
   // `body` is that of a control record. The port has taken all earlier packets of the link.
   void handle_marker(size_t index, Bytes body);
 
-  void handle_assignment(const proto::GatewayMessage::LaneAssignment& assignment);
+  void handle_assignment(const proto::GatewayMessage::LaneAssignment& assignment, Time now);
   // Tells the other lanes what `policer` has admitted, once that matters to the contracted rate.
   void share_usage(const IngressUsage& usage, const IngressPolicer& policer);
 
@@ -78,7 +78,8 @@ class Lane {
   bool take_status_change() { return std::exchange(has_status_change_, false); }
   void add_status(proto::AttachmentStatus& status) const;
 
-  void save_state(proto::SavedLane& saved) const;
+  // Returns false while frames wait behind a fence.
+  bool save_state(proto::SavedLane& saved) const;
   // The links are restored between these two.
   void restore_session(const proto::SavedLane& saved);
   void restore_progress(const proto::SavedLane& saved);
@@ -108,6 +109,7 @@ class Lane {
     uint64_t flush_end = 0;
     // The primary has not answered the last report, or lacks a confirmation.
     bool needs_report = true;
+    int64_t poll_time_ns = 0;
     RetryTimer retry;
     Time report_time = Time::min();
   };
@@ -116,6 +118,8 @@ class Lane {
     LaneRecord request;
     // By link.
     std::bitset<kMaxGroupSize> evictions;
+    // When the client is told not to wait for the remaining shards.
+    Time fence_time = kNever;
   };
 
   // What ends with the client's connection.
@@ -133,7 +137,6 @@ class Lane {
     // The former wait for Shard::flush_end, and the latter for their turn.
     std::vector<LaneRecord> started_flushes;
     std::vector<LaneRecord> queued_flushes;
-    std::vector<LostSession> lost_sessions;
   };
 
   bool is_closing() const { return state_ == Status::STATE_CLOSING; }
@@ -149,7 +152,10 @@ class Lane {
   bool has_followed_drain(const Shard& shard) const;
   bool has_finished_drain(bool has_held_ingress) const;
   void answer_flushes(bool has_held_ingress);
-  void answer_lost_sessions();
+  void add_lost_session(const LaneRecord& request);
+  Time answer_lost_sessions(Time now);
+  // A shard gets no frame that follows a fence record until it has evicted that record's session.
+  void apply_fences();
   static void schedule_report(Shard& shard);
   bool awaits_shard(size_t index) const;
   void send_report(size_t index) const;
@@ -166,6 +172,7 @@ class Lane {
   // By link.
   std::vector<Shard> shards_;
   Connection connection_;
+  std::vector<LostSession> lost_sessions_;
   IngressUsage unshared_usage_;
   proto::EndpointGroup group_;
 };

@@ -88,8 +88,8 @@ bool Attachment::save_state(proto::SavedAttachment& saved) {
   if (role_ != nullptr) {
     role_->save_state(saved);
   }
-  if (lane_ != nullptr) {
-    lane_->save_state(*saved.mutable_lane());
+  if (lane_ != nullptr && !lane_->save_state(*saved.mutable_lane())) {
+    return false;
   }
   links_.save_state(saved);
   save_tenant_state(saved);

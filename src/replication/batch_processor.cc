@@ -38,7 +38,7 @@ Time BatchProcessor::process_turn(Time now) {
   output_byte_limit_ = traffic_.bytes_out + kOutputBytesPerTurn;
   if (log_.get_state().can_process_input()) {
     exchange_shared_values(now);
-    has_more_input |= process_links(now);
+    has_more_input |= !is_input_held_ && process_links(now);
   }
   const BatchTime time = arrivals_.compute_timer_time(now);
   const Time clock = time.clock;

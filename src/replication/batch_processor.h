@@ -36,6 +36,10 @@ class BatchProcessor {
   // The next record would update the cursors of that link.
   bool has_unlogged_cursors(uint32_t link_index) const;
 
+  // While the input is held, a turn reads no link.
+  bool is_input_held() const { return is_input_held_; }
+  void set_input_held(bool is_held) { is_input_held_ = is_held; }
+
   ArrivalTracker& get_arrivals() { return arrivals_; }
 
   void list_hot_members(WorkingSet& set) const {
@@ -138,6 +142,7 @@ class BatchProcessor {
   uint32_t first_link_index_ = 0;
   bool has_unsent_log_ = false;
   std::array<bool, 2> is_blocked_{};
+  bool is_input_held_ = false;
   GuardedPipeline pipeline_;
   // Only for more than two ports.
   LiteralPolicy literal_policy_;

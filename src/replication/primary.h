@@ -68,6 +68,12 @@ class Primary {
       input_deadline_ = Time::min();
     }
   }
+  // For all links. See LaneArbiter::report_outage().
+  bool is_input_held() const { return processor_.is_input_held(); }
+  void set_input_held(bool is_held) {
+    processor_.set_input_held(is_held);
+    input_deadline_ = Time::min();
+  }
   bool is_input_pinned(size_t link_index) const { return retention_.is_input_pinned(link_index); }
   void pace_literals(uint64_t slowest_position) { retention_.pace_literals(slowest_position); }
   void limit_literals(uint64_t byte_count, bool has_unsent_log) {

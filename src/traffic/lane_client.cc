@@ -77,7 +77,16 @@ void LaneClient::handle_connection(size_t index) {
   lane.is_connected = true;
   send_record(lane, {Type::kOpen, 0, kLaneProtocolVersion});
   for (const LostSession& lost : lost_sessions_) {
-    send_record(lane, lost.record);
+    send_record(lane, {lost.is_fenced ? Type::kFence : Type::kLost, lost.record.lane_id,
+                       lost.record.number});
+  }
+}
+
+void LaneClient::broadcast_record(const LaneRecord& record) {
+  for (Lane& lane : lanes_) {
+    if (lane.is_connected) {
+      send_record(lane, record);
+    }
   }
 }
 
@@ -91,11 +100,7 @@ void LaneClient::handle_disconnection(size_t index) {
     return;
   }
   lost_sessions_.push_back({lost, static_cast<uint8_t>(index)});
-  for (Lane& lane : lanes_) {
-    if (lane.is_connected) {
-      send_record(lane, lost);
-    }
-  }
+  broadcast_record(lost);
   for (Bucket& bucket : buckets_) {
     const bool awaits_flush = bucket.awaited_echo.has_value() &&
                               bucket.awaited_echo->type == Type::kFlush &&
@@ -113,8 +118,21 @@ void LaneClient::handle_echo(const LaneRecord& record) {
     changes_.push_back({lost->lane_index});
     lost_sessions_.erase(lost);
   }
+  release_buckets(record);
+}
+
+void LaneClient::handle_fence(const LaneRecord& record) {
+  const LaneRecord request{Type::kLost, record.lane_id, record.number};
+  if (const auto lost = std::ranges::find(lost_sessions_, request, &LostSession::record);
+      lost != lost_sessions_.end() && !std::exchange(lost->is_fenced, true)) {
+    broadcast_record(record);
+    release_buckets(request);
+  }
+}
+
+void LaneClient::release_buckets(const LaneRecord& awaited_echo) {
   for (Bucket& bucket : buckets_) {
-    if (bucket.awaited_echo == record) {
+    if (bucket.awaited_echo == awaited_echo) {
       bucket.awaited_echo.reset();
     }
   }
@@ -154,6 +172,9 @@ std::optional<size_t> LaneClient::handle_record(size_t index, const LaneRecord& 
     case Type::kFlush:
     case Type::kLost:
       handle_echo(record);
+      break;
+    case Type::kFence:
+      handle_fence(record);
       break;
   }
   return std::nullopt;

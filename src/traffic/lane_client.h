@@ -74,6 +74,7 @@ class LaneClient {
   struct LostSession {
     LaneRecord record;
     uint8_t lane_index = 0;
+    bool is_fenced = false;
   };
 
   uint8_t* hold_frame(Bucket& bucket, uint32_t size);
@@ -81,7 +82,10 @@ class LaneClient {
   static void send_record(Lane& lane, const LaneRecord& record);
   uint8_t select_lane(size_t bucket_index) const;
   void assign_buckets();
+  void broadcast_record(const LaneRecord& record);
+  void release_buckets(const LaneRecord& awaited_echo);
   void handle_echo(const LaneRecord& record);
+  void handle_fence(const LaneRecord& record);
   std::optional<size_t> find_closed_lane() const;
 
   std::vector<Lane> lanes_;

@@ -172,11 +172,32 @@ TEST_F(LaneTest, FlushWaitsForEveryShardThatHasEarlierFrames) {
 TEST_F(LaneTest, LostRecordIsAnsweredWhenEveryShardHasEvictedItsSession) {
   start_session();
   send_record({Type::kLost, kOtherLaneId, 4});
-  for (size_t index = 0; index < kShardCount; ++index) {
+  EXPECT_THAT(read_egress(), IsEmpty());
+  assign_lane(0, 2, LaneMap::STATE_ACTIVE);
+  EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kFence, 4, kOtherLaneId)));
+  for (size_t index = 1; index < kShardCount; ++index) {
     EXPECT_THAT(read_egress(), IsEmpty());
     assign_lane(index, 2, LaneMap::STATE_ACTIVE);
   }
   EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kLost, 4, kOtherLaneId)));
+}
+
+TEST_F(LaneTest, FramesBehindAFenceWaitOnlyForTheirOwnShardsEviction) {
+  start_session();
+  send_record({Type::kLost, kOtherLaneId, 4});
+  run_network();
+  assign_lane(0, 2, LaneMap::STATE_ACTIVE);
+  EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kFence, 4, kOtherLaneId)));
+  send_record({Type::kFence, kOtherLaneId, 4});
+  send_frame(create_frame(0));
+  send_frame(create_frame(1));
+  set_client(0);
+  run_network();
+  EXPECT_THAT(shards[0].ingress, ElementsAre(create_frame(0)));
+  EXPECT_THAT(shards[1].ingress, IsEmpty());
+  assign_lane(1, 2, LaneMap::STATE_ACTIVE);
+  run_network();
+  EXPECT_THAT(shards[1].ingress, ElementsAre(create_frame(1)));
 }
 
 TEST_F(LaneTest, EvictionByOneShardEndsTheSessionAtAllAndDropsItsFrames) {

@@ -6,7 +6,7 @@ import itertools
 import socket
 import struct
 
-OPEN, START, STOP, BARRIER, FLUSH, CLOSE, LOST = range(1, 8)
+OPEN, START, STOP, BARRIER, FLUSH, CLOSE, LOST, FENCE = range(1, 9)
 LANE_RECORD = struct.Struct("!BQI")
 LENGTH = struct.Struct("!I")
 
@@ -97,12 +97,15 @@ class LaneClient:
         connection.socket.close()
         if connection.session:
             loss = LANE_RECORD.pack(LOST, connection.lane_id, connection.session)
-            self.unanswered_losses.add(loss)
-            for other in self.connections.values():
-                other.queue_body(loss)
+            self.report_loss(loss)
             for flow in self.flows.values():
                 if flow.connection is connection:
                     flow.request = loss
+
+    def report_loss(self, body):
+        self.unanswered_losses.add(body)
+        for connection in self.connections.values():
+            connection.queue_body(body)
 
     def advance_flow(self, index, flow):
         names = self.list_started_gateways()
@@ -127,6 +130,12 @@ class LaneClient:
             connection.queue_body(body)
         elif kind == CLOSE:
             self.closed_sessions[lane_id] = max(number, self.closed_sessions.get(lane_id, 0))
+        elif kind == LOST:
+            self.unanswered_losses.discard(LANE_RECORD.pack(FENCE, lane_id, number))
+        elif kind == FENCE:
+            fence, body = body, LANE_RECORD.pack(LOST, lane_id, number)
+            if body in self.unanswered_losses:
+                self.report_loss(fence)
         self.unanswered_losses.discard(body)
         for flow in self.flows.values():
             if flow.request == body:

@@ -19,6 +19,25 @@ def test_describe_counts_each_lane_and_their_sum(tenant):
     assert int(lan["statistics"]["packets_in"]) == FLOW_COUNT * tenant.sent_count
 
 
+def test_the_sum_includes_former_lanes(tenant):
+    """OPS-97."""
+    def check_counters():
+        tenant.wait_for_delivery()
+        endpoints = tenant.cluster.call_api("GET", "slices/lanes/statistics")["endpoints"]
+        counters = next(entry for entry in endpoints if entry["name"] == "lan")["statistics"]
+        packet_count = FLOW_COUNT * tenant.sent_count
+        byte_count = packet_count * (len(FRAMES[0]) + TRAILER.size)
+        assert int(counters["packets_in"]) == int(counters["packets_out"]) == packet_count
+        assert int(counters["bytes_in"]) == int(counters["bytes_out"]) == byte_count
+
+    assert tenant.run_operation(drain={"of": {"name": "gw1"}})["safe_to_stop"] == ["gw1"]
+    check_counters()
+    tenant.cluster.start_switch("gw1", tenant.cluster.kill_switch("gw1"))
+    tenant.run_operation(uncordon={"name": "gw1"})
+    tenant.expect_both_lanes()
+    check_counters()
+
+
 def test_a_capture_has_the_frames_of_every_lane(tenant, tmp_path):
     path = tmp_path / "lan.pcap"
     with concurrent.futures.ThreadPoolExecutor() as executor:

@@ -91,15 +91,27 @@ void LaneClient::close_connection(size_t gateway_index, bool is_signaled) {
   environment_.write_trace("the client of {} has lost session {} of lane {}", attachment_id_,
                            connection->session, connection->lane_id);
   const LaneRecord loss{Type::kLost, connection->lane_id, connection->session};
-  unanswered_losses_.push_back(loss);
-  for (const ConnectionPointer& other : connections_) {
-    if (other != nullptr) {
-      write_records(other, encode_lane_record(loss));
-    }
-  }
+  report_loss(loss);
   for (auto& [index, flow] : flows_) {
     if (flow.connection == connection) {
       flow.request = loss;
+    }
+  }
+}
+
+void LaneClient::report_loss(const LaneRecord& record) {
+  unanswered_losses_.push_back(record);
+  for (const ConnectionPointer& connection : connections_) {
+    if (connection != nullptr) {
+      write_records(connection, encode_lane_record(record));
+    }
+  }
+}
+
+void LaneClient::release_flows(const LaneRecord& request) {
+  for (auto& [index, flow] : flows_) {
+    if (flow.request == request) {
+      flow = {.queued_records = std::move(flow.queued_records)};
     }
   }
 }
@@ -147,14 +159,19 @@ void LaneClient::handle_record(const ConnectionPointer& connection, const LaneRe
     case Type::kClose:
       closed_sessions_[record.lane_id] = std::max(closed_sessions_[record.lane_id], record.number);
       break;
-    case Type::kFlush:
+    case Type::kFence:
+      if (const LaneRecord loss{Type::kLost, record.lane_id, record.number};
+          std::erase(unanswered_losses_, loss) != 0) {
+        report_loss(record);
+        release_flows(loss);
+      }
+      break;
     case Type::kLost:
       std::erase(unanswered_losses_, record);
-      for (auto& [index, flow] : flows_) {
-        if (flow.request == record) {
-          flow = {.queued_records = std::move(flow.queued_records)};
-        }
-      }
+      std::erase(unanswered_losses_, LaneRecord{Type::kFence, record.lane_id, record.number});
+      [[fallthrough]];
+    case Type::kFlush:
+      release_flows(record);
   }
   for (const ConnectionPointer& other : connections_) {
     if (other != nullptr && other->session != 0 &&

@@ -59,6 +59,9 @@ class LaneClient {
   // Runs `action` after the earlier ones of the same direction.
   void transmit_action(Connection& connection, bool is_towards_client, Action action);
   void write_records(const ConnectionPointer& connection, Bytes records);
+  // Also sends `record` on later connections, until its session's lost record is echoed.
+  void report_loss(const LaneRecord& record);
+  void release_flows(const LaneRecord& request);
   void read_records(const ConnectionPointer& connection, Bytes records);
   void handle_record(const ConnectionPointer& connection, const LaneRecord& record);
   ConnectionPointer select_connection(uint32_t flow_index) const;

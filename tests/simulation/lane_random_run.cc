@@ -36,7 +36,7 @@ class LaneRun : public LaneSimulation {
 
  private:
   size_t draw_gateway_index() { return random_.draw_index(environment.profile.gateway_count); }
-  SimulatedSwitch& draw_host() { return get_host(random_.draw_index(kHostCount)); }
+  SimulatedSwitch& draw_host() { return get_host(random_.draw_index(LaneOptions{}.host_count)); }
   PathDirection draw_direction() {
     return random_.draw_option(
         {PathDirection::kOutbound, PathDirection::kInbound, PathDirection::kBoth});

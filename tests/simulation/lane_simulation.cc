@@ -43,7 +43,7 @@ proto::SliceSpec build_slice_spec(const LaneOptions& options) {
 Profile build_profile(const LaneOptions& options) {
   Profile profile = options.profile;
   profile.gateway_count = options.gateway_count;
-  profile.switch_locations.resize(options.gateway_count + LaneSimulation::kHostCount);
+  profile.switch_locations.resize(options.gateway_count + options.host_count);
   size_t machine = 0;
   const auto allocate_machine = [&] { return ProcessLocation{0, machine++}; };
   std::ranges::generate(profile.switch_locations, allocate_machine);

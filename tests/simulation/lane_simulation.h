@@ -13,6 +13,7 @@ struct LaneOptions {
   std::vector<uint32_t> shard_counts{1};
   // Between a client and a gateway.
   Duration max_client_delay = 2ms;
+  size_t host_count = 5;
   // The simulation fills in the locations and the slice.
   Profile profile;
 };
@@ -22,7 +23,6 @@ struct LaneOptions {
 // while the slice is unprotected.
 class LaneSimulation {
  public:
-  static constexpr size_t kHostCount = 5;
   static constexpr uint32_t kFlowCount = 64;
 
   struct Packet {

@@ -69,6 +69,17 @@ TEST_F(LaneClientTest, EvictionReplacesTheFlushOfALostConnection) {
   EXPECT_THAT(take_records(1), ElementsAre(kFrame));
 }
 
+TEST_F(LaneClientTest, FencePrecedesTheFlowsOfALostConnection) {
+  client.handle_disconnection(0);
+  client.append_frame(64, flow);
+  const LaneRecord fence{Type::kFence, 10, 1};
+  client.handle_record(1, fence);
+  client.handle_record(1, fence);
+  EXPECT_THAT(take_records(1), ElementsAre(LaneRecord{Type::kLost, 10, 1}, fence, kFrame));
+  client.handle_connection(2);
+  EXPECT_THAT(take_records(2), ElementsAre(LaneRecord{Type::kOpen, 0, 1}, fence));
+}
+
 TEST_F(LaneClientTest, ClosesOnlyTheNamedSession) {
   EXPECT_EQ(client.handle_record(1, {Type::kClose, 10, 1}), 0);
   client.handle_disconnection(0);

@@ -138,7 +138,7 @@ TEST_F(LaneArbitration, LaneBehindAOneWayCutIsNotReadmitted) {
 TEST_F(LaneArbitration, MovesDoNotPostponeAnEviction) {
   disturb_gateway(create_crash(cluster, {&gateway}), 2s);
   for (size_t index = 0; index < 10; ++index) {
-    request_move(index % LaneScenario::kHostCount);
+    request_move(index % LaneOptions{}.host_count);
     environment.run_for(100ms);
   }
   expect_max_delay(25);
@@ -183,6 +183,73 @@ TEST_F(LaneArbitration, LanesKeepTheirSessionsAfterALossOfState) {
   scenario.expect_no_violation();
   EXPECT_EQ(environment.counters["lane_sessions"], session_count);
 }
+
+enum class ShardOutage : uint8_t { kPause, kIsolation, kCutFromGateways };
+
+class LaneFailureDuringShardOutage : public ::testing::TestWithParam<ShardOutage> {};
+
+// GW-93. Shard 1 has its own hosts, and gateway 1 is killed while they are unavailable.
+TEST_P(LaneFailureDuringShardOutage, LosesNoBacklogAndDelaysNoOtherShard) {
+  LaneScenario scenario({.shard_counts = {2}, .max_client_delay = 500us, .host_count = 6});
+  Environment& environment = scenario.environment;
+  Cluster& cluster = scenario.cluster;
+  for (const size_t index : {0, 1}) {
+    proto::OperationRequest request;
+    request.mutable_move()->set_slice(scenario.get_slice_view().name());
+    request.mutable_move()->set_vswitch(list_shard_views(scenario.get_slice_view())[index]->name());
+    request.mutable_move()->set_to(scenario.get_host(3 * index).name);
+    request.mutable_move()->add_backups(scenario.get_host(3 * index + 1).name);
+    request.mutable_move()->add_backups(scenario.get_host(3 * index + 2).name);
+    scenario.submit_operation(request);
+    ASSERT_TRUE(scenario.run_until([&] {
+      return scenario.get_last_operation().state() == proto::OperationView::STATE_SUCCEEDED;
+    }));
+  }
+  const Processes hosts{&scenario.get_host(3), &scenario.get_host(4), &scenario.get_host(5)};
+  const Processes gateways{&scenario.get_gateway(0), &scenario.get_gateway(1),
+                           &scenario.get_gateway(2)};
+  scenario.start_traffic(200us);
+  environment.run_for(300ms);
+  const Time outage_end = environment.get_time() + 2s;
+  for (Process* host : hosts) {
+    inject_fault(cluster,
+                 GetParam() == ShardOutage::kPause
+                     ? create_pause(*host)
+                     : create_path_fault(cluster, kCut, {host},
+                                         GetParam() == ShardOutage::kIsolation
+                                             ? cluster.list_other_processes(*host)
+                                             : gateways),
+                 2s);
+  }
+  inject_fault(cluster, create_crash(cluster, cluster.list_controllers()), 2500ms);
+  environment.run_for(300ms);
+  std::set<uint32_t> available_flows;
+  for (const LaneScenario::Packet& packet : scenario.packets) {
+    if (packet.send_time > outage_end - 1900ms && packet.delivery_time != kNever) {
+      available_flows.insert(packet.flow_index);
+    }
+  }
+  ASSERT_THAT(available_flows.size(), ::testing::AllOf(::testing::Gt(10), ::testing::Lt(54)));
+  const Time resumption_time = environment.get_time() + 450ms;
+  scenario.inject_lane_fault(create_crash(cluster, {&scenario.get_gateway(1)}, false), 3s);
+  environment.run_for(2500ms);
+  scenario.expect_no_violation();
+  EXPECT_LE(scenario.find_worst_delay_ms([&](const LaneScenario::Packet& packet) {
+    return packet.send_time >= resumption_time && available_flows.contains(packet.flow_index) &&
+           packet.send_time < outage_end;
+  }),
+            25);
+  EXPECT_EQ(std::ranges::count_if(scenario.packets,
+                                  [&](const LaneScenario::Packet& packet) {
+                                    return packet.send_time >= resumption_time &&
+                                           packet.delivery_time == kNever;
+                                  }),
+            0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Outages, LaneFailureDuringShardOutage,
+                         ::testing::Values(ShardOutage::kPause, ShardOutage::kIsolation,
+                                           ShardOutage::kCutFromGateways));
 
 }  // namespace
 }  // namespace zinnia::simulation
