@@ -5,7 +5,7 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
-#include <future>
+#include <atomic>
 #include <thread>
 
 #include "controller/api.h"
@@ -128,10 +128,11 @@ absl::Status run_controller(const ControllerFlags& flags) {
   const std::unique_ptr<kv::Store> store =
       kv::create_threaded_etcd_store(loop.get_context(), settings->store);
   Controller controller(loop, *store, flags.name);
-  std::promise<void> stop_requested;
-  loop.handle_stop_signals([&] {
+  std::atomic<bool> is_stop_requested = false;
+  loop.handle_stop_signals([&](int /*signal*/) {
     controller.stop_waits();
-    stop_requested.set_value();
+    is_stop_requested = true;
+    is_stop_requested.notify_all();
   });
   if (absl::Status status = controller.start(settings->switch_listen, *tls); !status.ok()) {
     return add_flag_name("--switch-listen", status);
@@ -168,7 +169,7 @@ absl::Status run_controller(const ControllerFlags& flags) {
                controller.get_switch_server().get_port());
   std::thread loop_thread([&] { loop.run(); });
   server->start();
-  stop_requested.get_future().wait();
+  is_stop_requested.wait(false);
   spdlog::info("stopping");
   // Requests in progress need the loop to finish.
   server.reset();

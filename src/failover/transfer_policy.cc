@@ -5,6 +5,7 @@ namespace {
 
 // A member that is further behind would prolong the pause of a transfer.
 constexpr uint64_t kMaxSuccessorLag = uint64_t{1} << 20;
+constexpr int kStoppingCost = 1 << 30;
 
 int get_path_cost(PathState state) {
   return state == PathState::kReachable ? 0 : state == PathState::kDegraded ? 1 : 2;
@@ -101,6 +102,8 @@ Time TransferPolicy::run(const LogShipper& shipper, bool may_restore, Time now) 
     own_cost += state == PathState::kUnknown ? 0 : get_path_cost(state);
     is_degraded |= state == PathState::kDegraded;
   }
+  // Any member is better than one that is about to exit.
+  own_cost += context_.slice.local.is_stopping ? kStoppingCost : 0;
   const proto::Member* planned =
       find_member(replica_set.members(), replica_set.planned_primary_id());
   const bool is_restoring = may_restore && !is_degraded && planned != nullptr &&

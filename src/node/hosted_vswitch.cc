@@ -205,6 +205,13 @@ void HostedVSwitch::check_primary(Time now) {
   }
 }
 
+bool HostedVSwitch::request_transfer() {
+  control_task_.wake();
+  return std::ranges::any_of(status_.replicas(), [](const proto::ReplicaStatus& replica) {
+    return replica.is_log_author() && !replica.lacks_majority();
+  });
+}
+
 RangeSource HostedVSwitch::find_outputs(const RangeHeader& request, const LogPrefix& prefix) const {
   // Only the primary can tell a neighbor that its input is lost.
   const PrimaryTerm* term = replicas_.empty() ? nullptr : replicas_.back()->get_term();

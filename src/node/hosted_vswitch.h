@@ -35,6 +35,8 @@ class HostedVSwitch {
 
   // A neighbor has no answer from the primary.
   void check_primary(Time now);
+  // See Node::transfer_primaries(). Returns whether the vswitch counts for its result.
+  bool request_transfer();
 
   // `prefix` is that of a RangeClient.
   RangeSource find_outputs(const RangeHeader& request, const LogPrefix& prefix) const;

@@ -124,6 +124,15 @@ class Node::Implementation {
     }
   }
 
+  size_t transfer_primaries() {
+    context_.is_stopping = true;
+    return std::ranges::count_if(endpoints_.get_counter_records(), [&](const auto& entry) {
+      const HostedSlice* slice = endpoints_.find_slice_of(entry.first);
+      HostedVSwitch* vswitch = slice != nullptr ? slice->find_vswitch(entry.first) : nullptr;
+      return vswitch != nullptr && vswitch->request_transfer();
+    });
+  }
+
   Scheduler& get_scheduler() { return scheduler_; }
   Outbox& get_outbox() { return outbox_; }
   EndpointRegistry& get_endpoints() { return endpoints_; }
@@ -313,6 +322,8 @@ void Node::reopen_attachment(EndpointId id) {
 }
 
 Time Node::poll(Time now) { return implementation_->poll(now); }
+
+size_t Node::transfer_primaries() { return implementation_->transfer_primaries(); }
 
 FeatureLevel Node::get_feature_level() const {
   return implementation_->get_outbox().get_feature_level();

@@ -86,6 +86,10 @@ class Node {
   // `now` if work remains, kNever if there is none.
   Time poll(Time now);
 
+  // From the first call on, each primary hands over to a backup. Returns the number of vswitches
+  // that have a reachable backup, and have not yet heard from a successor.
+  size_t transfer_primaries();
+
   FeatureLevel get_feature_level() const;
   const ActivityMeter& get_activity() const;
   size_t get_endpoint_count() const;

@@ -12,6 +12,7 @@
 #include "reconciler/fleet/name_checks.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/fleet/site_prober.h"
+#include "reconciler/fleet/switch_stop.h"
 #include "reconciler/fleet/upgrade.h"
 #include "reconciler/requests/request_queue.h"
 #include "reconciler/requests/views.h"
@@ -124,7 +125,7 @@ struct Reconciler::Components {
 
   void refuse_connection(ConnectionId connection, std::string_view reason) {
     close_connection(connection);
-    refusals.emplace_back(OutgoingMessage{.connection = connection})
+    replies.emplace_back(OutgoingMessage{.connection = connection})
         .message.set_refusal(std::string(reason));
   }
 
@@ -239,7 +240,7 @@ struct Reconciler::Components {
   RequestQueue requests{state, options, committer, plan_queue};
   Distributor distributor{state};
   SiteProber site_prober{state, options};
-  std::vector<OutgoingMessage> refusals;
+  std::vector<OutgoingMessage> replies;
   std::shared_ptr<StagedSnapshot> staged_snapshot;
   bool has_snapshot = false;
   std::string store_error;
@@ -364,6 +365,12 @@ void Reconciler::handle_switch_message(ConnectionId connection, const proto::Swi
   core.state.load_history.record_rtts(core.state.store, session, message.probed_rtts_ns());
   core.state.totals.handle_report(core.state.store, session, message);
   core.scheduler.handle_report(message);
+  if (auto progress = message.is_stopping()
+                          ? build_stop_progress(core.state.store, session.identity)
+                          : std::nullopt) {
+    *core.replies.emplace_back(OutgoingMessage{.connection = connection})
+         .message.mutable_stop_progress() = *std::move(progress);
+  }
   if (is_new) {
     core.distributor.synchronize_connection(connection);
   } else {
@@ -393,7 +400,7 @@ void Reconciler::set_unix_time_offset(Duration offset) {
 ReconcilerOutput Reconciler::poll(Time now) {
   Components& core = *components_;
   core.advance_time(now);
-  ReconcilerOutput output{.messages = std::exchange(core.refusals, {}),
+  ReconcilerOutput output{.messages = std::exchange(core.replies, {}),
                           .deadline = core.time + kMaxPollInterval};
   if (core.time < core.resume_at) {
     output.deadline = core.resume_at;

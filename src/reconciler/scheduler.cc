@@ -8,6 +8,7 @@
 #include "reconciler/attachments/claims.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/fleet/registration.h"
+#include "reconciler/fleet/switch_stop.h"
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/repair.h"
 #include "reconciler/membership/stalled_links.h"
@@ -281,6 +282,7 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
     register_switch(step, name);
     finish_claim_releases(step, name, task.release_times);
     record_mount_table(step, name, task.mount_table_write);
+    reconcile_switch_stop(step, name);
   } else if (record && record->has_vswitch()) {
     evaluate_vswitch(VSwitchStep(step, record->vswitch(), task.vswitch_timers));
   } else if (record && record->has_attachment() &&

@@ -36,6 +36,8 @@ class ControllerSession {
   // Closes the connection, and opens another after a backoff.
   void schedule_reconnect(const std::string& cause);
 
+  // Whether send_report() has an effect.
+  bool has_sent_hello() const { return hello_time_ != kNever; }
   // Whether earlier output is still waiting for the controller.
   bool is_backlogged() const { return connection_ && connection_->get_queued_bytes() > 0; }
 

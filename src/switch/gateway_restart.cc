@@ -161,13 +161,24 @@ void GatewayRestart::wait_for_signal() {
       return;
     }
     wait_for_signal();
-    if (channel_ != nullptr) {
+    if (is_disabled_) {
+      spdlog::warn("ignoring SIGUSR2: the gateway is stopping");
+      report_restart_outcome(absl::AbortedError("the gateway is stopping"));
+    } else if (channel_ != nullptr) {
       spdlog::warn("ignoring SIGUSR2: a restart in place is in progress");
       report_restart_outcome(absl::AbortedError("another restart in place is in progress"));
     } else if (const absl::Status status = start_temporary_process(); !status.ok()) {
       abort_restart(status);
     }
   });
+}
+
+bool GatewayRestart::disable_restarts() {
+  is_disabled_ = true;
+  if (channel_ != nullptr) {
+    abort_restart(absl::AbortedError("it has received SIGTERM"));
+  }
+  return !is_temporary_;
 }
 
 absl::Status GatewayRestart::start_temporary_process() {

@@ -60,6 +60,9 @@ class GatewayRestart {
       absl::FunctionRef<absl::Status(const proto::SavedGateway&, std::vector<FileDescriptor>&)>
           restore_state);
 
+  // Aborts a restart in progress, and refuses later ones. Returns false in the temporary process.
+  bool disable_restarts();
+
  private:
   struct SignalSet;
   class StopSignals;
@@ -81,6 +84,7 @@ class GatewayRestart {
   std::unique_ptr<SignalSet> signals_;
   std::unique_ptr<StopSignals> stop_signals_;
   bool is_temporary_ = false;
+  bool is_disabled_ = false;
   // The remaining members describe a restart in progress, during which `channel_` is not null.
   std::unique_ptr<RestartChannel> channel_;
   pid_t child_id_ = 0;

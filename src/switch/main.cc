@@ -81,6 +81,8 @@ void define_options(CLI::App& app, SwitchOptions& options) {
       ->check(CLI::Range(0, kMaxDscp));
   add_integer_option(app, "--failure-timeout-ms", options.failure_timeout_ms, 1, 3'600'000,
                      "Least silence after which a peer is unreachable; measured stalls raise it");
+  add_integer_option(app, "--stop-timeout-s", options.stop_timeout_s, 0, 86'400,
+                     "Longest wait for the drain after SIGTERM; 0 omits the drain");
   add_integer_option(app, "--poll-us", options.poll_us, 0, 1'000'000,
                      "Longest spin before sleeping while traffic is dense; 0 always sleeps");
   add_integer_option(app, "--batch-interval-us", options.batch_interval_us, 0, 500,

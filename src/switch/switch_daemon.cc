@@ -22,6 +22,7 @@
 #include "switch/packet_loop.h"
 #include "switch/page_arena.h"
 #include "switch/query_queue.h"
+#include "switch/stop_sequence.h"
 #include "switch/stream_listener.h"
 #include "transport/cpu_affinity.h"
 
@@ -29,6 +30,8 @@ namespace zinnia {
 namespace {
 
 constexpr Duration kOrphanedOutputPollInterval = 50ms;
+// A controller of an earlier level would not know that the switch is cordoned.
+constexpr FeatureLevel kStopDrainLevel = 3;
 
 void convert_to_unix_time(proto::CapturePage& page) {
   const Duration offset = read_unix_time() - read_clock();
@@ -100,10 +103,11 @@ class SwitchDaemon {
   SwitchDaemon(const SwitchOptions& options, const NodeOptions& node_options, TunnelSocket tunnel)
       : hello_(build_hello(options, node_options, tunnel.get_address())),
         packet_cpu_(options.packet_cpu),
+        stop_timeout_(options.stop_timeout_s * 1s),
         pool_([this](size_t page_count) {
           control_loop_.post_task([this, page_count] { supply_pages(page_count); });
         }) {
-    control_loop_.handle_stop_signals([this] { control_loop_.stop(); });
+    control_loop_.handle_stop_signals([this](int signal) { handle_stop_signal(signal); });
     pool_.set_capacity(options.capacity_memory_bytes);
     if (options.is_gateway) {
       mount_monitor_.emplace(control_loop_, [this] { report_mount_table(); });
@@ -137,6 +141,9 @@ class SwitchDaemon {
                       sessions_[index]->schedule_reconnect(
                           "another process has replaced this one; restart it to register again");
                       return;
+                    }
+                    if (message.has_stop_progress() && stop_sequence_.has_value()) {
+                      stop_sequence_->handle_progress(message.stop_progress());
                     }
                     if (message.has_registration()) {
                       registration_ = message.registration();
@@ -301,6 +308,46 @@ class SwitchDaemon {
 
   // These run on the control thread.
 
+  void handle_stop_signal(int signal) {
+    if (signal != SIGTERM || stop_sequence_.has_value() ||
+        (restart_.has_value() && !restart_->disable_restarts())) {
+      control_loop_.stop();
+      return;
+    }
+    StopSequence& sequence = stop_sequence_.emplace(
+        control_loop_, StopSequence::Handlers{
+                           .request_drain = [this] { return request_drain(); },
+                           .transfer_primaries = [this] { transfer_primaries(); },
+                           .on_finished = [this] { control_loop_.stop(); },
+                       });
+    packet_loop_->post_task([this, &sequence] {
+      const Node& node = packet_loop_->get_node();
+      const bool needs_drain =
+          node.get_endpoint_count() != 0 && node.get_feature_level() >= kStopDrainLevel;
+      control_loop_.post_task([this, &sequence, needs_drain] {
+        needs_drain ? sequence.start_drain(stop_timeout_) : sequence.start_transfers();
+      });
+    });
+  }
+
+  bool request_drain() {
+    proto::SwitchEnvelope envelope;
+    envelope.mutable_report()->set_is_stopping(true);
+    for (const auto& session : sessions_) {
+      session->send_report(envelope);
+    }
+    return std::ranges::any_of(sessions_, &ControllerSession::has_sent_hello);
+  }
+
+  void transfer_primaries() {
+    packet_loop_->post_task([this] {
+      control_loop_.post_task(
+          [this, pending_count = packet_loop_->get_node().transfer_primaries()] {
+            stop_sequence_.value().handle_transfer_result(pending_count);
+          });
+    });
+  }
+
   void report_mount_table() {
     proto::SwitchEnvelope envelope;
     *envelope.mutable_report()->mutable_mount_table() = mount_monitor_->get_table();
@@ -395,6 +442,7 @@ class SwitchDaemon {
 
   const proto::Hello hello_;
   const std::optional<int> packet_cpu_;
+  const Duration stop_timeout_;
   // State of the control thread.
   EventLoop control_loop_;
   QueryQueue queries_{control_loop_};
@@ -402,6 +450,8 @@ class SwitchDaemon {
   // Empty unless the switch is a gateway.
   std::optional<GatewayRestart> restart_;
   std::optional<MountMonitor> mount_monitor_;
+  // Empty before SIGTERM.
+  std::optional<StopSequence> stop_sequence_;
   PageArena arena_;
   ConfigCompiler compiler_;
   std::vector<std::unique_ptr<ControllerSession>> sessions_;

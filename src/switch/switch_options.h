@@ -29,6 +29,7 @@ struct SwitchOptions {
   uint32_t tunnel_dscp = 0;
   std::optional<uint32_t> vxlan_dscp;
   uint32_t failure_timeout_ms = kDefaultFailureTimeout / 1ms;
+  uint32_t stop_timeout_s = 80;
   uint32_t poll_us = 250;
   uint32_t batch_interval_us = 300;
   // Keeps the switch's other threads from preempting the packet thread, which otherwise stalls for

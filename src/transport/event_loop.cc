@@ -14,6 +14,19 @@ namespace zinnia {
 namespace asio = boost::asio;
 using boost::system::error_code;
 
+namespace {
+
+void wait_for_signals(asio::signal_set& signals, std::function<void(int)> handler) {
+  signals.async_wait([&signals, handler = std::move(handler)](error_code error, int signal) {
+    if (!error) {
+      wait_for_signals(signals, handler);
+      handler(signal);
+    }
+  });
+}
+
+}  // namespace
+
 struct EventLoop::State {
   void schedule_long_task() {
     asio::post(context, [this] {
@@ -55,13 +68,8 @@ void EventLoop::post_long_task(std::function<void()> task) {
   });
 }
 
-void EventLoop::handle_stop_signals(std::function<void()> handler) {
-  state_->signals.emplace(state_->context, SIGTERM, SIGINT);
-  state_->signals->async_wait([handler = std::move(handler)](error_code error, int /*signal*/) {
-    if (!error) {
-      handler();
-    }
-  });
+void EventLoop::handle_stop_signals(std::function<void(int)> handler) {
+  wait_for_signals(state_->signals.emplace(state_->context, SIGTERM, SIGINT), std::move(handler));
 }
 
 asio::io_context& EventLoop::get_context() { return state_->context; }

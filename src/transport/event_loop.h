@@ -29,8 +29,8 @@ class EventLoop {
   // Thread-safe. These tasks run in order, and sockets and timers are served between any two.
   void post_long_task(std::function<void()> task);
 
-  // Runs `handler` on the loop at the first SIGTERM or SIGINT.
-  void handle_stop_signals(std::function<void()> handler);
+  // Runs `handler` on the loop at each SIGTERM and SIGINT.
+  void handle_stop_signals(std::function<void(int signal)> handler);
 
   boost::asio::io_context& get_context();
 

@@ -303,7 +303,7 @@ class Cluster:
 
     def stop_processes(self):
         for process in [*self.restarted_switches.values(), self.lab]:
-            process.terminate()
+            process.send_signal(signal.SIGINT)
             process.communicate()
 
 

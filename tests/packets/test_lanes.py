@@ -108,6 +108,24 @@ def test_a_gateway_is_drained_restarted_and_returned_without_loss(tenant):
     assert tenant.lost_count == 0
 
 
+def test_a_gateway_hands_over_its_lanes_on_sigterm(tenant):
+    cluster = tenant.cluster
+    # Only a process that the test has started may exit.
+    tenant.run_operation(drain={"of": {"name": "gw1"}})
+    arguments = cluster.kill_switch("gw1")
+    cluster.start_switch("gw1", arguments)
+    tenant.run_operation(uncordon={"name": "gw1"})
+    tenant.expect_both_lanes()
+    process = cluster.restarted_switches.pop("gw1")
+    process.terminate()
+    tenant.run_until(lambda: process.poll() is not None)
+    cluster.start_switch("gw1", arguments)
+    tenant.expect_both_lanes()
+    assert (process.returncode, tenant.lost_count) == (0, 0)
+    drain = cluster.call_api("GET", "operations")["operations"][-1]
+    assert [move["state"] for move in drain["moves"]] == ["STATE_COMMITTED"] * 2
+
+
 def test_an_update_removes_and_adds_a_gateway_without_loss(tenant):
     for names in (["gw2"], ["gw1"], GATEWAYS):
         for attachment in tenant.spec["attachments"]:

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 import subprocess
 
 from controller_group import NAMES, PROGRAMS, ControllerGroup
@@ -28,9 +29,10 @@ class SwitchGroup(ControllerGroup):
         super().__init__(directory)
         self.subnet = reserve_subnet()
         self.switches = {}
+        self.switch_log = None
         self.callback(lambda: self.stop_switches(*self.switches))
 
-    def start_switches(self, *names):
+    def start_switches(self, *names, failure_timeout_ms=1000):
         controllers = ",".join(self.addresses[name, "switch"] for name in NAMES)
         for name in names:
             host = f"{self.subnet}.{(SWITCH_NAMES + SPARE_NAMES).index(name) + 1}"
@@ -38,12 +40,14 @@ class SwitchGroup(ControllerGroup):
                 [self.get_program_directory(name) / "zinnia-switch", "--name", name,
                  "--insecure", "--site", "core",
                  "--machine", name, "--listen", f"{host}:7400", "--controllers", controllers,
-                 "--poll-us", "0", "--failure-timeout-ms", "1000",
-                 *(["--gateway"] if name.startswith("gw") else [])], cwd=self.directory)
+                 "--poll-us", "0", "--failure-timeout-ms", str(failure_timeout_ms),
+                 *(["--gateway"] if name.startswith("gw") else [])], cwd=self.directory,
+                stderr=self.switch_log)
 
     def stop_switches(self, *names):
+        """Stops them without a drain."""
         for name in names:
-            self.switches[name].terminate()
+            self.switches[name].send_signal(signal.SIGINT)
             self.switches.pop(name).wait(TIMEOUT_S)
 
     def get_resource(self, path):

@@ -9,6 +9,7 @@
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_operations.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/switch_stop.h"
 #include "reconciler/requests/dispatch.h"
 #include "reconciler/timeouts.h"
 
@@ -24,6 +25,8 @@ constexpr Duration kReplanDelay = 200ms;
 constexpr Duration kReplanInterval = 1s;
 // A drain fails if some vswitch has no valid placement for this long.
 constexpr Duration kUnplaceableTimeout = 5s;
+// The same for a switch that waits to exit.
+constexpr Duration kStopUnplaceableTimeout = 300ms;
 // A drain fails if a switch keeps a retiring replica for this long.
 constexpr Duration kVacateTimeout = 90s;
 constexpr uint32_t kMaxReplanCount = 10;
@@ -107,7 +110,8 @@ class OperationStep {
     if (step_.awaits_plan) {
       return true;
     }
-    const bool cannot_start = request_.has_drain() && !plan.blockers.empty() &&
+    const bool cannot_start = request_.has_drain() && !is_stop_drain(request_) &&
+                              !plan.blockers.empty() &&
                               step_.store.list_move_ids(operation_).empty();
     if (cannot_start || (plan.moves.empty() && !request_.has_consolidate())) {
       timers_.planned_at = step_.now;
@@ -250,9 +254,11 @@ class OperationStep {
     const bool is_permanent = has_replicas ? !timers_.planner_blockers.empty() ||
                                                  operation_.replan_count() >= kMaxReplanCount
                                            : has_attachments;
+    const Duration unplaceable_timeout =
+        is_stop_drain(request_) ? kStopUnplaceableTimeout : kUnplaceableTimeout;
     if (!blockers.empty() &&
         !step_.has_elapsed(timers_.idle_since,
-                           is_permanent ? kUnplaceableTimeout : kVacateTimeout)) {
+                           is_permanent ? unplaceable_timeout : kVacateTimeout)) {
       return;
     }
     step_.require_unchanged(kFleetKey);

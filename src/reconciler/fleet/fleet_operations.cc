@@ -10,6 +10,7 @@
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/name_checks.h"
 #include "reconciler/fleet/registration.h"
+#include "reconciler/fleet/switch_stop.h"
 #include "reconciler/requests/dispatch.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "spec/request_text.h"
@@ -120,7 +121,8 @@ absl::Status start_planned_operation(Step& step, proto::OperationRecord& operati
   }
   std::vector<std::string> blockers;
   if (request.has_drain()) {
-    const auto names = cordon_switches(step, request.drain().of());
+    const auto names = is_stop_drain(request) ? select_switches(step.store, request.drain().of())
+                                              : cordon_switches(step, request.drain().of());
     if (!names.ok()) {
       return names.status();
     }
@@ -142,7 +144,7 @@ absl::Status start_planned_operation(Step& step, proto::OperationRecord& operati
     return absl::AbortedError("the plan is still being computed; nothing was changed");
   }
   // A drain that cannot fit moves nothing. The executor plans it again for a few seconds.
-  if (request.has_drain() && !plan.blockers.empty()) {
+  if (request.has_drain() && !is_stop_drain(request) && !plan.blockers.empty()) {
     plan.moves.Clear();
     plan.warnings.clear();
   }

@@ -150,7 +150,7 @@ std::optional<int> parse_time_of_day(const std::string& text) {
 
 bool is_cordoned(const StoreCache& store, const proto::Hello& identity) {
   const proto::FleetRecord& fleet = store.get_fleet();
-  return contains_name(fleet.cordoned_switches(), identity.name()) ||
+  return identity.is_stopping() || contains_name(fleet.cordoned_switches(), identity.name()) ||
          is_cordoned_by_consolidation(store, identity.name()) ||
          contains_name(fleet.cordoned_machines(), identity.machine()) ||
          contains_name(fleet.cordoned_sites(), identity.site());

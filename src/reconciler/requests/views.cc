@@ -229,6 +229,12 @@ EndpointId find_unknown_endpoint(const StoreCache& store, const auto& statuses) 
   return 0;
 }
 
+// A switch that has cordoned itself on SIGTERM is still expected to return.
+proto::Hello remove_stop_cordon(proto::Hello identity) {
+  identity.clear_is_stopping();
+  return identity;
+}
+
 void add_switch_status(const ClusterState& state, proto::ClusterStatus& status) {
   for (const proto::StoreRecord* record : state.store.list_records(kSwitchPrefix)) {
     const std::string& name = record->switch_record().identity().name();
@@ -236,7 +242,7 @@ void add_switch_status(const ClusterState& state, proto::ClusterStatus& status) 
     if (state.is_reachable(state.make_member(name))) {
       status.set_connected_switch_count(status.connected_switch_count() + 1);
     } else if (const proto::Hello& identity = record->switch_record().identity();
-               is_in_service(state.store, identity) ||
+               is_in_service(state.store, remove_stop_cordon(identity)) ||
                !state.store.get_indexes()
                     .vswitches_by_incarnation.get_values(identity.incarnation())
                     .empty()) {
@@ -433,7 +439,7 @@ proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hell
   view.set_address(format_address({identity.address()}));
   view.set_gateway(identity.gateway());
   *view.mutable_capacity() = identity.capacity();
-  view.set_cordoned(is_cordoned(state.store, identity));
+  view.set_cordoned(is_cordoned(state.store, remove_stop_cordon(identity)));
   view.set_standby(is_on_standby(state.store, identity));
   const Session* session = state.observations.find_session(identity.incarnation());
   // A restart in place changes the version without a new registration.

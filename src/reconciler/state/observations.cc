@@ -153,6 +153,10 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
     *session.identity.mutable_mount_table() = message.mount_table();
     changes_.incarnations.insert(session.identity.incarnation());
   }
+  if (message.is_stopping() && !session.identity.is_stopping()) {
+    session.identity.set_is_stopping(true);
+    changes_.incarnations.insert(session.identity.incarnation());
+  }
   if (message.is_orphaned_output_drained()) {
     session.identity.clear_has_orphaned_output();
   }
