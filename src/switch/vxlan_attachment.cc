@@ -173,8 +173,7 @@ class VxlanAttachment final : public AttachmentPort {
   }
 
   EgressResult write_egress(Bytes records) override {
-    if (!sender_.get_unsent_records().empty() ||
-        (floating_address_ && !floating_address_->is_local())) {
+    if (!sender_.accepts_records() || (floating_address_ && !floating_address_->is_local())) {
       return EgressResult::kBlocked;
     }
     sender_.send_records(records);
@@ -213,10 +212,7 @@ class VxlanAttachment final : public AttachmentPort {
 
   void set_socket_options() override {
     socket_->set_socket_options();
-    for (const TunnelSocket& socket : sender_.get_sockets()) {
-      // Without it, a send that the qdisc refuses succeeds.
-      set_socket_option(socket.get_descriptor(), IPPROTO_IP, IP_RECVERR, 1);
-    }
+    sender_.set_socket_options();
   }
 
   std::vector<TunnelSocket> take_send_sockets() override { return sender_.take_sockets(); }

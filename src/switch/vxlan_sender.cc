@@ -1,6 +1,5 @@
 #include "switch/vxlan_sender.h"
 
-#include <linux/net_tstamp.h>
 #include <sys/timerfd.h>
 
 #include "attachment/records.h"
@@ -26,30 +25,12 @@ constexpr size_t kMinPollCount = 8;
 // With IP_RECVERR, an ICMP error for an earlier datagram fails one send.
 constexpr int kMaxSendAttemptCount = 4;
 constexpr size_t kMaxBatchFrameCount = 512;
-// The minimal receive buffer of a send socket holds fewer entries.
-constexpr int kMaxErrorQueueLength = 8;
+// While the next hop is down: the limit of the unsent records, and the longest poll interval.
+constexpr size_t kMaxUnresolvedSize = 256 * 1024;
+constexpr Duration kMaxPollInterval = 20ms;
 
 Bytes get_record(Bytes frame) {
   return {frame.data() - kRecordHeaderSize, kRecordHeaderSize + frame.size()};
-}
-
-// Calls `send_datagrams`, and returns whether its packet has passed the neighbor queue. The kernel
-// then queues a timestamp on `socket` during the system call, before the packet enters the qdisc.
-bool send_with_neighbor_probe(const FileDescriptor& socket,
-                              absl::FunctionRef<void()> send_datagrams) {
-  // Returns zero for a timestamp, which has no payload, and -1 if the queue is empty.
-  const auto read_error_queue = [&] {
-    uint8_t byte = 0;
-    return recv(socket.get_value(), &byte, sizeof(byte), MSG_ERRQUEUE);
-  };
-  // Discards ICMP errors and late timestamps.
-  for (int count = 0; count < kMaxErrorQueueLength && read_error_queue() >= 0; ++count) {
-  }
-  set_socket_option(socket, SOL_SOCKET, SO_TIMESTAMPING,
-                    SOF_TIMESTAMPING_TX_SCHED | SOF_TIMESTAMPING_OPT_TSONLY);
-  send_datagrams();
-  set_socket_option(socket, SOL_SOCKET, SO_TIMESTAMPING, 0);
-  return read_error_queue() == 0;
 }
 
 }  // namespace
@@ -68,8 +49,17 @@ VxlanSender::VxlanSender(std::vector<TunnelSocket> sockets, Address remote, Vxla
   }
 }
 
+void VxlanSender::set_socket_options() {
+  for (const TunnelSocket& socket : sockets_) {
+    // Without it, a send that the qdisc refuses succeeds.
+    set_socket_option(socket.get_descriptor(), IPPROTO_IP, IP_RECVERR, 1);
+    NeighborQueueProbe::enable_timestamps(socket.get_descriptor());
+  }
+}
+
 void VxlanSender::defer_records(Bytes records) {
-  if (!records.empty()) {
+  is_resolving_ = read_queue_size() > 0;
+  if (!records.empty() || is_resolving_) {
     buffer_.assign(records.begin(), records.end());
     unsent_records_ = buffer_;
     poll_count_ = 0;
@@ -92,8 +82,21 @@ uint64_t VxlanSender::read_queue_size() const {
 }
 
 void VxlanSender::send_records(Bytes records) {
+  if (is_resolving_) {
+    buffer_.erase(buffer_.begin(), buffer_.end() - std::ssize(unsent_records_));
+    for (const bool is_limited = is_next_hop_down(); !records.empty();) {
+      const Bytes record = get_record(take_record(records));
+      if (is_limited && buffer_.size() >= kMaxUnresolvedSize) {
+        handlers_.on_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
+      } else {
+        append_bytes(buffer_, record);
+      }
+    }
+    unsent_records_ = buffer_;
+    return;
+  }
   send_frames(records);
-  if (!unsent_records_.empty()) {
+  if (!unsent_records_.empty() || is_resolving_) {
     poll_count_ = 0;
     start_timer();
   }
@@ -134,7 +137,7 @@ bool VxlanSender::is_window_full() {
   const Time now = read_clock();
   window_size_ = now > window_use_time_ + kWindowLifetime ? kMinWindowSize : window_size_;
   window_use_time_ = size >= kMinWindowSize ? now : window_use_time_;
-  return size >= (is_next_hop_resolved_ ? window_size_ : kMinWindowSize);
+  return size >= window_size_;
 }
 
 int VxlanSender::send_datagrams(std::span<const Bytes> frames, OuterFields fields) {
@@ -144,24 +147,16 @@ int VxlanSender::send_datagrams(std::span<const Bytes> frames, OuterFields field
     codec_.append_datagram(frame, datagrams);
   }
   TunnelSocket& socket = sockets_[fields.get_source_port_index()];
-  int error = 0;
-  const auto send_buffer = [&] {
-    error = socket.send_datagrams(remote_, datagrams, kVxlanHeaderSize + frames.front().size(),
-                                  fields.traffic_class);
-  };
-  const size_t new_unchecked_size = unchecked_size_ + datagrams.size() + kDatagramOverhead;
-  // Only the last send before a check of an enlarged window needs the probe.
-  if (window_size_ > kMinWindowSize && new_unchecked_size >= kQueueCheckInterval) {
-    is_next_hop_resolved_ = send_with_neighbor_probe(socket.get_descriptor(), send_buffer);
-  } else {
-    is_next_hop_resolved_ = false;
-    send_buffer();
-  }
+  const int error = socket.send_datagrams(
+      remote_, datagrams, kVxlanHeaderSize + frames.front().size(), fields.traffic_class);
+  const bool has_passed =
+      probes_[fields.get_source_port_index()].read_timestamps(socket.get_descriptor());
   is_filtered_ = error == EPERM;
   if (error != 0) {
     return error;
   }
-  unchecked_size_ = new_unchecked_size;
+  is_resolving_ = !has_passed && socket.read_send_queue_size() > 0;
+  unchecked_size_ += datagrams.size() + kDatagramOverhead;
   max_frame_size_ = std::max(max_frame_size_, frames.front().size());
   poll_count_ = 0;
   Bytes adjacent = get_record(frames.front());
@@ -180,7 +175,7 @@ int VxlanSender::send_datagrams(std::span<const Bytes> frames, OuterFields field
 std::span<const Bytes> VxlanSender::send_aggregate(const VxlanBatch::Aggregate& aggregate,
                                                    bool may_wait) {
   std::span<const Bytes> frames = aggregate.frames;
-  if (may_wait && is_window_full()) {
+  if (must_wait(may_wait)) {
     return frames;
   }
   if (frames.size() > 1 && send_datagrams(frames, aggregate.fields) == 0) {
@@ -194,7 +189,7 @@ std::span<const Bytes> VxlanSender::send_aggregate(const VxlanBatch::Aggregate& 
 }
 
 bool VxlanSender::send_frame(Bytes frame, OuterFields fields, bool may_wait) {
-  if (may_wait && is_window_full()) {
+  if (must_wait(may_wait)) {
     return false;
   }
   int error = 0;
@@ -218,7 +213,10 @@ void VxlanSender::start_timer() {
     queue_size_ = read_queue_size();
     queue_delay_ = {};
   }
-  const itimerspec setting{.it_value = {.tv_nsec = kPollInterval.count()}};
+  const Duration interval = is_resolving_ ? std::clamp((read_clock() - wait_start_time_) / 8,
+                                                       kPollInterval, kMaxPollInterval)
+                                          : kPollInterval;
+  const itimerspec setting{.it_value = {.tv_nsec = interval.count()}};
   timerfd_settime(timer_.get_value(), 0, &setting, nullptr);
 }
 
@@ -236,10 +234,21 @@ void VxlanSender::adapt_window(Time now) {
   window_size_ = std::clamp(window_size_, kMinWindowSize, kMaxWindowSize);
 }
 
+void VxlanSender::finish_resolution(Time now) {
+  is_resolving_ = false;
+  bool has_passed = false;
+  for (size_t index = 0; index < sockets_.size(); ++index) {
+    has_passed |= probes_[index].read_timestamps(sockets_[index].get_descriptor());
+  }
+  if (!has_passed && poll_count_ >= kMinPollCount && now >= wait_start_time_ + kProgressTimeout) {
+    drop_unsent_records();
+  }
+}
+
 void VxlanSender::resume_output() {
   uint64_t expiration_count = 0;
   if (read(timer_.get_value(), &expiration_count, sizeof(expiration_count)) < 0 ||
-      unsent_records_.empty()) {
+      (unsent_records_.empty() && !is_resolving_)) {
     return;
   }
   const Time now = read_clock();
@@ -247,19 +256,28 @@ void VxlanSender::resume_output() {
   progress_time_ = queue_size_ < former_size ? now : progress_time_;
   queue_delay_ =
       progress_time_ == wait_start_time_ && queue_size_ > 0 ? now - wait_start_time_ : queue_delay_;
-  if (++poll_count_ >= kMinPollCount && now >= progress_time_ + kProgressTimeout) {
-    next_wait_time_ = now + kWaitBackoff;
-  } else if (queue_size_ > 0) {
+  const bool has_timed_out =
+      ++poll_count_ >= kMinPollCount && now >= progress_time_ + kProgressTimeout;
+  const bool was_blocked = !accepts_records();
+  next_wait_time_ = has_timed_out ? now + kWaitBackoff : next_wait_time_;
+  if (queue_size_ > 0 && (is_resolving_ || !has_timed_out)) {
     start_timer();
+    if (was_blocked && has_timed_out) {
+      handlers_.on_egress_resumed();
+    }
     return;
-  } else {
+  }
+  if (is_resolving_) {
+    finish_resolution(now);
+  } else if (!has_timed_out) {
     adapt_window(now);
   }
   send_frames(unsent_records_);
-  if (unsent_records_.empty()) {
-    handlers_.on_egress_resumed();
-  } else {
+  if (!unsent_records_.empty() || is_resolving_) {
     start_timer();
+  }
+  if (accepts_records()) {
+    handlers_.on_egress_resumed();
   }
 }
 

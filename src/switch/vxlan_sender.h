@@ -1,15 +1,17 @@
 #pragma once
 
 #include "switch/attachment.h"
+#include "switch/neighbor_queue_probe.h"
 #include "switch/tunnel_socket.h"
 
 namespace zinnia {
 
 // Sends the frames of one VXLAN attachment, in order and no faster than they leave the machine.
 //
-// The kernel drops silently what overflows the queue of an unresolved neighbor, and what waits too
-// long in a CoDel queue. The sender therefore lets the kernel's queues drain when they hold a
-// window of its output or refuse a datagram. It sends aggregates while GsoMonitor permits that.
+// The kernel drops silently what waits too long in a CoDel queue, and lets a new datagram overtake
+// those that have waited for the resolution of the next hop. The sender therefore lets the kernel's
+// queues drain when they hold a window of its output, refuse a datagram, or keep one in a neighbor
+// queue. It sends aggregates while GsoMonitor permits that.
 class VxlanSender {
  public:
   // `codec` and `handlers` must outlive the sender.
@@ -19,9 +21,10 @@ class VxlanSender {
 
   absl::Status watch_timer() { return context_.poller.watch_descriptor(timer_, EPOLLIN, handler_); }
 
-  // Only without unsent records. Calls `on_egress_resumed` once it has sent those that remain.
+  bool accepts_records() const { return unsent_records_.empty() || is_next_hop_down(); }
+  // Only if accepts_records(). Calls `on_egress_resumed` once it has sent those that remain.
   void send_records(Bytes records);
-  // The same, but sends nothing before the poller's next dispatch.
+  // Continues the output of the preceding process, after the poller's next dispatch.
   void defer_records(Bytes records);
   Bytes get_unsent_records() const { return unsent_records_; }
   void drop_unsent_records();
@@ -32,12 +35,11 @@ class VxlanSender {
 
   // The kernel's memory for the datagrams that have not left the machine.
   uint64_t read_queue_size() const;
+  void set_socket_options();
   const std::vector<TunnelSocket>& get_sockets() const { return sockets_; }
   std::vector<TunnelSocket> take_sockets() { return std::move(sockets_); }
 
  private:
-  // With kQueueCheckInterval and an aggregate, it is below the default of
-  // net.ipv4.neigh.*.unres_qlen_bytes.
   static constexpr uint64_t kMinWindowSize = 96 * 1024;
 
   // Replaces `unsent_records_` with those of `records` that must wait.
@@ -49,6 +51,10 @@ class VxlanSender {
   // Each of `frames` is the body of a record. Returns zero or an errno value.
   int send_datagrams(std::span<const Bytes> frames, OuterFields fields);
   bool is_window_full();
+  bool must_wait(bool may_wait) { return is_resolving_ || (may_wait && is_window_full()); }
+  bool is_next_hop_down() const { return is_resolving_ && read_clock() < next_wait_time_; }
+  // After the kernel has sent or dropped the datagrams in its neighbor queue.
+  void finish_resolution(Time now);
   void start_timer();
   void resume_output();
   // After the kernel's queues have drained.
@@ -56,6 +62,7 @@ class VxlanSender {
 
   // Their source ports let ECMP and RSS spread the attachment's flows.
   std::vector<TunnelSocket> sockets_;
+  std::array<NeighborQueueProbe, kVxlanSourcePortCount> probes_;
   Address remote_;
   VxlanCodec& codec_;
   AttachmentContext& context_;
@@ -66,8 +73,8 @@ class VxlanSender {
   // The end of `buffer_`.
   Bytes unsent_records_;
   uint64_t window_size_ = kMinWindowSize;
-  // The last send is known to have passed the neighbor queue. Otherwise kMinWindowSize applies.
-  bool is_next_hop_resolved_ = false;
+  // The last send may be in the neighbor queue.
+  bool is_resolving_ = false;
   // When read_queue_size() was last found to be at least kMinWindowSize.
   Time window_use_time_{};
   // An estimate of what has been added to read_queue_size() since the last check.
@@ -80,7 +87,7 @@ class VxlanSender {
   // At the last poll, and when it last fell or a datagram was sent.
   uint64_t queue_size_ = 0;
   Time progress_time_{};
-  // After a wait without progress, frames do not wait before this time.
+  // After a wait without progress, the link does not wait before this time.
   Time next_wait_time_ = Time::min();
   size_t max_frame_size_ = 0;
   bool is_filtered_ = false;

@@ -1,5 +1,6 @@
 """A VXLAN attachment's output waits for the queues of the gateway's machine."""
 
+import itertools
 import json
 import os
 import subprocess
@@ -11,6 +12,7 @@ from namespace_test_base import FIREWALL, NamespaceTest, run_tests
 
 DATAGRAM_COUNT = 1500
 OVERSIZED_COUNT = 20
+RESOLUTION_COUNT = 200
 MIN_WINDOW_SIZE = 96 * 1024
 # kProgressTimeout and kWaitBackoff of VxlanSender.
 PROGRESS_TIMEOUT_S = 0.3
@@ -60,6 +62,19 @@ while time.monotonic() < deadline and not signal.sigpending():
     sender.sendto(bytes(1400), (sys.argv[1], 9000))
     sent_count += 1
 print(sent_count)
+"""
+# Sends numbered datagrams to the address in its first argument, in bursts of 10, for as many
+# seconds as the second says.
+PACED_SENDER = """
+import socket, sys, time
+sent_count = 0
+sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+deadline = time.monotonic() + int(sys.argv[2])
+while time.monotonic() < deadline:
+    for _ in range(10):
+        sender.sendto(b"%d" % sent_count, (sys.argv[1], 9000))
+        sent_count += 1
+    time.sleep(0.0002)
 """
 PING = f"ping -c 1 -w {lab.TIMEOUT_S // 2} -i 0.1 192.0.2.11"
 
@@ -186,6 +201,27 @@ class VxlanBacklogTest(NamespaceTest):
         # The first wait enlarges the window beyond the limit of the neighbor queue.
         for _ in range(2):
             lab.wait_until(send_during_resolution, "resolution within PROGRESS_TIMEOUT_S")
+
+    def test_no_frame_overtakes_those_that_waited_for_the_next_hop(self):
+        self.start_receiver("overtake")
+        self.server.run_command("ip link set underlay arp off")
+        self.disable_neighbor_discovery()
+        # The CPU that resolves the neighbor sends its queue. With this, the veth keeps the order.
+        lab.steer_received_packets(self.server.name, "underlay", self.host_cpus[0])
+        neighbor = f"172.16.{self.server.index}.2 dev veth{self.server.index}"
+        remote_mac = self.server.run_command("ip -brief link show underlay").split()[2]
+        sender = self.start_process(self.client, "paced", sys.executable, "-c", PACED_SENDER,
+                                    "192.0.2.11", str(lab.TIMEOUT_S))
+        for _ in range(RESOLUTION_COUNT):
+            size = self.log_path.stat().st_size
+            lab.wait_until(lambda: self.log_path.stat().st_size > size, "output")
+            lab.run_command(f"ip neighbor del {neighbor}".split())
+            lab.run_command(f"ip neighbor replace {neighbor} lladdr {remote_mac}".split())
+        sender.terminate()
+        sender.wait()
+        self.client.run_command(PING)
+        numbers = list(map(int, self.log_path.read_text().split("\n")[:-1]))
+        self.assertEqual([pair for pair in itertools.pairwise(numbers) if pair[0] >= pair[1]], [])
 
     def test_the_window_grows_behind_a_standing_queue_of_another_sender(self):
         self.start_receiver("standing")

@@ -198,5 +198,23 @@ TEST_F(PathProofMoveTest, KnownBugARouterThatFollowsOnlyAfterTheWithdrawalReorde
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(frame_sizes[0], frame_sizes[1]) << "GW-79", "GW-79");
 }
 
+TEST_F(PathProofMoveTest, KnownBugARouterThatFollowsEachChangeAfterFiveSecondsLosesFrames) {
+  source_echo = {EchoReply::kFullSize, EchoReply::kFullSize};
+  fabric.publish_movable_attachments(kTarget);
+  std::deque<size_t> next_hops(5s / 100ms, 0);
+  constexpr size_t kFrameCount = 150;
+  for (size_t index = 0; index < kFrameCount; ++index) {
+    const bool is_announced =
+        modes[kTarget] != PortMode::kDraining && modes[kTarget] != PortMode::kStandby;
+    next_hops.push_back(is_announced ? kTarget : 0);
+    are_replies_at_source = next_hops.front() == 0;
+    fabric.set_gateway(kFloatingId, next_hops.front());
+    next_hops.pop_front();
+    fabric.inject_records(join_records({build_frame({.payload_size = 100})}), kFloatingId);
+    fabric.run_for(100ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fabric.delivered.size(), kFrameCount) << "GW-79", "GW-79");
+}
+
 }  // namespace
 }  // namespace zinnia
