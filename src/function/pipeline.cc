@@ -163,6 +163,14 @@ size_t Pipeline::get_batch_limit() const {
   return std::max<size_t>(limit / fragment_factor_, 1);
 }
 
+std::vector<ByteVector> Pipeline::take_fragments(uint32_t port, Slot& cursor) {
+  return chain_->get_reassembler().take_fragments(port, cursor);
+}
+
+size_t Pipeline::count_partial_datagrams() const {
+  return chain_->get_reassembler().count_datagrams();
+}
+
 bool Pipeline::edits_frames() const { return chain_->edits_frames(); }
 
 std::span<const FrameEdit> Pipeline::get_reported_edits() const {

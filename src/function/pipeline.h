@@ -91,6 +91,10 @@ class Pipeline {
                                         const BatchTime& time);
   std::span<const Output> collect_outputs();
 
+  // See Reassembler::take_fragments().
+  std::vector<ByteVector> take_fragments(uint32_t port, Slot& cursor);
+  size_t count_partial_datagrams() const;
+
   // False if process_frames() leaves every frame as it was.
   bool edits_frames() const;
   // One element for each frame of the latest call, or none if a function does not report its edits.

@@ -87,10 +87,7 @@ std::optional<Reassembler::Datagram> Reassembler::add_fragment(const PacketView&
     drops_.count_drop(proto::DROP_REASON_FRAGMENT);
     return std::nullopt;
   }
-  Key key = make_key(fragment, header, port);
-  if (port < port_ids_.size()) {
-    key.port = port_ids_[port];
-  }
+  const Key key = make_key(fragment, header, get_port_id(port));
   const uint32_t hash = datagrams_.compute_hash(key);
   auto entry = datagrams_.find_entry(key, hash, 0);
   if (entry && entry->value.expiry <= get_tick(time.expiry_clock)) {
@@ -265,6 +262,24 @@ std::optional<Reassembler::Datagram> Reassembler::join_frames(std::vector<ByteVe
     copy_congestion_mark(fragment, whole);
   }
   return result;
+}
+
+std::vector<ByteVector> Reassembler::take_fragments(uint32_t port, Slot& cursor) {
+  std::vector<Key> keys;
+  cursor = datagrams_.scan_entries(cursor, kMaxScanStepCount, [&](const auto& entry) {
+    if (entry.key.port == get_port_id(port)) {
+      keys.push_back(entry.key);
+    }
+  });
+  std::vector<ByteVector> fragments;
+  for (const Key& key : keys) {
+    std::ranges::move(take_frames(key), std::back_inserter(fragments));
+  }
+  // Another replica may have written them.
+  std::erase_if(fragments, [](const ByteVector& frame) {
+    return frame.size() < kMinPacketSize || frame.size() > kMaxPacketSize;
+  });
+  return fragments;
 }
 
 void Reassembler::expire_datagrams(Time clock, Time watermark) {

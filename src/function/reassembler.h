@@ -42,6 +42,11 @@ class Reassembler {
   void expire_datagrams(Time clock, Time watermark);
   Time get_next_expiry() const { return datagrams_.get_entry_count() == 0 ? kNever : next_scan_; }
 
+  // Removes and returns the fragments from `port` of a bounded number of datagrams. Advances
+  // `cursor`, which is 0 at first and kNoSlot at the end.
+  std::vector<ByteVector> take_fragments(uint32_t port, Slot& cursor);
+
+  size_t count_datagrams() const { return datagrams_.get_entry_count(); }
   // At least the size of the waiting fragments.
   size_t count_chunk_bytes() const { return chunks_.get_entry_count() * kChunkSize; }
 
@@ -95,6 +100,9 @@ class Reassembler {
 
   enum class Fit : uint8_t { kFits, kDuplicate, kConflict };
 
+  uint32_t get_port_id(uint32_t port) const {
+    return port < port_ids_.size() ? port_ids_[port] : port;
+  }
   static Key make_key(const PacketView& fragment, const FragmentHeader& header, uint32_t port);
   static Fit add_extent(PartialDatagram& datagram, const FragmentHeader& header, size_t size);
   // Evicts other datagrams than that of `key` until a frame of

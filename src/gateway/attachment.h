@@ -85,6 +85,10 @@ class Attachment {
     std::deque<ByteVector> held_batches;
     size_t held_size = 0;
     size_t held_count = 0;
+    // No frame has entered a link since the last recall of fragments.
+    bool has_recalled = false;
+    // The input streams that have yet to end their answer to it.
+    std::vector<LinkStreamId> recall_streams;
   };
 
   // What the active gateway has learned about the tenant, and the frames between the link and the
@@ -166,7 +170,13 @@ class Attachment {
   bool must_stop_ingress() const;
   bool is_ingress_held() const { return drain_ != nullptr && drain_->hold_start_time != kNever; }
   void hold_ingress(Bytes frame);
-  void release_held_batch(Time now);
+  // Returns whether it has queued a request. See link/fragment_recall.h.
+  bool recall_fragments();
+  bool is_recall_pending() const;
+  // LinkReceiver::peek_packets(), which first handles the answers to a recall.
+  bool peek_link(LinkPort& link, size_t max_count, RecordBatch& batch, Time now);
+  void handle_recalled_fragment(Bytes frame, Time now);
+  void release_held_frames(Time now);
   void drop_held_ingress();
   void add_drains(proto::AttachmentStatus& status) const;
   Time run_drain(Time now);

@@ -2,6 +2,7 @@
 #include "attachment/records.h"
 #include "gateway/attachment.h"
 #include "gateway/attachment_role.h"
+#include "link/fragment_recall.h"
 
 namespace zinnia {
 namespace {
@@ -35,14 +36,67 @@ void Attachment::hold_ingress(Bytes frame) {
   ++drain_->held_count;
 }
 
-void Attachment::release_held_batch(Time now) {
-  record_pause({drain_->hold_start_time, now});
-  const ByteVector& batch = drain_->held_batches.front();
-  for (Bytes records = batch; !records.empty(); --drain_->held_count) {
-    queue_ingress(take_record(records), now);
+bool Attachment::recall_fragments() {
+  // The link of a lane ends only without a client.
+  if (std::exchange(drain_->has_recalled, true) || lane_ != nullptr) {
+    return false;
   }
-  drain_->held_size -= batch.size();
-  drain_->held_batches.pop_front();
+  for (const auto& link : links_) {
+    // Otherwise the remaining fragments arrive at another gateway.
+    if (drain_->closures.keeps_gateway(link->get_end())) {
+      queue_recall_marker(link->get_sender(), {.kind = RecallMarker::Kind::kRequest});
+      drain_->recall_streams.push_back(link->get_end().get_input_id());
+    }
+  }
+  return is_recall_pending();
+}
+
+bool Attachment::is_recall_pending() const {
+  return std::ranges::any_of(links_, [&](const auto& link) {
+    return std::ranges::count(drain_->recall_streams, link->get_end().get_input_id()) != 0;
+  });
+}
+
+bool Attachment::peek_link(LinkPort& link, size_t max_count, RecordBatch& batch, Time now) {
+  LinkReceiver& receiver = link.get_receiver();
+  while (receiver.peek_packets(max_count, batch)) {
+    const std::optional<RecallMarker> marker = parse_marker<RecallMarker>(batch.bodies[0]);
+    if (!marker.has_value()) [[likely]] {
+      return true;
+    }
+    receiver.consume_batch(batch);
+    if (marker->kind == RecallMarker::Kind::kFragment && receiver.peek_records(1, batch)) {
+      handle_recalled_fragment(batch.bodies[0], now);
+      receiver.consume_batch(batch);
+    } else if (drain_ != nullptr) {
+      std::erase(drain_->recall_streams, link.get_end().get_input_id());
+    }
+    task_.wake();
+  }
+  return false;
+}
+
+void Attachment::handle_recalled_fragment(Bytes frame, Time now) {
+  if (!is_ingress_held()) {
+    queue_ingress(frame, now);
+    return;
+  }
+  // It precedes the held frames. The vswitch's `fragment_bytes` bounds the total size.
+  append_record(drain_->held_batches.emplace_front(), frame);
+  drain_->held_size += kRecordHeaderSize + frame.size();
+  ++drain_->held_count;
+}
+
+void Attachment::release_held_frames(Time now) {
+  record_pause({drain_->hold_start_time, now});
+  std::deque<ByteVector>& batches = drain_->held_batches;
+  for (size_t size = 0; size < kReleasedBytesPerTurn && !batches.empty(); batches.pop_front()) {
+    for (Bytes records = batches.front(); !records.empty(); --drain_->held_count) {
+      queue_ingress(take_record(records), now);
+    }
+    size += batches.front().size();
+    drain_->held_size -= batches.front().size();
+  }
 }
 
 void Attachment::drop_held_ingress() {
@@ -59,7 +113,7 @@ bool Attachment::must_stop_ingress() const {
 
 void Attachment::add_drains(proto::AttachmentStatus& status) const {
   status.set_awaited_drain_fence(drain_ != nullptr ? drain_->closures.get_awaited_fence() : 0);
-  if (drain_ != nullptr && (is_ingress_held() || !must_stop_ingress())) {
+  if (drain_ != nullptr && (drain_->has_recalled || !must_stop_ingress())) {
     for (const auto& link : links_) {
       drain_->closures.add_drains(*link, drain_->has_unwritten_output,
                                   *status.mutable_link_drains());
@@ -77,15 +131,22 @@ Time Attachment::run_drain(Time now) {
   if (is_active()) {
     for (const auto& link : links_) {
       deadline = std::min(deadline, closures.poll_port(*link, now));
+      // A blocked port does not delay the answer to a recall.
+      if (is_recall_pending() && (role_ == nullptr || role_->may_take_egress())) {
+        peek_link(*link, 1, slice_.local.batch, now);
+      }
     }
     // A handoff passes on only the frames in the link.
     const bool is_moving = role_ != nullptr && role_->is_moving();
     if (must_stop_ingress() && !is_moving) {
       drain_->hold_start_time = std::min(drain_->hold_start_time, get_earliest_arrival(now));
       slice_.moves.report_move();
-    } else {
+      deadline = recall_fragments() ? now : deadline;
+    } else if (is_moving || !is_recall_pending()) {
+      drain_->has_recalled = false;
+      drain_->recall_streams.clear();
       if (!drain_->held_batches.empty()) {
-        release_held_batch(now);
+        release_held_frames(now);
         deadline = now;
       }
       if (drain_->held_batches.empty()) {

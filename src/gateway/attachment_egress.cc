@@ -157,7 +157,7 @@ bool Attachment::peek_egress(size_t index, size_t max_count, RecordBatch& batch,
     max_count = std::min(max_count, NeighborCache::kMaxUnresolvedCount / 2);
   }
   return (role_ == nullptr || role_->may_take_egress()) && !must_wait_for_neighbors(now) &&
-         receiver.peek_packets(max_count, batch);
+         peek_link(links_[index], max_count, batch, now);
 }
 
 bool Attachment::write_batch(size_t index, const RecordBatch& batch, Time now) {

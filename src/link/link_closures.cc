@@ -88,6 +88,13 @@ bool LinkClosures::stops_input(const LinkEnd& end) const {
   });
 }
 
+bool LinkClosures::keeps_gateway(const LinkEnd& end) const {
+  return std::ranges::any_of(closures_, [&](const Closure& closure) {
+    return closure.message.stops_input() && closure.message.next_peer_generation() == 0 &&
+           closure.applies_to(end);
+  });
+}
+
 Time LinkClosures::poll_port(const LinkPort& port, Time now) {
   Time deadline = kNever;
   for (Closure& closure : closures_) {

@@ -34,6 +34,8 @@ class LinkClosures {
                                [&](const Closure& closure) { return closure.applies_to(end); });
   }
   bool stops_input(const LinkEnd& end) const;
+  // For an attachment: whether an update that stops `end` leaves the attachment at this gateway.
+  bool keeps_gateway(const LinkEnd& end) const;
 
   // Notes the packets that precede each new closure of `port`. Returns when to call it again, and
   // to compare the result of add_drains().

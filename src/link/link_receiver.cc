@@ -1,5 +1,7 @@
 #include "link/link_receiver.h"
 
+#include "link/fragment_recall.h"
+
 namespace zinnia {
 namespace {
 
@@ -76,6 +78,16 @@ bool LinkReceiver::peek_packets(size_t max_count, RecordBatch& batch) {
     if (!is_control_record(batch.bodies[0].size())) {
       return true;
     }
+    if (const std::optional<RecallMarker> marker = parse_marker<RecallMarker>(batch.bodies[0])) {
+      const size_t next_size = marker->kind == RecallMarker::Kind::kFragment
+                                   ? kRecordHeaderSize + marker->fragment_size
+                                   : 0;
+      const bool is_complete = count_unread_bytes() >= batch.bytes.size() + next_size;
+      // Otherwise the sender has abandoned the fragment.
+      if (is_complete || stream_.get_received() >= skip_limit_) {
+        return is_complete;
+      }
+    }
     times_.handle_control_record(batch.bodies[0]);
     consume_batch(batch);
   }
@@ -107,7 +119,7 @@ void LinkReceiver::consume_control_records() {
   RecordBatch& batch = slice_.local.batch;
   while (!is_paused_ && held_offset_ == UINT64_MAX && count_unread_bytes() >= kRecordHeaderSize &&
          is_control_record(queue_.read_record_size(get_cursor()) - kRecordHeaderSize) &&
-         stream_.peek_records(1, batch)) {
+         stream_.peek_records(1, batch) && !parse_marker<RecallMarker>(batch.bodies[0])) {
     times_.handle_control_record(batch.bodies[0]);
     consume_batch(batch);
   }

@@ -22,13 +22,14 @@ class LinkReceiver {
 
   // Fills `batch` with up to `max_count` packets; false if there is none. Passes over a gap that
   // the sender has abandoned, and over control records. That advances the cursor even when it
-  // returns false. A batch ends before a control record.
+  // returns false. A batch ends before a control record. A RecallMarker forms a batch of its own,
+  // once any fragment that it announces has arrived.
   bool peek_packets(size_t max_count, RecordBatch& batch);
   // The same, but a control record forms a batch of its own.
   bool peek_records(size_t max_count, RecordBatch& batch);
   void consume_batch(const RecordBatch& batch);
 
-  // Passes over the control records at the cursor.
+  // Passes over the control records at the cursor, up to a RecallMarker.
   void consume_control_records();
 
   InputTimes& get_times() { return times_; }

@@ -16,7 +16,7 @@ namespace zinnia {
 
 inline constexpr FeatureLevel kTimeRecordLevel = 3;
 
-enum class ControlRecordType : uint8_t { kTime = 1, kLaneMap, kLaneEviction };
+enum class ControlRecordType : uint8_t { kTime = 1, kLaneMap, kLaneEviction, kRoute, kRecall };
 
 inline bool is_control_record(size_t body_size) { return body_size < kMinPacketSize; }
 

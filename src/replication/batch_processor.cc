@@ -170,6 +170,11 @@ bool BatchProcessor::is_batch_literal(uint32_t link_index, Time now) const {
 bool BatchProcessor::process_batch(uint32_t link_index, RecordBatch& batch, Time now) {
   SwitchContext& local = context_.slice.local;
   const LinkReceiver& receiver = links_[link_index]->get_receiver();
+  if (is_control_record(batch.bodies[0].size())) [[unlikely]] {
+    // One step of a recall ends the turn.
+    output_byte_limit_ = 0;
+    return answer_recall(link_index);
+  }
   const bool is_literal = is_batch_literal(link_index, now);
   arrivals_.truncate_batch(link_index, batch, now);
   const Pipeline& pipeline = log_.get_state().get_pipeline();

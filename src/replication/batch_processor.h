@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "replication/arrival_tracker.h"
 #include "replication/guarded_pipeline.h"
 #include "replication/literal_policy.h"
@@ -121,6 +123,8 @@ class BatchProcessor {
   void exchange_shared_values(Time now);
   // Precedes each output. Without `recipe`, a new time record is logged literally.
   void queue_time_record(uint32_t link_index, const TimeInterval& arrival, RecipeWriter* recipe);
+  // Runs a bounded step. Returns true once the link's port has no waiting fragment.
+  bool answer_recall(uint32_t link_index);
   void add_literal(uint32_t link_index, uint64_t begin);
   void append_record(bool is_required, Time now);
 
@@ -146,6 +150,8 @@ class BatchProcessor {
   GuardedPipeline pipeline_;
   // Only for more than two ports.
   LiteralPolicy literal_policy_;
+  // By link serial, for the unfinished recalls. A successor repeats their scans.
+  std::map<uint32_t, Slot> recall_cursors_;
 };
 
 }  // namespace zinnia

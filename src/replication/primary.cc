@@ -261,6 +261,8 @@ void Primary::count_deletion_drops() {
   for (const auto& link : links_) {
     count_link_drops(*link);
   }
+  context_.counters.drops.count_drop(proto::DROP_REASON_LINK_RESET,
+                                     log_.get_state().get_pipeline().count_partial_datagrams());
 }
 
 void Primary::update_links(Time now) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/test_gateway.h"
+#include "link/fragment_recall.h"
 
 namespace zinnia {
 namespace {
@@ -131,6 +132,29 @@ TEST_F(ShardLinksTest, EachLinkDrainsAloneAndHeldFramesEnterTheNextLinks) {
   for (uint32_t index = 0; index < kShardCount; ++index) {
     EXPECT_THAT(shards[index].ingress, ElementsAre(create_frame(index, 1), create_frame(index, 2)));
   }
+}
+
+TEST_F(ShardLinksTest, RecalledFragmentsPrecedeTheHeldFramesOfACancelledDrain) {
+  proto::LinkClosure closure;
+  closure.set_link_id(update.port().link_id());
+  closure.set_drain_id(1);
+  for (const bool stops_input : {true, false}) {
+    closure.set_stops_input(stops_input);
+    attachment->handle_link_closure(closure, network.now);
+    run_network();
+    send_frame(create_frame(0, stops_input ? 2 : 3));
+  }
+  set_egress_blocked(true);
+  const ByteVector fragment = create_frame(0, 1);
+  const RecallMarker marker{.kind = RecallMarker::Kind::kFragment,
+                            .fragment_size = static_cast<uint16_t>(fragment.size())};
+  const RecallMarker end_marker{.kind = RecallMarker::Kind::kEnd};
+  for (const Bytes record : {view_object(marker), Bytes(fragment), view_object(end_marker)}) {
+    EXPECT_THAT(shards[0].ingress, ElementsAre());
+    shards[0].send_record(record);
+    run_network();
+  }
+  EXPECT_THAT(shards[0].ingress, ElementsAre(fragment, create_frame(0, 2), create_frame(0, 3)));
 }
 
 }  // namespace

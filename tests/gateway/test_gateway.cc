@@ -84,7 +84,9 @@ void TestShard::send_assignment(proto::GatewayMessage::LaneAssignment assignment
 
 Time TestShard::run_link(Time now) {
   for (RecordBatch batch; link_->get_receiver().peek_packets(1, batch);) {
-    ingress.emplace_back(batch.bodies[0].begin(), batch.bodies[0].end());
+    if (!is_control_record(batch.bodies[0].size())) {
+      ingress.emplace_back(batch.bodies[0].begin(), batch.bodies[0].end());
+    }
     link_->get_receiver().consume_batch(batch);
   }
   link_->stage_cursors(0);
