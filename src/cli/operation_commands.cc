@@ -1,7 +1,8 @@
-// `move` and `cancel`.
+// `move`, `split`, `merge` and `cancel`.
 #include <fmt/core.h>
 
 #include "cli/operation_runner.h"
+#include "shard/steering.h"
 
 namespace zinnia::cli {
 namespace {
@@ -9,6 +10,11 @@ namespace {
 struct MoveOptions {
   OperationOptions operation;
   std::vector<std::string> backups;
+};
+
+struct ReshardOptions {
+  OperationOptions operation;
+  uint64_t shard_count = 0;
 };
 
 struct CancelOptions {
@@ -92,6 +98,27 @@ void add_move_command(CommandTable& commands) {
   add_operation_options(move, options->operation);
 }
 
+void add_reshard_command(CommandTable& commands, bool is_merge) {
+  const auto options = std::make_shared<ReshardOptions>();
+  proto::ReshardRequest* request = is_merge ? options->operation.request.mutable_merge()
+                                            : options->operation.request.mutable_split();
+  const auto run_reshard = [options, request](ApiClient& client, Console& console) {
+    request->set_shards(options->shard_count);
+    return run_operation(options->operation, client, console);
+  };
+  CLI::App& command =
+      commands.add_command(is_merge ? "merge" : "split",
+                           is_merge ? "Remove shards from a vswitch while traffic flows"
+                                    : "Add shards to a vswitch while traffic flows",
+                           {run_reshard});
+  add_vswitch_argument(command, *request->mutable_slice(), *request->mutable_vswitch());
+  command.get_option("slice")->description("A vswitch with `sharding`, or a slice that has one");
+  add_integer_option(
+      command, "--shards", options->shard_count, 1, kMaxShardCount,
+      fmt::format("The resulting number of shards (default: one {})", is_merge ? "fewer" : "more"));
+  add_operation_options(command, options->operation);
+}
+
 void add_cancel_command(CommandTable& commands) {
   const auto options = std::make_shared<CancelOptions>();
   CLI::App& cancel =
@@ -106,6 +133,8 @@ void add_cancel_command(CommandTable& commands) {
 
 void add_operation_commands(CommandTable& commands) {
   add_move_command(commands);
+  add_reshard_command(commands, false);
+  add_reshard_command(commands, true);
   add_cancel_command(commands);
 }
 

@@ -7,6 +7,7 @@
 #include "cli/format.h"
 #include "cli/views.h"
 #include "config/scalar_text.h"
+#include "spec/request_text.h"
 
 namespace zinnia::cli {
 namespace {
@@ -23,6 +24,10 @@ bool is_unsafe_after_drain(const Operation& operation) {
 }
 
 std::string format_route(const proto::MoveView& move) {
+  if (move.has_resharding()) {
+    return fmt::format("{}: {} {}", format_vswitch_path(move.slice(), move.vswitch()),
+                       get_move_kind(move), describe_shard_change(move));
+  }
   if (!move.reason().empty() && !move.is_attachment()) {
     return fmt::format("{}: {} [{}] -> {} [{}]", format_vswitch_path(move.slice(), move.vswitch()),
                        move.source(), join_names(move.former_backups()), move.target(),
@@ -54,7 +59,8 @@ void show_operation_progress(const Operation& operation, Console& console) {
     states.push_back(fmt::format("{} pending", operation.pending_move_count()));
   }
   std::string phase = absl::StrJoin(states, ", ") + format_detail(operation.detail());
-  const bool is_planned = operation.request().kind_case() > proto::OperationRequest::kMove;
+  const bool is_planned = operation.request().kind_case() > proto::OperationRequest::kMove &&
+                          find_reshard_request(operation.request()) == nullptr;
   if (operation.moves_size() == 1 && !is_planned) {
     const proto::MoveView& move = operation.moves(0);
     phase = fmt::format("{} {}{}", format_route(move), format_enum(move.state()),

@@ -97,6 +97,16 @@ void print_statistics(const proto::SliceStatistics& statistics, Console& console
   }
 }
 
+std::string format_source(const proto::MoveView& move) {
+  return move.has_resharding() ? format_shard_count(move.resharding().former_shard_count())
+                               : move.source();
+}
+
+std::string format_target(const proto::MoveView& move) {
+  return move.has_resharding() ? format_shard_count(move.resharding().shard_count())
+                               : move.target();
+}
+
 }  // namespace
 
 std::vector<Row> build_rows(const Views<proto::SliceView>& slices) {
@@ -136,8 +146,8 @@ std::vector<Row> build_rows(const Views<proto::MoveView>& moves) {
       {"ID", "OPERATION", "VSWITCH", "FROM", "TO", "STATE", "COPIED", "DURATION", "AGE", "DETAIL"}};
   for (const proto::MoveView& move : moves) {
     rows.push_back({to_string(move.id()), to_string(move.operation_id()),
-                    format_vswitch_path(move.slice(), move.vswitch()), move.source(), move.target(),
-                    format_enum(move.state()), format_copy_progress(move),
+                    format_vswitch_path(move.slice(), move.vswitch()), format_source(move),
+                    format_target(move), format_enum(move.state()), format_copy_progress(move),
                     format_move_duration(move), format_age(move.started_at_s()), move.detail()});
   }
   return rows;
@@ -235,8 +245,8 @@ void print_move_details(const proto::MoveView& move, Console& console) {
       {{"ID:", to_string(move.id())},
        {"Operation:", to_string(move.operation_id())},
        {"Vswitch:", format_vswitch_path(move.slice(), move.vswitch())},
-       {"From:", move.source()},
-       {"To:", move.target()},
+       {"From:", format_source(move)},
+       {"To:", format_target(move)},
        {"Former backups:", join_names(move.former_backups())},
        {"Backups:", join_names(move.backups())},
        {"Reason:", move.reason()},

@@ -64,6 +64,8 @@ const std::map<std::string_view, std::string_view>& get_omission_effects() {
       // Other requests, and the configuration file of `zinnia`.
       {"OperationRequest.copy_bytes_per_s", kUseDefault},
       {"MoveRequest.backups", kLetControllerChoose},
+      {"ReshardRequest.vswitch", "select the only vswitch with `sharding`"},
+      {"ReshardRequest.shards", "add or remove one shard"},
       {"RecoverRequest.vswitch", "select every vswitch"},
       {"AcknowledgeRequest.vswitch", "select every vswitch"},
       {"SiteScope.site", "select every site"},
@@ -75,6 +77,7 @@ const std::map<std::string_view, std::string_view>& get_omission_effects() {
       {"CliConfig.tls_directory", kUseDefault},
       // Scenarios.
       {"Scenario.timeout_s", kUseDefault},
+      {"Event.Reshard.shards", "add or remove one shard"},
       {"RateSearch.trials", kUseDefault},
       {"RateSearch.max_p99_ms", kUseDefault},
       {"Topology.mtu", kUseDefault},

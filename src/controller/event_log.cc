@@ -128,8 +128,11 @@ void add_attachment_events(const proto::AttachmentRecord& attachment,
 
 void add_move_event(const proto::MoveRecord& record, std::vector<ImpliedEvent>& events) {
   const proto::MoveView& move = record.view();
-  std::string message = fmt::format("move {} of {}/{}", move.id(), move.slice(), move.vswitch());
-  if (!move.target().empty()) {
+  std::string message =
+      fmt::format("{} {} of {}/{}", get_move_kind(move), move.id(), move.slice(), move.vswitch());
+  if (move.has_resharding()) {
+    message += " " + describe_shard_change(move);
+  } else if (!move.target().empty()) {
     message += move.source() == move.target()
                    ? fmt::format(" changes the backups of {}", move.source())
                    : fmt::format(" from {} to {}", move.source(), move.target());
@@ -137,9 +140,9 @@ void add_move_event(const proto::MoveRecord& record, std::vector<ImpliedEvent>& 
   if (move.pause_s() != 0) {
     message += fmt::format(", pause {:.3f} ms", move.pause_s() * 1000);
   }
-  proto::ClusterEvent& event =
-      add_event(events, "Move" + capitalize_word(format_enum(move.state())), record.attempt_count(),
-                append_detail(message, move.detail()));
+  proto::ClusterEvent& event = add_event(
+      events, capitalize_word(get_move_kind(move)) + capitalize_word(format_enum(move.state())),
+      record.attempt_count(), append_detail(message, move.detail()));
   event.set_slice(move.slice());
   event.set_vswitch(move.vswitch());
   event.set_switch_name(move.target());

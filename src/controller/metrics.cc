@@ -212,6 +212,12 @@ void add_slice(const proto::SliceView& slice, uint64_t flow_limit, const Snapsho
   add_health("slice_health", labels, slice.health(), set);
   set.add_sample("slice_flow_limit", "Flows that each function of the slice may hold.", labels,
                  flow_limit);
+  for (const proto::VSwitchView& vswitch : slice.vswitches()) {
+    if (!vswitch.shards().empty()) {
+      set.add_sample("vswitch_shards", "Shards of a vswitch with `sharding`.",
+                     append_label(labels, "vswitch", vswitch.name()), vswitch.shards_size());
+    }
+  }
   for (const proto::VSwitchView* shard : list_shard_views(slice)) {
     const std::string name(strip_shard_index(shard->name()));
     const auto append_shard_label = [&](const Labels& vswitch_labels) {

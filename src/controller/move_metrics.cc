@@ -1,6 +1,7 @@
 #include "controller/move_metrics.h"
 
 #include "config/scalar_text.h"
+#include "spec/request_text.h"
 
 namespace zinnia {
 namespace {
@@ -20,6 +21,10 @@ MoveMetrics::MoveMetrics()
                     .Name("zinnia_moves_total")
                     .Help("Finished moves, automatic repairs included.")
                     .Register(registry_)),
+      resharding_outcomes_(prometheus::BuildCounter()
+                               .Name("zinnia_reshardings_total")
+                               .Help("Finished splits and merges, which also count as moves.")
+                               .Register(registry_)),
       phase_durations_(prometheus::BuildHistogram()
                            .Name("zinnia_move_phase_duration_seconds")
                            .Help("Time that committed moves spent in each phase.")
@@ -35,6 +40,9 @@ MoveMetrics::MoveMetrics()
   for (const MoveView::State state :
        {MoveView::STATE_COMMITTED, MoveView::STATE_ABORTED, MoveView::STATE_CANCELLED}) {
     get_outcome_counter(state);
+    for (const char* kind : {"split", "merge"}) {
+      resharding_outcomes_.Add({{"kind", kind}, {"outcome", format_enum(state)}});
+    }
   }
 }
 
@@ -43,6 +51,11 @@ void MoveMetrics::record_move(const MoveView& move) {
     return;
   }
   get_outcome_counter(move.state()).Increment();
+  if (move.has_resharding()) {
+    resharding_outcomes_
+        .Add({{"kind", get_move_kind(move)}, {"outcome", format_enum(move.state())}})
+        .Increment();
+  }
   if (move.state() != MoveView::STATE_COMMITTED || move.armed_at_s() == 0) {
     return;
   }

@@ -22,6 +22,7 @@ class MoveMetrics {
 
   prometheus::Registry registry_;
   prometheus::Family<prometheus::Counter>& outcomes_;
+  prometheus::Family<prometheus::Counter>& resharding_outcomes_;
   prometheus::Family<prometheus::Histogram>& phase_durations_;
   prometheus::Histogram& copy_duration_;
   prometheus::Histogram& armed_duration_;

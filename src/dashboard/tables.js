@@ -116,6 +116,10 @@ export function renderOperations(operations, isOutdated) {
 
 /** @param {MoveView} view */
 function formatChange(view) {
+  if (view.resharding) {
+    const { is_merge: isMerge, former_shard_count: formerCount, shard_count: count } = view.resharding;
+    return `${isMerge ? "merge" : "split"}: shards ${formerCount} \u2192 ${count}`;
+  }
   if (view.is_attachment) {
     return `gateway ${view.source} \u2192 ${view.target}`;
   }

@@ -22,7 +22,8 @@ std::vector<RequestedMove> list_committed_moves(const EventResults& events,
       continue;
     }
     for (const proto::MoveView& move : operation.view.moves()) {
-      if (move.state() == proto::MoveView::STATE_COMMITTED && move.slice() == tenant.slice.name()) {
+      if (move.state() == proto::MoveView::STATE_COMMITTED && !move.has_resharding() &&
+          move.slice() == tenant.slice.name()) {
         moves.push_back({&operation.window, &move});
       }
     }

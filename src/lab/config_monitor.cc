@@ -28,7 +28,9 @@ void ConfigMonitor::observe_slice(const proto::SliceView& slice) {
       continue;
     }
     uint64_t& known =
-        versions.config_versions.try_emplace(shard->name(), shard->config_version()).first->second;
+        versions.config_versions
+            .try_emplace(std::string(strip_shard_index(shard->name())), shard->config_version())
+            .first->second;
     if (known != 0) {
       observe_version(known, shard->config_version());
     }
@@ -47,9 +49,7 @@ void ConfigMonitor::record_update(const proto::SliceSpec& before, const proto::S
     if (concerns_all || std::ranges::none_of(before.vswitches(), [&](const auto& former) {
           return MessageDifferencer::Equals(former, vswitch);
         })) {
-      for (const std::string& name : list_shard_names(vswitch)) {
-        versions.config_versions[name] = 0;
-      }
+      versions.config_versions[vswitch.name()] = 0;
     }
   }
 }

@@ -160,6 +160,8 @@ absl::Status EventRunner::run_action(Action& action) {
   }
   switch (action.event->action_case()) {
     case proto::Event::kMove:
+    case proto::Event::kSplit:
+    case proto::Event::kMerge:
       return run_move(action);
     case proto::Event::kOperation:
       return run_fleet_operation(action);

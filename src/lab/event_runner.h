@@ -138,6 +138,7 @@ class EventRunner {
   std::vector<VSwitchName> find_matches(const VSwitchName& pattern);
   absl::StatusOr<VSwitchName> claim_vswitch(const VSwitchName& pattern, Action& action);
   absl::StatusOr<proto::OperationRequest> make_move_request(Action& action);
+  absl::StatusOr<proto::OperationRequest> make_reshard_request(Action& action);
   absl::Status run_move(Action& action);
   absl::Status follow_operation(Operation& operation, const proto::OperationView& first_view);
   proto::MoveView find_latest_move(const VSwitchName& name);

@@ -74,12 +74,16 @@ absl::Status validate_fault(const Scenario& scenario, const proto::Event& event,
                                      path + ".expect_refusal_of");
 }
 
+bool starts_operation(const proto::Event& event) {
+  return event.has_move() || event.has_split() || event.has_merge() || event.has_operation();
+}
+
 absl::Status validate_move_reference(const EventsByName& earlier_events, const std::string& name,
                                      const std::string& path) {
   const auto event = earlier_events.find(name);
   return event != earlier_events.end() &&
-                 (event->second->has_move() || event->second->has_operation() ||
-                  std::ranges::any_of(event->second->cycle(), &proto::Event::has_move))
+                 (starts_operation(*event->second) ||
+                  std::ranges::any_of(event->second->cycle(), starts_operation))
              ? absl::OkStatus()
              : make_field_error(path, absl::StrCat("no earlier move is named '", name, "'"));
 }
@@ -155,7 +159,7 @@ absl::Status validate_cycle(const Scenario& scenario, const proto::Event& event,
   for (int index = 0; index < event.cycle_size(); ++index) {
     const std::string item_path = absl::StrCat(path, ".cycle[", index, "]");
     proto::Event item = event.cycle(index);
-    if (find_fault(item) == nullptr && !item.has_move() && !item.has_operation()) {
+    if (find_fault(item) == nullptr && !starts_operation(item)) {
       return make_field_error(item_path, "expected a move, an operation or a fault");
     }
     ZINNIA_RETURN_IF_ERROR(validate_action(scenario, {}, item, item_path));

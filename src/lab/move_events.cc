@@ -1,4 +1,4 @@
-// The `move` and `cancel` events of EventRunner.
+// The `move`, `split`, `merge` and `cancel` events of EventRunner.
 #include <algorithm>
 
 #include "config/scalar_text.h"
@@ -26,8 +26,11 @@ proto::Event::Phase get_phase(const proto::OperationView& operation) {
       2 * committed_count >= int64_t{operation.pending_move_count()} + operation.moves_size()) {
     return proto::Event::PHASE_HALFWAY;
   }
-  proto::Event::Phase phase = proto::Event::PHASE_UNSPECIFIED;
+  proto::Event::Phase phase = proto::Event::PHASE_STARTED;
   for (const proto::MoveView& move : operation.moves()) {
+    if (move.resharding().transferred_bucket_count() > 0) {
+      return proto::Event::PHASE_CUT_OVER;
+    }
     if (move.state() >= proto::MoveView::STATE_ARMED) {
       return proto::Event::PHASE_ARMED;
     }
@@ -39,9 +42,11 @@ proto::Event::Phase get_phase(const proto::OperationView& operation) {
 }
 
 void print_move(const proto::MoveView& move) {
-  std::string text =
-      fmt::format("move {} of {}/{} from {} to {}: {}", move.id(), move.slice(), move.vswitch(),
-                  move.source(), move.target(), format_enum(move.state()));
+  std::string text = fmt::format(
+      "{} {} of {}/{} {}: {}", get_move_kind(move), move.id(), move.slice(), move.vswitch(),
+      move.has_resharding() ? describe_shard_change(move)
+                            : fmt::format("from {} to {}", move.source(), move.target()),
+      format_enum(move.state()));
   if (move.state() == proto::MoveView::STATE_COMMITTED) {
     text +=
         fmt::format(" in {:.2f} s, {} entries copied", move.finished_at_s() - move.started_at_s(),
@@ -87,6 +92,7 @@ absl::StatusOr<std::vector<proto::VSwitchView>> EventRunner::select_vswitches(VS
   if (matches.empty()) {
     return absl::NotFoundError(fmt::format("no existing slice matches '{}'", name.slice));
   }
+  const std::string pattern = name.vswitch;
   name = matches[action.random() % matches.size()];
   proto::SliceView slice;
   if (action.slices.has_value()) {
@@ -99,8 +105,19 @@ absl::StatusOr<std::vector<proto::VSwitchView>> EventRunner::select_vswitches(VS
     ZINNIA_ASSIGN_OR_RETURN(
         slice, lab_.fetch_value([&](ApiClient& api) { return api.get_slice(name.slice); }));
   }
+  std::vector<const proto::VSwitchView*> shards = list_shard_views(slice);
+  // The vswitch has fewer shards than `max_shards`.
+  if (is_shard_name(name.vswitch) &&
+      std::ranges::count(shards, name.vswitch, &proto::VSwitchView::name) == 0) {
+    std::erase_if(shards,
+                  [&](const auto* shard) { return !matches_pattern(pattern, shard->name()); });
+    if (shards.empty()) {
+      return absl::NotFoundError(fmt::format("slice {} has no shard '{}'", name.slice, pattern));
+    }
+    name.vswitch = shards[action.random() % shards.size()]->name();
+  }
   std::vector<proto::VSwitchView> vswitches;
-  for (const proto::VSwitchView* shard : list_shard_views(slice)) {
+  for (const proto::VSwitchView* shard : shards) {
     if (selects_shard(name.vswitch, shard->name())) {
       vswitches.push_back(*shard);
     }
@@ -108,11 +125,26 @@ absl::StatusOr<std::vector<proto::VSwitchView>> EventRunner::select_vswitches(VS
   return vswitches;
 }
 
+absl::StatusOr<proto::OperationRequest> EventRunner::make_reshard_request(Action& action) {
+  const bool is_split = action.event->has_split();
+  const proto::Event::Reshard& event = is_split ? action.event->split() : action.event->merge();
+  VSwitchName name = parse_vswitch_name(event.of());
+  ZINNIA_RETURN_IF_ERROR(select_vswitches(name, action).status());
+  proto::OperationRequest request;
+  request.set_copy_bytes_per_s(event.copy_bytes_per_s());
+  proto::ReshardRequest& reshard = is_split ? *request.mutable_split() : *request.mutable_merge();
+  reshard.set_slice(name.slice);
+  reshard.set_vswitch(name.vswitch);
+  reshard.set_shards(event.shards());
+  return request;
+}
+
 absl::StatusOr<proto::OperationRequest> EventRunner::make_move_request(Action& action) {
+  if (action.event->has_split() || action.event->has_merge()) {
+    return make_reshard_request(action);
+  }
   if (action.event->has_operation()) {
-    proto::OperationRequest request = action.event->operation();
-    request.set_idempotency_key(fmt::format("lab-{:016x}", action.random()));
-    return request;
+    return action.event->operation();
   }
   const proto::Event::Move& move = action.event->move();
   VSwitchName name = parse_vswitch_name(move.of());
@@ -144,13 +176,13 @@ absl::StatusOr<proto::OperationRequest> EventRunner::make_move_request(Action& a
         find_candidates(lab_, target, vswitches, find_latest_move(name), action.random));
     request.mutable_move()->set_to(candidates.front()->name);
   }
-  request.set_idempotency_key(fmt::format("lab-{:016x}", action.random()));
   return request;
 }
 
 absl::Status EventRunner::run_move(Action& action) {
   const proto::Event& event = action.state.event;
-  ZINNIA_ASSIGN_OR_RETURN(const proto::OperationRequest request, make_move_request(action));
+  ZINNIA_ASSIGN_OR_RETURN(proto::OperationRequest request, make_move_request(action));
+  request.set_idempotency_key(fmt::format("lab-{:016x}", action.random()));
   ApiClient& api = lab_.get_api(event.controller());
   traffic::Window window{.begin = workload_.get_time()};
   if (const std::optional<uint32_t> id = workload_.find_tenant_id(request.move().slice())) {
@@ -189,7 +221,8 @@ absl::Status EventRunner::follow_operation(Operation& operation,
     for (int index = 0; index < view.moves_size(); ++index) {
       const proto::MoveView& move = view.moves(index);
       if (index >= former_moves.size() || former_moves[index].state() != move.state()) {
-        if (move.reason().empty() || move.state() > proto::MoveView::STATE_COMMITTED) {
+        if (move.reason().empty() || move.has_resharding() ||
+            move.state() > proto::MoveView::STATE_COMMITTED) {
           print_move(move);
         }
         for (const std::string_view name : {std::string_view(), strip_shard_index(move.vswitch()),

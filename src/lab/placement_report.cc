@@ -59,7 +59,8 @@ void add_operation(const OperationRecord& operation, proto::Report::Placement& p
   }
   std::vector<double> finish_times_s;
   for (const proto::MoveView& move : view.moves()) {
-    if (move.state() == proto::MoveView::STATE_COMMITTED && move.source() != move.target() &&
+    if (move.state() == proto::MoveView::STATE_COMMITTED && !move.has_resharding() &&
+        move.source() != move.target() &&
         std::ranges::count(move.former_backups(), move.target()) == 0 &&
         move.entries_copied() > 0) {
       finish_times_s.push_back(move.finished_at_s());

@@ -95,12 +95,19 @@ void add_moves(const Observations& observations, proto::Report& report) {
   std::map<proto::MoveView::State, uint64_t> counts;
   std::set<uint64_t> requested_ids;
   std::vector<double> durations;
+  const auto count_resharding = [&](const proto::MoveView& move) {
+    if (move.has_resharding() && move.state() == proto::MoveView::STATE_COMMITTED) {
+      move.resharding().is_merge() ? moves.set_merges(moves.merges() + 1)
+                                   : moves.set_splits(moves.splits() + 1);
+    }
+  };
   Window span{kNever, {}};
   for (const OperationRecord& operation : events.operations) {
     span = {std::min(span.begin, operation.window.begin), std::max(span.end, operation.window.end)};
     for (const proto::MoveView& move : operation.view.moves()) {
       requested_ids.insert(move.id());
       ++counts[move.state()];
+      count_resharding(move);
       moves.set_unfinished(moves.unfinished() + (is_finished(move) ? 0 : 1));
       moves.set_entries_copied(moves.entries_copied() + move.entries_copied());
       if (move.state() == proto::MoveView::STATE_COMMITTED) {
@@ -114,6 +121,7 @@ void add_moves(const Observations& observations, proto::Report& report) {
   for (const proto::MoveView& move : observations.moves.moves()) {
     if (!requested_ids.contains(move.id())) {
       moves.set_unrequested(moves.unrequested() + 1);
+      count_resharding(move);
       moves.set_unfinished(moves.unfinished() + (is_finished(move) ? 0 : 1));
     }
   }
@@ -121,6 +129,7 @@ void add_moves(const Observations& observations, proto::Report& report) {
   moves.set_aborted(counts[proto::MoveView::STATE_ABORTED]);
   moves.set_cancelled(counts[proto::MoveView::STATE_CANCELLED]);
   if (!durations.empty()) {
+    moves.set_max_duration_s(std::ranges::max(durations));
     moves.set_median_duration_s(compute_median(durations));
   }
   if (!events.operations.empty()) {

@@ -203,6 +203,14 @@ absl::Status expand_scenario(Scenario& scenario) {
   return validate_events(scenario);
 }
 
+std::vector<std::string> list_possible_shard_names(const proto::VSwitchSpec& vswitch) {
+  std::vector<std::string> names(vswitch.sharding().max_shards());
+  for (uint32_t index = 0; index < names.size(); ++index) {
+    names[index] = format_shard_name(vswitch.name(), index);
+  }
+  return names;
+}
+
 }  // namespace
 
 absl::StatusOr<Scenario> parse_scenario(std::string_view text, const std::string& file_name) {
@@ -241,8 +249,9 @@ std::vector<VSwitchName> list_matching_vswitches(const VSwitchName& pattern,
                                                  const proto::SliceSpec& slice) {
   std::vector<VSwitchName> matches;
   for (const proto::VSwitchSpec& vswitch : slice.vswitches()) {
-    for (const std::string& name :
-         is_shard_name(pattern.vswitch) ? list_shard_names(vswitch) : std::vector{vswitch.name()}) {
+    for (const std::string& name : is_shard_name(pattern.vswitch)
+                                       ? list_possible_shard_names(vswitch)
+                                       : std::vector{vswitch.name()}) {
       if (matches_pattern(pattern.slice, slice.name()) && matches_pattern(pattern.vswitch, name)) {
         matches.push_back({slice.name(), pattern.vswitch.empty() ? "" : name});
       }

@@ -274,12 +274,16 @@ void Distributor::handle_attachment_change(const RecordChange& change) {
   }
 }
 
-// New keys, generations and drain fences travel in the updates of the slice's endpoints.
+// New keys, generations, shard maps and drain fences travel in the updates of the slice's
+// endpoints.
 void Distributor::handle_slice_change(const RecordChange& change) {
   const proto::SliceRecord& slice = get_or_empty(change.after).slice();
+  const auto get_map_version = [](const auto& entry) { return entry.shards().version(); };
   if (!change.before || (change.before->slice().keys().version() == slice.keys().version() &&
                          change.before->slice().drain_fence() == slice.drain_fence() &&
-                         change.before->slice().generation() == slice.generation())) {
+                         change.before->slice().generation() == slice.generation() &&
+                         std::ranges::equal(change.before->slice().vswitches(), slice.vswitches(),
+                                            {}, get_map_version, get_map_version))) {
     return;
   }
   const auto resend_record = [&](const std::string& key) {
@@ -289,8 +293,8 @@ void Distributor::handle_slice_change(const RecordChange& change) {
                             : handle_attachment_change(unchanged);
     }
   };
-  for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
-    resend_record(make_key(kVSwitchPrefix, entry.id()));
+  for (const EndpointId id : list_shard_ids(slice)) {
+    resend_record(make_key(kVSwitchPrefix, id));
   }
   for (const EndpointId id : slice.attachment_ids()) {
     resend_record(make_key(kAttachmentPrefix, id));

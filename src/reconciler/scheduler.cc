@@ -110,6 +110,9 @@ void Scheduler::mark_moves_dirty(const proto::OperationRecord& operation) {
   for (const uint64_t id :
        state_.store.get_indexes().active_moves_by_operation.get_values(operation.view().id())) {
     const proto::MoveRecord& move = *state_.store.find_move(id);
+    if (move.view().has_resharding()) {
+      mark_dirty(make_key(kSlicePrefix, move.view().slice()));
+    }
     mark_dirty(move.attachment_id() != 0 ? make_key(kAttachmentPrefix, move.attachment_id())
                                          : make_key(kVSwitchPrefix, move.vswitch_id()));
   }
@@ -175,13 +178,21 @@ void Scheduler::handle_report(const proto::SwitchMessage& message) {
       mark_dirty(make_key(kVSwitchPrefix, id));
     }
   };
+  const auto mark_slice_if_waiting = [&](const proto::SliceRecord& slice, const auto& status) {
+    if (status.keys_version() > slice.keys().version() || status.awaited_drain_fence() != 0 ||
+        slice.resharding_move_id() != 0) {
+      mark_dirty(make_key(kSlicePrefix, slice.spec().name()));
+    }
+  };
+  for (const proto::Placement& placement : message.hello().placements()) {
+    if (placement.outline().has_shards() && !is_confirmed(state_.store, placement)) {
+      mark_dirty(make_key(kSlicePrefix, placement.outline().slice_name()));
+    }
+  }
   for (const proto::VSwitchStatus& status : message.vswitches()) {
     if (const proto::VSwitchRecord* vswitch = state_.store.find_vswitch(status.vswitch_id())) {
       mark_dirty(make_key(kVSwitchPrefix, status.vswitch_id()));
-      if (status.keys_version() > state_.store.get_slice_of(*vswitch).keys().version() ||
-          status.awaited_drain_fence() != 0) {
-        mark_dirty(make_key(kSlicePrefix, vswitch->slice_name()));
-      }
+      mark_slice_if_waiting(state_.store.get_slice_of(*vswitch), status);
       std::ranges::for_each(list_peer_ids(state_.store, *vswitch), mark_if_waiting);
     }
   }
@@ -189,11 +200,7 @@ void Scheduler::handle_report(const proto::SwitchMessage& message) {
     if (const auto* attachment = state_.store.find_attachment(status.attachment_id())) {
       mark_dirty(make_key(kAttachmentPrefix, status.attachment_id()));
       std::ranges::for_each(list_peer_ids(state_.store, *attachment), mark_if_waiting);
-      if (status.keys_version() >
-              state_.store.find_slice(attachment->slice_name())->keys().version() ||
-          status.awaited_drain_fence() != 0) {
-        mark_dirty(make_key(kSlicePrefix, attachment->slice_name()));
-      }
+      mark_slice_if_waiting(*state_.store.find_slice(attachment->slice_name()), status);
     }
   }
 }
@@ -301,6 +308,9 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
     reconcile_keys(step, record->slice(), options_, task.key_timers);
     reconcile_cycle_ports(step, record->slice());
     fence_overdue_drains(step, record->slice());
+    if (!step.has_writes()) {
+      reconcile_shards(step, record->slice(), task.resharding_timers);
+    }
   } else if (record && record->has_operation()) {
     reconcile_operation(step, record->operation());
   }

@@ -8,6 +8,7 @@
 #include "reconciler/fleet/executor.h"
 #include "reconciler/membership/vswitch_step.h"
 #include "reconciler/periodic_tasks.h"
+#include "reconciler/sharding/resharding_machine.h"
 #include "reconciler/slices/key_rotation.h"
 #include "reconciler/state/committer.h"
 #include "reconciler/state/pass_queue.h"
@@ -47,6 +48,7 @@ class Scheduler {
     size_t window_share = 0;
     VSwitchTimers vswitch_timers;
     KeyTimers key_timers;
+    ReshardingTimers resharding_timers;
     ReleaseTimes release_times;
     LaneMoveTimes lane_move_times;
     DeletionTimes deletion_times;

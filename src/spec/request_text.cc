@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "spec/shard_names.h"
+
 namespace zinnia {
 namespace {
 
@@ -35,7 +37,34 @@ const std::string& get_site_scope(const proto::OperationRequest& request) {
   return request.has_rebalance() ? request.rebalance().site() : request.consolidate().site();
 }
 
+const proto::ReshardRequest* find_reshard_request(const proto::OperationRequest& request) {
+  if (request.has_split()) {
+    return &request.split();
+  }
+  return request.has_merge() ? &request.merge() : nullptr;
+}
+
+std::string get_move_kind(const proto::MoveView& move) {
+  if (!move.has_resharding()) {
+    return "move";
+  }
+  return move.resharding().is_merge() ? "merge" : "split";
+}
+
+std::string describe_shard_change(const proto::MoveView& move) {
+  const proto::MoveView::Resharding& resharding = move.resharding();
+  return move.has_resharding() ? fmt::format("from {} to {}", resharding.former_shard_count(),
+                                             format_shard_count(resharding.shard_count()))
+                               : "";
+}
+
 std::string format_request(const proto::OperationRequest& request) {
+  if (const proto::ReshardRequest* reshard = find_reshard_request(request)) {
+    return fmt::format(
+        "{} {}{}", request.has_split() ? "split" : "merge",
+        format_vswitch_path(reshard->slice(), reshard->vswitch()),
+        reshard->shards() == 0 ? "" : fmt::format(" --shards {}", reshard->shards()));
+  }
   if (request.has_cordon() || request.has_uncordon()) {
     return request.has_cordon() ? "cordon " + format_selector(request.cordon())
                                 : "uncordon " + format_selector(request.uncordon());

@@ -10,6 +10,10 @@ std::string format_shard_name(std::string_view vswitch_name, uint32_t index) {
   return fmt::format("{}:{}", vswitch_name, index);
 }
 
+std::string format_shard_count(uint32_t count) {
+  return fmt::format("{} shard{}", count, count == 1 ? "" : "s");
+}
+
 bool is_shard_name(std::string_view name) { return name.find(':') != std::string_view::npos; }
 
 std::string_view strip_shard_index(std::string_view name) { return name.substr(0, name.find(':')); }

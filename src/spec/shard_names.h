@@ -12,6 +12,8 @@
 namespace zinnia {
 
 std::string format_shard_name(std::string_view vswitch_name, uint32_t index);
+// Such as "1 shard".
+std::string format_shard_count(uint32_t count);
 bool is_shard_name(std::string_view name);
 // Returns `name` without its shard index, if it has one.
 std::string_view strip_shard_index(std::string_view name);

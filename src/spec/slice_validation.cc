@@ -197,9 +197,8 @@ class SliceValidator {
       }
       check_maximum(path + key, count, kMaxShardCount);
     }
-    if (sharding.min_shards() != sharding.max_shards()) {
-      add_error(path + ".max_shards", fmt::format("{} differs from min_shards {}, but the number "
-                                                  "of shards is fixed; give both the same value",
+    if (sharding.max_shards() < sharding.min_shards()) {
+      add_error(path + ".max_shards", fmt::format("{} is below min_shards {}",
                                                   sharding.max_shards(), sharding.min_shards()));
     }
     extra_shard_count_ += std::max(sharding.max_shards(), 1U) - 1;

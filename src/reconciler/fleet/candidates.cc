@@ -212,7 +212,7 @@ absl::StatusOr<std::vector<std::string>> ReplicaSelector::select_replicas(
       !status.ok()) {
     return status;
   }
-  request.demand = state_.get_demand(vswitch.placement());
+  request.demand.raise_to(state_.get_demand(vswitch.placement()));
   request.max_utilization = get_utilization_limits(get_settings(state_.store));
   auto names = plan_placement(request, collect_candidates(vswitch, request));
   if (!names.ok()) {

@@ -8,8 +8,10 @@
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/membership/recovery.h"
+#include "reconciler/sharding/map_adoption.h"
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_reports.h"
+#include "reconciler/state/endpoint_groups.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -193,8 +195,10 @@ void record_empty_fabric(Step& step) {
 }
 
 void adopt_placement(const VSwitchStep& vswitch) {
+  const proto::SliceRecord& slice = vswitch.state.store.get_slice_of(vswitch.record);
   if (!can_adopt_placement(vswitch.step, vswitch.record) ||
-      is_slice_outdated(vswitch.state, vswitch.state.store.get_slice_of(vswitch.record))) {
+      is_slice_outdated(vswitch.state, slice) ||
+      needs_map_adoption(vswitch.state, get_vswitch_entry(slice, vswitch.placement.vswitch_id()))) {
     vswitch.step.schedule_retry(kMemberFailureTimeout);
     return;
   }

@@ -10,9 +10,11 @@
 #include "reconciler/fleet/fleet_operations.h"
 #include "reconciler/fleet/home_switches.h"
 #include "reconciler/membership/move_machine.h"
+#include "reconciler/sharding/resharding_start.h"
 #include "reconciler/slices/slices.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/timeouts.h"
+#include "spec/request_text.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -140,6 +142,18 @@ void enqueue_awaited_rollbacks(Step& step, const proto::OperationRecord& operati
 
 }  // namespace
 
+proto::OperationRecord& add_operation_record(Step& step, const proto::OperationRequest& request) {
+  proto::OperationRecord& operation =
+      *step.edit_record(make_key(kOperationPrefix, request.idempotency_key())).mutable_operation();
+  operation.set_atomic(request.has_move());
+  operation.set_created_at_s(step.unix_time_s);
+  OperationView& view = *operation.mutable_view();
+  view.set_id(step.allocate_id());
+  view.set_state(OperationView::STATE_RUNNING);
+  *view.mutable_request() = request;
+  return operation;
+}
+
 absl::StatusOr<uint64_t> create_operation(Step& step, const proto::OperationRequest& request) {
   const std::string key = make_key(kOperationPrefix, request.idempotency_key());
   if (const RecordPointer existing = step.store.find_record(key)) {
@@ -153,20 +167,17 @@ absl::StatusOr<uint64_t> create_operation(Step& step, const proto::OperationRequ
   if (request.kind_case() == proto::OperationRequest::KIND_NOT_SET) {
     return absl::InvalidArgumentError(
         "an operation needs one of move, cordon, uncordon, drain, rebalance, consolidate, spread, "
-        "delete_switch and configure");
+        "split, merge, delete_switch and configure");
   }
   if (request.has_move() && (request.move().slice().empty() || request.move().to().empty())) {
     return absl::InvalidArgumentError("an operation needs move.slice and move.to");
   }
-  proto::OperationRecord& operation = *step.edit_record(key).mutable_operation();
-  operation.set_atomic(request.has_move());
-  operation.set_created_at_s(step.unix_time_s);
+  proto::OperationRecord& operation = add_operation_record(step, request);
   OperationView& view = *operation.mutable_view();
-  view.set_id(step.allocate_id());
-  view.set_state(OperationView::STATE_RUNNING);
-  *view.mutable_request() = request;
   if (!request.has_move()) {
-    const absl::Status status = start_fleet_operation(step, operation);
+    const absl::Status status = find_reshard_request(request) != nullptr
+                                    ? start_requested_resharding(step, operation)
+                                    : start_fleet_operation(step, operation);
     return status.ok() ? absl::StatusOr<uint64_t>(view.id()) : status;
   }
   if (absl::Status status = enqueue_requested_moves(step, operation); !status.ok()) {

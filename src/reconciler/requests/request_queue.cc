@@ -15,6 +15,7 @@
 #include "reconciler/requests/operations.h"
 #include "reconciler/requests/receipts.h"
 #include "reconciler/requests/views.h"
+#include "reconciler/sharding/scaling.h"
 #include "reconciler/slices/cluster_size.h"
 #include "reconciler/slices/key_rotation.h"
 #include "reconciler/slices/slice_adoption.h"
@@ -101,6 +102,9 @@ proto::OperationView build_planned_view(const Step& planned, const std::string& 
     move = find_write(&planned, make_key(kMovePrefix, id))->move().view();
     move.clear_id();
     move.clear_operation_id();
+  }
+  for (proto::MoveView& merge : list_planned_merges(planned.state, operation)) {
+    *view.add_moves() = std::move(merge);
   }
   add_planned_moves(planned.state, operation, view);
   return view;

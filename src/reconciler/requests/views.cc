@@ -16,6 +16,9 @@
 #include "reconciler/membership/health.h"
 #include "reconciler/membership/stalled_links.h"
 #include "reconciler/requests/dispatch.h"
+#include "reconciler/sharding/bucket_plan.h"
+#include "reconciler/sharding/resharding_machine.h"
+#include "reconciler/sharding/scaling.h"
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_reports.h"
@@ -190,6 +193,11 @@ proto::VSwitchView build_sharded_view(const ClusterState& state, const proto::Sl
   for (const EndpointId id : list_shard_ids(entry)) {
     const proto::VSwitchView& shard = *view.add_shards() =
         build_shard_view(state, slice, id, planned);
+    // A shard that a split is creating has no flow yet.
+    if (shard.health() == proto::HEALTH_STARTING &&
+        count_buckets(entry.shards().bucket_owners(), get_member_index(entry.shards(), id)) == 0) {
+      continue;
+    }
     if (get_severity(shard.health()) > get_severity(view.health())) {
       view.set_health(shard.health());
       view.set_detail(fmt::format("shard {}: {}", shard.name(), shard.detail()));
@@ -201,6 +209,15 @@ proto::VSwitchView build_sharded_view(const ClusterState& state, const proto::Sl
     view.set_failover_count(view.failover_count() + shard.failover_count());
     view.set_state_lost_at_s(std::max(view.state_lost_at_s(), shard.state_lost_at_s()));
     view.set_active_move_id(std::max(view.active_move_id(), shard.active_move_id()));
+  }
+  const proto::MoveRecord* move = state.store.find_move(slice.resharding_move_id());
+  if (move != nullptr && move->vswitch_id() == entry.id()) {
+    view.set_active_move_id(move->view().id());
+  }
+  if (std::string change = describe_pending_sharding(state.store, slice, entry);
+      !change.empty() && view.health() == proto::HEALTH_PROTECTED) {
+    view.set_health(proto::HEALTH_STARTING);
+    view.set_detail(std::move(change));
   }
   return view;
 }
@@ -276,9 +293,8 @@ class StatusScan {
 
   std::optional<proto::ClusterStatus> advance_scan() {
     const TurnBudget budget(state_.store);
-    if (!slices_.visit_records(
-            state_.store, budget,
-            [&](const RecordPointer&) { status_.set_slice_count(status_.slice_count() + 1); }) ||
+    if (!slices_.visit_records(state_.store, budget,
+                               [&](const RecordPointer& record) { add_slice(record->slice()); }) ||
         !vswitches_.visit_records(
             state_.store, budget,
             [&](const RecordPointer& record) { add_vswitch(record->vswitch()); }) ||
@@ -309,6 +325,12 @@ class StatusScan {
  private:
   void add_problem(Health health, std::string text) {
     (health == proto::HEALTH_UNAVAILABLE ? outages_ : minor_problems_).push_back(std::move(text));
+  }
+
+  void add_slice(const proto::SliceRecord& slice) {
+    status_.set_slice_count(status_.slice_count() + 1);
+    status_.set_active_move_count(status_.active_move_count() +
+                                  (slice.resharding_move_id() != 0 ? 1 : 0));
   }
 
   void add_vswitch(const proto::VSwitchRecord& vswitch) {
@@ -482,6 +504,10 @@ proto::MoveView build_move_view(const ClusterState& state, const proto::MoveReco
   proto::MoveView view = move.view();
   if (view.reason().empty() && (move.rollback() || view.operation_id() == 0)) {
     view.set_reason(move.rollback() ? "rollback" : "automatic repair");
+  }
+  if (view.has_resharding() && !is_finished(move)) {
+    add_resharding_progress(state, move, view);
+    return view;
   }
   const proto::VSwitchRecord* vswitch = state.store.find_vswitch(move.vswitch_id());
   if (vswitch == nullptr || vswitch->move_ids().empty()) {

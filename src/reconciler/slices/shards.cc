@@ -3,22 +3,45 @@
 #include <fmt/format.h>
 
 #include "function/sharding/steering_derivation.h"
+#include "reconciler/sharding/resharding_start.h"
+#include "reconciler/sharding/shard_maps.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "shard/shard_map.h"
+#include "spec/slice_validation.h"
 
 namespace zinnia::reconciler {
 namespace {
 
 constexpr FeatureLevel kShardingLevel = 3;
 
-std::string describe_shard_count(size_t count) {
-  return count == 0 ? "no sharding" : fmt::format("{} shard{}", count, count == 1 ? "" : "s");
+// Until its merge has ended, a vswitch keeps the shards that `spec` takes from it.
+absl::Status check_excess_shards(proto::SliceSpec spec, const proto::SliceRecord& previous) {
+  std::vector<std::string> names;
+  for (const proto::SliceRecord::VSwitch& entry : previous.vswitches()) {
+    const auto vswitch = std::ranges::find(*spec.mutable_vswitches(), entry.config().name(),
+                                           &proto::VSwitchSpec::name);
+    const uint32_t count = entry.shards().members_size();
+    if (vswitch != spec.mutable_vswitches()->end() && count > vswitch->sharding().max_shards()) {
+      vswitch->mutable_sharding()->set_min_shards(count);
+      vswitch->mutable_sharding()->set_max_shards(count);
+      names.push_back(vswitch->name());
+    }
+  }
+  const absl::Status status = names.empty() ? absl::OkStatus() : validate_slice(spec);
+  return status.ok() ? status
+                     : absl::FailedPreconditionError(fmt::format(
+                           "the shards of {} run until their merge ends, so apply the change of "
+                           "`sharding` alone first, with --wait: {}",
+                           fmt::join(names, ", "), std::string(status.message())));
 }
 
 }  // namespace
 
 absl::Status check_sharding(const ClusterState& state, const proto::SliceSpec& spec,
                             const proto::SliceRecord& previous) {
+  if (absl::Status status = check_excess_shards(spec, previous); !status.ok()) {
+    return status;
+  }
   for (int index = 0; index < spec.vswitches_size(); ++index) {
     const proto::VSwitchSpec& vswitch = spec.vswitches(index);
     const std::string path = fmt::format("vswitches[{}].sharding", index);
@@ -29,22 +52,28 @@ absl::Status check_sharding(const ClusterState& state, const proto::SliceSpec& s
     const auto entry = std::ranges::find_if(previous.vswitches(), [&](const auto& candidate) {
       return candidate.config().name() == vswitch.name();
     });
-    if (entry == previous.vswitches().end()) {
+    if (entry == previous.vswitches().end() || !entry->has_shards()) {
       continue;
     }
-    const size_t count = entry->shards().members_size();
-    if (count != vswitch.sharding().min_shards()) {
-      return absl::FailedPreconditionError(fmt::format(
-          "{}: vswitch {} runs with {}, and cannot change to {}; rename it to create a new "
-          "vswitch, which discards its flows",
-          path, vswitch.name(), describe_shard_count(count),
-          describe_shard_count(vswitch.sharding().min_shards())));
-    }
-    if (const auto error = count != 0
-                               ? check_steering(vswitch.functions(), entry->shards().steering())
-                               : std::nullopt) {
+    if (const auto error = check_steering(vswitch.functions(), entry->shards().steering())) {
       return absl::FailedPreconditionError(
           fmt::format("vswitches[{}].{}: {}", index, error->path, error->message));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status check_update_beside_resharding(const StoreCache& store,
+                                            const proto::SliceRecord& stored,
+                                            const proto::SliceRecord& slice) {
+  const proto::MoveRecord* move = store.find_move(stored.resharding_move_id());
+  for (const proto::SliceRecord::VSwitch& entry : stored.vswitches()) {
+    const bool is_resharding = !is_shard_map_stable(entry.shards()) ||
+                               (move != nullptr && move->vswitch_id() == entry.id());
+    if (is_resharding &&
+        (get_vswitch_entry(slice, entry.id()).config().version() != entry.config().version() ||
+         !std::ranges::is_permutation(stored.link_ids(), slice.link_ids()))) {
+      return absl::AbortedError(check_no_resharding(store, stored).message());
     }
   }
   return absl::OkStatus();

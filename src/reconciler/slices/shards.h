@@ -9,6 +9,11 @@ namespace zinnia::reconciler {
 absl::Status check_sharding(const ClusterState& state, const proto::SliceSpec& spec,
                             const proto::SliceRecord& previous);
 
+// Returns kAborted if replacing `stored` with `slice` must wait for the end of a split or a merge.
+absl::Status check_update_beside_resharding(const StoreCache& store,
+                                            const proto::SliceRecord& stored,
+                                            const proto::SliceRecord& slice);
+
 // Completes `entry.shards`, which has its members, from the valid `entry.config`.
 void compile_shard_map(const StoreCache& store, proto::SliceRecord::VSwitch& entry);
 

@@ -6,6 +6,7 @@
 
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/membership/adoption.h"
+#include "reconciler/sharding/map_adoption.h"
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/endpoint_groups.h"
@@ -129,10 +130,14 @@ void merge_outline(const proto::Placement& reported, proto::SliceRecord& slice) 
   const auto& shards = outline.shards().members();
   VSwitchEntry& entry = assign_vswitch_id(
       slice, config.name(), shards.empty() ? reported.vswitch_id() : shards[0].endpoint_id());
-  if (entry.shards().version() < outline.shards().version()) {
+  if (entry.config().version() <= config.version() &&
+      entry.shards().version() < outline.shards().version()) {
     *entry.mutable_shards() = outline.shards();
   }
   if (entry.config().version() < config.version()) {
+    if (!outline.has_shards()) {
+      entry.clear_shards();
+    }
     *entry.mutable_config() = config;
   }
   remove_links(config.name(), slice);
@@ -321,6 +326,11 @@ absl::Status check_slice_adoption(const Step& step, const RunningSlice& running,
         return make_unreported_error(spec.name(), vswitch.name());
       }
       continue;
+    }
+    if (is_shard_map_outdated(step.state, *entry)) {
+      return absl::UnavailableError(fmt::format(
+          "vswitch {}/{} was split or merged after the backup, and its shards are not adopted yet",
+          spec.name(), vswitch.name()));
     }
     for (const EndpointId id : list_shard_ids(*entry)) {
       if (absl::Status status = check_shard_adoption(step, running, spec.name(), id);

@@ -92,8 +92,11 @@ void compile_functions(const StoreCache& store, const proto::VSwitchSpec& spec,
   }
 }
 
-proto::EndpointGroup allocate_shards(Step& step, EndpointId vswitch_id, uint32_t shard_count) {
+proto::EndpointGroup allocate_shards(Step& step, EndpointId vswitch_id, uint32_t shard_count,
+                                     const proto::EndpointGroup& former) {
   proto::EndpointGroup shards;
+  shards.set_version(former.version());
+  shards.set_link_tags(former.link_tags());
   for (uint32_t index = 0; index < shard_count; ++index) {
     proto::EndpointGroup::Member& member = *shards.add_members();
     member.set_index(index);
@@ -129,7 +132,12 @@ CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
     if (previous_entry.has_shards()) {
       *entry.mutable_shards() = previous_entry.shards();
     } else if (vswitch.has_sharding()) {
-      *entry.mutable_shards() = allocate_shards(step, entry.id(), vswitch.sharding().min_shards());
+      // The entries of a running vswitch are all in shard 0, so a split adds the other shards.
+      *entry.mutable_shards() = allocate_shards(
+          step, entry.id(), previous_entry.id() != 0 ? 1 : vswitch.sharding().min_shards(),
+          previous_entry.former_shards());
+    } else if (previous_entry.has_former_shards()) {
+      *entry.mutable_former_shards() = previous_entry.former_shards();
     }
     entry.mutable_config()->set_name(vswitch.name());
   }
@@ -164,7 +172,8 @@ CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
     const proto::VSwitchConfig& previous_config =
         find_vswitch_entry(previous, config.name()).config();
     config.set_version(previous_config.version());
-    if (!google::protobuf::util::MessageDifferencer::Equals(config, previous_config)) {
+    if (!google::protobuf::util::MessageDifferencer::Equals(config, previous_config) ||
+        entry.has_shards() != find_vswitch_entry(previous, config.name()).has_shards()) {
       config.set_version(step.store.get_successor(config.version()));
     }
   }

@@ -15,6 +15,7 @@
 #include "reconciler/fleet/home_switches.h"
 #include "reconciler/fleet/name_checks.h"
 #include "reconciler/membership/move_machine.h"
+#include "reconciler/sharding/map_adoption.h"
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/key_rotation.h"
 #include "reconciler/slices/shards.h"
@@ -34,6 +35,10 @@ using google::protobuf::util::MessageDifferencer;
 // Deletes the endpoints of `previous` that `slice` lacks.
 void erase_endpoints(Step& step, const proto::SliceRecord& previous,
                      const proto::SliceRecord& slice) {
+  if (previous.resharding_move_id() != slice.resharding_move_id()) {
+    set_final_state(step, previous.resharding_move_id(), proto::MoveView::STATE_ABORTED,
+                    slice.id() == 0 ? "the vswitch was deleted" : kRestoredReshardingReason);
+  }
   for (const EndpointId id : list_shard_ids(previous)) {
     const proto::VSwitchRecord* vswitch = step.store.find_vswitch(id);
     if (vswitch != nullptr && get_vswitch_entry(slice, id).id() == 0) {
@@ -206,6 +211,15 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
   }
   CompiledSlice compiled = compile_slice(step, spec, previous);
   proto::SliceRecord& slice = compiled.record;
+  // An update that adopts a slice must precede the adoption of its shard maps.
+  if (existing != nullptr && running->placements.empty() &&
+      !is_slice_outdated(step.state, *existing)) {
+    if (absl::Status status = check_update_beside_resharding(step.store, *existing, slice);
+        !status.ok()) {
+      return status;
+    }
+    slice.set_resharding_move_id(existing->resharding_move_id());
+  }
   slice.set_drain_fence(existing != nullptr ? existing->drain_fence() : 0);
   for (int index = 0; index < spec.attachments_size(); ++index) {
     if (absl::Status status = write_attachment(step, compiled, index); !status.ok()) {

@@ -61,10 +61,11 @@ absl::Status add_field_path(const absl::Status& status, const std::string& path)
 }
 
 absl::Status create_shard(Step& step, ReplicaSelector& selector, const proto::SliceRecord& slice,
-                          int index, EndpointId id) {
+                          int index, EndpointId id, const Resources& demand) {
   const proto::VSwitchSpec& spec = slice.spec().vswitches(index);
   const std::string path = fmt::format("vswitches[{}]", index);
-  PlacementRequest request{.site = spec.site(),
+  PlacementRequest request{.demand = demand,
+                           .site = spec.site(),
                            .backup_count = slice.spec().backups(),
                            .site_diversity = slice.spec().site_diversity()};
   if (id == slice.vswitches(index).id()) {

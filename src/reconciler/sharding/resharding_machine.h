@@ -1,0 +1,24 @@
+#pragma once
+
+// Runs the transfers of a split or a merge. The shards' logs decide each cut-over, and the
+// controller records it. See journal/split-and-merge-in-the-controller.md.
+
+#include "reconciler/state/step.h"
+
+namespace zinnia::reconciler {
+
+// What this replica has seen of the slice's transfer.
+struct ReshardingTimers {
+  // The version of the map, and the copied bytes.
+  std::pair<uint64_t, uint64_t> progress;
+  Time progressed_at = kNever;
+};
+
+// Takes the next step for the shards of `slice`, if there is one.
+void reconcile_shards(Step& step, const proto::SliceRecord& slice, ReshardingTimers& timers);
+
+// Adds the reported progress and the present blocker to the view of an unfinished resharding.
+void add_resharding_progress(const ClusterState& state, const proto::MoveRecord& move,
+                             proto::MoveView& view);
+
+}  // namespace zinnia::reconciler

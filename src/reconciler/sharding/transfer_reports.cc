@@ -1,0 +1,149 @@
+#include "reconciler/sharding/transfer_reports.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "reconciler/membership/health.h"
+#include "reconciler/sharding/bucket_plan.h"
+#include "reconciler/state/endpoint_groups.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+using proto::BucketTransfer;
+
+std::string describe_awaited_vswitch(const ClusterState& state,
+                                     const proto::VSwitchRecord& vswitch) {
+  const std::string detail = diagnose_vswitch(state, vswitch).detail;
+  return fmt::format("waiting for {}{}", get_shard_name(state.store, vswitch),
+                     detail.empty() ? "" : " (" + detail + ")");
+}
+
+std::string describe_lagging_gateway(const ClusterState& state,
+                                     const proto::AttachmentRecord& attachment,
+                                     const proto::Placement& source, uint64_t version) {
+  const proto::AttachmentUpdate& update = attachment.update();
+  for (const proto::Member& gateway : list_active_gateways(attachment)) {
+    const bool is_evicted =
+        update.has_lanes() &&
+        is_lane_evicted(state.get_primary_status(source), get_lane(update, gateway).endpoint_id());
+    const proto::LinkStatus& link =
+        get_link_status(state.get_attachment_status(attachment, gateway), source.vswitch_id());
+    if (!is_evicted && link.shard_map_version() < version) {
+      return fmt::format("waiting for attachment {} at gateway {}", update.spec().name(),
+                         gateway.switch_name());
+    }
+  }
+  return "";
+}
+
+std::string describe_unprepared_end(const ClusterState& state, const proto::VSwitchRecord& source,
+                                    const proto::VSwitchRecord& target) {
+  for (const proto::VSwitchRecord* shard : {&source, &target}) {
+    if (state.get_primary_status(shard->placement()).committed_config_version() !=
+            state.store.get_config(*shard).version() ||
+        (shard == &target && diagnose_vswitch(state, target).health != proto::HEALTH_PROTECTED)) {
+      return describe_awaited_vswitch(state, *shard);
+    }
+  }
+  return "";
+}
+
+// `peer_id` is a vswitch, an attachment or a lane.
+std::string describe_blocking_peer(const StoreCache& store, EndpointId peer_id) {
+  std::string name = "the client of a lane";
+  if (const proto::VSwitchRecord* vswitch = store.find_vswitch(peer_id)) {
+    name = get_shard_name(store, *vswitch);
+  } else if (const proto::AttachmentRecord* attachment = store.find_attachment(peer_id)) {
+    name = "attachment " + attachment->update().spec().name();
+  }
+  return fmt::format("waiting for {} to take its packets", name);
+}
+
+}  // namespace
+
+const proto::VSwitchRecord& get_shard(const StoreCache& store, const proto::EndpointGroup& map,
+                                      uint32_t shard_index) {
+  return *store.find_vswitch(map.members(static_cast<int>(shard_index)).endpoint_id());
+}
+
+const proto::BucketTransferStatus& get_transfer_status(const ClusterState& state,
+                                                       const proto::EndpointGroup& map,
+                                                       const proto::Placement& placement) {
+  const proto::BucketTransferStatus& status = state.get_primary_status(placement).bucket_transfer();
+  return status.id() == map.transfer().id() ? status
+                                            : proto::BucketTransferStatus::default_instance();
+}
+
+std::string describe_lagging_owner(const ClusterState& state, const proto::EndpointGroup& map) {
+  for (const proto::EndpointGroup::Member& member : map.members()) {
+    const proto::VSwitchRecord& shard = get_shard(state.store, map, member.index());
+    if (count_buckets(map.bucket_owners(), member.index()) != 0 &&
+        state.get_primary_status(shard.placement()).shard_map_version() < map.version()) {
+      return describe_awaited_vswitch(state, shard);
+    }
+  }
+  return "";
+}
+
+std::string describe_lagging_endpoint(const ClusterState& state, const proto::EndpointGroup& map) {
+  for (const proto::EndpointGroup::Member& member : map.members()) {
+    const proto::VSwitchRecord& shard = get_shard(state.store, map, member.index());
+    if (state.get_primary_status(shard.placement()).shard_map_version() < map.version()) {
+      return describe_awaited_vswitch(state, shard);
+    }
+  }
+  const proto::VSwitchRecord& source = get_shard(state.store, map, map.transfer().source_index());
+  const auto follows_map = [&](const proto::LinkStatus& link) {
+    return link.peer_id() == source.placement().vswitch_id() &&
+           link.shard_map_version() >= map.version();
+  };
+  for (const EndpointId id : list_peer_ids(state.store, source)) {
+    if (const proto::VSwitchRecord* sender = state.store.find_vswitch(id)) {
+      if (std::ranges::none_of(state.get_primary_status(sender->placement()).links(),
+                               follows_map)) {
+        return describe_awaited_vswitch(state, *sender);
+      }
+    } else if (std::string blocker = describe_lagging_gateway(
+                   state, *state.store.find_attachment(id), source.placement(), map.version());
+               !blocker.empty()) {
+      return blocker;
+    }
+  }
+  return "";
+}
+
+std::string describe_transfer_blocker(const ClusterState& state, const proto::EndpointGroup& map) {
+  const BucketTransfer::Phase phase = map.transfer().phase();
+  const proto::VSwitchRecord& source = get_shard(state.store, map, map.transfer().source_index());
+  const proto::VSwitchRecord& target = get_shard(state.store, map, map.transfer().target_index());
+  const proto::BucketTransferStatus& status = get_transfer_status(state, map, source.placement());
+  if (phase == BucketTransfer::PHASE_COPYING) {
+    return status.is_ready() ? ""
+                             : fmt::format("waiting for the copy from {} to {}",
+                                           get_shard_name(state.store, source),
+                                           get_shard_name(state.store, target));
+  }
+  if (phase == BucketTransfer::PHASE_ARMED) {
+    return status.blocking_peer_id() != 0
+               ? describe_blocking_peer(state.store, status.blocking_peer_id())
+               : describe_awaited_vswitch(state, source);
+  }
+  if (std::string blocker =
+          phase == BucketTransfer::PHASE_ABORTING ? "" : describe_lagging_endpoint(state, map);
+      !blocker.empty() || phase == BucketTransfer::PHASE_REDIRECTING) {
+    return blocker;
+  }
+  if (phase == BucketTransfer::PHASE_PREPARING) {
+    return describe_unprepared_end(state, source, target);
+  }
+  for (const proto::VSwitchRecord* shard : {&source, &target}) {
+    if (!get_transfer_status(state, map, shard->placement()).is_finished()) {
+      return describe_awaited_vswitch(state, *shard);
+    }
+  }
+  return "";
+}
+
+}  // namespace zinnia::reconciler
