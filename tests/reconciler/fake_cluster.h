@@ -39,6 +39,10 @@ struct FakeSwitch {
   bool has_stalled_links = false;
   proto::LaneStatus::State lane_state = proto::LaneStatus::STATE_STARTED;
   bool drains_lanes = true;
+  // As the source of a bucket transfer.
+  bool copies_buckets = true;
+  bool cuts_over = true;
+  std::string transfer_refusal;
   // As a primary.
   bool has_evicted_lanes = false;
   // Whether its first message has the keys in use. That of release 0.2.0 does not.
@@ -62,6 +66,8 @@ struct FakeSwitch {
   // Not reported yet.
   google::protobuf::RepeatedPtrField<proto::AttachmentStatus> attachment_removals;
   std::map<uint64_t, proto::ForwardingEntry> forwarding;
+  // By shard.
+  std::map<uint64_t, uint64_t> shard_map_versions;
   // The latest epoch and term in which each vswitch has released packets to this switch.
   std::map<uint64_t, std::pair<uint64_t, uint32_t>> accepted_views;
   // By slice ID.

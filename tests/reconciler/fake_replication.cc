@@ -31,6 +31,7 @@ class ReplicaStep {
         *status_.add_links() = host_.make_link_status(port.peer_id());
         host_.add_shard_links(port.peer_id(), *status_.mutable_links());
       }
+      follow_shard_map();
     }
     status_.set_config_version(host_.configs[placement_.vswitch_id()].version());
     const bool is_member = has_replica(get_set(), status_.replica_id());
@@ -104,6 +105,38 @@ class ReplicaStep {
       }
     }
     return peers;
+  }
+
+  void follow_shard_map() {
+    using proto::BucketTransfer;
+    const proto::VSwitchConfig& config = host_.configs[placement_.vswitch_id()];
+    if (!config.has_shard()) {
+      return;
+    }
+    const proto::EndpointGroup& map = host_.forwarding[config.shard().vswitch_id()].group();
+    for (const proto::EndpointGroup::Member& member : map.members()) {
+      if (member.index() != config.shard().index()) {
+        *status_.add_links() = host_.make_link_status(member.endpoint_id());
+      }
+    }
+    status_.set_shard_map_version(map.version());
+    proto::BucketTransferStatus& transfer = *status_.mutable_bucket_transfer();
+    if (transfer.id() != map.transfer().id()) {
+      transfer.Clear();
+      transfer.set_id(map.transfer().id());
+    }
+    const BucketTransfer::Phase phase = map.transfer().phase();
+    if (phase == BucketTransfer::PHASE_COPYING) {
+      transfer.set_refusal(host_.transfer_refusal);
+      transfer.set_is_ready(host_.copies_buckets && transfer.refusal().empty());
+      transfer.set_entries_copied(map.transfer().buckets().size());
+    }
+    if (phase == BucketTransfer::PHASE_ARMED && host_.cuts_over) {
+      transfer.set_is_committed(true);
+    }
+    transfer.set_is_finished(!transfer.refusal().empty() ||
+                             phase == BucketTransfer::PHASE_FINISHING ||
+                             (phase == BucketTransfer::PHASE_ABORTING && !transfer.is_committed()));
   }
 
   void advance_learner() {

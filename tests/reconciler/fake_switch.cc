@@ -92,6 +92,9 @@ void FakeCluster::apply_message(FakeSwitch& fake, const proto::ControllerMessage
       known = std::pair(entry.version(), entry.epoch()) > std::pair(known.version(), known.epoch())
                   ? entry
                   : known;
+      for (const proto::EndpointGroup::Member& member : known.group().members()) {
+        fake.shard_map_versions[member.endpoint_id()] = known.group().version();
+      }
     }
   };
   const auto apply_keys = [&](uint64_t slice_id, const proto::SliceKeys& keys) {
@@ -161,6 +164,10 @@ proto::LinkStatus FakeSwitch::make_link_status(uint64_t peer_id) const {
     link.set_peer_address(entry->address());
     link.set_peer_generation(entry->generation());
     link.set_fence_epoch(entry->fence_epoch());
+  }
+  if (const uint64_t* version = find_value(shard_map_versions, peer_id);
+      version != nullptr && applies_forwarding) {
+    link.set_shard_map_version(*version);
   }
   if (const auto* view = find_value(accepted_views, peer_id)) {
     link.set_accepted_epoch(view->first);

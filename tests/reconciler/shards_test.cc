@@ -1,4 +1,4 @@
-#include "reconciler/fleet_fixture.h"
+#include "reconciler/shards_fixture.h"
 #include "shard/shard_map.h"
 #include "spec/shard_names.h"
 
@@ -7,49 +7,6 @@ namespace {
 
 using ::testing::Not;
 using ::testing::UnorderedElementsAreArray;
-
-class ShardsTest : public FleetTest {
- protected:
-  explicit ShardsTest(FeatureLevel level = kMaxFeatureLevel) : FleetTest(level) {}
-
-  // Zero omits `sharding`.
-  static proto::SliceSpec make_sharded_spec(const std::vector<uint32_t>& shard_counts = {4}) {
-    proto::SliceSpec spec = make_spec(static_cast<int>(shard_counts.size()));
-    for (int index = 0; index < spec.vswitches_size(); ++index) {
-      if (shard_counts[index] != 0) {
-        proto::ShardingSpec& sharding = *spec.mutable_vswitches(index)->mutable_sharding();
-        sharding.set_min_shards(shard_counts[index]);
-        sharding.set_max_shards(shard_counts[index]);
-      }
-    }
-    return spec;
-  }
-  std::string apply_spec(const proto::SliceSpec& spec) {
-    const absl::Status status = send_request(ApplySliceRequest{spec}).status;
-    run_for(1s);
-    return std::string(status.message());
-  }
-  proto::VSwitchView read_vswitch() { return get_core().get_slice("acme")->vswitches(0); }
-  proto::VSwitchView read_shard(int index) { return read_vswitch().shards(index); }
-  std::set<std::string> list_primaries() {
-    std::set<std::string> names;
-    for (const proto::VSwitchView view = read_vswitch(); const auto& shard : view.shards()) {
-      names.insert(shard.primary());
-    }
-    return names;
-  }
-  void restore_store(const FakeStore& backup) {
-    store = backup;
-    store.generation = 1'800'000'000;
-    for (auto& [name, fake] : switches) {
-      fake.returns_keys = true;
-    }
-    for (size_t index = 0; index < replicas.size(); ++index) {
-      start_replica(index);
-    }
-    run_for(5s);
-  }
-};
 
 TEST_F(ShardsTest, EachShardGetsItsOwnPrimaryConfigurationAndNeighbors) {
   create_slice(make_sharded_spec());
@@ -179,11 +136,6 @@ TEST_F(ShardsTest, UpdateReachesEveryShardAndKeepsTheMap) {
 
 TEST_F(ShardsTest, UpdatesThatWouldMoveFlowsAreRefused) {
   create_slice(make_sharded_spec({4, 0}));
-  EXPECT_THAT(apply_spec(make_sharded_spec({2, 0})),
-              HasSubstr("v0 runs with 4 shards, and cannot change to 2 shards"));
-  EXPECT_THAT(apply_spec(make_sharded_spec({0, 0})), HasSubstr("cannot change to no sharding"));
-  EXPECT_THAT(apply_spec(make_sharded_spec({4, 1})),
-              HasSubstr("vswitches[1].sharding: vswitch v1 runs with no sharding"));
   proto::SliceSpec spec = make_sharded_spec({4, 0});
   proto::PolicerSpec& policer = *spec.mutable_vswitches(0)->add_functions()->mutable_policer();
   policer.set_per_subscriber(true);
@@ -209,6 +161,16 @@ TEST_F(ShardsTest, NewInsideLinkRaisesTheVersionOfTheMap) {
       switches["gw2"].forwarding.at(before.vswitches(0).id()).group();
   EXPECT_GT(group.version(), before.vswitches(0).shards().version());
   EXPECT_THAT(group.inside_link_ids(), ElementsAre(before.link_ids(0), read_slice().link_ids(0)));
+}
+
+TEST_F(ShardsTest, KeyRotationReachesEveryShard) {
+  create_slice(make_sharded_spec());
+  ASSERT_EQ(send_request(RotateKeyRequest{"acme"}).status, absl::OkStatus());
+  run_for(10s);
+  EXPECT_THAT(get_core().get_key_status("acme")->accepted_key_ids(), ElementsAre(2));
+  for (const std::string& name : list_primaries()) {
+    EXPECT_EQ(switches[name].keys.at(read_slice().id()).send_key_id(), 2U) << name;
+  }
 }
 
 TEST_F(ShardsTest, DeletionFreesEveryShard) {
@@ -251,7 +213,6 @@ TEST_F(ShardsTest, ApplyAdoptsShardsThatTheBackupLacksOnceAllAreReported) {
     switches[name].is_running = true;
   }
   run_for(2s);
-  EXPECT_THAT(apply_spec(make_sharded_spec({3})), HasSubstr("runs with 2 shards"));
   create_slice(make_sharded_spec({2}));
   EXPECT_EQ(read_slice().vswitches(0).shards().DebugString(), shards);
   EXPECT_EQ(read_shard(1).primary(), names[0]);

@@ -4,7 +4,6 @@
 
 #include "function/sharding/steering_derivation.h"
 #include "reconciler/sharding/resharding_start.h"
-#include "reconciler/sharding/shard_maps.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "shard/shard_map.h"
 #include "spec/slice_validation.h"
@@ -66,17 +65,10 @@ absl::Status check_sharding(const ClusterState& state, const proto::SliceSpec& s
 absl::Status check_update_beside_resharding(const StoreCache& store,
                                             const proto::SliceRecord& stored,
                                             const proto::SliceRecord& slice) {
-  const proto::MoveRecord* move = store.find_move(stored.resharding_move_id());
-  for (const proto::SliceRecord::VSwitch& entry : stored.vswitches()) {
-    const bool is_resharding = !is_shard_map_stable(entry.shards()) ||
-                               (move != nullptr && move->vswitch_id() == entry.id());
-    if (is_resharding &&
-        (get_vswitch_entry(slice, entry.id()).config().version() != entry.config().version() ||
-         !std::ranges::is_permutation(stored.link_ids(), slice.link_ids()))) {
-      return absl::AbortedError(check_no_resharding(store, stored).message());
-    }
-  }
-  return absl::OkStatus();
+  const absl::Status status = check_no_resharding(store, stored);
+  return status.ok() || std::ranges::is_permutation(stored.link_ids(), slice.link_ids())
+             ? absl::OkStatus()
+             : absl::AbortedError("the update changes links, but " + std::string(status.message()));
 }
 
 void compile_shard_map(const StoreCache& store, proto::SliceRecord::VSwitch& entry) {

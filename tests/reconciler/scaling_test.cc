@@ -1,0 +1,85 @@
+#include "reconciler/resharding_fixture.h"
+
+namespace zinnia::testing {
+namespace {
+
+class ScalingTest : public ReshardingTest {
+ protected:
+  static proto::SliceSpec make_scaling_spec(uint32_t max_count) {
+    proto::SliceSpec spec = make_sharded_spec({1});
+    spec.mutable_vswitches(0)->mutable_sharding()->set_max_shards(max_count);
+    return spec;
+  }
+  // Divides `cpu` equally among the shards.
+  void run_load(double cpu, Duration duration) {
+    for (const Time end = now + duration; now < end; run_for(200ms)) {
+      for (auto& [name, fake] : switches) {
+        fake.primary_cpu = cpu / std::max(read_map().members_size(), 1);
+      }
+    }
+  }
+  int count_operations() { return get_core().list_operations().operations_size(); }
+};
+
+TEST_F(ScalingTest, RisingLoadIsSplitBeforeAShardSaturates) {
+  create_slice(make_scaling_spec(8));
+  for (int percent = 10; percent <= 160; percent += 3) {
+    run_load(percent / 100.0, 1s);
+    EXPECT_LE(percent / read_map().members_size(), 75);
+  }
+  EXPECT_THAT(list_primaries(), SizeIs(3));
+  EXPECT_THAT(get_core().list_moves().moves(0).reason(), HasSubstr("of switch s1"));
+}
+
+TEST_F(ScalingTest, SplitsStopAtTheNumberOfSwitches) {
+  create_slice(make_scaling_spec(16));
+  run_load(4, 60s);
+  EXPECT_THAT(read_map().members(), SizeIs(5));
+}
+
+TEST_F(ScalingTest, ManualVswitchIsNotSplit) {
+  proto::SliceSpec spec = make_scaling_spec(4);
+  spec.mutable_vswitches(0)->mutable_sharding()->set_automatic(false);
+  create_slice(spec);
+  run_load(0.95, 20s);
+  EXPECT_EQ(count_operations(), 0);
+}
+
+TEST_F(ScalingTest, FailedSplitsAreRetriedLessAndLessOften) {
+  create_slice(make_scaling_spec(4));
+  for (auto& [name, fake] : switches) {
+    fake.transfer_refusal = "the table is full";
+    fake.primary_cpu = 0.9;
+  }
+  run_for(130s);
+  EXPECT_EQ(count_operations(), 5);
+}
+
+TEST_F(ScalingTest, OnlyAConsolidationMergesAndNoSplitReversesIt) {
+  create_slice(make_scaling_spec(4));
+  run_load(1.6, 20s);
+  run_load(0.1, 30s);
+  ASSERT_THAT(read_map().members(), SizeIs(4));
+  for (const auto& [cpu, shard_count] : {std::pair(0.69, 2), {0.36, 2}, {0.33, 1}}) {
+    run_load(cpu, 15s);
+    const OperationView plan = run_dry("consolidate {}");
+    EXPECT_EQ(std::ranges::any_of(plan.moves(), &proto::MoveView::has_resharding),
+              shard_count != read_map().members_size());
+    EXPECT_EQ(run_operation("consolidate {}").state(), OperationView::STATE_SUCCEEDED);
+    run_load(cpu, 30s);
+    EXPECT_THAT(read_map().members(), SizeIs(shard_count)) << cpu;
+  }
+}
+
+TEST_F(ScalingTest, HotspotNamesTheSettingThatWouldRelieveIt) {
+  create_slice();
+  run_load(0.95, 10s);
+  EXPECT_THAT(
+      run_dry("rebalance {}").blockers(),
+      Contains(HasSubstr("acme/v0 alone needs more than one switch, so set its `sharding`")));
+  create_slice(make_scaling_spec(1));
+  EXPECT_THAT(run_dry("rebalance {}").blockers(), Contains(HasSubstr("`sharding.max_shards`")));
+}
+
+}  // namespace
+}  // namespace zinnia::testing
