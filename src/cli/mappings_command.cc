@@ -46,12 +46,12 @@ struct LogReader {
   std::string prefix;
   uint64_t next_sequence = 0;
   uint64_t log_id = 0;
-  uint64_t missed_count = 0;
+  uint64_t shard_id = 0;
 };
 
 // Prints up to the end that the log had at the first request, so that a busy NAT cannot prolong it.
-absl::Status print_new_records(const MappingsOptions& options, LogReader& reader, ApiClient& client,
-                               Console& console) {
+absl::Status print_new_records(const MappingsOptions& options, LogReader& reader,
+                               uint64_t& missed_count, ApiClient& client, Console& console) {
   for (std::optional<uint64_t> end_sequence;
        !end_sequence || reader.next_sequence < *end_sequence;) {
     const auto page = client.read_mapping_log(options.slice, reader.vswitch, options.function,
@@ -72,7 +72,7 @@ absl::Status print_new_records(const MappingsOptions& options, LogReader& reader
           page->end_sequence(), reader.next_sequence));
     }
     if (reader.next_sequence != 0 && reader.next_sequence < page->oldest_sequence()) {
-      reader.missed_count += page->oldest_sequence() - reader.next_sequence;
+      missed_count += page->oldest_sequence() - reader.next_sequence;
       console.print_note(reader.prefix +
                          fmt::format("Records {} to {} were overwritten before they were read.",
                                      reader.next_sequence, page->oldest_sequence() - 1));
@@ -91,33 +91,57 @@ absl::Status print_new_records(const MappingsOptions& options, LogReader& reader
   return console.flush_output();
 }
 
-// The controller refuses a sharded vswitch, whose reader is then replaced with one for each shard.
-absl::Status print_logs(const MappingsOptions& options, std::vector<LogReader>& readers,
-                        ApiClient& client, Console& console) {
-  if (readers.size() == 1) {
-    absl::Status status = print_new_records(options, readers.front(), client, console);
-    if (!absl::IsFailedPrecondition(status) || readers.front().log_id != 0) {
-      return status;
+// Makes `readers` those of the present shards. A merge passes the records of a shard on to another.
+absl::Status update_shard_readers(const MappingsOptions& options, std::vector<LogReader>& readers,
+                                  ApiClient& client) {
+  const absl::StatusOr<proto::SliceView> slice = client.get_slice(options.slice);
+  if (!slice.ok()) {
+    return slice.status();
+  }
+  std::vector<LogReader> shard_readers;
+  for (const proto::VSwitchView* shard : list_shard_views(*slice)) {
+    if (is_shard_name(shard->name()) && selects_shard(options.vswitch, shard->name())) {
+      // Shard 0 continues the log of a vswitch that had no other shard.
+      const auto former = shard_readers.empty()
+                              ? readers.begin()
+                              : std::ranges::find(readers, shard->id(), &LogReader::shard_id);
+      LogReader& reader =
+          shard_readers.emplace_back(former != readers.end() ? *former : LogReader());
+      reader.vswitch = shard->name();
+      reader.prefix = shard->name() + " ";
+      reader.shard_id = shard->id();
     }
-    const absl::StatusOr<proto::SliceView> slice = client.get_slice(options.slice);
-    if (!slice.ok()) {
-      return slice.status();
-    }
-    std::vector<LogReader> shard_readers;
-    for (const proto::VSwitchView* shard : list_shard_views(*slice)) {
-      if (is_shard_name(shard->name()) && selects_shard(options.vswitch, shard->name())) {
-        shard_readers.push_back({shard->name(), shard->name() + " ", options.first_sequence});
-      }
-    }
-    if (shard_readers.empty()) {
-      return status;
-    }
+  }
+  if (shard_readers.empty()) {
+    readers.resize(1);
+    readers.front().vswitch = options.vswitch;
+    readers.front().prefix.clear();
+  } else {
     readers = std::move(shard_readers);
   }
+  return absl::OkStatus();
+}
+
+// The controller refuses a vswitch with several shards, which then get one reader each.
+absl::Status print_logs(const MappingsOptions& options, std::vector<LogReader>& readers,
+                        uint64_t& missed_count, ApiClient& client, Console& console) {
+  if (readers.front().prefix.empty()) {
+    absl::Status status =
+        print_new_records(options, readers.front(), missed_count, client, console);
+    if (!absl::IsFailedPrecondition(status) || options.log_id != 0) {
+      return status;
+    }
+  }
+  absl::Status failure = update_shard_readers(options, readers, client);
+  if (!failure.ok()) {
+    return failure;
+  }
   // The other logs would be overwritten while one shard is unavailable.
-  absl::Status failure;
   for (LogReader& reader : readers) {
-    absl::Status status = print_new_records(options, reader, client, console);
+    absl::Status status = print_new_records(options, reader, missed_count, client, console);
+    if (absl::IsNotFound(status) && !reader.vswitch.ends_with(":0")) {
+      status = absl::UnavailableError(fmt::format("a merge has removed shard {}", reader.vswitch));
+    }
     if (!status.ok() && !absl::IsUnavailable(status)) {
       return status;
     }
@@ -136,16 +160,13 @@ absl::Status run_mappings(const MappingsOptions& options, ApiClient& client, Con
   std::vector<LogReader> readers{{.vswitch = options.vswitch,
                                   .next_sequence = options.first_sequence,
                                   .log_id = options.log_id}};
+  uint64_t missed_count = 0;
   const auto check_done = [&]() -> absl::StatusOr<bool> {
-    const absl::Status status = print_logs(options, readers, client, console);
+    const absl::Status status = print_logs(options, readers, missed_count, client, console);
     return status.ok() ? absl::StatusOr<bool>(false) : status;
   };
   const absl::Status status =
       options.follow ? poll_until(check_done, {}, console) : check_done().status();
-  uint64_t missed_count = 0;
-  for (const LogReader& reader : readers) {
-    missed_count += reader.missed_count;
-  }
   return status.ok() && missed_count > 0
              ? absl::DataLossError(fmt::format(
                    "{} records were missed; read more often, or raise log_records", missed_count))

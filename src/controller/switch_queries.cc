@@ -22,6 +22,8 @@ using Locations = std::vector<EndpointLocation>;
 // the same on every replica, so a scan continues across a move.
 constexpr int kSwitchCursorBits = 48;
 constexpr uint64_t kSwitchCursorMask = (uint64_t{1} << kSwitchCursorBits) - 1;
+// The bits above the index hold compute_map_tag().
+constexpr int kMapTagShift = kSwitchCursorBits + 6;
 
 // Bounds the work of one query on the switch's packet thread.
 constexpr uint32_t kMaxFlowsPerQuery = 1000;
@@ -199,6 +201,89 @@ bool has_outdated_location(const proto::SliceStatistics& statistics) {
   });
 }
 
+// Changes when flows pass between the shards of `locations`. Zero without shards.
+uint64_t compute_map_tag(std::span<const EndpointLocation> locations) {
+  uint64_t sum = 0;
+  for (const EndpointLocation& location : locations) {
+    sum += location.shards.steering_version();
+  }
+  return sum << kMapTagShift;
+}
+
+// Whether the shard of `reply` may have had other buckets than `map` gives it.
+bool is_in_cut_over(const proto::EndpointGroup& map, const proto::QueryReply& reply) {
+  return !map.members().empty() && (map.transfer().phase() >= proto::BucketTransfer::PHASE_ARMED ||
+                                    reply.shard_map_version() > map.version());
+}
+
+// Returns kAborted during a cut-over.
+absl::StatusOr<proto::FlowList> read_flow_page(EventLoop& loop, Controller& controller,
+                                               const FlowPageRequest& request) {
+  const absl::StatusOr<Locations> locations =
+      locate_endpoints(loop, controller, request.slice_name);
+  if (!locations.ok()) {
+    return locations.status();
+  }
+  const auto range = select_vswitches(*locations, request);
+  if (!range.ok()) {
+    return range.status();
+  }
+  const auto [first_index, end_index] = *range;
+  const uint64_t map_tag =
+      compute_map_tag(std::span(*locations).subspan(first_index, end_index - first_index));
+  if (request.cursor != 0 && (request.cursor ^ map_tag) >> kMapTagShift != 0 && map_tag != 0) {
+    return absl::FailedPreconditionError(
+        "a split or merge has moved flows since the scan began; start it again without a cursor");
+  }
+  size_t index =
+      request.cursor == 0 ? first_index : (request.cursor ^ map_tag) >> kSwitchCursorBits;
+  uint64_t switch_cursor = request.cursor & kSwitchCursorMask;
+  if (request.cursor != 0 && (index < first_index || index >= end_index)) {
+    return absl::InvalidArgumentError(
+        fmt::format("cursor {} does not belong to this scan", request.cursor));
+  }
+
+  proto::FlowList page;
+  PrimaryReader reader(loop, controller, request.slice_name, request.is_stale_allowed);
+  const Time deadline = read_clock() + kPageTimeout;
+  while (index < end_index && static_cast<uint32_t>(page.flows_size()) < request.limit) {
+    const EndpointLocation& location = (*locations)[index];
+    proto::Query query;
+    query.mutable_flows()->set_vswitch_id(location.endpoint_id);
+    query.mutable_flows()->set_cursor(switch_cursor);
+    query.mutable_flows()->set_limit(
+        std::min(kMaxFlowsPerQuery, request.limit - page.flows_size()));
+    QueryResult reply = reader.query_shard(location, query);
+    if (!reply.ok()) {
+      return reply.status();
+    }
+    const auto first_shard =
+        std::find_if(locations->begin() + static_cast<ptrdiff_t>(first_index), locations->end(),
+                     [&](const EndpointLocation& other) {
+                       return strip_shard_index(other.name) == strip_shard_index(location.name);
+                     });
+    if (!is_shard_name(request.vswitch_name) && is_in_cut_over(first_shard->shards, *reply)) {
+      return absl::AbortedError("a split or merge is moving flows; try again, or name one shard");
+    }
+    for (proto::Flow& flow : *reply->mutable_flows()) {
+      flow.set_vswitch(location.name);
+      *page.add_flows() = std::move(flow);
+    }
+    switch_cursor = reply->next_cursor();
+    if (switch_cursor > kSwitchCursorMask) {
+      return absl::InternalError(fmt::format("the cursor {} of vswitch {} exceeds {} bits",
+                                             switch_cursor, location.name, kSwitchCursorBits));
+    }
+    index += switch_cursor == 0 ? 1 : 0;
+    if (read_clock() >= deadline) {
+      break;
+    }
+  }
+  page.set_next_cursor(index < end_index ? map_tag | index << kSwitchCursorBits | switch_cursor
+                                         : 0);
+  return page;
+}
+
 }  // namespace
 
 absl::StatusOr<Locations> locate_endpoints(EventLoop& loop, const Controller& controller,
@@ -368,53 +453,16 @@ absl::StatusOr<proto::SliceStatistics> query_statistics(EventLoop& loop, Control
 
 absl::StatusOr<proto::FlowList> query_flows(EventLoop& loop, Controller& controller,
                                             const FlowPageRequest& request) {
-  const absl::StatusOr<Locations> locations =
-      locate_endpoints(loop, controller, request.slice_name);
-  if (!locations.ok()) {
-    return locations.status();
-  }
-  const auto range = select_vswitches(*locations, request);
-  if (!range.ok()) {
-    return range.status();
-  }
-  const auto [first_index, end_index] = *range;
-  size_t index = request.cursor == 0 ? first_index : request.cursor >> kSwitchCursorBits;
-  uint64_t switch_cursor = request.cursor & kSwitchCursorMask;
-  if (request.cursor != 0 && (index < first_index || index >= end_index)) {
-    return absl::InvalidArgumentError(
-        fmt::format("cursor {} does not belong to this scan", request.cursor));
-  }
-
-  proto::FlowList page;
-  PrimaryReader reader(loop, controller, request.slice_name, request.is_stale_allowed);
-  const Time deadline = read_clock() + kPageTimeout;
-  while (index < end_index && static_cast<uint32_t>(page.flows_size()) < request.limit) {
-    const EndpointLocation& location = (*locations)[index];
-    proto::Query query;
-    query.mutable_flows()->set_vswitch_id(location.endpoint_id);
-    query.mutable_flows()->set_cursor(switch_cursor);
-    query.mutable_flows()->set_limit(
-        std::min(kMaxFlowsPerQuery, request.limit - page.flows_size()));
-    QueryResult reply = reader.query_shard(location, query);
-    if (!reply.ok()) {
-      return reply.status();
+  for (const Time deadline = read_clock() + kPageTimeout;;
+       std::this_thread::sleep_for(kRetryInterval)) {
+    absl::StatusOr<proto::FlowList> page = read_flow_page(loop, controller, request);
+    if (!absl::IsAborted(page.status())) {
+      return page;
     }
-    for (proto::Flow& flow : *reply->mutable_flows()) {
-      flow.set_vswitch(location.name);
-      *page.add_flows() = std::move(flow);
-    }
-    switch_cursor = reply->next_cursor();
-    if (switch_cursor > kSwitchCursorMask) {
-      return absl::InternalError(fmt::format("the cursor {} of vswitch {} exceeds {} bits",
-                                             switch_cursor, location.name, kSwitchCursorBits));
-    }
-    index += switch_cursor == 0 ? 1 : 0;
     if (read_clock() >= deadline) {
-      break;
+      return absl::UnavailableError(page.status().message());
     }
   }
-  page.set_next_cursor(index < end_index ? index << kSwitchCursorBits | switch_cursor : 0);
-  return page;
 }
 
 }  // namespace zinnia

@@ -50,8 +50,8 @@ TEST(SliceValidation, ShardingErrorsNameTheAlternative) {
               StartsWith("vswitches[0].sharding.min_shards: a number from 1 to 16"));
   EXPECT_THAT(get_error(parse_sharded("min_shards: 17, max_shards: 17")),
               HasSubstr("17 is above the maximum of 16"));
-  EXPECT_THAT(get_error(parse_sharded("min_shards: 1, max_shards: 4")),
-              HasSubstr("give both the same value"));
+  EXPECT_THAT(get_error(parse_sharded("min_shards: 4, max_shards: 1")),
+              HasSubstr("1 is below min_shards 4"));
   proto::SliceSpec slice = parse_sharded("min_shards: 16, max_shards: 16");
   EXPECT_EQ(get_error(slice), "");
   slice.mutable_attachments(0)->clear_gateway();

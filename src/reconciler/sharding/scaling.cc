@@ -13,6 +13,7 @@
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "spec/request_text.h"
+#include "spec/shard_names.h"
 
 namespace zinnia::reconciler {
 namespace {
