@@ -6,6 +6,7 @@
 #include "lab/event_runner.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
+#include "spec/request_text.h"
 #include "spec/shard_names.h"
 
 namespace zinnia::lab {

@@ -11,6 +11,7 @@
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/switch_stop.h"
 #include "reconciler/requests/dispatch.h"
+#include "reconciler/sharding/scaling.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -52,6 +53,10 @@ class OperationStep {
   // Returns whether the operation has moves that wait for a limit. With `is_preempted`, it starts
   // none.
   bool advance_operation(bool is_preempted) {
+    if (operation_.is_merging()) {
+      merge_shards();
+      return false;
+    }
     const bool has_pending_moves =
         !operation_.cancel_requested() && count_pending_moves(step_.store, operation_) > 0;
     const bool is_limited =
@@ -97,6 +102,17 @@ class OperationStep {
     view.set_detail(detail);
     step_.events.push_back(fmt::format("operation {} finished: {}", get_id(), detail));
     return view;
+  }
+
+  void merge_shards() {
+    step_.schedule_retry(kReplanDelay);
+    timers_.idle_since =
+        dispatch_merges(step_, operation_) ? kNever : std::min(timers_.idle_since, step_.now);
+    // The load reports must first show the merged shards.
+    if (step_.has_elapsed(timers_.idle_since, kSilenceTimeout)) {
+      replan_operation();
+      edit_operation().clear_is_merging();
+    }
   }
 
   // Returns whether there is a new plan, or one is being computed.

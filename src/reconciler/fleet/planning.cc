@@ -14,6 +14,7 @@
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/membership/recovery.h"
+#include "reconciler/sharding/scaling.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "spec/request_text.h"
 
@@ -215,8 +216,9 @@ class FleetSnapshot {
     for (const planner::Index host : plan.remaining_hotspots) {
       result.blockers.push_back(
           fmt::format("{} stays hot: no switch of its site can take its load, or the load has just "
-                      "been moved",
-                      describe_utilization(before, host)));
+                      "been moved{}",
+                      describe_utilization(before, host),
+                      describe_sharding_remedy(state_, identities_[host]->name())));
     }
     for (const planner::Index machine : plan.critical_machines) {
       result.warnings.push_back(
