@@ -103,8 +103,8 @@ void Attachment::offer_ingress(Bytes frame, Time now) {
 }
 
 bool Attachment::may_schedule_ingress() const {
-  return slice_.local.writes_time_records() && !slice_.moves.is_move_recent() &&
-         drain_ == nullptr && (role_ == nullptr || !role_->is_moving());
+  return slice_.local.writes_time_records() && drain_ == nullptr &&
+         (role_ == nullptr || !role_->is_moving());
 }
 
 bool Attachment::schedule_ingress(LinkSender& sender, Bytes frame, Time now) {
@@ -127,6 +127,9 @@ bool Attachment::schedule_ingress(LinkSender& sender, Bytes frame, Time now) {
 
 void Attachment::release_scheduled_ingress(Time now) {
   std::erase_if(ingress_queues_, [&](const auto& queue) {
+    if (slice_.moves.is_move_recent()) {
+      queue->exempt_move(now);
+    }
     queue->release_frames(now);
     return queue->is_idle(now);
   });

@@ -68,6 +68,8 @@ void FlowQueues::add_frame(Bytes bytes, TimeInterval arrival) {
   flow.frames.push_back({{bytes.begin(), bytes.end()}, arrival, next_sequence_++, flow_hash});
   flow.byte_count += bytes.size();
   byte_count_ += bytes.size();
+  priority_byte_count_ += has_priority(flow) ? bytes.size() : 0;
+  ++frame_count_;
   if (!flow.is_scheduled) {
     flow.deficit = kQuantum;
     schedule_flow(flow, new_flows_);
@@ -111,6 +113,8 @@ FlowQueues::Frame FlowQueues::remove_first_frame(Flow& flow) {
   flow.frames.pop_front();
   flow.byte_count -= frame.bytes.size();
   byte_count_ -= frame.bytes.size();
+  priority_byte_count_ -= has_priority(flow) ? frame.bytes.size() : 0;
+  --frame_count_;
   if (const auto assignment = assignments_.find(frame.flow_hash);
       --assignment->second.frame_count == 0) {
     assignments_.erase(assignment);
@@ -148,8 +152,9 @@ std::optional<FlowQueues::Frame> FlowQueues::take_frame(Duration target_delay, b
   return frame;
 }
 
-size_t FlowQueues::drop_from_longest_flow() {
-  Flow& flow = *std::ranges::max_element(flows_, {}, [&](const Flow& candidate) {
+size_t FlowQueues::drop_from_longest_flow(bool includes_priority) {
+  const std::span candidates(flows_.data(), includes_priority ? flows_.size() : kOrdinaryFlowCount);
+  Flow& flow = *std::ranges::max_element(candidates, {}, [&](const Flow& candidate) {
     return candidate.byte_count * (has_priority(candidate) ? 1 : kPriorityLengthFactor);
   });
   const size_t count = std::min((flow.frames.size() + 1) / 2, kMaxDropCount);

@@ -33,9 +33,11 @@ class FlowQueues {
   std::optional<Frame> take_frame(Duration target_delay, bool may_drop, Time now);
   // Removes a few frames from the longest flow, preferably one without priority. Returns their
   // number.
-  size_t drop_from_longest_flow();
+  size_t drop_from_longest_flow(bool includes_priority);
 
   size_t get_byte_count() const { return byte_count_; }
+  size_t get_ordinary_byte_count() const { return byte_count_ - priority_byte_count_; }
+  size_t get_frame_count() const { return frame_count_; }
   // kNever without frames.
   Time find_earliest_arrival() const;
 
@@ -80,6 +82,8 @@ class FlowQueues {
   // The priority class waits for the others while this is positive.
   ptrdiff_t priority_debt_ = 0;
   size_t byte_count_ = 0;
+  size_t priority_byte_count_ = 0;
+  size_t frame_count_ = 0;
   uint64_t next_sequence_ = 0;
 };
 

@@ -21,8 +21,13 @@ class IngressQueue {
   // Whether a link without an IngressQueue needs one.
   static bool is_link_busy(const LinkSender& sender) { return sender.has_unsent_bytes(kPageSize); }
   // Whether a frame may enter the link directly.
-  bool may_bypass() const { return is_recovering_ || !is_saturated(); }
+  bool may_bypass() const {
+    return has_overflowed_ ? flows_.get_byte_count() == 0 && sender_.can_retain(kMaxPacketSize)
+                           : !is_saturated();
+  }
   void add_frame(Bytes frame, TimeInterval arrival);
+  // Call before release_frames() during a move, which can slow the slice without stopping it.
+  void exempt_move(Time now) { exempt_wait(FlowQueues::kInterval / 2, now); }
 
   // Passes on what the link has room for. Call after each acknowledgement and batch of frames.
   void release_frames(Time now);
@@ -47,8 +52,11 @@ class IngressQueue {
   void exempt_wait(Duration duration, Time now);
   void update_excess(Time now);
   bool is_queue_standing(Time now) const;
-  // `watermark` is find_earliest_arrival() from before the frames were taken.
-  void write_frames(std::vector<FlowQueues::Frame>& frames, Time watermark);
+  size_t get_max_byte_count() const;
+  bool is_full() const;
+  void drop_excess_frames();
+  void spill_frames();
+  void write_frames(std::vector<FlowQueues::Frame>& frames);
 
   LinkSender& sender_;
   DropCounters& drops_;
@@ -61,10 +69,10 @@ class IngressQueue {
   Time use_time_ = progress_time_;
   // Until then, the backlog may still grow because of a wait.
   Time exemption_end_ = Time::min();
-  // The backlog of a wait keeps its order. It drains as a burst, of which a policer would otherwise
-  // drop the overtaken packets.
-  bool is_recovering_ = false;
+  // An exempt backlog has exceeded this queue. It waits in the link, and new frames follow it.
+  bool has_overflowed_ = false;
   uint64_t min_backlog_ = UINT64_MAX;
+  uint64_t excess_size_ = 0;
   // Since when the excess has been over the target.
   Time excess_start_time_ = kNever;
   uint64_t excess_start_offset_ = 0;

@@ -22,6 +22,8 @@ class IngressWindow {
   };
 
   void add_sample(const Sample& sample, Duration target_delay, Time now);
+  // For a wait, whose rate is not the bottleneck's.
+  void discard_measurement() { measurement_.reset(); }
 
   uint64_t get_size() const { return size_; }
   // What the slice has recently delivered in that time.

@@ -145,8 +145,8 @@ BatchTime ArrivalTracker::build_batch_time(std::span<const BatchTime::Run> runs,
   const ReplicaState& state = log_.get_state();
   BatchTime time(state.get_clock(now), state.get_clock(oldest_arrival), runs);
   // The same for all ports, because a policer's limit assumes one entry count for every bucket.
-  time.may_be_merged = has_reordered_input_ || links_.size() > 2 ||
-                       !std::ranges::all_of(links_, &LinkPort::is_peer_gateway);
+  time.may_be_merged =
+      links_.size() > 2 || !std::ranges::all_of(links_, &LinkPort::is_peer_gateway);
   time.expiry_clock = state.get_clock(std::max(oldest_arrival, min_expiry_time_));
   time.watermark = time.expiry_clock;
   if (context_.slice.local.writes_time_records()) {
@@ -163,9 +163,6 @@ BatchTime ArrivalTracker::compute_batch_time(uint32_t port, const RecordBatch& b
   const auto get_offset = [&](Bytes body) {
     return cursor + (body.data() - batch.bytes.data()) - kRecordHeaderSize;
   };
-  const std::optional<TimeRecord>& record = links_[port]->get_receiver().get_times().get_record();
-  has_reordered_input_ |=
-      record.has_value() && record->watermark + kArrivalResolution < record->arrival.earliest;
   runs_.clear();
   for (auto body = batch.bodies.begin(); body != batch.bodies.end();) {
     const auto [end, arrival] = find_arrival(*links_[port], get_offset(*body), now);

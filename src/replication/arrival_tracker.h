@@ -53,8 +53,6 @@ class ArrivalTracker {
   const ReplicaLog& log_;
   const LinkSet& links_;
   WatermarkTracker watermarks_{log_, links_};
-  // A packet has overtaken others, as in a gateway's IngressQueue.
-  bool has_reordered_input_ = false;
   // As of start_turn().
   Time oldest_arrival_{};
   // Until `outage_end_`, senders may still supply packets that are as old as `outage_begin_`.

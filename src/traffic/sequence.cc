@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint64_t kWordBits = 64;
 constexpr uint64_t kMaxWordCount = 4096;
+constexpr uint64_t kBlockSize = uint64_t{1} << 20;
 
 void append_gap(uint64_t begin, uint64_t end, std::map<uint64_t, uint64_t>& gaps) {
   if (!gaps.empty() && gaps.rbegin()->first == begin) {
@@ -49,7 +50,29 @@ uint64_t SequenceTracker::restore_sequence(uint32_t tag_sequence, Time send_time
   last_arrival_time_ = arrival_time;
   newest_send_time_ = std::max(newest_send_time_, send_time);
   const uint64_t lowest = is_ahead ? end_ : end_ - std::min(end_, kModulus / 2);
-  return lowest + (tag_sequence - lowest) % kModulus;
+  const uint64_t nearest = lowest + (tag_sequence - lowest) % kModulus;
+  // A stalled shard or lane delivers packets that more than half the modulus have overtaken.
+  uint64_t sequence = nearest;
+  for (uint64_t later = nearest; later >= kModulus; later -= kModulus) {
+    const uint64_t block_index = (later - kModulus / 2) / kBlockSize;
+    if (block_index >= block_send_times_.size() || send_time >= block_send_times_[block_index]) {
+      break;
+    }
+    sequence = is_missing(later - kModulus) ? later - kModulus : sequence;
+  }
+  if (sequence / kBlockSize >= block_send_times_.size()) {
+    block_send_times_.resize(sequence / kBlockSize + 1, send_time);
+  }
+  return sequence;
+}
+
+bool SequenceTracker::is_missing(uint64_t sequence) const {
+  if (const uint64_t index = sequence / kWordBits - first_word_index_;
+      index < missing_words_.size()) {
+    return (missing_words_[index] >> sequence % kWordBits & 1) != 0;
+  }
+  const auto gap = gaps_.upper_bound(sequence);
+  return gap != gaps_.end() && sequence >= gap->second;
 }
 
 void SequenceTracker::add_gap(uint64_t end) {
@@ -75,16 +98,15 @@ void SequenceTracker::add_gap(uint64_t end) {
 }
 
 SequenceTracker::Arrival SequenceTracker::fill_gap(uint64_t sequence) {
-  if (const uint64_t index = sequence / kWordBits - first_word_index_;
-      index < missing_words_.size()) {
-    const uint64_t bit = uint64_t{1} << sequence % kWordBits;
-    uint64_t& word = missing_words_[index];
-    return (std::exchange(word, word & ~bit) & bit) != 0 ? Arrival::kLate : Arrival::kDuplicate;
-  }
-  const auto gap = gaps_.upper_bound(sequence);
-  if (gap == gaps_.end() || sequence < gap->second) {
+  if (!is_missing(sequence)) {
     return Arrival::kDuplicate;
   }
+  if (const uint64_t index = sequence / kWordBits - first_word_index_;
+      index < missing_words_.size()) {
+    missing_words_[index] &= ~(uint64_t{1} << sequence % kWordBits);
+    return Arrival::kLate;
+  }
+  const auto gap = gaps_.upper_bound(sequence);
   if (gap->second < sequence) {
     gaps_.emplace_hint(gap, sequence, gap->second);
   }

@@ -44,7 +44,8 @@ class SequenceTracker {
  public:
   enum class Arrival : uint8_t { kNewest, kLate, kDuplicate };
 
-  // The sequence number with the low bits `tag_sequence` that is nearest to the next one expected.
+  // The sequence number with the low bits `tag_sequence` that is nearest to the next one expected,
+  // or else a missing one that fits `send_time`.
   // A packet sent long after all earlier arrivals is taken as ahead of them. After a gap of 16M
   // packets or more, the number of lost packets stays exact but their send times do not.
   uint64_t restore_sequence(uint32_t tag_sequence, Time send_time, Time arrival_time = {});
@@ -67,11 +68,14 @@ class SequenceTracker {
  private:
   // From `end_`.
   void add_gap(uint64_t end);
+  bool is_missing(uint64_t sequence) const;
   Arrival fill_gap(uint64_t sequence);
 
   uint64_t end_ = 0;
   Time newest_send_time_{};
   Time last_arrival_time_{};
+  // For each block of sequence numbers, the send time of the first packet in or after it.
+  std::vector<Time> block_send_times_;
   // Maps the end of each gap to its beginning.
   std::map<uint64_t, uint64_t> gaps_;
   // The recent gaps, which follow those, with one bit for each sequence number from 64 times

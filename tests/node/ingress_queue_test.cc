@@ -1,7 +1,5 @@
 // AttachmentSpec.queue_delay_ms, in front of an egress that carries 200 Mbit/s.
 
-#include <gtest/gtest-spi.h>
-
 #include "node/test_fabric.h"
 #include "packet/frame_builder.h"
 #include "packet/traffic_class.h"
@@ -218,8 +216,33 @@ TEST_F(IngressQueueTest, ShortPausesDoNotExemptAFlood) {
   run_with_pauses();
   EXPECT_LT(get_median_delay_ms(0), 20);
   EXPECT_GT(count_lost_frames(), 0);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(flows[0].delivered_count, flows[0].send_times.size()) << "GW-91", "GW-91");
+  EXPECT_EQ(flows[0].delivered_count, flows[0].send_times.size());
+}
+
+TEST_F(IngressQueueTest, PriorityFramesPassAFloodAfterAPause) {
+  start_fabric();
+  flows = {{.frames_per_tick = 3, .traffic_class = kExpeditedForwarding}, {.frames_per_tick = 20}};
+  run_traffic(1s);
+  fabric.is_paused[1] = fabric.is_paused[2] = fabric.is_paused[3] = true;
+  run_traffic(200ms);
+  fabric.is_paused = {};
+  run_traffic(3s);
+  EXPECT_GT(count_lost_frames(), 0);
+  EXPECT_EQ(flows[0].delivered_count, flows[0].send_times.size());
+  EXPECT_LT(std::ranges::max(flows[0].delays) / 1ms, 400);
+}
+
+// The backlog of this pause exceeds what the ingress queue holds, and waits in the link.
+TEST_F(IngressQueueTest, PriorityFramesAreKeptBehindTheBacklogOfALongPause) {
+  start_fabric();
+  flows = {{.frames_per_tick = 5, .traffic_class = kExpeditedForwarding}, {.frames_per_tick = 20}};
+  run_traffic(500ms);
+  fabric.is_paused[1] = fabric.is_paused[2] = fabric.is_paused[3] = true;
+  run_traffic(800ms);
+  fabric.is_paused = {};
+  run_traffic(6s);
+  EXPECT_GT(count_lost_frames(), 0);
+  EXPECT_EQ(flows[0].delivered_count, flows[0].send_times.size());
 }
 
 TEST_F(IngressQueueTest, ThePriorityClassGetsThreeQuartersOfABottleneck) {
@@ -240,9 +263,20 @@ TEST_F(IngressQueueTest, APolicerAdmitsConformingFramesThatWereOvertaken) {
   fabric.restart_gateway();
   egress_frames_per_tick = 100 * kFramesPerTick;
   run_traffic(500ms);
-  const uint64_t drop_count = (*fabric.get_statistics(1).mutable_drops())["policer"];
-  EXPECT_LT(drop_count, 50);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0) << "FN-70", "FN-70");
+  EXPECT_EQ((*fabric.get_statistics(1).mutable_drops())["policer"], 0);
+}
+
+TEST_F(IngressQueueTest, APolicerKeepsItsRateForFramesThatWereOvertaken) {
+  fabric.set_config(
+      "functions {id: 2 policer {from_inside {packets_per_s: 8000 burst_packets: 400}}}");
+  start_fabric();
+  flows = {{.frames_per_tick = 1}, {.frames_per_tick = 7}};
+  run_traffic(200ms);
+  fabric.is_paused[1] = fabric.is_paused[2] = fabric.is_paused[3] = true;
+  run_traffic(800ms);
+  fabric.is_paused = {};
+  run_traffic(1s);
+  EXPECT_NEAR(flows[0].delivered_count + flows[1].delivered_count, 2 * 8000 + 400, 50);
 }
 
 TEST_F(IngressQueueTest, TheWindowDoesNotThrottleALongPath) {

@@ -93,6 +93,23 @@ TEST(SequenceTrackerTest, LateReplyAmongOverduePacketsFillsItsGap) {
   EXPECT_EQ(tracker.restore_sequence(0, 15s, 16s), 0);
 }
 
+TEST(SequenceTrackerTest, RestoresAPacketThatManyMillionsHaveOvertaken) {
+  constexpr uint64_t kModulus = 1U << kSequenceBits;
+  constexpr uint64_t kStep = 1000;
+  SequenceTracker tracker;
+  const auto receive_packet = [&](uint64_t sequence) {
+    const uint64_t restored = tracker.restore_sequence(sequence % kModulus, sequence * 100ns);
+    tracker.record_arrival(restored);
+    return restored;
+  };
+  for (uint64_t sequence = 0; sequence < 3 * kModulus; sequence += kStep) {
+    ASSERT_EQ(receive_packet(sequence), sequence);
+  }
+  for (uint64_t sequence = 1; sequence < 3 * kModulus; sequence += kStep) {
+    ASSERT_EQ(receive_packet(sequence), sequence);
+  }
+}
+
 TEST(SequenceTrackerTest, SplitsGapsAndRestoresWrappedNumbers) {
   using Arrival = SequenceTracker::Arrival;
   constexpr uint64_t kModulus = 1U << kSequenceBits;
