@@ -252,6 +252,10 @@ absl::Status ApiClient::delete_slice(std::string_view name) {
   return send_request("DELETE", get_slice_target(name)).status();
 }
 
+absl::StatusOr<proto::SiteList> ApiClient::list_sites() {
+  return parse_reply<proto::SiteList>(send_request("GET", "/v1/sites"));
+}
+
 absl::StatusOr<proto::ReservationList> ApiClient::list_reservations() {
   return parse_reply<proto::ReservationList>(send_request("GET", "/v1/reservations"));
 }

@@ -59,6 +59,7 @@ class ApiClient {
   absl::StatusOr<proto::ApplyReply> apply_slice(const proto::SliceSpec& slice, bool dry_run = false,
                                                 bool allows_packet_loss = false);
   absl::Status delete_slice(std::string_view name);
+  absl::StatusOr<proto::SiteList> list_sites();
   absl::StatusOr<proto::ReservationList> list_reservations();
   absl::StatusOr<proto::ReleaseReply> release_addresses(const proto::ReleaseRequest& request);
   absl::StatusOr<proto::SliceStatistics> get_slice_statistics(std::string_view name);

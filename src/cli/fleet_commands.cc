@@ -15,6 +15,8 @@ void add_selector_options(CLI::App& command, proto::SwitchSelector& selector, bo
   group.add_option("switch", *selector.mutable_name(), "One switch")->type_name("SWITCH");
   group.add_option("--machine", *selector.mutable_machine(), "Every switch of a machine")
       ->type_name("MACHINE");
+  group.add_option("--rack", *selector.mutable_rack(), "Every switch of a rack")
+      ->type_name("[SITE/]RACK");
   group.add_option("--site", *selector.mutable_site(), "Every switch of a site")->type_name("SITE");
   if (has_standby) {
     group.add_flag_callback(
@@ -46,9 +48,19 @@ void add_drain_command(CommandTable& commands) {
   CLI::App& drain = add_operation_command(
       commands, "drain", "Cordon switches and empty them until they are safe to stop", options);
   add_selector_options(drain, *request->mutable_of(), false);
+  drain
+      .add_option_function<std::vector<std::string>>(
+          "--to-sites",
+          [request](const std::vector<std::string>& sites) {
+            request->mutable_to_sites()->Assign(sites.begin(), sites.end());
+          },
+          "With --site: the sites that take its vswitches and attachments, whatever their `site`")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("SITE,...");
   drain.add_flag_callback(
       "--allow-degraded", [request] { request->set_allow_degraded(true); },
-      "Let a vswitch go down to one backup if no other machine can take a replica");
+      "Let a vswitch go down to one backup, or give up its site_diversity, if it has to");
   drain.add_flag_callback(
       "--allow-overload", [request] { request->set_allow_overload(true); },
       "Proceed although the measured CPU load does not fit on the remaining switches");

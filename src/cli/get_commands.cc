@@ -85,7 +85,7 @@ absl::Status describe_slice(const proto::SliceView& slice, ApiClient& client, Co
 
 void add_get_commands(CommandTable& commands) {
   CLI::App& get =
-      commands.add_group("get", "List slices, switches, moves, operations or reservations");
+      commands.add_group("get", "List slices, switches, sites, moves, operations or reservations");
   CLI::App& describe = commands.add_group("describe", "Show a slice, switch, move or operation");
   add_resource<std::string_view, proto::SliceView, proto::SliceList>(
       commands, get, describe,
@@ -103,6 +103,7 @@ void add_get_commands(CommandTable& commands) {
       commands, get, describe,
       {"operation", "operations", &ApiClient::get_operation, &ApiClient::list_operations,
        &proto::OperationList::operations, make_describer(print_operation_details)});
+  add_sites_command(commands, get);
   add_reservation_commands(commands, get);
 }
 

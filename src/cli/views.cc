@@ -46,6 +46,23 @@ std::vector<std::reference_wrapper<const Item>> list_with_shards(const Views<Ite
   return result;
 }
 
+void print_delay_changes(const proto::OperationView& operation, Console& console) {
+  const auto format_rtt = [](bool is_known, double rtt_ms) {
+    return is_known ? fmt::format("{:.1f} ms", rtt_ms) : "unknown";
+  };
+  std::vector<Row> rows{{"SLICE", "NOW", "PLANNED", "ADDED"}};
+  for (const proto::DelayChange& change : operation.delay_changes()) {
+    rows.push_back({change.slice(), format_rtt(change.has_rtt_ms(), change.rtt_ms()),
+                    format_rtt(change.has_planned_rtt_ms(), change.planned_rtt_ms()),
+                    format_rtt(change.has_rtt_ms() && change.has_planned_rtt_ms(),
+                               change.planned_rtt_ms() - change.rtt_ms())});
+  }
+  if (rows.size() > 1) {
+    console.print_section("Round trip between sites", rows);
+    console.print_line("");
+  }
+}
+
 void print_statistics(const proto::SliceStatistics& statistics, Console& console) {
   std::vector<Row> traffic{
       {"NAME", "SWITCH", "PACKETS-IN", "PACKETS-OUT", "BYTES-IN", "BYTES-OUT", "DROPS"}};
@@ -130,13 +147,16 @@ std::vector<Row> build_rows(const Views<proto::SliceView>& slices) {
 
 std::vector<Row> build_rows(const Views<proto::SwitchView>& switches) {
   std::vector<Row> rows{{"NAME", "STATUS", "SITE", "MACHINE", "GATEWAY", "PRIMARIES", "BACKUPS",
-                         "FLOWS", "PACKETS/S", "CPU", "MEMORY", "VERSION"}};
+                         "FLOWS", "PACKETS/S", "CPU", "MEMORY", "VERSION", "RACK"}};
   for (const proto::SwitchView& view : switches) {
     rows.push_back({view.name(), format_connection(view), view.site(), view.machine(),
                     format_bool(view.gateway()), to_string(view.primaries_size()),
                     to_string(view.backups_size()), format_count(view.flow_count()),
                     format_count(view.packets_per_s()), format_cpu(view),
-                    format_bytes(view.memory_bytes()), view.version()});
+                    format_bytes(view.memory_bytes()), view.version(), view.rack()});
+  }
+  if (std::ranges::all_of(switches, &std::string::empty, &proto::SwitchView::rack)) {
+    std::ranges::for_each(rows, [](Row& row) { row.pop_back(); });
   }
   return rows;
 }
@@ -213,6 +233,7 @@ void print_switch_details(const proto::SwitchView& view, Console& console) {
       {{"Name:", view.name()},
        {"Status:", format_connection(view)},
        {"Site:", view.site()},
+       {"Rack:", view.rack()},
        {"Machine:", view.machine()},
        {"Address:", view.address()},
        {"Version:", view.version()},
@@ -269,6 +290,7 @@ void print_operation_details(const proto::OperationView& operation, Console& con
 }
 
 void print_fleet_outcome(const proto::OperationView& operation, Console& console) {
+  print_delay_changes(operation, console);
   for (const std::string& blocker : operation.blockers()) {
     console.print_line("blocker: " + blocker);
   }

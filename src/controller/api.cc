@@ -140,6 +140,8 @@ std::vector<HttpRoute> Api::create_routes() {
       create_view_route<proto::SwitchList>(
           "/v1/switches", "List the switches",
           [](auto& views, auto&) { return views.scan_switches(); }),
+      create_view_route<proto::SiteList>("/v1/sites", "List the sites with their headroom",
+                                         [](auto& views, auto&) { return views.scan_sites(); }),
       create_view_route<proto::SwitchView>(
           "/v1/switches/*", "Get a switch",
           [](auto& views, auto& request) { return views.get_switch(request.path_parameter); }),

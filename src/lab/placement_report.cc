@@ -50,6 +50,34 @@ std::pair<double, double> find_highest_loads(const PlacementSnapshot& snapshot) 
   return {cpu, utilization};
 }
 
+// By endpoint ID, the site of each primary and of each attachment without lanes.
+std::map<uint64_t, std::string> list_endpoint_sites(const PlacementSnapshot& snapshot) {
+  std::map<std::string, std::string> sites_by_switch;
+  for (const proto::SwitchView& view : snapshot.switches.switches()) {
+    sites_by_switch[view.name()] = view.site();
+  }
+  std::map<uint64_t, std::string> sites;
+  for (const proto::SliceView& slice : snapshot.slices.slices()) {
+    for (const proto::VSwitchView* shard : list_shard_views(slice)) {
+      sites[shard->id()] = sites_by_switch[shard->primary()];
+    }
+    for (const proto::AttachmentView& attachment : slice.attachments()) {
+      if (attachment.lanes().empty()) {
+        sites[attachment.id()] = sites_by_switch[attachment.gateway()];
+      }
+    }
+  }
+  return sites;
+}
+
+double count_displaced_endpoints(const PlacementSnapshot& before, const PlacementSnapshot& after) {
+  const std::map<uint64_t, std::string> former_sites = list_endpoint_sites(before);
+  return static_cast<double>(
+      std::ranges::count_if(list_endpoint_sites(after), [&](const auto& entry) {
+        return former_sites.contains(entry.first) && former_sites.at(entry.first) != entry.second;
+      }));
+}
+
 void add_operation(const OperationRecord& operation, proto::Report::Placement& placement) {
   const proto::OperationView& view = operation.view;
   if ((view.request().has_drain() || view.request().consolidate().cordon()) &&
@@ -156,6 +184,7 @@ void add_placement(const Observations& observations, proto::Report& report) {
   placement.set_final_shards(find_max_shard_count(after.slices));
   placement.set_max_shards(
       std::max<double>(observations.replicas.get_max_shard_count(), placement.final_shards()));
+  placement.set_displaced_endpoints(count_displaced_endpoints(*before, after));
   placement.set_switches_before(count_used_switches(*before));
   placement.set_switches_after(count_used_switches(after));
   placement.set_lower_bound(static_cast<double>(compute_lower_bound(*before)));

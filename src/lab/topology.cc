@@ -30,6 +30,13 @@ void add_option(NodeSpec& node, const char* option, uint64_t value) {
   }
 }
 
+absl::Status check_name(const std::string& name, const std::string& path) {
+  const auto is_allowed = [](char c) { return std::isalnum(c) != 0 || c == '-' || c == '_'; };
+  return name.empty() || !std::ranges::all_of(name, is_allowed)
+             ? make_field_error(path, "name must consist of letters, digits, '-' and '_'")
+             : absl::OkStatus();
+}
+
 class TopologyExpander {
  public:
   explicit TopologyExpander(const proto::Topology& topology) : topology_(topology) {}
@@ -52,10 +59,7 @@ class TopologyExpander {
  private:
   absl::StatusOr<std::string> make_name(const std::string& prefix, bool numbered,
                                         const std::string& path) {
-    const auto is_allowed = [](char c) { return std::isalnum(c) != 0 || c == '-' || c == '_'; };
-    if (prefix.empty() || !std::ranges::all_of(prefix, is_allowed)) {
-      return make_field_error(path, "name must consist of letters, digits, '-' and '_'");
-    }
+    ZINNIA_RETURN_IF_ERROR(check_name(prefix, path));
     std::string name = numbered ? absl::StrCat(prefix, ++last_numbers_[prefix]) : prefix;
     if (!names_.insert(name).second) {
       return make_field_error(path, absl::StrCat("the name ", name, " is used twice"));
@@ -83,6 +87,11 @@ class TopologyExpander {
     for (uint32_t copy = 0; copy < std::max(machines.count(), 1U); ++copy) {
       ZINNIA_ASSIGN_OR_RETURN(machine_, make_name(machines.name(), numbered, path));
       sites_by_machine_[machine_] = site_;
+      if (!machines.racks().empty()) {
+        racks_by_machine_[machine_] =
+            machines.racks(static_cast<int>(copy) % machines.racks_size());
+        ZINNIA_RETURN_IF_ERROR(check_name(racks_by_machine_[machine_], path + ".racks"));
+      }
       clock_offsets_by_machine_[machine_] = machines.clock_offset_s() * (copy + 1);
       if (!(std::abs(clock_offsets_by_machine_[machine_]) <= kMaxClockOffsetS)) {
         return make_field_error(path + ".clock_offset_s",
@@ -107,6 +116,7 @@ class TopologyExpander {
       NodeSpec node{.kind = switches.gateway() ? NodeSpec::Kind::kGateway : NodeSpec::Kind::kSwitch,
                     .site = site_,
                     .machine = machine_,
+                    .rack = racks_by_machine_[machine_],
                     .cpus = cpus,
                     .nice_increment = static_cast<int>(switches.nice())};
       ZINNIA_ASSIGN_OR_RETURN(node.name,
@@ -125,6 +135,9 @@ class TopologyExpander {
 
   void add_switch_options(const proto::Topology::Switches& switches, NodeSpec& node) const {
     node.options = {"--site", node.site, "--machine", node.machine};
+    if (!node.rack.empty()) {
+      node.options.insert(node.options.end(), {"--rack", node.rack});
+    }
     if (switches.gateway()) {
       node.options.emplace_back("--gateway");
     }
@@ -155,6 +168,7 @@ class TopologyExpander {
           return make_field_error(path + ".machines", "no machine is named " + node.machine);
         }
         node.site = sites_by_machine_[node.machine];
+        node.rack = racks_by_machine_[node.machine];
       }
       nodes_.push_back(std::move(node));
     }
@@ -176,6 +190,7 @@ class TopologyExpander {
   absl::flat_hash_map<std::string, int> last_numbers_;
   absl::flat_hash_map<std::string, size_t> next_cpu_indexes_;
   absl::flat_hash_map<std::string, std::string> sites_by_machine_;
+  absl::flat_hash_map<std::string, std::string> racks_by_machine_;
   absl::flat_hash_map<std::string, double> clock_offsets_by_machine_;
 };
 
@@ -213,6 +228,9 @@ bool shares_failure_domain(const NodeSpec& first, const NodeSpec& second,
                            proto::Event::Fault::Scope scope) {
   return first.name == second.name ||
          (scope == proto::Event::Fault::SCOPE_MACHINE && first.machine == second.machine) ||
+         (scope == proto::Event::Fault::SCOPE_RACK &&
+          (first.rack.empty() ? first.machine == second.machine
+                              : first.rack == second.rack && first.site == second.site)) ||
          (scope == proto::Event::Fault::SCOPE_SITE && !first.site.empty() &&
           first.site == second.site);
 }

@@ -18,6 +18,8 @@ struct NodeSpec {
   std::string name;
   std::string site;
   std::string machine;
+  // Empty if the machine shares no rack.
+  std::string rack;
   std::vector<int> cpus;
   // Command-line options that the topology determines.
   std::vector<std::string> options;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "planner/delay.h"
+
 namespace zinnia::planner {
 namespace {
 
@@ -16,11 +18,13 @@ constexpr double kSiblingMachineWeight = 2;
 Assignment::Assignment(const Fleet& fleet)
     : fleet_(fleet),
       replicas_(fleet.vswitches.size()),
+      gateways_(fleet.attachments.size()),
       primary_counts_(fleet.switches.size()),
       replica_counts_(fleet.switches.size()),
       hosts_by_site_(fleet.site_rtts_ms.size()) {
   for (Index host = 0; host < fleet.switches.size(); ++host) {
     usages_.push_back(fleet.switches[host].background);
+    has_racks_ |= fleet.switches[host].rack != kNoIndex;
     for (const Resource resource : kResources) {
       if (const double capacity = fleet.switches[host].capacity[resource]; capacity != kInfinity) {
         largest_capacity_[resource] = std::max(largest_capacity_[resource], capacity);
@@ -33,6 +37,18 @@ Assignment::Assignment(const Fleet& fleet)
   for (Index vswitch = 0; vswitch < fleet.vswitches.size(); ++vswitch) {
     set_replicas(vswitch, fleet.vswitches[vswitch].replicas);
   }
+  for (Index attachment = 0; attachment < fleet.attachments.size(); ++attachment) {
+    set_gateways(attachment, fleet.attachments[attachment].gateways);
+  }
+}
+
+std::span<const Index> Assignment::get_active_switches(Endpoint endpoint) const {
+  return endpoint.is_attachment ? std::span(gateways_[endpoint.index])
+                                : std::span(replicas_[endpoint.index]).first(1);
+}
+
+double Assignment::predict_utilization(Index host, const Load& load) const {
+  return compute_utilization(usages_[host] + load, fleet_.switches[host].capacity);
 }
 
 double Assignment::get_utilization(Index host) const {
@@ -69,6 +85,49 @@ void Assignment::promote_backup(Index vswitch, size_t replica_index) {
   const Index primary = replicas_[vswitch].front();
   set_replica(vswitch, 0, replicas_[vswitch][replica_index]);
   set_replica(vswitch, replica_index, primary);
+}
+
+void Assignment::set_gateways(Index attachment, std::vector<Index> gateways) {
+  const Load& load = fleet_.attachments[attachment].load;
+  for (const Index gateway : gateways_[attachment]) {
+    usages_[gateway] = usages_[gateway] - load;
+  }
+  for (const Index gateway : gateways) {
+    usages_[gateway] = usages_[gateway] + load;
+  }
+  gateways_[attachment] = std::move(gateways);
+}
+
+int Assignment::compute_rack_risk(std::span<const Index> replicas) const {
+  const auto get_rack = [&](size_t index) {
+    return replicas[index] == kNoIndex ? kNoIndex : fleet_.switches[replicas[index]].rack;
+  };
+  return planner::compute_rack_risk(replicas.size(), [&](size_t first, size_t second) {
+    return get_rack(first) != kNoIndex && get_rack(first) == get_rack(second);
+  });
+}
+
+int Assignment::predict_rack_risk(Index vswitch, size_t replica_index, Index host) const {
+  if (!has_racks_) {
+    return 0;
+  }
+  std::vector<Index> replicas = replicas_[vswitch];
+  std::ranges::replace(replicas, host, replicas_[vswitch][replica_index]);
+  replicas[replica_index] = host;
+  return compute_rack_risk(replicas);
+}
+
+bool Assignment::preserves_racks(Index vswitch, size_t replica_index, Index host) const {
+  const std::vector<Index>& replicas = replicas_[vswitch];
+  return !has_racks_ || predict_rack_risk(vswitch, replica_index, host) <=
+                            compute_rack_risk(std::ranges::count(replicas, kNoIndex) == 0
+                                                  ? replicas
+                                                  : fleet_.vswitches[vswitch].replicas);
+}
+
+Fit Assignment::classify_fit(Index host, const Load& load) const {
+  return planner::classify_fit(usages_[host] + load, fleet_.switches[host].capacity,
+                               fleet_.max_utilization, fleet_.switches[host].is_standby);
 }
 
 bool Assignment::is_machine_free(Index vswitch, size_t replica_index, Index host) const {
@@ -123,12 +182,16 @@ Index Assignment::find_target(Index vswitch, size_t replica_index, Index site,
                               const std::function<double(Index)>& get_cost_factor) const {
   const Load& load = fleet_.vswitches[vswitch].get_load(replica_index);
   Index target = kNoIndex;
-  std::pair lowest_rank(true, kInfinity);
+  const Index current = replicas_[vswitch][replica_index];
+  const bool is_local = current != kNoIndex && fleet_.switches[current].site == site;
+  std::tuple lowest_rank(std::numeric_limits<int>::max(), true, kInfinity);
   for (const Index host : hosts_by_site_[site]) {
-    const std::pair rank(
+    const std::tuple rank(
+        predict_rack_risk(vswitch, replica_index, host),
         fleet_.switches[host].is_standby && replica_counts_[host] == 0,
         compute_cost(vswitch, replica_index, host) * (get_cost_factor ? get_cost_factor(host) : 1));
-    if (rank < lowest_rank && host != replicas_[vswitch][replica_index] &&
+    if (rank < lowest_rank && host != current &&
+        (!is_local || preserves_racks(vswitch, replica_index, host)) &&
         has_capacity(host, load, max_utilization) &&
         is_machine_free(vswitch, replica_index, host) &&
         std::ranges::count(excluded_hosts, host) == 0) {
@@ -139,7 +202,19 @@ Index Assignment::find_target(Index vswitch, size_t replica_index, Index site,
   return target;
 }
 
-std::vector<Move> Assignment::list_moves() const {
+Index Assignment::find_gateway(Index attachment, Index site) const {
+  const Load& load = fleet_.attachments[attachment].load;
+  std::pair best(kInfinity, kNoIndex);
+  for (const Index gateway : fleet_.attachments[attachment].targets) {
+    if (fleet_.switches[gateway].site == site && gateway != gateways_[attachment].front() &&
+        classify_fit(gateway, load) == Fit::kWithHeadroom) {
+      best = std::min(best, {predict_utilization(gateway, load), gateway});
+    }
+  }
+  return best.second;
+}
+
+void Assignment::export_moves(Plan& plan) const {
   std::vector<size_t> move_counts_by_site(hosts_by_site_.size());
   std::vector<std::pair<size_t, Index>> order;
   for (Index vswitch = 0; vswitch < replicas_.size(); ++vswitch) {
@@ -150,12 +225,16 @@ std::vector<Move> Assignment::list_moves() const {
     }
   }
   std::ranges::sort(order);
-  std::vector<Move> moves;
-  moves.reserve(order.size());
   for (const auto& [rank, vswitch] : order) {
-    moves.push_back({vswitch, replicas_[vswitch]});
+    plan.moves.push_back({vswitch, replicas_[vswitch]});
   }
-  return moves;
+  for (Index attachment = 0; attachment < gateways_.size(); ++attachment) {
+    const Index gateway = gateways_[attachment].front();
+    if (std::ranges::count(fleet_.attachments[attachment].gateways, gateway) == 0) {
+      plan.attachment_moves.push_back({attachment, gateway});
+    }
+  }
+  plan.delay_changes = list_delay_changes(fleet_, *this);
 }
 
 }  // namespace zinnia::planner

@@ -2,17 +2,20 @@
 
 #include <span>
 
-#include "planner/fleet.h"
+#include "planner/policy.h"
 
 namespace zinnia::planner {
 
-// A tentative placement of every replica, with the resulting load of each switch. It starts as the
-// fleet's present placement.
+// A tentative placement of every replica and attachment, with the resulting load of each switch. It
+// starts as the fleet's present placement.
 class Assignment {
  public:
   explicit Assignment(const Fleet& fleet);
 
   const std::vector<Index>& get_replicas(Index vswitch) const { return replicas_[vswitch]; }
+  const std::vector<Index>& get_gateways(Index attachment) const { return gateways_[attachment]; }
+  // The primary's switch, or the gateways.
+  std::span<const Index> get_active_switches(Endpoint endpoint) const;
   const Load& get_usage(Index host) const { return usages_[host]; }
   double get_utilization(Index host) const;
   // The switches of `site` that accept replicas.
@@ -23,27 +26,45 @@ class Assignment {
   void set_replica(Index vswitch, size_t replica_index, Index host);
   // Exchanges the switches of the primary and of a backup.
   void promote_backup(Index vswitch, size_t replica_index);
+  void set_gateways(Index attachment, std::vector<Index> gateways);
 
   // Whether no other replica of `vswitch` is on the machine of `host`.
   bool is_machine_free(Index vswitch, size_t replica_index, Index host) const;
+  // See compute_rack_risk() in policy.h.
+  int compute_rack_risk(std::span<const Index> replicas) const;
+  // The same with the replica on `host`. If another one is there, they exchange their switches.
+  int predict_rack_risk(Index vswitch, size_t replica_index, Index host) const;
+  // Whether that does not exceed the present risk, or the fleet's while a replica has no switch.
+  bool preserves_racks(Index vswitch, size_t replica_index, Index host) const;
+  // With `load` added, and for every resource.
+  Fit classify_fit(Index host, const Load& load) const;
   // Whether `host` stays within `max_utilization` of each resource that `load` increases.
   bool has_capacity(Index host, const Load& load, const Load& max_utilization) const;
   // What the replica adds to the sum of the squared utilizations of `host`, taken without any
   // replica of `vswitch`. The sum over all switches is lowest when every resource is used evenly.
   // A shard's primary costs a multiple of that beside the primaries of its siblings.
   double compute_cost(Index vswitch, size_t replica_index, Index host) const;
-  // Returns the switch of `site` that can take the replica at the lowest cost, or kNoIndex. An
-  // empty switch on standby comes last.
+  // Returns the switch of `site` that can take the replica at the lowest rack risk and
+  // then the lowest cost, or kNoIndex. An empty switch on standby comes last at each risk. A move
+  // within the site must preserve the racks.
   Index find_target(Index vswitch, size_t replica_index, Index site, const Load& max_utilization,
                     std::span<const Index> excluded_hosts = {},
                     const std::function<double(Index)>& get_cost_factor = {}) const;
 
-  // One move for each changed vswitch. Sites take turns, so that consecutive moves can run at once.
-  std::vector<Move> list_moves() const;
+  // Returns the least utilized target of `attachment` in `site` that keeps its headroom, or
+  // kNoIndex.
+  Index find_gateway(Index attachment, Index site) const;
+  double predict_utilization(Index host, const Load& load) const;
+
+  // Sets the moves and the delay changes of `plan`. Sites take turns, so that consecutive moves can
+  // run at once.
+  void export_moves(Plan& plan) const;
 
  private:
   const Fleet& fleet_;
   std::vector<std::vector<Index>> replicas_;
+  std::vector<std::vector<Index>> gateways_;
+  bool has_racks_ = false;
   std::vector<Load> usages_;
   std::vector<int> primary_counts_;
   std::vector<int> replica_counts_;

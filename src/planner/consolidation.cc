@@ -65,7 +65,7 @@ class Consolidation {
       }
     }
     std::ranges::sort(plan_.vacated_switches);
-    plan_.moves = assignment_.list_moves();
+    assignment_.export_moves(plan_);
     return plan_;
   }
 
@@ -103,8 +103,8 @@ class Consolidation {
     }
   }
 
-  // The order in which switches are kept: the required ones, and then the machines take turns. A
-  // machine holds one replica of each vswitch, and the reserve must cover the largest machine.
+  // The order in which switches are kept: the required ones, and then the machines and racks take
+  // turns. Each holds one replica of each vswitch, and the reserve must cover the largest machine.
   std::vector<Index> rank_hosts(Index site, const Load& total, const Load& largest_limit) const {
     std::vector<Index> hosts = assignment_.get_hosts(site);
     sort_by_key(hosts, [&](Index host) {
@@ -120,10 +120,16 @@ class Consolidation {
   // Leaves the first `fixed_count` of `hosts` in front.
   void interleave_machines(std::vector<Index>& hosts, size_t fixed_count) const {
     std::map<Index, size_t> counts_by_machine;
-    std::map<Index, size_t> ranks;
+    std::map<std::pair<Index, size_t>, size_t> counts_by_rack_and_position;
+    std::map<Index, std::pair<size_t, size_t>> ranks;
     for (size_t index = 0; index < hosts.size(); ++index) {
-      const size_t position = ++counts_by_machine[fleet_.switches[hosts[index]].machine];
-      ranks[hosts[index]] = index < fixed_count ? 0 : position;
+      const Switch& host = fleet_.switches[hosts[index]];
+      const size_t position = ++counts_by_machine[host.machine];
+      const size_t rack_position =
+          host.rack == kNoIndex ? 1 : ++counts_by_rack_and_position[{host.rack, position}];
+      if (index >= fixed_count) {
+        ranks[hosts[index]] = {position, rack_position};
+      }
     }
     sort_by_key(hosts, [&](Index host) { return ranks[host]; });
   }
@@ -131,14 +137,18 @@ class Consolidation {
   // Steps of 1% bound the number of attempts.
   static size_t get_next_count(size_t count) { return count + 1 + count / 100; }
 
-  // The shortest prefix of `hosts` with enough machines and summed capacity to lose one machine.
+  // The shortest prefix of `hosts` with enough machines and summed capacity to lose one machine,
+  // or one rack if the site has a rack for each replica.
   size_t compute_min_count(Index site, std::span<const Index> hosts, const Load& total) const {
     const size_t machine_count =
         std::min(sites_[site].machine_count + 1, count_machines(fleet_, hosts));
+    const bool needs_rack_reserve =
+        count_racks(fleet_, hosts) >= std::max<size_t>(sites_[site].machine_count, 2);
     const auto is_needed = [&](const Index& host) {
       const std::span earlier(hosts.data(), &host);
       return earlier.empty() || is_required_[host] ||
              count_machines(fleet_, earlier) < machine_count ||
+             (needs_rack_reserve && !has_rack_reserve(fleet_, earlier, total, kFullUtilization)) ||
              (machine_count > 1 &&
               !has_machine_reserve(fleet_, earlier, total, fleet_.max_utilization));
     };

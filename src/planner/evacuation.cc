@@ -1,10 +1,12 @@
 #include "planner/evacuation.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <set>
 
 #include "base/sort_by_key.h"
+#include "planner/delay.h"
 #include "planner/machine_loss.h"
 
 namespace zinnia::planner {
@@ -13,6 +15,13 @@ namespace {
 // A backup's tables are already in use, so it is promoted at up to this multiple of the lowest
 // cost.
 constexpr double kPromotionCostRatio = 1.05;
+// Among gateways whose utilizations are this close, the attachment counts decide.
+constexpr double kLevelWidth = 0.1;
+
+struct SetShape {
+  size_t replica_count = 0;
+  bool site_diversity = false;
+};
 
 class Evacuation {
  public:
@@ -20,6 +29,7 @@ class Evacuation {
              const EvacuationOptions& options)
       : fleet_(fleet),
         allow_degraded_(options.allow_degraded),
+        target_sites_(options.target_sites),
         full_utilization_(options.allow_overload ? kOverloadUtilization : kFullUtilization),
         assignment_(fleet),
         is_evacuated_(fleet.switches.size()),
@@ -31,16 +41,24 @@ class Evacuation {
 
   Plan build_plan() {
     Plan plan;
+    remove_lanes();
+    std::set<Index> failed_slices;
     for (const Index vswitch : list_affected_vswitches()) {
-      const std::vector<Index>& replicas = fleet_.vswitches[vswitch].replicas;
-      const size_t replica_count = std::max<size_t>(replicas.size(), 2);
-      if (!place_vswitch(vswitch, replica_count) &&
-          !(allow_degraded_ && replica_count > 2 && place_vswitch(vswitch, 2))) {
-        assignment_.set_replicas(vswitch, replicas);
+      if (!place_vswitch(vswitch, kNoIndex)) {
         plan.unplaced_vswitches.push_back(vswitch);
+        if (has_rtt_bound(vswitch)) {
+          failed_slices.insert(fleet_.vswitches[vswitch].slice);
+        }
       }
     }
-    plan.moves = assignment_.list_moves();
+    for (const Index slice : failed_slices) {
+      if (place_in_one_site(fleet_.slices[slice])) {
+        std::erase_if(plan.unplaced_vswitches,
+                      [&](Index vswitch) { return fleet_.vswitches[vswitch].slice == slice; });
+      }
+    }
+    place_attachments(plan);
+    assignment_.export_moves(plan);
     // A pinned vswitch has only reserved its capacity, and moves in a later plan.
     std::erase_if(plan.moves,
                   [&](const Move& move) { return fleet_.vswitches[move.vswitch].is_pinned; });
@@ -67,6 +85,10 @@ class Evacuation {
       }
     }
     sort_largest_first(fleet_, affected, [&](Index host) { return is_evacuated_[host]; });
+    if (!target_sites_.empty()) {
+      // A slice without a bound must not take the only site that another one can use.
+      sort_by_key(affected, [&](Index index) { return !has_rtt_bound(index); });
+    }
     return affected;
   }
 
@@ -82,39 +104,230 @@ class Evacuation {
     return sites;
   }
 
-  bool is_within_bounds(const VSwitch& vswitch, Index site) const {
-    return (vswitch.required_site == kNoIndex || vswitch.required_site == site) &&
-           std::ranges::all_of(vswitch.gateway_sites, [&](Index gateway_site) {
-             return fleet_.site_rtts_ms[gateway_site][site] <= vswitch.max_rtt_ms;
-           });
+  Index get_site(Index host) const { return fleet_.switches[host].site; }
+
+  bool is_target_site(Index site) const {
+    return target_sites_.empty() || std::ranges::count(target_sites_, site) != 0;
   }
 
-  // Tries the primary's sites in order of distance, each first with and then without headroom.
-  bool place_vswitch(Index index, size_t replica_count) {
-    const VSwitch& vswitch = fleet_.vswitches[index];
-    const Index origin = fleet_.switches[vswitch.replicas.front()].site;
-    const bool moves_primary = is_evacuated_[vswitch.replicas.front()];
-    const bool may_stay =
-        !moves_primary || vswitch.required_site == kNoIndex || vswitch.required_site == origin;
-    const auto place_in_site = [&](Index site) {
-      return place_replicas(index, replica_count, site, fleet_.max_utilization,
-                            vswitch.avoided_switches) ||
-             place_without_headroom(index, replica_count, site);
-    };
-    const bool is_placed = std::ranges::any_of(get_sites_by_distance(origin), [&](Index site) {
-      return (site == origin ? may_stay : moves_primary && is_within_bounds(vswitch, site)) &&
-             place_in_site(site);
+  bool has_rtt_bound(Index vswitch) const {
+    const Index slice = fleet_.vswitches[vswitch].slice;
+    return slice != kNoIndex && fleet_.slices[slice].max_rtt_ms != kInfinity;
+  }
+
+  bool is_unplaced(Endpoint endpoint) const {
+    const Index host = assignment_.get_active_switches(endpoint).front();
+    return host == kNoIndex || is_evacuated_[host];
+  }
+
+  void remove_lanes() {
+    for (Index index = 0; index < fleet_.attachments.size(); ++index) {
+      std::vector<Index> gateways = fleet_.attachments[index].gateways;
+      if (std::erase_if(gateways, [&](Index host) { return is_evacuated_[host]; }) != 0 &&
+          !gateways.empty()) {
+        assignment_.set_gateways(index, std::move(gateways));
+      }
+    }
+  }
+
+  // The targets that keep the RTT bound of every primary whose site is decided.
+  std::vector<Index> list_valid_gateways(Index index) const {
+    const Attachment& attachment = fleet_.attachments[index];
+    std::vector<Index> gateways;
+    std::ranges::copy_if(attachment.targets, std::back_inserter(gateways), [&](Index gateway) {
+      return !is_evacuated_[gateway] && is_target_site(get_site(gateway)) &&
+             std::ranges::all_of(fleet_.slices[attachment.slice].vswitches, [&](Index vswitch) {
+               return is_unplaced({false, vswitch}) ||
+                      keeps_rtt_bound(fleet_, vswitch,
+                                      get_site(assignment_.get_replicas(vswitch).front()), index,
+                                      gateway);
+             });
     });
-    // A primary that is already outside `required_site` stays in its site as the last choice.
-    return is_placed || (!may_stay && place_in_site(origin));
+    return gateways;
+  }
+
+  void place_attachments(Plan& plan) {
+    std::vector<Index> indexes;
+    std::vector<size_t> counts(fleet_.switches.size());
+    for (Index index = 0; index < fleet_.attachments.size(); ++index) {
+      for (const Index gateway : assignment_.get_gateways(index)) {
+        ++counts[gateway];
+      }
+      if (is_unplaced({true, index}) && !fleet_.attachments[index].targets.empty()) {
+        indexes.push_back(index);
+      }
+    }
+    sort_by_key(indexes, [&](Index index) { return -fleet_.attachments[index].load[kPackets]; });
+    for (const Index index : indexes) {
+      const Attachment& attachment = fleet_.attachments[index];
+      const std::vector<Index> gateways = list_valid_gateways(index);
+      if (gateways.empty()) {
+        plan.unplaced_attachments.push_back(index);
+        continue;
+      }
+      const Index origin = get_site(attachment.gateways.front());
+      const Index target = std::ranges::min(gateways, {}, [&](Index gateway) {
+        const Index site = get_site(gateway);
+        const Fit fit = assignment_.classify_fit(gateway, attachment.load);
+        return std::tuple(
+            fit == Fit::kOverloaded, site != origin, sum_link_rtts_ms(attachment.neighbors, site),
+            fit,
+            std::floor(assignment_.predict_utilization(gateway, attachment.load) / kLevelWidth),
+            counts[gateway]);
+      });
+      ++counts[target];
+      assignment_.set_gateways(index, {target});
+    }
+  }
+
+  // Whole milliseconds, so that jitter does not decide between equally distant sites. An unplaced
+  // attachment counts with its nearest valid gateway, and an unplaced vswitch does not count.
+  double sum_link_rtts_ms(const std::vector<Endpoint>& neighbors, Index site) const {
+    double sum_ms = 0;
+    for (const Endpoint neighbor : neighbors) {
+      if (!is_unplaced(neighbor)) {
+        sum_ms += find_max_rtt_ms(fleet_, site, assignment_.get_active_switches(neighbor));
+      } else if (neighbor.is_attachment) {
+        double rtt_ms = kInfinity;
+        for (const Index gateway : list_valid_gateways(neighbor.index)) {
+          rtt_ms = std::min(rtt_ms, fleet_.site_rtts_ms[site][get_site(gateway)]);
+        }
+        sum_ms += rtt_ms;
+      }
+    }
+    return std::floor(sum_ms);
+  }
+
+  // Adjacent unplaced vswitches will follow the first one, so their neighbors count as its own.
+  std::vector<Endpoint> list_group_neighbors(Index index) const {
+    std::set<Endpoint> visited{{false, index}};
+    std::vector<Endpoint> endpoints{{false, index}};
+    for (size_t next = 0; next < endpoints.size(); ++next) {
+      if (const Endpoint endpoint = endpoints[next];
+          !endpoint.is_attachment && is_unplaced(endpoint)) {
+        std::ranges::copy_if(fleet_.vswitches[endpoint.index].neighbors,
+                             std::back_inserter(endpoints),
+                             [&](Endpoint neighbor) { return visited.insert(neighbor).second; });
+      }
+    }
+    return endpoints;
+  }
+
+  // Whether each attachment of the slice has, or can get, a gateway within the bound of `site`.
+  bool is_within_rtt_bound(Index index, Index site) const {
+    return !has_rtt_bound(index) ||
+           std::ranges::all_of(
+               fleet_.slices[fleet_.vswitches[index].slice].attachments, [&](Index attachment) {
+                 const auto is_valid = [&](Index gateway) {
+                   return keeps_rtt_bound(fleet_, index, site, attachment, gateway);
+                 };
+                 const std::vector<Index> targets = is_unplaced({true, attachment})
+                                                        ? list_valid_gateways(attachment)
+                                                        : std::vector<Index>();
+                 return targets.empty()
+                            ? std::ranges::all_of(assignment_.get_gateways(attachment), is_valid)
+                            : std::ranges::any_of(targets, is_valid);
+               });
+  }
+
+  // The other sites to which an unplaced primary may move, best first.
+  std::vector<Index> list_remote_sites(Index index, Index preferred_site) {
+    const VSwitch& vswitch = fleet_.vswitches[index];
+    const Index origin = get_site(vswitch.replicas.front());
+    const Index required_site = target_sites_.empty() ? vswitch.required_site : kNoIndex;
+    std::vector<Index> sites = get_sites_by_distance(origin);
+    std::erase_if(sites, [&](Index site) {
+      return site == origin || !is_target_site(site) ||
+             (required_site != kNoIndex && site != required_site) ||
+             !is_within_rtt_bound(index, site);
+    });
+    const std::vector<Endpoint> neighbors = list_group_neighbors(index);
+    sort_by_key(sites, [&](Index site) {
+      return std::pair(site != preferred_site, sum_link_rtts_ms(neighbors, site));
+    });
+    return sites;
+  }
+
+  // The first primary of a slice restricts its gateways, and those restrict the other primaries.
+  // This tries each site as the preferred one of all, and changes nothing if none works.
+  bool place_in_one_site(const Slice& slice) {
+    std::vector<Move> former;
+    for (const Index index : slice.vswitches) {
+      if (std::ranges::any_of(fleet_.vswitches[index].replicas,
+                              [&](Index host) { return is_evacuated_[host]; })) {
+        former.push_back({index, assignment_.get_replicas(index)});
+      }
+    }
+    for (Index site = 0; site < fleet_.site_rtts_ms.size() && former.size() > 1; ++site) {
+      for (const Move& move : former) {
+        assignment_.set_replicas(move.vswitch, fleet_.vswitches[move.vswitch].replicas);
+      }
+      if (is_target_site(site) && std::ranges::all_of(former, [&](const Move& move) {
+            return place_vswitch(move.vswitch, site);
+          })) {
+        return true;
+      }
+    }
+    for (const Move& move : former) {
+      assignment_.set_replicas(move.vswitch, move.replicas);
+    }
+    return false;
+  }
+
+  // Restores the present replicas if it fails.
+  bool place_vswitch(Index index, Index preferred_site) {
+    const VSwitch& vswitch = fleet_.vswitches[index];
+    const size_t replica_count = std::max<size_t>(vswitch.replicas.size(), 2);
+    const auto place_any_count = [&](bool site_diversity) {
+      return place_set(index, {replica_count, site_diversity}, preferred_site) ||
+             (allow_degraded_ && replica_count > 2 &&
+              place_set(index, {2, site_diversity}, preferred_site));
+    };
+    return place_any_count(vswitch.site_diversity) ||
+           (allow_degraded_ && vswitch.site_diversity && place_any_count(false));
+  }
+
+  bool place_set(Index index, SetShape shape, Index preferred_site) {
+    const VSwitch& vswitch = fleet_.vswitches[index];
+    const Index origin = get_site(vswitch.replicas.front());
+    if (!is_evacuated_[vswitch.replicas.front()]) {
+      return place_in_site(index, shape, origin);
+    }
+    const bool may_stay = (vswitch.required_site == kNoIndex || vswitch.required_site == origin) &&
+                          is_within_rtt_bound(index, origin);
+    // A primary whose own site is outside its bounds stays there as the last choice.
+    return (may_stay && place_in_site(index, shape, origin)) ||
+           std::ranges::any_of(list_remote_sites(index, preferred_site),
+                               [&](Index site) { return place_in_site(index, shape, site); }) ||
+           (!may_stay && place_in_site(index, shape, origin));
+  }
+
+  // Gives up headroom if nothing else fits, or if that lowers the rack risk. Restores the present
+  // replicas if it fails.
+  bool place_in_site(Index index, SetShape shape, Index site) {
+    const VSwitch& vswitch = fleet_.vswitches[index];
+    if (place_replicas(index, shape, site, fleet_.max_utilization, vswitch.avoided_switches)) {
+      const std::vector<Index> replicas = assignment_.get_replicas(index);
+      const int risk = assignment_.compute_rack_risk(replicas);
+      if (risk > 0 &&
+          !(place_replicas(index, shape, site, full_utilization_, vswitch.avoided_switches) &&
+            assignment_.compute_rack_risk(assignment_.get_replicas(index)) < risk)) {
+        assignment_.set_replicas(index, replicas);
+      }
+      return true;
+    }
+    if (place_without_headroom(index, shape, site)) {
+      return true;
+    }
+    assignment_.set_replicas(index, vswitch.replicas);
+    return false;
   }
 
   // Admits avoided switches as needed, those with the fewest failures first.
-  bool place_without_headroom(Index index, size_t replica_count, Index site) {
+  bool place_without_headroom(Index index, SetShape shape, Index site) {
     const std::vector<Index>& failures = fleet_.vswitches[index].avoided_switches;
     std::vector<Index> avoided = failures;
-    for (int count = 1; !place_replicas(index, replica_count, site, full_utilization_, avoided);
-         ++count) {
+    for (int count = 1; !place_replicas(index, shape, site, full_utilization_, avoided); ++count) {
       if (avoided.empty()) {
         return false;
       }
@@ -141,48 +354,54 @@ class Evacuation {
   }
 
   // Assigns `primary` and the backups that can stay. Returns the index of the first missing backup.
-  size_t keep_replicas(Index index, size_t replica_count, Index site, Index primary,
+  size_t keep_replicas(Index index, SetShape shape, Index site, Index primary,
                        std::span<const Index> avoided) {
     const VSwitch& vswitch = fleet_.vswitches[index];
     std::vector<Index> replicas{primary};
     std::ranges::copy_if(vswitch.replicas, std::back_inserter(replicas), [&](Index host) {
       return host != primary && !is_evacuated_[host] && fleet_.switches[host].is_available &&
              std::ranges::count(avoided, host) == 0 &&
-             !(vswitch.site_diversity && fleet_.switches[host].site == site);
+             !(shape.site_diversity && fleet_.switches[host].site == site);
     });
-    const size_t kept_count = std::min(replicas.size(), replica_count);
-    replicas.resize(replica_count, kNoIndex);
+    const size_t kept_count = std::min(replicas.size(), shape.replica_count);
+    replicas.resize(shape.replica_count, kNoIndex);
     assignment_.set_replicas(index, std::move(replicas));
     return kept_count;
   }
 
   // A promotion needs a new backup, so it copies as much as a primary on a new switch.
-  Index choose_primary(Index index, size_t replica_count, Index site, const Load& max_utilization,
+  Index choose_primary(Index index, SetShape shape, Index site, const Load& max_utilization,
                        std::span<const Index> avoided) {
-    assignment_.set_replicas(index, std::vector(replica_count, kNoIndex));
+    assignment_.set_replicas(index, std::vector(shape.replica_count, kNoIndex));
     const Index backup = choose_promoted_backup(index, site, max_utilization, avoided);
-    keep_replicas(index, replica_count, site, kNoIndex, avoided);
+    keep_replicas(index, shape, site, kNoIndex, avoided);
     const Index other = assignment_.find_target(index, 0, site, max_utilization, avoided);
     if (backup == kNoIndex || other == kNoIndex) {
       return std::min(backup, other);
     }
-    const bool is_promoted = fleet_.switches[other].is_standby ||
+    const bool shares_rack = assignment_.predict_rack_risk(index, 0, other) >
+                             assignment_.compute_rack_risk(assignment_.get_replicas(index));
+    // Of two backups in one rack, neither should become the primary.
+    if (!shares_rack && assignment_.compute_rack_risk(assignment_.get_replicas(index)) > 0) {
+      return other;
+    }
+    const bool is_promoted = fleet_.switches[other].is_standby || shares_rack ||
                              assignment_.compute_cost(index, 0, backup) <=
                                  kPromotionCostRatio * assignment_.compute_cost(index, 0, other);
     return is_promoted ? backup : other;
   }
 
-  bool place_replicas(Index index, size_t replica_count, Index site, const Load& max_utilization,
+  bool place_replicas(Index index, SetShape shape, Index site, const Load& max_utilization,
                       std::span<const Index> avoided) {
     const VSwitch& vswitch = fleet_.vswitches[index];
     Index primary = vswitch.replicas.front();
     if (is_evacuated_[primary]) {
-      primary = choose_primary(index, replica_count, site, max_utilization, avoided);
+      primary = choose_primary(index, shape, site, max_utilization, avoided);
     }
-    size_t next_index = keep_replicas(index, replica_count, site, primary, avoided);
+    size_t next_index = keep_replicas(index, shape, site, primary, avoided);
     for (const Index backup_site : get_sites_by_distance(site)) {
-      while (primary != kNoIndex && next_index < replica_count &&
-             !(vswitch.site_diversity && backup_site == site)) {
+      while (primary != kNoIndex && next_index < shape.replica_count &&
+             (backup_site == site ? !shape.site_diversity : is_target_site(backup_site))) {
         Index host =
             assignment_.find_target(index, next_index, backup_site, max_utilization, avoided);
         if (host == kNoIndex) {
@@ -196,11 +415,12 @@ class Evacuation {
         assignment_.set_replica(index, next_index++, host);
       }
     }
-    return primary != kNoIndex && next_index == replica_count;
+    return primary != kNoIndex && next_index == shape.replica_count;
   }
 
   const Fleet& fleet_;
   bool allow_degraded_;
+  std::vector<Index> target_sites_;
   Load full_utilization_;
   Assignment assignment_;
   std::vector<bool> is_evacuated_;

@@ -1,6 +1,6 @@
 #pragma once
 
-// The planner's input and output. Switches, machines, sites and vswitches are named by index.
+// The planner's input and output. Everything is named by its index.
 
 #include <array>
 #include <cstdint>
@@ -45,12 +45,14 @@ inline constexpr size_t kPreferredPeerCount = 4;
 struct Switch {
   Index site = 0;
   Index machine = 0;
+  // kNoIndex if its machine shares a rack with no other.
+  Index rack = kNoIndex;
   Load capacity{{kInfinity, kInfinity, kInfinity, 1}};
   // Measured load that the replicas' loads do not explain. May be negative.
   Load background{};
   // Connected, and not suspected of having failed.
   bool is_available = true;
-  // Takes no new replica and no new primary role.
+  // Takes no new replica and no new primary role. Set for every gateway.
   bool is_cordoned = false;
   // Takes a replica only if no other switch of its site has headroom for it.
   bool is_standby = false;
@@ -61,6 +63,14 @@ struct Switch {
   bool is_in_service() const { return accepts_replicas() && !is_standby; }
 };
 
+// A vswitch or an attachment.
+struct Endpoint {
+  bool is_attachment = false;
+  Index index = 0;
+
+  auto operator<=>(const Endpoint&) const = default;
+};
+
 struct VSwitch {
   // The primary's switch, then the backups'.
   std::vector<Index> replicas;
@@ -68,15 +78,15 @@ struct VSwitch {
   Load backup_load{};
   // Must stay as it is, for example during a move. Its load still counts.
   bool is_pinned = false;
-  // Has just been rebalanced, and must not move again to relieve a hotspot.
+  // Has just been rebalanced, and moves again only to end an overload.
   bool is_in_cooldown = false;
   // Keeps the backups outside the primary's site.
   bool site_diversity = false;
   // If set, the only site to which the primary may move.
   Index required_site = kNoIndex;
-  // The primary may move only to sites within `max_rtt_ms` of all `gateway_sites`.
-  double max_rtt_ms = kInfinity;
-  std::vector<Index> gateway_sites;
+  Index slice = kNoIndex;
+  // The other end of each link.
+  std::vector<Endpoint> neighbors;
   // Switches to which a move has failed, once per failure. An evacuation uses them last, and a
   // spread never.
   std::vector<Index> avoided_switches;
@@ -90,9 +100,33 @@ struct VSwitch {
   }
 };
 
+struct Attachment {
+  // The active gateway, or that of each lane.
+  std::vector<Index> gateways;
+  // The gateways to which it can move now. Empty with lanes.
+  std::vector<Index> targets;
+  // That of lanes is in Switch::background.
+  Load load{};
+  // Where it started, or where a request or a rebalance last put it.
+  Index home = kNoIndex;
+  // As in VSwitch.
+  bool is_in_cooldown = false;
+  Index slice = 0;
+  std::vector<Endpoint> neighbors;
+};
+
+struct Slice {
+  // The bound on the RTT between each primary and each gateway.
+  double max_rtt_ms = kInfinity;
+  std::vector<Index> vswitches;
+  std::vector<Index> attachments;
+};
+
 struct Fleet {
   std::vector<Switch> switches;
   std::vector<VSwitch> vswitches;
+  std::vector<Attachment> attachments;
+  std::vector<Slice> slices;
   // A square matrix over all sites; kInfinity where unknown.
   std::vector<std::vector<double>> site_rtts_ms;
   // The usable share of each capacity. The rest is headroom for failover.
@@ -108,18 +142,38 @@ struct Move {
   std::vector<Index> replicas;
 };
 
+struct AttachmentMove {
+  Index attachment = 0;
+  Index target = 0;
+};
+
+// The round trip over the WAN, on the path of a slice to which a plan adds most.
+struct DelayChange {
+  Index slice = 0;
+  double rtt_ms = 0;
+  double planned_rtt_ms = 0;
+};
+
 struct Plan {
   // At most one per vswitch, in the order in which they should start.
   std::vector<Move> moves;
+  std::vector<AttachmentMove> attachment_moves;
+  // For each slice in which a primary or an attachment changes its site.
+  std::vector<DelayChange> delay_changes;
   // Of a consolidation: the switches that it puts on standby, and those that it takes off standby.
   std::vector<Index> vacated_switches;
   std::vector<Index> activated_switches;
   // Of an evacuation: the vswitches for which no valid replica set exists.
   std::vector<Index> unplaced_vswitches;
+  // The same for the attachments that have targets, but none in a valid site.
+  std::vector<Index> unplaced_attachments;
   // Of a rebalance: the switches that stay above the threshold.
   std::vector<Index> remaining_hotspots;
-  // Of a rebalance or a spread: the vswitches that move towards their home, sorted.
+  // Of a rebalance or a spread: the endpoints that move towards their home, sorted.
   std::vector<Index> returned_vswitches;
+  std::vector<Index> returned_attachments;
+  // The same for the vswitches whose backups move out of a shared rack.
+  std::vector<Index> separated_vswitches;
   // Of an evacuation or a consolidation: per site, a machine whose loss would overload a switch.
   std::vector<Index> critical_machines;
 };

@@ -3,8 +3,30 @@
 #include <algorithm>
 #include <tuple>
 
+#include "planner/delay.h"
+
 namespace zinnia::planner {
 namespace {
+
+// The site to which the primary returns.
+Index get_home_site(const Fleet& fleet, const VSwitch& vswitch) {
+  if (!vswitch.home.empty() && vswitch.home.front() != kNoIndex) {
+    return fleet.switches[vswitch.home.front()].site;
+  }
+  if (vswitch.required_site != kNoIndex) {
+    return vswitch.required_site;
+  }
+  const Index site = fleet.switches[vswitch.replicas.front()].site;
+  // A shard that a split has created beside displaced siblings returns with them.
+  for (const Index index : vswitch.siblings) {
+    const VSwitch& sibling = fleet.vswitches[index];
+    if (!sibling.home.empty() && sibling.home.front() != kNoIndex &&
+        fleet.switches[sibling.replicas.front()].site == site) {
+      return fleet.switches[sibling.home.front()].site;
+    }
+  }
+  return site;
+}
 
 // The return of one vswitch.
 class HomeReturn {
@@ -24,7 +46,7 @@ class HomeReturn {
         replace_substitute(home, home_index == 0);
       }
     }
-    if (!restore_primary() || !restore_diversity()) {
+    if (!(restore_primary() || move_to_home_site()) || !restore_diversity() || raises_rack_risk()) {
       assignment_.set_replicas(index_, vswitch_.replicas);
     }
     return replicas_ != vswitch_.replicas;
@@ -36,7 +58,40 @@ class HomeReturn {
   bool can_take_load(Index host, const Load& load) const {
     return fleet_.switches[host].is_in_service() &&
            std::ranges::count(vswitch_.avoided_switches, host) == 0 &&
-           assignment_.has_capacity(host, load, fleet_.max_utilization);
+           assignment_.classify_fit(host, load) == Fit::kWithHeadroom;
+  }
+
+  // A switch that lacks headroom in a resource which the replica does not use is no target either.
+  Index find_target(size_t replica_index, Index site, std::vector<Index> excluded_hosts) const {
+    std::ranges::copy_if(
+        assignment_.get_hosts(site), std::back_inserter(excluded_hosts), [&](Index host) {
+          return assignment_.classify_fit(host, vswitch_.get_load(replica_index)) > Fit::kOnStandby;
+        });
+    return assignment_.find_target(index_, replica_index, site, fleet_.max_utilization,
+                                   excluded_hosts);
+  }
+
+  // Nearer replicas are worth a shared rack, as in a first placement.
+  bool raises_rack_risk() const {
+    const auto get_host_site = [&](Index host) { return get_site(host); };
+    return assignment_.compute_rack_risk(replicas_) >
+               assignment_.compute_rack_risk(vswitch_.replicas) &&
+           std::ranges::is_permutation(replicas_, vswitch_.replicas, {}, get_host_site,
+                                       get_host_site);
+  }
+
+  // For a primary without a usable home switch. Returns whether its site has room for it.
+  bool move_to_home_site() {
+    const Index site = get_home_site(fleet_, vswitch_);
+    for (size_t index = 0; index < (vswitch_.site_diversity ? 1 : replicas_.size()); ++index) {
+      const Index target = get_site(replicas_[index]) != site
+                               ? find_target(index, site, vswitch_.avoided_switches)
+                               : kNoIndex;
+      if (target != kNoIndex) {
+        assignment_.set_replica(index_, index, target);
+      }
+    }
+    return get_site(replicas_.front()) == site;
   }
 
   // How many more replicas `site` has than it had at home.
@@ -66,8 +121,7 @@ class HomeReturn {
     Index target = can_take_load(home, vswitch_.get_load(substitute)) ? home : kNoIndex;
     if (target == kNoIndex && count_excess_replicas(get_site(home)) < 0 &&
         get_site(replicas_[substitute]) != get_site(home)) {
-      target = assignment_.find_target(index_, substitute, get_site(home), fleet_.max_utilization,
-                                       vswitch_.home);
+      target = find_target(substitute, get_site(home), vswitch_.home);
     }
     if (target != kNoIndex) {
       assignment_.set_replica(index_, substitute, target);
@@ -76,8 +130,8 @@ class HomeReturn {
 
   // Returns whether the primary is in its home site afterwards.
   bool restore_primary() {
-    const Index home = vswitch_.home.front();
-    const Index site = get_site(home != kNoIndex ? home : vswitch_.replicas.front());
+    const Index home = vswitch_.home.empty() ? kNoIndex : vswitch_.home.front();
+    const Index site = get_home_site(fleet_, vswitch_);
     for (size_t index = 1; index < replicas_.size(); ++index) {
       const Index host = replicas_[index];
       if ((host == home || (get_site(host) == site && get_site(replicas_.front()) != site)) &&
@@ -97,8 +151,7 @@ class HomeReturn {
       if (get_site(replicas_[index]) != site) {
         continue;
       }
-      const Index target = assignment_.find_target(
-          index_, index, former_site, fleet_.max_utilization, vswitch_.avoided_switches);
+      const Index target = find_target(index, former_site, vswitch_.avoided_switches);
       if (former_site == site || target == kNoIndex) {
         return false;
       }
@@ -115,20 +168,98 @@ class HomeReturn {
   const std::vector<Index>& replicas_;
 };
 
-}  // namespace
+bool return_attachment(const Fleet& fleet, Index index, Assignment& assignment) {
+  const Attachment& attachment = fleet.attachments[index];
+  const Index home_site = fleet.switches[attachment.home].site;
+  Index target = kNoIndex;
+  if (std::ranges::count(attachment.targets, attachment.home) != 0 &&
+      assignment.classify_fit(attachment.home, attachment.load) == Fit::kWithHeadroom) {
+    target = attachment.home;
+  } else if (fleet.switches[attachment.gateways.front()].site != home_site) {
+    target = assignment.find_gateway(index, home_site);
+  }
+  if (target != kNoIndex) {
+    assignment.set_gateways(index, {target});
+  }
+  return target != kNoIndex;
+}
 
-std::vector<Index> return_replicas(const Fleet& fleet, Index site, Assignment& assignment) {
-  std::vector<Index> returned;
-  for (Index index = 0; index < fleet.vswitches.size(); ++index) {
-    const bool is_selected = std::ranges::any_of(fleet.vswitches[index].home, [&](Index home) {
-      return home != kNoIndex && (site == kNoIndex || fleet.switches[home].site == site);
-    });
-    if (is_selected && fleet.can_move(index) &&
-        HomeReturn(fleet, assignment, index).move_replicas()) {
-      returned.push_back(index);
+// If only a part of a slice can return, that may exceed its RTT bound. Undoes the returns of each
+// such pair of a vswitch and an attachment, and returns whether there was one.
+bool undo_partial_returns(const Fleet& fleet, const Slice& slice, Assignment& assignment,
+                          Plan& plan) {
+  const auto get_site = [&](Index host) { return fleet.switches[host].site; };
+  bool has_changed = false;
+  for (const Index vswitch : slice.vswitches) {
+    for (const Index index : slice.attachments) {
+      const Attachment& attachment = fleet.attachments[index];
+      const Index site = get_site(assignment.get_replicas(vswitch).front());
+      const auto is_valid = [&](Index gateway) {
+        // A request may have chosen homes that exceed the bound.
+        return keeps_rtt_bound(fleet, vswitch, site, index, gateway) ||
+               (site == get_home_site(fleet, fleet.vswitches[vswitch]) &&
+                (attachment.home == kNoIndex || get_site(attachment.home) == get_site(gateway)));
+      };
+      if (!std::ranges::all_of(assignment.get_gateways(index), is_valid)) {
+        assignment.set_replicas(vswitch, fleet.vswitches[vswitch].replicas);
+        assignment.set_gateways(index, attachment.gateways);
+        std::erase(plan.returned_vswitches, vswitch);
+        std::erase(plan.returned_attachments, index);
+        has_changed = true;
+      }
     }
   }
-  return returned;
+  return has_changed;
+}
+
+// Returns whether it has moved a backup.
+bool separate_racks(const Fleet& fleet, Index index, Index site, Assignment& assignment) {
+  const std::vector<Index>& replicas = assignment.get_replicas(index);
+  const int former_risk = assignment.compute_rack_risk(replicas);
+  int risk = former_risk;
+  for (size_t backup = 1; backup < replicas.size() && risk > 0; ++backup) {
+    const Index backup_site = fleet.switches[replicas[backup]].site;
+    const Index target = assignment.find_target(index, backup, backup_site, fleet.max_utilization,
+                                                fleet.vswitches[index].avoided_switches);
+    if (target != kNoIndex && (site == kNoIndex || site == backup_site) &&
+        assignment.predict_rack_risk(index, backup, target) < risk) {
+      assignment.set_replica(index, backup, target);
+      risk = assignment.compute_rack_risk(replicas);
+    }
+  }
+  return risk < former_risk;
+}
+
+}  // namespace
+
+void return_endpoints(const Fleet& fleet, Index site, Assignment& assignment, Plan& plan) {
+  const auto is_selected = [&](Index home) {
+    return home != kNoIndex && (site == kNoIndex || fleet.switches[home].site == site);
+  };
+  for (Index index = 0; index < fleet.vswitches.size(); ++index) {
+    const VSwitch& vswitch = fleet.vswitches[index];
+    const Index home_site = get_home_site(fleet, vswitch);
+    const bool is_outside_site = fleet.switches[vswitch.replicas.front()].site != home_site &&
+                                 (site == kNoIndex || site == home_site);
+    if ((is_outside_site || std::ranges::any_of(vswitch.home, is_selected)) &&
+        fleet.can_move(index) && HomeReturn(fleet, assignment, index).move_replicas()) {
+      plan.returned_vswitches.push_back(index);
+    }
+  }
+  for (Index index = 0; index < fleet.attachments.size(); ++index) {
+    if (is_selected(fleet.attachments[index].home) && return_attachment(fleet, index, assignment)) {
+      plan.returned_attachments.push_back(index);
+    }
+  }
+  for (const Slice& slice : fleet.slices) {
+    while (slice.max_rtt_ms != kInfinity && undo_partial_returns(fleet, slice, assignment, plan)) {
+    }
+  }
+  for (Index index = 0; index < fleet.vswitches.size(); ++index) {
+    if (fleet.can_move(index) && separate_racks(fleet, index, site, assignment)) {
+      plan.separated_vswitches.push_back(index);
+    }
+  }
 }
 
 }  // namespace zinnia::planner

@@ -4,9 +4,10 @@
 
 namespace zinnia::planner {
 
-// Moves displaced replicas back to VSwitch::home, or to the site of a home switch that is out of
-// service, within fleet.max_utilization. Returns the sorted vswitches that it changed. `site`
-// selects home switches, and is kNoIndex for all.
-std::vector<Index> return_replicas(const Fleet& fleet, Index site, Assignment& assignment);
+// Moves displaced replicas and attachments back to their home, or else to its site, and a primary
+// without a home to its required site. Then moves backups out of shared racks. Every target keeps
+// its headroom. Lists the changed endpoints in `plan`. `site` selects the destination, and is
+// kNoIndex for all.
+void return_endpoints(const Fleet& fleet, Index site, Assignment& assignment, Plan& plan);
 
 }  // namespace zinnia::planner

@@ -123,20 +123,18 @@ class MachineLoss {
   size_t next_host_index_ = 0;
 };
 
-}  // namespace
-
-size_t count_machines(const Fleet& fleet, std::span<const Index> hosts) {
-  std::set<Index> machines;
+size_t count_domains(const Fleet& fleet, std::span<const Index> hosts, Index Switch::* domain) {
+  std::set<Index> domains;
   for (const Index host : hosts) {
-    machines.insert(fleet.switches[host].machine);
+    domains.insert(fleet.switches[host].*domain);
   }
-  return machines.size();
+  return domains.size() - domains.count(kNoIndex);
 }
 
-bool has_machine_reserve(const Fleet& fleet, std::span<const Index> hosts, const Load& total,
-                         const Load& max_utilization) {
+bool has_reserve(const Fleet& fleet, std::span<const Index> hosts, const Load& total,
+                 const Load& max_utilization, Index Switch::* domain) {
   return std::ranges::all_of(kResources, [&](Resource resource) {
-    std::map<Index, double> limits_by_machine;
+    std::map<Index, double> limits_by_domain;
     double sum = 0;
     double largest = 0;
     for (const Index host : hosts) {
@@ -145,10 +143,32 @@ bool has_machine_reserve(const Fleet& fleet, std::span<const Index> hosts, const
           std::min(max_utilization[resource] * fleet.switches[host].capacity[resource],
                    2 * std::max(total[resource], 0.0));
       sum += limit;
-      largest = std::max(largest, limits_by_machine[fleet.switches[host].machine] += limit);
+      if (const Index index = fleet.switches[host].*domain; index != kNoIndex) {
+        largest = std::max(largest, limits_by_domain[index] += limit);
+      }
     }
     return total[resource] <= sum - largest;
   });
+}
+
+}  // namespace
+
+size_t count_machines(const Fleet& fleet, std::span<const Index> hosts) {
+  return count_domains(fleet, hosts, &Switch::machine);
+}
+
+size_t count_racks(const Fleet& fleet, std::span<const Index> hosts) {
+  return count_domains(fleet, hosts, &Switch::rack);
+}
+
+bool has_machine_reserve(const Fleet& fleet, std::span<const Index> hosts, const Load& total,
+                         const Load& max_utilization) {
+  return has_reserve(fleet, hosts, total, max_utilization, &Switch::machine);
+}
+
+bool has_rack_reserve(const Fleet& fleet, std::span<const Index> hosts, const Load& total,
+                      const Load& max_utilization) {
+  return has_reserve(fleet, hosts, total, max_utilization, &Switch::rack);
 }
 
 Index find_critical_machine(const Fleet& fleet, const Assignment& assignment,

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <tuple>
 
+#include "planner/policy.h"
+
 namespace zinnia {
 namespace {
 
@@ -40,19 +42,23 @@ absl::Status check_capacity(const Candidate& candidate, Resources demand) {
   return absl::OkStatus();
 }
 
-enum class Fit : uint8_t { kWithHeadroom, kOnStandby, kWithoutHeadroom, kOverloaded };
+planner::Fit classify_fit(const Candidate& candidate, const Resources& demand,
+                          const planner::Load& max_utilization) {
+  return planner::classify_fit(convert_usage(candidate.usage) + convert_usage(demand),
+                               convert_capacity(candidate.capacity), max_utilization,
+                               candidate.is_standby);
+}
 
-Fit classify_fit(const Candidate& candidate, const Resources& demand,
-                 const planner::Load& max_utilization) {
-  const planner::Load usage = convert_usage(candidate.usage) + convert_usage(demand);
-  const planner::Load capacity = convert_capacity(candidate.capacity);
-  if (planner::exceeds_limit(usage, capacity, planner::kFullUtilization)) {
-    return Fit::kOverloaded;
-  }
-  if (planner::exceeds_limit(usage, capacity, max_utilization)) {
-    return Fit::kWithoutHeadroom;
-  }
-  return candidate.is_standby ? Fit::kOnStandby : Fit::kWithHeadroom;
+// With `candidate` inserted into `selection` at `index`.
+int predict_rack_risk(const Selection& selection, size_t index, const Candidate& candidate) {
+  const auto get_replica = [&](size_t position) {
+    return position == index ? &candidate : selection[position - (position > index ? 1 : 0)];
+  };
+  return planner::compute_rack_risk(selection.size() + 1, [&](size_t first, size_t second) {
+    return !get_replica(first)->rack.empty() &&
+           get_replica(first)->rack == get_replica(second)->rack &&
+           get_replica(first)->site == get_replica(second)->site;
+  });
 }
 
 // Zero for a vswitch without CPU load, such as a new one: all of them would go to the same switch.
@@ -108,12 +114,13 @@ absl::Status choose_primary(const PlacementRequest& request, std::span<const Can
                check_capacity(candidate, request.demand).ok();
       },
       [&](const Candidate& candidate) {
-        return std::tuple(classify_fit(candidate, request.demand, request.max_utilization),
-                          std::ranges::count(siblings, &candidate),
-                          std::ranges::count(siblings, candidate.machine, &Candidate::machine),
-                          candidate.primary_count, candidate.usage.cpu,
-                          candidate.usage.packets_per_s, candidate.replica_count,
-                          std::string_view(candidate.name));
+        return std::tuple(
+            planner::rank_switch(classify_fit(candidate, request.demand, request.max_utilization),
+                                 predict_rack_risk(selection, 0, candidate)),
+            std::ranges::count(siblings, &candidate),
+            std::ranges::count(siblings, candidate.machine, &Candidate::machine),
+            candidate.primary_count, candidate.usage.cpu, candidate.usage.packets_per_s,
+            candidate.replica_count, std::string_view(candidate.name));
       });
   if (primary == nullptr) {
     return absl::ResourceExhaustedError(
@@ -141,24 +148,37 @@ double weigh_replica_count(const Candidate& primary, const Candidate& backup) {
 const Candidate* choose_backup(const PlacementRequest& request,
                                std::span<const Candidate> candidates, const Selection& selection) {
   const std::string& primary_site = selection.front()->site;
-  return find_best(
-      candidates,
-      [&](const Candidate& candidate) {
-        return !(request.site_diversity && candidate.site == primary_site) &&
-               find_on_machine(selection, candidate.machine) == nullptr &&
-               check_capacity(candidate, get_backup_demand(request.demand)).ok();
-      },
-      [&](const Candidate& candidate) {
-        return std::tuple(
-            candidate.failure_rank, candidate.site != primary_site, !candidate.holds_replica,
-            candidate.is_primary,
-            // Whole milliseconds, so that jitter does not decide between equally distant sites.
-            std::floor(candidate.rtt_ms), candidate.is_machine_suspected,
-            classify_fit(candidate, get_backup_demand(request.demand), request.max_utilization),
-            get_cpu_level(candidate, request.demand),
-            weigh_replica_count(*selection.front(), candidate), candidate.usage.flows,
-            std::string_view(candidate.name));
-      });
+  const Resources demand = get_backup_demand(request.demand);
+  const auto is_eligible = [&](const Candidate& candidate) {
+    return !(request.site_diversity && candidate.site == primary_site) &&
+           find_on_machine(selection, candidate.machine) == nullptr &&
+           check_capacity(candidate, demand).ok();
+  };
+  std::map<std::string_view, int> lowest_risks_by_site;
+  for (const Candidate& candidate : candidates) {
+    if (is_eligible(candidate) &&
+        (candidate.holds_replica ||
+         classify_fit(candidate, demand, request.max_utilization) != planner::Fit::kOverloaded)) {
+      const int risk = predict_rack_risk(selection, selection.size(), candidate);
+      int& lowest_risk = lowest_risks_by_site.try_emplace(candidate.site, risk).first->second;
+      lowest_risk = std::min(lowest_risk, risk);
+    }
+  }
+  return find_best(candidates, is_eligible, [&](const Candidate& candidate) {
+    const int rack_risk = predict_rack_risk(selection, selection.size(), candidate);
+    // A copy is reused unless a new one in its site lowers the rack risk.
+    const bool is_reused =
+        candidate.holds_replica && rack_risk == lowest_risks_by_site.at(candidate.site);
+    return std::tuple(
+        candidate.failure_rank, candidate.site != primary_site, !is_reused,
+        is_reused && candidate.is_primary,
+        // Whole milliseconds, so that jitter does not decide between equally distant sites.
+        std::floor(candidate.rtt_ms), candidate.is_machine_suspected,
+        planner::rank_switch(classify_fit(candidate, demand, request.max_utilization), rack_risk),
+        get_cpu_level(candidate, request.demand),
+        weigh_replica_count(*selection.front(), candidate), candidate.usage.flows,
+        std::string_view(candidate.name));
+  });
 }
 
 }  // namespace

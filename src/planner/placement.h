@@ -59,6 +59,8 @@ struct Candidate {
   std::string name;
   std::string site;
   std::string machine;
+  // Unique within the site. May be empty.
+  std::string rack;
   // From the primary's site; infinite if unknown.
   double rtt_ms = 0;
   // A zero field is unlimited.
@@ -99,9 +101,9 @@ struct PlacementRequest {
   planner::Load max_utilization = planner::Fleet().max_utilization;
 };
 
-// Returns switch names on distinct machines: the primary, then at least one backup. The result has
-// fewer than `request.backup_count` backups if too few candidates qualify. Every switch that
-// `request` names must be in `candidates`.
+// Returns switch names on distinct machines, and if possible racks: the primary, then at least one
+// backup. The result has fewer than `request.backup_count` backups if too few candidates qualify.
+// Every switch that `request` names must be in `candidates`.
 absl::StatusOr<std::vector<std::string>> plan_placement(const PlacementRequest& request,
                                                         std::span<const Candidate> candidates);
 

@@ -13,27 +13,33 @@ namespace {
 constexpr double kMinRelief = 0.01;
 
 struct Relief {
-  Move move;
+  Endpoint endpoint;
+  // Its new replicas or gateway.
+  std::vector<Index> switches;
   // The amount of the hot resource that the move frees.
   double amount = 0;
+  bool is_in_cooldown = false;
 };
 
 class Rebalance {
  public:
   explicit Rebalance(const Fleet& fleet)
-      : fleet_(fleet), assignment_(fleet), vswitches_by_switch_(fleet.switches.size()) {
+      : fleet_(fleet), assignment_(fleet), endpoints_by_switch_(fleet.switches.size()) {
     for (Index index = 0; index < fleet.vswitches.size(); ++index) {
-      const VSwitch& vswitch = fleet.vswitches[index];
-      if (fleet.can_move(index) && !vswitch.is_in_cooldown) {
-        for (const Index host : vswitch.replicas) {
-          vswitches_by_switch_[host].push_back(index);
+      if (fleet.can_move(index)) {
+        for (const Index host : fleet.vswitches[index].replicas) {
+          endpoints_by_switch_[host].push_back({false, index});
         }
       }
+    }
+    for (Index index = 0; index < fleet.attachments.size(); ++index) {
+      endpoints_by_switch_[fleet.attachments[index].gateways.front()].push_back({true, index});
     }
   }
 
   Plan build_plan(double hot_utilization, Index site) {
-    std::vector<Index> returned = return_replicas(fleet_, site, assignment_);
+    Plan plan;
+    return_endpoints(fleet_, site, assignment_, plan);
     std::vector<Index> hotspots;
     for (Index host = 0; host < fleet_.switches.size(); ++host) {
       if (fleet_.switches[host].is_available &&
@@ -53,14 +59,14 @@ class Rebalance {
     }
     std::erase_if(hotspots,
                   [&](Index host) { return assignment_.get_utilization(host) <= hot_utilization; });
-    return {.moves = assignment_.list_moves(),
-            .remaining_hotspots = std::move(hotspots),
-            .returned_vswitches = std::move(returned)};
+    plan.remaining_hotspots = std::move(hotspots);
+    assignment_.export_moves(plan);
+    return plan;
   }
 
  private:
   // Exchanging roles with a backup copies no state, so it is preferred whenever it suffices.
-  std::vector<Relief> list_reliefs(Index index, Index host, Resource resource) const {
+  std::vector<Relief> list_replica_reliefs(Index index, Index host, Resource resource) const {
     const VSwitch& vswitch = fleet_.vswitches[index];
     const std::vector<Index>& replicas = assignment_.get_replicas(index);
     const size_t replica_index = std::ranges::find(replicas, host) - replicas.begin();
@@ -74,37 +80,58 @@ class Rebalance {
          ++backup_index) {
       const Index backup = replicas[backup_index];
       if (fleet_.switches[backup].accepts_replicas() && fleet_.switches[backup].site == site &&
-          assignment_.has_capacity(backup, role_load, fleet_.max_utilization)) {
-        std::vector<Index>& exchanged =
-            reliefs.emplace_back(Relief{{index, replicas}, role_load[resource]}).move.replicas;
-        std::swap(exchanged[0], exchanged[backup_index]);
+          assignment_.has_capacity(backup, role_load, fleet_.max_utilization) &&
+          assignment_.preserves_racks(index, 0, backup)) {
+        reliefs.push_back({{false, index}, replicas, role_load[resource], vswitch.is_in_cooldown});
+        std::swap(reliefs.back().switches[0], reliefs.back().switches[backup_index]);
       }
     }
     sort_by_key(reliefs, [&](const Relief& relief) {
-      return assignment_.get_utilization(relief.move.replicas[0]);
+      return assignment_.get_utilization(relief.switches[0]);
     });
     const Index target =
         assignment_.find_target(index, replica_index, site, fleet_.max_utilization);
     if (target != kNoIndex) {
-      reliefs.push_back({{index, replicas}, vswitch.get_load(replica_index)[resource]});
-      reliefs.back().move.replicas[replica_index] = target;
+      reliefs.push_back({{false, index},
+                         replicas,
+                         vswitch.get_load(replica_index)[resource],
+                         vswitch.is_in_cooldown});
+      reliefs.back().switches[replica_index] = target;
     }
     return reliefs;
   }
 
-  // Takes the smallest move that suffices, or else the largest one, and repeats.
+  std::vector<Relief> list_attachment_reliefs(Index index, Index host, Resource resource) const {
+    const Attachment& attachment = fleet_.attachments[index];
+    const Index target = assignment_.find_gateway(index, fleet_.switches[host].site);
+    if (target == kNoIndex || assignment_.get_gateways(index).front() != host) {
+      return {};
+    }
+    return {{{true, index}, {target}, attachment.load[resource], attachment.is_in_cooldown}};
+  }
+
+  // Takes the smallest move that suffices, or else the largest one, and repeats. Endpoints in their
+  // cooldown come last, and move only if the switch is overloaded.
   void relieve_switch(Index host, Resource resource) {
     const double capacity = fleet_.switches[host].capacity[resource];
     const double limit = fleet_.max_utilization[resource] * capacity;
+    const bool is_overloaded =
+        assignment_.get_usage(host)[resource] > kFullUtilization[resource] * capacity;
     while (assignment_.get_usage(host)[resource] > limit) {
       const double excess = assignment_.get_usage(host)[resource] - limit;
-      const auto get_rank = [excess](const Relief& relief) {
-        return std::pair(relief.amount < excess, std::abs(relief.amount - excess));
+      const auto get_rank = [&](const Relief& relief) {
+        return std::tuple(relief.amount < std::min(excess, kMinRelief * capacity),
+                          relief.is_in_cooldown, relief.amount < excess,
+                          std::abs(relief.amount - excess));
       };
       std::optional<Relief> best;
       double total_amount = 0;
-      for (const Index vswitch : vswitches_by_switch_[host]) {
-        std::vector<Relief> reliefs = list_reliefs(vswitch, host, resource);
+      for (const Endpoint endpoint : endpoints_by_switch_[host]) {
+        std::vector<Relief> reliefs = endpoint.is_attachment
+                                          ? list_attachment_reliefs(endpoint.index, host, resource)
+                                          : list_replica_reliefs(endpoint.index, host, resource);
+        std::erase_if(
+            reliefs, [&](const Relief& relief) { return relief.is_in_cooldown && !is_overloaded; });
         total_amount += reliefs.empty() ? 0 : reliefs.back().amount;
         for (Relief& relief : reliefs) {
           if (relief.amount > 0 && (!best || get_rank(relief) < get_rank(*best))) {
@@ -115,14 +142,18 @@ class Rebalance {
       if (!best || (best->amount < kMinRelief * capacity && total_amount < excess)) {
         return;
       }
-      assignment_.set_replicas(best->move.vswitch, std::move(best->move.replicas));
+      if (best->endpoint.is_attachment) {
+        assignment_.set_gateways(best->endpoint.index, std::move(best->switches));
+      } else {
+        assignment_.set_replicas(best->endpoint.index, std::move(best->switches));
+      }
     }
   }
 
   const Fleet& fleet_;
   Assignment assignment_;
-  // The vswitches that may move, by the switches that hold their replicas at first.
-  std::vector<std::vector<Index>> vswitches_by_switch_;
+  // The endpoints that may move, by the switches that hold them at first.
+  std::vector<std::vector<Endpoint>> endpoints_by_switch_;
 };
 
 }  // namespace

@@ -75,7 +75,8 @@ bool SitePacker::place_replicas() {
           compute_utilization(assignment_.get_usage(bin.host) + replica->load, limits_[bin.host]),
           bin.replicas.size());
       if (rank < best_rank &&
-          assignment_.is_machine_free(replica->vswitch, replica->replica_index, bin.host)) {
+          assignment_.is_machine_free(replica->vswitch, replica->replica_index, bin.host) &&
+          assignment_.preserves_racks(replica->vswitch, replica->replica_index, bin.host)) {
         best = &bin;
         best_rank = rank;
       }
@@ -125,8 +126,10 @@ void SitePacker::find_exchange(const Bin& source, Bin& target, Exchange& best) c
                                 (incoming != nullptr && incoming->origin == target.host ? 1 : 0);
     const double score = gain / (1 + kDisplacementPenalty * displaced_count);
     if (gain > kEpsilon && score > best.score &&
+        assignment_.preserves_racks(outgoing.vswitch, outgoing.replica_index, target.host) &&
         (incoming == nullptr || incoming->vswitch == outgoing.vswitch ||
-         assignment_.is_machine_free(incoming->vswitch, incoming->replica_index, source.host))) {
+         (assignment_.is_machine_free(incoming->vswitch, incoming->replica_index, source.host) &&
+          assignment_.preserves_racks(incoming->vswitch, incoming->replica_index, source.host)))) {
       best = {score, &outgoing, &target, incoming};
     }
   };

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <set>
 #include <tuple>
 
+#include "base/sort_by_key.h"
 #include "planner/home_return.h"
 #include "planner/machine_loss.h"
 
@@ -18,6 +20,10 @@ constexpr double kMaxRttRatio = 0.7;
 constexpr double kMinRttGainMs = 1;
 // The share by which each excess backup peer raises the cost of a target.
 constexpr double kExcessPeerPenalty = 0.3;
+// A tenant notices the move of an attachment, so gateways this close in utilization count as even.
+constexpr double kMinGatewayImbalance = 0.1;
+// An attachment that takes a smaller share of its gateway stays.
+constexpr double kMinAttachmentUtilization = 0.0001;
 constexpr int kMaxPassCount = 16;
 
 class Spread {
@@ -26,7 +32,8 @@ class Spread {
       : fleet_(fleet), assignment_(fleet), site_(site), peer_counts_(fleet.switches.size()) {}
 
   Plan build_plan() {
-    Plan plan{.returned_vswitches = return_replicas(fleet_, site_, assignment_)};
+    Plan plan;
+    return_endpoints(fleet_, site_, assignment_, plan);
     std::vector<Index> vswitches;
     for (Index index = 0; index < fleet_.vswitches.size(); ++index) {
       if (fleet_.can_move(index)) {
@@ -47,7 +54,8 @@ class Spread {
         count_peers(index, 1);
       }
     }
-    plan.moves = assignment_.list_moves();
+    spread_attachments();
+    assignment_.export_moves(plan);
     return plan;
   }
 
@@ -137,6 +145,7 @@ class Spread {
       const Index host = replicas[backup];
       if (fleet_.switches[host].accepts_replicas() && get_site(host) == get_site(primary) &&
           compute_role_cost(host) < kMaxCostRatio * compute_role_cost(primary) &&
+          assignment_.preserves_racks(index, 0, host) &&
           assignment_.has_capacity(host, vswitch.primary_load - vswitch.backup_load,
                                    kOverloadUtilization)) {
         assignment_.promote_backup(index, backup);
@@ -144,6 +153,30 @@ class Spread {
       }
     }
     return false;
+  }
+
+  // Largest first, each moves if that lowers the higher utilization of the two gateways.
+  void spread_attachments() {
+    std::vector<Index> indexes(fleet_.attachments.size());
+    std::iota(indexes.begin(), indexes.end(), 0);
+    const auto get_share = [&](Index index) {
+      const Attachment& attachment = fleet_.attachments[index];
+      return compute_utilization(attachment.load,
+                                 fleet_.switches[attachment.gateways.front()].capacity);
+    };
+    sort_by_key(indexes, [&](Index index) { return -get_share(index); });
+    for (const Index index : indexes) {
+      const Index source = assignment_.get_gateways(index).front();
+      const Index target = assignment_.find_gateway(index, get_site(source));
+      const double utilization = assignment_.get_utilization(source);
+      if (is_selected(source) && target != kNoIndex &&
+          get_share(index) >= kMinAttachmentUtilization &&
+          assignment_.get_utilization(target) < utilization - kMinGatewayImbalance &&
+          assignment_.predict_utilization(target, fleet_.attachments[index].load) <
+              kMaxCostRatio * utilization) {
+        assignment_.set_gateways(index, {target});
+      }
+    }
   }
 
   const Fleet& fleet_;

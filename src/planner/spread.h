@@ -4,9 +4,9 @@
 
 namespace zinnia::planner {
 
-// Returns displaced replicas to their home, moves backups to the nearest site that can hold them,
-// and evens the load of each site's switches. The caller ends their standby first. `site` is
-// kNoIndex for all.
+// Returns displaced endpoints to their home, moves backups to the nearest site that can hold them,
+// and evens the load of each site's switches and gateways. The caller ends their standby first.
+// `site` is kNoIndex for all.
 Plan plan_spread(const Fleet& fleet, Index site = kNoIndex);
 
 // The consolidated sites whose load exceeds `max_utilization`: that of one switch,

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/placement_problems.h"
 #include "reconciler/fleet/planning.h"
 #include "reconciler/requests/dispatch.h"
 #include "reconciler/requests/operations.h"
@@ -39,37 +40,72 @@ proto::OperationRequest make_periodic_request(const Step& step, const std::strin
 bool is_step_idle(const Step& step) { return !step.has_writes() && !step.awaits_plan; }
 
 // Does nothing unless the step is idle, or if the request is refused.
-void start_operation(Step& step, const proto::OperationRequest& request) {
-  if (is_step_idle(step) && !create_operation(step, request).ok()) {
+void start_operation(Step& step, const proto::OperationRequest& request,
+                     std::span<const std::string> excluded_sites = {}) {
+  if (is_step_idle(step) && !create_operation(step, request, excluded_sites).ok()) {
     step.writes.clear();
   }
 }
 
+// `site` is empty for the cluster's schedule.
+void start_daily_operation(Step& step, bool is_spread, const std::string& time_of_day,
+                           const std::string& site, std::span<const std::string> excluded_sites) {
+  const std::optional<int> time_of_day_s = parse_time_of_day(time_of_day);
+  const int64_t elapsed_s = static_cast<int64_t>(step.unix_time_s) - time_of_day_s.value_or(0);
+  if (!time_of_day_s || elapsed_s < 0 || elapsed_s % kSecondsPerDay >= kMaxScheduleDelayS) {
+    return;
+  }
+  const std::string day_key =
+      fmt::format("scheduled-{}-{}{}", is_spread ? "spread" : "consolidation",
+                  site.empty() ? "" : "site-" + site + ".", elapsed_s / kSecondsPerDay);
+  const auto runs = step.store.list_records(make_key(kOperationPrefix, day_key));
+  const int64_t due_at_s = static_cast<int64_t>(step.unix_time_s) - elapsed_s % kSecondsPerDay;
+  if (std::ranges::any_of(runs, [&](const proto::StoreRecord* run) {
+        return run->operation().created_at_s() >= static_cast<double>(due_at_s);
+      })) {
+    return;
+  }
+  // Controllers of the previous release know only `day_key`, so the day's first run uses it.
+  proto::OperationRequest request;
+  request.set_idempotency_key(runs.empty() ? day_key
+                                           : fmt::format("{}-{}", day_key, *time_of_day_s));
+  if (is_spread) {
+    request.mutable_spread()->set_site(site);
+  } else {
+    request.mutable_consolidate()->set_site(site);
+  }
+  start_operation(step, request, excluded_sites);
+}
+
 void start_daily_operations(Step& step, const proto::PlannerSettings& settings) {
   for (const bool is_spread : {false, true}) {
-    const std::optional<int> time_of_day_s =
-        parse_time_of_day(is_spread ? settings.spread_at() : settings.consolidate_at());
-    const int64_t elapsed_s = static_cast<int64_t>(step.unix_time_s) - time_of_day_s.value_or(0);
-    if (time_of_day_s && elapsed_s >= 0 && elapsed_s % kSecondsPerDay < kMaxScheduleDelayS) {
-      const std::string day_key = fmt::format(
-          "scheduled-{}-{}", is_spread ? "spread" : "consolidation", elapsed_s / kSecondsPerDay);
-      const auto runs = step.store.list_records(make_key(kOperationPrefix, day_key));
-      const int64_t due_at_s = static_cast<int64_t>(step.unix_time_s) - elapsed_s % kSecondsPerDay;
-      if (std::ranges::any_of(runs, [&](const proto::StoreRecord* run) {
-            return run->operation().created_at_s() >= static_cast<double>(due_at_s);
-          })) {
-        continue;
+    std::vector<std::string> excluded_sites;
+    for (const proto::PlannerSettings::SiteSchedule& entry : settings.site_schedules()) {
+      if (const auto time_of_day = find_site_time(settings, entry.site(), is_spread)) {
+        start_daily_operation(step, is_spread, *time_of_day, entry.site(), {});
+        excluded_sites.push_back(entry.site());
       }
-      // Controllers of the previous release know only `day_key`, so the day's first run uses it.
-      proto::OperationRequest request;
-      request.set_idempotency_key(runs.empty() ? day_key
-                                               : fmt::format("{}-{}", day_key, *time_of_day_s));
-      if (is_spread) {
-        request.mutable_spread();
-      } else {
-        request.mutable_consolidate();
-      }
-      start_operation(step, request);
+    }
+    start_daily_operation(step, is_spread,
+                          is_spread ? settings.spread_at() : settings.consolidate_at(), "",
+                          excluded_sites);
+  }
+}
+
+proto::OperationRequest make_spread_request(const Step& step, const std::string& site) {
+  proto::OperationRequest request =
+      make_periodic_request(step, "automatic-spread-" + site, kAutomaticPeriodS);
+  request.mutable_spread()->set_site(site);
+  return request;
+}
+
+void repeat_missed_spreads(Step& step) {
+  const ClusterState& state = step.state;
+  for (const proto::FleetRecord::Standby& entry : step.store.get_fleet().standby()) {
+    const proto::Hello& identity = state.get_identity(entry.switch_name());
+    if (entry.has_missed_spread() && !is_cordoned(step.store, identity) &&
+        state.get_liveness(state.make_member(identity.name())) == Liveness::kAlive) {
+      start_operation(step, make_spread_request(step, identity.site()));
     }
   }
 }
@@ -81,9 +117,7 @@ void start_automatic_spread(Step& step, PeriodicTimers& timers) {
     return;
   }
   for (const std::string& site : list_sites_to_spread(step)) {
-    proto::OperationRequest request =
-        make_periodic_request(step, "automatic-spread-" + site, kAutomaticPeriodS);
-    request.mutable_spread()->set_site(site);
+    const proto::OperationRequest request = make_spread_request(step, site);
     if (is_step_idle(step) && !plan_request(step, request).moves.empty()) {
       start_operation(step, request);
     }
@@ -100,12 +134,8 @@ void start_automatic_return(Step& step, PeriodicTimers& timers) {
   proto::OperationRequest request =
       make_periodic_request(step, "automatic-return", kAutomaticPeriodS);
   request.mutable_rebalance();
-  const auto is_displaced = [](const proto::StoreRecord* record) {
-    return !record->vswitch().home_switches().empty();
-  };
   const bool can_return =
-      std::ranges::any_of(step.store.list_records(kVSwitchPrefix), is_displaced) &&
-      plan_request(step, request).has_returns;
+      has_displaced_endpoint(step.state) && plan_request(step, request).has_returns;
   if (step.awaits_plan) {
     return;
   }
@@ -165,6 +195,7 @@ void run_periodic_tasks(Step& step, PeriodicTimers& timers, bool is_elected) {
     start_automatic_spread(step, timers);
     if (running_ids.empty()) {
       start_daily_operations(step, settings);
+      repeat_missed_spreads(step);
       start_periodic_rebalance(step, settings, timers);
       if (settings.auto_return()) {
         start_automatic_return(step, timers);

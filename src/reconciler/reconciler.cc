@@ -15,6 +15,7 @@
 #include "reconciler/fleet/switch_stop.h"
 #include "reconciler/fleet/upgrade.h"
 #include "reconciler/requests/request_queue.h"
+#include "reconciler/requests/site_views.h"
 #include "reconciler/requests/views.h"
 #include "reconciler/scheduler.h"
 #include "reconciler/slices/key_rotation.h"
@@ -464,6 +465,10 @@ ViewBuilder<proto::SwitchList> Reconciler::scan_switches() const {
       state.store, kSwitchPrefix, [&state](auto& list, const auto& record) {
         *list.add_switches() = build_switch_view(state, record.switch_record().identity());
       });
+}
+
+ViewBuilder<proto::SiteList> Reconciler::scan_sites() const {
+  return reconciler::scan_sites(components_->state);
 }
 
 absl::StatusOr<proto::SwitchView> Reconciler::get_switch(const std::string& name) const {

@@ -98,6 +98,7 @@ class Reconciler {
   ViewBuilder<proto::ClusterStatus> scan_cluster_status() const;
   ViewBuilder<proto::SwitchList> scan_switches() const;
   ViewBuilder<proto::SliceList> scan_slices() const;
+  ViewBuilder<proto::SiteList> scan_sites() const;
   ViewBuilder<proto::ReservationList> scan_reservations() const;
   ViewBuilder<std::vector<proto::AttachmentView>> scan_attachments() const;
   ViewBuilder<proto::OperationList> scan_operations(size_t limit) const;

@@ -11,6 +11,9 @@ std::string format_selector(const proto::SwitchSelector& selector) {
   if (!selector.machine().empty()) {
     return "--machine " + selector.machine();
   }
+  if (!selector.rack().empty()) {
+    return "--rack " + selector.rack();
+  }
   if (!selector.site().empty()) {
     return "--site " + selector.site();
   }
@@ -26,6 +29,9 @@ std::string format_vswitch_path(const std::string& slice, const std::string& vsw
 std::string describe_selector(const proto::SwitchSelector& selector) {
   if (!selector.machine().empty()) {
     return "machine " + selector.machine();
+  }
+  if (!selector.rack().empty()) {
+    return "rack " + selector.rack();
   }
   return selector.site().empty() ? "switch " + selector.name() : "site " + selector.site();
 }
@@ -71,6 +77,8 @@ std::string format_request(const proto::OperationRequest& request) {
   }
   if (request.has_drain()) {
     return "drain " + format_selector(request.drain().of()) +
+           (request.drain().to_sites().empty() ? "" : " --to-sites ") +
+           fmt::to_string(fmt::join(request.drain().to_sites(), ",")) +
            (request.drain().allow_degraded() ? " --allow-degraded" : "") +
            (request.drain().allow_overload() ? " --allow-overload" : "") +
            (request.drain().allow_unverified() ? " --allow-unverified" : "");

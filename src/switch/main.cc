@@ -5,6 +5,7 @@
 
 #include "base/arguments.h"
 #include "link/wire.h"
+#include "spec/slice_validation.h"
 #include "switch/restart_request.h"
 #include "switch/switch_daemon.h"
 #include "transport/cpu_features.h"
@@ -56,6 +57,9 @@ void define_options(CLI::App& app, SwitchOptions& options) {
   app.add_option("--machine", options.machine,
                  "Failure domain; switches on one machine never hold copies of the same vswitch")
       ->required();
+  app.add_option("--rack", options.rack,
+                 "Machines of the site that can fail together; replicas prefer distinct racks")
+      ->check([](const std::string& name) { return std::string(validate_name(name).message()); });
   add_parsed_option(app, "--listen", options.listen_address, parse_address,
                     "UDP address of the tunnel socket")
       ->type_name("A.B.C.D:PORT")

@@ -56,6 +56,7 @@ proto::Hello build_hello(const SwitchOptions& options, const NodeOptions& node_o
   hello.set_name(options.name);
   hello.set_site(options.site);
   hello.set_machine(options.machine);
+  hello.set_rack(options.rack);
   hello.set_incarnation(node_options.incarnation.data(), node_options.incarnation.size());
   hello.set_address(node_options.address.value);
   hello.set_listen_address(listen_address.value);

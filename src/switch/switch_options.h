@@ -19,6 +19,7 @@ struct SwitchOptions {
   std::string name;
   std::string site;
   std::string machine;
+  std::string rack;
   Address listen_address;
   // Zero means the address to which the tunnel socket is bound.
   Address advertised_address;

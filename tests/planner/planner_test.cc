@@ -258,7 +258,9 @@ TEST(EvacuationTest, ObeysSiteLatencyAndDiversityBounds) {
   EXPECT_THAT(evacuate_switches(fleet, {0, 1}).moves.at(0).replicas, ElementsAre(4, 5));
   fleet.vswitches[0].site_diversity = true;
   EXPECT_THAT(evacuate_switches(fleet, {0, 1}).moves.at(0).replicas, ElementsAre(4, 2));
-  fleet.vswitches = {{.replicas = {0, 1}, .max_rtt_ms = 10, .gateway_sites = {1}}};
+  fleet.vswitches = {{.replicas = {0, 1}, .slice = 0}};
+  fleet.attachments = {{.gateways = {2}}};
+  fleet.slices = {{.max_rtt_ms = 10, .vswitches = {0}, .attachments = {0}}};
   EXPECT_THAT(evacuate_switches(fleet, {0, 1}).moves.at(0).replicas, ElementsAre(2, 3));
   fleet.vswitches[0].required_site = 0;
   EXPECT_THAT(evacuate_switches(fleet, {0, 1}).unplaced_vswitches, ElementsAre(0));

@@ -43,6 +43,9 @@ struct FakeSwitch {
   bool copies_buckets = true;
   bool cuts_over = true;
   std::string transfer_refusal;
+  // As the target and as the source of an attachment's move.
+  bool accepts_attachments = false;
+  bool refuses_attachment_moves = false;
   // As a primary.
   bool has_evicted_lanes = false;
   // Whether its first message has the keys in use. That of release 0.2.0 does not.
@@ -54,6 +57,8 @@ struct FakeSwitch {
   uint64_t flow_count = 0;
   // The CPU load of each primary, which then has 100,000 packets/s. A backup takes a quarter.
   double primary_cpu = 0;
+  // The same for each active attachment, whose packets are all egress.
+  double attachment_cpu = 0;
   // The results of RTT probes, by the peer's site. Probes to other sites get none.
   std::map<std::string, Duration> site_rtts;
 

@@ -45,6 +45,10 @@ void add_second_of_load(FakeSwitch& fake) {
     fake.packet_counts[id] += is_primary ? 100'000 : 0;
     fake.busy_ns += static_cast<uint64_t>(fake.primary_cpu * (is_primary ? 1e9 : 0.25e9));
   }
+  for (const auto& [id, update] : fake.attachments) {
+    fake.packet_counts[id] += 100'000;
+    fake.busy_ns += static_cast<uint64_t>(fake.attachment_cpu * 1e9);
+  }
 }
 
 void add_probe_results(const std::map<std::string, FakeSwitch>& switches, const FakeSwitch& fake,
@@ -138,8 +142,11 @@ void FakeCluster::apply_message(FakeSwitch& fake, const proto::ControllerMessage
         known != nullptr && !update.deleted() && update.version() < known->version()) {
       continue;
     }
-    if (update.deleted() ||
-        (update.incarnation() != fake.hello.incarnation() && find_lane(fake, update) == nullptr)) {
+    if (fake.accepts_attachments &&
+        update.move().target().incarnation() == fake.hello.incarnation()) {
+      (fake.attachments[update.attachment_id()] = update).set_term(update.move().source_term() + 1);
+    } else if (update.deleted() || (update.incarnation() != fake.hello.incarnation() &&
+                                    find_lane(fake, update) == nullptr)) {
       EXPECT_EQ(update.has_keys(), std::ranges::count(update.members(), fake.hello.incarnation(),
                                                       &proto::Member::incarnation) != 0);
       fake.attachments.erase(update.attachment_id());
@@ -211,6 +218,11 @@ proto::SwitchMessage FakeCluster::build_report(const FakeSwitch& fake) const {
     status.set_slice_generation(update.slice_generation());
     *status.mutable_spec() = update.spec();
     status.set_epoch(update.epoch());
+    status.set_term(update.term());
+    if (fake.refuses_attachment_moves) {
+      status.set_refused_move_id(update.move().id());
+      status.set_refusal_reason("no path");
+    }
     status.set_generation(update.generation());
     status.set_keys_version(fake.keys.at(update.slice_id()).version());
     *status.mutable_link() = fake.make_link_status(update.port().peer_id());
@@ -238,7 +250,8 @@ void FakeCluster::run_switch(FakeSwitch& fake) {
   const std::string state_bytes = state.SerializeAsString();
   const auto removals = std::exchange(fake.attachment_removals, {});
   const bool is_load_due = now % 1s == 0s;
-  if (is_load_due && fake.primary_cpu > 0) {
+  const bool has_load = fake.primary_cpu > 0 || fake.attachment_cpu > 0;
+  if (is_load_due && has_load) {
     add_second_of_load(fake);
   }
   for (const auto& [index, connection] : fake.connections) {
@@ -274,11 +287,18 @@ void FakeCluster::run_switch(FakeSwitch& fake) {
       endpoint.set_entry_count(fake.flow_count);
       endpoint.set_packets_in(fake.packet_counts[id]);
     }
-    if (fake.primary_cpu > 0 && is_load_due) {
+    for (const auto& [id, update] : fake.attachments) {
+      if (fake.attachment_cpu > 0) {
+        proto::EndpointStatistics& endpoint = *message.mutable_load()->add_endpoints();
+        endpoint.set_endpoint_id(id);
+        endpoint.set_packets_out(fake.packet_counts[id]);
+      }
+    }
+    if (has_load && is_load_due) {
       message.mutable_load()->set_time_ns(now.count());
       message.mutable_load()->set_busy_ns(fake.busy_ns);
       message.mutable_load()->set_thread_cpu_ns(fake.busy_ns);
-    } else if (fake.primary_cpu > 0) {
+    } else if (has_load) {
       message.clear_load();
     }
     add_probe_results(switches, fake, message);

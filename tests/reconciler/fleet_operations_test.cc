@@ -226,19 +226,21 @@ TEST_F(FleetTest, ASiteDrainGoesToTheNearestSiteWithinTheLatencyBound) {
   for (const char* name : {"f1", "f2", "f3", "n1", "n2", "n3"}) {
     start_switch(name, name[0] == 'f' ? "far" : "near");
   }
+  start_switch("gw3", "edge");
   run_for(1s);
   proto::SliceSpec spec = make_spec();
+  spec.mutable_attachments(0)->set_gateway("gw3");
+  spec.mutable_attachments(1)->set_gateway("gw3");
   spec.set_max_rtt_ms(10);
   create_slice(spec);
   EXPECT_THAT(run_dry("drain { of { site: 'east' } }").blockers(),
               Contains(HasSubstr("acme/v0: no switch in service")));
   run_operation(
-      "configure { site_rtts { from: 'east' to: 'far' rtt_ms: 9 }"
-      "            site_rtts { from: 'near' to: 'east' rtt_ms: 3 } }");
+      "configure { site_rtts { from: 'edge' to: 'far' rtt_ms: 9 }"
+      "            site_rtts { from: 'near' to: 'edge' rtt_ms: 3 } }");
   const OperationView view = run_operation("drain { of { site: 'east' } }");
   EXPECT_THAT(read_members(), Each(::testing::StartsWith("n")));
-  EXPECT_THAT(view.blockers(), Each(HasSubstr("terminates attachment")));
-  EXPECT_THAT(view.blockers(), Not(IsEmpty()));
+  EXPECT_THAT(view.safe_to_stop(), SizeIs(7));
 }
 
 // A whole-slice move whose first vswitch has left s1, while the second one stays armed on s2.

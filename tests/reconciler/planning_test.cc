@@ -218,7 +218,8 @@ TEST_F(PlanningTest, ADrainBoundsTheRttToTheGatewayThatTakesTheAttachment) {
   run_for(2s);
   const OperationView plan = run_dry("drain { of { site: 'east' } }");
   ASSERT_THAT(plan.moves(), SizeIs(3)) << plan.DebugString();
-  EXPECT_THAT(plan.moves(2).target(), StartsWith("edge"));
+  EXPECT_THAT(plan.moves(0).target(), StartsWith("edge"));
+  EXPECT_EQ(plan.moves(2).target(), "gw3");
 }
 
 TEST_F(PlanningTest, DrainsAndReturnsKeepAPrimaryInItsChangedSite) {

@@ -269,6 +269,24 @@ TEST_F(ScenarioTest, PeakCrash) {
   EXPECT_GT(expect_lossless_run("peak-crash.yaml").faults().reprotection_max_s(), 0);
 }
 
+TEST_F(ScenarioTest, RackLoss) {
+  EXPECT_EQ(expect_lossless_run("rack-loss.yaml").faults().injected(), 3);
+}
+
+// Each tenant's NAT and `wan` attachment leave and return.
+TEST_F(ScenarioTest, SiteEvacuation) {
+  const proto::Report report = expect_lossless_run("site-evacuation.yaml");
+  EXPECT_GE(report.moves().committed(), 4 * 2 * 2);
+  EXPECT_TRUE(report.placement().has_safe_to_stop_s());
+  EXPECT_EQ(report.placement().displaced_endpoints(), 0);
+}
+
+TEST_F(ScenarioTest, SiteEvacuationDuringFaults) {
+  const proto::Report report = expect_lossless_run("site-evacuation-faults.yaml");
+  EXPECT_EQ(report.faults().injected(), 4);
+  EXPECT_EQ(report.placement().displaced_endpoints(), 0);
+}
+
 TEST_F(ScenarioTest, CrashOfManyPrimaries) {
   EXPECT_GT(expect_lossless_run("crash-300-primaries.yaml").faults().reprotection_max_s(), 0);
 }

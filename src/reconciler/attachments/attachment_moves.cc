@@ -18,8 +18,6 @@ namespace {
 
 using proto::MoveView;
 
-// Keeps a transaction within the store's operation limit and the block of reserved IDs.
-constexpr size_t kMaxMovesPerTransaction = 64;
 constexpr Duration kAutomaticMoveRetryInterval = 1s;
 
 // Returns an empty string if the attachment is movable.
@@ -29,34 +27,6 @@ std::string describe_immobility(const proto::AttachmentSpec& spec) {
   }
   return spec.has_tap() ? fmt::format("TAP device {} belongs to its machine", spec.tap().name())
                         : "its slice file names one `gateway` instead of `gateways` or a `site`";
-}
-
-// Returns an empty string if the attachment can move to gateway `name`.
-std::string describe_obstacle(const ClusterState& state, const proto::AttachmentRecord& attachment,
-                              const std::string& name) {
-  const std::vector<std::string> allowed =
-      list_allowed_gateways(state.store, attachment.update().spec());
-  const proto::Member target = state.make_member(name);
-  if (!is_confirmed(state.store, attachment) || is_unbound(attachment.update())) {
-    return is_slice_outdated(state, *state.store.find_slice(attachment.slice_name()))
-               ? kOutdatedSliceMessage
-               : kUnconfirmedAttachmentMessage;
-  }
-  if (std::ranges::count(allowed, name) == 0) {
-    return fmt::format("{} is not one of its gateways ({})", name, fmt::join(allowed, ", "));
-  }
-  if (!is_in_service(state.store, state.get_identity(name))) {
-    return fmt::format("gateway {} is cordoned", name);
-  }
-  if (!state.is_reachable(target)) {
-    return fmt::format("gateway {} is not connected", name);
-  }
-  if (!is_gateway_confirmed(attachment, name)) {
-    return std::string(check_stored_address(state, attachment).message());
-  }
-  const std::string& error = state.get_attachment_status(attachment, target).error();
-  return error.empty() || error == kPortOpeningMessage ? ""
-                                                       : fmt::format("gateway {}: {}", name, error);
 }
 
 MoveView build_view(const proto::AttachmentRecord& attachment, const std::string& target) {
@@ -103,114 +73,58 @@ void start_automatic_move(Step& step, const proto::AttachmentRecord& attachment,
   start_attachment_move(step, attachment, std::move(view), {});
 }
 
-class AttachmentPlanner {
- public:
-  AttachmentPlanner(const ClusterState& state, const proto::OperationRecord& operation)
-      : state_(state), operation_(operation) {
-    for (const uint64_t id : state.store.list_move_ids(operation)) {
-      const proto::MoveRecord& move = *state.store.find_move(id);
-      if (move.view().state() == MoveView::STATE_ABORTED) {
-        const proto::AttachmentRecord* attachment =
-            state.store.find_attachment(move.attachment_id());
-        const bool is_lane = attachment != nullptr && attachment->update().has_lanes();
-        failures_[{move.attachment_id(), is_lane ? move.view().source() : move.view().target()}] =
-            move.view().detail();
-      }
-    }
-  }
-
-  // Chooses the gateway with the fewest active attachments. Each is tried once in an operation.
-  void add_evacuation(const proto::AttachmentRecord& attachment, AttachmentPlan& plan) {
-    const proto::AttachmentUpdate& update = attachment.update();
-    std::vector<std::string> candidates;
-    std::vector<std::string> obstacles;
-    for (const std::string& name : list_allowed_gateways(state_.store, update.spec())) {
-      if (std::ranges::binary_search(operation_.vacated_switches(), name)) {
-        continue;
-      }
-      const std::string* failure = find_value(failures_, std::pair(update.attachment_id(), name));
-      const std::string obstacle =
-          failure != nullptr ? *failure : describe_obstacle(state_, attachment, name);
-      obstacle.empty() ? candidates.push_back(name) : obstacles.push_back(obstacle);
-    }
-    if (candidates.empty()) {
-      if (obstacles.empty()) {
-        obstacles.emplace_back("the drain includes all of its gateways");
-      }
-      plan.blockers.push_back(
-          fmt::format("attachment {}: {}", get_full_name(attachment), fmt::join(obstacles, "; ")));
-      return;
-    }
-    const std::string target =
-        std::ranges::min(candidates, {}, [&](const std::string& name) { return get_count(name); });
-    ++get_count(target);
-    plan.moves.emplace_back(&attachment, build_view(attachment, target))
-        .second.set_reason("drains switch " + update.spec().gateway());
-  }
-
-  // The lane's flows move to all remaining lanes. It is tried once in an operation.
-  void add_lane_drain(const proto::AttachmentRecord& attachment, const std::string& gateway,
-                      AttachmentPlan& plan) const {
-    const proto::AttachmentUpdate& update = attachment.update();
-    std::vector<std::string> targets = list_remaining_gateways(update);
-    if (std::ranges::count(targets, gateway) == 0) {
-      return;
-    }
-    std::erase_if(targets, [&](const std::string& name) {
-      return std::ranges::binary_search(operation_.vacated_switches(), name);
-    });
-    std::string obstacle;
-    if (const auto* failure = find_value(failures_, std::pair(update.attachment_id(), gateway))) {
-      obstacle = *failure;
-    } else if (!is_confirmed(state_.store, attachment)) {
-      obstacle = describe_obstacle(state_, attachment, gateway);
-    } else if (std::ranges::none_of(targets, [&](const std::string& name) {
-                 const proto::Member target = state_.make_member(name);
-                 return state_.is_reachable(target) && is_gateway_confirmed(attachment, name);
-               })) {
-      obstacle = "no other connected gateway has a lane of it";
-    }
-    if (!obstacle.empty()) {
-      plan.blockers.push_back(
-          fmt::format("attachment {}: {}", get_full_name(attachment), obstacle));
-      return;
-    }
-    plan.moves
-        .emplace_back(&attachment, build_attachment_move(attachment, gateway,
-                                                         fmt::to_string(fmt::join(targets, ","))))
-        .second.set_reason("drains switch " + gateway);
-  }
-
-  void add_return(const proto::AttachmentRecord& attachment, AttachmentPlan& plan) const {
-    const proto::AttachmentUpdate& update = attachment.update();
-    const std::string& home = attachment.home_gateway();
-    const std::string& site = operation_.view().request().rebalance().site();
-    if (!home.empty() && home != update.spec().gateway() && !update.has_move() &&
-        (site.empty() || site == state_.get_identity(home).site()) &&
-        !failures_.contains({update.attachment_id(), home}) &&
-        describe_obstacle(state_, attachment, home).empty()) {
-      plan.moves.emplace_back(&attachment, build_view(attachment, home))
-          .second.set_reason("returns to gateway " + home);
-    }
-  }
-
- private:
-  size_t& get_count(const std::string& gateway) {
-    const auto [entry, is_new] = counts_.try_emplace(gateway);
-    if (is_new) {
-      entry->second = list_active_attachments(state_.store, gateway).size();
-    }
-    return entry->second;
-  }
-
-  const ClusterState& state_;
-  const proto::OperationRecord& operation_;
-  // By attachment and target, or the gateway of a lane.
-  std::map<std::pair<EndpointId, std::string>, std::string> failures_;
-  std::map<std::string, size_t> counts_;
-};
-
 }  // namespace
+
+std::string describe_obstacle(const ClusterState& state, const proto::AttachmentRecord& attachment,
+                              const std::string& name) {
+  const std::vector<std::string> allowed =
+      list_allowed_gateways(state.store, attachment.update().spec());
+  const proto::Member target = state.make_member(name);
+  if (!is_confirmed(state.store, attachment) || is_unbound(attachment.update())) {
+    return is_slice_outdated(state, *state.store.find_slice(attachment.slice_name()))
+               ? kOutdatedSliceMessage
+               : kUnconfirmedAttachmentMessage;
+  }
+  if (std::ranges::count(allowed, name) == 0) {
+    return fmt::format("{} is not one of its gateways ({})", name, fmt::join(allowed, ", "));
+  }
+  if (!is_in_service(state.store, state.get_identity(name))) {
+    return fmt::format("gateway {} is cordoned", name);
+  }
+  if (!state.is_reachable(target)) {
+    return fmt::format("gateway {} is not connected", name);
+  }
+  if (!is_gateway_confirmed(attachment, name)) {
+    return std::string(check_stored_address(state, attachment).message());
+  }
+  const std::string& error = state.get_attachment_status(attachment, target).error();
+  return error.empty() || error == kPortOpeningMessage ? ""
+                                                       : fmt::format("gateway {}: {}", name, error);
+}
+
+std::string describe_lane_obstacle(const ClusterState& state,
+                                   const proto::AttachmentRecord& attachment,
+                                   std::span<const std::string> targets) {
+  if (!is_confirmed(state.store, attachment)) {
+    return describe_obstacle(state, attachment, attachment.update().spec().gateway());
+  }
+  return std::ranges::any_of(targets,
+                             [&](const std::string& name) {
+                               return state.is_reachable(state.make_member(name)) &&
+                                      is_gateway_confirmed(attachment, name);
+                             })
+             ? ""
+             : "no other connected gateway has a lane of it";
+}
+
+std::vector<std::string> list_lane_targets(const proto::AttachmentRecord& attachment,
+                                           const proto::OperationRecord& operation) {
+  std::vector<std::string> targets = list_remaining_gateways(attachment.update());
+  std::erase_if(targets, [&](const std::string& name) {
+    return std::ranges::binary_search(operation.vacated_switches(), name);
+  });
+  return targets;
+}
 
 MoveView build_attachment_move(const proto::AttachmentRecord& attachment, const std::string& source,
                                const std::string& target) {
@@ -323,7 +237,9 @@ void advance_attachment_move(Step& step, const proto::AttachmentRecord& attachme
   } else if (update.term() != request.source_term()) {
     if (View{status.epoch(), status.term()} == View{update.epoch(), update.term()} &&
         !status.is_fetching()) {
-      if (operation != nullptr && operation->view().request().has_move()) {
+      // A displaced attachment keeps its home when the planner moves it by choice.
+      if (operation != nullptr && !operation->view().request().has_drain() &&
+          (!is_planned(*operation) || move->view().source() == attachment.home_gateway())) {
         step.edit_attachment(update.attachment_id()).set_home_gateway(update.spec().gateway());
       }
       finish_move(MoveView::STATE_COMMITTED, "");
@@ -340,53 +256,23 @@ void advance_attachment_move(Step& step, const proto::AttachmentRecord& attachme
   }
 }
 
-AttachmentPlan plan_attachment_moves(const ClusterState& state,
-                                     const proto::OperationRecord& operation) {
-  AttachmentPlan plan;
-  std::optional<AttachmentPlanner> planner;
-  if (operation.view().request().has_rebalance()) {
-    planner.emplace(state, operation);
-    for (const proto::StoreRecord* record : state.store.list_records(kAttachmentPrefix)) {
-      planner->add_return(record->attachment(), plan);
-    }
+bool start_planned_move(Step& step, const proto::AttachmentRecord& attachment,
+                        const proto::OperationRecord& operation,
+                        const proto::PlannedMove& planned) {
+  const proto::AttachmentUpdate& update = attachment.update();
+  MoveView view = build_attachment_move(attachment, planned.source_gateway(), planned.switches(0));
+  view.set_reason(planned.reason());
+  if (update.has_lanes()) {
+    view.set_target(fmt::to_string(fmt::join(list_lane_targets(attachment, operation), ",")));
+    view.set_operation_id(operation.view().id());
+    start_lane_move(step, update.attachment_id(), std::move(view));
+    return true;
   }
-  for (const std::string& name : operation.vacated_switches()) {
-    for (const EndpointId id : state.store.get_indexes().attachments_by_gateway.get_values(name)) {
-      const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
-      if (!is_movable(attachment.update().spec())) {
-        plan.blockers.push_back(describe_gateway_use(attachment, name));
-      } else if (attachment.update().has_lanes()) {
-        (planner ? *planner : planner.emplace(state, operation))
-            .add_lane_drain(attachment, name, plan);
-      } else if (attachment.update().spec().gateway() == name && !attachment.update().has_move()) {
-        (planner ? *planner : planner.emplace(state, operation)).add_evacuation(attachment, plan);
-      }
-    }
+  if (!require_stationary_endpoint(step, update.port().peer_id(), view.target())) {
+    return false;
   }
-  return plan;
-}
-
-bool dispatch_attachment_moves(Step& step, const proto::OperationRecord& operation) {
-  AttachmentPlan plan = plan_attachment_moves(step.state, operation);
-  plan.moves.resize(std::min(plan.moves.size(), kMaxMovesPerTransaction));
-  bool is_waiting = false;
-  for (auto& [attachment, view] : plan.moves) {
-    const proto::AttachmentUpdate& update = attachment->update();
-    if (!update.has_lanes() &&
-        !require_stationary_endpoint(step, update.port().peer_id(), view.target())) {
-      is_waiting = true;
-      continue;
-    }
-    // A cancellation that commits first must prevent the start.
-    step.require_unchanged(get_operation_key(operation));
-    if (update.has_lanes()) {
-      view.set_operation_id(operation.view().id());
-      start_lane_move(step, update.attachment_id(), std::move(view));
-    } else {
-      start_attachment_move(step, *attachment, std::move(view), operation.view());
-    }
-  }
-  return is_waiting;
+  start_attachment_move(step, attachment, std::move(view), operation.view());
+  return true;
 }
 
 std::string describe_gateway_use(const proto::AttachmentRecord& attachment,

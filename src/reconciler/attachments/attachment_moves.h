@@ -23,17 +23,20 @@ absl::Status start_requested_move(Step& step, const proto::AttachmentRecord& att
 // Starts a move that the active gateway requests, passes on a cancellation, or records the outcome.
 void advance_attachment_move(Step& step, const proto::AttachmentRecord& attachment);
 
-// What remains to be done for the active attachments of the switches that a drain vacates, or
-// for the displaced attachments in a rebalance.
-struct AttachmentPlan {
-  std::vector<std::pair<const proto::AttachmentRecord*, proto::MoveView>> moves;
-  std::vector<std::string> blockers;
-};
+// Returns an empty string if the attachment can move to gateway `name`.
+std::string describe_obstacle(const ClusterState& state, const proto::AttachmentRecord& attachment,
+                              const std::string& name);
+// The gateways whose lanes stay after `operation`. They take the flows of a drained lane.
+std::vector<std::string> list_lane_targets(const proto::AttachmentRecord& attachment,
+                                           const proto::OperationRecord& operation);
+// Returns an empty string if one of the lanes at `targets` can take flows.
+std::string describe_lane_obstacle(const ClusterState& state,
+                                   const proto::AttachmentRecord& attachment,
+                                   std::span<const std::string> targets);
 
-AttachmentPlan plan_attachment_moves(const ClusterState& state,
-                                     const proto::OperationRecord& operation);
-// Returns whether a move waits for the handoff of its attachment's neighbor.
-bool dispatch_attachment_moves(Step& step, const proto::OperationRecord& operation);
+// Requires that `planned` has no obstacle. Returns false while the attachment's neighbor hands off.
+bool start_planned_move(Step& step, const proto::AttachmentRecord& attachment,
+                        const proto::OperationRecord& operation, const proto::PlannedMove& planned);
 
 // Why the attachment keeps `gateway` from being stopped.
 std::string describe_gateway_use(const proto::AttachmentRecord& attachment,

@@ -3,12 +3,14 @@
 #include <fmt/format.h>
 #include <google/protobuf/util/message_differencer.h>
 
+#include "planner/policy.h"
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/claim_releases.h"
 #include "reconciler/attachments/claims.h"
 #include "reconciler/attachments/lanes.h"
 #include "reconciler/attachments/reservations.h"
 #include "reconciler/attachments/takeovers.h"
+#include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/name_checks.h"
 #include "reconciler/slices/slice_reports.h"
@@ -67,11 +69,20 @@ absl::Status check_attachment(const ClusterState& state, const proto::SliceRecor
   return {status.code(), fmt::format("attachments[{}].{}", index, std::string(status.message()))};
 }
 
+planner::Fit classify_gateway(const ClusterState& state, const std::string& name) {
+  const proto::Hello& identity = state.get_identity(name);
+  const Session* session = state.observations.find_session(identity.incarnation());
+  return planner::classify_fit(
+      convert_usage(session != nullptr ? sum_usage(*session) : Resources()),
+      convert_capacity(get_capacity(identity)), get_utilization_limits(get_settings(state.store)));
+}
+
 std::string choose_first_gateway(const ClusterState& state, const proto::AttachmentSpec& spec) {
   const auto& active_ids = state.store.get_indexes().attachments_by_active_gateway;
   return std::ranges::min(list_allowed_gateways(state.store, spec), {}, [&](const auto& name) {
     return std::tuple(!is_in_service(state.store, state.get_identity(name)),
                       !state.is_reachable(state.make_member(name)),
+                      spec.site().empty() ? planner::Fit() : classify_gateway(state, name),
                       spec.site().empty() ? 0 : active_ids.get_values(name).size());
   });
 }
@@ -324,7 +335,9 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
     update.set_had_tap_device(spec.has_tap());
   }
   if (!spec.all_active() && std::ranges::count(names, attachment.home_gateway()) == 0) {
-    attachment.set_home_gateway(spec.gateway());
+    const bool is_evacuated =
+        !list_evacuation_targets(step.store, step.state.get_identity(names.front()).site()).empty();
+    attachment.set_home_gateway(is_evacuated ? names.front() : spec.gateway());
   }
   *update.mutable_spec() = std::move(spec);
   *update.mutable_limits() = slice_spec.limits();

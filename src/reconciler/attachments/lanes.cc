@@ -150,8 +150,16 @@ LaneChanges plan_lane_changes(Step& step, const proto::SliceRecord& slice,
   std::erase_if(candidates, [&](const std::string& name) {
     return !is_usable(name) && name != update.spec().gateway();
   });
-  sort_by_key(candidates,
-              [&](const std::string& name) { return std::pair(!is_usable(name), name); });
+  // Racks take turns, because a site may have more gateways than an attachment has lanes.
+  std::map<std::string, size_t> counts_by_rack;
+  const auto count_in_rack = [&](const std::string& name) {
+    const std::string rack = get_rack_path(state.get_identity(name));
+    return rack.empty() ? 0 : counts_by_rack[rack]++;
+  };
+  std::ranges::for_each(update.members(), count_in_rack, &proto::Member::switch_name);
+  sort_by_key(candidates, [&](const std::string& name) {
+    return std::tuple(!is_usable(name), count_in_rack(name), name);
+  });
   for (const std::string& name : candidates) {
     const proto::Hello& identity = state.get_identity(name);
     if (!identity.gateway() || lane_count == kMaxGroupSize ||

@@ -191,9 +191,15 @@ void update_verdict(const ClusterState& state, proto::OperationView& view) {
   view.clear_safe_to_stop();
   view.clear_standby_switches();
   const bool is_drain = view.request().has_drain();
+  proto::SwitchSelector selector = view.request().drain().of();
+  // Another site may have gained a rack of the same name since.
+  for (const std::string& name : emptied) {
+    if (state.get_identity(name).rack() == selector.rack()) {
+      selector.set_rack(get_rack_path(state.get_identity(name)));
+    }
+  }
   const std::vector<std::string> names =
-      is_drain ? select_switches(state.store, view.request().drain().of())
-                     .value_or(std::vector<std::string>())
+      is_drain ? select_switches(state.store, selector).value_or(std::vector<std::string>())
                : std::vector(emptied.begin(), emptied.end());
   std::vector<std::string> reasons;
   for (const std::string& name : names) {

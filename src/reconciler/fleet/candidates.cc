@@ -95,6 +95,7 @@ Candidate ReplicaSelector::make_candidate(const proto::Placement& placement,
   candidate.name = name;
   candidate.site = identity.site();
   candidate.machine = identity.machine();
+  candidate.rack = identity.rack();
   candidate.capacity = get_capacity(identity);
   candidate.is_standby = reservation == nullptr && is_on_standby(state_.store, identity);
   candidate.holds_replica = find_member(placement.current(), incarnation) != nullptr;

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/sort_by_key.h"
-#include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_operations.h"
 #include "reconciler/fleet/fleet_policy.h"
@@ -59,10 +58,9 @@ class OperationStep {
     }
     const bool has_pending_moves =
         !operation_.cancel_requested() && count_pending_moves(step_.store, operation_) > 0;
-    const bool is_limited =
-        has_pending_moves && (is_preempted || dispatch_moves(step_, operation_));
-    const bool awaits_neighbor = !step_.has_writes() && !operation_.cancel_requested() &&
-                                 dispatch_attachment_moves(step_, operation_);
+    const auto [is_limited, awaits_neighbor] =
+        has_pending_moves && !is_preempted ? dispatch_moves(step_, operation_)
+                                           : DispatchResult{.is_limited = has_pending_moves};
     if (step_.has_writes() || is_limited || awaits_neighbor ||
         !step_.store.get_indexes().active_moves_by_operation.get_values(get_id()).empty()) {
       timers_.idle_since = kNever;
@@ -132,6 +130,7 @@ class OperationStep {
     if (cannot_start || (plan.moves.empty() && !request_.has_consolidate())) {
       timers_.planned_at = step_.now;
       timers_.planner_blockers = std::move(plan.blockers);
+      timers_.attachment_blockers = std::move(plan.attachment_blockers);
       return false;
     }
     proto::OperationRecord& edited = edit_operation();
@@ -164,6 +163,9 @@ class OperationStep {
   void conclude_rebalance() {
     const bool is_complete =
         std::ranges::all_of(operation_.plan(), [&](const proto::PlannedMove& move) {
+          if (const auto* attachment = step_.store.find_attachment(move.attachment_id())) {
+            return attachment->update().spec().gateway() == move.switches(0);
+          }
           const proto::VSwitchRecord* vswitch = step_.store.find_vswitch(move.vswitch_id());
           return vswitch == nullptr ||
                  std::ranges::equal(vswitch->placement().current().members(), move.switches(), {},
@@ -250,7 +252,10 @@ class OperationStep {
     const auto& names = operation_.vacated_switches();
     const bool has_replicas = std::ranges::any_of(
         names, [&](const std::string& name) { return holds_current_replica(name); });
-    if (has_replicas && replan_operation()) {
+    const bool has_active_attachments = std::ranges::any_of(names, [&](const std::string& name) {
+      return !step_.store.get_indexes().attachments_by_active_gateway.get_values(name).empty();
+    });
+    if ((has_replicas || has_active_attachments) && replan_operation()) {
       return;
     }
     std::vector<std::string> blockers;
@@ -279,13 +284,11 @@ class OperationStep {
     }
     step_.require_unchanged(kFleetKey);
     if (!blockers.empty() && request_.has_drain()) {
-      for (const std::string& cause : plan_attachment_moves(step_.state, operation_).blockers) {
-        if (std::ranges::count(blockers, cause) == 0) {
-          blockers.insert(blockers.begin(), cause);
-        }
+      for (const auto* causes : {&timers_.attachment_blockers, &timers_.planner_blockers}) {
+        const std::set<std::string> repeated(causes->begin(), causes->end());
+        std::erase_if(blockers, [&](const std::string& text) { return repeated.contains(text); });
+        blockers.insert(blockers.begin(), causes->begin(), causes->end());
       }
-      blockers.insert(blockers.begin(), timers_.planner_blockers.begin(),
-                      timers_.planner_blockers.end());
       set_blockers(finish_operation(OperationView::STATE_FAILED, "not safe to stop"), blockers);
       return;
     }

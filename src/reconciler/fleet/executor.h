@@ -16,6 +16,7 @@ struct ExecutorTimers {
     // When the planner last found no move.
     Time planned_at = Time::min();
     std::vector<std::string> planner_blockers;
+    std::vector<std::string> attachment_blockers;
   };
   Time ready_at = kNever;
   std::map<uint64_t, Operation> operations;

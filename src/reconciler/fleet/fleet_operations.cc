@@ -35,6 +35,9 @@ void estimate_cost(const ClusterState& state, proto::OperationRecord& operation)
   double total_s = 0;
   double duration_s = 0;
   for (const proto::PlannedMove& move : operation.plan()) {
+    if (move.attachment_id() != 0) {
+      continue;
+    }
     const proto::Placement& placement = state.store.find_vswitch(move.vswitch_id())->placement();
     const MoveCost cost = compute_move_cost(state, settings, operation, move);
     const uint64_t state_bytes = cost.copy_count > 0 ? state.get_demand(placement).memory_bytes : 0;
@@ -67,8 +70,8 @@ void exclude_site(Step& step, const proto::OperationRecord& operation, const std
 // may be stuck elsewhere, so it gives up a site in which it has no move left to a spread.
 absl::Status claim_sites(Step& step, const OperationRequest& request) {
   const std::string& site = get_site_scope(request);
-  if (absl::Status status =
-          site.empty() ? absl::OkStatus() : check_host_site_name(step.store, site);
+  const auto check_name = request.has_consolidate() ? check_host_site_name : check_site_name;
+  if (absl::Status status = site.empty() ? absl::OkStatus() : check_name(step.store, site);
       !status.ok()) {
     return status;
   }
@@ -128,7 +131,9 @@ absl::Status start_planned_operation(Step& step, proto::OperationRecord& operati
       return names.status();
     }
     operation.mutable_vacated_switches()->Assign(names->begin(), names->end());
-    blockers = plan_attachment_moves(step.state, operation).blockers;
+    if (absl::Status status = record_evacuation(step, request.drain()); !status.ok()) {
+      return status;
+    }
     for (const std::string& name : *names) {
       add_unreported_blocker(step.state, name, blockers);
     }
@@ -137,6 +142,14 @@ absl::Status start_planned_operation(Step& step, proto::OperationRecord& operati
   }
   if (request.consolidate().cordon()) {
     adopt_standby_switches(step.state, operation);
+  }
+  if (request.has_consolidate()) {
+    set_missed_spread(step, false, [&](const std::string& name) {
+      const std::string& site = step.state.get_identity(name).site();
+      return request.consolidate().site().empty()
+                 ? std::ranges::count(operation.excluded_sites(), site) == 0
+                 : request.consolidate().site() == site;
+    });
   }
   // The write makes concurrent requests conflict, so that each sees the others.
   step.edit_record(kFleetKey).mutable_fleet();
@@ -148,7 +161,11 @@ absl::Status start_planned_operation(Step& step, proto::OperationRecord& operati
   if (request.has_drain() && !is_stop_drain(request) && !plan.blockers.empty()) {
     plan.moves.Clear();
     plan.warnings.clear();
+  } else if (request.dry_run()) {
+    *view.mutable_delay_changes() = std::move(plan.delay_changes);
   }
+  blockers.insert(blockers.begin(), plan.attachment_blockers.begin(),
+                  plan.attachment_blockers.end());
   view.mutable_warnings()->Assign(plan.warnings.begin(), plan.warnings.end());
   std::ranges::move(plan.blockers, std::back_inserter(blockers));
   set_blockers(view, blockers);
@@ -198,6 +215,11 @@ void install_plan(Step& step, proto::OperationRecord& operation, OperationPlan p
   if (!plan.activated_switches.empty()) {
     update_standby(step, plan.activated_switches, {});
   }
+  if (!plan.missed_switches.empty()) {
+    set_missed_spread(step, true, [&](const std::string& name) {
+      return std::ranges::binary_search(plan.missed_switches, name);
+    });
+  }
   if (plan.moves.size() > kMaxPlanSize) {
     plan.moves.DeleteSubrange(kMaxPlanSize, plan.moves.size() - kMaxPlanSize);
   }
@@ -210,10 +232,16 @@ void install_plan(Step& step, proto::OperationRecord& operation, OperationPlan p
 
 void add_planned_moves(const ClusterState& state, const proto::OperationRecord& operation,
                        proto::OperationView& view) {
-  for (auto& [attachment, move] : plan_attachment_moves(state, operation).moves) {
-    *view.add_moves() = std::move(move);
-  }
   for (const proto::PlannedMove& planned : operation.plan()) {
+    if (planned.attachment_id() != 0) {
+      if (const auto* attachment = state.store.find_attachment(planned.attachment_id())) {
+        proto::MoveView& move = *view.add_moves() =
+            build_attachment_move(*attachment, planned.source_gateway(),
+                                  fmt::to_string(fmt::join(planned.switches(), ",")));
+        move.set_reason(planned.reason());
+      }
+      continue;
+    }
     const proto::VSwitchRecord& vswitch = *state.store.find_vswitch(planned.vswitch_id());
     const proto::ReplicaSet& current = vswitch.placement().current();
     proto::MoveView& move = *view.add_moves();

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/suggestion.h"
 #include "reconciler/fleet/name_checks.h"
 #include "spec/slice_validation.h"
 
@@ -34,11 +35,32 @@ void update_name(NameList& names, const std::string& name, bool present) {
   }
 }
 
+void erase_evacuation(proto::FleetRecord& fleet, const std::string& site) {
+  auto& entries = *fleet.mutable_evacuations();
+  const auto removed = std::ranges::remove(entries, site, &proto::FleetRecord::Evacuation::site);
+  entries.erase(removed.begin(), removed.end());
+}
+
 absl::Status check_range(std::string_view field, double value, double minimum, double maximum) {
   return value >= minimum && value <= maximum
              ? absl::OkStatus()
              : absl::InvalidArgumentError(
                    fmt::format("{} must be from {} to {}, not {}", field, minimum, maximum, value));
+}
+
+absl::Status check_times(const std::string& consolidate_at, const std::string& spread_at,
+                         const std::string& error_prefix) {
+  for (const auto& [field, value] :
+       {std::pair("consolidate_at", consolidate_at), std::pair("spread_at", spread_at)}) {
+    if (!value.empty() && value != "off" && !parse_time_of_day(value)) {
+      return absl::InvalidArgumentError(
+          fmt::format("{}{} must be HH:MM in UTC, or off", error_prefix, field));
+    }
+  }
+  return parse_time_of_day(spread_at) && spread_at == consolidate_at
+             ? absl::InvalidArgumentError(error_prefix +
+                                          "spread_at must differ from consolidate_at")
+             : absl::OkStatus();
 }
 
 absl::Status validate_settings(const proto::PlannerSettings& settings) {
@@ -60,17 +82,66 @@ absl::Status validate_settings(const proto::PlannerSettings& settings) {
         fmt::format("hot_utilization ({}) must exceed max_utilization ({}), or moves oscillate",
                     settings.hot_utilization(), settings.max_utilization())));
   }
-  for (const auto& [field, value] : {std::pair("consolidate_at", settings.consolidate_at()),
-                                     std::pair("spread_at", settings.spread_at())}) {
-    if (!value.empty() && !parse_time_of_day(value)) {
-      status.Update(
-          absl::InvalidArgumentError(fmt::format("{} must be HH:MM in UTC, or off", field)));
-    }
-  }
-  if (!settings.spread_at().empty() && settings.spread_at() == settings.consolidate_at()) {
-    status.Update(absl::InvalidArgumentError("spread_at must differ from consolidate_at"));
+  status.Update(check_times(settings.consolidate_at(), settings.spread_at(), ""));
+  for (const proto::PlannerSettings::SiteSchedule& entry : settings.site_schedules()) {
+    status.Update(check_times(
+        find_site_time(settings, entry.site(), false).value_or(settings.consolidate_at()),
+        find_site_time(settings, entry.site(), true).value_or(settings.spread_at()),
+        fmt::format("site_schedules: site {}: ", entry.site())));
   }
   return status;
+}
+
+// Keeps the last entry of each site, unless that has no time.
+absl::Status merge_site_schedules(const ClusterState& state, const proto::PlannerSettings& changes,
+                                  proto::PlannerSettings& settings) {
+  const auto has_time = [](const proto::PlannerSettings::SiteSchedule& entry) {
+    return entry.has_consolidate_at() || entry.has_spread_at();
+  };
+  for (const proto::PlannerSettings::SiteSchedule& entry : changes.site_schedules()) {
+    if (absl::Status status = state.check_feature_level(3, "`site_schedules`"); !status.ok()) {
+      return status;
+    }
+    // An entry of a former site may be removed.
+    if (const absl::Status status = check_host_site_name(state.store, entry.site());
+        has_time(entry) && !status.ok()) {
+      return absl::InvalidArgumentError("site_schedules: " + std::string(status.message()));
+    }
+  }
+  std::map<std::string, proto::PlannerSettings::SiteSchedule> schedules;
+  for (const proto::PlannerSettings::SiteSchedule& entry : settings.site_schedules()) {
+    schedules[entry.site()] = entry;
+  }
+  settings.clear_site_schedules();
+  for (const auto& [site, entry] : schedules) {
+    if (has_time(entry)) {
+      *settings.add_site_schedules() = entry;
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Returns the SITE/RACK of SwitchSelector.rack.
+absl::StatusOr<std::string> resolve_rack(const StoreCache& store, const std::string& name) {
+  std::set<std::string> paths;
+  std::set<std::string> matches;
+  for (const proto::StoreRecord* record : store.list_records(kSwitchPrefix)) {
+    const proto::Hello& identity = record->switch_record().identity();
+    if (const std::string path = get_rack_path(identity); !path.empty()) {
+      (path == name || identity.rack() == name ? matches : paths).insert(path);
+    }
+  }
+  if (matches.empty()) {
+    return absl::NotFoundError(fmt::format("unknown rack \"{}\"; {}", name,
+                                           paths.empty()
+                                               ? "no switch runs with --rack"
+                                               : suggest_name(name, {paths.begin(), paths.end()})));
+  }
+  if (matches.size() > 1) {
+    return absl::InvalidArgumentError(fmt::format("several sites have a rack {}; name one of {}",
+                                                  name, fmt::join(matches, ", ")));
+  }
+  return *matches.begin();
 }
 
 proto::PlannerSettings apply_default_settings(const proto::PlannerSettings& overrides) {
@@ -105,6 +176,9 @@ absl::Status update_settings(Step& step, const proto::PlannerSettings& changes) 
   settings.MergeFrom(changes);
   if (changes.spread_at() == "off") {
     settings.set_spread_at("");
+  }
+  if (absl::Status status = merge_site_schedules(step.state, changes, settings); !status.ok()) {
+    return status;
   }
   std::map<std::pair<std::string, std::string>, double> rtts_ms;
   for (const proto::PlannerSettings::SiteRtt& entry : settings.site_rtts()) {
@@ -148,11 +222,67 @@ std::optional<int> parse_time_of_day(const std::string& text) {
   return hours < 24 && minutes < 60 ? std::optional(hours * 3600 + minutes * 60) : std::nullopt;
 }
 
+std::optional<std::string> find_site_time(const proto::PlannerSettings& settings,
+                                          const std::string& site, bool is_spread) {
+  const auto entry = std::ranges::find(settings.site_schedules(), site,
+                                       &proto::PlannerSettings::SiteSchedule::site);
+  if (entry == settings.site_schedules().end() ||
+      !(is_spread ? entry->has_spread_at() : entry->has_consolidate_at())) {
+    return std::nullopt;
+  }
+  const std::string& time = is_spread ? entry->spread_at() : entry->consolidate_at();
+  return time == "off" ? "" : time;
+}
+
+std::set<std::string> list_sites(const StoreCache& store) {
+  std::set<std::string> sites;
+  for (const auto* index :
+       {&store.get_indexes().switches_by_site, &store.get_indexes().gateways_by_site}) {
+    for (const auto& [site, names] : index->get_entries()) {
+      sites.insert(site);
+    }
+  }
+  return sites;
+}
+
+std::string get_rack_path(const proto::Hello& identity) {
+  return identity.rack().empty() ? "" : identity.site() + "/" + identity.rack();
+}
+
+absl::Status record_evacuation(Step& step, const proto::DrainRequest& drain) {
+  const std::set<std::string> sites(drain.to_sites().begin(), drain.to_sites().end());
+  if (sites.empty()) {
+    return absl::OkStatus();
+  }
+  if (drain.of().site().empty() || sites.contains(drain.of().site())) {
+    return absl::InvalidArgumentError("to_sites needs the drain of a site that is not among them");
+  }
+  absl::Status status = step.state.check_feature_level(3, "`drain --to-sites`");
+  for (const std::string& site : sites) {
+    status.Update(status.ok() ? check_site_name(step.store, site) : status);
+  }
+  if (status.ok()) {
+    erase_evacuation(edit_fleet(step), drain.of().site());
+    proto::FleetRecord::Evacuation& entry = *edit_fleet(step).add_evacuations();
+    entry.set_site(drain.of().site());
+    entry.mutable_to_sites()->Assign(sites.begin(), sites.end());
+  }
+  return status;
+}
+
+std::vector<std::string> list_evacuation_targets(const StoreCache& store, const std::string& site) {
+  const auto& entries = store.get_fleet().evacuations();
+  const auto entry = std::ranges::find(entries, site, &proto::FleetRecord::Evacuation::site);
+  return entry != entries.end() ? std::vector(entry->to_sites().begin(), entry->to_sites().end())
+                                : std::vector<std::string>();
+}
+
 bool is_cordoned(const StoreCache& store, const proto::Hello& identity) {
   const proto::FleetRecord& fleet = store.get_fleet();
   return identity.is_stopping() || contains_name(fleet.cordoned_switches(), identity.name()) ||
          is_cordoned_by_consolidation(store, identity.name()) ||
          contains_name(fleet.cordoned_machines(), identity.machine()) ||
+         contains_name(fleet.cordoned_racks(), get_rack_path(identity)) ||
          contains_name(fleet.cordoned_sites(), identity.site());
 }
 
@@ -179,16 +309,24 @@ bool is_in_service(const StoreCache& store, const proto::Hello& identity) {
 
 absl::StatusOr<std::vector<std::string>> select_switches(const StoreCache& store,
                                                          const proto::SwitchSelector& selector) {
-  if (std::ranges::count(std::array{!selector.name().empty(), !selector.machine().empty(),
-                                    !selector.site().empty(), selector.standby()},
-                         true) != 1) {
-    return absl::InvalidArgumentError("exactly one of name, machine, site and standby must be set");
+  if (std::ranges::count(
+          std::array{!selector.name().empty(), !selector.machine().empty(),
+                     !selector.rack().empty(), !selector.site().empty(), selector.standby()},
+          true) != 1) {
+    return absl::InvalidArgumentError(
+        "exactly one of name, machine, rack, site and standby must be set");
+  }
+  const absl::StatusOr<std::string> rack =
+      selector.rack().empty() ? std::string() : resolve_rack(store, selector.rack());
+  if (!rack.ok()) {
+    return rack.status();
   }
   std::vector<std::string> names;
   for (const proto::StoreRecord* record : store.list_records(kSwitchPrefix)) {
     const proto::Hello& identity = record->switch_record().identity();
     if (identity.name() == selector.name() ||
         (!selector.machine().empty() && identity.machine() == selector.machine()) ||
+        (!rack->empty() && get_rack_path(identity) == *rack) ||
         (!selector.site().empty() && identity.site() == selector.site()) ||
         (selector.standby() && (is_on_standby(store, identity) ||
                                 is_cordoned_by_consolidation(store, identity.name())))) {
@@ -210,6 +348,10 @@ absl::StatusOr<std::vector<std::string>> cordon_switches(Step& step,
   if (selector.standby()) {
     return absl::InvalidArgumentError("standby selects switches for uncordon only");
   }
+  if (absl::Status status = step.state.check_feature_level(3, "`--rack`");
+      !selector.rack().empty() && !status.ok()) {
+    return status;
+  }
   auto names = select_switches(step.store, selector);
   if (names.ok()) {
     proto::FleetRecord& fleet = edit_fleet(step);
@@ -217,6 +359,10 @@ absl::StatusOr<std::vector<std::string>> cordon_switches(Step& step,
     update_name(*fleet.mutable_cordoned_machines(), selector.machine(),
                 !selector.machine().empty());
     update_name(*fleet.mutable_cordoned_sites(), selector.site(), !selector.site().empty());
+    if (!selector.rack().empty()) {
+      update_name(*fleet.mutable_cordoned_racks(),
+                  get_rack_path(step.state.get_identity(names->front())), true);
+    }
   }
   return names;
 }
@@ -246,18 +392,24 @@ absl::StatusOr<std::vector<std::string>> uncordon_switches(Step& step,
     update_name(*fleet.mutable_cordoned_standby_switches(), name, false);
   }
   update_name(*fleet.mutable_cordoned_sites(), selector.site(), false);
+  erase_evacuation(fleet, selector.site());
   for (const std::string& name : selector.standby() ? std::vector<std::string>() : *names) {
     const proto::Hello& identity = step.state.get_identity(name);
     update_name(*fleet.mutable_cordoned_switches(), name, false);
     if (selector.name().empty()) {
       update_name(*fleet.mutable_cordoned_machines(), identity.machine(), false);
     }
-    const bool is_site_cordoned = contains_name(fleet.cordoned_sites(), identity.site());
-    if (is_site_cordoned || contains_name(fleet.cordoned_machines(), identity.machine())) {
-      return absl::FailedPreconditionError(
-          fmt::format("switch {} is cordoned with its {} {}; uncordon that instead", name,
-                      is_site_cordoned ? "site" : "machine",
-                      is_site_cordoned ? identity.site() : identity.machine()));
+    if (selector.name().empty() && selector.machine().empty()) {
+      update_name(*fleet.mutable_cordoned_racks(), get_rack_path(identity), false);
+    }
+    for (const auto& [noun, cordoned, domain] :
+         {std::tuple("site", &fleet.cordoned_sites(), identity.site()),
+          std::tuple("rack", &fleet.cordoned_racks(), get_rack_path(identity)),
+          std::tuple("machine", &fleet.cordoned_machines(), identity.machine())}) {
+      if (contains_name(*cordoned, domain)) {
+        return absl::FailedPreconditionError(fmt::format(
+            "switch {} is cordoned with its {} {}; uncordon that instead", name, noun, domain));
+      }
     }
   }
   return names;
@@ -272,21 +424,29 @@ void cordon_standby_switches(Step& step, std::span<const std::string> names) {
 void update_standby(Step& step, std::span<const std::string> removed,
                     std::span<const std::string> added) {
   proto::FleetRecord& fleet = edit_fleet(step);
-  std::map<std::string, IncarnationId> standby;
+  std::map<std::string, proto::FleetRecord::Standby> standby;
   for (const proto::FleetRecord::Standby& entry : fleet.standby()) {
-    standby[entry.switch_name()] = entry.incarnation();
+    standby[entry.switch_name()] = entry;
   }
   for (const std::string& name : removed) {
     standby.erase(name);
   }
   for (const std::string& name : added) {
-    standby[name] = step.state.get_identity(name).incarnation();
+    standby[name].set_switch_name(name);
+    standby[name].set_incarnation(step.state.get_identity(name).incarnation());
   }
   fleet.clear_standby();
-  for (const auto& [name, incarnation] : standby) {
-    proto::FleetRecord::Standby& entry = *fleet.add_standby();
-    entry.set_switch_name(name);
-    entry.set_incarnation(incarnation);
+  for (const auto& [name, entry] : standby) {
+    *fleet.add_standby() = entry;
+  }
+}
+
+void set_missed_spread(Step& step, bool has_missed_spread,
+                       const std::function<bool(const std::string&)>& is_selected) {
+  for (proto::FleetRecord::Standby& entry : *edit_fleet(step).mutable_standby()) {
+    if (is_selected(entry.switch_name())) {
+      entry.set_has_missed_spread(has_missed_spread);
+    }
   }
 }
 

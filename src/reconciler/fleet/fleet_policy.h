@@ -14,6 +14,19 @@ planner::Load get_utilization_limits(const proto::PlannerSettings& settings);
 absl::Status update_settings(Step& step, const proto::PlannerSettings& changes);
 // Seconds since midnight of HH:MM, or nullopt for any other text.
 std::optional<int> parse_time_of_day(const std::string& text);
+// The consolidation or spread time of `site`, if it has its own.
+std::optional<std::string> find_site_time(const proto::PlannerSettings& settings,
+                                          const std::string& site, bool is_spread);
+
+// The sites that have a registered switch or gateway.
+std::set<std::string> list_sites(const StoreCache& store);
+// Returns SITE/RACK, or an empty string without a rack.
+std::string get_rack_path(const proto::Hello& identity);
+
+// Checks `drain.to_sites`, and stores them until the drained site is uncordoned.
+absl::Status record_evacuation(Step& step, const proto::DrainRequest& drain);
+// Empty unless `site` is evacuated.
+std::vector<std::string> list_evacuation_targets(const StoreCache& store, const std::string& site);
 
 bool is_cordoned(const StoreCache& store, const proto::Hello& identity);
 bool is_cordoned_by_consolidation(const StoreCache& store, const std::string& name);
@@ -37,6 +50,9 @@ void cordon_standby_switches(Step& step, std::span<const std::string> names);
 // Takes the switches `removed` off standby, then puts `added` on standby.
 void update_standby(Step& step, std::span<const std::string> removed,
                     std::span<const std::string> added);
+// Sets Standby.has_missed_spread of the switches that `is_selected`.
+void set_missed_spread(Step& step, bool has_missed_spread,
+                       const std::function<bool(const std::string&)>& is_selected);
 // Part of every transaction that places replicas on `names`. It ends their standby, and conflicts
 // with a cordon or a deletion that commits first.
 void claim_switches(Step& step, std::span<const std::string> names);

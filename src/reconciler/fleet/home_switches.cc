@@ -39,13 +39,39 @@ void discard_home_after_site_change(const StoreCache& store, const proto::MoveRe
   }
 }
 
+std::vector<std::string> list_former_switches(const proto::Placement& placement,
+                                              const proto::VSwitchRecord& record) {
+  return list_switch_names(record.superseded_set().members().empty() ? placement.current()
+                                                                     : record.superseded_set());
+}
+
 }  // namespace
+
+void remember_home_switches(const StoreCache& store, const proto::Placement& placement,
+                            proto::VSwitchRecord& record) {
+  if (record.home_switches().empty()) {
+    const std::vector<std::string> names = list_former_switches(placement, record);
+    record.mutable_home_switches()->Assign(names.begin(), names.end());
+    if (is_outside_site(store, names.front(), get_required_site(store, record))) {
+      record.mutable_home_switches(0)->clear();
+    }
+  }
+}
+
+std::string find_missed_site(const StoreCache& store, const proto::VSwitchRecord& record) {
+  const std::string site = get_required_site(store, record);
+  const bool is_requested =
+      !record.home_switches().empty() && is_outside_site(store, record.home_switches(0), site);
+  return !is_requested && is_outside_site(
+                              store, get_primary(record.placement().current()).switch_name(), site)
+             ? site
+             : "";
+}
 
 void update_home_switches(const StoreCache& store, const proto::MoveRecord& move,
                           const proto::Placement& placement, const proto::ReplicaSet& next_set,
                           proto::VSwitchRecord& record) {
-  const std::vector<std::string> before = list_switch_names(
-      record.superseded_set().members().empty() ? placement.current() : record.superseded_set());
+  const std::vector<std::string> before = list_former_switches(placement, record);
   const std::vector<std::string> after = list_switch_names(next_set);
   auto& home = *record.mutable_home_switches();
   const auto is_at_home = [&](const std::vector<std::string>& names, const std::string& name) {
@@ -69,12 +95,7 @@ void update_home_switches(const StoreCache& store, const proto::MoveRecord& move
   const bool is_outside = is_outside_site(store, after.front(), site);
   const proto::OperationRecord* operation = store.find_operation(move.view().operation_id());
   if (operation == nullptr || operation->view().request().has_drain()) {
-    if (home.empty()) {
-      home.Assign(before.begin(), before.end());
-      if (was_outside) {
-        home[0].clear();
-      }
-    }
+    remember_home_switches(store, placement, record);
     if (home[0].empty() && was_outside && !is_outside) {
       home.Clear();
     }

@@ -10,9 +10,9 @@
 #include "planner/evacuation.h"
 #include "planner/rebalance.h"
 #include "planner/spread.h"
-#include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/slice_snapshot.h"
 #include "reconciler/membership/recovery.h"
 #include "reconciler/sharding/scaling.h"
 #include "reconciler/state/endpoint_groups.h"
@@ -26,7 +26,7 @@ using planner::Load;
 // A consolidation uses this share of the CPU limit, because it knows only the present CPU load and
 // exceeding the limit starts a spread.
 constexpr double kConsolidatedCpuShare = 0.7;
-// A rebalance does not move a vswitch again within this time, whatever the measurements say.
+// A rebalance moves an endpoint again within this time only to end an overload.
 constexpr double kRebalanceCooldownS = 300;
 constexpr Duration kPlanPollInterval = 10ms;
 
@@ -53,17 +53,13 @@ class FleetSnapshot {
     for (const proto::StoreRecord* record : retain_records(kSwitchPrefix)) {
       add_switch(record->switch_record().identity());
     }
-    if (request_.has_drain()) {
-      for (const auto& [attachment, move] : plan_attachment_moves(step.state, operation).moves) {
-        if (!attachment->update().has_lanes()) {
-          planned_gateways_[attachment->update().attachment_id()] = move.target();
-        }
-      }
-    }
     for (const proto::StoreRecord* record : retain_records(kVSwitchPrefix)) {
       add_vswitch(record->vswitch());
     }
     add_siblings();
+    if (chooses_sites()) {
+      slices_.add_slices(unix_time_s_);
+    }
     add_site_rtts();
     if (request_.has_rebalance()) {
       add_background_cpu_load();
@@ -87,20 +83,19 @@ class FleetSnapshot {
 
   // Does not read the cluster state, so any thread may call it.
   void compute_plan() {
-    if (request_.has_drain() || request_.has_spread()) {
+    if (chooses_sites()) {
       planner::complete_site_rtts(fleet_.site_rtts_ms);
     }
     plan_ = run_planner();
     fits_with_overload_ =
-        !plan_.unplaced_vswitches.empty() &&
-        planner::plan_evacuation(fleet_, vacated_hosts_, {request_.drain().allow_degraded(), true})
-            .unplaced_vswitches.empty();
+        !plan_.unplaced_vswitches.empty() && plan_evacuation(true).unplaced_vswitches.empty();
   }
 
   // Requires compute_plan().
   OperationPlan convert_plan() const {
     const planner::Plan& plan = plan_;
-    OperationPlan result{.has_returns = !plan.returned_vswitches.empty()};
+    OperationPlan result{.has_returns =
+                             !plan.returned_vswitches.empty() || !plan.separated_vswitches.empty()};
     const planner::Assignment before(fleet_);
     for (const planner::Move& move : plan.moves) {
       const proto::Placement& placement = vswitches_[move.vswitch]->placement();
@@ -110,9 +105,7 @@ class FleetSnapshot {
       proto::PlannedMove& planned = *result.moves.Add();
       planned.set_vswitch_id(placement.vswitch_id());
       planned.set_epoch(placement.current().epoch());
-      planned.set_reason(std::ranges::binary_search(plan.returned_vswitches, move.vswitch)
-                             ? "returns displaced replicas"
-                             : describe_reason(before, move));
+      planned.set_reason(describe_reason(before, move));
       for (const planner::Index host : move.replicas) {
         planned.add_switches(identities_[host]->name());
       }
@@ -122,6 +115,7 @@ class FleetSnapshot {
     if (request_.has_drain()) {
       add_primary_blockers(result);
     }
+    slices_.convert_plan(plan, result);
     return result;
   }
 
@@ -137,11 +131,17 @@ class FleetSnapshot {
     return records;
   }
 
+  planner::Plan plan_evacuation(bool allow_overload) const {
+    planner::EvacuationOptions options{request_.drain().allow_degraded(), allow_overload};
+    for (const std::string& site : request_.drain().to_sites()) {
+      options.target_sites.push_back(find_index(sites_, site));
+    }
+    return planner::plan_evacuation(fleet_, vacated_hosts_, options);
+  }
+
   planner::Plan run_planner() const {
     if (request_.has_drain()) {
-      return planner::plan_evacuation(
-          fleet_, vacated_hosts_,
-          {request_.drain().allow_degraded(), request_.drain().allow_overload()});
+      return plan_evacuation(request_.drain().allow_overload());
     }
     const std::string& name = get_site_scope(request_);
     const planner::Index site = find_index(sites_, name);
@@ -189,6 +189,7 @@ class FleetSnapshot {
             .push_back(identities_[host]->name());
       }
     }
+    std::ranges::merge(stopped, cordoned, std::back_inserter(result.missed_switches));
     if (!cordoned.empty()) {
       result.warnings.push_back(
           fmt::format("switches that stay cordoned until `zinnia uncordon --standby`: {}",
@@ -209,9 +210,15 @@ class FleetSnapshot {
           100 * planner::kFullUtilization[planner::kCpu]));
     }
     for (const planner::Index vswitch : plan.unplaced_vswitches) {
-      result.blockers.push_back(fmt::format(
-          "vswitch {}: no switch in service has the capacity, machine, site and RTT that it needs",
-          state_.store.get_full_name(*vswitches_[vswitch])));
+      const planner::Index required_site = fleet_.vswitches[vswitch].required_site;
+      const bool needs_target_sites =
+          request_.drain().to_sites().empty() && required_site != planner::kNoIndex &&
+          required_site == find_index(sites_, request_.drain().of().site());
+      result.blockers.push_back(
+          fmt::format("vswitch {}: no switch in service has the capacity, machine, site and RTT "
+                      "that it needs{}",
+                      state_.store.get_full_name(*vswitches_[vswitch]),
+                      needs_target_sites ? "; --to-sites overrides its `site`" : ""));
     }
     for (const planner::Index host : plan.remaining_hotspots) {
       result.blockers.push_back(
@@ -259,15 +266,17 @@ class FleetSnapshot {
                    : is_standby && !state_.store.get_indexes()
                                         .vswitches_by_incarnation.get_values(identity.incarnation())
                                         .empty();
-    fleet_.switches.push_back({.site = intern_name(sites_, identity.site()),
-                               .machine = intern_name(machines_, identity.machine()),
-                               .capacity = convert_capacity(get_capacity(identity)),
-                               .is_available = state_.get_liveness(process) == Liveness::kAlive,
-                               .is_cordoned = identity.gateway() || is_withheld ||
-                                              is_excluded_site(identity.site()) ||
-                                              is_cordoned(state_.store, identity),
-                               .is_standby = is_standby,
-                               .was_vacated = was_vacated(state_.store, identity.name())});
+    fleet_.switches.push_back(
+        {.site = intern_name(sites_, identity.site()),
+         .machine = intern_name(machines_, identity.machine()),
+         .rack = identity.rack().empty() ? planner::kNoIndex
+                                         : intern_name(racks_, get_rack_path(identity)),
+         .capacity = convert_capacity(get_capacity(identity)),
+         .is_available = state_.get_liveness(process) == Liveness::kAlive,
+         .is_cordoned = identity.gateway() || is_withheld || is_excluded_site(identity.site()) ||
+                        is_cordoned(state_.store, identity),
+         .is_standby = is_standby,
+         .was_vacated = was_vacated(state_.store, identity.name())});
   }
 
   // After a restore, a record may name a switch that has not registered. That switch is added as
@@ -290,8 +299,7 @@ class FleetSnapshot {
       vswitch.is_pinned |= state_.is_gone(*member) && !request_.has_drain();
     }
     vswitch.is_pinned |= !is_idle(record) || !fleet_.switches[vswitch.replicas[0]].is_available;
-    vswitch.is_in_cooldown = record.rebalanced_at_s() != 0 &&
-                             unix_time_s_ < record.rebalanced_at_s() + kRebalanceCooldownS;
+    vswitch.is_in_cooldown = is_in_cooldown(record.rebalanced_at_s(), unix_time_s_);
     for (const std::string& name : record.home_switches()) {
       vswitch.home.push_back(find_index(hosts_, name));
     }
@@ -318,13 +326,6 @@ class FleetSnapshot {
         vswitch.replicas.push_back(intern_host(backup->switch_name()));
       }
     }
-    if (request_.has_drain() && slice.max_rtt_ms() != 0) {
-      vswitch.max_rtt_ms = slice.max_rtt_ms();
-      for (const EndpointId id : state_.store.get_slice_of(record).attachment_ids()) {
-        const planner::Index gateway = intern_host(get_final_gateway(id));
-        vswitch.gateway_sites.push_back(fleet_.switches[gateway].site);
-      }
-    }
   }
 
   void add_siblings() {
@@ -343,15 +344,6 @@ class FleetSnapshot {
                                  index);
       }
     }
-  }
-
-  // The attachment's gateway after its running or planned move.
-  const std::string& get_final_gateway(EndpointId id) const {
-    if (const std::string* planned = find_value(planned_gateways_, id)) {
-      return *planned;
-    }
-    const proto::AttachmentUpdate& update = state_.store.find_attachment(id)->update();
-    return update.has_move() ? update.move().target().switch_name() : update.spec().gateway();
   }
 
   void add_primary_blockers(OperationPlan& result) const {
@@ -377,10 +369,13 @@ class FleetSnapshot {
     }
   }
 
-  // Only a drain and a spread choose among sites.
+  bool chooses_sites() const {
+    return request_.has_drain() || request_.has_rebalance() || request_.has_spread();
+  }
+
   void add_site_rtts() {
     fleet_.site_rtts_ms.resize(sites_.size());
-    if (request_.has_drain() || request_.has_spread()) {
+    if (chooses_sites()) {
       for (const auto& [from_name, from] : sites_) {
         fleet_.site_rtts_ms[from].resize(sites_.size());
         for (const auto& [to_name, to] : sites_) {
@@ -391,13 +386,13 @@ class FleetSnapshot {
     }
   }
 
-  // Preemption makes a switch hot too, although no vswitch is charged for it.
+  // Preemption makes a switch hot too, although no endpoint is charged for it.
   void add_background_cpu_load() {
     const planner::Assignment assignment(fleet_);
     for (planner::Index host = 0; host < identities_.size(); ++host) {
       const Session* session = state_.observations.find_session(identities_[host]->incarnation());
-      if (session != nullptr && !identities_[host]->gateway()) {
-        fleet_.switches[host].background[planner::kCpu] =
+      if (session != nullptr) {
+        fleet_.switches[host].background[planner::kCpu] +=
             get_cpu_load(*session, settings_.hot_utilization()) -
             assignment.get_usage(host)[planner::kCpu];
       }
@@ -448,6 +443,12 @@ class FleetSnapshot {
   }
 
   std::string describe_reason(const planner::Assignment& before, const planner::Move& move) const {
+    if (std::ranges::binary_search(plan_.returned_vswitches, move.vswitch)) {
+      return "returns displaced replicas";
+    }
+    if (std::ranges::binary_search(plan_.separated_vswitches, move.vswitch)) {
+      return "separates replicas that share a rack";
+    }
     const std::vector<planner::Index>& former = fleet_.vswitches[move.vswitch].replicas;
     const auto departed = std::ranges::find_if(
         former, [&](planner::Index host) { return std::ranges::count(move.replicas, host) == 0; });
@@ -471,9 +472,11 @@ class FleetSnapshot {
   std::deque<proto::Hello> unregistered_identities_;
   std::vector<const proto::Hello*> identities_;
   std::vector<const proto::VSwitchRecord*> vswitches_;
-  std::map<EndpointId, std::string> planned_gateways_;
+  SliceSnapshot slices_{{state_, operation_, fleet_, identities_, vswitches_,
+                         [this](const std::string& name) { return intern_host(name); }}};
   NameIndexes hosts_;
   NameIndexes machines_;
+  NameIndexes racks_;
   NameIndexes sites_;
   std::vector<planner::Index> vacated_hosts_;
   std::vector<RecordPointer> retained_records_;
@@ -535,16 +538,16 @@ std::vector<std::string> list_sites_to_spread(const Step& step) {
   return FleetSnapshot(step, proto::OperationRecord::default_instance()).list_sites_to_spread();
 }
 
+bool is_in_cooldown(double rebalanced_at_s, double unix_time_s) {
+  return rebalanced_at_s != 0 && unix_time_s < rebalanced_at_s + kRebalanceCooldownS;
+}
+
 bool has_hotspot(const ClusterState& state, double hot_utilization) {
   return std::ranges::any_of(state.observations.get_sessions(), [&](const auto& entry) {
     const Session& session = entry.second;
-    Resources total;
-    for (const auto& [id, load] : session.loads) {
-      total += load.resources;
-    }
-    Load usage = convert_usage(total);
+    Load usage = convert_usage(sum_usage(session));
     usage[planner::kCpu] = get_cpu_load(session, hot_utilization);
-    return session.reachable && !session.identity.gateway() &&
+    return session.reachable &&
            planner::compute_utilization(usage, convert_capacity(get_capacity(session.identity))) >
                hot_utilization;
   });

@@ -12,10 +12,17 @@ struct OperationPlan {
   std::vector<std::string> vacated_switches;
   // They leave standby when the plan is installed.
   std::vector<std::string> activated_switches;
-  // Vswitches that a drain cannot place, or hotspots that a rebalance cannot relieve.
+  // They stay on standby or cordoned despite a spread.
+  std::vector<std::string> missed_switches;
+  // What keeps a drain from starting, or hotspots that a rebalance cannot relieve.
   std::vector<std::string> blockers;
+  // The attachments that cannot leave a switch, machine or rack. The rest of such a drain proceeds,
+  // because a fixed attachment never can. In a site's drain, they are `blockers`.
+  std::vector<std::string> attachment_blockers;
+  google::protobuf::RepeatedPtrField<proto::DelayChange> delay_changes;
   std::vector<std::string> warnings;
-  // Whether a move returns displaced replicas.
+  // Whether a move returns displaced replicas, separates racks or returns an attachment to its
+  // site.
   bool has_returns = false;
 };
 
@@ -32,6 +39,9 @@ OperationPlan plan_request(Step& step, const proto::OperationRequest& request);
 
 // The consolidated sites whose load has outgrown their switches in service.
 std::vector<std::string> list_sites_to_spread(const Step& step);
+
+// Whether a rebalance has just moved an endpoint, whose record has `rebalanced_at_s`.
+bool is_in_cooldown(double rebalanced_at_s, double unix_time_s);
 
 // Whether a connected switch is above `hot_utilization`. Much cheaper than a plan.
 bool has_hotspot(const ClusterState& state, double hot_utilization);

@@ -1,6 +1,7 @@
 #include "reconciler/fleet/site_prober.h"
 
 #include "base/bytes.h"
+#include "reconciler/fleet/fleet_policy.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -18,12 +19,15 @@ constexpr uint64_t kProbeIdPrefix = uint64_t{1} << 63;
 }  // namespace
 
 void SiteProber::add_new_sites(Time now) {
-  const auto& entries = state_.store.get_indexes().switches_by_site.get_entries();
-  if (entries.size() == sites_.size()) {
+  const StoreIndexes& indexes = state_.store.get_indexes();
+  const std::pair site_counts(indexes.switches_by_site.get_entries().size(),
+                              indexes.gateways_by_site.get_entries().size());
+  if (std::exchange(site_counts_, site_counts) == site_counts) {
     return;
   }
-  std::erase_if(sites_, [&](const std::string& site) { return !entries.contains(site); });
-  for (const auto& [site, names] : entries) {
+  const std::set<std::string> sites = list_sites(state_.store);
+  std::erase_if(sites_, [&](const std::string& site) { return !sites.contains(site); });
+  for (const std::string& site : sites) {
     if (sites_.contains(site)) {
       continue;
     }
@@ -39,7 +43,10 @@ void SiteProber::add_new_sites(Time now) {
 
 const Session* SiteProber::choose_switch(const std::string& site) const {
   std::vector<const Session*> sessions;
-  for (const std::string& name : state_.store.get_indexes().switches_by_site.get_values(site)) {
+  const StoreIndexes& indexes = state_.store.get_indexes();
+  const std::set<std::string>& hosts = indexes.switches_by_site.get_values(site);
+  for (const std::string& name :
+       hosts.empty() ? indexes.gateways_by_site.get_values(site) : hosts) {
     const Session* session =
         state_.observations.find_session(state_.get_identity(name).incarnation());
     if (session != nullptr && session->reachable) {

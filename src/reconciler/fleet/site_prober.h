@@ -30,6 +30,8 @@ class SiteProber {
   ClusterState& state_;
   const ReconcilerOptions& options_;
   std::set<std::string> sites_;
+  // Of those with switches and of those with gateways.
+  std::pair<size_t, size_t> site_counts_;
   // The unmeasured pairs, by the time of their next attempt.
   std::multimap<Time, SitePair> pairs_;
   Time next_first_attempt_ = Time::min();

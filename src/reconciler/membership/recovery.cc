@@ -5,7 +5,9 @@
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/copy_failures.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/home_switches.h"
 #include "reconciler/fleet/planning.h"
+#include "reconciler/fleet/site_selection.h"
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/membership/survivor_rules.h"
@@ -380,21 +382,19 @@ bool create_empty_set(const VSwitchStep& vswitch) {
   PlacementRequest request{.backup_count = spec.backups(), .site_diversity = spec.site_diversity()};
   request.site =
       vswitch.state.get_identity(get_primary(vswitch.placement.current()).switch_name()).site();
-  auto names = ReplicaSelector(vswitch.state).select_replicas({}, request);
-  if (!names.ok()) {
-    // The whole site may be lost.
-    request.site.clear();
-    names = ReplicaSelector(vswitch.state).select_replicas({}, request);
-  }
+  const proto::SliceRecord& slice = vswitch.state.store.get_slice_of(vswitch.record);
+  ReplicaSelector selector(vswitch.state);
+  auto names = select_new_replicas(vswitch.step, selector, slice, request);
   if (!names.ok()) {
     request.site_diversity = false;
-    names = ReplicaSelector(vswitch.state).select_replicas({}, request);
+    names = select_new_replicas(vswitch.step, selector, slice, request);
   }
   if (!names.ok()) {
     return false;
   }
   claim_switches(vswitch.step, *names);
   interrupt_move(vswitch, kMajorityLost);
+  remember_home_switches(vswitch.state.store, vswitch.placement, vswitch.edit_record());
   vswitch.install_replica_set(
       allocate_replica_set(vswitch.state, vswitch.edit_record(), *names, {}),
       Placement::ORIGIN_CREATION);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "reconciler/attachments/attachment_moves.h"
+#include "reconciler/attachments/lanes.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/membership/move_machine.h"
@@ -15,6 +17,7 @@ using Cursor = proto::ExecutorRecord::Cursor;
 constexpr int kMaxDeferredMoves = 256;
 // Keeps a transaction within the store's operation limit and the block of reserved IDs.
 constexpr size_t kMaxMovesPerTransaction = 128;
+constexpr size_t kMaxAttachmentMovesPerTransaction = 64;
 // A consolidation starts this many moves, then more at this rate and two for each that finishes.
 constexpr size_t kInitialMoveCount = 8;
 constexpr double kAddedMovesPerS = 16;
@@ -34,7 +37,7 @@ size_t count_slow_start_slots(const Step& step, const proto::OperationRecord& op
 
 class Dispatcher {
  public:
-  enum class Outcome { kStarted, kObsolete, kLimited, kBlocked };
+  enum class Outcome { kStarted, kObsolete, kLimited, kAwaitsNeighbor, kBlocked };
 
   Dispatcher(Step& step, const proto::OperationRecord& operation)
       : step_(step),
@@ -55,12 +58,24 @@ class Dispatcher {
     }
   }
 
-  bool has_free_slot() const { return free_slot_count_ > 0; }
+  // Adjacent endpoints move in turn, which each checks in the cache. One transaction therefore
+  // starts moves either of vswitches or of attachments. The latter copy nothing, and have no limit.
+  bool has_free_slot(const proto::PlannedMove& planned) const {
+    return planned.attachment_id() == 0
+               ? free_slot_count_ > 0 && attachment_move_count_ == 0
+               : !has_vswitch_move_ && attachment_move_count_ < kMaxAttachmentMovesPerTransaction;
+  }
 
   Outcome dispatch_move(const proto::PlannedMove& planned) {
-    if (!has_free_slot()) {
+    if (!has_free_slot(planned)) {
       return Outcome::kLimited;
     }
+    return planned.attachment_id() == 0 ? dispatch_vswitch_move(planned)
+                                        : dispatch_attachment_move(planned);
+  }
+
+ private:
+  Outcome dispatch_vswitch_move(const proto::PlannedMove& planned) {
     const proto::VSwitchRecord* vswitch = step_.store.find_vswitch(planned.vswitch_id());
     if (vswitch == nullptr || vswitch->placement().current().epoch() != planned.epoch()) {
       return Outcome::kObsolete;
@@ -94,15 +109,56 @@ class Dispatcher {
       ++move_counts_[name];
     }
     --free_slot_count_;
+    has_vswitch_move_ = true;
     return Outcome::kStarted;
   }
 
- private:
+  bool has_neighbor_arrived(const proto::PlannedMove& planned) const {
+    const proto::VSwitchRecord* neighbor = step_.store.find_vswitch(planned.neighbor_id());
+    return neighbor == nullptr ||
+           step_.state.get_identity(get_primary(neighbor->placement().current()).switch_name())
+                   .site() == planned.neighbor_site();
+  }
+
+  Outcome dispatch_attachment_move(const proto::PlannedMove& planned) {
+    const proto::AttachmentRecord* attachment =
+        step_.store.find_attachment(planned.attachment_id());
+    if (attachment == nullptr) {
+      return Outcome::kObsolete;
+    }
+    const proto::AttachmentUpdate& update = attachment->update();
+    if (update.has_lanes()
+            ? std::ranges::count(list_remaining_gateways(update), planned.source_gateway()) == 0
+            : update.spec().gateway() != planned.source_gateway()) {
+      return Outcome::kObsolete;
+    }
+    if (update.has_move() || !has_neighbor_arrived(planned)) {
+      return Outcome::kBlocked;
+    }
+    const std::string obstacle =
+        update.has_lanes() ? describe_lane_obstacle(step_.state, *attachment,
+                                                    list_lane_targets(*attachment, operation_))
+                           : describe_obstacle(step_.state, *attachment, planned.switches(0));
+    if (!obstacle.empty()) {
+      return Outcome::kBlocked;
+    }
+    if (!start_planned_move(step_, *attachment, operation_, planned)) {
+      return Outcome::kAwaitsNeighbor;
+    }
+    if (operation_.view().request().has_rebalance()) {
+      step_.edit_attachment(planned.attachment_id()).set_rebalanced_at_s(step_.unix_time_s);
+    }
+    ++attachment_move_count_;
+    return Outcome::kStarted;
+  }
+
   Step& step_;
   const proto::OperationRecord& operation_;
   const proto::PlannerSettings settings_;
   ReplicaSelector selector_;
   size_t free_slot_count_ = 0;
+  bool has_vswitch_move_ = false;
+  size_t attachment_move_count_ = 0;
   std::map<std::string, size_t> move_counts_;
 };
 
@@ -182,17 +238,18 @@ bool has_unfinished_move_in_site(const ClusterState& state, const proto::Operati
   return false;
 }
 
-bool dispatch_moves(Step& step, const proto::OperationRecord& operation) {
+DispatchResult dispatch_moves(Step& step, const proto::OperationRecord& operation) {
   Dispatcher dispatcher(step, operation);
   const Cursor before = get_cursor(step.store, operation.view().id());
   Cursor cursor = before;
   cursor.clear_deferred_indexes();
   bool has_progress = false;
-  bool is_limited = false;
+  DispatchResult result;
   const auto examine_move = [&](uint32_t index) {
     const auto outcome = dispatcher.dispatch_move(operation.plan(static_cast<int>(index)));
-    is_limited |= outcome == Dispatcher::Outcome::kLimited;
-    if (outcome == Dispatcher::Outcome::kLimited || outcome == Dispatcher::Outcome::kBlocked) {
+    result.is_limited |= outcome == Dispatcher::Outcome::kLimited;
+    result.awaits_neighbor |= outcome == Dispatcher::Outcome::kAwaitsNeighbor;
+    if (outcome != Dispatcher::Outcome::kStarted && outcome != Dispatcher::Outcome::kObsolete) {
       cursor.add_deferred_indexes(index);
     } else {
       has_progress = true;
@@ -202,7 +259,10 @@ bool dispatch_moves(Step& step, const proto::OperationRecord& operation) {
   const auto has_unexamined_move = [&] {
     return std::cmp_less(cursor.next_index(), operation.plan_size());
   };
-  while (has_unexamined_move() && dispatcher.has_free_slot() &&
+  const auto has_free_slot = [&] {
+    return dispatcher.has_free_slot(operation.plan(static_cast<int>(cursor.next_index())));
+  };
+  while (has_unexamined_move() && has_free_slot() &&
          cursor.deferred_indexes_size() < kMaxDeferredMoves) {
     examine_move(cursor.next_index());
     cursor.set_next_index(cursor.next_index() + 1);
@@ -212,7 +272,8 @@ bool dispatch_moves(Step& step, const proto::OperationRecord& operation) {
     step.require_unchanged(get_operation_key(operation));
     set_cursor(step, cursor);
   }
-  return is_limited || (has_unexamined_move() && !dispatcher.has_free_slot());
+  result.is_limited |= has_unexamined_move() && !has_free_slot();
+  return result;
 }
 
 }  // namespace zinnia::reconciler

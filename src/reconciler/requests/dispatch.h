@@ -27,8 +27,15 @@ size_t count_pending_moves(const StoreCache& store, const proto::OperationRecord
 bool has_unfinished_move_in_site(const ClusterState& state, const proto::OperationRecord& operation,
                                  const std::string& site);
 
+struct DispatchResult {
+  // A limit held a move back.
+  bool is_limited = false;
+  // The move of an attachment waits for the handoff of its neighbor.
+  bool awaits_neighbor = false;
+};
+
 // Starts as many moves of the plan as the limits allow, in one transaction, and skips the obsolete
-// ones. Moves of any origin count against the limits. Returns whether a limit held a move back.
-bool dispatch_moves(Step& step, const proto::OperationRecord& operation);
+// ones. Moves of any origin count against the limits.
+DispatchResult dispatch_moves(Step& step, const proto::OperationRecord& operation);
 
 }  // namespace zinnia::reconciler

@@ -154,7 +154,8 @@ proto::OperationRecord& add_operation_record(Step& step, const proto::OperationR
   return operation;
 }
 
-absl::StatusOr<uint64_t> create_operation(Step& step, const proto::OperationRequest& request) {
+absl::StatusOr<uint64_t> create_operation(Step& step, const proto::OperationRequest& request,
+                                          std::span<const std::string> excluded_sites) {
   const std::string key = make_key(kOperationPrefix, request.idempotency_key());
   if (const RecordPointer existing = step.store.find_record(key)) {
     const OperationView& view = existing->operation().view();
@@ -173,6 +174,7 @@ absl::StatusOr<uint64_t> create_operation(Step& step, const proto::OperationRequ
     return absl::InvalidArgumentError("an operation needs move.slice and move.to");
   }
   proto::OperationRecord& operation = add_operation_record(step, request);
+  operation.mutable_excluded_sites()->Assign(excluded_sites.begin(), excluded_sites.end());
   OperationView& view = *operation.mutable_view();
   if (!request.has_move()) {
     const absl::Status status = find_reshard_request(request) != nullptr

@@ -6,7 +6,8 @@ namespace zinnia::reconciler {
 
 // Validates and plans `request`, whose idempotency key is set, and queues its moves. Returns the
 // operation's ID, which for a repeated key is that of the first request.
-absl::StatusOr<uint64_t> create_operation(Step& step, const proto::OperationRequest& request);
+absl::StatusOr<uint64_t> create_operation(Step& step, const proto::OperationRequest& request,
+                                          std::span<const std::string> excluded_sites = {});
 // Writes the record of a new running operation, without validation.
 proto::OperationRecord& add_operation_record(Step& step, const proto::OperationRequest& request);
 // `id` names an operation or one of its moves. Returns the operation's ID.

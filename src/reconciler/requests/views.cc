@@ -12,6 +12,7 @@
 #include "reconciler/attachments/lane_views.h"
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/placement_problems.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/membership/health.h"
 #include "reconciler/membership/stalled_links.h"
@@ -308,7 +309,9 @@ class StatusScan {
     add_switch_status(state_, status_);
     size_t problem_count = status_.problems_size();
     std::vector<std::string> conflicts = claims_.list_conflicts();
-    for (const auto* problems : {&outages_, &conflicts, &minor_problems_, &past_problems_}) {
+    std::vector<std::string> placement_problems = placements_.list_problems();
+    for (const auto* problems :
+         {&outages_, &conflicts, &minor_problems_, &past_problems_, &placement_problems}) {
       problem_count += problems->size();
       status_.mutable_problems()->Add(
           problems->begin(),
@@ -334,6 +337,7 @@ class StatusScan {
   }
 
   void add_vswitch(const proto::VSwitchRecord& vswitch) {
+    placements_.add_vswitch(vswitch);
     status_.set_vswitch_count(status_.vswitch_count() + 1);
     status_.set_active_move_count(status_.active_move_count() + vswitch.move_ids_size());
     const Diagnosis diagnosis = diagnose_vswitch(state_, vswitch);
@@ -353,6 +357,7 @@ class StatusScan {
   }
 
   void add_attachment(const proto::AttachmentRecord& attachment) {
+    placements_.add_attachment(attachment);
     const proto::AttachmentView view = build_attachment_view(state_, attachment);
     const auto describe_problem = [&](const std::string& detail) {
       return fmt::format("attachment {}/{}: {}", view.slice(), view.name(), detail);
@@ -373,6 +378,7 @@ class StatusScan {
   RecordScan vswitches_{kVSwitchPrefix};
   RecordScan attachments_{kAttachmentPrefix};
   ClaimConflictScan claims_{state_};
+  PlacementProblems placements_{state_};
   proto::ClusterStatus status_;
   // Truncation must not remove an outage in favor of the other problems.
   std::vector<std::string> outages_;
@@ -458,6 +464,7 @@ proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hell
   view.set_version(identity.version());
   view.set_site(identity.site());
   view.set_machine(identity.machine());
+  view.set_rack(identity.rack());
   view.set_address(format_address({identity.address()}));
   view.set_gateway(identity.gateway());
   *view.mutable_capacity() = identity.capacity();
@@ -469,14 +476,7 @@ proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hell
     view.set_version(session->identity.version());
   }
   if (session != nullptr && session->reachable) {
-    Resources total;
-    for (const auto& [id, load] : session->loads) {
-      total += load.resources;
-      // A vswitch emits the packets that it has counted as input, and an attachment others.
-      if (identity.gateway()) {
-        total.packets_per_s += static_cast<uint64_t>(load.output_packets_per_s);
-      }
-    }
+    const Resources total = sum_usage(*session);
     view.set_connected(true);
     view.set_flow_count(total.flows);
     view.set_packets_per_s(static_cast<double>(total.packets_per_s));

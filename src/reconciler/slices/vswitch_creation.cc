@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/site_selection.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/state/endpoint_groups.h"
 
@@ -65,7 +66,6 @@ absl::Status create_shard(Step& step, ReplicaSelector& selector, const proto::Sl
   const proto::VSwitchSpec& spec = slice.spec().vswitches(index);
   const std::string path = fmt::format("vswitches[{}]", index);
   PlacementRequest request{.demand = demand,
-                           .site = spec.site(),
                            .backup_count = slice.spec().backups(),
                            .site_diversity = slice.spec().site_diversity()};
   if (id == slice.vswitches(index).id()) {
@@ -81,14 +81,8 @@ absl::Status create_shard(Step& step, ReplicaSelector& selector, const proto::Sl
           get_primary(sibling->vswitch().placement().current()).switch_name());
     }
   }
-  if (spec.site().empty()) {
-    request.site = get_preferred_site(step, slice, request.sibling_primaries);
-  }
-  auto names = selector.select_replicas({}, request);
-  if (!names.ok() && !absl::IsAborted(names.status()) && request.site != spec.site()) {
-    request.site = spec.site();
-    names = selector.select_replicas({}, request);
-  }
+  request.site = get_preferred_site(step, slice, request.sibling_primaries);
+  const auto names = select_new_replicas(step, selector, slice, request, spec.site());
   if (!names.ok()) {
     return add_field_path(defer_refusal(step.state, names.status()), path);
   }

@@ -13,6 +13,9 @@ constexpr double kCpuAverageWeight = 0.4;
 constexpr double kMaxCpuPerPacketS = 50e-6;
 
 bool is_primary(const Session& session, EndpointId id) {
+  if (const proto::AttachmentStatus* attachment = find_value(session.attachments, id)) {
+    return attachment->epoch() != 0 && !attachment->has_lane();
+  }
   const proto::VSwitchStatus* status = find_value(session.vswitches, id);
   return status != nullptr &&
          std::ranges::count(status->replicas(), proto::ReplicaStatus::ROLE_PRIMARY,
@@ -85,6 +88,22 @@ void record_status(Session& session, std::map<EndpointId, Status>& statuses, End
 }
 
 }  // namespace
+
+Resources get_usage(const Session& session, const EndpointLoad& load) {
+  Resources usage = load.resources;
+  if (session.identity.gateway()) {
+    usage.packets_per_s += static_cast<uint64_t>(load.output_packets_per_s);
+  }
+  return usage;
+}
+
+Resources sum_usage(const Session& session) {
+  Resources total;
+  for (const auto& [id, load] : session.loads) {
+    total += get_usage(session, load);
+  }
+  return total;
+}
 
 void Observations::expect_session(const IncarnationId& incarnation, Time now) {
   if (find_session(incarnation) == nullptr) {
@@ -193,6 +212,8 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
     record_status(session, session.attachments, status.attachment_id(), status);
     if (!status.removed()) {
       index_attachment(session, status, true);
+    } else if (get_reporting_switches(status.attachment_id()).empty()) {
+      primary_rates_.erase(status.attachment_id());
     }
     if (!status.has_orphaned_output()) {
       session.attachment_versions[status.attachment_id()] =
@@ -205,8 +226,9 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
 void Observations::attribute_cpu_load(Session& session) {
   double total_packets_per_s = 0;
   for (const auto& [id, load] : session.loads) {
-    total_packets_per_s += static_cast<double>(load.resources.packets_per_s);
-    if (const Resources* rates = load.is_primary ? nullptr : find_primary_rates(id)) {
+    total_packets_per_s += static_cast<double>(get_usage(session, load).packets_per_s);
+    if (const Resources* rates =
+            load.is_primary || session.identity.gateway() ? nullptr : find_primary_rates(id)) {
       total_packets_per_s += kBackupCpuShare * static_cast<double>(rates->packets_per_s);
     }
   }
@@ -217,9 +239,10 @@ void Observations::attribute_cpu_load(Session& session) {
       session.average_work / std::max({session.average_packets_per_s, total_packets_per_s, 1.0}),
       kMaxCpuPerPacketS);
   for (auto& [id, load] : session.loads) {
-    load.resources.cpu = cpu_per_packet_s * static_cast<double>(load.resources.packets_per_s);
+    load.resources.cpu =
+        cpu_per_packet_s * static_cast<double>(get_usage(session, load).packets_per_s);
     if (load.has_complete_rate) {
-      primary_rates_[id] = {.packets_per_s = load.resources.packets_per_s,
+      primary_rates_[id] = {.packets_per_s = get_usage(session, load).packets_per_s,
                             .cpu = load.resources.cpu};
     }
   }

@@ -17,6 +17,7 @@ struct EndpointLoad {
   uint64_t packets_out = 0;
   double output_packets_per_s = 0;
   uint64_t entries_copied = 0;
+  // Also set for the active gateway of an attachment without lanes.
   bool is_primary = false;
   // It was the primary in the previous report too, so the rate covers all of the vswitch's packets.
   bool has_complete_rate = false;
@@ -60,6 +61,11 @@ struct Session {
   double average_work = 0;
   double average_packets_per_s = 0;
 };
+
+// What `load` takes of its switch. A gateway's packets count in both directions: a vswitch emits
+// the packets that it has counted as input, and an attachment others.
+Resources get_usage(const Session& session, const EndpointLoad& load);
+Resources sum_usage(const Session& session);
 
 // The switches whose reachability or suspicions changed, and the addresses that this concerns.
 struct LivenessChanges {

@@ -1,0 +1,48 @@
+version: 1
+description: >
+  The tenants of wan-path-cut.yaml, with gateways in the core and the metro site. The core site is
+  evacuated, stopped and brought back, and no slice changes.
+topology:
+  sites:
+    - name: edge
+      machines:
+        - {name: edge-host, count: 4, switches: [{name: edge-s}]}
+        - {name: edge-border, switches: [{name: edge-gw, gateway: true}]}
+    - name: core
+      machines:
+        - {name: core-host, count: 4, switches: [{name: core-s}]}
+        - {name: core-border, switches: [{name: core-gw, gateway: true}]}
+    - name: metro
+      machines:
+        - {name: metro-host, count: 3, switches: [{name: metro-s}]}
+        - {name: metro-border, switches: [{name: metro-gw, gateway: true}]}
+  links:
+    - {sites: [edge, core], rtt_ms: 30, bits_per_s: 1e9}
+    - {sites: [edge, metro], rtt_ms: 10, bits_per_s: 1e9}
+    - {sites: [metro, core], rtt_ms: 25, bits_per_s: 1e9}
+tenants:
+  - count: 12
+    zipf_exponent: 1
+    slice:
+      name: tenant
+      attachments: [{name: lan, gateway: edge-gw}, {name: wan, gateways: [core-gw, metro-gw]}]
+      max_rtt_ms: 40
+      vswitches:
+        - name: filter
+          site: edge
+          functions:
+            - firewall:
+                rules: [{action: allow, from: inside}]
+                timeouts: {udp_s: 3600, udp_stream_s: 3600, icmp_s: 3600}
+        - name: nat
+          site: core
+          functions:
+            - nat: {pool: [203.0.113.0/24], timeouts: {udp_s: 3600, icmp_s: 3600}}
+    traffic: {packets_per_s: 60000, persistent_flows: 120000, new_flows_per_s: 1200, zipf_exponent: 1, translated: true}
+warmup_s: 3
+timeout_s: 60
+events:
+  - {name: drain, at_s: 1, operation: {drain: {of: {site: core}, to_sites: [metro]}}}
+  - {name: stop, after: drain, restart: {target: {site: core}, scope: site, duration_s: 2, expect_no_loss: true}}
+  - {name: uncordon, after: stop, when_protected: true, operation: {uncordon: {site: core}}}
+  - {name: return, after: uncordon, operation: {rebalance: {}}}
