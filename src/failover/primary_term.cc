@@ -285,17 +285,27 @@ void PrimaryTerm::relay_input(const proto::ReplicaSet& next_set) {
   }
 }
 
+Time PrimaryTerm::advance_bucket_transfer(Time now) {
+  return primary_->has_transfer() && log_.get_undecided_handoff() == nullptr &&
+                 transfer_.get_successor_id() == 0
+             ? primary_->advance_transfer(lane_arbiter_.are_markers_confirmed(), now)
+             : kNever;
+}
+
 Time PrimaryTerm::run(Time now) {
   if (log_.get_undecided_handoff() == nullptr) {
     primary_->follow_peers(now);
   }
   lane_arbiter_.detect_pause(*primary_, now);
+  // A source without its state must process no packet before it has logged that.
+  Time transfer_deadline = advance_bucket_transfer(now);
   if (primary_->get_input_deadline() <= now && takes_input(now)) {
     if (!primary_->is_settled()) {
       primary_->pace_literals(shipper_->get_slowest_position());
     }
     primary_->limit_literals(shipper_->get_validated_window(), shipper_->has_unsent_log());
     primary_->process_input(now);
+    transfer_deadline = advance_bucket_transfer(now);
   }
   if (gate_ != nullptr) {
     context_.slice.moves.report_move();
@@ -318,8 +328,8 @@ Time PrimaryTerm::run(Time now) {
   if (const proto::Handoff* handoff = log_.get_undecided_handoff()) {
     relay_input(handoff->replica_set());
   }
-  return std::min(
-      {log_deadline, link_deadline, takes_input(now) ? primary_->get_input_deadline() : kNever});
+  return std::min({log_deadline, link_deadline, transfer_deadline,
+                   takes_input(now) ? primary_->get_input_deadline() : kNever});
 }
 
 Time PrimaryTerm::run_control(Time now) {
@@ -423,6 +433,7 @@ void PrimaryTerm::add_status(proto::ReplicaStatus& status) const {
     link = build_link_status(context_.slice.forwarding, port->get_end(), admission);
     link.set_is_stalled(port->get_sender().is_stalled());
   }
+  primary_->add_transfer_status(status);
 }
 
 void PrimaryTerm::list_hot_members(WorkingSet& set) const {

@@ -59,6 +59,7 @@ class PrimaryTerm {
   void secure_gateway_inputs(Time now);
   Time drain_closing_links(Time now);
   bool is_lossy_backup(const proto::Member& member) const;
+  Time advance_bucket_transfer(Time now);
   bool takes_input(Time now) const;
   void run_handoff_gate(HandoffGate* gate, Time now);
   void relay_input(const proto::ReplicaSet& next_set);

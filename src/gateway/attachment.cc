@@ -259,7 +259,7 @@ Time Attachment::run_links(Time now) {
           : kNever;
   release_scheduled_ingress(now);
   const Time link_deadline = links_.transmit_links(now);
-  is_report_due_ |= links_.take_stall_change();
+  is_report_due_ |= links_.take_status_change();
   return has_more_egress || std::ranges::any_of(ingress_queues_, &IngressQueue::can_release_frames)
              ? now
              : std::min({link_deadline, neighbor_deadline,

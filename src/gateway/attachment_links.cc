@@ -12,7 +12,7 @@ std::vector<LinkEnd> list_ends(const LinkEnd& port, const proto::EndpointGroup& 
   std::vector<LinkEnd> ends;
   for (const proto::EndpointGroup::Member& shard : shards.members()) {
     LinkEnd& end = ends.emplace_back(port);
-    end.link_id = derive_link_id(port.link_id, shard.index());
+    end.link_id = derive_link_id(port.link_id, get_link_index(shards, shard.index()));
     end.peer_id = shard.endpoint_id();
   }
   return ends;
@@ -34,7 +34,7 @@ size_t AttachmentLinks::find_index(EndpointId peer_id) const {
 
 void AttachmentLinks::update_links(const LinkEnd& port, const proto::EndpointGroup& shards,
                                    const proto::SliceLimits& limits) {
-  LinkPorts former_links = take_links();
+  LinkPorts former_links = std::exchange(links_, {});
   for (LinkEnd end : list_ends(port, shards)) {
     end.peer_generation = slice_.forwarding.get_location(end.peer_id).generation;
     const auto former = std::ranges::find_if(
@@ -64,12 +64,17 @@ void AttachmentLinks::update_links(const LinkEnd& port, const proto::EndpointGro
   selector_ = shards.has_steering()
                   ? std::make_unique<ShardSelector>(shards, get_logical_link_id(port.link_id))
                   : nullptr;
+  shard_map_version_ = shards.version();
+  barrier_.follow_links(shards, links_, [&](LinkSender& source) {
+    source.queue_records(kRouteMarker, 0);
+    slice_.moves.report_move();
+  });
 }
 
 uint64_t AttachmentLinks::count_uncommitted_bytes() const {
   uint64_t byte_count = 0;
   for (const auto& link : links_) {
-    byte_count += link->get_sender().get_cursor() - link->get_sender().get_peer_committed();
+    byte_count += link->get_sender().count_uncommitted_bytes();
   }
   return byte_count;
 }
@@ -81,6 +86,7 @@ bool AttachmentLinks::is_ingress_freed() const {
 }
 
 Time AttachmentLinks::transmit_links(Time now) {
+  has_passed_barrier_ |= barrier_.is_waiting() && barrier_.release_target();
   Time deadline = kNever;
   for (const auto& link : links_) {
     link->stage_cursors(0);
@@ -90,8 +96,8 @@ Time AttachmentLinks::transmit_links(Time now) {
   return deadline;
 }
 
-bool AttachmentLinks::take_stall_change() {
-  bool has_change = false;
+bool AttachmentLinks::take_status_change() {
+  bool has_change = std::exchange(has_passed_barrier_, false);
   for (const auto& link : links_) {
     has_change |= link->get_sender().take_stall_change();
   }
@@ -116,6 +122,7 @@ void AttachmentLinks::add_status(proto::AttachmentStatus& status) const {
         link == links_.front() ? *status.mutable_link() : *status.add_shard_links();
     entry = build_link_status(slice_.forwarding, link->get_end(), link->get_admission());
     entry.set_is_stalled(link->get_sender().is_stalled());
+    entry.set_shard_map_version(barrier_.is_waiting() ? 0 : shard_map_version_);
   }
 }
 

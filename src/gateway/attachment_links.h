@@ -1,6 +1,7 @@
 #pragma once
 
 #include "link/link_group.h"
+#include "link/route_barrier.h"
 
 namespace zinnia {
 
@@ -31,7 +32,13 @@ class AttachmentLinks {
                     const proto::SliceLimits& limits);
   // For a link that another process has begun. update_links() must follow.
   void adopt_link(std::unique_ptr<LinkPort> link) { links_.push_back(std::move(link)); }
-  LinkPorts take_links() { return std::exchange(links_, {}); }
+  LinkPorts take_links() {
+    barrier_ = {};
+    return std::exchange(links_, {});
+  }
+
+  // EndpointGroup.version of the peer's shards, or zero.
+  uint64_t get_shard_map_version() const { return shard_map_version_; }
 
   // The bytes that the peers have not committed.
   uint64_t count_uncommitted_bytes() const;
@@ -41,8 +48,8 @@ class AttachmentLinks {
   // Releases and sends the queued ingress, and acknowledges the consumed egress. Returns the next
   // deadline.
   Time transmit_links(Time now);
-  // Returns true once after each change of a link's stall.
-  bool take_stall_change();
+  // Returns true once after each change of a link's stall, and after the wait of a RouteBarrier.
+  bool take_status_change();
   // Monitors the paths to the peers, or without links the path to `peer_id`.
   void watch_peers(EndpointId peer_id);
 
@@ -56,6 +63,9 @@ class AttachmentLinks {
 
  private:
   LinkPorts links_;
+  RouteBarrier barrier_;
+  bool has_passed_barrier_ = false;
+  uint64_t shard_map_version_ = 0;
   // Null unless the peer is sharded.
   std::unique_ptr<ShardSelector> selector_;
   SliceContext& slice_;

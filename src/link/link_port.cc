@@ -209,9 +209,9 @@ void LinkPort::stage_cursors(uint64_t log_position) {
   receiver_.stage_cursor(log_position);
 }
 
-void LinkPort::commit(uint64_t log_position) {
+void LinkPort::commit(uint64_t log_position, uint64_t input_position) {
   sender_.commit(log_position);
-  receiver_.commit(log_position);
+  receiver_.commit(input_position);
   if (log_position >= staged_view_position_) [[unlikely]] {
     staged_view_position_ = UINT64_MAX;
     committed_view_ = staged_view_;

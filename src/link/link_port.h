@@ -100,7 +100,9 @@ class LinkPort {
 
   // Apply to both directions.
   void stage_cursors(uint64_t log_position);
-  void commit(uint64_t log_position);
+  void commit(uint64_t log_position) { commit(log_position, log_position); }
+  // The same, but acknowledges only the input of the records up to `input_position`.
+  void commit(uint64_t log_position, uint64_t input_position);
 
   // Sends released packets and acknowledgements. Returns the next deadline.
   Time transmit(Time now);

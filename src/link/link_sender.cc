@@ -283,13 +283,14 @@ Time LinkSender::transmit(Time now) {
     is_stalled_ = now - waiting_since_ >= kLinkStallTimeout;
   }
   follow_peer();
-  if (!is_end_committed_ || peer_.view.epoch == 0 || peer_.generation != end_.peer_generation) {
+  if (!is_end_committed_ || is_held_ || peer_.view.epoch == 0 ||
+      peer_.generation != end_.peer_generation) {
     return kNever;
   }
   // follow_peer() may have started a foreign flight, for which `stream_` has no timer.
   const bool needs_probes = has_unfreed_bytes || foreign_flight_.end != 0;
   // Most runs of the task are for the log or for another link.
-  if (!needs_probes) {
+  if (!needs_probes && !needs_ack_probe_) {
     if (const Time deadline = stream_.get_idle_deadline(get_send_limit()); deadline > now) {
       return deadline;
     }
@@ -303,6 +304,9 @@ Time LinkSender::transmit(Time now) {
     route.writer.get_path().inherit_bottleneck(*std::exchange(inherited_bottleneck_, nullptr));
   }
   const Time probe_deadline = needs_probes ? probe_retained_bytes(route, now) : freeing_deadline_;
+  if (std::exchange(needs_ack_probe_, false)) {
+    append_segment(route, inherited_end_, 0, 0, UINT64_MAX);
+  }
   const uint64_t limit = std::max(get_send_limit(), range_.begin);
   if (stream_.transmit(route, limit, now)) {
     counters_.retransmitted_bytes += stream_.take_retransmitted_bytes();

@@ -113,6 +113,13 @@ class LinkSender {
     return std::exchange(is_suspended_, is_suspended) != is_suspended;
   }
   bool is_suspended() const { return is_suspended_; }
+  // A held sender transmits nothing. See RouteBarrier.
+  void set_held(bool is_held) { is_held_ = is_held; }
+  // The receiver is to report without delay that it has committed the queued packets.
+  void request_prompt_ack() {
+    needs_ack_probe_ |= count_unsent_bytes() == 0 && count_uncommitted_bytes() != 0;
+    stream_.set_prompt_ack_end(get_cursor());
+  }
   // More released packets wait than one send takes.
   bool has_backlog() const;
   // More than `byte_count` released bytes are untransmitted.
@@ -129,6 +136,7 @@ class LinkSender {
   // The end of the queued packets.
   uint64_t get_cursor() const { return queue_->get_end(); }
   uint64_t get_peer_committed() const { return peer_committed_; }
+  uint64_t count_uncommitted_bytes() const { return get_cursor() - peer_committed_; }
   // Takes a predecessor's value, below which the queue does not count against the retention limit.
   void inherit_peer_committed(uint64_t offset) {
     peer_committed_ = std::clamp(offset, peer_committed_, get_cursor());
@@ -245,6 +253,9 @@ class LinkSender {
   bool has_peer_answered_ = false;
   HoleState hole_state_ = HoleState::kOpen;
   bool is_suspended_ = false;
+  bool is_held_ = false;
+  // The last segment may have allowed a lazy acknowledgement.
+  bool needs_ack_probe_ = false;
   // Since when `reserve_` has had no room for a further move.
   Time full_since_ = kNever;
   bool is_stalled_ = false;

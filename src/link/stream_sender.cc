@@ -217,7 +217,7 @@ uint64_t StreamSender::send_new_bytes(const StreamRoute& route, uint64_t limit, 
                                       Time now) {
   const uint64_t first_offset = next_offset_;
   const bool allows_lazy_ack = traffic_class_ == TrafficClass::kPackets && is_path_clean() &&
-                               limit <= consumed_ + kMaxLazyBytes;
+                               limit <= consumed_ + kMaxLazyBytes && consumed_ >= prompt_ack_end_;
   budget = std::min(budget, count_sendable_bytes(limit));
   while (next_offset_ < limit && next_offset_ - first_offset < budget) {
     const uint64_t record = next_record_;

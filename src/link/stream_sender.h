@@ -37,6 +37,9 @@ class StreamSender {
   // Changes between kLog and kPackets, which share one window.
   void set_traffic_class(TrafficClass traffic_class) { traffic_class_ = traffic_class; }
 
+  // No segment allows a lazy acknowledgement until the receiver has consumed `offset`.
+  void set_prompt_ack_end(uint64_t offset) { prompt_ack_end_ = offset; }
+
   void handle_ack(const Ack& ack, Time now);
 
   // Takes only the `consumed` field of an acknowledgement from a former receiver.
@@ -137,6 +140,7 @@ class StreamSender {
   // In stream order, from the first that the receiver lacks up to next_offset_.
   InlineQueue<SentSegment, 2> segments_;
   uint64_t consumed_;
+  uint64_t prompt_ack_end_ = 0;
   uint64_t next_offset_;
   // The first record boundary at or above next_offset_.
   uint64_t next_record_;

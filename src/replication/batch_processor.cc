@@ -1,6 +1,6 @@
 #include "replication/batch_processor.h"
 
-#include "function/sharding/shard.h"
+#include "replication/transfer_agent.h"
 
 namespace zinnia {
 namespace {
@@ -25,6 +25,14 @@ bool is_record_at(Bytes records, uintptr_t offset, Bytes frame) {
          load_be32(&records[offset]) == frame.size();
 }
 
+size_t count_body_bytes(const RecordBatch& batch) {
+  size_t byte_count = 0;
+  for (const Bytes body : batch.bodies) {
+    byte_count += body.size();
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 Time BatchProcessor::process_turn(Time now) {
@@ -36,16 +44,27 @@ Time BatchProcessor::process_turn(Time now) {
   is_blocked_ = {!has_room_for(0), !has_room_for(1)};
   guarded_time_limit_ = context_.slice.local.guard->get_guarded_time() + kFunctionTimePerTurn;
   output_byte_limit_ = traffic_.bytes_out + kOutputBytesPerTurn;
+  const UndoLog::Mark mark = log_.get_state().get_store().get_undo_mark();
+  const bool is_paused = transfer_ != nullptr && transfer_->is_paused();
   if (log_.get_state().can_process_input()) {
-    exchange_shared_values(now);
+    if (!is_paused) {
+      exchange_shared_values(now);
+    }
     has_more_input |= !is_input_held_ && process_links(now);
   }
   const BatchTime time = arrivals_.compute_timer_time(now);
   const Time clock = time.clock;
   const bool must_log_clock = arrivals_.request_watermarks(time, now);
-  if (pipeline_.get_next_timer(time) <= clock) {
+  if (!is_paused && pipeline_.get_next_timer(time) <= clock) {
     queue_outputs(pipeline_.run_timers(time), {.arrival = {now, now}}, now);
     arrivals_.record_outputs(time.get_arrival(), now);
+  }
+  Time deadline = settlement_deadline;
+  if (transfer_ != nullptr) [[unlikely]] {
+    if (const Bytes record = transfer_->finish_turn(mark, now); !record.empty()) {
+      queue_transfer_record(record, {now, now});
+    }
+    deadline = std::min(deadline, transfer_->get_turn_deadline());
   }
   append_record(must_log_clock, now);
   if (uses_literal_policy()) {
@@ -54,23 +73,12 @@ Time BatchProcessor::process_turn(Time now) {
          log_.get_position() - log_.get_commit_position(), max_port_literal_bytes_},
         now);
   }
+  if (is_paused) {
+    return has_more_input ? now : deadline;
+  }
   const Time next_timer = has_more_input ? clock : pipeline_.get_next_timer(time);
-  return std::min({settlement_deadline, next_timer == kNever ? kNever : now + (next_timer - clock),
+  return std::min({deadline, next_timer == kNever ? kNever : now + (next_timer - clock),
                    reporter_ != nullptr ? reporter_->finish_turn(log_.get_position()) : kNever});
-}
-
-void BatchProcessor::exchange_shared_values(Time now) {
-  if (log_.get_state().get_pipeline().get_shard() == nullptr) {
-    reporter_.reset();
-    return;
-  }
-  if (reporter_ == nullptr) {
-    reporter_ = std::make_unique<SiblingReporter>(log_.get_state(), links_, context_.link_closures);
-  }
-  const auto queue_report = [&](uint32_t link_index, Bytes report) {
-    queue_link_literal(link_index, report, {.arrival = {now, now}});
-  };
-  reporter_->start_turn(pipeline_, queue_report, now);
 }
 
 bool BatchProcessor::is_unblocked() const {
@@ -87,6 +95,9 @@ bool BatchProcessor::process_links(Time now) {
   absl::InlinedVector<uint32_t, kMaxGroupSize> indexes;
   for (const uint32_t index : links_.get_active_indexes()) {
     const LinkReceiver& receiver = links_[index]->get_receiver();
+    if (transfer_ != nullptr && !transfer_->may_read_link(index)) [[unlikely]] {
+      continue;
+    }
     if (const uint32_t port = links_.get_port(index); port >= 2 || !is_blocked_[port]) {
       if (receiver.has_input()) {
         indexes.push_back(index);
@@ -132,14 +143,12 @@ bool BatchProcessor::process_link(uint32_t link_index, size_t link_count, Time n
   while (
       has_budget() &&
       receiver.peek_packets(pipeline_.get_batch_limit(link_index, receiver.get_cursor()), batch) &&
-      process_batch(link_index, batch, now)) {
+      (links_.is_sibling_link(link_index)
+           ? process_sibling_batch(link_index, batch, now)
+           : process_batch(link_index, links_.get_port(link_index), batch, now))) {
     packet_count += batch.bodies.size();
     byte_count += batch.bytes.size();
     receiver.consume_batch(batch);
-  }
-  if (!links_.is_sibling_link(link_index)) {
-    traffic_.packets_in += packet_count;
-    traffic_.bytes_in += byte_count - packet_count * kRecordHeaderSize;
   }
   return !has_budget();
 }
@@ -167,7 +176,8 @@ bool BatchProcessor::is_batch_literal(uint32_t link_index, Time now) const {
          context_.link_closures.is_closing(links_[link_index]->get_end());
 }
 
-bool BatchProcessor::process_batch(uint32_t link_index, RecordBatch& batch, Time now) {
+bool BatchProcessor::process_batch(uint32_t link_index, uint32_t port, RecordBatch& batch,
+                                   Time now) {
   SwitchContext& local = context_.slice.local;
   const LinkReceiver& receiver = links_[link_index]->get_receiver();
   if (is_control_record(batch.bodies[0].size())) [[unlikely]] {
@@ -182,19 +192,34 @@ bool BatchProcessor::process_batch(uint32_t link_index, RecordBatch& batch, Time
   if (pipeline.edits_frames()) {
     append_bytes(local.record, batch.bytes);
   }
-  const BatchTime time = arrivals_.compute_batch_time(link_index, batch, now);
-  const std::optional<GuardedPipeline::BatchResult> result =
-      pipeline_.process_batch(link_index, receiver.get_cursor(), batch, local.record, time);
+  BatchTime time = arrivals_.compute_batch_time(link_index, batch, now);
+  const TimeInterval arrival = arrivals_.get_output_arrival(link_index, time, now);
+  forwarded_.clear();
+  if (transfer_ != nullptr) [[unlikely]] {
+    transfer_->select_forwarded(port, batch.bodies, forwarded_);
+    if (batch.bodies.empty()) {
+      forward_packets(port, arrival);
+      return true;
+    }
+    time = arrivals_.compute_batch_time(link_index, batch, now);
+  }
+  // Whether `batch.bytes` has more than the bodies and their record headers.
+  const bool has_gaps = !forwarded_.empty() || port != links_.get_port(link_index);
+  const std::optional<GuardedPipeline::BatchResult> result = pipeline_.process_batch(
+      link_index, port, receiver.get_cursor(), batch, local.record, time, has_gaps);
   if (!result.has_value()) {
     return false;
   }
+  if (!forwarded_.empty()) {
+    forward_packets(port, arrival);
+  }
+  if (port < links_.get_port_count()) {
+    traffic_.packets_in += batch.bodies.size();
+    traffic_.bytes_in += has_gaps ? count_body_bytes(batch)
+                                  : batch.bytes.size() - batch.bodies.size() * kRecordHeaderSize;
+  }
   const auto queue_result = [&, &outcome = *result](RecipeWriter* recipe) {
-    const Input input{links_.get_port(link_index),
-                      link_index,
-                      receiver.get_cursor(),
-                      batch.bytes,
-                      recipe,
-                      arrivals_.get_output_arrival(link_index, time, now)};
+    const Input input{port, link_index, receiver.get_cursor(), batch.bytes, recipe, arrival};
     if (outcome.common_port.has_value()) {
       queue_run(*outcome.common_port, batch.bytes, batch.bodies.size(), input, now);
     } else {
@@ -202,7 +227,7 @@ bool BatchProcessor::process_batch(uint32_t link_index, RecordBatch& batch, Time
     }
     arrivals_.record_outputs(time.get_arrival(), now);
   };
-  if (is_literal) {
+  if (is_literal || has_gaps) {
     queue_result(nullptr);
     return true;
   }
@@ -255,14 +280,6 @@ void BatchProcessor::queue_literal(uint32_t port, Bytes frame, const Input& inpu
   queue_link_literal(link_index, frame, input);
   ++traffic_.packets_out;
   traffic_.bytes_out += frame.size();
-}
-
-void BatchProcessor::queue_sibling_packet(Bytes record, const Input& input) {
-  const ReplicaState& state = log_.get_state();
-  const uint32_t owner =
-      state.get_pipeline().get_shard()->get_owner(load<SiblingPacketHeader>(record.data()).bucket);
-  const LinkId link_id = derive_link_id(get_sibling_link_id(state.get_config().shard()), owner);
-  queue_link_literal(links_.find_index(link_id), record, input);
 }
 
 void BatchProcessor::queue_link_literal(uint32_t link_index, Bytes frame, const Input& input) {

@@ -11,6 +11,8 @@
 
 namespace zinnia {
 
+class TransferAgent;
+
 // The packet path of a primary: passes input through the pipeline into the output queues, and
 // appends the record that describes it.
 //
@@ -41,6 +43,8 @@ class BatchProcessor {
   // While the input is held, a turn reads no link.
   bool is_input_held() const { return is_input_held_; }
   void set_input_held(bool is_held) { is_input_held_ = is_held; }
+  // Null unless this shard is the source or the target of a bucket transfer.
+  void set_transfer(TransferAgent* transfer) { transfer_ = transfer; }
 
   ArrivalTracker& get_arrivals() { return arrivals_; }
 
@@ -105,8 +109,11 @@ class BatchProcessor {
   // Both return true if a budget has left input unread. `link_count` links share that of a port.
   bool process_links(Time now);
   bool process_link(uint32_t link_index, size_t link_count, Time now);
-  // May shorten `batch`. Returns false if it stays in the input.
-  bool process_batch(uint32_t link_index, RecordBatch& batch, Time now);
+  // These may shorten `batch`. They return false if it stays in the input.
+  bool process_batch(uint32_t link_index, uint32_t port, RecordBatch& batch, Time now);
+  bool process_sibling_batch(uint32_t link_index, RecordBatch& batch, Time now);
+  bool process_forwarded_frames(uint32_t link_index, LinkId port_link_id, RecordBatch& batch,
+                                Time now);
   void queue_outputs(std::span<const Pipeline::Output> outputs, const Input& input, Time now);
   // `records` are `record_count` consecutive records of the input.
   void queue_run(uint32_t port, Bytes records, size_t record_count, const Input& input, Time now);
@@ -120,6 +127,10 @@ class BatchProcessor {
   void queue_literal(uint32_t port, Bytes frame, const Input& input);
   void queue_link_literal(uint32_t link_index, Bytes frame, const Input& input);
   void queue_sibling_packet(Bytes record, const Input& input);
+  // For the other end of the transfer. It is never dropped.
+  void queue_transfer_record(Bytes record, const TimeInterval& arrival);
+  // Passes `forwarded_`, which came from `port`, to the transfer's target.
+  void forward_packets(uint32_t port, const TimeInterval& arrival);
   void exchange_shared_values(Time now);
   // Precedes each output. Without `recipe`, a new time record is logged literally.
   void queue_time_record(uint32_t link_index, const TimeInterval& arrival, RecipeWriter* recipe);
@@ -137,6 +148,9 @@ class BatchProcessor {
   std::vector<LiteralHeader> literals_;
   // Only for a shard.
   std::unique_ptr<SiblingReporter> reporter_;
+  TransferAgent* transfer_ = nullptr;
+  // The packets of the current batch whose bucket has left this shard.
+  std::vector<MutableBytes> forwarded_;
   // The values of the guard's time and of the output counter that end the turn.
   Duration guarded_time_limit_{};
   uint64_t output_byte_limit_ = 0;

@@ -19,19 +19,18 @@ size_t GuardedPipeline::get_batch_limit(uint32_t link_index, uint64_t offset) co
              : state_.get_pipeline().get_batch_limit();
 }
 
-std::optional<GuardedPipeline::BatchResult> GuardedPipeline::process_batch(uint32_t link_index,
-                                                                           uint64_t offset,
-                                                                           const RecordBatch& batch,
-                                                                           Bytes original,
-                                                                           const BatchTime& time) {
+std::optional<GuardedPipeline::BatchResult> GuardedPipeline::process_batch(
+    uint32_t link_index, uint32_t port, uint64_t offset, const RecordBatch& batch, Bytes original,
+    const BatchTime& time, bool needs_outputs) {
   const Quarantine input{state_.get_links()[link_index].end.get_input_id(),
                          {offset, offset + batch.bytes.size()}};
   const ByteRange quarantine = context_.slice.get_quarantine(input.stream);
   BatchResult result;
   if ((offset < quarantine.begin || offset >= quarantine.end) && run_or_undo(input, [&] {
         Pipeline& pipeline = state_.get_pipeline();
-        result.common_port =
-            pipeline.run_functions(state_.get_links()[link_index].port, batch.bodies, time);
+        const std::optional<uint32_t> common_port =
+            pipeline.run_functions(port, batch.bodies, time);
+        result.common_port = needs_outputs ? std::nullopt : common_port;
         result.outputs = result.common_port.has_value() ? Outputs() : pipeline.collect_outputs();
       })) [[likely]] {
     return result;

@@ -11,7 +11,8 @@ class GuardedPipeline {
  public:
   using Outputs = std::span<const Pipeline::Output>;
   struct BatchResult {
-    // See Pipeline::run_functions(). With a port, `outputs` is empty.
+    // See Pipeline::run_functions(). With a port, `outputs` is empty. `needs_outputs` rules that
+    // out.
     std::optional<uint32_t> common_port;
     Outputs outputs;
   };
@@ -23,10 +24,10 @@ class GuardedPipeline {
   size_t get_batch_limit(uint32_t link_index, uint64_t offset) const;
 
   // `original` is a copy of `batch.bytes`, or empty if the functions edit nothing. Returns nullopt
-  // if the packets must be offered again.
-  std::optional<BatchResult> process_batch(uint32_t link_index, uint64_t offset,
+  // if the packets must be offered again. `port` is not the link's for forwarded frames.
+  std::optional<BatchResult> process_batch(uint32_t link_index, uint32_t port, uint64_t offset,
                                            const RecordBatch& batch, Bytes original,
-                                           const BatchTime& time);
+                                           const BatchTime& time, bool needs_outputs);
 
   // See Pipeline. Returns nullopt after a fault.
   std::optional<ByteVector> share_values(Time clock, bool is_complete);

@@ -128,7 +128,11 @@ LaneMapChange advance_lane_map(const LaneMap& former, const proto::EndpointGroup
   const auto list_fields = [](const LaneMap::Lane& lane) {
     return std::tuple(lane.lane_id(), lane.session(), lane.state());
   };
-  if (std::ranges::equal(map.lanes(), former.lanes(), {}, list_fields, list_fields)) {
+  const auto needs_marker = [&](const LaneMap::Lane& lane) {
+    return decisions.contains(lane.lane_id()) && decisions.at(lane.lane_id()).needs_marker;
+  };
+  if (std::ranges::none_of(map.lanes(), needs_marker) &&
+      std::ranges::equal(map.lanes(), former.lanes(), {}, list_fields, list_fields)) {
     return {former};
   }
   map.set_version(former.version() + 1);

@@ -10,7 +10,7 @@
 
 namespace zinnia {
 
-// What a primary has decided about one lane. Applying it again changes nothing.
+// What a primary has decided about one lane.
 struct LaneDecision {
   // No session up to this one is admitted any longer.
   uint32_t evicted_session = 0;
@@ -20,6 +20,8 @@ struct LaneDecision {
   uint32_t confirmed_version = 0;
   // LaneReport.group_version.
   uint64_t group_version = 0;
+  // Starts a new version even if nothing changes, so that the lanes confirm their earlier packets.
+  bool needs_marker = false;
 };
 
 // By lane.

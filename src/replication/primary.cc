@@ -1,5 +1,7 @@
 #include "replication/primary.h"
 
+#include "replication/transfer_agent.h"
+
 namespace zinnia {
 namespace {
 
@@ -59,6 +61,8 @@ Primary::Primary(const VSwitchContext& context, ReplicaLog& log)
         transmit_links(now);
         return kNever;
       }) {}
+
+Primary::~Primary() = default;
 
 void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generation,
                          std::vector<Address> holders, Time now) {
@@ -175,6 +179,20 @@ void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
     link.admission.follow_fence(forwarding, identity.peer_id);
     write_link(link, entry);
   }
+  if (!groups.empty()) {
+    write_transfer(next_config, groups, checkpoint);
+  }
+  // A shard is removed once it has committed every packet, which a successor may not know yet.
+  for (const auto& [peer_id, group] : state.get_metadata().peer_groups) {
+    for (const proto::EndpointGroup::Member& shard : group.members()) {
+      if (group.has_steering() && groups.contains(peer_id) &&
+          get_shard_id(groups.at(peer_id), shard.index()) != shard.endpoint_id()) {
+        if (const uint32_t index = find_link_index(shard.endpoint_id()); index < links_.size()) {
+          links_[index]->get_sender().withdraw_packets(0);
+        }
+      }
+    }
+  }
   // An idle lane is removed once it has delivered its queue, which a successor may not know yet.
   for (const auto& [port_id, map] : state.get_metadata().lane_maps) {
     for (const proto::LaneMap::Lane& lane : map.lanes()) {
@@ -252,7 +270,9 @@ void Primary::update_selectors() {
 
 void Primary::count_link_drops(LinkPort& link) {
   // A drained link has delivered its queue, although a successor may have no acknowledgement yet.
-  if (!context_.link_closures.stops_input(link.get_end())) {
+  // A shard without buckets has only reports.
+  if (!context_.link_closures.stops_input(link.get_end()) &&
+      (log_.get_state().owns_buckets() || (transfer_ != nullptr && transfer_->bounds_queue()))) {
     link.get_sender().count_reset_drops();
   }
 }
@@ -294,12 +314,14 @@ void Primary::update_links(Time now) {
     link_port.stage_accepted_view(link.admission.accepted_view, log_.get_position());
   }
   update_selectors();
+  follow_transfers();
   for (const auto& removed : former_links) {
     if (removed != nullptr) {
       count_link_drops(*removed);
     }
   }
   if (serials_ != former_serials) {
+    reset_position_ = log_.get_position();
     former_links.empty() ? retention_.reset_pins(now) : retention_.update_links(new_indexes, now);
   }
   redelivery_.hold_inputs();
@@ -441,6 +463,9 @@ void Primary::handle_message(const LinkMessage& message, Time now) {
   LinkPort& link = links_.activate_link(index);
   has_peer_change_ |= message.header.from_view > link.get_admission().accepted_view;
   link.handle_message(message, now);
+  if (!barriers_.empty() && std::holds_alternative<Ack>(message.content)) [[unlikely]] {
+    handle_transfer_ack();
+  }
   if (std::holds_alternative<WatermarkQuery>(message.content) ||
       std::holds_alternative<WatermarkReport>(message.content)) {
     processor_.get_arrivals().get_watermarks().handle_message();
@@ -492,8 +517,15 @@ void Primary::process_input(Time now) {
 }
 
 void Primary::commit(uint64_t log_position) {
+  if (std::exchange(commit_position_, log_position) < status_position_) [[unlikely]] {
+    context_.control_task.wake();
+  }
+  // See RouteBarrier.
+  input_position_ = transfer_ != nullptr
+                        ? std::min(log_position, transfer_->update_confirmed_position())
+                        : log_position;
   for (const uint32_t index : links_.get_active_indexes()) {
-    links_[index]->commit(log_position);
+    links_[index]->commit(log_position, input_position_);
     links_[index]->get_sender().prefetch_unsent_bytes();
   }
   retention_.commit(log_position);

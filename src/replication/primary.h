@@ -1,5 +1,6 @@
 #pragma once
 
+#include "link/route_barrier.h"
 #include "replication/batch_processor.h"
 #include "replication/output_carryover.h"
 #include "replication/output_recovery.h"
@@ -12,6 +13,9 @@ class Primary {
  public:
   // The caller then calls start_term().
   Primary(const VSwitchContext& context, ReplicaLog& log);
+  Primary(const Primary&) = delete;
+  Primary& operator=(const Primary&) = delete;
+  ~Primary();
 
   // Appends the first record of the term in `replica_set`, whose first member this replica is,
   // unless the log ends with a handoff. `holders` are the switches that may have outputs which it
@@ -89,6 +93,18 @@ class Primary {
 
   void commit(uint64_t log_position);
 
+  // Whether this shard is the source or the target of a bucket transfer.
+  bool has_transfer() const { return transfer_ != nullptr; }
+  // If so, appends at most one checkpoint for it. `are_lanes_confirmed` is whether every admitted
+  // lane has confirmed its last marker. Returns the next deadline.
+  Time advance_transfer(bool are_lanes_confirmed, Time now);
+  // A link has been reset, and the target has yet to commit packets that may have come from it.
+  bool is_forwarding_former_input() const {
+    return input_position_ < std::min(commit_position_, reset_position_);
+  }
+  // `status` has `committed` and the links.
+  void add_transfer_status(proto::ReplicaStatus& status) const;
+
   // Recovers inherited outputs, and sends released ones and acknowledgements. Returns the next
   // deadline.
   Time transmit(Time now);
@@ -135,6 +151,12 @@ class Primary {
                          const LaneDecisions& decisions = {});
   // The later version of each peer's group, from the log or the forwarding table.
   PeerGroups find_peer_groups(const proto::VSwitchConfig& config) const;
+  // Adds the TransferState, unless `checkpoint` has a new one, and the records for the links.
+  void write_transfer(const proto::VSwitchConfig& config, const PeerGroups& groups,
+                      proto::Checkpoint& checkpoint) const;
+  // Makes `transfer_` and `barriers_` match the log and `links_`.
+  void follow_transfers();
+  void handle_transfer_ack();
   void update_selectors();
   // Call before `link` ends.
   void count_link_drops(LinkPort& link);
@@ -158,6 +180,16 @@ class Primary {
   Time input_deadline_ = Time::min();
   bool has_peer_change_ = false;
   bool is_receiving_ = true;
+  uint64_t commit_position_ = 0;
+  // The input of the records up to this position is acknowledged as committed.
+  uint64_t input_position_ = 0;
+  // The ends of the last checkpoint that replaced a link, and of the last whose commit changes the
+  // status.
+  uint64_t reset_position_ = 0;
+  uint64_t status_position_ = 0;
+  std::unique_ptr<TransferAgent> transfer_;
+  // By the link ID of each port whose peer has a bucket transfer.
+  std::map<LinkId, RouteBarrier> barriers_;
   // Null once no queue has a hole.
   std::unique_ptr<OutputRecovery> recovery_;
   OutputRedelivery redelivery_{context_, log_, links_, retention_};

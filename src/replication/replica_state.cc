@@ -1,6 +1,7 @@
 #include "replication/replica_state.h"
 
 #include "base/check.h"
+#include "replication/transfer_state.h"
 #include "shard/sibling_record.h"
 #include "state/section_codec.h"
 
@@ -18,7 +19,7 @@ bool are_valid_offsets(uint64_t freed, uint64_t cursor) {
 
 bool are_valid_markers(const proto::Checkpoint::Link& link) {
   Bytes records = view_string(link.markers());
-  while (records.size() >= kRecordHeaderSize && is_control_record(load_be32(records.data())) &&
+  while (records.size() >= kRecordHeaderSize &&
          kRecordHeaderSize + load_be32(records.data()) <= records.size()) {
     records = records.subspan(kRecordHeaderSize + load_be32(records.data()));
   }
@@ -88,7 +89,8 @@ std::vector<LinkIdentity> list_ports(const proto::VSwitchConfig& config) {
     ports.push_back({index++, port.link_id(), port.peer_id()});
   }
   if (config.has_shard()) {
-    ports.push_back({index, get_sibling_link_id(config.shard()), config.shard().vswitch_id()});
+    ports.push_back(
+        {index, get_logical_sibling_link_id(config.shard()), config.shard().vswitch_id()});
   }
   return ports;
 }
@@ -105,26 +107,39 @@ std::vector<LinkIdentity> list_links(const proto::VSwitchConfig& config, const P
       continue;
     }
     for (const proto::EndpointGroup::Member& member : group->second.members()) {
-      if (!is_sibling_port || member.index() != config.shard().index()) {
+      if (!is_sibling_port) {
         links.push_back(
-            {port.port, derive_link_id(port.link_id, member.index()), member.endpoint_id()});
+            {port.port, derive_link_id(port.link_id, get_link_index(group->second, member.index())),
+             member.endpoint_id()});
+      } else if (member.index() != config.shard().index()) {
+        links.push_back({port.port,
+                         get_sibling_link_id(config.shard(), group->second, member.index()),
+                         member.endpoint_id()});
       }
     }
   }
   return links;
 }
 
-const proto::EndpointGroup* ReplicaState::find_shards() const {
-  const auto entry = metadata_.peer_groups.find(get_config().shard().vswitch_id());
-  return entry != metadata_.peer_groups.end() && entry->second.has_steering() ? &entry->second
-                                                                              : nullptr;
+const proto::EndpointGroup* ReplicaState::Metadata::find_shards() const {
+  const auto entry = peer_groups.find(config->spec.shard().vswitch_id());
+  return config->spec.has_shard() && entry != peer_groups.end() && entry->second.has_steering()
+             ? &entry->second
+             : nullptr;
 }
 
 void ReplicaState::update_bucket_owners() {
-  if (pipeline_.get_shard() != nullptr) {
-    const proto::EndpointGroup* shards = find_shards();
-    pipeline_.set_bucket_owners(shards != nullptr ? shards->bucket_owners() : std::string_view());
+  owns_buckets_ = true;
+  if (pipeline_.get_shard() == nullptr) {
+    return;
   }
+  const proto::EndpointGroup* shards = metadata_.find_shards();
+  const uint32_t index = get_config().shard().index();
+  const TransferStage stage = metadata_.transfer.stage();
+  const std::string owners = shards != nullptr ? compute_bucket_owners(*shards, index, stage) : "";
+  owns_buckets_ = std::ranges::count(view_string(owners), index) != 0;
+  pipeline_.set_bucket_owners(owners);
+  pipeline_.set_transferring(stage != proto::TransferState::STAGE_IDLE && !is_final_stage(stage));
 }
 
 ConfigPointer ReplicaState::resolve_config(const std::string& serialized_spec) const {
@@ -211,6 +226,7 @@ bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
   }
   metadata_.links = std::move(links);
   metadata_.peer_groups = std::move(peer_groups);
+  metadata_.transfer = checkpoint.transfer();
   apply_lane_maps(checkpoint);
   update_bucket_owners();
   metadata_.replica_set = std::move(*checkpoint.mutable_replica_set());

@@ -79,6 +79,9 @@ class ReplicaState {
     // links.
     const proto::LaneMap& get_lane_map(EndpointId port_id, uint32_t expected_generation) const;
 
+    // Returns the group of this shard, or null.
+    const proto::EndpointGroup* find_shards() const;
+
     ConfigPointer config = std::make_shared<CompiledConfig>();
     // Its first member wrote the last record, or after a handoff is the planned primary.
     proto::ReplicaSet replica_set;
@@ -94,6 +97,7 @@ class ReplicaState {
     // For those of `peer_groups` that are lanes.
     std::map<EndpointId, proto::LaneMap> lane_maps;
     LinkClosures::Messages link_stops;
+    proto::TransferState transfer;
   };
 
   // The state before an uncommitted record.
@@ -125,8 +129,10 @@ class ReplicaState {
   const std::vector<Link>& get_links() const { return metadata_.links; }
   // False for a shard whose log does not yet name its buckets.
   bool can_process_input() const {
-    return pipeline_.get_shard() == nullptr || find_shards() != nullptr;
+    return pipeline_.get_shard() == nullptr || metadata_.find_shards() != nullptr;
   }
+  // False for a shard without any bucket.
+  bool owns_buckets() const { return owns_buckets_; }
   // Returns null if the link has been removed or reset.
   const Link* find_link(uint32_t serial) const;
 
@@ -162,8 +168,6 @@ class ReplicaState {
   void list_hot_memory(WorkingSet& set) const;
 
  private:
-  // Returns the group of this shard, or null.
-  const proto::EndpointGroup* find_shards() const;
   void update_bucket_owners();
   // Call once `metadata_` has the links of `checkpoint`.
   void apply_lane_maps(const proto::Checkpoint& checkpoint);
@@ -179,6 +183,7 @@ class ReplicaState {
   Duration clock_offset_;
   // Of the last record.
   std::optional<Time> record_clock_;
+  bool owns_buckets_ = true;
 };
 
 }  // namespace zinnia

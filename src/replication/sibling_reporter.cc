@@ -16,7 +16,14 @@ void SiblingReporter::start_turn(GuardedPipeline& pipeline, QueueReport queue_re
   std::vector<uint32_t> link_indexes;
   std::vector<uint32_t> serials;
   bool is_complete = false;
+  size_t recipient_count = 0;
+  const EndpointId retiring_id = get_retiring_shard_id(*state_.get_metadata().find_shards());
   for (uint32_t index = siblings.begin; index < siblings.end; ++index) {
+    if (const LinkEnd& end = links_[index]->get_end();
+        end.id == retiring_id || end.peer_id == retiring_id) {
+      continue;
+    }
+    ++recipient_count;
     // Reports would fill the link of an unavailable sibling, and keep a closing one from draining.
     if (const LinkSender& sender = links_[index]->get_sender();
         !sender.is_stalled() && !sender.is_nearly_full() &&
@@ -30,7 +37,7 @@ void SiblingReporter::start_turn(GuardedPipeline& pipeline, QueueReport queue_re
       pipeline.share_values(state_.get_clock(now), is_complete);
   informed_serials_ = report.has_value() ? std::move(serials) : std::vector<uint32_t>();
   needs_exchange_ =
-      informed_serials_.size() < siblings.get_size() || state_.get_pipeline().has_changing_values();
+      informed_serials_.size() < recipient_count || state_.get_pipeline().has_changing_values();
   if (report.has_value() && !report->empty()) {
     for (const uint32_t index : link_indexes) {
       queue_report(index, *report);

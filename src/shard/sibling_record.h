@@ -1,20 +1,57 @@
 #pragma once
 
 // The shards of one vswitch are *siblings*, and each pair has a link. Its records are packets that
-// continue at the receiver, and reports of shared values.
+// continue at the receiver, reports of shared values, and the parts of a bucket transfer.
 
 #include "shard/shard_map.h"
 
 namespace zinnia {
 
-// Returns the ID from which a shard derives those of its sibling links. No other link has it,
-// because a controller allocates IDs from the bottom.
-inline LinkId get_sibling_link_id(const proto::ShardIdentity& shard) {
-  return derive_link_id(get_logical_link_id(~shard.vswitch_id()), shard.index());
+// No other link has this ID, because a controller allocates IDs from the bottom.
+inline LinkId get_logical_sibling_link_id(const proto::ShardIdentity& shard) {
+  return get_logical_link_id(~shard.vswitch_id());
 }
 
-// The first byte of a record.
-enum class SiblingRecordType : uint8_t { kPacket = 1, kReport };
+inline LinkId get_sibling_link_id(const proto::ShardIdentity& shard,
+                                  const proto::EndpointGroup& shards, uint32_t sibling_index) {
+  return derive_link_id(
+      get_logical_sibling_link_id(shard),
+      get_link_index(shards, shard.index()) ^ get_link_index(shards, sibling_index));
+}
+
+// The first byte of a record. A Pipeline reads the first two types.
+enum class SiblingRecordType : uint8_t { kPacket = 1, kReport, kStage, kEntries, kFrame };
+
+// Whether `record` starts with a whole `Header`.
+template <typename Header>
+bool is_sibling_record(Bytes record) {
+  return record.size() >= sizeof(Header) && SiblingRecordType{record[0]} == Header{}.type;
+}
+
+// The sender has logged a stage of a bucket transfer.
+struct SiblingStageRecord {
+  SiblingRecordType type = SiblingRecordType::kStage;
+  // A TransferState::Stage.
+  uint8_t stage = 0;
+  std::array<uint8_t, 6> reserved{};
+  uint64_t transfer_id = 0;
+};
+
+// The input of Pipeline::apply_copied_entries() follows.
+struct [[gnu::packed]] SiblingEntriesHeader {
+  SiblingRecordType type = SiblingRecordType::kEntries;
+  uint64_t transfer_id = 0;
+  // Both of the sender.
+  uint64_t config_version = 0;
+  int64_t clock_ns = 0;
+};
+
+// A frame follows, which reached the source of a bucket transfer after the cut-over.
+struct [[gnu::packed]] SiblingFrameHeader {
+  SiblingRecordType type = SiblingRecordType::kFrame;
+  // The logical link of its port.
+  LinkId link_id = 0;
+};
 
 // A whole datagram follows, which may be larger than a tenant's frame.
 struct SiblingPacketHeader {

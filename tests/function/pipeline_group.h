@@ -53,7 +53,7 @@ class PipelineGroup {
     absl::Status status;
     for (uint32_t index = 0; index < pipelines_.size(); ++index) {
       proto::VSwitchConfig shard_config = config;
-      specialize_config(shard_config, 1, group_.steering(), index);
+      specialize_config(shard_config, 1, group_, index);
       status.Update(pipelines_[index].apply_config(shard_config));
       pipelines_[index].set_bucket_owners(group_.bucket_owners());
     }

@@ -25,7 +25,7 @@ class ShardPair {
                     "the functions can be sharded");
     distribute_buckets(group_);
     for (uint32_t index = 0; index < 2; ++index) {
-      specialize_config(config, 1, group_.steering(), index);
+      specialize_config(config, 1, group_, index);
       check_invariant(shards_[index].pipeline.apply_config(config).ok(), "the shard is valid");
       shards_[index].pipeline.set_bucket_owners(group_.bucket_owners());
     }

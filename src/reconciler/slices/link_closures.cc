@@ -153,7 +153,7 @@ void add_sibling_ends(const Step& step, const proto::SliceRecord::VSwitch& entry
       }
       proto::Port port;
       port.set_peer_id(sibling.endpoint_id());
-      port.set_link_id(derive_link_id(get_sibling_link_id(identity), sibling.index()));
+      port.set_link_id(get_sibling_link_id(identity, entry.shards(), sibling.index()));
       proto::LinkClosure closure;
       closure.set_link_id(port.link_id());
       const proto::VSwitchRecord& vswitch = *step.store.find_vswitch(shard.endpoint_id());

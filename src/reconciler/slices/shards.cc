@@ -94,8 +94,7 @@ proto::VSwitchConfig make_shard_config(const proto::SliceRecord& slice, Endpoint
   const proto::SliceRecord::VSwitch& entry = get_vswitch_entry(slice, id);
   proto::VSwitchConfig config = entry.config();
   if (entry.has_shards()) {
-    specialize_config(config, entry.id(), entry.shards().steering(),
-                      get_member_index(entry.shards(), id));
+    specialize_config(config, entry.id(), entry.shards(), get_member_index(entry.shards(), id));
   }
   return config;
 }

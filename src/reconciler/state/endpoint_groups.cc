@@ -75,12 +75,14 @@ std::vector<proto::Port> list_link_ports(const StoreCache& store,
   const proto::SliceRecord::VSwitch& entry = get_vswitch_entry(slice, id);
   std::vector<proto::Port> links;
   for (const proto::Port& port : entry.config().ports()) {
-    const LinkId link_id = derive_link_id(port.link_id(), get_member_index(entry.shards(), id));
+    const LinkId link_id = derive_link_id(
+        port.link_id(), get_link_index(entry.shards(), get_member_index(entry.shards(), id)));
     const proto::EndpointGroup& peers = get_group(slice, port.peer_id());
     for (const EndpointId peer_id : list_member_ids(slice, port.peer_id())) {
       proto::Port& link = links.emplace_back(port);
       link.set_peer_id(peer_id);
-      link.set_link_id(derive_link_id(link_id, get_member_index(peers, peer_id)));
+      link.set_link_id(
+          derive_link_id(link_id, get_link_index(peers, get_member_index(peers, peer_id))));
     }
   }
   return links;

@@ -1,0 +1,323 @@
+#include "replication/transfer_agent.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "function/sharding/shard.h"
+#include "shard/sibling_record.h"
+
+namespace zinnia {
+namespace {
+
+using proto::BucketTransfer;
+
+// Packets wait for about 0.1 ms behind one step of a scan or an erasure.
+constexpr size_t kEntriesPerTurn = 1024;
+// They wait behind the scan in the link too, and at the target.
+constexpr uint64_t kMaxScanBacklog = uint64_t{128} << 10;
+// The changes that may wait for an unavailable target.
+constexpr uint64_t kMaxCopyBacklog = uint64_t{64} << 20;
+// Each change of the status causes a report.
+constexpr uint64_t kProgressUnit = uint64_t{1} << 20;
+
+}  // namespace
+
+TransferAgent::TransferAgent(const VSwitchContext& context, ReplicaLog& log, LinkSet& links,
+                             TransferRole role)
+    : context_(context),
+      log_(log),
+      links_(links),
+      role_(role),
+      transfer_(get_shards().transfer()),
+      id_(transfer_.id()),
+      peer_id_(get_shard_id(get_shards(),
+                            is_source() ? transfer_.target_index() : transfer_.source_index())),
+      gate_(context.slice, links) {
+  for (const uint8_t bucket : view_string(transfer_.buckets())) {
+    buckets_.set(bucket);
+  }
+}
+
+void TransferAgent::follow_checkpoint(uint32_t link_index) {
+  transfer_ = get_shards().transfer();
+  link_index_ = link_index;
+  const uint32_t serial = log_.get_state().get_links()[link_index].serial;
+  if (std::exchange(link_serial_, serial) != serial) {
+    unconfirmed_.clear();
+    peer_stage_ = State::STAGE_IDLE;
+  }
+  const std::optional<TransferStage> former_stage = std::exchange(followed_stage_, get_stage());
+  if (former_stage == get_stage()) {
+    return;
+  }
+  peer_stage_ = State::STAGE_IDLE;
+  cursor_ = {};
+  is_cursor_at_end_ = false;
+  gate_.reset_pause();
+  // A predecessor may have forwarded anything in the link. No sender may use the target before that
+  // has read the cut-over.
+  if (is_forwarding() && (!former_stage.has_value() || get_stage() == State::STAGE_CUT_OVER)) {
+    unconfirmed_.push_back({0, get_sender().get_cursor()});
+    get_sender().request_prompt_ack();
+  }
+}
+
+bool TransferAgent::is_armed() const {
+  return is_source() && get_stage() == State::STAGE_READY &&
+         transfer_.phase() == BucketTransfer::PHASE_ARMED;
+}
+
+bool TransferAgent::is_forwarding() const {
+  const TransferStage stage = get_stage();
+  return is_source() && (stage == State::STAGE_CUT_OVER || stage == State::STAGE_FORWARDING ||
+                         stage == State::STAGE_LOST);
+}
+
+bool TransferAgent::is_erasing() const {
+  return !is_cursor_at_end_ &&
+         (get_stage() == State::STAGE_FORWARDING || get_stage() == State::STAGE_DISCARDING);
+}
+
+bool TransferAgent::may_scan() const {
+  return is_source() && get_stage() == State::STAGE_COPYING && !is_cursor_at_end_ &&
+         get_sender().count_uncommitted_bytes() < kMaxScanBacklog;
+}
+
+bool TransferAgent::has_peer_lost_state() const {
+  return get_sender().get_end().peer_generation >
+         (is_source() ? transfer_.target_generation() : transfer_.source_generation());
+}
+
+// A shard without buckets is deleted next, so no receiver may need its outputs again.
+bool TransferAgent::has_finished_forwarding() const {
+  const auto is_freed = [](const auto& link) {
+    return link->get_sender().get_queue().get_begin() == link->get_sender().get_cursor();
+  };
+  return is_cursor_at_end_ && transfer_.phase() == BucketTransfer::PHASE_FINISHING &&
+         unconfirmed_.empty() &&
+         (owns_buckets(get_shards(), transfer_.source_index()) ||
+          std::ranges::all_of(links_, is_freed));
+}
+
+TransferStage TransferAgent::select_source_stage() {
+  const TransferStage stage = get_stage();
+  if (stage == State::STAGE_IDLE &&
+      log_.get_state().get_metadata().generation != transfer_.source_generation()) {
+    refusal_ = "the source has lost its state";
+    return transfer_.phase() < BucketTransfer::PHASE_ARMED ? State::STAGE_ABORTED
+                                                           : State::STAGE_LOST;
+  }
+  if (stage == State::STAGE_IDLE || is_copy_stage(stage)) {
+    if (has_peer_lost_state()) {
+      refusal_ = "the target has lost its state";
+    } else if (is_copy_stage(stage) && get_sender().count_uncommitted_bytes() > kMaxCopyBacklog) {
+      refusal_ = "the target does not keep up with the changes of the entries";
+    }
+    if (!refusal_.empty() || transfer_.phase() == BucketTransfer::PHASE_ABORTING) {
+      return State::STAGE_ABORTED;
+    }
+  }
+  switch (stage) {
+    case State::STAGE_IDLE:
+      return transfer_.phase() == BucketTransfer::PHASE_PREPARING ? stage : State::STAGE_COPYING;
+    case State::STAGE_COPYING:
+      return is_cursor_at_end_ ? State::STAGE_COPIED : stage;
+    case State::STAGE_CUT_OVER:
+      return has_peer_lost_state() ? State::STAGE_FORWARDING : stage;
+    case State::STAGE_FORWARDING:
+      return has_finished_forwarding() ? State::STAGE_FINISHED : stage;
+    default:
+      return stage;
+  }
+}
+
+TransferStage TransferAgent::select_target_stage() {
+  const TransferStage stage = get_stage();
+  if (stage == State::STAGE_IDLE &&
+      log_.get_state().get_metadata().generation != transfer_.target_generation()) {
+    return State::STAGE_LOST;
+  }
+  if (has_peer_lost_state() && is_paused()) {
+    return State::STAGE_FINISHED;
+  }
+  if ((stage == State::STAGE_IDLE || is_copy_stage(stage)) &&
+      (has_peer_lost_state() || !refusal_.empty())) {
+    return State::STAGE_DISCARDING;
+  }
+  return stage == State::STAGE_DISCARDING && is_cursor_at_end_ ? State::STAGE_ABORTED : stage;
+}
+
+std::optional<TransferAgent::Step> TransferAgent::take_step(const OutputState& outputs, Time now) {
+  TransferStage stage = follow_peer_stage(role_, get_stage(), peer_stage_);
+  if (stage == get_stage()) {
+    stage = is_source() ? select_source_stage() : select_target_stage();
+  }
+  if (stage != get_stage()) {
+    return Step{build_state(stage, now)};
+  }
+  if (!is_armed()) {
+    return std::nullopt;
+  }
+  const EndpointId blocking_peer_id = gate_.get_blocking_peer_id();
+  const CutOverGate::Action action =
+      gate_.get_action(outputs.may_cut_over && outputs.are_lanes_confirmed, now);
+  if (gate_.get_blocking_peer_id() != blocking_peer_id) {
+    context_.control_task.wake();
+  }
+  if (action == CutOverGate::Action::kWait) {
+    return std::nullopt;
+  }
+  return action == CutOverGate::Action::kCutOver ? Step{build_state(State::STAGE_CUT_OVER, now)}
+                                                 : Step{.marks_lanes = true};
+}
+
+TransferAgent::State TransferAgent::build_state(TransferStage stage, Time now) const {
+  const ReplicaState& replica = log_.get_state();
+  State state = get_state();
+  state.set_id(id_);
+  state.set_stage(stage);
+  if (stage == State::STAGE_COPIED) {
+    state.set_bytes_copied(scanned_byte_count_);
+  } else if (stage == State::STAGE_CUT_OVER && is_source()) {
+    state.set_pause_begin_ns(replica.get_clock(gate_.get_pause_begin()).count());
+  } else if (stage == State::STAGE_FORWARDING) {
+    const int64_t clock_ns = replica.get_clock(now).count();
+    state.set_pause_ns(clock_ns - std::clamp<int64_t>(state.pause_begin_ns(), 0, clock_ns));
+  } else if (!refusal_.empty()) {
+    state.set_refusal(refusal_);
+  }
+  return state;
+}
+
+// A packet for the buckets may be on its way from the target to the source, which returns it. Each
+// end waits for the other's next stage record, so that no later packet of that flow overtakes it.
+bool TransferAgent::is_paused() const {
+  return gate_.is_paused() || get_stage() == State::STAGE_CUT_OVER ||
+         (get_stage() == State::STAGE_READY &&
+          transfer_.phase() >= BucketTransfer::PHASE_REDIRECTING);
+}
+
+bool TransferAgent::may_read_link(uint32_t link_index) const {
+  return !gate_.stops_port(links_.get_port(link_index)) &&
+         (link_index == link_index_ ||
+          (!is_paused() && (!is_forwarding() || get_sender().has_room())));
+}
+
+void TransferAgent::select_forwarded(uint32_t port, std::vector<MutableBytes>& bodies,
+                                     std::vector<MutableBytes>& forwarded) const {
+  if (!is_forwarding()) {
+    return;
+  }
+  const ReplicaState& state = log_.get_state();
+  const Steering& steering = state.get_pipeline().get_shard()->get_steering();
+  const bool is_sibling_port = port == links_.get_port_count();
+  const Side side = is_sibling_port
+                        ? Side::kOutside
+                        : parse_side(state.get_config().ports(static_cast<int>(port)).name())
+                              .value_or(Side::kOutside);
+  std::erase_if(bodies, [&](MutableBytes body) {
+    const bool has_left = is_sibling_port
+                              ? is_sibling_record<SiblingPacketHeader>(body) &&
+                                    buckets_[load<SiblingPacketHeader>(body.data()).bucket]
+                              : buckets_[steering.get_bucket(body, side)];
+    if (has_left) {
+      forwarded.push_back(body);
+    }
+    return has_left;
+  });
+}
+
+void TransferAgent::record_forwarding() {
+  unconfirmed_.push_back({log_.get_position(), get_sender().get_cursor()});
+  get_sender().request_prompt_ack();
+}
+
+uint64_t TransferAgent::update_confirmed_position() {
+  while (!unconfirmed_.empty() &&
+         unconfirmed_.front().link_offset <= get_sender().get_peer_committed()) {
+    unconfirmed_.pop_front();
+  }
+  return unconfirmed_.empty() ? UINT64_MAX : unconfirmed_.front().log_position;
+}
+
+bool TransferAgent::accept_stage_record(Bytes record) {
+  const auto content = load<SiblingStageRecord>(record.data());
+  const auto peer_stage = static_cast<TransferStage>(content.stage);
+  if (content.transfer_id != id_ ||
+      follow_peer_stage(role_, get_stage(), peer_stage) == get_stage()) {
+    return true;
+  }
+  peer_stage_ = peer_stage;
+  return false;
+}
+
+// The source cuts over only when the target has consumed every record. So one that the target
+// cannot apply stays in the link until the source has consumed the refusal.
+bool TransferAgent::accept_entries(Bytes record, Time send_clock) {
+  const auto header = load<SiblingEntriesHeader>(record.data());
+  const bool is_residue = get_stage() == State::STAGE_FINISHED;
+  if (header.transfer_id != id_ || is_source()) {
+    return true;
+  }
+  if (!is_copy_stage(get_stage()) && !is_residue) {
+    return has_peer_lost_state() || get_sender().get_peer_committed() >= get_state().record_end();
+  }
+  ReplicaState& state = log_.get_state();
+  if (header.config_version != state.get_config().version()) {
+    refusal_ = "the source and the target have different configurations";
+  } else if (!state.get_pipeline().apply_copied_entries(
+                 record.subspan(sizeof(header)),
+                 send_clock - std::clamp(Time(header.clock_ns), Time{}, kMaxStreamClock))) {
+    refusal_ = "the target has no room for the entries";
+  }
+  return refusal_.empty() || is_residue;
+}
+
+void TransferAgent::scan_entries(Time now) {
+  const size_t former_size = record_.size();
+  is_cursor_at_end_ =
+      log_.get_state().get_pipeline().copy_buckets(buckets_, cursor_, kEntriesPerTurn, record_);
+  const uint64_t byte_count = record_.size() - former_size;
+  if (scanned_byte_count_ % kProgressUnit + byte_count >= kProgressUnit) {
+    context_.control_task.wake();
+  }
+  scanned_byte_count_ += byte_count;
+  if (const uint64_t rate = transfer_.copy_bytes_per_s(); rate != 0) {
+    next_scan_time_ = now + Duration(byte_count * Duration(1s).count() / rate);
+  }
+}
+
+Bytes TransferAgent::finish_turn(UndoLog::Mark mark, Time now) {
+  ReplicaState& state = log_.get_state();
+  Pipeline& pipeline = state.get_pipeline();
+  record_.clear();
+  append_object(record_, SiblingEntriesHeader{.transfer_id = id_,
+                                              .config_version = state.get_config().version(),
+                                              .clock_ns = state.get_clock(now).count()});
+  if (is_source() && is_copy_stage(get_stage())) {
+    pipeline.copy_bucket_changes(buckets_, mark, record_);
+  }
+  if (may_scan() && now >= next_scan_time_) {
+    scan_entries(now);
+  } else if (is_erasing()) {
+    has_residue_ =
+        has_residue_ && is_source() && !state.owns_buckets() && !pipeline.take_residue(record_);
+    is_cursor_at_end_ = !has_residue_ && pipeline.erase_buckets(buckets_, cursor_, kEntriesPerTurn);
+  }
+  return record_.size() > sizeof(SiblingEntriesHeader) ? Bytes(record_) : Bytes();
+}
+
+Time TransferAgent::get_turn_deadline() const {
+  if (is_erasing()) {
+    return Time::min();
+  }
+  return may_scan() ? next_scan_time_ : kNever;
+}
+
+void TransferAgent::add_progress(proto::BucketTransferStatus& status) const {
+  status.set_blocking_peer_id(is_armed() ? gate_.get_blocking_peer_id() : 0);
+  status.set_bytes_copied(
+      std::max(status.bytes_copied(), scanned_byte_count_ / kProgressUnit * kProgressUnit));
+}
+
+}  // namespace zinnia
