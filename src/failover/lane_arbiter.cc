@@ -76,6 +76,8 @@ bool LaneArbiter::record_report(EndpointId port_id, EndpointId lane_id,
     lane.confirmed_version = std::max(lane.confirmed_version, report.confirmed_version());
   }
   lane.group_version = std::max(lane.group_version, report.group_version());
+  const bool has_new_shard_map = report.shard_map_version() > lane.shard_map_version;
+  lane.shard_map_version = std::max(lane.shard_map_version, report.shard_map_version());
   lane.ended_session =
       std::max(lane.ended_session, report.session() - (report.has_ended() ? 0 : 1));
   // The lane repeats a further request after the answer.
@@ -95,7 +97,7 @@ bool LaneArbiter::record_report(EndpointId port_id, EndpointId lane_id,
     poll->second.is_answered = true;
     return true;
   }
-  return was_silent || has_new_request ||
+  return was_silent || has_new_request || has_new_shard_map ||
          former != std::tuple(lane.session, lane.confirmed_version, lane.ended_session,
                               lane.group_version);
 }
@@ -173,13 +175,15 @@ Time LaneArbiter::update_suspicions(Primary& primary, EndpointId port_id, Time n
 
 void LaneArbiter::log_decisions(Primary& primary, EndpointId port_id, Time now) {
   const uint64_t former_position = log_.get_position();
+  const proto::EndpointGroup* shards = log_.get_state().get_metadata().find_shards();
   LaneDecisions decisions;
   for (const Member& member : get_group(port_id).members()) {
     const Lane& lane = get_lane(member.endpoint_id(), now);
     // After a one-way cut, each new session would lose its flows' packets until its eviction. A
-    // lane may also have missed the closure of a drained link.
+    // lane may also have missed the closure of a drained link, or a bucket transfer.
     const bool may_admit =
         get_path_state(context_.slice, Address{member.address()}) <= PathState::kDegraded &&
+        (shards == nullptr || lane.shard_map_version >= shards->steering_version()) &&
         !primary.is_input_stopped(member.endpoint_id());
     decisions[member.endpoint_id()] = {lane.ended_session, may_admit ? lane.session : 0,
                                        lane.confirmed_version, lane.group_version};
@@ -247,6 +251,9 @@ Time LaneArbiter::run_poll(Primary& primary, EndpointId port_id, Time now) {
 
 void LaneArbiter::send_assignment(EndpointId port_id, const Member& member,
                                   Sessions lost_sessions) const {
+  if (must_stay_silent_()) {
+    return;
+  }
   const LaneMap& map = get_committed_map(port_id);
   const LaneMap::Lane& entry = get_lane_entry(map, member.endpoint_id());
   proto::GatewayMessage message;
@@ -313,6 +320,12 @@ Time LaneArbiter::send_assignments(EndpointId port_id, Time now) {
   return std::min(
       awaits_commit ? now + get_commit_poll_interval(context_.slice, log_.get_state()) : kNever,
       awaits_confirmation ? announcement.retry.get_deadline() : kNever);
+}
+
+bool LaneArbiter::are_markers_confirmed() const {
+  return std::ranges::all_of(
+      std::views::values(log_.get_state().get_metadata().lane_maps),
+      [&](const LaneMap& map) { return compute_released_version(map) == map.version(); });
 }
 
 bool LaneArbiter::is_deciding() const {

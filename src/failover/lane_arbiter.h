@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "failover/members.h"
 #include "link/gateway_message.h"
 #include "replication/primary.h"
@@ -11,8 +13,10 @@ namespace zinnia {
 // in the log, and it tells the lanes only what has committed. See journal/lanes-at-the-vswitch.md.
 class LaneArbiter {
  public:
-  LaneArbiter(const VSwitchContext& context, const ReplicaLog& log)
-      : context_(context), log_(log) {}
+  // No assignment is sent while `must_stay_silent` returns true.
+  LaneArbiter(const VSwitchContext& context, const ReplicaLog& log,
+              std::function<bool()> must_stay_silent)
+      : context_(context), log_(log), must_stay_silent_(std::move(must_stay_silent)) {}
 
   void handle_report(const proto::GatewayMessage& message, Time now);
 
@@ -26,6 +30,8 @@ class LaneArbiter {
   Time run(Primary& primary, Time now);
   // An eviction may follow soon, whose delay another primary would start again.
   bool is_deciding() const;
+  // Every admitted lane has confirmed the last marker in the log.
+  bool are_markers_confirmed() const;
 
  private:
   using Sessions = google::protobuf::RepeatedPtrField<proto::LaneSession>;
@@ -37,6 +43,7 @@ class LaneArbiter {
     uint32_t session = 0;
     uint32_t confirmed_version = 0;
     uint64_t group_version = 0;
+    uint64_t shard_map_version = 0;
     // The latest that has ended or timed out.
     uint32_t ended_session = 0;
     // Since when it is suspected while another lane could take its flows.
@@ -84,6 +91,7 @@ class LaneArbiter {
 
   const VSwitchContext& context_;
   const ReplicaLog& log_;
+  std::function<bool()> must_stay_silent_;
   std::map<EndpointId, Lane> lanes_;
   // By port.
   std::map<EndpointId, Announcement> announcements_;

@@ -88,7 +88,9 @@ class PrimaryTerm {
   Time start_time_;
   TrafficMeter traffic_{context_.slice, log_};
   GatewayArbiter arbiter_{context_, log_, start_time_};
-  LaneArbiter lane_arbiter_{context_, log_};
+  // An eviction lets other lanes send the flows of packets that this shard may still be forwarding.
+  LaneArbiter lane_arbiter_{context_, log_,
+                            [this] { return primary_->is_forwarding_former_input(); }};
 };
 
 }  // namespace zinnia

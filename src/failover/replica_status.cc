@@ -52,6 +52,9 @@ proto::ReplicaStatus Replica::build_status() const {
   status.set_fence_epoch(desired_.placement.fence_epoch());
   status.set_config_version(committed.config->spec.version());
   status.set_committed_config_version(committed.config->spec.version());
+  if (const proto::EndpointGroup* shards = committed.find_shards()) {
+    status.set_shard_map_version(shards->version());
+  }
   status.set_lacks_majority(lacks_majority());
   if (term_ != nullptr) {
     term_->add_status(status);

@@ -389,6 +389,7 @@ void Lane::send_report(size_t index) const {
   proto::GatewayMessage::LaneReport& report = *message.mutable_lane_report();
   report.set_session(session_);
   report.set_group_version(group_.version());
+  report.set_shard_map_version(links_.get_shard_map_version());
   report.set_has_ended(state_ == Status::STATE_LEAVING);
   report.set_confirmed_version(shards_[index].confirmed_version);
   report.set_vswitch_generation(end.peer_generation);

@@ -133,9 +133,6 @@ void Primary::add_transfer_status(proto::ReplicaStatus& status) const {
   if (committed.peer_groups.empty() || !status.committed()) {
     return;
   }
-  if (const proto::EndpointGroup* shards = committed.find_shards()) {
-    status.set_shard_map_version(shards->version());
-  }
   if (transfer_ != nullptr && committed.transfer.id() == transfer_->get_id()) {
     *status.mutable_bucket_transfer() = build_transfer_status(committed.transfer);
     transfer_->add_progress(*status.mutable_bucket_transfer());

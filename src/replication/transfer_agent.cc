@@ -178,6 +178,7 @@ TransferAgent::State TransferAgent::build_state(TransferStage stage, Time now) c
   state.set_stage(stage);
   if (stage == State::STAGE_COPIED) {
     state.set_bytes_copied(scanned_byte_count_);
+    state.set_entries_copied(cursor_.selected_count);
   } else if (stage == State::STAGE_CUT_OVER && is_source()) {
     state.set_pause_begin_ns(replica.get_clock(gate_.get_pause_begin()).count());
   } else if (stage == State::STAGE_FORWARDING) {

@@ -90,6 +90,7 @@ proto::BucketTransferStatus build_transfer_status(const State& state) {
   status.set_refusal(state.refusal());
   status.set_pause_ns(state.pause_ns());
   status.set_bytes_copied(state.bytes_copied());
+  status.set_entries_copied(state.entries_copied());
   return status;
 }
 
