@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "function/common/settings.h"
 #include "function/sharding/shard.h"
 #include "shard/sibling_record.h"
 
@@ -291,10 +292,10 @@ void TransferAgent::scan_entries(Time now) {
 Bytes TransferAgent::finish_turn(UndoLog::Mark mark, Time now) {
   ReplicaState& state = log_.get_state();
   Pipeline& pipeline = state.get_pipeline();
-  record_.clear();
-  append_object(record_, SiblingEntriesHeader{.transfer_id = id_,
-                                              .config_version = state.get_config().version(),
-                                              .clock_ns = state.get_clock(now).count()});
+  record_.resize(sizeof(SiblingEntriesHeader));
+  store(record_.data(), SiblingEntriesHeader{.transfer_id = id_,
+                                             .config_version = state.get_config().version(),
+                                             .clock_ns = state.get_clock(now).count()});
   if (is_source() && is_copy_stage(get_stage())) {
     pipeline.copy_bucket_changes(buckets_, mark, record_);
   }

@@ -22,7 +22,7 @@ Switches find_switches(const Cluster& cluster, const std::string& primary,
 
 void flatten_shards(proto::SliceView& view) {
   const std::vector<const proto::VSwitchView*> shards = list_shard_views(view);
-  if (std::ssize(shards) > view.vswitches_size()) {
+  if (std::ranges::any_of(view.vswitches(), &proto::VSwitchView::shards_size)) {
     google::protobuf::RepeatedPtrField<proto::VSwitchView> copies;
     for (const proto::VSwitchView* shard : shards) {
       *copies.Add() = *shard;
@@ -55,10 +55,15 @@ void ApiViews::report_state_losses(const proto::SliceList& list) {
     const std::vector<const proto::VSwitchView*> shards = list_shard_views(view);
     for (int index = 0; index < std::ssize(shards); ++index) {
       const proto::VSwitchView& vswitch = *shards[index];
-      if (vswitch.state_lost_at_s() != 0 &&
+      const Slice& slice = cluster_.get_slice(view.name());
+      // A split or a merge may lie between the two views.
+      const auto& known = slice.view.vswitches();
+      const int known_index = static_cast<int>(
+          std::ranges::find(known, vswitch.id(), &proto::VSwitchView::id) - known.begin());
+      if (vswitch.state_lost_at_s() != 0 && (known_index < known.size() || known.empty()) &&
           state_losses_.emplace(vswitch.id(), vswitch.state_lost_at_s()).second) {
-        cluster_.notify_observers(&Observer::handle_state_loss, cluster_.get_slice(view.name()),
-                                  index);
+        cluster_.notify_observers(&Observer::handle_state_loss, slice,
+                                  known.empty() ? index : known_index);
       }
     }
   }

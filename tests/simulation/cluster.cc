@@ -7,6 +7,10 @@ namespace zinnia::simulation {
 
 std::vector<std::string> Slice::list_shard_names() const {
   std::vector<std::string> names;
+  if (is_created()) {
+    std::ranges::transform(view.vswitches(), std::back_inserter(names), &proto::VSwitchView::name);
+    return names;
+  }
   for (const proto::VSwitchSpec& vswitch : spec.vswitches()) {
     std::ranges::copy(zinnia::list_shard_names(vswitch), std::back_inserter(names));
   }

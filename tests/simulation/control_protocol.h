@@ -4,6 +4,7 @@
 // serves the trace and the timing of faults, never a verdict.
 
 #include <map>
+#include <set>
 
 #include "base/protocol.h"
 #include "reconciler/interface.h"
@@ -25,10 +26,13 @@ class StepDetector {
   // The values of the fields whose change is a step.
   using Progress = std::vector<uint64_t>;
 
+  void count_transfer(EndpointId vswitch_id, proto::BucketTransfer transfer);
   void record_progress(EndpointId vswitch_id, SimulatedSwitch* actor, const Progress& progress);
 
   Cluster& cluster_;
   std::map<std::pair<EndpointId, const SimulatedSwitch*>, Progress> progress_;
+  // By vswitch and transfer ID.
+  std::set<std::tuple<EndpointId, uint64_t, proto::BucketTransfer::Phase>> transfer_phases_;
 };
 
 }  // namespace zinnia::simulation

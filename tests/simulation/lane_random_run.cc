@@ -1,6 +1,7 @@
 // Random lane changes, moves and faults.
 #include "simulation/lane_simulation.h"
 #include "simulation/random_run.h"
+#include "simulation/slice_specs.h"
 #include "spec/shard_names.h"
 
 namespace zinnia::simulation {
@@ -44,7 +45,9 @@ class LaneRun : public LaneSimulation {
 
   void submit_random_request() {
     const size_t index = draw_gateway_index();
-    if (random_.draw_boolean(0.2)) {
+    if (environment.profile.has_transfers && random_.draw_boolean(0.5)) {
+      submit_operation(draw_resharding(random_, get_slice_view()));
+    } else if (random_.draw_boolean(0.2)) {
       proto::OperationRequest request;
       request.mutable_move()->set_slice(get_slice_view().name());
       request.mutable_move()->set_vswitch(
@@ -141,11 +144,12 @@ class LaneRun : public LaneSimulation {
 
 }  // namespace
 
-RunResult run_with_lanes(const RunOptions& options, uint64_t request_count) {
+RunResult run_with_lanes(const RunOptions& options, uint64_t request_count, bool has_transfers) {
   Random random(options.seed);
   LaneOptions lane_options{.gateway_count = random.draw_integer(2, 4),
                            .max_client_delay = random.draw_option<Duration>({100us, 2ms, 50ms}),
                            .profile = draw_profile(options.seed)};
+  lane_options.profile.has_transfers = has_transfers;
   lane_options.shard_counts.resize(random.draw_integer(1, 2));
   std::ranges::generate(lane_options.shard_counts, [&] { return random.draw_integer(1, 3); });
   LaneRun run(options, lane_options);

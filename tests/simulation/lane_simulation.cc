@@ -29,7 +29,9 @@ proto::SliceSpec build_slice_spec(const LaneOptions& options) {
     proto::VSwitchSpec& vswitch = *spec.add_vswitches();
     vswitch.set_name(fmt::format("v{}", spec.vswitches_size() - 1));
     add_function(vswitch, "meter {}");
-    if (shard_count > 1) {
+    if (options.profile.has_transfers) {
+      allow_resharding(vswitch);
+    } else if (shard_count > 1) {
       vswitch.mutable_sharding()->set_min_shards(shard_count);
       vswitch.mutable_sharding()->set_max_shards(shard_count);
     }

@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxListedSeeds = 10;
 // By RunVariant.
 constexpr std::array kVariantFlags{"", " --standbys", " --routers", " --lanes"};
+// By Sharding.
+constexpr std::array kShardingFlags{"", " --shards", " --transfers"};
 
 struct ProgramOptions {
   RunOptions run;
@@ -20,7 +22,7 @@ struct ProgramOptions {
   size_t job_count = 1;
   RunVariant variant = RunVariant::kChains;
   bool has_site_diversity = false;
-  bool has_shards = false;
+  Sharding sharding = Sharding::kNone;
   bool compares_moves = false;
 };
 
@@ -35,11 +37,11 @@ RunResult run_seed(const ProgramOptions& options, uint64_t seed) {
   RunOptions run = options.run;
   run.seed = seed;
   if (options.variant == RunVariant::kLanes) {
-    return run_with_lanes(run, options.move_count);
+    return run_with_lanes(run, options.move_count, options.sharding == Sharding::kSplitsAndMerges);
   }
   return options.compares_moves ? compare_with_and_without_moves(run)
                                 : run_with_faults(run, options.move_count, options.variant,
-                                                  options.has_site_diversity, options.has_shards);
+                                                  options.has_site_diversity, options.sharding);
 }
 
 void add_result(const ProgramOptions& options, uint64_t seed, const RunResult& result,
@@ -57,7 +59,7 @@ void add_result(const ProgramOptions& options, uint64_t seed, const RunResult& r
                          : fmt::format("--moves {}{}{}{}", options.move_count,
                                        kVariantFlags[static_cast<size_t>(options.variant)],
                                        options.has_site_diversity ? " --site-diversity" : "",
-                                       options.has_shards ? " --shards" : ""))
+                                       kShardingFlags[static_cast<size_t>(options.sharding)]))
               << std::flush;
   }
   summary.digest ^= result.digest;
@@ -126,8 +128,14 @@ int run_program(int argument_count, char** arguments) {
   app.add_flag("--site-diversity", options.has_site_diversity,
                "Use two or three sites, and set site_diversity in some slices")
       ->excludes("--compare-moves");
-  app.add_flag("--shards", options.has_shards, "Shard the vswitches of one slice")
+  app.add_flag_callback(
+         "--shards", [&] { options.sharding = Sharding::kFixed; },
+         "Shard the vswitches of one slice")
       ->excludes("--compare-moves", "--standbys");
+  app.add_flag_callback(
+         "--transfers", [&] { options.sharding = Sharding::kSplitsAndMerges; },
+         "Split and merge the vswitches of one slice")
+      ->excludes("--compare-moves", "--standbys", "--shards");
   app.add_flag("--trace", is_tracing, "Print every fault, report and decision")->excludes(jobs);
   app.add_flag_callback(
          "--lanes", [&] { options.variant = RunVariant::kLanes; },

@@ -10,6 +10,12 @@ constexpr int kClientsPerSlice = 2;
 // Longer than ReconcilerOptions::request_timeout.
 constexpr Duration kResponseTimeout = 3500ms;
 
+void toggle_sharding(Random& random, proto::SliceSpec& spec) {
+  for (proto::VSwitchSpec& vswitch : *spec.mutable_vswitches()) {
+    random.draw_boolean(0.15) ? vswitch.clear_sharding() : allow_resharding(vswitch);
+  }
+}
+
 }  // namespace
 
 Operator::Operator(Cluster& cluster, Duration max_request_interval)
@@ -21,6 +27,10 @@ Operator::Operator(Cluster& cluster, Duration max_request_interval)
     for (int index = 0; index < kClientsPerSlice; ++index) {
       finish_request(clients_.emplace_back(Client{slice}), 0);
     }
+  }
+  if (environment_.profile.has_transfers) {
+    finish_request(
+        clients_.emplace_back(Client{.slice = cluster.slices.back(), .is_resharding = true}), 0);
   }
 }
 
@@ -50,7 +60,9 @@ void Operator::start_request(Client& client) {
     }
   });
   if (!slice.is_created() || environment_.random.draw_boolean(0.1)) {
-    if (slice.is_created()) {
+    if (slice.is_created() && client.is_resharding) {
+      toggle_sharding(environment_.random, slice.spec);
+    } else if (slice.is_created()) {
       draw_spec_change(environment_.random, slice.spec);
     }
     proto::SliceSpec completed = slice.spec;
@@ -74,8 +86,12 @@ void Operator::start_request(Client& client) {
 proto::OperationRequest Operator::draw_move(const Client& client) {
   Random& random = environment_.random;
   const proto::SliceSpec& spec = client.slice.spec;
-  proto::OperationRequest request;
+  proto::OperationRequest request =
+      client.is_resharding ? draw_resharding(random, client.slice.view) : proto::OperationRequest();
   request.set_idempotency_key(get_idempotency_key(client));
+  if (client.is_resharding) {
+    return request;
+  }
   // A slow copy overlaps with more changes of the tables.
   request.set_copy_bytes_per_s(random.draw_option({0, 0, 1'000'000}));
   proto::MoveRequest& move = *request.mutable_move();

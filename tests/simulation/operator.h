@@ -21,6 +21,8 @@ class Operator : public Observer {
     uint64_t request_number = 0;
     // Zero until a controller has accepted the operation.
     uint64_t operation_id = 0;
+    // It splits and merges, and adds and removes `sharding`, instead.
+    bool is_resharding = false;
   };
 
   void handle_views(const Reconciler& api) override;

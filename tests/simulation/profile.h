@@ -55,6 +55,8 @@ struct Profile {
   std::vector<proto::SliceSpec> slice_specs;
   // Spreads the flows of every slice over several hosts, so that they can take different routes.
   bool has_parallel_routes = false;
+  // The operator splits and merges the vswitches of the last slice.
+  bool has_transfers = false;
   // Switches receive configurations without Port.closes_cycle, as version 0.2.0 stored them.
   bool omits_cycle_flags = false;
   FeatureLevel initial_feature_level = kMaxFeatureLevel;

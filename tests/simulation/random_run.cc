@@ -56,6 +56,19 @@ void draw_site_diversity(Random& random, Profile& profile) {
   }
 }
 
+// The moves of other slices would end the run after few transfers.
+void enable_transfers(Random& random, Profile& profile) {
+  profile.has_transfers = true;
+  profile.slice_specs.erase(profile.slice_specs.begin(), profile.slice_specs.end() - 1);
+  // Only packets that follow each other closely can change their order.
+  profile.packet_interval = random.draw_scaled_duration(200us, 3ms);
+  for (proto::VSwitchSpec& vswitch : *profile.slice_specs[0].mutable_vswitches()) {
+    if (vswitch.has_sharding()) {
+      allow_resharding(vswitch);
+    }
+  }
+}
+
 }  // namespace
 
 RunResult collect_result(Environment& environment) {
@@ -70,7 +83,7 @@ void add_counters(const Counters& counters, Counters& totals) {
 }
 
 RunResult run_with_faults(const RunOptions& options, uint64_t move_count, RunVariant variant,
-                          bool has_site_diversity, bool has_shards) {
+                          bool has_site_diversity, Sharding sharding) {
   Profile profile = draw_profile(options.seed);
   Random random(options.seed);
   if (variant == RunVariant::kRouters) {
@@ -88,9 +101,12 @@ RunResult run_with_faults(const RunOptions& options, uint64_t move_count, RunVar
     draw_site_diversity(random, profile);
   }
   std::optional<uint64_t> finalization_move_count;
-  if (has_shards) {
+  if (sharding != Sharding::kNone) {
     profile.has_parallel_routes = true;
     draw_sharding(random, profile.slice_specs.back());
+    if (sharding == Sharding::kSplitsAndMerges) {
+      enable_transfers(random, profile);
+    }
   } else if (options.seed % kUpgradeSeedPeriod == 0) {
     profile.initial_feature_level = kMinFeatureLevel;
     finalization_move_count = random.draw_integer(0, move_count);

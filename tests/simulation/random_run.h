@@ -23,14 +23,17 @@ enum class RunVariant {
   kLanes,
 };
 
+enum class Sharding { kNone, kFixed, kSplitsAndMerges };
+
 // Runs the seed's profile. Faults and requests stop after `move_count` moves, or after a minute of
 // virtual time. The result depends on the arguments alone. `has_site_diversity` sets that field in
 // the last slice and in about half of the others.
 RunResult run_with_faults(const RunOptions& options, uint64_t move_count, RunVariant variant,
-                          bool has_site_diversity = false, bool has_shards = false);
+                          bool has_site_diversity = false, Sharding sharding = Sharding::kNone);
 
 // Runs `request_count` drains, uncordons and moves in a LaneSimulation, on the seed's network.
-RunResult run_with_lanes(const RunOptions& options, uint64_t request_count);
+RunResult run_with_lanes(const RunOptions& options, uint64_t request_count,
+                         bool has_transfers = false);
 
 // Runs the seed's traffic, bursts, slow readers and narrow links without and with moves. Each move
 // may need only the further room in the ingress queues that one round trip plus 3 ms fills.

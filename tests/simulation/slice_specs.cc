@@ -4,6 +4,7 @@
 #include <google/protobuf/text_format.h>
 
 #include "simulation/tenant.h"
+#include "spec/shard_names.h"
 
 namespace zinnia::simulation {
 namespace {
@@ -118,6 +119,35 @@ void draw_sharding(Random& random, proto::SliceSpec& spec) {
       }
     }
   }
+}
+
+void allow_resharding(proto::VSwitchSpec& vswitch) {
+  vswitch.mutable_sharding()->set_min_shards(1);
+  vswitch.mutable_sharding()->set_max_shards(kMaxElasticShardCount);
+  vswitch.mutable_sharding()->set_automatic(false);
+}
+
+proto::OperationRequest build_resharding(const proto::SliceView& slice,
+                                         const std::string& vswitch_name, uint32_t shard_count) {
+  const uint32_t former_count = std::ranges::count_if(slice.vswitches(), [&](const auto& shard) {
+    return strip_shard_index(shard.name()) == vswitch_name;
+  });
+  proto::OperationRequest request;
+  proto::ReshardRequest& change =
+      shard_count < former_count ? *request.mutable_merge() : *request.mutable_split();
+  change.set_slice(slice.name());
+  change.set_vswitch(vswitch_name);
+  change.set_shards(shard_count);
+  return request;
+}
+
+proto::OperationRequest draw_resharding(Random& random, const proto::SliceView& slice) {
+  const std::string name(strip_shard_index(random.draw_element(slice.vswitches()).name()));
+  proto::OperationRequest request =
+      build_resharding(slice, name, random.draw_integer(1, kMaxElasticShardCount));
+  // A slow copy overlaps with more changes of the tables.
+  request.set_copy_bytes_per_s(random.draw_option({0, 0, 1'000'000}));
+  return request;
 }
 
 void draw_spec_change(Random& random, proto::SliceSpec& spec) {

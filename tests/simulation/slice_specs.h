@@ -1,6 +1,7 @@
 #pragma once
 
 #include "simulation/profile.h"
+#include "zinnia/api.pb.h"
 
 namespace zinnia::simulation {
 
@@ -38,5 +39,13 @@ void add_static_mappings(proto::NatSpec& nat);
 
 // Changes the functions of one vswitch in a way that changes the fate of no packet.
 void draw_spec_change(Random& random, proto::SliceSpec& spec);
+
+inline constexpr uint32_t kMaxElasticShardCount = 4;
+// Gives `vswitch` from 1 to kMaxElasticShardCount shards, as the operator requests.
+void allow_resharding(proto::VSwitchSpec& vswitch);
+// Both return a split or a merge. `slice` has been through flatten_shards().
+proto::OperationRequest build_resharding(const proto::SliceView& slice,
+                                         const std::string& vswitch_name, uint32_t shard_count);
+proto::OperationRequest draw_resharding(Random& random, const proto::SliceView& slice);
 
 }  // namespace zinnia::simulation

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "spec/shard_names.h"
+
 namespace zinnia::simulation {
 
 using proto::MoveView;
@@ -18,14 +20,22 @@ void MoveChecker::handle_move_change(const MoveView& before, const MoveView& aft
   if (!is_move_finished(after)) {
     return;
   }
+  if (after.has_resharding()) {
+    check_resharding(after);
+    return;
+  }
   count_move(after);
   if (after.is_attachment()) {
     check_attachment_move(after);
     return;
   }
-  const proto::VSwitchView& vswitch =
-      *std::ranges::find(cluster_.get_slice(after.slice()).view.vswitches(), after.vswitch(),
-                         &proto::VSwitchView::name);
+  const auto& vswitches = cluster_.get_slice(after.slice()).view.vswitches();
+  const auto entry = std::ranges::find(vswitches, after.vswitch(), &proto::VSwitchView::name);
+  // A merge has removed the shard.
+  if (entry == vswitches.end()) {
+    return;
+  }
+  const proto::VSwitchView& vswitch = *entry;
   // The new set may already have elected another of its members.
   if (after.state() == MoveView::STATE_COMMITTED && cluster_.views.is_consecutive() &&
       vswitch.primary() != after.target() &&
@@ -34,6 +44,20 @@ void MoveChecker::handle_move_change(const MoveView& before, const MoveView& aft
            0)) {
     environment.report_violation("P5.move_outcome", "move {} to {} committed with {}", after.id(),
                                  after.target(), vswitch.ShortDebugString());
+  }
+}
+
+void MoveChecker::check_resharding(const MoveView& move) {
+  const bool is_committed = move.state() == MoveView::STATE_COMMITTED;
+  ++cluster_.environment.counters[!is_committed                  ? "reshardings.uncommitted"
+                                  : move.resharding().is_merge() ? "reshardings.merges"
+                                                                 : "reshardings.splits"];
+  const size_t shard_count = std::ranges::count(cluster_.get_slice(move.slice()).list_shard_names(),
+                                                move.vswitch(), strip_shard_index);
+  if (is_committed && cluster_.views.is_consecutive() &&
+      shard_count != move.resharding().shard_count()) {
+    cluster_.environment.report_violation("P5.move_outcome", "{{{}}} ended with {} shards",
+                                          move.ShortDebugString(), shard_count);
   }
 }
 

@@ -18,6 +18,7 @@ class MoveChecker : public Observer {
   void handle_move_change(const proto::MoveView& before, const proto::MoveView& after) override;
   void handle_views(const Reconciler& api) override;
 
+  void check_resharding(const proto::MoveView& move);
   void check_attachment_move(const proto::MoveView& move);
   void count_move(const proto::MoveView& move);
   void check_members(const proto::VSwitchView& vswitch);

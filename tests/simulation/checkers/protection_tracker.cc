@@ -58,10 +58,35 @@ bool ProtectionTracker::is_protected(const Reconciler& api, int vswitch_index) c
                               });
 }
 
+void ProtectionTracker::follow_vswitches(const Reconciler& api) {
+  const auto& vswitches = slice_.view.vswitches();
+  if (std::ranges::equal(vswitches, vswitch_ids_, {}, &proto::VSwitchView::id)) {
+    return;
+  }
+  const std::vector<EndpointId> former_ids = std::exchange(vswitch_ids_, {});
+  std::ranges::transform(vswitches, std::back_inserter(vswitch_ids_), &proto::VSwitchView::id);
+  const auto former_machines = lost_machines_;
+  const auto former_members = recent_members_;
+  lost_machines_.resize(vswitches.size());
+  recent_members_.resize(vswitches.size());
+  for (int index = 0; !former_ids.empty() && index < vswitches.size(); ++index) {
+    const size_t former = std::ranges::find(former_ids, vswitch_ids_[index]) - former_ids.begin();
+    const bool is_new = former == former_ids.size();
+    lost_machines_[index] = is_new ? std::set<size_t>() : former_machines[former];
+    recent_members_[index] = is_new ? Switches() : former_members[former];
+    // A controller may place a new shard on a switch whose crash it has not noticed.
+    for (const SimulatedSwitch* host : cluster_.views.list_members(vswitches[index])) {
+      if (is_new && !is_registered(api, *host)) {
+        lost_machines_[index].insert(host->machine);
+        repairable_since_ = cluster_.environment.get_time();
+      }
+    }
+  }
+  has_double_fault_ = count_lost_machines() > (has_double_fault_ ? 0 : 1);
+}
+
 void ProtectionTracker::handle_views(const Reconciler& api) {
-  // An update may have added vswitches.
-  lost_machines_.resize(std::max<size_t>(lost_machines_.size(), slice_.view.vswitches_size()));
-  recent_members_.resize(lost_machines_.size());
+  follow_vswitches(api);
   for (int index = 0; index < slice_.view.vswitches_size(); ++index) {
     if (slice_.view.vswitches(index).health() != proto::HEALTH_UNAVAILABLE) {
       recent_members_[index] = cluster_.views.list_members(slice_.view.vswitches(index));

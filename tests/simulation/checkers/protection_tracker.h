@@ -32,13 +32,16 @@ class ProtectionTracker : public Observer {
   void handle_views(const Reconciler& api) override;
   void handle_tick() override;
 
+  // Updates, splits and merges change the indexes.
+  void follow_vswitches(const Reconciler& api);
   bool may_hold_replica(const SimulatedSwitch& host, int vswitch_index) const;
   bool is_protected(const Reconciler& api, int vswitch_index) const;
   bool has_spare_capacity() const;
 
   Cluster& cluster_;
   const Slice& slice_;
-  // Both by vswitch index.
+  // These three are by vswitch index.
+  std::vector<EndpointId> vswitch_ids_;
   std::vector<std::set<size_t>> lost_machines_;
   // The members when the vswitch was last available. A recovery keeps their fenced replicas, but
   // the view may cease to list them.
