@@ -6,6 +6,7 @@
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/attachments/claims.h"
+#include "reconciler/attachments/gateway_groups.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/fleet/switch_stop.h"
@@ -22,6 +23,7 @@
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/state/turn_budget.h"
 #include "reconciler/timeouts.h"
+#include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -30,6 +32,8 @@ namespace {
 constexpr const char* kHistoryKey = "history";
 constexpr const char* kRepairsKey = "repairs";
 constexpr const char* kDeletionsKey = "deletions";
+// Followed by the anycast IP address as a decimal number.
+constexpr std::string_view kGatewayGroupPrefix = "gateway-groups/";
 
 // Keeps a transaction within the store's operation limit and the block of reserved IDs.
 constexpr size_t kMaxRepairsPerTransaction = 64;
@@ -118,6 +122,12 @@ void Scheduler::mark_moves_dirty(const proto::OperationRecord& operation) {
   }
 }
 
+void Scheduler::mark_gateway_group_dirty(const proto::AttachmentSpec& spec) {
+  if (const uint32_t anycast_ip = get_anycast_ip(spec); anycast_ip != 0) {
+    mark_dirty(make_key(kGatewayGroupPrefix, std::to_string(anycast_ip)));
+  }
+}
+
 void Scheduler::handle_record_change(const RecordChange& change) {
   const StoreIndexes& indexes = state_.store.get_indexes();
   mark_dirty(change.key);
@@ -128,6 +138,9 @@ void Scheduler::handle_record_change(const RecordChange& change) {
     for (const EndpointId id : indexes.movable_attachment_ids) {
       mark_dirty(make_key(kAttachmentPrefix, id));
     }
+  }
+  if (const RecordPointer& changed = change.after ? change.after : change.before) {
+    mark_gateway_group_dirty(changed->attachment().update().spec());
   }
   if (!change.after) {
     return;
@@ -197,6 +210,7 @@ void Scheduler::handle_report(const proto::SwitchMessage& message) {
     }
   }
   for (const proto::AttachmentStatus& status : message.attachments()) {
+    mark_gateway_group_dirty(status.spec());
     if (const auto* attachment = state_.store.find_attachment(status.attachment_id())) {
       mark_dirty(make_key(kAttachmentPrefix, status.attachment_id()));
       std::ranges::for_each(list_peer_ids(state_.store, *attachment), mark_if_waiting);
@@ -284,6 +298,8 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
     run_executor(step, executor_timers_);
   } else if (key == kPeaksKey) {
     run_periodic_tasks(step, periodic_timers_, get_rank(key) == 0);
+  } else if (key.starts_with(kGatewayGroupPrefix)) {
+    reconcile_gateway_group(step, std::stoul(key.substr(kGatewayGroupPrefix.size())));
   } else if (key.starts_with(kSwitchPrefix)) {
     const std::string name = key.substr(kSwitchPrefix.size());
     register_switch(step, name);

@@ -57,6 +57,7 @@ class Scheduler {
   };
 
   void mark_vswitches_dirty(const std::set<EndpointId>& ids);
+  void mark_gateway_group_dirty(const proto::AttachmentSpec& spec);
   void mark_moves_dirty(const proto::OperationRecord& operation);
   void evaluate_vswitch(const VSwitchStep& vswitch);
   void start_repairs(Step& step);

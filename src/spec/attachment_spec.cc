@@ -161,6 +161,14 @@ std::optional<std::string> find_vxlan_conflict(const VxlanConfig& config, const 
         "vxlan.listen: {} already listens on {}, and a floating address belongs to one attachment",
         owner, format_address(other.local));
   }
+  if (is_same_host(config.local, other.local) &&
+      (config.is_anycast != other.is_anycast ||
+       (config.is_anycast && config.local != other.local))) {
+    return fmt::format(
+        "vxlan.listen: {} already listens on {}, and the attachments of an anycast address all "
+        "need `all_active` and one port",
+        owner, format_address(other.local));
+  }
   // The attachments of one process can share a socket.
   if (shares_namespace && (scope != ClaimScope::kProcess || config.local != other.local) &&
       do_addresses_overlap(config.local, other.local)) {
@@ -238,6 +246,34 @@ absl::StatusOr<VxlanConfig> parse_vxlan_config(const proto::VxlanAttachment& spe
     }
   }
   return VxlanConfig{*local, *remote, spec.vni(), mtu, spec.floating_interface()};
+}
+
+absl::StatusOr<VxlanConfig> parse_vxlan_config(const proto::AttachmentSpec& spec) {
+  absl::StatusOr<VxlanConfig> config = parse_vxlan_config(spec.vxlan());
+  if (!config.ok() || !spec.all_active()) {
+    return config;
+  }
+  if (!config->floating_interface.empty()) {
+    return make_error(
+        "vxlan.floating_interface",
+        "omit it with `all_active`; each gateway creates the interface of its anycast addresses");
+  }
+  if (config->local.get_ip() == 0 || is_loopback(config->local) ||
+      config->local.get_ip() == config->remote.get_ip()) {
+    return make_error("vxlan.listen",
+                      fmt::format("expected the anycast address of the gateway group, got {}",
+                                  format_address(config->local)));
+  }
+  config->is_anycast = true;
+  return config;
+}
+
+uint32_t get_anycast_ip(const proto::AttachmentSpec& spec) {
+  return spec.all_active() && spec.has_vxlan()
+             ? parse_vxlan_address("vxlan.listen", spec.vxlan().listen())
+                   .value_or(Address())
+                   .get_ip()
+             : 0;
 }
 
 absl::StatusOr<std::vector<IpPrefix>> parse_stream_peers(const proto::StreamAttachment& spec) {
@@ -324,7 +360,7 @@ absl::StatusOr<AttachmentClaim> parse_claim(const proto::AttachmentSpec& spec) {
     return AttachmentClaim{.tap_name = spec.tap().name()};
   }
   if (spec.has_vxlan()) {
-    const absl::StatusOr<VxlanConfig> config = parse_vxlan_config(spec.vxlan());
+    const absl::StatusOr<VxlanConfig> config = parse_vxlan_config(spec);
     if (!config.ok()) {
       return config.status();
     }

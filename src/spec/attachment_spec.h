@@ -44,9 +44,16 @@ struct VxlanConfig {
   uint32_t mtu = 0;
   // Empty unless `local` is a floating address.
   std::string floating_interface;
+  // `local` is the address of a gateway group.
+  bool is_anycast = false;
 };
 
 absl::StatusOr<VxlanConfig> parse_vxlan_config(const proto::VxlanAttachment& spec);
+// Also sets `is_anycast`.
+absl::StatusOr<VxlanConfig> parse_vxlan_config(const proto::AttachmentSpec& spec);
+
+// The IP address that identifies the gateway group of an all-active VXLAN attachment, or zero.
+uint32_t get_anycast_ip(const proto::AttachmentSpec& spec);
 
 absl::StatusOr<std::vector<IpPrefix>> parse_stream_peers(const proto::StreamAttachment& spec);
 // Fails for a TCP socket that other machines can reach and that has no peers. It is not part of

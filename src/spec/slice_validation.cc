@@ -121,8 +121,8 @@ class SliceValidator {
       add_error(path, "expected only one of gateway, gateways and site");
     }
     check_maximum(path + ".queue_delay_ms", attachment.queue_delay_ms(), kMaxQueueDelayMs, "");
-    if (attachment.all_active() && attachment.queue_delay_ms() != 0) {
-      add_error(path + ".queue_delay_ms", "must be 0 with `all_active`");
+    if (attachment.all_active() && attachment.has_stream() && attachment.queue_delay_ms() != 0) {
+      add_error(path + ".queue_delay_ms", "must be 0 with `all_active` on a stream");
     }
     check_optional_name(path + ".site", attachment.site());
     if (std::cmp_greater(names.size(), kMaxGatewayCount)) {
@@ -138,9 +138,10 @@ class SliceValidator {
     }
     if (attachment.has_tap()) {
       add_error(path + ".tap", "a TAP device belongs to one machine; name one `gateway`");
-    } else if (attachment.has_vxlan() && !is_floating) {
+    } else if (attachment.has_vxlan() && !is_floating && !attachment.all_active()) {
       add_error(path + ".vxlan",
-                "several gateways need a floating address: set `listen` and `floating_interface`");
+                "several gateways need a floating address: set `listen` and `floating_interface`, "
+                "or use `all_active`");
     }
     for (const proto::LinkSpec& link : slice_.links()) {
       if ((link.from() == attachment.name() || link.to() == attachment.name()) &&
@@ -152,13 +153,13 @@ class SliceValidator {
 
   void check_all_active(const std::string& path, const proto::AttachmentSpec& attachment) {
     if (attachment.has_tap()) {
-      add_error(path, "a TAP device belongs to one machine; only a `stream` can have lanes");
-    } else if (attachment.has_vxlan()) {
-      add_error(path, "a VXLAN peer sends to one gateway; only a `stream` can have lanes");
+      add_error(path,
+                "a TAP device belongs to one machine; only `stream` and `vxlan` can have lanes");
     } else if (!is_movable(attachment)) {
       add_error(path, "lanes need `gateways` or `site` instead of `gateway`");
-    } else if (!attachment.addresses().empty()) {
-      add_error(path, "lanes share no neighbor table, so the attachment cannot have `addresses`");
+    } else if (!attachment.has_vxlan() && !attachment.addresses().empty()) {
+      add_error(path,
+                "stream lanes share no neighbor table, so the attachment cannot have `addresses`");
     }
   }
 

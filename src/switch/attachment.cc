@@ -77,7 +77,8 @@ absl::StatusOr<std::unique_ptr<AttachmentPort>> create_attachment(const proto::A
     return create_tap_attachment(spec.tap(), context, std::move(handlers), was_open, inherited);
   }
   if (spec.has_vxlan()) {
-    return create_vxlan_attachment(spec.vxlan(), context, std::move(handlers), inherited);
+    return create_vxlan_attachment(spec.vxlan(), context, std::move(handlers), inherited,
+                                   spec.all_active());
   }
   return absl::UnimplementedError(
       "this version of zinnia-switch does not know the attachment kind");

@@ -60,6 +60,10 @@ class AttachmentPort {
   virtual void probe_path(Time /*min_proof_time*/) {}
   // See Host::ping_remote().
   virtual EchoState ping_remote(EchoSender /*sender*/) { return {}; }
+  // See the methods of PortHost with these names.
+  virtual void set_anycast_route(bool /*is_announced*/) {}
+  virtual bool has_read_ingress(Time /*time*/) { return true; }
+  virtual bool is_egress_flushed() const { return true; }
   virtual PortState get_state() const { return {}; }
 };
 
@@ -140,6 +144,8 @@ class AttachmentContext {
   VxlanBatch vxlan_batch;
   // By local address. A socket removes its own entry.
   std::map<Address, std::weak_ptr<VxlanSocket>> vxlan_sockets;
+  // The TUN device of every AnycastAddress. It stays open, because closing it blocks.
+  FileDescriptor anycast_device;
   ArrivalFilter arrival_filter;
   // Drops that belong to no attachment, by counter name.
   std::map<std::string_view, uint64_t> drop_counts;

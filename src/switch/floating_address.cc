@@ -2,18 +2,16 @@
 
 #include <fmt/format.h>
 #include <linux/if_packet.h>
-#include <linux/ip.h>
 #include <net/if.h>
 #include <netinet/if_ether.h>
-#include <netlink/route/addr.h>
 #include <netlink/route/link.h>
-#include <netlink/route/link/inet.h>
 
 #include <fstream>
 
 #include "base/gateway_timeouts.h"
 #include "switch/bgp_session.h"
 #include "switch/ingress_probe.h"
+#include "switch/interface_address.h"
 #include "switch/netlink.h"
 #include "switch/next_hop.h"
 #include "switch/route_lookup.h"
@@ -23,7 +21,6 @@ namespace {
 
 // A paused predecessor answers ARP requests until its address expires.
 constexpr Duration kAnnouncementTime = 2 * kAddressLifetime;
-constexpr int kLoopbackIndex = 1;
 // Lets a routing daemon make the source's route lose before it is withdrawn. A router that has
 // never preferred the target's route would otherwise have none for a moment.
 constexpr uint32_t kYieldingMetric = 1;
@@ -40,51 +37,15 @@ bool is_monitored(PortMode mode) {
   return mode == PortMode::kActive || mode == PortMode::kYielding;
 }
 
-NetlinkPointer<nl_addr> build_address(uint32_t ip_address) {
-  const uint32_t encoded = htonl(ip_address);
-  return {nl_addr_build(AF_INET, &encoded, sizeof(encoded)), nl_addr_put};
-}
-
 // Returns zero or a negative libnl error.
 int set_address(nl_sock* netlink, int interface_index, uint32_t ip_address, PortMode mode,
                 uint32_t metric) {
-  const NetlinkPointer<rtnl_addr> address(rtnl_addr_alloc(), rtnl_addr_put);
-  rtnl_addr_set_ifindex(address.get(), interface_index);
-  rtnl_addr_set_local(address.get(), build_address(ip_address).get());
-  if (interface_index == kLoopbackIndex) {
-    // With a peer, a routing daemon sees no connected route for the address itself.
-    rtnl_addr_set_peer(
-        address.get(),
-        build_address(IN_LOOPBACKNET << IN_CLASSA_NSHIFT | (ip_address & IN_CLASSA_HOST)).get());
+  const bool is_loopback = interface_index == kLoopbackIndex;
+  if (is_loopback ? mode == PortMode::kStandby : !attracts_traffic(mode)) {
+    return remove_interface_address(netlink, interface_index, ip_address);
   }
-  // Neither scope lets the kernel choose the address as the source of a routed packet.
-  rtnl_addr_set_scope(address.get(),
-                      interface_index == kLoopbackIndex ? RT_SCOPE_HOST : RT_SCOPE_LINK);
-  if (interface_index == kLoopbackIndex ? mode == PortMode::kStandby : !attracts_traffic(mode)) {
-    const int error = rtnl_addr_delete(netlink, address.get(), 0);
-    return error == -NLE_NOADDR ? 0 : error;
-  }
-  rtnl_addr_set_valid_lifetime(address.get(), kAddressLifetime / 1s);
-  // The kernel checks lifetimes at most once a second. This makes it check 1 s and 2 s after the
-  // last renewal, instead of at the first expiry and a second later.
-  rtnl_addr_set_preferred_lifetime(address.get(), kAddressLifetime / 1s - 1);
-  nl_msg* request = nullptr;
-  if (const int error = rtnl_addr_build_add_request(address.get(), NLM_F_REPLACE, &request);
-      error < 0) {
-    return error;
-  }
-  nla_put_u32(request, IFA_RT_PRIORITY, interface_index != kLoopbackIndex ? metric : 0);
-  // It frees the request.
-  return nl_send_sync(netlink, request);
-}
-
-// Two addresses on the loopback interface may have the same peer, and by default the kernel removes
-// such addresses together. Returns zero or a negative libnl error.
-int promote_loopback_secondaries(nl_sock* netlink) {
-  const NetlinkPointer<rtnl_link> link(rtnl_link_alloc(), rtnl_link_put);
-  rtnl_link_set_ifindex(link.get(), kLoopbackIndex);
-  rtnl_link_inet_set_conf(link.get(), IPV4_DEVCONF_PROMOTE_SECONDARIES, 1);
-  return rtnl_link_change(netlink, link.get(), link.get(), 0);
+  return add_interface_address(netlink, interface_index, ip_address,
+                               {.metric = is_loopback ? 0 : metric});
 }
 
 // With the kernel's defaults, ARP messages of a draining gateway would attract the address again.

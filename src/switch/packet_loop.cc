@@ -455,6 +455,18 @@ void PacketLoop::set_port_mode(EndpointId id, PortMode mode, const View& view) {
   attachments_.at(id)->set_mode(mode, view, now_);
 }
 
+void PacketLoop::set_anycast_route(EndpointId id, bool is_announced) {
+  attachments_.at(id)->set_anycast_route(is_announced);
+}
+
+bool PacketLoop::has_read_ingress(EndpointId id, Time time) {
+  return attachments_.at(id)->has_read_ingress(time);
+}
+
+bool PacketLoop::is_egress_flushed(EndpointId id) {
+  return attachments_.at(id)->is_egress_flushed();
+}
+
 PortState PacketLoop::get_port_state(EndpointId id) const {
   PortState state = attachments_.at(id)->get_state();
   state.unread_since = next_ingress_time_ == kNever ? kNever : vxlan_read_time_;

@@ -89,6 +89,9 @@ class PacketLoop final : private Host {
   void update_attachment(EndpointId id, const proto::AttachmentSpec& spec) override;
   void close_attachment(EndpointId id) override;
   void set_port_mode(EndpointId id, PortMode mode, const View& view) override;
+  void set_anycast_route(EndpointId id, bool is_announced) override;
+  bool has_read_ingress(EndpointId id, Time time) override;
+  bool is_egress_flushed(EndpointId id) override;
   PortState get_port_state(EndpointId id) const override;
   void probe_tenant_path(EndpointId id, Time min_proof_time) override;
   EchoState ping_remote(EndpointId id, EchoSender sender) override;

@@ -6,8 +6,10 @@
 #include <linux/if_ether.h>
 #include <spdlog/spdlog.h>
 
+#include "attachment/records.h"
 #include "attachment/vxlan.h"
 #include "spec/attachment_spec.h"
+#include "switch/anycast_address.h"
 #include "switch/floating_address.h"
 #include "switch/ingress_probe.h"
 #include "switch/vxlan_queues.h"
@@ -36,6 +38,9 @@ class VxlanSocket {
   ~VxlanSocket() { context_.vxlan_sockets.erase(address_); }
 
   VxlanQueues& get_queues() { return queues_; }
+  // Null unless the socket belongs to a gateway group.
+  AnycastAddress* get_anycast_address() const { return anycast_address_.get(); }
+  void open_anycast_address(const InheritedPort* inherited);
 
   void set_socket_options() {
     if (!std::exchange(has_socket_options_, true)) {
@@ -85,6 +90,7 @@ class VxlanSocket {
   absl::flat_hash_map<Key, VxlanAttachment*> attachments_;
   // Of the attachments that do not receive yet.
   std::map<Key, VxlanQueues::Barrier> start_barriers_;
+  std::unique_ptr<AnycastAddress> anycast_address_;
 };
 
 namespace {
@@ -115,6 +121,9 @@ class VxlanAttachment final : public AttachmentPort {
   absl::Status get_status() const override {
     if (!socket_->is_receiving(get_key())) {
       return absl::UnavailableError(kPortOpeningMessage);
+    }
+    if (config_.is_anycast) {
+      return socket_->get_anycast_address()->get_status();
     }
     return floating_address_ ? floating_address_->get_status() : absl::OkStatus();
   }
@@ -147,9 +156,28 @@ class VxlanAttachment final : public AttachmentPort {
     return floating_address_ ? floating_address_->ping_remote(sender, get_full_packet_size())
                              : EchoState{};
   }
+  void set_anycast_route(bool is_announced) override {
+    socket_->get_anycast_address()->set_route(is_announced);
+  }
+  bool has_read_ingress(Time time) override {
+    if (time > ingress_read_time_ && ingress_barrier_.is_passed()) {
+      ingress_read_time_ = ingress_barrier_time_;
+      if (time > ingress_read_time_) {
+        ingress_barrier_time_ = read_clock();
+        ingress_barrier_ = socket_->get_queues().create_barrier(get_key());
+        return ingress_barrier_.is_passed();
+      }
+    }
+    return time <= ingress_read_time_;
+  }
+  bool is_egress_flushed() const override {
+    return sender_.get_unsent_records().empty() && sender_.read_queue_size() == 0;
+  }
   PortState get_state() const override {
     PortState state{.is_settled = sender_.get_unsent_records().empty()};
-    if (floating_address_) {
+    if (config_.is_anycast) {
+      socket_->get_anycast_address()->add_state(state);
+    } else if (floating_address_) {
       // The target of a move would overtake the datagrams that wait in this machine.
       state.is_settled &=
           floating_address_->is_settled() &&
@@ -202,7 +230,9 @@ class VxlanAttachment final : public AttachmentPort {
       socket_->get_queues().save_sockets(get_key(), saved, descriptors);
       const Bytes output = sender_.get_unsent_records();
       saved.mutable_output()->assign(output.begin(), output.end());
-      if (floating_address_) {
+      if (config_.is_anycast) {
+        socket_->get_anycast_address()->save_state(saved, descriptors);
+      } else if (floating_address_) {
         saved.set_had_bgp_session(floating_address_->get_monitor().had_bgp_session());
         saved.set_had_echo_reply(floating_address_->get_monitor().expects_replies());
         *saved.mutable_flush() = floating_address_->get_flush().save_state();
@@ -219,7 +249,17 @@ class VxlanAttachment final : public AttachmentPort {
 
   VxlanCodec* get_codec() override { return &codec_; }
 
-  void append_frames(const VxlanPacket& packet, ByteVector& records) {
+  void append_frames(const VxlanPacket& packet, uint16_t source_port, ByteVector& records) {
+    if (config_.is_anycast) {
+      // The lane would take such a frame for a source port record.
+      if (packet.frame.size() < kMinPacketSize) {
+        handlers_.on_drop(proto::DROP_REASON_MALFORMED);
+        return;
+      }
+      if (std::exchange(last_source_port_, source_port) != source_port || records.empty()) {
+        append_source_port_record(records, source_port);
+      }
+    }
     if (const auto reason = codec_.append_frames(packet, records)) {
       handlers_.on_drop(*reason);
     }
@@ -242,6 +282,7 @@ class VxlanAttachment final : public AttachmentPort {
     return floating_address_.has_value();
   }
   void report_unread_ingress() const { handlers_.on_unread_ingress(); }
+  void report_state_change() const { handlers_.on_egress_resumed(); }
   void report_status_change() const { handlers_.on_status_changed(); }
 
  private:
@@ -255,6 +296,11 @@ class VxlanAttachment final : public AttachmentPort {
   VxlanCodec codec_;
   VxlanSender sender_;
   std::optional<FloatingAddress> floating_address_;
+  uint16_t last_source_port_ = 0;
+  // For has_read_ingress(): the latest barrier, its creation time, and that of the last passed one.
+  VxlanQueues::Barrier ingress_barrier_;
+  Time ingress_barrier_time_ = Time::min();
+  Time ingress_read_time_ = Time::min();
 };
 
 std::vector<TunnelSocket> adopt_sockets(const InheritedPort& inherited, int begin, int end,
@@ -270,7 +316,8 @@ absl::StatusOr<std::vector<TunnelSocket>> open_sockets(const VxlanConfig& config
                                                        const InheritedPort* inherited) {
   if (inherited == nullptr) {
     return TunnelSocket::open_socket_group(config.local, VxlanQueues::kSharedQueueCount,
-                                           kReceiveBatchSize, !config.floating_interface.empty());
+                                           kReceiveBatchSize,
+                                           config.is_anycast || !config.floating_interface.empty());
   }
   return adopt_sockets(*inherited, kVxlanSourcePortCount, inherited->saved.descriptors_size(),
                        kReceiveBatchSize);
@@ -299,7 +346,13 @@ absl::StatusOr<std::shared_ptr<VxlanSocket>> acquire_socket(const VxlanConfig& c
   const Address address = config.local;
   if (const auto entry = context.vxlan_sockets.find(address);
       entry != context.vxlan_sockets.end()) {
-    return entry->second.lock();
+    std::shared_ptr<VxlanSocket> socket = entry->second.lock();
+    if ((socket->get_anycast_address() != nullptr) != config.is_anycast) {
+      return absl::UnavailableError(
+          fmt::format("an attachment with another value of `all_active` still listens on {}",
+                      format_address(address)));
+    }
+    return socket;
   }
   auto opened = open_sockets(config, inherited);
   if (!opened.ok()) {
@@ -311,11 +364,28 @@ absl::StatusOr<std::shared_ptr<VxlanSocket>> acquire_socket(const VxlanConfig& c
       return status;
     }
   }
+  if (config.is_anycast) {
+    socket->open_anycast_address(inherited);
+  }
   context.vxlan_sockets[address] = socket;
   return socket;
 }
 
 }  // namespace
+
+void VxlanSocket::open_anycast_address(const InheritedPort* inherited) {
+  const auto notify_attachments = [this](void (VxlanAttachment::*report_change)() const) {
+    for (const auto& [key, attachment] : attachments_) {
+      (attachment->*report_change)();
+    }
+  };
+  anycast_address_ = std::make_unique<AnycastAddress>(
+      address_.get_ip(), context_,
+      AnycastAddress::Handlers{
+          std::bind_front(notify_attachments, &VxlanAttachment::report_status_change),
+          std::bind_front(notify_attachments, &VxlanAttachment::report_state_change)},
+      inherited);
+}
 
 void VxlanSocket::start_receivers() {
   for (auto entry = start_barriers_.begin(); entry != start_barriers_.end();) {
@@ -387,7 +457,7 @@ void VxlanSocket::receive_packets(VxlanQueues::Queue& queue) {
         }
       }
       packet->traffic_class = queue.socket.get_arrival_traffic_class();
-      owner->append_frames(*packet, records);
+      owner->append_frames(*packet, source.get_port(), records);
     } while (!aggregate.empty());
   };
   bool is_drained = false;
@@ -421,11 +491,12 @@ void VxlanSocket::receive_packets(VxlanQueues::Queue& queue) {
 
 absl::StatusOr<std::unique_ptr<AttachmentPort>> create_vxlan_attachment(
     const proto::VxlanAttachment& spec, AttachmentContext& context, AttachmentHandlers handlers,
-    const InheritedPort* inherited) {
-  const absl::StatusOr<VxlanConfig> config = parse_vxlan_config(spec);
+    const InheritedPort* inherited, bool is_anycast) {
+  absl::StatusOr<VxlanConfig> config = parse_vxlan_config(spec);
   if (!config.ok()) {
     return config.status();
   }
+  config->is_anycast = is_anycast;
   auto socket = acquire_socket(*config, context, inherited);
   if (!socket.ok()) {
     return socket.status();

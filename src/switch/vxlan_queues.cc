@@ -159,6 +159,16 @@ VxlanQueues::Barrier VxlanQueues::create_barrier() const {
   return barrier;
 }
 
+VxlanQueues::Barrier VxlanQueues::create_barrier(Key key) const {
+  const std::optional<uint32_t> index = find_queue(key);
+  if (!index.has_value()) {
+    return create_barrier();
+  }
+  Barrier barrier;
+  barrier.add_queue(queues_[*index]);
+  return barrier;
+}
+
 void VxlanQueues::handle_input(Queue& queue) {
   if (!queue.older_input.has_value()) {
     queue.older_input.emplace();

@@ -70,6 +70,8 @@ class VxlanQueues {
 
   // Covers all queues.
   Barrier create_barrier() const;
+  // Covers the queues that receive new datagrams of `key`.
+  Barrier create_barrier(Key key) const;
   void save_sockets(Key key, proto::SavedPort& saved, DescriptorList& descriptors) const;
 
  private:

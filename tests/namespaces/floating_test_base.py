@@ -41,6 +41,7 @@ class FloatingTest(CaptureTest):
     """A subclass provides the underlay, with these attributes and connect_underlay()."""
 
     floating_interface = floating_subnet = ""
+    gateway_names = ("gw1", "gw2")
 
     def get_underlay_address(self, host):
         raise NotImplementedError
@@ -74,7 +75,7 @@ class FloatingTest(CaptureTest):
                     f"remote {test.get_floating_address(gateway_index)}")
 
         self.host_class = VxlanHost
-        self.gateways = {name: lab.Host("gateway", self.host_cpus) for name in ("gw1", "gw2")}
+        self.gateways = {name: lab.Host("gateway", self.host_cpus) for name in self.gateway_names}
         self.processes = {}
 
     def get_floating_address(self, attachment_number):
@@ -114,7 +115,8 @@ class FloatingTest(CaptureTest):
             self.start_daemon("zinnia-switch", name,
                               f"{options} --gateway --machine {name} --listen {address}:7400",
                               host.prefix)
-        lab.wait_until(lambda: self.cluster.count_connected_switches() == 5, "connected switches")
+        lab.wait_until(lambda: self.cluster.count_connected_switches() == 3 + len(self.gateways),
+                       "connected switches")
 
     def get_attachment(self, tenant, name):
         views = self.cluster.run_cli("get", "slice", tenant.name)["attachments"]

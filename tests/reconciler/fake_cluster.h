@@ -46,6 +46,7 @@ struct FakeSwitch {
   // As the target and as the source of an attachment's move.
   bool accepts_attachments = false;
   bool refuses_attachment_moves = false;
+  bool lacks_bgp_session = false;
   // As a primary.
   bool has_evicted_lanes = false;
   // Whether its first message has the keys in use. That of release 0.2.0 does not.

@@ -233,6 +233,8 @@ proto::SwitchMessage FakeCluster::build_report(const FakeSwitch& fake) const {
       lane.set_lane_id(member->endpoint_id());
       lane.set_state(fake.lane_state);
       lane.set_is_drained(member->is_draining() && fake.drains_lanes);
+      lane.set_is_announced(member->may_announce());
+      lane.set_lacks_bgp_session(fake.lacks_bgp_session);
       *lane.mutable_group() = update.lanes();
     }
   }

@@ -63,7 +63,7 @@ TEST(SliceValidation, ShardingErrorsNameTheAlternative) {
   EXPECT_THAT(get_error(slice), HasSubstr("in the slice is above the maximum of 64"));
 }
 
-TEST(SliceValidation, OnlyABridgedStreamOnSeveralGatewaysHasLanes) {
+TEST(SliceValidation, LanesNeedSeveralGatewaysAndABridgedStreamOrAnAnycastAddress) {
   proto::SliceSpec slice = parse_slice(kSlice);
   proto::AttachmentSpec& attachment = *slice.mutable_attachments(0);
   attachment.set_all_active(true);
@@ -73,10 +73,20 @@ TEST(SliceValidation, OnlyABridgedStreamOnSeveralGatewaysHasLanes) {
   EXPECT_EQ(get_error(slice), "");
   attachment.add_addresses("10.0.0.1/24");
   EXPECT_THAT(get_error(slice), HasSubstr("cannot have `addresses`"));
-  attachment.mutable_vxlan();
-  EXPECT_THAT(get_error(slice), HasSubstr("a VXLAN peer sends to one gateway"));
+  proto::VxlanAttachment& vxlan = *attachment.mutable_vxlan();
+  vxlan.set_vni(7);
+  vxlan.set_remote("172.16.0.2");
+  for (const char* listen : {"", "127.0.0.1", "172.16.0.2"}) {
+    vxlan.set_listen(listen);
+    EXPECT_THAT(get_error(slice), HasSubstr("vxlan.listen: expected the anycast address"));
+  }
+  vxlan.set_listen("172.31.0.1");
+  attachment.set_queue_delay_ms(10);
+  EXPECT_EQ(get_error(slice), "");
+  vxlan.set_floating_interface("eth1");
+  EXPECT_THAT(get_error(slice), HasSubstr("vxlan.floating_interface: omit it"));
   attachment.mutable_tap();
-  EXPECT_THAT(get_error(slice), HasSubstr("only a `stream` can have lanes"));
+  EXPECT_THAT(get_error(slice), HasSubstr("only `stream` and `vxlan` can have lanes"));
 }
 
 TEST(SliceValidation, LimitsTheLinksToShards) {

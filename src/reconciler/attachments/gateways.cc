@@ -7,6 +7,7 @@
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/claim_releases.h"
 #include "reconciler/attachments/claims.h"
+#include "reconciler/attachments/gateway_groups.h"
 #include "reconciler/attachments/lanes.h"
 #include "reconciler/attachments/reservations.h"
 #include "reconciler/attachments/takeovers.h"
@@ -66,6 +67,7 @@ absl::Status check_attachment(const ClusterState& state, const proto::SliceRecor
     status = std::move(reservation);
   }
   status.Update(check_lanes(state, slice.id(), slice.attachment_ids(index), spec));
+  status.Update(check_gateway_group(state, slice, index));
   return {status.code(), fmt::format("attachments[{}].{}", index, std::string(status.message()))};
 }
 

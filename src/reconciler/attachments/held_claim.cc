@@ -48,6 +48,9 @@ proto::AttachmentSpec extract_claimed_fields(const proto::AttachmentSpec& spec,
   } else if (spec.has_vxlan()) {
     *fields.mutable_vxlan() = spec.vxlan();
     fields.mutable_vxlan()->clear_mtu();
+    if (spec.all_active()) {
+      fields.set_all_active(true);
+    }
   } else {
     fields.mutable_stream()->set_listen(localize_spec(spec, gateway).stream().listen());
   }

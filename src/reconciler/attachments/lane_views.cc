@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "reconciler/attachments/attachment_adoption.h"
+#include "reconciler/attachments/gateway_groups.h"
+#include "reconciler/attachments/gateways.h"
 #include "reconciler/membership/stalled_links.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "spec/attachment_spec.h"
@@ -24,6 +26,39 @@ LaneView::State convert_state(proto::LaneStatus::State state) {
   }
 }
 
+// For an open VXLAN lane that is not draining.
+void set_anycast_state(const ClusterState& state, const proto::AttachmentRecord& attachment,
+                       const proto::Member& gateway, LaneView& view) {
+  const proto::AttachmentUpdate& update = attachment.update();
+  const proto::AttachmentStatus& status = state.get_attachment_status(attachment, gateway);
+  const auto has_bgp_session = [&](const proto::Member& member) {
+    const proto::LaneStatus& lane = state.get_attachment_status(attachment, member).lane();
+    return state.is_reachable(member) && lane.is_announced() && !lane.lacks_bgp_session();
+  };
+  const auto set_state = [&](LaneView::State lane_state, std::string_view cause) {
+    view.set_state(lane_state);
+    view.set_detail(fmt::format("gateway {} {}", view.gateway(), cause));
+  };
+  const bool is_started = status.lane().state() == proto::LaneStatus::STATE_STARTED;
+  if (status.lane().lacks_bgp_session() && std::ranges::any_of(update.members(), has_bgp_session)) {
+    set_state(LaneView::STATE_FAILED, "has no BGP session");
+  } else if (is_started && status.lane().is_announced()) {
+    view.set_state(LaneView::STATE_ACTIVE);
+  } else if (get_lane(update, gateway).may_announce() && status.version() >= update.version()) {
+    set_state(LaneView::STATE_FAILED, is_started ? "has withdrawn the anycast address, because it "
+                                                   "reaches fewer vswitches than another gateway"
+                                                 : "is not admitted by the vswitch");
+  } else if (const proto::AttachmentRecord* other = find_unserved_attachment(
+                 state.store, get_anycast_ip(update.spec()), gateway.incarnation());
+             is_started && other != nullptr) {
+    set_state(LaneView::STATE_IDLE,
+              "does not announce the anycast address, because it has no lane of attachment " +
+                  get_full_name(*other));
+  } else {
+    view.set_state(LaneView::STATE_STARTING);
+  }
+}
+
 LaneView build_lane_view(const ClusterState& state, const proto::AttachmentRecord& attachment,
                          const proto::Member& gateway) {
   const proto::AttachmentStatus& status = state.get_attachment_status(attachment, gateway);
@@ -40,10 +75,12 @@ LaneView build_lane_view(const ClusterState& state, const proto::AttachmentRecor
     view.set_state(LaneView::STATE_STARTING);
   } else if (!status.error().empty()) {
     view.set_detail(fmt::format("gateway {}: {}", view.gateway(), status.error()));
+  } else if (get_lane(attachment.update(), gateway).is_draining()) {
+    view.set_state(LaneView::STATE_DRAINING);
+  } else if (attachment.update().spec().has_vxlan()) {
+    set_anycast_state(state, attachment, gateway, view);
   } else {
-    view.set_state(get_lane(attachment.update(), gateway).is_draining()
-                       ? LaneView::STATE_DRAINING
-                       : convert_state(status.lane().state()));
+    view.set_state(convert_state(status.lane().state()));
   }
   if (const EndpointLoad* load =
           find_value(state.observations.find_session(gateway.incarnation())->loads,
@@ -60,6 +97,8 @@ void add_lane_views(const ClusterState& state, const proto::AttachmentRecord& at
                     proto::AttachmentView& view) {
   std::vector<std::string> failures;
   std::vector<std::string> waits;
+  std::vector<std::string> withdrawals;
+  const bool is_anycast = attachment.update().spec().has_vxlan();
   view.set_ready(false);
   for (const proto::Member& gateway : attachment.update().members()) {
     const LaneView& lane = *view.add_lanes() = build_lane_view(state, attachment, gateway);
@@ -70,8 +109,12 @@ void add_lane_views(const ClusterState& state, const proto::AttachmentRecord& at
                                 state.is_reachable_only_elsewhere({&gateway}));
       continue;
     }
-    const bool is_open = status.has_lane() && status.error().empty();
-    view.set_ready(view.ready() || is_open);
+    const bool is_open = status.has_lane() && status.error().empty() &&
+                         !(is_anycast && lane.state() == LaneView::STATE_STARTING);
+    view.set_ready(view.ready() || (is_open && (!is_anycast || status.lane().is_announced())));
+    if (lane.state() == LaneView::STATE_IDLE && is_anycast) {
+      withdrawals.push_back(lane.detail());
+    }
     if (!is_open || status.version() < attachment.update().version()) {
       waits.push_back("waiting for gateway " + lane.gateway());
     }
@@ -80,7 +123,8 @@ void add_lane_views(const ClusterState& state, const proto::AttachmentRecord& at
     view.set_health(health);
     view.set_detail(fmt::to_string(fmt::join(details, "; ")));
   };
-  if (std::cmp_equal(failures.size(), view.lanes_size())) {
+  if (std::cmp_equal(failures.size() + withdrawals.size(), view.lanes_size())) {
+    failures.insert(failures.end(), withdrawals.begin(), withdrawals.end());
     set_health(proto::HEALTH_UNAVAILABLE, failures);
   } else if (const auto paths = list_stalled_paths(state, attachment); !paths.empty()) {
     set_health(proto::HEALTH_UNAVAILABLE, {paths.front()});

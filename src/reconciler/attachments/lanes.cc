@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <functional>
+
 #include "base/sort_by_key.h"
 #include "link/link_group.h"
 #include "reconciler/attachments/attachment_moves.h"
+#include "reconciler/attachments/gateway_groups.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/membership/move_machine.h"
@@ -95,8 +98,10 @@ void set_draining(const StoreCache& store, const std::string& gateway, bool is_d
                   proto::AttachmentUpdate& update) {
   const IncarnationId& incarnation =
       std::ranges::find(update.members(), gateway, &proto::Member::switch_name)->incarnation();
-  std::ranges::find(*update.mutable_lanes()->mutable_members(), incarnation, &Lane::incarnation)
-      ->set_is_draining(is_draining);
+  Lane& lane = *std::ranges::find(*update.mutable_lanes()->mutable_members(), incarnation,
+                                  &Lane::incarnation);
+  lane.set_is_draining(is_draining);
+  lane.clear_may_announce();
   raise_version(store, *update.mutable_lanes());
 }
 
@@ -107,6 +112,22 @@ bool is_evicted_everywhere(const ClusterState& state, const proto::SliceRecord& 
     return shard != nullptr && is_lane_evicted(state.get_primary_status(shard->placement()),
                                                get_lane(update, gateway).endpoint_id());
   });
+}
+
+// Whether the lane of `gateway`, whose name another process has registered, may be removed.
+bool may_remove_replaced_lane(const ClusterState& state, const proto::SliceRecord& slice,
+                              const proto::AttachmentUpdate& update, const proto::Member& gateway) {
+  const proto::Member successor = state.make_member(gateway.switch_name());
+  // A removal waits for no lease, and a VXLAN lane sends until its process has exited. The last
+  // lane is never evicted.
+  const bool needs_eviction =
+      update.spec().has_vxlan() && successor.address() != gateway.address() &&
+      std::ranges::any_of(update.members(), [&](const proto::Member& other) {
+        return !state.is_gone(other) && state.is_reachable(other);
+      });
+  // After a restore, the registered process may be an earlier one than that of the lane.
+  return (state.is_reachable(successor) && !needs_eviction) ||
+         is_evicted_everywhere(state, slice, update, gateway);
 }
 
 struct LaneChanges {
@@ -125,10 +146,8 @@ LaneChanges plan_lane_changes(Step& step, const proto::SliceRecord& slice,
   size_t remaining_count = 0;
   for (const proto::Member& member : update.members()) {
     const bool is_allowed = std::ranges::count(candidates, member.switch_name()) != 0;
-    // After a restore, the registered process may be an earlier one than that of the lane.
     const bool is_replaced =
-        state.is_gone(member) && (state.is_reachable(state.make_member(member.switch_name())) ||
-                                  is_evicted_everywhere(state, slice, update, member));
+        state.is_gone(member) && may_remove_replaced_lane(state, slice, update, member);
     if (is_replaced || (is_port_replaced && !is_allowed)) {
       changes.removed_incarnations.push_back(member.incarnation());
       continue;
@@ -143,8 +162,14 @@ LaneChanges plan_lane_changes(Step& step, const proto::SliceRecord& slice,
     ++lane_count;
     remaining_count += is_allowed && !get_lane(update, member).is_draining() ? 1 : 0;
   }
+  // Until its drain, a cordoned gateway attracts the frames of a group's new attachments too.
+  const auto is_announcing = [&,
+                              anycast_ip = get_anycast_ip(update.spec())](const std::string& name) {
+    const proto::Member member = state.make_member(name);
+    return may_announce(step.store, anycast_ip, member.incarnation()) && state.is_reachable(member);
+  };
   const auto is_usable = [&](const std::string& name) {
-    return is_in_service(step.store, state.get_identity(name));
+    return is_in_service(step.store, state.get_identity(name)) || is_announcing(name);
   };
   // Any other gateway may have been declared safe to stop.
   std::erase_if(candidates, [&](const std::string& name) {
@@ -158,7 +183,7 @@ LaneChanges plan_lane_changes(Step& step, const proto::SliceRecord& slice,
   };
   std::ranges::for_each(update.members(), count_in_rack, &proto::Member::switch_name);
   sort_by_key(candidates, [&](const std::string& name) {
-    return std::tuple(!is_usable(name), count_in_rack(name), name);
+    return std::tuple(!is_announcing(name), !is_usable(name), count_in_rack(name), name);
   });
   for (const std::string& name : candidates) {
     const proto::Hello& identity = state.get_identity(name);
@@ -208,8 +233,13 @@ std::string describe_undrained_lane(const ClusterState& state,
     return fmt::format("gateway {} is not connected, and the vswitch may still use its lane",
                        gateway.switch_name());
   }
-  return state.get_attachment_status(attachment, gateway).lane().state() ==
-                 proto::LaneStatus::STATE_STARTED
+  const proto::LaneStatus& lane = state.get_attachment_status(attachment, gateway).lane();
+  if (attachment.update().spec().has_vxlan()) {
+    return lane.is_announced() ? "no other gateway announces the anycast address"
+                               : "the underlay still sends to the gateway, or the lane has not "
+                                 "delivered its packets";
+  }
+  return lane.state() == proto::LaneStatus::STATE_STARTED
              ? "no other lane has taken its flows; the client must connect to another gateway"
              : "the lane has not delivered its packets; a client may have stopped reading";
 }
@@ -282,15 +312,24 @@ void start_or_stop_drains(Step& step, const proto::AttachmentRecord& attachment)
 absl::Status check_lanes(const ClusterState& state, SliceId slice_id, EndpointId id,
                          const proto::AttachmentSpec& spec) {
   const proto::AttachmentRecord* stored = state.store.find_attachment(id);
-  const auto differs = [&](const AttachmentReport& report) {
-    return report.status->has_lane() != spec.all_active();
+  const auto is_changed = [&](const auto& get_field) {
+    const auto differs = [&](const AttachmentReport& report) {
+      return get_field(report.status->spec()) != get_field(spec);
+    };
+    return stored != nullptr
+               ? get_field(stored->update().spec()) != get_field(spec)
+               : std::ranges::any_of(list_attachment_reports(state, slice_id, id), differs);
   };
-  if (stored != nullptr
-          ? stored->update().spec().all_active() != spec.all_active()
-          : std::ranges::any_of(list_attachment_reports(state, slice_id, id), differs)) {
+  if (is_changed(std::mem_fn(&proto::AttachmentSpec::all_active))) {
     return absl::FailedPreconditionError(
         fmt::format("all_active: cannot change in the existing attachment {}; replace it with an "
                     "attachment of another name",
+                    spec.name()));
+  }
+  if (is_changed(get_anycast_ip)) {
+    return absl::FailedPreconditionError(
+        fmt::format("vxlan.listen: the anycast address cannot change in the existing attachment "
+                    "{}; replace it with an attachment of another name",
                     spec.name()));
   }
   return spec.all_active() ? state.check_feature_level(kLanesLevel, "all_active: a lane")

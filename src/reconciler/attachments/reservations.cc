@@ -158,10 +158,11 @@ std::optional<std::string> find_reserved_field(const HeldClaim& requested, const
   if (!held || find_common_scope(*requested.gateway, gateway) < min_scope) {
     return std::nullopt;
   }
-  // Tenants share a fixed listen address and its port, so those are not reserved.
+  // Tenants share a fixed or anycast listen address and its port, so those are not reserved.
   if (std::optional<VxlanConfig>& vxlan = held->claim.vxlan) {
     vxlan->local =
         Address::from_parts(vxlan->floating_interface.empty() ? 0 : vxlan->local.get_ip(), 0);
+    vxlan->is_anycast = false;
   }
   const std::optional<std::string> conflict = describe_conflict(requested, *held);
   return conflict ? std::optional(conflict->substr(0, conflict->find(':'))) : std::nullopt;

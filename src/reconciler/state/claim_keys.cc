@@ -45,6 +45,9 @@ std::vector<std::string> list_vxlan_index_keys(const VxlanConfig& config,
                                                const std::vector<std::string>& gateways) {
   std::vector<std::string> keys{make_vni_key(config),
                                 make_ip_key(config.local, !config.floating_interface.empty())};
+  if (config.is_anycast) {
+    keys.back() = make_anycast_key(config.local.get_ip());
+  }
   for (const std::string& gateway : gateways) {
     keys.push_back(make_udp_key(gateway, config.local, config.local.get_ip()));
     if (config.local.get_ip() != 0) {
@@ -58,9 +61,10 @@ std::vector<std::string> list_vxlan_lookup_keys(
     const VxlanConfig& config, const proto::Hello& gateway,
     std::span<const proto::Hello* const> namespace_peers) {
   std::vector<std::string> keys{make_vni_key(config), make_ip_key(config.local, true)};
-  if (!config.floating_interface.empty()) {
+  if (!config.floating_interface.empty() || config.is_anycast) {
     keys.push_back(make_ip_key(config.local, false));
   }
+  keys.push_back(make_anycast_key(config.local.get_ip()));
   const auto add_udp_keys = [&](const proto::Hello& holder, std::optional<uint32_t> ip) {
     keys.push_back(make_udp_key(holder.name(), config.local, ip));
     keys.push_back(make_udp_key(format_site(holder.site()), config.local, ip));
@@ -82,7 +86,7 @@ std::vector<std::string> list_index_keys(const proto::AttachmentSpec& spec,
     return {make_tap_key(spec.tap().name())};
   }
   if (spec.has_vxlan()) {
-    const absl::StatusOr<VxlanConfig> config = parse_vxlan_config(spec.vxlan());
+    const absl::StatusOr<VxlanConfig> config = parse_vxlan_config(spec);
     return config.ok() ? list_vxlan_index_keys(*config, gateways) : std::vector<std::string>();
   }
   if (const std::string& listen = spec.stream().listen(); listen.starts_with("unix:")) {
@@ -97,6 +101,22 @@ std::vector<std::string> list_index_keys(const proto::AttachmentSpec& spec,
 }
 
 }  // namespace
+
+std::string make_anycast_key(uint32_t anycast_ip) { return fmt::format("anycast {}", anycast_ip); }
+
+std::string make_announcement_key(uint32_t anycast_ip, std::string_view incarnation) {
+  return fmt::format("announcement {} {}", anycast_ip, incarnation);
+}
+
+std::vector<std::string> list_claim_index_keys(const proto::AttachmentUpdate& update) {
+  std::vector<std::string> keys = list_claim_index_keys(update.spec());
+  for (const proto::EndpointGroup::Member& lane : update.lanes().members()) {
+    if (lane.may_announce()) {
+      keys.push_back(make_announcement_key(get_anycast_ip(update.spec()), lane.incarnation()));
+    }
+  }
+  return keys;
+}
 
 std::vector<std::string> list_claim_index_keys(const proto::AttachmentSpec& spec) {
   return list_index_keys(spec, spec.site().empty() ? list_named_gateways(spec)

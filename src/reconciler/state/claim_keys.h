@@ -23,4 +23,11 @@ std::vector<std::string> list_claim_lookup_keys(
     const AttachmentClaim& claim, const proto::Hello& gateway,
     std::span<const proto::Hello* const> namespace_peers);
 
+// The index key of every attachment of a gateway group.
+std::string make_anycast_key(uint32_t anycast_ip);
+// The index key of those whose lane at the gateway process `incarnation` has `may_announce`.
+std::string make_announcement_key(uint32_t anycast_ip, std::string_view incarnation);
+// The keys of its specification and its announcements.
+std::vector<std::string> list_claim_index_keys(const proto::AttachmentUpdate& update);
+
 }  // namespace zinnia::reconciler

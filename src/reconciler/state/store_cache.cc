@@ -70,7 +70,7 @@ void StoreCache::update_indexes(const std::string& key, const proto::StoreRecord
                                                       present);
       }
     }
-    for (const std::string& claim_key : list_claim_index_keys(update.spec())) {
+    for (const std::string& claim_key : list_claim_index_keys(update)) {
       indexes_.attachments_by_claim_key.update(claim_key, update.attachment_id(), present);
     }
     if (is_movable(update.spec())) {
