@@ -305,6 +305,11 @@ absl::StatusOr<proto::OperationList> ApiClient::list_operations() {
   return parse_reply<proto::OperationList>(send_request("GET", "/v1/operations"));
 }
 
+absl::StatusOr<proto::OperationList> ApiClient::list_operations_without_moves() {
+  return parse_reply<proto::OperationList>(
+      send_request("GET", fmt::format("/v1/operations?limit={}", UINT32_MAX)));
+}
+
 absl::StatusOr<proto::OperationView> ApiClient::get_operation(uint64_t id) {
   return parse_reply<proto::OperationView>(
       send_request("GET", fmt::format("/v1/operations/{}", id)));
@@ -384,6 +389,17 @@ absl::StatusOr<proto::PlannerSettings> ApiClient::get_settings() {
 
 absl::StatusOr<proto::MoveList> ApiClient::list_moves() {
   return parse_reply<proto::MoveList>(send_request("GET", "/v1/moves"));
+}
+
+absl::StatusOr<proto::MoveList> ApiClient::find_moves(std::string_view slice, double since_s,
+                                                      double until_s) {
+  // A controller of feature level 2 refuses the parameters.
+  if (slice.empty() && since_s == 0 && until_s == 0) {
+    return list_moves();
+  }
+  return parse_reply<proto::MoveList>(send_request(
+      "GET", fmt::format("/v1/moves?slice={}&since_s={:f}{}", encode_component(slice), since_s,
+                         until_s == 0 ? "" : fmt::format("&until_s={:f}", until_s))));
 }
 
 absl::StatusOr<proto::MoveView> ApiClient::get_move(uint64_t id) {

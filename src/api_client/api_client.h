@@ -44,6 +44,7 @@ class ApiClient {
  public:
   explicit ApiClient(ApiClientOptions options) : options_(std::move(options)) {}
 
+  const ApiClientOptions& get_options() const { return options_; }
   // Sends the following requests to the endpoint after the one that answered last.
   void select_next_endpoint() { ++endpoint_index_; }
 
@@ -77,6 +78,7 @@ class ApiClient {
   // Generates a random idempotency_key if `request` has none. Does not wait for the operation.
   absl::StatusOr<proto::OperationView> start_operation(proto::OperationRequest request);
   absl::StatusOr<proto::OperationList> list_operations();
+  absl::StatusOr<proto::OperationList> list_operations_without_moves();
   absl::StatusOr<proto::OperationView> get_operation(uint64_t id);
   absl::StatusOr<proto::OperationView> cancel_operation(uint64_t id);
 
@@ -90,6 +92,10 @@ class ApiClient {
   absl::StatusOr<proto::UpgradeStatus> finalize_upgrade();
 
   absl::StatusOr<proto::MoveList> list_moves();
+  // The moves that were unfinished at some Unix time in the range. Empty and zero values select
+  // all.
+  absl::StatusOr<proto::MoveList> find_moves(std::string_view slice, double since_s,
+                                             double until_s);
   absl::StatusOr<proto::MoveView> get_move(uint64_t id);
 
   // Returns up to `limit` events after `cursor`, or the newest ones if that is empty. If there are

@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
 find_library(pcap pcap REQUIRED)
-zinnia_add_library(cli zinnia_api_client zinnia_spec absl::time CLI11::CLI11)
+zinnia_add_library(cli zinnia_api_client zinnia_spec absl::random_random absl::time CLI11::CLI11)
 zinnia_add_program(zinnia zinnia_cli)
 target_link_libraries(zinnia_cli PRIVATE zinnia_packet ${pcap})

@@ -88,6 +88,7 @@ void add_trace_command(CommandTable& commands);
 void add_capture_command(CommandTable& commands);
 void add_recovery_commands(CommandTable& commands);
 void add_upgrade_commands(CommandTable& commands);
+void add_rollout_command(CommandTable& commands);
 void add_completion_command(CommandTable& commands);
 void add_security_commands(CommandTable& commands);
 void add_schema_command(CommandTable& commands);

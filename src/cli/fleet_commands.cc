@@ -58,16 +58,7 @@ void add_drain_command(CommandTable& commands) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("SITE,...");
-  drain.add_flag_callback(
-      "--allow-degraded", [request] { request->set_allow_degraded(true); },
-      "Let a vswitch go down to one backup, or give up its site_diversity, if it has to");
-  drain.add_flag_callback(
-      "--allow-overload", [request] { request->set_allow_overload(true); },
-      "Proceed although the measured CPU load does not fit on the remaining switches");
-  drain.add_flag_callback(
-      "--allow-unverified", [request] { request->set_allow_unverified(true); },
-      "Move a floating address whose remote endpoint sends no frame and answers no ping, and move "
-      "between sites without a proof of room beside other slices");
+  add_drain_options(drain, *request);
   add_operation_options(drain, *options);
 }
 

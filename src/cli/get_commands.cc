@@ -1,4 +1,5 @@
 // `get` and `describe`.
+#include <absl/time/clock.h>
 #include <fmt/core.h>
 
 #include "cli/commands.h"
@@ -13,7 +14,7 @@ struct Resource {
   std::string singular;
   std::string plural;
   absl::StatusOr<View> (ApiClient::*get_view)(Key);
-  absl::StatusOr<List> (ApiClient::*get_list)();
+  std::function<absl::StatusOr<List>(ApiClient&)> get_list;
   const Views<View>& (List::*get_items)() const;
   std::function<absl::Status(const View&, ApiClient&, Console&)> describe_view;
 };
@@ -33,9 +34,10 @@ void print_single_row(const View& view, Console& console) {
   console.print_table(build_rows(views));
 }
 
+// Returns the `get` command.
 template <typename Key, typename View, typename List>
-void add_resource(CommandTable& commands, CLI::App& get_group, CLI::App& describe_group,
-                  const Resource<Key, View, List>& resource) {
+CLI::App& add_resource(CommandTable& commands, CLI::App& get_group, CLI::App& describe_group,
+                       const Resource<Key, View, List>& resource) {
   using StoredKey = std::conditional_t<std::is_integral_v<Key>, Key, std::string>;
   const auto key = std::make_shared<StoredKey>();
   const auto print_list = [resource](const List& list, Console& console) {
@@ -48,7 +50,7 @@ void add_resource(CommandTable& commands, CLI::App& get_group, CLI::App& describ
   };
   const auto run_get = [=](ApiClient& client, Console& console) {
     return *key == StoredKey{}
-               ? console.print_reply((client.*resource.get_list)(), print_list)
+               ? console.print_reply(resource.get_list(client), print_list)
                : console.print_reply((client.*resource.get_view)(*key), print_single_row<View>);
   };
   const auto run_describe = [=](ApiClient& client, Console& console) {
@@ -61,6 +63,7 @@ void add_resource(CommandTable& commands, CLI::App& get_group, CLI::App& describ
   CLI::App& describe = commands.add_command(resource.singular, "Show one " + resource.singular,
                                             {run_describe}, &describe_group);
   add_key_argument(*describe.alias(resource.plural), *key)->required();
+  return get;
 }
 
 template <typename View>
@@ -81,6 +84,50 @@ absl::Status describe_slice(const proto::SliceView& slice, ApiClient& client, Co
   return make_describer(print_slice_details)(description, client, console);
 }
 
+CLI::Option* add_time_option(CLI::App& command, const std::string& name, double& unix_time_s,
+                             const std::string& description) {
+  const auto parse_value = [name, &unix_time_s](const std::string& text) {
+    absl::Time time;
+    if (absl::Duration age; absl::ParseDuration(text, &age) && age >= absl::ZeroDuration()) {
+      time = absl::Now() - age;
+    } else {
+      absl::ParseTime(absl::RFC3339_full, text, &time, nullptr);
+    }
+    if (time <= absl::UnixEpoch() || time == absl::InfiniteFuture()) {
+      throw CLI::ValidationError(name, fmt::format("expected an age such as 90m, or a time after "
+                                                   "1970 such as 2030-01-31T02:00:00Z, got \"{}\"",
+                                                   text));
+    }
+    unix_time_s = absl::ToDoubleSeconds(time - absl::UnixEpoch());
+  };
+  return command.add_option_function<std::string>(name, parse_value, description)
+      ->type_name("AGE|TIME");
+}
+
+void add_move_commands(CommandTable& commands, CLI::App& get_group, CLI::App& describe_group) {
+  struct Filter {
+    std::string slice;
+    double since_s = 0;
+    double until_s = 0;
+  };
+  const auto filter = std::make_shared<Filter>();
+  const auto find_moves = [filter](ApiClient& client) {
+    return client.find_moves(filter->slice, filter->since_s, filter->until_s);
+  };
+  CLI::App& get = add_resource<uint64_t, proto::MoveView, proto::MoveList>(
+      commands, get_group, describe_group,
+      {"move", "moves", &ApiClient::get_move, find_moves, &proto::MoveList::moves,
+       make_describer(print_move_details)});
+  get.add_option("--slice", filter->slice, "Only the moves of this slice")
+      ->type_name("NAME")
+      ->check(make_name_validator())
+      ->excludes("id");
+  add_time_option(get, "--since", filter->since_s, "Omit the moves that finished before this")
+      ->excludes("id");
+  add_time_option(get, "--until", filter->until_s, "Omit the moves that were requested after this")
+      ->excludes("id");
+}
+
 }  // namespace
 
 void add_get_commands(CommandTable& commands) {
@@ -95,10 +142,7 @@ void add_get_commands(CommandTable& commands) {
       commands, get, describe,
       {"switch", "switches", &ApiClient::get_switch, &ApiClient::list_switches,
        &proto::SwitchList::switches, make_describer(print_switch_details)});
-  add_resource<uint64_t, proto::MoveView, proto::MoveList>(
-      commands, get, describe,
-      {"move", "moves", &ApiClient::get_move, &ApiClient::list_moves, &proto::MoveList::moves,
-       make_describer(print_move_details)});
+  add_move_commands(commands, get, describe);
   add_resource<uint64_t, proto::OperationView, proto::OperationList>(
       commands, get, describe,
       {"operation", "operations", &ApiClient::get_operation, &ApiClient::list_operations,

@@ -136,6 +136,19 @@ void add_operation_options(CLI::App& command, OperationOptions& options) {
                      "A repeated command with the same key returns the first one's operation");
 }
 
+void add_drain_options(CLI::App& command, proto::DrainRequest& request) {
+  command.add_flag_callback(
+      "--allow-degraded", [&request] { request.set_allow_degraded(true); },
+      "Let a vswitch go down to one backup, or give up its site_diversity, if it has to");
+  command.add_flag_callback(
+      "--allow-overload", [&request] { request.set_allow_overload(true); },
+      "Proceed although the measured CPU load does not fit on the remaining switches");
+  command.add_flag_callback(
+      "--allow-unverified", [&request] { request.set_allow_unverified(true); },
+      "Move a floating address whose remote endpoint sends no frame and answers no ping, and move "
+      "between sites without a proof of room beside other slices");
+}
+
 absl::Status follow_operation(Operation& operation, const WaitOptions& options, ApiClient& client,
                               Console& console) {
   Time unsafe_since = kNever;

@@ -23,6 +23,8 @@ struct OperationOptions {
 void add_wait_options(CLI::App& command, WaitOptions& options);
 // Adds those, --dry-run, --copy-bytes-per-s and --idempotency-key.
 void add_operation_options(CLI::App& command, OperationOptions& options);
+// Adds --allow-degraded, --allow-overload and --allow-unverified.
+void add_drain_options(CLI::App& command, proto::DrainRequest& request);
 
 // Shows progress and updates `operation` until it ends, unless `options.no_wait` is set. Then
 // prints it, also after a timeout. An operation that failed is not an error here. `operation` may

@@ -11,7 +11,6 @@ namespace {
 
 constexpr Duration kFirstPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 100ms;
-constexpr Duration kEndpointRotationInterval = 3s;
 
 }  // namespace
 

@@ -11,6 +11,7 @@
 namespace zinnia::cli {
 
 inline constexpr Duration kDefaultWaitTimeout = 10min;
+inline constexpr Duration kEndpointRotationInterval = 3s;
 
 // Calls `check_done` until it returns true or an error. Returns DEADLINE_EXCEEDED after `timeout`,
 // where zero means no limit. UNAVAILABLE is shown as progress and does not end the wait, because

@@ -78,6 +78,7 @@ void add_commands(CommandTable& commands) {
   add_capture_command(commands);
   add_recovery_commands(commands);
   add_upgrade_commands(commands);
+  add_rollout_command(commands);
   add_security_commands(commands);
   add_schema_command(commands);
   add_completion_command(commands);

@@ -21,6 +21,35 @@ std::string format_connection(const proto::SwitchView& view) {
                      view.cordoned() ? ",cordoned" : "", view.standby() ? ",standby" : "");
 }
 
+std::string format_pause(const proto::MoveView& move) {
+  if (move.pause_s() != 0) {
+    return fmt::format("{:.2f}ms", move.pause_s() * 1000);
+  }
+  return move.finished_at_s() == 0 || move.source() == move.target() ? "" : "unknown";
+}
+
+// `text` describes a part of move.traffic.
+std::string format_traffic(const proto::MoveView& move, const std::string& text) {
+  if (move.has_traffic()) {
+    return text;
+  }
+  return move.finished_at_s() == 0 ? "" : "unknown";
+}
+
+std::string format_packets(const proto::MoveView& move) {
+  const proto::MoveTraffic& traffic = move.traffic();
+  return format_traffic(move, fmt::format("{}/{}/{}", traffic.packets_entered(),
+                                          traffic.packets_left(), traffic.packets_dropped()));
+}
+
+std::string format_slice_drops(const proto::MoveView& move) {
+  const std::string drops = format_counters(move.traffic().slice_drops());
+  if (move.traffic().slice_drops_incomplete()) {
+    return drops.empty() ? "unknown" : "at least " + drops;
+  }
+  return format_traffic(move, drops.empty() ? "none" : drops);
+}
+
 std::string format_cpu(const proto::SwitchView& view) {
   return fmt::format("{:.0f}%", view.cpu_utilization() * 100);
 }
@@ -162,13 +191,14 @@ std::vector<Row> build_rows(const Views<proto::SwitchView>& switches) {
 }
 
 std::vector<Row> build_rows(const Views<proto::MoveView>& moves) {
-  std::vector<Row> rows{
-      {"ID", "OPERATION", "VSWITCH", "FROM", "TO", "STATE", "COPIED", "DURATION", "AGE", "DETAIL"}};
+  std::vector<Row> rows{{"ID", "OPERATION", "VSWITCH", "FROM", "TO", "STATE", "COPIED", "DURATION",
+                         "AGE", "PAUSE", "IN/OUT/DROPPED", "DETAIL"}};
   for (const proto::MoveView& move : moves) {
     rows.push_back({to_string(move.id()), to_string(move.operation_id()),
                     format_vswitch_path(move.slice(), move.vswitch()), format_source(move),
                     format_target(move), format_enum(move.state()), format_copy_progress(move),
-                    format_move_duration(move), format_age(move.started_at_s()), move.detail()});
+                    format_move_duration(move), format_age(move.started_at_s()), format_pause(move),
+                    format_packets(move), move.detail()});
   }
   return rows;
 }
@@ -277,7 +307,12 @@ void print_move_details(const proto::MoveView& move, Console& console) {
        {"Started:", format_time(move.started_at_s())},
        {"Armed:", format_time(move.armed_at_s())},
        {"Finished:", format_time(move.finished_at_s())},
-       {"Duration:", format_move_duration(move)}});
+       {"Duration:", format_move_duration(move)},
+       {"Pause:", format_pause(move)},
+       {"Packets entered:", format_traffic(move, to_string(move.traffic().packets_entered()))},
+       {"Packets left:", format_traffic(move, to_string(move.traffic().packets_left()))},
+       {"Packets dropped:", format_traffic(move, to_string(move.traffic().packets_dropped()))},
+       {"Drops in the slice:", format_slice_drops(move)}});
 }
 
 void print_operation_details(const proto::OperationView& operation, Console& console) {

@@ -9,7 +9,7 @@ namespace {
 
 enum Grant : uint8_t {
   kToReadOnly = 1,
-  // If the path names the tenant's slice, or names nothing; the handler then filters its reply.
+  // If the path names the tenant's slice, or names no slice; the handler then filters its reply.
   kToTenant = 2,
 };
 
@@ -22,9 +22,9 @@ struct Rule {
 // A route that is not listed is for operators only.
 constexpr Rule kRules[] = {
     {"GET", "/metrics", kToReadOnly},
-    {"GET", "/v1/events", kToReadOnly},
-    {"GET", "/v1/moves", kToReadOnly},
-    {"GET", "/v1/moves/*", kToReadOnly},
+    {"GET", "/v1/events", kToReadOnly | kToTenant},
+    {"GET", "/v1/moves", kToReadOnly | kToTenant},
+    {"GET", "/v1/moves/*", kToReadOnly | kToTenant},
     {"GET", "/v1/openapi.json", kToReadOnly | kToTenant},
     {"GET", "/v1/operations", kToReadOnly},
     {"GET", "/v1/operations/*", kToReadOnly},
@@ -80,7 +80,7 @@ absl::Status check_access(const HttpRoute& route, const HttpRequest& request) {
     return absl::PermissionDeniedError(fmt::format("the role {} may not call {} {}",
                                                    get_role_name(role), route.method, route.path));
   }
-  if (route.path.find('*') != std::string::npos && request.path_parameter != name) {
+  if (route.path.starts_with("/v1/slices/*") && request.path_parameter != name) {
     return absl::PermissionDeniedError(fmt::format("tenant {0} may access only slice {0}", name));
   }
   return absl::OkStatus();

@@ -71,6 +71,38 @@ absl::StatusOr<bool> parse_flag(const HttpRequest& request, const std::string& n
   return is_set;
 }
 
+absl::StatusOr<MoveFilter> parse_move_filter(const HttpRequest& request) {
+  absl::StatusOr<std::string> slice = parse_slice_filter(request);
+  if (!slice.ok()) {
+    return slice.status();
+  }
+  MoveFilter filter{*std::move(slice)};
+  for (const auto& [name, time_s] :
+       {std::pair("since_s", &filter.since_s), std::pair("until_s", &filter.until_s)}) {
+    if (const std::string text = get_parameter(request, name);
+        !text.empty() && !(absl::SimpleAtod(text, time_s) && *time_s >= 0)) {
+      return absl::InvalidArgumentError(
+          fmt::format("{} must be a Unix time in seconds, not '{}'", name, text));
+    }
+  }
+  if (filter.since_s > filter.until_s) {
+    return absl::InvalidArgumentError("since_s must not be later than until_s");
+  }
+  return filter;
+}
+
+// A tenant cannot tell another slice's move from an unknown one.
+absl::StatusOr<proto::MoveView> get_visible_move(const Reconciler& reconciler,
+                                                 const HttpRequest& request) {
+  const absl::StatusOr<uint64_t> id = parse_integer("the move ID", request.path_parameter);
+  absl::StatusOr<proto::MoveView> move = id.ok() ? reconciler.get_move(*id) : id.status();
+  if (move.ok() && request.principal.role == Role::kTenant &&
+      move->slice() != request.principal.name) {
+    return absl::NotFoundError(fmt::format("unknown move {}", *id));
+  }
+  return move;
+}
+
 }  // namespace
 
 Api::Api(EventLoop& loop, Controller& controller, ApiOptions options)
@@ -104,17 +136,17 @@ HttpRoute Api::create_view_route(const std::string& path, const std::string& sum
           Scheduling::kSerialPerClient};
 }
 
-template <typename Result>
+template <typename Result, typename ScanHistory>
 HttpRoute Api::create_history_route(const std::string& path, const std::string& summary,
-                                    ViewBuilder<Result> (Reconciler::*scan_history)(size_t) const) {
-  HttpRoute route = create_view_route<Result>(path, summary, [=](auto& views, auto& request) {
-    return (views.*scan_history)(*parse_limit(request));
-  });
+                                    const std::vector<std::string>& parameters,
+                                    ScanHistory scan_history) {
+  HttpRoute route = create_view_route<Result>(path, summary, scan_history);
   route.handler = [get_history = route.handler](const HttpRequest& request) -> Reply {
-    const absl::Status status = parse_limit(request).status();
+    absl::Status status = parse_limit(request).status();
+    status.Update(parse_move_filter(request).status());
     return status.ok() ? get_history(request) : status;
   };
-  route.query_parameters.emplace_back("limit");
+  std::ranges::copy(parameters, std::back_inserter(route.query_parameters));
   return route;
 }
 
@@ -260,13 +292,11 @@ std::vector<HttpRoute> Api::create_key_routes() {
 }
 
 std::vector<HttpRoute> Api::create_operation_routes() {
-  const auto get_move = [](const Reconciler& reconciler, const HttpRequest& request) {
-    const absl::StatusOr<uint64_t> id = parse_integer("the move ID", request.path_parameter);
-    return id.ok() ? reconciler.get_move(*id) : id.status();
-  };
   const auto* operation = proto::OperationView::descriptor();
   return {
-      create_history_route("/v1/operations", "List the operations", &Reconciler::scan_operations),
+      create_history_route<proto::OperationList>(
+          "/v1/operations", "List the operations", {"limit"},
+          [](auto& views, auto& request) { return views.scan_operations(*parse_limit(request)); }),
       {"POST",
        "/v1/operations",
        {},
@@ -282,8 +312,12 @@ std::vector<HttpRoute> Api::create_operation_routes() {
        {},
        std::bind_front(&Api::cancel_operation, this),
        {"Cancel an operation", nullptr, operation}},
-      create_history_route("/v1/moves", "List the moves", &Reconciler::scan_moves),
-      create_view_route<proto::MoveView>("/v1/moves/*", "Get a move", get_move),
+      create_history_route<proto::MoveList>(
+          "/v1/moves", "List the moves", {"limit", "slice", "since_s", "until_s"},
+          [](auto& views, auto& request) {
+            return views.scan_moves(*parse_limit(request), *parse_move_filter(request));
+          }),
+      create_view_route<proto::MoveView>("/v1/moves/*", "Get a move", get_visible_move),
       create_view_route<proto::PlannerSettings>(
           "/v1/settings", "Get the planner's settings",
           [](auto& views, auto&) { return views.get_settings(); }),

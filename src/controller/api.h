@@ -39,9 +39,10 @@ class Api {
   template <typename Result, typename GetView>
   HttpRoute create_view_route(const std::string& path, const std::string& summary,
                               GetView get_view);
-  template <typename Result>
+  template <typename Result, typename ScanHistory>
   HttpRoute create_history_route(const std::string& path, const std::string& summary,
-                                 ViewBuilder<Result> (Reconciler::*scan_history)(size_t) const);
+                                 const std::vector<std::string>& parameters,
+                                 ScanHistory scan_history);
   std::vector<HttpRoute> create_slice_routes();
   std::vector<HttpRoute> create_reservation_routes();
   std::vector<HttpRoute> create_key_routes();

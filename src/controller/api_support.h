@@ -56,6 +56,16 @@ inline absl::Status parse_body(const HttpRequest& request, google::protobuf::Mes
                      : absl::InvalidArgumentError(absl::StrCat("request body: ", status.message()));
 }
 
+// Returns the query parameter `slice`, or a tenant's own slice. Empty selects every slice.
+inline absl::StatusOr<std::string> parse_slice_filter(const HttpRequest& request) {
+  const std::string slice = get_parameter(request, "slice");
+  const auto& [role, name] = request.principal;
+  if (role == Role::kTenant && !slice.empty() && slice != name) {
+    return absl::PermissionDeniedError(fmt::format("tenant {0} may access only slice {0}", name));
+  }
+  return role == Role::kTenant ? name : slice;
+}
+
 // Parses the query parameter wait_s, which defaults to zero.
 inline absl::StatusOr<Duration> parse_wait_timeout(const HttpRequest& request) {
   constexpr double kMaxWaitS = 60;

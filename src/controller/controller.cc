@@ -26,9 +26,15 @@ constexpr Duration kFirstAttachmentSampleDelay = 5s;
 
 ReplicaProgram get_own_program() { return {ZINNIA_VERSION, kMaxFeatureLevel}; }
 
-ReconcilerOptions create_reconciler_options(const std::string& name) {
+ReconcilerOptions create_reconciler_options(const std::string& name, Controller& controller) {
   return {.replica_name = name,
           .generate_random_bytes = generate_random_bytes,
+          .get_slice_drops =
+              [&controller](SliceId id) {
+                google::protobuf::Map<std::string, uint64_t> drops;
+                controller.get_switch_server().get_drop_registry().add_totals(id, drops);
+                return drops;
+              },
           .id_seed = load<uint64_t>(view_string(generate_random_bytes(sizeof(uint64_t))).data())};
 }
 
@@ -49,7 +55,7 @@ Controller::Controller(EventLoop& loop, kv::Store& store, const std::string& nam
     : loop_(loop),
       store_(store),
       name_(name),
-      reconciler_(create_reconciler_options(name), read_clock()),
+      reconciler_(create_reconciler_options(name, *this), read_clock()),
       switch_server_(loop, create_switch_handlers()),
       store_feed_(loop, create_store_handlers()),
       read_barrier_(loop, store),
@@ -80,8 +86,10 @@ void Controller::submit_request(ApiRequest request, const RequestOrigin& origin,
 }
 
 void Controller::wait_until(std::function<bool()> condition, Duration timeout,
-                            std::function<void()> callback) {
-  if (are_waits_stopped_ || waits_.size() >= kMaxWaitCount || condition()) {
+                            std::function<void()> callback, bool is_by_tenant) {
+  // Tenants must not use up the operators' waits.
+  if (are_waits_stopped_ || waits_.size() >= kMaxWaitCount / (is_by_tenant ? 2 : 1) ||
+      condition()) {
     callback();
     return;
   }

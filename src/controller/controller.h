@@ -38,8 +38,8 @@ class Controller {
 
   // Runs `callback` once `condition`, which depends on the store alone, holds, or after `timeout`.
   // Runs it at once if too many callers wait already, because each of them occupies an HTTP thread.
-  void wait_until(std::function<bool()> condition, Duration timeout,
-                  std::function<void()> callback);
+  void wait_until(std::function<bool()> condition, Duration timeout, std::function<void()> callback,
+                  bool is_by_tenant = false);
   // Ends current and future waits at once, for shutdown.
   void stop_waits();
 

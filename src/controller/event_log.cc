@@ -236,6 +236,7 @@ void EventLog::finish_snapshot(kv::Generation generation, kv::Revision revision)
   const uint32_t store_id = std::exchange(next_store_id_, std::nullopt).value_or(0);
   if (std::exchange(store_id_, store_id) != store_id) {
     events_.clear();
+    last_positions_.clear();
   }
   if (!events_.empty() && (generation != position_.generation || revision != position_.revision)) {
     events_.back().precedes_gap = true;
@@ -260,34 +261,55 @@ void EventLog::add_observed_events(std::vector<proto::ClusterEvent> events) {
 void EventLog::append_events(std::vector<proto::ClusterEvent> events) {
   for (proto::ClusterEvent& event : events) {
     event.set_time_s(read_unix_time() / 1.0s);
+    last_positions_[""] = position_;
+    last_positions_[event.slice()] = position_;
     events_.push_back({position_, std::move(event)});
   }
   for (; events_.size() > kMaxEventCount; events_.pop_front()) {
+    const std::string& slice = events_.front().event.slice();
+    if (last_positions_[slice] <= events_.front().position) {
+      last_positions_.erase(slice);
+    }
     horizon_ = std::max(horizon_, events_.front().position);
     has_unseen_events_ = true;
   }
 }
 
-proto::EventList EventLog::read_events(std::optional<EventCursor> cursor, size_t limit) const {
+bool EventLog::has_events_after(EventCursor cursor, const std::string& slice) const {
+  const auto last = last_positions_.find(slice);
+  return cursor.store_id != store_id_ || (last != last_positions_.end() && last->second > cursor);
+}
+
+proto::EventList EventLog::read_events(std::optional<EventCursor> cursor, size_t limit,
+                                       const std::string& slice) const {
+  const auto is_selected = [&](const Entry& entry) {
+    return slice.empty() || entry.event.slice() == slice;
+  };
   const bool starts_at_first_event = cursor == EventCursor();
   // The position of another store's cursor precedes all events of this one.
   if (cursor && std::exchange(cursor->store_id, 0) != store_id_) {
     cursor = EventCursor();
   }
-  auto entry = cursor ? std::ranges::upper_bound(events_, *cursor, {}, &Entry::position)
-                      : events_.end() - static_cast<ptrdiff_t>(std::min(limit, events_.size()));
+  auto entry =
+      cursor ? std::ranges::upper_bound(events_, *cursor, {}, &Entry::position) : events_.end();
+  size_t missing_count = limit;
+  while (!cursor && missing_count > 0 && entry != events_.begin()) {
+    missing_count -= is_selected(*--entry) ? 1 : 0;
+  }
   proto::EventList list;
   list.set_incomplete(cursor ? *cursor < horizon_ && (has_unseen_events_ || !starts_at_first_event)
                              : has_unseen_events_ &&
-                                   (events_.size() < limit || entry->position < horizon_));
+                                   (missing_count > 0 || entry->position < horizon_));
   EventCursor last;
   for (; entry != events_.end() &&
          (std::cmp_less(list.events_size(), limit) || entry->position == last);
        ++entry) {
-    if (entry->precedes_gap) {
-      list.add_gap_indexes(list.events_size());
+    if (is_selected(*entry)) {
+      (*list.add_events() = entry->event).set_cursor(format_cursor(entry->position, store_id_));
     }
-    (*list.add_events() = entry->event).set_cursor(format_cursor(entry->position, store_id_));
+    if (entry->precedes_gap && !list.events().empty()) {
+      list.add_gap_indexes(list.events_size() - 1);
+    }
     last = entry->position;
   }
   list.set_next_cursor(format_cursor(

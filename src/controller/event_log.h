@@ -45,12 +45,12 @@ class EventLog {
   // Adds events that this replica has observed and that the store does not record.
   void add_observed_events(std::vector<proto::ClusterEvent> events);
 
-  bool has_events_after(EventCursor cursor) const {
-    return cursor.store_id != store_id_ || (!events_.empty() && events_.back().position > cursor);
-  }
+  // In both functions, a nonempty `slice` selects only the events of that slice.
+  bool has_events_after(EventCursor cursor, const std::string& slice) const;
   // Returns the first `limit` events after `cursor`, or without one the last `limit`. The result
   // is longer if the limit falls inside a transaction that it has begun.
-  proto::EventList read_events(std::optional<EventCursor> cursor, size_t limit) const;
+  proto::EventList read_events(std::optional<EventCursor> cursor, size_t limit,
+                               const std::string& slice = "") const;
 
  private:
   struct Entry {
@@ -70,6 +70,8 @@ class EventLog {
   // By the key of the vswitch's record, which does not hold the name.
   absl::flat_hash_map<std::string, std::string> vswitch_names_;
   std::deque<Entry> events_;
+  // Of the last of `events_` with each slice name, and under the empty name of the last of all.
+  absl::flat_hash_map<std::string, EventCursor> last_positions_;
   // The positions in this class have no `store_id`.
   uint32_t store_id_ = 0;
   // That of the snapshot that is being loaded, if any.

@@ -39,7 +39,7 @@ std::vector<HttpRoute> Api::create_monitoring_routes() {
   return {
       {"GET",
        "/v1/events",
-       {"cursor", "limit", "wait_s", "stale"},
+       {"cursor", "limit", "wait_s", "stale", "slice"},
        std::bind_front(&Api::get_events, this),
        {"List events, or wait for one", nullptr, proto::EventList::descriptor()}},
       create_slice_route("/v1/slices/*/trace", "Show what a slice would do with a frame",
@@ -69,6 +69,10 @@ Api::Reply Api::get_events(const HttpRequest& request) {
   if (!limit.ok() || !timeout.ok()) {
     return limit.ok() ? timeout.status() : limit.status();
   }
+  const absl::StatusOr<std::string> slice = parse_slice_filter(request);
+  if (!slice.ok()) {
+    return slice.status();
+  }
   std::optional<EventCursor> cursor;
   if (const std::string text = get_parameter(request, "cursor"); !text.empty()) {
     const absl::StatusOr<EventCursor> parsed = parse_event_cursor(text);
@@ -84,8 +88,12 @@ Api::Reply Api::get_events(const HttpRequest& request) {
   const size_t count = *limit == 0 ? kDefaultEventLimit : *limit;
   const auto wait_for_events = [&](const auto& callback) {
     controller_.wait_until(
-        [&log, cursor] { return !cursor || log.has_events_after(*cursor); }, *timeout,
-        [&log, cursor, count, callback] { callback(log.read_events(cursor, count)); });
+        [&log, cursor, slice] { return !cursor || log.has_events_after(*cursor, *slice); },
+        *timeout,
+        [&log, cursor, count, slice, callback] {
+          callback(log.read_events(cursor, count, *slice));
+        },
+        request.principal.role == Role::kTenant);
   };
   return create_reply(start_on_loop<proto::EventList>(loop_, wait_for_events).get());
 }

@@ -2,6 +2,7 @@
 
 #include "gateway/attachment_role.h"
 #include "gateway/lane.h"
+#include "link/move_meter.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia {
@@ -46,6 +47,7 @@ Attachment::Attachment(SliceContext& slice, RangeTransfers& transfers, EndpointI
 Attachment::~Attachment() {
   drop_held_ingress();
   close_port();
+  report_move();
 }
 
 void Attachment::apply_update(const proto::AttachmentUpdate& update) {
@@ -89,6 +91,7 @@ void Attachment::apply_update(const proto::AttachmentUpdate& update) {
     role_->follow_location();
     role_->apply_update(update);
   }
+  update_move_meter(update);
   task_.wake();
 }
 
@@ -284,6 +287,7 @@ Time Attachment::run(Time now) {
   const Time link_deadline = is_active() ? run_links(now) : kNever;
   const Time lane_deadline = lane_ != nullptr ? run_lane(now) : kNever;
   const Time drain_deadline = drain_ != nullptr ? run_drain(now) : kNever;
+  measure_move_pause(now);
   const uint64_t keys_version = slice_.cipher.get_keys_version();
   is_report_due_ |= std::exchange(reported_keys_version_, keys_version) != keys_version;
   if (std::exchange(is_report_due_, false)) {

@@ -15,6 +15,7 @@ namespace zinnia {
 
 class AttachmentRole;
 class Lane;
+class MoveMeter;
 namespace proto {
 class GatewayMessage;
 }
@@ -167,6 +168,10 @@ class Attachment {
   // Returns true if more packets may be ready.
   bool write_egress(Time now);
 
+  void update_move_meter(const proto::AttachmentUpdate& update);
+  void measure_move_pause(Time now);
+  void report_move();
+
   bool must_stop_ingress() const;
   bool is_ingress_held() const { return drain_ != nullptr && drain_->hold_start_time != kNever; }
   void hold_ingress(Bytes frame);
@@ -204,6 +209,7 @@ class Attachment {
   size_t egress_index_ = 0;
   // Null unless an update is about to end the link, or has just done so.
   std::unique_ptr<Drain> drain_;
+  std::unique_ptr<MoveMeter> move_meter_;
   Time last_ingress_time_ = Time::min();
   // Empty if the attachment is bridged, and on a standby.
   std::optional<RoutedInterface> interface_;

@@ -267,6 +267,9 @@ Time HostedVSwitch::run_control(Time now) {
   for (const auto& replica : replicas_) {
     deadline = std::min(deadline, replica->run_control(now));
   }
+  if (!replicas_.empty()) {
+    move_meter_.update_meter(desired_.placement, *replicas_.back(), context_.counters, report_);
+  }
   return deadline;
 }
 

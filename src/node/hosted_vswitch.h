@@ -1,6 +1,7 @@
 #pragma once
 
 #include "failover/replica.h"
+#include "node/vswitch_move_meter.h"
 
 namespace zinnia {
 
@@ -80,6 +81,7 @@ class HostedVSwitch {
   std::string status_key_;
   // One redirect answers a whole burst of misdirected messages.
   std::pair<Address, Time> last_redirect_;
+  VSwitchMoveMeter move_meter_;
 };
 
 }  // namespace zinnia

@@ -209,7 +209,7 @@ class Node::Implementation {
 
   void send_changes() {
     if (report_.vswitches().empty() && report_.attachments().empty() && !report_.has_suspicions() &&
-        report_.probed_rtts_ns().empty()) {
+        report_.probed_rtts_ns().empty() && report_.move_reports().empty()) {
       return;
     }
     for (const std::weak_ptr<FullReport>& pointer : full_reports_) {

@@ -45,16 +45,19 @@ constexpr std::string_view kOutdatedHelloRefusal =
 // Calls `add_record(view, record)` for the newest `limit` records of one kind and the unfinished
 // ones, or all if it is zero, oldest first. IDs are ordered within one replica only.
 template <typename View, typename Record, typename AddRecord>
-ViewBuilder<View> scan_by_creation(const StoreCache& store, std::string_view prefix,
-                                   const Record& (proto::StoreRecord::*get_body)() const,
-                                   size_t limit, AddRecord add_record) {
+ViewBuilder<View> scan_by_creation(
+    const StoreCache& store, std::string_view prefix,
+    const Record& (proto::StoreRecord::*get_body)() const, size_t limit, AddRecord add_record,
+    const std::type_identity_t<std::function<bool(const Record&)>>& is_selected = {}) {
   return [=, &store, scan = RecordScan(prefix), view = View(),
           records = std::map<std::pair<double, uint64_t>, RecordPointer>()]() mutable {
     const TurnBudget budget(store);
     const bool has_all_records =
         scan.visit_records(store, budget, [&](const RecordPointer& record) {
           const Record& body = (*record.*get_body)();
-          records[{body.created_at_s(), body.view().id()}] = record;
+          if (!is_selected || is_selected(body)) {
+            records[{body.created_at_s(), body.view().id()}] = record;
+          }
         });
     for (; has_all_records && !records.empty() && !budget.is_exhausted();
          records.erase(records.begin())) {
@@ -557,13 +560,18 @@ proto::PlannerSettings Reconciler::get_settings() const {
   return reconciler::get_settings(components_->state.store);
 }
 
-ViewBuilder<proto::MoveList> Reconciler::scan_moves(size_t limit) const {
+ViewBuilder<proto::MoveList> Reconciler::scan_moves(size_t limit, const MoveFilter& filter) const {
   const ClusterState& state = components_->state;
-  return scan_by_creation<proto::MoveList>(state.store, kMovePrefix, &proto::StoreRecord::move,
-                                           limit,
-                                           [&state](auto& list, const proto::MoveRecord& move) {
-                                             *list.add_moves() = build_move_view(state, move);
-                                           });
+  return scan_by_creation<proto::MoveList>(
+      state.store, kMovePrefix, &proto::StoreRecord::move, limit,
+      [&state](auto& list, const proto::MoveRecord& move) {
+        *list.add_moves() = build_move_view(state, move);
+      },
+      [filter](const proto::MoveRecord& move) {
+        return (filter.slice.empty() || move.view().slice() == filter.slice) &&
+               move.created_at_s() <= filter.until_s &&
+               (!is_finished(move) || move.view().finished_at_s() >= filter.since_s);
+      });
 }
 
 absl::StatusOr<proto::MoveView> Reconciler::get_move(uint64_t id) const {

@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <limits>
 #include <memory>
 #include <span>
 
@@ -10,6 +11,14 @@
 #include "zinnia/upgrade.pb.h"
 
 namespace zinnia {
+
+// Selects the moves that were unfinished at some Unix time from `since_s` to `until_s`.
+struct MoveFilter {
+  // Empty selects every slice.
+  std::string slice;
+  double since_s = 0;
+  double until_s = std::numeric_limits<double>::max();
+};
 
 // All decision logic of one controller replica. It performs no I/O and is not thread-safe.
 //
@@ -102,7 +111,7 @@ class Reconciler {
   ViewBuilder<proto::ReservationList> scan_reservations() const;
   ViewBuilder<std::vector<proto::AttachmentView>> scan_attachments() const;
   ViewBuilder<proto::OperationList> scan_operations(size_t limit) const;
-  ViewBuilder<proto::MoveList> scan_moves(size_t limit) const;
+  ViewBuilder<proto::MoveList> scan_moves(size_t limit, const MoveFilter& filter = {}) const;
 
  private:
   struct Components;

@@ -183,6 +183,7 @@ void Scheduler::handle_record_change(const RecordChange& change) {
 }
 
 void Scheduler::handle_report(const proto::SwitchMessage& message) {
+  move_traffic_.record_reports(message, last_run_at_);
   // Cleanup and recovery wait for the neighbors' link statuses.
   const auto mark_if_waiting = [&](EndpointId id) {
     const proto::VSwitchRecord* vswitch = state_.store.find_vswitch(id);
@@ -306,6 +307,8 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
     finish_claim_releases(step, name, task.release_times);
     record_mount_table(step, name, task.mount_table_write);
     reconcile_switch_stop(step, name);
+  } else if (key.starts_with(kMovePrefix)) {
+    move_traffic_.reconcile_move(step, key);
   } else if (record && record->has_vswitch()) {
     evaluate_vswitch(VSwitchStep(step, record->vswitch(), task.vswitch_timers));
   } else if (record && record->has_attachment() &&
@@ -365,7 +368,8 @@ void Scheduler::submit_step(const std::string& key, Step& step, Task& task) {
       resume();
     }
   };
-  const bool can_share = key.starts_with(kVSwitchPrefix) || key.starts_with(kAttachmentPrefix);
+  const bool can_share = key.starts_with(kVSwitchPrefix) || key.starts_with(kAttachmentPrefix) ||
+                         key.starts_with(kMovePrefix);
   task.is_waiting = true;
   if (committer_.submit_step(step, {.on_result = on_result, .on_retry = resume}, can_share)) {
     task.window_share = can_share ? 1 : kTransactionWindowShare;

@@ -6,6 +6,7 @@
 #include "reconciler/attachments/claims.h"
 #include "reconciler/attachments/lanes.h"
 #include "reconciler/fleet/executor.h"
+#include "reconciler/membership/move_traffic.h"
 #include "reconciler/membership/vswitch_step.h"
 #include "reconciler/periodic_tasks.h"
 #include "reconciler/sharding/resharding_machine.h"
@@ -80,6 +81,7 @@ class Scheduler {
   // The tasks whose last step starts a repair, and has yet to commit.
   std::set<std::string> repairing_keys_;
   Time last_run_at_{};
+  MoveTrafficRecorder move_traffic_{options_};
   ExecutorTimers executor_timers_;
   PeriodicTimers periodic_timers_;
   absl::node_hash_map<std::string, Task> tasks_;

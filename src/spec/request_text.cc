@@ -92,6 +92,11 @@ std::string format_request(const proto::OperationRequest& request) {
   if (request.kind_case() == proto::OperationRequest::kDeleteSwitch) {
     return "delete switch " + request.delete_switch();
   }
+  // A record of cli/rollout/journal.h.
+  if (request.has_configure() && request.configure().ByteSizeLong() == 0 &&
+      request.idempotency_key().starts_with("rollout/")) {
+    return request.idempotency_key();
+  }
   if (request.has_configure()) {
     return "settings " + request.configure().ShortDebugString();
   }

@@ -5,7 +5,7 @@ import namespace_lab as lab
 from namespace_test_base import run_tests
 
 
-class SharedSegmentTest(floating_test_base.FloatingTest):
+class SharedSegmentFixture(floating_test_base.FloatingTest):
     floating_interface = "underlay"
     floating_subnet = "172.16.0"
 
@@ -19,12 +19,16 @@ class SharedSegmentTest(floating_test_base.FloatingTest):
             address add {self.get_underlay_address(host)}/24 dev underlay
             link set underlay up""")
 
-    def test_moves_lose_nothing_and_connections_survive_takeovers(self):
+    def create_segment(self):
         lab.run_command("ip link add segment up type bridge".split())
         for host in self.gateways.values():
             self.connect_underlay(host)
             host.run_command("sysctl net.ipv4.conf.underlay.arp_ignore=1 "
                              "net.ipv4.conf.underlay.arp_announce=2")
+
+
+class SharedSegmentTest(SharedSegmentFixture):
+    def test_moves_lose_nothing_and_connections_survive_takeovers(self):
         self.start_cluster()
         self.check_moves_and_takeovers()
 

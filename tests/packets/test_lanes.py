@@ -124,6 +124,9 @@ def test_a_gateway_hands_over_its_lanes_on_sigterm(tenant):
     assert (process.returncode, tenant.lost_count) == (0, 0)
     drain = cluster.call_api("GET", "operations")["operations"][-1]
     assert [move["state"] for move in drain["moves"]] == ["STATE_COMMITTED"] * 2
+    path = f"moves/{drain['moves'][0]['id']}"
+    traffic = wait_until(lambda: cluster.call_api("GET", path).get("traffic"), "the lane's counts")
+    assert traffic["packets_dropped"] == "0"
 
 
 def test_an_update_removes_and_adds_a_gateway_without_loss(tenant):

@@ -38,7 +38,8 @@ def test_tenant_reaches_nothing_of_another_slice(cluster, create_slice):
     assert [view["name"] for view in slices] == [own.spec["name"]]
     call = create_caller(cluster, "tenant", own.spec["name"])
     for method, path in list_routes(cluster, other.spec["name"]):
-        if (method, path) != ("GET", "slices"):
+        # monitoring/test_move_records.py covers the filters of moves and events.
+        if method != "GET" or not re.fullmatch("slices|events|moves(/.*)?", path):
             assert call(method, path, other.spec if method == "PUT" else None) == 403, path
     assert other.get_view()["generation"] == "1"
 

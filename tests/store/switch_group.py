@@ -32,13 +32,16 @@ class SwitchGroup(ControllerGroup):
         self.switch_log = None
         self.callback(lambda: self.stop_switches(*self.switches))
 
+    def get_site(self, _name):
+        return "core"
+
     def start_switches(self, *names, failure_timeout_ms=1000):
         controllers = ",".join(self.addresses[name, "switch"] for name in NAMES)
         for name in names:
             host = f"{self.subnet}.{(SWITCH_NAMES + SPARE_NAMES).index(name) + 1}"
             self.switches[name] = start_child(
                 [self.get_program_directory(name) / "zinnia-switch", "--name", name,
-                 "--insecure", "--site", "core",
+                 "--insecure", "--site", self.get_site(name),
                  "--machine", name, "--listen", f"{host}:7400", "--controllers", controllers,
                  "--poll-us", "0", "--failure-timeout-ms", str(failure_timeout_ms),
                  *(["--gateway"] if name.startswith("gw") else [])], cwd=self.directory,

@@ -10,6 +10,7 @@
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/slices/slice_reports.h"
+#include "reconciler/state/endpoint_groups.h"
 #include "reconciler/state/relocation.h"
 #include "spec/attachment_spec.h"
 
@@ -147,6 +148,12 @@ uint64_t record_attachment_move(Step& step, EndpointId attachment_id, MoveView v
   proto::MoveRecord& move = step.edit_move(id);
   move.set_attachment_id(attachment_id);
   move.set_created_at_s(step.unix_time_s);
+  const proto::AttachmentUpdate& update = step.store.find_attachment(attachment_id)->update();
+  if (const auto source =
+          std::ranges::find(update.members(), view.source(), &proto::Member::switch_name);
+      update.has_lanes() && source != update.members().end()) {
+    move.set_move_key(get_lane(update, *source).endpoint_id());
+  }
   *move.mutable_view() = std::move(view);
   return id;
 }

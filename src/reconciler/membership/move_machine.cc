@@ -450,6 +450,7 @@ void start_move(const VSwitchStep& vswitch, proto::MoveRecord& move,
     }
   }
   view.mutable_backups()->Assign(switch_names.begin() + 1, switch_names.end());
+  move.set_move_key(edited.pending().epoch());
   move.set_attempt_count(move.attempt_count() + 1);
   view.set_state(MoveView::STATE_COPYING);
   view.clear_detail();

@@ -1,0 +1,71 @@
+#include "cli/rollout/process_monitor.h"
+
+#include <future>
+#include <utility>
+#include <vector>
+
+namespace zinnia::cli {
+namespace {
+
+// Exceeds the time for which a status request waits for a quorum.
+constexpr Duration kRequestTimeout = 3s;
+constexpr uint64_t kEventPageSize = 10'000;
+constexpr int kRepeatedEventCount = 100;
+
+}  // namespace
+
+ProcessMonitor::ProcessMonitor(const ApiClientOptions& options) {
+  for (const std::string& address : options.endpoints) {
+    endpoints_.emplace_back(ApiClientOptions{.endpoints = {address},
+                                             .request_timeout = kRequestTimeout,
+                                             .retry_timeout = {},
+                                             .tls = options.tls});
+  }
+}
+
+absl::StatusOr<ProcessMonitor::Answer> ProcessMonitor::query_endpoint(Endpoint& endpoint) {
+  const absl::StatusOr<proto::ClusterStatus> status = endpoint.client.get_status();
+  if (!status.ok() || !status->quorum()) {
+    return absl::UnavailableError("the endpoint has no quorum");
+  }
+  absl::StatusOr<proto::EventList> events = endpoint.client.list_events(
+      endpoint.cursor, endpoint.cursor.empty() ? 1 : kEventPageSize, false);
+  if (!events.ok()) {
+    return events.status();
+  }
+  return Answer{status->controller(), *std::move(events)};
+}
+
+void ProcessMonitor::record_answer(const Answer& answer, Endpoint& endpoint) {
+  serving_controllers_.insert(answer.controller);
+  const bool is_first = endpoint.cursor.empty();
+  for (const proto::ClusterEvent& event : answer.events.events()) {
+    if (!is_first && event.type() == "SwitchRestarted" &&
+        counted_events_.emplace(event.switch_name(), event.cursor()).second) {
+      ++restart_counts_.switches[event.switch_name()];
+    }
+  }
+  if (is_first || answer.events.incomplete()) {
+    ++restart_counts_.controllers[answer.controller];
+    endpoint.cursor = answer.events.next_cursor();
+  } else if (const int count = answer.events.events_size(); count > kRepeatedEventCount) {
+    const std::string& cursor = answer.events.events(count - kRepeatedEventCount).cursor();
+    endpoint.cursor = cursor != answer.events.next_cursor() ? cursor : endpoint.cursor;
+  }
+}
+
+void ProcessMonitor::poll_endpoints() {
+  std::vector<std::future<absl::StatusOr<Answer>>> answers;
+  answers.reserve(endpoints_.size());
+  for (Endpoint& endpoint : endpoints_) {
+    answers.push_back(std::async(std::launch::async, query_endpoint, std::ref(endpoint)));
+  }
+  serving_controllers_.clear();
+  for (size_t index = 0; index < answers.size(); ++index) {
+    if (const absl::StatusOr<Answer> answer = answers[index].get(); answer.ok()) {
+      record_answer(*answer, endpoints_[index]);
+    }
+  }
+}
+
+}  // namespace zinnia::cli
