@@ -1,5 +1,5 @@
 version: 1
-description: The rolling upgrade of docs/runbooks.md, under load. Every process restarts.
+description: The steps of a rollout, under load. Every process restarts.
 topology:
   sites:
     - name: core

@@ -6,6 +6,7 @@
 
 #include <set>
 
+#include "base/clock.h"
 #include "cli/format.h"
 #include "config/scalar_text.h"
 #include "config/yaml_message.h"
@@ -21,19 +22,28 @@ std::string format_connection(const proto::SwitchView& view) {
                      view.cordoned() ? ",cordoned" : "", view.standby() ? ",standby" : "");
 }
 
+// For a figure that `move` lacks.
+std::string format_missing_figure(const proto::MoveView& move) {
+  constexpr double kMaxTrafficDelayS = 4;
+  if (move.finished_at_s() == 0) {
+    return "";
+  }
+  return move.state() == proto::MoveView::STATE_COMMITTED && !move.has_traffic() &&
+                 read_unix_time() / 1.0s < move.finished_at_s() + kMaxTrafficDelayS
+             ? "pending"
+             : "unknown";
+}
+
 std::string format_pause(const proto::MoveView& move) {
   if (move.pause_s() != 0) {
     return fmt::format("{:.2f}ms", move.pause_s() * 1000);
   }
-  return move.finished_at_s() == 0 || move.source() == move.target() ? "" : "unknown";
+  return move.source() == move.target() ? "" : format_missing_figure(move);
 }
 
 // `text` describes a part of move.traffic.
 std::string format_traffic(const proto::MoveView& move, const std::string& text) {
-  if (move.has_traffic()) {
-    return text;
-  }
-  return move.finished_at_s() == 0 ? "" : "unknown";
+  return move.has_traffic() ? text : format_missing_figure(move);
 }
 
 std::string format_packets(const proto::MoveView& move) {

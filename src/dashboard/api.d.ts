@@ -31,6 +31,7 @@ interface MoveView {
   state: string; detail: string; entries_copied: string; entries_total: string;
   started_at_s: number; finished_at_s: number; pause_s: number; is_attachment: boolean;
   operation_id: string; reason: string; backups: string[]; former_backups: string[];
+  traffic?: { packets_entered: string; packets_left: string; packets_dropped: string };
   resharding?: { is_merge: boolean; former_shard_count: number; shard_count: number };
 }
 

@@ -139,7 +139,8 @@ function formatChange(view) {
 /** @param {MoveView[]} moves */
 export function renderMoves(moves) {
   return createTable(
-    ["ID", "Started", "Vswitch", "Change", "State", "Entries", "Duration", "Pause", "Reason"],
+    ["ID", "Started", "Vswitch", "Change", "State", "Entries", "Duration", "Pause",
+      "Packets in / out / dropped", "Reason"],
     moves.map((view) => [
       view.id,
       createTime(view.started_at_s),
@@ -152,6 +153,10 @@ export function renderMoves(moves) {
       view.started_at_s > 0 && view.finished_at_s > 0
         ? `${(view.finished_at_s - view.started_at_s).toFixed(2)} s` : "",
       view.pause_s > 0 ? `${(view.pause_s * 1000).toFixed(2)} ms` : "",
+      view.traffic
+        ? [view.traffic.packets_entered, view.traffic.packets_left, view.traffic.packets_dropped]
+          .join(" / ")
+        : "",
       [view.reason || `operation ${view.operation_id}`, view.detail].filter(Boolean).join(": "),
     ]));
 }

@@ -102,8 +102,8 @@ void MoveTrafficRecorder::reconcile_move(Step& step, const std::string& key) {
   const proto::MoveRecord& move = record ? record->move() : proto::MoveRecord::default_instance();
   const proto::SliceRecord* slice = record ? step.store.find_slice(move.view().slice()) : nullptr;
   const bool is_committed = move.view().state() == proto::MoveView::STATE_COMMITTED;
-  if (slice == nullptr || move.view().has_traffic() || move.view().started_at_s() == 0 ||
-      (is_finished(move) && !is_committed)) {
+  if (slice == nullptr || move.view().has_resharding() || move.view().has_traffic() ||
+      move.view().started_at_s() == 0 || (is_finished(move) && !is_committed)) {
     measurements_.erase(key);
     return;
   }
