@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "function/packet_batch.h"
-#include "function/sharding/entry_addresses.h"
+#include "function/sharding/table_owner.h"
 #include "zinnia/slice.pb.h"
 
 namespace zinnia {
@@ -14,10 +14,8 @@ class SharedValues;
 
 // A network function. Everything that can affect a later packet lives in its Tables, which it opens
 // in its constructor under its own ID; the members of the object are not replicated.
-class Function {
+class Function : public TableOwner {
  public:
-  virtual ~Function() = default;
-
   // Runs on every replica, with a valid `spec`, before the first batch and after each change of the
   // vswitch's configuration. It must not write entries.
   virtual void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) = 0;
@@ -59,14 +57,8 @@ class Function {
                                                       uint8_t /*protocol*/) const {
     return std::nullopt;
   }
-  // Returns nothing for an entry that belongs to its shard, and so never transfers.
-  virtual std::optional<EntryAddresses> get_entry_addresses(uint8_t /*table_index*/,
-                                                            const uint8_t* /*entry*/) const {
-    return std::nullopt;
-  }
-  // Adds `offset` to the times in the value of an entry from another shard.
-  virtual void shift_entry_times(uint8_t /*table_index*/, uint8_t* /*entry*/,
-                                 Duration /*offset*/) const {}
+  // Runs on every replica after a cut-over to this shard. It must not write entries.
+  virtual void handle_gained_buckets() {}
 
   // Fills in `flow` from an entry of the function's table `table_index`. Returns false if the entry
   // is not a flow.

@@ -62,7 +62,10 @@ std::unique_ptr<Function> create_function(const proto::FunctionSpec& spec, State
 }  // namespace
 
 Pipeline::Pipeline(StateStore& store, DropCounters& drops)
-    : store_(store), chain_(std::make_unique<FunctionChain>(store, drops)) {}
+    : store_(store), chain_(std::make_unique<FunctionChain>(store, drops)) {
+  // A vswitch keeps that table's entries when it loses its `sharding`.
+  SharedValues::open_table(store);
+}
 
 Pipeline::~Pipeline() = default;
 
@@ -92,9 +95,12 @@ void Pipeline::install_config(ConfigPointer compiled) {
   }
   if (config.has_shard() && shard_ == nullptr) {
     shard_ = std::make_unique<Shard>(store_, config.shard());
+  } else if (config.has_shard()) {
+    shard_->set_steering(config.shard().steering());
   }
   Shard* shard = config.has_shard() ? shard_.get() : nullptr;
   std::vector<Function*> functions;
+  std::vector<std::pair<uint64_t, Function*>> functions_with_ids;
   for (int index = 0; index < config.functions_size(); ++index) {
     std::unique_ptr<Function>& function = stages_[index].function;
     if (function == nullptr) {
@@ -105,6 +111,7 @@ void Pipeline::install_config(ConfigPointer compiled) {
     function->use_compiled(compiled->functions[index]);
     function->configure(config.functions(index), config);
     functions.push_back(function.get());
+    functions_with_ids.emplace_back(stages_[index].id, function.get());
   }
   std::array<uint32_t, 2> side_ports = {kNoPort, kNoPort};
   for (int index = 0; index < config.ports_size(); ++index) {
@@ -115,6 +122,7 @@ void Pipeline::install_config(ConfigPointer compiled) {
   chain_->get_reassembler().configure(config);
   chain_->configure(std::move(functions), side_ports[0], side_ports[1]);
   chain_->use_shard(shard, config);
+  copier_.configure(std::move(functions_with_ids), chain_->get_reassembler(), shard);
   if (shard == nullptr) {
     shard_.reset();
   }
@@ -128,9 +136,16 @@ void Pipeline::recreate_functions(DropCounters& drops) {
   install_config(config_);
 }
 
-void Pipeline::set_bucket_owners(std::string_view owners) { shard_->set_bucket_owners(owners); }
+void Pipeline::set_bucket_owners(std::string_view owners) {
+  if (shard_->set_bucket_owners(owners)) {
+    for (const Stage& stage : stages_) {
+      stage.function->handle_gained_buckets();
+    }
+  }
+}
 
 ByteVector Pipeline::share_values(Time clock, bool is_complete) {
+  copier_.publish_counts();
   shard_->get_values().start_publishing();
   for (const Stage& stage : stages_) {
     stage.function->share_values(shard_->get_values(), clock);

@@ -13,9 +13,8 @@
 #include "base/drop_counters.h"
 #include "function/batch_time.h"
 #include "function/compiled_config.h"
+#include "function/sharding/entry_copier.h"
 #include "packet/frame_edit.h"
-#include "shard/steering.h"
-#include "state/entry_copier.h"
 #include "zinnia/inspection.pb.h"
 #include "zinnia/slice.pb.h"
 
@@ -24,7 +23,6 @@ namespace zinnia {
 class Function;
 class FunctionChain;
 class NatLog;
-class Shard;
 
 inline constexpr size_t kMaxBatchSize = 256;
 
@@ -65,17 +63,8 @@ class Pipeline {
   // Whether the next such call may have a report even if no batch or timer precedes it.
   bool has_changing_values() const;
 
-  // For a shard. These apply EntryCopier to the entries of `buckets`.
-  bool copy_buckets(const BucketSet& buckets, EntryCopier::Cursor& cursor, size_t max_count,
-                    ByteVector& output) const;
-  void copy_bucket_changes(const BucketSet& buckets, UndoLog::Mark mark, ByteVector& output) const;
-  bool erase_buckets(const BucketSet& buckets, EntryCopier::Cursor& cursor, size_t max_count);
-  bool apply_copied_entries(Bytes records, Duration clock_offset);
-  // For a shard without buckets. Removes a bounded part of the state that belongs to no bucket, and
-  // appends it for apply_copied_entries(). Returns true when none is left.
-  bool take_residue(ByteVector& output);
-  // While it is set, the entries of other shards' buckets do not expire.
-  void set_transferring(bool is_transferring);
+  // For a shard.
+  EntryCopier& get_copier() { return copier_; }
 
   // Processes at most kMaxBatchSize frames that arrived on `port`, and may edit them in place. The
   // result is in order, and valid until the next call while `frames` are.
@@ -131,9 +120,6 @@ class Pipeline {
     std::unique_ptr<Function> function;
   };
 
-  std::optional<Bucket> find_entry_bucket(TableId table, const uint8_t* entry) const;
-  bool is_entry_in(const BucketSet& buckets, TableId table, const uint8_t* entry) const;
-
   StateStore& store_;
   // The functions refer to its parts.
   ConfigPointer config_ = std::make_shared<CompiledConfig>();
@@ -142,6 +128,7 @@ class Pipeline {
   // By how much a router's smallest MTU can multiply the fragments of a batch.
   size_t fragment_factor_ = 1;
   std::unique_ptr<Shard> shard_;
+  EntryCopier copier_{store_};
 };
 
 }  // namespace zinnia

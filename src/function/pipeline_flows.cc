@@ -53,7 +53,7 @@ uint64_t Pipeline::read_flows(uint64_t cursor, size_t limit, Time clock,
         remaining -= std::min<size_t>(remaining, 1);
         const Tick deadline = table->get_deadline(entry);
         proto::Flow flow;
-        if (slot < end && deadline > get_tick(clock) &&
+        if (slot < end && deadline > get_tick(clock) && !table->is_foreign(entry) &&
             stage->function->describe_entry(table->get_id().index, entry, flow)) {
           flow.set_function(stage->name);
           flow.set_expires_in_s(

@@ -6,10 +6,14 @@
 
 #include "base/protocol.h"
 #include "function/common/mix_hash.h"
+#include "function/common/settings.h"
 #include "packet/rewrite.h"
 
 namespace zinnia {
 namespace {
+
+constexpr uint8_t kDatagramTableIndex = kFirstAuxiliaryTableIndex;
+constexpr uint8_t kChunkTableIndex = kFirstAuxiliaryTableIndex + 1;
 
 constexpr size_t kMaxPayloadSize = 0xffff;
 // The limit on the ratio of a datagram's output to its input.
@@ -48,20 +52,47 @@ uint32_t compute_port_id(const std::string& name) {
 
 Reassembler::Reassembler(StateStore& store, DropCounters& drops)
     : drops_(drops),
-      datagrams_(store, {kTableOwnerId, kFirstAuxiliaryTableIndex}),
-      chunks_(store, {kTableOwnerId, kFirstAuxiliaryTableIndex + 1}) {}
+      datagrams_(store, {kTableOwnerId, kDatagramTableIndex}),
+      chunks_(store, {kTableOwnerId, kChunkTableIndex}) {}
 
 void Reassembler::configure(const proto::VSwitchConfig& config) {
   const uint64_t max_bytes = config.limits().fragment_bytes();
   max_bytes_ = max_bytes == 0 ? kDefaultMaxBytes : max_bytes;
   port_ids_.clear();
   // Only a router's ports change their indexes.
-  if (std::ranges::none_of(config.functions(), &proto::FunctionSpec::has_router)) {
-    return;
+  const bool has_router = std::ranges::any_of(config.functions(), &proto::FunctionSpec::has_router);
+  inside_port_id_.reset();
+  for (int index = 0; index < config.ports_size(); ++index) {
+    const std::string& name = config.ports(index).name();
+    if (has_router) {
+      port_ids_.push_back(compute_port_id(name));
+    }
+    if (parse_side(name) == Side::kInside) {
+      inside_port_id_ = get_port_id(index);
+    }
   }
-  for (const proto::Port& port : config.ports()) {
-    port_ids_.push_back(compute_port_id(port.name()));
+}
+
+EntryScope Reassembler::get_entry_scope(uint8_t table_index, const uint8_t* entry) const {
+  if (table_index != kDatagramTableIndex && table_index != kChunkTableIndex) {
+    return ShardScope{};
   }
+  const auto key = load<Key>(entry);
+  const size_t size = key.network_protocol == NetworkProtocol::kIpv4 ? 4 : 16;
+  const Bytes source = Bytes(key.addresses).first(size);
+  const Bytes destination = Bytes(key.addresses).subspan(size, size);
+  return key.port == inside_port_id_ ? EntryAddresses(source, destination)
+                                     : EntryAddresses(destination, source);
+}
+
+bool Reassembler::import_entry(uint8_t table_index, uint8_t* entry, Bytes /*context*/,
+                               const ImportTime& time) {
+  if (table_index == kDatagramTableIndex) {
+    auto datagram = load<PartialDatagram>(entry + sizeof(Key));
+    datagram.expiry = time.shift_deadline(datagram.expiry);
+    store(entry + sizeof(Key), datagram);
+  }
+  return true;
 }
 
 Reassembler::Key Reassembler::make_key(const PacketView& fragment, const FragmentHeader& header,

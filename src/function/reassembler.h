@@ -5,6 +5,7 @@
 
 #include "base/drop_counters.h"
 #include "function/batch_time.h"
+#include "function/sharding/table_owner.h"
 #include "packet/fragment.h"
 #include "state/table.h"
 #include "zinnia/slice.pb.h"
@@ -13,7 +14,7 @@ namespace zinnia {
 
 // Collects IP fragments in replicated tables until their datagram is complete. Each fragment ends
 // either in a datagram or under a drop counter.
-class Reassembler {
+class Reassembler final : public TableOwner {
  public:
   // No function has this ID.
   static constexpr uint64_t kTableOwnerId = ~uint64_t{0};
@@ -45,6 +46,10 @@ class Reassembler {
   // Removes and returns the fragments from `port` of a bounded number of datagrams. Advances
   // `cursor`, which is 0 at first and kNoSlot at the end.
   std::vector<ByteVector> take_fragments(uint32_t port, Slot& cursor);
+
+  EntryScope get_entry_scope(uint8_t table_index, const uint8_t* entry) const override;
+  bool import_entry(uint8_t table_index, uint8_t* entry, Bytes context,
+                    const ImportTime& time) override;
 
   size_t count_datagrams() const { return datagrams_.get_entry_count(); }
   // At least the size of the waiting fragments.
@@ -122,6 +127,7 @@ class Reassembler {
   uint64_t max_bytes_ = kDefaultMaxBytes;
   // For each port, a number that an update of other ports does not change.
   std::vector<uint32_t> port_ids_;
+  std::optional<uint32_t> inside_port_id_;
   uint32_t datagram_count_ = 0;
   Slot eviction_cursor_ = 0;
   Slot scan_cursor_ = 0;

@@ -139,7 +139,8 @@ void ReplicaState::update_bucket_owners() {
   const std::string owners = shards != nullptr ? compute_bucket_owners(*shards, index, stage) : "";
   owns_buckets_ = std::ranges::count(view_string(owners), index) != 0;
   pipeline_.set_bucket_owners(owners);
-  pipeline_.set_transferring(stage != proto::TransferState::STAGE_IDLE && !is_final_stage(stage));
+  pipeline_.get_copier().set_transferring(stage != proto::TransferState::STAGE_IDLE &&
+                                          !is_final_stage(stage));
 }
 
 ConfigPointer ReplicaState::resolve_config(const std::string& serialized_spec) const {

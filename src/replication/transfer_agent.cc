@@ -21,6 +21,12 @@ constexpr uint64_t kMaxCopyBacklog = uint64_t{64} << 20;
 // Each change of the status causes a report.
 constexpr uint64_t kProgressUnit = uint64_t{1} << 20;
 
+// An operator sees it only if the controller cannot add the steering exceptions.
+constexpr const char* kPairedSubscribersRefusal =
+    "over 4096 subscribers use a pool address of another bucket, or one uses those of two buckets, "
+    "because the NAT's pool changed before it had `sharding`; try again when their mappings have "
+    "ended";
+
 }  // namespace
 
 TransferAgent::TransferAgent(const VSwitchContext& context, ReplicaLog& log, LinkSet& links,
@@ -84,6 +90,12 @@ bool TransferAgent::may_scan() const {
          get_sender().count_uncommitted_bytes() < kMaxScanBacklog;
 }
 
+SteeringRanges TransferAgent::list_steering_exceptions() const {
+  return is_source() && get_stage() == State::STAGE_COPYING && is_cursor_at_end_
+             ? log_.get_state().get_pipeline().get_copier().list_steering_exceptions()
+             : SteeringRanges();
+}
+
 bool TransferAgent::has_peer_lost_state() const {
   return get_sender().get_end().peer_generation >
          (is_source() ? transfer_.target_generation() : transfer_.source_generation());
@@ -113,6 +125,8 @@ TransferStage TransferAgent::select_source_stage() {
       refusal_ = "the target has lost its state";
     } else if (is_copy_stage(stage) && get_sender().count_uncommitted_bytes() > kMaxCopyBacklog) {
       refusal_ = "the target does not keep up with the changes of the entries";
+    } else if (!list_steering_exceptions().empty()) {
+      refusal_ = kPairedSubscribersRefusal;
     }
     if (!refusal_.empty() || transfer_.phase() == BucketTransfer::PHASE_ABORTING) {
       return State::STAGE_ABORTED;
@@ -187,6 +201,7 @@ TransferAgent::State TransferAgent::build_state(TransferStage stage, Time now) c
     state.set_pause_ns(clock_ns - std::clamp<int64_t>(state.pause_begin_ns(), 0, clock_ns));
   } else if (!refusal_.empty()) {
     state.set_refusal(refusal_);
+    *state.mutable_steering_exceptions() = list_steering_exceptions();
   }
   return state;
 }
@@ -255,7 +270,7 @@ bool TransferAgent::accept_stage_record(Bytes record) {
 
 // The source cuts over only when the target has consumed every record. So one that the target
 // cannot apply stays in the link until the source has consumed the refusal.
-bool TransferAgent::accept_entries(Bytes record, Time send_clock) {
+bool TransferAgent::accept_entries(Bytes record, Time send_clock, Time now) {
   const auto header = load<SiblingEntriesHeader>(record.data());
   const bool is_residue = get_stage() == State::STAGE_FINISHED;
   if (header.transfer_id != id_ || is_source()) {
@@ -265,11 +280,12 @@ bool TransferAgent::accept_entries(Bytes record, Time send_clock) {
     return has_peer_lost_state() || get_sender().get_peer_committed() >= get_state().record_end();
   }
   ReplicaState& state = log_.get_state();
-  if (header.config_version != state.get_config().version()) {
+  const Duration clock_offset =
+      send_clock - std::clamp(Time(header.clock_ns), Time{}, kMaxStreamClock);
+  if (!is_residue && header.config_version != state.get_config().version()) {
     refusal_ = "the source and the target have different configurations";
-  } else if (!state.get_pipeline().apply_copied_entries(
-                 record.subspan(sizeof(header)),
-                 send_clock - std::clamp(Time(header.clock_ns), Time{}, kMaxStreamClock))) {
+  } else if (!state.get_pipeline().get_copier().apply_entries(
+                 record.subspan(sizeof(header)), {state.get_clock(now), clock_offset})) {
     refusal_ = "the target has no room for the entries";
   }
   return refusal_.empty() || is_residue;
@@ -277,8 +293,8 @@ bool TransferAgent::accept_entries(Bytes record, Time send_clock) {
 
 void TransferAgent::scan_entries(Time now) {
   const size_t former_size = record_.size();
-  is_cursor_at_end_ =
-      log_.get_state().get_pipeline().copy_buckets(buckets_, cursor_, kEntriesPerTurn, record_);
+  is_cursor_at_end_ = log_.get_state().get_pipeline().get_copier().copy_entries(
+      buckets_, cursor_, kEntriesPerTurn, record_);
   const uint64_t byte_count = record_.size() - former_size;
   if (scanned_byte_count_ % kProgressUnit + byte_count >= kProgressUnit) {
     context_.control_task.wake();
@@ -291,20 +307,20 @@ void TransferAgent::scan_entries(Time now) {
 
 Bytes TransferAgent::finish_turn(UndoLog::Mark mark, Time now) {
   ReplicaState& state = log_.get_state();
-  Pipeline& pipeline = state.get_pipeline();
+  EntryCopier& copier = state.get_pipeline().get_copier();
   record_.resize(sizeof(SiblingEntriesHeader));
   store(record_.data(), SiblingEntriesHeader{.transfer_id = id_,
                                              .config_version = state.get_config().version(),
                                              .clock_ns = state.get_clock(now).count()});
   if (is_source() && is_copy_stage(get_stage())) {
-    pipeline.copy_bucket_changes(buckets_, mark, record_);
+    copier.copy_changes(buckets_, mark, record_);
   }
   if (may_scan() && now >= next_scan_time_) {
     scan_entries(now);
   } else if (is_erasing()) {
     has_residue_ =
-        has_residue_ && is_source() && !state.owns_buckets() && !pipeline.take_residue(record_);
-    is_cursor_at_end_ = !has_residue_ && pipeline.erase_buckets(buckets_, cursor_, kEntriesPerTurn);
+        has_residue_ && is_source() && !state.owns_buckets() && !copier.take_residue(record_);
+    is_cursor_at_end_ = !has_residue_ && copier.erase_entries(buckets_, cursor_, kEntriesPerTurn);
   }
   return record_.size() > sizeof(SiblingEntriesHeader) ? Bytes(record_) : Bytes();
 }

@@ -55,7 +55,7 @@ class TransferAgent {
   void record_forwarding();
   // Both return false if the record must stay in the link. `send_clock` is on this shard's clock.
   bool accept_stage_record(Bytes record);
-  bool accept_entries(Bytes record, Time send_clock);
+  bool accept_entries(Bytes record, Time send_clock, Time now);
   // Does a bounded part of the scan or the erasure. `mark` precedes the turn's changes. Returns a
   // record for the other end, which may be empty.
   Bytes finish_turn(UndoLog::Mark mark, Time now);
@@ -88,6 +88,8 @@ class TransferAgent {
   bool is_forwarding() const;
   bool is_erasing() const;
   bool may_scan() const;
+  // Empty unless the source has just finished its scan.
+  SteeringRanges list_steering_exceptions() const;
   bool has_peer_lost_state() const;
   bool has_finished_forwarding() const;
   TransferStage select_source_stage();

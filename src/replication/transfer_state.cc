@@ -88,6 +88,7 @@ proto::BucketTransferStatus build_transfer_status(const State& state) {
   status.set_is_committed(has_cut_over(state.stage()));
   status.set_is_finished(is_final_stage(state.stage()));
   status.set_refusal(state.refusal());
+  *status.mutable_steering_exceptions() = state.steering_exceptions();
   status.set_pause_ns(state.pause_ns());
   status.set_bytes_copied(state.bytes_copied());
   status.set_entries_copied(state.entries_copied());

@@ -37,7 +37,7 @@ struct SiblingStageRecord {
   uint64_t transfer_id = 0;
 };
 
-// The input of Pipeline::apply_copied_entries() follows.
+// The input of EntryCopier::apply_entries() follows.
 struct [[gnu::packed]] SiblingEntriesHeader {
   SiblingRecordType type = SiblingRecordType::kEntries;
   uint64_t transfer_id = 0;

@@ -17,6 +17,23 @@ bool is_steering_valid(const proto::Steering& settings) {
   return settings.modulus() != 0 && proto::Steering::Key_IsValid(settings.key());
 }
 
+bool add_steering_exceptions(const SteeringRanges& exceptions, proto::Steering& settings) {
+  proto::Steering result = settings;
+  result.mutable_ranges()->MergeFrom(exceptions);
+  std::sort(result.mutable_ranges()->pointer_begin(), result.mutable_ranges()->pointer_end(),
+            [](const auto* left, const auto* right) { return left->first() < right->first(); });
+  uint64_t address_count = 0;
+  for (const proto::Steering::Range& range : result.ranges()) {
+    address_count += uint64_t{range.last() - range.first()} + 1;
+  }
+  // The other ranges cover the `modulus` addresses of the first pool.
+  if (!is_steering_valid(result) || address_count > result.modulus() + kMaxSteeringExceptionCount) {
+    return false;
+  }
+  settings = std::move(result);
+  return true;
+}
+
 Steering::Steering(const proto::Steering& settings)
     : hasher_(settings.seed()),
       modulus_(settings.modulus()),

@@ -17,10 +17,19 @@ using Bucket = uint32_t;
 
 inline constexpr uint32_t kMaxBucketCount = 256;
 inline constexpr uint32_t kMaxShardCount = 16;
+// Ranges that give a subscriber the bucket of a pool address which it had before its vswitch was
+// sharded.
+inline constexpr size_t kMaxSteeringExceptionCount = 4096;
 
 using BucketSet = std::bitset<kMaxBucketCount>;
 
 bool is_steering_valid(const proto::Steering& settings);
+
+using SteeringRanges = google::protobuf::RepeatedPtrField<proto::Steering::Range>;
+
+// Returns false, and changes nothing, if one of `exceptions` has a range already, or if `settings`
+// would have more than kMaxSteeringExceptionCount.
+bool add_steering_exceptions(const SteeringRanges& exceptions, proto::Steering& settings);
 
 // Maps packets to buckets. The two directions of a flow, its fragments and the ICMP errors that
 // quote it have the same bucket. Frames that are not IP have bucket 0.

@@ -35,8 +35,8 @@ struct ExpiryTimes {
   int reclaim_step_count = 0;
   // Into all tables, in the current period of StateStore::set_times().
   uint64_t insertion_count = 0;
-  // If it is set, the sweep deletes only the entries that it accepts.
-  std::function<bool(TableId, const uint8_t* entry)> may_expire;
+  // Set during a bucket transfer. Selects the entries that belong to another shard.
+  std::function<bool(TableId, const uint8_t* entry)> is_foreign;
 };
 
 // The deadlines that satisfy an idle timeout at one instant. An entry never expires early, and

@@ -355,9 +355,9 @@ uint64_t RawTable::find_expired_slots(Slot first_slot, Tick now) {
     expired_bits |= uint64_t{is_expired} << index;
     earliest = std::min(earliest, deadline | -is_expired);
   });
-  if (times_.may_expire) [[unlikely]] {
+  if (times_.is_foreign) [[unlikely]] {
     visit_bits(expired_bits, [&](uint32_t index) {
-      if (!times_.may_expire(id_, entries + index * entry_size_)) {
+      if (is_foreign(entries + index * entry_size_)) {
         expired_bits &= ~(uint64_t{1} << index);
         earliest = now + 1;
       }
@@ -478,7 +478,7 @@ Time RawTable::get_next_expiry(Tick watermark) const {
 void RawTable::set_base(const RawTable& base) {
   mark_used();
   base_ = &base;
-  uncopied_count_ = base.get_entry_count();
+  uncopied_count_ = base.get_own_entry_count();
 }
 
 Slot RawTable::copy_base_entry(const uint8_t* key, uint32_t hash) {

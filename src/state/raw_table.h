@@ -46,6 +46,14 @@ class RawTable {
   size_t get_entry_count() const {
     return is_used_ ? storage_->slots.get_occupied_count() + uncopied_count_ : 0;
   }
+  // See ExpiryTimes::is_foreign. The sweep keeps those entries.
+  bool is_foreign(const uint8_t* entry) const {
+    return times_.is_foreign && times_.is_foreign(id_, entry);
+  }
+  void set_foreign_count(uint32_t count) { foreign_count_ = count; }
+  size_t get_own_entry_count() const {
+    return std::max<size_t>(get_entry_count(), foreign_count_) - foreign_count_;
+  }
   const KeyHasher& get_hasher() const { return hasher_; }
   const TableStorage& get_storage() const { return *storage_; }
   Tick get_deadline(const uint8_t* entry) const {
@@ -238,6 +246,7 @@ class RawTable {
   // First, for Table::list_hot_memory().
   bool is_used_ = false;
   bool has_hidden_entries_ = false;
+  uint32_t foreign_count_ = 0;
   PageAllocator& allocator_;
   UndoLog& undo_log_;
   std::vector<RawTable*>& used_tables_;

@@ -267,7 +267,7 @@ size_t StateStore::get_entry_count() const {
 size_t StateStore::get_flow_count() const {
   size_t count = 0;
   for (RawTable* table : used_tables_) {
-    count += table->get_id().index < kFirstAuxiliaryTableIndex ? table->get_entry_count() : 0;
+    count += table->get_id().index < kFirstAuxiliaryTableIndex ? table->get_own_entry_count() : 0;
   }
   return count;
 }
@@ -276,7 +276,7 @@ size_t StateStore::get_charged_bytes() const {
   size_t bytes = 0;
   for (RawTable* table : used_tables_) {
     if (table->get_id().index < kFirstAuxiliaryTableIndex) {
-      bytes += table->get_entry_count() * (table->get_entry_size() + kIndexBytesPerEntry);
+      bytes += table->get_own_entry_count() * (table->get_entry_size() + kIndexBytesPerEntry);
     }
   }
   return bytes;

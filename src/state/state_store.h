@@ -52,6 +52,8 @@ class StateStore {
   RawTable* find_table(TableId id) const;
   // Returns the table with the lowest ID that is not below `id`, or null.
   const RawTable* find_next_table(TableId id) const;
+  // The tables that have had an entry.
+  const std::vector<RawTable*>& get_used_tables() const { return used_tables_; }
   // Removes the tables of a function, with their unwritten changes.
   void drop_tables(uint64_t function_id);
   // Discards the contents of every table. References to tables stay valid.
@@ -97,8 +99,8 @@ class StateStore {
   // most two periods of 2^20 insertions, so that a lasting overload does not inflate the tables.
   void set_times(Time clock, Time watermark);
   const ExpiryTimes& get_times() const { return times_; }
-  void set_expiry_filter(decltype(ExpiryTimes::may_expire) filter) {
-    times_.may_expire = std::move(filter);
+  void set_foreign_filter(decltype(ExpiryTimes::is_foreign) filter) {
+    times_.is_foreign = std::move(filter);
   }
   // Calls set_times(), and deletes entries whose deadline both times have passed: a bounded number,
   // plus 9/8 for each insertion that no step has repaid yet. Only a primary calls it.
@@ -113,7 +115,7 @@ class StateStore {
   bool reclaim_flows(std::optional<uint64_t> function_id);
 
   size_t get_entry_count() const;
-  // The entries of all tables but the auxiliary ones.
+  // The entries of all tables but the auxiliary ones, without foreign entries.
   size_t get_flow_count() const;
   // What a memory limit counts: those entries and their share of the indexes. Unlike
   // get_memory_bytes(), it is equal on all replicas and falls with every deletion.

@@ -3,6 +3,7 @@
 #include <cstring>
 #include <type_traits>
 #include <utility>
+#include <vector>
 
 #include "state/raw_table.h"
 #include "state/state_store.h"
@@ -41,8 +42,9 @@ class Table {
 
   Table(StateStore& store, TableId id) : table_(store.open_table(id, sizeof(Key), sizeof(Entry))) {}
 
-  // Includes expired entries that are not deleted yet.
-  size_t get_entry_count() const { return table_.get_entry_count(); }
+  // Includes expired entries that are not deleted yet. Like scans, it omits the foreign entries of
+  // a bucket transfer.
+  size_t get_entry_count() const { return table_.get_own_entry_count(); }
 
   uint32_t compute_hash(const Key& key) const {
     return table_.get_hasher().compute_hash(view_object(key).data(), sizeof(Key));
@@ -150,8 +152,25 @@ class Table {
   template <typename Visitor>
   Slot scan_entries(Slot cursor, size_t max_count, Visitor visit) const {
     return table_.scan_entries(cursor, max_count, [&](Slot, const uint8_t* entry) {
-      visit(*reinterpret_cast<const Entry*>(entry));
+      if (!table_.is_foreign(entry)) {
+        visit(*reinterpret_cast<const Entry*>(entry));
+      }
     });
+  }
+
+  // The same, and then erases the entries for which `is_selected(entry)` has returned true.
+  template <typename Predicate>
+  Slot erase_entries_if(Slot cursor, size_t max_count, Predicate is_selected) {
+    std::vector<Key> keys;
+    const Slot next = scan_entries(cursor, max_count, [&](const Entry& entry) {
+      if (is_selected(entry)) {
+        keys.push_back(entry.key);
+      }
+    });
+    for (const Key& key : keys) {
+      erase_entry(find_stored_entry(key));
+    }
+    return next;
   }
 
   // StateStore lists the tables that have had an entry. This adds what get_entry_count() reads of

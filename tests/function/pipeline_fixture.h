@@ -27,6 +27,11 @@ inline uint32_t get_default_shard_count() {
   return text != nullptr ? std::stoi(text) : 1;
 }
 
+// The test `function.transfers` sets the variable.
+inline bool has_random_transfers() {
+  return std::getenv("ZINNIA_TEST_TRANSFERS") != nullptr;  // NOLINT(concurrency-mt-unsafe)
+}
+
 struct TestVSwitch {
   absl::Status configure(const std::string& text) {
     return pipeline.apply_config(parse_message<proto::VSwitchConfig>(
@@ -83,7 +88,7 @@ struct TestVSwitch {
   HeapPageAllocator allocator;
   StateStore store{allocator};
   DropCounters drops;
-  PipelineGroup pipeline{store, drops, shard_count};
+  PipelineGroup pipeline{store, drops, shard_count, has_random_transfers()};
   Time clock = 0s;
 };
 

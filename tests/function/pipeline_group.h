@@ -1,8 +1,9 @@
 #pragma once
 
 #include <deque>
+#include <random>
 
-#include "function/pipeline.h"
+#include "function/pipeline_transfer.h"
 #include "function/sharding/steering_derivation.h"
 #include "shard/sibling_record.h"
 
@@ -14,8 +15,11 @@ class PipelineGroup {
  public:
   using Outputs = std::span<const Pipeline::Output>;
 
-  // The first shard uses `store`.
-  PipelineGroup(StateStore& store, DropCounters& drops, uint32_t shard_count) {
+  // The first shard uses `store`. With `has_random_transfers`, splits and merges follow each other
+  // all the time, and each call that processes frames advances them.
+  PipelineGroup(StateStore& store, DropCounters& drops, uint32_t shard_count,
+                bool has_random_transfers = false)
+      : first_store_(store), drops_(drops), has_random_transfers_(has_random_transfers) {
     for (uint32_t index = 0; index < shard_count; ++index) {
       pipelines_.emplace_back(index == 0 ? store : stores_.emplace_back(allocator_, index), drops);
       group_.add_members()->set_index(index);
@@ -24,6 +28,7 @@ class PipelineGroup {
 
   // An update that shards would refuse replaces the vswitch.
   absl::Status apply_config(proto::VSwitchConfig config) {
+    finish_transfer();
     if (pipelines_.size() == 1 || !compile_config(config).ok()) {
       return pipelines_[0].apply_config(config);
     }
@@ -41,24 +46,73 @@ class PipelineGroup {
         pipeline.install_config(std::make_shared<CompiledConfig>());
       }
     }
-    link_ids_.clear();
-    for (proto::Port& port : *config.mutable_ports()) {
-      port.set_link_id(port.link_id() != 0 ? port.link_id()
-                                           : std::hash<std::string>()(port.name()) >> 8);
-      link_ids_.push_back(port.link_id());
-      if (port.name() == "inside") {
-        group_.add_inside_link_ids(port.link_id());
-      }
-    }
-    absl::Status status;
-    for (uint32_t index = 0; index < pipelines_.size(); ++index) {
-      proto::VSwitchConfig shard_config = config;
-      specialize_config(shard_config, 1, group_, index);
-      status.Update(pipelines_[index].apply_config(shard_config));
-      pipelines_[index].set_bucket_owners(group_.bucket_owners());
-    }
-    return status;
+    return configure_shards(std::move(config));
   }
+
+  // `config` is the one that only the first shard has applied so far. That shard keeps all buckets.
+  absl::Status add_sharding(const proto::VSwitchConfig& config) {
+    derive_steering(config.functions(), 1, *group_.mutable_steering());
+    group_.mutable_bucket_owners()->resize(Steering(group_.steering()).get_bucket_count());
+    return configure_shards(config);
+  }
+
+  // Transfers those of `buckets` that the source owns. A target without buckets starts empty.
+  void start_transfer(uint32_t source, uint32_t target, BucketSet buckets,
+                      bool is_aborted = false) {
+    finish_transfer();
+    buckets &= get_buckets(source);
+    if (target != 0 && get_buckets(target).none()) {
+      get_store(target).drop_all_tables();
+      pipelines_[target].recreate_functions(drops_);
+      exchange_values(true);
+    }
+    const auto make_end = [&](uint32_t index) {
+      return PipelineTransfer::End{pipelines_[index], get_store(index), get_clock_offset(index)};
+    };
+    transfer_.emplace(make_end(source), make_end(target), buckets, [=, this] {
+      steering_exceptions_ = pipelines_[source].get_copier().list_steering_exceptions();
+      if (is_aborted || !steering_exceptions_.empty()) {
+        return false;
+      }
+      std::string& owners = *group_.mutable_bucket_owners();
+      for (size_t bucket = 0; bucket < owners.size(); ++bucket) {
+        owners[bucket] = buckets[bucket] ? static_cast<char>(target) : owners[bucket];
+      }
+      for (Pipeline& pipeline : pipelines_) {
+        pipeline.set_bucket_owners(owners);
+      }
+      return true;
+    });
+  }
+  // Returns false if the transfer is finished.
+  bool advance_transfer(size_t max_entry_count = 64) {
+    if (!transfer_.has_value() || transfer_->get_phase() == PipelineTransfer::Phase::kFinished) {
+      return false;
+    }
+    transfer_->run_step(max_entry_count, clock_);
+    exchange_values();
+    return true;
+  }
+  void finish_transfer() {
+    while (advance_transfer()) {
+    }
+  }
+  // Adds those that have aborted the last transfer to the steering, and returns their number.
+  int apply_steering_exceptions() {
+    ZINNIA_CHECK(add_steering_exceptions(steering_exceptions_, *group_.mutable_steering()) &&
+                 configure_shards(config_).ok());
+    return steering_exceptions_.size();
+  }
+  BucketSet get_buckets(uint32_t shard_index) const {
+    BucketSet buckets;
+    for (size_t bucket = 0; bucket < group_.bucket_owners().size(); ++bucket) {
+      buckets[bucket] = group_.bucket_owners()[bucket] == static_cast<char>(shard_index);
+    }
+    return buckets;
+  }
+  StateStore& get_store(uint32_t index) { return index == 0 ? first_store_ : stores_[index - 1]; }
+  // A multiple of both the tick and the usual health check intervals.
+  static Duration get_clock_offset(uint32_t shard_index) { return shard_index * 3 * 131072s; }
 
   uint32_t select_shard(uint32_t port, Bytes frame) const {
     return ShardSelector(group_, link_ids_.at(port)).select_member(frame);
@@ -72,6 +126,8 @@ class PipelineGroup {
       return pipelines_[0].process_frames(port, frames, time);
     }
     clear_outputs();
+    clock_ = time.clock;
+    advance_random_transfers();
     for (uint32_t index = 0; index < pipelines_.size(); ++index) {
       std::vector<MutableBytes> shard_frames;
       std::vector<BatchTime::Run> runs;
@@ -87,10 +143,10 @@ class PipelineGroup {
       BatchTime shard_time = time;
       shard_time.runs = runs;
       if (!shard_frames.empty()) {
-        add_outputs(pipelines_[index].process_frames(port, shard_frames, shard_time), time);
+        process_in_shard(index, port, shard_frames, shard_time);
       }
     }
-    exchange_values(time.clock);
+    exchange_values();
     return outputs_;
   }
 
@@ -99,17 +155,22 @@ class PipelineGroup {
       return pipelines_[0].run_timers(time);
     }
     clear_outputs();
-    for (Pipeline& pipeline : pipelines_) {
-      add_outputs(pipeline.run_timers(time), time);
+    clock_ = time.clock;
+    for (uint32_t index = 0; index < pipelines_.size(); ++index) {
+      add_outputs(call_with_shard_time(index, time,
+                                       std::bind_front(&Pipeline::run_timers, &pipelines_[index])),
+                  time);
     }
-    exchange_values(time.clock);
+    exchange_values();
     return outputs_;
   }
 
   Time get_next_timer(const BatchTime& time) const {
     Time next = kNever;
-    for (const Pipeline& pipeline : pipelines_) {
-      next = std::min(next, pipeline.get_next_timer(time));
+    for (uint32_t index = 0; index < pipelines_.size(); ++index) {
+      const Time timer = call_with_shard_time(
+          index, time, std::bind_front(&Pipeline::get_next_timer, &pipelines_[index]));
+      next = timer == kNever ? next : std::min(next, timer - get_clock_offset(index));
     }
     return next;
   }
@@ -118,7 +179,8 @@ class PipelineGroup {
   uint64_t read_flows(uint64_t cursor, size_t limit, Time clock,
                       google::protobuf::RepeatedPtrField<proto::Flow>& flows) const {
     const uint64_t index = cursor >> 56;
-    const uint64_t next = pipelines_[index].read_flows(cursor << 8 >> 8, limit, clock, flows);
+    const uint64_t next = pipelines_[index].read_flows(cursor << 8 >> 8, limit,
+                                                       clock + get_clock_offset(index), flows);
     return (next != 0 ? index : (index + 1) % pipelines_.size()) << 56 | next;
   }
 
@@ -146,6 +208,69 @@ class PipelineGroup {
   }
 
  private:
+  absl::Status configure_shards(proto::VSwitchConfig config) {
+    config_ = config;
+    link_ids_.clear();
+    for (proto::Port& port : *config.mutable_ports()) {
+      port.set_link_id(port.link_id() != 0 ? port.link_id()
+                                           : std::hash<std::string>()(port.name()) >> 8);
+      link_ids_.push_back(port.link_id());
+      if (port.name() == "inside") {
+        group_.add_inside_link_ids(port.link_id());
+      }
+    }
+    absl::Status status;
+    for (uint32_t index = 0; index < pipelines_.size(); ++index) {
+      proto::VSwitchConfig shard_config = config;
+      specialize_config(shard_config, 1, group_, index);
+      status.Update(pipelines_[index].apply_config(shard_config));
+      pipelines_[index].set_bucket_owners(group_.bucket_owners());
+    }
+    return status;
+  }
+
+  void advance_random_transfers() {
+    for (uint32_t count = has_random_transfers_ ? random_() % 64 : 0; count > 0; --count) {
+      const uint32_t source = random_() % pipelines_.size();
+      const uint32_t target = random_() % pipelines_.size();
+      if (!advance_transfer() && source != target && get_buckets(source).any()) {
+        const bool is_merge = random_() % 2 == 0;
+        // The first shard keeps bucket 0, unless that is the only one.
+        BucketSet buckets(group_.bucket_owners().size() == 1 ? 1 : 0);
+        for (Bucket bucket = 1; bucket < kMaxBucketCount; ++bucket) {
+          buckets[bucket] = is_merge || random_() % 2 == 0;
+        }
+        start_transfer(source, target, buckets, random_() % 8 == 0);
+      }
+    }
+  }
+
+  // Passes `time` to `call` on the clock of the shard `index`.
+  template <typename Call>
+  static std::invoke_result_t<Call, BatchTime> call_with_shard_time(uint32_t index, BatchTime time,
+                                                                    Call call) {
+    const Duration offset = get_clock_offset(index);
+    std::vector<BatchTime::Run> runs;
+    for (const BatchTime::Run& run : time.runs) {
+      runs.push_back({run.end, run.arrival + offset});
+    }
+    time.runs = runs;
+    for (Time* member : {&time.clock, &time.oldest_arrival, &time.expiry_clock, &time.watermark}) {
+      *member += offset;
+    }
+    return call(time);
+  }
+
+  void process_in_shard(uint32_t index, uint32_t port, std::span<const MutableBytes> frames,
+                        const BatchTime& time) {
+    add_outputs(call_with_shard_time(index, time,
+                                     [&](const BatchTime& shard_time) {
+                                       return pipelines_[index].process_frames(port, frames,
+                                                                               shard_time);
+                                     }),
+                time);
+  }
+
   static void add_statistics(const proto::FunctionStatistics& part,
                              proto::FunctionStatistics& sum) {
     sum.set_flow_count(sum.flow_count() + part.flow_count());
@@ -186,24 +311,34 @@ class PipelineGroup {
     for (const MutableBytes record : records) {
       ++relayed_packet_count_;
       const uint8_t owner = group_.bucket_owners()[load<SiblingPacketHeader>(record.data()).bucket];
-      add_outputs(pipelines_[owner].process_frames(link_ids_.size(), {&record, 1}, time), time);
+      process_in_shard(owner, link_ids_.size(), {&record, 1}, time);
     }
   }
 
   // In the second round, each shard reads the reports of the first.
-  void exchange_values(Time clock) {
-    for (size_t index = 0; index < 2 * pipelines_.size(); ++index) {
-      Pipeline& sender = pipelines_[index % pipelines_.size()];
-      ByteVector report = sender.share_values(clock, false);
+  void exchange_values(bool is_complete = false) {
+    for (size_t step = 0; step < 2 * pipelines_.size(); ++step) {
+      const uint32_t sender = step % pipelines_.size();
+      ByteVector report =
+          pipelines_[sender].share_values(clock_ + get_clock_offset(sender), is_complete);
       const MutableBytes record = report;
-      for (Pipeline& receiver : pipelines_) {
-        if (&receiver != &sender && !report.empty()) {
-          receiver.process_frames(link_ids_.size(), {&record, 1}, clock);
+      for (uint32_t receiver = 0; receiver < pipelines_.size(); ++receiver) {
+        if (receiver != sender && !report.empty()) {
+          process_in_shard(receiver, link_ids_.size(), {&record, 1}, clock_);
         }
       }
     }
   }
 
+  StateStore& first_store_;
+  DropCounters& drops_;
+  bool has_random_transfers_;
+  std::mt19937 random_{1};
+  // Of the latest call.
+  Time clock_{};
+  proto::VSwitchConfig config_;
+  std::optional<PipelineTransfer> transfer_;
+  SteeringRanges steering_exceptions_;
   HeapPageAllocator allocator_;
   std::deque<StateStore> stores_;
   std::deque<Pipeline> pipelines_;

@@ -11,7 +11,7 @@ std::span<const FuzzTarget* const> get_targets() {
   static constexpr std::array kTargets = {
       &kHeadersTarget,  &kPacketsTarget,   &kAttachmentsTarget, &kStreamTarget, &kDatagramsTarget,
       &kMessagesTarget, &kFailoversTarget, &kGatewaysTarget,    &kLogTarget,    &kSnapshotsTarget,
-      &kShardsTarget,   &kTimesTarget,     &kCapacityTarget,    &kLanesTarget};
+      &kShardsTarget,   &kTimesTarget,     &kCapacityTarget,    &kLanesTarget,  &kEntriesTarget};
   return kTargets;
 }
 

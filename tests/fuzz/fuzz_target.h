@@ -23,6 +23,7 @@ struct FuzzTarget {
 extern const FuzzTarget kHeadersTarget;
 extern const FuzzTarget kPacketsTarget;
 extern const FuzzTarget kShardsTarget;
+extern const FuzzTarget kEntriesTarget;
 extern const FuzzTarget kAttachmentsTarget;
 extern const FuzzTarget kStreamTarget;
 extern const FuzzTarget kLanesTarget;

@@ -39,10 +39,9 @@ class BucketCopyTest : public testing::Test {
     derive_steering(config.functions(), 2, *group.mutable_steering());
     group.set_bucket_owners(std::string(4, '\0'));
     for (uint32_t index = 0; index < 2; ++index) {
-      specialize_config(config, 1, group.steering(), index);
+      specialize_config(config, 1, group, index);
       EXPECT_EQ(shards[index].pipeline.apply_config(config), absl::OkStatus());
       shards[index].pipeline.set_bucket_owners(group.bucket_owners());
-      shards[index].store.set_undo_recording(true);
     }
   }
 
@@ -89,34 +88,25 @@ class BucketCopyTest : public testing::Test {
   void transfer_buckets(const BucketSet& buckets, uint32_t target_index, bool has_traffic = true) {
     TestShard& source = shards[1 - target_index];
     TestShard& target = shards[target_index];
-    source.pipeline.set_transferring(true);
-    target.pipeline.set_transferring(true);
-    EntryCopier::Cursor cursor;
-    for (bool is_finished = false; !is_finished;) {
-      ByteVector records;
-      const UndoLog::Mark mark = source.store.get_undo_mark();
+    PipelineTransfer transfer({source.pipeline, source.store, source.clock_offset},
+                              {target.pipeline, target.store, target.clock_offset}, buckets, [&] {
+                                for (size_t bucket = 0; bucket < 4; ++bucket) {
+                                  if (buckets[bucket]) {
+                                    (*group.mutable_bucket_owners())[bucket] =
+                                        static_cast<char>(target_index);
+                                  }
+                                }
+                                source.pipeline.set_bucket_owners(group.bucket_owners());
+                                target.pipeline.set_bucket_owners(group.bucket_owners());
+                                return true;
+                              });
+    while (transfer.get_phase() != PipelineTransfer::Phase::kFinished) {
       if (has_traffic) {
         use_random_flow();
       }
-      source.pipeline.copy_bucket_changes(buckets, mark, records);
-      is_finished = source.pipeline.copy_buckets(buckets, cursor, 2, records);
-      ASSERT_TRUE(
-          target.pipeline.apply_copied_entries(records, target.clock_offset - source.clock_offset));
+      transfer.run_step(2, clock);
+      target.pipeline.share_values(clock + target.clock_offset, false);
     }
-    for (size_t bucket = 0; bucket < 4; ++bucket) {
-      if (buckets[bucket]) {
-        (*group.mutable_bucket_owners())[bucket] = static_cast<char>(target_index);
-      }
-    }
-    source.pipeline.set_bucket_owners(group.bucket_owners());
-    target.pipeline.set_bucket_owners(group.bucket_owners());
-    target.pipeline.set_transferring(false);
-    for (cursor = {}; !source.pipeline.erase_buckets(buckets, cursor, 2);) {
-      if (has_traffic) {
-        use_random_flow();
-      }
-    }
-    source.pipeline.set_transferring(false);
   }
 
   std::array<TestShard, 2> shards{{{1h}, {12345ms}}};

@@ -43,6 +43,11 @@ class ConnectionFilter {
   size_t get_flow_count() const { return flows_.get_flow_count(); }
   uint64_t get_created_flow_count() const { return created_flow_count_; }
 
+  // For TableOwner::import_entry().
+  bool has_room_in(uint8_t table_index) const {
+    return table_index != TcpTracker::kTableIndex || tcp_tracker_.has_room();
+  }
+
   // Filters the packets of `kVersions` and the frames that are not IP. `other_flow_count` further
   // flows count against the limit.
   template <IpVersions kVersions>

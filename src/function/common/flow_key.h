@@ -2,10 +2,9 @@
 
 #include <array>
 #include <cstdint>
-#include <optional>
 
 #include "function/packet_batch.h"
-#include "function/sharding/entry_addresses.h"
+#include "function/sharding/table_owner.h"
 
 namespace zinnia {
 
@@ -22,21 +21,22 @@ struct FlowKey {
   // Both ports of an ICMP echo are its identifier. Other packets without ports have zeros.
   uint16_t get_port(Side side) const { return transport >> (side == Side::kInside ? 0 : 16); }
   uint8_t get_protocol() const { return transport >> 32; }
+  bool is_icmp_query() const { return (transport >> 40 & 3) != 0; }
 };
 
-// `table_offset` is 0 for the IPv4 table of a FlowTable and 1 for its IPv6 table. Returns nothing
-// for any other.
-inline std::optional<EntryAddresses> get_flow_addresses(int table_offset, const uint8_t* entry) {
+// `table_offset` is 0 for the IPv4 table of a FlowTable and 1 for its IPv6 table. Any other has
+// ShardScope.
+inline EntryScope get_flow_scope(int table_offset, const uint8_t* entry) {
   const auto convert_key = [](const auto& key) {
     EntryAddresses addresses(key.addresses[0], key.addresses[1]);
     addresses.inside_port = key.get_port(Side::kInside);
     addresses.protocol = key.get_protocol();
-    return std::optional(addresses);
+    return EntryScope(addresses);
   };
   if (table_offset == 0) {
     return convert_key(load<FlowKey<4>>(entry));
   }
-  return table_offset == 1 ? convert_key(load<FlowKey<16>>(entry)) : std::nullopt;
+  return table_offset == 1 ? convert_key(load<FlowKey<16>>(entry)) : ShardScope{};
 }
 
 // `view` is an IP packet whose addresses have kAddressSize bytes, and came from `side`.

@@ -66,6 +66,15 @@ class FlowTable {
         ipv6_table_(store, {first_table.function_id, static_cast<uint8_t>(first_table.index + 1)}),
         limiter_(store, first_table.function_id) {}
 
+  template <size_t kAddressSize>
+  auto& get_table() {
+    if constexpr (kAddressSize == 4) {
+      return ipv4_table_;
+    } else {
+      return ipv6_table_;
+    }
+  }
+
   FlowLimiter& get_limiter() { return limiter_; }
   // The function's flows in other tables, which count against the same limit.
   void set_other_flow_count(size_t count) { other_flow_count_ = count; }
@@ -117,15 +126,6 @@ class FlowTable {
     // The insertion of an admitted flow fails only at the table's own maximum size.
     refusal_reason_ = is_admitted ? proto::DROP_REASON_TABLE_FULL : reason;
     return is_admitted;
-  }
-
-  template <size_t kAddressSize>
-  auto& get_table() {
-    if constexpr (kAddressSize == 4) {
-      return ipv4_table_;
-    } else {
-      return ipv6_table_;
-    }
   }
 
   template <size_t kAddressSize>

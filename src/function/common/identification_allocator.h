@@ -1,8 +1,10 @@
 #pragma once
 
-#include <optional>
+#include <functional>
 
 #include "function/packet_batch.h"
+#include "function/sharding/shard.h"
+#include "function/sharding/table_owner.h"
 #include "packet/rewrite.h"
 #include "state/table.h"
 
@@ -24,19 +26,24 @@ class IdentificationAllocator {
   // `id` has an auxiliary table index.
   IdentificationAllocator(StateStore& store, TableId id) : counters_(store, id) {}
 
-  // Shards that send from one address divide its identifications. `finder` returns the own shard's
-  // index for such a source address.
-  using ShardFinder = std::function<std::optional<uint32_t>(uint32_t source)>;
-  void set_shard_finder(ShardFinder finder) { find_shard_ = std::move(finder); }
+  // In a shard, each bucket has its own part of the counters. `is_shared_source` selects the source
+  // addresses that several buckets use, whose identifications the shards divide instead.
+  using SourceFilter = std::function<bool(uint32_t source)>;
+  void use_shard(const Shard* shard, SourceFilter is_shared_source = nullptr) {
+    shard_ = shard;
+    is_shared_source_ = std::move(is_shared_source);
+  }
+  EntryScope get_entry_scope(const uint8_t* entry) const;
 
-  // Call this for an IPv4 packet after the translation of its addresses.
-  void update_packet(PacketBatch& batch, const Packet& packet) {
+  // Call this for an IPv4 packet after the translation of its addresses. The address at
+  // `steering_end` determines its bucket.
+  void update_packet(PacketBatch& batch, const Packet& packet, PacketEnd steering_end) {
     // The frame's size is the cheaper test, and decides for small packets.
     if (packet.max_fragment_size != 0 ||
         (packet.view.get_frame().size() > kMaxUnchangedSize &&
          get_ip_packet_size(packet.view) > kMaxUnchangedSize && can_router_fragment(packet.view))) {
       batch.report_edit(packet);
-      replace_identification(packet.view, batch.get_clock());
+      replace_identification(packet.view, steering_end, batch.get_clock());
     }
   }
 
@@ -47,10 +54,11 @@ class IdentificationAllocator {
     uint32_t datagram_count;
   };
 
-  void replace_identification(const PacketView& view, Time clock);
+  void replace_identification(const PacketView& view, PacketEnd steering_end, Time clock);
 
   Table<uint64_t, Counter> counters_;
-  ShardFinder find_shard_ = [](uint32_t) { return std::nullopt; };
+  const Shard* shard_ = nullptr;
+  SourceFilter is_shared_source_;
 };
 
 }  // namespace zinnia

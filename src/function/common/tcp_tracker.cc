@@ -12,6 +12,10 @@ constexpr Duration kReplacedSynAckTimeout = 60s;
 
 }  // namespace
 
+bool TcpTracker::has_room() const {
+  return replaced_syn_acks_.get_entry_count() < kMaxReplacedSynAckCount;
+}
+
 proto::DropReason TcpTracker::track_handshake(TrackedConnection& connection, const PacketView& view,
                                               Side side, Time clock) {
   const TrackedConnection previous = connection;
@@ -76,8 +80,7 @@ proto::DropReason TcpTracker::track_reopening(TrackedConnection& connection, con
 
 bool TcpTracker::store_handshake(const Key& key, const TrackedConnection& connection,
                                  const PacketView& view, Time clock) {
-  return replaced_syn_acks_.get_entry_count() < kMaxReplacedSynAckCount &&
-         view.has_valid_transport_checksum() &&
+  return has_room() && view.has_valid_transport_checksum() &&
          replaced_syn_acks_.write_entry(replaced_syn_acks_.find_stored_entry(key), key, connection,
                                         get_tick(clock + kReplacedSynAckTimeout));
 }

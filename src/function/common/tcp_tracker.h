@@ -10,11 +10,13 @@ namespace zinnia {
 // for the latest only, so the replaced ones are in a table. So is a new SYN on an open connection.
 class TcpTracker {
  public:
-  // Above the auxiliary tables of every function.
+  // Above the auxiliary tables of every function. Its keys have no address, so it has CommonScope.
   static constexpr uint8_t kTableIndex = kFirstAuxiliaryTableIndex + 64;
 
   TcpTracker(StateStore& store, uint64_t function_id)
       : replaced_syn_acks_(store, {function_id, kTableIndex}) {}
+
+  bool has_room() const;
 
   // Has the contract of track_tcp_segment().
   proto::DropReason track_segment(TrackedConnection& connection, const PacketView& view, Side side,

@@ -25,9 +25,19 @@ class Firewall final : public Function {
   void share_values(SharedValues& values, Time clock) override {
     filter_.get_limiter().share_limits(values, filter_.get_flow_count(), clock);
   }
-  std::optional<EntryAddresses> get_entry_addresses(uint8_t table_index,
-                                                    const uint8_t* entry) const override {
-    return get_flow_addresses(table_index, entry);
+  EntryScope get_entry_scope(uint8_t table_index, const uint8_t* entry) const override {
+    return table_index == TcpTracker::kTableIndex ? CommonScope{}
+                                                  : get_flow_scope(table_index, entry);
+  }
+  bool import_entry(uint8_t table_index, uint8_t* /*entry*/, Bytes /*context*/,
+                    const ImportTime& /*time*/) override {
+    return filter_.has_room_in(table_index);
+  }
+  Slot take_residue(Slot cursor, ResidueSink emit) override {
+    return rule_counters_.take_counts(cursor, emit);
+  }
+  void add_residue(Bytes record, const ImportTime& /*time*/) override {
+    rule_counters_.import_count(record, *classifier_);
   }
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
   void read_statistics(proto::FunctionStatistics& statistics) const override;

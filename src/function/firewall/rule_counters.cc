@@ -8,6 +8,7 @@ namespace zinnia {
 namespace {
 
 constexpr size_t kMaxUpdatesPerStep = 8;
+constexpr size_t kCountsPerResidueStep = 256;
 // Each reply with statistics repeats the names.
 constexpr size_t kMaxReportedNameSize = 128;
 
@@ -20,18 +21,35 @@ void remove_rule_counters(proto::FunctionStatistics& statistics) {
   }
 }
 
+inline void RuleCounters::add_count(uint64_t identity, const Count& count) {
+  const uint32_t hash = table_.compute_hash(identity);
+  if (const auto entry = table_.find_entry(identity, hash, 0)) {
+    table_.update_entry(entry, {entry->value.packet_count + count.packet_count, count.rule_index},
+                        kNoDeadline);
+  } else {
+    table_.insert_entry(identity, hash, count, kNoDeadline);
+  }
+}
+
 void RuleCounters::write_counts(std::span<const Rule> rules) {
   for (const Count& count : pending_counts_) {
-    const uint64_t key = rules[count.rule_index].identity;
-    const uint32_t hash = table_.compute_hash(key);
-    if (const auto entry = table_.find_entry(key, hash, 0)) {
-      table_.update_entry(entry, {entry->value.packet_count + count.packet_count, count.rule_index},
-                          kNoDeadline);
-    } else {
-      table_.insert_entry(key, hash, count, kNoDeadline);
-    }
+    add_count(rules[count.rule_index].identity, count);
   }
   pending_counts_.clear();
+}
+
+Slot RuleCounters::take_counts(Slot cursor, TableOwner::ResidueSink emit) {
+  return table_.erase_entries_if(cursor, kCountsPerResidueStep, [&](const auto& entry) {
+    emit(view_object(entry));
+    return true;
+  });
+}
+
+void RuleCounters::import_count(Bytes record, const Classifier& classifier) {
+  const auto entry = ByteReader(record).read_object<TableEntry<uint64_t, Count>>();
+  if (const std::optional<uint32_t> index = classifier.find_identity(entry.key)) {
+    add_count(entry.key, {entry.value.packet_count, *index});
+  }
 }
 
 void RuleCounters::read_counts(std::span<const Rule> rules,

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "function/firewall/classifier.h"
+#include "function/sharding/table_owner.h"
 #include "state/table.h"
 
 namespace zinnia {
@@ -34,11 +35,17 @@ class RuleCounters {
   // Erases the counts of removed rules and renumbers the others, in a bounded step.
   void update_entries(const Classifier& classifier);
 
+  // See TableOwner::take_residue().
+  Slot take_counts(Slot cursor, TableOwner::ResidueSink emit);
+  void import_count(Bytes record, const Classifier& classifier);
+
  private:
   struct [[gnu::packed]] Count {
     uint64_t packet_count;
     uint32_t rule_index;
   };
+
+  void add_count(uint64_t identity, const Count& count);
 
   // The key is Rule::identity.
   Table<uint64_t, Count> table_;

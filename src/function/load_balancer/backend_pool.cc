@@ -33,8 +33,8 @@ void set_drain_timeout(BackendRecord& record, const ServiceSettings& service) {
 
 BackendPool::BackendPool(StateStore& store, uint64_t function_id)
     : function_id_(function_id),
-      records_(store, {function_id, kFirstAuxiliaryTableIndex}),
-      flow_counts_(store, {function_id, kFirstAuxiliaryTableIndex + 1}) {}
+      records_(store, {function_id, kBalancerBackends}),
+      flow_counts_(store, {function_id, kBalancerFlowCounts}) {}
 
 BackendPool::CompiledServices BackendPool::compile_services(const proto::LoadBalancerSpec& spec) {
   std::vector<ServiceSettings> services;
@@ -182,7 +182,7 @@ void BackendPool::update_removed_backends(Tick now) {
     const bool is_down = fails_checks(value) && service != nullptr && service->health_check &&
                          trusts_checks(*service, now);
     set_ended_flows(record, is_down || value.has_ended_flows != 0, now);
-    if ((value.packet_count == 0 || (value.has_ended_flows != 0 && value.needs_sweep == 0)) &&
+    if ((!value.has_had_flows() || (value.has_ended_flows != 0 && value.needs_sweep == 0)) &&
         (!has_sibling_flows(*record.entry) || value.drain_deadline <= now)) {
       sent_checks_.erase(id);
       records_.erase_entry(record);
@@ -200,8 +200,8 @@ const BackendPool::Service* BackendPool::find_service(const SocketAddress& addre
   return service == services_.end() ? nullptr : &*service;
 }
 
-const ServiceSettings* BackendPool::find_settings(const BackendRecord& record) const {
-  const auto service = std::ranges::find(services_, uint64_t{record.service_id},
+const ServiceSettings* BackendPool::find_settings(uint64_t service_id) const {
+  const auto service = std::ranges::find(services_, service_id,
                                          [](const Service& other) { return other.settings.id; });
   return service == services_.end() ? nullptr : &service->settings;
 }
@@ -235,6 +235,9 @@ void BackendPool::run_timer(PacketBatch& batch) {
   } else if (next_check_ <= clock || next_drain_deadline_ <= now) {
     next_check_ = kNever;
     next_drain_deadline_ = kNoDeadline;
+    if (std::exchange(has_gained_buckets_, false)) {
+      repeat_sweeps();
+    }
     run_checks(batch);
     for (const Service& service : services_) {
       update_ended_flows(service.settings, now);

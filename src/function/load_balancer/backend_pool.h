@@ -10,9 +10,21 @@
 #include "function/load_balancer/maglev_table.h"
 #include "function/packet_batch.h"
 #include "function/sharding/shard.h"
+#include "function/sharding/table_owner.h"
 #include "state/table.h"
 
 namespace zinnia {
+
+// The table indexes of a load balancer. They are part of the state format.
+enum BalancerTable : uint8_t {
+  kBalancerIpv4Flows,
+  kBalancerIpv6Flows,
+  kBalancerBackends = kFirstAuxiliaryTableIndex,
+  kBalancerFlowCounts,
+  kBalancerAffinities,
+  kBalancerIdentifications,
+  kBalancerMacAddresses,
+};
 
 // The values are part of the state format.
 enum class BackendHealth : uint8_t { kUnknown, kHealthy, kUnhealthy };
@@ -20,6 +32,8 @@ enum class BackendHealth : uint8_t { kUnknown, kHealthy, kUnhealthy };
 // The replicated state of one backend of one service. It outlives the backend's removal from the
 // configuration by the drain timeout.
 struct BackendRecord {
+  bool has_had_flows() const { return packet_count != 0 || has_imported_flows != 0; }
+
   // Aligned to 4 bytes, so that the deadline follows without padding.
   [[gnu::packed, gnu::aligned(4)]] uint64_t packet_count = 0;
   [[gnu::packed, gnu::aligned(4)]] uint64_t byte_count = 0;
@@ -46,7 +60,9 @@ struct BackendRecord {
   uint8_t is_removed : 1 = 0;
   // A removed backend without health checks has sent nothing since a client's UDP datagram.
   uint8_t is_awaiting_reply : 1 = 0;
-  uint8_t reserved : 2 = 0;
+  // A bucket transfer may have brought flows of the backend.
+  uint8_t has_imported_flows : 1 = 0;
+  uint8_t reserved : 1 = 0;
   uint8_t padding = 0;
 };
 
@@ -70,7 +86,6 @@ class BackendPool {
   // `spec` is valid.
   static CompiledServices compile_services(const proto::LoadBalancerSpec& spec);
 
-  // Uses the first two auxiliary table indexes of `function_id`.
   BackendPool(StateStore& store, uint64_t function_id);
 
   // `compiled` outlives its use.
@@ -81,6 +96,17 @@ class BackendPool {
   void use_shard(Shard* shard) { shard_ = shard; }
   // For Function::share_values().
   void share_backends(Time clock);
+  // Merges the record of another shard, which is transferring buckets here, into this shard's.
+  void import_record(const Records::Entry& entry, const ImportTime& time);
+  // This shard may now send health checks, and have further flows of ended backends.
+  void handle_gained_buckets() {
+    has_gained_buckets_ = true;
+    next_check_ = Time::zero();
+  }
+  // See TableOwner::take_residue().
+  Slot take_counters(Slot cursor, TableOwner::ResidueSink emit);
+  void add_counters(Bytes residue);
+
   // Creates and retires records after set_services(). Call it before any other use of the records.
   void synchronize_records(Time clock) {
     if (needs_synchronization_) {
@@ -90,6 +116,8 @@ class BackendPool {
 
   // Returns the service with this address and protocol, or null.
   const Service* find_service(const SocketAddress& address, uint8_t protocol) const;
+  // Returns null if the service is removed.
+  const ServiceSettings* find_settings(uint64_t service_id) const;
   bool is_service_address(Bytes address) const;
   // True if a service of `protocol` has a configured backend with this address and port.
   bool is_backend_endpoint(const SocketAddress& address, uint8_t protocol) const {
@@ -148,8 +176,9 @@ class BackendPool {
   void update_records(Time clock);
   void write_record(Records::Reference record, const BackendRecord& value);
   std::vector<uint64_t> find_records(absl::FunctionRef<bool(const BackendRecord&)> matches) const;
-  // Returns null if the service of `record` is removed.
-  const ServiceSettings* find_settings(const BackendRecord& record) const;
+  const ServiceSettings* find_settings(const BackendRecord& record) const {
+    return find_settings(record.service_id);
+  }
   const BackendSettings* select_by_health(const Service& service, uint32_t flow_hash,
                                           BackendHealth health, Tick now);
   void run_checks(PacketBatch& batch);
@@ -161,9 +190,10 @@ class BackendPool {
   void update_ended_flows(const ServiceSettings& service, Tick now);
   void update_removed_backends(Tick now);
   void set_ended_flows(Records::Reference record, bool is_down, Tick now);
+  void repeat_sweeps();
 
   bool sends_checks(const ServiceSettings& service) const;
-  // The union of the flags that the other shards have published for a backend.
+  // The flags that the other shards have published for a backend.
   uint64_t get_sibling_flags(uint64_t backend_id) const;
   // Returns the value of `entry` with the check results of the shard that sends the checks.
   BackendRecord adopt_check_results(const Records::Entry& entry) const;
@@ -181,6 +211,7 @@ class BackendPool {
   // The remaining members are derived from the configuration and the records. On a replica that
   // becomes primary again, old values only make the timer run early.
   bool needs_synchronization_ = false;
+  bool has_gained_buckets_ = false;
   Time next_check_ = kNever;
   Tick next_drain_deadline_ = kNoDeadline;
   std::vector<uint64_t> backends_to_sweep_;

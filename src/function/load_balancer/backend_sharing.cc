@@ -23,7 +23,11 @@ bool BackendPool::sends_checks(const ServiceSettings& service) const {
 
 uint64_t BackendPool::get_sibling_flags(uint64_t backend_id) const {
   const auto values = shard_->get_values().get_sibling_values({function_id_, backend_id});
-  return std::reduce(values.begin(), values.end(), uint64_t{0}, std::bit_or());
+  // Just after a bucket transfer, two shards may report check results.
+  const auto checked =
+      std::ranges::find_if(values, [](uint64_t flags) { return (flags & kCheckedFlag) != 0; });
+  return (std::reduce(values.begin(), values.end(), uint64_t{0}, std::bit_or()) & kUsedFlag) |
+         (checked != values.end() ? *checked : 0);
 }
 
 BackendRecord BackendPool::adopt_check_results(const Records::Entry& entry) const {
@@ -49,7 +53,7 @@ void BackendPool::share_backends(Time clock) {
     if (service == nullptr || !service->health_check) {
       continue;
     }
-    uint64_t flags = value.packet_count != 0 ? kUsedFlag : 0;
+    uint64_t flags = value.has_had_flows() ? kUsedFlag : 0;
     if (sends_checks(*service)) {
       flags = kCheckedFlag | static_cast<uint64_t>(value.health) |
               (value.has_failed_last_check != 0 ? kFailedLastCheckFlag : 0);

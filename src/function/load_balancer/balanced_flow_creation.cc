@@ -38,7 +38,8 @@ auto BalancedFlows<kAddressSize>::open_flow(PacketBatch& batch, Packet& packet, 
     batch.drop_packet(packet, reason);
     return std::nullopt;
   }
-  context_.affinity.record_backend(service.settings, key.source, backend->id, batch.get_clock());
+  context_.affinity.record_backend(service.settings, key.source, backend->id,
+                                   key.get_side() == context_.backend_side, batch.get_clock());
   context_.pool.count_packet(context_.pool.find_record(backend->id, context_.now),
                              packet.view.get_frame().size());
   return value;

@@ -273,7 +273,9 @@ inline void BalancedFlows<kAddressSize>::translate_packet(PacketBatch& batch, Pa
                              partner.get_source_port());
   }
   if (kAddressSize == 4 && has_new_source) {
-    context_.identifications.update_packet(batch, packet);
+    context_.identifications.update_packet(
+        batch, packet,
+        partner.get_side() == context_.backend_side ? PacketEnd::kSource : PacketEnd::kDestination);
   }
   if (partner.get_side() == batch.get_side()) {
     batch.reverse_packet(packet);

@@ -20,10 +20,10 @@ struct BalancerContext {
 
   BalancerContext(StateStore& store, uint64_t function_id)
       : pool(store, function_id),
-        affinity(store, {function_id, kFirstAuxiliaryTableIndex + 2}),
-        identifications(store, {function_id, kFirstAuxiliaryTableIndex + 3}),
-        mac_addresses(store, {function_id, kFirstAuxiliaryTableIndex + 4},
-                      {function_id, kFirstAuxiliaryTableIndex + 3}),
+        affinity(store, {function_id, kBalancerAffinities}),
+        identifications(store, {function_id, kBalancerIdentifications}),
+        mac_addresses(store, {function_id, kBalancerMacAddresses},
+                      {function_id, kBalancerIdentifications}),
         tcp_tracker(store, function_id),
         limiter(store, function_id) {}
 
@@ -79,6 +79,13 @@ class BalancedFlows {
   // Ends the flows of ended backends among a bounded number of entries from `cursor` on. Returns
   // the next cursor, or kNoSlot at the end.
   Slot sweep_flows(PacketBatch& batch, Slot cursor);
+
+  // See TableOwner. The context is the client's MAC addresses.
+  EntryScope get_entry_scope(const uint8_t* bytes) const;
+  void append_entry_context(const uint8_t* bytes, ByteVector& output) const;
+  void import_entry(uint8_t* bytes, Bytes context, const ImportTime& time);
+  // Adds `change` to the flow count of the entry's backend, if the entry is part of that.
+  void count_entry(const uint8_t* bytes, int change);
 
   // Returns false for the backend's entry of a flow.
   static bool describe_entry(const uint8_t* bytes, proto::Flow& flow);
@@ -148,6 +155,10 @@ class BalancedFlows {
   using Lookups = BatchLookup<Key, Value>;
 
   static Key make_key(const PacketView& view, Side side);
+  // The client's address, or the service's for a client among the backends.
+  const IpAddress& get_steering_address(const Key& key) const {
+    return key.get_side() == context_.backend_side ? key.destination : key.source;
+  }
   Reference find_flow(const Key& key) {
     return table_.find_entry(key, table_.compute_hash(key), context_.expiry_tick);
   }

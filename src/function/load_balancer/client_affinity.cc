@@ -38,7 +38,7 @@ const BackendSettings* ClientAffinity::find_backend(const BackendPool::Service& 
 }
 
 void ClientAffinity::record_backend(const ServiceSettings& service, Bytes client,
-                                    uint64_t backend_id, Time clock) {
+                                    uint64_t backend_id, bool is_hairpin, Time clock) {
   if (service.affinity_timeout == Duration::zero()) {
     return;
   }
@@ -49,8 +49,19 @@ void ClientAffinity::record_backend(const ServiceSettings& service, Bytes client
       return;
     }
   }
-  backend_ids_.write_entry(entry, key, {backend_id, 0},
+  backend_ids_.write_entry(entry, key, {backend_id, static_cast<uint32_t>(is_hairpin)},
                            get_tick(clock + service.affinity_timeout) + 1);
+}
+
+EntryScope ClientAffinity::get_entry_scope(const uint8_t* entry, const BackendPool& pool) {
+  const auto affinity = load<TableEntry<Key, Value>>(entry);
+  const ServiceSettings* service = pool.find_settings(affinity.key.service_id);
+  if (service == nullptr) {
+    return ShardScope{};
+  }
+  const Bytes address = service->address.get_address();
+  return EntryAddresses(
+      affinity.value.is_hairpin != 0 ? address : Bytes(affinity.key.client).first(address.size()));
 }
 
 }  // namespace zinnia

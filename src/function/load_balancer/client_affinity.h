@@ -20,7 +20,9 @@ class ClientAffinity {
                                       BackendPool& pool, Tick now);
   // Call this for each new flow.
   void record_backend(const ServiceSettings& service, Bytes client, uint64_t backend_id,
-                      Time clock);
+                      bool is_hairpin, Time clock);
+
+  static EntryScope get_entry_scope(const uint8_t* entry, const BackendPool& pool);
 
  private:
   struct Key {
@@ -30,7 +32,8 @@ class ClientAffinity {
   };
   struct [[gnu::packed]] Value {
     uint64_t backend_id;
-    uint32_t reserved;
+    // The client is among the backends. Feature level 2 ignores it.
+    uint32_t is_hairpin;
   };
 
   static Key make_key(const ServiceSettings& service, Bytes client);

@@ -50,9 +50,19 @@ uint8_t ClientMacAddresses::record_addresses(Bytes frame) {
   }
 }
 
+auto ClientMacAddresses::find_pair(uint8_t index) const -> PairTable::Reference {
+  return (pairs_.get_entry_count() != 0 ? pairs_ : level_2_pairs_)
+      .find_stored_entry(make_key(index));
+}
+
+void ClientMacAddresses::append_addresses(uint8_t index, ByteVector& output) const {
+  if (const auto entry = find_pair(index)) {
+    append_object(output, entry->value);
+  }
+}
+
 void ClientMacAddresses::write_reply_addresses(uint8_t index, MutableBytes frame) const {
-  const PairTable& table = pairs_.get_entry_count() != 0 ? pairs_ : level_2_pairs_;
-  if (const auto entry = table.find_stored_entry(make_key(index))) {
+  if (const auto entry = find_pair(index)) {
     const AddressPair& pair = entry->value;
     std::ranges::rotate_copy(pair, pair.begin() + pair.size() / 2, frame.begin());
   }

@@ -11,6 +11,8 @@ namespace zinnia {
 // another once there are about 150.
 class ClientMacAddresses {
  public:
+  using AddressPair = std::array<uint8_t, 12>;
+
   // Feature level 2 keeps the pairs in `identification_table`, under keys that its
   // IdentificationAllocator does not use. The first write at level 3 moves them all to `id`.
   ClientMacAddresses(StateStore& store, TableId id, TableId identification_table)
@@ -20,12 +22,14 @@ class ClientMacAddresses {
   uint8_t record_addresses(Bytes frame);
   // Addresses `frame` as a reply to the frames with `index`.
   void write_reply_addresses(uint8_t index, MutableBytes frame) const;
+  // Appends the pair with `index`, if there is one.
+  void append_addresses(uint8_t index, ByteVector& output) const;
 
  private:
-  using AddressPair = std::array<uint8_t, 12>;
   using PairTable = Table<uint64_t, AddressPair>;
 
   PairTable& prepare_table();
+  PairTable::Reference find_pair(uint8_t index) const;
 
   const StateStore& store_;
   // At most one of the two has pairs.

@@ -15,15 +15,31 @@ class LoadBalancer final : public Function {
  public:
   LoadBalancer(StateStore& store, uint64_t id)
       : context_(store, id),
-        ipv4_flows_(context_, store, {id, 0}),
-        ipv6_flows_(context_, store, {id, 1}) {}
+        ipv4_flows_(context_, store, {id, kBalancerIpv4Flows}),
+        ipv6_flows_(context_, store, {id, kBalancerIpv6Flows}) {}
 
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   void use_compiled(const std::any& compiled) override {
     context_.pool.set_services(std::any_cast<const BackendPool::CompiledServices&>(compiled));
   }
-  void use_shard(Shard* shard) override { context_.pool.use_shard(shard); }
+  void use_shard(Shard* shard) override {
+    context_.pool.use_shard(shard);
+    context_.identifications.use_shard(shard);
+  }
   void share_values(SharedValues& values, Time clock) override;
+  EntryScope get_entry_scope(uint8_t table_index, const uint8_t* entry) const override;
+  void append_entry_context(uint8_t table_index, const uint8_t* entry,
+                            ByteVector& output) const override;
+  bool import_entry(uint8_t table_index, uint8_t* entry, Bytes context,
+                    const ImportTime& time) override;
+  void release_entry(uint8_t table_index, const uint8_t* entry) override;
+  Slot take_residue(Slot cursor, ResidueSink emit) override {
+    return context_.pool.take_counters(cursor, emit);
+  }
+  void add_residue(Bytes record, const ImportTime& /*time*/) override {
+    context_.pool.add_counters(record);
+  }
+  void handle_gained_buckets() override;
   bool reports_edits() const override { return true; }
   void process_batch(PacketBatch& batch) override;
   void run_timer(PacketBatch& batch) override;

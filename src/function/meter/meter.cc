@@ -3,6 +3,20 @@
 #include "function/common/settings.h"
 
 namespace zinnia {
+namespace {
+
+constexpr size_t kFlowsPerResidueStep = 1024;
+// Marks a cursor in the IPv6 table. No slot has this bit.
+constexpr Slot kIpv6CursorFlag = Slot{1} << 31;
+
+// An ICMP error is steered by the packet that it quotes, so every shard may count the same key.
+template <size_t kAddressSize>
+bool may_count_icmp_errors(const FlowKey<kAddressSize>& key) {
+  return key.get_protocol() == (kAddressSize == 4 ? kProtocolIcmp : kProtocolIcmpv6) &&
+         !key.is_icmp_query();
+}
+
+}  // namespace
 
 void Meter::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
   idle_timeout_ = get_timeout(spec.meter().idle_timeout_s(), 600s);
@@ -22,6 +36,54 @@ void Meter::process_batch(PacketBatch& batch) {
       ++created_flow_count_;
     }
   });
+}
+
+EntryScope Meter::get_entry_scope(uint8_t table_index, const uint8_t* entry) const {
+  const bool has_shard_scope = table_index == 0 ? may_count_icmp_errors(load<FlowKey<4>>(entry))
+                                                : may_count_icmp_errors(load<FlowKey<16>>(entry));
+  return has_shard_scope ? ShardScope{} : get_flow_scope(table_index, entry);
+}
+
+template <size_t kAddressSize>
+Slot Meter::take_icmp_flows(Slot cursor, ResidueSink emit) {
+  return flows_.get_table<kAddressSize>().erase_entries_if(
+      cursor, kFlowsPerResidueStep, [&](const auto& entry) {
+        const bool is_residue = may_count_icmp_errors(entry.key);
+        if (is_residue) {
+          emit(view_object(entry));
+        }
+        return is_residue;
+      });
+}
+
+Slot Meter::take_residue(Slot cursor, ResidueSink emit) {
+  if ((cursor & kIpv6CursorFlag) != 0) {
+    return take_icmp_flows<16>(cursor & ~kIpv6CursorFlag, emit) | kIpv6CursorFlag;
+  }
+  return std::min(take_icmp_flows<4>(cursor, emit), kIpv6CursorFlag);
+}
+
+template <size_t kAddressSize>
+void Meter::add_icmp_flow(Bytes record, const ImportTime& time) {
+  using Entry = TableEntry<FlowKey<kAddressSize>, Counters>;
+  if (record.size() != sizeof(Entry)) {
+    return;
+  }
+  auto [key, counters, deadline] = load<Entry>(record.data());
+  deadline = time.shift_deadline(deadline);
+  auto& table = flows_.get_table<kAddressSize>();
+  const auto own = table.find_stored_entry(key);
+  if (own) {
+    counters.packet_count += own->value.packet_count;
+    counters.byte_count += own->value.byte_count;
+    deadline = std::max(deadline, own->deadline);
+  }
+  table.write_entry(own, key, counters, deadline);
+}
+
+void Meter::add_residue(Bytes record, const ImportTime& time) {
+  add_icmp_flow<4>(record, time);
+  add_icmp_flow<16>(record, time);
 }
 
 bool Meter::describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const {

@@ -16,10 +16,9 @@ class Meter final : public Function {
   void share_values(SharedValues& values, Time clock) override {
     flows_.get_limiter().share_limits(values, flows_.get_flow_count(), clock);
   }
-  std::optional<EntryAddresses> get_entry_addresses(uint8_t table_index,
-                                                    const uint8_t* entry) const override {
-    return get_flow_addresses(table_index, entry);
-  }
+  EntryScope get_entry_scope(uint8_t table_index, const uint8_t* entry) const override;
+  Slot take_residue(Slot cursor, ResidueSink emit) override;
+  void add_residue(Bytes record, const ImportTime& time) override;
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
   void read_statistics(proto::FunctionStatistics& statistics) const override;
 
@@ -31,6 +30,12 @@ class Meter final : public Function {
     Side originator = Side::kInside;
     std::array<uint8_t, 3> reserved{};
   };
+
+  template <size_t kAddressSize>
+  Slot take_icmp_flows(Slot cursor, ResidueSink emit);
+  // Does nothing if `record` is of the other IP version.
+  template <size_t kAddressSize>
+  void add_icmp_flow(Bytes record, const ImportTime& time);
 
   FlowTable<Counters> flows_;
   Duration idle_timeout_{};

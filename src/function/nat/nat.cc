@@ -96,10 +96,8 @@ void Nat::configure(const proto::FunctionSpec& /*spec*/, const proto::VSwitchCon
   remote_masks_ = {get_remote_mask(settings_.filtering),
                    get_remote_mask(proto::NatSpec::FILTERING_ADDRESS_AND_PORT_DEPENDENT)};
   sweep_cursor_ = 0;
-  identifications_.set_shard_finder([this](uint32_t source) {
-    return shard_ != nullptr && settings_.static_mappings.has_outside_address(source)
-               ? std::optional(shard_->get_index())
-               : std::nullopt;
+  identifications_.use_shard(shard_, [this](uint32_t source) {
+    return settings_.static_mappings.has_outside_address(source);
   });
 }
 
@@ -225,7 +223,7 @@ size_t Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
         }
       }
       if (kSide == Side::kInside) {
-        identifications_.update_packet(batch, packet);
+        identifications_.update_packet(batch, packet, PacketEnd::kSource);
         if (settings_.own_addresses.contains_address(load_be32(view.get_network_header() + 16))) {
           hairpin_packet(batch, packet);
         }

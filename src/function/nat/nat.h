@@ -30,8 +30,15 @@ class Nat final : public Function {
   std::optional<uint32_t> find_bucket_address(const PacketView& view, Side side) const override;
   std::optional<uint32_t> find_bucket_address(uint32_t address, uint16_t port,
                                               uint8_t protocol) const override;
-  std::optional<EntryAddresses> get_entry_addresses(uint8_t table_index,
-                                                    const uint8_t* entry) const override;
+  EntryScope get_entry_scope(uint8_t table_index, const uint8_t* entry) const override;
+  bool import_entry(uint8_t table_index, uint8_t* /*entry*/, Bytes /*context*/,
+                    const ImportTime& /*time*/) override {
+    return ipv6_filter_.has_room_in(table_index);
+  }
+  Slot take_residue(Slot cursor, ResidueSink emit) override;
+  void add_residue(Bytes record, const ImportTime& time) override;
+  // The source may not have finished its search for obsolete sessions.
+  void handle_gained_buckets() override { sweep_cursor_ = 0; }
   bool reports_edits() const override { return true; }
   void process_batch(PacketBatch& batch) override;
   void run_timer(PacketBatch& batch) override;

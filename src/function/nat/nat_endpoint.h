@@ -51,6 +51,7 @@ enum NatTable : uint8_t {
   kNatLogRecords,
   kNatPendingErrors,
   kNatIdentifications,
+  kNatLogOrigins,
 };
 
 }  // namespace zinnia

@@ -5,19 +5,6 @@
 
 namespace zinnia {
 
-std::optional<EntryAddresses> Nat::get_entry_addresses(uint8_t table_index,
-                                                       const uint8_t* entry) const {
-  if (table_index >= kNatFilterFlows) {
-    return get_flow_addresses(table_index - kNatFilterFlows, entry);
-  }
-  // Every other key starts with the address of a subscriber or of the pool. The outside address of
-  // a static mapping may have another bucket than its sessions.
-  const NatEndpoint endpoint = table_index == kNatOutsideSessions
-                                   ? NatSessions::get_translation(load<NatSessions::Entry>(entry))
-                                   : load<NatEndpoint>(entry);
-  return EntryAddresses(endpoint.get_address_bytes(), {});
-}
-
 bool Nat::describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const {
   if (table_index == kNatFilterIpv6Flows) {
     ConnectionFilter::describe_entry(table_index - kNatFilterFlows, entry, flow);

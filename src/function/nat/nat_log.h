@@ -1,6 +1,7 @@
 #pragma once
 
 #include "function/nat/nat_endpoint.h"
+#include "function/sharding/table_owner.h"
 #include "state/table.h"
 #include "zinnia/function.pb.h"
 
@@ -18,7 +19,8 @@ class NatLog {
   NatLog(StateStore& store, uint64_t function_id)
       : function_id_(function_id),
         range_(store, {function_id, kNatLogRange}),
-        pages_(store, {function_id, kNatLogRecords}) {}
+        pages_(store, {function_id, kNatLogRecords}),
+        origins_(store, {function_id, kNatLogOrigins}) {}
 
   uint64_t get_function_id() const { return function_id_; }
 
@@ -33,6 +35,12 @@ class NatLog {
   // The log appears to end before the records from `end_clock` on.
   void read_records(uint64_t first_sequence, size_t limit, Time clock, proto::MappingLogPage& page,
                     Time end_clock = kNever) const;
+
+  // For a merge. Passes a bounded number of records to `emit`, each only once, and leaves them
+  // readable. Returns true if none is left.
+  bool take_records(uint32_t shard_index, TableOwner::ResidueSink emit);
+  // Appends such a record. It does not count toward `capacity`, so it displaces no newer one.
+  void import_record(Bytes residue, const ImportTime& time, uint32_t capacity);
 
  private:
   // Several records share an entry, so that most appends change no index.
@@ -55,11 +63,28 @@ class NatLog {
     uint32_t reserved;
   };
 
+  // Of a record that a merge has moved here. Its Record::clock_ns is the time of that move.
+  struct [[gnu::packed]] Origin {
+    int64_t event_clock_ns;
+    uint64_t sequence;
+    uint32_t shard_index;
+  };
+  struct MergedRecord {
+    Record record;
+    Origin origin;
+  };
+
+  Range get_range(uint64_t key = 0) const;
+  void write_record(const Record& record, uint32_t capacity);
+  void erase_first_page(Range& range);
+
   uint64_t function_id_;
   uint32_t growth_limit_ = UINT32_MAX;
-  // One entry, with key 0.
+  // Key 0 has the log's range, and key 1 the end of the records that take_records() has passed.
   Table<uint64_t, Range> range_;
   Table<uint64_t, Page> pages_;
+  // By position.
+  Table<uint64_t, Origin> origins_;
 };
 
 }  // namespace zinnia

@@ -343,24 +343,26 @@ proto::DropReason Policer::police_packet(const PacketBatch& batch, const Packet&
              : proto::DROP_REASON_TABLE_FULL;
 }
 
-std::optional<EntryAddresses> Policer::get_entry_addresses(uint8_t /*table_index*/,
-                                                           const uint8_t* entry) const {
+EntryScope Policer::get_entry_scope(uint8_t /*table_index*/, const uint8_t* entry) const {
   const auto key = load<Key>(entry);
   const auto protocol = static_cast<NetworkProtocol>(key.scope >> 8);
   if (protocol == NetworkProtocol::kOther) {
-    return std::nullopt;
+    return ShardScope{};
   }
   const std::array<uint64_t, 2> address = {key.subscriber, 0};
-  return EntryAddresses(view_object(address).first(protocol == NetworkProtocol::kIpv4 ? 4 : 16),
-                        {});
+  return EntryAddresses(view_object(address).first(protocol == NetworkProtocol::kIpv4 ? 4 : 16));
 }
 
-void Policer::shift_entry_times(uint8_t table_index, uint8_t* entry, Duration offset) const {
-  if (table_index == 0) {
+bool Policer::import_entry(uint8_t table_index, uint8_t* entry, Bytes /*context*/,
+                           const ImportTime& time) {
+  // A history has only durations.
+  if (const uint64_t number = load<Key>(entry).scope >> 32;
+      table_index == 0 && (number < kFirstHistoryNumber || number >= kFirstSecondaryNumber)) {
     auto bucket = load<Bucket>(entry + sizeof(Key));
-    bucket.updated_ns += offset.count();
+    bucket.updated_ns = time.shift_past_time(Time(int64_t{bucket.updated_ns})).count();
     store(entry + sizeof(Key), bucket);
   }
+  return true;
 }
 
 bool Policer::describe_entry(uint8_t /*table_index*/, const uint8_t* /*entry*/,

@@ -29,9 +29,9 @@ class Policer final : public Function {
   bool edits_frames() const override { return false; }
   void process_batch(PacketBatch& batch) override;
   void share_values(SharedValues& values, Time clock) override;
-  std::optional<EntryAddresses> get_entry_addresses(uint8_t table_index,
-                                                    const uint8_t* entry) const override;
-  void shift_entry_times(uint8_t table_index, uint8_t* entry, Duration offset) const override;
+  EntryScope get_entry_scope(uint8_t table_index, const uint8_t* entry) const override;
+  bool import_entry(uint8_t table_index, uint8_t* entry, Bytes context,
+                    const ImportTime& time) override;
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
   void read_statistics(proto::FunctionStatistics& statistics) const override;
 

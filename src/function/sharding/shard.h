@@ -9,16 +9,34 @@ class Shard {
  public:
   Shard(StateStore& store, const proto::ShardIdentity& identity)
       : steering_(identity.steering()), index_(identity.index()), values_(store, index_) {
-    set_bucket_owners({});
+    owners_.fill(kMaxShardCount);
   }
 
-  // `owners` is EndpointGroup.bucket_owners, or empty while that is unknown.
-  void set_bucket_owners(std::string_view owners) {
+  void set_steering(const proto::Steering& settings) { steering_ = Steering(settings); }
+  // `owners` is EndpointGroup.bucket_owners, or empty while that is unknown. Returns whether this
+  // shard has gained a bucket from another.
+  bool set_bucket_owners(std::string_view owners) {
+    const auto former_owners = owners_;
     owners_.fill(kMaxShardCount);
     std::ranges::copy(owners, owners_.begin());
+    if (owners_ == former_owners) {
+      return false;
+    }
+    std::optional<uint32_t> source_index;
+    for (Bucket bucket = 0; bucket < kMaxBucketCount; ++bucket) {
+      if (owns_bucket(bucket) && former_owners[bucket] != index_ &&
+          former_owners[bucket] < kMaxShardCount) {
+        source_index = former_owners[bucket];
+      }
+    }
+    values_.set_owners(owners_, source_index);
+    return source_index.has_value();
   }
 
-  void copy_bucket_owners(const Shard& other) { owners_ = other.owners_; }
+  void copy_bucket_owners(const Shard& other) {
+    owners_ = other.owners_;
+    values_.set_owners(owners_, std::nullopt);
+  }
 
   const Steering& get_steering() const { return steering_; }
   uint32_t get_index() const { return index_; }

@@ -24,6 +24,18 @@ SharedValues::SharedValues(StateStore& store, uint32_t shard_index)
     : rows_(store, {Reassembler::kTableOwnerId, kFirstAuxiliaryTableIndex + 2}),
       shard_index_(shard_index) {}
 
+void SharedValues::set_owners(std::span<const uint8_t> owners,
+                              std::optional<uint32_t> source_index) {
+  has_buckets_.reset();
+  for (const uint8_t owner : owners) {
+    has_buckets_.set(std::min<uint32_t>(owner, kMaxShardCount));
+  }
+  source_index_ = source_index;
+  for (auto& [key, count] : own_counts_) {
+    count.gain.reset();
+  }
+}
+
 void SharedValues::start_publishing() {
   needs_update_ = false;
   for (auto& [key, own] : own_values_) {
@@ -65,6 +77,9 @@ bool SharedValues::apply_report(Bytes record) {
       reader.get_remaining().size() % sizeof(SiblingReportEntry) != 0) {
     return false;
   }
+  if (source_index_ == header.shard_index) {
+    source_index_.reset();
+  }
   std::map<SharedValueKey, uint64_t> changes;
   for (Slot cursor = header.is_complete != 0 ? 0 : kNoSlot; cursor != kNoSlot;) {
     cursor = rows_.scan_entries(cursor, rows_.get_entry_count() + 1,
@@ -82,7 +97,7 @@ bool SharedValues::apply_report(Bytes record) {
 
 void SharedValues::write_sibling_value(const SharedValueKey& key, uint32_t shard_index,
                                        uint64_t value) {
-  SiblingValues values = get_sibling_values(key);
+  SiblingValues values = get_stored_values(key);
   if (std::exchange(values[shard_index], value) == value) {
     return;
   }
@@ -96,6 +111,14 @@ void SharedValues::write_sibling_value(const SharedValueKey& key, uint32_t shard
 }
 
 SharedValues::SiblingValues SharedValues::get_sibling_values(const SharedValueKey& key) const {
+  SiblingValues values = get_stored_values(key);
+  for (uint32_t index = 0; index < kMaxShardCount; ++index) {
+    values[index] = has_buckets_[index] ? values[index] : 0;
+  }
+  return values;
+}
+
+SharedValues::SiblingValues SharedValues::get_stored_values(const SharedValueKey& key) const {
   const auto row = rows_.find_stored_entry(key);
   return row ? std::bit_cast<SiblingValues>(row->value.value_bytes) : SiblingValues{};
 }
@@ -106,9 +129,19 @@ uint64_t SharedValues::sum_sibling_values(const SharedValueKey& key) const {
 }
 
 uint64_t SharedValues::share_count(const SharedValueKey& key, uint64_t count, uint64_t limit) {
-  const uint64_t sibling_count = sum_sibling_values(key);
+  OwnCount& own = own_counts_[key];
+  own.gain = own.gain.value_or(count - std::min(count, own.latest));
+  own.latest = count;
+  uint64_t sibling_count = sum_sibling_values(key);
+  // Both this shard and the source's last report count these.
+  uint64_t duplicate_count = 0;
+  if (source_index_.has_value()) {
+    duplicate_count = std::min({*own.gain, count, get_stored_values(key)[*source_index_]});
+    sibling_count -= has_buckets_[*source_index_] ? duplicate_count : 0;
+  }
   // The unreported changes of all shards together stay below half of the remainder.
-  publish_value(key, count, (limit - std::min(limit, count + sibling_count)) / 2 / kMaxShardCount);
+  publish_value(key, count - duplicate_count,
+                (limit - std::min(limit, count + sibling_count)) / 2 / kMaxShardCount);
   return sibling_count;
 }
 

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <bitset>
 #include <map>
+#include <optional>
+#include <span>
 
 #include "shard/sibling_record.h"
 #include "state/table.h"
@@ -15,6 +18,11 @@ class SharedValues {
   using SiblingValues = std::array<uint64_t, kMaxShardCount>;
 
   SharedValues(StateStore& store, uint32_t shard_index);
+  static void open_table(StateStore& store) { SharedValues(store, 0); }
+
+  // The values of a shard without buckets count as zero, because it may end without a last report.
+  // `source_index` is the shard from which this one has just gained buckets.
+  void set_owners(std::span<const uint8_t> owners, std::optional<uint32_t> source_index);
 
   // A value that is not published again before the next take_report() becomes zero.
   void start_publishing();
@@ -46,12 +54,24 @@ class SharedValues {
     uint64_t reported = 0;
   };
 
+  struct OwnCount {
+    uint64_t latest = 0;
+    // By how much the buckets from `source_index_` have raised it.
+    std::optional<uint64_t> gain;
+  };
+
+  SiblingValues get_stored_values(const SharedValueKey& key) const;
   void write_sibling_value(const SharedValueKey& key, uint32_t shard_index, uint64_t value);
 
   Table<SharedValueKey, Row> rows_;
   uint32_t shard_index_;
   std::map<SharedValueKey, OwnValue> own_values_;
   bool needs_update_ = false;
+  // By shard index. The last bit stands for unused buckets.
+  std::bitset<kMaxShardCount + 1> has_buckets_;
+  // Until its next report, that shard's counts include the entries that this one has gained.
+  std::optional<uint32_t> source_index_;
+  std::map<SharedValueKey, OwnCount> own_counts_;
 };
 
 // Divides a rate between shards by max-min fairness: each may use what the others do not demand,

@@ -13,7 +13,7 @@ namespace {
 using Key = proto::Steering::Key;
 
 constexpr std::string_view kReplacementAdvice =
-    "rename the vswitch, which replaces it and ends its flows";
+    "apply the change without `sharding` after a merge, and then add `sharding` again";
 
 // Returns nothing if `function` accepts every key.
 std::optional<Key> get_required_key(const proto::FunctionSpec& function) {

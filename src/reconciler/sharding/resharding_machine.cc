@@ -13,6 +13,7 @@
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/timeouts.h"
+#include "shard/steering.h"
 #include "spec/shard_names.h"
 
 namespace zinnia::reconciler {
@@ -113,11 +114,27 @@ class ReshardingStep {
                                               transfer.buckets().size());
     } else if (source.is_finished() && target.is_finished()) {
       const std::string& refusal = source.refusal().empty() ? target.refusal() : source.refusal();
-      record_abort(refusal.empty() ? "a shard lost its state during the transfer" : refusal);
+      if (!adopt_steering_exceptions(source.steering_exceptions())) {
+        record_abort(refusal.empty() ? "a shard lost its state during the transfer" : refusal);
+      }
       edit_map().clear_transfer();
     } else if (transfer.phase() != BucketTransfer::PHASE_ABORTING) {
       advance_undecided_transfer(source, blocker);
     }
+  }
+
+  // The source owns both the former and the new bucket of each subscriber, so no packet changes its
+  // shard. Returns true if the transfer should be repeated.
+  bool adopt_steering_exceptions(const SteeringRanges& exceptions) {
+    if (exceptions.empty() ||
+        !add_steering_exceptions(exceptions, *edit_map().mutable_steering())) {
+      return false;
+    }
+    edit_map().set_steering_version(edit_map().version());
+    proto::VSwitchConfig& config =
+        *edit_slice(step_, slice_).mutable_vswitches(index_)->mutable_config();
+    config.set_version(step_.store.get_successor(config.version()));
+    return true;
   }
 
   void advance_undecided_transfer(const proto::BucketTransferStatus& source,

@@ -1,0 +1,84 @@
+// The records of a BackendPool in a bucket transfer.
+#include <algorithm>
+
+#include "function/load_balancer/backend_pool.h"
+
+namespace zinnia {
+namespace {
+
+constexpr size_t kRecordsPerResidueStep = 256;
+
+}  // namespace
+
+void BackendPool::import_record(const Records::Entry& entry, const ImportTime& time) {
+  synchronize_records(time.clock);
+  const BackendRecord& source = entry.value;
+  const Records::Reference record = records_.find_stored_entry(entry.key);
+  BackendRecord value = record ? record->value : source;
+  const Tick drain_deadline = time.shift_deadline(source.drain_deadline);
+  if (!record) {
+    // The backend was removed before this shard had any of its flows.
+    value.packet_count = 0;
+    value.byte_count = 0;
+    value.is_removed = 1;
+    value.drain_deadline = drain_deadline;
+    if (value.is_awaiting_reply != 0) {
+      value.reply_deadline = time.shift_deadline(value.reply_deadline);
+    }
+  } else if (value.drain_deadline != kNoDeadline) {
+    value.drain_deadline = std::min(value.drain_deadline, drain_deadline);
+  }
+  value.has_imported_flows |= source.has_had_flows() ? 1 : 0;
+  // The bucket of the service's address may be among the transferred ones, and with it the reply to
+  // the pending check.
+  if (const ServiceSettings* service = find_settings(value);
+      service != nullptr && service->health_check && !sends_checks(*service)) {
+    value.health = source.health;
+    value.streak = source.streak;
+    value.has_failed_last_check = source.has_failed_last_check;
+    value.is_check_pending = source.is_check_pending;
+    value.check_round = source.check_round;
+    if (SentCheck& sent = sent_checks_[entry.key]; sent.round != source.check_round) {
+      sent = {source.check_round, time.clock};
+    }
+  }
+  if (!record || !std::ranges::equal(view_object(value), view_object(record->value))) {
+    records_.write_entry(record, entry.key, value, kNoDeadline);
+    next_check_ = time.clock;
+  }
+}
+
+void BackendPool::repeat_sweeps() {
+  for (const uint64_t id :
+       find_records([](const auto& value) { return value.has_ended_flows != 0; })) {
+    const Records::Reference record = records_.find_stored_entry(id);
+    BackendRecord value = record->value;
+    value.needs_sweep = 1;
+    write_record(record, value);
+  }
+}
+
+Slot BackendPool::take_counters(Slot cursor, TableOwner::ResidueSink emit) {
+  std::vector<Records::Entry> entries;
+  const Slot next = records_.scan_entries(cursor, kRecordsPerResidueStep,
+                                          [&](const auto& entry) { entries.push_back(entry); });
+  for (Records::Entry& entry : entries) {
+    emit(view_object(entry));
+    entry.value.packet_count = 0;
+    entry.value.byte_count = 0;
+    write_record(records_.find_stored_entry(entry.key), entry.value);
+  }
+  return next;
+}
+
+void BackendPool::add_counters(Bytes residue) {
+  const auto entry = ByteReader(residue).read_object<Records::Entry>();
+  if (const Records::Reference record = records_.find_stored_entry(entry.key)) {
+    BackendRecord value = record->value;
+    value.packet_count += entry.value.packet_count;
+    value.byte_count += entry.value.byte_count;
+    write_record(record, value);
+  }
+}
+
+}  // namespace zinnia

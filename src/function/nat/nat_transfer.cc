@@ -1,0 +1,44 @@
+// The state of a Nat in a bucket transfer.
+#include "function/nat/nat.h"
+#include "function/sharding/shard.h"
+
+namespace zinnia {
+
+EntryScope Nat::get_entry_scope(uint8_t table_index, const uint8_t* entry) const {
+  switch (table_index) {
+    case kNatInsideSessions:
+    case kNatOutsideSessions: {
+      const NatMapping mapping = NatSessions::get_mapping(
+          table_index == kNatInsideSessions ? Side::kInside : Side::kOutside,
+          load<NatSessions::Entry>(entry));
+      EntryAddresses addresses(mapping.inside.get_address_bytes());
+      if (!mapping.is_static) {
+        addresses.paired_address = mapping.outside.get_address();
+      }
+      return addresses;
+    }
+    // These keys start with the address of a subscriber or of the pool.
+    case kNatMappings:
+    case kNatPorts:
+    case kNatPortBlocks:
+    case kNatSubscribers:
+    case kNatPendingErrors:
+      return EntryAddresses(load<NatEndpoint>(entry).get_address_bytes());
+    case kNatIdentifications:
+      return identifications_.get_entry_scope(entry);
+    case TcpTracker::kTableIndex:
+      return CommonScope{};
+    default:
+      return get_flow_scope(table_index - kNatFilterFlows, entry);
+  }
+}
+
+Slot Nat::take_residue(Slot /*cursor*/, ResidueSink emit) {
+  return mappings_.get_log().take_records(shard_->get_index(), emit) ? kNoSlot : 0;
+}
+
+void Nat::add_residue(Bytes record, const ImportTime& time) {
+  mappings_.get_log().import_record(record, time, settings_.log_record_count);
+}
+
+}  // namespace zinnia

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "function/sharding/table_owner.h"
+#include "function/sharding/transit_counts.h"
+
+namespace zinnia {
+
+class Function;
+
+// Precedes each record of an EntryCopier.
+struct [[gnu::packed]] CopiedEntryHeader {
+  enum class Kind : uint8_t {
+    // An entry, and the result of TableOwner::append_entry_context().
+    kEntry,
+    // A key.
+    kDeletion,
+    // A record of TableOwner::take_residue().
+    kResidue,
+  };
+
+  uint64_t function_id;
+  uint8_t table_index;
+  Kind kind;
+  uint16_t body_size;
+};
+
+// Copies the entries of some buckets from one shard to another, while both are in use. Unlike logs
+// and snapshots, its records name no slots, so the target may have entries of its own.
+//
+// Only a primary calls the functions that take a cursor or records, and all of them write entries.
+class EntryCopier {
+ public:
+  // A position in a scan. The default value starts one.
+  struct Cursor {
+    TableId table;
+    Slot slot = 0;
+    // The entries that copy_entries() has appended.
+    uint64_t selected_count = 0;
+  };
+
+  explicit EntryCopier(StateStore& store) : store_(store), counts_(store) {}
+
+  // `functions` are in pipeline order, with their IDs. `shard` is null in a whole vswitch.
+  void configure(std::vector<std::pair<uint64_t, Function*>> functions, TableOwner& reassembler,
+                 const Shard* shard);
+  // While it is set, expiry and the functions' scans skip the entries of other shards' buckets.
+  void set_transferring(bool is_transferring);
+  // Excludes those entries from the tables' counts, after a change of the buckets' owners.
+  void publish_counts() const { counts_.publish_counts(is_transferring_ ? shard_ : nullptr); }
+
+  // Examines at most `max_count` entries of one table, and appends those that `buckets` need.
+  // Returns true when the scan is finished.
+  bool copy_entries(const BucketSet& buckets, Cursor& cursor, size_t max_count, ByteVector& output);
+  // Appends the present state of each such key that was written since `mark`, which must not be
+  // committed. It reads the undo log, so the writes themselves cost nothing more. No write may come
+  // between it and the next copy_entries().
+  void copy_changes(const BucketSet& buckets, UndoLog::Mark mark, ByteVector& output);
+  // The subscribers that the latest scan would separate from their pool address, up to one more
+  // than kMaxSteeringExceptionCount. Unless it is empty, the transfer must not commit.
+  SteeringRanges list_steering_exceptions() const;
+  // Scans like copy_entries(), and runs no expiry handler.
+  bool erase_entries(const BucketSet& buckets, Cursor& cursor, size_t max_count);
+  // For a shard without buckets. Appends a bounded part of the residue, which it removes. Returns
+  // true when none is left.
+  bool take_residue(ByteVector& output);
+
+  // Writes the output of another shard. Returns false, possibly after some writes, if it is
+  // malformed or a table is full.
+  bool apply_entries(Bytes records, const ImportTime& time);
+
+ private:
+  using Kind = CopiedEntryHeader::Kind;
+  using EntryVisitor = absl::FunctionRef<void(RawTable&, Slot)>;
+
+  // Null if there is none.
+  TableOwner* find_owner(uint64_t function_id) const;
+  EntryScope get_scope(TableId table, const uint8_t* entry) const;
+  std::optional<Bucket> find_bucket(TableId table, const EntryScope& scope) const;
+  std::optional<Bucket> find_bucket(TableId table, const uint8_t* entry) const {
+    return find_bucket(table, get_scope(table, entry));
+  }
+  // The same, if the bucket is among `buckets`.
+  std::optional<Bucket> find_bucket_in(const BucketSet& buckets, TableId table,
+                                       const uint8_t* entry) const;
+
+  // Returns the table that it has scanned, or null if the scan is finished.
+  RawTable* scan_entries(Cursor& cursor, size_t max_count, EntryVisitor visit) const;
+  // Appends `entry` if `buckets` need it. Returns its bucket if that is among them.
+  std::optional<Bucket> copy_entry(const BucketSet& buckets, const RawTable& table,
+                                   const uint8_t* entry, ByteVector& output);
+  bool apply_entry(RawTable& table, Bytes body, const ImportTime& time);
+  // Returns false, and erases nothing, unless the entry belongs to another shard's bucket.
+  bool erase_foreign_entry(RawTable& table, Slot slot);
+
+  StateStore& store_;
+  TransitCounts counts_;
+  std::vector<std::pair<uint64_t, Function*>> functions_;
+  TableOwner* reassembler_ = nullptr;
+  const Shard* shard_ = nullptr;
+  bool is_transferring_ = false;
+  // By subscriber: the bucket of its pool address.
+  std::map<uint32_t, Bucket> steering_exceptions_;
+  // The position of take_residue(): an index into `functions_`, and that function's cursor.
+  size_t residue_index_ = 0;
+  Slot residue_cursor_ = 0;
+  ByteVector imported_entry_;
+};
+
+}  // namespace zinnia
