@@ -70,6 +70,19 @@ void NeighborCache::drop_waiting_frames() {
   }
 }
 
+ByteVector NeighborCache::take_waiting_frames(const std::function<bool(Bytes frame)>& predicate) {
+  ByteVector taken_records;
+  for (Entry& entry : unresolved_) {
+    const ByteVector queue = std::exchange(entry.queue, {});
+    for (Bytes records = queue; !records.empty();) {
+      const Bytes frame = take_record(records);
+      append_record(predicate(frame) ? taken_records : entry.queue, frame);
+    }
+  }
+  queued_byte_count_ -= taken_records.size();
+  return taken_records;
+}
+
 void NeighborCache::save_state(proto::SavedAttachment& saved) const {
   for (const Entries* entries : {&resolved_, &unresolved_}) {
     for (const Entry& entry : *entries) {

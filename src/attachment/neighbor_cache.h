@@ -42,6 +42,9 @@ class NeighborCache {
                      Time now);
 
   void drop_waiting_frames();
+  bool has_waiting_frames() const { return queued_byte_count_ != 0; }
+  // Removes the records of the waiting frames that `predicate` selects.
+  ByteVector take_waiting_frames(const std::function<bool(Bytes frame)>& predicate);
   // False guarantees room for half of each limit on waiting frames.
   bool is_half_full() const {
     return queued_byte_count_ > kMaxQueuedBytesPerNeighbor / 2 ||

@@ -241,6 +241,9 @@ void RoutedInterface::handle_neighbor_message(const NeighborMessage& message, Ti
                                                   (is_proxied(message.target) && !is_announcement));
   if (message.sender.value != 0 && find_subnet(message.sender) != nullptr) {
     neighbors_.learn_address(message.sender, message.sender_mac, needs_reply, now);
+    if (handle_binding_) {
+      handle_binding_(message, needs_reply);
+    }
   }
   if (needs_reply) {
     send_frame(make_neighbor_frame({false, message.target, config_.mac_address, message.sender},

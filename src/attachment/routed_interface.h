@@ -23,6 +23,10 @@ class RoutedInterface {
   // Keeps the neighbors and the queued frames.
   void set_config(RoutingConfig config) { config_ = std::move(config); }
 
+  // `handler` gets each message whose sender is passed to NeighborCache::learn_address().
+  using BindingHandler = std::function<void(const NeighborMessage&, bool may_create)>;
+  void set_binding_handler(BindingHandler handler) { handle_binding_ = std::move(handler); }
+
   // Returns whether the tenant's `frame` enters the slice. Otherwise it is answered or counted.
   bool filter_ingress(Bytes frame, Time now);
 
@@ -71,6 +75,7 @@ class RoutedInterface {
   ByteVector fragmented_records_;
   std::vector<ByteVector> errors_;
   IcmpRateLimiter error_limiter_;
+  BindingHandler handle_binding_;
 };
 
 }  // namespace zinnia

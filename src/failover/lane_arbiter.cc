@@ -81,14 +81,18 @@ bool LaneArbiter::record_report(EndpointId port_id, EndpointId lane_id,
   lane.ended_session =
       std::max(lane.ended_session, report.session() - (report.has_ended() ? 0 : 1));
   // The lane repeats a further request after the answer.
-  const bool has_new_request = lane.lost_sessions.empty() && !report.lost_sessions().empty();
+  lane.uses_leases = report.has_lease();
+  const bool has_new_request =
+      !lane.uses_leases && lane.lost_sessions.empty() && !report.lost_sessions().empty();
   if (has_new_request) {
     lane.lost_sessions = report.lost_sessions();
   }
   for (const proto::LaneSession& lost : report.lost_sessions()) {
     // The client chooses these numbers, and must end no future session, nor one of another port.
     if (const uint32_t logged = get_lane_entry(map, lost.lane_id()).session(); logged != 0) {
-      uint32_t& ended_session = get_lane(lost.lane_id(), now).ended_session;
+      Lane& lost_lane = get_lane(lost.lane_id(), now);
+      uint32_t& ended_session =
+          lane.uses_leases ? lost_lane.revoked_session : lost_lane.ended_session;
       ended_session = std::max(ended_session, std::min(lost.session(), logged));
     }
   }
@@ -119,9 +123,37 @@ void LaneArbiter::handle_report(const proto::GatewayMessage& message, Time now) 
       // The client's packets for a crashed gateway cause no traffic here.
       context_.slice.local.monitor.probe_frequently(Address{member.address()},
                                                     now + 2 * kLocationCheckInterval);
-      send_assignment(port_id, member);
+      send_assignment(port_id, member, {},
+                      report.has_lease() ? grant_lease(port_id, lane_id, report, now) : Lease());
     }
   }
+}
+
+LaneArbiter::Lease LaneArbiter::grant_lease(EndpointId port_id, EndpointId lane_id,
+                                            const proto::GatewayMessage::LaneReport& report,
+                                            Time now) {
+  const LaneMap::Lane& entry =
+      get_lane_entry(log_.get_state().get_metadata().lane_maps.at(port_id), lane_id);
+  Lane& lane = lanes_.at(lane_id);
+  const Time end = authority_.request_lease_end(now);
+  if (authority_.needs_record()) {
+    context_.control_task.wake();
+  }
+  Lease lease;
+  if (now < end && is_admitted(entry) && entry.session() == report.session() &&
+      report.session() > std::max(lane.ended_session, lane.revoked_session) &&
+      lane.suspected_since == kNever) {
+    lease.set_requested_at_ns(report.lease().requested_at_ns());
+    lease.set_duration_us((end - now) / 1us);
+    lane.fencing_time = now + kLaneFencingTime;
+  }
+  return lease;
+}
+
+bool LaneArbiter::is_session_revoked(const LaneMap::Lane& entry) const {
+  const auto lane = lanes_.find(entry.lane_id());
+  return is_admitted(entry) && lane != lanes_.end() &&
+         lane->second.revoked_session >= entry.session();
 }
 
 bool LaneArbiter::is_lane_working(const LaneMap& map, const Member& member, Time now) {
@@ -157,6 +189,11 @@ Time LaneArbiter::update_suspicions(Primary& primary, EndpointId port_id, Time n
     const bool is_suspected = has_working_lane && has_session(member) && !is_working(member);
     primary.set_lane_suspected(member.endpoint_id(), is_suspected, now);
     lane.suspected_since = is_suspected ? std::min(lane.suspected_since, now) : kNever;
+    if (now >= lane.fencing_time) {
+      lane.ended_session = std::max(lane.ended_session, lane.revoked_session);
+    } else if (lane.revoked_session > lane.ended_session) {
+      deadline = std::min(deadline, lane.fencing_time);
+    }
     if (is_working(member)) {
       deadline = std::min(deadline, lane.report_time + kMaxAttachmentSilence);
     } else if (is_suspected) {
@@ -226,7 +263,13 @@ Time LaneArbiter::run_poll(Primary& primary, EndpointId port_id, Time now) {
   }
   Poll& poll = entry->second;
   const LaneMap& map = log_.get_state().get_metadata().lane_maps.at(port_id);
-  const bool is_finished = poll.is_answered || std::ranges::none_of(map.lanes(), is_admitted);
+  const bool awaits_eviction =
+      std::ranges::any_of(map.lanes(), std::bind_front(&LaneArbiter::is_session_revoked, this));
+  if (awaits_eviction && hold_end_ != kNever) {
+    hold_end_ = std::max(hold_end_, now + kContactProbeInterval);
+  }
+  const bool is_finished =
+      (poll.is_answered && !awaits_eviction) || std::ranges::none_of(map.lanes(), is_admitted);
   std::vector<const Member*> recipients;
   for (const Member& member : get_group(port_id).members()) {
     primary.set_link_suspended(member.endpoint_id(), !is_finished);
@@ -249,8 +292,8 @@ Time LaneArbiter::run_poll(Primary& primary, EndpointId port_id, Time now) {
   return poll.retry.get_deadline();
 }
 
-void LaneArbiter::send_assignment(EndpointId port_id, const Member& member,
-                                  Sessions lost_sessions) const {
+void LaneArbiter::send_assignment(EndpointId port_id, const Member& member, Sessions lost_sessions,
+                                  const Lease& lease) const {
   if (must_stay_silent_()) {
     return;
   }
@@ -279,6 +322,12 @@ void LaneArbiter::send_assignment(EndpointId port_id, const Member& member,
     proto::LaneSession& evicted = *assignment.add_evicted_sessions();
     evicted.set_lane_id(eviction.lane_id());
     evicted.set_session(eviction.session());
+  }
+  if (const auto lane = lanes_.find(member.endpoint_id());
+      lane != lanes_.end() && lane->second.uses_leases) {
+    assignment.clear_evicted_sessions();
+    *assignment.mutable_lease() = lease;
+    *assignment.mutable_lanes() = map.lanes();
   }
   const Address gateway{member.address()};
   context_.slice.send_redirect(gateway, context_.id);
@@ -345,6 +394,7 @@ Time LaneArbiter::run(Primary& primary, Time now) {
   };
   std::erase_if(announcements_, is_removed);
   std::erase_if(polls_, is_removed);
+  authority_.append_needed_record(primary, now);
   // Each checkpoint replaces the maps.
   const auto keys = std::views::keys(metadata.lane_maps);
   const std::vector port_ids(keys.begin(), keys.end());

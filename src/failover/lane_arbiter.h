@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include "base/lane_timeouts.h"
+#include "failover/lease_authority.h"
 #include "failover/members.h"
 #include "link/gateway_message.h"
 #include "replication/primary.h"
@@ -34,6 +36,7 @@ class LaneArbiter {
   bool are_markers_confirmed() const;
 
  private:
+  using Lease = proto::GatewayMessage::Lease;
   using Sessions = google::protobuf::RepeatedPtrField<proto::LaneSession>;
 
   struct Lane {
@@ -52,6 +55,12 @@ class LaneArbiter {
     // is zero until a record follows the request.
     Sessions lost_sessions;
     uint64_t lost_position = 0;
+    // A VXLAN lane, as its reports show.
+    bool uses_leases = false;
+    // Another shard has evicted this session. It gets no lease, and ends at `fencing_time`, when no
+    // lease of any primary can have an effect.
+    uint32_t revoked_session = 0;
+    Time fencing_time = report_time + kLaneFencingTime;
   };
 
   // What all lanes of a port were last sent.
@@ -79,6 +88,9 @@ class LaneArbiter {
   // Returns whether run() has work.
   bool record_report(EndpointId port_id, EndpointId lane_id,
                      const proto::GatewayMessage::LaneReport& report, Time now);
+  Lease grant_lease(EndpointId port_id, EndpointId lane_id,
+                    const proto::GatewayMessage::LaneReport& report, Time now);
+  bool is_session_revoked(const proto::LaneMap::Lane& entry) const;
   bool is_lane_working(const proto::LaneMap& map, const proto::EndpointGroup::Member& member,
                        Time now);
   // Ends the sessions of the lanes that have been suspected for too long.
@@ -86,12 +98,13 @@ class LaneArbiter {
   void log_decisions(Primary& primary, EndpointId port_id, Time now);
   Time run_poll(Primary& primary, EndpointId port_id, Time now);
   void send_assignment(EndpointId port_id, const proto::EndpointGroup::Member& member,
-                       Sessions lost_sessions = {}) const;
+                       Sessions lost_sessions = {}, const Lease& lease = {}) const;
   Time send_assignments(EndpointId port_id, Time now);
 
   const VSwitchContext& context_;
   const ReplicaLog& log_;
   std::function<bool()> must_stay_silent_;
+  LeaseAuthority authority_{log_};
   std::map<EndpointId, Lane> lanes_;
   // By port.
   std::map<EndpointId, Announcement> announcements_;

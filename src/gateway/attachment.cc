@@ -1,8 +1,8 @@
 #include "gateway/attachment.h"
 
 #include "gateway/attachment_role.h"
-#include "gateway/lane.h"
 #include "link/move_meter.h"
+#include "gateway/vxlan_lane.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia {
@@ -30,12 +30,13 @@ std::string serialize_port(proto::AttachmentSpec spec) {
 
 Attachment::Attachment(SliceContext& slice, RangeTransfers& transfers, EndpointId id,
                        EndpointCounters& counters, PacketCaptures& captures, PortHost& host,
-                       proto::SwitchMessage& report)
+                       AnycastRoutes& routes, proto::SwitchMessage& report)
     : slice_(slice),
       transfers_(transfers),
       id_(id),
       counters_(counters),
       host_(host),
+      routes_(routes),
       report_(report),
       end_{.id = id},
       links_(slice, counters),
@@ -95,45 +96,6 @@ void Attachment::apply_update(const proto::AttachmentUpdate& update) {
   task_.wake();
 }
 
-void Attachment::update_lane(const proto::AttachmentUpdate& update) {
-  const proto::EndpointGroup::Member* member = find_lane(update, slice_.local.incarnation);
-  if (member != nullptr ? !has_lane(member->endpoint_id()) : lane_ != nullptr) {
-    close_port();
-    for (const auto& link : take_links()) {
-      link->get_sender().count_reset_drops();
-    }
-    end_.view = {};
-    end_.generation = 0;
-    lane_ = member != nullptr ? std::make_unique<Lane>(slice_, links_, *member) : nullptr;
-  }
-  if (lane_ != nullptr) {
-    lane_->set_group(update.lanes());
-  }
-}
-
-bool Attachment::has_lane(EndpointId lane_id) const {
-  return lane_ != nullptr && lane_->get_id() == lane_id;
-}
-
-void Attachment::follow_lane_session() {
-  if (links_[0].get_end().generation != lane_->get_generation()) {
-    // The vswitch counts the frames without an acknowledgement as drops, so none may stay delayed.
-    for (const auto& link : links_) {
-      link->get_receiver().send_acks(slice_.local.outbox.get_time() + 1s);
-    }
-    // Later frames of their flows may have taken another lane.
-    drop_held_ingress();
-    update_links();
-  }
-}
-
-Time Attachment::run_lane(Time now) {
-  const Time deadline = lane_->run_session(drain_ != nullptr && drain_->held_count != 0, now);
-  follow_lane_session();
-  is_report_due_ |= lane_->take_status_change();
-  return lane_->get_output().empty() || is_egress_blocked_ ? deadline : now;
-}
-
 void Attachment::set_port(const proto::Port& port, uint64_t version) {
   if (version >= port_version_) {
     port_version_ = version;
@@ -184,7 +146,13 @@ void Attachment::update_links() {
   is_report_due_ = true;
   links_.update_links(build_link_end(), get_shards(), limits_);
   if (lane_ != nullptr) {
+    if (vxlan_lane_ != nullptr) {
+      vxlan_lane_->set_transfer(get_shards().has_transfer());
+    }
     lane_->follow_links();
+    if (!interface_.has_value()) {
+      update_routing();
+    }
   }
 }
 
@@ -205,6 +173,10 @@ void Attachment::update_routing() {
     interface_.reset();
   } else if (!interface_.has_value()) {
     interface_.emplace(std::move(config), counters_.drops);
+    if (vxlan_lane_ != nullptr) {
+      interface_->set_binding_handler(
+          std::bind_front(&SharedTenantState::share_binding, &vxlan_lane_->get_tenant_state()));
+    }
   } else {
     interface_->set_config(std::move(config));
   }
@@ -241,6 +213,9 @@ void Attachment::handle_gateway_message(const proto::GatewayMessage& message, Ti
     lane_->handle_assignment(message.lane_assignment(), now);
     follow_lane_session();
     task_.wake();
+  } else if (vxlan_lane_ != nullptr && message.has_lane_segment()) {
+    vxlan_lane_->handle_message(message, now);
+    task_.wake();
   } else if (lane_ != nullptr && message.has_lane_usage()) {
     policer_.charge_usage({message.lane_usage().packet_count(), message.lane_usage().byte_count()},
                           now);
@@ -248,6 +223,9 @@ void Attachment::handle_gateway_message(const proto::GatewayMessage& message, Ti
 }
 
 Time Attachment::run_links(Time now) {
+  if (vxlan_lane_ != nullptr) {
+    vxlan_lane_->enforce_leases(now);
+  }
   if (interface_.has_value()) {
     check_port_backlog(now);
     interface_->run_timers(now);

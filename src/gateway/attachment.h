@@ -13,9 +13,12 @@
 
 namespace zinnia {
 
+class AnycastRoutes;
 class AttachmentRole;
 class Lane;
 class MoveMeter;
+class StreamLane;
+class VxlanLane;
 namespace proto {
 class GatewayMessage;
 }
@@ -27,7 +30,7 @@ class Attachment {
   // Changes of status are appended to `report`. The caller then calls apply_update().
   Attachment(SliceContext& slice, RangeTransfers& transfers, EndpointId id,
              EndpointCounters& counters, PacketCaptures& captures, PortHost& host,
-             proto::SwitchMessage& report);
+             AnycastRoutes& routes, proto::SwitchMessage& report);
   Attachment(const Attachment&) = delete;
   Attachment& operator=(const Attachment&) = delete;
   ~Attachment();
@@ -111,6 +114,7 @@ class Attachment {
   // Starts each link again unless build_link_end() continues it.
   void update_links();
   void update_lane(const proto::AttachmentUpdate& update);
+  void create_vxlan_lane(const proto::EndpointGroup::Member& member);
   // Follows each call that can start or end the lane's session.
   void follow_lane_session();
   Time run_lane(Time now);
@@ -193,6 +197,7 @@ class Attachment {
   EndpointId id_;
   EndpointCounters& counters_;
   PortHost& host_;
+  AnycastRoutes& routes_;
   proto::SwitchMessage& report_;
   proto::AttachmentUpdate last_update_;
   uint64_t version_ = 0;
@@ -205,6 +210,9 @@ class Attachment {
   // A fixed attachment has neither, one with standbys the first, and an all-active one the second.
   std::unique_ptr<AttachmentRole> role_;
   std::unique_ptr<Lane> lane_;
+  // `lane_`, if it is of that kind.
+  StreamLane* stream_lane_ = nullptr;
+  VxlanLane* vxlan_lane_ = nullptr;
   // The link whose packets are written next.
   size_t egress_index_ = 0;
   // Null unless an update is about to end the link, or has just done so.

@@ -2,7 +2,8 @@
 #include "attachment/records.h"
 #include "gateway/attachment.h"
 #include "gateway/attachment_role.h"
-#include "gateway/lane.h"
+#include "gateway/stream_lane.h"
+#include "gateway/vxlan_lane.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia {
@@ -23,8 +24,8 @@ constexpr Duration kBacklogCheckInterval = 20ms;
 void Attachment::resume_egress() {
   if (role_ != nullptr) {
     role_->handle_port_change();
-  } else if (lane_ != nullptr && is_open_) {
-    lane_->set_client(get_port_state().client_serial);
+  } else if (stream_lane_ != nullptr && is_open_) {
+    stream_lane_->set_client(get_port_state().client_serial);
   }
   update_port_error(open_error_);
   is_egress_blocked_ = false;
@@ -41,8 +42,8 @@ void Attachment::close_port() {
   if (std::exchange(needs_close_, false)) {
     host_.close_attachment(id_);
   }
-  if (lane_ != nullptr) {
-    lane_->set_client(0);
+  if (stream_lane_ != nullptr) {
+    stream_lane_->set_client(0);
   }
   is_open_ = false;
   is_egress_blocked_ = false;
@@ -53,6 +54,9 @@ void Attachment::update_port_error(std::string error) {
   if (is_open_ && spec_.has_vxlan()) {
     const PortState port = get_port_state();
     error = port.is_flushing ? kPortOpeningMessage : port.underlay_error;
+    if (vxlan_lane_ != nullptr) {
+      vxlan_lane_->set_port_state(port);
+    }
   }
   is_report_due_ |= std::exchange(open_error_, error) != error;
 }
@@ -64,8 +68,10 @@ Time Attachment::open_port(Time now) {
     is_open_ = status.ok();
     if (role_ != nullptr) {
       role_->handle_port_opened();
-    } else if (lane_ != nullptr) {
-      lane_->set_client(get_port_state().client_serial);
+    } else if (stream_lane_ != nullptr) {
+      stream_lane_->set_client(get_port_state().client_serial);
+    } else if (vxlan_lane_ != nullptr) {
+      vxlan_lane_->get_tenant_state().restore_port_state();
     }
     if (is_open_ && interface_.has_value()) {
       interface_->announce_addresses();
@@ -133,28 +139,31 @@ bool Attachment::must_wait_for_neighbors(Time now) {
 
 bool Attachment::write_pending_output(Time now) {
   if (interface_.has_value()) {
-    if (!write_records(interface_->get_output(), now)) {
+    if ((vxlan_lane_ != nullptr && !vxlan_lane_->may_write_output(now)) ||
+        !write_records(interface_->get_output(), now)) {
       return false;
     }
     interface_->get_output() = {};
   }
-  if (lane_ != nullptr && !lane_->get_output().empty()) {
-    if (!is_open_ || host_.write_egress(id_, lane_->get_output()) == EgressResult::kBlocked) {
+  if (stream_lane_ != nullptr && !stream_lane_->get_output().empty()) {
+    if (!is_open_ ||
+        host_.write_egress(id_, stream_lane_->get_output()) == EgressResult::kBlocked) {
       block_egress(now);
       return false;
     }
-    lane_->get_output().clear();
+    stream_lane_->get_output().clear();
   }
   return true;
 }
 
 bool Attachment::peek_egress(size_t index, size_t max_count, RecordBatch& batch, Time now) {
   LinkReceiver& receiver = links_[index].get_receiver();
-  if (lane_ != nullptr) {
-    return lane_->may_read_link(index) && receiver.peek_records(max_count, batch);
-  }
   if (interface_.has_value()) {
     max_count = std::min(max_count, NeighborCache::kMaxUnresolvedCount / 2);
+  }
+  if (lane_ != nullptr) {
+    return lane_->may_read_link(index, now) && !must_wait_for_neighbors(now) &&
+           receiver.peek_records(max_count, batch);
   }
   return (role_ == nullptr || role_->may_take_egress()) && !must_wait_for_neighbors(now) &&
          peek_link(links_[index], max_count, batch, now);
@@ -163,6 +172,11 @@ bool Attachment::peek_egress(size_t index, size_t max_count, RecordBatch& batch,
 bool Attachment::write_batch(size_t index, const RecordBatch& batch, Time now) {
   if (lane_ != nullptr && is_control_record(batch.bodies[0].size())) {
     lane_->handle_marker(index, batch.bodies[0]);
+    // The flows behind a marker may need many neighbors at once.
+    neighbor_wait_end_ = now + kNeighborWaitTimeout;
+  } else if (vxlan_lane_ != nullptr &&
+             !vxlan_lane_->get_tenant_state().prepare_egress(index, batch.bytes)) {
+    return false;
   } else if (lane_ != nullptr && !lane_->is_serving()) {
     counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN, batch.bodies.size());
   } else if (interface_.has_value()) {

@@ -3,7 +3,8 @@
 #include "gateway/attachment.h"
 #include "gateway/attachment_role.h"
 #include "gateway/control_frame.h"
-#include "gateway/lane.h"
+#include "gateway/stream_lane.h"
+#include "gateway/vxlan_lane.h"
 
 namespace zinnia {
 namespace {
@@ -24,17 +25,22 @@ void Attachment::handle_ingress(Bytes records, Time now) {
     admit_frames(records, now);
     return;
   }
+  const size_t control_size = vxlan_lane_ != nullptr ? kSourcePortRecordSize : kLaneRecordSize;
   size_t frames_size = 0;
   while (frames_size < records.size()) {
     const size_t body_size = load_be32(&records[frames_size]);
-    if (body_size != kLaneRecordSize) [[likely]] {
+    if (body_size != control_size) [[likely]] {
       frames_size += kRecordHeaderSize + body_size;
       continue;
     }
     admit_lane_frames(records.first(frames_size), now);
     records = records.subspan(std::exchange(frames_size, 0));
-    lane_->handle_client_record(take_record(records));
-    follow_lane_session();
+    if (vxlan_lane_ != nullptr) {
+      vxlan_lane_->set_source_port(load_be16(take_record(records).data()));
+    } else {
+      stream_lane_->handle_client_record(take_record(records));
+      follow_lane_session();
+    }
   }
   admit_lane_frames(records, now);
 }
@@ -43,7 +49,7 @@ void Attachment::admit_lane_frames(Bytes records, Time now) {
   if (records.empty()) {
     return;
   }
-  if (lane_->is_serving()) {
+  if (vxlan_lane_ != nullptr ? vxlan_lane_->accept_ingress(now) : lane_->is_serving()) {
     lane_->share_usage(admit_frames(records, now), policer_);
     return;
   }
@@ -51,7 +57,9 @@ void Attachment::admit_lane_frames(Bytes records, Time now) {
   counters_.packets_in += count;
   counters_.bytes_in += records.size() - count * kRecordHeaderSize;
   counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN, count);
-  lane_->report_dropped_ingress();
+  if (stream_lane_ != nullptr) {
+    stream_lane_->report_dropped_ingress();
+  }
 }
 
 IngressUsage Attachment::admit_frames(Bytes records, Time now) {
@@ -76,7 +84,8 @@ IngressUsage Attachment::admit_frames(Bytes records, Time now) {
       usage.byte_count += frame.size();
       if (links_.empty()) {
         role_->hold_frame(frame, now);
-      } else if (filter_ingress(frame, now)) {
+      } else if (filter_ingress(frame, now) &&
+                 (vxlan_lane_ == nullptr || vxlan_lane_->admit_frame(frame, now))) {
         offer_ingress(frame, now);
       }
     }
@@ -156,7 +165,8 @@ void Attachment::enter_link(LinkSender& sender, Bytes frame, Time now) {
 }
 
 Time Attachment::get_earliest_arrival(Time now) const {
-  return std::min(get_pause_begin(now), backlog_.get_earliest_arrival(now));
+  return std::min({get_pause_begin(now), backlog_.get_earliest_arrival(now),
+                   vxlan_lane_ != nullptr ? vxlan_lane_->get_hold_time() : now});
 }
 
 Time Attachment::get_pause_begin(Time now) const {

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <bitset>
-
-#include "base/failover_timeouts.h"
-#include "base/lane_record.h"
+#include "base/gateway_timeouts.h"
 #include "gateway/attachment_links.h"
 #include "gateway/ingress_policer.h"
 #include "link/gateway_message.h"
+#include "link/lane_marker.h"
 
 namespace zinnia {
 
@@ -18,78 +16,74 @@ class SavedLane;
 const proto::EndpointGroup::Member* find_lane(const proto::AttachmentUpdate& update,
                                               const Incarnation& incarnation);
 
-// One gateway process's part of an all-active attachment. Each client connection is a *session*,
-// with links of its own, which each shard admits and evicts alone. See journal/lane-records.md.
+// One gateway process's part of an all-active attachment. It runs one *session* at a time, with
+// links of its own, which each shard admits and evicts alone. This class has the dealings with the
+// shards, and StreamLane and VxlanLane have those with the tenant. See journal/lane-records.md.
 //
-//   Idle --open--> Joining --admitted by all--> Started <--drain--> Stopped
-//                     |                            |                   |
-//                     +----------------------------+-------------------+
-//                       | the connection ends         | an eviction, or the drain is finished
-//                       v                             v
-//                    Closing --ingress delivered--> Leaving --evicted by all--> Idle
+//   Idle --> Joining --> Started <--drain--> Stopped
+//               |           |                   |
+//               +-----------+-------------------+
+//                 |                           |
+//                 v                           v
+//              Closing -------------------> Leaving --evicted by all--> Idle
 //
-// The owner keeps the links equal to build_link_end(), and writes get_output() to the client before
-// any further frame.
+// The owner keeps the links equal to build_link_end().
 class Lane {
  public:
+  using Assignment = proto::GatewayMessage::LaneAssignment;
+
   Lane(SliceContext& slice, const AttachmentLinks& links,
        const proto::EndpointGroup::Member& member)
       : slice_(slice), links_(links), id_(member.endpoint_id()), index_(member.index()) {}
+  Lane(const Lane&) = delete;
+  Lane& operator=(const Lane&) = delete;
+  virtual ~Lane() = default;
 
   EndpointId get_id() const { return id_; }
   // `group` has this lane.
-  void set_group(const proto::EndpointGroup& group);
+  virtual void set_group(const proto::EndpointGroup& group);
 
   // That of the links: the session, or zero once that has ended.
   uint32_t get_generation() const { return is_serving() || is_closing() ? session_ : 0; }
   // `port` is the link of the whole attachment.
   LinkEnd build_link_end(const LinkEnd& port) const;
   // Follows each AttachmentLinks::update_links().
-  void follow_links();
+  virtual void follow_links();
 
-  // Takes PortState::client_serial, before any record of a new connection.
-  void set_client(uint64_t client_serial);
-  // `body` has kLaneRecordSize.
-  void handle_client_record(Bytes body);
-  // Whether the connection belongs to the session. Frames are dropped otherwise.
   bool is_serving() const {
     return state_ == Status::STATE_JOINING || state_ == Status::STATE_STARTED ||
            state_ == Status::STATE_STOPPED;
   }
-  void report_dropped_ingress();
-  // Lane records for the client.
-  ByteVector& get_output() { return connection_.output; }
 
-  // False while the link waits at a MapMarker.
-  bool may_read_link(size_t index) const {
-    return shards_[index].released_version >= shards_[index].wait_version || !is_serving();
-  }
+  virtual bool may_read_link(size_t index, Time now) const = 0;
   // `body` is that of a control record. The port has taken all earlier packets of the link.
-  void handle_marker(size_t index, Bytes body);
+  virtual void handle_marker(size_t index, Bytes body) = 0;
 
-  void handle_assignment(const proto::GatewayMessage::LaneAssignment& assignment, Time now);
+  void handle_assignment(const Assignment& assignment, Time now);
   // Tells the other lanes what `policer` has admitted, once that matters to the contracted rate.
   void share_usage(const IngressUsage& usage, const IngressPolicer& policer);
 
-  // `has_held_ingress` is whether admitted frames are in no link yet. Returns the next deadline.
-  Time run_session(bool has_held_ingress, Time now);
+  // `has_held_ingress` is whether admitted frames wait for a new link. Returns the next deadline.
+  virtual Time run_session(bool has_held_ingress, Time now) = 0;
 
   // Returns true once after each change of add_status().
   bool take_status_change() { return std::exchange(has_status_change_, false); }
-  void add_status(proto::AttachmentStatus& status) const;
+  virtual void add_status(proto::AttachmentStatus& status) const;
 
-  // Returns false while frames wait behind a fence.
-  bool save_state(proto::SavedLane& saved) const;
+  // Returns false if a restart in place must wait.
+  virtual bool save_state(proto::SavedLane& saved) const;
   // The links are restored between these two.
-  void restore_session(const proto::SavedLane& saved);
-  void restore_progress(const proto::SavedLane& saved);
+  virtual void restore_session(const proto::SavedLane& saved);
+  virtual void restore_progress(const proto::SavedLane& saved, Time now);
 
- private:
+ protected:
   using Status = proto::LaneStatus;
+  using Report = proto::GatewayMessage::LaneReport;
 
   // The lane's dealings with one shard, on one link between two resets.
   struct Shard {
     bool is_admitted() const { return state != proto::LaneMap::STATE_EVICTED; }
+    bool is_marker_released() const { return released_version >= wait_version; }
 
     LinkStreamId stream{};
     // Of its primary.
@@ -100,79 +94,54 @@ class Lane {
     proto::LaneMap::State state = proto::LaneMap::STATE_EVICTED;
     bool has_evicted_session = false;
     uint32_t released_version = 0;
-    // Of the last MapMarker, which is confirmed when the client answers `barrier_number`.
+    int64_t poll_time_ns = 0;
+    // Of the last MapMarker.
     uint32_t marker_version = 0;
     uint32_t wait_version = 0;
-    uint32_t barrier_number = 0;
     uint32_t confirmed_version = 0;
-    // The end of the ingress that precedes Connection::started_flushes.
-    uint64_t flush_end = 0;
     // The primary has not answered the last report, or lacks a confirmation.
     bool needs_report = true;
-    int64_t poll_time_ns = 0;
     RetryTimer retry;
     Time report_time = Time::min();
   };
 
-  struct LostSession {
-    LaneRecord request;
-    // By link.
-    std::bitset<kMaxGroupSize> evictions;
-    // When the client is told not to wait for the remaining shards.
-    Time fence_time = kNever;
-  };
-
-  // What ends with the client's connection.
-  struct Connection {
-    enum class Stage : uint8_t { kUnopened, kAwaitingSession, kOpened };
-
-    // PortState::client_serial. A restart in place renumbers it, and leaves this absent.
-    std::optional<uint64_t> serial = 0;
-    Stage stage = Stage::kUnopened;
-    // How the client has violated the protocol. A static string.
-    std::string_view error;
-    ByteVector output;
-    uint32_t sent_barrier_number = 0;
-    uint32_t answered_barrier_number = 0;
-    // The former wait for Shard::flush_end, and the latter for their turn.
-    std::vector<LaneRecord> started_flushes;
-    std::vector<LaneRecord> queued_flushes;
-  };
+  // The link with `index` is new, or has started again.
+  virtual void reset_link_state(size_t index) = 0;
+  // Precedes the update of the shard's state, which it may prevent by returning false.
+  virtual bool accept_assignment(size_t index, const Assignment& assignment, Time now) = 0;
+  // A shard has evicted the session.
+  virtual void handle_eviction() = 0;
+  // Whether reports are repeated without waiting for get_report_interval().
+  virtual bool has_open_request(size_t index, Time now) const = 0;
+  virtual Duration get_report_interval() const = 0;
+  virtual void extend_report(size_t index, Report& report, Time now) const = 0;
 
   bool is_closing() const { return state_ == Status::STATE_CLOSING; }
   void set_state(Status::State state);
-  void send_record(const LaneRecord& record);
-  uint32_t send_barrier();
-  // Tells the client to close the connection.
-  void refuse_client(std::string_view error);
-  void handle_request(const LaneRecord& record);
-  void start_session();
-  void advance_state(bool has_held_ingress);
-  void follow_drain();
+  void begin_session();
+  void record_marker(size_t index, const MapMarker& marker);
+  static void confirm_marker(Shard& shard);
   bool has_followed_drain(const Shard& shard) const;
-  bool has_finished_drain(bool has_held_ingress) const;
-  void answer_flushes(bool has_held_ingress);
-  void add_lost_session(const LaneRecord& request);
-  Time answer_lost_sessions(Time now);
-  // A shard gets no frame that follows a fence record until it has evicted that record's session.
-  void apply_fences();
+  // No shard has a further packet for the draining lane.
+  bool has_ended_egress() const;
   static void schedule_report(Shard& shard);
-  bool awaits_shard(size_t index) const;
-  void send_report(size_t index) const;
   Time send_due_reports(Time now);
 
   SliceContext& slice_;
   const AttachmentLinks& links_;
   const EndpointId id_;
-  const uint32_t index_;
   Status::State state_ = Status::STATE_IDLE;
   uint32_t session_ = 0;
   bool is_draining_ = false;
   bool has_status_change_ = false;
   // By link.
   std::vector<Shard> shards_;
-  Connection connection_;
-  std::vector<LostSession> lost_sessions_;
+
+ private:
+  bool awaits_shard(size_t index, Time now) const;
+  void send_report(size_t index, Time now) const;
+
+  const uint32_t index_;
   IngressUsage unshared_usage_;
   proto::EndpointGroup group_;
 };

@@ -2,7 +2,7 @@
 #include "attachment/records.h"
 #include "gateway/attachment.h"
 #include "gateway/attachment_role.h"
-#include "gateway/lane.h"
+#include "gateway/vxlan_lane.h"
 #include "zinnia/restart.pb.h"
 
 namespace zinnia {
@@ -51,7 +51,11 @@ void Attachment::save_tenant_state(proto::SavedAttachment& saved) {
 }
 
 void Attachment::restore_tenant_state(const proto::SavedAttachment& saved, Time now) {
-  host_.restore_learned_state(id_, saved);
+  if (vxlan_lane_ != nullptr) {
+    vxlan_lane_->get_tenant_state().merge_path_mtus(saved);
+  } else {
+    host_.restore_learned_state(id_, saved);
+  }
   for (const auto& link : links_) {
     link->get_sender().get_reserve().inherit_extension_use(saved.reserve_extension_use());
   }
@@ -110,7 +114,7 @@ void Attachment::restore_state(const proto::SavedAttachment& saved, Time now) {
     start_view(end_.view, end_.generation);
   }
   if (lane_ != nullptr) {
-    lane_->restore_progress(saved.lane());
+    lane_->restore_progress(saved.lane(), now);
     follow_lane_session();
   }
   if (role_ != nullptr) {

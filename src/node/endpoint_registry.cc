@@ -174,8 +174,9 @@ void EndpointRegistry::apply_update(const proto::AttachmentUpdate& update) {
       if (captures == nullptr) {
         captures = std::make_unique<PacketCaptures>(context_.scheduler);
       }
-      slice->get_attachments()[id] = std::make_unique<Attachment>(
-          slice->get_context(), slice->get_transfers(), id, counters, *captures, host_, report_);
+      slice->get_attachments()[id] =
+          std::make_unique<Attachment>(slice->get_context(), slice->get_transfers(), id, counters,
+                                       *captures, host_, anycast_routes_, report_);
     }
     slice->find_attachment(id)->apply_update(update);
   }

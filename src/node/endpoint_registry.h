@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "gateway/anycast_route.h"
 #include "node/host.h"
 #include "node/hosted_slice.h"
 
@@ -59,6 +60,7 @@ class EndpointRegistry {
   Host& host_;
   proto::SwitchMessage& report_;
   StateReclaimer reclaimer_;
+  AnycastRoutes anycast_routes_;
   // Never forgotten, so that a late update cannot recreate an endpoint. Never iterated.
   absl::flat_hash_map<EndpointId, uint64_t> versions_;
   std::map<EndpointId, CounterRecord> records_;

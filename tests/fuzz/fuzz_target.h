@@ -27,6 +27,7 @@ extern const FuzzTarget kEntriesTarget;
 extern const FuzzTarget kAttachmentsTarget;
 extern const FuzzTarget kStreamTarget;
 extern const FuzzTarget kLanesTarget;
+extern const FuzzTarget kVxlanLanesTarget;
 extern const FuzzTarget kDatagramsTarget;
 extern const FuzzTarget kMessagesTarget;
 extern const FuzzTarget kCapacityTarget;

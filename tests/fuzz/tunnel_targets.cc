@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fuzz/fuzz_target.h"
+#include "fuzz/tunnel_targets.h"
 #include "link/session.h"
 #include "link/slice_cipher.h"
 #include "node/test_fabric.h"
@@ -190,39 +191,6 @@ void run_capacity_input(Bytes input) {
                   "the move proves its paths without edits");
 }
 
-// Delivers `datagram` to node `to` after passing each message of its first frame to `edit_message`.
-void inject_edited_messages(TestFabric& fabric, size_t to, Bytes datagram,
-                            const std::function<void(MessageType, ByteVector&)>& edit_message) {
-  ByteReader frames(datagram.subspan(sizeof(DatagramHeader)));
-  const bool is_session = read_frame_header(frames).type == FrameHeader::Type::kSession;
-  const auto edit_sections = [&](ByteVector& text) {
-    ByteReader sections(text);
-    ByteVector result;
-    append_bytes(result,
-                 sections.read_bytes(is_session ? 0 : sizeof(SessionOffer) - sizeof(PublicKey)));
-    while (!sections.is_empty()) {
-      auto header = sections.read_object<SliceSectionHeader>();
-      if (header.slice_id == SliceSectionHeader::kProbe) {
-        return;
-      }
-      ByteVector messages;
-      for (ByteReader reader(sections.read_bytes(header.size)); !reader.is_empty();) {
-        const auto [type, size] = reader.read_object<MessageHeader>();
-        ByteVector body;
-        append_bytes(body, reader.read_bytes(size));
-        edit_message(type, body);
-        append_object(messages, MessageHeader{type, static_cast<uint16_t>(body.size())});
-        append_bytes(messages, body);
-      }
-      header.size = static_cast<uint16_t>(messages.size());
-      append_object(result, header);
-      append_bytes(result, messages);
-    }
-    text = std::move(result);
-  };
-  fabric.inject_datagram(to, edit_datagram(TestFabric::get_address(to), datagram, edit_sections));
-}
-
 // A step's control byte selects a message: the remainder of a division by kMessageTypeCount is its
 // type, and the quotient is the number of earlier messages of that type.
 class MessageEditor {
@@ -368,8 +336,8 @@ std::vector<ByteVector> make_time_seeds() {
 
 constexpr int kFirstGatewayKind = proto::GatewayMessage::kQuery;
 constexpr int kGatewayKindCount = proto::GatewayMessage::kStandbyUpdate - kFirstGatewayKind + 1;
-// lane_target.cc covers these.
-constexpr int kLaneKindCount = 3;
+// lane_target.cc and vxlan_lane_target.cc cover these.
+constexpr int kLaneKindCount = 4;
 
 // Runs a move of both attachments, one whose target is lost, a takeover, and an outage of the
 // vswitch. A step's control byte selects a message as in MessageEditor, by its kind. Its bytes are
@@ -485,6 +453,38 @@ std::vector<ByteVector> make_message_seeds() {
 }
 
 }  // namespace
+
+void inject_edited_messages(TestFabric& fabric, size_t to, Bytes datagram,
+                            const std::function<void(MessageType, ByteVector&)>& edit_message) {
+  ByteReader frames(datagram.subspan(sizeof(DatagramHeader)));
+  const bool is_session = read_frame_header(frames).type == FrameHeader::Type::kSession;
+  const auto edit_sections = [&](ByteVector& text) {
+    ByteReader sections(text);
+    ByteVector result;
+    append_bytes(result,
+                 sections.read_bytes(is_session ? 0 : sizeof(SessionOffer) - sizeof(PublicKey)));
+    while (!sections.is_empty()) {
+      auto header = sections.read_object<SliceSectionHeader>();
+      if (header.slice_id == SliceSectionHeader::kProbe) {
+        return;
+      }
+      ByteVector messages;
+      for (ByteReader reader(sections.read_bytes(header.size)); !reader.is_empty();) {
+        const auto [type, size] = reader.read_object<MessageHeader>();
+        ByteVector body;
+        append_bytes(body, reader.read_bytes(size));
+        edit_message(type, body);
+        append_object(messages, MessageHeader{type, static_cast<uint16_t>(body.size())});
+        append_bytes(messages, body);
+      }
+      header.size = static_cast<uint16_t>(messages.size());
+      append_object(result, header);
+      append_bytes(result, messages);
+    }
+    text = std::move(result);
+  };
+  fabric.inject_datagram(to, edit_datagram(TestFabric::get_address(to), datagram, edit_sections));
+}
 
 const FuzzTarget kDatagramsTarget = {"datagrams", run_datagram_input, make_datagram_seeds, 20000};
 const FuzzTarget kMessagesTarget = {"messages", run_message_input, make_message_seeds, 500};

@@ -138,7 +138,7 @@ void TestGateway::create_attachment() {
   attachment.reset();
   attachment =
       std::make_unique<Attachment>(slice.context, transfers_, kAttachmentId, slice.counters,
-                                   captures_, static_cast<PortHost&>(*this), report_);
+                                   captures_, static_cast<PortHost&>(*this), routes_, report_);
 }
 
 void TestGateway::publish_update() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/lane_record.h"
+#include "gateway/anycast_route.h"
 #include "gateway/attachment.h"
 #include "link/test_network.h"
 #include "zinnia/gateway.pb.h"
@@ -88,6 +89,7 @@ class TestGateway : private PortHost {
 
   RangeTransfers transfers_{slice.context};
   PacketCaptures captures_{slice.local.scheduler};
+  AnycastRoutes routes_;
   proto::SwitchMessage report_;
   uint64_t client_serial_ = 1;
   bool is_egress_blocked_ = false;

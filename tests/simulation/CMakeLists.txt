@@ -34,7 +34,10 @@ add_test(NAME simulation.SeededSampleWithShardedRouters
          COMMAND zinnia-simulator --shards --routers --seeds 8 --jobs ${job_count} --keep-going)
 add_test(NAME simulation.SeededSampleWithLanes
          COMMAND zinnia-simulator --lanes --seeds 30 --jobs ${job_count} --keep-going)
-set_tests_properties(simulation.SeededSampleWithLanes
+add_test(NAME simulation.SeededSampleWithVxlanLanes
+         COMMAND zinnia-simulator --vxlan-lanes --moves 20 --seeds 30 --jobs ${job_count}
+                 --keep-going)
+set_tests_properties(simulation.SeededSampleWithLanes simulation.SeededSampleWithVxlanLanes
                      simulation.SeededSample simulation.SeededSampleWithStandbys
                      simulation.SeededSampleWithRouters simulation.MovesAddNoLoss
                      simulation.SeededSampleWithSiteDiversity

@@ -11,14 +11,12 @@ class LaneRun : public LaneSimulation {
  public:
   LaneRun(const RunOptions& run_options, const LaneOptions& options)
       : LaneSimulation(run_options, options) {
-    // Each lane record is a phase of some lane change.
+    // Each lane record or change of a route is a phase of some lane change.
     for (LaneClient& client : clients) {
-      client.record_observer = [this](const LaneRecord&) {
-        if (random_.draw_boolean(environment.profile.targeted_fault_probability)) {
-          environment.schedule_action(random_.draw_duration(500us),
-                                      [this] { inject_random_fault(); });
-        }
-      };
+      client.record_observer = [this](const LaneRecord&) { target_phase(); };
+    }
+    if (underlay != nullptr) {
+      underlay->route_observer = [this] { target_phase(); };
     }
   }
 
@@ -26,7 +24,7 @@ class LaneRun : public LaneSimulation {
     start_traffic(random_.draw_scaled_duration(200us, 2ms));
     for (uint64_t count = 0; count < request_count && !environment.is_stopped(); ++count) {
       submit_random_request();
-      environment.run_for(random_.draw_scaled_duration(1ms, 200ms));
+      environment.run_for(random_.draw_scaled_duration(1ms, time_scale_ * 200ms));
       if (random_.draw_boolean(0.2)) {
         inject_random_fault();
       }
@@ -36,6 +34,13 @@ class LaneRun : public LaneSimulation {
   }
 
  private:
+  void target_phase() {
+    if (random_.draw_boolean(environment.profile.targeted_fault_probability)) {
+      environment.schedule_action(random_.draw_duration(time_scale_ * 500us),
+                                  [this] { inject_random_fault(); });
+    }
+  }
+
   size_t draw_gateway_index() { return random_.draw_index(environment.profile.gateway_count); }
   SimulatedSwitch& draw_host() { return get_host(random_.draw_index(LaneOptions{}.host_count)); }
   PathDirection draw_direction() {
@@ -54,12 +59,13 @@ class LaneRun : public LaneSimulation {
           random_.draw_element(list_shard_views(get_slice_view()))->name());
       request.mutable_move()->set_to(draw_host().name);
       submit_operation(request);
-    } else if (std::ranges::count(clients[0].list_started_lanes(), index) == 0) {
+    } else if (std::ranges::count(list_used_lanes(), index) == 0) {
       uncordon_gateway(index);
     } else {
       drain_gateway(index);
       if (run_until([&] { return is_safe_to_stop(index); },
-                    random_.draw_scaled_duration(1ms, 500ms))) {
+                    underlay != nullptr ? random_.draw_duration(3s)
+                                        : random_.draw_scaled_duration(1ms, 500ms))) {
         ++environment.counters["gateway_drains"];
       } else if (random_.draw_boolean(environment.profile.cancel_probability)) {
         cancel_last_operation();
@@ -82,6 +88,13 @@ class LaneRun : public LaneSimulation {
         return create_path_fault(cluster, kCut, {&gateway}, {&host}, draw_direction());
       }
       default:
+        if (underlay != nullptr) {
+          return create_path_fault(cluster, kDatagramCut, {&gateway},
+                                   cluster.list_processes([&](const Process& process) {
+                                     return process.index >= environment.profile.gateway_count;
+                                   }),
+                                   draw_direction());
+        }
         return {"reset of a connection to " + gateway.name, [this, index](int step) {
                   LaneClient& client = clients[random_.draw_index(2)];
                   if (step > 0) {
@@ -95,7 +108,7 @@ class LaneRun : public LaneSimulation {
   Fault draw_other_fault() {
     SimulatedSwitch& host = draw_host();
     SimulatedController& controller = *random_.draw_element(cluster.controllers);
-    switch (random_.draw_index(6)) {
+    switch (random_.draw_index(underlay != nullptr ? 8 : 6)) {
       case 0:
         return std::exchange(has_crashed_host_, true) ? create_pause(host)
                                                       : create_crash(cluster, {&host});
@@ -108,6 +121,18 @@ class LaneRun : public LaneSimulation {
         return create_blocked_egress(get_gateway(draw_gateway_index()));
       case 4:
         return create_crash(cluster, {&controller}, random_.draw_boolean(0.5));
+      case 6: {
+        SimulatedSwitch& gateway = get_gateway(draw_gateway_index());
+        SimulatedSwitch& other =
+            get_gateway((gateway.index + 1) % environment.profile.gateway_count);
+        return create_path_fault(cluster, kDatagramCut, {&gateway}, {&other}, draw_direction());
+      }
+      case 7: {
+        SimulatedSwitch& gateway = get_gateway(draw_gateway_index());
+        return {"restart in place of " + gateway.name, [&gateway](int /*step*/) {
+                  gateway.post_action([&gateway] { gateway.restart_in_place(); });
+                }};
+      }
       default:
         return create_path_fault(cluster, kControlDelay,
                                  {random_.draw_element(cluster.switches).get()},
@@ -138,13 +163,16 @@ class LaneRun : public LaneSimulation {
   }
 
   Random& random_ = environment.random;
+  // The changes of VXLAN lanes take longer.
+  const int time_scale_ = underlay != nullptr ? 10 : 1;
   bool has_crashed_host_ = false;
   bool are_faults_stopped_ = false;
 };
 
 }  // namespace
 
-RunResult run_with_lanes(const RunOptions& options, uint64_t request_count, bool has_transfers) {
+RunResult run_with_lanes(const RunOptions& options, uint64_t request_count, bool has_transfers,
+                         bool uses_vxlan) {
   Random random(options.seed);
   LaneOptions lane_options{.gateway_count = random.draw_integer(2, 4),
                            .max_client_delay = random.draw_option<Duration>({100us, 2ms, 50ms}),
@@ -152,6 +180,16 @@ RunResult run_with_lanes(const RunOptions& options, uint64_t request_count, bool
   lane_options.profile.has_transfers = has_transfers;
   lane_options.shard_counts.resize(random.draw_integer(1, 2));
   std::ranges::generate(lane_options.shard_counts, [&] { return random.draw_integer(1, 3); });
+  if (uses_vxlan) {
+    lane_options.anycast = {
+        .max_skew = random.draw_option<Duration>({100us, 4500us}),
+        .max_machine_delay = random.draw_option<Duration>({50us, 20ms}),
+        .max_convergence_time = random.draw_option<Duration>({1ms, 100ms, 800ms})};
+    lane_options.new_flow_probability = random.draw_option({0.0, 0.05, 0.5});
+    if (random.draw_boolean(0.5)) {
+      lane_options.max_arp_delay = random.draw_option<Duration>({1ms, 100ms});
+    }
+  }
   LaneRun run(options, lane_options);
   run.environment.write_trace("seed {}: shards {}, {}", options.seed,
                               fmt::join(lane_options.shard_counts, "+"),

@@ -1,5 +1,8 @@
 #include "simulation/lane_simulation.h"
 
+#include "attachment/neighbor_message.h"
+#include "attachment/records.h"
+#include "packet/address_hash.h"
 #include "simulation/slice_specs.h"
 #include "simulation/tenant_frame.h"
 #include "spec/shard_names.h"
@@ -9,6 +12,10 @@ namespace {
 
 // A suspicion or a keepalive may end a session this long after its fault.
 constexpr Duration kEvictionSettlingTime = 1500ms;
+// A gateway changes its route at most once in this time, and repeats an ARP request after it.
+constexpr Duration kRouteSettlingTime = 1s;
+constexpr MacAddress kGatewayMac{2, 0, 0, 0, 0, 0xaa};
+constexpr MacAddress kHostMac{2, 0, 0, 0, 0, 0xbb};
 
 proto::SliceSpec build_slice_spec(const LaneOptions& options) {
   proto::SliceSpec spec;
@@ -19,10 +26,23 @@ proto::SliceSpec build_slice_spec(const LaneOptions& options) {
     proto::AttachmentSpec& attachment = *spec.add_attachments();
     attachment.set_name(name);
     attachment.set_all_active(true);
-    attachment.mutable_stream()->set_listen("unix:/run/" + name);
+    if (options.anycast.has_value()) {
+      attachment.mutable_vxlan()->set_listen("172.16.0.1:4789");
+      attachment.mutable_vxlan()->set_remote("172.16.1.1");
+      attachment.mutable_vxlan()->set_vni(spec.attachments_size());
+      attachment.mutable_vxlan()->set_mtu(kMaxFrameSize);
+      attachment.set_queue_delay_ms(options.queue_delay_ms);
+    } else {
+      attachment.mutable_stream()->set_listen("unix:/run/" + name);
+    }
     for (size_t index = 0; index < options.gateway_count; ++index) {
       attachment.add_gateways(format_switch_name(index));
     }
+  }
+  if (options.max_arp_delay.has_value()) {
+    spec.mutable_attachments(0)->add_addresses("10.255.0.1/8");
+    spec.mutable_attachments(0)->set_mac_address(
+        fmt::format("{:02x}", fmt::join(kGatewayMac, ":")));
   }
   spec.add_links()->set_from("lan");
   for (const uint32_t shard_count : options.shard_counts) {
@@ -57,7 +77,11 @@ Profile build_profile(const LaneOptions& options) {
 }  // namespace
 
 LaneSimulation::LaneSimulation(const RunOptions& run_options, const LaneOptions& options)
-    : environment(run_options, build_profile(options)) {
+    : environment(run_options, build_profile(options)), options_(options) {
+  if (options.anycast.has_value()) {
+    underlay = std::make_unique<AnycastUnderlay>(
+        cluster, *options.anycast, std::bind_front(&LaneSimulation::receive_frame, this));
+  }
   const Slice& slice = cluster.slices[0];
   // The switches must have registered, and the store may lose a write.
   for (int count = 0; count < 20 && !slice.is_created(); ++count) {
@@ -67,7 +91,7 @@ LaneSimulation::LaneSimulation(const RunOptions& run_options, const LaneOptions&
         });
     environment.run_for(100ms);
   }
-  for (const size_t side : {0, 1}) {
+  for (size_t side = 0; side < 2 && underlay == nullptr; ++side) {
     clients.emplace_back(
         cluster, slice.get_attachment_id(side), options.max_client_delay,
         [this](Bytes frame, size_t lane) { packets[read_tag(frame).sequence].ingress_lane = lane; },
@@ -101,13 +125,46 @@ void LaneSimulation::schedule_packet(uint64_t traffic_version, Duration interval
 
 void LaneSimulation::send_packet(uint32_t flow_index) {
   const uint16_t side = flow_index % 2;
-  const FlowTuple tuple{0x0a000001 + flow_index, 0xc0000201, 1000, 80};
+  if (delivered_ends_[flow_index] == sent_ends_[flow_index] &&
+      environment.random.draw_boolean(options_.new_flow_probability)) {
+    ++flow_generations_[flow_index];
+  }
+  const uint32_t host_index = flow_index + kFlowCount * flow_generations_[flow_index];
+  const FlowTuple tuple{0x0a000001 + host_index, 0xc0000201, 1000, 80};
   ByteVector record;
   append_frame_record(
       side == 0 ? tuple : tuple.get_reverse(), {0, side, static_cast<uint32_t>(packets.size())},
       environment.random.draw_option({kMinFrameSize, kMinFrameSize, kMaxFrameSize}), record);
   packets.push_back({flow_index, environment.get_time()});
-  clients[side].send_frame(flow_index, std::move(record));
+  sent_ends_[flow_index] = packets.size();
+  if (underlay != nullptr) {
+    store(&record[kRecordHeaderSize], kGatewayMac);
+    packets.back().ingress_lane =
+        underlay->send_frame(cluster.slices[0].get_attachment_id(side), host_index, record);
+  } else {
+    clients[side].send_frame(flow_index, std::move(record));
+  }
+}
+
+void LaneSimulation::receive_frame(EndpointId attachment_id, Bytes frame, size_t gateway_index) {
+  PacketView view;
+  const std::optional<NeighborMessage> message =
+      parse_constant_frame(frame, view) ? parse_neighbor_message(view) : std::nullopt;
+  if (!message.has_value()) {
+    if (!frame_filter(frame)) {
+      check_delivery(attachment_id == cluster.slices[0].get_attachment_id(0) ? 0 : 1, frame,
+                     gateway_index);
+    }
+  } else if (message->is_request && message->sender != message->target) {
+    ++environment.counters["arp_requests"];
+    ByteVector record;
+    append_record(record, make_neighbor_frame({false, message->target, kHostMac, message->sender},
+                                              kGatewayMac));
+    environment.schedule_action(
+        environment.random.draw_duration(options_.max_arp_delay.value_or(0s)), [=, this] {
+          underlay->send_frame(attachment_id, environment.random.draw_index(kFlowCount), record);
+        });
+  }
 }
 
 void LaneSimulation::check_delivery(size_t side, Bytes frame, size_t gateway_index) {
@@ -141,9 +198,13 @@ bool LaneSimulation::run_until(const std::function<bool()>& condition, Duration 
   return true;
 }
 
+std::vector<size_t> LaneSimulation::list_used_lanes(size_t side) const {
+  return underlay != nullptr ? underlay->list_next_hops() : clients[side].list_started_lanes();
+}
+
 bool LaneSimulation::wait_for_lanes(const std::vector<size_t>& gateway_indexes) {
   return run_until([&] {
-    return std::ranges::count(clients, gateway_indexes, &LaneClient::list_started_lanes) == 2;
+    return list_used_lanes(0) == gateway_indexes && list_used_lanes(1) == gateway_indexes;
   });
 }
 
@@ -204,7 +265,8 @@ void LaneSimulation::inject_lane_fault(Fault fault, Duration duration) {
 void LaneSimulation::close_fault_window() {
   const Time now = environment.get_time();
   last_fault_time_ = cluster.active_fault_count > 0 ? now : last_fault_time_;
-  if (now >= last_fault_time_ + kEvictionSettlingTime) {
+  if (now >=
+      last_fault_time_ + kEvictionSettlingTime + (underlay != nullptr ? kRouteSettlingTime : 0s)) {
     fault_windows_.back().latest = now;
   } else {
     environment.schedule_action(kTickInterval, [this] { close_fault_window(); });
@@ -235,9 +297,7 @@ bool LaneSimulation::wait_for_convergence() {
   const size_t gateway_count = environment.profile.gateway_count;
   const auto has_converged = [&] {
     return get_slice_view().health() == proto::HEALTH_PROTECTED &&
-           std::ranges::all_of(clients, [&](const LaneClient& client) {
-             return client.list_started_lanes().size() == gateway_count;
-           });
+           list_used_lanes(0).size() == gateway_count && list_used_lanes(1).size() == gateway_count;
   };
   for (int count = 0; count < 60 && !run_until(has_converged, 1s); ++count) {
     for (size_t index = 0; index < gateway_count; ++index) {
@@ -248,9 +308,8 @@ bool LaneSimulation::wait_for_convergence() {
     proto::SliceView view = get_slice_view();
     view.clear_spec();
     environment.report_violation("convergence", "the clients use lanes [{}] and [{}] of {}",
-                                 fmt::join(clients[0].list_started_lanes(), ","),
-                                 fmt::join(clients[1].list_started_lanes(), ","),
-                                 view.ShortDebugString());
+                                 fmt::join(list_used_lanes(0), ","),
+                                 fmt::join(list_used_lanes(1), ","), view.ShortDebugString());
   }
   return has_converged();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/time_interval.h"
+#include "simulation/anycast_underlay.h"
 #include "simulation/checkers/replica_checker.h"
 #include "simulation/faults.h"
 #include "simulation/lane_client.h"
@@ -14,6 +15,13 @@ struct LaneOptions {
   // Between a client and a gateway.
   Duration max_client_delay = 2ms;
   size_t host_count = 5;
+  // Present for VXLAN lanes, to which the next three apply.
+  std::optional<AnycastOptions> anycast;
+  // That a flow without a packet in flight is replaced by one of another host and source port.
+  double new_flow_probability = 0;
+  // If present, `lan` is routed, and its hosts answer ARP requests within this time.
+  std::optional<Duration> max_arp_delay;
+  uint32_t queue_delay_ms = 0;
   // The simulation fills in the locations and the slice.
   Profile profile;
 };
@@ -51,6 +59,8 @@ class LaneSimulation {
   void send_packet(uint32_t flow_index);
   // Returns false after `timeout`.
   bool run_until(const std::function<bool()>& condition, Duration timeout = 30s);
+  // The indexes of the gateways to which the tenant of `side` sends.
+  std::vector<size_t> list_used_lanes(size_t side = 0) const;
   // Waits until both clients send to exactly these gateways.
   bool wait_for_lanes(const std::vector<size_t>& gateway_indexes);
 
@@ -71,24 +81,32 @@ class LaneSimulation {
 
   Environment environment;
   Cluster cluster{environment};
-  // By side.
+  // Stream lanes have a client for each side, and VXLAN lanes the underlay.
   std::deque<LaneClient> clients;
+  std::unique_ptr<AnycastUnderlay> underlay;
+  // Returns true for a frame from the underlay that the checker must ignore.
+  std::function<bool(Bytes frame)> frame_filter = [](Bytes) { return false; };
   // By sequence number.
   std::vector<Packet> packets;
 
  private:
   void schedule_packet(uint64_t traffic_version, Duration interval);
+  void receive_frame(EndpointId attachment_id, Bytes frame, size_t gateway_index);
   void check_delivery(size_t side, Bytes frame, size_t gateway_index);
   void close_fault_window();
   void check_losses();
   bool wait_for_convergence();
 
+  const LaneOptions options_;
   ReplicaChecker replicas_{cluster};
   uint64_t traffic_version_ = 0;
   uint64_t request_count_ = 0;
   uint64_t operation_id_ = 0;
-  // By flow: the end of the delivered sequence numbers.
+  // By flow: the ends of the sent and the delivered sequence numbers.
+  std::array<uint32_t, kFlowCount> sent_ends_{};
   std::array<uint32_t, kFlowCount> delivered_ends_{};
+  // By flow: how often it has been replaced.
+  std::array<uint32_t, kFlowCount> flow_generations_{};
   std::vector<TimeInterval> fault_windows_;
   Time last_fault_time_{};
 };

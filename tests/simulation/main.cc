@@ -11,7 +11,7 @@ namespace {
 
 constexpr size_t kMaxListedSeeds = 10;
 // By RunVariant.
-constexpr std::array kVariantFlags{"", " --standbys", " --routers", " --lanes"};
+constexpr std::array kVariantFlags{"", " --standbys", " --routers", " --lanes", " --vxlan-lanes"};
 // By Sharding.
 constexpr std::array kShardingFlags{"", " --shards", " --transfers"};
 
@@ -36,8 +36,9 @@ struct Summary {
 RunResult run_seed(const ProgramOptions& options, uint64_t seed) {
   RunOptions run = options.run;
   run.seed = seed;
-  if (options.variant == RunVariant::kLanes) {
-    return run_with_lanes(run, options.move_count, options.sharding == Sharding::kSplitsAndMerges);
+  if (options.variant == RunVariant::kLanes || options.variant == RunVariant::kVxlanLanes) {
+    return run_with_lanes(run, options.move_count, options.sharding == Sharding::kSplitsAndMerges,
+                          options.variant == RunVariant::kVxlanLanes);
   }
   return options.compares_moves ? compare_with_and_without_moves(run)
                                 : run_with_faults(run, options.move_count, options.variant,
@@ -141,6 +142,11 @@ int run_program(int argument_count, char** arguments) {
          "--lanes", [&] { options.variant = RunVariant::kLanes; },
          "Drain and add the gateways of one slice with all-active attachments")
       ->excludes("--compare-moves", "--standbys", "--routers", "--site-diversity", "--shards");
+  app.add_flag_callback(
+         "--vxlan-lanes", [&] { options.variant = RunVariant::kVxlanLanes; },
+         "Like --lanes, with VXLAN behind a router with ECMP")
+      ->excludes("--compare-moves", "--standbys", "--routers", "--site-diversity", "--shards",
+                 "--lanes");
   app.add_flag("--keep-going", options.run.continues_after_violation, "Continue after a violation");
   CLI11_PARSE(app, argument_count, arguments);
   // A child process must inherit no buffered output.

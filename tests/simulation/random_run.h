@@ -21,6 +21,7 @@ enum class RunVariant {
   kRouters,
   // See run_with_lanes().
   kLanes,
+  kVxlanLanes,
 };
 
 enum class Sharding { kNone, kFixed, kSplitsAndMerges };
@@ -32,8 +33,8 @@ RunResult run_with_faults(const RunOptions& options, uint64_t move_count, RunVar
                           bool has_site_diversity = false, Sharding sharding = Sharding::kNone);
 
 // Runs `request_count` drains, uncordons and moves in a LaneSimulation, on the seed's network.
-RunResult run_with_lanes(const RunOptions& options, uint64_t request_count,
-                         bool has_transfers = false);
+RunResult run_with_lanes(const RunOptions& options, uint64_t request_count, bool has_transfers,
+                         bool uses_vxlan);
 
 // Runs the seed's traffic, bursts, slow readers and narrow links without and with moves. Each move
 // may need only the further room in the ingress queues that one round trip plus 3 ms fills.

@@ -5,6 +5,7 @@
 #include "simulation/cluster.h"
 #include "simulation/tenant_frame.h"
 #include "spec/attachment_spec.h"
+#include "zinnia/restart.pb.h"
 
 namespace zinnia::simulation {
 namespace {
@@ -40,7 +41,7 @@ const Replica* SimulatedSwitch::find_replica(EndpointId vswitch_id) const {
   return vswitch != nullptr ? vswitch->get_replica() : nullptr;
 }
 
-void SimulatedSwitch::handle_start() {
+void SimulatedSwitch::create_node() {
   NodeOptions options{.address = get_address(),
                       .datagram_size = environment_.profile.datagram_size,
                       .machine = format_machine_name(machine),
@@ -48,9 +49,30 @@ void SimulatedSwitch::handle_start() {
   options.logs_router_literals = environment_.profile.logs_router_literals;
   std::ranges::copy(environment_.random.draw_bytes(options.session_secret.size()),
                     options.session_secret.begin());
-  incarnation_ = environment_.random.draw_bytes(options.incarnation.size());
+  if (!is_restarting_) {
+    incarnation_ = environment_.random.draw_bytes(options.incarnation.size());
+  }
   std::ranges::copy(incarnation_, options.incarnation.begin());
   node_ = std::make_unique<Node>(options, static_cast<Host&>(*this), cluster_.allocator);
+}
+
+bool SimulatedSwitch::restart_in_place() {
+  proto::SavedGateway saved;
+  node_->poll(read_clock());
+  if (!node_->save_state(saved).ok()) {
+    return false;
+  }
+  environment_.write_trace("{} restarts in place", name);
+  ++environment_.counters["restarts_in_place"];
+  is_restarting_ = true;
+  create_node();
+  is_restarting_ = false;
+  node_->restore_state(saved, read_clock());
+  return true;
+}
+
+void SimulatedSwitch::handle_start() {
+  create_node();
   for (size_t controller_index = 0; controller_index < kControllerCount; ++controller_index) {
     start_timer(environment_.random.draw_duration(2ms),
                 [this, controller_index] { open_connection(controller_index); });
@@ -63,6 +85,9 @@ void SimulatedSwitch::handle_crash(bool is_silent) {
   cluster_.notify_observers(&Observer::handle_crash, *this);
   for (auto& [id, port] : open_attachments_) {
     port.lane_client = is_silent ? nullptr : port.lane_client;
+  }
+  if (anycast_ports != nullptr && is_silent) {
+    anycast_ports->handle_power_loss();
   }
   node_.reset();
   for (size_t controller_index = 0; controller_index < kControllerCount; ++controller_index) {
@@ -114,12 +139,30 @@ absl::Status SimulatedSwitch::open_attachment(EndpointId id, const proto::Attach
   open_attachments_[id] = {spec.has_vxlan(),
                            is_movable(spec) ? PortMode::kStandby : PortMode::kActive};
   open_attachments_[id].client_serial = spec.all_active() ? 0 : 1;
-  return absl::OkStatus();
+  return anycast_ports != nullptr ? anycast_ports->open_attachment(id, spec) : absl::OkStatus();
 }
 
 void SimulatedSwitch::close_attachment(EndpointId id) {
+  if (is_restarting_) {
+    return;
+  }
+  if (anycast_ports != nullptr) {
+    anycast_ports->close_attachment(id);
+  }
   if (const auto port = open_attachments_.extract(id); port && port.mapped().lane_client) {
     port.mapped().lane_client({});
+  }
+}
+
+void SimulatedSwitch::save_learned_state(EndpointId id, proto::SavedAttachment& saved) const {
+  if (anycast_ports != nullptr) {
+    anycast_ports->save_learned_state(id, saved);
+  }
+}
+
+void SimulatedSwitch::restore_learned_state(EndpointId id, const proto::SavedAttachment& saved) {
+  if (anycast_ports != nullptr) {
+    anycast_ports->restore_learned_state(id, saved);
   }
 }
 
@@ -206,6 +249,9 @@ void SimulatedSwitch::send_ingress(EndpointId id, Bytes records) {
 EgressResult SimulatedSwitch::write_egress(EndpointId id, Bytes records) {
   if (egress_block_count_ > 0) {
     return EgressResult::kBlocked;
+  }
+  if (anycast_ports != nullptr) {
+    return anycast_ports->write_egress(id, records);
   }
   if (const Port& port = open_attachments_.at(id); port.client_serial == 0) {
     return EgressResult::kDown;

@@ -14,6 +14,12 @@ namespace zinnia::simulation {
 
 class Cluster;
 
+// The ports of one gateway's VXLAN lanes.
+class AnycastPorts : public PortHost {
+ public:
+  virtual void handle_power_loss() = 0;
+};
+
 // A production Node with the part of the switch daemon that surrounds it.
 class SimulatedSwitch : public Process, private Host {
  public:
@@ -23,6 +29,9 @@ class SimulatedSwitch : public Process, private Host {
   void handle_control_message(size_t controller_index, ConnectionId connection,
                               const proto::ControllerMessage& message);
   void handle_connection_reset(size_t controller_index, ConnectionId connection);
+
+  // Runs in an action posted to this gateway. Returns false if the node refuses it.
+  bool restart_in_place();
 
   // Resets the connection at both ends.
   void close_connection(size_t controller_index);
@@ -54,6 +63,8 @@ class SimulatedSwitch : public Process, private Host {
   // Differs for each start, so that a SwitchView shows which process is registered.
   uint64_t get_memory_capacity() const { return (uint64_t{64} << 30) + get_start_count(); }
 
+  // If present, it operates all ports of this gateway.
+  AnycastPorts* anycast_ports = nullptr;
   // The active faults that limit the tenants' reading to Profile::slow_reader_bytes_per_s.
   int slow_reader_count = 0;
   // Reported as PortState::unread_since.
@@ -84,7 +95,17 @@ class SimulatedSwitch : public Process, private Host {
   PortState get_port_state(EndpointId id) const override;
   EgressResult write_egress(EndpointId id, Bytes records) override;
   void send_report(proto::SwitchMessage message) override;
+  void set_anycast_route(EndpointId id, bool is_announced) override {
+    anycast_ports->set_anycast_route(id, is_announced);
+  }
+  bool has_read_ingress(EndpointId id, Time time) override {
+    return anycast_ports->has_read_ingress(id, time);
+  }
+  bool is_egress_flushed(EndpointId id) override { return anycast_ports->is_egress_flushed(id); }
+  void save_learned_state(EndpointId id, proto::SavedAttachment& saved) const override;
+  void restore_learned_state(EndpointId id, const proto::SavedAttachment& saved) override;
 
+  void create_node();
   void receive_datagram(ByteVector datagram);
   void schedule_connection(size_t controller_index);
   void open_connection(size_t controller_index);
@@ -98,6 +119,8 @@ class SimulatedSwitch : public Process, private Host {
   std::array<ConnectionId, kControllerCount> connections_{};
   std::map<EndpointId, Port> open_attachments_;
   int egress_block_count_ = 0;
+  // The ports outlast the node.
+  bool is_restarting_ = false;
   std::unique_ptr<Node> node_;
 };
 

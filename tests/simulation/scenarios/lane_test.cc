@@ -218,11 +218,11 @@ const std::map<std::string, void (*)(LaneScenario&)> kPhaseFaults{
 // The parameters are whether the change is an addition, and a key of kPhaseFaults.
 class LaneChange : public ::testing::TestWithParam<std::tuple<bool, std::string>> {};
 
-// The phases are the moments at which a run without the fault has a lane record or a store write,
-// and each fault also comes slightly before, while the vswitch commits the cause.
-TEST_P(LaneChange, SurvivesAFaultInEachPhase) {
-  const auto& [is_addition, fault_name] = GetParam();
-  const LaneOptions options{.shard_counts = {2}};
+// The phases are the moments at which a run without the fault has a lane record, a change of a
+// route or a store write, and each fault also comes slightly before, while the vswitch commits the
+// cause.
+void inject_fault_in_each_phase(const LaneOptions& options, bool is_addition,
+                                const std::string& fault_name) {
   const auto start_change = [&](LaneScenario& scenario) {
     scenario.drain_gateway(0);
     if (is_addition) {
@@ -230,6 +230,9 @@ TEST_P(LaneChange, SurvivesAFaultInEachPhase) {
       scenario.uncordon_gateway(0);
     }
     scenario.start_dense_traffic(40ms);
+    if (options.anycast.has_value()) {
+      scenario.underlay->route_observer = [&] { scenario.start_dense_traffic(15ms); };
+    }
   };
   std::set<Time> phase_times;
   LaneScenario reference(options);
@@ -239,7 +242,16 @@ TEST_P(LaneChange, SurvivesAFaultInEachPhase) {
       phase_times.insert((reference.environment.get_time() - lead) / 100us * 100us);
     }
   };
-  reference.clients[0].record_observer = [&](const LaneRecord&) { add_phase(); };
+  if (options.anycast.has_value()) {
+    // The markers follow the first write, and the claims follow the router.
+    reference.environment.schedule_action(8ms, add_phase);
+    reference.underlay->route_observer = [&, observer = reference.underlay->route_observer] {
+      observer();
+      reference.environment.schedule_action(3ms, add_phase);
+    };
+  } else {
+    reference.clients[0].record_observer = [&](const LaneRecord&) { add_phase(); };
+  }
   reference.run_until(
       [&, revision = reference.cluster.store.revision]() mutable {
         if (std::exchange(revision, reference.cluster.store.revision) !=
@@ -248,7 +260,7 @@ TEST_P(LaneChange, SurvivesAFaultInEachPhase) {
         }
         return false;
       },
-      200ms);
+      options.anycast.has_value() ? 2500ms : 200ms);
   ASSERT_GE(phase_times.size(), 6);
 
   for (const Time time : phase_times) {
@@ -260,7 +272,20 @@ TEST_P(LaneChange, SurvivesAFaultInEachPhase) {
     scenario.environment.run_for(600ms);
     scenario.expect_no_violation();
   }
-  RecordProperty("phase_count", static_cast<int>(phase_times.size()));
+  ::testing::Test::RecordProperty("phase_count", static_cast<int>(phase_times.size()));
+}
+
+TEST_P(LaneChange, SurvivesAFaultInEachPhase) {
+  inject_fault_in_each_phase({.shard_counts = {2}}, std::get<0>(GetParam()),
+                             std::get<1>(GetParam()));
+}
+
+TEST_P(LaneChange, SurvivesAFaultInEachPhaseWithVxlan) {
+  inject_fault_in_each_phase({.shard_counts = {2},
+                              .anycast = AnycastOptions{},
+                              .new_flow_probability = 0.05,
+                              .max_arp_delay = 20ms},
+                             std::get<0>(GetParam()), std::get<1>(GetParam()));
 }
 
 std::vector<std::string> list_fault_names() {

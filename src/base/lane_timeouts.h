@@ -1,0 +1,17 @@
+#pragma once
+
+// The leases of VXLAN lanes. docs/lanes.md lists them.
+
+#include "base/gateway_timeouts.h"
+
+namespace zinnia {
+
+// A lease ends this long after its primary appended a record that has since committed.
+inline constexpr Duration kLaneLeaseTime = 300ms;
+inline constexpr Duration kLaneRenewalInterval = 50ms;
+// By then, the frames that a lane wrote under a lease have reached the tenant.
+inline constexpr Duration kLaneFencingTime = kGatewayLeaseTime + kMaxGatewayStall;
+
+static_assert(kLaneLeaseTime + kMaxUnderlaySkew < kLaneFencingTime);
+
+}  // namespace zinnia

@@ -1,0 +1,118 @@
+#include "gateway/anycast_route.h"
+
+#include <ranges>
+#include <set>
+
+#include "base/gateway_timeouts.h"
+
+namespace zinnia {
+namespace {
+
+using Intent = RouteVote::Intent;
+
+constexpr Duration kVoteInterval = 50ms;
+// A failover or a readmission ends sooner, and so changes no route.
+constexpr Duration kWithdrawalDelay = 1s;
+// The other gateways hear of an intended withdrawal first, so no two withdraw in favor of each
+// other.
+constexpr Duration kNoticeTime = 200ms;
+// A drain does not finish while the underlay still sends frames here.
+constexpr Duration kMinSilence = 100ms;
+
+bool has_more_leases(std::span<const RouteVote> votes, Address gateway) {
+  bool has_further_lease = false;
+  for (const RouteVote& vote : votes) {
+    const auto presence = vote.presences.find(gateway);
+    const uint32_t mask = presence != vote.presences.end() ? presence->second.lease_mask() : 0;
+    if ((vote.lease_mask & ~mask) != 0) {
+      return false;
+    }
+    has_further_lease |= mask != vote.lease_mask;
+  }
+  return has_further_lease;
+}
+
+}  // namespace
+
+bool is_gateway_inferior(std::span<const RouteVote> votes) {
+  std::set<Address> gateways;
+  bool is_isolated = std::ranges::any_of(votes, &RouteVote::has_other_lanes);
+  for (const RouteVote& vote : votes) {
+    is_isolated &= vote.lease_mask == 0 && vote.presences.empty();
+    for (const auto& [gateway, presence] : vote.presences) {
+      if (presence.keeps_route()) {
+        gateways.insert(gateway);
+      }
+    }
+  }
+  return is_isolated || std::ranges::any_of(gateways, std::bind_front(has_more_leases, votes));
+}
+
+void AnycastRoute::add_lane(EndpointId attachment_id, Voter voter) {
+  voters_[attachment_id] = std::move(voter);
+  task_.wake();
+}
+
+void AnycastRoute::restore_state(bool is_announced, Time change_time, Time now) {
+  // A refresh is due.
+  expiry_ = is_announced ? now + kAddressLifetime - kAddressRefreshInterval : Time::min();
+  unjustified_since_ = is_announced ? kNever : now;
+  change_time_ = std::min(change_time, now);
+}
+
+Time AnycastRoute::get_silence_time() const {
+  return expiry_ == Time::min() && intent_ == Intent::kWithdraw
+             ? std::max(change_time_ + kRouteConvergenceTime, ingress_time_ + kMinSilence)
+             : kNever;
+}
+
+void AnycastRoute::set_announced(EndpointId attachment_id, bool is_announced, Time now) {
+  const bool has_changed = is_announced != (expiry_ != Time::min());
+  if (has_changed ||
+      (is_announced && now + kAddressLifetime - kAddressRefreshInterval >= expiry_)) {
+    change_time_ = !has_changed ? change_time_ : std::min(now, is_announced ? now : expiry_);
+    expiry_ = is_announced ? now + kAddressLifetime : Time::min();
+    host_.set_anycast_route(attachment_id, is_announced);
+  }
+}
+
+Time AnycastRoute::run(Time now) {
+  std::vector<RouteVote> votes;
+  EndpointId open_attachment_id = 0;
+  intent_ = Intent::kWithdraw;
+  for (const auto& [attachment_id, voter] : voters_) {
+    const RouteVote& vote = votes.emplace_back(voter(now));
+    intent_ = std::max(intent_, vote.intent);
+    open_attachment_id = vote.is_port_open ? attachment_id : open_attachment_id;
+  }
+  inferior_since_ = is_gateway_inferior(votes) ? std::min(inferior_since_, now) : kNever;
+  const bool is_justified = intent_ == Intent::kAnnounce && inferior_since_ == kNever;
+  unjustified_since_ = is_justified ? kNever : std::min(unjustified_since_, now);
+  const bool must_announce =
+      is_justified ||
+      (intent_ == Intent::kReturn && inferior_since_ == kNever && change_time_ != Time::min());
+  const bool must_withdraw =
+      (intent_ == Intent::kWithdraw && now - kNoticeTime >= unjustified_since_) ||
+      now - kWithdrawalDelay >= inferior_since_;
+  // A claim orders only one change of a flow's lane, so the underlay must follow each change first.
+  const bool may_change = now >= change_time_ + kRouteConvergenceTime;
+  if (open_attachment_id != 0) {
+    set_announced(open_attachment_id,
+                  expiry_ == Time::min() ? may_change && must_announce
+                                         : is_announced(now) && !(may_change && must_withdraw),
+                  now);
+  }
+  return now + kVoteInterval;
+}
+
+std::shared_ptr<AnycastRoute> AnycastRoutes::acquire_route(uint32_t ip, Scheduler& scheduler,
+                                                           PortHost& host) {
+  std::erase_if(routes_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<AnycastRoute> route = routes_[ip].lock();
+  if (route == nullptr) {
+    routes_[ip] = route = std::make_shared<AnycastRoute>(scheduler, host);
+  }
+  return route;
+}
+
+}  // namespace zinnia

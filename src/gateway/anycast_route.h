@@ -1,0 +1,91 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/address.h"
+#include "gateway/port_host.h"
+#include "link/scheduler.h"
+#include "zinnia/lane.pb.h"
+
+namespace zinnia {
+
+// One lane's input to the decision about its gateway's route.
+struct RouteVote {
+  enum class Intent : uint8_t {
+    // The lane has no session, or another gateway can take its flows.
+    kWithdraw,
+    // It is draining, and some shard still uses it.
+    kKeep,
+    // No other gateway keeps its route, so this one does, or returns if it has had one.
+    kReturn,
+    // EndpointGroup.Member.may_announce.
+    kAnnounce,
+  };
+
+  Intent intent = Intent::kWithdraw;
+  bool is_port_open = false;
+  bool has_other_lanes = false;
+  // See LanePresence.
+  uint32_t lease_mask = 0;
+  // By gateway, of the other lanes whose heartbeats arrive.
+  std::map<Address, proto::LanePresence> presences;
+};
+
+// Whether the gateway reaches no switch, or another gateway that keeps its route holds a strict
+// superset of its leases. `votes` are those of all lanes of one address.
+bool is_gateway_inferior(std::span<const RouteVote> votes);
+
+// Decides whether a gateway announces one anycast address, for the lanes of all slices there.
+class AnycastRoute {
+ public:
+  using Voter = std::function<RouteVote(Time now)>;
+
+  AnycastRoute(Scheduler& scheduler, PortHost& host)
+      : host_(host),
+        task_(scheduler, Priority::kForeground, [this](Time now) { return run(now); }) {}
+
+  void add_lane(EndpointId attachment_id, Voter voter);
+  void remove_lane(EndpointId attachment_id) { voters_.erase(attachment_id); }
+  // For a restart in place.
+  void restore_state(bool is_announced, Time change_time, Time now);
+
+  // The announcement of a paused process expires.
+  bool is_announced(Time now) const { return now < expiry_; }
+  // It is announced, and no withdrawal is intended.
+  bool is_kept(Time now) const { return is_announced(now) && unjustified_since_ == kNever; }
+  Time get_change_time() const { return change_time_; }
+
+  void record_ingress(Time now) { ingress_time_ = now; }
+  // From when on the underlay has followed a planned withdrawal, or kNever.
+  Time get_silence_time() const;
+
+ private:
+  void set_announced(EndpointId attachment_id, bool is_announced, Time now);
+  Time run(Time now);
+
+  PortHost& host_;
+  std::map<EndpointId, Voter> voters_;
+  RouteVote::Intent intent_ = RouteVote::Intent::kKeep;
+  // Since when no lane may announce, or the gateway is inferior.
+  Time unjustified_since_ = Time::min();
+  // Time::min() while the route is withdrawn.
+  Time expiry_ = Time::min();
+  Time change_time_ = Time::min();
+  Time inferior_since_ = kNever;
+  Time ingress_time_ = Time::min();
+  Task task_;
+};
+
+// The routes of one gateway. Each lasts as long as one of its lanes.
+class AnycastRoutes {
+ public:
+  std::shared_ptr<AnycastRoute> acquire_route(uint32_t ip, Scheduler& scheduler, PortHost& host);
+
+ private:
+  std::map<uint32_t, std::weak_ptr<AnycastRoute>> routes_;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,398 @@
+#include "gateway/vxlan_lane.h"
+
+#include <ranges>
+
+#include "gateway/attachment_lease.h"
+#include "zinnia/restart.pb.h"
+
+namespace zinnia {
+namespace {
+
+using Claim = proto::LaneItem::Claim;
+using proto::LaneMap;
+
+constexpr Duration kPortPollInterval = 500us;
+
+}  // namespace
+
+VxlanLane::VxlanLane(SliceContext& slice, const AttachmentLinks& links,
+                     const proto::EndpointGroup::Member& member, const LanePort& port,
+                     PortClaims::Handlers handlers)
+    : Lane(slice, links, member),
+      port_(port),
+      claim_handlers_(std::move(handlers)),
+      peers_(slice, id_,
+             {std::bind_front(&VxlanLane::open_channel, this),
+              std::bind_front(&VxlanLane::handle_item, this)}),
+      tenant_state_(id_, port, links, peers_) {
+  claim_handlers_.has_read_ingress = [this](Time time) {
+    return port_.host.has_read_ingress(port_.attachment_id, time);
+  };
+}
+
+VxlanLane::~VxlanLane() { set_route(nullptr); }
+
+void VxlanLane::set_route(std::shared_ptr<AnycastRoute> route) {
+  if (route_ != nullptr) {
+    route_->remove_lane(port_.attachment_id);
+  }
+  route_ = std::move(route);
+  if (route_ != nullptr) {
+    route_->add_lane(port_.attachment_id, std::bind_front(&VxlanLane::build_vote, this));
+  }
+}
+
+void VxlanLane::set_group(const proto::EndpointGroup& group) {
+  Lane::set_group(group);
+  may_announce_ =
+      std::ranges::find(group.members(), id_, &proto::EndpointGroup::Member::endpoint_id)
+          ->may_announce();
+  peers_.set_group(group);
+}
+
+void VxlanLane::follow_links() {
+  peers_.set_shard_count(links_.size());
+  Lane::follow_links();
+  link_states_.resize(links_.size());
+  if (claims_ != nullptr) {
+    claims_->set_transfer(has_transfer_);
+  }
+}
+
+void VxlanLane::reset_link_state(size_t index) {
+  const bool is_new_shard = index >= link_states_.size();
+  link_states_.resize(std::max(link_states_.size(), index + 1));
+  link_states_[index] = {};
+  peers_.set_lane_map(index, {});
+  if (claims_ != nullptr) {
+    claims_->handle_link_reset(index, is_new_shard);
+  }
+}
+
+uint32_t VxlanLane::get_lease_mask(Time now) const {
+  uint32_t mask = 0;
+  for (size_t index = 0; index < link_states_.size(); ++index) {
+    mask |= now < link_states_[index].lease_expiry ? 1U << index : 0;
+  }
+  return mask;
+}
+
+void VxlanLane::enforce_leases(Time now) {
+  for (size_t index = 0; index < link_states_.size(); ++index) {
+    LinkState& link = link_states_[index];
+    if (now < link.lease_expiry) {
+      link.has_parked_frames = false;
+      tenant_state_.resume_frames(index, now);
+    } else if (!std::exchange(link.has_parked_frames, true)) {
+      tenant_state_.park_frames(index);
+    }
+  }
+}
+
+bool VxlanLane::may_read_link(size_t index, Time now) const {
+  return is_serving() && now < link_states_[index].lease_expiry &&
+         shards_[index].is_marker_released() && !has_marker_stage(MarkerStage::kFlushing) &&
+         peers_.is_delivered(index);
+}
+
+void VxlanLane::handle_marker(size_t index, Bytes body) {
+  if (const std::optional<MapMarker> marker = parse_marker<MapMarker>(body)) {
+    record_marker(index, *marker);
+    link_states_[index].marker_stage = MarkerStage::kPassingFrames;
+  }
+}
+
+bool VxlanLane::is_egress_flushed() const {
+  return !port_.is_open || ((!port_.interface.has_value() ||
+                             port_.interface->get_output().empty() || !is_serving()) &&
+                            port_.host.is_egress_flushed(port_.attachment_id));
+}
+
+Time VxlanLane::advance_marker(size_t index, Time now) {
+  LinkState& link = link_states_[index];
+  Shard& shard = shards_[index];
+  if (link.marker_stage == MarkerStage::kPassingFrames &&
+      (!tenant_state_.has_frames(index) ||
+       (shard.map_version >= shard.marker_version && now < link.lease_expiry &&
+        tenant_state_.pass_frames(index, now)))) {
+    link.marker_stage = MarkerStage::kFlushing;
+  }
+  if (link.marker_stage == MarkerStage::kFlushing) {
+    if (!is_egress_flushed()) {
+      return now + kPortPollInterval;
+    }
+    link.marker_stage = MarkerStage::kAwaitingSkew;
+    link.arrival_end = now + kMaxUnderlaySkew;
+    // The links may be read again.
+    return now;
+  }
+  if (link.marker_stage != MarkerStage::kAwaitingSkew || !peers_.is_delivered(index)) {
+    return kNever;
+  }
+  if (now < link.arrival_end) {
+    return link.arrival_end;
+  }
+  link.marker_stage = MarkerStage::kConfirmed;
+  confirm_marker(shard);
+  return kNever;
+}
+
+bool VxlanLane::accept_assignment(size_t index, const Assignment& assignment, Time now) {
+  // A new primary does not know the lane's kind before its first report.
+  if (!assignment.has_lease() || std::cmp_greater(assignment.lanes_size(), kMaxGroupSize)) {
+    schedule_report(shards_[index]);
+    return false;
+  }
+  LinkState& link = link_states_[index];
+  link.is_polled = assignment.poll_time_ns() != 0;
+  if (assignment.session() == session_ && assignment.lease().duration_us() != 0) {
+    link.lease_expiry = std::max(link.lease_expiry, compute_lease_expiry(assignment.lease(), now));
+  }
+  if (assignment.map_version() >= std::max(shards_[index].map_version, link.map_version + 1)) {
+    link.map_version = assignment.map_version();
+    peers_.set_lane_map(index, assignment.lanes());
+  }
+  return true;
+}
+
+void VxlanLane::handle_eviction() {
+  if (is_serving()) {
+    close_session(Status::STATE_CLOSING);
+  }
+}
+
+bool VxlanLane::has_open_request(size_t index, Time now) const {
+  return now + kLaneRenewalInterval >= link_states_[index].lease_expiry ||
+         shards_[index].map_version < shards_[index].marker_version;
+}
+
+void VxlanLane::extend_report(size_t index, Report& report, Time now) const {
+  report.mutable_lease()->set_requested_at_ns(now.count());
+  for (size_t other = 0; link_states_[index].is_polled && other < links_.size(); ++other) {
+    for (const LaneMap::Lane& entry : peers_.get_lane_map(other)) {
+      if (entry.state() == LaneMap::STATE_EVICTED &&
+          std::ranges::count(report.lost_sessions(), entry.lane_id(),
+                             &proto::LaneSession::lane_id) == 0 &&
+          std::cmp_less(report.lost_sessions_size(), kMaxGroupSize)) {
+        proto::LaneSession& lost = *report.add_lost_sessions();
+        lost.set_lane_id(entry.lane_id());
+        lost.set_session(entry.session());
+      }
+    }
+  }
+}
+
+PortClaims::Rank VxlanLane::get_rank(Time now) const {
+  if (!route_->is_kept(now)) {
+    return Claim::RANK_LEAVING;
+  }
+  return now < route_->get_change_time() + kRouteConvergenceTime ? Claim::RANK_JOINING
+                                                                 : Claim::RANK_STEADY;
+}
+
+bool VxlanLane::accept_ingress(Time now) {
+  route_->record_ingress(now);
+  if (is_started()) {
+    enforce_leases(now);
+    claims_->set_rank(get_rank(now));
+  }
+  return is_started();
+}
+
+void VxlanLane::handle_message(const proto::GatewayMessage& message, Time now) {
+  if (is_serving()) {
+    enforce_leases(now);
+    claims_->set_rank(get_rank(now));
+    peers_.handle_message(message, now);
+  }
+}
+
+// The learned state precedes the answer that lets the other lane start.
+void VxlanLane::open_channel(EndpointId lane_id) {
+  tenant_state_.open_channel(lane_id);
+  claims_->open_channel(lane_id);
+}
+
+void VxlanLane::handle_item(EndpointId lane_id, const proto::LaneItem& item, Time now) {
+  if (item.has_claim()) {
+    claims_->handle_claim(lane_id, item.claim(), now);
+  } else if (item.has_answer()) {
+    claims_->handle_answer(lane_id, item.answer());
+  } else {
+    tenant_state_.handle_item(lane_id, item, !is_started(), now);
+  }
+}
+
+RouteVote VxlanLane::build_vote(Time now) const {
+  RouteVote vote{.is_port_open = port_.is_open,
+                 .has_other_lanes = !peers_.is_empty(),
+                 .lease_mask = is_started() ? get_lease_mask(now) : 0,
+                 .presences = peers_.list_presences(now)};
+  const bool has_substitute =
+      std::ranges::any_of(std::views::values(vote.presences), &proto::LanePresence::keeps_route);
+  if (may_announce_ && !is_draining_) {
+    vote.intent = RouteVote::Intent::kAnnounce;
+  } else if (is_started() && !has_substitute) {
+    vote.intent = RouteVote::Intent::kReturn;
+  } else if (is_serving() && (!has_substitute || (is_draining_ && !has_ended_egress()))) {
+    vote.intent = RouteVote::Intent::kKeep;
+  }
+  return vote;
+}
+
+void VxlanLane::open_claims(uint32_t epoch, Time now) {
+  peers_.start_epoch(session_, epoch);
+  claims_ = std::make_unique<PortClaims>(id_, links_, peers_, port_.drops, claim_handlers_);
+  claims_->set_transfer(has_transfer_);
+  claims_->set_rank(get_rank(now));
+  claims_->introduce_session(now);
+  arrival_end_ = kNever;
+}
+
+void VxlanLane::close_session(Status::State state) {
+  set_state(state);
+  peers_.start_epoch(0, peers_.get_epoch());
+  claims_.reset();
+  tenant_state_.drop_frames();
+  arrival_end_ = kNever;
+}
+
+// Until the other lanes know the session, they forward a flow's later frames without asking here.
+Time VxlanLane::advance_start(Time now) {
+  if (claims_->has_claims() || !std::ranges::all_of(shards_, &Shard::is_admitted)) {
+    return kNever;
+  }
+  arrival_end_ = std::min(arrival_end_, now + kMaxUnderlaySkew);
+  if (now < arrival_end_ || !claim_handlers_.has_read_ingress(arrival_end_)) {
+    return std::max(arrival_end_, now + kPortPollInterval);
+  }
+  set_state(Status::STATE_STARTED);
+  return now;
+}
+
+Time VxlanLane::advance_drain(bool has_held_ingress, Time now) {
+  const Time silence_time =
+      is_draining_ && has_ended_egress() ? route_->get_silence_time() : kNever;
+  const Status::State state =
+      silence_time != kNever ? Status::STATE_STOPPED : Status::STATE_STARTED;
+  if (state != state_) {
+    set_state(state);
+  }
+  if (now < silence_time) {
+    return silence_time;
+  }
+  claim_handlers_.flush_frames();
+  if (!claim_handlers_.has_read_ingress(silence_time) || claims_->has_claims() ||
+      has_held_ingress || !links_.is_ingress_freed()) {
+    return now + kPortPollInterval;
+  }
+  close_session(Status::STATE_LEAVING);
+  return now;
+}
+
+Time VxlanLane::advance_state(bool has_held_ingress, Time now) {
+  if (is_serving() && !port_.is_open) {
+    close_session(Status::STATE_CLOSING);
+  }
+  switch (state_) {
+    case Status::STATE_JOINING:
+      return advance_start(now);
+    case Status::STATE_STARTED:
+    case Status::STATE_STOPPED:
+      return advance_drain(has_held_ingress, now);
+    case Status::STATE_CLOSING:
+      if (arrival_end_ == kNever && !is_egress_flushed()) {
+        return now + kPortPollInterval;
+      }
+      arrival_end_ = std::min(arrival_end_, now + kMaxUnderlaySkew);
+      if (now >= arrival_end_) {
+        set_state(Status::STATE_LEAVING);
+      }
+      return arrival_end_;
+    default:
+      // A controller may act on the report of a drained lane at any later time.
+      if (port_.is_open && !is_draining_) {
+        begin_session();
+        open_claims(peers_.get_epoch() + 1, now);
+      }
+      return kNever;
+  }
+}
+
+Time VxlanLane::send_segments(Time now) {
+  absl::InlinedVector<Address, kMaxGroupSize> relays;
+  for (size_t index = 0; index < links_.size(); ++index) {
+    if (now < link_states_[index].lease_expiry) {
+      relays.push_back(slice_.forwarding.get_location(links_[index].get_end().peer_id).address);
+    }
+  }
+  proto::LanePresence presence;
+  presence.set_lease_mask(is_started() ? get_lease_mask(now) : 0);
+  presence.set_keeps_route(get_rank(now) == Claim::RANK_STEADY && !has_underlay_error_);
+  return peers_.send_segments(presence, relays, now);
+}
+
+Time VxlanLane::run_session(bool has_held_ingress, Time now) {
+  const uint32_t generation = get_generation();
+  const bool is_announced = route_->is_announced(now);
+  has_status_change_ |= std::exchange(is_announced_, is_announced) != is_announced;
+  Time deadline = kNever;
+  if (is_serving() && port_.is_open) {
+    deadline = claims_->run(has_held_ingress, now);
+    claims_->set_rank(get_rank(now));
+    for (size_t index = 0; index < links_.size(); ++index) {
+      deadline = std::min(deadline, advance_marker(index, now));
+    }
+  }
+  deadline = std::min(deadline, advance_state(has_held_ingress, now));
+  if (get_generation() != generation) {
+    // The links are still those of the former generation.
+    return now;
+  }
+  return std::min({deadline, send_segments(now), send_due_reports(now)});
+}
+
+void VxlanLane::set_port_state(const PortState& port) {
+  has_underlay_error_ = !port.underlay_error.empty();
+  has_status_change_ |=
+      std::exchange(lacks_bgp_session_, port.lacks_bgp_session) != port.lacks_bgp_session;
+}
+
+void VxlanLane::add_status(proto::AttachmentStatus& status) const {
+  Lane::add_status(status);
+  status.mutable_lane()->set_is_announced(is_announced_);
+  status.mutable_lane()->set_lacks_bgp_session(lacks_bgp_session_);
+}
+
+bool VxlanLane::save_state(proto::SavedLane& saved) const {
+  // The channels start again, and may have frames until the markers are released.
+  if (tenant_state_.has_parked_frames() ||
+      (is_serving() && std::ranges::any_of(shards_, [](const Shard& shard) {
+         return shard.released_version < std::max(shard.map_version, shard.marker_version);
+       }))) {
+    return false;
+  }
+  proto::SavedVxlanLane state;
+  state.set_epoch(peers_.get_epoch());
+  state.set_is_announced(route_->is_announced(Time{}));
+  state.set_route_change_time_ns(route_->get_change_time().count());
+  if (claims_ != nullptr) {
+    claims_->save_state(state);
+  }
+  saved.set_vxlan(state.SerializeAsString());
+  return Lane::save_state(saved);
+}
+
+void VxlanLane::restore_progress(const proto::SavedLane& saved, Time now) {
+  Lane::restore_progress(saved, now);
+  proto::SavedVxlanLane state;
+  state.ParseFromString(saved.vxlan());
+  route_->restore_state(state.is_announced(), Time{state.route_change_time_ns()}, now);
+  peers_.start_epoch(0, state.epoch());
+  if (is_serving()) {
+    open_claims(state.epoch() + 1, now);
+    claims_->restore_state(state, now);
+  }
+}
+
+}  // namespace zinnia

@@ -1,0 +1,247 @@
+// VXLAN lanes behind a router with ECMP, with the controllers and the vswitches.
+#include "attachment/records.h"
+#include "packet/frame_builder.h"
+#include "simulation/scenarios/lane_scenario.h"
+
+namespace zinnia::simulation {
+namespace {
+
+using ::testing::ElementsAre;
+using Packet = LaneScenario::Packet;
+
+Processes list_hosts(LaneScenario& scenario) {
+  return scenario.cluster.list_processes([&](const Process& process) {
+    return process.index >= scenario.environment.profile.gateway_count &&
+           process.index < scenario.cluster.switches.size();
+  });
+}
+
+// The parameter is the number of shards.
+class VxlanLanes : public ::testing::TestWithParam<uint32_t> {
+ protected:
+  LaneOptions options{.shard_counts = {GetParam()}, .anycast = AnycastOptions{}};
+
+  void expect_lossless_drains(double max_delay_ms) const {
+    LaneScenario scenario(options);
+    scenario.start_traffic(100us);
+    for (size_t index = 0; index < options.gateway_count; ++index) {
+      scenario.environment.run_for(200ms);
+      EXPECT_THAT(scenario.list_flows(index), ::testing::SizeIs(::testing::Gt(10)));
+      scenario.drain_gateway(index);
+      ASSERT_TRUE(scenario.run_until([&] { return scenario.is_safe_to_stop(index); }, 3s));
+      inject_fault(scenario.cluster, create_crash(scenario.cluster, {&scenario.get_gateway(index)}),
+                   20ms);
+      scenario.environment.run_for(50ms);
+      scenario.uncordon_gateway(index);
+      ASSERT_TRUE(scenario.wait_for_lanes({0, 1, 2}));
+    }
+    scenario.environment.run_for(200ms);
+    scenario.expect_no_violation();
+    EXPECT_LE(scenario.find_worst_delay_ms(), max_delay_ms);
+  }
+
+  void expect_only_its_flows_disturbed(const std::function<Fault(LaneScenario&)>& create_fault,
+                                       Duration max_outage) const {
+    LaneScenario scenario(options);
+    scenario.start_traffic(200us);
+    scenario.environment.run_for(1s);
+    const std::set<uint32_t> disturbed_flows = scenario.list_flows(1);
+    ASSERT_THAT(disturbed_flows.size(), ::testing::AllOf(::testing::Gt(10), ::testing::Lt(54)));
+    const Time resumption_time = scenario.environment.get_time() + max_outage;
+    scenario.inject_lane_fault(create_fault(scenario), 3s);
+    scenario.environment.run_for(5s);
+    scenario.expect_no_violation();
+    EXPECT_LE(scenario.find_worst_delay_ms([&](const Packet& packet) {
+      return !disturbed_flows.contains(packet.flow_index) || packet.send_time >= resumption_time;
+    }),
+              25);
+  }
+};
+
+TEST_P(VxlanLanes, DrainsAndAdditionsKeepEstablishedFlows) {
+  options.anycast->is_resilient = false;
+  expect_lossless_drains(25);
+}
+
+TEST_P(VxlanLanes, DrainsAndAdditionsKeepNewFlows) {
+  options.new_flow_probability = 1;
+  options.queue_delay_ms = 5;
+  expect_lossless_drains(30);
+}
+
+TEST_P(VxlanLanes, DrainsAndAdditionsWaitForTheQueuesOfTheMachines) {
+  options.anycast->max_machine_delay = 30ms;
+  expect_lossless_drains(150);
+}
+
+TEST_P(VxlanLanes, FramesThatWaitForANeighborFollowTheirFlows) {
+  options.new_flow_probability = 0.5;
+  options.max_arp_delay = 100ms;
+  expect_lossless_drains(150);
+}
+
+TEST_P(VxlanLanes, NewLaneKnowsTheNeighbors) {
+  options.max_arp_delay = 1ms;
+  LaneScenario scenario(options);
+  scenario.drain_gateway(0);
+  ASSERT_TRUE(scenario.run_until([&] { return scenario.is_safe_to_stop(0); }));
+  scenario.start_traffic(200us);
+  scenario.environment.run_for(500ms);
+  scenario.uncordon_gateway(0);
+  ASSERT_TRUE(scenario.wait_for_lanes({0, 1, 2}));
+  scenario.expect_no_violation();
+  EXPECT_EQ(scenario.environment.counters["arp_requests"], LaneScenario::kFlowCount / 2);
+}
+
+TEST_P(VxlanLanes, AllLanesKnowAPathMtuBeforeTheTenantDoes) {
+  options.anycast->max_skew = 10us;
+  LaneScenario scenario(options);
+  Cluster& cluster = scenario.cluster;
+  const EndpointId lan_id = cluster.slices[0].get_attachment_id(0);
+  size_t error_count = 0;
+  scenario.frame_filter = [&](Bytes frame) {
+    ++error_count;
+    for (size_t index = 0; index < options.gateway_count; ++index) {
+      EXPECT_EQ(scenario.underlay->get_min_path_mtu(index, lan_id), load_be16(&frame[40]));
+    }
+    return true;
+  };
+  for (size_t index = 0; index < options.gateway_count; ++index) {
+    ByteVector error = build_frame({.protocol = kProtocolIcmp, .payload_size = 28});
+    store_be16(&error[34], 0x0304);
+    store_be32(&error[38], 1300 - index);
+    ByteVector record;
+    append_record(record, error);
+    inject_fault(cluster, create_pause(scenario.get_gateway(index)), 50ms);
+    scenario.underlay->send_frame(cluster.slices[0].get_attachment_id(1), 1, record);
+    scenario.environment.run_for(200ms);
+  }
+  EXPECT_EQ(error_count, options.gateway_count);
+  inject_fault(cluster, create_crash(cluster, {&scenario.get_gateway(0)}, false), 500ms);
+  ASSERT_TRUE(scenario.wait_for_lanes({1, 2}));
+  ASSERT_TRUE(scenario.wait_for_lanes({0, 1, 2}));
+  EXPECT_EQ(scenario.underlay->get_min_path_mtu(0, lan_id), 1298);
+}
+
+TEST_P(VxlanLanes, LastRouteIsNotWithdrawn) {
+  options.gateway_count = 2;
+  LaneScenario scenario(options);
+  scenario.start_traffic(1ms);
+  scenario.drain_gateway(0);
+  scenario.environment.run_for(1ms);
+  scenario.drain_gateway(1);
+  EXPECT_FALSE(scenario.run_until([&] { return scenario.list_used_lanes().empty(); }, 4s));
+  scenario.expect_no_violation();
+}
+
+TEST_P(VxlanLanes, KilledGatewayDisturbsOnlyItsFlows) {
+  expect_only_its_flows_disturbed(
+      [](LaneScenario& scenario) {
+        return create_crash(scenario.cluster, {&scenario.get_gateway(1)}, false);
+      },
+      425ms);
+}
+
+TEST_P(VxlanLanes, RouteOfAPausedGatewayExpires) {
+  expect_only_its_flows_disturbed(
+      [](LaneScenario& scenario) { return create_pause(scenario.get_gateway(1)); }, 2150ms);
+}
+
+TEST_P(VxlanLanes, IsolatedGatewayWithdraws) {
+  expect_only_its_flows_disturbed(
+      [](LaneScenario& scenario) {
+        SimulatedSwitch& gateway = scenario.get_gateway(1);
+        return create_path_fault(scenario.cluster, kCut, {&gateway},
+                                 scenario.cluster.list_other_processes(gateway));
+      },
+      1500ms);
+}
+
+TEST_P(VxlanLanes, GatewayWithFewerLeasesWithdraws) {
+  expect_only_its_flows_disturbed(
+      [](LaneScenario& scenario) {
+        return create_path_fault(scenario.cluster, kCut, {&scenario.get_gateway(1)},
+                                 list_hosts(scenario));
+      },
+      1500ms);
+}
+
+TEST_P(VxlanLanes, OutageOfTheVSwitchWithdrawsNoRoute) {
+  options.new_flow_probability = 0.5;
+  LaneScenario scenario(options);
+  scenario.start_traffic(1ms);
+  for (Process* host : list_hosts(scenario)) {
+    inject_fault(scenario.cluster, create_pause(*host), 2s);
+  }
+  EXPECT_FALSE(scenario.run_until([&] { return scenario.list_used_lanes().size() != 3; }, 4s));
+  scenario.expect_no_violation();
+}
+
+TEST_P(VxlanLanes, IsolatedGatewayWritesNoBacklogAfterItsLease) {
+  LaneScenario scenario(options);
+  scenario.start_traffic(1ms);
+  SimulatedSwitch& gateway = scenario.get_gateway(1);
+  inject_fault(scenario.cluster, create_blocked_egress(gateway), 1s);
+  scenario.environment.run_for(100ms);
+  scenario.inject_lane_fault(
+      create_path_fault(scenario.cluster, kCut, {&gateway}, list_hosts(scenario)), 1500ms);
+  scenario.environment.run_for(2s);
+  scenario.expect_no_violation();
+}
+
+TEST_P(VxlanLanes, ShortPauseOfAGatewayLosesNothing) {
+  LaneScenario scenario(options);
+  scenario.start_traffic(200us);
+  scenario.environment.run_for(50ms);
+  inject_fault(scenario.cluster, create_pause(scenario.get_gateway(1)), 300ms);
+  scenario.environment.run_for(500ms);
+  scenario.expect_no_violation();
+}
+
+TEST_P(VxlanLanes, PrimariesRelayTheClaimsOfSeparatedGateways) {
+  options.new_flow_probability = 0.5;
+  LaneScenario scenario(options);
+  Cluster& cluster = scenario.cluster;
+  scenario.start_traffic(500us);
+  inject_fault(
+      cluster,
+      create_path_fault(cluster, kCut, {&scenario.get_gateway(0)}, {&scenario.get_gateway(1)}), 2s);
+  scenario.environment.run_for(2s);
+  scenario.expect_no_violation();
+  EXPECT_LE(scenario.find_worst_delay_ms(), 40);
+}
+
+TEST_P(VxlanLanes, LaneIsEvictedAndReadmittedWithoutControllers) {
+  LaneScenario scenario(options);
+  Cluster& cluster = scenario.cluster;
+  scenario.start_traffic(1ms);
+  inject_fault(cluster, create_crash(cluster, cluster.list_controllers()), 5s);
+  scenario.inject_lane_fault(create_pause(scenario.get_gateway(1)), 2500ms);
+  scenario.environment.run_for(2400ms);
+  EXPECT_THAT(scenario.list_used_lanes(), ElementsAre(0, 2));
+  scenario.environment.run_for(2s);
+  EXPECT_THAT(scenario.list_used_lanes(), ElementsAre(0, 1, 2));
+  scenario.expect_no_violation();
+}
+
+TEST_P(VxlanLanes, RestartsInPlaceLoseNothing) {
+  options.new_flow_probability = 0.5;
+  options.max_arp_delay = 20ms;
+  LaneScenario scenario(options);
+  scenario.start_traffic(100us);
+  const uint64_t route_change_count = scenario.environment.counters["route_changes"];
+  for (size_t count = 0; count < 12; ++count) {
+    scenario.environment.run_for(250ms);
+    SimulatedSwitch& gateway = scenario.get_gateway(count % options.gateway_count);
+    gateway.post_action([&] { EXPECT_TRUE(gateway.restart_in_place()); });
+  }
+  scenario.expect_no_violation();
+  EXPECT_EQ(scenario.environment.counters["route_changes"], route_change_count);
+  EXPECT_LE(scenario.find_worst_delay_ms(), 80);
+}
+
+INSTANTIATE_TEST_SUITE_P(Shards, VxlanLanes, ::testing::Values(1, 3),
+                         ::testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace zinnia::simulation
