@@ -220,6 +220,7 @@ void Assignment::export_moves(Plan& plan) const {
   for (Index vswitch = 0; vswitch < replicas_.size(); ++vswitch) {
     const std::vector<Index>& before = fleet_.vswitches[vswitch].replicas;
     const std::vector<Index>& after = replicas_[vswitch];
+    plan.rack_majority_count += compute_rack_risk(after) > 0 ? 1 : 0;
     if (before.front() != after.front() || !std::ranges::is_permutation(before, after)) {
       order.emplace_back(move_counts_by_site[fleet_.switches[after.front()].site]++, vswitch);
     }

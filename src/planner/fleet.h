@@ -160,6 +160,8 @@ struct Plan {
   std::vector<AttachmentMove> attachment_moves;
   // For each slice in which a primary or an attachment changes its site.
   std::vector<DelayChange> delay_changes;
+  // The vswitches that have a majority in one rack afterwards.
+  size_t rack_majority_count = 0;
   // Of a consolidation: the switches that it puts on standby, and those that it takes off standby.
   std::vector<Index> vacated_switches;
   std::vector<Index> activated_switches;

@@ -217,14 +217,16 @@ bool separate_racks(const Fleet& fleet, Index index, Index site, Assignment& ass
   const std::vector<Index>& replicas = assignment.get_replicas(index);
   const int former_risk = assignment.compute_rack_risk(replicas);
   int risk = former_risk;
-  for (size_t backup = 1; backup < replicas.size() && risk > 0; ++backup) {
-    const Index backup_site = fleet.switches[replicas[backup]].site;
-    const Index target = assignment.find_target(index, backup, backup_site, fleet.max_utilization,
-                                                fleet.vswitches[index].avoided_switches);
-    if (target != kNoIndex && (site == kNoIndex || site == backup_site) &&
-        assignment.predict_rack_risk(index, backup, target) < risk) {
-      assignment.set_replica(index, backup, target);
-      risk = assignment.compute_rack_risk(replicas);
+  for (const Load& max_utilization : {fleet.max_utilization, kFullUtilization}) {
+    for (size_t backup = 1; backup < replicas.size() && risk > 0; ++backup) {
+      const Index backup_site = fleet.switches[replicas[backup]].site;
+      const Index target = assignment.find_target(index, backup, backup_site, max_utilization,
+                                                  fleet.vswitches[index].avoided_switches);
+      if (target != kNoIndex && (site == kNoIndex || site == backup_site) &&
+          assignment.predict_rack_risk(index, backup, target) < risk) {
+        assignment.set_replica(index, backup, target);
+        risk = assignment.compute_rack_risk(replicas);
+      }
     }
   }
   return risk < former_risk;

@@ -89,6 +89,30 @@ TEST_F(RacksTest, ARackDrainCordonsLaterSwitchesAndItsReplicasReturn) {
   EXPECT_THAT(expect_success("rebalance {}").moves(), IsEmpty());
 }
 
+TEST_F(RacksTest, ARebalanceUsesARackThatIsStillSuspectedAtItsStart) {
+  start_racks("ab");
+  create_core_slice();
+  start_racks("c");
+  switches["a1"].suspects = {"c1", "c2"};
+  run_for(100ms);
+  const uint64_t id = start_operation(parse_request("rebalance {}"));
+  run_for(1s);
+  switches["a1"].suspects.clear();
+  const OperationView view = wait_for_operation(id);
+  EXPECT_EQ(view.state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_THAT(view.warnings(), IsEmpty());
+  expect_distinct_racks();
+}
+
+TEST_F(RacksTest, DistinctRacksAreWorthHeadroomButNoOverload) {
+  start_racks("ab");
+  create_core_slice();
+  start_switch("c1", "core", 1150).hello.set_rack("c");
+  set_flow_counts(100);
+  const OperationView plan = run_dry("rebalance {}");
+  EXPECT_THAT(plan.warnings(), ElementsAre(HasSubstr("in one rack afterwards: 1")));
+}
+
 TEST_F(RacksTest, StatusNamesAnAttachmentWhoseGatewaysShareARack) {
   start_switch("gw3").hello.set_rack("a");
   start_switch("gw4").hello.set_rack("a");

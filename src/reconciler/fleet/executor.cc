@@ -8,6 +8,7 @@
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_operations.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/placement_problems.h"
 #include "reconciler/fleet/switch_stop.h"
 #include "reconciler/requests/dispatch.h"
 #include "reconciler/sharding/scaling.h"
@@ -136,6 +137,9 @@ class OperationStep {
     proto::OperationRecord& edited = edit_operation();
     edited.set_replan_count(operation_.replan_count() + 1);
     set_blockers(*edited.mutable_view(), plan.blockers);
+    if (!request_.has_drain()) {
+      edited.mutable_view()->mutable_warnings()->Assign(plan.warnings.begin(), plan.warnings.end());
+    }
     install_plan(step_, edited, std::move(plan));
     return true;
   }
@@ -159,18 +163,41 @@ class OperationStep {
     }
   }
 
+  // A plan skips busy vswitches, and switches that are still suspected after their restart.
+  bool may_have_missed_returns() {
+    const ClusterState& state = step_.state;
+    const auto is_suspected = [&](const proto::StoreRecord* record) {
+      return state.get_liveness(state.make_member(record->switch_record().identity().name())) ==
+             Liveness::kSuspected;
+    };
+    if (!timers_.may_have_missed_returns) {
+      const bool result =
+          has_displaced_endpoint(state) &&
+          (!step_.store.get_indexes().moving_vswitch_ids.empty() ||
+           std::ranges::any_of(step_.store.list_records(kSwitchPrefix), is_suspected) ||
+           plan_operation(step_, operation_).has_returns);
+      if (!step_.awaits_plan) {
+        timers_.may_have_missed_returns = result;
+      }
+    }
+    return timers_.may_have_missed_returns.value_or(true);
+  }
+
   // Also for a spread. A rebalanced vswitch has a cooldown, so a new plan chooses other vswitches.
   void conclude_rebalance() {
     const bool is_complete =
-        std::ranges::all_of(operation_.plan(), [&](const proto::PlannedMove& move) {
-          if (const auto* attachment = step_.store.find_attachment(move.attachment_id())) {
-            return attachment->update().spec().gateway() == move.switches(0);
-          }
-          const proto::VSwitchRecord* vswitch = step_.store.find_vswitch(move.vswitch_id());
-          return vswitch == nullptr ||
-                 std::ranges::equal(vswitch->placement().current().members(), move.switches(), {},
-                                    &proto::Member::switch_name);
-        });
+        std::ranges::all_of(
+            operation_.plan(),
+            [&](const proto::PlannedMove& move) {
+              if (const auto* attachment = step_.store.find_attachment(move.attachment_id())) {
+                return attachment->update().spec().gateway() == move.switches(0);
+              }
+              const proto::VSwitchRecord* vswitch = step_.store.find_vswitch(move.vswitch_id());
+              return vswitch == nullptr ||
+                     std::ranges::equal(vswitch->placement().current().members(), move.switches(),
+                                        {}, &proto::Member::switch_name);
+            }) &&
+        !may_have_missed_returns();
     // The load reports must first show the effect of the moves that committed.
     if (!is_complete &&
         (!step_.has_elapsed(timers_.idle_since, kSilenceTimeout) || replan_operation())) {

@@ -17,6 +17,8 @@ struct ExecutorTimers {
     Time planned_at = Time::min();
     std::vector<std::string> planner_blockers;
     std::vector<std::string> attachment_blockers;
+    // Set once the moves of a rebalance or a spread have committed.
+    std::optional<bool> may_have_missed_returns;
   };
   Time ready_at = kNever;
   std::map<uint64_t, Operation> operations;

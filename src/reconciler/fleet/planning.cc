@@ -227,6 +227,11 @@ class FleetSnapshot {
                       describe_utilization(before, host),
                       describe_sharding_remedy(state_, identities_[host]->name())));
     }
+    if (plan.rack_majority_count != 0) {
+      result.warnings.push_back(
+          fmt::format("vswitches with a majority of their replicas in one rack afterwards: {}",
+                      plan.rack_majority_count));
+    }
     for (const planner::Index machine : plan.critical_machines) {
       result.warnings.push_back(
           fmt::format("afterwards, the loss of machine {} would overload the rest of its site or "
