@@ -1,4 +1,4 @@
-# A firewall and a meter on four cores. Each shard has its own primary and backups.
+# A firewall and a meter on two to eight cores. Each shard has its own primary and backups.
 version: 1
 name: large
 limits: {packets_per_s: 8000000, flows: 4000000}
@@ -7,7 +7,7 @@ attachments:
   - {name: wan, gateway: gw2, stream: {listen: "unix:./large-wan.sock"}}
 vswitches:
   - name: edge
-    sharding: {min_shards: 4, max_shards: 4}
+    sharding: {min_shards: 2, max_shards: 8}
     functions:
       - firewall:
           rules:

@@ -30,8 +30,3 @@ Two alerts needed a change. `min by (slice, vswitch)` of the health would have h
 - The lab's checker assumed that a stream is nearly in order. With one shard stopped for 6 s, old short flows took the server's slots from later ones, and 151 meter entries looked too high.
 - With the generator over 1 s behind, a reply that another shard had overtaken was taken as 16M packets ahead. A run that had delivered all 40.7M packets reported 6.5M lost and one corrupted.
   A packet now counts as ahead only if it was sent after the last arrival. The cause is inferred from the source, and that run was not repeated.
-
-## What a split still needs
-
-`create_shard()` places one more member, and `check_sharding()` has the refusal to lift. The distributor resends a group only with a new generation of the slice, and
-`is_ahead()` and `is_slice_outdated()` compare generations and configurations. A map that changes by itself must be added to those three.

@@ -147,6 +147,34 @@ TEST_F(ReshardingTest, OnlyAnUpdateOfLinksWaits) {
   EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_SUCCEEDED);
 }
 
+TEST_F(ReshardingTest, TimeoutStartsAgainForAnotherVswitch) {
+  proto::SliceSpec spec = make_elastic_spec();
+  *spec.mutable_vswitches(1)->mutable_sharding() = spec.vswitches(0).sharding();
+  create_slice(spec);
+  EXPECT_THAT(get_refusal("split { slice: 'acme' }"), HasSubstr("name one"));
+  for (const std::string name : {"v0", "v1"}) {
+    EXPECT_EQ(run_operation("split { slice: 'acme' vswitch: '" + name + "' }").detail(), "");
+    run_for(15s);
+  }
+}
+
+TEST_F(ReshardingTest, MergeKeepsTheStateLossOfARemovedShard) {
+  for (const char* name : {"s6", "s7", "s8"}) {
+    start_switch(name);
+  }
+  run_for(1s);
+  create_slice(make_elastic_spec());
+  run_resharding("split", 2);
+  const proto::VSwitchView shard = read_shard(1);
+  for (const std::string& name : {shard.primary(), shard.backups(0), shard.backups(1)}) {
+    start_switch(name);
+  }
+  ASSERT_TRUE(run_until([&] { return read_vswitch().state_lost_at_s() != 0; }));
+  ASSERT_EQ(read_shard(0).state_lost_at_s(), 0);
+  run_resharding("merge", 1);
+  EXPECT_NE(read_vswitch().state_lost_at_s(), 0);
+}
+
 TEST_F(ReshardingTest, DeletionEndsTheOperation) {
   create_slice(make_elastic_spec());
   set_switch_flags(&FakeSwitch::copies_buckets, false);

@@ -127,6 +127,37 @@ def test_apply_adopts_shards_that_the_backup_lacks(fabric):
         lan.expect_packets(reply)
 
 
+def test_restore_adopts_later_splits_and_merges_and_ends_a_running_one(fabric):
+    spec = build_spec("beta", "port2", [
+        {"firewall": {"rules": [{"action": "allow", "from": "inside"}],
+                      "timeouts": {"udp_s": 900}}}])
+    spec["vswitches"][0]["sharding"] = {"min_shards": 1, "max_shards": 4}
+    fabric.apply_slice(spec)
+    wan, lan = map(fabric.connect_client, ("beta-wan", "port2"))
+    hosts = [f"10.0.0.{index}" for index in range(1, 100)]
+    for host in hosts:
+        lan.send_packets(IP(src=host, dst="192.0.2.1") / UDP(sport=5000, dport=6000))
+        wan.receive_frame()
+    fabric.run_command("split", "beta")
+    backup = fabric.write_backup()
+    fabric.run_command("merge", "beta")
+    fabric.run_command("split", "beta", "--shards", "3")
+    fabric.run_command("split", "beta", "--copy-bytes-per-s", "1", "--no-wait")
+    fabric.restart_with_empty_disks("--store-restore", backup)
+    fabric.wait_for_switches()
+    fabric.wait_for_health("beta")
+
+    def expect_replies():
+        for host in hosts:
+            reply = IP(src="192.0.2.1", dst=host) / UDP(sport=6000, dport=5000)
+            wan.send_packets(reply)
+            lan.expect_packets(reply)
+
+    expect_replies()
+    fabric.run_command("merge", "beta", "--shards", "1")
+    expect_replies()
+
+
 def test_restore_keeps_a_moved_attachment_and_ends_its_stored_move(fabric):
     spec = build_spec("acme", "port-{gateway}")
     spec["attachments"][0]["gateways"] = [spec["attachments"][0].pop("gateway"), "gw2"]

@@ -106,6 +106,26 @@ TEST_F(ScenarioTest, ShardsBetweenLanesKeepEveryMapping) {
   EXPECT_GE(report.flows().probed(), 4000);
 }
 
+TEST_F(ScenarioTest, SplitsAndMergesKeepEveryPacketMappingAndCount) {
+  const proto::Report report = expect_lossless_run("split-merge.yaml");
+  EXPECT_EQ(report.moves().splits(), 4);
+  EXPECT_EQ(report.moves().merges(), 4);
+  EXPECT_GE(report.flows().meter_checked(), 20'000);
+  EXPECT_EQ(report.placement().max_shards(), 4);
+}
+
+TEST_F(ScenarioTest, FaultAtEachPhaseOfASplitOrMergeLosesNoPacket) {
+  const proto::Report report = expect_lossless_run("split-faults.yaml");
+  EXPECT_EQ(report.faults().injected(), 12);
+  EXPECT_EQ(report.moves().splits() + report.moves().merges(), 12);
+}
+
+TEST_F(ScenarioTest, HotTenantIsSplitAndMergedWithoutARequest) {
+  const proto::Report report = expect_lossless_run("hot-tenant.yaml");
+  EXPECT_GE(report.placement().max_shards(), 3);
+  EXPECT_EQ(report.placement().final_shards(), 1);
+}
+
 TEST_F(DelayScenarioTest, RoutedSites) { expect_passing_run("routed-sites.yaml", 8); }
 
 TEST_F(DelayScenarioTest, HotFirewall) {

@@ -139,9 +139,9 @@ class ReshardingStep {
 
   void advance_undecided_transfer(const proto::BucketTransferStatus& source,
                                   const std::string& blocker) {
-    if (const std::pair progress(map_.version(), source.bytes_copied());
-        progress > timers_.progress) {
-      timers_ = {progress, step_.now};
+    if (const std::pair phase(slice_.resharding_move_id(), map_.version());
+        phase != timers_.phase || source.bytes_copied() > timers_.copied_bytes) {
+      timers_ = {phase, source.bytes_copied(), step_.now};
     }
     if (!get_abort_reason().empty()) {
       abort_transfer(get_abort_reason());

@@ -9,8 +9,9 @@ namespace zinnia::reconciler {
 
 // What this replica has seen of the slice's transfer.
 struct ReshardingTimers {
-  // The version of the map, and the copied bytes.
-  std::pair<uint64_t, uint64_t> progress;
+  // The move's ID and the map's version.
+  std::pair<uint64_t, uint64_t> phase;
+  uint64_t copied_bytes = 0;
   Time progressed_at = kNever;
 };
 

@@ -6,7 +6,7 @@
 
 namespace zinnia::reconciler {
 
-// Fails while `slice` has a resharding, or what a restore has left of one.
+// Fails while `slice` has a resharding, and with kAborted for what a restore has left of one.
 absl::Status check_no_resharding(const StoreCache& store, const proto::SliceRecord& slice);
 
 // The sum over the shards.

@@ -71,6 +71,12 @@ void erase_removed_shards(Step& step, SliceId slice_id, const proto::EndpointGro
       for (const uint64_t move_id : shard->move_ids()) {
         set_final_state(step, move_id, proto::MoveView::STATE_ABORTED, "the shard was removed");
       }
+      // The vswitch's view must keep an unacknowledged loss of state, and its count of failovers.
+      proto::VSwitchRecord& first =
+          *step.edit_record(make_key(kVSwitchPrefix, map.members(0).endpoint_id()))
+               .mutable_vswitch();
+      first.set_state_lost_at_s(std::max(first.state_lost_at_s(), shard->state_lost_at_s()));
+      first.set_failover_count(first.failover_count() + shard->failover_count());
       step.erase_record(make_key(kVSwitchPrefix, id));
     }
     record_deletion(step, slice_id, id);

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include "reconciler/state/endpoint_groups.h"
 
 namespace zinnia::reconciler {
 
@@ -16,7 +15,11 @@ std::string make_key(std::string_view prefix, uint64_t id) {
 }
 
 SliceSize measure_slice(const proto::SliceRecord& slice) {
-  return {list_shard_ids(slice).size() + slice.attachment_ids_size(), slice.spec().ByteSizeLong()};
+  size_t endpoint_count = slice.attachment_ids_size();
+  for (const proto::VSwitchSpec& vswitch : slice.spec().vswitches()) {
+    endpoint_count += std::max(vswitch.sharding().max_shards(), 1U);
+  }
+  return {endpoint_count, slice.spec().ByteSizeLong()};
 }
 
 const proto::Member& get_primary(const proto::ReplicaSet& set) {

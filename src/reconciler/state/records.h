@@ -44,7 +44,7 @@ auto* find_value(Map& map, const Key& key) {
 }
 
 struct SliceSize {
-  // Vswitches and attachments.
+  // Vswitches and attachments. A sharded vswitch counts `max_shards` times.
   size_t endpoint_count = 0;
   size_t spec_bytes = 0;
 };
