@@ -32,10 +32,15 @@ void print_records(const proto::MappingLogPage& page, const std::string& prefix,
     return;
   }
   for (const proto::MappingRecord& record : page.records()) {
-    console.print_line(fmt::format("{}{} {} {} {} {}:{} {}:{}", prefix, record.sequence(),
+    const std::string origin =
+        record.former_sequence() != 0
+            ? fmt::format(" (record {} of shard {})", record.former_sequence(),
+                          record.former_shard_index())
+            : "";
+    console.print_line(fmt::format("{}{} {} {} {} {}:{} {}:{}{}", prefix, record.sequence(),
                                    format_time(record.time_s()), record.event(), record.protocol(),
                                    record.inside_address(), record.inside_port(),
-                                   record.outside_address(), record.outside_port()));
+                                   record.outside_address(), record.outside_port(), origin));
   }
 }
 

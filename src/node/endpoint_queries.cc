@@ -107,6 +107,9 @@ absl::Status add_log_positions(const EndpointRegistry& endpoints, const proto::Q
     reply.set_term(replica->get_log().get_view().term);
     reply.set_log_position(replica->get_log().get_position());
     reply.set_commit_position(replica->get_term()->get_shipper().get_commit_position());
+    if (const auto* shards = replica->get_log().get_state().get_metadata().find_shards()) {
+      reply.set_shard_map_version(shards->version());
+    }
   }
   return absl::OkStatus();
 }

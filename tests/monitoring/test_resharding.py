@@ -63,6 +63,13 @@ def test_split_and_merge_keep_the_state_and_are_recorded(cluster, tenant):
     assert "its min_shards is 1" in run_zinnia(cluster, "merge", name, exit_code=4)
 
 
+def test_merge_keeps_the_counters_of_the_removed_shards(cluster, tenant):
+    run_zinnia(cluster, "split", tenant.spec["name"], "--shards", 4)
+    mappings = create_mappings(tenant)
+    run_zinnia(cluster, "merge", tenant.spec["name"], "--shards", 1)
+    expect_unchanged_state(tenant, mappings)
+
+
 def test_apply_adds_changes_and_removes_sharding(cluster, create_slice):
     tenant = create_slice(FIREWALL, NAT)
     mappings = create_mappings(tenant)
