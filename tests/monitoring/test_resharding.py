@@ -8,7 +8,7 @@ import subprocess
 import pytest
 from scapy.layers.inet import IP
 
-from harness import start_child, wait_until
+from harness import Attachment, start_child, wait_until
 from monitoring_support import FIREWALL, pause_daemons, run_zinnia, run_zinnia_json, sum_metric
 from nat_support import SERVER, make_udp
 
@@ -32,7 +32,7 @@ def expect_unchanged_state(tenant, mappings):
         tenant.lan.expect_packets(make_udp(SERVER, 53, host, 1000))
     assert create_mappings(tenant) == mappings
     counters = tenant.get_counters("firewall")
-    assert counters["flows_created"] == counters["flow_count"] == len(HOSTS)
+    assert counters["rule:egress"] == counters["flow_count"] == len(HOSTS)
     assert sorted(flow["source"] for flow in tenant.get_flows()
                   if flow["function"] == "firewall") == sorted(HOSTS)
     assert not tenant.get_statistics()["drops"]
@@ -87,6 +87,25 @@ def test_apply_adds_changes_and_removes_sharding(cluster, create_slice):
         expect_unchanged_state(tenant, mappings)
 
 
+def test_attachment_moves_between_gateways_after_sharding_is_removed(cluster, tenant):
+    name = tenant.spec["name"]
+    mappings = create_mappings(tenant)
+    run_zinnia(cluster, "split", name)
+    del tenant.spec["vswitches"][0]["sharding"]
+    cluster.call_api("PUT", tenant.path, tenant.spec)
+    tenant.wait_until_protected()
+    path = cluster.directory / f"{name}-movable"
+    tenant.spec["attachments"][0] = {"name": "lan", "gateways": ["gw1", "gw2"],
+                                     "stream": {"listen": f"unix:{path}-{{gateway}}"}}
+    cluster.call_api("PUT", tenant.path, tenant.spec)
+    tenant.wait_until_protected()
+    run_zinnia(cluster, "move", f"{name}/lan", "--to", "gw2")
+    tenant.wait_until_protected()
+    tenant.lan.close_socket()
+    tenant.attachments["lan"] = Attachment(f"{path}-gw2", ())
+    assert create_mappings(tenant) == mappings
+
+
 def test_cancel_ends_a_split_that_waits_for_a_gateway(cluster, tenant):
     mappings = create_mappings(tenant)
     with pause_daemons(cluster, ["gw2"]):
@@ -124,3 +143,32 @@ def test_mappings_follows_new_and_removed_shards(cluster, tenant, tmp_path):
     finally:
         reader.kill()
         reader.wait()
+
+
+def start_slow_split(cluster, tenant):
+    """Returns the operation's ID once the copy runs, and the target shares no switch."""
+    name = tenant.spec["name"]
+    for port in range(2000, 2020):
+        tenant.lan.send_packets(*(make_udp(host, port) for host in HOSTS))
+        for _ in HOSTS:
+            tenant.wan.receive_frame()
+    operation_id = run_zinnia_json(cluster, "split", name, "--copy-bytes-per-s", 1,
+                                   "--no-wait")["id"]
+    wait_until(lambda: " copying " in run_zinnia(cluster, "describe", "operation", operation_id),
+               "the copy")
+    run_zinnia(cluster, "move", f"{name}/edge:0", "--to", "s1", "--backups", "s2,s3")
+    run_zinnia(cluster, "move", f"{name}/edge:1", "--to", "s4", "--backups", "s5,s6")
+    return operation_id
+
+
+def test_loss_of_every_replica_of_the_target_aborts_the_split(cluster, tenant):
+    mappings = create_mappings(tenant)
+    operation_id = start_slow_split(cluster, tenant)
+    for name, arguments in [(name, cluster.kill_switch(name)) for name in ("s4", "s5", "s6")]:
+        cluster.launch_switch(name, arguments)
+    operation = cluster.call_api("GET", f"operations/{operation_id}?wait_s=50")
+    assert "0 of 4 buckets were transferred" in operation["detail"], operation
+    assert create_mappings(tenant) == mappings
+    run_zinnia(cluster, "split", tenant.spec["name"])
+    assert create_mappings(tenant) == mappings
+    assert tenant.get_counters("firewall")["rule:egress"] == 21 * len(HOSTS)

@@ -120,6 +120,11 @@ TEST_F(ScenarioTest, FaultAtEachPhaseOfASplitOrMergeLosesNoPacket) {
   EXPECT_EQ(report.moves().splits() + report.moves().merges(), 12);
 }
 
+TEST_F(ScenarioTest, SplitsBesideMovesDrainsAndCancellationsLoseNoPacket) {
+  const proto::Report report = expect_lossless_run("split-beside-moves.yaml");
+  EXPECT_EQ(report.moves().splits() + report.moves().merges() + report.moves().cancelled(), 16);
+}
+
 TEST_F(ScenarioTest, HotTenantIsSplitAndMergedWithoutARequest) {
   const proto::Report report = expect_lossless_run("hot-tenant.yaml");
   EXPECT_GE(report.placement().max_shards(), 3);
