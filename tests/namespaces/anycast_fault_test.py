@@ -1,0 +1,78 @@
+"""The fault of one gateway of a group disturbs only the flows that pass through it."""
+
+import re
+import signal
+
+import anycast_test_base
+import namespace_lab as lab
+from namespace_test_base import run_tests
+from numbered_flows import FIRST_PORT, FLOW_COUNT
+
+
+class AnycastFaultTest(anycast_test_base.AnycastTest):
+    def setUp(self):
+        super().setUp()
+        self.start_routed_flows()
+        self.start_bridged_flows()
+
+    def capture_flows(self, gateway_name, flows):
+        """Returns those of `flows` that enter or leave the fabric at the gateway."""
+        vni_filter = " or ".join(f"udp[12:4] >> 8 = {host.index}" for host in flows.hosts)
+        log_path = self.directory / "capture.log"
+        process = self.start_process(self.gateways[gateway_name], "capture",
+                                     "tcpdump -i underlay -n -l -s 128 -Z root --immediate-mode",
+                                     vni_filter)
+        lab.wait_until(lambda: "listening on" in log_path.read_text(), "tcpdump start")
+        flows.wait_for_progress()
+        lab.wait_until(lambda: log_path.read_text().count(".9000:") >= 10 * FLOW_COUNT, "capture")
+        process.terminate()
+        process.wait()
+        return {int(port) - FIRST_PORT
+                for port in re.findall(r"\.(\d+) > [\d.]+\.9000:", log_path.read_text())}
+
+    def check_fault(self, start_fault, end_fault):
+        exposed_flows = [self.capture_flows("gw1", flows) for flows in self.flows]
+        start_fault()
+        self.wait_for_next_hops("gw2", "gw3")
+        self.wait_for_flows()
+        end_fault()
+        self.wait_for_next_hops(*self.gateways)
+        self.wait_for_flows()
+        for flows, exposed in zip(self.flows, exposed_flows):
+            self.assertTrue(0 < len(exposed) < FLOW_COUNT, exposed)
+            self.assertEqual(flows.find_inversions(), {}, flows.log_path)
+            gaps = flows.find_gaps()
+            self.assertEqual({flow: gaps[flow] for flow in gaps.keys() - exposed}, {})
+            print(f"{len(exposed)} flows passed gw1, and {len(gaps)} lost datagrams")
+
+    def test_a_killed_gateway(self):
+        self.check_fault(self.processes["gw1"].kill, lambda: self.restart_daemon("gw1"))
+
+    def test_a_paused_gateway(self):
+        self.check_fault(lambda: self.processes["gw1"].send_signal(signal.SIGSTOP),
+                         lambda: self.processes["gw1"].send_signal(signal.SIGCONT))
+
+    def test_a_gateway_that_reaches_only_its_router(self):
+        command = ["ip", "link", "set", f"fabric{self.gateways['gw1'].index}"]
+        self.check_fault(lambda: lab.run_command([*command, "nomaster"]),
+                         lambda: lab.run_command([*command, "master", "fabric"]))
+
+    def test_a_paused_gateway_without_a_controller(self):
+        self.processes["c1"].kill()
+        self.test_a_paused_gateway()
+
+    def test_the_last_gateway_with_a_bgp_session_is_not_drained(self):
+        for name in ("gw2", "gw3"):
+            self.router.run_command(
+                f"vtysh --vty_socket {self.directory}/{self.router.name}-frr", "-c", "configure",
+                "-c", "router bgp", "-c",
+                f"neighbor {self.get_underlay_address(self.gateways[name])} shutdown")
+            lab.wait_until(lambda: "BGP session" in self.read_lanes("routed")[name]["detail"],
+                           f"report of {name}")
+        with self.assertRaisesRegex(RuntimeError, "no other gateway announces"):
+            self.cluster.run_cli("drain", "gw1")
+        self.check_flows_are_intact()
+
+
+if __name__ == "__main__":
+    run_tests()
