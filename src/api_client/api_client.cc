@@ -256,6 +256,10 @@ absl::StatusOr<proto::SiteList> ApiClient::list_sites() {
   return parse_reply<proto::SiteList>(send_request("GET", "/v1/sites"));
 }
 
+absl::StatusOr<proto::GatewayGroupList> ApiClient::list_gateway_groups() {
+  return parse_reply<proto::GatewayGroupList>(send_request("GET", "/v1/gateway-groups"));
+}
+
 absl::StatusOr<proto::ReservationList> ApiClient::list_reservations() {
   return parse_reply<proto::ReservationList>(send_request("GET", "/v1/reservations"));
 }

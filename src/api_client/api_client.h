@@ -12,6 +12,7 @@
 #include "base/time.h"
 #include "tls/identity.h"
 #include "zinnia/api.pb.h"
+#include "zinnia/gateway_group.pb.h"
 #include "zinnia/keys.pb.h"
 #include "zinnia/monitoring.pb.h"
 #include "zinnia/upgrade.pb.h"
@@ -61,6 +62,7 @@ class ApiClient {
                                                 bool allows_packet_loss = false);
   absl::Status delete_slice(std::string_view name);
   absl::StatusOr<proto::SiteList> list_sites();
+  absl::StatusOr<proto::GatewayGroupList> list_gateway_groups();
   absl::StatusOr<proto::ReservationList> list_reservations();
   absl::StatusOr<proto::ReleaseReply> release_addresses(const proto::ReleaseRequest& request);
   absl::StatusOr<proto::SliceStatistics> get_slice_statistics(std::string_view name);

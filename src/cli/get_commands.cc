@@ -148,6 +148,7 @@ void add_get_commands(CommandTable& commands) {
       {"operation", "operations", &ApiClient::get_operation, &ApiClient::list_operations,
        &proto::OperationList::operations, make_describer(print_operation_details)});
   add_sites_command(commands, get);
+  add_gateway_groups_command(commands, get);
   add_reservation_commands(commands, get);
 }
 

@@ -30,6 +30,7 @@ constexpr Rule kRules[] = {
     {"GET", "/v1/operations/*", kToReadOnly},
     {"GET", "/v1/reservations", kToReadOnly},
     {"GET", "/v1/settings", kToReadOnly},
+    {"GET", "/v1/gateway-groups", kToReadOnly},
     {"GET", "/v1/sites", kToReadOnly},
     {"GET", "/v1/slices", kToReadOnly | kToTenant},
     {"GET", "/v1/slices/*", kToReadOnly | kToTenant},

@@ -172,6 +172,9 @@ std::vector<HttpRoute> Api::create_routes() {
       create_view_route<proto::SwitchList>(
           "/v1/switches", "List the switches",
           [](auto& views, auto&) { return views.scan_switches(); }),
+      create_view_route<proto::GatewayGroupList>(
+          "/v1/gateway-groups", "List the gateway groups",
+          [](auto& views, auto&) { return views.scan_gateway_groups(); }),
       create_view_route<proto::SiteList>("/v1/sites", "List the sites with their headroom",
                                          [](auto& views, auto&) { return views.scan_sites(); }),
       create_view_route<proto::SwitchView>(

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/refusals.h"
+#include "reconciler/attachments/lane_views.h"
 #include "reconciler/attachments/reservations.h"
 #include "reconciler/distributor.h"
 #include "reconciler/fleet/fleet_policy.h"
@@ -503,6 +504,10 @@ std::vector<uint64_t> Reconciler::list_slice_ids() const {
     ids.push_back(record->slice().id());
   }
   return ids;
+}
+
+ViewBuilder<proto::GatewayGroupList> Reconciler::scan_gateway_groups() const {
+  return reconciler::scan_gateway_groups(components_->state);
 }
 
 ViewBuilder<proto::ReservationList> Reconciler::scan_reservations() const {

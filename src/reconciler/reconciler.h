@@ -7,6 +7,7 @@
 #include <span>
 
 #include "reconciler/interface.h"
+#include "zinnia/gateway_group.pb.h"
 #include "zinnia/keys.pb.h"
 #include "zinnia/upgrade.pb.h"
 
@@ -108,6 +109,7 @@ class Reconciler {
   ViewBuilder<proto::SwitchList> scan_switches() const;
   ViewBuilder<proto::SliceList> scan_slices() const;
   ViewBuilder<proto::SiteList> scan_sites() const;
+  ViewBuilder<proto::GatewayGroupList> scan_gateway_groups() const;
   ViewBuilder<proto::ReservationList> scan_reservations() const;
   ViewBuilder<std::vector<proto::AttachmentView>> scan_attachments() const;
   ViewBuilder<proto::OperationList> scan_operations(size_t limit) const;

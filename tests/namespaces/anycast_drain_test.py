@@ -16,6 +16,11 @@ class AnycastDrainTest(anycast_test_base.AnycastTest):
         self.cluster.run_cli("drain", name)
         self.restart_daemon(name)
 
+    def read_group(self):
+        (group,) = self.cluster.run_cli("get", "gateway-groups")["groups"]
+        return [(view["name"], view["is_announcing"], view["lane_count"])
+                for view in group["gateways"]]
+
     def test_additions_and_drains_lose_nothing(self):
         self.start_routed_flows()
         self.start_bridged_flows()
@@ -39,6 +44,7 @@ class AnycastDrainTest(anycast_test_base.AnycastTest):
         for spec in self.specs.values():
             self.apply_slice(spec, ["gw2"])
         self.wait_for_next_hops("gw2")
+        lab.wait_until(lambda: self.read_group() == [("gw2", True, 6)], "removal of the lanes")
         for spec in self.specs.values():
             self.apply_slice(spec)
         self.wait_for_next_hops(*self.gateways)

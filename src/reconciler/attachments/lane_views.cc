@@ -91,6 +91,13 @@ LaneView build_lane_view(const ClusterState& state, const proto::AttachmentRecor
   return view;
 }
 
+template <typename Item>
+Item& find_or_add_item(google::protobuf::RepeatedPtrField<Item>& items, const std::string& key,
+                       const auto& get_key) {
+  const auto item = std::ranges::find(items, key, get_key);
+  return item != items.end() ? *item : *items.Add();
+}
+
 }  // namespace
 
 void add_lane_views(const ClusterState& state, const proto::AttachmentRecord& attachment,
@@ -133,6 +140,41 @@ void add_lane_views(const ClusterState& state, const proto::AttachmentRecord& at
   } else {
     set_health(waits.empty() ? proto::HEALTH_PROTECTED : proto::HEALTH_STARTING, waits);
   }
+}
+
+ViewBuilder<proto::GatewayGroupList> scan_gateway_groups(const ClusterState& state) {
+  using Group = proto::GatewayGroupView;
+  const auto add_record = [&state](proto::GatewayGroupList& list,
+                                   const proto::StoreRecord& record) {
+    const proto::AttachmentRecord& attachment = record.attachment();
+    if (get_anycast_ip(attachment.update().spec()) == 0) {
+      return;
+    }
+    const std::string address = format_address(
+        parse_vxlan_config(attachment.update().spec()).value_or(VxlanConfig()).local);
+    Group& group = find_or_add_item(*list.mutable_groups(), address, &Group::address);
+    group.set_address(address);
+    group.add_attachments(get_full_name(attachment));
+    for (const proto::Member& member : attachment.update().members()) {
+      const LaneView lane = build_lane_view(state, attachment, member);
+      Group::Gateway& gateway =
+          find_or_add_item(*group.mutable_gateways(), lane.gateway(), &Group::Gateway::name);
+      gateway.set_name(lane.gateway());
+      gateway.set_lane_count(gateway.lane_count() + 1);
+      gateway.set_ingress_packets_per_s(gateway.ingress_packets_per_s() +
+                                        lane.ingress_packets_per_s());
+      gateway.set_egress_packets_per_s(gateway.egress_packets_per_s() +
+                                       lane.egress_packets_per_s());
+      if (state.is_reachable(member) &&
+          state.get_attachment_status(attachment, member).lane().is_announced()) {
+        gateway.set_is_announcing(true);
+      }
+      if (gateway.detail().empty()) {
+        gateway.set_detail(lane.detail());
+      }
+    }
+  };
+  return scan_records<proto::GatewayGroupList>(state.store, kAttachmentPrefix, add_record);
 }
 
 }  // namespace zinnia::reconciler
