@@ -1,0 +1,29 @@
+# Gateway groups: membership and announcements of an anycast address
+
+## Problem
+
+A router selects a gateway by the outer addresses and ports, and knows no VNI. A gateway that announces the address without one tenant's lane drops its share of that tenant's frames.
+So does a gateway whose route outlives its process.
+
+## The group has no record
+
+| Option | Result |
+|---|---|
+| A named resource, to which attachments refer | Not built. It needs its own API, permissions, restore and deletion rules, and a slice file would no longer be complete. |
+| An address for each attachment | Possible: it is a group of one. A drain then changes one route for each tenant. |
+| The address is the group, and all members list equal gateways. | Not built. No sequence of single `apply` calls could change the list. |
+| **The address is the group, and a gateway announces while every member has a lane there.** | Chosen. Drains, uncordons, restarts and restores are those of stream lanes. One task per address derives `may_announce`. |
+
+The cost is that one slice's `apply` can withdraw a gateway from the whole group. `apply` refuses that for a new slice, and for the last gateway.
+
+The task reads the gateways' reports as well as the store. After a restore, a restarted gateway would otherwise announce without the lanes of a slice that the backup lacks.
+
+## The announcement
+
+A floating address is on an interface that the operator creates, and expires 2 to 3 s after a crash. A lane has no successor whose route could win meanwhile.
+The anycast address is therefore on a TUN device that is not persistent, so the kernel removes it with the process. The lifetime remains for a pause, and a restart in place passes the descriptor on.
+
+## What is weaker than a floating address's move
+
+A lane does not prove its path. An echo reply to the anycast address reaches whichever gateway ECMP selects, so its absence shows nothing.
+The controller checks only that a gateway has a BGP session if another has. A route filter, a small MTU or a firewall at one gateway is found by its traffic.
