@@ -60,6 +60,7 @@ class Cluster(lab.Cluster):
         for attachment in spec["attachments"]:
             first_name = attachment.pop("gateway").replace("gw", "vx")
             attachment["gateways"] = sorted(["vx1", "vx2"], key=first_name.__ne__)
+        del spec["vswitches"][0]["initial_backups"]
         super().apply_slice(spec)
 
 
