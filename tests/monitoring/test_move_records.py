@@ -7,6 +7,7 @@ import pytest
 
 from harness import wait_until
 from test_gateway_moves import PACKET, create_mobile_slice, run_cli  # noqa: F401
+from test_live_updates import run_streams
 
 FIREWALL = {"firewall": {"rules": [{"action": "ACTION_ALLOW", "from": "inside"}]}}
 
@@ -37,14 +38,15 @@ def test_a_vswitch_counts_exactly_the_packets_during_its_move(cluster, create_sl
     move_id = cluster.call_api("POST", "operations", request)["moves"][0]["id"]
     wait_until(lambda: int(cluster.call_api("GET", f"moves/{move_id}")["entries_copied"]), "a copy")
     with created.expect_drops("policy", 7):
-        created.lan.send_packets(*packets[:100])
+        # The gateway drops the short frame.
+        created.lan.send_packets(b"short", *packets[:100])
         created.wan.send_packets(*[PACKET] * 7)
         created.wan.expect_packets(*packets[:100])
     assert cluster.call_api("GET", f"moves/{move_id}")["state"] == "STATE_COPYING"
     move = wait_for_traffic(cluster, move_id)
     assert get_counts(move) == [107, 100, 7]
     assert (move["traffic"]["slice_drops"], move["traffic"]["slice_drops_incomplete"]) == (
-        {"policy": "7"}, False)
+        {"policy": "7", "malformed": "1"}, False)
     assert move["pause_s"] > 0
     assert "107/100/7" in run_cli(cluster, "get", "move", move_id).stdout
     assert "policy=7" in run_cli(cluster, "describe", "move", move_id).stdout
@@ -65,6 +67,20 @@ def test_an_attachment_counts_its_frames_and_its_whole_pause(cluster, tenant):
     move = wait_for_traffic(cluster, move_id)
     assert get_counts(move) == [3, 5, 0]
     assert 0.3 <= move["pause_s"] <= duration_s
+
+
+def test_the_counts_of_moves_under_traffic_balance(cluster, create_slice):
+    created = create_slice({"meter": {}})
+    with run_streams(created.lan, created.wan, "10.0.0.1", "192.0.2.1"):
+        for _ in range(10):
+            created.move_vswitch()
+    options = ("--slice", created.spec["name"])
+    wait_until(lambda: "pending" not in run_cli(cluster, "get", "moves", *options).stdout, "counts")
+    counts = [get_counts(move) for move in list_moves(cluster, *options) if "traffic" in move]
+    assert len(counts) >= 10 or created.get_vswitch()["failover_count"] != "0"
+    assert all(entered == left and dropped == 0 for entered, left, dropped in counts)
+    (vswitch,) = (view for view in created.get_statistics()["endpoints"] if view["name"] == "edge")
+    assert 0 < sum(count[0] for count in counts) <= int(vswitch["statistics"]["packets_in"])
 
 
 def test_an_aborted_move_has_unknown_counts(cluster, tenant):
