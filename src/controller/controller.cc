@@ -104,6 +104,7 @@ void Controller::wait_until(std::function<bool()> condition, Duration timeout,
 void Controller::sample_attachments() {
   build_view_in_turns(loop_, reconciler_.scan_attachments(), [this](const auto& attachments) {
     event_log_.add_observed_events(attachment_monitor_.add_sample(attachments));
+    event_log_.add_observed_events(detour_monitor_.add_sample(reconciler_.list_detours()));
     finish_waits();
     attachment_timer_.start(kAttachmentSampleInterval, [this] { sample_attachments(); });
   });

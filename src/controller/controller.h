@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "controller/attachment_monitor.h"
+#include "controller/detour_monitor.h"
 #include "controller/event_log.h"
 #include "controller/generation_monitor.h"
 #include "controller/move_metrics.h"
@@ -82,6 +83,7 @@ class Controller {
   MoveMetrics move_metrics_;
   EventLog event_log_;
   AttachmentMonitor attachment_monitor_;
+  DetourMonitor detour_monitor_;
   Timer poll_timer_;
   Timer cleanup_timer_;
   Timer attachment_timer_;

@@ -2,6 +2,7 @@
 
 #include <prometheus/text_serializer.h>
 
+#include <numeric>
 #include <set>
 #include <string_view>
 
@@ -84,6 +85,9 @@ void add_controllers(const proto::ClusterStatus& status, FamilySet& set) {
                  status.store_alarms_size());
   set.add_sample("problems", "The number of problems that `zinnia status` lists.", {},
                  status.problems_size());
+  set.add_sample("detoured_tunnels", "Tunnels between sites that a third site relays.", {},
+                 std::transform_reduce(status.detours().begin(), status.detours().end(), 0U,
+                                       std::plus(), std::mem_fn(&proto::DetourView::tunnel_count)));
   for (const proto::ClusterStatus::Controller& replica : status.controllers()) {
     const Labels labels = {{"controller", replica.name()}};
     set.add_sample("controller_reachable", "Whether the controller is live.", labels,

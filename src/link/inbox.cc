@@ -3,14 +3,48 @@
 namespace zinnia {
 
 void Inbox::handle_datagram(MutableBytes datagram, Time now) {
+  outbox_.set_time(now);
+  if (datagram.empty() || datagram.front() == kTunnelVersion) [[likely]] {
+    handle_frames(datagram, now);
+    return;
+  }
+  const proto::DropReason reason = datagram.front() == kRelayVersion
+                                       ? handle_relayed_datagram(datagram, now)
+                                       : proto::DROP_REASON_TUNNEL_VERSION;
+  if (reason != proto::DROP_REASON_UNSPECIFIED) {
+    drops_.count_drop(reason);
+  }
+}
+
+proto::DropReason Inbox::handle_relayed_datagram(MutableBytes datagram, Time now) {
+  ByteReader reader(datagram);
+  const auto header = reader.read_object<RelayHeader>();
+  // A DatagramHeader has its version and address at the same offsets.
+  const auto prefix = reader.read_object<RouteProbe>();
+  if (reader.has_failed() || header.hop > RelayHeader::Hop::kLast ||
+      (prefix.version != kTunnelVersion && prefix.version != kRouteProbeVersion)) {
+    return proto::DROP_REASON_TUNNEL_MALFORMED;
+  }
+  const Address sender = Address::from_parts(prefix.ip, prefix.port);
+  const MutableBytes body = datagram.subspan(sizeof(header));
+  if (header.hop == RelayHeader::Hop::kFirst) {
+    return relay_.forward_datagram(header, sender, body)
+               ? proto::DROP_REASON_UNSPECIFIED
+               : proto::DROP_REASON_TUNNEL_UNAUTHENTICATED;
+  }
+  if (prefix.version == kRouteProbeVersion) {
+    return monitor_.handle_route_probe(sender, header, body, now);
+  }
+  if (handle_frames(body, now)) {
+    monitor_.handle_relayed_datagram(sender, header.get_address(), now);
+  }
+  return proto::DROP_REASON_UNSPECIFIED;
+}
+
+bool Inbox::handle_frames(MutableBytes datagram, Time now) {
   ByteReader reader(datagram);
   ReceivedFrame frame{outbox_.get_address(), reader.read_object<DatagramHeader>(),
                       read_frame_header(reader)};
-  if (!datagram.empty() && datagram.front() != kTunnelVersion) {
-    drops_.count_drop(proto::DROP_REASON_TUNNEL_VERSION);
-    return;
-  }
-  outbox_.set_time(now);
   const Address sender = Address::from_parts(frame.datagram.ip, frame.datagram.port);
   bool is_authentic = false;
   summary_ = {frame.datagram};
@@ -19,7 +53,7 @@ void Inbox::handle_datagram(MutableBytes datagram, Time now) {
     frame.body = remainder.first(reader.read_bytes(frame.header.size + kTagSize).size());
     if (reader.has_failed() || sender == frame.destination) {
       drops_.count_drop(proto::DROP_REASON_TUNNEL_MALFORMED);
-      return;
+      return false;
     }
     const proto::DropReason reason = frame.header.type == FrameHeader::Type::kSession
                                          ? handle_session_frame(sender, frame, now)
@@ -34,6 +68,7 @@ void Inbox::handle_datagram(MutableBytes datagram, Time now) {
   if (is_authentic) {
     monitor_.handle_datagram(sender, summary_, now);
   }
+  return is_authentic;
 }
 
 void Inbox::handle_local_sections(Time now) {

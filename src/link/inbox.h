@@ -2,6 +2,7 @@
 
 #include "base/drop_counters.h"
 #include "link/peer_monitor.h"
+#include "link/relay.h"
 
 namespace zinnia {
 
@@ -40,6 +41,10 @@ class Inbox {
   bool authorize_section(const SliceCipher& cipher, const SectionOrigin& origin);
 
  private:
+  // Returns whether any frame is authentic and new.
+  bool handle_frames(MutableBytes datagram, Time now);
+  // `datagram` starts with a RelayHeader. Returns DROP_REASON_UNSPECIFIED if that is accepted.
+  proto::DropReason handle_relayed_datagram(MutableBytes datagram, Time now);
   // Each returns DROP_REASON_UNSPECIFIED if the frame is authentic and new.
   proto::DropReason handle_session_frame(Address sender, const ReceivedFrame& frame, Time now);
   proto::DropReason handle_slice_frame(Address sender, const ReceivedFrame& frame, Time now);
@@ -53,6 +58,7 @@ class Inbox {
   DropCounters& drops_;
   // Of the datagram being handled.
   DatagramSummary summary_{};
+  Relay relay_{outbox_};
 };
 
 }  // namespace zinnia

@@ -44,7 +44,7 @@ void MtuSearch::handle_probe_loss(Time now) {
     return;
   }
   if (probe_size_ == size_ && size_ > kMinDatagramSize) {
-    *this = MtuSearch(max_size_);
+    restart_search();
     return;
   }
   failed_size_ = probe_size_;

@@ -26,6 +26,7 @@ class MtuSearch {
 
   // The loss of any datagram may be the start of a black hole, so the current size is tested again.
   void handle_datagram_loss();
+  void restart_search() { *this = MtuSearch(max_size_); }
 
  private:
   void choose_probe(Time now);

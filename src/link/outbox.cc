@@ -13,10 +13,14 @@ constexpr size_t kMessageOverhead = sizeof(SliceSectionHeader) + sizeof(MessageH
 constexpr size_t kMinProbeSize =
     sizeof(DatagramHeader) + kSessionFrameOverhead + sizeof(SliceSectionHeader) + sizeof(PeerProbe);
 
-// The worst case is a slice frame after an empty session frame.
-static_assert(sizeof(DatagramHeader) + kSessionFrameOverhead + kSliceFrameOverhead +
-                  kMessageOverhead + kMaxUnsplitMessageSize <=
+// The worst case is a slice frame after an empty session frame, on a detour.
+static_assert(sizeof(RelayHeader) + sizeof(DatagramHeader) + kSessionFrameOverhead +
+                  kSliceFrameOverhead + kMessageOverhead + kMaxUnsplitMessageSize <=
               kMinDatagramSize);
+
+size_t get_route_overhead(const Tunnel& tunnel) {
+  return tunnel.detour.has_value() ? sizeof(RelayHeader) : 0;
+}
 
 uint64_t get_key_prefix(const PublicKey& key) { return load<uint64_t>(key.data()); }
 
@@ -32,7 +36,9 @@ Outbox::Outbox(const Options& options, PageAllocator& allocator, Sink sink,
       allocator_(allocator),
       sink_(std::move(sink)),
       deferring_sink_(std::move(deferring_sink)),
-      key_exchange_(derive_secret(options.session_secret, options.incarnation)) {}
+      key_exchange_(derive_secret(options.session_secret, options.incarnation)),
+      relay_secret_(read_relay_key(derive_secret(
+          derive_secret(options.session_secret, view_string("relay")), options.incarnation))) {}
 
 Outbox::~Outbox() {
   for (Tunnel* tunnel : active_tunnels_) {
@@ -135,10 +141,12 @@ bool Outbox::ensure_datagram(Tunnel& tunnel) {
 
 void Outbox::send_probe(Tunnel& tunnel, const PeerProbe& probe, size_t datagram_size, size_t count,
                         Bytes payload) {
+  const size_t overhead = get_route_overhead(tunnel);
   for (size_t index = 0; index < count; ++index) {
     if (index == 0 || tunnel.batch.is_full()) {
       send_batch(tunnel);
-      start_batch(tunnel, std::max(datagram_size, kMinProbeSize + payload.size()));
+      start_batch(tunnel,
+                  std::max(datagram_size, overhead + kMinProbeSize + payload.size()) - overhead);
     }
     tunnel.batch.start_datagram();
     start_session_frame(tunnel);
@@ -163,6 +171,12 @@ void Outbox::flush() {
     send_batch(*tunnel);
   }
   active_tunnels_.clear();
+  relay_writer_.flush_datagrams();
+}
+
+void Outbox::set_detour(Tunnel& tunnel, const std::optional<RelayTicket>& detour) {
+  send_batch(tunnel);
+  tunnel.detour = detour;
 }
 
 void Outbox::deliver_local_sections(absl::FunctionRef<void(Bytes sections)> handler) {
@@ -188,8 +202,9 @@ void Outbox::start_datagram(Tunnel& tunnel) {
     send_batch(tunnel);
   }
   if (!tunnel.batch.is_started()) {
-    start_batch(tunnel,
-                is_local ? kMaxBytesPerSend : tunnel.path.get_mtu_search().get_datagram_size());
+    start_batch(tunnel, is_local ? kMaxBytesPerSend
+                                 : tunnel.path.get_mtu_search().get_datagram_size() -
+                                       get_route_overhead(tunnel));
   }
   tunnel.batch.start_datagram();
   if (!is_local) {
@@ -254,7 +269,10 @@ void Outbox::send_batch(Tunnel& tunnel) {
     store(&datagrams.bytes[offset], header_);
     ++header_.number;
   }
-  if (!deferring_sink_ || !deferring_sink_(datagrams)) {
+  if (tunnel.detour.has_value()) [[unlikely]] {
+    relay_writer_.send_datagrams(*tunnel.detour, tunnel.address, datagrams.encrypt_frames(),
+                                 datagrams.datagram_size);
+  } else if (!deferring_sink_ || !deferring_sink_(datagrams)) {
     sink_(tunnel.address, datagrams.encrypt_frames(), datagrams.datagram_size);
   }
   tunnel.batch.release_keys();

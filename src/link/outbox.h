@@ -3,11 +3,13 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
+#include <optional>
 
 #include "base/feature_level.h"
 #include "base/page_allocator.h"
 #include "link/datagram_batch.h"
 #include "link/path.h"
+#include "link/relay_writer.h"
 #include "link/session.h"
 #include "link/slice_cipher.h"
 
@@ -27,6 +29,8 @@ struct Tunnel {
   // Until then, a larger datagram size would gain nothing and is not searched for.
   bool has_filled_datagram = false;
   std::unique_ptr<Session> session;
+  // Empty on the direct route. See RouteSelector.
+  std::optional<RelayTicket> detour;
   Path path;
 };
 
@@ -37,8 +41,7 @@ struct Tunnel {
 // Until then they travel under the slice's key, with that proof. See journal/tunnel-sessions.md.
 class Outbox {
  public:
-  // Receives consecutive datagrams of `datagram_size` bytes; the last may be shorter.
-  using Sink = std::function<void(Address destination, Bytes datagrams, size_t datagram_size)>;
+  using Sink = DatagramSink;
   // Is offered the datagrams first. Returns true if it has copied them, to encrypt and send them.
   using DeferringSink = std::function<bool(const PlaintextDatagrams& datagrams)>;
 
@@ -87,6 +90,12 @@ class Outbox {
                   Bytes payload = {});
 
   void flush();
+
+  // Applies to the datagrams that are started afterwards. Their sizes include the RelayHeader.
+  void set_detour(Tunnel& tunnel, const std::optional<RelayTicket>& detour);
+  RelayWriter& get_relay_writer() { return relay_writer_; }
+  // See Hello.relay_secret.
+  const RelayKey& get_relay_secret() const { return relay_secret_; }
 
   // Passes the sections that were flushed to this switch's own address to `handler`, in place.
   void deliver_local_sections(absl::FunctionRef<void(Bytes sections)> handler);
@@ -145,6 +154,8 @@ class Outbox {
   std::deque<MutableBytes> local_batches_;
   uint64_t next_nonce_ = 0;
   Time now_{};
+  RelayWriter relay_writer_{sink_};
+  RelayKey relay_secret_;
 };
 
 // Writes messages of one slice to one peer.

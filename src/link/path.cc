@@ -93,6 +93,18 @@ void Path::record_arrival(const DatagramHeader& header, const Incarnation& sende
   }
 }
 
+void Path::handle_route_change(Time now) {
+  mtu_search_.restart_search();
+  send_loss_ = receive_loss_ = {};
+  interactive_control_.handle_outage_end(now);
+  end_clean_period(now);
+}
+
+void Path::reset_rtt(Duration rtt, Time now) {
+  rtt_ = {};
+  rtt_.add_sample(rtt, {}, now);
+}
+
 bool Path::is_new_ack(const PathAck& ack) const {
   const uint32_t count = ack.highest_number - static_cast<uint32_t>(acked_number_);
   return ack.incarnation_hash == local_incarnation_hash_ && count != 0 &&

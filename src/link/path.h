@@ -50,6 +50,12 @@ class Path {
   // Takes the header of an authentic datagram that is no replay.
   void handle_header(const DatagramHeader& header, const Incarnation& sender, Time now);
 
+  // The following datagrams take another route, to which the former one's MTU and loss do not
+  // apply.
+  void handle_route_change(Time now);
+  // Replaces all earlier samples.
+  void reset_rtt(Duration rtt, Time now);
+
   // Whether `ack` covers a datagram for the first time, which a replayed one cannot.
   bool is_new_ack(const PathAck& ack) const;
   // When an acknowledgement must leave in a datagram of its own.

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "link/capacity_prover.h"
+#include "link/route_selector.h"
+#include "zinnia/restart.pb.h"
 
 namespace zinnia {
 
@@ -40,6 +42,10 @@ struct PeerMonitor::Peer {
   // Null until the first proof in either direction.
   std::unique_ptr<CapacityProver> capacity_prover;
   PeerProber prober;
+  // Null until a controller has sent tickets.
+  std::unique_ptr<RouteSelector> route_selector;
+  // As of the last publish_route(). Zero on the direct route.
+  Address relay;
   Status status;
   std::vector<Task*> listeners;
   Time deadline = kNever;
@@ -180,10 +186,17 @@ std::optional<Duration> PeerMonitor::get_rtt(Address address) const {
   return peer->tunnel.path.get_rtt().get_minimum();
 }
 
+std::optional<Duration> PeerMonitor::get_direct_rtt(Address address) const {
+  const Peer* peer = find_peer(address);
+  const bool is_relayed = peer != nullptr && peer->route_selector != nullptr &&
+                          peer->route_selector->has_relayed_rtt(outbox_.get_time());
+  return is_relayed ? std::nullopt : get_rtt(address);
+}
+
 std::vector<std::pair<Address, Duration>> PeerMonitor::list_rtts() const {
   std::vector<std::pair<Address, Duration>> rtts;
   for (const auto& [address, peer] : peers_) {
-    if (const auto rtt = get_rtt(address); rtt.has_value() && peer->prober.is_watched()) {
+    if (const auto rtt = get_direct_rtt(address); rtt.has_value() && peer->prober.is_watched()) {
       rtts.emplace_back(address, *rtt);
     }
   }
@@ -201,6 +214,77 @@ void PeerMonitor::handle_datagram(Address sender, const DatagramSummary& datagra
   publish_state(peer);
 }
 
+void PeerMonitor::set_relay_tickets(const proto::RelayTickets& tickets) {
+  if (Peer* peer = find_peer(outbox_.get_tunnel({tickets.peer_address()}).address)) {
+    if (peer->route_selector == nullptr) {
+      peer->route_selector = std::make_unique<RouteSelector>(outbox_, peer->tunnel, peer->prober);
+    }
+    peer->route_selector->set_tickets(tickets);
+    peer->task.wake();
+  }
+}
+
+google::protobuf::RepeatedPtrField<proto::Detour> PeerMonitor::list_detours() const {
+  google::protobuf::RepeatedPtrField<proto::Detour> detours;
+  for (const auto& [address, relay] : relays_by_peer_) {
+    proto::Detour& detour = *detours.Add();
+    detour.set_peer_address(address.value);
+    detour.set_relay_address(relay.value);
+  }
+  return detours;
+}
+
+void PeerMonitor::save_state(proto::SavedGateway& saved) const {
+  for (const auto& [address, peer] : peers_) {
+    if (peer->route_selector != nullptr) {
+      peer->route_selector->save_tickets(*saved.add_relay_tickets());
+    }
+  }
+  *saved.mutable_detours() = list_detours();
+}
+
+void PeerMonitor::restore_state(const proto::SavedGateway& saved, Time now) {
+  for (const proto::RelayTickets& tickets : saved.relay_tickets()) {
+    set_relay_tickets(tickets);
+  }
+  for (const proto::Detour& detour : saved.detours()) {
+    if (const Peer* peer = find_peer({detour.peer_address()});
+        peer != nullptr && peer->route_selector != nullptr) {
+      peer->route_selector->restore_detour({detour.relay_address()}, now);
+    }
+  }
+}
+
+void PeerMonitor::handle_relayed_datagram(Address sender, Address relay, Time now) {
+  if (Peer& peer = *find_peer(sender); peer.route_selector != nullptr) {
+    peer.route_selector->handle_relayed_datagram(relay, now);
+    peer.task.wake();
+  }
+}
+
+proto::DropReason PeerMonitor::handle_route_probe(Address sender, const RelayHeader& header,
+                                                  Bytes body, Time now) {
+  Peer* peer = find_peer(sender);
+  if (peer == nullptr || peer->route_selector == nullptr) {
+    return proto::DROP_REASON_TUNNEL_UNKNOWN_KEY;
+  }
+  peer->task.wake();
+  return peer->route_selector->handle_probe(header, body, now);
+}
+
+void PeerMonitor::publish_route(Peer& peer) {
+  const Address relay = peer.tunnel.detour.value_or(RelayTicket{}).relay;
+  if (std::exchange(peer.relay, relay) != relay) {
+    // Its proofs were of the former route.
+    peer.capacity_prover.reset();
+  }
+  if (relay != Address{} && peer.status.state <= PathState::kDegraded) {
+    have_suspects_changed_ |= std::exchange(relays_by_peer_[peer.tunnel.address], relay) != relay;
+  } else {
+    have_suspects_changed_ |= relays_by_peer_.erase(peer.tunnel.address) > 0;
+  }
+}
+
 Time PeerMonitor::run_prober(Peer& peer, Time now) {
   const Duration local_timeout =
       std::max(failure_timeout_, StallMeter::compute_timeout(stalls_.local.get_stall()));
@@ -211,6 +295,12 @@ Time PeerMonitor::run_prober(Peer& peer, Time now) {
   }
   stalls_.contention.apply_decay(now);
   peer.deadline = std::min(peer.prober.send_probes(now), peer.tunnel.path.wake_streams(now));
+  if (peer.route_selector != nullptr) {
+    peer.deadline = std::min(peer.deadline, peer.route_selector->send_probes(now));
+    if (peer.relay != peer.tunnel.detour.value_or(RelayTicket{}).relay) {
+      publish_route(peer);
+    }
+  }
   if (peer.capacity_prover != nullptr) {
     peer.deadline = std::min(peer.deadline, peer.capacity_prover->send_probes(now));
   }
@@ -226,6 +316,7 @@ void PeerMonitor::publish_state(Peer& peer) {
     return;
   }
   peer.status = status;
+  publish_route(peer);
   std::ranges::for_each(peer.listeners, &Task::wake);
   have_suspects_changed_ |= status.state == PathState::kUnreachable
                                 ? suspects_.insert(peer.tunnel.address).second

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -66,15 +67,29 @@ class PeerMonitor {
   std::optional<double> get_mean_loss_ratio(Address address) const;
 
   std::optional<Duration> get_rtt(Address address) const;
-  // The watched peers that have answered, in no particular order.
+  // Absent also if a detour may have affected it. Placement must not depend on one.
+  std::optional<Duration> get_direct_rtt(Address address) const;
+  // The same for all watched peers that have one, in no particular order.
   std::vector<std::pair<Address, Duration>> list_rtts() const;
   // The watched peers that are kUnreachable.
   const std::set<Address>& get_suspects() const { return suspects_; }
-  // Returns true once after each change of get_suspects().
+  // Returns true once after each change of get_suspects() or list_detours().
   bool take_suspects_change() { return std::exchange(have_suspects_changed_, false); }
+
+  // See RouteSelector.
+  void set_relay_tickets(const proto::RelayTickets& tickets);
+  // Those of the watched peers that answer.
+  google::protobuf::RepeatedPtrField<proto::Detour> list_detours() const;
+
+  // For a restart in place.
+  void save_state(proto::SavedGateway& saved) const;
+  void restore_state(const proto::SavedGateway& saved, Time now);
 
   // For the Inbox.
   void handle_datagram(Address sender, const DatagramSummary& datagram, Time now);
+  void handle_relayed_datagram(Address sender, Address relay, Time now);
+  proto::DropReason handle_route_probe(Address sender, const RelayHeader& header, Bytes body,
+                                       Time now);
 
  private:
   struct Peer;
@@ -82,6 +97,7 @@ class PeerMonitor {
   Peer* find_peer(Address address) const;
   Time run_prober(Peer& peer, Time now);
   void publish_state(Peer& peer);
+  void publish_route(Peer& peer);
 
   Scheduler& scheduler_;
   Outbox& outbox_;
@@ -90,6 +106,8 @@ class PeerMonitor {
   Time stall_sample_time_ = Time::min();
   absl::flat_hash_map<Address, std::unique_ptr<Peer>> peers_;
   std::set<Address> suspects_;
+  // The relay of each peer in list_detours().
+  std::map<Address, Address> relays_by_peer_;
   bool have_suspects_changed_ = false;
 };
 

@@ -148,6 +148,12 @@ void PeerProber::measure_loss(Time now) {
   }
 }
 
+void PeerProber::handle_route_change(Time now) {
+  mtu_probe_.reset();
+  proof_time_ = full_size_proof_time_ = Time::min();
+  next_probe_time_ = now;
+}
+
 void PeerProber::end_idle_check(Time now) {
   is_idle_check_ = false;
   if (has_timed_out_) {

@@ -54,11 +54,15 @@ class PeerProber {
   void probe_frequently(Time end) { frequent_probing_end_ = end; }
   void request_proof(Time min_time);
   void measure_loss(Time now);
+  // Probes the new route at once. The former one's proofs do not apply to it.
+  void handle_route_change(Time now);
 
   // Sends what is due, and returns the next deadline.
   Time send_probes(Time now);
 
   PathState get_state() const;
+  // This precedes kUnreachable if only probes wait for the peer.
+  bool has_timed_out() const { return has_timed_out_; }
   bool is_silent() const { return get_state() == PathState::kUnreachable && !is_one_way_; }
   bool may_be_congested() const { return may_be_congested_; }
   bool has_low_loss() const {

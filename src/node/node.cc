@@ -97,6 +97,9 @@ class Node::Implementation {
         attachment->handle_link_closure(closure, now);
       }
     }
+    for (const proto::RelayTickets& tickets : message.relay_tickets()) {
+      monitor_.set_relay_tickets(tickets);
+    }
     for (const proto::RttProbe& probe : message.rtt_probes()) {
       rtt_prober_.start_probe(probe, now);
     }
@@ -137,7 +140,7 @@ class Node::Implementation {
   Outbox& get_outbox() { return outbox_; }
   EndpointRegistry& get_endpoints() { return endpoints_; }
   const ActivityMeter& get_activity() const { return context_.activity; }
-  const PeerMonitor& get_monitor() const { return monitor_; }
+  PeerMonitor& get_monitor() { return monitor_; }
 
   Time poll(Time now) {
     record_stall(now);
@@ -184,6 +187,7 @@ class Node::Implementation {
     proto::SwitchMessage report = full_report.take_message();
     report.mutable_hello()->set_protocol_version(outbox_.get_feature_level());
     report.mutable_hello()->set_max_feature_level(kMaxFeatureLevel);
+    report.mutable_hello()->set_relay_secret(outbox_.get_relay_secret().data(), sizeof(RelayKey));
     add_suspicions(report);
     add_switch_statistics(*report.mutable_load());
     return report;
@@ -249,6 +253,7 @@ class Node::Implementation {
     for (const Address address : monitor_.get_suspects()) {
       suspicions.add_addresses(address.value);
     }
+    *suspicions.mutable_detours() = monitor_.list_detours();
   }
 
   Host& host_;
@@ -385,12 +390,14 @@ EndpointId Node::extend_load_report(EndpointId first_id, proto::LoadReport& repo
 
 absl::Status Node::save_state(proto::SavedGateway& saved) const {
   implementation_->get_outbox().save_state(saved);
+  implementation_->get_monitor().save_state(saved);
   return implementation_->get_endpoints().save_state(saved);
 }
 
 void Node::restore_state(const proto::SavedGateway& saved, Time now) {
   implementation_->get_outbox().set_time(now);
   implementation_->get_outbox().restore_state(saved);
+  implementation_->get_monitor().restore_state(saved, now);
   implementation_->get_endpoints().restore_state(saved, now);
 }
 

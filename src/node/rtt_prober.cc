@@ -35,7 +35,7 @@ Time RttProber::report_results(Time now) {
   std::erase_if(probes_, [&](const auto& entry) { return entry.second.expiry <= now; });
   Time deadline = kNever;
   for (const auto& [id, probe] : probes_) {
-    if (const std::optional<Duration> rtt = monitor_.get_rtt(probe.address)) {
+    if (const std::optional<Duration> rtt = monitor_.get_direct_rtt(probe.address)) {
       (*report_.mutable_probed_rtts_ns())[probe.address.value] = rtt->count();
     }
     deadline = std::min(deadline, probe.expiry);

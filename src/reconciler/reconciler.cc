@@ -9,9 +9,11 @@
 #include "reconciler/attachments/lane_views.h"
 #include "reconciler/attachments/reservations.h"
 #include "reconciler/distributor.h"
+#include "reconciler/fleet/detours.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/name_checks.h"
 #include "reconciler/fleet/registration.h"
+#include "reconciler/fleet/relay_distributor.h"
 #include "reconciler/fleet/site_prober.h"
 #include "reconciler/fleet/switch_stop.h"
 #include "reconciler/fleet/upgrade.h"
@@ -244,6 +246,7 @@ struct Reconciler::Components {
   Scheduler scheduler{state, options, committer, plan_queue};
   RequestQueue requests{state, options, committer, plan_queue};
   Distributor distributor{state};
+  RelayDistributor relay_distributor{state};
   SiteProber site_prober{state, options};
   std::vector<OutgoingMessage> replies;
   std::shared_ptr<StagedSnapshot> staged_snapshot;
@@ -431,6 +434,7 @@ ReconcilerOutput Reconciler::poll(Time now) {
     }
     core.distributor.delete_unknown_endpoints(core.committer.get_completed_barrier());
     core.distributor.build_messages(output.messages);
+    core.relay_distributor.add_tickets(core.time, output.messages);
     core.committer.flush_output(core.time, output);
     output.deadline = std::min(output.deadline, core.scheduler.get_deadline());
     if (core.scheduler.has_backlog() || core.requests.has_backlog() ||
@@ -457,6 +461,10 @@ ViewBuilder<proto::ClusterStatus> Reconciler::scan_cluster_status() const {
     }
     return status;
   };
+}
+
+std::vector<proto::DetourView> Reconciler::list_detours() const {
+  return reconciler::list_detours(components_->state);
 }
 
 proto::UpgradeStatus Reconciler::get_upgrade_status() const {

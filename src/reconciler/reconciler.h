@@ -81,6 +81,7 @@ class Reconciler {
   proto::ClusterStatus get_cluster_status() const { return complete_view(scan_cluster_status()); }
   // Without the controllers and their blockers.
   proto::UpgradeStatus get_upgrade_status() const;
+  std::vector<proto::DetourView> list_detours() const;
   proto::SwitchList list_switches() const { return complete_view(scan_switches()); }
   absl::StatusOr<proto::SwitchView> get_switch(const std::string& name) const;
   proto::SliceList list_slices() const { return complete_view(scan_slices()); }

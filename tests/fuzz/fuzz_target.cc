@@ -9,10 +9,10 @@ namespace zinnia::fuzz {
 
 std::span<const FuzzTarget* const> get_targets() {
   static constexpr std::array kTargets = {
-      &kHeadersTarget,   &kPacketsTarget,   &kAttachmentsTarget, &kStreamTarget,
-      &kDatagramsTarget, &kMessagesTarget,  &kFailoversTarget,   &kGatewaysTarget,
-      &kLogTarget,       &kSnapshotsTarget, &kShardsTarget,      &kTimesTarget,
-      &kCapacityTarget,  &kLanesTarget,     &kVxlanLanesTarget,  &kEntriesTarget};
+      &kHeadersTarget,  &kPacketsTarget,   &kAttachmentsTarget, &kStreamTarget, &kDatagramsTarget,
+      &kMessagesTarget, &kFailoversTarget, &kGatewaysTarget,    &kLogTarget,    &kSnapshotsTarget,
+      &kShardsTarget,   &kTimesTarget,     &kCapacityTarget,    &kLanesTarget,  &kVxlanLanesTarget,
+      &kEntriesTarget,  &kRelaysTarget};
   return kTargets;
 }
 

@@ -29,6 +29,7 @@ extern const FuzzTarget kStreamTarget;
 extern const FuzzTarget kLanesTarget;
 extern const FuzzTarget kVxlanLanesTarget;
 extern const FuzzTarget kDatagramsTarget;
+extern const FuzzTarget kRelaysTarget;
 extern const FuzzTarget kMessagesTarget;
 extern const FuzzTarget kCapacityTarget;
 extern const FuzzTarget kFailoversTarget;

@@ -105,7 +105,7 @@ void TestNetwork::send_datagram(size_t from, size_t to, Bytes datagram) {
   Direction& direction = directions[from % 2];
   ++direction.datagram_count;
   direction.last_datagram = ByteVector(datagram.begin(), datagram.end());
-  if (datagram.size() > direction.max_datagram_size ||
+  if ((filter && !filter(from, to, datagram)) || datagram.size() > direction.max_datagram_size ||
       std::bernoulli_distribution(direction.loss_probability)(random)) {
     return;
   }

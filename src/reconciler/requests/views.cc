@@ -11,6 +11,7 @@
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/attachments/lane_views.h"
 #include "reconciler/fleet/blockers.h"
+#include "reconciler/fleet/detours.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/placement_problems.h"
 #include "reconciler/fleet/registration.h"
@@ -307,6 +308,7 @@ class StatusScan {
     }
     // A lost switch is the cause of many other problems, so truncation must not remove it.
     add_switch_status(state_, status_);
+    add_detours(state_, status_);
     size_t problem_count = status_.problems_size();
     std::vector<std::string> conflicts = claims_.list_conflicts();
     std::vector<std::string> placement_problems = placements_.list_problems();
