@@ -38,7 +38,12 @@ tenants:
     traffic: {packets_per_s: 1000, persistent_flows: 1000, new_flows_per_s: 50, translated: true}
 warmup_s: 2
 events:
-  - partition: {target: {name: "c[0-9]", count: 3}, channels: [control], duration_s: 18}
-  - {at_s: 1, partition: {target: {site: edge}, scope: site, peers: {site: core}, duration_s: 6}}
-  - at_s: 12
-    partition: {target: {site: edge}, scope: site, peers: {site: core}, direction: outbound, duration_s: 6}
+  - partition: {target: {name: "c[0-9]", count: 3}, channels: [control], duration_s: 16}
+  - at_s: 1
+    partition: &cut
+      target: {site: edge}
+      scope: site
+      peers: {site: core}
+      duration_s: 4
+      expect_traffic: true
+  - {at_s: 11, partition: {<<: *cut, direction: outbound}}

@@ -358,6 +358,22 @@ absl::Status ApiClient::force_recovery(const proto::RecoverRequest& request) {
       .status();
 }
 
+absl::StatusOr<proto::RecoverSiteReply> ApiClient::recover_site(
+    const proto::RecoverRequest& request) {
+  for (proto::RecoverSiteReply total;;) {
+    const auto reply = parse_reply<proto::RecoverSiteReply>(
+        send_request("POST", "/v1/sites/" + encode_component(request.site()) + "/recover",
+                     format_json_message(request, JsonLayout::kRequest)));
+    if (!reply.ok()) {
+      return reply.status();
+    }
+    if (reply->vswitches().empty()) {
+      return total;
+    }
+    total.MergeFrom(*reply);
+  }
+}
+
 absl::StatusOr<proto::BackupReply> ApiClient::write_backup() {
   // The reply takes long for a large store, so a short request first skips the silent endpoints.
   if (absl::Status status = get_settings().status(); absl::IsUnavailable(status)) {

@@ -7,8 +7,19 @@
 namespace zinnia::cli {
 namespace {
 
+void print_site_recovery(const proto::RecoverSiteReply& reply, Console& console) {
+  for (const std::string& name : reply.vswitches()) {
+    console.print_line(name + " recovers without its missing replicas");
+  }
+  console.print_line(reply.vswitches().empty() ? "no vswitch waits for a replica in that site"
+                                               : "`zinnia status` shows any state loss");
+}
+
 absl::Status run_recover(const proto::RecoverRequest& request, ApiClient& client,
                          Console& console) {
+  if (request.has_site()) {
+    return console.print_reply(client.recover_site(request), print_site_recovery);
+  }
   const absl::Status status = client.force_recovery(request);
   if (status.ok() && !console.print_if_structured(request)) {
     console.print_line(fmt::format(
@@ -43,6 +54,18 @@ void add_recovery_commands(CommandTable& commands) {
       "recover", "Restart unavailable vswitches without their missing replicas",
       {bind_options(run_recover, request)});
   add_vswitch_argument(recover, *request->mutable_slice(), *request->mutable_vswitch());
+  recover
+      .add_option_function<std::string>(
+          "--site", [request](const std::string& site) { request->set_site(site); },
+          "Instead of a slice: every vswitch that waits for this lost site")
+      ->type_name("SITE")
+      ->check(make_name_validator())
+      ->excludes(recover.get_option("slice")->required(false));
+  recover.parse_complete_callback([request] {
+    if (request->slice().empty() && !request->has_site()) {
+      throw CLI::RequiredError("slice or --site");
+    }
+  });
   recover.add_flag_callback(
       "--accept-state-loss", [request] { request->set_accept_state_loss(true); },
       "Required: flow state that only the missing replicas hold is discarded");

@@ -238,7 +238,11 @@ void print_slice_details(const proto::DescribeSliceOutput& description, Console&
                               "PACKETS/S", "MOVE", "DETAIL"}};
   for (const proto::VSwitchView& view : list_with_shards(slice.vswitches())) {
     vswitches.push_back(
-        {view.name(), format_enum(view.health()), view.primary(), join_names(view.backups()),
+        {view.name(), format_enum(view.health()), view.primary(),
+         join_names(view.backups()) +
+             (view.has_remote_replica()
+                  ? fmt::format(" (remote: {})", view.remote_replica().switch_name())
+                  : ""),
          view.shards().empty() ? to_string(view.epoch()) : "", to_string(view.flow_count()),
          format_bytes(view.state_bytes()), format_count(view.packets_per_s()),
          view.active_move_id() == 0 ? "" : to_string(view.active_move_id()), view.detail()});
@@ -292,6 +296,9 @@ void print_switch_details(const proto::SwitchView& view, Console& console) {
   }
   for (const std::string& name : view.backups()) {
     replicas.push_back({name, "backup"});
+  }
+  for (const std::string& name : view.remote_replicas()) {
+    replicas.push_back({name, "remote"});
   }
   console.print_section("Replicas", replicas);
   std::vector<Row> attachments{{"ATTACHMENT"}};

@@ -161,6 +161,17 @@ Api::Reply Api::submit_slice_request(int success_status, const HttpRequest& requ
   return status.ok() ? Reply(HttpReply{.status = success_status, .body = "{}"}) : status;
 }
 
+Api::Reply Api::recover_site(const HttpRequest& request) {
+  proto::RecoverRequest body;
+  if (absl::Status status = parse_body(request, body); !status.ok()) {
+    return status;
+  }
+  body.set_site(request.path_parameter);
+  const ApiResponse response = submit_request(std::move(body), request);
+  return response.status.ok() ? create_reply(std::get<proto::RecoverSiteReply>(response.body))
+                              : response.status;
+}
+
 std::vector<HttpRoute> Api::create_routes() {
   std::vector<HttpRoute> routes = {
       {"GET",
@@ -228,6 +239,12 @@ std::vector<HttpRoute> Api::create_slice_routes() {
        {},
        std::bind_front(&Api::submit_slice_request<proto::RecoverRequest>, this, 202),
        {"Recover vswitches without their missing replicas", proto::RecoverRequest::descriptor()}},
+      {"POST",
+       "/v1/sites/*/recover",
+       {},
+       std::bind_front(&Api::recover_site, this),
+       {"Recover the vswitches of a lost site", proto::RecoverRequest::descriptor(),
+        proto::RecoverSiteReply::descriptor()}},
       {"POST",
        "/v1/slices/*/acknowledge",
        {},

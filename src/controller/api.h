@@ -67,6 +67,7 @@ class Api {
   Reply delete_slice(const HttpRequest& request);
   template <typename Body>
   Reply submit_slice_request(int success_status, const HttpRequest& request);
+  Reply recover_site(const HttpRequest& request);
   Reply start_operation(const HttpRequest& request);
   Reply cancel_operation(const HttpRequest& request);
   Reply write_backup();

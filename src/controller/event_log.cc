@@ -86,7 +86,8 @@ void add_vswitch_events(const proto::VSwitchRecord& vswitch, const std::string& 
   }
   if (vswitch.state_lost_at_s() != 0) {
     add_event(events, "StateLost", vswitch.state_lost_at_s(),
-              fmt::format("{} lost committed state and continues on {}", path, primary));
+              fmt::format("{} lost committed state and continues on {}{}", path, primary,
+                          reconciler::describe_lost_copy(vswitch)));
   }
   if (placement.survivor_id() != 0) {
     add_event(events, "Recovered", placement.fence_epoch(),

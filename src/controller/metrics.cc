@@ -193,6 +193,12 @@ void add_vswitch(const Labels& labels, const proto::VSwitchView& view, const Sna
                  view.failover_count());
   set.add_sample("vswitch_state_lost_timestamp_seconds",
                  "Unix time of the last loss of state, or zero.", labels, view.state_lost_at_s());
+  if (view.remote_replica().is_complete() &&
+      snapshot.connected_switch_names.contains(view.remote_replica().switch_name())) {
+    set.add_sample("vswitch_remote_replica_age_seconds",
+                   "How far the remote replica is behind the primary.", labels,
+                   view.remote_replica().age_s());
+  }
   if (const auto* statistics = snapshot.registry.find_statistics(view.primary(), view.id());
       statistics != nullptr && !statistics->lacks_state() &&
       snapshot.connected_switch_names.contains(view.primary())) {

@@ -17,6 +17,7 @@ interface SwitchView {
 
 interface VSwitchView {
   name: string; primary: string; backups: string[]; health: string; detail: string;
+  remote_replica?: { switch_name: string };
   flow_count: string; packets_per_s: number; shards?: VSwitchView[];
 }
 

@@ -51,8 +51,9 @@ export function renderReplicas(vswitches) {
   const views = vswitches.flatMap((view) => [view, ...view.shards ?? []]);
   return createTable(["Vswitch", "Health", "Primary", "Backups", "Flows", "Packets/s", "Detail"],
     views.map((view) => [view.name, createState(view.health), view.primary,
-      view.backups.join(", "), formatCount(view.flow_count), formatCount(view.packets_per_s),
-      view.detail]));
+      view.backups.join(", ") +
+        (view.remote_replica ? ` (remote: ${view.remote_replica.switch_name})` : ""),
+      formatCount(view.flow_count), formatCount(view.packets_per_s), view.detail]));
 }
 
 /** @param {string[]} items @param {number} limit */

@@ -18,6 +18,23 @@ std::vector<const proto::Member*> list_named_members(const proto::Placement& pla
   return named;
 }
 
+std::vector<const proto::Member*> list_all_replicas(const proto::Placement& placement) {
+  std::vector<const proto::Member*> members = list_named_members(placement);
+  for (const proto::Learner& remote : placement.remote_replicas()) {
+    members.push_back(&remote.member());
+  }
+  return members;
+}
+
+const proto::Learner* find_remote_replica(const proto::Placement& placement, ReplicaId replica_id) {
+  for (const proto::Learner& remote : placement.remote_replicas()) {
+    if (remote.member().replica_id() == replica_id) {
+      return &remote;
+    }
+  }
+  return nullptr;
+}
+
 void remove_duplicates(std::vector<Address>& addresses) {
   std::ranges::sort(addresses);
   addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());

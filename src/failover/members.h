@@ -17,6 +17,11 @@ const proto::Member* find_member(const Members& members, ReplicaId replica_id);
 
 // The current, pending and retiring members. One may be listed twice.
 std::vector<const proto::Member*> list_named_members(const proto::Placement& placement);
+// The same, followed by the remote replicas.
+std::vector<const proto::Member*> list_all_replicas(const proto::Placement& placement);
+
+// Returns null unless `replica_id` is in `placement.remote_replicas`.
+const proto::Learner* find_remote_replica(const proto::Placement& placement, ReplicaId replica_id);
 
 // The switches of the neighbors' primaries, as far as they are known, each once.
 std::vector<Address> list_neighbor_addresses(const SliceContext& slice, const ReplicaState& state);

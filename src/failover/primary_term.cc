@@ -12,6 +12,8 @@ constexpr Duration kMaxEarlyRelayRtt = 1ms;
 // Loss that is detected this soon after a handoff began before it.
 constexpr Duration kLossDetectionTime = 2s;
 constexpr int kLossDetectionRttCount = 64;
+// An idle log gets a record at this interval, so that a remote replica knows the age of its copy.
+constexpr Duration kHeartbeatInterval = 250ms;
 // Each change of the status causes a report.
 constexpr uint64_t kUnsettledBytesUnit = uint64_t{256} << 10;
 
@@ -48,6 +50,7 @@ PrimaryTerm::PrimaryTerm(const VSwitchContext& context, const DesiredVSwitch& de
     shipper_->add_follower(replica_set.members(index), begin,
                            {log.get_position(), LogStart::kNone});
   }
+  add_remote_followers(begin, now);
   apply_instructions(now);
   drain_closing_links(now);
 }
@@ -123,8 +126,51 @@ void PrimaryTerm::add_pending_followers(const proto::ReplicaSet& pending, Time n
                            {LogStart::kNone, may_append ? position : LogStart::kNone});
     if (may_append && log_.get_position() == position) {
       primary_->start_learner_log(now);
+      learner_position_ = position;
+      learner_time_ = now;
     }
   }
+}
+
+void PrimaryTerm::add_remote_followers(uint64_t first_position, Time now) {
+  const bool may_append = log_.get_undecided_handoff() == nullptr && config_deadline_ == kNever;
+  for (const proto::Learner& remote : desired_.placement.remote_replicas()) {
+    const bool may_be_empty = remote.has_snapshot_source();
+    if (shipper_->has_follower(remote.member().replica_id()) || (may_be_empty && !may_append)) {
+      continue;
+    }
+    const uint64_t position = log_.get_position();
+    shipper_->add_remote_follower(remote.member(), may_be_empty ? position : first_position,
+                                  {LogStart::kNone, may_be_empty ? position : LogStart::kNone});
+    if (may_be_empty) {
+      primary_->apply_config(*log_.get_state().get_metadata().config, now);
+    }
+  }
+}
+
+// The next primary could not supply the earlier log, and the remote replica would need a new copy.
+bool PrimaryTerm::awaits_remote_replica(const proto::ReplicaSet& pending, Time now) const {
+  return pending.planned_primary_id() != header_.from_replica &&
+         now < learner_time_ + kMaxUsableRtt &&
+         std::ranges::any_of(
+             desired_.placement.remote_replicas(),
+             [&](const auto& remote) {
+               return shipper_->get_progress(remote.member().replica_id()).position <=
+                      learner_position_;
+             });
+}
+
+Time PrimaryTerm::append_heartbeat(Time now) {
+  if (desired_.placement.remote_replicas().empty()) {
+    return kNever;
+  }
+  if (now >= heartbeat_time_) {
+    heartbeat_time_ = now + kHeartbeatInterval;
+    if (may_append_barrier() && log_.get_commit_position() == log_.get_position()) {
+      primary_->append_barrier(now);
+    }
+  }
+  return heartbeat_time_;
 }
 
 void PrimaryTerm::prepare_resumption(Time now) {
@@ -137,7 +183,7 @@ void PrimaryTerm::prepare_resumption(Time now) {
 }
 
 bool PrimaryTerm::have_followers_compiled(uint64_t config_version) const {
-  return std::ranges::all_of(list_named_members(desired_.placement), [&](const auto* member) {
+  return std::ranges::all_of(list_all_replicas(desired_.placement), [&](const auto* member) {
     return !shipper_->has_follower(member->replica_id()) ||
            shipper_->get_progress(member->replica_id()).config_version >= config_version ||
            get_path_state(context_.slice, *member) == PathState::kUnreachable;
@@ -174,6 +220,7 @@ void PrimaryTerm::apply_instructions(Time now) {
   if (is_moving && (config_deadline_ == kNever || shipper_->get_commit_position() == 0)) {
     add_pending_followers(pending, now);
   }
+  add_remote_followers(log_.get_position(), now);
   if (log_.get_undecided_handoff() != nullptr) {
     return;
   }
@@ -181,6 +228,9 @@ void PrimaryTerm::apply_instructions(Time now) {
   prepare_resumption(now);
   Members followers = pending.members();
   followers.MergeFrom(placement.resumption_set().members());
+  for (const proto::Learner& remote : placement.remote_replicas()) {
+    *followers.Add() = remote.member();
+  }
   shipper_->retain_followers(followers);
   shipper_->set_tentative(is_moving && placement.tentative_term() != 0);
   shipper_->set_hedging(resumption_gate_ == nullptr &&
@@ -252,7 +302,8 @@ bool PrimaryTerm::takes_input(Time now) const {
 }
 
 void PrimaryTerm::run_handoff_gate(HandoffGate* gate, Time now) {
-  if (gate == nullptr || !primary_->is_settled()) {
+  if (gate == nullptr || awaits_remote_replica(gate->get_pending(), now) ||
+      !primary_->is_settled()) {
     return;
   }
   gate->set_takeover_pending(arbiter_.is_deciding(now) || lane_arbiter_.is_deciding());
@@ -347,7 +398,7 @@ Time PrimaryTerm::run_control(Time now) {
   }
   traffic_.add_samples(*primary_, *shipper_, desired_.placement, now);
   return std::min(
-      {config_deadline_, drain_deadline,
+      {config_deadline_, drain_deadline, append_heartbeat(now),
        gate_ != nullptr ? gate_->survey_paths(desired_.placement, traffic_, now) : kNever,
        resumption_gate_ != nullptr
            ? resumption_gate_->survey_paths(desired_.placement, traffic_, now)
@@ -386,7 +437,7 @@ void PrimaryTerm::add_status(proto::ReplicaStatus& status) const {
   status.set_handoff_pause_ns(handoff_pause_.count());
   status.mutable_lagging_replica_ids()->Add(shipper_->get_lagging_ids().begin(),
                                             shipper_->get_lagging_ids().end());
-  for (const proto::Member* member : list_named_members(desired_.placement)) {
+  for (const proto::Member* member : list_all_replicas(desired_.placement)) {
     const ReplicaId id = member->replica_id();
     if (shipper_->has_follower(id) &&
         std::ranges::count(status.unreachable_replica_ids(), id) == 0 &&

@@ -53,6 +53,11 @@ class PrimaryTerm {
   bool have_followers_compiled(uint64_t config_version) const;
   void update_config(Time now);
   void add_pending_followers(const proto::ReplicaSet& pending, Time now);
+  // Complete remote replicas get the log from `first_position`.
+  void add_remote_followers(uint64_t first_position, Time now);
+  bool awaits_remote_replica(const proto::ReplicaSet& pending, Time now) const;
+  // Returns the time of the next call.
+  Time append_heartbeat(Time now);
   void prepare_resumption(Time now);
   // The switches that may have outputs which this replica lacks.
   std::vector<Address> list_holders() const;
@@ -80,6 +85,10 @@ class PrimaryTerm {
   std::unique_ptr<HandoffGate> gate_;
   // When a configuration that waits for the followers is applied regardless, or kNever.
   Time config_deadline_ = kNever;
+  Time heartbeat_time_{};
+  // Where and when the log of the latest learners began.
+  uint64_t learner_position_ = 0;
+  Time learner_time_{};
   uint64_t last_series_ = 0;
   TransferPolicy transfer_;
   // When the handoff that started this term was appended, until the first commit.

@@ -46,7 +46,7 @@ bool Replica::may_campaign() const {
 
 bool Replica::is_status_awaited() const {
   return context_.desired_config_version > log_.get_state().get_config().version() ||
-         (role_ == ReplicaStatus::ROLE_FOLLOWER && !is_member());
+         (role_ == ReplicaStatus::ROLE_FOLLOWER && !is_member() && !is_remote());
 }
 
 Replica::Role Replica::decide_role(Time now) const {
@@ -298,7 +298,13 @@ Time Replica::run_control(Time now) {
 
 // A backup watches the neighbors too, so that it has their sessions and RTTs when it takes over.
 void Replica::update_watches() {
-  std::vector<Address> addresses = list_neighbor_addresses(context_.slice, log_.get_state());
+  std::vector<Address> addresses;
+  if (!is_remote()) {
+    addresses = list_neighbor_addresses(context_.slice, log_.get_state());
+    for (const proto::Learner& remote : desired_.placement.remote_replicas()) {
+      addresses.push_back({remote.member().address()});
+    }
+  }
   for (const Members* members :
        {&log_.get_state().get_replica_set().members(), &desired_.placement.current().members(),
         &desired_.placement.pending().members()}) {

@@ -45,12 +45,15 @@ class Replica {
   // Null unless the role is primary.
   PrimaryTerm* get_term() const { return term_.get(); }
   proto::ReplicaStatus build_status() const;
+  // Of a remote replica: how long ago its last record was appended. Zero for any other.
+  Duration get_copy_age() const;
 
   void list_hot_members(WorkingSet& set) const;
 
  private:
   bool is_complete() const { return snapshots_.is_complete() && !follower_.has_failed(); }
   bool is_member() const;
+  bool is_remote() const { return find_remote_replica(desired_.placement, id_) != nullptr; }
   bool is_fenced() const;
   // The primary needs it to log a new configuration, or a handoff to this replica's set.
   bool is_status_awaited() const;

@@ -34,6 +34,11 @@ void Replica::record_term_primary() {
   }
 }
 
+Duration Replica::get_copy_age() const {
+  return is_remote() ? log_.get_state().get_record_age(context_.slice.local.outbox.get_time())
+                     : Duration{};
+}
+
 proto::ReplicaStatus Replica::build_status() const {
   const ReplicaState::Metadata& committed = log_.get_committed_metadata();
   proto::ReplicaStatus status;
@@ -42,6 +47,7 @@ proto::ReplicaStatus Replica::build_status() const {
   status.set_bytes_copied(snapshots_.get_copied_byte_count());
   status.set_replica_id(id_);
   status.set_role(role_);
+  status.set_copy_age_ns(get_copy_age().count());
   status.set_log_epoch(log_.get_view().epoch);
   status.set_log_term(log_.get_view().term);
   status.set_is_log_author(authored_view_ == log_.get_view() && authored_view_.epoch != 0);

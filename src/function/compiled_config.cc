@@ -82,6 +82,7 @@ std::any compile_function(const proto::FunctionSpec& spec, const proto::VSwitchC
   if (spec.has_nat()) {
     NatSettings settings;
     parse_nat_settings(spec.nat(), settings);
+    settings.recovery_port_count = config.has_remote_replica() ? settings.recovery_port_count : 0;
     if (config.has_shard()) {
       settings.sharded_pool =
           std::make_shared<ShardedPool>(settings.pool, config.shard().steering());

@@ -196,8 +196,8 @@ std::optional<Duration> PeerMonitor::get_direct_rtt(Address address) const {
 std::vector<std::pair<Address, Duration>> PeerMonitor::list_rtts() const {
   std::vector<std::pair<Address, Duration>> rtts;
   for (const auto& [address, peer] : peers_) {
-    if (const auto rtt = get_direct_rtt(address); rtt.has_value() && peer->prober.is_watched()) {
-      rtts.emplace_back(address, *rtt);
+    if (get_rtt(address).has_value() && peer->prober.is_watched()) {
+      rtts.emplace_back(address, get_direct_rtt(address).value_or(0ns));
     }
   }
   return rtts;

@@ -69,7 +69,7 @@ class PeerMonitor {
   std::optional<Duration> get_rtt(Address address) const;
   // Absent also if a detour may have affected it. Placement must not depend on one.
   std::optional<Duration> get_direct_rtt(Address address) const;
-  // The same for all watched peers that have one, in no particular order.
+  // The same, or zero, for the watched peers that have answered, in no particular order.
   std::vector<std::pair<Address, Duration>> list_rtts() const;
   // The watched peers that are kUnreachable.
   const std::set<Address>& get_suspects() const { return suspects_; }

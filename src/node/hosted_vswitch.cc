@@ -15,7 +15,7 @@ constexpr Duration kCandidateStatusDelay = 25ms;
 std::set<ReplicaId> list_replica_ids(const proto::Placement& placement,
                                      const Incarnation& incarnation) {
   std::set<ReplicaId> ids;
-  for (const proto::Member* member : list_named_members(placement)) {
+  for (const proto::Member* member : list_all_replicas(placement)) {
     if (std::ranges::equal(view_string(member->incarnation()), incarnation)) {
       ids.insert(member->replica_id());
     }
@@ -28,6 +28,7 @@ std::string encode_status_key(proto::VSwitchStatus status) {
     replica.clear_log_position();
     replica.clear_entries_copied();
     replica.clear_bytes_copied();
+    replica.clear_copy_age_ns();
   }
   return status.SerializeAsString();
 }
@@ -104,9 +105,10 @@ void HostedVSwitch::update_replicas(Time now) {
   if (!replicas_.empty() && replicas_.back()->get_id() >= id) {
     return;
   }
-  const bool is_learner = std::ranges::any_of(placement.learners(), [&](const auto& learner) {
-    return learner.member().replica_id() == id;
-  });
+  const bool is_learner = find_remote_replica(placement, id) != nullptr ||
+                          std::ranges::any_of(placement.learners(), [&](const auto& learner) {
+                            return learner.member().replica_id() == id;
+                          });
   if (is_learner || (placement.origin() == proto::Placement::ORIGIN_CREATION &&
                      find_member(placement.current().members(), id) != nullptr)) {
     replicas_.push_back(std::make_unique<Replica>(context_, desired_, id, is_learner, now));
@@ -317,6 +319,7 @@ void HostedVSwitch::add_statistics(proto::EndpointStatistics& statistics) const 
   statistics.set_entry_count(state.get_store().get_flow_count());
   statistics.set_state_bytes(state.get_store().get_memory_bytes() + get_config_bytes());
   statistics.set_entries_copied(replica->get_snapshots().get_copied_entry_count());
+  statistics.set_copy_age_ns(replica->get_copy_age().count());
   state.get_pipeline().read_statistics(*statistics.mutable_functions());
   if (const PrimaryTerm* term = replica->get_term()) {
     statistics.set_replication_lag_bytes(term->get_shipper().get_backup_lag());

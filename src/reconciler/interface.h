@@ -102,9 +102,11 @@ struct ApiResponse {
   RequestId request_id = 0;
   // InvalidArgument, NotFound, FailedPrecondition, ResourceExhausted, or Unavailable (no quorum).
   absl::Status status;
-  // On success: ApplyReply for an apply, OperationView for an operation or a cancellation, and
-  // ReleaseReply for a release.
-  std::variant<std::monostate, proto::ApplyReply, proto::OperationView, proto::ReleaseReply> body;
+  // On success: ApplyReply for an apply, OperationView for an operation or a cancellation,
+  // ReleaseReply for a release, and RecoverSiteReply for the recovery of a site.
+  std::variant<std::monostate, proto::ApplyReply, proto::OperationView, proto::ReleaseReply,
+               proto::RecoverSiteReply>
+      body;
 };
 
 struct OutgoingMessage {

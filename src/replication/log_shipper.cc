@@ -57,6 +57,12 @@ void LogShipper::add_follower(const proto::Member& member, uint64_t position,
                                        Progress{log_.get_bytes().get_begin()}});
 }
 
+void LogShipper::add_remote_follower(const proto::Member& member, uint64_t position,
+                                     const LogStart& start) {
+  add_follower(member, position, start);
+  followers_.back()->is_remote = true;
+}
+
 LogShipper::Follower* LogShipper::find_follower(ReplicaId replica_id) const {
   const auto follower = std::ranges::find(followers_, replica_id, &Follower::id);
   return follower == followers_.end() ? nullptr : follower->get();
@@ -220,7 +226,8 @@ Time LogShipper::transmit_to(Follower& follower, Time now) {
   const bool has_low_priority =
       commit_position > follower.stream.get_next_offset() + follower.stream.get_window() &&
       (view_.term == 0 || std::ranges::any_of(followers_, can_commit_instead));
-  follower.stream.set_traffic_class(has_low_priority ? TrafficClass::kPackets : TrafficClass::kLog);
+  follower.stream.set_traffic_class(has_low_priority || follower.is_remote ? TrafficClass::kPackets
+                                                                           : TrafficClass::kLog);
   if (follower.stream.transmit(route, follower.limit, now)) {
     context_.counters.retransmitted_bytes += follower.stream.take_retransmitted_bytes();
   } else if (awaits_commit && follower.announced_commit < commit_position) {
@@ -314,7 +321,8 @@ bool LogShipper::has_unsent_log() const {
   };
   // No commit waits for such a follower, but every repair and handoff does.
   const auto is_held_back = [](const auto& follower) {
-    return follower->is_answering() && follower->stream.get_next_offset() < follower->limit;
+    return !follower->is_remote && follower->is_answering() &&
+           follower->stream.get_next_offset() < follower->limit;
   };
   return std::ranges::none_of(followers_, can_commit) ||
          std::ranges::any_of(followers_, is_held_back);
@@ -332,11 +340,11 @@ uint64_t LogShipper::get_slowest_position() const {
   uint64_t position = log_.get_commit_position();
   // No probe reveals that a learner which has never answered is dead, as a fenced member may be.
   const bool has_working_learner = std::ranges::any_of(followers_, [](const auto& follower) {
-    return !follower->is_voter() && follower->session != 0;
+    return !follower->is_voter() && !follower->is_remote && follower->session != 0;
   });
   for (const auto& follower : followers_) {
     const bool is_absent = has_working_learner && !follower->is_voter() && follower->session == 0;
-    if (follower->is_answering() && !is_absent) {
+    if (follower->is_answering() && !is_absent && !follower->is_remote) {
       position = std::min(position, follower->progress.position);
     }
   }

@@ -32,6 +32,8 @@ class LogShipper {
   // Sends the log from `position`, or from where the follower turns out to be. Nothing commits
   // below `start.sync_position`.
   void add_follower(const proto::Member& member, uint64_t position, const LogStart& start);
+  // The same for a remote replica, whose pace limits nothing.
+  void add_remote_follower(const proto::Member& member, uint64_t position, const LogStart& start);
   // True also for one that was dropped as lagging.
   bool has_follower(ReplicaId replica_id) const;
   // Drops the followers that are neither voters nor in `members`.
@@ -100,11 +102,14 @@ class LogShipper {
     // The record boundary up to which `stream` may send, and when it last advanced.
     uint64_t limit = 0;
     Time limit_time = Time::min();
+    bool is_remote = false;
   };
 
   // The commit position that `follower` is told.
   uint64_t get_apply_limit(const Follower& follower) const {
-    return is_tentative_ && !follower.is_voter() ? log_.get_position() : log_.get_commit_position();
+    return is_tentative_ && !follower.is_voter() && !follower.is_remote
+               ? log_.get_position()
+               : log_.get_commit_position();
   }
   void locate_follower(Follower& follower, uint32_t session, const Ack& ack);
   void update_commit_deadline(Time now);

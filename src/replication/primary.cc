@@ -81,6 +81,9 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
   }
   proto::Checkpoint checkpoint = build_checkpoint();
   *checkpoint.mutable_replica_set() = replica_set;
+  if (generation != checkpoint.generation() && log_.get_state().get_config().has_remote_replica()) {
+    checkpoint.set_state_loss_clock_ns(log_.get_state().get_clock(now).count());
+  }
   checkpoint.set_generation(generation);
   append_checkpoint(std::move(checkpoint), now);
   has_peer_change_ |= handoff != nullptr;
@@ -130,6 +133,7 @@ proto::Checkpoint Primary::build_checkpoint() const {
   checkpoint.set_generation(metadata.generation);
   checkpoint.set_last_link_serial(metadata.last_link_serial);
   checkpoint.set_refused_epoch(metadata.refused_epoch);
+  checkpoint.set_state_loss_clock_ns(metadata.state_loss_clock.count());
   return checkpoint;
 }
 

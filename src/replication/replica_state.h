@@ -89,6 +89,7 @@ class ReplicaState {
     uint32_t last_link_serial = 0;
     FeatureLevel feature_level = kMinFeatureLevel;
     Epoch refused_epoch = 0;
+    Time state_loss_clock{};
     // See Checkpoint.confirmation_epoch.
     View confirmation_view;
     // See Checkpoint.

@@ -16,9 +16,11 @@ SnapshotExchange::SnapshotExchange(const VSwitchContext& context, ReplicaId repl
 }
 
 const proto::Learner* SnapshotExchange::find_learner(ReplicaId replica_id) const {
-  for (const proto::Learner& learner : placement_.learners()) {
-    if (learner.member().replica_id() == replica_id) {
-      return &learner;
+  for (const auto* learners : {&placement_.learners(), &placement_.remote_replicas()}) {
+    for (const proto::Learner& learner : *learners) {
+      if (learner.member().replica_id() == replica_id) {
+        return &learner;
+      }
     }
   }
   return nullptr;

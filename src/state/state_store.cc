@@ -26,7 +26,8 @@ StateStore::StateStore(PageAllocator& allocator, const StateStore& base)
     : allocator_(allocator),
       hash_seed_(base.hash_seed_),
       base_(&base),
-      feature_level_(base.feature_level_) {}
+      feature_level_(base.feature_level_),
+      state_loss_clock_(base.state_loss_clock_) {}
 
 StateStore::~StateStore() = default;
 

@@ -76,6 +76,13 @@ class StateStore {
   FeatureLevel get_feature_level() const { return feature_level_; }
   void set_feature_level(FeatureLevel level) { feature_level_ = level; }
 
+  // Takes Checkpoint.state_loss_clock_ns. All replicas change it at one log position.
+  void set_state_loss_clock(Time clock) { state_loss_clock_ = clock; }
+  // How long before `clock` a recovery continued from outdated tables, or kNever.
+  Duration get_state_loss_age(Time clock) const {
+    return state_loss_clock_ == Time{} ? kNever : clock - state_loss_clock_;
+  }
+
   bool has_changes() const;
   // Appends each slot that was written or deleted since the last call, once.
   void write_changes(ByteVector& output);
@@ -148,6 +155,7 @@ class StateStore {
   std::map<TableId, std::unique_ptr<RawTable>> tables_;
   std::vector<std::unique_ptr<TableStorage>> dropped_storage_;
   std::set<uint64_t> function_ids_;
+  Time state_loss_clock_{};
 };
 
 }  // namespace zinnia

@@ -1,6 +1,7 @@
 #include <set>
 
 #include "function/pipeline_fixture.h"
+#include "packet/rewrite.h"
 
 namespace zinnia {
 namespace {
@@ -68,6 +69,31 @@ TEST_P(FirewallTest, TracksCloseAndTupleReuse) {
   expect_state(kOutside, tcp.make_reply(kTcpRst), "reset");
   advance_clock(12s);
   EXPECT_EQ(store.get_flow_count(), 0);
+}
+
+TEST_P(FirewallTest, ConnectionMayPassItsWindowOnlyAfterStateLoss) {
+  open_connection();
+  const auto is_forwarded = [&](uint8_t flags, uint32_t distance) {
+    ByteVector frame = build_frame(tcp.make_reply(flags));
+    PacketView view;
+    view.parse_frame(frame);
+    uint8_t* sequence = &view.get_transport_bytes()[4];
+    store_be32(sequence, load_be32(sequence) + distance);
+    recompute_transport_checksum(view);
+    const MutableBytes bytes = frame;
+    return !pipeline.process_frames(kOutside, {&bytes, 1}, clock).empty();
+  };
+  EXPECT_FALSE(is_forwarded(kTcpAck, 50 << 20));
+  advance_clock(1s);
+  store.set_state_loss_clock(clock);
+  advance_clock(3h);
+  EXPECT_FALSE(is_forwarded(kTcpAck, 50 << 20));
+  store.set_state_loss_clock(clock);
+  EXPECT_FALSE(is_forwarded(kTcpRst, 50 << 20));
+  EXPECT_FALSE(is_forwarded(kTcpAck, 1 << 30));
+  EXPECT_TRUE(is_forwarded(kTcpAck, 50 << 20));
+  advance_clock(3h);
+  EXPECT_TRUE(is_forwarded(kTcpAck, 51 << 20));
 }
 
 TEST_P(FirewallTest, TracksSimultaneousOpen) {

@@ -107,6 +107,42 @@ TEST_F(NatTest, MappingIsEndpointIndependent) {
   }
 }
 
+TEST_F(NatTest, RecoveryPortsAreAllocatedOnlyWhileUnknownMappingsMayExist) {
+  ASSERT_EQ(vswitch.configure("has_remote_replica: true functions {id: 1 nat {pool: '203.0.113.1' "
+                              "ports: '2000-2009' recovery_ports: 3 "
+                              "timeouts {udp_s: 100 port_hold_s: 20}}}"),
+            absl::OkStatus());
+  uint16_t source_port = 0;
+  const auto allocate_ports = [&](FrameSpec spec, int attempt_count) {
+    std::set<uint16_t> ports;
+    for (int index = 0; index < attempt_count; ++index) {
+      spec.source_port = ++source_port;
+      if (const Result result = send_outbound(spec); result.verdict == "forwarded") {
+        ports.insert(result.packet.source_port);
+      }
+    }
+    return ports;
+  };
+  using ::testing::ElementsAre;
+  EXPECT_THAT(allocate_ports({.protocol = kProtocolIcmp, .flags = 8}, 10),
+              ElementsAre(2000, 2001, 2002, 2003, 2004, 2005, 2006));
+  vswitch.clock += 1s;
+  vswitch.store.set_state_loss_clock(vswitch.clock);
+  vswitch.clock += 119s;
+  EXPECT_THAT(allocate_ports({}, 10), ElementsAre(2007, 2008, 2009));
+  vswitch.clock += 2s;
+  EXPECT_THAT(allocate_ports({}, 1), ElementsAre(::testing::Le(2006)));
+  EXPECT_THAT(allocate_ports(tcp.set_flags(kTcpSyn), 10), ElementsAre(2007, 2008, 2009));
+}
+
+TEST_F(NatTest, RecoveryPortsMustLeaveOthers) {
+  EXPECT_THAT(
+      vswitch
+          .configure("functions {id: 1 nat {pool: '203.0.113.1' ports: '1-2' recovery_ports: 2}}")
+          .ToString(),
+      HasSubstr("must be below the number of ports"));
+}
+
 TEST_F(NatTest, FilteringModes) {
   for (const auto& [mode, other_port, other_address] :
        {std::tuple("ENDPOINT_INDEPENDENT", "forwarded", "forwarded"),

@@ -195,7 +195,7 @@ TEST_F(DetourTest, RouteChangeEndsProofAndHidesRttFromPlacement) {
     EXPECT_GE(monitor.get_proof_time(peer), request_time);
   }
   EXPECT_NEAR(monitor.get_rtt(peer).value_or(0ms) / 1.0ms, 60, 1);
-  EXPECT_THAT(monitor.list_rtts(), IsEmpty());
+  EXPECT_THAT(monitor.list_rtts(), ElementsAre(Pair(peer, 0ns)));
 }
 
 TEST_F(DetourTest, WithdrawnRelayIsLeftWithoutPause) {

@@ -2,7 +2,7 @@
 foreach(name real_traffic gateway_restart rollout systemd_unit attachment bind_mount
                 firewall_window linux_behavior floating_address floating_route
                 floating_leaf_spine floating_loop floating_without_prepend
-                floating_order route_lookup site_evacuation tap_reuse unprivileged_stream
+                floating_order route_lookup site_fault site_evacuation tap_reuse unprivileged_stream
                 stalled_thread tenant_path vni_release vxlan_backlog vxlan_isolation
                 underlay_fault underlay_link bgp_session_loss anycast_drain anycast_fault)
   add_test(NAME namespaces.${name}

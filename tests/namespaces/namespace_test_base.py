@@ -17,6 +17,8 @@ NAT = {"nat": {"pool": ["192.0.2.65"]}}
 
 class NamespaceTest(unittest.TestCase):
     host_class = lab.Host
+    # Overrides fields of the lab's topology.
+    topology = {}
 
     @classmethod
     def setUpClass(cls):
@@ -28,7 +30,7 @@ class NamespaceTest(unittest.TestCase):
         cls.host_cpus = [cpus[cpu_index]]
         cls.cluster = lab.Cluster(
             pathlib.Path(sys.argv[1]).resolve(), cls.directory, {"poll_us": 0},
-            {"poll_us": 0, "cpus": str(cpu_index)})
+            {"poll_us": 0, "cpus": str(cpu_index)}, **cls.topology)
         cls.addClassCleanup(lab.run_command,
                             [str(cls.cluster.binary_directory / "zinnia-lab"), "down"])
 

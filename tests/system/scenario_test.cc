@@ -90,6 +90,10 @@ TEST_F(ScenarioTest, TrafficResumesDuringEachPartialPartitionOfAPrimary) {
   EXPECT_EQ(report.faults().injected(), 7);
 }
 
+TEST_F(ScenarioTest, WanPathCut) {
+  EXPECT_EQ(expect_lossless_run("wan-path-cut.yaml").faults().injected(), 3);
+}
+
 TEST_F(ScenarioTest, MovesAndFaultsOfShardsLoseNoPacket) {
   const proto::Report report = expect_lossless_run("shards.yaml");
   EXPECT_EQ(report.faults().injected(), 3);

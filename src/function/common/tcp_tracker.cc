@@ -9,6 +9,10 @@ namespace {
 // Beyond this count, only the latest SYN-ACK of a connection can be acknowledged.
 constexpr size_t kMaxReplacedSynAckCount = 16384;
 constexpr Duration kReplacedSynAckTimeout = 60s;
+// Every connection with TCP's default keepalive sends a segment this soon after a state loss.
+constexpr Duration kWideningPeriod = 7440s;
+// For windows of 256 MiB.
+constexpr int kWidenedExtraSizeBits = 12;
 
 }  // namespace
 
@@ -76,6 +80,20 @@ proto::DropReason TcpTracker::track_reopening(TrackedConnection& connection, con
   connection.get_window(side).base = key.originator_sequence;
   connection.get_window(originator).scale = ReceiveWindow::kMaxScale;
   return track_tcp_segment(connection, view, side);
+}
+
+proto::DropReason TcpTracker::widen_windows(TrackedConnection& connection, const PacketView& view,
+                                            Side side, Time clock) const {
+  if (store_.get_state_loss_age(clock) > kWideningPeriod || connection.was_established == 0) {
+    return proto::DROP_REASON_OUT_OF_WINDOW;
+  }
+  TrackedConnection widened = connection;
+  for (ReceiveWindow& window : widened.windows) {
+    window.extra_size_bits = std::max<int>(window.extra_size_bits, kWidenedExtraSizeBits);
+  }
+  const proto::DropReason reason = track_tcp_segment(widened, view, side);
+  connection = reason == kForward ? widened : connection;
+  return reason;
 }
 
 bool TcpTracker::store_handshake(const Key& key, const TrackedConnection& connection,

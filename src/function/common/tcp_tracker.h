@@ -14,7 +14,7 @@ class TcpTracker {
   static constexpr uint8_t kTableIndex = kFirstAuxiliaryTableIndex + 64;
 
   TcpTracker(StateStore& store, uint64_t function_id)
-      : replaced_syn_acks_(store, {function_id, kTableIndex}) {}
+      : replaced_syn_acks_(store, {function_id, kTableIndex}), store_(store) {}
 
   bool has_room() const;
 
@@ -24,9 +24,11 @@ class TcpTracker {
     if (connection.was_established != 0 && (view.get_tcp_flags() & (kTcpSyn | kTcpRst)) != 0) {
       return track_reopening(connection, view, side, clock);
     }
-    return connection.state == ConnectionState::kSynReceived
-               ? track_handshake(connection, view, side, clock)
-               : track_tcp_segment(connection, view, side);
+    const proto::DropReason reason = connection.state == ConnectionState::kSynReceived
+                                         ? track_handshake(connection, view, side, clock)
+                                         : track_tcp_segment(connection, view, side);
+    return reason == proto::DROP_REASON_OUT_OF_WINDOW ? widen_windows(connection, view, side, clock)
+                                                      : reason;
   }
 
  private:
@@ -41,12 +43,16 @@ class TcpTracker {
                                     Side side, Time clock);
   proto::DropReason track_reopening(TrackedConnection& connection, const PacketView& view,
                                     Side side, Time clock);
+  // After a state loss, `connection` may have advanced beyond its stored windows.
+  proto::DropReason widen_windows(TrackedConnection& connection, const PacketView& view, Side side,
+                                  Time clock) const;
   // Returns false, and stores nothing, if the table is full or the checksum of `view` is wrong.
   bool store_handshake(const Key& key, const TrackedConnection& connection, const PacketView& view,
                        Time clock);
 
   // The state of the connection after each replaced SYN-ACK.
   Table<Key, TrackedConnection> replaced_syn_acks_;
+  const StateStore& store_;
 };
 
 }  // namespace zinnia

@@ -54,13 +54,30 @@ uint32_t NatPortAllocator::count_addresses(uint32_t subscriber) const {
              : settings_.pool.get_address_count();
 }
 
+PortRange NatPortAllocator::get_usable_ports(uint8_t protocol) const {
+  const PortRange ports = settings_.ports;
+  if (settings_.recovery_port_count == 0) {
+    return ports;
+  }
+  const Duration timeout =
+      protocol == kProtocolTcp
+          ? std::max({settings_.tcp_opening_timeout, settings_.tcp_established_timeout,
+                      settings_.tcp_closing_timeout})
+      : protocol == kProtocolUdp ? settings_.udp_timeout
+                                 : settings_.icmp_timeout;
+  const auto last_ordinary = static_cast<uint16_t>(ports.last - settings_.recovery_port_count);
+  return state_loss_age_ < timeout + settings_.port_hold
+             ? PortRange{static_cast<uint16_t>(last_ordinary + 1), ports.last}
+             : PortRange{ports.first, last_ordinary};
+}
+
 NatEndpoint NatPortAllocator::get_candidate(const Request& request, uint32_t address_offset) const {
   const auto draw_for_request = [&](uint64_t purpose, uint32_t bound) {
     const std::array<uint64_t, 3> words = {std::bit_cast<uint64_t>(request.inside), batch_count_,
                                            purpose};
     return draw_below(bound, view_object(words));
   };
-  const PortRange ports = settings_.ports;
+  const PortRange ports = get_usable_ports(request.inside.get_protocol());
   // The first address depends on the subscriber alone, so that a trace predicts it. The others are
   // random, so that repeated requests reach the whole pool.
   const auto select_address = [&] {
@@ -108,8 +125,9 @@ std::optional<NatEndpoint> NatPortAllocator::allocate_from_candidate(NatEndpoint
   if (take_port(candidate)) {
     return candidate;
   }
-  const uint32_t first_block = settings_.ports.first / kPortsPerBlock;
-  const uint32_t last_block = settings_.ports.last / kPortsPerBlock;
+  const PortRange ports = get_usable_ports(candidate.get_protocol());
+  const uint32_t first_block = ports.first / kPortsPerBlock;
+  const uint32_t last_block = ports.last / kPortsPerBlock;
   uint32_t block = candidate.get_port() / kPortsPerBlock;
   for (uint32_t attempt = first_block; attempt <= last_block; ++attempt) {
     if (const auto outside = allocate_in_block(NatEndpoint(
@@ -143,13 +161,13 @@ std::optional<NatEndpoint> NatPortAllocator::allocate_in_block(NatEndpoint first
   }
   const auto used_bits = (entry ? entry->value : Block{}).used_bits;
   const PortBitmap reserved_bits = settings_.static_mappings.get_reserved_ports(first);
+  const PortRange ports = get_usable_ports(first.get_protocol());
   PortBitmap free_bits;
   int free_count = 0;
   for (int word = 0; word < int{kWordsPerBlock}; ++word) {
     const int port = first.get_port() + word * 64;
-    free_bits[word] = ~used_bits[word] & ~reserved_bits[word] &
-                      make_mask_up_to(port, settings_.ports.last) &
-                      ~make_mask_up_to(port, settings_.ports.first - 1);
+    free_bits[word] = ~used_bits[word] & ~reserved_bits[word] & make_mask_up_to(port, ports.last) &
+                      ~make_mask_up_to(port, ports.first - 1);
     free_count += std::popcount(free_bits[word]);
   }
   if (free_count == 0) {

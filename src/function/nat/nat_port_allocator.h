@@ -22,7 +22,11 @@ class NatPortAllocator {
 
   // Changes every candidate. The clock cannot serve for that, because a trace repeats its inputs at
   // a later time and needs the same ports.
-  void start_batch() { ++batch_count_; }
+  // `state_loss_age` is the time since the last state loss, or kNever.
+  void start_batch(Duration state_loss_age) {
+    ++batch_count_;
+    state_loss_age_ = state_loss_age;
+  }
   // Takes a random free port that no static mapping reserves.
   std::optional<NatEndpoint> allocate_port(const Request& request);
   // The endpoint that allocate_port() takes if it is free. It is a keyed hash of `request`, so that
@@ -39,6 +43,8 @@ class NatPortAllocator {
     uint32_t used_count;
   };
 
+  // After a state loss, any other free port than the recovery ports may have an unknown mapping.
+  PortRange get_usable_ports(uint8_t protocol) const;
   // The pool addresses that `subscriber` may use.
   uint32_t count_addresses(uint32_t subscriber) const;
   std::optional<NatEndpoint> allocate_from_candidate(NatEndpoint candidate);
@@ -57,6 +63,7 @@ class NatPortAllocator {
   KeyHasher address_hasher_;
   uint64_t draw_count_ = 0;
   uint64_t batch_count_ = 0;
+  Duration state_loss_age_ = kNever;
 };
 
 }  // namespace zinnia

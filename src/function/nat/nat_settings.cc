@@ -116,6 +116,14 @@ std::optional<FunctionError> parse_pool(const proto::NatSpec& spec, NatSettings&
     }
     settings.ports = *ports;
   }
+  const uint32_t port_count = settings.ports.last - settings.ports.first + 1;
+  settings.recovery_port_count =
+      spec.has_recovery_ports() ? spec.recovery_ports() : (port_count + 6) / 8;
+  if (settings.recovery_port_count >= port_count) {
+    return FunctionError{"nat.recovery_ports",
+                         fmt::format("{} must be below the number of ports, which is {}",
+                                     settings.recovery_port_count, port_count)};
+  }
   return std::nullopt;
 }
 

@@ -101,6 +101,8 @@ struct NatSettings {
   // The pool and the outside addresses of static mappings.
   AddressPool own_addresses;
   PortRange ports{1024, 65535};
+  // At the end of `ports`, and fewer than those.
+  uint32_t recovery_port_count = 0;
   proto::NatSpec::Filtering filtering = proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT;
   uint32_t ports_per_subscriber = ~uint32_t{0};
   uint32_t sessions_per_subscriber = ~uint32_t{0};

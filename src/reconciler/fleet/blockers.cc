@@ -30,6 +30,11 @@ std::string describe_use(const ClusterState& state, const proto::VSwitchRecord& 
   if (find_member(placement.pending(), process.incarnation()) != nullptr) {
     return "is copying the state of " + name;
   }
+  if (is_remote_replica(placement, *find_named_member(placement, process.incarnation()))) {
+    return fmt::format(
+        "keeps the remote replica of {} until another switch outside site {} has one", name,
+        state.get_identity(get_primary(placement.current()).switch_name()).site());
+  }
   if (!is_current_set_independent(state, placement)) {
     return fmt::format("keeps its replica of {} until the new replica set holds all of it", name);
   }

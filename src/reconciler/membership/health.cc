@@ -6,6 +6,7 @@
 #include <set>
 
 #include "reconciler/membership/adoption.h"
+#include "reconciler/membership/remote_replicas.h"
 #include "reconciler/membership/stalled_links.h"
 #include "reconciler/membership/survivor_rules.h"
 #include "reconciler/slices/slice_reports.h"
@@ -147,6 +148,9 @@ Diagnosis diagnose_serving_set(const ClusterState& state, const proto::VSwitchRe
   }
   if (primary.has_unprotected_outputs()) {
     return {proto::HEALTH_DEGRADED, "copying queued packets to the backups"};
+  }
+  if (std::optional<std::string> detail = diagnose_remote_replica(state, vswitch)) {
+    return {proto::HEALTH_DEGRADED, *std::move(detail)};
   }
   return {proto::HEALTH_PROTECTED, ""};
 }

@@ -10,6 +10,7 @@
 #include "reconciler/fleet/site_selection.h"
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/move_machine.h"
+#include "reconciler/membership/remote_replicas.h"
 #include "reconciler/membership/survivor_rules.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/timeouts.h"
@@ -157,7 +158,8 @@ void record_unfenced_replicas(const VSwitchStep& vswitch, const proto::Member& s
   std::set<ReplicaId> ids;
   for (const proto::Member* member : list_named_members(placement)) {
     const proto::ReplicaStatus& status = vswitch.state.get_replica_status(placement, *member);
-    if (status.fence_epoch() != placement.fence_epoch() || get_log_view(status) > view) {
+    if (!is_remote_replica(placement, *member) &&
+        (status.fence_epoch() != placement.fence_epoch() || get_log_view(status) > view)) {
       ids.insert(member->replica_id());
     }
   }
@@ -410,6 +412,13 @@ void restart_with_state_loss(const VSwitchStep& vswitch, const proto::Member* su
   } else if (!create_empty_set(vswitch)) {
     return;
   }
+  // Their logs belong to the former generation.
+  vswitch.edit_placement().clear_remote_replicas();
+  const Duration copy_age(
+      survivor != nullptr
+          ? vswitch.state.get_replica_status(vswitch.placement, *survivor).copy_age_ns()
+          : 0);
+  vswitch.edit_record().set_lost_copy_age_s(copy_age / 1.0s);
   vswitch.edit_placement().set_generation(
       vswitch.state.store.get_next_link_generation(vswitch.placement.generation()));
   vswitch.edit_record().set_state_lost_at_s(vswitch.step.unix_time_s);
@@ -466,12 +475,15 @@ void resolve_fence(const VSwitchStep& vswitch) {
   } else if (decision.action == Action::kLoseState ||
              step.has_elapsed(forced_since, kSilenceTimeout)) {
     if (!lacks_answer_of_connected_member(vswitch)) {
-      restart_with_state_loss(vswitch, decision.survivor);
+      restart_with_state_loss(
+          vswitch, find_latest_copy(vswitch.state, vswitch.placement, decision.survivor));
     }
   } else if (!is_forced) {
     withdraw_fence_if_useless(vswitch);
   }
 }
+
+}  // namespace
 
 bool is_waiting_for_replica(const ClusterState& state, const Placement& placement) {
   const proto::ReplicaStatus& primary = state.get_primary_status(placement);
@@ -480,7 +492,11 @@ bool is_waiting_for_replica(const ClusterState& state, const Placement& placemen
          state.get_liveness(state.get_acting_primary(placement)) != Liveness::kAlive;
 }
 
-}  // namespace
+absl::Status refuse_unconfirmed_recovery() {
+  return absl::InvalidArgumentError(
+      "a forced recovery may discard flow state; confirm it with --accept-state-loss "
+      "(accept_state_loss in the API)");
+}
 
 void fence_replicas(const VSwitchStep& vswitch, std::string_view reason) {
   Placement& edited = vswitch.edit_placement();
@@ -537,9 +553,7 @@ absl::Status force_recovery(Step& step, std::span<const proto::VSwitchRecord* co
     }
   }
   if (step.has_writes() && !request.accept_state_loss()) {
-    return absl::InvalidArgumentError(
-        "a forced recovery may discard flow state; confirm it with --accept-state-loss "
-        "(accept_state_loss in the API)");
+    return refuse_unconfirmed_recovery();
   }
   return step.has_writes()
              ? absl::OkStatus()

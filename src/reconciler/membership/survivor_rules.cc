@@ -87,7 +87,8 @@ class FencedReplicas {
         evidence(evidence),
         members_(list_named_members(placement)) {
     std::erase_if(members_, [&](const proto::Member* member) {
-      return !has_answered(*member) || !state.has_complete_replica(placement, *member);
+      return !has_answered(*member) || !state.has_complete_replica(placement, *member) ||
+             is_remote_replica(placement, *member);
     });
   }
 
@@ -174,6 +175,7 @@ class FencedReplicas {
       const ReplicaId id = member->replica_id();
       if (!state.is_gone(*member) && !has_answered(*member) &&
           (state.is_reachable(*member) || needs_former_member ||
+           (latest == nullptr && is_remote_replica(placement, *member)) ||
            has_replica(placement.current(), id) || has_replica(get_voting_set(record), id) ||
            (needs_pending && has_replica(placement.pending(), id)))) {
         names.insert(member->switch_name());
@@ -190,8 +192,9 @@ class FencedReplicas {
  private:
   std::vector<proto::Member> remove_inconclusive_peers(std::vector<proto::Member> peers) const {
     std::erase_if(peers, [&](const proto::Member& peer) {
+      const proto::Member* member = find_named_member(placement, peer.incarnation());
       return !state.is_responsive(peer) ||
-             find_named_member(placement, peer.incarnation()) != nullptr;
+             (member != nullptr && !is_remote_replica(placement, *member));
     });
     return peers;
   }

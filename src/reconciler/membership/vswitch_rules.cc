@@ -7,6 +7,7 @@
 #include "reconciler/membership/health.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/membership/recovery.h"
+#include "reconciler/membership/remote_replicas.h"
 #include "reconciler/membership/repair.h"
 #include "reconciler/membership/stalled_links.h"
 #include "reconciler/state/retirement.h"
@@ -104,7 +105,7 @@ void reconcile_vswitch(const VSwitchStep& vswitch) {
   for (const auto apply_rule :
        {record_handoff, record_election, advance_recovery, drop_needless_copy, preempt_move,
         remove_failed_backup, advance_move, stop_queued_moves, remove_retired_members,
-        clear_copy_failures}) {
+        clear_copy_failures, maintain_remote_replica}) {
     apply_rule(vswitch);
     if (vswitch.step.has_writes()) {
       return;

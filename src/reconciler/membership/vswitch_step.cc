@@ -117,6 +117,12 @@ void VSwitchStep::install_replica_set(const proto::ReplicaSet& set,
   edited.set_origin(origin);
   edited.clear_survivor_id();
   edited.clear_resumption_set();
+  // A snapshot is requested for one epoch.
+  if (auto& remotes = *edited.mutable_remote_replicas();
+      !remotes.empty() && remotes.rbegin()->has_snapshot_source() &&
+      !state.has_complete_replica(placement, remotes.rbegin()->member())) {
+    remotes.RemoveLast();
+  }
   // A member of the new set has adopted the survivor's log.
   auto& ids = *edited.mutable_unfenced_replica_ids();
   ids.erase(std::remove_if(ids.begin(), ids.end(), std::bind_front(has_replica, std::cref(set))),

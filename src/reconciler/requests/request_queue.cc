@@ -11,6 +11,7 @@
 #include "reconciler/fleet/upgrade.h"
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/recovery.h"
+#include "reconciler/membership/site_recovery.h"
 #include "reconciler/requests/acknowledgement.h"
 #include "reconciler/requests/operations.h"
 #include "reconciler/requests/receipts.h"
@@ -42,6 +43,10 @@ absl::Status normalize_request(ApiRequest& body, const ReconcilerOptions& option
     apply_defaults(apply->spec);
   } else if (const auto* release = std::get_if<proto::ReleaseRequest>(&body)) {
     return validate_name(release->slice());
+  } else if (const auto* recovery = std::get_if<proto::RecoverRequest>(&body)) {
+    if (recovery->has_site() && !(recovery->slice().empty() && recovery->vswitch().empty())) {
+      return absl::InvalidArgumentError("site excludes slice and vswitch");
+    }
   } else if (auto* operation = std::get_if<proto::OperationRequest>(&body)) {
     if (operation->idempotency_key().size() > kMaxIdempotencyKeyLength) {
       return absl::InvalidArgumentError(
@@ -166,6 +171,13 @@ absl::Status RequestQueue::evaluate_request(Step& step, Request& request) const 
     return absl::IsNotFound(status) && request.uncertain_count != 0 ? absl::OkStatus() : status;
   }
   if (const auto* recovery = std::get_if<proto::RecoverRequest>(&request.body)) {
+    if (recovery->has_site()) {
+      const auto reply = recover_site(step, *recovery);
+      if (reply.ok() && (step.has_writes() || request.uncertain_count == 0)) {
+        request.site_recovery = *reply;
+      }
+      return reply.status();
+    }
     if (absl::Status status = check_recovery_order(step, recovery->slice());
         !status.ok() && request.uncertain_count == 0) {
       return status;
@@ -222,6 +234,9 @@ void RequestQueue::complete_request(RequestId id, const absl::Status& status, co
     *reply.mutable_slice() = build_applied_view(state_, apply->spec, planned);
   } else if (std::holds_alternative<proto::ReleaseRequest>(request.body)) {
     response.body.emplace<proto::ReleaseReply>().set_released_count(request.released_count);
+  } else if (const auto* recovery = std::get_if<proto::RecoverRequest>(&request.body);
+             recovery != nullptr && recovery->has_site()) {
+    response.body = request.site_recovery;
   } else if (planned != nullptr) {
     response.body = build_planned_view(
         *planned, std::get<proto::OperationRequest>(request.body).idempotency_key());

@@ -41,6 +41,7 @@ class RequestQueue {
     uint64_t operation_id = 0;
     uint32_t former_key_id = 0;
     uint32_t released_count = 0;
+    proto::RecoverSiteReply site_recovery{};
     // The result if its transaction commits. That of a refused retry holds only the receipt.
     absl::Status status;
     PlanCache plan_cache;

@@ -16,6 +16,7 @@
 #include "reconciler/fleet/placement_problems.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/membership/health.h"
+#include "reconciler/membership/remote_replicas.h"
 #include "reconciler/membership/stalled_links.h"
 #include "reconciler/requests/dispatch.h"
 #include "reconciler/sharding/bucket_plan.h"
@@ -351,10 +352,12 @@ class StatusScan {
           fmt::format("vswitch {}: {}", state_.store.get_full_name(vswitch), diagnosis.detail));
     }
     if (vswitch.state_lost_at_s() != 0) {
-      past_problems_.push_back(fmt::format(
-          "StateLost: vswitch {} lost state at {}", state_.store.get_full_name(vswitch),
-          absl::FormatTime("%FT%TZ", absl::UnixEpoch() + absl::Seconds(vswitch.state_lost_at_s()),
-                           absl::UTCTimeZone())));
+      past_problems_.push_back(
+          fmt::format("StateLost: vswitch {} lost state at {}", state_.store.get_full_name(vswitch),
+                      absl::FormatTime("%FT%TZ",
+                                       absl::UnixEpoch() + absl::Seconds(vswitch.state_lost_at_s()),
+                                       absl::UTCTimeZone())) +
+          describe_lost_copy(vswitch));
     }
   }
 
@@ -415,6 +418,9 @@ proto::VSwitchView build_vswitch_view(const ClusterState& state,
   view.set_failover_count(vswitch.failover_count());
   view.set_config_version(
       state.get_replica_status(placement, state.get_acting_primary(placement)).config_version());
+  if (!placement.remote_replicas().empty()) {
+    *view.mutable_remote_replica() = build_remote_replica_view(state, placement);
+  }
   Diagnosis diagnosis = diagnose_vswitch(state, vswitch);
   view.set_health(diagnosis.health);
   view.set_detail(std::move(diagnosis.detail));
@@ -493,6 +499,9 @@ proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hell
     if (const proto::Member* member = find_member(current, identity.incarnation())) {
       *(member == &get_primary(current) ? view.add_primaries() : view.add_backups()) =
           state.store.get_full_name(vswitch);
+    } else if (is_remote_replica(vswitch.placement(),
+                                 *find_named_member(vswitch.placement(), identity.incarnation()))) {
+      view.add_remote_replicas(state.store.get_full_name(vswitch));
     }
   }
   for (const proto::AttachmentRecord* attachment :

@@ -155,6 +155,7 @@ CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
     compile_functions(step.store, vswitch, previous_entry, entry);
     proto::VSwitchConfig& config = *entry.mutable_config();
     *config.mutable_limits() = spec.limits();
+    config.set_has_remote_replica(spec.remote_replica());
     for (const std::string& port_name : get_port_names(vswitch)) {
       if (const proto::Port* port = find_value(ports, ResolvedEnd{entry.id(), port_name})) {
         *config.add_ports() = *port;

@@ -15,6 +15,7 @@
 #include "reconciler/fleet/home_switches.h"
 #include "reconciler/fleet/name_checks.h"
 #include "reconciler/membership/move_machine.h"
+#include "reconciler/membership/remote_replicas.h"
 #include "reconciler/sharding/map_adoption.h"
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/key_rotation.h"
@@ -204,6 +205,9 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
   if (absl::Status status = step.state.check_feature_level(3, "`queue_delay_ms` above 0");
       !status.ok() &&
       std::ranges::any_of(spec.attachments(), &proto::AttachmentSpec::queue_delay_ms)) {
+    return status;
+  }
+  if (absl::Status status = check_remote_replica(step.state, spec); !status.ok()) {
     return status;
   }
   if (absl::Status status = check_sharding(step.state, spec, previous); !status.ok()) {

@@ -21,7 +21,10 @@ void update_total(Value& total, const Value& value, bool is_added) {
 void update_switch(SwitchTotals& totals, const IncarnationId& incarnation,
                    const proto::Placement& placement, const Resources& demand, bool is_added) {
   if (find_member(placement.current(), incarnation) == nullptr &&
-      find_member(placement.pending(), incarnation) == nullptr) {
+      find_member(placement.pending(), incarnation) == nullptr &&
+      std::ranges::none_of(placement.remote_replicas(), [&](const proto::Learner& remote) {
+        return remote.member().incarnation() == incarnation;
+      })) {
     return;
   }
   const bool is_current_primary = get_primary(placement.current()).incarnation() == incarnation;
@@ -101,6 +104,16 @@ void FleetTotals::update_members(const Contribution& contribution, bool is_added
   for (const proto::Member& member : placement.pending().members()) {
     if (find_member(placement.current(), member.incarnation()) == nullptr) {
       update_member(member);
+    }
+  }
+  // Both remote replicas may be on one switch.
+  std::string_view last_incarnation;
+  for (const proto::Learner& remote : placement.remote_replicas()) {
+    const IncarnationId& incarnation = remote.member().incarnation();
+    if (std::exchange(last_incarnation, incarnation) != incarnation &&
+        find_member(placement.current(), incarnation) == nullptr &&
+        find_member(placement.pending(), incarnation) == nullptr) {
+      update_member(remote.member());
     }
   }
 }

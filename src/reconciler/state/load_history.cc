@@ -55,7 +55,7 @@ void LoadHistory::record_rtts(const StoreCache& store, const Session& session,
   std::map<std::string, uint64_t> site_rtts_ns;
   for (const auto& [address, rtt_ns] : rtts_ns) {
     const auto& sites = store.get_indexes().sites_by_address.get_values(address);
-    if (!sites.empty() && sites.begin()->first != session.identity.site()) {
+    if (!sites.empty() && rtt_ns != 0 && sites.begin()->first != session.identity.site()) {
       uint64_t& lowest_ns = site_rtts_ns.try_emplace(sites.begin()->first, rtt_ns).first->second;
       lowest_ns = std::min(lowest_ns, rtt_ns);
     }

@@ -58,7 +58,12 @@ bool record_load(Session& session, const proto::LoadReport& report) {
             previous != nullptr ? compute_rate(previous->packets_out, endpoint.packets_out()) : 0.0,
         .entries_copied = endpoint.entries_copied(),
         .is_primary = has_primary_role,
-        .has_complete_rate = has_primary_role && previous != nullptr && previous->is_primary};
+        .has_complete_rate = has_primary_role && previous != nullptr && previous->is_primary,
+        .copy_age = Duration(endpoint.copy_age_ns())};
+  }
+  session.peer_addresses.clear();
+  for (const auto& entry : report.peer_rtts_ns()) {
+    session.peer_addresses.push_back(entry.first);
   }
   ++session.load_report_count;
   session.loads = std::move(loads);

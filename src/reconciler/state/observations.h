@@ -21,6 +21,8 @@ struct EndpointLoad {
   bool is_primary = false;
   // It was the primary in the previous report too, so the rate covers all of the vswitch's packets.
   bool has_complete_rate = false;
+  // Of a remote replica.
+  Duration copy_age{};
 };
 
 // What one switch process has told this replica. It outlives the process's connections.
@@ -44,6 +46,8 @@ struct Session {
   std::map<uint64_t, Time> suspicions;
   // The last list reported, which becomes valid again when a silent switch resumes.
   proto::Suspicions reported_suspicions;
+  // The monitored peers that have ever answered, as of the last load report.
+  std::vector<uint64_t> peer_addresses;
 
   std::map<EndpointId, EndpointLoad> loads;
   // Rates are known from the second report on.

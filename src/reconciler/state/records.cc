@@ -67,7 +67,23 @@ MemberList list_named_members(const proto::Placement& placement) {
   for (const proto::Member& member : placement.retiring()) {
     members.push_back(&member);
   }
+  for (const proto::Learner& remote : placement.remote_replicas()) {
+    members.push_back(&remote.member());
+  }
   return members;
+}
+
+bool is_remote_replica(const proto::Placement& placement, const proto::Member& member) {
+  return std::ranges::any_of(placement.remote_replicas(), [&](const proto::Learner& remote) {
+    return remote.member().replica_id() == member.replica_id();
+  });
+}
+
+std::string describe_lost_copy(const proto::VSwitchRecord& vswitch) {
+  return vswitch.lost_copy_age_s() == 0
+             ? ""
+             : fmt::format("; its remote replica's copy was {:.1f} s old when the recovery began",
+                           vswitch.lost_copy_age_s());
 }
 
 const proto::Member* find_named_member(const proto::Placement& placement,

@@ -58,8 +58,11 @@ bool has_replica(const proto::ReplicaSet& set, ReplicaId replica_id);
 bool intersects_every_majority(const proto::ReplicaSet& set, ptrdiff_t member_count);
 // Members of the current and pending sets, each once.
 MemberList list_replicas(const proto::Placement& placement);
-// The replicas, then the retiring members. A switch may appear twice.
+// The replicas, the retiring members, then the remote replicas. A switch may appear twice.
 MemberList list_named_members(const proto::Placement& placement);
+bool is_remote_replica(const proto::Placement& placement, const proto::Member& member);
+// The end of a StateLost message. Empty unless the vswitch continued from a remote replica.
+std::string describe_lost_copy(const proto::VSwitchRecord& vswitch);
 const proto::Member* find_named_member(const proto::Placement& placement,
                                        const IncarnationId& incarnation);
 

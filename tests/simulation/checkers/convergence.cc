@@ -19,6 +19,7 @@ std::string find_misplaced_replica(const Cluster& cluster, const proto::VSwitchV
                          is_primary ? "answers" : "does not answer", vswitch.ShortDebugString());
     }
     if (std::ranges::count(members, host.get()) == 0 &&
+        host->name != vswitch.remote_replica().switch_name() &&
         host->answer_query(flow_query).error().empty()) {
       return fmt::format("{} still holds flows of {}", host->name, vswitch.ShortDebugString());
     }

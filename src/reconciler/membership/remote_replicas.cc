@@ -1,0 +1,215 @@
+#include "reconciler/membership/remote_replicas.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "reconciler/fleet/candidates.h"
+#include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/timeouts.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+using proto::Placement;
+
+constexpr FeatureLevel kRemoteReplicaLevel = 3;
+// An older copy makes its vswitch degraded.
+constexpr Duration kMaxCopyAge = 1s;
+// No report triggers an evaluation after a cordon, or when another site gains room.
+constexpr Duration kPollInterval = 1s;
+
+Duration get_copy_age(const ClusterState& state, const Placement& placement,
+                      const proto::Member& member) {
+  const Session* session = state.observations.find_session(member.incarnation());
+  const EndpointLoad* load =
+      session != nullptr ? find_value(session->loads, placement.vswitch_id()) : nullptr;
+  return load != nullptr ? load->copy_age : Duration{};
+}
+
+bool has_reported_copy(const ClusterState& state, const Placement& placement,
+                       const proto::Member& member) {
+  return !state.is_gone(member) && state.is_reachable(member) &&
+         state.has_complete_replica(placement, member);
+}
+
+// A brief outage of the path costs no copy.
+bool is_switch_unusable(const VSwitchStep& vswitch, const proto::Member& member) {
+  const ClusterState& state = vswitch.state;
+  return vswitch.has_been_unreachable(member, kSilenceTimeout) ||
+         (vswitch.step.has_elapsed(state.get_unreachable_since(member),
+                                   kUnreachableLearnerTimeout) &&
+          !state.is_reachable_only_elsewhere({&member})) ||
+         !is_in_service(state.store, state.get_identity(member.switch_name())) ||
+         is_in_site_of(state, member.switch_name(), get_primary(vswitch.placement.current()));
+}
+
+bool has_copy_failed(const VSwitchStep& vswitch, const proto::Learner& remote) {
+  const ClusterState& state = vswitch.state;
+  const Placement& placement = vswitch.placement;
+  const proto::Member& member = remote.member();
+  if (state.is_lagging(placement, member)) {
+    return true;
+  }
+  if (remote.has_snapshot_source()) {
+    return !state.is_backup_healthy(placement, remote.snapshot_source()) &&
+           !state.is_reachable_only_elsewhere({&remote.snapshot_source()});
+  }
+  return state.get_switch_status(placement, member).placement_version() >= placement.version() &&
+         !state.has_complete_replica(placement, member);
+}
+
+void start_copy(const VSwitchStep& vswitch) {
+  const ClusterState& state = vswitch.state;
+  const Placement& placement = vswitch.placement;
+  const proto::Member& primary = get_primary(placement.current());
+  std::set<std::string> excluded = vswitch.list_failed_learners();
+  for (const proto::Member* member : list_named_members(placement)) {
+    if (!is_remote_replica(placement, *member) || is_switch_unusable(vswitch, *member)) {
+      excluded.insert(member->switch_name());
+    }
+  }
+  const auto names = ReplicaSelector(state, std::move(excluded))
+                         .select_replicas(vswitch.record, {.primary = primary.switch_name(),
+                                                           .backup_count = 1,
+                                                           .site_diversity = true});
+  if (!names.ok() ||
+      state.load_history.has_pending_rtt(state.get_identity(primary.switch_name()).site())) {
+    return;
+  }
+  claim_switches(vswitch.step, std::span(*names).last(1));
+  proto::VSwitchRecord& edited = vswitch.edit_record();
+  edited.set_last_replica_id(state.store.get_successor(edited.last_replica_id()));
+  proto::Learner& remote = *edited.mutable_placement()->add_remote_replicas();
+  *remote.mutable_member() = state.make_member(names->back());
+  remote.mutable_member()->set_replica_id(edited.last_replica_id());
+  remote.mutable_member()->set_checks_logged_gateways(true);
+  const MemberList backups = list_backups(placement.current());
+  const auto source = std::ranges::find_if(backups, [&](const proto::Member* backup) {
+    return state.is_backup_healthy(placement, *backup);
+  });
+  *remote.mutable_snapshot_source() = source != backups.end() ? **source : primary;
+  vswitch.log_event(fmt::format("switch {} becomes the remote replica", names->back()));
+}
+
+}  // namespace
+
+absl::Status check_remote_replica(const ClusterState& state, const proto::SliceSpec& spec) {
+  if (!spec.remote_replica()) {
+    return absl::OkStatus();
+  }
+  for (const proto::VSwitchSpec& vswitch : spec.vswitches()) {
+    // The copies of two shards could disagree on the owner of a bucket.
+    if (vswitch.sharding().min_shards() != vswitch.sharding().max_shards()) {
+      return absl::InvalidArgumentError(fmt::format(
+          "remote_replica: vswitch {} must have equal min_shards and max_shards", vswitch.name()));
+    }
+  }
+  return state.check_feature_level(kRemoteReplicaLevel, "`remote_replica`");
+}
+
+void maintain_remote_replica(const VSwitchStep& vswitch) {
+  const ClusterState& state = vswitch.state;
+  const Placement& placement = vswitch.placement;
+  const auto& remotes = placement.remote_replicas();
+  const auto remove_remotes = [&](ptrdiff_t first, int count) {
+    vswitch.edit_placement().mutable_remote_replicas()->DeleteSubrange(static_cast<int>(first),
+                                                                       count);
+  };
+  if (!state.store.get_slice_of(vswitch.record).spec().remote_replica()) {
+    if (!remotes.empty()) {
+      remove_remotes(0, remotes.size());
+    }
+    return;
+  }
+  vswitch.step.schedule_retry(kPollInterval);
+  const auto gone = std::ranges::find_if(
+      remotes, [&](const proto::Learner& remote) { return state.is_gone(remote.member()); });
+  if (gone != remotes.end()) {
+    remove_remotes(gone - remotes.begin(), 1);
+    return;
+  }
+  const proto::ReplicaStatus& primary = state.get_primary_status(placement);
+  if (is_recovering(placement) || placement.has_pending() || state.has_partial_view ||
+      !primary.committed() || primary.lacks_majority() ||
+      primary.config_version() != state.store.get_config(vswitch.record).version()) {
+    return;
+  }
+  if (remotes.empty()) {
+    start_copy(vswitch);
+    return;
+  }
+  const proto::Learner& last = *remotes.rbegin();
+  const bool has_failed =
+      has_copy_failed(vswitch, last) || is_switch_unusable(vswitch, last.member());
+  if (!last.has_snapshot_source()) {
+    if (has_failed) {
+      start_copy(vswitch);
+    }
+  } else if (has_reported_copy(state, placement, last.member())) {
+    remove_remotes(0, remotes.size() - 1);
+    vswitch.edit_placement().mutable_remote_replicas(0)->clear_snapshot_source();
+  } else if (has_failed) {
+    vswitch.timers.failed_learners[last.member().switch_name()] = vswitch.step.now;
+    remove_remotes(remotes.size() - 1, 1);
+  }
+}
+
+std::optional<std::string> diagnose_remote_replica(const ClusterState& state,
+                                                   const proto::VSwitchRecord& vswitch) {
+  if (!state.store.get_slice_of(vswitch).spec().remote_replica()) {
+    return std::nullopt;
+  }
+  const Placement& placement = vswitch.placement();
+  const proto::Member& primary = get_primary(placement.current());
+  std::string detail = "the remote replica needs a switch outside site " +
+                       state.get_identity(primary.switch_name()).site();
+  for (const proto::Learner& remote : placement.remote_replicas()) {
+    const proto::Member& member = remote.member();
+    const Duration age = get_copy_age(state, placement, member);
+    if (is_in_site_of(state, member.switch_name(), primary)) {
+      continue;
+    }
+    detail = "the remote replica on " + member.switch_name();
+    if (remote.has_snapshot_source()) {
+      detail += " is copying the state";
+    } else if (!state.is_backup_healthy(placement, member)) {
+      detail += " is unresponsive or behind";
+    } else if (age > kMaxCopyAge) {
+      detail += fmt::format(" is {:.1f} s behind", age / 1.0s);
+    } else {
+      return std::nullopt;
+    }
+  }
+  return detail;
+}
+
+proto::RemoteReplicaView build_remote_replica_view(const ClusterState& state,
+                                                   const Placement& placement) {
+  const proto::Learner& remote = placement.remote_replicas(0);
+  proto::RemoteReplicaView view;
+  view.set_switch_name(remote.member().switch_name());
+  view.set_site(state.get_identity(view.switch_name()).site());
+  view.set_is_complete(!remote.has_snapshot_source());
+  view.set_age_s(get_copy_age(state, placement, remote.member()) / 1.0s);
+  return view;
+}
+
+const proto::Member* find_latest_copy(const ClusterState& state, const Placement& placement,
+                                      const proto::Member* survivor) {
+  const auto get_log = [&](const proto::Member& member) {
+    const proto::ReplicaStatus& status = state.get_replica_status(placement, member);
+    return std::pair(get_log_view(status), status.log_position());
+  };
+  for (const proto::Learner& remote : placement.remote_replicas()) {
+    const proto::Member& member = remote.member();
+    if (has_reported_copy(state, placement, member) &&
+        state.get_replica_status(placement, member).fence_epoch() == placement.fence_epoch() &&
+        (survivor == nullptr || get_log(member) > get_log(*survivor))) {
+      survivor = &member;
+    }
+  }
+  return survivor;
+}
+
+}  // namespace zinnia::reconciler

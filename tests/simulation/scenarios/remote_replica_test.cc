@@ -1,0 +1,92 @@
+// A vswitch in site 0 with a remote replica in site 1.
+
+#include "failover/replica.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace zinnia::simulation {
+namespace {
+
+ScenarioOptions create_options() {
+  return {.edit_spec = [](proto::SliceSpec& spec) { spec.set_remote_replica(true); },
+          .host_sites = {0, 0, 0, 0, 0, 0, 1, 1, 1},
+          .profile = {.wan_delay = 40ms}};
+}
+
+const Replica& get_replica(Scenario& scenario, const std::string& switch_name) {
+  const auto process = std::ranges::find_if(
+      scenario.cluster.switches, [&](const auto& other) { return other->name == switch_name; });
+  return *(*process)->find_replica(scenario.get_vswitch_view().id());
+}
+
+const Replica& get_remote_replica(Scenario& scenario) {
+  return get_replica(scenario, scenario.get_vswitch_view().remote_replica().switch_name());
+}
+
+// Expects that the copy is under 1 s old, and equal to the primary once the traffic has stopped.
+void expect_current_copy(Scenario& scenario) {
+  const ReplicaLog& primary =
+      get_replica(scenario, scenario.get_vswitch_view().primary()).get_log();
+  const uint64_t position = primary.get_position();
+  scenario.run_for(1s);
+  const ReplicaLog& remote = get_remote_replica(scenario).get_log();
+  EXPECT_GE(remote.get_position(), position);
+  scenario.stop_traffic();
+  ASSERT_TRUE(
+      scenario.run_until([&] { return remote.get_position() == primary.get_position(); }, 10s));
+  EXPECT_EQ(remote.get_state().get_store().compute_digest(),
+            primary.get_state().get_store().compute_digest());
+}
+
+TEST(RemoteReplica, NoPacketWaitsForItsNarrowOrCutPath) {
+  ScenarioOptions options = create_options();
+  options.profile.wan_bytes_per_s = 100'000;
+  Scenario scenario(options);
+  scenario.start_traffic(50us, 100);
+  scenario.run_for(4s);
+  EXPECT_THAT(scenario.get_vswitch_view().detail(), ::testing::HasSubstr("behind"));
+  scenario.isolate_processes(scenario.list_hosts({6, 7, 8}), 1s);
+  scenario.run_for(1s);
+  scenario.environment.profile.wan_bytes_per_s = 0;
+  scenario.expect_no_loss(5ms);
+}
+
+TEST(RemoteReplica, FollowsMovesAndFailoversWithoutNewCopy) {
+  Scenario scenario(create_options());
+  scenario.start_traffic(500us);
+  const ReplicaId id = get_remote_replica(scenario).get_id();
+  for (const std::vector<size_t>& hosts : {std::vector<size_t>{3, 4, 5}, {0, 1, 2}, {4, 0, 1}}) {
+    scenario.request_move(hosts);
+    ASSERT_TRUE(scenario.wait_for_move());
+  }
+  scenario.crash_processes(scenario.list_hosts({4}), 2s);
+  scenario.run_for(5s);
+  EXPECT_EQ(get_remote_replica(scenario).get_id(), id);
+  expect_current_copy(scenario);
+  scenario.expect_no_loss(50ms);
+}
+
+TEST(RemoteReplica, CatchesUpAfterMoveDuringCut) {
+  Scenario scenario(create_options());
+  scenario.start_traffic(500us);
+  scenario.isolate_processes(scenario.list_hosts({6, 7, 8}), 2s);
+  scenario.run_for(500ms);
+  scenario.request_move({3, 4, 5});
+  ASSERT_TRUE(scenario.wait_for_move());
+  scenario.run_for(8s);
+  expect_current_copy(scenario);
+  scenario.expect_no_loss(10ms);
+}
+
+TEST(RemoteReplica, LeavesSiteThatPrimaryEnters) {
+  Scenario scenario(create_options());
+  scenario.start_traffic(500us);
+  scenario.request_move({6, 7, 8});
+  ASSERT_TRUE(scenario.wait_for_move());
+  scenario.run_for(8s);
+  EXPECT_EQ(scenario.get_vswitch_view().remote_replica().site(), "site0");
+  expect_current_copy(scenario);
+  scenario.expect_no_loss(300ms);
+}
+
+}  // namespace
+}  // namespace zinnia::simulation
