@@ -9,6 +9,7 @@ import tempfile
 import pytest
 
 from harness import Cluster, Slice
+from resharded_slice import ReshardedSlice
 
 DIRECTORY_KEY = pytest.StashKey[str]()
 
@@ -67,7 +68,8 @@ def provide_slice_factory(cluster):
         if shard_count := int(os.environ.get("ZINNIA_TEST_SHARD_COUNT", 0)):
             for vswitch in spec["vswitches"]:
                 vswitch["sharding"] = {"min_shards": shard_count, "max_shards": shard_count}
-        slices.append(Slice(cluster, spec))
+        slice_class = ReshardedSlice if "ZINNIA_TEST_TRANSFERS" in os.environ else Slice
+        slices.append(slice_class(cluster, spec))
         return slices[-1]
 
     yield create_slice

@@ -57,8 +57,8 @@ class Function : public TableOwner {
                                                       uint8_t /*protocol*/) const {
     return std::nullopt;
   }
-  // Runs on every replica after a cut-over to this shard. It must not write entries.
-  virtual void handle_gained_buckets() {}
+  // Runs on every replica after this shard has gained or lost buckets. It must not write entries.
+  virtual void handle_cut_over() {}
 
   // Fills in `flow` from an entry of the function's table `table_index`. Returns false if the entry
   // is not a flow.

@@ -139,7 +139,7 @@ void Pipeline::recreate_functions(DropCounters& drops) {
 void Pipeline::set_bucket_owners(std::string_view owners) {
   if (shard_->set_bucket_owners(owners)) {
     for (const Stage& stage : stages_) {
-      stage.function->handle_gained_buckets();
+      stage.function->handle_cut_over();
     }
   }
 }

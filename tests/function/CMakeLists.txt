@@ -12,3 +12,28 @@ list(JOIN unsharded_tests ":" filter)
 add_test(NAME function.sharded COMMAND function_test --gtest_filter=-${filter})
 set_tests_properties(function.sharded PROPERTIES LABELS unit TIMEOUT 900 ENVIRONMENT
                      ZINNIA_TEST_SHARD_COUNT=4)
+
+set(stationary_tests
+    # These read the store of one pipeline, which a transfer writes.
+    */ExactExpiryTest.ARefreshLogsOnlyItsSlots/*
+    */ExactExpiryTest.ALearnerKeepsARefreshThatOvertakesItsEntry/*
+    */ExactExpiryTest.AnUndoneRefreshRestoresTheDeadline/*
+    */FirewallTest.AddressResolutionPassesWithoutState/*
+    */FirewallTest.BusyFlowWritesRarelyAndExpiresOnTime/*
+    */FirewallTest.InvalidPacketsChangeNoState/*
+    NatTest.OnlyAResetNearTheSequenceNumberChangesTheState
+    PipelineTest.StateFollowsTheFunctionIdAndSurvivesAnInvalidConfiguration
+    # Each shard has the whole burst of these rates.
+    */FirewallTest.MemoryAndRateLimitsRefuseOnlyNewFlows/*
+    MergedInputTest.*
+    PausedFlowsTest.*
+    PolicerTest.APacketLargerThanTheBurstStillGetsTheBitRate
+    PolicerTest.AdmitsTheBurstAndThenTheRateInOneDirection
+    PolicerTest.TheDefaultByteBurstKeepsTheTokensOfARetransmissionTimeout
+    RouterTest.ForwardsWithEveryTtlAndLimitsErrors
+    # A transfer restarts the timeout of a silent backend.
+    LoadBalancerTest.WithoutChecksARemovedBackendKeepsUdpFlowsWhileItReplies)
+list(JOIN stationary_tests ":" transfer_filter)
+add_test(NAME function.transfers COMMAND function_test --gtest_filter=-${filter}:${transfer_filter})
+set_tests_properties(function.transfers PROPERTIES LABELS unit TIMEOUT 900 ENVIRONMENT
+                     "ZINNIA_TEST_SHARD_COUNT=4;ZINNIA_TEST_TRANSFERS=1")

@@ -88,7 +88,7 @@ struct TestVSwitch {
   HeapPageAllocator allocator;
   StateStore store{allocator};
   DropCounters drops;
-  PipelineGroup pipeline{store, drops, shard_count, has_random_transfers()};
+  mutable PipelineGroup pipeline{store, drops, shard_count, has_random_transfers()};
   Time clock = 0s;
 };
 

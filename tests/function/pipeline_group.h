@@ -184,7 +184,11 @@ class PipelineGroup {
     return (next != 0 ? index : (index + 1) % pipelines_.size()) << 56 | next;
   }
 
-  void read_statistics(google::protobuf::RepeatedPtrField<proto::FunctionStatistics>& sums) const {
+  void read_statistics(google::protobuf::RepeatedPtrField<proto::FunctionStatistics>& sums) {
+    // During a transfer, both ends count the flows of a backend.
+    if (std::ranges::any_of(config_.functions(), &proto::FunctionSpec::has_load_balancer)) {
+      finish_transfer();
+    }
     pipelines_[0].read_statistics(sums);
     for (size_t shard_index = 1; shard_index < pipelines_.size(); ++shard_index) {
       google::protobuf::RepeatedPtrField<proto::FunctionStatistics> statistics;
@@ -195,7 +199,12 @@ class PipelineGroup {
     }
   }
 
-  const NatLog* find_mapping_log(const std::string& name) const {
+  const NatLog* find_mapping_log(const std::string& name) {
+    for (uint32_t index = 1;
+         has_random_transfers_ && group_.has_steering() && index < pipelines_.size(); ++index) {
+      start_transfer(index, 0, ~BucketSet());
+      finish_transfer();
+    }
     return pipelines_[0].find_mapping_log(name);
   }
   size_t get_batch_limit() const {
@@ -230,7 +239,11 @@ class PipelineGroup {
   }
 
   void advance_random_transfers() {
-    for (uint32_t count = has_random_transfers_ ? random_() % 64 : 0; count > 0; --count) {
+    // The steps become rarer in a long test.
+    if (!has_random_transfers_ || random_() % (1 + ++call_count_ / 256) != 0) {
+      return;
+    }
+    for (uint32_t count = random_() % 64; count > 0; --count) {
       const uint32_t source = random_() % pipelines_.size();
       const uint32_t target = random_() % pipelines_.size();
       if (!advance_transfer() && source != target && get_buckets(source).any()) {

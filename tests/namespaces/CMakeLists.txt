@@ -1,5 +1,5 @@
 # Real Linux hosts on TAP and VXLAN attachments. Each program runs in namespaces of its own.
-foreach(name real_traffic gateway_restart rollout systemd_unit attachment bind_mount
+foreach(name real_traffic resharding gateway_restart rollout systemd_unit attachment bind_mount
                 firewall_window linux_behavior floating_address floating_route
                 floating_leaf_spine floating_loop floating_without_prepend
                 floating_order route_lookup site_fault site_evacuation tap_reuse unprivileged_stream

@@ -31,7 +31,7 @@ class Tenant:
     def __init__(self, test, kind, version):
         self.test, self.version, self.name = test, version, f"{kind}{version}"
         functions = [FIREWALL, *([NAT] if version == 4 else []), make_load_balancer(version)]
-        self.client, server, _ = test.create_path(self.name, kind, functions)
+        self.client, server, self.spec = test.create_path(self.name, kind, functions)
         for port in (5201, 5202):
             test.start_process(server, f"{self.name}-iperf3-{port}",
                                f"iperf3 -s -B {BACKENDS[version][0]} -p {port}")

@@ -148,7 +148,7 @@ void BackendPool::run_check(PacketBatch& batch, const ServiceSettings& service,
   const HealthCheckSettings& check = *service.health_check;
   const int64_t completed_rounds = batch.get_clock() / check.interval;
   next_check_ = std::min(next_check_, (completed_rounds + 1) * check.interval);
-  const auto round = static_cast<uint32_t>(completed_rounds + 1);
+  const uint32_t round = get_check_round(batch.get_clock(), check.interval);
   BackendRecord value = record->value;
   if (value.is_awaiting_reply == 0 && value.check_round == round) {
     return;

@@ -235,8 +235,8 @@ void BackendPool::run_timer(PacketBatch& batch) {
   } else if (next_check_ <= clock || next_drain_deadline_ <= now) {
     next_check_ = kNever;
     next_drain_deadline_ = kNoDeadline;
-    if (std::exchange(has_gained_buckets_, false)) {
-      repeat_sweeps();
+    if (std::exchange(has_cut_over_, false)) {
+      update_records_after_cut_over();
     }
     run_checks(batch);
     for (const Service& service : services_) {

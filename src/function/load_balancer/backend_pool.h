@@ -99,8 +99,8 @@ class BackendPool {
   // Merges the record of another shard, which is transferring buckets here, into this shard's.
   void import_record(const Records::Entry& entry, const ImportTime& time);
   // This shard may now send health checks, and have further flows of ended backends.
-  void handle_gained_buckets() {
-    has_gained_buckets_ = true;
+  void handle_cut_over() {
+    has_cut_over_ = true;
     next_check_ = Time::zero();
   }
   // See TableOwner::take_residue().
@@ -172,6 +172,8 @@ class BackendPool {
     Time clock{};
   };
 
+  static uint32_t get_check_round(Time clock, Duration interval) { return clock / interval + 1; }
+
   void repair_records();
   void update_records(Time clock);
   void write_record(Records::Reference record, const BackendRecord& value);
@@ -190,7 +192,7 @@ class BackendPool {
   void update_ended_flows(const ServiceSettings& service, Tick now);
   void update_removed_backends(Tick now);
   void set_ended_flows(Records::Reference record, bool is_down, Tick now);
-  void repeat_sweeps();
+  void update_records_after_cut_over();
 
   bool sends_checks(const ServiceSettings& service) const;
   // The flags that the other shards have published for a backend.
@@ -211,7 +213,7 @@ class BackendPool {
   // The remaining members are derived from the configuration and the records. On a replica that
   // becomes primary again, old values only make the timer run early.
   bool needs_synchronization_ = false;
-  bool has_gained_buckets_ = false;
+  bool has_cut_over_ = false;
   Time next_check_ = kNever;
   Tick next_drain_deadline_ = kNoDeadline;
   std::vector<uint64_t> backends_to_sweep_;

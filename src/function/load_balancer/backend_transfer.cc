@@ -22,9 +22,7 @@ void BackendPool::import_record(const Records::Entry& entry, const ImportTime& t
     value.byte_count = 0;
     value.is_removed = 1;
     value.drain_deadline = drain_deadline;
-    if (value.is_awaiting_reply != 0) {
-      value.reply_deadline = time.shift_deadline(value.reply_deadline);
-    }
+    value.is_awaiting_reply = 0;
   } else if (value.drain_deadline != kNoDeadline) {
     value.drain_deadline = std::min(value.drain_deadline, drain_deadline);
   }
@@ -38,8 +36,11 @@ void BackendPool::import_record(const Records::Entry& entry, const ImportTime& t
     value.has_failed_last_check = source.has_failed_last_check;
     value.is_check_pending = source.is_check_pending;
     value.check_round = source.check_round;
-    if (SentCheck& sent = sent_checks_[entry.key]; sent.round != source.check_round) {
-      sent = {source.check_round, time.clock};
+    const Duration interval = service->health_check->interval;
+    if (SentCheck& sent = sent_checks_[entry.key]; source.is_check_pending != 0) {
+      sent = sent.round == source.check_round ? sent : SentCheck{source.check_round, time.clock};
+    } else if (source.check_round == get_check_round(time.clock - time.offset, interval)) {
+      value.check_round = get_check_round(time.clock, interval);
     }
   }
   if (!record || !std::ranges::equal(view_object(value), view_object(record->value))) {
@@ -48,12 +49,13 @@ void BackendPool::import_record(const Records::Entry& entry, const ImportTime& t
   }
 }
 
-void BackendPool::repeat_sweeps() {
-  for (const uint64_t id :
-       find_records([](const auto& value) { return value.has_ended_flows != 0; })) {
+void BackendPool::update_records_after_cut_over() {
+  for (const uint64_t id : find_records([](const auto&) { return true; })) {
     const Records::Reference record = records_.find_stored_entry(id);
     BackendRecord value = record->value;
-    value.needs_sweep = 1;
+    value.needs_sweep = value.has_ended_flows;
+    // The reply may now reach another shard.
+    value.is_awaiting_reply = 0;
     write_record(record, value);
   }
 }

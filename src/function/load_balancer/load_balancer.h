@@ -39,7 +39,7 @@ class LoadBalancer final : public Function {
   void add_residue(Bytes record, const ImportTime& /*time*/) override {
     context_.pool.add_counters(record);
   }
-  void handle_gained_buckets() override;
+  void handle_cut_over() override;
   bool reports_edits() const override { return true; }
   void process_batch(PacketBatch& batch) override;
   void run_timer(PacketBatch& batch) override;

@@ -85,10 +85,10 @@ void LoadBalancer::release_entry(uint8_t table_index, const uint8_t* entry) {
   }
 }
 
-void LoadBalancer::handle_gained_buckets() {
+void LoadBalancer::handle_cut_over() {
   // A sweep in progress has skipped their flows.
   sweep_cursors_ = {};
-  context_.pool.handle_gained_buckets();
+  context_.pool.handle_cut_over();
 }
 
 }  // namespace zinnia

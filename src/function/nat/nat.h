@@ -38,7 +38,7 @@ class Nat final : public Function {
   Slot take_residue(Slot cursor, ResidueSink emit) override;
   void add_residue(Bytes record, const ImportTime& time) override;
   // The source may not have finished its search for obsolete sessions.
-  void handle_gained_buckets() override { sweep_cursor_ = 0; }
+  void handle_cut_over() override { sweep_cursor_ = 0; }
   bool reports_edits() const override { return true; }
   void process_batch(PacketBatch& batch) override;
   void run_timer(PacketBatch& batch) override;

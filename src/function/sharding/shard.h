@@ -14,7 +14,7 @@ class Shard {
 
   void set_steering(const proto::Steering& settings) { steering_ = Steering(settings); }
   // `owners` is EndpointGroup.bucket_owners, or empty while that is unknown. Returns whether this
-  // shard has gained a bucket from another.
+  // shard has gained a bucket from another, or lost one.
   bool set_bucket_owners(std::string_view owners) {
     const auto former_owners = owners_;
     owners_.fill(kMaxShardCount);
@@ -23,14 +23,16 @@ class Shard {
       return false;
     }
     std::optional<uint32_t> source_index;
+    bool has_lost_bucket = false;
     for (Bucket bucket = 0; bucket < kMaxBucketCount; ++bucket) {
-      if (owns_bucket(bucket) && former_owners[bucket] != index_ &&
-          former_owners[bucket] < kMaxShardCount) {
+      if (former_owners[bucket] == index_) {
+        has_lost_bucket |= !owns_bucket(bucket);
+      } else if (owns_bucket(bucket) && former_owners[bucket] < kMaxShardCount) {
         source_index = former_owners[bucket];
       }
     }
     values_.set_owners(owners_, source_index);
-    return source_index.has_value();
+    return source_index.has_value() || has_lost_bucket;
   }
 
   void copy_bucket_owners(const Shard& other) {
