@@ -31,6 +31,8 @@ set(stationary_tests
     PolicerTest.AdmitsTheBurstAndThenTheRateInOneDirection
     PolicerTest.TheDefaultByteBurstKeepsTheTokensOfARetransmissionTimeout
     RouterTest.ForwardsWithEveryTtlAndLimitsErrors
+    # Merged records count more toward the memory limit.
+    MappingLogBoundTest.ALogAboveTheMemoryLimitKeepsItsLength
     # A transfer restarts the timeout of a silent backend.
     LoadBalancerTest.WithoutChecksARemovedBackendKeepsUdpFlowsWhileItReplies)
 list(JOIN stationary_tests ":" transfer_filter)

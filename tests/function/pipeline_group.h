@@ -347,6 +347,7 @@ class PipelineGroup {
   DropCounters& drops_;
   bool has_random_transfers_;
   std::mt19937 random_{1};
+  uint32_t call_count_ = 0;
   // Of the latest call.
   Time clock_{};
   proto::VSwitchConfig config_;

@@ -35,7 +35,7 @@ class PipelineTransfer {
       is_at_end = copier.copy_entries(buckets_, cursor_, max_count, records);
     } else if (phase_ == Phase::kDiscarding) {
       is_at_end = target_.pipeline.get_copier().erase_entries(buckets_, cursor_, max_count);
-    } else if (has_source_buckets() || copier.take_residue(records)) {
+    } else if (is_source_kept() || copier.take_residue(records)) {
       is_at_end = copier.erase_entries(buckets_, cursor_, max_count);
     }
     mark_ = source_.store.get_undo_mark();
@@ -58,13 +58,13 @@ class PipelineTransfer {
     target_.pipeline.get_copier().set_transferring(is_transferring);
   }
 
-  bool has_source_buckets() const {
+  bool is_source_kept() const {
     for (Bucket bucket = 0; bucket < kMaxBucketCount; ++bucket) {
       if (source_.pipeline.get_shard()->owns_bucket(bucket)) {
         return true;
       }
     }
-    return false;
+    return source_.pipeline.get_shard()->get_index() == 0;
   }
 
   End source_;

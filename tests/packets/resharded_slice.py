@@ -40,12 +40,13 @@ class ReshardedSlice(Slice):
         self.remaining_count -= 1
         for vswitch in self.spec["vswitches"]:
             if self.remaining_count >= 0 and "sharding" in vswitch:
-                self.run_resharding("split", vswitch["name"], vswitch["sharding"]["max_shards"])
-                self.run_resharding("merge", vswitch["name"], 1)
+                run_resharding(self, "split", vswitch["name"], vswitch["sharding"]["max_shards"])
+                run_resharding(self, "merge", vswitch["name"], 1)
         send_packets(*packets)
 
-    def run_resharding(self, kind, name, shard_count):
-        operation = self.cluster.call_api("POST", "operations", {
-            kind: {"slice": self.spec["name"], "vswitch": name, "shards": shard_count}})
-        operation = self.cluster.call_api("GET", f"operations/{operation['id']}?wait_s=50")
-        assert operation["state"] == "STATE_SUCCEEDED", operation
+
+def run_resharding(tenant, kind, name, shard_count):
+    operation = tenant.cluster.call_api("POST", "operations", {
+        kind: {"slice": tenant.spec["name"], "vswitch": name, "shards": shard_count}})
+    operation = tenant.cluster.call_api("GET", f"operations/{operation['id']}?wait_s=50")
+    assert operation["state"] == "STATE_SUCCEEDED", operation["detail"]

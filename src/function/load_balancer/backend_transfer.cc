@@ -10,7 +10,15 @@ constexpr size_t kRecordsPerResidueStep = 256;
 
 }  // namespace
 
-void BackendPool::import_record(const Records::Entry& entry, const ImportTime& time) {
+void BackendPool::append_check_time(const Records::Entry& entry, ByteVector& output) const {
+  if (const auto sent = sent_checks_.find(entry.key);
+      sent != sent_checks_.end() && sent->second.round == entry.value.check_round) {
+    append_object(output, sent->second.clock.count());
+  }
+}
+
+void BackendPool::import_record(const Records::Entry& entry, Bytes context,
+                                const ImportTime& time) {
   synchronize_records(time.clock);
   const BackendRecord& source = entry.value;
   const Records::Reference record = records_.find_stored_entry(entry.key);
@@ -37,8 +45,11 @@ void BackendPool::import_record(const Records::Entry& entry, const ImportTime& t
     value.is_check_pending = source.is_check_pending;
     value.check_round = source.check_round;
     const Duration interval = service->health_check->interval;
-    if (SentCheck& sent = sent_checks_[entry.key]; source.is_check_pending != 0) {
-      sent = sent.round == source.check_round ? sent : SentCheck{source.check_round, time.clock};
+    if (source.is_check_pending != 0) {
+      sent_checks_[entry.key] = {source.check_round,
+                                 context.size() == sizeof(int64_t)
+                                     ? time.shift_past_time(Time(load<int64_t>(context.data())))
+                                     : time.clock};
     } else if (source.check_round == get_check_round(time.clock - time.offset, interval)) {
       value.check_round = get_check_round(time.clock, interval);
     }

@@ -61,6 +61,8 @@ void LoadBalancer::append_entry_context(uint8_t table_index, const uint8_t* entr
     ipv4_flows_.append_entry_context(entry, output);
   } else if (table_index == kBalancerIpv6Flows) {
     ipv6_flows_.append_entry_context(entry, output);
+  } else if (table_index == kBalancerBackends) {
+    context_.pool.append_check_time(load<BackendPool::Records::Entry>(entry), output);
   }
 }
 
@@ -71,7 +73,7 @@ bool LoadBalancer::import_entry(uint8_t table_index, uint8_t* entry, Bytes conte
   } else if (table_index == kBalancerIpv6Flows) {
     ipv6_flows_.import_entry(entry, context, time);
   } else if (table_index == kBalancerBackends) {
-    context_.pool.import_record(load<BackendPool::Records::Entry>(entry), time);
+    context_.pool.import_record(load<BackendPool::Records::Entry>(entry), context, time);
     return false;
   }
   return table_index != TcpTracker::kTableIndex || context_.tcp_tracker.has_room();

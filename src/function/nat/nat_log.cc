@@ -36,10 +36,14 @@ void NatLog::write_record(const Record& record, uint32_t capacity) {
   pages_.write_entry(page_entry, page_number, page, kNoDeadline);
   range.end_position += 1;
   // One page per record is enough to shrink the log after `capacity` was lowered.
-  const uint32_t max_count = page_entry ? capacity : std::min(capacity, growth_limit_);
-  const uint64_t merged_count =
-      std::min<uint64_t>(origins_.get_entry_count(), uint64_t{max_count} * (kMaxShardCount - 1));
-  if ((range.first_page + 1) * kRecordsPerPage + max_count + merged_count <= range.end_position) {
+  const uint64_t merged_count = origins_.get_entry_count();
+  uint64_t max_count = capacity + std::min(merged_count, uint64_t{capacity} * (kMaxShardCount - 1));
+  if (!page_entry || merged_count != 0) {
+    // An Origin takes at most the memory of two records.
+    max_count = std::min(max_count,
+                         growth_limit_ - std::min<uint64_t>(2 * merged_count, growth_limit_ - 1));
+  }
+  if ((range.first_page + 1) * kRecordsPerPage + max_count <= range.end_position) {
     erase_first_page(range);
   }
   range_.write_entry(range_entry, 0, range, kNoDeadline);

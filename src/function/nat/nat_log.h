@@ -39,7 +39,7 @@ class NatLog {
   // For a merge. Passes a bounded number of records to `emit`, each only once, and leaves them
   // readable. Returns true if none is left.
   bool take_records(uint32_t shard_index, TableOwner::ResidueSink emit);
-  // Appends such a record. It does not count toward `capacity`, so it displaces no newer one.
+  // Appends such a record. It counts toward the growth limit, but not toward `capacity`.
   void import_record(Bytes residue, const ImportTime& time, uint32_t capacity);
 
  private:
