@@ -33,7 +33,7 @@ tenants:
                 timeouts: {tcp_closing_s: 2, tcp_reset_s: 2, udp_s: 30, udp_stream_s: 30, icmp_s: 30}
             - nat:
                 pool: [203.0.112.0/22]
-                timeouts: {tcp_transitory_s: 2, udp_s: 30, icmp_s: 30}
+                timeouts: {tcp_closing_s: 2, udp_s: 30, icmp_s: 30}
     traffic:
       packets_per_s: 1200000
       sizes: [{bytes: 64}]

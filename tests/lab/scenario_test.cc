@@ -51,6 +51,7 @@ TEST(ScenarioTest, OnlyAPatternWithAColonSelectsShards) {
   slice.set_name("acme");
   slice.add_vswitches()->set_name("edge");
   slice.mutable_vswitches(0)->mutable_sharding()->set_min_shards(2);
+  slice.mutable_vswitches(0)->mutable_sharding()->set_max_shards(2);
   slice.add_vswitches()->set_name("core");
   const auto join_matches = [&](const std::string& pattern) {
     std::string names;
