@@ -1,5 +1,7 @@
 #include "attachment/neighbor_cache.h"
 
+#include <algorithm>
+
 #include "attachment/records.h"
 #include "zinnia/restart.pb.h"
 
@@ -62,6 +64,10 @@ void NeighborCache::learn_address(const HostAddress& neighbor, const MacAddress&
   if (resolved_.size() > kMaxResolvedCount) {
     erase_entry(resolved_.begin());
   }
+}
+
+void NeighborCache::repeat_requests() const {
+  std::ranges::for_each(unresolved_, handlers_.send_request, &Entry::address);
 }
 
 void NeighborCache::drop_waiting_frames() {

@@ -41,6 +41,8 @@ class NeighborCache {
   void learn_address(const HostAddress& neighbor, const MacAddress& mac_address, bool may_create,
                      Time now);
 
+  // Sends a further request for each unresolved neighbor, which does not count as an attempt.
+  void repeat_requests() const;
   void drop_waiting_frames();
   bool has_waiting_frames() const { return queued_byte_count_ != 0; }
   // Removes the records of the waiting frames that `predicate` selects.

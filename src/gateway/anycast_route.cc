@@ -54,6 +54,8 @@ void AnycastRoute::add_lane(EndpointId attachment_id, Voter voter) {
 }
 
 void AnycastRoute::restore_state(bool is_announced, Time change_time, Time now) {
+  may_have_predecessor_ = false;
+  has_announced_ = is_announced;
   // A refresh is due.
   expiry_ = is_announced ? now + kAddressLifetime - kAddressRefreshInterval : Time::min();
   unjustified_since_ = is_announced ? kNever : now;
@@ -72,11 +74,13 @@ void AnycastRoute::set_announced(EndpointId attachment_id, bool is_announced, Ti
       (is_announced && now + kAddressLifetime - kAddressRefreshInterval >= expiry_)) {
     change_time_ = !has_changed ? change_time_ : std::min(now, is_announced ? now : expiry_);
     expiry_ = is_announced ? now + kAddressLifetime : Time::min();
+    has_announced_ |= is_announced;
     host_.set_anycast_route(attachment_id, is_announced);
   }
 }
 
 Time AnycastRoute::run(Time now) {
+  change_time_ = std::exchange(may_have_predecessor_, false) ? now : change_time_;
   std::vector<RouteVote> votes;
   EndpointId open_attachment_id = 0;
   intent_ = Intent::kWithdraw;
@@ -89,8 +93,7 @@ Time AnycastRoute::run(Time now) {
   const bool is_justified = intent_ == Intent::kAnnounce && inferior_since_ == kNever;
   unjustified_since_ = is_justified ? kNever : std::min(unjustified_since_, now);
   const bool must_announce =
-      is_justified ||
-      (intent_ == Intent::kReturn && inferior_since_ == kNever && change_time_ != Time::min());
+      is_justified || (intent_ == Intent::kReturn && inferior_since_ == kNever && has_announced_);
   const bool must_withdraw =
       (intent_ == Intent::kWithdraw && now - kNoticeTime >= unjustified_since_) ||
       now - kWithdrawalDelay >= inferior_since_;
@@ -107,10 +110,10 @@ Time AnycastRoute::run(Time now) {
 
 std::shared_ptr<AnycastRoute> AnycastRoutes::acquire_route(uint32_t ip, Scheduler& scheduler,
                                                            PortHost& host) {
-  std::erase_if(routes_, [](const auto& entry) { return entry.second.expired(); });
+  const bool is_first = !routes_.contains(ip);
   std::shared_ptr<AnycastRoute> route = routes_[ip].lock();
   if (route == nullptr) {
-    routes_[ip] = route = std::make_shared<AnycastRoute>(scheduler, host);
+    routes_[ip] = route = std::make_shared<AnycastRoute>(scheduler, host, is_first);
   }
   return route;
 }

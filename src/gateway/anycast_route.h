@@ -43,8 +43,10 @@ class AnycastRoute {
  public:
   using Voter = std::function<RouteVote(Time now)>;
 
-  AnycastRoute(Scheduler& scheduler, PortHost& host)
+  // With `may_have_predecessor`, the underlay may still be following the death of a former process.
+  AnycastRoute(Scheduler& scheduler, PortHost& host, bool may_have_predecessor)
       : host_(host),
+        may_have_predecessor_(may_have_predecessor),
         task_(scheduler, Priority::kForeground, [this](Time now) { return run(now); }) {}
 
   void add_lane(EndpointId attachment_id, Voter voter);
@@ -67,6 +69,8 @@ class AnycastRoute {
   Time run(Time now);
 
   PortHost& host_;
+  bool may_have_predecessor_;
+  bool has_announced_ = false;
   std::map<EndpointId, Voter> voters_;
   RouteVote::Intent intent_ = RouteVote::Intent::kKeep;
   // Since when no lane may announce, or the gateway is inferior.
@@ -79,7 +83,7 @@ class AnycastRoute {
   Task task_;
 };
 
-// The routes of one gateway. Each lasts as long as one of its lanes.
+// The routes of one gateway. Each lasts as long as one of its lanes, and its entry stays.
 class AnycastRoutes {
  public:
   std::shared_ptr<AnycastRoute> acquire_route(uint32_t ip, Scheduler& scheduler, PortHost& host);

@@ -160,6 +160,8 @@ void SharedTenantState::open_channel(EndpointId lane_id) {
   codec_.save_state(saved);
   if (port_.interface.has_value()) {
     port_.interface->get_neighbors().save_state(saved);
+    // A reply may have reached the other lane while it had no channel.
+    port_.interface->get_neighbors().repeat_requests();
   }
   for (proto::SavedAttachment::Neighbor& neighbor : *saved.mutable_neighbors()) {
     neighbor.clear_waiting_records();

@@ -194,6 +194,12 @@ RunResult run_with_lanes(const RunOptions& options, uint64_t request_count, bool
   run.environment.write_trace("seed {}: shards {}, {}", options.seed,
                               fmt::join(lane_options.shard_counts, "+"),
                               run.environment.profile.format_summary());
+  if (const std::optional<AnycastOptions>& anycast = lane_options.anycast) {
+    run.environment.write_trace("skew {} us, machine delay {} us, ARP delay {} us, new flows {}",
+                                anycast->max_skew / 1us, anycast->max_machine_delay / 1us,
+                                lane_options.max_arp_delay.value_or(0s) / 1us,
+                                lane_options.new_flow_probability);
+  }
   if (run.environment.get_violations().empty()) {
     run.run_requests(request_count);
   }

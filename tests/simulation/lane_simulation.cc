@@ -175,16 +175,20 @@ void LaneSimulation::check_delivery(size_t side, Bytes frame, size_t gateway_ind
   }
   const uint32_t sequence = read_tag(frame).sequence;
   Packet& packet = packets.at(sequence);
-  if (packet.delivery_time != kNever) {
+  packet.egress_lane = gateway_index;
+  if (std::exchange(packet.delivery_time, environment.get_time()) != kNever) {
     environment.report_violation("P2.duplicate", "packet {} arrived twice", sequence);
   } else if (sequence < delivered_ends_[packet.flow_index]) {
+    for (const Packet& other : {packet, packets[delivered_ends_[packet.flow_index] - 1]}) {
+      environment.write_trace("sent at {} us to gateway {}, and received at {} us from gateway {}",
+                              other.send_time / 1us, other.ingress_lane.value_or(0),
+                              other.delivery_time / 1us, other.egress_lane.value_or(0));
+    }
     environment.report_violation("P2.reordering", "packet {} of flow {} arrived after packet {}",
                                  sequence, packet.flow_index,
                                  delivered_ends_[packet.flow_index] - 1);
   }
   delivered_ends_[packet.flow_index] = sequence + 1;
-  packet.delivery_time = environment.get_time();
-  packet.egress_lane = gateway_index;
   ++environment.counters["packets.delivered"];
 }
 
