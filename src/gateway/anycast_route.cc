@@ -9,12 +9,12 @@ namespace zinnia {
 namespace {
 
 using Intent = RouteVote::Intent;
+using Presence = proto::LanePresence;
 
 constexpr Duration kVoteInterval = 50ms;
 // A failover or a readmission ends sooner, and so changes no route.
 constexpr Duration kWithdrawalDelay = 1s;
-// The other gateways hear of an intended withdrawal first, so no two withdraw in favor of each
-// other.
+// The other gateways hear of a state of the route within this time.
 constexpr Duration kNoticeTime = 200ms;
 // A drain does not finish while the underlay still sends frames here.
 constexpr Duration kMinSilence = 100ms;
@@ -58,8 +58,32 @@ void AnycastRoute::restore_state(bool is_announced, Time change_time, Time now) 
   has_announced_ = is_announced;
   // A refresh is due.
   expiry_ = is_announced ? now + kAddressLifetime - kAddressRefreshInterval : Time::min();
-  unjustified_since_ = is_announced ? kNever : now;
+  is_justified_ = is_announced;
   change_time_ = std::min(change_time, now);
+}
+
+Presence::RouteState AnycastRoute::get_state(Time now) const {
+  if (now < change_time_ + kRouteConvergenceTime + kNoticeTime) {
+    return Presence::ROUTE_STATE_CHANGING;
+  }
+  return waiting_since_ != kNever ? Presence::ROUTE_STATE_WAITING : Presence::ROUTE_STATE_STEADY;
+}
+
+Time AnycastRoute::get_converged_change(Time now) const {
+  return now >= change_time_ + kRouteConvergenceTime ? change_time_ : Time{};
+}
+
+// A claim orders only one change of a flow's lane, so the underlay must follow each change first.
+bool AnycastRoute::has_turn(std::span<const RouteVote> votes, Time now) const {
+  const auto goes_first = [&](const auto& entry) {
+    const auto& [gateway, presence] = entry;
+    return presence.route_state() == Presence::ROUTE_STATE_CHANGING ||
+           (presence.route_state() == Presence::ROUTE_STATE_WAITING && gateway < gateway_);
+  };
+  return now - kNoticeTime >= waiting_since_ &&
+         std::ranges::none_of(votes, [&](const RouteVote& vote) {
+           return std::ranges::any_of(vote.presences, goes_first);
+         });
 }
 
 Time AnycastRoute::get_silence_time() const {
@@ -90,30 +114,29 @@ Time AnycastRoute::run(Time now) {
     open_attachment_id = vote.is_port_open ? attachment_id : open_attachment_id;
   }
   inferior_since_ = is_gateway_inferior(votes) ? std::min(inferior_since_, now) : kNever;
-  const bool is_justified = intent_ == Intent::kAnnounce && inferior_since_ == kNever;
-  unjustified_since_ = is_justified ? kNever : std::min(unjustified_since_, now);
-  const bool must_announce =
-      is_justified || (intent_ == Intent::kReturn && inferior_since_ == kNever && has_announced_);
-  const bool must_withdraw =
-      (intent_ == Intent::kWithdraw && now - kNoticeTime >= unjustified_since_) ||
-      now - kWithdrawalDelay >= inferior_since_;
-  // A claim orders only one change of a flow's lane, so the underlay must follow each change first.
-  const bool may_change = now >= change_time_ + kRouteConvergenceTime;
+  is_justified_ = intent_ == Intent::kAnnounce && inferior_since_ == kNever;
+  const bool is_withdrawn = expiry_ == Time::min();
+  const bool has_planned_change = is_withdrawn ? is_justified_ : intent_ == Intent::kWithdraw;
+  waiting_since_ = has_planned_change ? std::min(waiting_since_, now) : kNever;
+  // Packets are being lost, so this change waits for no other gateway.
+  const bool has_urgent_change =
+      is_withdrawn ? intent_ == Intent::kReturn && inferior_since_ == kNever && has_announced_
+                   : now - kWithdrawalDelay >= inferior_since_;
+  const bool must_change = get_state(now) != Presence::ROUTE_STATE_CHANGING &&
+                           (has_urgent_change || has_turn(votes, now));
   if (open_attachment_id != 0) {
     set_announced(open_attachment_id,
-                  expiry_ == Time::min() ? may_change && must_announce
-                                         : is_announced(now) && !(may_change && must_withdraw),
-                  now);
+                  is_withdrawn ? must_change : is_announced(now) && !must_change, now);
   }
   return now + kVoteInterval;
 }
 
-std::shared_ptr<AnycastRoute> AnycastRoutes::acquire_route(uint32_t ip, Scheduler& scheduler,
-                                                           PortHost& host) {
+std::shared_ptr<AnycastRoute> AnycastRoutes::acquire_route(uint32_t ip, Address gateway,
+                                                           Scheduler& scheduler, PortHost& host) {
   const bool is_first = !routes_.contains(ip);
   std::shared_ptr<AnycastRoute> route = routes_[ip].lock();
   if (route == nullptr) {
-    routes_[ip] = route = std::make_shared<AnycastRoute>(scheduler, host, is_first);
+    routes_[ip] = route = std::make_shared<AnycastRoute>(gateway, scheduler, host, is_first);
   }
   return route;
 }

@@ -44,8 +44,9 @@ class AnycastRoute {
   using Voter = std::function<RouteVote(Time now)>;
 
   // With `may_have_predecessor`, the underlay may still be following the death of a former process.
-  AnycastRoute(Scheduler& scheduler, PortHost& host, bool may_have_predecessor)
-      : host_(host),
+  AnycastRoute(Address gateway, Scheduler& scheduler, PortHost& host, bool may_have_predecessor)
+      : gateway_(gateway),
+        host_(host),
         may_have_predecessor_(may_have_predecessor),
         task_(scheduler, Priority::kForeground, [this](Time now) { return run(now); }) {}
 
@@ -57,24 +58,30 @@ class AnycastRoute {
   // The announcement of a paused process expires.
   bool is_announced(Time now) const { return now < expiry_; }
   // It is announced, and no withdrawal is intended.
-  bool is_kept(Time now) const { return is_announced(now) && unjustified_since_ == kNever; }
+  bool is_kept(Time now) const { return is_announced(now) && is_justified_; }
   Time get_change_time() const { return change_time_; }
+  // See LanePresence.
+  proto::LanePresence::RouteState get_state(Time now) const;
+  Time get_converged_change(Time now) const;
 
   void record_ingress(Time now) { ingress_time_ = now; }
   // From when on the underlay has followed a planned withdrawal, or kNever.
   Time get_silence_time() const;
 
  private:
+  bool has_turn(std::span<const RouteVote> votes, Time now) const;
   void set_announced(EndpointId attachment_id, bool is_announced, Time now);
   Time run(Time now);
 
+  const Address gateway_;
   PortHost& host_;
   bool may_have_predecessor_;
   bool has_announced_ = false;
   std::map<EndpointId, Voter> voters_;
   RouteVote::Intent intent_ = RouteVote::Intent::kKeep;
-  // Since when no lane may announce, or the gateway is inferior.
-  Time unjustified_since_ = Time::min();
+  bool is_justified_ = false;
+  // Since when a planned change waits for its turn.
+  Time waiting_since_ = kNever;
   // Time::min() while the route is withdrawn.
   Time expiry_ = Time::min();
   Time change_time_ = Time::min();
@@ -86,7 +93,8 @@ class AnycastRoute {
 // The routes of one gateway. Each lasts as long as one of its lanes, and its entry stays.
 class AnycastRoutes {
  public:
-  std::shared_ptr<AnycastRoute> acquire_route(uint32_t ip, Scheduler& scheduler, PortHost& host);
+  std::shared_ptr<AnycastRoute> acquire_route(uint32_t ip, Address gateway, Scheduler& scheduler,
+                                              PortHost& host);
 
  private:
   std::map<uint32_t, std::weak_ptr<AnycastRoute>> routes_;

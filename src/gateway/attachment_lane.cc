@@ -29,8 +29,8 @@ void Attachment::update_lane(const proto::AttachmentUpdate& update) {
   if (vxlan_lane_ != nullptr) {
     // The controller has validated the specification.
     const VxlanConfig config = parse_vxlan_config(spec_.vxlan()).value_or(VxlanConfig{});
-    vxlan_lane_->set_route(
-        routes_.acquire_route(config.local.get_ip(), slice_.local.scheduler, host_));
+    vxlan_lane_->set_route(routes_.acquire_route(config.local.get_ip(), slice_.local.address,
+                                                 slice_.local.scheduler, host_));
     vxlan_lane_->get_tenant_state().set_mtu(config.mtu);
   }
   if (lane_ != nullptr) {

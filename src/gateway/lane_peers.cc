@@ -10,6 +10,8 @@ namespace {
 using proto::LaneMap;
 
 constexpr Duration kHeartbeatInterval = 200ms;
+// Replaces that around a change of the route, whose notice must not get lost.
+constexpr Duration kNoticeInterval = 25ms;
 constexpr Duration kDirectPathTimeout = kHeartbeatInterval * 3 / 2;
 constexpr Duration kPresenceTimeout = 4 * kHeartbeatInterval;
 // A lane that has failed acknowledges nothing. A new epoch discards its backlog.
@@ -45,7 +47,7 @@ void LanePeers::start_epoch(uint32_t session, uint32_t epoch) {
   session_ = session;
   epoch_ = epoch;
   for (Peer& peer : std::views::values(peers_)) {
-    peer = {peer.address, peer.watch, peer.is_member};
+    peer = {peer.address, peer.watch, peer.is_member, peer.converged_change_ns};
   }
 }
 
@@ -155,7 +157,8 @@ void LanePeers::handle_message(const proto::GatewayMessage& message, Time now) {
   }
   if (segment.epoch() > peer.epoch) {
     const bool was_awaited = peer.channel.get_acknowledged_offset() < peer.awaited_offset;
-    peer = {peer.address, peer.watch, peer.is_member, segment.epoch(), segment.session()};
+    peer = {peer.address,    peer.watch,       peer.is_member, peer.converged_change_ns,
+            segment.epoch(), segment.session()};
     handlers_.open_channel(lane_id);
     peer.awaited_offset = was_awaited ? peer.channel.get_end_offset() : 0;
   }
@@ -165,6 +168,10 @@ void LanePeers::handle_message(const proto::GatewayMessage& message, Time now) {
     peer.serial = segment.serial();
     peer.presence = segment.presence();
     peer.needs_relay = segment.needs_relay();
+    if (const int64_t change_ns = peer.presence.converged_change_ns();
+        change_ns != 0 && std::exchange(peer.converged_change_ns, change_ns) != change_ns) {
+      handlers_.handle_convergence();
+    }
   }
   if (segment.peer_epoch() != epoch_) {
     peer.heartbeat_time = Time::min();
@@ -205,8 +212,12 @@ Time LanePeers::send_segments(const proto::LanePresence& presence, std::span<con
     start_epoch(session_, epoch_ + 1);
   }
   const bool has_changed = presence.lease_mask() != presence_.lease_mask() ||
-                           presence.keeps_route() != presence_.keeps_route();
+                           presence.keeps_route() != presence_.keeps_route() ||
+                           presence.route_state() != presence_.route_state();
   presence_ = presence;
+  const Duration interval = presence.route_state() == proto::LanePresence::ROUTE_STATE_STEADY
+                                ? kHeartbeatInterval
+                                : kNoticeInterval;
   Time deadline = kNever;
   proto::LaneSegment segment;
   for (auto& [lane_id, peer] : peers_) {
@@ -215,8 +226,7 @@ Time LanePeers::send_segments(const proto::LanePresence& presence, std::span<con
     while (peer.channel.fill_segment(segment, rtt, now) || now >= peer.heartbeat_time) {
       send_segment(lane_id, segment, relays, now);
       peer.retry.record_attempt(now);
-      peer.heartbeat_time =
-          peer.epoch == 0 ? peer.retry.get_deadline(rtt) : now + kHeartbeatInterval;
+      peer.heartbeat_time = peer.epoch == 0 ? peer.retry.get_deadline(rtt) : now + interval;
     }
     deadline = std::min({deadline, peer.heartbeat_time, peer.channel.get_deadline(rtt)});
   }

@@ -20,6 +20,8 @@ class LanePeers {
     // The channel to `lane_id` is new. The items of a former one may be lost, in both directions.
     std::function<void(EndpointId lane_id)> open_channel;
     std::function<void(EndpointId lane_id, const proto::LaneItem&, Time now)> handle_item;
+    // The underlay has followed a change of another gateway's route.
+    std::function<void()> handle_convergence;
   };
 
   LanePeers(SliceContext& slice, EndpointId id, Handlers handlers)
@@ -37,6 +39,7 @@ class LanePeers {
   // The sessions whose frames the shard may take, this lane's included. A new shard counts as
   // admitting what any other admits, until it decides itself.
   const Sessions& get_sessions(size_t index) const { return shards_[index].sessions; }
+  bool admits_session(size_t index, EndpointId lane_id, uint32_t session) const;
   bool admits_own_session(size_t index) const { return admits_session(index, id_, session_); }
   bool has_channel(EndpointId lane_id) const;
   // Whether the channel to `lane_id` leads to a session that the shard admits.
@@ -64,6 +67,8 @@ class LanePeers {
     Address address;
     PeerMonitor::Watch watch;
     bool is_member = false;
+    // The last nonzero one of its presence.
+    int64_t converged_change_ns = 0;
     // Zero while there is no channel.
     uint32_t epoch = 0;
     uint32_t session = 0;
@@ -85,7 +90,6 @@ class LanePeers {
     Sessions sessions;
   };
 
-  bool admits_session(size_t index, EndpointId lane_id, uint32_t session) const;
   bool is_admitted_anywhere(EndpointId lane_id) const;
   Peer& add_peer(EndpointId lane_id, Address address);
   void update_sessions();

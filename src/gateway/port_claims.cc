@@ -21,15 +21,19 @@ PortClaims::~PortClaims() {
 // Answers are cumulative, so a claim that outranked an earlier one could close a cycle of waits.
 void PortClaims::set_rank(Rank rank) { rank_ = claims_.empty() ? rank : std::max(rank_, rank); }
 
+void PortClaims::release_ports() {
+  owned_ports_.reset();
+  needs_flush_ = true;
+}
+
 void PortClaims::handle_link_reset(size_t index, bool is_new_shard) {
   link_states_[index] = {.held_size = link_states_[index].held_size};
   for (Peer& peer : std::views::values(peer_states_)) {
     peer.answers[links_[index].get_end().peer_id].next_end = 0;
   }
   if (!is_new_shard) {
-    owned_ports_.reset();
+    release_ports();
     claimed_ports_.clear();
-    needs_flush_ = true;
   }
 }
 

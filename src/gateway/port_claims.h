@@ -47,6 +47,9 @@ class PortClaims {
   // During a bucket transfer, lanes may steer one flow to different shards. A frame then waits for
   // the answers of all shards.
   void set_transfer(bool has_transfer);
+  // Follows each change of the routes. The lane would otherwise keep the idle ports that it no
+  // longer gets, and forward their frames without a claim when a later change returns them.
+  void release_ports();
   // A shard with a new lane map may have let another lane take any port.
   void handle_link_reset(size_t index, bool is_new_shard);
 

@@ -98,32 +98,26 @@ void SharedTenantState::resume_frames(size_t index, Time now) {
   }
 }
 
-bool SharedTenantState::has_frames(size_t index) const {
-  return !parked_records_[index].empty() ||
-         (port_.interface.has_value() && port_.interface->get_neighbors().has_waiting_frames());
-}
-
 bool SharedTenantState::has_parked_frames() const {
-  return !std::ranges::all_of(parked_records_,
+  return !passed_records_.empty() ||
+         !std::ranges::all_of(parked_records_,
                               [](const ByteVector& records) { return records.empty(); });
 }
 
-bool SharedTenantState::pass_frames(size_t index, Time now) {
-  const LanePeers::Entries& entries = peers_.get_lane_map(index);
-  std::vector<LaneSelector::Lane> lanes;
-  for (const proto::LaneMap::Lane& entry : entries) {
-    if (entry.state() != proto::LaneMap::STATE_ACTIVE) {
-      continue;
-    }
-    if (entry.lane_id() != id_ && !peers_.admits_channel(index, entry.lane_id())) {
-      return false;
-    }
-    lanes.push_back({entry.lane_id(), static_cast<uint32_t>(lanes.size())});
-  }
-  if (lanes.empty()) {
+bool SharedTenantState::pass_frames(size_t index, uint32_t map_version,
+                                    const LanePeers::Sessions& active_sessions) {
+  park_frames(index);
+  if (parked_records_[index].empty() || active_sessions.empty()) {
     return true;
   }
-  park_frames(index);
+  std::vector<LaneSelector::Lane> lanes;
+  for (const auto& [lane_id, session] : active_sessions) {
+    if (lane_id != id_ && peers_.admits_session(index, lane_id, session) &&
+        !peers_.admits_channel(index, lane_id)) {
+      return false;
+    }
+    lanes.push_back({lane_id, static_cast<uint32_t>(lanes.size())});
+  }
   LaneSelector selector(lanes);
   std::map<EndpointId, ByteVector> records_by_lane;
   for (Bytes records = parked_records_[index]; !records.empty();) {
@@ -132,21 +126,34 @@ bool SharedTenantState::pass_frames(size_t index, Time now) {
   }
   parked_records_[index] = std::move(records_by_lane[id_]);
   records_by_lane.erase(id_);
-  resume_frames(index, now);
   for (const auto& [lane_id, records] : records_by_lane) {
+    if (!peers_.admits_session(index, lane_id, active_sessions.at(lane_id))) {
+      port_.drops.count_drop(proto::DROP_REASON_LINK_RESET, count_records(records));
+      continue;
+    }
     proto::LaneItem item;
     item.mutable_frames()->set_vswitch_id(links_[index].get_end().peer_id);
     item.mutable_frames()->set_records(records.data(), records.size());
+    item.mutable_frames()->set_map_version(map_version);
     peers_.send_item(lane_id, item);
     peers_.await_delivery();
   }
   return true;
 }
 
+void SharedTenantState::adopt_frames(size_t index, uint32_t map_version) {
+  const auto end = passed_records_.upper_bound({index, map_version});
+  for (auto entry = passed_records_.lower_bound({index, 0}); entry != end;
+       entry = passed_records_.erase(entry)) {
+    append_bytes(parked_records_[index], entry->second);
+  }
+}
+
 void SharedTenantState::drop_frames() {
   size_t frame_count = 0;
   for (size_t index = 0; index < parked_records_.size(); ++index) {
     park_frames(index);
+    adopt_frames(index, UINT32_MAX);
     frame_count += count_records(std::exchange(parked_records_[index], {}));
   }
   if (port_.interface.has_value()) {
@@ -189,7 +196,7 @@ void SharedTenantState::handle_item(EndpointId lane_id, const proto::LaneItem& i
     // The sender's eviction has released later frames. A new lane may have no map yet.
     if (index < links_.size() &&
         (peers_.admits_channel(index, lane_id) || peers_.get_lane_map(index).empty())) {
-      append_bytes(parked_records_[index], records);
+      append_bytes(passed_records_[{index, item.frames().map_version()}], records);
     } else {
       port_.drops.count_drop(proto::DROP_REASON_LINK_RESET, count_records(records));
     }

@@ -40,11 +40,12 @@ class SharedTenantState {
   // Takes the shard's frames out of the neighbor cache while the lane may not write them.
   void park_frames(size_t index);
   void resume_frames(size_t index, Time now);
-  bool has_frames(size_t index) const;
   bool has_parked_frames() const;
-  // Passes the shard's waiting frames to the lanes that its map selects. Returns false while one of
-  // those has no channel.
-  bool pass_frames(size_t index, Time now);
+  // At a MapMarker, passes the shard's waiting frames to the lanes that its map selects. Returns
+  // false while one of those has no channel.
+  bool pass_frames(size_t index, uint32_t map_version, const LanePeers::Sessions& active_sessions);
+  // Parks the frames that other lanes have passed on at the markers up to `map_version`.
+  void adopt_frames(size_t index, uint32_t map_version);
   void drop_frames();
 
   void open_channel(EndpointId lane_id);
@@ -64,6 +65,8 @@ class SharedTenantState {
   // The entries of `codec_` that the other lanes have been sent.
   std::map<uint32_t, uint32_t> shared_path_mtus_;
   std::array<ByteVector, kMaxGroupSize> parked_records_;
+  // By link index and map version.
+  std::map<std::pair<size_t, uint32_t>, ByteVector> passed_records_;
 };
 
 }  // namespace zinnia

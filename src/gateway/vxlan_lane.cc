@@ -21,9 +21,10 @@ VxlanLane::VxlanLane(SliceContext& slice, const AttachmentLinks& links,
     : Lane(slice, links, member),
       port_(port),
       claim_handlers_(std::move(handlers)),
-      peers_(slice, id_,
-             {std::bind_front(&VxlanLane::open_channel, this),
-              std::bind_front(&VxlanLane::handle_item, this)}),
+      peers_(
+          slice, id_,
+          {std::bind_front(&VxlanLane::open_channel, this),
+           std::bind_front(&VxlanLane::handle_item, this), [this] { claims_->release_ports(); }}),
       tenant_state_(id_, port, links, peers_) {
   claim_handlers_.has_read_ingress = [this](Time time) {
     return port_.host.has_read_ingress(port_.attachment_id, time);
@@ -63,6 +64,7 @@ void VxlanLane::reset_link_state(size_t index) {
   const bool is_new_shard = index >= link_states_.size();
   link_states_.resize(std::max(link_states_.size(), index + 1));
   link_states_[index] = {};
+  tenant_state_.adopt_frames(index, UINT32_MAX);
   peers_.set_lane_map(index, {});
   if (claims_ != nullptr) {
     claims_->handle_link_reset(index, is_new_shard);
@@ -80,6 +82,9 @@ uint32_t VxlanLane::get_lease_mask(Time now) const {
 void VxlanLane::enforce_leases(Time now) {
   for (size_t index = 0; index < link_states_.size(); ++index) {
     LinkState& link = link_states_[index];
+    if (shards_[index].is_marker_released()) {
+      tenant_state_.adopt_frames(index, shards_[index].marker_version);
+    }
     if (now < link.lease_expiry) {
       link.has_parked_frames = false;
       tenant_state_.resume_frames(index, now);
@@ -91,14 +96,18 @@ void VxlanLane::enforce_leases(Time now) {
 
 bool VxlanLane::may_read_link(size_t index, Time now) const {
   return is_serving() && now < link_states_[index].lease_expiry &&
-         shards_[index].is_marker_released() && !has_marker_stage(MarkerStage::kFlushing) &&
-         peers_.is_delivered(index);
+         shards_[index].is_marker_released() &&
+         link_states_[index].marker_stage != MarkerStage::kPassingFrames &&
+         !has_marker_stage(MarkerStage::kFlushing) && peers_.is_delivered(index);
 }
 
 void VxlanLane::handle_marker(size_t index, Bytes body) {
   if (const std::optional<MapMarker> marker = parse_marker<MapMarker>(body)) {
     record_marker(index, *marker);
     link_states_[index].marker_stage = MarkerStage::kPassingFrames;
+  } else if (const std::optional<ActiveLaneMarker> lane = parse_marker<ActiveLaneMarker>(body);
+             lane.has_value() && link_states_[index].active_sessions.size() < kMaxGroupSize) {
+    link_states_[index].active_sessions[EndpointId{lane->lane_id}] = lane->session;
   }
 }
 
@@ -112,10 +121,12 @@ Time VxlanLane::advance_marker(size_t index, Time now) {
   LinkState& link = link_states_[index];
   Shard& shard = shards_[index];
   if (link.marker_stage == MarkerStage::kPassingFrames &&
-      (!tenant_state_.has_frames(index) ||
-       (shard.map_version >= shard.marker_version && now < link.lease_expiry &&
-        tenant_state_.pass_frames(index, now)))) {
-    link.marker_stage = MarkerStage::kFlushing;
+      link.map_version >= shard.marker_version) {
+    if (tenant_state_.pass_frames(index, shard.marker_version, link.active_sessions)) {
+      link.marker_stage = MarkerStage::kFlushing;
+      link.active_sessions.clear();
+    }
+    enforce_leases(now);
   }
   if (link.marker_stage == MarkerStage::kFlushing) {
     if (!is_egress_flushed()) {
@@ -338,6 +349,10 @@ Time VxlanLane::run_session(bool has_held_ingress, Time now) {
   has_status_change_ |= std::exchange(is_announced_, is_announced) != is_announced;
   Time deadline = kNever;
   if (is_serving() && port_.is_open) {
+    if (const Time change = route_->get_converged_change(now);
+        change != Time{} && std::exchange(converged_change_, change) != change) {
+      claims_->release_ports();
+    }
     deadline = claims_->run(has_held_ingress, now);
     claims_->set_rank(get_rank(now));
     for (size_t index = 0; index < links_.size(); ++index) {

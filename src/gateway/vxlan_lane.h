@@ -64,6 +64,8 @@ class VxlanLane final : public Lane {
     // Of the map in `peers_`.
     uint32_t map_version = 0;
     MarkerStage marker_stage = MarkerStage::kConfirmed;
+    // From the ActiveLaneMarkers, until the end of kPassingFrames.
+    LanePeers::Sessions active_sessions;
     // In kAwaitingSkew.
     Time arrival_end;
     // The last assignment had a poll.
@@ -112,6 +114,8 @@ class VxlanLane final : public Lane {
   SharedTenantState tenant_state_;
   // Null unless is_serving().
   std::unique_ptr<PortClaims> claims_;
+  // The last nonzero AnycastRoute::get_converged_change().
+  Time converged_change_{};
   uint16_t source_port_ = 0;
   // While the session joins or closes: when the frames in the underlay have arrived, or kNever
   // before that wait.

@@ -24,6 +24,15 @@ struct [[gnu::packed]] EvictionMarker {
   uint32_t session = 0;
 };
 
+// One for each active session of a map precedes its MapMarker, whose type it shares.
+struct [[gnu::packed]] ActiveLaneMarker {
+  ControlRecordType type = ControlRecordType::kLaneMap;
+  EndpointId lane_id = 0;
+  uint32_t session = 0;
+};
+
+static_assert(sizeof(ActiveLaneMarker) != sizeof(MapMarker) &&
+              sizeof(ActiveLaneMarker) < kMinPacketSize);
 static_assert(sizeof(MapMarker) < kMinPacketSize && sizeof(EvictionMarker) < kMinPacketSize);
 
 // Returns nullopt if `body` is that of another record.

@@ -106,6 +106,12 @@ std::string encode_markers(const LaneMap& before, const LaneMap& after, const La
     append_marker(records,
                   EvictionMarker{.lane_id = eviction.lane_id(), .session = eviction.session()});
   }
+  for (const LaneMap::Lane& other : after.lanes()) {
+    if (is_active(other)) {
+      append_marker(records,
+                    ActiveLaneMarker{.lane_id = other.lane_id(), .session = other.session()});
+    }
+  }
   const bool gains_flows = is_active(lane) && (!admits_session(before, lane) ||
                                                !is_active(get_lane_entry(before, lane.lane_id())) ||
                                                has_further_active_lane(before, after));
