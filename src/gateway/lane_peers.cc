@@ -170,7 +170,7 @@ void LanePeers::handle_message(const proto::GatewayMessage& message, Time now) {
     peer.needs_relay = segment.needs_relay();
     if (const int64_t change_ns = peer.presence.converged_change_ns();
         change_ns != 0 && std::exchange(peer.converged_change_ns, change_ns) != change_ns) {
-      handlers_.handle_convergence();
+      handlers_.handle_convergence(now);
     }
   }
   if (segment.peer_epoch() != epoch_) {

@@ -21,7 +21,7 @@ class LanePeers {
     std::function<void(EndpointId lane_id)> open_channel;
     std::function<void(EndpointId lane_id, const proto::LaneItem&, Time now)> handle_item;
     // The underlay has followed a change of another gateway's route.
-    std::function<void()> handle_convergence;
+    std::function<void(Time now)> handle_convergence;
   };
 
   LanePeers(SliceContext& slice, EndpointId id, Handlers handlers)

@@ -8,6 +8,8 @@ namespace zinnia {
 namespace {
 
 constexpr Duration kSocketPollInterval = 250us;
+// It ends before the next planned change of a route.
+constexpr Duration kIdlePortTimeout = 150ms;
 constexpr uint64_t kMaxClaimNumber = uint64_t{1} << 62;
 
 }  // namespace
@@ -21,9 +23,9 @@ PortClaims::~PortClaims() {
 // Answers are cumulative, so a claim that outranked an earlier one could close a cycle of waits.
 void PortClaims::set_rank(Rank rank) { rank_ = claims_.empty() ? rank : std::max(rank_, rank); }
 
-void PortClaims::release_ports() {
-  owned_ports_.reset();
-  needs_flush_ = true;
+void PortClaims::release_idle_ports(Time now) {
+  expiring_ports_ |= std::exchange(owned_ports_, {});
+  expiry_ = now + kIdlePortTimeout;
 }
 
 void PortClaims::handle_link_reset(size_t index, bool is_new_shard) {
@@ -32,7 +34,9 @@ void PortClaims::handle_link_reset(size_t index, bool is_new_shard) {
     peer.answers[links_[index].get_end().peer_id].next_end = 0;
   }
   if (!is_new_shard) {
-    release_ports();
+    owned_ports_.reset();
+    expiring_ports_.reset();
+    needs_flush_ = true;
     claimed_ports_.clear();
   }
 }
@@ -52,6 +56,10 @@ size_t PortClaims::select_link_index(Bytes frame) const {
 }
 
 bool PortClaims::admit_unowned_frame(uint16_t port, Bytes frame, Time now) {
+  if (expiring_ports_[port] && now < expiry_) {
+    owned_ports_.set(port);
+    return true;
+  }
   uint64_t& number = claimed_ports_[port];
   if (number == 0) {
     proto::LaneItem::Claim& claim = *open_claim(now).item.mutable_claim();
@@ -98,7 +106,7 @@ void PortClaims::handle_claim(EndpointId lane_id, const proto::LaneItem::Claim& 
       rank_ < claim.rank() ||
       std::ranges::any_of(
           claim.ports(),
-          [&](uint16_t port) { return owned_ports_[port] || claimed_ports_.contains(port); });
+          [&](uint16_t port) { return owns_port(port) || claimed_ports_.contains(port); });
   peer_states_[lane_id].claims.push_back({claim, now + (may_get_frames ? kMaxUnderlaySkew : 0ms)});
 }
 
@@ -114,7 +122,8 @@ void PortClaims::grant_claim(EndpointId lane_id, Peer& peer) {
   const proto::LaneItem::Claim& claim = peer.claims.front().claim;
   uint64_t own_number = 0;
   for (const uint16_t port : claim.ports()) {
-    needs_flush_ |= owned_ports_[port];
+    needs_flush_ |= owns_port(port);
+    expiring_ports_.reset(port);
     owned_ports_.reset(port);
     if (const auto entry = claimed_ports_.extract(port)) {
       needs_flush_ = true;
@@ -224,6 +233,11 @@ void PortClaims::send_answers(EndpointId lane_id, Peer& peer, size_t index) {
 
 Time PortClaims::run(bool has_held_ingress, Time now) {
   send_open_claim();
+  if (now >= expiry_) {
+    expiring_ports_.reset();
+    expiry_ = kNever;
+    needs_flush_ = true;
+  }
   std::erase_if(peer_states_, [&](const auto& entry) { return !peers_.has_channel(entry.first); });
   Time deadline = kNever;
   for (auto& [lane_id, peer] : peer_states_) {

@@ -47,9 +47,9 @@ class PortClaims {
   // During a bucket transfer, lanes may steer one flow to different shards. A frame then waits for
   // the answers of all shards.
   void set_transfer(bool has_transfer);
-  // Follows each change of the routes. The lane would otherwise keep the idle ports that it no
-  // longer gets, and forward their frames without a claim when a later change returns them.
-  void release_ports();
+  // Follows each change of the routes, and gives up the ports without a frame soon afterwards. The
+  // lane may no longer get them, and a later change that returns them must cause a claim.
+  void release_idle_ports(Time now);
   // A shard with a new lane map may have let another lane take any port.
   void handle_link_reset(size_t index, bool is_new_shard);
 
@@ -116,6 +116,7 @@ class PortClaims {
     size_t held_size = 0;
   };
 
+  bool owns_port(uint16_t port) const { return owned_ports_[port] || expiring_ports_[port]; }
   Claim& open_claim(Time now);
   bool admit_unowned_frame(uint16_t port, Bytes frame, Time now);
   size_t select_link_index(Bytes frame) const;
@@ -132,6 +133,9 @@ class PortClaims {
   DropCounters& drops_;
   const Handlers handlers_;
   std::bitset<UINT16_MAX + 1> owned_ports_;
+  // It owns these too, and keeps those with a frame before `expiry_`.
+  std::bitset<UINT16_MAX + 1> expiring_ports_;
+  Time expiry_ = kNever;
   // The claim whose answers make the lane own each port.
   absl::flat_hash_map<uint16_t, uint64_t> claimed_ports_;
   // By number. Only the last one can be unsent, and still takes ports then.

@@ -21,10 +21,10 @@ VxlanLane::VxlanLane(SliceContext& slice, const AttachmentLinks& links,
     : Lane(slice, links, member),
       port_(port),
       claim_handlers_(std::move(handlers)),
-      peers_(
-          slice, id_,
-          {std::bind_front(&VxlanLane::open_channel, this),
-           std::bind_front(&VxlanLane::handle_item, this), [this] { claims_->release_ports(); }}),
+      peers_(slice, id_,
+             {std::bind_front(&VxlanLane::open_channel, this),
+              std::bind_front(&VxlanLane::handle_item, this),
+              [this](Time now) { claims_->release_idle_ports(now); }}),
       tenant_state_(id_, port, links, peers_) {
   claim_handlers_.has_read_ingress = [this](Time time) {
     return port_.host.has_read_ingress(port_.attachment_id, time);
@@ -340,6 +340,8 @@ Time VxlanLane::send_segments(Time now) {
   proto::LanePresence presence;
   presence.set_lease_mask(is_started() ? get_lease_mask(now) : 0);
   presence.set_keeps_route(get_rank(now) == Claim::RANK_STEADY && !has_underlay_error_);
+  presence.set_route_state(route_->get_state(now));
+  presence.set_converged_change_ns(route_->get_converged_change(now).count());
   return peers_.send_segments(presence, relays, now);
 }
 
@@ -351,7 +353,7 @@ Time VxlanLane::run_session(bool has_held_ingress, Time now) {
   if (is_serving() && port_.is_open) {
     if (const Time change = route_->get_converged_change(now);
         change != Time{} && std::exchange(converged_change_, change) != change) {
-      claims_->release_ports();
+      claims_->release_idle_ports(now);
     }
     deadline = claims_->run(has_held_ingress, now);
     claims_->set_rank(get_rank(now));

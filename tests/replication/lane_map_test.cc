@@ -43,6 +43,9 @@ class LaneMapTest : public testing::Test {
         if (const auto eviction = parse_marker<EvictionMarker>(body)) {
           markers[id].evictions.emplace_back(EndpointId{eviction->lane_id},
                                              uint32_t{eviction->session});
+        } else if (const auto lane = parse_marker<ActiveLaneMarker>(body)) {
+          EXPECT_EQ(get_lane_entry(map, lane->lane_id).state(), LaneMap::STATE_ACTIVE);
+          EXPECT_EQ(get_lane_entry(map, lane->lane_id).session(), uint32_t{lane->session});
         } else {
           const MapMarker marker = parse_marker<MapMarker>(body).value_or(MapMarker{});
           EXPECT_EQ(uint32_t{marker.version}, map.version());

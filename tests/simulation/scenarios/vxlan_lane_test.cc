@@ -77,7 +77,8 @@ TEST_P(VxlanLanes, DrainsAndAdditionsWaitForTheQueuesOfTheMachines) {
 TEST_P(VxlanLanes, FramesThatWaitForANeighborFollowTheirFlows) {
   options.new_flow_probability = 0.5;
   options.max_arp_delay = 100ms;
-  expect_lossless_drains(150);
+  // The new lane asks again if the reply has preceded the frames.
+  expect_lossless_drains(250);
 }
 
 TEST_P(VxlanLanes, NewLaneKnowsTheNeighbors) {
