@@ -17,9 +17,9 @@ struct RouteVote {
   enum class Intent : uint8_t {
     // The lane has no session, or another gateway can take its flows.
     kWithdraw,
-    // It is draining, and some shard still uses it.
+    // Some shard still uses the draining lane, or no other gateway keeps its route.
     kKeep,
-    // No other gateway keeps its route, so this one does, or returns if it has had one.
+    // No other gateway announces, so this one returns if it has had a route.
     kReturn,
     // EndpointGroup.Member.may_announce.
     kAnnounce,

@@ -243,7 +243,8 @@ RouteVote VxlanLane::build_vote(Time now) const {
       std::ranges::any_of(std::views::values(vote.presences), &proto::LanePresence::keeps_route);
   if (may_announce_ && !is_draining_) {
     vote.intent = RouteVote::Intent::kAnnounce;
-  } else if (is_started() && !has_substitute) {
+  } else if (is_started() && std::ranges::none_of(std::views::values(vote.presences),
+                                                  &proto::LanePresence::is_announced)) {
     vote.intent = RouteVote::Intent::kReturn;
   } else if (is_serving() && (!has_substitute || (is_draining_ && !has_ended_egress()))) {
     vote.intent = RouteVote::Intent::kKeep;
@@ -340,6 +341,7 @@ Time VxlanLane::send_segments(Time now) {
   proto::LanePresence presence;
   presence.set_lease_mask(is_started() ? get_lease_mask(now) : 0);
   presence.set_keeps_route(get_rank(now) == Claim::RANK_STEADY && !has_underlay_error_);
+  presence.set_is_announced(is_announced_ && !has_underlay_error_);
   presence.set_route_state(route_->get_state(now));
   presence.set_converged_change_ns(route_->get_converged_change(now).count());
   return peers_.send_segments(presence, relays, now);
