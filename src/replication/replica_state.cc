@@ -136,7 +136,7 @@ void ReplicaState::update_bucket_owners() {
   const proto::EndpointGroup* shards = metadata_.find_shards();
   const uint32_t index = get_config().shard().index();
   const TransferStage stage = metadata_.transfer.stage();
-  const std::string owners = shards != nullptr ? compute_bucket_owners(*shards, index, stage) : "";
+  const std::string owners = shards != nullptr ? compute_bucket_owners(*shards, stage) : "";
   owns_buckets_ = std::ranges::count(view_string(owners), index) != 0;
   pipeline_.set_bucket_owners(owners);
   pipeline_.get_copier().set_transferring(stage != proto::TransferState::STAGE_IDLE &&

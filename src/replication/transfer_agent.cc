@@ -80,9 +80,12 @@ bool TransferAgent::is_forwarding() const {
                          stage == State::STAGE_LOST);
 }
 
+// The outdated log of a target that has lost its state may be from when it last owned the buckets.
 bool TransferAgent::is_erasing() const {
+  const TransferStage stage = get_stage();
   return !is_cursor_at_end_ &&
-         (get_stage() == State::STAGE_FORWARDING || get_stage() == State::STAGE_DISCARDING);
+         (stage == State::STAGE_FORWARDING || stage == State::STAGE_DISCARDING ||
+          (stage == State::STAGE_IDLE && !is_source() && transfer_.target_generation() > 1));
 }
 
 bool TransferAgent::may_scan() const {
@@ -96,9 +99,15 @@ SteeringRanges TransferAgent::list_steering_exceptions() const {
              : SteeringRanges();
 }
 
-bool TransferAgent::has_peer_lost_state() const {
-  return get_sender().get_end().peer_generation >
-         (is_source() ? transfer_.target_generation() : transfer_.source_generation());
+bool TransferAgent::has_lost_state() const {
+  return get_sender().get_end().generation !=
+         (is_source() ? transfer_.source_generation() : transfer_.target_generation());
+}
+
+bool TransferAgent::is_link_reset() const {
+  return has_lost_state() ||
+         get_sender().get_end().peer_generation >
+             (is_source() ? transfer_.target_generation() : transfer_.source_generation());
 }
 
 // A shard without buckets is deleted next, so no receiver may need its outputs again.
@@ -114,14 +123,13 @@ bool TransferAgent::has_finished_forwarding() const {
 
 TransferStage TransferAgent::select_source_stage() {
   const TransferStage stage = get_stage();
-  if (stage == State::STAGE_IDLE &&
-      log_.get_state().get_metadata().generation != transfer_.source_generation()) {
+  if ((stage == State::STAGE_IDLE || is_copy_stage(stage)) && has_lost_state()) {
     refusal_ = "the source has lost its state";
     return transfer_.phase() < BucketTransfer::PHASE_ARMED ? State::STAGE_ABORTED
                                                            : State::STAGE_LOST;
   }
   if (stage == State::STAGE_IDLE || is_copy_stage(stage)) {
-    if (has_peer_lost_state()) {
+    if (is_link_reset()) {
       refusal_ = "the target has lost its state";
     } else if (is_copy_stage(stage) && get_sender().count_uncommitted_bytes() > kMaxCopyBacklog) {
       refusal_ = "the target does not keep up with the changes of the entries";
@@ -138,9 +146,12 @@ TransferStage TransferAgent::select_source_stage() {
     case State::STAGE_COPYING:
       return is_cursor_at_end_ ? State::STAGE_COPIED : stage;
     case State::STAGE_CUT_OVER:
-      return has_peer_lost_state() ? State::STAGE_FORWARDING : stage;
+      return is_link_reset() ? State::STAGE_FORWARDING : stage;
     case State::STAGE_FORWARDING:
       return has_finished_forwarding() ? State::STAGE_FINISHED : stage;
+    case State::STAGE_LOST:
+      return transfer_.phase() >= BucketTransfer::PHASE_REDIRECTING ? State::STAGE_FORWARDING
+                                                                    : stage;
     default:
       return stage;
   }
@@ -148,15 +159,11 @@ TransferStage TransferAgent::select_source_stage() {
 
 TransferStage TransferAgent::select_target_stage() {
   const TransferStage stage = get_stage();
-  if (stage == State::STAGE_IDLE &&
-      log_.get_state().get_metadata().generation != transfer_.target_generation()) {
-    return State::STAGE_LOST;
-  }
-  if (has_peer_lost_state() && is_paused()) {
+  if (is_link_reset() && is_paused()) {
     return State::STAGE_FINISHED;
   }
   if ((stage == State::STAGE_IDLE || is_copy_stage(stage)) &&
-      (has_peer_lost_state() || !refusal_.empty())) {
+      (is_link_reset() || !refusal_.empty())) {
     return State::STAGE_DISCARDING;
   }
   return stage == State::STAGE_DISCARDING && is_cursor_at_end_ ? State::STAGE_ABORTED : stage;
@@ -196,7 +203,7 @@ TransferAgent::State TransferAgent::build_state(TransferStage stage, Time now) c
     state.set_entries_copied(cursor_.selected_count);
   } else if (stage == State::STAGE_CUT_OVER && is_source()) {
     state.set_pause_begin_ns(replica.get_clock(gate_.get_pause_begin()).count());
-  } else if (stage == State::STAGE_FORWARDING) {
+  } else if (stage == State::STAGE_FORWARDING && get_stage() == State::STAGE_CUT_OVER) {
     const int64_t clock_ns = replica.get_clock(now).count();
     state.set_pause_ns(clock_ns - std::clamp<int64_t>(state.pause_begin_ns(), 0, clock_ns));
   } else if (!refusal_.empty()) {
@@ -264,7 +271,9 @@ bool TransferAgent::accept_stage_record(Bytes record) {
       follow_peer_stage(role_, get_stage(), peer_stage) == get_stage()) {
     return true;
   }
-  peer_stage_ = peer_stage;
+  if (!is_erasing()) {
+    peer_stage_ = peer_stage;
+  }
   return false;
 }
 
@@ -277,7 +286,7 @@ bool TransferAgent::accept_entries(Bytes record, Time send_clock, Time now) {
     return true;
   }
   if (!is_copy_stage(get_stage()) && !is_residue) {
-    return has_peer_lost_state() || get_sender().get_peer_committed() >= get_state().record_end();
+    return is_link_reset() || get_sender().get_peer_committed() >= get_state().record_end();
   }
   ReplicaState& state = log_.get_state();
   const Duration clock_offset =
@@ -315,6 +324,7 @@ Bytes TransferAgent::finish_turn(UndoLog::Mark mark, Time now) {
   if (is_source() && is_copy_stage(get_stage())) {
     copier.copy_changes(buckets_, mark, record_);
   }
+  has_erased_ = is_erasing();
   if (may_scan() && now >= next_scan_time_) {
     scan_entries(now);
   } else if (is_erasing()) {
@@ -326,7 +336,7 @@ Bytes TransferAgent::finish_turn(UndoLog::Mark mark, Time now) {
 }
 
 Time TransferAgent::get_turn_deadline() const {
-  if (is_erasing()) {
+  if (is_erasing() || has_erased_) {
     return Time::min();
   }
   return may_scan() ? next_scan_time_ : kNever;

@@ -90,7 +90,9 @@ class TransferAgent {
   bool may_scan() const;
   // Empty unless the source has just finished its scan.
   SteeringRanges list_steering_exceptions() const;
-  bool has_peer_lost_state() const;
+  // A new generation has an empty or an outdated log, and resets the link between the ends.
+  bool has_lost_state() const;
+  bool is_link_reset() const;
   bool has_finished_forwarding() const;
   TransferStage select_source_stage();
   TransferStage select_target_stage();
@@ -115,6 +117,8 @@ class TransferAgent {
   // Of the stage's scan or erasure.
   EntryCopier::Cursor cursor_;
   bool is_cursor_at_end_ = false;
+  // In the last turn, during which a stage record may have waited.
+  bool has_erased_ = false;
   bool has_residue_ = true;
   uint64_t scanned_byte_count_ = 0;
   Time next_scan_time_ = Time::min();

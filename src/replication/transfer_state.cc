@@ -65,12 +65,10 @@ TransferStage follow_peer_stage(TransferRole role, TransferStage stage, Transfer
   return stage;
 }
 
-std::string compute_bucket_owners(const proto::EndpointGroup& shards, uint32_t shard_index,
-                                  TransferStage stage) {
+std::string compute_bucket_owners(const proto::EndpointGroup& shards, TransferStage stage) {
   const proto::BucketTransfer& transfer = shards.transfer();
   // A source without its log may have cut over.
-  const bool is_at_target =
-      has_cut_over(stage) || (stage == State::STAGE_LOST && shard_index == transfer.source_index());
+  const bool is_at_target = has_cut_over(stage) || stage == State::STAGE_LOST;
   std::string owners = shards.bucket_owners();
   if (is_at_target || is_copy_stage(stage) || stage == State::STAGE_DISCARDING) {
     for (const uint8_t bucket : view_string(transfer.buckets())) {

@@ -34,10 +34,9 @@ bool is_final_stage(TransferStage stage);
 // Returns the stage that an end must have logged before it consumes the record of `peer_stage`.
 TransferStage follow_peer_stage(TransferRole role, TransferStage stage, TransferStage peer_stage);
 
-// Returns `shards.bucket_owners` as they apply at `shard_index`, whose log decides before the
+// Returns `shards.bucket_owners` as they apply at a shard in `stage`, whose log decides before the
 // controller knows.
-std::string compute_bucket_owners(const proto::EndpointGroup& shards, uint32_t shard_index,
-                                  TransferStage stage);
+std::string compute_bucket_owners(const proto::EndpointGroup& shards, TransferStage stage);
 
 proto::BucketTransferStatus build_transfer_status(const proto::TransferState& state);
 

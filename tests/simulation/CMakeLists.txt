@@ -37,7 +37,16 @@ add_test(NAME simulation.SeededSampleWithLanes
 add_test(NAME simulation.SeededSampleWithVxlanLanes
          COMMAND zinnia-simulator --vxlan-lanes --moves 20 --seeds 30 --jobs ${job_count}
                  --keep-going)
-set_tests_properties(simulation.SeededSampleWithLanes simulation.SeededSampleWithVxlanLanes
+add_test(NAME simulation.SeededSampleWithTransfers
+         COMMAND zinnia-simulator --transfers --seeds 12 --jobs ${job_count} --keep-going)
+add_test(NAME simulation.SeededSampleWithTransfersAndRouters
+         COMMAND zinnia-simulator --transfers --routers --seeds 8 --jobs ${job_count} --keep-going)
+add_test(NAME simulation.SeededSampleWithTransfersAndLanes
+         COMMAND zinnia-simulator --transfers --lanes --seeds 20 --jobs ${job_count} --keep-going)
+set_tests_properties(simulation.SeededSampleWithTransfers
+                     simulation.SeededSampleWithTransfersAndRouters
+                     simulation.SeededSampleWithTransfersAndLanes
+                     simulation.SeededSampleWithLanes simulation.SeededSampleWithVxlanLanes
                      simulation.SeededSample simulation.SeededSampleWithStandbys
                      simulation.SeededSampleWithRouters simulation.MovesAddNoLoss
                      simulation.SeededSampleWithSiteDiversity

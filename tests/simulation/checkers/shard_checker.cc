@@ -20,6 +20,10 @@ void ShardChecker::handle_tick() {
 
 void ShardChecker::check_final_state() {
   for (const Slice& slice : cluster_.slices) {
+    // A shard that has lost its state may continue from a log that precedes a transfer.
+    if (cluster_.environment.profile.has_transfers && damaged_slices_.contains(slice.index)) {
+      continue;
+    }
     for (const proto::VSwitchView& shard : slice.view.vswitches()) {
       if (!is_shard_name(shard.name()) || shard.primary().empty()) {
         continue;
@@ -31,10 +35,7 @@ void ShardChecker::check_final_state() {
         continue;
       }
       check_flows(*replica, shard.name());
-      // After a loss of state, neither end of a transfer owns its buckets until a controller
-      // decides.
-      if (!(cluster_.environment.profile.has_transfers && damaged_slices_.contains(slice.index)) &&
-          host.read_statistics(slice.view.id(), shard.id()).drops().contains("wrong_shard")) {
+      if (host.read_statistics(slice.view.id(), shard.id()).drops().contains("wrong_shard")) {
         cluster_.environment.report_violation("P3.wrong_shard", "{}/{} got another shard's packet",
                                               slice.spec.name(), shard.name());
       }
