@@ -24,7 +24,8 @@ def test_subscribers_keep_their_address_after_the_pool_has_grown(create_slice):
     add_sharding(tenant, nat, "203.0.113.0/30")
 
     def make_fragments(destination, port):
-        return fragment(IP(src=SERVER, dst=destination, id=port) / UDP(dport=port) / bytes(2000))
+        header = IP(src=SERVER, dst=destination, id=ports.get(destination, port))
+        return fragment(header / UDP(dport=port) / bytes(2000))
 
     for kind, shard_count in (("split", 2), ("split", 4), ("merge", 3), ("merge", 1)):
         for host, port in ports.items():
