@@ -3,6 +3,7 @@ zinnia_add_test(function unit zinnia_function)
 set(unsharded_tests
     # These read the store or the output buffers of one pipeline.
     Level2ConnectionTest.*
+    */FirewallTest.ConnectionMayPassItsWindowOnlyAfterStateLoss/*
     PipelineTest.MixedBatchesKeepOrderAndContinueOnALearner
     */FirewallTest.CountersFollowTheirRulesThroughChanges/*
     # These test what docs/sharding.md lists as different.
@@ -33,6 +34,8 @@ set(stationary_tests
     RouterTest.ForwardsWithEveryTtlAndLimitsErrors
     # Merged records count more toward the memory limit.
     MappingLogBoundTest.ALogAboveTheMemoryLimitKeepsItsLength
+    # The time of a state loss belongs to a shard.
+    NatTest.RecoveryPortsAreAllocatedOnlyWhileUnknownMappingsMayExist
     # A transfer restarts the timeout of a silent backend.
     LoadBalancerTest.WithoutChecksARemovedBackendKeepsUdpFlowsWhileItReplies)
 list(JOIN stationary_tests ":" transfer_filter)

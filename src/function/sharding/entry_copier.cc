@@ -27,19 +27,22 @@ struct SlotChange {
   Slot slot;
   // The entry before the first write, or null if the slot was free.
   const uint8_t* former;
+  // Lower for an earlier write.
+  ptrdiff_t order;
 };
 
 // Returns one element for each slot.
 std::vector<SlotChange> list_changes(const UndoLog& log, UndoLog::Mark mark) {
   std::vector<SlotChange> changes;
   log.visit_slots(mark, [&](const RawTable& table, Slot slot, const uint8_t* former) {
-    changes.push_back({&table, slot, former});
+    changes.push_back({&table, slot, former, -std::ssize(changes)});
   });
   const auto get_position = [](const SlotChange& change) {
     return std::pair(change.table->get_id(), change.slot);
   };
-  std::ranges::reverse(changes);
-  std::ranges::stable_sort(changes, {}, get_position);
+  std::ranges::sort(changes, {}, [&](const SlotChange& change) {
+    return std::pair(get_position(change), change.order);
+  });
   changes.erase(std::ranges::unique(changes, {}, get_position).begin(), changes.end());
   return changes;
 }
@@ -180,7 +183,7 @@ bool EntryCopier::copy_entries(const BucketSet& buckets, Cursor& cursor, size_t 
 void EntryCopier::copy_changes(const BucketSet& buckets, UndoLog::Mark mark, ByteVector& output) {
   // A write of the counts would move the undo log, so it follows the loop.
   std::map<TableId, std::pair<Bucket, int>> count_changes;
-  for (const auto& [table, slot, former] : list_changes(store_.get_undo_log(), mark)) {
+  for (const auto& [table, slot, former, order] : list_changes(store_.get_undo_log(), mark)) {
     const TableId id = table->get_id();
     const std::optional<Bucket> former_bucket =
         former != nullptr ? find_bucket_in(buckets, id, former) : std::nullopt;

@@ -15,8 +15,8 @@ using FunctionSpecs = google::protobuf::RepeatedPtrField<proto::FunctionSpec>;
 std::optional<FunctionError> derive_steering(const FunctionSpecs& functions, uint32_t shard_count,
                                              proto::Steering& steering);
 
-// A vswitch keeps its steering settings for life, so that an update moves no flow to another
-// bucket. Returns why `functions` cannot run under `steering`.
+// A vswitch keeps its steering settings while it has `sharding`, so that an update moves no flow to
+// another bucket. Returns why `functions` cannot run under `steering`.
 std::optional<FunctionError> check_steering(const FunctionSpecs& functions,
                                             const proto::Steering& steering);
 
