@@ -38,3 +38,12 @@ The adopted map is never sent as it was. The next lost version may be known to o
 An emptied shard is deleted only after the others have committed the end of its transfer. Otherwise a restore could wait for the report of a deleted shard.
 
 `ReshardingRestoreTest` takes a backup at three points and loses from 0 to 27 later versions, on fake switches.
+
+## First runs on real processes
+
+One run each, on a machine with about twice as many runnable threads as cores, so the delays mean nothing.
+
+| Scenario | Result |
+|---|---|
+| `split-faults` | All 72 splits and 72 merges committed under 144 faults and 50 lane drains. None of 9.3M packets was lost, duplicated or reordered. |
+| `split-merge` | Stopped. The vswitch already fell behind before the split, at about 0.95M packets/s. During the copy it delivered 0.1 to 0.4M, and the split had not ended after 215 s. |
