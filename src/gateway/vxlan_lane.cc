@@ -86,12 +86,19 @@ void VxlanLane::enforce_leases(Time now) {
       tenant_state_.adopt_frames(index, shards_[index].marker_version);
     }
     if (now < link.lease_expiry) {
-      link.has_parked_frames = false;
+      link.has_parked_frames = link.blocks_output = false;
       tenant_state_.resume_frames(index, now);
     } else if (!std::exchange(link.has_parked_frames, true)) {
       tenant_state_.park_frames(index);
+      link.blocks_output = shards_[index].is_admitted() && port_.interface.has_value() &&
+                           !port_.interface->get_output().empty();
     }
   }
+}
+
+bool VxlanLane::may_write_output(Time now) const {
+  return is_serving() && get_lease_mask(now) != 0 &&
+         std::ranges::none_of(link_states_, &LinkState::blocks_output);
 }
 
 bool VxlanLane::may_read_link(size_t index, Time now) const {

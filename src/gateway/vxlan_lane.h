@@ -42,7 +42,7 @@ class VxlanLane final : public Lane {
   // Precedes each use of the routed interface, whose waiting frames also need their shard's lease.
   void enforce_leases(Time now);
   // Whether the routed interface's output may be written.
-  bool may_write_output(Time now) const { return is_serving() && get_lease_mask(now) != 0; }
+  bool may_write_output(Time now) const;
   void handle_message(const proto::GatewayMessage& message, Time now);
 
   void set_group(const proto::EndpointGroup& group) override;
@@ -61,6 +61,8 @@ class VxlanLane final : public Lane {
   struct LinkState {
     Time lease_expiry = Time::min();
     bool has_parked_frames = false;
+    // The lease has ended while the routed interface's output may have had frames of the link.
+    bool blocks_output = false;
     // Of the map in `peers_`.
     uint32_t map_version = 0;
     MarkerStage marker_stage = MarkerStage::kConfirmed;

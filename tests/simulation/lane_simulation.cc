@@ -102,6 +102,9 @@ LaneSimulation::LaneSimulation(const RunOptions& run_options, const LaneOptions&
 
 // A gateway that outlived the clients would tell them that their connections end.
 LaneSimulation::~LaneSimulation() {
+  if (underlay != nullptr) {
+    underlay->route_observer = [] {};
+  }
   for (const auto& process : cluster.switches) {
     process->crash_process(true);
   }

@@ -186,11 +186,17 @@ TEST_F(LaneArbitration, LanesKeepTheirSessionsAfterALossOfState) {
 
 enum class ShardOutage : uint8_t { kPause, kIsolation, kCutFromGateways };
 
-class LaneFailureDuringShardOutage : public ::testing::TestWithParam<ShardOutage> {};
+// The second parameter is whether the lanes use VXLAN.
+class LaneFailureDuringShardOutage
+    : public ::testing::TestWithParam<std::tuple<ShardOutage, bool>> {};
 
 // GW-93. Shard 1 has its own hosts, and gateway 1 is killed while they are unavailable.
 TEST_P(LaneFailureDuringShardOutage, LosesNoBacklogAndDelaysNoOtherShard) {
-  LaneScenario scenario({.shard_counts = {2}, .max_client_delay = 500us, .host_count = 6});
+  const auto [outage, uses_vxlan] = GetParam();
+  LaneScenario scenario({.shard_counts = {2},
+                         .max_client_delay = 500us,
+                         .host_count = 6,
+                         .anycast = uses_vxlan ? std::optional(AnycastOptions{}) : std::nullopt});
   Environment& environment = scenario.environment;
   Cluster& cluster = scenario.cluster;
   for (const size_t index : {0, 1}) {
@@ -209,14 +215,14 @@ TEST_P(LaneFailureDuringShardOutage, LosesNoBacklogAndDelaysNoOtherShard) {
   const Processes gateways{&scenario.get_gateway(0), &scenario.get_gateway(1),
                            &scenario.get_gateway(2)};
   scenario.start_traffic(200us);
-  environment.run_for(300ms);
+  environment.run_for(uses_vxlan ? 1300ms : 300ms);
   const Time outage_end = environment.get_time() + 2s;
   for (Process* host : hosts) {
     inject_fault(cluster,
-                 GetParam() == ShardOutage::kPause
+                 outage == ShardOutage::kPause
                      ? create_pause(*host)
                      : create_path_fault(cluster, kCut, {host},
-                                         GetParam() == ShardOutage::kIsolation
+                                         outage == ShardOutage::kIsolation
                                              ? cluster.list_other_processes(*host)
                                              : gateways),
                  2s);
@@ -248,8 +254,10 @@ TEST_P(LaneFailureDuringShardOutage, LosesNoBacklogAndDelaysNoOtherShard) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Outages, LaneFailureDuringShardOutage,
-                         ::testing::Values(ShardOutage::kPause, ShardOutage::kIsolation,
-                                           ShardOutage::kCutFromGateways));
+                         ::testing::Combine(::testing::Values(ShardOutage::kPause,
+                                                              ShardOutage::kIsolation,
+                                                              ShardOutage::kCutFromGateways),
+                                            ::testing::Bool()));
 
 }  // namespace
 }  // namespace zinnia::simulation

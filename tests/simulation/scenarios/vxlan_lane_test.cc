@@ -81,6 +81,43 @@ TEST_P(VxlanLanes, FramesThatWaitForANeighborFollowTheirFlows) {
   expect_lossless_drains(250);
 }
 
+// The flows send nothing while the router has them at another gateway, until just before they
+// return.
+TEST_P(VxlanLanes, IdleFlowReturnsInOrder) {
+  options.anycast->max_convergence_time = {};
+  LaneScenario scenario(options);
+  const auto send_packets = [&] {
+    for (uint32_t index = 0; index < LaneScenario::kFlowCount; ++index) {
+      scenario.send_packet(index);
+    }
+  };
+  scenario.drain_gateway(0);
+  ASSERT_TRUE(scenario.run_until([&] { return scenario.is_safe_to_stop(0); }));
+  send_packets();
+  scenario.uncordon_gateway(0);
+  ASSERT_TRUE(scenario.wait_for_lanes({0, 1, 2}));
+  scenario.underlay->route_observer = send_packets;
+  scenario.drain_gateway(0);
+  ASSERT_TRUE(scenario.wait_for_lanes({1, 2}));
+  scenario.underlay->route_observer = [] {};
+  scenario.expect_no_violation();
+}
+
+TEST_P(VxlanLanes, GatewaysChangeTheirRoutesInTurn) {
+  options.gateway_count = 4;
+  options.anycast->max_convergence_time = {};
+  LaneScenario scenario(options);
+  scenario.start_traffic(1ms);
+  for (const size_t index : {0, 1, 2}) {
+    scenario.drain_gateway(index);
+  }
+  ASSERT_TRUE(scenario.run_until([&] { return scenario.list_used_lanes().size() == 3; }));
+  const Time first_change_time = scenario.environment.get_time();
+  ASSERT_TRUE(scenario.wait_for_lanes({3}));
+  EXPECT_GE(scenario.environment.get_time() - first_change_time, 2s);
+  scenario.expect_no_violation();
+}
+
 TEST_P(VxlanLanes, NewLaneKnowsTheNeighbors) {
   options.max_arp_delay = 1ms;
   LaneScenario scenario(options);
