@@ -20,7 +20,7 @@ A stream has one client, which sees every lane. That allows a smaller design.
 | The shared rate | A lane sends the others what it has admitted, whenever that is 10 ms of the contract. A tenant far below its contract causes almost no message. | Cumulative totals: after a partition or at a new lane, they would charge old traffic against a conforming tenant. |
 | Where the protocol is parsed | In `Lane`. The socket passes 13-byte records through, so the simulator and the fuzzer run all of it. | In the port, like start and stop records |
 
-VXLAN lanes will need the leases and the claims. They can use the same maps, markers and reports.
+[VXLAN lanes](vxlan-lanes.md) need the leases and the claims. They use the same maps, markers and reports.
 
 ## What was wrong at first
 

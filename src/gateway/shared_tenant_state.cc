@@ -85,6 +85,13 @@ void SharedTenantState::park_frames(size_t index) {
   }
 }
 
+void SharedTenantState::park_all_frames() {
+  if (port_.interface.has_value()) {
+    append_bytes(parked_records_[0],
+                 port_.interface->get_neighbors().take_waiting_frames([](Bytes) { return true; }));
+  }
+}
+
 void SharedTenantState::resume_frames(size_t index, Time now) {
   ByteVector records = std::exchange(parked_records_[index], {});
   if (records.empty()) {

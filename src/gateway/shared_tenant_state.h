@@ -39,6 +39,8 @@ class SharedTenantState {
 
   // Takes the shard's frames out of the neighbor cache while the lane may not write them.
   void park_frames(size_t index);
+  // Parks the frames of all shards in their order, as those of the first.
+  void park_all_frames();
   void resume_frames(size_t index, Time now);
   bool has_parked_frames() const;
   // At a MapMarker, passes the shard's waiting frames to the lanes that its map selects. Returns

@@ -1,5 +1,6 @@
 #include "gateway/vxlan_lane.h"
 
+#include <bit>
 #include <ranges>
 
 #include "gateway/attachment_lease.h"
@@ -12,6 +13,8 @@ using Claim = proto::LaneItem::Claim;
 using proto::LaneMap;
 
 constexpr Duration kPortPollInterval = 500us;
+constexpr Duration kMaxNeighborWait =
+    NeighborCache::kMaxRequestCount * NeighborCache::kRequestInterval;
 
 }  // namespace
 
@@ -80,12 +83,18 @@ uint32_t VxlanLane::get_lease_mask(Time now) const {
 }
 
 void VxlanLane::enforce_leases(Time now) {
+  is_egress_stopped_ = (is_egress_stopped_ || now < transferred_frames_end_) &&
+                       std::cmp_less(std::popcount(get_lease_mask(now)), link_states_.size());
+  if (is_egress_stopped_) {
+    transferred_frames_end_ = now + kMaxNeighborWait;
+    tenant_state_.park_all_frames();
+  }
   for (size_t index = 0; index < link_states_.size(); ++index) {
     LinkState& link = link_states_[index];
     if (shards_[index].is_marker_released()) {
       tenant_state_.adopt_frames(index, shards_[index].marker_version);
     }
-    if (now < link.lease_expiry) {
+    if (now < link.lease_expiry && !is_egress_stopped_) {
       link.has_parked_frames = link.blocks_output = false;
       tenant_state_.resume_frames(index, now);
     } else if (!std::exchange(link.has_parked_frames, true)) {
@@ -102,7 +111,7 @@ bool VxlanLane::may_write_output(Time now) const {
 }
 
 bool VxlanLane::may_read_link(size_t index, Time now) const {
-  return is_serving() && now < link_states_[index].lease_expiry &&
+  return is_serving() && !is_egress_stopped_ && now < link_states_[index].lease_expiry &&
          shards_[index].is_marker_released() &&
          link_states_[index].marker_stage != MarkerStage::kPassingFrames &&
          !has_marker_stage(MarkerStage::kFlushing) && peers_.is_delivered(index);
@@ -132,6 +141,10 @@ Time VxlanLane::advance_marker(size_t index, Time now) {
     if (tenant_state_.pass_frames(index, shard.marker_version, link.active_sessions)) {
       link.marker_stage = MarkerStage::kFlushing;
       link.active_sessions.clear();
+      if (has_transfer_ && tenant_state_.has_parked_frames() &&
+          std::ranges::all_of(shards_, &Shard::is_admitted)) {
+        transferred_frames_end_ = now + kMaxNeighborWait;
+      }
     }
     enforce_leases(now);
   }
@@ -162,7 +175,7 @@ bool VxlanLane::accept_assignment(size_t index, const Assignment& assignment, Ti
     return false;
   }
   LinkState& link = link_states_[index];
-  link.is_polled = assignment.poll_time_ns() != 0;
+  link.poll_end = assignment.poll_time_ns() != 0 ? now + kSuccessorTimeout : link.poll_end;
   if (assignment.session() == session_ && assignment.lease().duration_us() != 0) {
     link.lease_expiry = std::max(link.lease_expiry, compute_lease_expiry(assignment.lease(), now));
   }
@@ -186,7 +199,11 @@ bool VxlanLane::has_open_request(size_t index, Time now) const {
 
 void VxlanLane::extend_report(size_t index, Report& report, Time now) const {
   report.mutable_lease()->set_requested_at_ns(now.count());
-  for (size_t other = 0; link_states_[index].is_polled && other < links_.size(); ++other) {
+  if (now >= link_states_[index].poll_end) {
+    report.clear_poll_time_ns();
+    return;
+  }
+  for (size_t other = 0; other < links_.size(); ++other) {
     for (const LaneMap::Lane& entry : peers_.get_lane_map(other)) {
       if (entry.state() == LaneMap::STATE_EVICTED &&
           std::ranges::count(report.lost_sessions(), entry.lane_id(),

@@ -70,8 +70,8 @@ class VxlanLane final : public Lane {
     LanePeers::Sessions active_sessions;
     // In kAwaitingSkew.
     Time arrival_end;
-    // The last assignment had a poll.
-    bool is_polled = false;
+    // Until then, a report may answer a poll.
+    Time poll_end = Time::min();
   };
 
   void reset_link_state(size_t index) override;
@@ -105,6 +105,10 @@ class VxlanLane final : public Lane {
   std::shared_ptr<AnycastRoute> route_;
   bool may_announce_ = false;
   bool has_transfer_ = false;
+  // Until then, a frame that waits for a neighbor may precede the frames of another shard. All
+  // egress stops if any lease ends meanwhile.
+  Time transferred_frames_end_ = Time::min();
+  bool is_egress_stopped_ = false;
   // No other gateway withdraws in favor of this one then.
   bool has_underlay_error_ = false;
   // See LaneStatus.
