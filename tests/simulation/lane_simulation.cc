@@ -116,7 +116,7 @@ void LaneSimulation::start_traffic(Duration interval) {
 
 void LaneSimulation::schedule_packet(uint64_t traffic_version, Duration interval) {
   environment.schedule_action(environment.random.draw_duration(2 * interval), [=, this] {
-    if (traffic_version == traffic_version_) {
+    if (traffic_version == traffic_version_ && !is_finishing_) {
       // Packets that follow each other closely are the likeliest to be reordered.
       const bool repeats_flow = !packets.empty() && environment.random.draw_boolean(0.5);
       send_packet(repeats_flow ? packets.back().flow_index
@@ -342,6 +342,7 @@ void LaneSimulation::finish_run() {
   if (!wait_for_convergence()) {
     return;
   }
+  is_finishing_ = true;
   const size_t first_probe = packets.size();
   for (uint32_t index = 0; index < kFlowCount; ++index) {
     send_packet(index);

@@ -100,6 +100,8 @@ class LaneSimulation {
   const LaneOptions options_;
   ReplicaChecker replicas_{cluster};
   uint64_t traffic_version_ = 0;
+  // No packet may follow the last probes, although an observer calls start_traffic().
+  bool is_finishing_ = false;
   uint64_t request_count_ = 0;
   uint64_t operation_id_ = 0;
   // By flow: the ends of the sent and the delivered sequence numbers.
