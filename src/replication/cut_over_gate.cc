@@ -13,6 +13,8 @@ constexpr int kMaxDoublingCount = 3;
 // For the commit at each end of a link, the link itself, and a retransmission.
 constexpr int kPauseRttCount = 4;
 constexpr Duration kThrottleTimeout = 10s;
+// A receiver with less has a long latency, which a throttle would only add to.
+constexpr uint64_t kMinThrottledBacklog = uint64_t{64} << 10;
 
 }  // namespace
 
@@ -50,7 +52,9 @@ CutOverGate::Action CutOverGate::start_pause(Time now) {
   Duration max_rtt{};
   for (const auto& link : links_) {
     const EndpointId peer_id = link->get_end().peer_id;
-    if (link->get_sender().is_stalled() || link->is_suspected()) {
+    if (link->get_sender().is_stalled() || link->is_suspected() ||
+        (link->get_end().get_output_id() == blocking_stream_ &&
+         link->get_sender().get_peer_committed() < blocking_offset_)) {
       blocking_peer_id_ = peer_id;
       postpone_pause(now);
       return Action::kWait;
@@ -72,7 +76,12 @@ CutOverGate::Action CutOverGate::start_pause(Time now) {
 void CutOverGate::handle_timeout(uint32_t link_index, Time now) {
   const bool is_link = link_index < links_.size();
   blocking_peer_id_ = is_link ? links_[link_index]->get_end().peer_id : 0;
+  if (is_link) {
+    blocking_stream_ = links_[link_index]->get_end().get_output_id();
+    blocking_offset_ = links_[link_index]->get_sender().get_cursor();
+  }
   if (is_link && links_.get_port_count() == 2 && !links_.is_sibling_link(link_index) &&
+      links_[link_index]->get_sender().count_uncommitted_bytes() >= kMinThrottledBacklog &&
       !std::exchange(has_throttled_, true)) {
     state_ = State::kThrottled;
     throttled_port_ = 1 - links_.get_port(link_index);

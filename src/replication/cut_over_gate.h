@@ -52,6 +52,9 @@ class CutOverGate {
   bool has_throttled_ = false;
   int failure_count_ = 0;
   EndpointId blocking_peer_id_ = 0;
+  // No further pause starts before it has committed this much.
+  LinkStreamId blocking_stream_{};
+  uint64_t blocking_offset_ = 0;
 };
 
 }  // namespace zinnia

@@ -12,7 +12,7 @@ std::span<const FuzzTarget* const> get_targets() {
       &kHeadersTarget,  &kPacketsTarget,   &kAttachmentsTarget, &kStreamTarget, &kDatagramsTarget,
       &kMessagesTarget, &kFailoversTarget, &kGatewaysTarget,    &kLogTarget,    &kSnapshotsTarget,
       &kShardsTarget,   &kTimesTarget,     &kCapacityTarget,    &kLanesTarget,  &kVxlanLanesTarget,
-      &kEntriesTarget,  &kRelaysTarget};
+      &kEntriesTarget,  &kTransfersTarget, &kRelaysTarget};
   return kTargets;
 }
 

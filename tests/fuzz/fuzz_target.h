@@ -24,6 +24,7 @@ extern const FuzzTarget kHeadersTarget;
 extern const FuzzTarget kPacketsTarget;
 extern const FuzzTarget kShardsTarget;
 extern const FuzzTarget kEntriesTarget;
+extern const FuzzTarget kTransfersTarget;
 extern const FuzzTarget kAttachmentsTarget;
 extern const FuzzTarget kStreamTarget;
 extern const FuzzTarget kLanesTarget;
