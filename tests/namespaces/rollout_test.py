@@ -133,9 +133,9 @@ class RolloutTest(floating_address_test.SharedSegmentFixture):
         views = self.list_switches() + self.cluster.run_cli("status")["controllers"]
         self.assertEqual({view["version"] for view in views}, {version})
 
-    def run_rollout(self, programs, handle_line=lambda line: None):
+    def run_rollout(self, programs, handle_line=lambda line: None, selection="--all"):
         with subprocess.Popen(
-                [PROGRAMS / "zinnia", "rollout", "--all", "--controller-machines", "c1,c2,c3",
+                [PROGRAMS / "zinnia", "rollout", selection, "--controller-machines", "c1,c2,c3",
                  "--timeout", "2m", "--exec", INSTALL_COMMAND.format(programs=programs)],
                 cwd=self.directory, stderr=subprocess.PIPE, text=True) as process, \
                 open(self.directory / "rollout.log", "a", buffering=1) as log:
@@ -164,7 +164,6 @@ class RolloutTest(floating_address_test.SharedSegmentFixture):
         flows = tenant.wait_for_traffic()
         yield tenant
         end_time = time.time()
-        (self.directory / "finished").touch()
         self.assertEqual(tenant.wait_for_traffic(), flows)
         (self.directory / "stop").touch()
         for host_capture in tenant.captures:
@@ -172,6 +171,8 @@ class RolloutTest(floating_address_test.SharedSegmentFixture):
                 packets[:] = [packet for packet in packets if packet.time > start_time]
         with self.subTest("Linux hosts"):
             self.check_tenant(tenant, end_time)
+        # The lab then stops the cluster.
+        (self.directory / "finished").touch()
         self.assertEqual(self.processes["lab"].wait(), 0, self.read_lab_log()[-3000:])
         report = json.loads((self.directory / "report.json").read_text())
         packets, flows = report["packets"], report["flows"]
@@ -180,15 +181,26 @@ class RolloutTest(floating_address_test.SharedSegmentFixture):
         print(f"lab: {packets['delivered']} of {packets['sent']} packets delivered, "
               f"{flows['state_lost']} flows lost, {end_time - start_time:.0f} s", flush=True)
 
-    def test_upgrade(self):
+    def terminate_busiest_switch(self, name_prefix):
+        view = max((view for view in self.list_switches() if view["name"].startswith(name_prefix)),
+                   key=lambda view: len(view["primaries"] + view["attachments"]))
+        process_id = self.get_process_id(view["name"])
+        os.kill(process_id, signal.SIGTERM)
+        lab.wait_until(lambda: not os.path.exists(f"/proc/{process_id}"), "exit")
+
+    def test_upgrade_and_plain_stops(self):
         with self.check_traffic():
             self.run_rollout(PROGRAMS)
             self.finalize_upgrade()
+            for name_prefix in ("s", "gw", "vx"):
+                self.terminate_busiest_switch(name_prefix)
 
     def test_rollback(self):
         with self.check_traffic():
             self.run_rollout(PROGRAMS)
             self.run_rollout(PREVIOUS_PROGRAMS)
+            # These restarts change no version.
+            self.run_rollout(PREVIOUS_PROGRAMS, selection="--machine=c1,host1")
 
     def test_upgrade_with_a_killed_machine(self):
         """The last host is down from the drain of the middle one until its own command."""
