@@ -64,6 +64,7 @@ FIELDS = {
     "silent_lane_outage_ms": ("faults", "Outage of a silently lost lane's flows, ms", 1),
     "reprotection_max_s": ("faults", "Protected again after, s", 1),
     "safe_to_stop_s": ("placement", "Safe to stop after, s", 1),
+    "displaced_endpoints": ("placement", "Endpoints that have not returned", 1),
     "switches_after": ("placement", "Switches in use", 1),
     "lower_bound": ("placement", "Their lower bound", 1),
 }
@@ -114,6 +115,7 @@ LOAD_SCENARIOS = {
        for name in ("drain-large-tenants", "drain-small-tenants", "drain-service-chains")},
     "rule-update": EventScenario(list_figures(move_max=5, update_max=None, outage_max_ms=None)),
     "wan-drain": EventScenario(list_figures(move_max=12, safe_to_stop_s=3.5)),
+    "site-evacuation": EventScenario(list_figures(safe_to_stop_s=10, displaced_endpoints=0)),
     "wan-copy-jitter": EventScenario(list_figures(median_duration_s=1.5)),
     "controller-partition": EventScenario(list_figures(unrequested=0, median_delay_ms=3)),
     "nearest-backups": EventScenario(list_figures(median_delay_ms=10, worst_delay_ms=50)),
@@ -128,6 +130,7 @@ FAILOVER_SCENARIOS = {
     "peak-crash": EventScenario(list_figures(outage_max_ms=50), has_controller_variants=True),
     "crash-300-primaries": EventScenario(list_figures(outage_max_ms=50, reprotection_max_s=5),
                                          has_controller_variants=True),
+    "rack-loss": EventScenario(list_figures(outage_max_ms=100)),
     "isolated-site": EventScenario(list_figures(worst_delay_ms=50)),
     "deposed-primary": EventScenario(list_figures(worst_delay_ms=150)),
     "lossy-primary": EventScenario(list_figures(worst_delay_ms=500)),

@@ -97,6 +97,22 @@ void add_controllers(const proto::ClusterStatus& status, FamilySet& set) {
   }
 }
 
+void add_site(const proto::SiteView& view, FamilySet& set) {
+  for (const auto& [name, pool] :
+       {std::pair("switches", &view.switches()), std::pair("gateways", &view.gateways())}) {
+    const Labels labels = {{"site", view.name()}, {"pool", name}};
+    if (pool->has_headroom()) {
+      set.add_sample("site_headroom_ratio", "The unused share of the site's scarcest resource.",
+                     labels, pool->headroom());
+    }
+    if (pool->has_headroom_after_failure()) {
+      set.add_sample("site_headroom_after_failure_ratio",
+                     "The headroom without the site's largest rack or machine.", labels,
+                     pool->headroom_after_failure());
+    }
+  }
+}
+
 void add_switch(const proto::SwitchView& view, FamilySet& set) {
   const Labels labels = {{"switch", view.name()}, {"site", view.site()}};
   set.add_sample("switch_connected", "Whether the switch reports to the scraped controller.",
@@ -268,6 +284,10 @@ std::string format_metrics(EventLoop& loop, Controller& controller,
   }
   for (const proto::SwitchView& view : snapshot.switches.switches()) {
     add_switch(view, set);
+  }
+  const proto::SiteList sites = build_view_on_loop(loop, [&] { return reconciler.scan_sites(); });
+  for (const proto::SiteView& view : sites.sites()) {
+    add_site(view, set);
   }
   for (int index = 0; index < snapshot.slices.slices_size(); ++index) {
     add_slice(snapshot.slices.slices(index), snapshot.flow_limits[index], snapshot, set);

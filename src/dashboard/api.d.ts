@@ -8,7 +8,7 @@ interface ClusterStatus {
 }
 
 interface SwitchView {
-  name: string; site: string; machine: string;
+  name: string; site: string; rack?: string; machine: string;
   gateway: boolean; connected: boolean; cordoned: boolean; standby: boolean;
   capacity?: { flows: string; packets_per_s: string; memory_bytes: string };
   flow_count: string; packets_per_s: number; cpu_utilization: number; memory_bytes: string;
@@ -37,7 +37,7 @@ interface MoveView {
 }
 
 interface SwitchSelector {
-  name?: string; machine?: string; site?: string;
+  name?: string; machine?: string; rack?: string; site?: string;
 }
 
 interface OperationView {

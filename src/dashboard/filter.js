@@ -19,7 +19,7 @@ export function createPredicates(filterText, switches, slices) {
   const pattern = filterText.trim().toLowerCase();
   /** @param {string[]} texts */
   const matchesText = (...texts) => texts.some((text) => text.toLowerCase().includes(pattern));
-  const namedSwitches = switches.filter((view) => matchesText(view.name, view.site, view.machine));
+  const namedSwitches = switches.filter((view) => matchesText(view.name, view.site, view.rack ?? "", view.machine));
   /** @type {Set<string | undefined>} */
   const switchNames = new Set(namedSwitches.map((view) => view.name));
   const hostNames = new Set(slices.filter((view) => matchesText(view.name)).flatMap(listSwitchNames));
@@ -27,7 +27,8 @@ export function createPredicates(filterText, switches, slices) {
   const includesSwitch = (names) => names.some((name) => switchNames.has(name));
   /** @param {SwitchSelector | undefined} selector */
   const selectsSwitch = (selector) => namedSwitches.some((view) =>
-    view.name === selector?.name || view.machine === selector?.machine || view.site === selector?.site);
+    view.name === selector?.name || view.machine === selector?.machine || view.site === selector?.site ||
+    (selector?.rack && [view.rack, `${view.site}/${view.rack}`].includes(selector.rack)));
   return {
     /** @param {SwitchView} view */
     matchesSwitch: (view) => switchNames.has(view.name) || hostNames.has(view.name),

@@ -65,10 +65,11 @@ function createCell(view, selected) {
   ];
   const load = `${formatPercentage(utilization)} used, ${formatCount(view.flow_count)} flows, ` +
     `${formatCount(view.packets_per_s)} packets/s`;
+  const location = view.rack ? `${view.machine} in rack ${view.rack}` : view.machine;
   return createElement("span", {
     class: classes.filter(Boolean).join(" "),
     role: "img",
-    title: `${view.name} on ${view.machine}: ${formatStatus(view)}${view.connected ? `, ${load}` : ""}`,
+    title: `${view.name} on ${location}: ${formatStatus(view)}${view.connected ? `, ${load}` : ""}`,
   });
 }
 

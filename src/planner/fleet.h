@@ -84,6 +84,8 @@ struct VSwitch {
   bool site_diversity = false;
   // If set, the only site to which the primary may move.
   Index required_site = kNoIndex;
+  // The primary returns to `required_site` even without a home.
+  bool is_displaced_from_site = false;
   Index slice = kNoIndex;
   // The other end of each link.
   std::vector<Endpoint> neighbors;

@@ -13,7 +13,7 @@ Index get_home_site(const Fleet& fleet, const VSwitch& vswitch) {
   if (!vswitch.home.empty() && vswitch.home.front() != kNoIndex) {
     return fleet.switches[vswitch.home.front()].site;
   }
-  if (vswitch.required_site != kNoIndex) {
+  if (vswitch.is_displaced_from_site) {
     return vswitch.required_site;
   }
   const Index site = fleet.switches[vswitch.replicas.front()].site;

@@ -171,6 +171,44 @@ TEST_F(ManySlicesTest, CostOfACreationOrAMoveDoesNotGrow) {
   EXPECT_LE(count_request_reads(ApplySliceRequest{make_next_spec()}), creation_read_count * 3 / 2);
 }
 
+TEST_F(ManySlicesTest, CostOfAMoveInAnEvacuationOrItsReturnDoesNotGrow) {
+  for (const char* name : {"w1", "w2", "w3"}) {
+    start_switch(name, "west").hello.set_rack(name);
+  }
+  start_switch("gw1", "edge");
+  start_switch("gw2", "edge");
+  run_for(3s);
+  run_operation("configure { site_rtts { from: 'edge' to: 'east' rtt_ms: 1 } }");
+  const auto count_reads_per_slice = [&] {
+    uint64_t read_count = 0;
+    for (const char* text : {"drain { of { site: 'east' } to_sites: 'west' }", "rebalance {}"}) {
+      uint64_t id = 0;
+      // A view of the operation reads all its moves, so the test does not poll it.
+      read_count += count_reads([&] {
+        id = start_operation(parse_request(text));
+        run_for(slice_count * 10ms);
+      });
+      EXPECT_EQ(get_core().get_operation(id)->committed_move_count(), slice_count);
+      wait_for_operation(id);
+      run_operation("uncordon { site: 'east' }");
+      // Load reports are read regardless of any move.
+      read_count -= count_reads([&] { run_for(1s); }) * slice_count / 100;
+    }
+    return read_count / slice_count;
+  };
+  create_slices(20);
+  const uint64_t small_read_count = count_reads_per_slice();
+  create_slices(160);
+  const uint64_t large_read_count = count_reads_per_slice();
+  fmt::print("reads per slice: {} with 20 slices, {} with 160\n", small_read_count,
+             large_read_count);
+  for (int n : {300}) {
+    create_slices(n);
+    fmt::print("XX {} {}\n", n, count_reads_per_slice());
+  }
+  EXPECT_LE(large_read_count, small_read_count * 3 / 2);
+}
+
 TEST_F(ManySlicesTest, RepairsWithoutASpareTakeBoundedTurnsAndStartWithOne) {
   remove_spares();
   create_slices(400);

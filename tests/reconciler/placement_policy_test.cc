@@ -39,12 +39,24 @@ TEST_F(PlacementPolicyTest, ARecoveredVSwitchIsNamedUntilItReturnsToItsSite) {
   ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
   EXPECT_THAT(list_problems(), Contains(HasSubstr("vswitch acme/v0 is in site east")));
   // Machines of other names replace the lost ones.
+  for (const char* name : {"west1", "west2", "west3"}) {
+    expect_success(fmt::format("delete_switch: '{}'", name));
+  }
   for (const char* name : {"west4", "west5", "west6"}) {
     start_switch(name, "west");
   }
   run_for(90s);
   EXPECT_THAT(read_members(), AllOf(SizeIs(3), Each(StartsWith("west"))));
   EXPECT_THAT(list_problems(), Not(Contains(HasSubstr("is in site"))));
+}
+
+TEST_F(PlacementPolicyTest, AChangeOfSiteMovesNothing) {
+  start_site("west");
+  create_slice(make_movable_spec({"gw1"}, "west"));
+  create_slice(make_movable_spec({"gw1"}, "east"));
+  run_for(90s);
+  EXPECT_THAT(expect_success("rebalance {}").moves(), IsEmpty());
+  EXPECT_THAT(read_members(), Each(StartsWith("west")));
 }
 
 // OPS-84

@@ -164,6 +164,22 @@ TEST_F(SiteEvacuationTest, ShardsStayTogetherAndLanesDrain) {
   EXPECT_EQ(read_site("core").attachment_count(), 1);
 }
 
+TEST_F(SiteEvacuationTest, ARemoteReplicaBlocksNoEvacuation) {
+  proto::SliceSpec spec = make_core_spec(0);
+  spec.set_remote_replica(true);
+  expect_success("cordon { site: 'west' }");
+  for (const char* name : {"s1", "s2", "s3", "s4", "s5"}) {
+    expect_success(fmt::format("cordon {{ name: '{}' }}", name));
+  }
+  create_slice(spec);
+  run_for(2s);
+  ASSERT_THAT(read_placement().remote_replicas(), SizeIs(1));
+  expect_success("uncordon { site: 'west' }");
+  expect_success(kEvacuation);
+  expect_site("metro");
+  expect_success("drain { of { site: 'west' } }");
+}
+
 TEST_F(SiteEvacuationTest, RefusesInvalidTargets) {
   EXPECT_THAT(get_refusal("drain { of { site: 'core' } to_sites: 'mtero' }"),
               HasSubstr("unknown site \"mtero\""));

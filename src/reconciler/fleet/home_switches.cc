@@ -47,25 +47,28 @@ std::vector<std::string> list_former_switches(const proto::Placement& placement,
 
 }  // namespace
 
-void remember_home_switches(const StoreCache& store, const proto::Placement& placement,
-                            proto::VSwitchRecord& record) {
+void record_displacement(const StoreCache& store, const proto::Placement& placement,
+                         const std::string& next_primary, proto::VSwitchRecord& record) {
+  const std::vector<std::string> names = list_former_switches(placement, record);
+  const std::string site = get_required_site(store, record);
+  const bool was_outside = is_outside_site(store, names.front(), site);
   if (record.home_switches().empty()) {
-    const std::vector<std::string> names = list_former_switches(placement, record);
     record.mutable_home_switches()->Assign(names.begin(), names.end());
-    if (is_outside_site(store, names.front(), get_required_site(store, record))) {
+    if (was_outside) {
       record.mutable_home_switches(0)->clear();
     }
   }
+  if (!was_outside && is_outside_site(store, next_primary, site)) {
+    record.set_displaced_from_site(site);
+  }
 }
 
-std::string find_missed_site(const StoreCache& store, const proto::VSwitchRecord& record) {
-  const std::string site = get_required_site(store, record);
-  const bool is_requested =
-      !record.home_switches().empty() && is_outside_site(store, record.home_switches(0), site);
-  return !is_requested && is_outside_site(
-                              store, get_primary(record.placement().current()).switch_name(), site)
-             ? site
-             : "";
+bool is_displaced_from_site(const StoreCache& store, const proto::VSwitchRecord& record) {
+  const std::string& site = record.displaced_from_site();
+  // A requested move may have given it a home outside the site since.
+  return !site.empty() && site == get_required_site(store, record) &&
+         is_outside_site(store, get_primary(record.placement().current()).switch_name(), site) &&
+         (record.home_switches().empty() || !is_outside_site(store, record.home_switches(0), site));
 }
 
 void update_home_switches(const StoreCache& store, const proto::MoveRecord& move,
@@ -95,7 +98,7 @@ void update_home_switches(const StoreCache& store, const proto::MoveRecord& move
   const bool is_outside = is_outside_site(store, after.front(), site);
   const proto::OperationRecord* operation = store.find_operation(move.view().operation_id());
   if (operation == nullptr || operation->view().request().has_drain()) {
-    remember_home_switches(store, placement, record);
+    record_displacement(store, placement, after.front(), record);
     if (home[0].empty() && was_outside && !is_outside) {
       home.Clear();
     }
@@ -112,6 +115,9 @@ void update_home_switches(const StoreCache& store, const proto::MoveRecord& move
     }
   }
   reset_reached_home(after);
+  if (!is_outside) {
+    record.clear_displaced_from_site();
+  }
 }
 
 void confirm_home_switches(Step& step, const proto::VSwitchRecord& record,

@@ -13,12 +13,13 @@ void update_home_switches(const StoreCache& store, const proto::MoveRecord& move
                           const proto::Placement& placement, const proto::ReplicaSet& next_set,
                           proto::VSwitchRecord& record);
 
-// Makes placement.current the home, unless there is one. Call before replicas are displaced.
-void remember_home_switches(const StoreCache& store, const proto::Placement& placement,
-                            proto::VSwitchRecord& record);
+// Remembers the switches and the site of placement.current, before a drain, a repair or a recovery
+// replaces it. An earlier home stays.
+void record_displacement(const StoreCache& store, const proto::Placement& placement,
+                         const std::string& next_primary, proto::VSwitchRecord& record);
 
-// Returns the vswitch's `site` if its primary is elsewhere without a request, or an empty string.
-std::string find_missed_site(const StoreCache& store, const proto::VSwitchRecord& record);
+// Whether the primary is to return to record.displaced_from_site. A change of `site` moves nothing.
+bool is_displaced_from_site(const StoreCache& store, const proto::VSwitchRecord& record);
 
 // Sets the home for a requested move to `backups` and the present primary, which moves nothing.
 void confirm_home_switches(Step& step, const proto::VSwitchRecord& record,

@@ -48,10 +48,10 @@ void PlacementProblems::add_vswitch(const proto::VSwitchRecord& vswitch) {
   }
   const std::string& site =
       state_.get_identity(get_primary(vswitch.placement().current()).switch_name()).site();
-  if (const std::string required_site = find_missed_site(store, vswitch); !required_site.empty()) {
+  if (is_displaced_from_site(store, vswitch)) {
     site_problems_.push_back(fmt::format(
         "vswitch {} is in site {}, and returns once its site {} has switches with headroom",
-        store.get_full_name(vswitch), site, required_site));
+        store.get_full_name(vswitch), site, vswitch.displaced_from_site()));
   }
   const proto::SliceRecord& slice = store.get_slice_of(vswitch);
   if (slice.spec().max_rtt_ms() == 0) {
@@ -95,7 +95,7 @@ bool has_displaced_endpoint(const ClusterState& state) {
                              [&](const proto::StoreRecord* record) {
                                const proto::VSwitchRecord& vswitch = record->vswitch();
                                return !vswitch.home_switches().empty() ||
-                                      !find_missed_site(store, vswitch).empty() ||
+                                      is_displaced_from_site(store, vswitch) ||
                                       !find_majority_rack(state, vswitch).empty();
                              }) ||
          std::ranges::any_of(store.get_indexes().movable_attachment_ids, [&](EndpointId id) {

@@ -12,6 +12,7 @@
 #include "planner/spread.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/home_switches.h"
 #include "reconciler/fleet/slice_snapshot.h"
 #include "reconciler/membership/recovery.h"
 #include "reconciler/sharding/scaling.h"
@@ -323,6 +324,7 @@ class FleetSnapshot {
                                         &proto::VSwitchSpec::name);
     if (spec != slice.vswitches().end() && !spec->site().empty()) {
       vswitch.required_site = intern_name(sites_, spec->site());
+      vswitch.is_displaced_from_site = is_displaced_from_site(state_.store, record);
     }
     if (request_.has_drain() && !placement.pending().members().empty()) {
       // The drain has to place what the move in progress leaves.

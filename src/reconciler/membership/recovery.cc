@@ -396,7 +396,8 @@ bool create_empty_set(const VSwitchStep& vswitch) {
   }
   claim_switches(vswitch.step, *names);
   interrupt_move(vswitch, kMajorityLost);
-  remember_home_switches(vswitch.state.store, vswitch.placement, vswitch.edit_record());
+  record_displacement(vswitch.state.store, vswitch.placement, names->front(),
+                      vswitch.edit_record());
   vswitch.install_replica_set(
       allocate_replica_set(vswitch.state, vswitch.edit_record(), *names, {}),
       Placement::ORIGIN_CREATION);

@@ -90,6 +90,9 @@ absl::Status create_shard(Step& step, ReplicaSelector& selector, const proto::Sl
   proto::VSwitchRecord& record = step.edit_vswitch(id);
   proto::Placement& placement = *record.mutable_placement();
   record.set_slice_name(slice.spec().name());
+  if (!spec.site().empty() && step.state.get_identity(names->front()).site() != spec.site()) {
+    record.set_displaced_from_site(spec.site());
+  }
   placement.set_slice_id(slice.id());
   placement.set_vswitch_id(id);
   placement.set_generation(1);
