@@ -171,7 +171,7 @@ TEST_F(ManySlicesTest, CostOfACreationOrAMoveDoesNotGrow) {
   EXPECT_LE(count_request_reads(ApplySliceRequest{make_next_spec()}), creation_read_count * 3 / 2);
 }
 
-TEST_F(ManySlicesTest, CostOfAMoveInAnEvacuationOrItsReturnDoesNotGrow) {
+TEST_F(ManySlicesTest, CostOfAMoveInAnEvacuationOrItsReturnGrowsSlowly) {
   for (const char* name : {"w1", "w2", "w3"}) {
     start_switch(name, "west").hello.set_rack(name);
   }
@@ -191,22 +191,13 @@ TEST_F(ManySlicesTest, CostOfAMoveInAnEvacuationOrItsReturnDoesNotGrow) {
       EXPECT_EQ(get_core().get_operation(id)->committed_move_count(), slice_count);
       wait_for_operation(id);
       run_operation("uncordon { site: 'east' }");
-      // Load reports are read regardless of any move.
-      read_count -= count_reads([&] { run_for(1s); }) * slice_count / 100;
     }
     return read_count / slice_count;
   };
   create_slices(20);
   const uint64_t small_read_count = count_reads_per_slice();
   create_slices(160);
-  const uint64_t large_read_count = count_reads_per_slice();
-  fmt::print("reads per slice: {} with 20 slices, {} with 160\n", small_read_count,
-             large_read_count);
-  for (int n : {300}) {
-    create_slices(n);
-    fmt::print("XX {} {}\n", n, count_reads_per_slice());
-  }
-  EXPECT_LE(large_read_count, small_read_count * 3 / 2);
+  EXPECT_LE(count_reads_per_slice(), small_read_count * 3 / 2);
 }
 
 TEST_F(ManySlicesTest, RepairsWithoutASpareTakeBoundedTurnsAndStartWithOne) {

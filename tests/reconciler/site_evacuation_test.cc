@@ -164,7 +164,7 @@ TEST_F(SiteEvacuationTest, ShardsStayTogetherAndLanesDrain) {
   EXPECT_EQ(read_site("core").attachment_count(), 1);
 }
 
-TEST_F(SiteEvacuationTest, ARemoteReplicaBlocksNoEvacuation) {
+TEST_F(SiteEvacuationTest, ARemoteReplicaNeedsASiteBesidesThePrimarys) {
   proto::SliceSpec spec = make_core_spec(0);
   spec.set_remote_replica(true);
   expect_success("cordon { site: 'west' }");
@@ -177,6 +177,9 @@ TEST_F(SiteEvacuationTest, ARemoteReplicaBlocksNoEvacuation) {
   expect_success("uncordon { site: 'west' }");
   expect_success(kEvacuation);
   expect_site("metro");
+  EXPECT_THAT(run_dry("drain { of { site: 'west' } }").blockers(),
+              Contains(HasSubstr("acme/v0: no switch outside site metro can take its remote")));
+  expect_success("uncordon { name: 's1' }");
   expect_success("drain { of { site: 'west' } }");
 }
 

@@ -116,6 +116,9 @@ class FleetSnapshot {
     if (request_.has_drain()) {
       add_primary_blockers(result);
     }
+    if (!request_.drain().of().site().empty()) {
+      add_remote_replica_blockers(result);
+    }
     slices_.convert_plan(plan, result);
     return result;
   }
@@ -349,6 +352,27 @@ class FleetSnapshot {
       for (const planner::Index index : shards) {
         std::ranges::remove_copy(shards, std::back_inserter(fleet_.vswitches[index].siblings),
                                  index);
+      }
+    }
+  }
+
+  // A remote replica is replaced outside the plan, in any site but that of its primary.
+  void add_remote_replica_blockers(OperationPlan& result) const {
+    std::set<planner::Index> sites;
+    for (const planner::Switch& host : fleet_.switches) {
+      if (host.accepts_replicas()) {
+        sites.insert(host.site);
+      }
+    }
+    const auto is_vacated = [&](const auto& replica) {
+      return std::ranges::binary_search(operation_.vacated_switches(),
+                                        replica.member().switch_name());
+    };
+    for (size_t index = 0; index < vswitches_.size() && sites.size() == 1; ++index) {
+      if (std::ranges::any_of(vswitches_[index]->placement().remote_replicas(), is_vacated)) {
+        result.blockers.push_back(fmt::format(
+            "vswitch {}: no switch outside site {} can take its remote replica",
+            state_.store.get_full_name(*vswitches_[index]), get_name(sites_, *sites.begin())));
       }
     }
   }
