@@ -23,3 +23,10 @@ The primary appends an empty record every 250 ms. Without it, an idle vswitch's 
 ## Evidence for `recover --site`
 
 No new probes: a switch reaches the site if its last load report lists a peer there that it does not suspect. Remote replicas monitor the members, so the witnesses are in the site that would take over.
+
+## Cost
+
+In the simulator, no packet waits 5 ms while the remote replica's path has an 80 ms round trip and is saturated or cut. The cost on real processes is not established. With `wan-path-cut`'s load and no cut, on a machine that compilers saturated,
+the median delay was 22.0, 21.0 and 528 ms without remote replicas, and 52.4, 36.7 and 19.4 ms with them.
+
+A consolidation at first ignored remote replicas, and filled a switch of the scaled-down `nightly` to 129% of its flows. Plans now count them as a switch's background load, and they leave a switch on standby only after the plan's moves have started.

@@ -320,6 +320,11 @@ class FleetSnapshot {
     }
     vswitch.primary_load = convert_usage(demand);
     vswitch.backup_load = convert_usage(get_backup_demand(demand));
+    // No plan moves these. They leave a switch that is out of service by themselves.
+    for (const proto::Learner& remote : placement.remote_replicas()) {
+      const planner::Index host = intern_host(remote.member().switch_name());
+      fleet_.switches[host].background = fleet_.switches[host].background + vswitch.backup_load;
+    }
 
     const proto::SliceSpec& slice = state_.store.get_slice_of(record).spec();
     vswitch.site_diversity = slice.site_diversity();

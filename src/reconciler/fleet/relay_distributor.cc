@@ -154,7 +154,8 @@ void RelayDistributor::add_changed_tickets(ConnectionId connection, uint64_t pee
   const std::vector<const Relay*> relays = select_relays(session->identity, peer_address);
   uint64_t digest = 0;
   for (const Relay* relay : relays) {
-    digest += load<uint64_t>(relay->secret.data());
+    const auto [low, high] = load<std::array<uint64_t, 2>>(relay->secret.data());
+    digest += compute_rank(low, high);
   }
   if (std::exchange(sent_digests_[connection][peer_address], digest) == digest) {
     return;

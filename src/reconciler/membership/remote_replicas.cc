@@ -6,6 +6,7 @@
 
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/requests/dispatch.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -33,6 +34,15 @@ bool has_reported_copy(const ClusterState& state, const Placement& placement,
          state.has_complete_replica(placement, member);
 }
 
+// Until a consolidation has started all its moves, the room that they need counts as free.
+bool must_leave_switch(const StoreCache& store, const proto::Hello& identity) {
+  return is_cordoned(store, identity) ||
+         (is_on_standby(store, identity) &&
+          std::ranges::none_of(store.get_indexes().running_planned_operation_ids, [&](uint64_t id) {
+            return count_pending_moves(store, *store.find_operation(id)) > 0;
+          }));
+}
+
 // A brief outage of the path costs no copy.
 bool is_switch_unusable(const VSwitchStep& vswitch, const proto::Member& member) {
   const ClusterState& state = vswitch.state;
@@ -40,7 +50,7 @@ bool is_switch_unusable(const VSwitchStep& vswitch, const proto::Member& member)
          (vswitch.step.has_elapsed(state.get_unreachable_since(member),
                                    kUnreachableLearnerTimeout) &&
           !state.is_reachable_only_elsewhere({&member})) ||
-         !is_in_service(state.store, state.get_identity(member.switch_name())) ||
+         must_leave_switch(state.store, state.get_identity(member.switch_name())) ||
          is_in_site_of(state, member.switch_name(), get_primary(vswitch.placement.current()));
 }
 
