@@ -59,14 +59,8 @@ PortRange NatPortAllocator::get_usable_ports(uint8_t protocol) const {
   if (settings_.recovery_port_count == 0) {
     return ports;
   }
-  const Duration timeout =
-      protocol == kProtocolTcp
-          ? std::max({settings_.tcp_opening_timeout, settings_.tcp_established_timeout,
-                      settings_.tcp_closing_timeout})
-      : protocol == kProtocolUdp ? settings_.udp_timeout
-                                 : settings_.icmp_timeout;
   const auto last_ordinary = static_cast<uint16_t>(ports.last - settings_.recovery_port_count);
-  return state_loss_age_ < timeout + settings_.port_hold
+  return state_loss_age_ < settings_.get_recovery_period(protocol)
              ? PortRange{static_cast<uint16_t>(last_ordinary + 1), ports.last}
              : PortRange{ports.first, last_ordinary};
 }

@@ -240,6 +240,14 @@ bool NatSettings::is_exempt(NatEndpoint remote) const {
   });
 }
 
+Duration NatSettings::get_recovery_period(uint8_t protocol) const {
+  if (protocol == kProtocolTcp) {
+    return std::max({tcp_opening_timeout, tcp_established_timeout, tcp_closing_timeout}) +
+           port_hold;
+  }
+  return (protocol == kProtocolUdp ? udp_timeout : icmp_timeout) + port_hold;
+}
+
 ConnectionFilter::Settings NatSettings::make_filter_settings() const {
   // The filter refuses unsolicited packets. Validating the segments of a flow is a firewall's job.
   return {.has_midstream_pickup = true,

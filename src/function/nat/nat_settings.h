@@ -92,6 +92,8 @@ struct NatSettings {
   };
 
   bool is_exempt(NatEndpoint remote) const;
+  // How long after a state loss an unknown mapping of `protocol` may exist or hold its port.
+  Duration get_recovery_period(uint8_t protocol) const;
   // For the filter of IPv6 flows.
   ConnectionFilter::Settings make_filter_settings() const;
 

@@ -4,9 +4,12 @@
 
 #include <algorithm>
 
+#include "function/nat/nat_settings.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/requests/dispatch.h"
+#include "reconciler/sharding/resharding_start.h"
+#include "reconciler/state/endpoint_groups.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -102,20 +105,58 @@ void start_copy(const VSwitchStep& vswitch) {
   vswitch.log_event(fmt::format("switch {} becomes the remote replica", names->back()));
 }
 
-}  // namespace
-
-absl::Status check_remote_replica(const ClusterState& state, const proto::SliceSpec& spec) {
-  if (!spec.remote_replica()) {
-    return absl::OkStatus();
-  }
-  for (const proto::VSwitchSpec& vswitch : spec.vswitches()) {
-    // The copies of two shards could disagree on the owner of a bucket.
-    if (vswitch.sharding().min_shards() != vswitch.sharding().max_shards()) {
-      return absl::InvalidArgumentError(fmt::format(
-          "remote_replica: vswitch {} must have equal min_shards and max_shards", vswitch.name()));
+absl::Status check_recovery_ports_unused(const Step& step, const proto::SliceRecord& slice) {
+  for (const EndpointId id : list_shard_ids(slice)) {
+    const proto::VSwitchRecord& vswitch = *step.store.find_vswitch(id);
+    const double lost_at_s =
+        std::max(vswitch.state_lost_at_s(), vswitch.acknowledged_state_lost_at_s());
+    for (const proto::FunctionSpec& function : step.store.get_config(vswitch).functions()) {
+      NatSettings settings;
+      if (lost_at_s == 0 || !function.has_nat() || parse_nat_settings(function.nat(), settings)) {
+        continue;
+      }
+      const Duration period = std::max({settings.get_recovery_period(kProtocolTcp),
+                                        settings.get_recovery_period(kProtocolUdp),
+                                        settings.get_recovery_period(kProtocolIcmp)});
+      const double remaining_s = lost_at_s + period / 1.0s - step.unix_time_s;
+      if (settings.recovery_port_count != 0 && remaining_s > 0) {
+        return absl::FailedPreconditionError(fmt::format(
+            "remote_replica: after its loss of state, the NAT of {} needs its recovery ports for "
+            "{:.0f} s more; to risk the reuse of lost mappings, first apply recovery_ports: 0",
+            step.store.get_full_name(vswitch), remaining_s));
+      }
     }
   }
-  return state.check_feature_level(kRemoteReplicaLevel, "`remote_replica`");
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status check_remote_replica(const Step& step, const proto::SliceSpec& spec,
+                                  const proto::SliceRecord& previous) {
+  if (!spec.remote_replica()) {
+    return previous.spec().remote_replica() ? check_recovery_ports_unused(step, previous)
+                                            : absl::OkStatus();
+  }
+  // The copies of two shards could disagree on the owner of a bucket, and a new shard would not
+  // know of a state loss.
+  for (const proto::VSwitchSpec& vswitch : spec.vswitches()) {
+    const uint32_t min_count = std::max(vswitch.sharding().min_shards(), 1U);
+    const auto entry = std::ranges::find(previous.vswitches(), vswitch.name(),
+                                         [](const auto& other) { return other.config().name(); });
+    const uint32_t count = entry != previous.vswitches().end()
+                               ? std::max<uint32_t>(entry->shards().members_size(), 1)
+                               : min_count;
+    if (min_count != count || std::max(vswitch.sharding().max_shards(), 1U) != count) {
+      return absl::InvalidArgumentError(
+          fmt::format("remote_replica: vswitch {} cannot split or merge, so its min_shards and "
+                      "max_shards must be {}",
+                      vswitch.name(), count));
+    }
+  }
+  absl::Status status = step.state.check_feature_level(kRemoteReplicaLevel, "`remote_replica`");
+  status.Update(check_no_resharding(step.store, previous));
+  return status;
 }
 
 void maintain_remote_replica(const VSwitchStep& vswitch) {

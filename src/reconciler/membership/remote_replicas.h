@@ -10,8 +10,10 @@
 
 namespace zinnia::reconciler {
 
-// Refuses a slice whose `remote_replica` the cluster cannot provide.
-absl::Status check_remote_replica(const ClusterState& state, const proto::SliceSpec& spec);
+// Refuses a `remote_replica` that the cluster cannot provide, and its removal while a NAT needs its
+// recovery ports. `previous` is empty for a new slice.
+absl::Status check_remote_replica(const Step& step, const proto::SliceSpec& spec,
+                                  const proto::SliceRecord& previous);
 
 // Adds, replaces or removes one. A complete replica stays until its successor is complete.
 void maintain_remote_replica(const VSwitchStep& vswitch);

@@ -207,7 +207,7 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
       std::ranges::any_of(spec.attachments(), &proto::AttachmentSpec::queue_delay_ms)) {
     return status;
   }
-  if (absl::Status status = check_remote_replica(step.state, spec); !status.ok()) {
+  if (absl::Status status = check_remote_replica(step, spec, previous); !status.ok()) {
     return status;
   }
   if (absl::Status status = check_sharding(step.state, spec, previous); !status.ok()) {
