@@ -20,11 +20,11 @@ The lanes must keep each flow in order themselves, by rules N1 to N8 of [the mod
 
 ## What the simulator found
 
-`zinnia-simulator --vxlan-lanes --moves 20` found each of these within 100 seeds. The model has none of them: it moves a flow only from a lane that owns its port, and has no neighbors.
+`zinnia-simulator --vxlan-lanes --moves 20` found each of these within 250 seeds. The model has none of them: it moves a flow only from a lane that owns its port, and has no neighbors.
 
 | Error | Rule now |
 |---|---|
-| A restarted gateway announced before the router had followed its predecessor's death, so flows left and returned within one claim. | A process waits 1.2 s before its first announcement. |
+| A restarted gateway announced before the router had followed its predecessor's death, so flows left and returned within one claim. | A process waits 1.2 s before its first announcement, and drops what arrives in its first second. |
 | Two gateways joined 20 ms apart, and a flow changed lanes twice within one claim. | Planned changes take turns, by the lanes' heartbeats. |
 | A lane kept an idle port while ECMP had it elsewhere. One frame reached the other lane just before its drain, and the next passed it without a claim. I had taken "no aging" as a rule, and this needs no fault. | After each change of a route, lanes give up the ports that stay idle for 150 ms. |
 | My first fix gave up all ports. A crash at that moment delayed the other lanes' flows by 320 to 364 ms. | Active ports stay. |
@@ -32,6 +32,7 @@ The lanes must keep each flow in order themselves, by rules N1 to N8 of [the mod
 | During two drains, a gateway announced again although it had removed one of its lanes. | It returns only if no other gateway announces at all. |
 | A blocked routed output was written under another shard's lease. | It waits for each lease that ended while it had frames. |
 | A frame waited for ARP during a bucket transfer. Its shard's lease ended, and the target's frames passed it. | For 3 s after such a marker, egress needs all leases. |
+| A lane restarted in place while waiting frames were on their way to it. | The sender repeats them on the new channel. |
 | An ARP reply reached a gateway that was restarting in place, and cost 0.5 s. | A lane repeats its requests when a channel opens. |
 
 ## Not done

@@ -104,7 +104,10 @@ void AnycastRoute::set_announced(EndpointId attachment_id, bool is_announced, Ti
 }
 
 Time AnycastRoute::run(Time now) {
-  change_time_ = std::exchange(may_have_predecessor_, false) ? now : change_time_;
+  if (std::exchange(may_have_predecessor_, false)) {
+    change_time_ = now;
+    inheritance_end_ = now + kRouteConvergenceTime;
+  }
   std::vector<RouteVote> votes;
   EndpointId open_attachment_id = 0;
   intent_ = Intent::kWithdraw;

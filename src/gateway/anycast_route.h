@@ -64,6 +64,8 @@ class AnycastRoute {
   proto::LanePresence::RouteState get_state(Time now) const;
   Time get_converged_change(Time now) const;
 
+  // Frames may arrive by a dead predecessor's route, whose changes the other lanes do not hear of.
+  bool may_be_inherited(Time now) const { return now < inheritance_end_; }
   void record_ingress(Time now) { ingress_time_ = now; }
   // From when on the underlay has followed a planned withdrawal, or kNever.
   Time get_silence_time() const;
@@ -76,6 +78,7 @@ class AnycastRoute {
   const Address gateway_;
   PortHost& host_;
   bool may_have_predecessor_;
+  Time inheritance_end_ = Time::min();
   bool has_announced_ = false;
   std::map<EndpointId, Voter> voters_;
   RouteVote::Intent intent_ = RouteVote::Intent::kKeep;

@@ -144,19 +144,25 @@ bool SharedTenantState::pass_frames(size_t index, uint32_t map_version,
     item.mutable_frames()->set_map_version(map_version);
     peers_.send_item(lane_id, item);
     peers_.await_delivery();
+    sent_frames_[{index, lane_id}] = {active_sessions.at(lane_id), std::move(item)};
   }
   return true;
 }
 
+void SharedTenantState::forget_sent_frames(size_t index) {
+  std::erase_if(sent_frames_, [&](const auto& entry) { return entry.first.first == index; });
+}
+
 void SharedTenantState::adopt_frames(size_t index, uint32_t map_version) {
-  const auto end = passed_records_.upper_bound({index, map_version});
-  for (auto entry = passed_records_.lower_bound({index, 0}); entry != end;
+  const auto end = passed_records_.upper_bound({index, map_version, UINT64_MAX});
+  for (auto entry = passed_records_.lower_bound({index, 0, 0}); entry != end;
        entry = passed_records_.erase(entry)) {
     append_bytes(parked_records_[index], entry->second);
   }
 }
 
 void SharedTenantState::drop_frames() {
+  sent_frames_.clear();
   size_t frame_count = 0;
   for (size_t index = 0; index < parked_records_.size(); ++index) {
     park_frames(index);
@@ -181,6 +187,13 @@ void SharedTenantState::open_channel(EndpointId lane_id) {
     neighbor.clear_waiting_records();
   }
   peers_.send_item(lane_id, build_item(saved));
+  for (size_t index = 0; index < links_.size(); ++index) {
+    if (const auto sent = sent_frames_.find({index, lane_id});
+        sent != sent_frames_.end() && peers_.admits_channel(index, lane_id) &&
+        peers_.admits_session(index, lane_id, sent->second.first)) {
+      peers_.send_item(lane_id, sent->second.second);
+    }
+  }
 }
 
 void SharedTenantState::handle_binding(const proto::LaneItem::Binding& binding, Time now) {
@@ -203,7 +216,8 @@ void SharedTenantState::handle_item(EndpointId lane_id, const proto::LaneItem& i
     // The sender's eviction has released later frames. A new lane may have no map yet.
     if (index < links_.size() &&
         (peers_.admits_channel(index, lane_id) || peers_.get_lane_map(index).empty())) {
-      append_bytes(passed_records_[{index, item.frames().map_version()}], records);
+      passed_records_[{index, item.frames().map_version(), lane_id}].assign(records.begin(),
+                                                                            records.end());
     } else {
       port_.drops.count_drop(proto::DROP_REASON_LINK_RESET, count_records(records));
     }

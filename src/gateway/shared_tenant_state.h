@@ -46,6 +46,8 @@ class SharedTenantState {
   // At a MapMarker, passes the shard's waiting frames to the lanes that its map selects. Returns
   // false while one of those has no channel.
   bool pass_frames(size_t index, uint32_t map_version, const LanePeers::Sessions& active_sessions);
+  // The recipients have acknowledged those frames.
+  void forget_sent_frames(size_t index);
   // Parks the frames that other lanes have passed on at the markers up to `map_version`.
   void adopt_frames(size_t index, uint32_t map_version);
   void drop_frames();
@@ -67,8 +69,10 @@ class SharedTenantState {
   // The entries of `codec_` that the other lanes have been sent.
   std::map<uint32_t, uint32_t> shared_path_mtus_;
   std::array<ByteVector, kMaxGroupSize> parked_records_;
-  // By link index and map version.
-  std::map<std::pair<size_t, uint32_t>, ByteVector> passed_records_;
+  // By link index, map version and sender.
+  std::map<std::tuple<size_t, uint32_t, EndpointId>, ByteVector> passed_records_;
+  // By link index and recipient, with its session. A new channel to that session repeats them.
+  std::map<std::pair<size_t, EndpointId>, std::pair<uint32_t, proto::LaneItem>> sent_frames_;
 };
 
 }  // namespace zinnia

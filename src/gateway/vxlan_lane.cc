@@ -68,6 +68,7 @@ void VxlanLane::reset_link_state(size_t index) {
   link_states_.resize(std::max(link_states_.size(), index + 1));
   link_states_[index] = {};
   tenant_state_.adopt_frames(index, UINT32_MAX);
+  tenant_state_.forget_sent_frames(index);
   peers_.set_lane_map(index, {});
   if (claims_ != nullptr) {
     claims_->handle_link_reset(index, is_new_shard);
@@ -164,6 +165,7 @@ Time VxlanLane::advance_marker(size_t index, Time now) {
     return link.arrival_end;
   }
   link.marker_stage = MarkerStage::kConfirmed;
+  tenant_state_.forget_sent_frames(index);
   confirm_marker(shard);
   return kNever;
 }
@@ -231,7 +233,7 @@ bool VxlanLane::accept_ingress(Time now) {
     enforce_leases(now);
     claims_->set_rank(get_rank(now));
   }
-  return is_started();
+  return is_started() && !route_->may_be_inherited(now);
 }
 
 void VxlanLane::handle_message(const proto::GatewayMessage& message, Time now) {

@@ -38,7 +38,8 @@ void publish_lanes(TestFabric& fabric, uint64_t version, bool is_draining) {
   for (const size_t node : {1, 2, 3}) {
     fabric.inject_control_message(node, message);
   }
-  proto::AttachmentUpdate& update = *message.add_attachments() = parse_text<proto::AttachmentUpdate>(R"(
+  proto::AttachmentUpdate& update = *message.add_attachments() =
+      parse_text<proto::AttachmentUpdate>(R"(
       limits { packets_per_s: 500 }
       spec { site: "edge" all_active: true addresses: "192.0.2.254/24"
              mac_address: "02:00:00:00:00:01"
@@ -82,7 +83,8 @@ class LaneMessageEditor {
  private:
   std::string take_step(int action) {
     seen_actions_.insert(action);
-    const auto step = std::ranges::find(steps_, action, [](const Step& other) { return other.control % kActionCount; });
+    const auto step = std::ranges::find(
+        steps_, action, [](const Step& other) { return other.control % kActionCount; });
     if (step == steps_.end()) {
       return "";
     }
@@ -96,7 +98,8 @@ class LaneMessageEditor {
     segment.ParseFromString(message.lane_segment());
     uint64_t& inserted_size = inserted_sizes_[message.origin()];
     segment.set_offset(segment.offset() + inserted_size);
-    segment.set_acknowledged_offset(segment.acknowledged_offset() - inserted_sizes_[message.destination()]);
+    segment.set_acknowledged_offset(segment.acknowledged_offset() -
+                                    inserted_sizes_[message.destination()]);
     if (segment.content().empty()) {
       ByteVector record;
       if (const std::string item = take_step(kItem); !item.empty()) {
@@ -124,14 +127,16 @@ void run_input(Bytes input) {
     packet_count += load_be16(&frame[12]) == 0x0800 ? 1 : 0;
   };
   publish_lanes(fabric, 2, false);
-  fabric.run_for(100ms);
+  fabric.run_for(1100ms);
   fabric.filter = [&](size_t, size_t to, Bytes datagram) {
-    inject_edited_messages(fabric, to, datagram, std::bind_front(&LaneMessageEditor::edit_message, &editor));
+    inject_edited_messages(fabric, to, datagram,
+                           std::bind_front(&LaneMessageEditor::edit_message, &editor));
     return false;
   };
   ByteVector frame = build_frame({});
   store(frame.data(), kGatewayMac);
-  const ByteVector arp_reply = make_neighbor_frame({false, {0xc0000201}, {2, 0, 0, 0, 0, 2}, {0xc00002fe}}, kGatewayMac);
+  const ByteVector arp_reply =
+      make_neighbor_frame({false, {0xc0000201}, {2, 0, 0, 0, 0, 2}, {0xc00002fe}}, kGatewayMac);
   constexpr size_t kFrameCount = 30;
   fabric.packet_interval = 10ms;
   for (size_t index = 0; index <= kFrameCount; ++index) {
@@ -147,7 +152,8 @@ void run_input(Bytes input) {
   }
   fabric.packet_interval = kNever;
   fabric.run_for(100ms);
-  check_invariant(!input.empty() || (editor.count_seen_actions() == kActionCount && packet_count == fabric.sent_count + kFrameCount),
+  check_invariant(!input.empty() || (editor.count_seen_actions() == kActionCount &&
+                                     packet_count == fabric.sent_count + kFrameCount),
                   "every kind of message is sent, and every packet arrives");
 }
 
@@ -157,24 +163,39 @@ std::vector<ByteVector> make_seeds() {
     append_step(seeds.emplace_back(), action, view_string(message.SerializeAsString()));
   };
   for (const std::string ending : {"", "has_ended: true"}) {
-    add_seed(kReport, parse_text<proto::GatewayMessage>(
-        "lane_report { session: 2 confirmed_version: 9 vswitch_generation: 1 group_version: 9 "
-        "poll_time_ns: 1 lease { requested_at_ns: -1 } lost_sessions { lane_id: 105 session: 1 } " + ending + "}"));
+    add_seed(
+        kReport,
+        parse_text<proto::GatewayMessage>(
+            "lane_report { session: 2 confirmed_version: 9 vswitch_generation: 1 group_version: 9 "
+            "poll_time_ns: 1 lease { requested_at_ns: -1 } lost_sessions { lane_id: 105 session: 1 "
+            "} " +
+            ending + "}"));
   }
   // A message of another kind in between removes the lease, as in the report of a stream lane.
-  append_step(seeds.emplace_back(), kReport, view_string(
-      parse_text<proto::GatewayMessage>("lane_usage {}").SerializeAsString() +
-      parse_text<proto::GatewayMessage>("lane_report { session: 1 lost_sessions { lane_id: 105 session: 1 } }").SerializeAsString()));
+  append_step(
+      seeds.emplace_back(), kReport,
+      view_string(parse_text<proto::GatewayMessage>("lane_usage {}").SerializeAsString() +
+                  parse_text<proto::GatewayMessage>(
+                      "lane_report { session: 1 lost_sessions { lane_id: 105 session: 1 } }")
+                      .SerializeAsString()));
   add_seed(kAssignment, parse_text<proto::GatewayMessage>(
-      "lane_assignment { map_version: 9 released_version: 9 poll_time_ns: 1 "
-      "lease { requested_at_ns: -1 duration_us: 4000000000 } "
-      "lanes { lane_id: 7 session: 1 state: STATE_ACTIVE } lanes { lane_id: 104 session: 1 } }"));
-  add_seed(kUsage, parse_text<proto::GatewayMessage>("lane_usage { packet_count: 18446744073709551615 byte_count: 18446744073709551615 }"));
-  add_seed(kSegment, parse_text<proto::LaneSegment>("session: 1 epoch: 2 peer_epoch: 1 serial: 999 needs_relay: true presence { lease_mask: 3 keeps_route: true }"));
-  add_seed(kSegment, parse_text<proto::LaneSegment>(R"(content: "\0\0\0\2\n\0" acknowledged_offset: 99)"));
-  for (const char* text : {"claim { number: 99 rank: RANK_JOINING ports: [0, 1, 70000] }",
-                           "answer { number: 2 vswitch_id: 1 }",
-                           R"(binding { address: "\300\0\2\1" mac_address: "abcdef" may_create: true })"}) {
+                            "lane_assignment { map_version: 9 released_version: 9 poll_time_ns: 1 "
+                            "lease { requested_at_ns: -1 duration_us: 4000000000 } "
+                            "lanes { lane_id: 7 session: 1 state: STATE_ACTIVE } lanes { lane_id: "
+                            "104 session: 1 } }"));
+  add_seed(
+      kUsage,
+      parse_text<proto::GatewayMessage>(
+          "lane_usage { packet_count: 18446744073709551615 byte_count: 18446744073709551615 }"));
+  add_seed(kSegment, parse_text<proto::LaneSegment>(
+                         "session: 1 epoch: 2 peer_epoch: 1 serial: 999 needs_relay: true presence "
+                         "{ lease_mask: 3 keeps_route: true }"));
+  add_seed(kSegment,
+           parse_text<proto::LaneSegment>(R"(content: "\0\0\0\2\n\0" acknowledged_offset: 99)"));
+  for (const char* text :
+       {"claim { number: 99 rank: RANK_JOINING ports: [0, 1, 70000] }",
+        "answer { number: 2 vswitch_id: 1 }",
+        R"(binding { address: "\300\0\2\1" mac_address: "abcdef" may_create: true })"}) {
     add_seed(kItem, parse_text<proto::LaneItem>(text));
   }
   proto::LaneItem item;
