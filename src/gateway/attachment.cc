@@ -1,8 +1,8 @@
 #include "gateway/attachment.h"
 
 #include "gateway/attachment_role.h"
-#include "link/move_meter.h"
 #include "gateway/vxlan_lane.h"
+#include "link/move_meter.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia {
@@ -142,7 +142,9 @@ const proto::EndpointGroup& Attachment::get_shards() const {
 }
 
 void Attachment::update_links() {
-  flush_scheduled_ingress();
+  if (!ingress_queues_.empty() && !links_.keeps_links(build_link_end(), get_shards())) {
+    flush_scheduled_ingress();
+  }
   is_report_due_ = true;
   links_.update_links(build_link_end(), get_shards(), limits_);
   if (lane_ != nullptr) {

@@ -32,6 +32,17 @@ size_t AttachmentLinks::find_index(EndpointId peer_id) const {
          links_.begin();
 }
 
+bool AttachmentLinks::keeps_links(const LinkEnd& port, const proto::EndpointGroup& shards) const {
+  return shards.version() == shard_map_version_ && !shards.has_transfer() &&
+         std::ranges::equal(
+             list_ends(port, shards), links_, [&](const LinkEnd& end, const auto& link) {
+               const LinkEnd& former = link->get_end();
+               return former.link_id == end.link_id && former.peer_id == end.peer_id &&
+                      former.generation == end.generation &&
+                      !former.is_reset_by(slice_.forwarding.get_location(end.peer_id).generation);
+             });
+}
+
 void AttachmentLinks::update_links(const LinkEnd& port, const proto::EndpointGroup& shards,
                                    const proto::SliceLimits& limits) {
   LinkPorts former_links = std::exchange(links_, {});

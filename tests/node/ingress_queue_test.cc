@@ -1,5 +1,7 @@
 // AttachmentSpec.queue_delay_ms, in front of an egress that carries 200 Mbit/s.
 
+#include <gtest/gtest.h>
+
 #include "node/test_fabric.h"
 #include "packet/frame_builder.h"
 #include "packet/traffic_class.h"
@@ -230,6 +232,22 @@ TEST_F(IngressQueueTest, PriorityFramesPassAFloodAfterAPause) {
   EXPECT_GT(count_lost_frames(), 0);
   EXPECT_EQ(flows[0].delivered_count, flows[0].send_times.size());
   EXPECT_LT(std::ranges::max(flows[0].delays) / 1ms, 400);
+}
+
+TEST_F(IngressQueueTest, PriorityFramesPassAFloodDuringAMove) {
+  start_fabric();
+  flows = {{.frames_per_tick = 3, .traffic_class = kExpeditedForwarding}, {.frames_per_tick = 20}};
+  run_traffic(2s);
+  // The copy continues beside the traffic.
+  fabric.step_timeout = {};
+  fabric.copy_state({4, 2, 3});
+  measure_traffic(1s);
+  fabric.arm_move();
+  run_traffic(2s);
+  EXPECT_EQ(fabric.get_status(4).role(), proto::ReplicaStatus::ROLE_PRIMARY);
+  EXPECT_LT(std::ranges::max(flows[0].delays) / 1ms, 100);
+  EXPECT_GT(count_lost_frames(), 0);
+  EXPECT_EQ(flows[0].delivered_count, flows[0].send_times.size());
 }
 
 // The backlog of this pause exceeds what the ingress queue holds, and waits in the link.
