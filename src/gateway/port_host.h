@@ -105,12 +105,16 @@ class PortHost {
   // of the sender's move that have reached this gateway.
   virtual EchoState ping_remote(EndpointId /*id*/, EchoSender /*sender*/) { return {}; }
 
-  // These three are for the open port of a VXLAN lane. The route belongs to the port's address, so
+  // These four are for the open port of a VXLAN lane. The route belongs to the port's address, so
   // the latest call for any port of that address applies. An announcement expires unless the call
   // is repeated within kAddressLifetime.
   virtual void set_anycast_route(EndpointId /*id*/, bool /*is_announced*/) {}
   // Whether Node::handle_ingress() has got every datagram that reached the machine before `time`.
   virtual bool has_read_ingress(EndpointId /*id*/, Time /*time*/) { return true; }
+  // The lane holds every shard's lease. Its port drops an accepted frame that it has not sent
+  // within kMaxGatewayStall of the write or of this call, because an eviction may then have
+  // happened.
+  virtual void renew_egress_lease(EndpointId /*id*/) {}
   // Whether every written frame has left the machine.
   virtual bool is_egress_flushed(EndpointId /*id*/) { return true; }
 

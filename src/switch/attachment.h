@@ -63,6 +63,7 @@ class AttachmentPort {
   // See the methods of PortHost with these names.
   virtual void set_anycast_route(bool /*is_announced*/) {}
   virtual bool has_read_ingress(Time /*time*/) { return true; }
+  virtual void renew_egress_lease() {}
   virtual bool is_egress_flushed() const { return true; }
   virtual PortState get_state() const { return {}; }
 };
@@ -137,6 +138,8 @@ class AttachmentContext {
   // See SwitchOptions.
   std::optional<uint8_t> vxlan_dscp;
   std::function<FeatureLevel()> get_feature_level = [] { return kMaxFeatureLevel; };
+  // The time with which the node checks its leases. It lags after a pause.
+  std::function<Time()> get_node_time = [] { return read_clock(); };
   // Scratch space, valid within one handler or one write.
   ByteVector buffer = ByteVector(kAttachmentBufferSize);
   ByteVector records;

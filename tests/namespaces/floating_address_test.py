@@ -29,6 +29,7 @@ class SharedSegmentFixture(floating_test_base.FloatingTest):
 
 class SharedSegmentTest(SharedSegmentFixture):
     def test_moves_lose_nothing_and_connections_survive_takeovers(self):
+        self.create_segment()
         self.start_cluster()
         self.check_moves_and_takeovers()
 
