@@ -45,6 +45,7 @@ Time BatchProcessor::process_turn(Time now) {
   guarded_time_limit_ = context_.slice.local.guard->get_guarded_time() + kFunctionTimePerTurn;
   output_byte_limit_ = traffic_.bytes_out + kOutputBytesPerTurn;
   const UndoLog::Mark mark = log_.get_state().get_store().get_undo_mark();
+  const uint64_t packet_count = traffic_.packets_in;
   const bool is_paused = transfer_ != nullptr && transfer_->is_paused();
   if (log_.get_state().can_process_input()) {
     if (!is_paused) {
@@ -61,7 +62,9 @@ Time BatchProcessor::process_turn(Time now) {
   }
   Time deadline = settlement_deadline;
   if (transfer_ != nullptr) [[unlikely]] {
-    if (const Bytes record = transfer_->finish_turn(mark, now); !record.empty()) {
+    if (const Bytes record = transfer_->finish_turn(
+            mark, has_more_input ? traffic_.packets_in - packet_count : 0, now);
+        !record.empty()) {
       queue_transfer_record(record, {now, now});
     }
     deadline = std::min(deadline, transfer_->get_turn_deadline());

@@ -13,9 +13,17 @@ namespace {
 using proto::BucketTransfer;
 
 // Packets wait for about 0.1 ms behind one step of a scan or an erasure.
-constexpr size_t kEntriesPerTurn = 1024;
-// They wait behind the scan in the link too, and at the target.
-constexpr uint64_t kMaxScanBacklog = uint64_t{128} << 10;
+constexpr size_t kEntriesPerStep = 1024;
+// A turn has one step, so a source that keeps up with its input spends only its idle time. One that
+// has not for this long is saturated, and the transfer is what relieves it.
+constexpr Duration kMinSaturationDuration = 500ms;
+// It adds a step for this many packets. It pays for the changes until the cut-over, so a short scan
+// costs it least.
+constexpr uint64_t kPacketsPerScanStep = 64;
+constexpr uint64_t kPacketsPerErasureStep = 512;
+// Packets wait behind the scan in the link too, and at the target. The changes do not count,
+// because those of a busy source alone would exceed it.
+constexpr uint64_t kMaxScanBacklog = uint64_t{1} << 20;
 // The changes that may wait for an unavailable target.
 constexpr uint64_t kMaxCopyBacklog = uint64_t{64} << 20;
 // Each change of the status causes a report.
@@ -59,6 +67,13 @@ void TransferAgent::follow_checkpoint(uint32_t link_index) {
   }
   peer_stage_ = State::STAGE_IDLE;
   cursor_ = {};
+  is_first_scan_ = false;
+  if (is_source() && get_stage() == State::STAGE_COPYING) {
+    const auto cursor = log_.get_state().get_pipeline().get_copier().resume_scan();
+    is_first_scan_ = cursor.has_value();
+    cursor_ = cursor.value_or(cursor_);
+  }
+  backlog_begin_ = kNever;
   is_cursor_at_end_ = false;
   gate_.reset_pause();
   // A predecessor may have forwarded anything in the link. No sender may use the target before that
@@ -90,7 +105,8 @@ bool TransferAgent::is_erasing() const {
 
 bool TransferAgent::may_scan() const {
   return is_source() && get_stage() == State::STAGE_COPYING && !is_cursor_at_end_ &&
-         get_sender().count_uncommitted_bytes() < kMaxScanBacklog;
+         (scan_records_.empty() ||
+          scanned_byte_count_ - scan_records_.front().scanned_byte_count < kMaxScanBacklog);
 }
 
 SteeringRanges TransferAgent::list_steering_exceptions() const {
@@ -142,7 +158,9 @@ TransferStage TransferAgent::select_source_stage() {
   }
   switch (stage) {
     case State::STAGE_IDLE:
-      return transfer_.phase() == BucketTransfer::PHASE_PREPARING ? stage : State::STAGE_COPYING;
+      return transfer_.phase() == BucketTransfer::PHASE_PREPARING || !is_cursor_at_end_
+                 ? stage
+                 : State::STAGE_COPYING;
     case State::STAGE_COPYING:
       return is_cursor_at_end_ ? State::STAGE_COPIED : stage;
     case State::STAGE_CUT_OVER:
@@ -300,11 +318,27 @@ bool TransferAgent::accept_entries(Bytes record, Time send_clock, Time now) {
   return refusal_.empty() || is_residue;
 }
 
-void TransferAgent::scan_entries(Time now) {
+void TransferAgent::erase_entries(uint64_t step_count) {
+  ReplicaState& state = log_.get_state();
+  EntryCopier& copier = state.get_pipeline().get_copier();
+  has_residue_ =
+      has_residue_ && is_source() && !state.owns_buckets() && !copier.take_residue(record_);
+  for (; step_count > 0 && !has_residue_ && !is_cursor_at_end_; --step_count) {
+    is_cursor_at_end_ = copier.erase_entries(buckets_, cursor_, kEntriesPerStep);
+  }
+}
+
+void TransferAgent::scan_entries(uint64_t step_count, Time now) {
+  EntryCopier& copier = log_.get_state().get_pipeline().get_copier();
   const size_t former_size = record_.size();
-  is_cursor_at_end_ = log_.get_state().get_pipeline().get_copier().copy_entries(
-      buckets_, cursor_, kEntriesPerTurn, record_);
+  for (; step_count > 0 && !is_cursor_at_end_ && record_.size() - former_size < kMaxScanBacklog / 4;
+       --step_count) {
+    is_cursor_at_end_ = copier.copy_entries(buckets_, cursor_, kEntriesPerStep, record_);
+  }
   const uint64_t byte_count = record_.size() - former_size;
+  if (byte_count != 0) {
+    scan_records_.push_back({get_sender().get_cursor() + record_.size(), scanned_byte_count_});
+  }
   if (scanned_byte_count_ % kProgressUnit + byte_count >= kProgressUnit) {
     context_.control_task.wake();
   }
@@ -314,7 +348,7 @@ void TransferAgent::scan_entries(Time now) {
   }
 }
 
-Bytes TransferAgent::finish_turn(UndoLog::Mark mark, Time now) {
+Bytes TransferAgent::finish_turn(UndoLog::Mark mark, uint64_t backlog_packet_count, Time now) {
   ReplicaState& state = log_.get_state();
   EntryCopier& copier = state.get_pipeline().get_copier();
   record_.resize(sizeof(SiblingEntriesHeader));
@@ -322,15 +356,24 @@ Bytes TransferAgent::finish_turn(UndoLog::Mark mark, Time now) {
                                              .config_version = state.get_config().version(),
                                              .clock_ns = state.get_clock(now).count()});
   if (is_source() && is_copy_stage(get_stage())) {
-    copier.copy_changes(buckets_, mark, record_);
+    const EntryCopier::Cursor* scan = is_first_scan_ && !is_cursor_at_end_ ? &cursor_ : nullptr;
+    copier.copy_changes(buckets_, mark, record_, scan);
   }
   has_erased_ = is_erasing();
-  if (may_scan() && now >= next_scan_time_) {
-    scan_entries(now);
+  while (!scan_records_.empty() &&
+         scan_records_.front().link_offset <= get_sender().get_peer_committed()) {
+    scan_records_.pop_front();
+  }
+  backlog_begin_ = backlog_packet_count != 0 ? std::min(backlog_begin_, now) : kNever;
+  const uint64_t packet_count =
+      backlog_begin_ <= now - kMinSaturationDuration ? backlog_packet_count : 0;
+  if (is_source() && get_stage() == State::STAGE_IDLE) {
+    copier.reset_scan();
+    is_cursor_at_end_ = true;
+  } else if (may_scan() && now >= next_scan_time_) {
+    scan_entries(1 + packet_count / kPacketsPerScanStep, now);
   } else if (is_erasing()) {
-    has_residue_ =
-        has_residue_ && is_source() && !state.owns_buckets() && !copier.take_residue(record_);
-    is_cursor_at_end_ = !has_residue_ && copier.erase_entries(buckets_, cursor_, kEntriesPerTurn);
+    erase_entries(1 + packet_count / kPacketsPerErasureStep);
   }
   return record_.size() > sizeof(SiblingEntriesHeader) ? Bytes(record_) : Bytes();
 }

@@ -8,8 +8,8 @@
 
 namespace zinnia {
 
-// What the primary of a bucket transfer's source or target does. Only the stage is logged: a
-// successor repeats the scan or the erasure, which is harmless.
+// What the primary of a bucket transfer's source or target does. A successor continues from the
+// logged stage and position of the scan, and repeats an erasure.
 class TransferAgent {
  public:
   // What the owner knows about the outputs of the source.
@@ -57,8 +57,9 @@ class TransferAgent {
   bool accept_stage_record(Bytes record);
   bool accept_entries(Bytes record, Time send_clock, Time now);
   // Does a bounded part of the scan or the erasure. `mark` precedes the turn's changes. Returns a
-  // record for the other end, which may be empty.
-  Bytes finish_turn(UndoLog::Mark mark, Time now);
+  // record for the other end, which may be empty. `backlog_packet_count` is the number of the
+  // turn's packets if it has left input unread, and otherwise zero.
+  Bytes finish_turn(UndoLog::Mark mark, uint64_t backlog_packet_count, Time now);
   // When finish_turn() has more to do without any message.
   Time get_turn_deadline() const;
 
@@ -75,6 +76,12 @@ class TransferAgent {
     // Precedes the record.
     uint64_t log_position;
     uint64_t link_offset;
+  };
+
+  struct ScanRecord {
+    uint64_t link_offset;
+    // Of all earlier ones.
+    uint64_t scanned_byte_count;
   };
 
   bool is_source() const { return role_ == TransferRole::kSource; }
@@ -97,7 +104,8 @@ class TransferAgent {
   TransferStage select_source_stage();
   TransferStage select_target_stage();
   State build_state(TransferStage stage, Time now) const;
-  void scan_entries(Time now);
+  void scan_entries(uint64_t step_count, Time now);
+  void erase_entries(uint64_t step_count);
 
   const VSwitchContext& context_;
   ReplicaLog& log_;
@@ -121,6 +129,12 @@ class TransferAgent {
   bool has_erased_ = false;
   bool has_residue_ = true;
   uint64_t scanned_byte_count_ = 0;
+  // Those that the target has not committed.
+  std::deque<ScanRecord> scan_records_;
+  // Since when every turn has left input unread.
+  Time backlog_begin_ = kNever;
+  // The target has nothing from beyond `cursor_`.
+  bool is_first_scan_ = false;
   Time next_scan_time_ = Time::min();
   std::string refusal_;
   CutOverGate gate_;

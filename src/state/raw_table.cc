@@ -87,6 +87,22 @@ Slot RawTable::find_slot(const uint8_t* key) const {
   });
 }
 
+void RawTable::prefetch_keys(std::span<const uint8_t* const> keys) const {
+  if (get_entry_count() == 0) {
+    return;
+  }
+  std::array<uint32_t, kMaxPrefetchCount> buffer;
+  const std::span hashes = std::span(buffer).first(keys.size());
+  std::ranges::transform(keys, hashes.begin(), [&](const uint8_t* key) { return hash_entry(key); });
+  storage_->index.prefetch_chains(hashes);
+  for (const uint32_t hash : hashes) {
+    if (const Slot slot = storage_->index.find_slot(hash, [](Slot) { return true; });
+        slot != kNoSlot) {
+      prefetch_entry(storage_->slots.get_entry(slot), entry_size_);
+    }
+  }
+}
+
 bool RawTable::write_entry(const uint8_t* entry) {
   Slot slot = find_slot(entry);
   if (slot != kNoSlot) {

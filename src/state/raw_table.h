@@ -83,6 +83,9 @@ class RawTable {
   Slot find_slot(const uint8_t* key) const;
   bool write_entry(const uint8_t* entry);
   void erase_key(const uint8_t* key);
+  // Starts loading what those three read for at most kMaxPrefetchCount `keys`.
+  static constexpr size_t kMaxPrefetchCount = 32;
+  void prefetch_keys(std::span<const uint8_t* const> keys) const;
   // Runs the expiry handler and erases the slot.
   void expire_slot(Slot slot, uint32_t hash, Tick now);
   // The same, except that a flow's entry stays if the watermark has not reached its deadline.

@@ -31,7 +31,7 @@ class PipelineTransfer {
     ByteVector records;
     bool is_at_end = false;
     if (phase_ == Phase::kCopying) {
-      copier.copy_changes(buckets_, mark_, records);
+      copier.copy_changes(buckets_, mark_, records, &cursor_);
       is_at_end = copier.copy_entries(buckets_, cursor_, max_count, records);
     } else if (phase_ == Phase::kDiscarding) {
       is_at_end = target_.pipeline.get_copier().erase_entries(buckets_, cursor_, max_count);

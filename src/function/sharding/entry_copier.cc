@@ -1,5 +1,7 @@
 #include "function/sharding/entry_copier.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 #include "function/function.h"
@@ -7,6 +9,12 @@
 
 namespace zinnia {
 namespace {
+
+// No table has this ID. Its count is nonzero once a scan has met a steering exception, of which
+// a successor would not know.
+constexpr TableId kExceptionFlagId = {0, UINT8_MAX};
+// Of one write in the undo log.
+constexpr size_t kTypicalImageSize = 40;
 
 const uint8_t* get_entry(const RawTable& table, Slot slot) {
   return table.get_storage().slots.get_entry(slot);
@@ -27,23 +35,30 @@ struct SlotChange {
   Slot slot;
   // The entry before the first write, or null if the slot was free.
   const uint8_t* former;
-  // Lower for an earlier write.
-  ptrdiff_t order;
 };
 
-// Returns one element for each slot.
-std::vector<SlotChange> list_changes(const UndoLog& log, UndoLog::Mark mark) {
-  std::vector<SlotChange> changes;
+bool is_scanned(const EntryCopier::Cursor* scan, TableId table, Slot slot) {
+  return scan == nullptr || std::pair(table, slot) < std::pair(scan->table, scan->slot);
+}
+
+// Returns one element for each slot that `scan` has passed.
+std::vector<SlotChange> list_changes(const UndoLog& log, UndoLog::Mark mark,
+                                     const EntryCopier::Cursor* scan) {
+  std::map<TableId, std::vector<SlotChange>> changes_by_table;
+  absl::flat_hash_map<std::pair<const RawTable*, Slot>, size_t> indexes;
+  indexes.reserve((log.get_mark() - mark) / kTypicalImageSize);
   log.visit_slots(mark, [&](const RawTable& table, Slot slot, const uint8_t* former) {
-    changes.push_back({&table, slot, former, -std::ssize(changes)});
+    if (!is_scanned(scan, table.get_id(), slot)) {
+      return;
+    }
+    std::vector<SlotChange>& table_changes = changes_by_table[table.get_id()];
+    const auto [entry, is_new] = indexes.try_emplace({&table, slot}, table_changes.size());
+    (is_new ? table_changes.emplace_back() : table_changes[entry->second]) = {&table, slot, former};
   });
-  const auto get_position = [](const SlotChange& change) {
-    return std::pair(change.table->get_id(), change.slot);
-  };
-  std::ranges::sort(changes, {}, [&](const SlotChange& change) {
-    return std::pair(get_position(change), change.order);
-  });
-  changes.erase(std::ranges::unique(changes, {}, get_position).begin(), changes.end());
+  std::vector<SlotChange> changes;
+  for (const auto& [id, table_changes] : changes_by_table) {
+    changes.insert(changes.end(), table_changes.begin(), table_changes.end());
+  }
   return changes;
 }
 
@@ -144,6 +159,7 @@ std::optional<Bucket> EntryCopier::copy_entry(const BucketSet& buckets, const Ra
     if (buckets[paired] != is_selected &&
         steering_exceptions_.size() <= kMaxSteeringExceptionCount) {
       steering_exceptions_[load_be32(addresses->bytes.data())] = paired;
+      has_new_exception_ = true;
     }
   }
   if (is_selected || std::holds_alternative<CommonScope>(scope)) {
@@ -155,10 +171,30 @@ std::optional<Bucket> EntryCopier::copy_entry(const BucketSet& buckets, const Ra
   return is_selected ? bucket : std::nullopt;
 }
 
+std::optional<EntryCopier::Cursor> EntryCopier::resume_scan() {
+  steering_exceptions_.clear();
+  if (counts_.get_count(kExceptionFlagId).entry_count != 0) {
+    return std::nullopt;
+  }
+  Cursor cursor;
+  counts_.visit_counts([&](TableId table, const TransitCounts::Count& count) {
+    cursor.selected_count += count.entry_count;
+    if (count.end_slot != 0 && table >= cursor.table) {
+      cursor.table = table;
+      cursor.slot = count.end_slot;
+    }
+  });
+  return cursor;
+}
+
 bool EntryCopier::copy_entries(const BucketSet& buckets, Cursor& cursor, size_t max_count,
                                ByteVector& output) {
   if (cursor.table == TableId{} && cursor.slot == 0) {
+    const TransitCounts::Count flag = counts_.get_count(kExceptionFlagId);
     counts_.erase_counts();
+    if (flag.entry_count != 0) {
+      counts_.set_count(kExceptionFlagId, flag);
+    }
     steering_exceptions_.clear();
   }
   TransitCounts::Count step;
@@ -171,6 +207,7 @@ bool EntryCopier::copy_entries(const BucketSet& buckets, Cursor& cursor, size_t 
   if (table == nullptr) {
     return true;
   }
+  write_counts();
   cursor.selected_count += step.entry_count;
   const TransitCounts::Count former = counts_.get_count(table->get_id());
   counts_.set_count(table->get_id(), {former.entry_count + step.entry_count,
@@ -179,33 +216,53 @@ bool EntryCopier::copy_entries(const BucketSet& buckets, Cursor& cursor, size_t 
   return false;
 }
 
-void EntryCopier::copy_changes(const BucketSet& buckets, UndoLog::Mark mark, ByteVector& output) {
-  // A write of the counts would move the undo log, so it follows the loop.
-  std::map<TableId, std::pair<Bucket, int>> count_changes;
-  for (const auto& [table, slot, former, order] : list_changes(store_.get_undo_log(), mark)) {
-    const TableId id = table->get_id();
-    const std::optional<Bucket> former_bucket =
-        former != nullptr ? find_bucket_in(buckets, id, former) : std::nullopt;
-    // The former key may have returned in another slot.
-    if (const Slot successor = former_bucket.has_value() ? table->find_slot(former) : kNoSlot;
-        former_bucket.has_value() &&
-        (successor == kNoSlot || !find_bucket_in(buckets, id, get_entry(*table, successor)))) {
-      const Bytes key(former, table->get_key_size());
-      append_copy_record(id, Kind::kDeletion, output, [&] { append_bytes(output, key); });
-    }
-    const std::optional<Bucket> bucket =
-        table->get_storage().slots.is_occupied(slot)
-            ? copy_entry(buckets, *table, get_entry(*table, slot), output)
-            : std::nullopt;
-    if (bucket.has_value() != former_bucket.has_value() && slot < counts_.get_count(id).end_slot) {
-      auto& [changed_bucket, change] = count_changes[id];
-      changed_bucket = bucket.value_or(former_bucket.value_or(0));
-      change += bucket.has_value() ? 1 : -1;
-    }
+void EntryCopier::count_entry(TableId table, Bucket bucket, int change) {
+  auto& [last_bucket, sum] = count_changes_[table];
+  last_bucket = bucket;
+  sum += change;
+}
+
+void EntryCopier::write_counts() {
+  if (std::exchange(has_new_exception_, false)) {
+    counts_.set_count(kExceptionFlagId, {.entry_count = 1});
   }
-  for (const auto& [id, change] : count_changes) {
+  for (const auto& [id, change] : std::exchange(count_changes_, {})) {
     counts_.add_entries(id, change.first, change.second);
   }
+}
+
+void EntryCopier::copy_changes(const BucketSet& buckets, UndoLog::Mark mark, ByteVector& output,
+                               const Cursor* first_scan) {
+  for (const auto& [table, slot, former] : list_changes(store_.get_undo_log(), mark, first_scan)) {
+    const TableId id = table->get_id();
+    const uint8_t* entry =
+        table->get_storage().slots.is_occupied(slot) ? get_entry(*table, slot) : nullptr;
+    // Most changes only refresh the deadline, on which no bucket depends.
+    if (entry != nullptr && former != nullptr &&
+        std::equal(entry, entry + table->get_entry_size() - sizeof(Tick), former)) {
+      copy_entry(buckets, *table, entry, output);
+      continue;
+    }
+    const std::optional<Bucket> former_bucket =
+        former != nullptr ? find_bucket_in(buckets, id, former) : std::nullopt;
+    if (former_bucket.has_value()) {
+      const Bytes key(former, table->get_key_size());
+      // The former key may have returned in another slot.
+      const Slot successor = entry != nullptr && std::equal(key.begin(), key.end(), entry)
+                                 ? slot
+                                 : table->find_slot(former);
+      if (successor == kNoSlot || !is_scanned(first_scan, id, successor) ||
+          !find_bucket_in(buckets, id, get_entry(*table, successor))) {
+        append_copy_record(id, Kind::kDeletion, output, [&] { append_bytes(output, key); });
+      }
+    }
+    const std::optional<Bucket> bucket =
+        entry != nullptr ? copy_entry(buckets, *table, entry, output) : std::nullopt;
+    if (bucket.has_value() != former_bucket.has_value() && slot < counts_.get_count(id).end_slot) {
+      count_entry(id, bucket.value_or(former_bucket.value_or(0)), bucket.has_value() ? 1 : -1);
+    }
+  }
+  write_counts();
 }
 
 SteeringRanges EntryCopier::list_steering_exceptions() const {
@@ -221,17 +278,24 @@ SteeringRanges EntryCopier::list_steering_exceptions() const {
 
 bool EntryCopier::erase_entries(const BucketSet& buckets, Cursor& cursor, size_t max_count) {
   std::vector<Slot> slots;
+  std::vector<const uint8_t*> keys;
   RawTable* table = scan_entries(cursor, max_count, [&](RawTable& scanned, Slot slot) {
     if (find_bucket_in(buckets, scanned.get_id(), get_entry(scanned, slot))) {
       slots.push_back(slot);
+      keys.push_back(get_entry(scanned, slot));
     }
   });
   if (table == nullptr) {
     counts_.erase_counts();
   } else {
-    for (const Slot slot : slots) {
-      erase_foreign_entry(*table, slot);
+    for (size_t index = 0; index < slots.size(); ++index) {
+      if (index % RawTable::kMaxPrefetchCount == 0) {
+        table->prefetch_keys(std::span(keys).subspan(
+            index, std::min(RawTable::kMaxPrefetchCount, keys.size() - index)));
+      }
+      erase_foreign_entry(*table, slots[index]);
     }
+    write_counts();
   }
   publish_counts();
   return table == nullptr;
@@ -246,7 +310,7 @@ bool EntryCopier::erase_foreign_entry(RawTable& table, Slot slot) {
   }
   find_owner(id.function_id)->release_entry(id.index, entry);
   table.erase_key(entry);
-  counts_.add_entries(id, *bucket, -1);
+  count_entry(id, *bucket, -1);
   return true;
 }
 
@@ -266,11 +330,36 @@ bool EntryCopier::take_residue(ByteVector& output) {
   return false;
 }
 
+size_t EntryCopier::prefetch_records(Bytes records) const {
+  const auto first = ByteReader(records).read_object<CopiedEntryHeader>();
+  const RawTable* table = store_.find_table({first.function_id, first.table_index});
+  if (table == nullptr) {
+    return 1;
+  }
+  std::array<const uint8_t*, RawTable::kMaxPrefetchCount> keys;
+  size_t count = 0;
+  for (ByteReader reader(records); count < keys.size() && !reader.is_empty();) {
+    const auto header = reader.read_object<CopiedEntryHeader>();
+    const Bytes body = reader.read_bytes(header.body_size);
+    if (reader.has_failed() || body.size() < table->get_key_size() ||
+        TableId{header.function_id, header.table_index} != table->get_id()) {
+      break;
+    }
+    keys[count++] = body.data();
+  }
+  table->prefetch_keys(std::span(keys).first(count));
+  return std::max<size_t>(count, 1);
+}
+
 bool EntryCopier::apply_entries(Bytes records, const ImportTime& time) {
   // Those of an earlier transfer.
   counts_.erase_counts(shard_);
   bool is_valid = true;
-  for (ByteReader reader(records); is_valid && !reader.is_empty();) {
+  size_t prefetched_count = 0;
+  for (ByteReader reader(records); is_valid && !reader.is_empty(); --prefetched_count) {
+    if (prefetched_count == 0) {
+      prefetched_count = prefetch_records(reader.get_remaining());
+    }
     const auto header = reader.read_object<CopiedEntryHeader>();
     const Bytes body = reader.read_bytes(header.body_size);
     TableOwner* owner = reader.has_failed() ? nullptr : find_owner(header.function_id);
@@ -288,6 +377,7 @@ bool EntryCopier::apply_entries(Bytes records, const ImportTime& time) {
                  apply_entry(*table, body, time);
     }
   }
+  write_counts();
   // After a cut-over, the counts change only together with the siblings' shared values.
   if (is_transferring_) {
     publish_counts();
@@ -316,7 +406,7 @@ bool EntryCopier::apply_entry(RawTable& table, Bytes body, const ImportTime& tim
     return false;
   }
   if (bucket.has_value() && former_slot == kNoSlot) {
-    counts_.add_entries(id, *bucket, 1);
+    count_entry(id, *bucket, 1);
   }
   return true;
 }

@@ -53,13 +53,19 @@ class EntryCopier {
   // Excludes those entries from the tables' counts, after a change of the buckets' owners.
   void publish_counts() const { counts_.publish_counts(is_transferring_ ? shard_ : nullptr); }
 
+  // Forgets the position of an earlier transfer's scan.
+  void reset_scan() { counts_.erase_counts(); }
+  // Returns how far any primary has scanned since then, or nullopt if the scan must start again.
+  std::optional<Cursor> resume_scan();
   // Examines at most `max_count` entries of one table, and appends those that `buckets` need.
   // Returns true when the scan is finished.
   bool copy_entries(const BucketSet& buckets, Cursor& cursor, size_t max_count, ByteVector& output);
   // Appends the present state of each such key that was written since `mark`, which must not be
   // committed. It reads the undo log, so the writes themselves cost nothing more. No write may come
-  // between it and the next copy_entries().
-  void copy_changes(const BucketSet& buckets, UndoLog::Mark mark, ByteVector& output);
+  // between it and the next copy_entries(). If the target has only what the unfinished `first_scan`
+  // has passed, the other slots are omitted.
+  void copy_changes(const BucketSet& buckets, UndoLog::Mark mark, ByteVector& output,
+                    const Cursor* first_scan = nullptr);
   // The subscribers that the latest scan would separate from their pool address, up to one more
   // than kMaxSteeringExceptionCount. Unless it is empty, the transfer must not commit.
   SteeringRanges list_steering_exceptions() const;
@@ -96,15 +102,22 @@ class EntryCopier {
   bool apply_entry(RawTable& table, Bytes body, const ImportTime& time);
   // Returns false, and erases nothing, unless the entry belongs to another shard's bucket.
   bool erase_foreign_entry(RawTable& table, Slot slot);
+  // Prefetches for the first records, which have one table. Returns their number.
+  size_t prefetch_records(Bytes records) const;
+  // A write of the counts is logged, so one follows all changes of a call.
+  void count_entry(TableId table, Bucket bucket, int change);
+  void write_counts();
 
   StateStore& store_;
   TransitCounts counts_;
+  std::map<TableId, std::pair<Bucket, int>> count_changes_;
   std::vector<std::pair<uint64_t, Function*>> functions_;
   TableOwner* reassembler_ = nullptr;
   const Shard* shard_ = nullptr;
   bool is_transferring_ = false;
   // By subscriber: the bucket of its pool address.
   std::map<uint32_t, Bucket> steering_exceptions_;
+  bool has_new_exception_ = false;
   // The position of take_residue(): an index into `functions_`, and that function's cursor.
   size_t residue_index_ = 0;
   Slot residue_cursor_ = 0;

@@ -25,7 +25,13 @@ struct CommonScope {};
 struct EntryAddresses {
   // Both have the same size.
   EntryAddresses(Bytes inside, Bytes outside) : address_size(inside.size()) {
-    std::ranges::copy(outside, std::ranges::copy(inside, bytes.begin()).out);
+    // A scan calls this for every entry, and a copy of a constant size is no call.
+    if (address_size == 4) {
+      store(bytes.data(),
+            std::array{load<uint32_t>(inside.data()), load<uint32_t>(outside.data())});
+    } else {
+      std::ranges::copy(outside, std::ranges::copy(inside, bytes.begin()).out);
+    }
   }
   // For a function that requires steering by one address, such as a subscriber's.
   explicit EntryAddresses(Bytes address) : EntryAddresses(address, address) {}

@@ -14,6 +14,15 @@ TransitCounts::Count TransitCounts::get_count(TableId table) const {
   return entry ? entry->value : Count{};
 }
 
+void TransitCounts::visit_counts(absl::FunctionRef<void(TableId, const Count&)> visit) const {
+  for (Slot cursor = 0; cursor != kNoSlot;) {
+    cursor = counts_.scan_entries(cursor, kNoSlot, [&](const auto& entry) {
+      const auto& [function_id, index] = entry.key;
+      visit({function_id, static_cast<uint8_t>(index)}, entry.value);
+    });
+  }
+}
+
 void TransitCounts::set_count(TableId table, const Count& count) {
   const Key key = {table.function_id, table.index};
   counts_.write_entry(counts_.find_stored_entry(key), key, count, kNoDeadline);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "function/sharding/shard.h"
 
 namespace zinnia {
@@ -19,6 +21,7 @@ class TransitCounts {
   explicit TransitCounts(StateStore& store);
 
   Count get_count(TableId table) const;
+  void visit_counts(absl::FunctionRef<void(TableId, const Count&)> visit) const;
   void set_count(TableId table, const Count& count);
   // The count does not fall below zero.
   void add_entries(TableId table, Bucket bucket, int change);

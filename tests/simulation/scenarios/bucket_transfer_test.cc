@@ -184,6 +184,26 @@ TEST(BucketTransferStage, Cancellation) {
                   /*must_commit=*/false);
 }
 
+TEST(BucketTransfer, FinishesAScanThatTakesLongerThanTheSourceStaysOnOneSwitch) {
+  ScenarioOptions options = create_options();
+  options.profile.max_flow_count = 20'000;
+  Scenario scenario(options);
+  scenario.start_traffic(20us, kMinFrameSize);
+  scenario.run_for(1s);
+  scenario.start_traffic(500us);
+  proto::OperationRequest request = build_resharding(scenario.get_slice_view(), "v0", 2);
+  request.set_copy_bytes_per_s(1'000'000);
+  scenario.submit_move(request);
+  size_t move_count = 0;
+  for (; move_count < 50 && scenario.get_counter("reshardings.splits") == 0; ++move_count) {
+    scenario.request_move({move_count % 8});
+    scenario.run_for(100ms);
+  }
+  EXPECT_GT(move_count, 5);
+  EXPECT_LT(move_count, 50);
+  scenario.expect_no_loss(3ms);
+}
+
 TEST(BucketTransfer, ForwardsForAGatewayThatNoControllerReaches) {
   Scenario scenario(create_options());
   scenario.start_traffic(100us);
