@@ -27,3 +27,10 @@ The anycast address is therefore on a TUN device that is not persistent, so the 
 
 A lane does not prove its path. An echo reply to the anycast address reaches whichever gateway ECMP selects, so its absence shows nothing.
 The controller checks only that a gateway has a BGP session if another has. A route filter, a small MTU or a firewall at one gateway is found by its traffic.
+
+## What the tests with FRR found
+
+| Finding | Cause | Result |
+|---|---|---|
+| After a pause of 3 s, two frames arrived 85 datagrams late. | The gateway had stopped between its lease check and the send. We had expected that to be rare, but it happened in the first run: the node's time is that of the batch's start, and the port also keeps frames that a qdisc refuses. | The port compares the clock with a deadline before each system call. A pause between those two steps can still delay one send. |
+| In 100 drains, one TCP retransmission overtook earlier segments. The numbered flows were intact. | The machine was overloaded, and the sender's timeout expired. Linux then changes the outer source port: four retransmissions of a SYN used four ports, and one with `net.core.txrehash=0`. The run's outer ports were not captured. | No lane can order two source ports that arrive at different gateways. The manual says so, and the tests' hosts set that option. |

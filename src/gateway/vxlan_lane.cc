@@ -180,6 +180,9 @@ bool VxlanLane::accept_assignment(size_t index, const Assignment& assignment, Ti
   link.poll_end = assignment.poll_time_ns() != 0 ? now + kSuccessorTimeout : link.poll_end;
   if (assignment.session() == session_ && assignment.lease().duration_us() != 0) {
     link.lease_expiry = std::max(link.lease_expiry, compute_lease_expiry(assignment.lease(), now));
+    if (is_serving() && std::cmp_equal(std::popcount(get_lease_mask(now)), link_states_.size())) {
+      port_.host.renew_egress_lease(port_.attachment_id);
+    }
   }
   if (assignment.map_version() >= std::max(shards_[index].map_version, link.map_version + 1)) {
     link.map_version = assignment.map_version();

@@ -78,6 +78,7 @@ PacketLoop::PacketLoop(const SwitchOptions& options, const NodeOptions& node_opt
     attachment_context_.emplace(poller_, tasks_);
     attachment_context_->vxlan_dscp = options.vxlan_dscp;
     attachment_context_->get_feature_level = [this] { return node_.get_feature_level(); };
+    attachment_context_->get_node_time = [this] { return now_; };
   }
 }
 
@@ -461,6 +462,12 @@ void PacketLoop::set_anycast_route(EndpointId id, bool is_announced) {
 
 bool PacketLoop::has_read_ingress(EndpointId id, Time time) {
   return attachments_.at(id)->has_read_ingress(time);
+}
+
+void PacketLoop::renew_egress_lease(EndpointId id) {
+  if (const auto entry = attachments_.find(id); entry != attachments_.end()) {
+    entry->second->renew_egress_lease();
+  }
 }
 
 bool PacketLoop::is_egress_flushed(EndpointId id) {

@@ -8,6 +8,7 @@
 
 #include "attachment/records.h"
 #include "attachment/vxlan.h"
+#include "base/gateway_timeouts.h"
 #include "spec/attachment_spec.h"
 #include "switch/anycast_address.h"
 #include "switch/floating_address.h"
@@ -101,6 +102,7 @@ class VxlanAttachment final : public AttachmentPort {
                   std::vector<TunnelSocket> send_sockets, AttachmentContext& context,
                   AttachmentHandlers handlers, const InheritedPort* inherited)
       : config_(config),
+        context_(context),
         socket_(std::move(socket)),
         handlers_(std::move(handlers)),
         codec_(config.vni, config.mtu),
@@ -111,6 +113,9 @@ class VxlanAttachment final : public AttachmentPort {
                                 inherited != nullptr ? &inherited->saved : nullptr);
     }
     if (inherited != nullptr) {
+      if (config.is_anycast) {
+        VxlanAttachment::renew_egress_lease();
+      }
       sender_.defer_records(view_string(inherited->saved.output()));
     }
   }
@@ -170,6 +175,10 @@ class VxlanAttachment final : public AttachmentPort {
     }
     return time <= ingress_read_time_;
   }
+  void renew_egress_lease() override {
+    const Time now = context_.get_node_time();
+    sender_.set_send_deadline(now + kMaxGatewayStall, now);
+  }
   bool is_egress_flushed() const override {
     return sender_.get_unsent_records().empty() && sender_.read_queue_size() == 0;
   }
@@ -203,6 +212,10 @@ class VxlanAttachment final : public AttachmentPort {
   EgressResult write_egress(Bytes records) override {
     if (!sender_.accepts_records() || (floating_address_ && !floating_address_->is_local())) {
       return EgressResult::kBlocked;
+    }
+    // The write proves one shard's lease, and unsent records may be another's.
+    if (config_.is_anycast && sender_.get_unsent_records().empty()) {
+      renew_egress_lease();
     }
     sender_.send_records(records);
     if (floating_address_ && sender_.is_filtered()) {
@@ -291,6 +304,7 @@ class VxlanAttachment final : public AttachmentPort {
   size_t get_full_packet_size() const { return kVxlanOverhead + ETH_HLEN + config_.mtu; }
 
   VxlanConfig config_;
+  AttachmentContext& context_;
   std::shared_ptr<VxlanSocket> socket_;
   AttachmentHandlers handlers_;
   VxlanCodec codec_;

@@ -73,6 +73,12 @@ void VxlanSender::drop_unsent_records() {
   }
 }
 
+void VxlanSender::set_send_deadline(Time deadline, Time now) {
+  if (now >= std::exchange(send_deadline_, deadline)) {
+    drop_unsent_records();
+  }
+}
+
 uint64_t VxlanSender::read_queue_size() const {
   uint64_t size = 0;
   for (const TunnelSocket& socket : sockets_) {
@@ -147,6 +153,10 @@ int VxlanSender::send_datagrams(std::span<const Bytes> frames, OuterFields field
     codec_.append_datagram(frame, datagrams);
   }
   TunnelSocket& socket = sockets_[fields.get_source_port_index()];
+  // This is the last step before the system call, so that a pause rarely falls between them.
+  if (send_deadline_ != kNever && read_clock() >= send_deadline_) {
+    return ETIME;
+  }
   const int error = socket.send_datagrams(
       remote_, datagrams, kVxlanHeaderSize + frames.front().size(), fields.traffic_class);
   const bool has_passed =
@@ -247,8 +257,12 @@ void VxlanSender::finish_resolution(Time now) {
 
 void VxlanSender::resume_output() {
   uint64_t expiration_count = 0;
-  if (read(timer_.get_value(), &expiration_count, sizeof(expiration_count)) < 0 ||
-      (unsent_records_.empty() && !is_resolving_)) {
+  if (read(timer_.get_value(), &expiration_count, sizeof(expiration_count)) < 0) {
+    return;
+  }
+  if (unsent_records_.empty() && !is_resolving_) {
+    // They have been dropped.
+    handlers_.on_egress_resumed();
     return;
   }
   const Time now = read_clock();

@@ -28,6 +28,9 @@ class VxlanSender {
   void defer_records(Bytes records);
   Bytes get_unsent_records() const { return unsent_records_; }
   void drop_unsent_records();
+  // From `deadline` on, frames are dropped instead of sent. Unsent records whose deadline had
+  // passed at `now` do not get the new one.
+  void set_send_deadline(Time deadline, Time now);
   // The machine's packet filter has dropped the last datagram.
   bool is_filtered() const { return is_filtered_; }
   // Of the frames sent so far.
@@ -89,6 +92,7 @@ class VxlanSender {
   Time progress_time_{};
   // After a wait without progress, the link does not wait before this time.
   Time next_wait_time_ = Time::min();
+  Time send_deadline_ = kNever;
   size_t max_frame_size_ = 0;
   bool is_filtered_ = false;
 };

@@ -52,6 +52,19 @@ class AnycastFaultTest(anycast_test_base.AnycastTest):
         self.check_fault(lambda: self.processes["gw1"].send_signal(signal.SIGSTOP),
                          lambda: self.processes["gw1"].send_signal(signal.SIGCONT))
 
+    def test_a_gateway_that_pauses_with_unsent_frames(self):
+        gateway = self.gateways["gw1"]
+
+        def pause_with_backlog():
+            gateway.run_command("tc qdisc add dev underlay root tbf rate 50kbit burst 2k limit 2k")
+            lab.wait_until(lambda: "dropped 0," not in gateway.run_command(
+                "tc -s qdisc show dev underlay"), "refusal by the qdisc")
+            self.processes["gw1"].send_signal(signal.SIGSTOP)
+            gateway.run_command("tc qdisc del dev underlay root")
+
+        self.check_fault(pause_with_backlog,
+                         lambda: self.processes["gw1"].send_signal(signal.SIGCONT))
+
     def test_a_gateway_that_reaches_only_its_router(self):
         command = ["ip", "link", "set", f"fabric{self.gateways['gw1'].index}"]
         self.check_fault(lambda: lab.run_command([*command, "nomaster"]),

@@ -51,6 +51,11 @@ class AnycastTest(BgpTest):
     def get_floating_address(self, attachment_number):
         return ANYCAST_ADDRESS
 
+    def connect_underlay(self, host, router=None):
+        super().connect_underlay(host, router)
+        # After a timeout, TCP would change its outer source port, and so begin another flow.
+        host.run_command("sysctl net.core.txrehash=0")
+
     def apply_slice(self, spec, gateway_names=gateway_names):
         for attachment in spec["attachments"]:
             attachment.pop("gateway", None)
