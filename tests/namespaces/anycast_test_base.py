@@ -32,6 +32,7 @@ class AnycastTest(BgpTest):
     def setUp(self):
         self.directory = pathlib.Path(tempfile.mkdtemp(dir=self.root_directory))
         super().setUp()
+        self.addCleanup(lab.run_command, "umount -n /etc/group".split())
         # The hash covers the outer addresses, protocol and ports. Policy 1 would use that of the
         # tenant's socket, which a veth preserves.
         self.router.run_command("sysctl net.ipv4.fib_multipath_hash_policy=3 "
