@@ -1,9 +1,9 @@
 # Client record of splits and VXLAN lanes
 
-A model tester that wrote none of the code checked commits 5bfb94f4 to 9538e267, on real processes on one machine.
+A model tester that wrote none of the code checked commits 5bfb94f4 to 6634b1b6, on real processes on one machine.
 It recorded over 2.2M datagrams through about 680 splits and merges with over 430 faults, and 3.9M datagrams through VXLAN lanes behind FRR.
 
-| Promise | Cases | Result on 9538e267 |
+| Promise | Cases | Result on 6634b1b6 |
 |---|---|---|
 | A split or merge loses, duplicates, reorders and leaks nothing | Kill, pause and partition of source, target, neighbor and backup in each phase; pause and partition of a gateway; kill and pause of controllers. Chains, NAT with hairpinning, static mappings and fragments, stopped readers, `backups: 1` | Held |
 | State continues | Translations, backends, meter and rule counters, the mapping log, `flows` | Held |
@@ -20,7 +20,7 @@ On a deliberately corrupted record, the checker of splits reported loss, duplica
 
 - **RST-180.** With `backups: 1`, a restore during a transfer and a restart of the target's primary stop traffic for the rest of the run (50 s). Without a transfer, the same faults recover.
 - **GW-181.** A gateway that pauses just before an egress `sendmsg` sends up to three frames after its eviction, out of order. `SIGSTOP` showed it twice, and a delay injected by strace in every run.
-- **FN-182.** Without a fault, 31 to 161 packets per run are dropped as `table_full` below the limit. All 4 runs of 5bfb94f4 passed, and all 8 runs from 7e74090f on failed.
+- **FN-182.** Without a fault, 31 to 161 packets per run are dropped as `table_full` below the limit. All 4 runs of 5bfb94f4 passed, and all 8 runs from 7e74090f on failed. The suspected cause is 9538e267, which was not tested alone.
 
 ## Wrong guesses
 
