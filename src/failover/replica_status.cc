@@ -1,5 +1,6 @@
 // Replica: what the controller is told.
 #include "failover/replica.h"
+#include "replication/transfer_state.h"
 
 namespace zinnia {
 namespace {
@@ -60,6 +61,9 @@ proto::ReplicaStatus Replica::build_status() const {
   status.set_committed_config_version(committed.config->spec.version());
   if (const proto::EndpointGroup* shards = committed.find_shards()) {
     status.set_shard_map_version(shards->version());
+  }
+  if (committed.transfer.id() != 0) {
+    *status.mutable_bucket_transfer() = build_transfer_status(committed.transfer);
   }
   status.set_lacks_majority(lacks_majority());
   if (term_ != nullptr) {

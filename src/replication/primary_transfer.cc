@@ -134,7 +134,6 @@ void Primary::add_transfer_status(proto::ReplicaStatus& status) const {
     return;
   }
   if (transfer_ != nullptr && committed.transfer.id() == transfer_->get_id()) {
-    *status.mutable_bucket_transfer() = build_transfer_status(committed.transfer);
     transfer_->add_progress(*status.mutable_bucket_transfer());
   }
   const std::vector<LinkIdentity> ports = list_ports(log_.get_state().get_config());

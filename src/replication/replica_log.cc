@@ -223,6 +223,7 @@ bool ReplicaLog::apply_record(Bytes record, Time latest_append_time) {
         !apply_checkpoint(std::move(checkpoint))) {
       return false;
     }
+    state_.get_pipeline().get_copier().withdraw_counts();
   } else {
     proto::Handoff handoff;
     if (header.type != RecordType::kHandoff || !parse_message(reader.get_remaining(), handoff) ||

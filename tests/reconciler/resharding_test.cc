@@ -285,6 +285,29 @@ TEST_P(ReshardingRestoreTest, RestoreKeepsTheOwnersThatTheSwitchesUse) {
 INSTANTIATE_TEST_SUITE_P(Steps, ReshardingRestoreTest,
                          ::testing::Combine(::testing::Values(0, 4, 13), ::testing::Range(0, 28)));
 
+TEST_F(ReshardingTest, RestoreRecoversAnEndOfATransferThatHasLostItsMajority) {
+  proto::SliceSpec spec = make_elastic_spec();
+  spec.set_backups(1);
+  for (proto::VSwitchSpec& vswitch : *spec.mutable_vswitches()) {
+    vswitch.clear_initial_backups();
+  }
+  create_slice(spec);
+  run_resharding("split", 2);
+  const FakeStore backup = store;
+  set_switch_flags(&FakeSwitch::cuts_over, false);
+  start_resharding("merge", 1);
+  ASSERT_TRUE(wait_for_transfer_phase(BucketTransfer::PHASE_ARMED));
+  run_for(100ms);
+  const std::string primary = read_shard(0).primary();
+  set_replicas_running(false);
+  start_switch(primary);
+  restore_store(backup);
+  ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  ASSERT_TRUE(run_until([&] { return !read_map().has_transfer(); }));
+  EXPECT_THAT(list_bucket_counts(), ElementsAre(128, 128));
+  EXPECT_EQ(read_shard(0).state_lost_at_s(), 0);
+}
+
 TEST_F(ReshardingTest, RestoreWaitsForAShardThatOnlySilentSwitchesHold) {
   start_switch("s6");
   run_for(1s);

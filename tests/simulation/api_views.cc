@@ -65,11 +65,10 @@ void ApiViews::report_state_losses(const proto::SliceList& list) {
         return loss.second == vswitch.state_lost_at_s() && vswitch.name().ends_with(":0") &&
                std::ranges::count(shards, loss.first, &proto::VSwitchView::id) == 0;
       };
-      if (vswitch.state_lost_at_s() != 0 &&
+      if (vswitch.state_lost_at_s() != 0 && (known_index < known.size() || known.empty()) &&
+          state_losses_.emplace(vswitch.id(), vswitch.state_lost_at_s()).second &&
           !(cluster_.environment.profile.has_transfers &&
-            std::ranges::any_of(state_losses_, is_inherited)) &&
-          (known_index < known.size() || known.empty()) &&
-          state_losses_.emplace(vswitch.id(), vswitch.state_lost_at_s()).second) {
+            std::ranges::any_of(state_losses_, is_inherited))) {
         cluster_.notify_observers(&Observer::handle_state_loss, slice,
                                   known.empty() ? index : known_index);
       }

@@ -70,6 +70,9 @@ void EntryCopier::configure(std::vector<std::pair<uint64_t, Function*>> function
   reassembler_ = &reassembler;
   shard_ = shard;
   set_transferring(is_transferring_ && shard != nullptr);
+  if (shard == nullptr) {
+    publish_counts();
+  }
 }
 
 void EntryCopier::set_transferring(bool is_transferring) {
@@ -78,8 +81,6 @@ void EntryCopier::set_transferring(bool is_transferring) {
   residue_cursor_ = 0;
   if (!is_transferring) {
     store_.set_foreign_filter(nullptr);
-    // A backup may have been the primary during the transfer.
-    publish_counts();
     return;
   }
   store_.set_foreign_filter([this](TableId table, const uint8_t* entry) {

@@ -53,6 +53,10 @@ class EntryCopier {
   // Excludes those entries from the tables' counts, after a change of the buckets' owners.
   void publish_counts() const { counts_.publish_counts(is_transferring_ ? shard_ : nullptr); }
 
+  // For a follower, which may have published counts as a primary, and whose tables may be
+  // incomplete.
+  void withdraw_counts() const { counts_.publish_counts(nullptr); }
+
   // Forgets the position of an earlier transfer's scan.
   void reset_scan() { counts_.erase_counts(); }
   // Returns how far any primary has scanned since then, or nullopt if the scan must start again.

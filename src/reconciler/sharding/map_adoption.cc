@@ -7,7 +7,6 @@
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/sharding/shard_maps.h"
-#include "reconciler/sharding/transfer_reports.h"
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_reports.h"
@@ -125,11 +124,24 @@ class MapAdoption {
     return find_newest_placement(step_.state, shards_[shard_index].placement());
   }
 
-  // A later map may have recorded a cut-over, and the senders must not return to the source.
+  // Whether the status of any replica of the shard satisfies `is_match`.
+  bool has_replica(uint32_t shard_index, const auto& is_match) const {
+    const EndpointId id = shards_[shard_index].placement().vswitch_id();
+    const auto& observations = step_.state.observations;
+    return std::ranges::any_of(observations.get_reporting_switches(id), [&](const auto& process) {
+      const auto* status = find_value(observations.find_session(process)->vswitches, id);
+      return status != nullptr && std::ranges::any_of(status->replicas(), is_match);
+    });
+  }
+
+  // A later map may have recorded a cut-over, and the senders must not return to the source. A
+  // shard without a majority gets a primary only after the adoption, so its remaining replica must
+  // answer.
   bool is_outcome_known() const {
     const auto has_reported = [&](uint32_t shard_index) {
       return is_attested(shards_[shard_index]) &&
-             step_.state.get_primary_status(get_placement(shard_index)).committed();
+             (step_.state.get_primary_status(get_placement(shard_index)).committed() ||
+              has_replica(shard_index, &proto::ReplicaStatus::lacks_majority));
     };
     const BucketTransfer& transfer = map_.transfer();
     return reported_.logged_version <= map_.version() &&
@@ -144,7 +156,10 @@ class MapAdoption {
     map_.set_version(step_.store.get_successor(entry_.shards().version()));
     const BucketTransfer& transfer = map_.transfer();
     const auto has_committed = [&](uint32_t shard_index) {
-      return get_transfer_status(step_.state, map_, get_placement(shard_index)).is_committed();
+      return has_replica(shard_index, [&](const proto::ReplicaStatus& replica) {
+        return replica.bucket_transfer().id() == transfer.id() &&
+               replica.bucket_transfer().is_committed();
+      });
     };
     if (transfer.phase() == BucketTransfer::PHASE_PREPARING) {
       map_.clear_transfer();
