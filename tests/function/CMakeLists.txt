@@ -35,6 +35,7 @@ set(stationary_tests
     # Merged records count more toward the memory limit.
     MappingLogBoundTest.ALogAboveTheMemoryLimitKeepsItsLength
     # The time of a state loss belongs to a shard.
+    NatTest.KnownBugASecondRecoveryReusesARecoveryPort
     NatTest.RecoveryPortsAreAllocatedOnlyWhileUnknownMappingsMayExist
     # A transfer restarts the timeout of a silent backend.
     LoadBalancerTest.WithoutChecksARemovedBackendKeepsUdpFlowsWhileItReplies)

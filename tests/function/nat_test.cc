@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <random>
@@ -133,6 +134,19 @@ TEST_F(NatTest, RecoveryPortsAreAllocatedOnlyWhileUnknownMappingsMayExist) {
   vswitch.clock += 2s;
   EXPECT_THAT(allocate_ports({}, 1), ElementsAre(::testing::Le(2006)));
   EXPECT_THAT(allocate_ports(tcp.set_flags(kTcpSyn), 10), ElementsAre(2007, 2008, 2009));
+}
+
+TEST_F(NatTest, KnownBugASecondRecoveryReusesARecoveryPort) {
+  ASSERT_EQ(vswitch.configure("has_remote_replica: true functions {id: 1 nat {pool: '203.0.113.1' "
+                              "ports: '2000-2009' recovery_ports: 1}}"),
+            absl::OkStatus());
+  // This copy lacks the second between the losses, in which the primary may have allocated 2009.
+  for (int loss_count = 0; loss_count < 2; ++loss_count) {
+    vswitch.clock += 1s;
+    vswitch.store.set_state_loss_clock(vswitch.clock);
+  }
+  const Result result = send_outbound({});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.packet.source_port, 2009) << "FN-171", "FN-171");
 }
 
 TEST_F(NatTest, RecoveryPortsMustLeaveOthers) {

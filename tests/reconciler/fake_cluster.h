@@ -52,6 +52,8 @@ struct FakeSwitch {
   // Whether its first message has the keys in use. That of release 0.2.0 does not.
   bool returns_keys = false;
   std::set<std::string> suspects;
+  // The relay of each detour, by the peer's name.
+  std::map<std::string, std::string> relays_by_peer;
   // Switches to which it cannot prove a path.
   std::set<std::string> missing_paths;
   // Entries reported for each replica.

@@ -204,6 +204,11 @@ proto::SwitchMessage FakeCluster::build_report(const FakeSwitch& fake) const {
   for (const std::string& name : fake.suspects) {
     suspicions.add_addresses(switches.at(name).hello.address());
   }
+  for (const auto& [peer, relay] : fake.relays_by_peer) {
+    proto::Detour& detour = *suspicions.add_detours();
+    detour.set_peer_address(switches.at(peer).hello.address());
+    detour.set_relay_address(switches.at(relay).hello.address());
+  }
   for (const auto& [id, status] : fake.statuses) {
     for (proto::ReplicaStatus& replica : *(*report.add_vswitches() = status).mutable_replicas()) {
       add_link_drains(fake, id, replica);

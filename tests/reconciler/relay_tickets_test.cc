@@ -84,6 +84,53 @@ TEST_F(RelayTicketsTest, CandidatesFollowRestartsAndCordons) {
   EXPECT_EQ(switches.at("w1").message_count, message_count);
 }
 
+// The tunnel between w1 and gw1 takes a detour through m1.
+class RelayDrainTest : public RelayTicketsTest {
+ public:
+  RelayDrainTest() { set_relay("m1"); }
+
+  void set_relay(const std::string& name) {
+    switches.at("w1").relays_by_peer["gw1"] = name;
+    run_for(1s);
+  }
+
+  uint64_t start_drain() {
+    proto::OperationRequest request;
+    request.mutable_drain()->mutable_of()->set_name("m1");
+    const uint64_t id = start_operation(request);
+    run_for(5s);
+    return id;
+  }
+
+  proto::OperationView get_operation(uint64_t id) { return *get_core().get_operation(id); }
+};
+
+TEST_F(RelayDrainTest, RelayIsSafeToStopOnlyWithoutDetours) {
+  const uint64_t id = start_drain();
+  EXPECT_THAT(get_operation(id).safe_to_stop(), IsEmpty());
+  EXPECT_THAT(get_operation(id).blockers(),
+              ElementsAre("switch m1 relays the detours of w1 until another route works"));
+  set_relay("m2");
+  EXPECT_THAT(get_operation(id).safe_to_stop(), ElementsAre("m1"));
+  set_relay("m1");
+  EXPECT_THAT(get_operation(id).safe_to_stop(), IsEmpty());
+}
+
+TEST_F(RelayDrainTest, DrainOfOnlyRelayFails) {
+  const uint64_t id = start_drain();
+  run_for(90s);
+  EXPECT_EQ(get_operation(id).state(), proto::OperationView::STATE_FAILED);
+}
+
+TEST_F(RelayDrainTest, DisconnectedRelayBlocksOnlyWhileItsDetourWorks) {
+  disconnect_switch("m1");
+  const uint64_t id = start_drain();
+  EXPECT_THAT(get_operation(id).safe_to_stop(), IsEmpty());
+  switches.at("w1").suspects.insert("gw1");
+  run_for(1s);
+  EXPECT_THAT(get_operation(id).safe_to_stop(), ElementsAre("m1"));
+}
+
 class FormerLevelRelayTest : public RelayTicketsTest {
  public:
   FormerLevelRelayTest() : RelayTicketsTest(kMinFeatureLevel) {}

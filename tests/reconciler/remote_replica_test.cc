@@ -63,5 +63,58 @@ TEST_F(RemoteReplicaTest, NatCannotSplitWhileItNeedsRecoveryPorts) {
   EXPECT_EQ(apply_spec(spec), "OK");
 }
 
+// The NAT's recovery ports are 1900 to 1999.
+class RecoveryPortsTest : public FakeCluster {
+ public:
+  RecoveryPortsTest() {
+    start_switch("w1", "west");
+    run_for(3s);
+    proto::NatSpec& nat = *spec.mutable_vswitches(0)->mutable_functions(0)->mutable_nat();
+    nat.add_pool("203.0.113.1");
+    nat.set_ports("1000-1999");
+    nat.set_recovery_ports(100);
+    create_slice(spec);
+    spec.set_remote_replica(true);
+    EXPECT_EQ(apply_ports("1000-1999", 100), "OK");
+    run_for(2s);
+  }
+
+  std::string apply_ports(const std::string& ports, uint32_t recovery_port_count,
+                          uint32_t udp_timeout_s = 300) {
+    proto::SliceSpec changed = spec;
+    proto::NatSpec& nat = *changed.mutable_vswitches(0)->mutable_functions(0)->mutable_nat();
+    nat.set_ports(ports);
+    nat.set_recovery_ports(recovery_port_count);
+    nat.mutable_timeouts()->set_udp_s(udp_timeout_s);
+    return send_request(ApplySliceRequest{changed}).status.ToString();
+  }
+
+  proto::SliceSpec spec = make_spec();
+};
+
+TEST_F(RecoveryPortsTest, UpdateAfterStateLossCannotExposeLostPorts) {
+  for (const char* name : {"w1", "s1", "s2", "s3"}) {
+    start_switch(name, std::string(switches.at(name).hello.site()));
+  }
+  ASSERT_TRUE(
+      run_until([&] { return get_core().get_slice("acme")->vswitches(0).state_lost_at_s() != 0; }));
+  const auto is_refused = HasSubstr("needs its recovery ports");
+  EXPECT_THAT(apply_ports("1000-1999", 101), is_refused);
+  EXPECT_THAT(apply_ports("1000-1998", 100), is_refused);
+  EXPECT_THAT(apply_ports("1000-2000", 100), is_refused);
+  EXPECT_THAT(apply_ports("1000-1999", 100, 299), is_refused);
+  EXPECT_EQ(apply_ports("500-1989", 80, 301), "OK");
+  EXPECT_EQ(apply_ports("1000-1999", 0), "OK");
+}
+
+TEST_F(RecoveryPortsTest, UpdateBetweenSiteLossAndRecoveryCannotExposeLostPorts) {
+  ASSERT_EQ(read_placement().remote_replicas_size(), 1);
+  for (const char* name : {"s1", "s2", "s3"}) {
+    lose_switch(name);
+  }
+  run_for(5s);
+  EXPECT_THAT(apply_ports("1000-1999", 101), HasSubstr("needs its recovery ports"));
+}
+
 }  // namespace
 }  // namespace zinnia::testing

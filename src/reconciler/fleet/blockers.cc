@@ -1,6 +1,7 @@
 #include "reconciler/fleet/blockers.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -107,6 +108,27 @@ void add_unrecorded_attachment_blockers(const ClusterState& state, const proto::
   }
 }
 
+// A relay keeps no state, so only the ends of a tunnel report its use.
+void add_detour_blocker(const ClusterState& state, const std::string& name,
+                        std::vector<std::string>& blockers) {
+  const uint64_t address = state.get_identity(name).address();
+  const bool is_connected = state.is_reachable(state.make_member(name));
+  std::set<std::string> sender_names;
+  for (const auto& [incarnation, session] : state.observations.get_sessions()) {
+    const proto::Suspicions& report = session.reported_suspicions;
+    for (const proto::Detour& detour : report.detours()) {
+      if (session.reachable && detour.relay_address() == address &&
+          (is_connected || std::ranges::count(report.addresses(), detour.peer_address()) == 0)) {
+        sender_names.insert(session.identity.name());
+      }
+    }
+  }
+  if (!sender_names.empty()) {
+    blockers.push_back(fmt::format("switch {} relays the detours of {} until another route works",
+                                   name, fmt::join(sender_names, ", ")));
+  }
+}
+
 }  // namespace
 
 void add_known_blockers(const ClusterState& state, const std::string& name,
@@ -148,6 +170,7 @@ void add_blockers(const ClusterState& state, const std::string& name,
                   std::vector<std::string>& blockers) {
   add_known_blockers(state, name, blockers);
   add_unreported_blocker(state, name, blockers);
+  add_detour_blocker(state, name, blockers);
 }
 
 void add_unreported_blocker(const ClusterState& state, const std::string& name,

@@ -14,7 +14,8 @@ void add_known_blockers(const ClusterState& state, const std::string& name,
 void add_unreported_blocker(const ClusterState& state, const std::string& name,
                             std::vector<std::string>& blockers);
 
-// Both of the above. A cordoned switch without blockers is safe to stop.
+// Both of the above, and the detours through the switch. A cordoned switch without blockers is safe
+// to stop.
 void add_blockers(const ClusterState& state, const std::string& name,
                   std::vector<std::string>& blockers);
 

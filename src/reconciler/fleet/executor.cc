@@ -307,6 +307,10 @@ class OperationStep {
     if (!blockers.empty() &&
         !step_.has_elapsed(timers_.idle_since,
                            is_permanent ? unplaceable_timeout : kVacateTimeout)) {
+      if (!has_replicas && !has_attachments) {
+        // The end of a detour triggers no evaluation.
+        step_.schedule_retry(kReplanDelay);
+      }
       return;
     }
     step_.require_unchanged(kFleetKey);

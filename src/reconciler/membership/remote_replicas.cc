@@ -105,38 +105,101 @@ void start_copy(const VSwitchStep& vswitch) {
   vswitch.log_event(fmt::format("switch {} becomes the remote replica", names->back()));
 }
 
-absl::Status check_recovery_ports_unused(const Step& step, const proto::SliceRecord& slice) {
-  for (const EndpointId id : list_shard_ids(slice)) {
-    const proto::VSwitchRecord& vswitch = *step.store.find_vswitch(id);
-    const double lost_at_s =
-        std::max(vswitch.state_lost_at_s(), vswitch.acknowledged_state_lost_at_s());
-    for (const proto::FunctionSpec& function : step.store.get_config(vswitch).functions()) {
-      NatSettings settings;
-      if (lost_at_s == 0 || !function.has_nat() || parse_nat_settings(function.nat(), settings)) {
-        continue;
-      }
-      const Duration period = std::max({settings.get_recovery_period(kProtocolTcp),
-                                        settings.get_recovery_period(kProtocolUdp),
-                                        settings.get_recovery_period(kProtocolIcmp)});
-      const double remaining_s = lost_at_s + period / 1.0s - step.unix_time_s;
-      if (settings.recovery_port_count != 0 && remaining_s > 0) {
-        return absl::FailedPreconditionError(fmt::format(
-            "remote_replica: after its loss of state, the NAT of {} needs its recovery ports for "
-            "{:.0f} s more; to risk the reuse of lost mappings, first apply recovery_ports: 0",
-            step.store.get_full_name(vswitch), remaining_s));
+// Returns null if `spec` has no such NAT.
+const proto::NatSpec* find_nat(const proto::SliceSpec& spec, const std::string& vswitch_name,
+                               const std::string& function_name) {
+  for (const proto::VSwitchSpec& vswitch : spec.vswitches()) {
+    for (const proto::FunctionSpec& function : vswitch.functions()) {
+      if (vswitch.name() == vswitch_name && function.name() == function_name &&
+          function.has_nat()) {
+        return &function.nat();
       }
     }
   }
+  return nullptr;
+}
+
+bool adds_recovery_ports(const NatSettings& current, const NatSettings& updated) {
+  return updated.ports.last > current.ports.last ||
+         updated.ports.last - updated.recovery_port_count <
+             current.ports.last - current.recovery_port_count;
+}
+
+// Refuses a `spec` under which NAT `function` could allocate the port of a mapping that a recovery
+// has lost, or that the remote replica lacks.
+absl::Status check_nat_update(const Step& step, const proto::VSwitchRecord& vswitch,
+                              const proto::FunctionSpec& function, const proto::SliceSpec& spec) {
+  const proto::NatSpec* nat =
+      find_nat(spec, step.store.get_config(vswitch).name(), function.name());
+  NatSettings current;
+  NatSettings updated;
+  if (!function.has_nat() || nat == nullptr || parse_nat_settings(function.nat(), current) ||
+      parse_nat_settings(*nat, updated) || current.recovery_port_count == 0 ||
+      (nat->has_recovery_ports() && nat->recovery_ports() == 0)) {
+    return absl::OkStatus();
+  }
+  const auto make_error = [&](std::string_view duration, std::string_view change) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the NAT of {} needs its recovery ports {}-{} {}, so {}; to risk the reuse of "
+        "lost mappings, first apply recovery_ports: 0",
+        step.store.get_full_name(vswitch), current.ports.last - current.recovery_port_count + 1,
+        current.ports.last, duration, change));
+  };
+  constexpr std::string_view kPortChange = "`ports` and `recovery_ports` cannot select others";
+  const bool selects_other_ports = spec.remote_replica() && (updated.recovery_port_count == 0 ||
+                                                             adds_recovery_ports(current, updated));
+  const double lost_at_s =
+      std::max(vswitch.state_lost_at_s(), vswitch.acknowledged_state_lost_at_s());
+  for (const uint8_t protocol : {kProtocolTcp, kProtocolUdp, kProtocolIcmp}) {
+    const Duration period = current.get_recovery_period(protocol);
+    const double remaining_s = lost_at_s + period / 1.0s - step.unix_time_s;
+    if (lost_at_s == 0 || remaining_s <= 0) {
+      continue;
+    }
+    const std::string duration =
+        fmt::format("for {:.0f} s more after its loss of state", remaining_s);
+    if (!spec.remote_replica()) {
+      return make_error(duration, "`remote_replica` must stay");
+    }
+    if (selects_other_ports) {
+      return make_error(duration, kPortChange);
+    }
+    if (updated.get_recovery_period(protocol) < period) {
+      return make_error(duration, "`timeouts` cannot shorten that time");
+    }
+  }
+  const Placement& placement = vswitch.placement();
+  if (selects_other_ports && !placement.remote_replicas().empty() &&
+      (!step.state.is_reachable(get_primary(placement.current())) ||
+       diagnose_remote_replica(step.state, vswitch))) {
+    return make_error("until its remote replica is up to date", kPortChange);
+  }
   return absl::OkStatus();
+}
+
+absl::Status check_nat_updates(const Step& step, const proto::SliceSpec& spec,
+                               const proto::SliceRecord& previous) {
+  absl::Status status;
+  if (previous.spec().remote_replica()) {
+    for (const EndpointId id : list_shard_ids(previous)) {
+      // The store lacks the vswitches of a slice that is being adopted.
+      if (const proto::VSwitchRecord* vswitch = step.store.find_vswitch(id)) {
+        for (const proto::FunctionSpec& function : step.store.get_config(*vswitch).functions()) {
+          status.Update(check_nat_update(step, *vswitch, function, spec));
+        }
+      }
+    }
+  }
+  return status;
 }
 
 }  // namespace
 
 absl::Status check_remote_replica(const Step& step, const proto::SliceSpec& spec,
                                   const proto::SliceRecord& previous) {
-  if (!spec.remote_replica()) {
-    return previous.spec().remote_replica() ? check_recovery_ports_unused(step, previous)
-                                            : absl::OkStatus();
+  if (absl::Status status = check_nat_updates(step, spec, previous);
+      !status.ok() || !spec.remote_replica()) {
+    return status;
   }
   // The copies of two shards could disagree on the owner of a bucket, and a new shard would not
   // know of a state loss.

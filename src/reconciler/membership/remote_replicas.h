@@ -10,8 +10,8 @@
 
 namespace zinnia::reconciler {
 
-// Refuses a `remote_replica` that the cluster cannot provide, and its removal while a NAT needs its
-// recovery ports. `previous` is empty for a new slice.
+// Refuses a `remote_replica` that the cluster cannot provide, and an update under which a NAT could
+// reuse the port of a lost mapping. `previous` is empty for a new slice.
 absl::Status check_remote_replica(const Step& step, const proto::SliceSpec& spec,
                                   const proto::SliceRecord& previous);
 
