@@ -60,3 +60,5 @@ Five mutations remove the sender's marker, the delayed acknowledgement, the wait
 - Both directions share the link from A to B. While a sender lacks the new map, a blocked receiver of B therefore stops the other direction too.
 - A successor starts an erasure again, and each transfer scans all of the source's entries twice.
 - A gateway's handoff and takeover still pass on one link, so shards need fixed or all-active attachments.
+- A routed VXLAN lane confirms the marker while frames wait for ARP (GW-130). Seeds 16, 33 and 42 of the first 50 of `--transfers --vxlan-lanes --moves 40` reorder a packet. All three are routed,
+  and seed 33 has no drain or data-plane fault; I did not trace their packets. Confirming later would keep the order, but steady traffic to an absent host would then abort every transfer.
