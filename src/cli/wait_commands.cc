@@ -2,9 +2,13 @@
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
+#include <functional>
 #include <set>
+#include <utility>
 
+#include "base/clock.h"
 #include "cli/operation_runner.h"
+#include "cli/rollout/process_monitor.h"
 #include "cli/slice_health.h"
 #include "zinnia/cli.pb.h"
 
@@ -12,6 +16,8 @@ namespace zinnia::cli {
 namespace {
 
 constexpr std::ptrdiff_t kMaxPrintedConditionCount = 10;
+// Exceeds the life of a stopped controller's lease in the store, which a new leader renews.
+constexpr Duration kLeaseExpiryTime = 4s;
 
 struct ConditionOptions {
   std::vector<std::string> names;
@@ -24,8 +30,8 @@ struct ConditionOptions {
 
 // One description per unmet condition.
 using Conditions = std::vector<std::string>;
-using ConditionLister = absl::StatusOr<Conditions> (*)(const ConditionOptions&, ApiClient&,
-                                                       Console&);
+using ConditionLister =
+    std::function<absl::StatusOr<Conditions>(const ConditionOptions&, ApiClient&, Console&)>;
 
 // Returns all slices if `names` is empty. A tenant may read its slice only by name.
 absl::StatusOr<proto::SliceList> fetch_slices(const std::vector<std::string>& names,
@@ -95,8 +101,18 @@ absl::StatusOr<Conditions> list_pending_switches(const ConditionOptions& options
   return pending;
 }
 
-absl::StatusOr<Conditions> list_pending_controllers(const ConditionOptions& options,
+struct ControllerHistory {
+  std::string store_leader;
+  // Since this time, every status has had `store_leader` and has listed all controllers as
+  // reachable.
+  Time reachable_since = kNever;
+};
+
+absl::StatusOr<Conditions> list_pending_controllers(ControllerHistory& history,
+                                                    const ConditionOptions& options,
                                                     ApiClient& client, Console& /*console*/) {
+  const ControllerHistory former = std::exchange(history, {});
+  const Time request_time = read_clock();
   const absl::StatusOr<proto::ClusterStatus> status = client.get_status();
   if (!status.ok()) {
     return status.status();
@@ -110,6 +126,27 @@ absl::StatusOr<Conditions> list_pending_controllers(const ConditionOptions& opti
     if (!controller.reachable() && (options.needs_all_controllers || !status->quorum())) {
       pending.push_back(fmt::format("controller/{} is not reachable", controller.name()));
     }
+    if (controller.store_leader()) {
+      history.store_leader = controller.name();
+    }
+  }
+  if (!pending.empty() || !options.needs_all_controllers) {
+    return pending;
+  }
+  history.reachable_since = std::min(
+      read_clock(), history.store_leader == former.store_leader ? former.reachable_since : kNever);
+  if (request_time - history.reachable_since >= kLeaseExpiryTime) {
+    return pending;
+  }
+  // Until then, `reachable` may describe a former process.
+  ProcessMonitor monitor(client.get_options());
+  monitor.poll_endpoints();
+  for (const proto::ClusterStatus::Controller& controller : status->controllers()) {
+    if (controller.name() != status->controller() &&
+        !monitor.get_serving_controllers().contains(controller.name())) {
+      pending.push_back(
+          fmt::format("controller/{} has not confirmed that it votes", controller.name()));
+    }
   }
   return pending;
 }
@@ -121,8 +158,9 @@ std::string format_conditions(const Conditions& pending) {
          (omitted_count == 0 ? "" : fmt::format("; and {} more", omitted_count));
 }
 
-absl::Status wait_for_conditions(ConditionLister list_pending, const ConditionOptions& options,
-                                 ApiClient& client, Console& console) {
+absl::Status wait_for_conditions(const ConditionLister& list_pending,
+                                 const ConditionOptions& options, ApiClient& client,
+                                 Console& console) {
   Conditions pending;
   const auto check_done = [&]() -> absl::StatusOr<bool> {
     absl::StatusOr<Conditions> result = list_pending(options, client, console);
@@ -171,7 +209,7 @@ void add_wait_commands(CommandTable& commands) {
     add_duration_option(command, "--timeout", options->timeout, "Time to wait; 0 means no limit");
     return command;
   };
-  const auto make_handler = [&options](ConditionLister list_pending) -> CommandHandler {
+  const auto make_handler = [&options](const ConditionLister& list_pending) -> CommandHandler {
     return [options, list_pending](ApiClient& client, Console& console) {
       return wait_for_conditions(list_pending, *options, client, console);
     };
@@ -197,9 +235,9 @@ void add_wait_commands(CommandTable& commands) {
       ->excludes(names);
 
   add_command("controllers", "Wait until the controllers have a quorum",
-              make_handler(list_pending_controllers))
+              make_handler(std::bind_front(list_pending_controllers, ControllerHistory())))
       .add_flag("--all", options->needs_all_controllers,
-                "Also wait until every controller is reachable");
+                "Also wait until every controller is reachable and votes in the store");
 
   CLI::App& operation = add_command("operation", "Wait until an operation has ended",
                                     bind_options(wait_for_operation, options));

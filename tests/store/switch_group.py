@@ -35,14 +35,17 @@ class SwitchGroup(ControllerGroup):
     def get_site(self, _name):
         return "core"
 
+    def get_machine(self, name):
+        return name
+
     def start_switches(self, *names, failure_timeout_ms=1000):
         controllers = ",".join(self.addresses[name, "switch"] for name in NAMES)
         for name in names:
             host = f"{self.subnet}.{(SWITCH_NAMES + SPARE_NAMES).index(name) + 1}"
             self.switches[name] = start_child(
                 [self.get_program_directory(name) / "zinnia-switch", "--name", name,
-                 "--insecure", "--site", self.get_site(name),
-                 "--machine", name, "--listen", f"{host}:7400", "--controllers", controllers,
+                 "--insecure", "--site", self.get_site(name), "--machine", self.get_machine(name),
+                 "--listen", f"{host}:7400", "--controllers", controllers,
                  "--poll-us", "0", "--failure-timeout-ms", str(failure_timeout_ms),
                  *(["--gateway"] if name.startswith("gw") else [])], cwd=self.directory,
                 stderr=self.switch_log)

@@ -137,6 +137,45 @@ def test_a_rollout_resumes_after_an_interruption_and_after_a_kill(group):
     assert group.list_cordoned_switches() == []
 
 
+def test_a_resumed_rollout_waits_for_the_former_command(group):
+    rollout = Rollout(group, "--machine=s1")
+    group.expect_commands("s1")
+    rollout.process.kill()
+    rollout.process.wait()
+    Rollout(group, "--machine=s1", "--take-over", "--timeout=1s",
+            command="exit 7").expect_exit(6, "is still running as process")
+    rollout = Rollout(group, "--machine=s1")
+    rollout.wait_for_log("is still running as process")
+    group.serve_commands("s1", "s1")
+    assert rollout.expect_exit() == {"s1": "done"}
+
+
+def test_a_rollout_resumes_machines_with_long_and_non_ascii_names(group):
+    machines = {"s5": "h" * 200, "s6": "h\u00f4te"}
+    group.get_machine = machines.get
+    group.restart_processes(*machines)
+    wait_until(lambda: all(group.get_resource(f"switches/{name}")["machine"] == machine
+                           for name, machine in machines.items()), "the new machine names")
+    options = ("--site=west", "--name=upgrade", "--restart-optional")
+    states = Rollout(group, *options, command="test $ZINNIA_SWITCHES = s5").expect_exit(1)
+    assert states == {machines["s5"]: "done", machines["s6"]: "failed"}
+    states = Rollout(group, *options, command="true").expect_exit()
+    assert states == {machines["s5"]: "skipped", machines["s6"]: "done"}
+    assert group.list_cordoned_switches() == []
+
+
+def test_the_wait_for_all_controllers_ignores_the_lease_of_a_stopped_one(group):
+    group.run_command("wait", "controllers", "--all")
+    group.stop_controllers("c3")
+    with pytest.raises(subprocess.CalledProcessError, match="exit status 6"):
+        group.run_command("wait", "controllers", "--all", "--timeout=6s")
+    group.start_controller("c3")
+    subprocess.run([PROGRAMS / "zinnia", "wait", "controllers", "--all", "--insecure",
+                    "--endpoints", group.addresses["c1", "api"]], check=True,
+                   env={"XDG_CONFIG_HOME": str(group.directory)})
+    assert json.loads(group.send_request("c3", "api", "/v1/status"))["quorum"]
+
+
 def test_a_resumed_rollout_repeats_a_machine_that_another_has_changed(group):
     rollout = Rollout(group, "--site=west")
     group.serve_commands("s5")

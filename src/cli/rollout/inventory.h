@@ -37,6 +37,7 @@ class Inventory {
 
   // Sorted by name, and with the excluded ones.
   absl::StatusOr<std::vector<Machine>> select_machines(const RolloutOptions& options) const;
+  const std::map<std::string, Machine>& get_machines() const { return machines_; }
   bool has_machine(const std::string& name) const { return machines_.contains(name); }
   // Another rollout may know a controller's machine under a name that this one does not.
   Machine get_machine(const std::string& name) const;

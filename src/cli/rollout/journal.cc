@@ -1,28 +1,41 @@
 #include "cli/rollout/journal.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <openssl/sha.h>
+#include <poll.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <climits>
-#include <csignal>
+#include <cstring>
 #include <filesystem>
 
+#include "./switch/file_descriptor.h"
 #include "base/bytes.h"
 
 namespace zinnia::cli {
 namespace {
 
 constexpr char kKeyPrefix[] = "rollout";
+// The other fields take up to 61 of an idempotency key's 128 characters.
+constexpr size_t kMaxSubjectLength = 64;
 
-std::string compute_short_digest(const std::string& text) {
+std::string compute_short_digest(const std::string& text, int byte_count = 4) {
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
   SHA256(view_string(text).data(), text.size(), digest.data());
-  return fmt::format("{:08x}", load<uint32_t>(digest.data()));
+  return fmt::format("{:02x}", fmt::join(digest.begin(), digest.begin() + byte_count, ""));
+}
+
+std::string encode_subject(const std::string& name) {
+  return name.size() <= kMaxSubjectLength && !name.starts_with('#') &&
+                 std::ranges::all_of(name, absl::ascii_isgraph)
+             ? name
+             : "#" + compute_short_digest(name, 16);
 }
 
 std::string compute_plan_id(const RolloutOptions& options) {
@@ -41,13 +54,20 @@ std::string compute_run_id_prefix() {
          "-";
 }
 
-// False for a run on another host.
-bool has_exited(const std::string& run_id) {
+// True also for a zombie, which the init process of a container may never reap.
+bool has_exited(int process_id) {
+  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
+  pollfd entry{.fd = process.get_value(), .events = POLLIN, .revents = 0};
+  return entry.fd < 0 ? errno == ESRCH : poll(&entry, 1, 0) > 0;
+}
+
+// Zero for a run on another host.
+int get_local_process_id(const std::string& run_id) {
   const std::string prefix = compute_run_id_prefix();
-  pid_t process_id = 0;
-  return run_id.starts_with(prefix) &&
-         absl::SimpleAtoi(run_id.substr(prefix.size()), &process_id) && process_id > 0 &&
-         kill(process_id, 0) != 0 && errno == ESRCH;
+  int process_id = 0;
+  return run_id.starts_with(prefix) && absl::SimpleAtoi(run_id.substr(prefix.size()), &process_id)
+             ? process_id
+             : 0;
 }
 
 }  // namespace
@@ -57,6 +77,10 @@ RolloutJournal::RolloutJournal(ApiClient& client, const RolloutOptions& options)
       options_(options),
       plan_id_(compute_plan_id(options)),
       run_id_(compute_run_id_prefix() + std::to_string(getpid())) {}
+
+void RolloutJournal::add_machine_name(const std::string& name) {
+  names_by_subject_[encode_subject(name)] = name;
+}
 
 absl::Status RolloutJournal::read_records() {
   const absl::StatusOr<proto::OperationList> list = client_.list_operations_without_moves();
@@ -69,7 +93,10 @@ absl::Status RolloutJournal::read_records() {
         absl::StrSplit(operation.request().idempotency_key(), absl::MaxSplits('/', 5));
     if (uint32_t sequence = 0;
         fields.size() == 6 && fields[0] == kKeyPrefix && absl::SimpleAtoi(fields[3], &sequence)) {
-      records_.emplace(sequence, Record{fields[1], fields[2], sequence, fields[4], fields[5]});
+      const auto name = names_by_subject_.find(fields[5]);
+      records_.emplace(sequence,
+                       Record{fields[1], fields[2], sequence, fields[4],
+                              name != names_by_subject_.end() ? name->second : fields[5]});
       last_sequence_ = std::max<uint64_t>(last_sequence_, sequence);
     }
   }
@@ -87,14 +114,29 @@ absl::Status RolloutJournal::read_records() {
     apply_record(record);
   }
   for (Claim& claim : claims_) {
-    claim.is_abandoned |=
-        (options_.takes_over && claim.sequence <= start_sequence_) || has_exited(claim.run_id);
+    const int process_id = get_local_process_id(claim.run_id);
+    claim.is_abandoned |= (options_.takes_over && claim.sequence <= start_sequence_) ||
+                          (process_id != 0 && has_exited(process_id));
+    if (claim.command_process_id != 0 &&
+        (process_id == 0 || has_exited(claim.command_process_id))) {
+      claim.command_process_id = 0;
+    }
   }
   return absl::OkStatus();
 }
 
 void RolloutJournal::apply_record(const Record& record) {
-  if (record.type == kCordoned || record.type == kStarted) {
+  if (record.type == kCordoned) {
+    return;
+  }
+  if (int process_id = 0;
+      record.type.starts_with(kStartedPrefix) &&
+      absl::SimpleAtoi(record.type.substr(std::strlen(kStartedPrefix)), &process_id)) {
+    for (Claim& claim : claims_) {
+      if (claim.machine == record.subject && claim.run_id == record.run_id) {
+        claim.command_process_id = process_id;
+      }
+    }
     return;
   }
   std::erase_if(claims_, [&](const Claim& claim) {
@@ -115,7 +157,7 @@ absl::Status RolloutJournal::write_record(const std::string& type, const std::st
   proto::OperationRequest request;
   request.mutable_configure();
   request.set_idempotency_key(fmt::format("{}/{}/{}/{}/{}/{}", kKeyPrefix, plan_id_, run_id_,
-                                          ++last_sequence_, type, subject));
+                                          ++last_sequence_, type, encode_subject(subject)));
   return client_.start_operation(request).status();
 }
 

@@ -21,7 +21,8 @@ class RolloutJournal {
   // The subject is a machine, unless noted.
   static constexpr char kClaimed[] = "claimed";
   static constexpr char kWithdrawn[] = "withdrawn";
-  static constexpr char kStarted[] = "started";
+  // Followed by the process ID of the command.
+  static constexpr char kStartedPrefix[] = "started-";
   static constexpr char kFailed[] = "failed";
   static constexpr char kDone[] = "done";
   // A switch that was cordoned before the run claimed its machine.
@@ -36,10 +37,15 @@ class RolloutJournal {
     uint64_t sequence = 0;
     // Its run has failed on the machine, or has exited.
     bool is_abandoned = false;
+    // Zero unless its command is running on this host.
+    int command_process_id = 0;
   };
 
   RolloutJournal(ApiClient& client, const RolloutOptions& options);
 
+  // A record holds only the digest of a name that does not fit an idempotency key. read_records()
+  // resolves the digests of the added names.
+  void add_machine_name(const std::string& name);
   absl::Status read_records();
   absl::Status write_record(const std::string& type, const std::string& subject = "");
 
@@ -68,6 +74,7 @@ class RolloutJournal {
   const RolloutOptions& options_;
   const std::string plan_id_;
   const std::string run_id_;
+  std::map<std::string, std::string> names_by_subject_;
   std::multimap<uint64_t, Record> records_;
   uint64_t last_sequence_ = 0;
   // As of the first read: the last record, and the last one that precedes this plan's progress.

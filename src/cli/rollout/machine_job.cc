@@ -118,9 +118,21 @@ absl::Status MachineJob::start_command() {
   if (status.ok() && drain_request_.has_value()) {
     status = check_drain();
   }
-  // The monitor needs this write.
-  status =
-      status.ok() ? context_.journal.write_record(RolloutJournal::kStarted, machine_.name) : status;
+  if (status.ok() && command_.get_process_id() == 0) {
+    status = command_.start_process(
+        context_.options.command,
+        {"ZINNIA_MACHINE=" + machine_.name,
+         fmt::format("ZINNIA_SITE={}", fmt::join(machine_.sites, " ")),
+         fmt::format("ZINNIA_CONTROLLERS={}", fmt::join(machine_.controllers, " ")),
+         fmt::format("ZINNIA_SWITCHES={}", fmt::join(machine_.switches, " ")),
+         fmt::format("ZINNIA_GATEWAYS={}", fmt::join(machine_.gateways, " "))});
+  }
+  // The monitor also needs this write.
+  status = status.ok()
+               ? context_.journal.write_record(
+                     RolloutJournal::kStartedPrefix + std::to_string(command_.get_process_id()),
+                     machine_.name)
+               : status;
   if (!status.ok()) {
     return status;
   }
@@ -130,13 +142,8 @@ absl::Status MachineJob::start_command() {
       former_versions_[view.name()] = view.version();
     }
   }
-  return command_.start_process(
-      context_.options.command,
-      {"ZINNIA_MACHINE=" + machine_.name,
-       fmt::format("ZINNIA_SITE={}", fmt::join(machine_.sites, " ")),
-       fmt::format("ZINNIA_CONTROLLERS={}", fmt::join(machine_.controllers, " ")),
-       fmt::format("ZINNIA_SWITCHES={}", fmt::join(machine_.switches, " ")),
-       fmt::format("ZINNIA_GATEWAYS={}", fmt::join(machine_.gateways, " "))});
+  command_.release_process();
+  return absl::OkStatus();
 }
 
 // A command such as `reboot` exits before the processes stop, so being connected proves nothing.

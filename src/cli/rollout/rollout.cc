@@ -39,7 +39,6 @@ class Rollout {
   absl::Status prepare_plan() {
     const absl::StatusOr<proto::ClusterStatus> cluster = context_.client.get_status();
     absl::Status status = cluster.ok() ? read_cluster() : cluster.status();
-    status = status.ok() ? journal_.read_records() : status;
     if (!status.ok()) {
       return status;
     }
@@ -49,7 +48,11 @@ class Rollout {
       return inventory.status();
     }
     context_.inventory = *std::move(inventory);
-    status = select_machines();
+    for (const auto& [name, machine] : context_.inventory.get_machines()) {
+      journal_.add_machine_name(name);
+    }
+    status = journal_.read_records();
+    status = status.ok() ? select_machines() : status;
     return status.ok() ? check_endpoints() : status;
   }
 
@@ -219,6 +222,11 @@ class Rollout {
     std::vector<Machine> busy_machines;
     for (const RolloutJournal::Claim& claim : journal_.get_claims()) {
       const Machine other = context_.inventory.get_machine(claim.machine);
+      if (claim.is_abandoned && claim.command_process_id != 0 && other.name == machine.name) {
+        return absl::UnavailableError(
+            fmt::format("the command of rollout {} is still running as process {}", claim.run_id,
+                        claim.command_process_id));
+      }
       const auto stage = stages_.find(other.name);
       if (claim.is_abandoned
               ? (stage != stages_.end() && stage->second == Stage::kUnfinished) ||

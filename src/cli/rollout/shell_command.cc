@@ -7,7 +7,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
+#include <tuple>
 
 namespace zinnia::cli {
 
@@ -16,20 +18,30 @@ ShellCommand::~ShellCommand() {
     kill(-process_id_, SIGKILL);
     waitpid(process_id_, nullptr, 0);
   }
+  if (input_descriptor_ >= 0) {
+    close(input_descriptor_);
+  }
 }
 
 absl::Status ShellCommand::start_process(const std::string& command,
                                          const std::vector<std::string>& variables) {
+  std::array<int, 2> descriptors{};
+  if (pipe2(descriptors.data(), O_CLOEXEC) != 0) {
+    return absl::InternalError("cannot create a pipe: " + std::generic_category().message(errno));
+  }
+  input_descriptor_ = descriptors[1];
   std::vector<std::string> arguments{"/usr/bin/env", "--default-signal=PIPE"};
   arguments.insert(arguments.end(), variables.begin(), variables.end());
-  arguments.insert(arguments.end(), {"/bin/sh", "-c", "--", command});
+  arguments.insert(
+      arguments.end(),
+      {"/bin/sh", "-c", R"(read -r _ && exec /bin/sh -c -- "$1" </dev/null)", "sh", command});
   std::vector<char*> pointers(arguments.size() + 1);
   std::ranges::transform(arguments, pointers.begin(),
                          [](std::string& text) { return text.data(); });
 
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_adddup2(&actions, descriptors[0], STDIN_FILENO);
   posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   posix_spawnattr_t attributes;
@@ -39,10 +51,14 @@ absl::Status ShellCommand::start_process(const std::string& command,
       posix_spawn(&process_id_, pointers[0], &actions, &attributes, pointers.data(), environ);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
+  close(descriptors[0]);
   return error == 0 ? absl::OkStatus()
                     : absl::InternalError("cannot start the command: " +
                                           std::generic_category().message(error));
 }
+
+// The write fails only if the process has ended, which poll_exit_status() reports.
+void ShellCommand::release_process() const { std::ignore = write(input_descriptor_, "\n", 1); }
 
 absl::Status ShellCommand::poll_exit_status() {
   int status = 0;
