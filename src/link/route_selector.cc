@@ -53,11 +53,14 @@ void RouteSelector::set_tickets(const proto::RelayTickets& tickets) {
     route.is_candidate = true;
   }
   const Address current = tunnel_.detour.value_or(RelayTicket{}).relay;
-  const size_t former_count = std::ranges::stable_partition(relay_routes_, [&](const Route& route) {
-                                return route.is_candidate || route.ticket.relay == current;
-                              }).size();
-  relay_routes_.resize(
-      std::clamp(kMaxTicketCount, relay_routes_.size() - former_count, relay_routes_.size()));
+  // Former relays stay while there is room, the earliest first.
+  for (size_t index = relay_routes_.size();
+       index-- > 0 && relay_routes_.size() > kMaxTicketCount;) {
+    if (const Route& route = relay_routes_[index];
+        !route.is_candidate && route.ticket.relay != current) {
+      relay_routes_.erase(relay_routes_.begin() + static_cast<ptrdiff_t>(index));
+    }
+  }
   // A relay that has restarted has another key.
   if (tunnel_.detour.has_value()) {
     tunnel_.detour = get_current_route().ticket;

@@ -141,6 +141,10 @@ TEST_F(SwitchDaemonTest, ReportsToEveryControllerAndRepliesToTheOneThatAsked) {
   proto::Query& query = *message.add_queries();
   query.set_id(7);
   query.mutable_statistics();
+  // Only a long batch counts as busy time, and an idle switch may have none.
+  for (int count = 0; count < 100'000; ++count) {
+    message.add_forwarding()->set_slice_id(kSliceId);
+  }
   second.connection->send_message(message);
   const auto is_reply = [](const auto& envelope) { return envelope.reply().id() == 7; };
   ASSERT_TRUE(run_until(loop, [&] { return std::ranges::any_of(second.envelopes, is_reply); }));

@@ -41,6 +41,9 @@ std::vector<std::string> list_move_scenarios() {
   std::erase(names, "gateway-drain");
   std::erase(names, "lane-crash");
   std::erase(names, "lane-drain");
+  // These transfer buckets instead, which OmittedChangeTest covers.
+  std::erase(names, "hot-tenant");
+  std::erase(names, "split-faults");
   return names;
 }
 
@@ -71,21 +74,32 @@ class MutationTest : public ProgramTest, public ::testing::WithParamInterface<st
     report = run_scenario(scenario, {directory, directory}, scenario.file.seed());
   }
 
+  void expect_lost_state() const {
+    EXPECT_FALSE(report.violations().empty());
+    EXPECT_GT(report.flows().state_lost() + report.flows().mapping_changed() +
+                  report.flows().meter_mismatched(),
+              0)
+        << format_report(report);
+  }
+
   Scenario scenario;
   proto::Report report;
 };
 
 using SkippedEntryTest = MutationTest;
+using OmittedChangeTest = MutationTest;
 using EarlyReleaseTest = MutationTest;
 
 TEST_P(SkippedEntryTest, FailsTheScenario) {
   prepare_mutation("skip_snapshot_entry", kMaxRepeatCount);
   run_mutant();
-  EXPECT_FALSE(report.violations().empty());
-  EXPECT_GT(report.flows().state_lost() + report.flows().mapping_changed() +
-                report.flows().meter_mismatched(),
-            0)
-      << format_report(report);
+  expect_lost_state();
+}
+
+TEST_P(OmittedChangeTest, FailsTheScenario) {
+  prepare_mutation("omit_transfer_changes", kMaxRepeatCount);
+  run_mutant();
+  expect_lost_state();
 }
 
 TEST_P(EarlyReleaseTest, FailsTheScenario) {
@@ -101,6 +115,9 @@ TEST_P(EarlyReleaseTest, FailsTheScenario) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Mutation, SkippedEntryTest, ::testing::ValuesIn(list_move_scenarios()),
+                         format_test_name);
+INSTANTIATE_TEST_SUITE_P(Mutation, OmittedChangeTest,
+                         ::testing::Values("hot-tenant", "split-faults", "split-merge"),
                          format_test_name);
 INSTANTIATE_TEST_SUITE_P(Mutation, EarlyReleaseTest, ::testing::ValuesIn(list_failover_scenarios()),
                          format_test_name);
