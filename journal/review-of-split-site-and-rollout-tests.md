@@ -1,0 +1,43 @@
+# Review of six fixes, and of the tests changed since 1fb53e22
+
+A model tester who wrote none of the code ran 57d58480 on real processes. The machine was overloaded, so the times are only indications.
+No case was run against a build without its fix.
+
+## Attempts to break the fixes
+
+| Fix | Case | Runs | Result |
+|---|---|---|---|
+| FN-70 | Six conforming subscribers with mixed DSCPs; pauses of 1 s, each followed by a move, split or merge | 4, and 2 on stream lanes, which have no fair queue | No loss or reordering |
+| FN-70 | 2.5 times the policer's rate across the same steps | 2 | Each subscriber within 3 packets of rate plus burst |
+| GW-91 | EF beside a flood of 1.8 times a reader's 6 MB/s, with a move and a pause, or a split and a merge | 4 | No EF loss or reordering, and every drop counted. For the delay, see below. |
+| GW-93 | A shard's three hosts paused, then a gateway killed, with and without its restart | 2 | The other shard's flows waited at most 52 ms. 456 and 459 packets were lost, none sent over 0.3 s after the kill. |
+| OPS-97 | Two drains, both kinds of restart, split, merge, removal and addition of a gateway | 1 | The attachments' packet counts were exact after each step. The vswitch's `packets_in` fell at the merge. |
+| FN-71 | Five updates under continuous IPv4 and IPv6 fragments; also with shards, and with a paused primary | 6 | Every fragment arrived once. |
+| GW-92 | Only the existing test | 2 | Passed |
+
+**GW-200: a split or merge beside a flood delays priority frames.** EF's maximum delay was 3.0 to 3.2 s before, 8.6 to 9.4 s at a split, and 12.5 to 14.6 s at the following merge,
+which took 11 to 13 s. The cause was not examined. Of the two runs with a move, one stayed at 2.9 s, and in the other, frames sent before the move waited 8 s.
+
+A wrong guess: the 2.8 s without any operation looked like a failure of the fix. The client's socket held 15.6 MB, which explains 2.6 s. Priority does not reach into that buffer.
+
+## Changed tests
+
+This part rests on reading the differences. It omits most changes to fixtures, fakes and fuzz targets.
+
+| Change | Verdict |
+|---|---|
+| `ASiteDrainGoesToTheNearestSiteWithinTheLatencyBound` | As strict for the choice of the site. It no longer checks that a fixed attachment blocks a *site's* drain. |
+| `convergence.cc` | Exempts only the switch that the API lists as the remote replica, and only from the check for leftover flows. |
+| `test_roles.py` | Justified: `test_move_records.py` checks the 403 and 404. The pattern `moves(/.*)?` would also exempt a future route below a move. |
+| SIGINT in harnesses | Keeps the former meaning, a stop without a drain. Other tests send SIGTERM. |
+| Exclusions in `tests/function` | No test left an existing run. The new run with transfers omits most policer tests, and one check for leaked NAT entries. |
+| `rollout_test.py` | Stricter: the lab's traffic lasts longer, and covers three plain stops. |
+| `FramesThatWaitForANeighborFollowTheirFlows`, 250 ms | Justified: two ARP exchanges can take 200 ms, and the bound excludes the retry after 1 s. |
+| `PriorityFramesPassAFloodDuringAMove`, 100 ms | Twice the measured value, and far below the bug's seconds. It guards against regression, and states no documented bound. |
+| `scheduler_test.cc` with the larger quantum | As strict: the costs keep their ratios to the quantum within 2%. |
+| `shard_checker.cc` | **Weaker.** With transfers, one state loss ends both checks for the whole slice. A replica without shard metadata is skipped in every run. |
+| `move_checker.cc` | **Weaker.** It skips a move whose vswitch is missing, even in a run without merges. |
+| `test_a_paused_gateway` of the anycast tests | **Weaker.** It repeats the pause until that misses the window of GW-181, which has no expected-failure test. |
+| `shards_test.cc`, `slice_validation_test.cc` | The removed refusals are of features that now exist. |
+
+The weaker checks have not been restored.
