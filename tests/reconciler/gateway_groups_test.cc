@@ -71,6 +71,17 @@ TEST_F(GatewayGroupsTest, TheFirstAttachmentThatExcludesAGatewayWithdrawsIt) {
   EXPECT_THAT(list_announcers(), ElementsAre("gw1", "gw3"));
 }
 
+TEST_F(GatewayGroupsTest, RoutedLanesRefuseAVariableShardCount) {
+  proto::SliceSpec spec = get_core().get_slice("t1")->spec();
+  spec.mutable_vswitches(0)->mutable_sharding()->set_min_shards(1);
+  spec.mutable_vswitches(0)->mutable_sharding()->set_max_shards(2);
+  spec.mutable_attachments(0)->add_addresses("10.0.0.1/24");
+  EXPECT_THAT(std::string(send_request(ApplySliceRequest{spec}).status.message()),
+              HasSubstr("attachment lan has routed VXLAN lanes"));
+  spec.mutable_attachments(0)->clear_addresses();
+  EXPECT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
+}
+
 TEST_F(GatewayGroupsTest, ADrainWithdrawsAndAnUncordonAnnounces) {
   EXPECT_THAT(run_operation("drain { of { name: 'gw3' } }").safe_to_stop(), ElementsAre("gw3"));
   apply_tenant(3, kTwoGateways);

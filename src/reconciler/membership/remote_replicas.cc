@@ -9,6 +9,7 @@
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/requests/dispatch.h"
 #include "reconciler/sharding/resharding_start.h"
+#include "reconciler/slices/shards.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/timeouts.h"
 
@@ -203,21 +204,8 @@ absl::Status check_remote_replica(const Step& step, const proto::SliceSpec& spec
   }
   // The copies of two shards could disagree on the owner of a bucket, and a new shard would not
   // know of a state loss.
-  for (const proto::VSwitchSpec& vswitch : spec.vswitches()) {
-    const uint32_t min_count = std::max(vswitch.sharding().min_shards(), 1U);
-    const auto entry = std::ranges::find(previous.vswitches(), vswitch.name(),
-                                         [](const auto& other) { return other.config().name(); });
-    const uint32_t count = entry != previous.vswitches().end()
-                               ? std::max<uint32_t>(entry->shards().members_size(), 1)
-                               : min_count;
-    if (min_count != count || std::max(vswitch.sharding().max_shards(), 1U) != count) {
-      return absl::InvalidArgumentError(
-          fmt::format("remote_replica: vswitch {} cannot split or merge, so its min_shards and "
-                      "max_shards must be {}",
-                      vswitch.name(), count));
-    }
-  }
-  absl::Status status = step.state.check_feature_level(kRemoteReplicaLevel, "`remote_replica`");
+  absl::Status status = check_fixed_shard_counts(spec, previous, "remote_replica");
+  status.Update(step.state.check_feature_level(kRemoteReplicaLevel, "`remote_replica`"));
   status.Update(check_no_resharding(step.store, previous));
   return status;
 }

@@ -36,10 +36,41 @@ absl::Status check_excess_shards(proto::SliceSpec spec, const proto::SliceRecord
 
 }  // namespace
 
+absl::Status check_fixed_shard_counts(const proto::SliceSpec& spec,
+                                      const proto::SliceRecord& previous, std::string_view cause) {
+  for (const proto::VSwitchSpec& vswitch : spec.vswitches()) {
+    const uint32_t min_count = std::max(vswitch.sharding().min_shards(), 1U);
+    const auto entry = std::ranges::find(previous.vswitches(), vswitch.name(),
+                                         [](const auto& other) { return other.config().name(); });
+    const uint32_t count = entry != previous.vswitches().end()
+                               ? std::max<uint32_t>(entry->shards().members_size(), 1)
+                               : min_count;
+    if (min_count != count || std::max(vswitch.sharding().max_shards(), 1U) != count) {
+      return absl::InvalidArgumentError(
+          fmt::format("{}: vswitch {} cannot split or merge, so its min_shards and "
+                      "max_shards must be {}",
+                      cause, vswitch.name(), count));
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status check_sharding(const ClusterState& state, const proto::SliceSpec& spec,
                             const proto::SliceRecord& previous) {
   if (absl::Status status = check_excess_shards(spec, previous); !status.ok()) {
     return status;
+  }
+  // A transfer could reorder the frames that wait for a neighbor's address. See
+  // journal/bucket-transfers.md.
+  for (const proto::AttachmentSpec& attachment : spec.attachments()) {
+    if (attachment.all_active() && attachment.has_vxlan() && !attachment.addresses().empty()) {
+      if (absl::Status status = check_fixed_shard_counts(
+              spec, previous,
+              fmt::format("attachment {} has routed VXLAN lanes", attachment.name()));
+          !status.ok()) {
+        return status;
+      }
+    }
   }
   for (int index = 0; index < spec.vswitches_size(); ++index) {
     const proto::VSwitchSpec& vswitch = spec.vswitches(index);

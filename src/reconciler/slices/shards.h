@@ -20,4 +20,8 @@ void compile_shard_map(const StoreCache& store, proto::SliceRecord::VSwitch& ent
 // The configuration that the replicas of shard `id` run.
 proto::VSwitchConfig make_shard_config(const proto::SliceRecord& slice, EndpointId id);
 
+// Refuses a `spec` that would allow a split or merge. `cause` starts the message.
+absl::Status check_fixed_shard_counts(const proto::SliceSpec& spec,
+                                      const proto::SliceRecord& previous, std::string_view cause);
+
 }  // namespace zinnia::reconciler
