@@ -187,7 +187,7 @@ RunResult run_with_lanes(const RunOptions& options, uint64_t request_count, bool
         .max_convergence_time = random.draw_option<Duration>({1ms, 100ms, 800ms})};
     lane_options.new_flow_probability = random.draw_option({0.0, 0.05, 0.5});
     // Validation refuses splits beside routed lanes.
-    if (random.draw_boolean(0.5) && options.sharding != Sharding::kSplitsAndMerges) {
+    if (random.draw_boolean(0.5) && !has_transfers) {
       lane_options.max_arp_delay = random.draw_option<Duration>({1ms, 100ms});
     }
   }

@@ -168,7 +168,7 @@ proto::ReplicaSet allocate_replica_set(const ClusterState& state, proto::VSwitch
   set.set_term(1);
   for (const std::string& name : switch_names) {
     proto::Member& member = *set.add_members() = state.make_member(name);
-    member.set_checks_logged_gateways(state.get_identity(name).version() != "0.2.0");
+    member.set_checks_logged_gateways(true);
     if (const proto::Member* kept = find_member(kept_set, member.incarnation())) {
       member.set_replica_id(kept->replica_id());
     } else {
