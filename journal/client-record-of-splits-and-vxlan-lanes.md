@@ -32,3 +32,8 @@ On a deliberately corrupted record, the checker of splits reported loss, duplica
 
 High rates, large tables, pause times, several sites, upgrades, TCP, IPv6, ICMP errors, policers, routers, health checks, shards beside movable attachments,
 and which flows a failed VXLAN gateway may lose.
+
+## After the fixes
+
+On ec99b935, 31 of the 32 cases pass, and GW-181 remains. The VXLAN cases no longer split their routed slice, which [validation now refuses](bugs/GW-130-transfer-overtakes-arp-queue.md).
+All 34 cases of [rollouts and sites](client-record-of-rollouts-and-sites.md) pass there too.
