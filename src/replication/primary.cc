@@ -292,6 +292,7 @@ void Primary::count_deletion_drops() {
 void Primary::update_links(Time now) {
   LinkPorts former_links = links_.take_links();
   const std::vector<uint32_t> former_serials = std::exchange(serials_, {});
+  lane_addresses_.clear();
   std::vector<uint32_t> new_indexes(former_links.size(), OutputRetention::kRemoved);
   for (const ReplicaState::Link& link : log_.get_state().get_links()) {
     LinkEnd end = link.end;
@@ -304,6 +305,7 @@ void Primary::update_links(Time now) {
       new_indexes[former_index] = links_.size();
     }
     serials_.push_back(link.serial);
+    lane_addresses_.push_back(link.lane_address);
     LinkPort& link_port = links_.add_link(
         link.port,
         is_new ? std::make_unique<LinkPort>(context_.slice, context_.counters, end, link.admission,
@@ -460,8 +462,7 @@ void Primary::handle_message(const LinkMessage& message, Time now) {
     return;
   }
   // A removed lane may have had the same link ID.
-  if (const ReplicaState::Link& logged = log_.get_state().get_links()[index];
-      logged.is_lane() && message.header.origin != logged.lane_address) {
+  if (lane_addresses_[index] != Address() && message.header.origin != lane_addresses_[index]) {
     return;
   }
   LinkPort& link = links_.activate_link(index);

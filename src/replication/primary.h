@@ -196,6 +196,8 @@ class Primary {
   std::vector<OutputCarryover> carryovers_;
   // Of each link.
   std::vector<uint32_t> serials_;
+  // By link index. After a handoff, the log has the successor's links, so it cannot supply them.
+  std::vector<Address> lane_addresses_;
   // Sends what a commit has released before the switch processes more input.
   Task release_task_;
 };
