@@ -188,7 +188,7 @@ inline fill_hole(vswitch_id) {
    !links[v + 1].has_committed_acknowledgement)
 
 /* O4 */
-inline unsettle_outputs(vswitch_id) {
+inline require_literals(vswitch_id) {
   IF must_retain(vswitch_id) || can_commit(vswitch_id) THEN
     vswitches[vswitch_id].is_unsettled = true
   END
@@ -214,7 +214,7 @@ inline elect_primary(vswitch_id, elected_machine) {
   end_term(vswitch_id);
   vswitches[vswitch_id].primary = elected_machine;
   vswitches[vswitch_id].is_unsettled = false;
-  IF !FAULT_SETTLED_AFTER_NEW_TERM THEN unsettle_outputs(vswitch_id) END
+  IF !FAULT_SETTLED_AFTER_NEW_TERM THEN require_literals(vswitch_id) END
 }
 
 #define can_add_learner(v, machine) \
@@ -225,7 +225,7 @@ inline add_learner(vswitch_id, learner_machine) {
   printf("vswitch %d adds a learner on machine %d\n", vswitch_id, learner_machine);
   change_count++;
   vswitches[vswitch_id].learners = get_bit(learner_machine);
-  IF !FAULT_SETTLED_AFTER_NEW_LEARNER THEN unsettle_outputs(vswitch_id) END
+  IF !FAULT_SETTLED_AFTER_NEW_LEARNER THEN require_literals(vswitch_id) END
 }
 
 /* H1. The learner replaces a live or a crashed member. Any new member may be the next primary. */

@@ -41,7 +41,7 @@ inline constexpr Duration kPortDrainTimeout = 2s;
 inline constexpr Duration kTenantPathTimeout = 3s;
 
 // The source of a move lets the target renew a floating address for this long plus two round trips.
-inline constexpr Duration kAttractionLeaseTime = 400ms;
+inline constexpr Duration kAnnouncementLeaseTime = 400ms;
 
 // The underlay must follow an announcement or a withdrawal of a floating address within this time.
 inline constexpr Duration kRouteConvergenceTime = 1s;
@@ -65,6 +65,6 @@ static_assert(kTransferDelay < kGatewayLeaseTime && kSuccessorTimeout < kDispute
 static_assert(kMaxGatewayStall < kDisputedTakeoverDelay &&
               kTenantPathTimeout < kTargetReadyTimeout);
 static_assert(kRouteConvergenceTime < kPortDrainTimeout);
-static_assert(kAttractionLeaseTime < kDisputedTakeoverDelay);
+static_assert(kAnnouncementLeaseTime < kDisputedTakeoverDelay);
 
 }  // namespace zinnia

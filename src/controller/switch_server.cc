@@ -107,9 +107,9 @@ std::optional<ConnectionId> SwitchServer::find_connection(const SwitchProcess& p
 }
 
 bool SwitchServer::is_replaced(const SwitchProcess& process) const {
-  const auto namesake = connections_by_process_.lower_bound({process.name, ""});
-  return !find_connection(process) && namesake != connections_by_process_.end() &&
-         namesake->first.name == process.name;
+  const auto same_name_connection = connections_by_process_.lower_bound({process.name, ""});
+  return !find_connection(process) && same_name_connection != connections_by_process_.end() &&
+         same_name_connection->first.name == process.name;
 }
 
 void SwitchServer::accept_connection(std::unique_ptr<Connection> connection) {

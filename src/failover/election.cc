@@ -142,13 +142,13 @@ bool Election::grants_early_pre_vote(const ReplicaHeader& header, Time now) {
 
 // A candidate that supported a rival and then won would be deposed at once. While the third member
 // is too far behind to take the record of either, the two could repeat that without end.
-bool Election::is_vote_outstanding(ReplicaId rival_id, Time now) const {
+bool Election::is_vote_outstanding(ReplicaId candidate_id, Time now) const {
   const Ballot& ballot = get_ballot();
   return ballot.voted_id == id_ && log_.get_view() < get_view() &&
          std::ranges::any_of(
              get_members(),
              [&](const proto::Member& member) {
-               return member.replica_id() != id_ && member.replica_id() != rival_id &&
+               return member.replica_id() != id_ && member.replica_id() != candidate_id &&
                       get_path_state(context_.slice, member) <= PathState::kDegraded &&
                       now < ballot.started_at + kMinRetryInterval +
                                 2 * context_.slice.estimate_rtt(Address{member.address()});

@@ -85,7 +85,7 @@ class Election {
   Time measure_other_paths(Time now);
   Time request_votes(Time now);
   bool grants_early_pre_vote(const ReplicaHeader& header, Time now);
-  bool is_vote_outstanding(ReplicaId rival_id, Time now) const;
+  bool is_vote_outstanding(ReplicaId candidate_id, Time now) const;
   bool grants_pre_vote(const ReplicaHeader& header, const Vote& vote, Time now);
   bool grants_vote(const ReplicaHeader& header, const Vote& vote, Address sender, Time now);
   void send_vote(Vote::Kind kind, const View& view, ReplicaId to, Address address) const;

@@ -3,8 +3,8 @@
 namespace zinnia {
 namespace {
 
-// A survey costs about 36 datagrams, and the armed gate proves every path again.
-constexpr Duration kProvenSurveyDelay = 400ms;
+// A check costs about 36 datagrams, and the armed gate proves every path again.
+constexpr Duration kProvenCheckDelay = 400ms;
 // After this long, a move that restores a backup accepts a longer pause. A barrier on a saturated
 // path takes so long that allowed_lag_ would not reach it before the controller aborts the move.
 constexpr Duration kRepairBarrierTimeout = 1s;
@@ -20,8 +20,8 @@ HandoffGate::HandoffGate(const VSwitchContext& context, const ReplicaHeader& hea
       pending_(std::move(pending)),
       is_armed_(is_armed),
       armed_position_(log.get_position()),
-      survey_(context, header, series),
-      capacity_survey_(context.slice, context.id, &context.control_task) {}
+      check_(context, header, series),
+      capacity_check_(context.slice, context.id, &context.control_task) {}
 
 std::vector<Address> HandoffGate::list_required_neighbors(const proto::Placement& placement,
                                                           Time now) {
@@ -41,8 +41,8 @@ std::vector<Address> HandoffGate::list_required_neighbors(const proto::Placement
   return addresses;
 }
 
-Time HandoffGate::survey_paths(const proto::Placement& placement, const TrafficMeter& traffic,
-                               Time now) {
+Time HandoffGate::check_paths(const proto::Placement& placement, const TrafficMeter& traffic,
+                              Time now) {
   std::vector<Address> addresses = list_required_neighbors(placement, now);
   for (const proto::Member& member : pending_.members()) {
     addresses.push_back({member.address()});
@@ -57,7 +57,7 @@ Time HandoffGate::survey_paths(const proto::Placement& placement, const TrafficM
       continue;
     }
     for (const Address address : addresses) {
-      const PathState state = survey_.get_state(id, address);
+      const PathState state = check_.get_state(id, address);
       are_paths_proven_ &= state <= PathState::kDegraded;
       if (state == PathState::kUnreachable) {
         missing_paths_.emplace_back(id, address);
@@ -67,13 +67,13 @@ Time HandoffGate::survey_paths(const proto::Placement& placement, const TrafficM
     }
   }
   const Time deadline =
-      survey_.ask_members(pending_.members(), addresses, now,
-                          are_paths_proven_ && !is_armed_ ? kProvenSurveyDelay : Duration{});
+      check_.ask_members(pending_.members(), addresses, now,
+                         are_paths_proven_ && !is_armed_ ? kProvenCheckDelay : Duration{});
   const PathDemands demands =
       placement.needs_capacity_proof() && pending_.epoch() == placement.pending().epoch()
           ? traffic.list_demands(pending_)
           : PathDemands();
-  return std::min(deadline, capacity_survey_.ask_switches(demands, now));
+  return std::min(deadline, capacity_check_.ask_switches(demands, now));
 }
 
 bool HandoffGate::has_applied(const LogShipper& shipper, const proto::Member& member,
@@ -108,8 +108,8 @@ bool HandoffGate::accepts_any_pause() const {
 }
 
 bool HandoffGate::lacks_capacity() const {
-  return accepts_any_pause() ? capacity_survey_.get_narrow_path().has_value()
-                             : !capacity_survey_.is_proven();
+  return accepts_any_pause() ? capacity_check_.get_narrow_path().has_value()
+                             : !capacity_check_.is_proven();
 }
 
 Duration HandoffGate::compute_repair_margin(Time now) const {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "failover/path_survey.h"
+#include "failover/path_check.h"
 #include "failover/traffic_meter.h"
 #include "replication/log_shipper.h"
 
@@ -16,20 +16,20 @@ class HandoffGate {
  public:
   enum class Action { kWait, kAppendBarrier, kHandOff };
 
-  // A gate that is not armed only surveys the paths.
+  // A gate that is not armed only checks the paths.
   HandoffGate(const VSwitchContext& context, const ReplicaHeader& header, uint64_t series,
               const ReplicaLog& log, proto::ReplicaSet pending, bool is_armed);
 
   // Returns the next deadline.
-  Time survey_paths(const proto::Placement& placement, const TrafficMeter& traffic, Time now);
-  void handle_survey_reply(ReplicaId replica_id, ByteReader reader) {
-    survey_.handle_reply(replica_id, reader);
+  Time check_paths(const proto::Placement& placement, const TrafficMeter& traffic, Time now);
+  void handle_check_reply(ReplicaId replica_id, ByteReader reader) {
+    check_.handle_reply(replica_id, reader);
   }
   // The required paths that a member has found unreachable.
   const std::vector<std::pair<ReplicaId, Address>>& get_missing_paths() const {
     return missing_paths_;
   }
-  const CapacitySurvey& get_capacity_survey() const { return capacity_survey_; }
+  const CapacityCheck& get_capacity_check() const { return capacity_check_; }
 
   // See GatewayArbiter::is_deciding().
   void set_takeover_pending(bool is_pending) { is_takeover_pending_ = is_pending; }
@@ -60,8 +60,8 @@ class HandoffGate {
   bool is_armed_;
   bool is_takeover_pending_ = false;
   uint64_t armed_position_;
-  PathSurvey survey_;
-  CapacitySurvey capacity_survey_;
+  PathCheck check_;
+  CapacityCheck capacity_check_;
   bool are_paths_proven_ = false;
   std::vector<std::pair<ReplicaId, Address>> missing_paths_;
   // Since when each neighbor has been unreachable from the source.

@@ -27,14 +27,14 @@ PrimaryTerm::PrimaryTerm(const VSwitchContext& context, const DesiredVSwitch& de
       log_(log),
       header_{context.id, 0, replica_set.members(0).replica_id(),
               View{replica_set.epoch(), replica_set.term()}},
-      is_alone_(replica_set.members_size() == 1),
+      is_sole_member_(replica_set.members_size() == 1),
       primary_(std::move(primary)),
       shipper_(std::make_unique<LogShipper>(context, header_.from_replica, log, header_.view)),
       transfer_(context, header_, log, last_series_),
       start_time_(now) {
   if (primary_ == nullptr) {
     primary_ = std::make_unique<Primary>(context, log);
-    if (replica_set.term() == 1 && log.get_position() != 0 && !is_alone_) {
+    if (replica_set.term() == 1 && log.get_position() != 0 && !is_sole_member_) {
       // The record's time in flight is taken as half of the round trip to the source.
       const Address source{desired.placement.current().members(0).address()};
       handoff_time_ = now - context.slice.estimate_rtt(source) / 2;
@@ -68,7 +68,7 @@ std::vector<Address> PrimaryTerm::list_holders() const {
 }
 
 // A successor could rebuild nothing from the input of a gateway that is down, or of a closed link.
-void PrimaryTerm::secure_gateway_inputs(Time now) {
+void PrimaryTerm::log_gateway_inputs(Time now) {
   for (size_t index = 0; index < primary_->get_ports().size(); ++index) {
     const LinkPort& port = *primary_->get_ports()[index];
     const Location peer = context_.slice.forwarding.get_location(port.get_end().peer_id);
@@ -175,7 +175,7 @@ Time PrimaryTerm::append_heartbeat(Time now) {
 
 void PrimaryTerm::prepare_resumption(Time now) {
   const proto::ReplicaSet& set = desired_.placement.resumption_set();
-  if (is_alone_ && set.epoch() > header_.view.epoch && resumption_gate_ == nullptr) {
+  if (is_sole_member_ && set.epoch() > header_.view.epoch && resumption_gate_ == nullptr) {
     add_pending_followers(set, now);
     resumption_gate_ =
         std::make_unique<HandoffGate>(context_, header_, ++last_series_, log_, set, true);
@@ -212,7 +212,8 @@ void PrimaryTerm::apply_instructions(Time now) {
   const proto::ReplicaSet& pending = placement.pending();
   const bool is_moving =
       pending.epoch() > header_.view.epoch &&
-      header_.view.epoch == (is_alone_ ? placement.fence_epoch() : placement.current().epoch()) &&
+      header_.view.epoch ==
+          (is_sole_member_ ? placement.fence_epoch() : placement.current().epoch()) &&
       (placement.tentative_term() == 0 || placement.tentative_term() == header_.view.term);
   update_config(now);
   // A new learner has compiled only the newest configuration, so its log starts with that. Those of
@@ -269,7 +270,7 @@ void PrimaryTerm::handle_log_ack(const LogAckHeader& header, const Ack& ack, Tim
 }
 
 void PrimaryTerm::handle_link_message(const LinkMessage& message, Time now) {
-  if (!is_alone_) {
+  if (!is_sole_member_) {
     primary_->handle_message(message, now);
   }
 }
@@ -277,17 +278,17 @@ void PrimaryTerm::handle_link_message(const LinkMessage& message, Time now) {
 void PrimaryTerm::handle_gateway_message(const proto::GatewayMessage& message, Time now) {
   if (!message.has_lane_report()) {
     arbiter_.handle_message(message, now);
-  } else if (!is_alone_) {
+  } else if (!is_sole_member_) {
     lane_arbiter_.handle_report(message, now);
   }
 }
 
-void PrimaryTerm::handle_survey_reply(const ReplicaHeader& header, ByteReader reader) {
+void PrimaryTerm::handle_check_reply(const ReplicaHeader& header, ByteReader reader) {
   if (header.view == header_.view) {
-    transfer_.handle_survey_reply(header.from_replica, reader);
+    transfer_.handle_check_reply(header.from_replica, reader);
     for (HandoffGate* gate : {gate_.get(), resumption_gate_.get()}) {
       if (gate != nullptr) {
-        gate->handle_survey_reply(header.from_replica, reader);
+        gate->handle_check_reply(header.from_replica, reader);
       }
     }
   }
@@ -362,12 +363,12 @@ Time PrimaryTerm::run(Time now) {
     context_.slice.moves.report_move();
   }
   run_handoff_gate(gate_.get(), now);
-  if (is_alone_) {
+  if (is_sole_member_) {
     run_handoff_gate(resumption_gate_.get(), now);
     log_.commit(log_.get_position());
   }
   // A survivor keeps its log for the fenced members, which may return at any time.
-  if (!is_alone_ || log_.get_bytes().get_size() > kMaxLogTail / 2) {
+  if (!is_sole_member_ || log_.get_bytes().get_size() > kMaxLogTail / 2) {
     shipper_->trim_log();
   }
   const Time log_deadline = shipper_->transmit(now);
@@ -386,7 +387,7 @@ Time PrimaryTerm::run(Time now) {
 Time PrimaryTerm::run_control(Time now) {
   apply_instructions(now);
   context_.task.wake();
-  secure_gateway_inputs(now);
+  log_gateway_inputs(now);
   const Time drain_deadline = drain_closing_links(now);
   OutputRecovery* recovery = primary_->get_recovery();
   if (recovery != nullptr) {
@@ -399,9 +400,9 @@ Time PrimaryTerm::run_control(Time now) {
   traffic_.add_samples(*primary_, *shipper_, desired_.placement, now);
   return std::min(
       {config_deadline_, drain_deadline, append_heartbeat(now),
-       gate_ != nullptr ? gate_->survey_paths(desired_.placement, traffic_, now) : kNever,
+       gate_ != nullptr ? gate_->check_paths(desired_.placement, traffic_, now) : kNever,
        resumption_gate_ != nullptr
-           ? resumption_gate_->survey_paths(desired_.placement, traffic_, now)
+           ? resumption_gate_->check_paths(desired_.placement, traffic_, now)
            : kNever,
        transfer_.run(*shipper_, gate_ == nullptr, now),
        may_append_barrier() ? lane_arbiter_.run(*primary_, now) : kNever,
@@ -454,14 +455,14 @@ void PrimaryTerm::add_status(proto::ReplicaStatus& status) const {
       path.set_replica_id(replica_id);
       path.set_address(address.value);
     }
-    if (const auto& path = gate_->get_capacity_survey().get_narrow_path()) {
+    if (const auto& path = gate_->get_capacity_check().get_narrow_path()) {
       *status.mutable_narrow_path() = *path;
     }
   }
   // The update may commit once a drain is reported, so every successor must then be stopped too.
   const bool are_stops_committed =
       context_.link_closures.has_same_stops(log_.get_committed_metadata().link_stops);
-  for (size_t index = 0; !is_alone_ && index < primary_->get_ports().size(); ++index) {
+  for (size_t index = 0; !is_sole_member_ && index < primary_->get_ports().size(); ++index) {
     const LinkEnd& end = primary_->get_ports()[index]->get_end();
     if (!context_.link_closures.is_closing(end) || primary_->is_input_pinned(index)) {
       status.add_pinned_link_ids(end.link_id);

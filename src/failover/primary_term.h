@@ -20,7 +20,7 @@ class PrimaryTerm {
 
   void handle_log_ack(const LogAckHeader& header, const Ack& ack, Time now);
   void handle_link_message(const LinkMessage& message, Time now);
-  void handle_survey_reply(const ReplicaHeader& header, ByteReader reader);
+  void handle_check_reply(const ReplicaHeader& header, ByteReader reader);
   void handle_gateway_message(const proto::GatewayMessage& message, Time now);
 
   // Both return the next deadline. run() handles packets and the log.
@@ -32,7 +32,7 @@ class PrimaryTerm {
 
   // False for a survivor, and while a handoff or a transfer awaits the end of the log.
   bool may_append_barrier() const {
-    return !is_alone_ && log_.get_undecided_handoff() == nullptr &&
+    return !is_sole_member_ && log_.get_undecided_handoff() == nullptr &&
            transfer_.get_successor_id() == 0;
   }
 
@@ -61,7 +61,7 @@ class PrimaryTerm {
   void prepare_resumption(Time now);
   // The switches that may have outputs which this replica lacks.
   std::vector<Address> list_holders() const;
-  void secure_gateway_inputs(Time now);
+  void log_gateway_inputs(Time now);
   Time drain_closing_links(Time now);
   bool is_lossy_backup(const proto::Member& member) const;
   Time advance_bucket_transfer(Time now);
@@ -75,7 +75,7 @@ class PrimaryTerm {
   // Without an addressee.
   ReplicaHeader header_;
   // The survivor of a recovery without a majority.
-  bool is_alone_;
+  bool is_sole_member_;
   bool has_settled_ = false;
   bool had_unprotected_outputs_ = false;
   std::unique_ptr<Primary> primary_;

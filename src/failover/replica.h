@@ -34,7 +34,7 @@ class Replica {
   bool append_barrier(Time now) const;
 
   // Both return the next deadline. run() handles packets and the log, and run_control() the
-  // controller's instructions, elections and surveys.
+  // controller's instructions, elections and checks.
   Time run(Time now);
   Time run_control(Time now);
 
@@ -111,7 +111,7 @@ class Replica {
   Time drain_deadline_{};
   Time announcement_deadline_{};
   PeerWatches watches_;
-  SurveyResponder responder_;
+  CheckResponder responder_;
   // Link data for a later view, one message per record.
   ByteQueue early_messages_;
 };

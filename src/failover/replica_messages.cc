@@ -26,10 +26,10 @@ bool Replica::handle_message(MessageType type, Bytes body, Address sender, Time 
     return handle_vote(reader, sender, now);
   }
   const auto header = reader.read_object<ReplicaHeader>();
-  if (type == MessageType::kSurveyRequest) {
+  if (type == MessageType::kCheckRequest) {
     responder_.handle_request(header, reader, sender, now);
   } else if (term_ != nullptr) {
-    term_->handle_survey_reply(header, reader);
+    term_->handle_check_reply(header, reader);
   }
   return true;
 }

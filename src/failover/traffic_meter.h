@@ -1,7 +1,7 @@
 #pragma once
 
 #include "failover/members.h"
-#include "link/capacity_survey.h"
+#include "link/path/capacity_check.h"
 #include "replication/log_shipper.h"
 #include "replication/primary.h"
 

@@ -33,9 +33,9 @@ int compute_port_cost(const SliceContext& slice, const ReplicaState& state,
 
 }  // namespace
 
-void TransferPolicy::handle_survey_reply(ReplicaId replica_id, ByteReader reader) {
-  if (survey_.has_value()) {
-    survey_->handle_reply(replica_id, reader);
+void TransferPolicy::handle_check_reply(ReplicaId replica_id, ByteReader reader) {
+  if (check_.has_value()) {
+    check_->handle_reply(replica_id, reader);
   }
 }
 
@@ -62,12 +62,12 @@ std::pair<ReplicaId, Duration> TransferPolicy::choose_candidate(const LogShipper
       continue;
     }
     int cost = compute_port_cost(context_.slice, log_.get_state(), [&](Address peer) {
-      return survey_->get_state(id, peer) <= PathState::kDegraded;
+      return check_->get_state(id, peer) <= PathState::kDegraded;
     });
     for (const Address neighbor : neighbors) {
       // A neighbor on this switch has the same bad paths, and would otherwise hold both here.
       if (own_cost == 0 || neighbor != context_.slice.local.address) {
-        cost += get_path_cost(survey_->get_state(id, neighbor));
+        cost += get_path_cost(check_->get_state(id, neighbor));
       }
     }
     if (cost < best_cost) {
@@ -111,19 +111,19 @@ Time TransferPolicy::run(const LogShipper& shipper, bool may_restore, Time now) 
                             get_path_state(context_.slice, *planned) == PathState::kReachable;
   successor_id_ = 0;
   if (own_cost == 0 && !is_restoring) {
-    survey_.reset();
+    check_.reset();
     candidate_ = {};
     return kNever;
   }
   // Answers from before a path failed here may be outdated too.
-  if ((std::exchange(surveyed_cost_, own_cost) == 0 && own_cost > 0) || !survey_.has_value() ||
-      (is_degraded && !survey_->needs_low_loss())) {
-    survey_.emplace(context_, header_, ++last_series_);
+  if ((std::exchange(checked_cost_, own_cost) == 0 && own_cost > 0) || !check_.has_value() ||
+      (is_degraded && !check_->needs_low_loss())) {
+    check_.emplace(context_, header_, ++last_series_);
     if (is_degraded) {
-      survey_->require_low_loss();
+      check_->require_low_loss();
     }
   }
-  const Time survey_deadline = survey_->ask_members(replica_set.members(), neighbors, now);
+  const Time check_deadline = check_->ask_members(replica_set.members(), neighbors, now);
   const auto candidate =
       choose_candidate(shipper, neighbors, own_cost, is_restoring ? planned->replica_id() : 0);
   if (std::exchange(candidate_, candidate).second != candidate.second) {
@@ -131,7 +131,7 @@ Time TransferPolicy::run(const LogShipper& shipper, bool may_restore, Time now) 
     return now;
   }
   if (candidate.first == 0) {
-    return survey_deadline;
+    return check_deadline;
   }
   const Duration timeout = compute_successor_timeout(
       context_.slice, Address{find_member(replica_set.members(), candidate.first)->address()});
@@ -139,14 +139,14 @@ Time TransferPolicy::run(const LogShipper& shipper, bool may_restore, Time now) 
   const Time transfer_time =
       candidate_since_ + (candidate.second == kSuccessorTimeout ? timeout : candidate.second);
   if (now < transfer_time) {
-    return std::min(survey_deadline, transfer_time);
+    return std::min(check_deadline, transfer_time);
   }
   if (now >= transfer_time + timeout) {
     candidate_since_ = now + timeout;
   } else {
     successor_id_ = candidate.first;
   }
-  return survey_deadline;
+  return check_deadline;
 }
 
 }  // namespace zinnia

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "failover/path_survey.h"
+#include "failover/path_check.h"
 #include "replication/log_shipper.h"
 
 namespace zinnia {
@@ -9,7 +9,7 @@ namespace zinnia {
 // better, or to the planned primary once that is healthy.
 class TransferPolicy {
  public:
-  // `header` is for the survey's requests. `last_series` is shared with other surveys of the term.
+  // `header` is for the check's requests. `last_series` is shared with other checks of the term.
   TransferPolicy(const VSwitchContext& context, const ReplicaHeader& header, const ReplicaLog& log,
                  uint64_t& last_series)
       : context_(context), header_(header), log_(log), last_series_(last_series) {}
@@ -17,7 +17,7 @@ class TransferPolicy {
   // Returns the next deadline. `may_restore` is false during a move.
   Time run(const LogShipper& shipper, bool may_restore, Time now);
 
-  void handle_survey_reply(ReplicaId replica_id, ByteReader reader);
+  void handle_check_reply(ReplicaId replica_id, ByteReader reader);
 
   // The member that should take over, or zero. The primary takes no input meanwhile, so that the
   // member can catch up.
@@ -35,9 +35,9 @@ class TransferPolicy {
   ReplicaHeader header_;
   const ReplicaLog& log_;
   uint64_t& last_series_;
-  std::optional<PathSurvey> survey_;
-  // This replica's cost when `survey_` began.
-  int surveyed_cost_ = 0;
+  std::optional<PathCheck> check_;
+  // This replica's cost when `check_` began.
+  int checked_cost_ = 0;
   std::pair<ReplicaId, Duration> candidate_;
   Time candidate_since_{};
   // The neighbors whose paths have been degraded since there is a candidate.

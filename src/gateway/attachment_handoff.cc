@@ -17,7 +17,7 @@ constexpr size_t kNeighborsWindowSize = 128 * kNeighborsPartSize;
 
 Time AttachmentRole::compute_target_lease_end(int64_t state_sent_at_ns, Address source,
                                               Time now) const {
-  return std::min(Time{state_sent_at_ns}, now) + kAttractionLeaseTime +
+  return std::min(Time{state_sent_at_ns}, now) + kAnnouncementLeaseTime +
          2 * slice_.estimate_rtt(source);
 }
 
@@ -56,7 +56,7 @@ GatewayMessage::PathReport AttachmentRole::build_path_report(const PortState& po
   report.set_target_reply(static_cast<uint32_t>(echo.target_reply));
   const bool has_withdrawn =
       port_mode_.has_value() && port_mode_->first == PortMode::kDraining && port.is_settled;
-  report.set_is_withdrawal_pending(attraction_.has_value() && attraction_->is_retracted() &&
+  report.set_is_withdrawal_pending(announcement_.has_value() && announcement_->is_retracted() &&
                                    !has_withdrawn);
   return report;
 }
@@ -75,70 +75,70 @@ void AttachmentRole::handle_query(const GatewayMessage& message, Time now) {
     request_path_proof(move_id, now);
     ping_remote({move_id, true});
   }
-  if (query.should_attract() && query.token() == token_ &&
+  if (query.should_announce() && query.token() == token_ &&
       get_attachment_view(message) == location.view) {
-    if (!attraction_.has_value() || attraction_->version < query.version() ||
-        (is_route_trial(move_id) && attraction_->is_expired)) {
-      end_attraction(now);
-      attraction_ = {move_id, query.version(), location.view};
+    if (!announcement_.has_value() || announcement_->version < query.version() ||
+        (is_route_trial(move_id) && announcement_->is_expired)) {
+      end_announcement(now);
+      announcement_ = {move_id, query.version(), location.view};
     }
-    if (attraction_->move_id == move_id) {
+    if (announcement_->move_id == move_id) {
       apply_min_path_mtu(query.min_path_mtu());
-      attraction_->source_route = route;
-      attraction_->should_withdraw |= query.should_withdraw();
-      attraction_->announcing_mode =
-          query.should_announce_backup() ? PortMode::kBackup : PortMode::kAttracting;
-      attraction_->lease_end =
-          std::max(attraction_->lease_end,
+      announcement_->source_route = route;
+      announcement_->should_withdraw |= query.should_withdraw();
+      announcement_->announcing_mode =
+          query.should_announce_backup() ? PortMode::kBackup : PortMode::kAnnouncing;
+      announcement_->lease_end =
+          std::max(announcement_->lease_end,
                    compute_target_lease_end(query.state_sent_at_ns(), location.address, now));
     }
   }
   send_state(route, move_id, now);
 }
 
-void AttachmentRole::end_attraction(Time now) {
-  const std::optional<Attraction> attraction = std::exchange(attraction_, std::nullopt);
-  for (Bytes records = attraction.has_value() ? attraction->held_records : Bytes();
+void AttachmentRole::end_announcement(Time now) {
+  const std::optional<RouteAnnouncement> announcement = std::exchange(announcement_, std::nullopt);
+  for (Bytes records = announcement.has_value() ? announcement->held_records : Bytes();
        !records.empty();) {
     const Bytes frame = take_record(records);
     if (!attachment_.is_active()) {
       attachment_.counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
     } else if (attachment_.filter_ingress(frame, now)) {
       // hold_frame() has admitted it, whatever the backlog of the source.
-      attachment_.record_pause({attraction->first_arrival, now});
+      attachment_.record_pause({announcement->first_arrival, now});
       attachment_.queue_ingress(frame, now);
     }
   }
 }
 
 void AttachmentRole::hold_frame(Bytes frame, Time now) {
-  if (!attraction_.has_value()) {
+  if (!announcement_.has_value()) {
     attachment_.counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
-  } else if (attraction_->held_records.size() > get_retention_limit(attachment_.limits_)) {
+  } else if (announcement_->held_records.size() > get_retention_limit(attachment_.limits_)) {
     attachment_.counters_.drops.count_drop(proto::DROP_REASON_QUEUE_FULL);
   } else {
-    if (attraction_->held_records.empty()) {
-      attraction_->is_ingress_notice_due = true;
-      attraction_->first_arrival = now;
+    if (announcement_->held_records.empty()) {
+      announcement_->is_ingress_notice_due = true;
+      announcement_->first_arrival = now;
     }
-    append_record(attraction_->held_records, frame);
+    append_record(announcement_->held_records, frame);
   }
 }
 
-void AttachmentRole::run_attraction(Time now) {
-  if (!attraction_.has_value()) {
+void AttachmentRole::run_announcement(Time now) {
+  if (!announcement_.has_value()) {
     return;
   }
-  attraction_->is_expired = now > attraction_->lease_end + 2 * kAddressLifetime;
+  announcement_->is_expired = now > announcement_->lease_end + 2 * kAddressLifetime;
   // No update reports the end of a route trial.
   const bool is_aborted =
-      is_route_trial(attraction_->move_id)
-          ? attraction_->is_expired
-          : attachment_.version_ >= attraction_->version && move_id_ != attraction_->move_id;
-  if (is_aborted || slice_.forwarding.get_location(id_).view != attraction_->source_view) {
-    end_attraction(now);
-  } else if (std::exchange(attraction_->is_ingress_notice_due, false)) {
-    send_state(attraction_->source_route, attraction_->move_id, now);
+      is_route_trial(announcement_->move_id)
+          ? announcement_->is_expired
+          : attachment_.version_ >= announcement_->version && move_id_ != announcement_->move_id;
+  if (is_aborted || slice_.forwarding.get_location(id_).view != announcement_->source_view) {
+    end_announcement(now);
+  } else if (std::exchange(announcement_->is_ingress_notice_due, false)) {
+    send_state(announcement_->source_route, announcement_->move_id, now);
   }
 }
 
@@ -149,14 +149,14 @@ Address AttachmentRole::get_partner() const {
   if (is_fetching()) {
     return predecessor_;
   }
-  return move_.has_value() && move_->is_attracting()
+  return move_.has_value() && move_->is_announcing()
              ? Address{move_->get_request().target().address()}
              : Address{};
 }
 
 void AttachmentRole::handle_state(const GatewayMessage& message, Time now) {
   if (Address{message.origin()} == get_partner()) {
-    partner_monitor_.handle_answer();
+    move_peer_monitor_.handle_answer();
     if (is_fetching() && message.state().move_id() == received_move_id_ &&
         message.state().lacks_link()) {
       replace_partner();
@@ -165,7 +165,7 @@ void AttachmentRole::handle_state(const GatewayMessage& message, Time now) {
   if (move_.has_value() && message.state().move_id() == move_->get_request().id()) {
     move_->handle_state(message);
     move_->set_min_path_mtu(attachment_.host_.get_min_path_mtu(id_));
-    if (move_->get_stage() <= AttachmentMove::Stage::kAttracting) {
+    if (move_->get_stage() <= AttachmentMove::Stage::kAnnouncing) {
       ping_remote({message.state().move_id(), false});
     }
     const PortState port = attachment_.get_port_state();
@@ -195,7 +195,7 @@ void AttachmentRole::replace_partner() {
   } else if (is_fetching()) {
     takeover_move_id_ = received_move_id_;
     finish_fetch();
-  } else if (move_.has_value() && move_->is_attracting()) {
+  } else if (move_.has_value() && move_->is_announcing()) {
     move_->replace_target("is unreachable");
   }
 }
@@ -375,7 +375,7 @@ void AttachmentRole::accept_handoff(const GatewayMessage& message, Time now) {
   if (proto::SavedAttachment saved; saved.ParseFromString(std::exchange(received_neighbors_, {}))) {
     attachment_.restore_tenant_state(saved, now);
   }
-  end_attraction(now);
+  end_announcement(now);
 }
 
 void AttachmentRole::finish_fetch() {

@@ -22,12 +22,12 @@ AttachmentMove::AttachmentMove(SliceContext& slice, EndpointId attachment_id,
       request_(std::move(request)),
       version_(version),
       is_floating_(is_floating),
-      capacity_survey_(slice, attachment_id) {}
+      capacity_check_(slice, attachment_id) {}
 
 void AttachmentMove::handle_state(const proto::GatewayMessage& message) {
-  if (is_attracting() && message.state().token() != target_.token()) {
+  if (is_announcing() && message.state().token() != target_.token()) {
     replace_target("has restarted");
-  } else if (is_attracting() && !message.state().is_open()) {
+  } else if (is_announcing() && !message.state().is_open()) {
     replace_target("has closed the port");
   }
   has_new_answer_ = unanswered_count_ <= kMaxUnansweredCount;
@@ -41,7 +41,7 @@ void AttachmentMove::replace_target(std::string_view cause) {
 }
 
 void AttachmentMove::cancel_move() {
-  if (!should_attract_ && stage_ < Stage::kReady) {
+  if (!should_announce_ && stage_ < Stage::kReady) {
     refuse_move("cancelled by request");
   }
 }
@@ -57,7 +57,7 @@ void AttachmentMove::refuse_move(std::string error) {
   error_ = std::move(error);
 }
 
-std::string AttachmentMove::describe_obstacle(const Source& source) const {
+std::string AttachmentMove::describe_blocker(const Source& source) const {
   const std::string gateway = "gateway " + request_.target().switch_name();
   if (target_.move_id() == 0 || unanswered_count_ > kMaxUnansweredCount) {
     return gateway + " does not answer";
@@ -78,25 +78,25 @@ std::string AttachmentMove::describe_obstacle(const Source& source) const {
 }
 
 // If neither gateway has a session, the underlay may use another routing protocol.
-std::string AttachmentMove::describe_bgp_obstacle(const Source& source) const {
+std::string AttachmentMove::describe_bgp_blocker(const Source& source) const {
   return target_.lacks_bgp_session() && !source.port.lacks_bgp_session
              ? fmt::format("gateway {} has no BGP session", request_.target().switch_name())
              : "";
 }
 
-Time AttachmentMove::survey_capacity(const Source& source, Time now) {
+Time AttachmentMove::check_capacity(const Source& source, Time now) {
   PathDemands demands;
   // A primary that is lossy or down would fail the proof of any path.
   if (slice_.local.monitor.get_state(source.primary) == PathState::kReachable) {
     source.traffic.add_demands(slice_.local, {request_.target().address()}, source.primary,
                                demands);
   }
-  return capacity_survey_.ask_switches(demands, now);
+  return capacity_check_.ask_switches(demands, now);
 }
 
-std::string AttachmentMove::describe_capacity_obstacle() const {
+std::string AttachmentMove::describe_capacity_blocker() const {
   const std::string gateway = "gateway " + request_.target().switch_name();
-  if (const auto& path = capacity_survey_.get_narrow_path()) {
+  if (const auto& path = capacity_check_.get_narrow_path()) {
     const auto describe_end = [&](uint64_t address) {
       return address == request_.target().address() ? gateway : "the vswitch";
     };
@@ -104,66 +104,66 @@ std::string AttachmentMove::describe_capacity_obstacle() const {
                                 describe_end(path->to_address()), path->measured_bytes_per_s(),
                                 path->required_bytes_per_s());
   }
-  return capacity_survey_.is_proven() ? "" : gateway + " has not proved the capacity of its paths";
+  return capacity_check_.is_proven() ? "" : gateway + " has not proved the capacity of its paths";
 }
 
 void AttachmentMove::wait_for_target(const Source& source, Time now) {
-  std::string obstacle = describe_obstacle(source);
-  if (obstacle.empty() && is_floating_ && target_.lacks_tenant_path() &&
+  std::string blocker = describe_blocker(source);
+  if (blocker.empty() && is_floating_ && target_.lacks_tenant_path() &&
       (source.has_path_proof ||
        std::min(now, source.port.path_probe_time) < stage_start_ + kTenantPathTimeout)) {
-    obstacle = fmt::format("gateway {} does not reach the next hop to vxlan.remote",
-                           request_.target().switch_name());
+    blocker = fmt::format("gateway {} does not reach the next hop to vxlan.remote",
+                          request_.target().switch_name());
   }
-  if (obstacle.empty()) {
-    obstacle = describe_bgp_obstacle(source);
+  if (blocker.empty()) {
+    blocker = describe_bgp_blocker(source);
   }
   // The target keeps what its announcement releases, so the source's must have emptied that queue.
-  if (obstacle.empty() && (source.port.is_flushing ||
-                           (!source.has_path_proof && now < source.port.remote_queue_expiry))) {
-    obstacle = "the remote endpoint may still queue packets that are older than the port";
+  if (blocker.empty() && (source.port.is_flushing ||
+                          (!source.has_path_proof && now < source.port.remote_queue_expiry))) {
+    blocker = "the remote endpoint may still queue packets that are older than the port";
   }
-  if (obstacle.empty() && target_.is_outdated()) {
-    obstacle =
+  if (blocker.empty() && target_.is_outdated()) {
+    blocker =
         fmt::format("gateway {} has an outdated specification", request_.target().switch_name());
   }
-  if (obstacle.empty() && is_floating_) {
-    obstacle = PathProof(request_, source.path, target_).describe_blocker();
+  if (blocker.empty() && is_floating_) {
+    blocker = PathProof(request_, source.path, target_).describe_blocker();
   }
-  if (obstacle.empty()) {
-    obstacle = describe_capacity_obstacle();
+  if (blocker.empty()) {
+    blocker = describe_capacity_blocker();
   }
-  if (obstacle.empty() && slice_.moves.has_full_queue(now)) {
-    obstacle = "a queue of the slice has no room for the pause of a further move";
+  if (blocker.empty() && slice_.moves.has_full_queue(now)) {
+    blocker = "a queue of the slice has no room for the pause of a further move";
   }
-  if (obstacle.empty()) {
-    enter_stage(is_floating_ ? Stage::kAttracting : Stage::kDraining, now);
+  if (blocker.empty()) {
+    enter_stage(is_floating_ ? Stage::kAnnouncing : Stage::kDraining, now);
     is_route_repair_ = source.port.is_underlay_error_suspected && source.path.has_underlay_error;
-    port_mode_ = is_route_repair_ ? PortMode::kActive : PortMode::kYielding;
+    port_mode_ = is_route_repair_ ? PortMode::kActive : PortMode::kActiveWithoutAnnouncement;
   } else if (now >= stage_start_ + kTargetReadyTimeout) {
-    refuse_move(std::move(obstacle));
+    refuse_move(std::move(blocker));
   }
 }
 
 void AttachmentMove::wait_for_route(const Source& source, Time now) {
-  if (!should_attract_ && source.port.is_settled) {
-    should_attract_ = true;
+  if (!should_announce_ && source.port.is_settled) {
+    should_announce_ = true;
     retry_ = {};
   }
-  if (!target_.is_attracting() || source.port.is_metric_pending) {
+  if (!target_.is_announcing() || source.port.is_metric_pending) {
     stage_start_ = now;
   }
   const PathProof proof(request_, source.path, target_);
   using enum PathProof::RouteState;
   route_ = proof.get_route_state(stage_start_, now);
-  const std::string bgp_obstacle = describe_bgp_obstacle(source);
-  if (route_ == kAtTarget && !bgp_obstacle.empty() && !target_.has_held_ingress()) {
+  const std::string bgp_blocker = describe_bgp_blocker(source);
+  if (route_ == kAtTarget && !bgp_blocker.empty() && !target_.has_held_ingress()) {
     // The reply may have preceded the loss of the session.
     route_ = proof.get_source_route_state(stage_start_, now);
   }
   // The withdrawal of a backup route cannot return the tenant's frames to the source.
   if (route_ == kUnchanged || (route_ == kUnknown && is_route_repair_)) {
-    error_ = bgp_obstacle.empty() ? proof.describe_unchanged_route(stage_start_) : bgp_obstacle;
+    error_ = bgp_blocker.empty() ? proof.describe_unchanged_route(stage_start_) : bgp_blocker;
     enter_stage(Stage::kRetracting, now);
     port_mode_ = PortMode::kActive;
     retry_ = {};
@@ -176,8 +176,9 @@ void AttachmentMove::wait_for_retraction(const Source& source, Time now) {
   if (target_.has_held_ingress()) {
     // The frame proves the route, and a refusal would drop it. The routers may still follow the
     // withdrawal before the new announcement, so the source must receive until both have converged.
-    if (std::exchange(port_mode_, PortMode::kYielding) != PortMode::kYielding ||
-        !target_.is_attracting() || source.port.is_metric_pending) {
+    if (std::exchange(port_mode_, PortMode::kActiveWithoutAnnouncement) !=
+            PortMode::kActiveWithoutAnnouncement ||
+        !target_.is_announcing() || source.port.is_metric_pending) {
       stage_start_ = now;
     } else if (now >= stage_start_ + kRouteConvergenceTime) {
       enter_stage(Stage::kDraining, now);
@@ -196,8 +197,8 @@ Time AttachmentMove::wait_for_drain(const Source& source, Time now) {
     return now;
   }
   if (!is_floating_ && now >= stage_start_ + kPortDrainTimeout) {
-    const std::string obstacle = describe_obstacle(source);
-    refuse_move(obstacle.empty() ? "the stream client has not answered the stop record" : obstacle);
+    const std::string blocker = describe_blocker(source);
+    refuse_move(blocker.empty() ? "the stream client has not answered the stop record" : blocker);
     return now;
   }
   if (port_mode_ != PortMode::kDraining && (is_floating_ || !source.has_unwritten_frames)) {
@@ -212,7 +213,7 @@ Time AttachmentMove::wait_for_drain(const Source& source, Time now) {
     return drain_time;
   }
   if (port_mode_ == PortMode::kDraining && source.port.is_settled &&
-      describe_obstacle(source).empty()) {
+      describe_blocker(source).empty()) {
     enter_stage(Stage::kReady, now);
   }
   return kNever;
@@ -247,7 +248,7 @@ Time AttachmentMove::query_target(const Source& source, Time now) {
     proto::GatewayMessage message;
     proto::GatewayMessage::Query& query = *message.mutable_query();
     query.set_move_id(request_.id());
-    query.set_should_attract(should_attract_);
+    query.set_should_announce(should_announce_);
     query.set_should_withdraw(stage_ == Stage::kRetracting);
     query.set_should_announce_backup(is_route_repair_);
     query.set_token(target_.token());
@@ -271,10 +272,10 @@ Time AttachmentMove::run(const Source& source, Time now) {
   Time deadline = kNever;
   switch (stage) {
     case Stage::kPreparing:
-      deadline = survey_capacity(source, now);
+      deadline = check_capacity(source, now);
       wait_for_target(source, now);
       break;
-    case Stage::kAttracting:
+    case Stage::kAnnouncing:
       wait_for_route(source, now);
       break;
     case Stage::kRetracting:

@@ -3,8 +3,8 @@
 #include "attachment/path_proof.h"
 #include "base/gateway_timeouts.h"
 #include "gateway/port_host.h"
-#include "link/capacity_survey.h"
 #include "link/gateway_message.h"
+#include "link/path/capacity_check.h"
 
 namespace zinnia {
 
@@ -21,7 +21,7 @@ class AttachmentMove {
     // Waits until the target has a port, and paths to the tenant and to the vswitch.
     kPreparing,
     // Both gateways announce a floating address.
-    kAttracting,
+    kAnnouncing,
     // The underlay does not use the target's route. The target withdraws it before the refusal.
     kRetracting,
     // Waits for the tenant's last frame.
@@ -67,10 +67,10 @@ class AttachmentMove {
            (!is_floating_ || target_ingress_time_ != kNever || is_route_silent_);
   }
   // The tenant may be sending to the target.
-  bool is_attracting() const { return should_attract_ && stage_ < Stage::kReady; }
+  bool is_announcing() const { return should_announce_ && stage_ < Stage::kReady; }
   // See PathProof::RouteState::kUnknown.
   bool is_route_unknown() const {
-    return stage_ == Stage::kAttracting && route_ == PathProof::RouteState::kUnknown;
+    return stage_ == Stage::kAnnouncing && route_ == PathProof::RouteState::kUnknown;
   }
   bool has_replaced_target() const { return has_replaced_target_; }
   const proto::GatewayMessage::State& get_target_state() const { return target_; }
@@ -80,10 +80,10 @@ class AttachmentMove {
  private:
   void enter_stage(Stage stage, Time now);
   void refuse_move(std::string error);
-  std::string describe_obstacle(const Source& source) const;
-  std::string describe_bgp_obstacle(const Source& source) const;
-  std::string describe_capacity_obstacle() const;
-  Time survey_capacity(const Source& source, Time now);
+  std::string describe_blocker(const Source& source) const;
+  std::string describe_bgp_blocker(const Source& source) const;
+  std::string describe_capacity_blocker() const;
+  Time check_capacity(const Source& source, Time now);
   void wait_for_target(const Source& source, Time now);
   void wait_for_route(const Source& source, Time now);
   void wait_for_retraction(const Source& source, Time now);
@@ -103,7 +103,7 @@ class AttachmentMove {
   Time stage_start_ = kNever;
   Time deadline_ = kNever;
   PortMode port_mode_ = PortMode::kActive;
-  bool should_attract_ = false;
+  bool should_announce_ = false;
   // The source's route was suspected, so the target's reverse path is unproved. Its announcement
   // must not displace that route, because a strict filter would then drop the source's egress.
   bool is_route_repair_ = false;
@@ -122,7 +122,7 @@ class AttachmentMove {
   // Since when egress has been stopped, with all of it sent.
   Time egress_end_time_ = kNever;
   uint32_t min_path_mtu_ = 0;
-  CapacitySurvey capacity_survey_;
+  CapacityCheck capacity_check_;
   RetryTimer retry_;
   uint32_t unanswered_count_ = 0;
   std::string error_;

@@ -161,7 +161,7 @@ Time AttachmentRole::request_move(Time now) {
       proto::AttachmentMove request;
       request.set_id(kRouteTrialFlag | static_cast<uint64_t>(now.count()));
       *request.mutable_target() = *member;
-      // With version zero, it replaces no attraction of a controller's move.
+      // With version zero, it replaces no announcement of a controller's move.
       move_.emplace(slice_, id_, std::move(request), 0, true);
       return now;
     }
@@ -259,7 +259,7 @@ void AttachmentRole::handle_message(const GatewayMessage& message, Time now) {
       standby_updates_.handle_update(message.standby_update());
       break;
     case GatewayMessage::kVerdict:
-      if (partner_monitor_.accepts_verdict(message.verdict())) {
+      if (move_peer_monitor_.accepts_verdict(message.verdict())) {
         replace_partner();
       }
       break;
@@ -295,11 +295,11 @@ GatewayMessage AttachmentRole::build_state(uint64_t move_id, Time now) const {
     state.set_lacks_echo_reply(echo.has_only_control_reply());
     *state.mutable_path() = build_path_report(port, echo);
   }
-  if (attraction_.has_value() && (move_id == 0 || move_id == attraction_->move_id)) {
-    state.set_is_attracting(has_attraction_lease(now) && port_mode_.has_value() &&
-                            !attraction_->is_retracted() &&
-                            port_mode_->first == attraction_->get_port_mode() && port.is_settled);
-    state.set_has_held_ingress(!attraction_->held_records.empty());
+  if (announcement_.has_value() && (move_id == 0 || move_id == announcement_->move_id)) {
+    state.set_is_announcing(has_announcement_lease(now) && port_mode_.has_value() &&
+                            !announcement_->is_retracted() &&
+                            port_mode_->first == announcement_->get_port_mode() && port.is_settled);
+    state.set_has_held_ingress(!announcement_->held_records.empty());
   }
   state.set_neighbors_size(move_id == received_move_id_ ? received_neighbors_.size() : 0);
   state.set_is_sending_ingress(former_link_ != nullptr &&
@@ -333,7 +333,7 @@ void AttachmentRole::accept_takeover(const GatewayMessage::Takeover& takeover, T
                                          handoff.has_value() ? handoff->start_time : now),
                                 now});
     }
-    end_attraction(now);
+    end_announcement(now);
   }
 }
 
@@ -352,7 +352,7 @@ Time AttachmentRole::run_standby(Time now) {
   if (slice_.forwarding.get_location(id_).address != slice_.local.address) {
     // An announcement must end soon after a takeover, which the source may not know of.
     const Duration interval =
-        attraction_.has_value() ? kLeaseRenewalInterval : kLocationCheckInterval;
+        announcement_.has_value() ? kLeaseRenewalInterval : kLocationCheckInterval;
     if (now >= location_check_time_ + interval) {
       location_check_time_ = now;
       attachment_.host_.probe_tenant_path(id_, Time::min());
@@ -402,12 +402,12 @@ Time AttachmentRole::update_port_mode(Time now) {
   PortMode mode = PortMode::kStandby;
   if (is_active) {
     mode = move_.has_value() ? move_->get_port_mode() : PortMode::kActive;
-  } else if (attraction_.has_value()) {
-    mode = attraction_->get_port_mode();
+  } else if (announcement_.has_value()) {
+    mode = announcement_->get_port_mode();
   }
   // Without its lease or confirmation, a gateway could draw the tenant from one that has replaced
   // it.
-  const bool is_authorized = is_active ? may_serve_tenant(now) : has_attraction_lease(now);
+  const bool is_authorized = is_active ? may_serve_tenant(now) : has_announcement_lease(now);
   const std::pair setting(mode, attachment_.end_.view);
   if (!is_authorized && mode != PortMode::kStandby && mode != PortMode::kDraining) {
     const bool has_address =
@@ -436,7 +436,7 @@ Time AttachmentRole::run_confirmation(Time now) {
 }
 
 Time AttachmentRole::run(Time now) {
-  run_attraction(now);
+  run_announcement(now);
   if (attachment_.is_active()) {
     standby_updates_.send_updates(now);
     traffic_.add_sample(attachment_.get_link(), now);
@@ -447,7 +447,7 @@ Time AttachmentRole::run(Time now) {
   update_route_status();
   deadline =
       std::min({deadline, run_confirmation(now),
-                partner_monitor_.run(slice_, id_, attachment_.end_.peer_id, get_partner(), now)});
+                move_peer_monitor_.run(slice_, id_, attachment_.end_.peer_id, get_partner(), now)});
   deadline =
       std::min(deadline, attachment_.is_active()
                              ? lease_.run(slice_, id_, attachment_.end_.peer_id, is_floating(), now)

@@ -3,7 +3,7 @@
 #include "gateway/attachment_lease.h"
 #include "gateway/attachment_move.h"
 #include "gateway/client_confirmation.h"
-#include "gateway/partner_monitor.h"
+#include "gateway/move_peer_monitor.h"
 #include "gateway/standby_leases.h"
 #include "gateway/standby_updates.h"
 #include "link/link_port.h"
@@ -50,7 +50,7 @@ class AttachmentRole {
   bool is_moving() const {
     return move_id_ != 0 || has_route_trial() || is_fetching() ||
            unconfirmed_handoff_.has_value() ||
-           (attraction_.has_value() && !attraction_->is_expired) || !is_handoff_confirmed();
+           (announcement_.has_value() && !announcement_->is_expired) || !is_handoff_confirmed();
   }
   void save_state(proto::SavedAttachment& saved) const;
   void restore_state(const proto::SavedAttachment& saved);
@@ -58,7 +58,7 @@ class AttachmentRole {
  private:
   // The part of a move's target while it attracts a floating address. It lasts until the outcome of
   // the move is known.
-  struct Attraction {
+  struct RouteAnnouncement {
     // A frame proves the route, so the move then continues.
     bool is_retracted() const { return should_withdraw && held_records.empty(); }
     PortMode get_port_mode() const {
@@ -81,7 +81,7 @@ class AttachmentRole {
     bool is_expired = false;
     // See GatewayMessage.Query.
     bool should_withdraw = false;
-    PortMode announcing_mode = PortMode::kAttracting;
+    PortMode announcing_mode = PortMode::kAnnouncing;
   };
 
   // A handoff that the target is not known to have started.
@@ -120,8 +120,8 @@ class AttachmentRole {
   bool is_handoff_confirmed() const;
   // The end of the lease that the source of a move grants by returning the time of a State.
   Time compute_target_lease_end(int64_t state_sent_at_ns, Address source, Time now) const;
-  bool has_attraction_lease(Time now) const {
-    return attraction_.has_value() && now < attraction_->lease_end;
+  bool has_announcement_lease(Time now) const {
+    return announcement_.has_value() && now < announcement_->lease_end;
   }
   // The other gateway of a move while it may hold the tenant's packets, or else Address{}.
   Address get_partner() const;
@@ -136,7 +136,7 @@ class AttachmentRole {
   proto::GatewayMessage build_state(uint64_t move_id, Time now) const;
   void send_state(const GatewayRoute& route, uint64_t move_id, Time now);
   // Forwards the held frames, or drops them on a standby.
-  void end_attraction(Time now);
+  void end_announcement(Time now);
   // Returns the link, or null on a standby.
   std::unique_ptr<LinkPort> step_down();
   void abandon_link();
@@ -164,7 +164,7 @@ class AttachmentRole {
   // Asks an unreachable source, through the primary, whether it still has its ingress.
   Time query_predecessor(Time now);
   Time run_fetcher(Time now);
-  void run_attraction(Time now);
+  void run_announcement(Time now);
   Time run_confirmation(Time now);
   Time run_standby(Time now);
   void apply_min_path_mtu(uint32_t mtu);
@@ -191,7 +191,7 @@ class AttachmentRole {
   PeerMonitor::Watch active_watch_;
   bool has_port_change_ = false;
   ClientConfirmation confirmation_;
-  PartnerMonitor partner_monitor_;
+  MovePeerMonitor move_peer_monitor_;
   StandbyLeases standby_leases_{slice_, id_};
   // See AttachmentStatus.
   uint64_t takeover_move_id_ = 0;
@@ -241,7 +241,7 @@ class AttachmentRole {
   Time takeover_holddown_end_ = Time::min();
 
   // As the target of a move.
-  std::optional<Attraction> attraction_;
+  std::optional<RouteAnnouncement> announcement_;
   uint64_t received_move_id_ = 0;
   std::string received_neighbors_;
 };

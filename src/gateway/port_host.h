@@ -29,12 +29,12 @@ enum class EgressResult {
 enum class PortMode : uint8_t {
   kStandby,
   // The target of a move announces the floating address.
-  kAttracting,
-  // Like kAttracting, but with a route that the underlay uses only if the source has none.
+  kAnnouncing,
+  // Like kAnnouncing, but with a route that the underlay uses only if the source has none.
   kBackup,
   kActive,
   // Like kActive, but without gratuitous ARP, which would compete with the target's.
-  kYielding,
+  kActiveWithoutAnnouncement,
   // The port asks the tenant to stop sending here, and still receives.
   kDraining,
 };
@@ -66,7 +66,7 @@ struct PortState {
   uint32_t required_mtu = 0;
   // A routing daemon announces the floating address, instead of ARP.
   bool is_routed = false;
-  // In kYielding, the route is still as preferred as in kActive.
+  // In kActiveWithoutAnnouncement, the route is still as preferred as in kActive.
   bool is_metric_pending = false;
   // A new floating address drops its input, which the remote endpoint may have queued for a former
   // tenant. Node::resume_egress() follows a change of this member or the next.

@@ -9,30 +9,31 @@ namespace zinnia {
 
 void AttachmentRole::save_state(proto::SavedAttachment& saved) const {
   saved.set_token(token_);
-  if (attraction_.has_value() && !attraction_->held_records.empty()) {
-    proto::SavedAttachment::Attraction& attraction = *saved.mutable_attraction();
-    attraction.set_move_id(attraction_->move_id);
-    attraction.set_version(attraction_->version);
-    attraction.set_source_epoch(attraction_->source_view.epoch);
-    attraction.set_source_term(attraction_->source_view.term);
-    attraction.set_first_arrival_ns(attraction_->first_arrival.count());
-    attraction.set_held_records(attraction_->held_records.data(), attraction_->held_records.size());
+  if (announcement_.has_value() && !announcement_->held_records.empty()) {
+    proto::SavedAttachment::RouteAnnouncement& announcement = *saved.mutable_announcement();
+    announcement.set_move_id(announcement_->move_id);
+    announcement.set_version(announcement_->version);
+    announcement.set_source_epoch(announcement_->source_view.epoch);
+    announcement.set_source_term(announcement_->source_view.term);
+    announcement.set_first_arrival_ns(announcement_->first_arrival.count());
+    announcement.set_held_records(announcement_->held_records.data(),
+                                  announcement_->held_records.size());
   }
 }
 
 void AttachmentRole::restore_state(const proto::SavedAttachment& saved) {
   token_ = saved.token();
   has_inherited_address_ = saved.has_link() && saved.has_port();
-  if (saved.has_attraction()) {
-    const proto::SavedAttachment::Attraction& attraction = saved.attraction();
-    attraction_ = {
-        .move_id = attraction.move_id(),
-        .version = attraction.version(),
-        .source_view = {attraction.source_epoch(), attraction.source_term()},
-        .first_arrival = std::clamp(Time(attraction.first_arrival_ns()), Time{}, kMaxStreamClock),
+  if (saved.has_announcement()) {
+    const proto::SavedAttachment::RouteAnnouncement& announcement = saved.announcement();
+    announcement_ = {
+        .move_id = announcement.move_id(),
+        .version = announcement.version(),
+        .source_view = {announcement.source_epoch(), announcement.source_term()},
+        .first_arrival = std::clamp(Time(announcement.first_arrival_ns()), Time{}, kMaxStreamClock),
         .is_expired = true};
-    append_bytes(attraction_->held_records,
-                 get_whole_frames(view_string(attraction.held_records())));
+    append_bytes(announcement_->held_records,
+                 get_whole_frames(view_string(announcement.held_records())));
   }
 }
 

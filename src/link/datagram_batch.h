@@ -1,6 +1,6 @@
 #pragma once
 
-#include "link/plaintext_datagrams.h"
+#include "link/cipher/plaintext_datagrams.h"
 
 namespace zinnia {
 

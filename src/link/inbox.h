@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/drop_counters.h"
-#include "link/peer_monitor.h"
-#include "link/relay.h"
+#include "link/path/peer_monitor.h"
+#include "link/path/relay.h"
 
 namespace zinnia {
 

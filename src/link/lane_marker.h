@@ -4,7 +4,7 @@
 // Each structure is the body of one record.
 
 #include "base/view.h"
-#include "link/time_record.h"
+#include "link/time/time_record.h"
 
 namespace zinnia {
 

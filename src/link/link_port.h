@@ -2,9 +2,9 @@
 
 #include <variant>
 
-#include "link/arrival_times.h"
 #include "link/link_receiver.h"
 #include "link/link_sender.h"
+#include "link/time/arrival_times.h"
 
 namespace zinnia {
 

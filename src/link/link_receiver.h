@@ -1,6 +1,6 @@
 #pragma once
 
-#include "link/input_times.h"
+#include "link/time/input_times.h"
 
 namespace zinnia {
 

@@ -2,7 +2,7 @@
 
 #include "link/link_end.h"
 #include "link/queue_reserve.h"
-#include "link/range_transfer.h"
+#include "link/stream/range_transfer.h"
 
 namespace zinnia {
 
@@ -186,7 +186,7 @@ class LinkSender {
 
   // What assume_in_flight() has declared, until the queue holds those bytes and `stream_` adopts
   // them.
-  struct ForeignFlight {
+  struct InheritedRange {
     // Zero if there is none.
     uint64_t end = 0;
     // It counts as lost if the receiver makes no progress until then.
@@ -242,7 +242,7 @@ class LinkSender {
   uint64_t transmitted_end_ = inherited_end_;
   // The result of withdraw_packets().
   std::optional<uint64_t> withdrawn_begin_;
-  ForeignFlight foreign_flight_;
+  InheritedRange foreign_flight_;
   std::unique_ptr<Bottleneck> inherited_bottleneck_;
   // What `stream_` may read. It ends at UINT64_MAX unless a hole follows.
   ByteRange range_;

@@ -7,11 +7,11 @@
 
 #include "base/feature_level.h"
 #include "base/page_allocator.h"
+#include "link/cipher/session.h"
+#include "link/cipher/slice_cipher.h"
 #include "link/datagram_batch.h"
-#include "link/path.h"
-#include "link/relay_writer.h"
-#include "link/session.h"
-#include "link/slice_cipher.h"
+#include "link/path/path.h"
+#include "link/path/relay_writer.h"
 
 namespace zinnia {
 

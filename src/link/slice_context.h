@@ -7,14 +7,14 @@
 #include "link/activity_meter.h"
 #include "link/forwarding_table.h"
 #include "link/move_notifier.h"
+#include "link/path/peer_monitor.h"
 #include "link/pause_detector.h"
-#include "link/peer_monitor.h"
-#include "link/stream_receiver.h"
-#include "link/time_record.h"
+#include "link/stream/stream_receiver.h"
+#include "link/time/time_record.h"
 
 namespace zinnia {
 
-class CapacitySurvey;
+class CapacityCheck;
 
 // What all endpoints on a switch share.
 struct SwitchContext {
@@ -54,7 +54,7 @@ struct SwitchContext {
   // Scratch space for the running task.
   RecordBatch batch;
   ByteVector record;
-  ByteVector recipes;
+  ByteVector edits;
 };
 
 // What the endpoints of one slice on a switch share. An endpoint can reach no other slice's key or
@@ -107,7 +107,7 @@ struct SliceContext {
   ForwardingTable forwarding;
   SliceCipher cipher;
   // Each adds and removes itself.
-  std::vector<CapacitySurvey*> capacity_surveys;
+  std::vector<CapacityCheck*> capacity_checks;
   // From the latest update of each moving endpoint.
   std::map<EndpointId, std::vector<proto::SiteTraffic>> site_traffic;
 };

@@ -36,12 +36,12 @@ void ContentionMeter::add_stall(Address peer, Duration stall, Duration timeout, 
   if (was_suspected) {
     meter_.add_wrong_suspicion(now);
   }
-  if (now >= episode_end_) {
-    episode_end_ = now + stall;
-    episode_timeout_ = timeout;
+  if (now >= stall_end_) {
+    stall_end_ = now + stall;
+    stall_timeout_ = timeout;
   }
   if (meter_.has_wrong_suspicions()) {
-    meter_.add_sample(stall, episode_timeout_, now);
+    meter_.add_sample(stall, stall_timeout_, now);
   }
 }
 

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/address.h"
-#include "link/path_timeouts.h"
+#include "link/path/path_timeouts.h"
 
 namespace zinnia {
 
@@ -60,10 +60,10 @@ class ContentionMeter {
  private:
   StallMeter meter_;
   std::optional<Address> last_peer_;
-  // The stalls that end before `episode_end_` have one cause, and together double
-  // `episode_timeout_` only once.
-  Time episode_end_ = Time::min();
-  Duration episode_timeout_{};
+  // The stalls that end before `stall_end_` have one cause, and together double
+  // `stall_timeout_` only once.
+  Time stall_end_ = Time::min();
+  Duration stall_timeout_{};
 };
 
 // What all paths of a switch share.

@@ -108,8 +108,8 @@ enum class MessageType : uint16_t {
   kLogData,          // LogDataHeader, SegmentHeader, bytes
   kLogAck,           // LogAckHeader, AckHeader, AckRange...
   kVote,             // ReplicaHeader, Vote
-  kSurveyRequest,    // ReplicaHeader, SurveyHeader, Address...
-  kSurveyReply,      // ReplicaHeader, SurveyHeader, SurveyResult...
+  kCheckRequest,     // ReplicaHeader, CheckHeader, Address...
+  kCheckReply,       // ReplicaHeader, CheckHeader, CheckResult...
   kSnapshotRequest,  // SnapshotHeader, SnapshotRequest
   kSnapshotData,     // SnapshotHeader, SegmentHeader, bytes
   kSnapshotAck,      // SnapshotHeader, AckHeader, AckRange...
@@ -417,14 +417,14 @@ struct Vote {
   LogPrefix log;
 };
 
-struct SurveyHeader {
+struct CheckHeader {
   // A proof counts only if it is newer than the first request of its series.
   uint64_t series;
   // Non-zero if a path counts as kDegraded until PeerMonitor::has_low_loss() holds.
   uint64_t needs_low_loss;
 };
 
-struct SurveyResult {
+struct CheckResult {
   Address address;
   // A PathState, which is kUnknown for a path that answers but has no proof yet.
   uint64_t state;

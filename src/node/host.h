@@ -3,7 +3,7 @@
 #include "base/address.h"
 #include "base/function_guard.h"
 #include "gateway/port_host.h"
-#include "link/plaintext_datagrams.h"
+#include "link/cipher/plaintext_datagrams.h"
 
 namespace zinnia {
 

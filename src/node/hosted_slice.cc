@@ -1,6 +1,6 @@
 #include "node/hosted_slice.h"
 
-#include "link/capacity_survey.h"
+#include "link/path/capacity_check.h"
 
 namespace zinnia {
 
@@ -103,8 +103,8 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
     case MessageType::kLogStart:
     case MessageType::kLogData:
     case MessageType::kVote:
-    case MessageType::kSurveyRequest:
-    case MessageType::kSurveyReply: {
+    case MessageType::kCheckRequest:
+    case MessageType::kCheckReply: {
       HostedVSwitch* vswitch = find_vswitch(reader.read_object<EndpointId>());
       return vswitch == nullptr ? !reader.has_failed()
                                 : vswitch->handle_replica_message(type, body, sender, now);

@@ -8,7 +8,7 @@
 #include "base/time.h"
 #include "function/compiled_config.h"
 #include "link/activity_meter.h"
-#include "link/path_timeouts.h"
+#include "link/path/path_timeouts.h"
 #include "node/host.h"
 
 namespace zinnia {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "link/peer_monitor.h"
+#include "link/path/peer_monitor.h"
 
 namespace zinnia {
 

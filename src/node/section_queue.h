@@ -2,8 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "link/byte_queue.h"
 #include "link/inbox.h"
+#include "link/stream/byte_queue.h"
 
 namespace zinnia {
 

@@ -10,9 +10,9 @@ namespace zinnia::planner {
 namespace {
 
 // A move that frees a smaller share of the hot resource is made only if all moves suffice.
-constexpr double kMinRelief = 0.01;
+constexpr double kMinLoadReduction = 0.01;
 
-struct Relief {
+struct LoadReduction {
   Endpoint endpoint;
   // Its new replicas or gateway.
   std::vector<Index> switches;
@@ -66,13 +66,14 @@ class Rebalance {
 
  private:
   // Exchanging roles with a backup copies no state, so it is preferred whenever it suffices.
-  std::vector<Relief> list_replica_reliefs(Index index, Index host, Resource resource) const {
+  std::vector<LoadReduction> list_replica_reductions(Index index, Index host,
+                                                     Resource resource) const {
     const VSwitch& vswitch = fleet_.vswitches[index];
     const std::vector<Index>& replicas = assignment_.get_replicas(index);
     const size_t replica_index = std::ranges::find(replicas, host) - replicas.begin();
-    std::vector<Relief> reliefs;
+    std::vector<LoadReduction> reductions;
     if (replica_index == replicas.size()) {
-      return reliefs;
+      return reductions;
     }
     const Index site = fleet_.switches[host].site;
     const Load role_load = vswitch.primary_load - vswitch.backup_load;
@@ -82,26 +83,28 @@ class Rebalance {
       if (fleet_.switches[backup].accepts_replicas() && fleet_.switches[backup].site == site &&
           assignment_.has_capacity(backup, role_load, fleet_.max_utilization) &&
           assignment_.preserves_racks(index, 0, backup)) {
-        reliefs.push_back({{false, index}, replicas, role_load[resource], vswitch.is_in_cooldown});
-        std::swap(reliefs.back().switches[0], reliefs.back().switches[backup_index]);
+        reductions.push_back(
+            {{false, index}, replicas, role_load[resource], vswitch.is_in_cooldown});
+        std::swap(reductions.back().switches[0], reductions.back().switches[backup_index]);
       }
     }
-    sort_by_key(reliefs, [&](const Relief& relief) {
-      return assignment_.get_utilization(relief.switches[0]);
+    sort_by_key(reductions, [&](const LoadReduction& reduction) {
+      return assignment_.get_utilization(reduction.switches[0]);
     });
     const Index target =
         assignment_.find_target(index, replica_index, site, fleet_.max_utilization);
     if (target != kNoIndex) {
-      reliefs.push_back({{false, index},
-                         replicas,
-                         vswitch.get_load(replica_index)[resource],
-                         vswitch.is_in_cooldown});
-      reliefs.back().switches[replica_index] = target;
+      reductions.push_back({{false, index},
+                            replicas,
+                            vswitch.get_load(replica_index)[resource],
+                            vswitch.is_in_cooldown});
+      reductions.back().switches[replica_index] = target;
     }
-    return reliefs;
+    return reductions;
   }
 
-  std::vector<Relief> list_attachment_reliefs(Index index, Index host, Resource resource) const {
+  std::vector<LoadReduction> list_attachment_reductions(Index index, Index host,
+                                                        Resource resource) const {
     const Attachment& attachment = fleet_.attachments[index];
     const Index target = assignment_.find_gateway(index, fleet_.switches[host].site);
     if (target == kNoIndex || assignment_.get_gateways(index).front() != host) {
@@ -119,27 +122,28 @@ class Rebalance {
         assignment_.get_usage(host)[resource] > kFullUtilization[resource] * capacity;
     while (assignment_.get_usage(host)[resource] > limit) {
       const double excess = assignment_.get_usage(host)[resource] - limit;
-      const auto get_rank = [&](const Relief& relief) {
-        return std::tuple(relief.amount < std::min(excess, kMinRelief * capacity),
-                          relief.is_in_cooldown, relief.amount < excess,
-                          std::abs(relief.amount - excess));
+      const auto get_rank = [&](const LoadReduction& reduction) {
+        return std::tuple(reduction.amount < std::min(excess, kMinLoadReduction * capacity),
+                          reduction.is_in_cooldown, reduction.amount < excess,
+                          std::abs(reduction.amount - excess));
       };
-      std::optional<Relief> best;
+      std::optional<LoadReduction> best;
       double total_amount = 0;
       for (const Endpoint endpoint : endpoints_by_switch_[host]) {
-        std::vector<Relief> reliefs = endpoint.is_attachment
-                                          ? list_attachment_reliefs(endpoint.index, host, resource)
-                                          : list_replica_reliefs(endpoint.index, host, resource);
-        std::erase_if(
-            reliefs, [&](const Relief& relief) { return relief.is_in_cooldown && !is_overloaded; });
-        total_amount += reliefs.empty() ? 0 : reliefs.back().amount;
-        for (Relief& relief : reliefs) {
-          if (relief.amount > 0 && (!best || get_rank(relief) < get_rank(*best))) {
-            best = std::move(relief);
+        std::vector<LoadReduction> reductions =
+            endpoint.is_attachment ? list_attachment_reductions(endpoint.index, host, resource)
+                                   : list_replica_reductions(endpoint.index, host, resource);
+        std::erase_if(reductions, [&](const LoadReduction& reduction) {
+          return reduction.is_in_cooldown && !is_overloaded;
+        });
+        total_amount += reductions.empty() ? 0 : reductions.back().amount;
+        for (LoadReduction& reduction : reductions) {
+          if (reduction.amount > 0 && (!best || get_rank(reduction) < get_rank(*best))) {
+            best = std::move(reduction);
           }
         }
       }
-      if (!best || (best->amount < kMinRelief * capacity && total_amount < excess)) {
+      if (!best || (best->amount < kMinLoadReduction * capacity && total_amount < excess)) {
         return;
       }
       if (best->endpoint.is_attachment) {

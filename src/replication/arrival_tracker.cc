@@ -80,7 +80,7 @@ void ArrivalTracker::inherit_notices(Time inherited_arrival, bool is_handoff, Ti
 }
 
 void ArrivalTracker::fill_handoff(proto::Handoff& handoff, Time now) {
-  Time oldest = std::min(find_oldest_arrival(now), is_alone() ? inherited_arrival_ : now);
+  Time oldest = std::min(find_oldest_arrival(now), is_sole_member() ? inherited_arrival_ : now);
   for (const auto& port : links_) {
     std::string& input_time = *handoff.add_input_times();
     if (const std::optional<TimeRecord>& record = port->get_receiver().get_times().get_record()) {
@@ -174,8 +174,9 @@ BatchTime ArrivalTracker::compute_batch_time(uint32_t port, const RecordBatch& b
 
 BatchTime ArrivalTracker::compute_timer_time(Time now) {
   // A set of one ignores its neighbors.
-  const Time oldest = std::min({find_oldest_arrival(now), now < outage_end_ ? outage_begin_ : now,
-                                now < takeover_end_ || is_alone() ? inherited_arrival_ : now});
+  const Time oldest =
+      std::min({find_oldest_arrival(now), now < outage_end_ ? outage_begin_ : now,
+                now < takeover_end_ || is_sole_member() ? inherited_arrival_ : now});
   BatchTime time = build_batch_time({}, oldest, now);
   time.may_have_unknown_backlog = now < takeover_end_ && !is_handoff_;
   if (context_.slice.local.writes_time_records()) {
@@ -188,7 +189,7 @@ BatchTime ArrivalTracker::compute_timer_time(Time now) {
 bool ArrivalTracker::request_watermarks(const BatchTime& time, Time now) {
   const ReplicaState& state = log_.get_state();
   if (!context_.slice.local.writes_time_records() ||
-      !state.get_pipeline().is_expiry_due(time.clock) || is_alone()) {
+      !state.get_pipeline().is_expiry_due(time.clock) || is_sole_member()) {
     return false;
   }
   watermarks_.send_queries(now);

@@ -47,7 +47,7 @@ class ArrivalTracker {
   // Converts `oldest_arrival` and `now` to the vswitch's clock, which `runs` already use.
   BatchTime build_batch_time(std::span<const BatchTime::Run> runs, Time oldest_arrival,
                              Time now) const;
-  bool is_alone() const { return log_.get_state().get_replica_set().members_size() == 1; }
+  bool is_sole_member() const { return log_.get_state().get_replica_set().members_size() == 1; }
 
   const VSwitchContext& context_;
   const ReplicaLog& log_;

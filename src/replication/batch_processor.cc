@@ -36,10 +36,10 @@ size_t count_body_bytes(const RecordBatch& batch) {
 }  // namespace
 
 Time BatchProcessor::process_turn(Time now) {
-  context_.slice.local.recipes.clear();
+  context_.slice.local.edits.clear();
   literals_.clear();
   const Time settlement_deadline = retention_.select_literals(literals_, now);
-  bool has_more_input = retention_.select_recipes(context_.slice.local.recipes);
+  bool has_more_input = retention_.select_edits(context_.slice.local.edits);
   arrivals_.start_turn(now);
   is_blocked_ = {!has_room_for(0), !has_room_for(1)};
   guarded_time_limit_ = context_.slice.local.guard->get_guarded_time() + kFunctionTimePerTurn;
@@ -221,8 +221,8 @@ bool BatchProcessor::process_batch(uint32_t link_index, uint32_t port, RecordBat
     traffic_.bytes_in += has_gaps ? count_body_bytes(batch)
                                   : batch.bytes.size() - batch.bodies.size() * kRecordHeaderSize;
   }
-  const auto queue_result = [&, &outcome = *result](RecipeWriter* recipe) {
-    const Input input{port, link_index, receiver.get_cursor(), batch.bytes, recipe, arrival};
+  const auto queue_result = [&, &outcome = *result](EditWriter* edit) {
+    const Input input{port, link_index, receiver.get_cursor(), batch.bytes, edit, arrival};
     if (outcome.common_port.has_value()) {
       queue_run(*outcome.common_port, batch.bytes, batch.bodies.size(), input, now);
     } else {
@@ -234,15 +234,15 @@ bool BatchProcessor::process_batch(uint32_t link_index, uint32_t port, RecordBat
     queue_result(nullptr);
     return true;
   }
-  RecipeWriter recipe(local.recipes, log_.get_state().get_links()[link_index].serial,
-                      receiver.get_cursor(), batch.bytes, local.record,
-                      {batch.bodies, pipeline.get_reported_edits()});
-  queue_result(&recipe);
+  EditWriter edit(local.edits, log_.get_state().get_links()[link_index].serial,
+                  receiver.get_cursor(), batch.bytes, local.record,
+                  {batch.bodies, pipeline.get_reported_edits()});
+  queue_result(&edit);
   // No port has several links before feature level 3.
   if (links_.size() - links_.get_siblings().get_size() > links_.get_port_count()) {
-    recipe.index_runs(batch.bytes);
+    edit.index_runs(batch.bytes);
   }
-  recipe.finish_recipe();
+  edit.finish_edit();
   return true;
 }
 
@@ -306,11 +306,11 @@ inline BatchProcessor::LinkOutput BatchProcessor::open_output(uint32_t link_inde
   if (may_overflow && !sender.can_retain(max_byte_count)) {
     return {.link_index = link_index};
   }
-  const bool is_literal = input.recipe == nullptr || port == input.port ||
+  const bool is_literal = input.edit == nullptr || port == input.port ||
                           may_close_ring(input.port, port) || (may_overflow && is_blocked(sender));
-  RecipeWriter* recipe = is_literal ? nullptr : input.recipe;
-  queue_time_record(link_index, input.arrival, recipe);
-  return {&sender, recipe, sender.get_cursor(), link_index,
+  EditWriter* edit = is_literal ? nullptr : input.edit;
+  queue_time_record(link_index, input.arrival, edit);
+  return {&sender, edit, sender.get_cursor(), link_index,
           log_.get_state().get_links()[link_index].serial};
 }
 
@@ -324,10 +324,10 @@ inline void BatchProcessor::append_output(const LinkOutput& output, Bytes record
     }
     return;
   }
-  if (output.recipe != nullptr) {
-    output.recipe->add_run({output.sender->get_cursor(), output.link_serial,
-                            static_cast<uint32_t>(records.data() - input.records.data()),
-                            static_cast<uint32_t>(records.size())});
+  if (output.edit != nullptr) {
+    output.edit->add_run({output.sender->get_cursor(), output.link_serial,
+                          static_cast<uint32_t>(records.data() - input.records.data()),
+                          static_cast<uint32_t>(records.size())});
   }
   output.sender->queue_records(records, record_count);
   traffic_.packets_out += record_count;
@@ -335,7 +335,7 @@ inline void BatchProcessor::append_output(const LinkOutput& output, Bytes record
 }
 
 inline void BatchProcessor::close_output(const LinkOutput& output, const Input& input, Time now) {
-  if (output.recipe != nullptr) {
+  if (output.edit != nullptr) {
     retention_.add_pin(input.link_index, input.offset, output.link_index,
                        output.sender->get_cursor(), now);
   } else if (output.sender != nullptr) {
@@ -381,7 +381,7 @@ void BatchProcessor::steer_run(uint32_t port, Bytes records, const Input& input,
 }
 
 void BatchProcessor::queue_time_record(uint32_t link_index, const TimeInterval& arrival,
-                                       RecipeWriter* recipe) {
+                                       EditWriter* edit) {
   LinkSender& sender = links_[link_index]->get_sender();
   if (arrival == sender.get_last_arrival() || !links_[link_index]->needs_time_records()) {
     return;
@@ -389,10 +389,10 @@ void BatchProcessor::queue_time_record(uint32_t link_index, const TimeInterval& 
   const uint64_t begin = sender.get_cursor();
   const EncodedTimeRecord record = sender.queue_time_record(
       {arrival, arrivals_.get_watermarks().get_output_watermark(links_.get_port(link_index))});
-  if (recipe == nullptr) {
+  if (edit == nullptr) {
     add_literal(link_index, begin);
   } else {
-    recipe->add_control_record(begin, log_.get_state().get_links()[link_index].serial, record);
+    edit->add_control_record(begin, log_.get_state().get_links()[link_index].serial, record);
   }
 }
 
@@ -430,9 +430,9 @@ void BatchProcessor::append_record(bool is_required, Time now) {
     }
   }
   if (is_required || !updates.empty() || !literals_.empty() ||
-      !context_.slice.local.recipes.empty() || log_.get_state().get_store().has_changes()) {
-    log_.append_batch(updates, literals_, context_.slice.local.recipes,
-                      retention_.get_recipe_floor(), now);
+      !context_.slice.local.edits.empty() || log_.get_state().get_store().has_changes()) {
+    log_.append_batch(updates, literals_, context_.slice.local.edits, retention_.get_edit_floor(),
+                      now);
   }
 }
 

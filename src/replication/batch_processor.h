@@ -5,7 +5,7 @@
 #include "replication/arrival_tracker.h"
 #include "replication/guarded_pipeline.h"
 #include "replication/literal_policy.h"
-#include "replication/output_recipe.h"
+#include "replication/output_edit.h"
 #include "replication/output_retention.h"
 #include "replication/sibling_reporter.h"
 
@@ -67,7 +67,7 @@ class BatchProcessor {
     uint64_t offset = 0;
     Bytes records;
     // Null if the outputs are logged literally.
-    RecipeWriter* recipe = nullptr;
+    EditWriter* edit = nullptr;
     // Of the outputs, on the local clock.
     TimeInterval arrival;
   };
@@ -75,7 +75,7 @@ class BatchProcessor {
     // Null if the link may overflow, so that each packet is offered alone.
     LinkSender* sender;
     // Null if the records are logged literally.
-    RecipeWriter* recipe;
+    EditWriter* edit;
     uint64_t begin;
     uint32_t link_index;
     uint32_t link_serial;
@@ -102,7 +102,7 @@ class BatchProcessor {
     return !sender.has_room() && !(uses_literal_policy() && is_congested(sender));
   }
   bool has_congested_output() const;
-  // Whether the next batch from that link has no recipe.
+  // Whether the next batch from that link has no edit.
   bool is_batch_literal(uint32_t link_index, Time now) const;
   // Whether the turn has used up its time or its output.
   bool is_turn_exhausted() const;
@@ -132,8 +132,8 @@ class BatchProcessor {
   // Passes `forwarded_`, which came from `port`, to the transfer's target.
   void forward_packets(uint32_t port, const TimeInterval& arrival);
   void exchange_shared_values(Time now);
-  // Precedes each output. Without `recipe`, a new time record is logged literally.
-  void queue_time_record(uint32_t link_index, const TimeInterval& arrival, RecipeWriter* recipe);
+  // Precedes each output. Without `edit`, a new time record is logged literally.
+  void queue_time_record(uint32_t link_index, const TimeInterval& arrival, EditWriter* edit);
   // Runs a bounded step. Returns true once the link's port has no waiting fragment.
   bool answer_recall(uint32_t link_index);
   void add_literal(uint32_t link_index, uint64_t begin);

@@ -69,7 +69,7 @@ bool LogFollower::apply_records(uint64_t max_bytes) {
     has_failed_ = !log_.apply_record(batch.bodies.front(), latest_append_time_);
     stream_->consume_batch(batch);
   }
-  log_.get_bytes().trim(std::min({tail_, log_.get_recipe_floor(), log_.get_commit_position()}));
+  log_.get_bytes().trim(std::min({tail_, log_.get_edit_floor(), log_.get_commit_position()}));
   return !has_failed_ && log_.get_position() >= budget_end;
 }
 

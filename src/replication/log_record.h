@@ -10,8 +10,8 @@
 namespace zinnia {
 
 enum class RecordType : uint32_t {
-  // BatchHeader, `link_count` times LinkUpdate, LiteralHeader and bytes repeatedly, recipes
-  // (output_recipe.h), then the changed table entries (section_codec.h).
+  // BatchHeader, `link_count` times LinkUpdate, LiteralHeader and bytes repeatedly, edits
+  // (output_edit.h), then the changed table entries (section_codec.h).
   kBatch = 1,
   // proto::Checkpoint
   kCheckpoint,
@@ -27,9 +27,9 @@ struct [[gnu::packed]] RecordHeader {
 struct BatchHeader {
   uint32_t link_count;
   uint32_t literal_size;
-  uint32_t recipe_size;
-  // How far before this record the first recipe lies that a successor may need.
-  uint32_t recipe_distance;
+  uint32_t edit_size;
+  // How far before this record the first edit lies that a successor may need.
+  uint32_t edit_distance;
 };
 
 // How far each direction of a link has progressed.
@@ -54,20 +54,20 @@ struct LiteralHeader {
 };
 
 struct BatchRecord {
-  uint32_t recipe_distance;
+  uint32_t edit_distance;
   Bytes link_updates;
   Bytes literals;
-  Bytes recipes;
+  Bytes edits;
   Bytes changes;
 };
 
 // `reader` is behind the RecordHeader.
 inline std::optional<BatchRecord> parse_batch(ByteReader reader) {
   const auto header = reader.read_object<BatchHeader>();
-  const BatchRecord batch{header.recipe_distance,
+  const BatchRecord batch{header.edit_distance,
                           reader.read_bytes(header.link_count * sizeof(LinkUpdate)),
                           reader.read_bytes(header.literal_size),
-                          reader.read_bytes(header.recipe_size), reader.get_remaining()};
+                          reader.read_bytes(header.edit_size), reader.get_remaining()};
   return reader.has_failed() ? std::nullopt : std::optional(batch);
 }
 

@@ -267,7 +267,7 @@ void LogShipper::drop_lagging_follower(ReplicaId replica_id) {
 }
 
 void LogShipper::trim_log() {
-  uint64_t tail = std::min(log_.get_recipe_floor(), log_.get_commit_position());
+  uint64_t tail = std::min(log_.get_edit_floor(), log_.get_commit_position());
   for (const auto& follower : followers_) {
     tail = std::min(tail, follower->progress.position);
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "link/stream_sender.h"
+#include "link/stream/stream_sender.h"
 #include "replication/replica_log.h"
 
 namespace zinnia {
@@ -54,7 +54,7 @@ class LogShipper {
 
   // Sends the log and returns the next deadline.
   Time transmit(Time now);
-  // Frees the log that no follower and no recipe needs.
+  // Frees the log that no follower and no edit needs.
   void trim_log();
 
   const View& get_view() const { return view_; }

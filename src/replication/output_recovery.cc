@@ -1,6 +1,6 @@
 #include "replication/output_recovery.h"
 
-#include "replication/logged_recipes.h"
+#include "replication/logged_edits.h"
 
 namespace zinnia {
 namespace {
@@ -37,19 +37,19 @@ void OutputRecovery::retain_holders(std::span<const Address> holders) {
   }
 }
 
-std::vector<Recipe> OutputRecovery::list_recipes() const {
-  std::vector<Recipe> recipes;
+std::vector<OutputEdit> OutputRecovery::list_edits() const {
+  std::vector<OutputEdit> edits;
   for (const auto& [serial, input] : inputs_) {
-    std::ranges::copy_if(input.recipes, std::back_inserter(recipes),
-                         [&](const Recipe& recipe) { return fills_hole(recipe, 0); });
+    std::ranges::copy_if(input.edits, std::back_inserter(edits),
+                         [&](const OutputEdit& edit) { return fills_hole(edit, 0); });
   }
-  return recipes;
+  return edits;
 }
 
 uint64_t OutputRecovery::get_needed_input(uint32_t link_serial) const {
   const auto entry = inputs_.find(link_serial);
-  return entry != inputs_.end() && !entry->second.recipes.empty() && entry->second.may_arrive()
-             ? entry->second.recipes.front().header.input_offset
+  return entry != inputs_.end() && !entry->second.edits.empty() && entry->second.may_arrive()
+             ? entry->second.edits.front().header.input_offset
              : UINT64_MAX;
 }
 
@@ -82,8 +82,8 @@ uint64_t OutputRecovery::handle_neighbor_request(const RangeHeader& request) {
   return 0;
 }
 
-bool OutputRecovery::fills_hole(const Recipe& recipe, uint32_t link_serial) const {
-  return std::ranges::any_of(recipe.runs, [&](const RecipeRun& run) {
+bool OutputRecovery::fills_hole(const OutputEdit& edit, uint32_t link_serial) const {
+  return std::ranges::any_of(edit.runs, [&](const EditRun& run) {
     const ReplicaState::Link* link = log_.get_state().find_link(run.link_serial);
     return link != nullptr && (link_serial == 0 || link_serial == link->serial) &&
            link->outputs->overlaps_hole({run.output_offset, run.output_offset + run.size});
@@ -98,58 +98,57 @@ uint64_t OutputRecovery::get_urgent_offset(size_t index) const {
              : std::min(committed, output->second.requested_offset);
 }
 
-bool OutputRecovery::is_urgent(const Recipe& recipe) const {
-  return std::ranges::any_of(recipe.runs, [&](const RecipeRun& run) {
+bool OutputRecovery::is_urgent(const OutputEdit& edit) const {
+  return std::ranges::any_of(edit.runs, [&](const EditRun& run) {
     const ReplicaState::Link* link = log_.get_state().find_link(run.link_serial);
     return link != nullptr && run.output_offset + run.size >
                                   get_urgent_offset(link - log_.get_state().get_links().data());
   });
 }
 
-void OutputRecovery::collect_recipes() {
-  for (uint64_t position = log_.get_recipe_floor(); position < prefix_.position;) {
-    for (Recipe& recipe :
-         read_logged_recipes(log_, position, prefix_.position, context_.slice.local.record)) {
-      const RecipeHeader header = recipe.header;
+void OutputRecovery::collect_edits() {
+  for (uint64_t position = log_.get_edit_floor(); position < prefix_.position;) {
+    for (OutputEdit& edit :
+         read_logged_edits(log_, position, prefix_.position, context_.slice.local.record)) {
+      const EditHeader header = edit.header;
       uint64_t run_size = 0;
-      for (const RecipeRun& run : recipe.runs) {
-        run_size += recipe.is_control_run(run) ? 0 : run.size;
+      for (const EditRun& run : edit.runs) {
+        run_size += edit.is_control_run(run) ? 0 : run.size;
       }
       if (links_.get_port_count() > 2 && uses_redelivery() && run_size != 0 &&
           run_size == header.input_size) {
         forwarded_batches_.try_emplace(
             {uint32_t{header.link_serial}, header.input_offset + run_size},
-            ForwardedBatch{header.input_offset, recipe.runs});
+            ForwardedBatch{header.input_offset, edit.runs});
       }
-      if (fills_hole(recipe, 0)) {
-        inputs_[uint32_t{recipe.header.link_serial}].recipes.push_back(std::move(recipe));
+      if (fills_hole(edit, 0)) {
+        inputs_[uint32_t{edit.header.link_serial}].edits.push_back(std::move(edit));
       }
     }
   }
   for (auto& [serial, input] : inputs_) {
-    // See DeferredRecipes, which logs recipes again.
-    const auto get_offset = [](const Recipe& recipe) { return recipe.header.input_offset; };
-    input.recipes.sort([&](const Recipe& left, const Recipe& right) {
+    // See DeferredEdits, which logs edits again.
+    const auto get_offset = [](const OutputEdit& edit) { return edit.header.input_offset; };
+    input.edits.sort([&](const OutputEdit& left, const OutputEdit& right) {
       return get_offset(left) < get_offset(right);
     });
-    input.recipes.erase(std::ranges::unique(input.recipes, {}, get_offset).begin(),
-                        input.recipes.end());
-    const RecipeHeader last = input.recipes.back().header;
-    input.queue = std::make_shared<SparseQueue>(
-        context_.slice.local.allocator, uint64_t{input.recipes.front().header.input_offset});
+    input.edits.erase(std::ranges::unique(input.edits, {}, get_offset).begin(), input.edits.end());
+    const EditHeader last = input.edits.back().header;
+    input.queue = std::make_shared<SparseQueue>(context_.slice.local.allocator,
+                                                uint64_t{input.edits.front().header.input_offset});
     input.queue->extend(last.input_offset + last.input_size);
     input.client =
         std::make_unique<RangeClient>(context_.transfers, input.queue, LogPrefix{}, context_.task);
   }
 }
 
-void OutputRecovery::apply_recipe(const Recipe& recipe, const SparseQueue& input) {
+void OutputRecovery::apply_edit(const OutputEdit& edit, const SparseQueue& input) {
   ByteVector& batch = context_.slice.local.record;
-  batch.resize(recipe.header.input_size);
-  input.get_bytes().read(recipe.header.input_offset, batch);
-  apply_edits(recipe, batch);
-  append_bytes(batch, recipe.control_records);
-  for (const RecipeRun& run : list_consecutive_runs(recipe, batch)) {
+  batch.resize(edit.header.input_size);
+  input.get_bytes().read(edit.header.input_offset, batch);
+  apply_edit(edit, batch);
+  append_bytes(batch, edit.control_records);
+  for (const EditRun& run : list_consecutive_runs(edit, batch)) {
     const ReplicaState::Link* link = log_.get_state().find_link(run.link_serial);
     if (link != nullptr && run.output_offset + run.size <= link->outputs->get_end()) {
       link->outputs->fill(run.output_offset, Bytes(batch).subspan(run.input_index, run.size));
@@ -174,7 +173,7 @@ Time OutputRecovery::query_sender_location(Input& input, LinkId link_id, Address
 
 Time OutputRecovery::rebuild_outputs(Time now) {
   std::erase_if(inputs_, [&](const auto& entry) {
-    return entry.second.recipes.empty() || log_.get_state().find_link(entry.first) == nullptr;
+    return entry.second.edits.empty() || log_.get_state().find_link(entry.first) == nullptr;
   });
   Time deadline = kNever;
   for (auto& entry : inputs_) {
@@ -184,10 +183,10 @@ Time OutputRecovery::rebuild_outputs(Time now) {
     if (sender.address == Address{}) {
       continue;
     }
-    const auto urgent = std::ranges::find_if(
-        input.recipes, [&](const Recipe& recipe) { return is_urgent(recipe); });
+    const auto urgent =
+        std::ranges::find_if(input.edits, [&](const OutputEdit& edit) { return is_urgent(edit); });
     input.client->set_urgent_offset(
-        urgent == input.recipes.end() ? 0 : uint64_t{urgent->header.input_offset});
+        urgent == input.edits.end() ? 0 : uint64_t{urgent->header.input_offset});
     input.is_location_stale = sender.view < link.admission.accepted_view;
     deadline = std::min({deadline, input.client->run(link.end.get_input_id(), sender.address, now),
                          query_sender_location(input, link.end.link_id, sender.address, now)});
@@ -195,8 +194,8 @@ Time OutputRecovery::rebuild_outputs(Time now) {
     if (std::exchange(input.cursor, link.cursors.input) != link.cursors.input &&
         input.may_arrive() && input.client->get_wait_hop_count() == 0) {
       for (auto& [serial, output] : outputs_) {
-        if (std::ranges::any_of(input.recipes, [&, output_serial = serial](const Recipe& recipe) {
-              return fills_hole(recipe, output_serial);
+        if (std::ranges::any_of(input.edits, [&, output_serial = serial](const OutputEdit& edit) {
+              return fills_hole(edit, output_serial);
             })) {
           output.stall = {};
         }
@@ -209,14 +208,13 @@ Time OutputRecovery::rebuild_outputs(Time now) {
     has_late_outputs_ |= std::ranges::any_of(links_, [](const auto& link_port) {
       return link_port->get_sender().get_hole_state() == HoleState::kUnrebuildable;
     });
-    input.recipes.remove_if([&](const Recipe& recipe) {
-      const uint64_t offset = recipe.header.input_offset;
-      const bool has_input =
-          offset >= input.queue->get_begin() &&
-          offset + recipe.header.input_size <= input.queue->get_end() &&
-          !input.queue->overlaps_hole({offset, offset + recipe.header.input_size});
+    input.edits.remove_if([&](const OutputEdit& edit) {
+      const uint64_t offset = edit.header.input_offset;
+      const bool has_input = offset >= input.queue->get_begin() &&
+                             offset + edit.header.input_size <= input.queue->get_end() &&
+                             !input.queue->overlaps_hole({offset, offset + edit.header.input_size});
       if (has_input) {
-        apply_recipe(recipe, *input.queue);
+        apply_edit(edit, *input.queue);
       }
       return has_input;
     });
@@ -230,8 +228,8 @@ std::optional<uint64_t> OutputRecovery::find_input_hop_count(uint32_t link_seria
   }
   std::optional<uint64_t> hop_count;
   for (const auto& [serial, input] : inputs_) {
-    if (input.may_arrive() && std::ranges::any_of(input.recipes, [&](const Recipe& recipe) {
-          return fills_hole(recipe, link_serial);
+    if (input.may_arrive() && std::ranges::any_of(input.edits, [&](const OutputEdit& edit) {
+          return fills_hole(edit, link_serial);
         })) {
       hop_count = std::min(hop_count.value_or(UINT64_MAX), input.client->get_wait_hop_count());
     }
@@ -257,8 +255,8 @@ bool OutputRecovery::awaits_gateway(const LinkStreamId& stream) const {
            return (is_gateway || (entry.second.client->is_holder_awaiting_gateway() &&
                                   context_.slice.local.monitor.get_state(sender.address) !=
                                       PathState::kUnreachable)) &&
-                  std::ranges::any_of(entry.second.recipes, [&](const Recipe& recipe) {
-                    return fills_hole(recipe, output->serial);
+                  std::ranges::any_of(entry.second.edits, [&](const OutputEdit& edit) {
+                    return fills_hole(edit, output->serial);
                   });
          });
 }
@@ -285,7 +283,7 @@ uint64_t OutputRecovery::find_redeliverable_input(uint32_t input_serial,
        entry->first.second + sizeof(EncodedTimeRecord) >= offset;
        ++entry) {
     const ForwardedBatch& batch = entry->second;
-    for (const RecipeRun& run : batch.runs) {
+    for (const EditRun& run : batch.runs) {
       size += run.link_serial == output.serial ? run.size : 0;
       if (size > kMaxRedeliverySize || (run.link_serial == output.serial &&
                                         output.outputs->find_known_range(run.output_offset).begin <
@@ -301,17 +299,17 @@ uint64_t OutputRecovery::find_redeliverable_input(uint32_t input_serial,
 void OutputRecovery::prepare_redelivery(const ReplicaState::Link& output) {
   for (const auto& [serial, input] : inputs_) {
     const uint64_t begin = find_redeliverable_input(serial, output);
-    std::vector<Recipe> recipes;
-    for (Recipe recipe : input.recipes) {
-      std::erase_if(recipe.runs,
-                    [&](const RecipeRun& run) { return run.link_serial != output.serial; });
-      recipe.header.run_count = static_cast<uint16_t>(recipe.runs.size());
-      if (recipe.header.input_offset >= begin && !recipe.runs.empty()) {
-        recipes.push_back(std::move(recipe));
+    std::vector<OutputEdit> edits;
+    for (OutputEdit edit : input.edits) {
+      std::erase_if(edit.runs,
+                    [&](const EditRun& run) { return run.link_serial != output.serial; });
+      edit.header.run_count = static_cast<uint16_t>(edit.runs.size());
+      if (edit.header.input_offset >= begin && !edit.runs.empty()) {
+        edits.push_back(std::move(edit));
       }
     }
-    if (!recipes.empty()) {
-      redelivery_.add_recipes(std::move(recipes));
+    if (!edits.empty()) {
+      redelivery_.add_edits(std::move(edits));
     }
   }
 }
@@ -361,7 +359,7 @@ Time OutputRecovery::run(Time now) {
   }
   if (now >= rebuild_time_) {
     rebuild_time_ = kNever;
-    collect_recipes();
+    collect_edits();
   }
   Time deadline = std::min(rebuild_time_, rebuild_outputs(now));
   // A pause of this process does not count as waiting.

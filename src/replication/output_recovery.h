@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "replication/output_recipe.h"
+#include "replication/output_edit.h"
 #include "replication/output_redelivery.h"
 
 namespace zinnia {
@@ -13,7 +13,7 @@ inline Duration compute_holder_timeout(const SliceContext& slice, Address holder
 }
 
 // Fills the holes in a new primary's output queues. It asks the other replicas, one of which has
-// normally produced those outputs, and also rebuilds them from the log's recipes and the input that
+// normally produced those outputs, and also rebuilds them from the log's edits and the input that
 // the senders retain. One machine's loss never defeats both.
 //
 // After a second fault a sender may be silent for any time, and a link with holes waits until it
@@ -35,8 +35,8 @@ class OutputRecovery {
   // Stops asking the holders that are not in `holders`.
   void retain_holders(std::span<const Address> holders);
 
-  // The recipes that would fill a hole.
-  std::vector<Recipe> list_recipes() const;
+  // The edits that would fill a hole.
+  std::vector<OutputEdit> list_edits() const;
   // The lowest offset that the link's sender may still have to supply, or UINT64_MAX.
   uint64_t get_needed_input(uint32_t link_serial) const;
 
@@ -57,7 +57,7 @@ class OutputRecovery {
     std::shared_ptr<SparseQueue> queue;
     std::unique_ptr<RangeClient> client;
     // Those that would fill a hole, in stream order.
-    std::list<Recipe> recipes;
+    std::list<OutputEdit> edits;
     // The log has accepted a later view of the sender than the one that `client` asks.
     bool is_location_stale = false;
     RetryTimer query_timer;
@@ -68,7 +68,7 @@ class OutputRecovery {
   // A router's batch whose packets have all left in its runs.
   struct ForwardedBatch {
     uint64_t input_offset;
-    std::vector<RecipeRun> runs;
+    std::vector<EditRun> runs;
   };
 
   struct Output {
@@ -89,13 +89,13 @@ class OutputRecovery {
   bool uses_redelivery() const { return log_.get_state().get_feature_level() < 3; }
   bool has_open_holes(size_t index) const;
   // A `link_serial` of zero stands for every link.
-  bool fills_hole(const Recipe& recipe, uint32_t link_serial) const;
+  bool fills_hole(const OutputEdit& edit, uint32_t link_serial) const;
   // The outputs from here on are those that the receiver, or one further on, lacks.
   uint64_t get_urgent_offset(size_t index) const;
-  // Whether a receiver lacks one of the outputs of `recipe`.
-  bool is_urgent(const Recipe& recipe) const;
-  void collect_recipes();
-  void apply_recipe(const Recipe& recipe, const SparseQueue& input);
+  // Whether a receiver lacks one of the outputs of `edit`.
+  bool is_urgent(const OutputEdit& edit) const;
+  void collect_edits();
+  void apply_edit(const OutputEdit& edit, const SparseQueue& input);
   Time query_sender_location(Input& input, LinkId link_id, Address sender, Time now);
   Time rebuild_outputs(Time now);
   // The lowest wait_hop_count of the inputs that may still fill a hole of the link. Returns nullopt
@@ -114,7 +114,7 @@ class OutputRecovery {
   std::vector<Address> holders_;
   LogPrefix prefix_;
   Time start_time_;
-  // kNever once the recipes are collected.
+  // kNever once the edits are collected.
   Time rebuild_time_;
   Time last_run_time_;
   // For how long no hole of any link has been filled.

@@ -1,6 +1,6 @@
 #include "replication/output_redelivery.h"
 
-#include "replication/logged_recipes.h"
+#include "replication/logged_edits.h"
 
 namespace zinnia {
 namespace {
@@ -10,18 +10,18 @@ namespace {
 constexpr uint64_t kRedeliveryOffset = 2 * kMaxStreamOffset;
 
 // Removes the outputs below the record boundary `begin`.
-void trim_recipes(std::vector<Recipe>& recipes, uint64_t begin) {
-  for (Recipe& recipe : recipes) {
-    std::erase_if(recipe.runs,
-                  [&](const RecipeRun& run) { return run.output_offset + run.size <= begin; });
-    for (RecipeRun& run : recipe.runs) {
+void trim_edits(std::vector<OutputEdit>& edits, uint64_t begin) {
+  for (OutputEdit& edit : edits) {
+    std::erase_if(edit.runs,
+                  [&](const EditRun& run) { return run.output_offset + run.size <= begin; });
+    for (EditRun& run : edit.runs) {
       const auto excess =
           static_cast<uint32_t>(begin - std::min(begin, uint64_t{run.output_offset}));
       run.input_index += excess;
       run.size -= excess;
     }
   }
-  std::erase_if(recipes, [](const Recipe& recipe) { return recipe.runs.empty(); });
+  std::erase_if(edits, [](const OutputEdit& edit) { return edit.runs.empty(); });
 }
 
 }  // namespace
@@ -31,40 +31,40 @@ LinkPort* OutputRedelivery::find_port(uint32_t serial) const {
   return link == nullptr ? nullptr : links_[link - log_.get_state().get_links().data()];
 }
 
-void OutputRedelivery::load_recipes() {
+void OutputRedelivery::load_edits() {
   // By input and output serial, and by input offset.
-  std::map<std::pair<uint32_t, uint32_t>, std::map<uint64_t, Recipe>> pending;
-  for (uint64_t position = log_.get_recipe_floor(); position < log_.get_position();) {
-    for (Recipe& recipe :
-         read_logged_recipes(log_, position, log_.get_position(), context_.slice.local.record)) {
-      const ReplicaState::Link* input = log_.get_state().find_link(recipe.header.link_serial);
-      if (input == nullptr || recipe.runs.empty() ||
-          recipe.runs[0].output_offset != kRedeliveryOffset + input->cursors.input) {
+  std::map<std::pair<uint32_t, uint32_t>, std::map<uint64_t, OutputEdit>> pending;
+  for (uint64_t position = log_.get_edit_floor(); position < log_.get_position();) {
+    for (OutputEdit& edit :
+         read_logged_edits(log_, position, log_.get_position(), context_.slice.local.record)) {
+      const ReplicaState::Link* input = log_.get_state().find_link(edit.header.link_serial);
+      if (input == nullptr || edit.runs.empty() ||
+          edit.runs[0].output_offset != kRedeliveryOffset + input->cursors.input) {
         continue;
       }
-      const std::pair key(input->serial, uint32_t{recipe.runs[0].link_serial});
-      if (const uint64_t offset = recipe.header.input_offset; recipe.runs[0].size != 0) {
-        pending[key][offset] = std::move(recipe);
+      const std::pair key(input->serial, uint32_t{edit.runs[0].link_serial});
+      if (const uint64_t offset = edit.header.input_offset; edit.runs[0].size != 0) {
+        pending[key][offset] = std::move(edit);
       } else {
         pending.erase(key);
       }
     }
   }
-  for (auto& [serials, recipes] : pending) {
+  for (auto& [serials, edits] : pending) {
     Group& group = groups_.emplace_back(Group{
         serials.first, serials.second, log_.get_state().find_link(serials.first)->cursors.input});
-    for (auto& [offset, recipe] : recipes) {
-      group.recipes.push_back(std::move(recipe));
+    for (auto& [offset, edit] : edits) {
+      group.edits.push_back(std::move(edit));
     }
     start_fetch(group);
   }
 }
 
-void OutputRedelivery::add_recipes(std::vector<Recipe> recipes) {
-  const ReplicaState::Link& input = *log_.get_state().find_link(recipes[0].header.link_serial);
-  const ReplicaState::Link& output = *log_.get_state().find_link(recipes[0].runs[0].link_serial);
+void OutputRedelivery::add_edits(std::vector<OutputEdit> edits) {
+  const ReplicaState::Link& input = *log_.get_state().find_link(edits[0].header.link_serial);
+  const ReplicaState::Link& output = *log_.get_state().find_link(edits[0].runs[0].link_serial);
   const std::span<const ByteRange> holes = output.outputs->get_holes();
-  groups_.push_back({input.serial, output.serial, input.cursors.input, std::move(recipes),
+  groups_.push_back({input.serial, output.serial, input.cursors.input, std::move(edits),
                      std::vector(holes.begin(), holes.end())});
   hold_inputs();
 }
@@ -75,15 +75,15 @@ void OutputRedelivery::hold_inputs() {
     uint64_t offset = UINT64_MAX;
     for (const Group& group : groups_) {
       if (group.input_serial == log_.get_state().get_links()[index].serial) {
-        offset = std::min(offset, uint64_t{group.recipes[0].header.input_offset});
-        floor = group.logged_recipes == nullptr
+        offset = std::min(offset, uint64_t{group.edits[0].header.input_offset});
+        floor = group.logged_edits == nullptr
                     ? floor
-                    : std::min(floor, group.logged_recipes->get_first_position());
+                    : std::min(floor, group.logged_edits->get_first_position());
       }
     }
     links_[index]->get_receiver().hold_input(offset);
   }
-  retention_.set_max_recipe_floor(floor);
+  retention_.set_max_edit_floor(floor);
 }
 
 void OutputRedelivery::handle_report(const SkipReport& report) {
@@ -100,26 +100,26 @@ void OutputRedelivery::handle_report(const SkipReport& report) {
     }
     // The receiver skips only holes, so it has then delivered no part of one.
     if (hole_size == report.size) {
-      trim_recipes(group.recipes, report.begin);
-      if (!group.recipes.empty()) {
+      trim_edits(group.edits, report.begin);
+      if (!group.edits.empty()) {
         start_fetch(group);
       }
     }
   }
-  groups_.remove_if([](const Group& group) { return group.recipes.empty(); });
+  groups_.remove_if([](const Group& group) { return group.edits.empty(); });
   hold_inputs();
 }
 
 void OutputRedelivery::start_fetch(Group& group) {
-  for (Recipe& recipe : group.recipes) {
-    for (RecipeRun& run : recipe.runs) {
+  for (OutputEdit& edit : group.edits) {
+    for (EditRun& run : edit.runs) {
       run.output_offset = kRedeliveryOffset + group.input_cursor;
     }
   }
-  group.logged_recipes = std::make_unique<DeferredRecipes>(log_, group.recipes);
-  const RecipeHeader last = group.recipes.back().header;
+  group.logged_edits = std::make_unique<DeferredEdits>(log_, group.edits);
+  const EditHeader last = group.edits.back().header;
   group.input = std::make_shared<SparseQueue>(context_.slice.local.allocator,
-                                              uint64_t{group.recipes[0].header.input_offset});
+                                              uint64_t{group.edits[0].header.input_offset});
   group.input->extend(last.input_offset + last.input_size);
   group.client =
       std::make_unique<RangeClient>(context_.transfers, group.input, LogPrefix{}, context_.task);
@@ -140,8 +140,8 @@ Time OutputRedelivery::run_group(Group& group, Duration elapsed, Time now) {
   if (group.client == nullptr) {
     return group.query_timer.get_deadline();
   }
-  if (log_.get_position() - group.logged_recipes->get_last_position() > kMaxPinnedLog) {
-    group.logged_recipes->restart_logging();
+  if (log_.get_position() - group.logged_edits->get_last_position() > kMaxPinnedLog) {
+    group.logged_edits->restart_logging();
   }
   const Location sender = context_.slice.forwarding.get_location(input.get_end().peer_id);
   const Time deadline = sender.view.epoch == 0 ? kNever
@@ -180,13 +180,13 @@ void OutputRedelivery::append_outputs(const Group& group, Time now) {
   LinkSender& sender = links_[index]->get_sender();
   const uint64_t begin = sender.get_cursor();
   ByteVector batch;
-  for (const Recipe& recipe : group.recipes) {
-    batch.resize(recipe.header.input_size);
-    group.input->get_bytes().read(recipe.header.input_offset, batch);
-    apply_edits(recipe, batch);
-    for (const RecipeRun& run : recipe.runs) {
+  for (const OutputEdit& edit : group.edits) {
+    batch.resize(edit.header.input_size);
+    group.input->get_bytes().read(edit.header.input_offset, batch);
+    apply_edit(edit, batch);
+    for (const EditRun& run : edit.runs) {
       // The packets take the arrival time of the last ones on their link.
-      if (recipe.is_control_run(run)) {
+      if (edit.is_control_run(run)) {
         continue;
       }
       for (ByteReader reader(Bytes(batch).subspan(run.input_index, run.size));
@@ -196,13 +196,13 @@ void OutputRedelivery::append_outputs(const Group& group, Time now) {
     }
   }
   ByteVector end_marker;
-  append_recipe(end_marker,
-                {.header = {.link_serial = group.input_serial, .run_count = 1},
-                 .runs = {{kRedeliveryOffset + group.input_cursor, group.output_serial}}});
+  append_edit(end_marker,
+              {.header = {.link_serial = group.input_serial, .run_count = 1},
+               .runs = {{kRedeliveryOffset + group.input_cursor, group.output_serial}}});
   const LinkUpdate update{index, link.cursors.input, sender.get_cursor(),
                           link.outputs->get_begin()};
   const LiteralHeader literal{index, static_cast<uint32_t>(sender.get_cursor() - begin), begin};
-  log_.append_batch({&update, 1}, {&literal, 1}, end_marker, retention_.get_recipe_floor(), now);
+  log_.append_batch({&update, 1}, {&literal, 1}, end_marker, retention_.get_edit_floor(), now);
 }
 
 bool OutputRedelivery::append_record(Time now) {
@@ -218,10 +218,10 @@ bool OutputRedelivery::append_record(Time now) {
       context_.control_task.wake();
       return true;
     }
-    ByteVector recipes;
-    group->logged_recipes->select_recipes(recipes);
-    if (!recipes.empty()) {
-      log_.append_batch({}, {}, recipes, retention_.get_recipe_floor(), now);
+    ByteVector edits;
+    group->logged_edits->select_edits(edits);
+    if (!edits.empty()) {
+      log_.append_batch({}, {}, edits, retention_.get_edit_floor(), now);
       return true;
     }
   }
@@ -230,15 +230,15 @@ bool OutputRedelivery::append_record(Time now) {
 
 void OutputRedelivery::restart_logging() {
   for (Group& group : groups_) {
-    if (group.logged_recipes != nullptr) {
-      group.logged_recipes->restart_logging();
+    if (group.logged_edits != nullptr) {
+      group.logged_edits->restart_logging();
     }
   }
 }
 
 bool OutputRedelivery::is_logged() const {
   return std::ranges::all_of(groups_, [](const Group& group) {
-    return group.logged_recipes == nullptr || group.logged_recipes->is_logged();
+    return group.logged_edits == nullptr || group.logged_edits->is_logged();
   });
 }
 

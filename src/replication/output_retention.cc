@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "replication/logged_recipes.h"
+#include "replication/logged_edits.h"
 
 namespace zinnia {
 namespace {
@@ -25,14 +25,14 @@ void OutputRetention::reset_pins(Time now) {
   inputs_ = std::vector<Pins>(links_.size());
   outputs_ = std::vector<Output>(links_.size());
   deferred_.reset();
-  scan_ = std::make_unique<RecipeScan>(RecipeScan{log_.get_recipe_floor(), log_.get_position(),
-                                                  now + kFreeingTimeout,
-                                                  std::vector<std::vector<Pin>>(links_.size())});
+  scan_ = std::make_unique<EditScan>(EditScan{log_.get_edit_floor(), log_.get_position(),
+                                              now + kFreeingTimeout,
+                                              std::vector<std::vector<Pin>>(links_.size())});
   for (uint32_t index = 0; index < links_.size(); ++index) {
     inherit_outputs(index);
-    const Pin pin{0, log_.get_recipe_floor(), outputs_[index].unsettled_end, now, index, true};
+    const Pin pin{0, log_.get_edit_floor(), outputs_[index].unsettled_end, now, index, true};
     for (size_t input_index = 0; input_index < links_.size() && !is_secured(pin); ++input_index) {
-      // No recipe returns a packet by its input port. With such a pin, two adjacent new primaries
+      // No edit returns a packet by its input port. With such a pin, two adjacent new primaries
       // would each wait for the other to free their link.
       if (links_.get_port(input_index) != links_.get_port(index)) {
         inputs_[input_index].push_back(pin);
@@ -41,7 +41,7 @@ void OutputRetention::reset_pins(Time now) {
   }
   // A learner may still lack literals.
   if (!is_settled()) {
-    unsettle_outputs(now);
+    require_literals(now);
   }
   unsettled_since_ = std::min(unsettled_since_, now);
   release_pins(now);
@@ -49,8 +49,8 @@ void OutputRetention::reset_pins(Time now) {
 
 void OutputRetention::inherit_outputs(uint32_t index) {
   SparseQueue& queue = *log_.get_state().get_links()[index].outputs;
-  queue.raise_recipe_end(queue.get_holes().empty() ? 0 : queue.get_holes().back().end);
-  outputs_[index].unsettled_end = queue.get_recipe_end();
+  queue.raise_edit_end(queue.get_holes().empty() ? 0 : queue.get_holes().back().end);
+  outputs_[index].unsettled_end = queue.get_edit_end();
 }
 
 void OutputRetention::update_links(std::span<const uint32_t> new_indexes, Time now) {
@@ -95,7 +95,7 @@ void OutputRetention::update_links(std::span<const uint32_t> new_indexes, Time n
   release_pins(now);
 }
 
-Time OutputRetention::scan_recipes(Time now) {
+Time OutputRetention::scan_edits(Time now) {
   if (scan_ != nullptr && std::ranges::none_of(inputs_, [](const Pins& pins) {
         return !pins.empty() && pins.front().is_provisional;
       })) {
@@ -106,12 +106,12 @@ Time OutputRetention::scan_recipes(Time now) {
   }
   ByteVector record;
   // Records from before reset_pins() may have raised the floor since.
-  scan_->position = std::max(scan_->position, log_.get_recipe_floor());
+  scan_->position = std::max(scan_->position, log_.get_edit_floor());
   const uint64_t turn_end = std::min(scan_->end, scan_->position + kScanBytesPerTurn);
   while (scan_->position < turn_end) {
     const uint64_t position = scan_->position;
-    for (const Recipe& recipe : read_logged_recipes(log_, scan_->position, scan_->end, record)) {
-      add_scanned_pins(recipe, position, now);
+    for (const OutputEdit& edit : read_logged_edits(log_, scan_->position, scan_->end, record)) {
+      add_scanned_pins(edit, position, now);
     }
   }
   if (scan_->position < scan_->end) {
@@ -121,15 +121,15 @@ Time OutputRetention::scan_recipes(Time now) {
   return kNever;
 }
 
-void OutputRetention::add_scanned_pins(const Recipe& recipe, uint64_t log_position, Time now) {
+void OutputRetention::add_scanned_pins(const OutputEdit& edit, uint64_t log_position, Time now) {
   const ReplicaState& state = log_.get_state();
   const ReplicaState::Link* first_link = state.get_links().data();
-  const ReplicaState::Link* input = state.find_link(recipe.header.link_serial);
-  for (const RecipeRun& run : recipe.runs) {
+  const ReplicaState::Link* input = state.find_link(edit.header.link_serial);
+  for (const EditRun& run : edit.runs) {
     const ReplicaState::Link* output = state.find_link(run.link_serial);
     if (input != nullptr && output != nullptr &&
-        run.output_offset < output->outputs->get_recipe_end()) {
-      scan_->pins[input - first_link].push_back({recipe.header.input_offset, log_position,
+        run.output_offset < output->outputs->get_edit_end()) {
+      scan_->pins[input - first_link].push_back({edit.header.input_offset, log_position,
                                                  run.output_offset + run.size, now,
                                                  static_cast<uint32_t>(output - first_link)});
     }
@@ -138,7 +138,7 @@ void OutputRetention::add_scanned_pins(const Recipe& recipe, uint64_t log_positi
 
 void OutputRetention::replace_provisional_pins() {
   for (size_t index = 0; index < inputs_.size(); ++index) {
-    // DeferredRecipes logs recipes again after later ones.
+    // DeferredEdits logs edits again after later ones.
     uint64_t input_offset = UINT64_MAX;
     for (Pin& pin : std::views::reverse(scan_->pins[index])) {
       pin.input_offset = input_offset = std::min(input_offset, pin.input_offset);
@@ -159,7 +159,7 @@ void OutputRetention::replace_provisional_pins() {
 
 void OutputRetention::add_pin(uint32_t input_index, uint64_t input_offset, uint32_t output_index,
                               uint64_t output_end, Time now) {
-  log_.get_state().get_links()[output_index].outputs->raise_recipe_end(output_end);
+  log_.get_state().get_links()[output_index].outputs->raise_edit_end(output_end);
   Pins& pins = inputs_[input_index];
   // The packets of a batch alternate between the links of a port.
   const LinkGroup& group = links_.get_group(links_.get_port(output_index));
@@ -176,7 +176,7 @@ void OutputRetention::add_pin(uint32_t input_index, uint64_t input_offset, uint3
   pins.push_back({input_offset, log_.get_position(), output_end, now, output_index});
 }
 
-void OutputRetention::unsettle_outputs(Time now) {
+void OutputRetention::require_literals(Time now) {
   unsettled_since_ = std::min(unsettled_since_, now);
   for (size_t index = 0; index < links_.size(); ++index) {
     outputs_[index].unsettled_end = links_[index]->get_sender().get_cursor();
@@ -185,7 +185,7 @@ void OutputRetention::unsettle_outputs(Time now) {
 
 void OutputRetention::forget_literals(Time now) {
   outputs_ = std::vector<Output>(links_.size());
-  unsettle_outputs(now);
+  require_literals(now);
   if (deferred_ != nullptr) {
     deferred_->restart_logging();
   }
@@ -206,8 +206,8 @@ void OutputRetention::unprotect_pins(const Pins& pins, Time now) {
   has_unprotected_outputs_ |= !pins.empty();
 }
 
-void OutputRetention::defer_holes(std::vector<Recipe> recipes, Time now) {
-  deferred_ = std::make_unique<DeferredRecipes>(log_, std::move(recipes));
+void OutputRetention::defer_holes(std::vector<OutputEdit> edits, Time now) {
+  deferred_ = std::make_unique<DeferredEdits>(log_, std::move(edits));
   deferred_input_offsets_.assign(links_.size(), 0);
   unsettled_since_ = std::min(unsettled_since_, now);
 }
@@ -222,13 +222,13 @@ uint64_t OutputRetention::count_unsettled_bytes() const {
   return byte_count;
 }
 
-uint64_t OutputRetention::get_recipe_floor() const {
+uint64_t OutputRetention::get_edit_floor() const {
   uint64_t floor = deferred_ != nullptr ? deferred_->get_first_position() : log_.get_position();
   for (const uint32_t index : links_.get_active_indexes()) {
     const Pins& pins = inputs_[index];
     floor = pins.empty() ? floor : std::min(floor, pins.front().log_position);
   }
-  return std::min(floor, max_recipe_floor_);
+  return std::min(floor, max_edit_floor_);
 }
 
 bool OutputRetention::is_secured(const Pin& pin) const {
@@ -290,7 +290,7 @@ void OutputRetention::pace_literals(uint64_t slowest_position) {
 }
 
 Time OutputRetention::select_literals(std::vector<LiteralHeader>& literals, Time now) {
-  Time deadline = scan_recipes(now);
+  Time deadline = scan_edits(now);
   for (uint32_t index = 0; !is_settled() && index < links_.size(); ++index) {
     Output& output = outputs_[index];
     const LinkSender& sender = links_[index]->get_sender();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "replication/deferred_recipes.h"
+#include "replication/deferred_edits.h"
 
 namespace zinnia {
 
@@ -9,18 +9,18 @@ inline constexpr uint64_t kMaxPinnedLog = uint64_t{32} << 20;
 
 // Keeps every output of a primary recoverable by its successor.
 //
-// An output that the log holds as a recipe *pins* its input at the sender, until the next hop has
+// An output that the log holds as an edit *pins* its input at the sender, until the next hop has
 // freed the output. The ingress therefore retains a packet until it has left the slice, and any
 // number of primaries on its route can fail together. Where a pin is not enough, the output is
-// *unsettled*: a learner lacks its recipe, or its input's gateway was lost, or it has pinned
+// *unsettled*: a learner lacks its edit, or its input's gateway was lost, or it has pinned
 // too much for too long. An unsettled output that its receiver does not free soon is logged
 // literally.
 class OutputRetention {
  public:
   OutputRetention(const ReplicaLog& log, const LinkSet& links) : log_(log), links_(links) {}
 
-  // Starts again for a new term, as if every recipe needed all input. The routers of a ring
-  // would then wait for each other, so pins that last are replaced by those of the recipes.
+  // Starts again for a new term, as if every edit needed all input. The routers of a ring
+  // would then wait for each other, so pins that last are replaced by those of the edits.
   void reset_pins(Time now);
   // Follows an addition, removal or reset of links, and keeps the pins of the others. `new_indexes`
   // has the index of each former link, or kRemoved.
@@ -35,7 +35,7 @@ class OutputRetention {
   void forget_literals(Time now);
   // Unsettles all outputs, because some of their input may be gone.
   void unprotect_outputs(Time now) {
-    unsettle_outputs(now);
+    require_literals(now);
     has_unprotected_outputs_ = true;
   }
   // Unsettles the outputs that pin input of the link `input_index`.
@@ -45,24 +45,24 @@ class OutputRetention {
     unprotect_pins(inputs_[input_index], now);
   }
 
-  // Until reset_pins(), the holes count as settled once their `recipes` are logged again.
-  void defer_holes(std::vector<Recipe> recipes, Time now);
+  // Until reset_pins(), the holes count as settled once their `edits` are logged again.
+  void defer_holes(std::vector<OutputEdit> edits, Time now);
   bool has_deferred_holes() const { return deferred_ != nullptr; }
   // The deferred holes pin the input of `input_index` from `offset` on.
   void set_deferred_input(size_t input_index, uint64_t offset) {
     deferred_input_offsets_[input_index] = offset;
   }
-  // See DeferredRecipes.
-  bool select_recipes(ByteVector& recipes) {
-    return deferred_ != nullptr && deferred_->select_recipes(recipes);
+  // See DeferredEdits.
+  bool select_edits(ByteVector& edits) {
+    return deferred_ != nullptr && deferred_->select_edits(edits);
   }
 
   bool is_settled() const { return unsettled_since_ == kNever; }
   bool is_input_pinned(size_t input_index) const { return !inputs_[input_index].empty(); }
   bool has_unprotected_outputs() const { return has_unprotected_outputs_; }
   uint64_t count_unsettled_bytes() const;
-  uint64_t get_recipe_floor() const;
-  void set_max_recipe_floor(uint64_t position) { max_recipe_floor_ = position; }
+  uint64_t get_edit_floor() const;
+  void set_max_edit_floor(uint64_t position) { max_edit_floor_ = position; }
 
   // Releases the pins of secured outputs, and tells the receivers what their senders may free.
   void release_pins(Time now);
@@ -93,7 +93,7 @@ class OutputRetention {
     uint64_t output_end;
     Time created_at;
     uint32_t output_index;
-    // It stands for all recipes of `output_index` before reset_pins().
+    // It stands for all edits of `output_index` before reset_pins().
     bool is_provisional = false;
   };
   using Pins = InlineQueue<Pin, 4>;
@@ -106,7 +106,7 @@ class OutputRetention {
   };
 
   // The search of the log for the pins that replace the provisional ones.
-  struct RecipeScan {
+  struct EditScan {
     uint64_t position;
     uint64_t end;
     Time start_time;
@@ -114,14 +114,14 @@ class OutputRetention {
     std::vector<std::vector<Pin>> pins;
   };
 
-  void unsettle_outputs(Time now);
+  void require_literals(Time now);
   void unsettle_pins(const Pins& pins, Time now);
   void unprotect_pins(const Pins& pins, Time now);
   // Unsettles the outputs with which the link `index` starts, unless the log holds them literally.
   void inherit_outputs(uint32_t index);
   // Reads a bounded part of the log. Returns when it should be called again.
-  Time scan_recipes(Time now);
-  void add_scanned_pins(const Recipe& recipe, uint64_t log_position, Time now);
+  Time scan_edits(Time now);
+  void add_scanned_pins(const OutputEdit& edit, uint64_t log_position, Time now);
   void replace_provisional_pins();
   bool is_secured(const Pin& pin) const;
   bool is_excessive(const Pin& pin, uint32_t input_index) const;
@@ -132,11 +132,11 @@ class OutputRetention {
   // Both by link.
   std::vector<Pins> inputs_;
   std::vector<Output> outputs_;
-  std::unique_ptr<DeferredRecipes> deferred_;
-  std::unique_ptr<RecipeScan> scan_;
+  std::unique_ptr<DeferredEdits> deferred_;
+  std::unique_ptr<EditScan> scan_;
   // By link, while `deferred_` exists.
   std::vector<uint64_t> deferred_input_offsets_;
-  uint64_t max_recipe_floor_ = UINT64_MAX;
+  uint64_t max_edit_floor_ = UINT64_MAX;
   bool has_unprotected_outputs_ = false;
   Time unsettled_since_ = kNever;
   // The bytes of literals since the outputs were settled, and their limit in this round.

@@ -71,7 +71,7 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
   const proto::Handoff* handoff = log_.get_final_handoff();
   const Time inherited_arrival = processor_.get_arrivals().find_inherited_arrival(now);
   if (!was_primary && log_.get_state().get_config().ports_size() > 2) {
-    redelivery_.load_recipes();
+    redelivery_.load_edits();
   }
   if (log_.get_undecided_handoff() != nullptr) {
     log_.resume_handoff(view_);
@@ -420,7 +420,7 @@ bool Primary::is_input_stopped(EndpointId peer_id) const {
 }
 
 void Primary::append_barrier(Time now) {
-  log_.append_batch({}, {}, {}, retention_.get_recipe_floor(), now);
+  log_.append_batch({}, {}, {}, retention_.get_edit_floor(), now);
 }
 
 void Primary::append_handoff(const proto::ReplicaSet& replica_set, Time now) {
@@ -581,8 +581,7 @@ Time Primary::recover_outputs(Time now) {
   const bool is_stalled = !is_finished && recovery_->is_stalled();
   if (is_stalled != retention_.has_deferred_holes()) {
     // The literals have passed over the holes, so they start again when one is filled.
-    is_stalled ? retention_.defer_holes(recovery_->list_recipes(), now)
-               : retention_.reset_pins(now);
+    is_stalled ? retention_.defer_holes(recovery_->list_edits(), now) : retention_.reset_pins(now);
     input_deadline_ = Time::min();
   }
   for (size_t index = 0; is_stalled && index < links_.size(); ++index) {
@@ -622,8 +621,8 @@ Time Primary::transmit(Time now) {
     input_deadline_ = std::min(input_deadline_, deadline);
   }
   // A set of one decides alone. Nothing in it is on two machines, so its neighbors hear nothing.
-  const bool is_alone = log_.get_state().get_replica_set().members_size() == 1;
-  if (is_alone) {
+  const bool is_sole_member = log_.get_state().get_replica_set().members_size() == 1;
+  if (is_sole_member) {
     retention_.commit(log_.get_commit_position());
   }
   const bool was_settled = retention_.is_settled();
@@ -632,7 +631,7 @@ Time Primary::transmit(Time now) {
     input_deadline_ = Time::min();
     context_.control_task.wake();
   }
-  return is_alone ? deadline : std::min(deadline, transmit_and_deactivate_links(now));
+  return is_sole_member ? deadline : std::min(deadline, transmit_and_deactivate_links(now));
 }
 
 void Primary::redirect_senders() {

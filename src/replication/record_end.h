@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "link/byte_queue.h"
+#include "link/stream/byte_queue.h"
 
 namespace zinnia {
 

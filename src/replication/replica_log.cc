@@ -65,7 +65,7 @@ void ReplicaLog::begin_record(RecordType type, size_t body_size, ReplicaState::R
                               Time now) {
   ZINNIA_CHECK(bytes_.get_end() == position_ && undecided_handoff_ == nullptr);
   const TrafficCounts& traffic = state_.get_processed_traffic();
-  uncommitted_.push_back({position_, recipe_floor_, now, std::move(before), nullptr,
+  uncommitted_.push_back({position_, edit_floor_, now, std::move(before), nullptr,
                           traffic - std::exchange(logged_traffic_, traffic)});
   if (DropCounters& drops = state_.get_unlogged_drops(); drops.get_total() != 0) {
     uncommitted_.back().drops = std::make_unique<DropCounters>(std::exchange(drops, {}));
@@ -91,23 +91,22 @@ bool ReplicaLog::append_checkpoint(proto::Checkpoint checkpoint, Time now) {
 }
 
 void ReplicaLog::append_batch(std::span<const LinkUpdate> updates,
-                              std::span<const LiteralHeader> literals, Bytes recipes,
-                              uint64_t recipe_floor, Time now) {
+                              std::span<const LiteralHeader> literals, Bytes edits,
+                              uint64_t edit_floor, Time now) {
   ByteVector& sections = context_.slice.local.record;
   sections.clear();
   state_.get_store().write_changes(sections);
   const Bytes changes = compress_sections(sections);
-  BatchHeader header{static_cast<uint32_t>(updates.size()), 0,
-                     static_cast<uint32_t>(recipes.size()),
-                     static_cast<uint32_t>(position_ - recipe_floor)};
+  BatchHeader header{static_cast<uint32_t>(updates.size()), 0, static_cast<uint32_t>(edits.size()),
+                     static_cast<uint32_t>(position_ - edit_floor)};
   for (const LiteralHeader& literal : literals) {
     header.literal_size += sizeof(literal) + literal.size;
   }
   begin_record(
       RecordType::kBatch,
-      sizeof(header) + updates.size_bytes() + header.literal_size + recipes.size() + changes.size(),
+      sizeof(header) + updates.size_bytes() + header.literal_size + edits.size() + changes.size(),
       state_.create_restore_point(undo_mark_, true), now);
-  recipe_floor_ = recipe_floor;
+  edit_floor_ = edit_floor;
   bytes_.append(view_object(header));
   bytes_.append({reinterpret_cast<const uint8_t*>(updates.data()), updates.size_bytes()});
   for (const LinkUpdate& update : updates) {
@@ -126,7 +125,7 @@ void ReplicaLog::append_batch(std::span<const LinkUpdate> updates,
       offset += part.size();
     }
   }
-  bytes_.append(recipes);
+  bytes_.append(edits);
   bytes_.append(changes);
 }
 
@@ -213,10 +212,10 @@ bool ReplicaLog::apply_record(Bytes record, Time latest_append_time) {
   const uint64_t end = position_ + kRecordHeaderSize + record.size();
   if (header.type == RecordType::kBatch) {
     const std::optional<BatchRecord> batch = parse_batch(reader);
-    if (!batch.has_value() || batch->recipe_distance > position_ || !state_.apply_batch(*batch)) {
+    if (!batch.has_value() || batch->edit_distance > position_ || !state_.apply_batch(*batch)) {
       return false;
     }
-    recipe_floor_ = position_ - batch->recipe_distance;
+    edit_floor_ = position_ - batch->edit_distance;
   } else if (header.type == RecordType::kCheckpoint) {
     proto::Checkpoint checkpoint;
     if (!parse_message(reader.get_remaining(), checkpoint) ||
@@ -257,7 +256,7 @@ void ReplicaLog::undo_records(uint64_t position) {
     const UncommittedRecord& record = uncommitted_.back();
     state_.restore(record.before);
     position_ = record.begin;
-    recipe_floor_ = record.recipe_floor;
+    edit_floor_ = record.edit_floor;
     undo_mark_ = record.before.mark;
     undecided_handoff_.reset();
     bytes_.truncate(position_);

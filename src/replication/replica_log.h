@@ -36,9 +36,9 @@ class ReplicaLog {
   Time get_uncommitted_since() const {
     return uncommitted_.empty() ? kNever : uncommitted_.front().appended_at;
   }
-  // No record below this position has a recipe that a successor needs.
-  uint64_t get_recipe_floor() const {
-    return std::max(uncommitted_.empty() ? recipe_floor_ : uncommitted_.front().recipe_floor,
+  // No record below this position has an edit that a successor needs.
+  uint64_t get_edit_floor() const {
+    return std::max(uncommitted_.empty() ? edit_floor_ : uncommitted_.front().edit_floor,
                     bytes_.get_begin());
   }
   // Without the uncommitted checkpoints. The cursors are not meaningful.
@@ -57,7 +57,7 @@ class ReplicaLog {
   bool append_checkpoint(proto::Checkpoint checkpoint, Time now);
   // The tables and the output queues have already changed.
   void append_batch(std::span<const LinkUpdate> updates, std::span<const LiteralHeader> literals,
-                    Bytes recipes, uint64_t recipe_floor, Time now);
+                    Bytes edits, uint64_t edit_floor, Time now);
   void append_handoff(const proto::Handoff& handoff, Time now);
   // Starts a term without a record, because nothing may follow the undecided handoff.
   void resume_handoff(const View& view);
@@ -80,7 +80,7 @@ class ReplicaLog {
  private:
   struct UncommittedRecord {
     uint64_t begin = 0;
-    uint64_t recipe_floor = 0;
+    uint64_t edit_floor = 0;
     Time appended_at{};
     ReplicaState::RestorePoint before;
     // Null if there are none. They count at the commit, because a successor would repeat them.
@@ -101,7 +101,7 @@ class ReplicaLog {
   TrafficCounts logged_traffic_;
   ByteQueue bytes_;
   uint64_t position_ = 0;
-  uint64_t recipe_floor_ = 0;
+  uint64_t edit_floor_ = 0;
   // Follows the table changes of the last record.
   UndoLog::Mark undo_mark_ = 0;
   InlineQueue<UncommittedRecord, 2> uncommitted_;

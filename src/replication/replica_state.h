@@ -64,7 +64,7 @@ class ReplicaState {
     LinkCursors cursors;
     // The beginning of `outputs` in the latest record.
     uint64_t logged_freed = 0;
-    // A backup has holes for the outputs that the log holds as recipes.
+    // A backup has holes for the outputs that the log holds as edits.
     std::shared_ptr<SparseQueue> outputs;
     OutputTimes output_times;
     // Index into the result of list_ports().

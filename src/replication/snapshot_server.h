@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/token_bucket.h"
-#include "link/stream_sender.h"
+#include "link/stream/stream_sender.h"
 #include "replication/replica_log.h"
 
 namespace zinnia {

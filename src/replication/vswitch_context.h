@@ -2,7 +2,7 @@
 
 #include "function/compiled_config.h"
 #include "link/link_closures.h"
-#include "link/range_transfer.h"
+#include "link/stream/range_transfer.h"
 #include "replication/state_reclaimer.h"
 
 namespace zinnia {

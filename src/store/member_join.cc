@@ -16,8 +16,9 @@ Json encode_member_id(uint64_t member_id) { return {{"ID", std::to_string(member
 // Removes this member's previous identity, and a learner that its supervisor has abandoned: etcd
 // allows only one learner.
 absl::Status remove_stopped_members(MemberContext& context, const ClusterView& view,
-                                    const std::string& sponsor_name, const std::string& peer_url) {
-  const auto list = context.call_membership(sponsor_name, "list", Json::object());
+                                    const std::string& join_source_name,
+                                    const std::string& peer_url) {
+  const auto list = context.call_membership(join_source_name, "list", Json::object());
   if (!list.ok()) {
     return list.status();
   }
@@ -34,7 +35,7 @@ absl::Status remove_stopped_members(MemberContext& context, const ClusterView& v
       }
     }
     const auto removal =
-        context.call_membership(sponsor_name, "remove", encode_member_id(member.id));
+        context.call_membership(join_source_name, "remove", encode_member_id(member.id));
     if (!removal.ok()) {
       return removal.status();
     }
@@ -80,9 +81,9 @@ absl::Status wait_until_promoted(MemberContext& context, const RunningMember& me
       return absl::UnavailableError("no voter of the store is reachable");
     }
     // The leader refuses the promotion until the learner has caught up.
-    const auto sponsor = std::ranges::find_if(voters, &MemberReport::has_quorum);
-    if (is_complete && sponsor != voters.end() &&
-        context.call_membership(sponsor->name, "promote", encode_member_id(report.member_id))
+    const auto join_source = std::ranges::find_if(voters, &MemberReport::has_quorum);
+    if (is_complete && join_source != voters.end() &&
+        context.call_membership(join_source->name, "promote", encode_member_id(report.member_id))
             .ok()) {
       return absl::OkStatus();
     }
@@ -102,7 +103,8 @@ absl::Status wait_until_promoted(MemberContext& context, const RunningMember& me
 }  // namespace
 
 absl::StatusOr<RunningMember> join_cluster(MemberContext& context, const ClusterView& view,
-                                           const std::string& sponsor_name, JoinBackoff& backoff) {
+                                           const std::string& join_source_name,
+                                           JoinBackoff& backoff) {
   // A joining member copies the leader's database. A corrupted leader hands its role over.
   for (const MemberReport& peer : view.peers) {
     const absl::Status status =
@@ -114,14 +116,14 @@ absl::StatusOr<RunningMember> join_cluster(MemberContext& context, const Cluster
   }
   EtcdConfig config = context.create_etcd_config();
   const std::string peer_url = format_url(config.peer_address, context.get_options().tls);
-  if (absl::Status status = remove_stopped_members(context, view, sponsor_name, peer_url);
+  if (absl::Status status = remove_stopped_members(context, view, join_source_name, peer_url);
       !status.ok()) {
     return status;
   }
   // etcd derives the ID from the peer URL and the time in seconds, and never reuses a removed ID.
   // So a second addition within one second fails with "member not found", and is retried.
   const auto addition = context.call_membership(
-      sponsor_name, "add", {{"peerURLs", Json::array({peer_url})}, {"isLearner", true}});
+      join_source_name, "add", {{"peerURLs", Json::array({peer_url})}, {"isLearner", true}});
   if (!addition.ok()) {
     return addition.status();
   }

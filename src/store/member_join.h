@@ -14,9 +14,10 @@ struct JoinBackoff {
 };
 
 // Replaces this member's previous identity in the report's cluster by a learner with an empty
-// directory, and returns when that has become a voter. `view` shows `sponsor_name` with a quorum.
-// A stall updates `backoff`.
+// directory, and returns when that has become a voter. `view` shows `join_source_name` with a
+// quorum. A stall updates `backoff`.
 absl::StatusOr<RunningMember> join_cluster(MemberContext& context, const ClusterView& view,
-                                           const std::string& sponsor_name, JoinBackoff& backoff);
+                                           const std::string& join_source_name,
+                                           JoinBackoff& backoff);
 
 }  // namespace zinnia::kv

@@ -150,7 +150,7 @@ class MemberLifecycle {
       } else if (!has_prior_joiner(view) || read_clock() > join_deadline) {
         report_.phase = MemberPhase::kJoining;
         report_.cluster = decision.cluster;
-        return join_cluster(context_, view, decision.sponsor_name, join_backoff_);
+        return join_cluster(context_, view, decision.join_source_name, join_backoff_);
       }
     }
     return absl::CancelledError("the supervisor is stopping");
@@ -189,7 +189,7 @@ class MemberLifecycle {
       const absl::StatusOr<LogTail> tail =
           own.log == decision.source
               ? LogTail()
-              : context_.fetch_log_tail(decision.sponsor_name, decision.source,
+              : context_.fetch_log_tail(decision.join_source_name, decision.source,
                                         own.summary.commit_index);
       if (!tail.ok() && !absl::IsOutOfRange(tail.status())) {
         return;
@@ -214,9 +214,9 @@ class MemberLifecycle {
 
   absl::StatusOr<RunningMember> create_member(const ClusterView& view, const Decision& decision) {
     const ClusterIdentity& cluster = decision.cluster;
-    if (!decision.sponsor_name.empty() && decision.sponsor_name != report_.name) {
+    if (!decision.join_source_name.empty() && decision.join_source_name != report_.name) {
       auto snapshot = context_.fetch_export(
-          *std::ranges::find(view.peers, decision.sponsor_name, &MemberReport::name));
+          *std::ranges::find(view.peers, decision.join_source_name, &MemberReport::name));
       if (!snapshot.ok()) {
         return snapshot.status();
       }

@@ -173,7 +173,7 @@ Decision decide_rebuild(const MemberReport& self, const std::vector<MemberReport
   }
   return {.action = Action::kCreate,
           .description = "rebuilding the store from " + source_text,
-          .sponsor_name = *exporter,
+          .join_source_name = *exporter,
           .cluster = cluster,
           .source = log,
           .is_lossless = has_all_writes(reports)};
@@ -250,18 +250,18 @@ std::vector<std::string> list_unreachable_names(const ClusterView& view) {
 }
 
 Decision decide_start(const ClusterView& view, uint64_t unix_time_s) {
-  const MemberReport* sponsor = nullptr;
+  const MemberReport* join_source = nullptr;
   for (const MemberReport& peer : view.peers) {
     if (peer.member_names != view.self.member_names) {
       return decide_to_wait(fmt::format("--cluster differs: {} has {}, this replica has {}",
                                         peer.name, fmt::join(peer.member_names, ","),
                                         fmt::join(view.self.member_names, ",")));
     }
-    if (peer.has_quorum && (sponsor == nullptr || sponsor->cluster < peer.cluster)) {
-      sponsor = &peer;
+    if (peer.has_quorum && (join_source == nullptr || join_source->cluster < peer.cluster)) {
+      join_source = &peer;
     }
   }
-  if (sponsor == nullptr) {
+  if (join_source == nullptr) {
     std::vector<MemberReport> reports = view.peers;
     reports.push_back(view.self);
     return decide_creation(view, std::move(reports), unix_time_s);
@@ -270,19 +270,21 @@ Decision decide_start(const ClusterView& view, uint64_t unix_time_s) {
   if (view.self.stored_log.cluster == kUnknownCluster) {
     return decide_to_wait(view.self.corruption + "; move the directory `store` away to join");
   }
-  if (sponsor->cluster.generation < view.self.stored_log.cluster.generation) {
-    return decide_to_wait(fmt::format(
-        "{} runs store generation {}, but this replica holds generation {}; stop the "
-        "other replicas to rebuild from it, or empty its data directory",
-        sponsor->name, sponsor->cluster.generation, view.self.stored_log.cluster.generation));
+  if (join_source->cluster.generation < view.self.stored_log.cluster.generation) {
+    return decide_to_wait(
+        fmt::format("{} runs store generation {}, but this replica holds generation {}; stop the "
+                    "other replicas to rebuild from it, or empty its data directory",
+                    join_source->name, join_source->cluster.generation,
+                    view.self.stored_log.cluster.generation));
   }
-  if (!view.self.backup_id.empty() && view.self.backup_id != sponsor->cluster.backup_id) {
+  if (!view.self.backup_id.empty() && view.self.backup_id != join_source->cluster.backup_id) {
     return decide_to_wait(
         fmt::format("--store-restore needs all replicas stopped and empty, but {} runs a store",
-                    sponsor->name));
+                    join_source->name));
   }
-  return {Action::kJoin, fmt::format("joining the store as a learner through {}", sponsor->name),
-          sponsor->name, sponsor->cluster};
+  return {Action::kJoin,
+          fmt::format("joining the store as a learner through {}", join_source->name),
+          join_source->name, join_source->cluster};
 }
 
 bool is_creation_confirmed(const ClusterView& before, const ClusterView& after) {

@@ -22,7 +22,7 @@ struct Decision {
   std::string description;
   // kJoin: the voter that changes the membership. kCreate: the member that has exported `source`.
   // Otherwise the member that holds `source`.
-  std::string sponsor_name;
+  std::string join_source_name;
   // kJoin: the cluster to join. kCreate: the cluster to create, without its ID.
   ClusterIdentity cluster;
   // kExport, and kCreate in a rebuild: the highest log. kWait: the same if the exports give no

@@ -226,20 +226,20 @@ absl::Status GatewayRestart::check_backlog() const {
 }
 
 void GatewayRestart::poll_successor() {
-  absl::Status obstacle = absl::DeadlineExceededError("the program has not become ready");
+  absl::Status blocker = absl::DeadlineExceededError("the program has not become ready");
   Duration interval = kStartPollInterval;
   if (channel_->has_input()) {
     const Time pause_time = read_clock();
     handlers_.pause_packets();
     proto::SavedGateway saved;
     DescriptorList descriptors;
-    obstacle = check_backlog();
-    obstacle = obstacle.ok() ? handlers_.save_state(saved, descriptors) : obstacle;
-    if (obstacle.ok()) {
-      obstacle = hand_over(saved, descriptors);
+    blocker = check_backlog();
+    blocker = blocker.ok() ? handlers_.save_state(saved, descriptors) : blocker;
+    if (blocker.ok()) {
+      blocker = hand_over(saved, descriptors);
       deadline_ = Time::min();
     }
-    if (obstacle.ok()) {
+    if (blocker.ok()) {
       spdlog::info("handed over {} attachments in {} us", saved.attachments_size(),
                    (read_clock() - pause_time) / 1us);
       if (is_temporary_) {
@@ -253,7 +253,7 @@ void GatewayRestart::poll_successor() {
   if (read_clock() < deadline_) {
     timer_.start(interval, [this] { poll_successor(); });
   } else {
-    abort_restart(obstacle);
+    abort_restart(blocker);
   }
 }
 

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "base/time_slice.h"
-#include "link/path_timeouts.h"
+#include "link/path/path_timeouts.h"
 #include "transport/event_loop.h"
 
 namespace zinnia {

@@ -3,12 +3,12 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "node/node.h"
-#include "switch/attachment.h"
 #include "switch/batch_policy.h"
-#include "switch/closed_ports.h"
 #include "switch/contention_policy.h"
 #include "switch/fault_guard.h"
 #include "switch/page_pool.h"
+#include "switch/port/attachment.h"
+#include "switch/port/closed_ports.h"
 #include "switch/send_thread.h"
 #include "switch/spin_policy.h"
 #include "switch/switch_options.h"

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/time.h"
-#include "link/plaintext_datagrams.h"
+#include "link/cipher/plaintext_datagrams.h"
 #include "switch/tunnel_socket.h"
 
 namespace zinnia {

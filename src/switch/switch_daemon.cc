@@ -16,14 +16,14 @@
 #include "switch/controller_session.h"
 #include "switch/gateway_restart.h"
 #include "switch/message_parts.h"
-#include "switch/mount_monitor.h"
-#include "switch/orphaned_output.h"
 #include "switch/packet_heap.h"
 #include "switch/packet_loop.h"
 #include "switch/page_arena.h"
+#include "switch/port/mount_monitor.h"
+#include "switch/port/orphaned_output.h"
+#include "switch/port/stream_listener.h"
 #include "switch/query_queue.h"
 #include "switch/stop_sequence.h"
-#include "switch/stream_listener.h"
 #include "transport/cpu_affinity.h"
 
 namespace zinnia {

@@ -6,7 +6,7 @@
 
 #include "base/address.h"
 #include "base/time.h"
-#include "link/path_timeouts.h"
+#include "link/path/path_timeouts.h"
 #include "tls/identity.h"
 #include "transport/host_port.h"
 

@@ -6,7 +6,7 @@
 #include "packet/frame_builder.h"
 #include "packet/reply.h"
 #include "packet/rewrite.h"
-#include "replication/output_recipe.h"
+#include "replication/output_edit.h"
 
 namespace zinnia::fuzz {
 namespace {
@@ -133,7 +133,7 @@ ByteVector encode_records(std::span<const MutableBytes> frames) {
 }
 
 // `original` has the records of `frames` as they were before `pipeline` processed them.
-void check_recipe(const Pipeline& pipeline, std::vector<MutableBytes> frames, ByteVector original) {
+void check_edit(const Pipeline& pipeline, std::vector<MutableBytes> frames, ByteVector original) {
   ByteVector edited = encode_records(frames);
   size_t offset = 0;
   for (MutableBytes& frame : frames) {
@@ -141,13 +141,13 @@ void check_recipe(const Pipeline& pipeline, std::vector<MutableBytes> frames, By
     offset += kRecordHeaderSize + frame.size();
   }
   ByteVector bytes;
-  RecipeWriter writer(bytes, 1, 0, edited, pipeline.edits_frames() ? Bytes(original) : Bytes(),
-                      {frames, pipeline.get_reported_edits()});
+  EditWriter writer(bytes, 1, 0, edited, pipeline.edits_frames() ? Bytes(original) : Bytes(),
+                    {frames, pipeline.get_reported_edits()});
   writer.add_run({});
-  writer.finish_recipe();
+  writer.finish_edit();
   ByteReader reader(bytes);
-  apply_edits(read_recipe(reader).value_or(Recipe{}), original);
-  check_invariant(original == edited, "a recipe reproduces the edited frames");
+  apply_edit(read_edit(reader).value_or(OutputEdit{}), original);
+  check_invariant(original == edited, "an edit reproduces the edited frames");
 }
 
 void run_due_timers(Pipeline& pipeline, Time clock) {
@@ -197,7 +197,7 @@ void run_packets(Pipeline& pipeline, Bytes input, Time& clock) {
         &step == &steps.back()) {
       ByteVector original = encode_records(batch);
       check_outputs(pipeline.process_frames(step.control & kFromOutside, batch, clock));
-      check_recipe(pipeline, batch, std::move(original));
+      check_edit(pipeline, batch, std::move(original));
       batch.clear();
       clock += 250ms * ((1 << (step.control >> 4)) - 1);
       run_due_timers(pipeline, clock);

@@ -1,6 +1,6 @@
 // Log records with their change sets, and snapshots. A replica that accepted them is then promoted.
 #include "fuzz/pipelines.h"
-#include "replication/output_recipe.h"
+#include "replication/output_edit.h"
 #include "replication/replica_log.h"
 
 namespace zinnia::fuzz {
@@ -27,16 +27,16 @@ void promote_replica(Pipeline& pipeline, uint8_t selector, Time clock) {
   inspect_and_expire(pipeline, clock);
 }
 
-void apply_recipes(Bytes record) {
+void apply_edits(Bytes record) {
   ByteReader reader(record);
   reader.read_object<RecordHeader>();
-  ByteReader recipes(parse_batch(reader).value_or(BatchRecord{}).recipes);
-  while (const std::optional<Recipe> recipe = read_recipe(recipes)) {
-    ByteVector input(std::min<size_t>(recipe->header.input_size, kPageSize));
-    apply_edits(*recipe, input);
-    for (const RecipeRun& run : list_consecutive_runs(*recipe, input)) {
+  ByteReader edits(parse_batch(reader).value_or(BatchRecord{}).edits);
+  while (const std::optional<OutputEdit> edit = read_edit(edits)) {
+    ByteVector input(std::min<size_t>(edit->header.input_size, kPageSize));
+    apply_edit(*edit, input);
+    for (const EditRun& run : list_consecutive_runs(*edit, input)) {
       check_invariant(uint64_t{run.input_index} + run.size <=
-                          recipe->header.input_size + recipe->control_records.size(),
+                          edit->header.input_size + edit->control_records.size(),
                       "a run lies within the input or the control records");
     }
   }
@@ -54,7 +54,7 @@ void run_log_input(Bytes input) {
                           version == follower.state.get_config().version(),
                       "a refused record changes no table");
     }
-    apply_recipes(step.bytes);
+    apply_edits(step.bytes);
   }
   if (follower.state.get_config().ports_size() >= 2) {
     promote_replica(follower.state.get_pipeline(), selector, follower.state.get_clock(0s));
@@ -84,21 +84,21 @@ ByteVector make_log_seed(uint8_t selector, uint8_t conversation_index) {
   run_packets(primary.state.get_pipeline(), get_conversations()[conversation_index], clock);
   constexpr uint32_t kSize = kRecordHeaderSize + kMinPacketSize;
   primary.state.get_links()[0].outputs->append_record(ByteVector(kMinPacketSize));
-  ByteVector recipes;
-  RecipeWriter recipe(recipes, 1, 0, ByteVector(kSize, 1), ByteVector(kSize));
-  recipe.add_run({0, 2, 0, kSize});
-  recipe.finish_recipe();
+  ByteVector edits;
+  EditWriter edit(edits, 1, 0, ByteVector(kSize, 1), ByteVector(kSize));
+  edit.add_run({0, 2, 0, kSize});
+  edit.finish_edit();
   // Empty records that alternate between two links.
   const ByteVector records(8 * kRecordHeaderSize);
-  RecipeWriter indexed_recipe(recipes, 1, kSize, records, {});
+  EditWriter indexed_edit(edits, 1, kSize, records, {});
   for (uint32_t index = 0; index < 8; ++index) {
-    indexed_recipe.add_run({index / 2 * kRecordHeaderSize, 2 + index % 2,
-                            index * uint32_t{kRecordHeaderSize}, kRecordHeaderSize});
+    indexed_edit.add_run({index / 2 * kRecordHeaderSize, 2 + index % 2,
+                          index * uint32_t{kRecordHeaderSize}, kRecordHeaderSize});
   }
-  indexed_recipe.index_runs(records);
-  indexed_recipe.finish_recipe();
+  indexed_edit.index_runs(records);
+  indexed_edit.finish_edit();
   primary.log.append_batch(std::array{LinkUpdate{0, 100, kSize, 0}, LinkUpdate{1, 0, kSize, 0}},
-                           std::array{LiteralHeader{0, kSize, 0}}, recipes, 0, clock);
+                           std::array{LiteralHeader{0, kSize, 0}}, edits, 0, clock);
   checkpoint.clear_config();
   *checkpoint.add_peer_groups() = parse_text<proto::Checkpoint::PeerGroup>(
       "group { is_lane_group: true members { endpoint_id: 9 address: 1 } } "

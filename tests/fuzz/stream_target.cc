@@ -9,7 +9,7 @@
 #include "base/protocol.h"
 #include "fuzz/fuzz_target.h"
 #include "node/test_fabric.h"
-#include "switch/stream_attachment.h"
+#include "switch/port/stream_attachment.h"
 
 namespace zinnia::fuzz {
 namespace {

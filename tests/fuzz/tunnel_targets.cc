@@ -4,8 +4,8 @@
 
 #include "fuzz/fuzz_target.h"
 #include "fuzz/tunnel_targets.h"
-#include "link/session.h"
-#include "link/slice_cipher.h"
+#include "link/cipher/session.h"
+#include "link/cipher/slice_cipher.h"
 #include "node/test_fabric.h"
 #include "zinnia/gateway.pb.h"
 
@@ -346,7 +346,7 @@ void run_gateway_input(Bytes input) {
   constexpr size_t kStandby = TestFabric::kNodeCount - 1;
   const std::vector<Step> steps = parse_steps(input);
   std::map<int, int> message_counts;
-  bool is_attraction_fatal = false;
+  bool is_announcement_fatal = false;
   TestFabric fabric;
   fabric.filter = [&](size_t, size_t to, Bytes datagram) {
     inject_edited_messages(fabric, to, datagram, [&](MessageType type, ByteVector& body) {
@@ -355,7 +355,7 @@ void run_gateway_input(Bytes input) {
           !message.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
         return;
       }
-      fabric.is_paused[0] |= is_attraction_fatal && message.query().should_attract();
+      fabric.is_paused[0] |= is_announcement_fatal && message.query().should_announce();
       const int kind = message.kind_case() - kFirstGatewayKind;
       const int control = message_counts[kind]++ * kGatewayKindCount + kind;
       if (const auto step = std::ranges::find(steps, control, &Step::control);
@@ -381,10 +381,10 @@ void run_gateway_input(Bytes input) {
   fabric.publish_movable_attachments(kStandby);
   fabric.run_for(30ms);
   fabric.packet_interval = 50ms;
-  is_attraction_fatal = true;
+  is_announcement_fatal = true;
   fabric.publish_movable_attachments(0, 1);
   run_until_sent(proto::GatewayMessage::kVerdict);
-  is_attraction_fatal = false;
+  is_announcement_fatal = false;
   fabric.is_paused = {};
   fabric.is_paused[kStandby] = true;
   run_until_sent(proto::GatewayMessage::kTakeover);

@@ -7,7 +7,7 @@
 #include <random>
 #include <utility>
 
-#include "link/background_control.h"
+#include "link/congestion/background_control.h"
 
 namespace zinnia {
 namespace {

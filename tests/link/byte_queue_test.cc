@@ -1,4 +1,4 @@
-#include "link/byte_queue.h"
+#include "link/stream/byte_queue.h"
 
 #include <gtest/gtest.h>
 

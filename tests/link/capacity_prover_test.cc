@@ -1,4 +1,4 @@
-#include "link/capacity_prover.h"
+#include "link/path/capacity_prover.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "link/interactive_control.h"
+#include "link/congestion/interactive_control.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "link/arrival_times.h"
+#include "link/time/arrival_times.h"
 
 namespace zinnia {
 namespace {

@@ -1,4 +1,4 @@
-#include "link/peer_monitor.h"
+#include "link/path/peer_monitor.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "link/replay_window.h"
+#include "link/cipher/replay_window.h"
 
 #include <gtest/gtest.h>
 

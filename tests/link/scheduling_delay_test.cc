@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "link/background_control.h"
+#include "link/congestion/background_control.h"
 #include "link/scheduler.h"
 
 namespace zinnia {

@@ -1,4 +1,4 @@
-#include "link/sparse_queue.h"
+#include "link/stream/sparse_queue.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "link/stream_receiver.h"
+#include "link/stream/stream_receiver.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "link/stream_receiver.h"
-#include "link/stream_sender.h"
+#include "link/stream/stream_receiver.h"
+#include "link/stream/stream_sender.h"
 #include "link/test_network.h"
 
 namespace zinnia {

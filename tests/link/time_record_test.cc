@@ -1,4 +1,4 @@
-#include "link/time_record.h"
+#include "link/time/time_record.h"
 
 #include <gtest/gtest.h>
 

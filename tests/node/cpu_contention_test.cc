@@ -91,7 +91,7 @@ TEST(CpuContention, AMoveLosesNoPacket) {
   EXPECT_TRUE(deliver_last_packet(fabric, 1ms));
 }
 
-TEST(PathSurvey, ProvenPathsOfAnUnarmedMoveAreProbedRarely) {
+TEST(PathCheck, ProvenPathsOfAnUnarmedMoveAreProbedRarely) {
   TestFabric fabric;
   start_sparse_traffic(fabric, 0);
   ASSERT_TRUE(deliver_last_packet(fabric, 1ms));

@@ -2,7 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "link/time_record.h"
+#include "link/time/time_record.h"
 #include "node/test_fabric.h"
 #include "packet/frame_builder.h"
 

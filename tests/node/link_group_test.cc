@@ -186,7 +186,7 @@ TEST_F(LinkGroupTest, LogsLessThanHalfARunPerPacket) {
   const uint64_t position = get_log_position();
   send_packets(kInsideId, 10);
   ASSERT_TRUE(wait_for_delivery());
-  EXPECT_LT(get_log_position() - position, 10 * kFlowCount * sizeof(RecipeRun) / 2);
+  EXPECT_LT(get_log_position() - position, 10 * kFlowCount * sizeof(EditRun) / 2);
 }
 
 TEST_F(LinkGroupTest, SuccessorRebuildsTheOutputsOfEveryLink) {

@@ -245,14 +245,14 @@ class MissedAbortTest : public MovableAttachmentTest {
       }
       update.clear_move();
     };
-    bool is_attracting = false;
+    bool is_announcing = false;
     fabric.port_mode_observer = [&](size_t node, EndpointId /*id*/, PortMode mode) {
-      is_attracting |= node == 0 && mode == PortMode::kAttracting;
+      is_announcing |= node == 0 && mode == PortMode::kAnnouncing;
     };
-    fabric.follows_attraction = held_frame_count != 0;
+    fabric.follows_announcement = held_frame_count != 0;
     fabric.publish_movable_attachments(0, 1);
     fabric.inject_control_message(kStandby, source_message);
-    ASSERT_TRUE(fabric.run_until([&] { return is_attracting; }));
+    ASSERT_TRUE(fabric.run_until([&] { return is_announcing; }));
     for (size_t index = 0; index < held_frame_count; ++index) {
       fabric.inject_frame(ByteVector(kMinPacketSize), kFloatingId);
     }
@@ -311,34 +311,34 @@ TEST_F(MovableAttachmentTest, TheBacklogOfATakeoverWaitsForItsNeighbor) {
 }
 
 TEST_F(MovableAttachmentTest, TheSourceKeepsItsRouteIfTheTargetsBgpSessionEndsInTheMove) {
-  bool has_attracted = false;
+  bool has_announced = false;
   bool has_withdrawn = false;
   fabric.port_mode_observer = [&](size_t node, EndpointId id, PortMode mode) {
-    has_attracted |= id == kFloatingId && mode == PortMode::kAttracting;
+    has_announced |= id == kFloatingId && mode == PortMode::kAnnouncing;
     has_withdrawn |= node == 0 && id == kFloatingId && mode == PortMode::kDraining;
   };
   fabric.edit_port_state = [&](size_t node, EndpointId /*id*/, PortMode /*mode*/,
                                PortState& state) {
-    state.lacks_bgp_session = node == kStandby && has_attracted;
+    state.lacks_bgp_session = node == kStandby && has_announced;
   };
-  fabric.follows_attraction = false;
+  fabric.follows_announcement = false;
   start_attachments();
   fabric.publish_movable_attachments(kStandby);
-  ASSERT_TRUE(fabric.run_until([&] { return has_attracted; }));
+  ASSERT_TRUE(fabric.run_until([&] { return has_announced; }));
   fabric.run_for(2 * kRouteConvergenceTime + kPortDrainTimeout);
   EXPECT_FALSE(has_withdrawn);
   EXPECT_EQ(fabric.get_gateway(kFloatingId), 0);
 }
 
 TEST_F(MovableAttachmentTest, AFloatingMoveCommitsAfterOneFrameDuringRouteConvergence) {
-  bool is_attracting = false;
+  bool is_announcing = false;
   fabric.port_mode_observer = [&](size_t /*node*/, EndpointId id, PortMode mode) {
-    is_attracting |= id == kFloatingId && mode == PortMode::kAttracting;
+    is_announcing |= id == kFloatingId && mode == PortMode::kAnnouncing;
   };
-  fabric.follows_attraction = false;
+  fabric.follows_announcement = false;
   start_attachments();
   fabric.publish_movable_attachments(kStandby);
-  ASSERT_TRUE(fabric.run_until([&] { return is_attracting; }));
+  ASSERT_TRUE(fabric.run_until([&] { return is_announcing; }));
   fabric.run_for(kRouteConvergenceTime / 2);
   fabric.inject_records(join_records({build_frame({.payload_size = 10})}), kFloatingId);
   fabric.run_for(kTargetReadyTimeout);

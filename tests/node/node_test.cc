@@ -370,7 +370,7 @@ TEST(Node, DrainsTheBacklogOfALongPartitionInFewRoundTrips) {
   EXPECT_EQ(finish_traffic(fabric, {1, 2, 3}), 0);
 }
 
-// Small packets are logged literally, and large ones as recipes.
+// Small packets are logged literally, and large ones as edits.
 TEST(Node, FailoversDirectlyAfterMovesLoseNothingOnALossyNetwork) {
   for (uint64_t seed = 0; seed < 16; ++seed) {
     SCOPED_TRACE(seed);

@@ -21,7 +21,7 @@ class PathProofMoveTest : public testing::Test {
   PathProofMoveTest() {
     fabric.packet_interval = 1ms;
     fabric.packets_per_interval = 0;
-    fabric.follows_attraction = false;
+    fabric.follows_announcement = false;
     fabric.edit_attachment = [this](proto::AttachmentUpdate& update) {
       if (update.attachment_id() != kFloatingId) {
         update.mutable_spec()->clear_addresses();
@@ -37,7 +37,7 @@ class PathProofMoveTest : public testing::Test {
       if (id == kFloatingId) {
         modes[node] = mode;
         has_source_withdrawn |= node == 0 && mode == PortMode::kDraining;
-        has_target_announced |= mode == PortMode::kAttracting;
+        has_target_announced |= mode == PortMode::kAnnouncing;
       }
     };
     fabric.get_echo_state = [this](size_t node) {
@@ -59,7 +59,7 @@ class PathProofMoveTest : public testing::Test {
     fabric.run_for(500ms);
     EXPECT_FALSE(has_source_withdrawn);
     EXPECT_EQ(modes[0], PortMode::kActive);
-    EXPECT_NE(modes[kTarget], PortMode::kAttracting);
+    EXPECT_NE(modes[kTarget], PortMode::kAnnouncing);
     EXPECT_EQ(fabric.delivered.size(), fabric.sent_count);
     return status.refusal_reason();
   }

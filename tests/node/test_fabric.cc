@@ -128,7 +128,7 @@ class TestFabric::Machine : public Host {
   void set_port_mode(EndpointId id, PortMode mode, const View&) override {
     port_modes_[id] = mode;
     fabric_.port_mode_observer(index_, id, mode);
-    if ((mode == PortMode::kAttracting && fabric_.follows_attraction) ||
+    if ((mode == PortMode::kAnnouncing && fabric_.follows_announcement) ||
         mode == PortMode::kActive) {
       fabric_.gateway_nodes_[id] = index_;
     }

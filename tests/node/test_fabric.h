@@ -115,7 +115,7 @@ class TestFabric {
   // The size that it applies to every peer, or zero.
   std::array<uint32_t, kNodeCount> min_path_mtus{};
   // Whether the underlay routes a floating address to the target of a move.
-  bool follows_attraction = true;
+  bool follows_announcement = true;
   // Changes each update of publish_movable_attachments().
   std::function<void(proto::AttachmentUpdate&)> edit_attachment = [](proto::AttachmentUpdate&) {};
   // Changes the state of a port, which is in `mode`.

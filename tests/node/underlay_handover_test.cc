@@ -112,7 +112,7 @@ class RouteTrialTest : public UnderlayHandoverTest {
  protected:
   RouteTrialTest() {
     is_suspected = is_routed = true;
-    fabric.follows_attraction = false;
+    fabric.follows_announcement = false;
     fabric.standby_nodes = {5, 6};
     fabric.edit_attachment = [](proto::AttachmentUpdate& update) {
       update.mutable_spec()->clear_addresses();

@@ -43,10 +43,10 @@ void MovablePorts::handle_port_mode(SimulatedSwitch& gateway, EndpointId id, Por
                                     const View& view) {
   Environment& environment = cluster_.environment;
   ports_.try_emplace(id);
-  if (mode == PortMode::kAttracting) {
+  if (mode == PortMode::kAnnouncing) {
     environment.schedule_action(environment.random.draw_scaled_duration(20us, kMaxRouteDelay),
                                 [this, &gateway, id] {
-                                  if (gateway.get_port_mode(id) == PortMode::kAttracting) {
+                                  if (gateway.get_port_mode(id) == PortMode::kAnnouncing) {
                                     set_gateway(id, gateway);
                                   }
                                 });
@@ -55,7 +55,7 @@ void MovablePorts::handle_port_mode(SimulatedSwitch& gateway, EndpointId id, Por
     if (mode == PortMode::kActive) {
       set_gateway(id, gateway);
     }
-  } else if (mode == PortMode::kActive || mode == PortMode::kYielding) {
+  } else if (mode == PortMode::kActive || mode == PortMode::kActiveWithoutAnnouncement) {
     handle_start_record(gateway, id, view);
   }
 }

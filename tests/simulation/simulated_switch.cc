@@ -222,7 +222,7 @@ PortMode SimulatedSwitch::get_port_mode(EndpointId id) const {
 bool SimulatedSwitch::can_accept_ingress(EndpointId id) const {
   const PortMode mode = get_port_mode(id);
   return is_running() && open_attachments_.contains(id) &&
-         (mode == PortMode::kActive || mode == PortMode::kYielding ||
+         (mode == PortMode::kActive || mode == PortMode::kActiveWithoutAnnouncement ||
           (mode == PortMode::kDraining && !get_port_state(id).is_settled) ||
           (is_floating(id) && cluster_.ports.has_started(id)));
 }

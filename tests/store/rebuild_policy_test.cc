@@ -75,7 +75,7 @@ TEST(RebuildPolicyTest, OlderEtcdWithAnEmptyDiskCreatesTheCluster) {
   std::swap(view.self, view.peers.back());
   const Decision decision = decide_start(view, kUnixTime);
   EXPECT_EQ(decision.action, Decision::Action::kCreate);
-  EXPECT_EQ(decision.sponsor_name, "a");
+  EXPECT_EQ(decision.join_source_name, "a");
   EXPECT_EQ(decision.source.cluster.id, 200);
 }
 

@@ -1,4 +1,4 @@
-#include "switch/floating_address.h"
+#include "switch/port/floating_address.h"
 
 #include <gmock/gmock.h>
 

@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "switch/stream_listener.h"
+#include "switch/port/stream_listener.h"
 
 namespace zinnia {
 namespace {

@@ -1,4 +1,4 @@
-#include "switch/stream_attachment.h"
+#include "switch/port/stream_attachment.h"
 
 #include <gmock/gmock.h>
 #include <sys/stat.h>

@@ -1,4 +1,4 @@
-#include "switch/vxlan_attachment.h"
+#include "switch/port/vxlan_attachment.h"
 #include "lab/address_range.h"
 
 #include <gmock/gmock.h>

@@ -5,9 +5,9 @@
 
 #include "attachment/frames.h"
 #include "lab/address_range.h"
+#include "switch/port/vxlan_attachment.h"
+#include "switch/port/vxlan_queues.h"
 #include "switch/tunnel_socket.h"
-#include "switch/vxlan_attachment.h"
-#include "switch/vxlan_queues.h"
 #include "transport/loop_runner.h"
 
 namespace zinnia {

@@ -4,7 +4,7 @@
 #include "attachment/frames.h"
 #include "lab/address_range.h"
 #include "packet/traffic_class.h"
-#include "switch/vxlan_attachment.h"
+#include "switch/port/vxlan_attachment.h"
 #include "transport/loop_runner.h"
 
 namespace zinnia {

@@ -22,7 +22,7 @@ using proto::MoveView;
 constexpr Duration kAutomaticMoveRetryInterval = 1s;
 
 // Returns an empty string if the attachment is movable.
-std::string describe_immobility(const proto::AttachmentSpec& spec) {
+std::string describe_move_refusal(const proto::AttachmentSpec& spec) {
   if (is_movable(spec)) {
     return "";
   }
@@ -59,7 +59,7 @@ void start_automatic_move(Step& step, const proto::AttachmentRecord& attachment,
   std::erase_if(targets, [&](const std::string& name) {
     return std::ranges::count(status.requested_move_targets(),
                               step.state.get_identity(name).address()) == 0 ||
-           !describe_obstacle(step.state, attachment, name).empty();
+           !describe_blocker(step.state, attachment, name).empty();
   });
   // The choice varies, so a standby that always fails its proof blocks no other.
   const auto choice = static_cast<uint64_t>(step.unix_time_s * 1000);
@@ -76,8 +76,8 @@ void start_automatic_move(Step& step, const proto::AttachmentRecord& attachment,
 
 }  // namespace
 
-std::string describe_obstacle(const ClusterState& state, const proto::AttachmentRecord& attachment,
-                              const std::string& name) {
+std::string describe_blocker(const ClusterState& state, const proto::AttachmentRecord& attachment,
+                             const std::string& name) {
   const std::vector<std::string> allowed =
       list_allowed_gateways(state.store, attachment.update().spec());
   const proto::Member target = state.make_member(name);
@@ -103,11 +103,11 @@ std::string describe_obstacle(const ClusterState& state, const proto::Attachment
                                                        : fmt::format("gateway {}: {}", name, error);
 }
 
-std::string describe_lane_obstacle(const ClusterState& state,
-                                   const proto::AttachmentRecord& attachment,
-                                   std::span<const std::string> targets) {
+std::string describe_lane_blocker(const ClusterState& state,
+                                  const proto::AttachmentRecord& attachment,
+                                  std::span<const std::string> targets) {
   if (!is_confirmed(state.store, attachment)) {
-    return describe_obstacle(state, attachment, attachment.update().spec().gateway());
+    return describe_blocker(state, attachment, attachment.update().spec().gateway());
   }
   return std::ranges::any_of(targets,
                              [&](const std::string& name) {
@@ -194,12 +194,12 @@ absl::Status start_requested_move(Step& step, const proto::AttachmentRecord& att
     }
     return absl::OkStatus();
   }
-  const std::string obstacle = is_movable(update.spec())
-                                   ? describe_obstacle(step.state, attachment, request.to())
-                                   : describe_immobility(update.spec());
-  if (!obstacle.empty()) {
+  const std::string blocker = is_movable(update.spec())
+                                  ? describe_blocker(step.state, attachment, request.to())
+                                  : describe_move_refusal(update.spec());
+  if (!blocker.empty()) {
     return defer_refusal(step.state, absl::FailedPreconditionError(fmt::format(
-                                         "attachment {} cannot move: {}", name, obstacle)));
+                                         "attachment {} cannot move: {}", name, blocker)));
   }
   if (!require_stationary_endpoint(step, update.port().peer_id(), request.to())) {
     return absl::AbortedError(fmt::format("the neighbor of attachment {} is handing off", name));
@@ -292,7 +292,7 @@ std::string describe_gateway_use(const proto::AttachmentRecord& attachment,
   return fmt::format("gateway {} {} attachment {}{}{}", gateway,
                      spec.gateway() == gateway ? "terminates" : "is a standby of",
                      get_full_name(attachment),
-                     is_movable(spec) ? "" : ", which cannot move: ", describe_immobility(spec));
+                     is_movable(spec) ? "" : ", which cannot move: ", describe_move_refusal(spec));
 }
 
 }  // namespace zinnia::reconciler

@@ -24,17 +24,17 @@ absl::Status start_requested_move(Step& step, const proto::AttachmentRecord& att
 void advance_attachment_move(Step& step, const proto::AttachmentRecord& attachment);
 
 // Returns an empty string if the attachment can move to gateway `name`.
-std::string describe_obstacle(const ClusterState& state, const proto::AttachmentRecord& attachment,
-                              const std::string& name);
+std::string describe_blocker(const ClusterState& state, const proto::AttachmentRecord& attachment,
+                             const std::string& name);
 // The gateways whose lanes stay after `operation`. They take the flows of a drained lane.
 std::vector<std::string> list_lane_targets(const proto::AttachmentRecord& attachment,
                                            const proto::OperationRecord& operation);
 // Returns an empty string if one of the lanes at `targets` can take flows.
-std::string describe_lane_obstacle(const ClusterState& state,
-                                   const proto::AttachmentRecord& attachment,
-                                   std::span<const std::string> targets);
+std::string describe_lane_blocker(const ClusterState& state,
+                                  const proto::AttachmentRecord& attachment,
+                                  std::span<const std::string> targets);
 
-// Requires that `planned` has no obstacle. Returns false while the attachment's neighbor hands off.
+// Requires that `planned` has no blocker. Returns false while the attachment's neighbor hands off.
 bool start_planned_move(Step& step, const proto::AttachmentRecord& attachment,
                         const proto::OperationRecord& operation, const proto::PlannedMove& planned);
 

@@ -118,7 +118,7 @@ std::vector<planner::Index> SliceSnapshot::list_targets(const proto::AttachmentR
   const ClusterState& state = context_.state;
   const proto::AttachmentUpdate& update = record.update();
   std::vector<planner::Index> targets;
-  std::vector<std::string> obstacles;
+  std::vector<std::string> blockers;
   for (const std::string& name : list_allowed_gateways(state.store, update.spec())) {
     if (is_vacated(name) || name == update.spec().gateway() ||
         std::ranges::count(context_.operation.excluded_sites(), state.get_identity(name).site()) !=
@@ -126,18 +126,17 @@ std::vector<planner::Index> SliceSnapshot::list_targets(const proto::AttachmentR
       continue;
     }
     const std::string* failure = find_value(failures_, std::pair(update.attachment_id(), name));
-    if (std::string obstacle =
-            failure != nullptr ? *failure : describe_obstacle(state, record, name);
-        !obstacle.empty()) {
-      obstacles.push_back(std::move(obstacle));
+    if (std::string blocker = failure != nullptr ? *failure : describe_blocker(state, record, name);
+        !blocker.empty()) {
+      blockers.push_back(std::move(blocker));
     } else {
       targets.push_back(context_.intern_switch(name));
     }
   }
   if (targets.empty() && is_vacated(update.spec().gateway())) {
-    blockers_.push_back(format_blocker(record, obstacles.empty()
+    blockers_.push_back(format_blocker(record, blockers.empty()
                                                    ? "the drain includes all of its gateways"
-                                                   : fmt::to_string(fmt::join(obstacles, "; "))));
+                                                   : fmt::to_string(fmt::join(blockers, "; "))));
   }
   return targets;
 }
@@ -150,10 +149,10 @@ void SliceSnapshot::add_lane_drains(const proto::AttachmentRecord& record) {
     }
     const std::vector<std::string> targets = list_lane_targets(record, context_.operation);
     const std::string* failure = find_value(failures_, std::pair(id, gateway));
-    const std::string obstacle =
-        failure != nullptr ? *failure : describe_lane_obstacle(context_.state, record, targets);
-    if (!obstacle.empty()) {
-      blockers_.push_back(format_blocker(record, obstacle));
+    const std::string blocker =
+        failure != nullptr ? *failure : describe_lane_blocker(context_.state, record, targets);
+    if (!blocker.empty()) {
+      blockers_.push_back(format_blocker(record, blocker));
       continue;
     }
     proto::PlannedMove& planned = lane_drains_.emplace_back();

@@ -190,7 +190,7 @@ Diagnosis diagnose_vswitch(const ClusterState& state, const proto::VSwitchRecord
                      state.get_replica_status(placement, member).lacks_majority();
             });
   if (is_recovering(placement) || lacks_majority ||
-      (!has_handed_off && assess_majority(state, vswitch) >= Majority::kDoubtful)) {
+      (!has_handed_off && assess_majority(state, vswitch) >= Majority::kUnconfirmed)) {
     return {proto::HEALTH_UNAVAILABLE, describe_recovery(state, vswitch)};
   }
   if (primary.committed()) {

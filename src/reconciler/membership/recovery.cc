@@ -26,7 +26,7 @@ constexpr int kMaxDiscardedViewRanges = 8;
 
 // A controller replica that hears no gateway of the slice may be cut off itself, together with a
 // member that would be a useless survivor.
-bool hears_any_gateway(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
+bool reaches_any_gateway(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
   const auto is_responsive = std::bind_front(&ClusterState::is_responsive, &state);
   return std::ranges::any_of(
       state.store.get_slice_of(vswitch).attachment_ids(), [&](EndpointId id) {
@@ -271,7 +271,7 @@ bool can_name_with_fence(const VSwitchStep& vswitch, const RecoveryDecision& pre
          find_other_member(vswitch, *prediction.survivor) != nullptr &&
          vswitch.state.get_replica_status(placement, *prediction.survivor).log_epoch() ==
              placement.current().epoch() &&
-         hears_any_gateway(vswitch.state, vswitch.record);
+         reaches_any_gateway(vswitch.state, vswitch.record);
 }
 
 void start_recovery(const VSwitchStep& vswitch, const RecoveryDecision& prediction,
@@ -292,7 +292,7 @@ void fence_if_needed(const VSwitchStep& vswitch) {
     return;
   }
   RecoveryDecision prediction;
-  if (survivor_id != 0 || assess_majority(state, vswitch.record) >= Majority::kDoubtful) {
+  if (survivor_id != 0 || assess_majority(state, vswitch.record) >= Majority::kUnconfirmed) {
     prediction = decide_recovery(state, vswitch.record, Evidence::kPredicted);
     vswitch.step.schedule_retry(kMemberFailureTimeout);
   } else if (placement.origin() == Placement::ORIGIN_CREATION &&
@@ -304,7 +304,7 @@ void fence_if_needed(const VSwitchStep& vswitch) {
       prediction.action != Action::kWait &&
       (prediction.survivor == nullptr || prediction.survivor->replica_id() != survivor_id) &&
       (survivor_id == 0 || state.is_gone(get_primary(placement.current())) ||
-       (hears_any_gateway(vswitch.state, vswitch.record) &&
+       (reaches_any_gateway(vswitch.state, vswitch.record) &&
         !is_survivor_observed_only_elsewhere(vswitch, prediction.survivor) &&
         !is_retained_survivor_handing_off(vswitch)));
   if (!vswitch.step.has_elapsed(
@@ -462,7 +462,7 @@ void resolve_fence(const VSwitchStep& vswitch) {
   const Time forced_since = track_condition(vswitch.timers.forced_since, is_forced, step.now);
   if (decision.action == Action::kContinue) {
     if (awaits_responsive_member(vswitch) ||
-        (!hears_any_gateway(vswitch.state, vswitch.record) &&
+        (!reaches_any_gateway(vswitch.state, vswitch.record) &&
          !step.has_elapsed(vswitch.timers.phase_started_at, kSilenceTimeout))) {
       return;
     }
@@ -516,7 +516,7 @@ bool can_depose_primary(const ClusterState& state, const proto::VSwitchRecord& v
   std::vector<proto::Member> peers = state.list_senders(vswitch);
   std::ranges::copy_if(vswitch.placement().current().members(), std::back_inserter(peers),
                        std::bind_front(&ClusterState::is_responsive, &state));
-  return prediction.action == Action::kContinue && hears_any_gateway(state, vswitch) &&
+  return prediction.action == Action::kContinue && reaches_any_gateway(state, vswitch) &&
          std::ranges::none_of(peers, [&](const proto::Member& peer) {
            return state.is_path_broken(peer, *prediction.survivor);
          });

@@ -519,7 +519,7 @@ Majority assess_majority(const ClusterState& state, const proto::VSwitchRecord& 
   }
   return holds_whole_view(latest) &&
                  (latest.lacks_majority() || std::ranges::any_of(current.members(), is_isolated))
-             ? Majority::kDoubtful
+             ? Majority::kUnconfirmed
              : Majority::kUnknown;
 }
 

@@ -34,7 +34,7 @@ enum class Majority {
   kPresent,
   kUnknown,
   // The author of the latest known log reaches no other member. Those may still reach each other.
-  kDoubtful,
+  kUnconfirmed,
   // At most one member is left that could commit.
   kLost,
 };

@@ -135,11 +135,11 @@ class Dispatcher {
     if (update.has_move() || !has_neighbor_arrived(planned)) {
       return Outcome::kBlocked;
     }
-    const std::string obstacle =
-        update.has_lanes() ? describe_lane_obstacle(step_.state, *attachment,
-                                                    list_lane_targets(*attachment, operation_))
-                           : describe_obstacle(step_.state, *attachment, planned.switches(0));
-    if (!obstacle.empty()) {
+    const std::string blocker =
+        update.has_lanes() ? describe_lane_blocker(step_.state, *attachment,
+                                                   list_lane_targets(*attachment, operation_))
+                           : describe_blocker(step_.state, *attachment, planned.switches(0));
+    if (!blocker.empty()) {
       return Outcome::kBlocked;
     }
     if (!start_planned_move(step_, *attachment, operation_, planned)) {

@@ -318,15 +318,15 @@ void RequestQueue::run_request(RequestId id, Request& request, Step step) {
   }
   if (absl::IsAborted(status)) {
     // It waits for a switch's report, and the next poll evaluates the request again.
-    request.obstacle = std::string(status.message());
+    request.blocker = std::string(status.message());
     return;
   }
-  request.obstacle.clear();
+  request.blocker.clear();
   status = defer_until_registered(step, status);
   status.Update(check_placement_writes(step));
   if (status.ok() && request.link_closer.has_value()) {
     if (status = close_links(step, request); absl::IsAborted(status)) {
-      request.obstacle = std::string(status.message());
+      request.blocker = std::string(status.message());
       return;
     }
   }
@@ -377,18 +377,18 @@ void RequestQueue::run_requests(Time now, double unix_time_s) {
 void RequestQueue::flush_output(Time now, ReconcilerOutput& output) {
   for (auto entry = requests_.begin(); entry != requests_.end();) {
     auto& [id, request] = *entry++;
-    if ((has_store_decided_ && request.obstacle.empty()) || names_quarantine(request.obstacle)) {
+    if ((has_store_decided_ && request.blocker.empty()) || names_quarantine(request.blocker)) {
       request.deadline = std::min(now + options_.request_timeout, request.final_deadline);
     }
     if (request.deadline > now) {
       output.deadline = std::min(output.deadline, request.deadline);
       continue;
     }
-    if (!request.obstacle.empty() && request.uncertain_count == 0) {
+    if (!request.blocker.empty() && request.uncertain_count == 0) {
       // Without a receipt, the refusal of a retry is not final.
       complete_request(id, request.origin.is_retry
-                               ? absl::UnavailableError(request.obstacle)
-                               : absl::FailedPreconditionError(request.obstacle));
+                               ? absl::UnavailableError(request.blocker)
+                               : absl::FailedPreconditionError(request.blocker));
       continue;
     }
     const std::string cause =

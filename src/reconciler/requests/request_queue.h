@@ -33,7 +33,7 @@ class RequestQueue {
     // Transactions of this request that may have committed.
     int uncertain_count = 0;
     // What its last evaluation waited for, other than the store.
-    std::string obstacle;
+    std::string blocker;
     // Present if the request may have to empty links. A wait for it postpones `deadline`.
     std::optional<LinkCloser> link_closer;
     proto::ApplyReply::Outcome outcome = proto::ApplyReply::OUTCOME_UNSPECIFIED;

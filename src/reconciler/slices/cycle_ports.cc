@@ -116,7 +116,7 @@ void reconcile_cycle_ports(Step& step, const proto::SliceRecord& slice) {
       continue;
     }
     const proto::Placement& placement = step.store.find_vswitch(entry.id())->placement();
-    const proto::VSwitchOutline& running = find_newest_placement(step.state, placement).outline();
+    const proto::VSwitchMetadata& running = find_newest_placement(step.state, placement).outline();
     // The store is then restored from a backup that precedes this correction.
     const bool is_corrected = running.slice_generation() == slice.generation() &&
                               running.config().version() > entry.config().version() &&

@@ -58,7 +58,7 @@ bool are_switches_reconnecting(const Step& step) {
 }
 
 bool is_ahead(const proto::Placement& reported, const proto::SliceRecord& stored) {
-  const proto::VSwitchOutline& outline = reported.outline();
+  const proto::VSwitchMetadata& outline = reported.outline();
   const VSwitchEntry& entry = get_vswitch_entry(stored, reported.vswitch_id());
   return outline.slice_generation() > stored.generation() ||
          (entry.id() == 0 ? outline.slice_generation() == 0
@@ -92,7 +92,7 @@ void assign_attachment_id(proto::SliceRecord& slice, const std::string& name, En
 }
 
 // A switch never accepts the ID of a deleted endpoint again.
-void remove_unlisted_endpoints(const proto::VSwitchOutline& outline, proto::SliceRecord& slice) {
+void remove_unlisted_endpoints(const proto::VSwitchMetadata& outline, proto::SliceRecord& slice) {
   for (int index = slice.vswitches_size() - 1; index >= 0; --index) {
     if (std::ranges::count(outline.vswitch_ids(), slice.vswitches(index).id()) == 0) {
       slice.mutable_vswitches()->DeleteSubrange(index, 1);
@@ -121,7 +121,7 @@ void remove_links(const std::string& vswitch_name, proto::SliceRecord& slice) {
 
 // `reported` replaces whatever contradicts it in `slice`.
 void merge_outline(const proto::Placement& reported, proto::SliceRecord& slice) {
-  const proto::VSwitchOutline& outline = reported.outline();
+  const proto::VSwitchMetadata& outline = reported.outline();
   const proto::VSwitchConfig& config = outline.config();
   if (outline.slice_generation() > slice.generation()) {
     slice.set_generation(outline.slice_generation());
@@ -254,10 +254,10 @@ absl::Status check_shard_adoption(const Step& step, const RunningSlice& running,
 
 }  // namespace
 
-proto::VSwitchOutline make_outline(const StoreCache& store, const proto::VSwitchRecord& vswitch) {
+proto::VSwitchMetadata make_outline(const StoreCache& store, const proto::VSwitchRecord& vswitch) {
   const proto::SliceRecord& slice = store.get_slice_of(vswitch);
   const proto::VSwitchConfig& config = store.get_config(vswitch);
-  proto::VSwitchOutline outline;
+  proto::VSwitchMetadata outline;
   outline.set_slice_name(vswitch.slice_name());
   outline.set_slice_generation(slice.generation());
   for (const VSwitchEntry& entry : slice.vswitches()) {

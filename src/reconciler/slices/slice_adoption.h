@@ -7,7 +7,7 @@
 
 namespace zinnia::reconciler {
 
-proto::VSwitchOutline make_outline(const StoreCache& store, const proto::VSwitchRecord& vswitch);
+proto::VSwitchMetadata make_outline(const StoreCache& store, const proto::VSwitchRecord& vswitch);
 
 struct RunningSlice {
   // The stored record, corrected by the names and IDs that the switches report. If the slice was

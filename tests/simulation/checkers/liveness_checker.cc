@@ -90,7 +90,7 @@ std::vector<LivenessChecker::Quorum> LivenessChecker::list_quorums() const {
   // The source of a move still carries the egress while the tenant sends to its target.
   for (size_t side = 0; side < 2; ++side) {
     if (slice_.gateways[side]->get_port_mode(slice_.get_attachment_id(side)) ==
-        PortMode::kAttracting) {
+        PortMode::kAnnouncing) {
       quorums.push_back({(SwitchMask{1} << kGatewayCount) - 1, kGatewayCount});
     }
   }

@@ -180,7 +180,7 @@ void crash_target_after_old_members_are_freed(Scenario& scenario, size_t target_
   scenario.crash_processes(scenario.list_hosts({target_index}));
 }
 
-// The gateway still reports to the controllers, so the old members are freed with their recipes.
+// The gateway still reports to the controllers, so the old members are freed with their edits.
 TEST(Retention, OutputsSurviveACrashAfterTheOldMembersAreFreed) {
   Scenario scenario;
   build_output_backlog(scenario, kDatagramCut);

@@ -1,4 +1,4 @@
-// After a change of its term, a primary pins only the input that its recipes need.
+// After a change of its term, a primary pins only the input that its edits need.
 
 #include "base/failover_timeouts.h"
 #include "simulation/mesh_specs.h"

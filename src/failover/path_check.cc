@@ -1,0 +1,102 @@
+#include "failover/path_check.h"
+
+namespace zinnia {
+namespace {
+
+// The reply must fit the smallest datagram.
+constexpr size_t kMaxAddressesPerRequest = 40;
+// A path that carries only datagrams smaller than its proofs for this long is unusable.
+constexpr Duration kProofTimeout = 2 * kMaxUsableRtt;
+
+}  // namespace
+
+Time PathCheck::ask_members(const Members& members, std::span<const Address> addresses, Time now,
+                            Duration added_delay) {
+  added_delay += context_.slice.local.get_contention_margin();
+  if (!retry_.is_due(now, added_delay)) {
+    return retry_.get_deadline(added_delay);
+  }
+  retry_.record_attempt(now);
+  while (!addresses.empty()) {
+    ByteVector body;
+    append_object(body, check_);
+    const size_t count = std::min(addresses.size(), kMaxAddressesPerRequest);
+    for (const Address address : addresses.first(count)) {
+      append_object(body, address);
+    }
+    addresses = addresses.subspan(count);
+    for (const proto::Member& member : members) {
+      if (member.replica_id() != header_.from_replica) {
+        header_.to_replica = member.replica_id();
+        context_.slice.get_writer(Address{member.address()})
+            .send_message(MessageType::kCheckRequest, view_object(header_), body);
+      }
+    }
+  }
+  return retry_.get_deadline(added_delay);
+}
+
+void PathCheck::handle_reply(ReplicaId replica_id, ByteReader reader) {
+  if (reader.read_object<CheckHeader>().series != check_.series) {
+    return;
+  }
+  while (reader.get_remaining().size() >= sizeof(CheckResult)) {
+    const auto result = reader.read_object<CheckResult>();
+    states_[{replica_id, result.address}] = static_cast<PathState>(result.state);
+  }
+}
+
+PathState PathCheck::get_state(ReplicaId replica_id, Address address) const {
+  const auto entry = states_.find({replica_id, address});
+  return entry == states_.end() ? PathState::kUnknown : entry->second;
+}
+
+void CheckResponder::handle_request(const ReplicaHeader& header, ByteReader reader, Address sender,
+                                    Time now) {
+  const auto check = reader.read_object<CheckHeader>();
+  const Time series_time =
+      series_times_.try_emplace({header.view, check.series}, now).first->second;
+  expiry_ = now + kRestorationDelay;
+  std::vector<Address> addresses;
+  while (reader.get_remaining().size() >= sizeof(Address)) {
+    addresses.push_back(reader.read_object<Address>());
+  }
+  std::vector<Address> watched = watches_.get_addresses();
+  watched.insert(watched.end(), addresses.begin(), addresses.end());
+  watches_.set_addresses(std::move(watched));
+
+  PeerMonitor& monitor = context_.slice.local.monitor;
+  ByteVector body;
+  append_object(body, check);
+  for (const Address address : addresses) {
+    PathState state = get_path_state(context_.slice, address);
+    if (address != context_.slice.local.address) {
+      monitor.check_liveness(address);
+      if (check.needs_low_loss != 0) {
+        monitor.measure_loss(address, now);
+        state = monitor.has_low_loss(address) ? state : std::max(state, PathState::kDegraded);
+      }
+      if (monitor.get_proof_time(address) < series_time) {
+        monitor.request_proof(address, series_time);
+        const bool drops_proofs =
+            state <= PathState::kDegraded && now > series_time + kProofTimeout;
+        state = std::max(state, drops_proofs ? PathState::kUnreachable : PathState::kUnknown);
+      }
+    }
+    append_object(body, CheckResult{address, static_cast<uint64_t>(state)});
+  }
+  const ReplicaHeader reply{context_.id, header.from_replica, header.to_replica, header.view};
+  context_.slice.get_writer(sender).send_message(MessageType::kCheckReply, view_object(reply),
+                                                 body);
+}
+
+Time CheckResponder::run(Time now) {
+  if (now >= expiry_) {
+    expiry_ = kNever;
+    series_times_.clear();
+    watches_.set_addresses({});
+  }
+  return expiry_;
+}
+
+}  // namespace zinnia

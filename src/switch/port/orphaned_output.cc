@@ -1,0 +1,98 @@
+#include "switch/port/orphaned_output.h"
+
+#include <netlink/route/neighbour.h>
+#include <netlink/route/qdisc.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "transport/event_loop.h"
+
+namespace zinnia {
+namespace {
+
+// Covers the packets that a qdisc has dequeued and the device has not sent.
+constexpr Duration kMinBusyQdiscWait = 5s;
+
+// A classful one keeps its packets in child qdiscs, which are followed separately.
+constexpr auto kFifoKinds = std::to_array<std::string_view>(
+    {"pfifo", "bfifo", "pfifo_head_drop", "codel", "pie", "red", "drr", "ets", "hfsc", "htb", "mq",
+     "mqprio", "multiq", "prio", "qfq", "tbf"});
+constexpr auto kFairQueueKinds = std::to_array<std::string_view>({"fq_codel", "fq_pie", "sfq"});
+
+// Returns the least fraction of its output that `qdisc` takes from each of its nonempty queues. It
+// is zero for one that can starve a queue, such as pfifo_fast.
+double compute_min_share(rtnl_tc* qdisc) {
+  const std::string_view kind = rtnl_tc_get_kind(qdisc);
+  if (std::ranges::count(kFairQueueKinds, kind) != 0) {
+    return 1.0 / static_cast<double>(rtnl_tc_get_stat(qdisc, RTNL_TC_QLEN));
+  }
+  return std::ranges::count(kFifoKinds, kind) != 0 ? 1 : 0;
+}
+
+}  // namespace
+
+OrphanedOutput::OrphanedOutput() {
+  visit_objects<rtnl_neigh>(netlink_.get(), rtnl_neigh_alloc_cache, [&](rtnl_neigh* neighbor) {
+    if (const nl_addr* address = rtnl_neigh_get_dst(neighbor);
+        address != nullptr && rtnl_neigh_get_state(neighbor) == NUD_INCOMPLETE) {
+      NetlinkMessage<ndmsg>& key = resolutions_.emplace_back().neighbor;
+      key.header.ndm_family = rtnl_neigh_get_family(neighbor);
+      key.header.ndm_ifindex = rtnl_neigh_get_ifindex(neighbor);
+      append_bytes(key.attributes[NDA_DST], view_address(address));
+    }
+  });
+}
+
+bool OrphanedOutput::has_ended(Resolution& resolution) const {
+  const auto entry = query_kernel(netlink_.get(), RTM_GETNEIGH, resolution.neighbor);
+  if (!entry.has_value() || entry->header.ndm_state != NUD_INCOMPLETE) {
+    return true;
+  }
+  const auto times = load<nda_cacheinfo>(entry->attributes.at(NDA_CACHEINFO).data());
+  return std::exchange(resolution.age_ticks, times.ndm_updated) > times.ndm_updated;
+}
+
+OrphanedOutput::Backlogs OrphanedOutput::read_backlogs() const {
+  // The invisible ones are the default queues of classes, which other classes can starve.
+  const NetlinkMessage<tcmsg> request{{}, {{TCA_DUMP_INVISIBLE, {}}}};
+  Backlogs backlogs;
+  visit_objects<rtnl_tc>(netlink_.get(), make_cache_allocator("route/qdisc", RTM_GETQDISC, request),
+                         [&](rtnl_tc* qdisc) {
+                           if (rtnl_tc_get_stat(qdisc, RTNL_TC_QLEN) > 0) {
+                             backlogs[{rtnl_tc_get_ifindex(qdisc), rtnl_tc_get_parent(qdisc),
+                                       rtnl_tc_get_handle(qdisc)}] = {
+                                 rtnl_tc_get_stat(qdisc, RTNL_TC_BYTES),
+                                 rtnl_tc_get_stat(qdisc, RTNL_TC_BACKLOG),
+                                 compute_min_share(qdisc)};
+                           }
+                         });
+  return backlogs;
+}
+
+bool OrphanedOutput::poll_queues() {
+  std::erase_if(resolutions_, [this](Resolution& resolution) { return has_ended(resolution); });
+  if (!resolutions_.empty()) {
+    return false;
+  }
+  const Backlogs backlogs = read_backlogs();
+  if (!initial_backlogs_.has_value()) {
+    initial_backlogs_ = backlogs;
+    backlog_time_ = read_clock();
+  }
+  std::erase_if(*initial_backlogs_, [&](const auto& entry) {
+    const auto& [key, initial] = entry;
+    if (!backlogs.contains(key)) {
+      return true;
+    }
+    const Backlog& current = backlogs.at(key);
+    return read_clock() >= backlog_time_ + kMinBusyQdiscWait &&
+           static_cast<double>(current.sent_byte_count - initial.sent_byte_count) *
+                   std::min(initial.min_share, current.min_share) >
+               static_cast<double>(initial.queued_byte_count);
+  });
+  return initial_backlogs_->empty();
+}
+
+}  // namespace zinnia
