@@ -142,7 +142,7 @@ void OutputRecovery::collect_edits() {
   }
 }
 
-void OutputRecovery::apply_edit(const OutputEdit& edit, const SparseQueue& input) {
+void OutputRecovery::rebuild_batch(const OutputEdit& edit, const SparseQueue& input) {
   ByteVector& batch = context_.slice.local.record;
   batch.resize(edit.header.input_size);
   input.get_bytes().read(edit.header.input_offset, batch);
@@ -214,7 +214,7 @@ Time OutputRecovery::rebuild_outputs(Time now) {
                              offset + edit.header.input_size <= input.queue->get_end() &&
                              !input.queue->overlaps_hole({offset, offset + edit.header.input_size});
       if (has_input) {
-        apply_edit(edit, *input.queue);
+        rebuild_batch(edit, *input.queue);
       }
       return has_input;
     });

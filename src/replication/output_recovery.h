@@ -95,7 +95,7 @@ class OutputRecovery {
   // Whether a receiver lacks one of the outputs of `edit`.
   bool is_urgent(const OutputEdit& edit) const;
   void collect_edits();
-  void apply_edit(const OutputEdit& edit, const SparseQueue& input);
+  void rebuild_batch(const OutputEdit& edit, const SparseQueue& input);
   Time query_sender_location(Input& input, LinkId link_id, Address sender, Time now);
   Time rebuild_outputs(Time now);
   // The lowest wait_hop_count of the inputs that may still fill a hole of the link. Returns nullopt
