@@ -18,7 +18,7 @@ at up to about 40,000 packets/s. Only the runs after FN-54 gave each switch its 
 | Control records are invisible | [Time records](arrival-times-in-the-stream.md) | No unknown frame. A fixed attachment's packet and byte counters equal the client's. A vswitch's bytes equal its packets times the frame size. |
 | A wait is no burst | [Functions](../docs/functions.md#packets-that-wait) | No drop at policers with 1.3 to 1.5 times the rate and a burst of about a second of traffic, after waits of 3.5 s or more |
 | Flows survive a wait, and idle ones expire | The same | A steady flow's entry with a timeout of 2 s has counted every packet. Idle entries are gone after 5.7 s, with and without traffic, also on rings and beside idle ports. |
-| A router survives the loss of its primary and a gateway | [Routers](../docs/architecture.md#routers) | No loss after 12 s. Other traffic continues, except at a port of an overloaded router. |
+| A router survives the loss of its primary and a gateway | [Routers](../docs/replication.md#routers) | No loss after 12 s. Other traffic continues, except at a port of an overloaded router. |
 | An update drains its links | [Updates](../docs/updates.md#ending-a-link) | No loss when a vswitch is inserted or removed, or a gateway changes |
 | A move proves its capacity, and a repair is local first | [Failover](../docs/failover.md) | A narrow path aborts without loss, and a wide one commits. A second crash 6 s into a repair loses nothing. |
 
