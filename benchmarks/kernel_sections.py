@@ -1,7 +1,9 @@
 """The sections of suite.py that use Linux hosts. Each measurement is a program of its own, because
 it moves into private namespaces."""
 
+import dataclasses
 import json
+import statistics
 import subprocess
 import sys
 
@@ -15,6 +17,15 @@ DEFAULT_RATES = {"throughput": 4e6, "flow-setup": 1e6}
 PEER_FLOW_COUNT = 100_000
 PEER_NEW_FLOW_COUNT = 200_000
 STREAM_HOLD_S = 3
+# By the field of vxlan_router.py: Zinnia's figure, and the target for its ratio to Linux's.
+VXLAN_FIGURES = {
+    "tcp_gbit_s": (Figure("Eight TCP connections, Gbit/s"), Figure("Ratio", at_least=1)),
+    "tcp_ping_ms": (Figure("Median ping beside them, ms", 5), None),
+    "udp_mpps": (Figure("64-byte frames, M/s"), Figure("Ratio", at_least=4)),
+    "bottleneck_gbit_s": (Figure("Goodput behind 200 Mbit/s, Gbit/s"),
+                          Figure("Ratio", at_least=0.95)),
+    "bottleneck_ping_ms": (Figure("Median ping behind 200 Mbit/s, ms"), Figure("Ratio", 2)),
+}
 
 
 def run_program(session: Session, name: str, *arguments: str) -> Spec | None:
@@ -42,6 +53,25 @@ def measure_attachments(session: Session) -> None:
             figure = Figure(label, at_least=5 if label == "tap-offloads-on TCP Gbit/s" else None)
             for value in values:
                 session.summary.add_value(" ".join(["attachments", *arguments]), figure, value)
+
+
+def measure_vxlan_router(session: Session) -> None:
+    """Alternates the two systems, and compares their medians."""
+    results: dict[str, list[Spec]] = {"linux": [], "zinnia": []}
+    for _ in session.list_seeds(3):
+        for system, runs in results.items():
+            if result := run_program(session, "vxlan_router.py", system):
+                runs.append(result)
+    for field, (figure, ratio_figure) in VXLAN_FIGURES.items():
+        linux_values, zinnia_values = ([item[field] for item in runs] for runs in results.values())
+        for value in linux_values:
+            session.summary.add_value("vxlan, linux", Figure(figure.label), value)
+        for value in zinnia_values:
+            session.summary.add_value("vxlan, zinnia", figure, value)
+        if ratio_figure and linux_values and zinnia_values:
+            session.summary.add_value(
+                "vxlan, zinnia over linux", dataclasses.replace(ratio_figure, label=figure.label),
+                statistics.median(zinnia_values) / statistics.median(linux_values))
 
 
 def measure_kernel_path(session: Session, firewall: str, attachment: str,

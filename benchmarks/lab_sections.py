@@ -1,6 +1,7 @@
 """The sections of suite.py that run scenarios of zinnia-lab."""
 
 import argparse
+import dataclasses
 import json
 import re
 from collections.abc import Callable
@@ -21,6 +22,8 @@ RATE_STEP = 0.9
 MAX_HOLD_TRIAL_COUNT = 4
 LOSSLESS_FIGURES = {"throughput": Figure("Lossless rate, M packets/s", at_least=6),
                     "flow-setup": Figure("Lossless rate, M new flows/s", at_least=2)}
+SHARDED_LOSSLESS_FIGURES = {"large-tenant": Figure("Lossless rate, M packets/s", at_least=10),
+                            "bulk-tenant": Figure("Lossless rate, M packets/s", at_least=1.5)}
 
 
 class Session:
@@ -73,6 +76,10 @@ def measure_events(session: Session, scenarios: dict[str, EventScenario]) -> Non
             variants += [(f"{name}-{variant}-controllers", run.Overrides(controllers=variant),
                           list_figures(outage_max_ms=50, lost=0))
                          for variant in run.CONTROLLER_VARIANTS]
+        if tenant_count := settings.larger_tenant_count:
+            variants.append((f"{name}-{tenant_count}", run.Overrides(tenant_count=tenant_count),
+                             [dataclasses.replace(item, figure=Figure(item.figure.label))
+                              for item in settings.figures]))
         for label, overrides, figures in variants:
             for seed in session.list_seeds(settings.quick_run_count):
                 report = session.run_scenario(label, run.load_scenario(name, overrides), seed)
@@ -129,9 +136,10 @@ def search_lossless_rate(session: Session, name: str, seed: int) -> tuple[float,
         run.Overrides(hold_s=LOSSLESS_HOLD_S, rate=trial_rate)))
 
 
-def measure_lossless_rates(session: Session) -> None:
+def measure_lossless_rates(session: Session,
+                           figures: dict[str, Figure] = LOSSLESS_FIGURES) -> None:
     summary = session.summary
-    for name, figure in LOSSLESS_FIGURES.items():
+    for name, figure in figures.items():
         for seed in session.list_seeds(1):
             rate, report = search_lossless_rate(session, name, seed)
             if not summary.accept_report(name, report):

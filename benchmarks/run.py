@@ -35,8 +35,7 @@ RATE_FIGURES = [
 FIGURES = {
     **{name: [field for item in scenario.figures for field in (item.field, item.control) if field]
        for name, scenario in EVENT_SCENARIOS.items()},
-    "throughput": RATE_FIGURES,
-    "flow-setup": RATE_FIGURES,
+    **dict.fromkeys(["throughput", "flow-setup", "large-tenant", "bulk-tenant"], RATE_FIGURES),
 }
 
 
@@ -48,6 +47,7 @@ class Overrides:
     warmup_s: float | None = None
     hold_s: float | None = None
     rate: float | None = None
+    tenant_count: int | None = None
     backups: int | None = None
     poll_us: int | None = None
     cpus_per_switch: int | None = None
@@ -80,6 +80,8 @@ def load_scenario(name: str, overrides: Overrides) -> dict[str, Any]:
         scenario["duration_s"] = overrides.hold_s
     if overrides.rate is not None and "search" in scenario:
         scenario["tenants"][0]["traffic"][scenario.pop("search")["rate"]] = overrides.rate
+    if overrides.tenant_count is not None:
+        scenario["tenants"][0]["count"] = overrides.tenant_count
     if overrides.backups is not None:
         for tenant in scenario["tenants"]:
             tenant["slice"]["backups"] = overrides.backups
@@ -150,6 +152,7 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--warmup-s", type=float, help="traffic before the measurement")
     parser.add_argument("--hold-s", type=float, help="duration of each trial of a rate search")
     parser.add_argument("--rate", type=int, help="offer this rate instead of searching")
+    parser.add_argument("--tenant-count", type=int, help="copies of the first tenant")
     parser.add_argument("--backups", type=int, choices=[1, 2], help="backups per vswitch")
     parser.add_argument("--poll-us", type=int, help="as in zinnia-switch; 0 always sleeps")
     parser.add_argument("--cpus-per-switch", type=int,

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs the data plane's benchmarks on this machine and prints each figure beside its target.
 
-Needs 32 idle cores, and root for the sections `attachments` and `peer`.
+Needs 32 idle cores, and root for the sections `vxlan`, `peer` and `attachments`.
 Exits with 1 if a run was invalid or broke a promise; a missed target is only reported.
 """
 
@@ -22,14 +22,18 @@ from lab_sections import Session, measure_events
 SECTIONS: dict[str, Callable[[Session], None]] = {
     "moves": lambda session: measure_events(session, event_scenarios.MOVE_SCENARIOS),
     "load": lambda session: measure_events(session, event_scenarios.LOAD_SCENARIOS),
+    "shards": lambda session: measure_events(session, event_scenarios.SHARD_SCENARIOS),
     "failover": lambda session: measure_events(session, event_scenarios.FAILOVER_SCENARIOS),
     "lossless": lab_sections.measure_lossless_rates,
+    "large-tenants": lambda session: lab_sections.measure_lossless_rates(
+        session, lab_sections.SHARDED_LOSSLESS_FIGURES),
+    "vxlan": kernel_sections.measure_vxlan_router,
     "peer": kernel_sections.measure_peer,
     "attachments": kernel_sections.measure_attachments,
     "functions": lab_sections.measure_functions,
     "long": lambda session: measure_events(session, event_scenarios.LONG_SCENARIOS),
 }
-ROOT_SECTIONS = ["peer", "attachments"]
+ROOT_SECTIONS = ["vxlan", "peer", "attachments"]
 
 
 def parse_options(arguments: list[str]) -> argparse.Namespace:
@@ -51,7 +55,7 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     if options.runs is not None and options.runs < 1:
         parser.error(f"--runs is {options.runs}: expected at least 1")
     if os.geteuid() != 0 and set(options.sections) & set(ROOT_SECTIONS):
-        parser.error(f"the sections {' and '.join(ROOT_SECTIONS)} need root: use sudo, or name "
+        parser.error(f"the sections {', '.join(ROOT_SECTIONS)} need root: use sudo, or name "
                      "other sections")
     if not (options.binary_directory / "zinnia-lab").exists():
         parser.error(f"{options.binary_directory} has no zinnia-lab: run scripts/build")

@@ -8,7 +8,7 @@ from typing import Any
 @dataclasses.dataclass(frozen=True)
 class Figure:
     label: str
-    # The target, which the median of the runs must meet.
+    # The target, which every run must meet.
     at_most: float | None = None
     at_least: float | None = None
 
@@ -17,10 +17,16 @@ class Figure:
             return f"at most {self.at_most:g}"
         return "" if self.at_least is None else f"at least {self.at_least:g}"
 
-    def format_verdict(self, value: float) -> str:
+    def format_verdict(self, values: list[float]) -> str:
         if self.at_most is not None:
-            return "yes" if value <= self.at_most else "no"
-        return "" if self.at_least is None else "yes" if value >= self.at_least else "no"
+            met_count = sum(value <= self.at_most for value in values)
+        elif self.at_least is not None:
+            met_count = sum(value >= self.at_least for value in values)
+        else:
+            return ""
+        if met_count == len(values):
+            return "yes"
+        return f"no, only in {met_count}" if met_count else "no"
 
 
 def format_number(value: float) -> str:
@@ -58,7 +64,7 @@ class Summary:
             if len(values) > 1:
                 text += f" ({format_number(min(values))} to {format_number(max(values))})"
             lines.append(f"| {group} | {figure.label} | {len(values)} | {text} | "
-                         f"{figure.format_target()} | {figure.format_verdict(median)} |")
+                         f"{figure.format_target()} | {figure.format_verdict(values)} |")
         if self.failures:
             lines += ["", "Failed runs, which the table leaves out:", ""]
             lines += [f"- {failure}" for failure in self.failures]

@@ -39,7 +39,7 @@ def list_rows(summary):
             for line in summary.format_markdown().splitlines()[2:] if line.startswith("|")]
 
 
-def test_the_median_decides_whether_a_target_is_met():
+def test_every_run_must_meet_a_target():
     summary = Summary()
     for value in (0.5, 1.25, 1234.5678):
         summary.add_value("a", Figure("delay", at_most=1), value)
@@ -47,8 +47,8 @@ def test_the_median_decides_whether_a_target_is_met():
     summary.add_value("b", Figure("loss", at_most=0), 0)
     summary.add_value("b", Figure("control"), 2)
     assert list_rows(summary) == [
-        ["a", "delay", "3", "1.25 (0.5 to 1,235)", "at most 1", "no"],
-        ["a", "rate", "3", "1.25 (0.5 to 1,235)", "at least 1", "yes"],
+        ["a", "delay", "3", "1.25 (0.5 to 1,235)", "at most 1", "no, only in 1"],
+        ["a", "rate", "3", "1.25 (0.5 to 1,235)", "at least 1", "no, only in 2"],
         ["b", "loss", "1", "0", "at most 0", "yes"],
         ["b", "control", "1", "2", "", ""]]
 
@@ -67,6 +67,46 @@ def test_a_missing_figure_is_a_failure():
     session = make_session(lambda name, scenario, seed: make_report())
     lab_sections.measure_events(session, {"wan-copy": EVENT_SCENARIOS["wan-copy"]})
     assert session.summary.failures == ["wan-copy: the report has no field 'excess_us'"]
+
+
+def test_relative_figures_and_those_of_tenants():
+    def compute_last_figure(name, report):
+        return EVENT_SCENARIOS[name].figures[-1].compute_value(report)
+
+    for control_us, expected_ms in [(100, 0.2), (600, 0.1)]:
+        excess = {"move_max_median": 700, "control_max_median": control_us}
+        assert compute_last_figure("move-10k", {"excess_us": excess}) == pytest.approx(expected_ms)
+    assert compute_last_figure("move-storm", {"moves": {"committed": 3, "aborted": 1}}) == 75
+    assert compute_last_figure(
+        "nightly", {"placement": {"switches_after": 30, "lower_bound": 20}}) == 1.5
+    tenants = [{"name": name, "worst_delay_ms": delay_ms}
+               for name, delay_ms in [("acme", 9000), ("bystander1", 7), ("bystander2", 11)]]
+    assert compute_last_figure("nat-overload", {"tenants": tenants}) == 11
+
+
+def test_many_slices_also_runs_with_twice_the_tenants():
+    session = make_session(lambda name, scenario, seed: {**make_report(), "placement": {
+        "creation_s": scenario["tenants"][0]["count"] / 100, "safe_to_stop_s": 1}})
+    lab_sections.measure_events(session, {"many-slices": EVENT_SCENARIOS["many-slices"]})
+    assert [[row[0], *row[3:]] for row in list_rows(session.summary) if "Creation" in row[1]] == [
+        ["many-slices", "20", "at most 20", "yes"], ["many-slices-4000", "40", "", ""]]
+
+
+def test_the_vxlan_comparison_alternates_and_divides_the_medians(monkeypatch):
+    order = []
+    values = iter([1, 9, 2, 4, 6, 3])
+
+    def run_program(session, name, system):
+        order.append(system)
+        return dict.fromkeys(kernel_sections.VXLAN_FIGURES, next(values))
+
+    monkeypatch.setattr(kernel_sections, "run_program", run_program)
+    session = make_session(None, runs=3)
+    kernel_sections.measure_vxlan_router(session)
+    assert order == ["linux", "zinnia"] * 3
+    assert [row[3:] for row in list_rows(session.summary) if "over" in row[0]] == [
+        ["2", "at least 1", "yes"], ["2", "at least 4", "no"], ["2", "at least 0.95", "yes"],
+        ["2", "at most 2", "yes"]]
 
 
 def test_every_figure_is_a_field_of_the_report():
