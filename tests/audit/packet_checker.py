@@ -1,8 +1,8 @@
 """Checks one tenant's frames and final flow tables. README.md defines the rules."""
 import bisect
 import math
-from collections import Counter
-from typing import Iterable
+from collections import Counter, defaultdict
+from typing import Hashable, Iterable
 
 from fault_history import TenantFaults
 from frames import TCP, UDP, get_protocol
@@ -34,12 +34,16 @@ class PacketChecker:
         self._outside_flows: dict[tuple[int, int], int] = {}
         # The TCP flows whose handshake has passed every vswitch.
         self._connected_flows: set[int] = set()
-        # By sending side: (sequence, time) of each arrival that raised the highest sequence.
-        self._arrivals: tuple[list, list] = ([], [])
+        # By ordering key: (sequence, time) of each arrival that raised the highest sequence.
+        self._arrivals: dict[Hashable, list] = defaultdict(list)
         self._activations: list[Event] = []
 
     def _report(self, rule: str, description: str) -> None:
         self.verdict.add_violation(rule, f"{self._tenant.name}: {description}")
+
+    def _get_ordering_key(self, sent: Event) -> Hashable:
+        """A lost packet counts as in flight until a later one with the same key has arrived."""
+        return sent.side
 
     def check_events(self, events: Iterable[Event]) -> None:
         for event in events:
@@ -80,7 +84,7 @@ class PacketChecker:
         if event.sequence < previous:
             self._report("reordered", f"{event} follows sequence {previous}")
         self._last_sequence[event.flow, event.side] = max(previous, event.sequence)
-        arrivals = self._arrivals[sent.side]
+        arrivals = self._arrivals[self._get_ordering_key(sent)]
         if not arrivals or event.sequence > arrivals[-1][0]:
             arrivals.append((event.sequence, event.time))
         self.verdict.record_delay(self._tenant.name, sent.time, event.time - sent.time)
@@ -117,7 +121,7 @@ class PacketChecker:
                 continue
             self.verdict.counts["packets_lost_before_exemptions"] += 1
             self.verdict.losses[get_time_bucket(sent.time), self._tenant.name] += 1
-            arrivals = self._arrivals[sent.side]
+            arrivals = self._arrivals[self._get_ordering_key(sent)]
             index = bisect.bisect_right(arrivals, (sent.sequence, math.inf))
             overtaken_at = arrivals[index][1] if index < len(arrivals) else math.inf
             if crash_times := [start for start, end in windows

@@ -30,6 +30,9 @@ UNSOLICITED_SOURCE = encode_endpoint("198.51.100.99", 999)
 
 
 class TenantTraffic:
+    frame_lengths = FRAME_LENGTHS
+    hot_flow_count = HOT_FLOW_COUNT
+
     def __init__(self, layout: Layout, tenant: Tenant, path: Path):
         self._layout = layout
         self._tenant = tenant
@@ -53,15 +56,11 @@ class TenantTraffic:
 
     def run(self, stop: Flag) -> None:
         """Sends until `stop` is set, then probes the state of every flow with a reply."""
-        self._ports = [
-            StreamPort(self._layout, self._tenant, side, partial(self._record_activation, side))
-            if self._tenant.kind == "stream" else DatagramPort(self._layout, self._tenant, side)
-            for side in (INSIDE, OUTSIDE)]
+        self._ports = [self._open_port(side) for side in (INSIDE, OUTSIDE)]
         while not all(port.is_ready for port in self._ports):
             self._exchange_frames(0.5)
         while not stop.is_set():
-            for _ in range(self._packets_per_tick):
-                self._send_random_frame()
+            self._send_tick_frames()
             self._exchange_frames(TICK_S)
         self._send_request(0)
         self._wait_for_last_frames()
@@ -71,6 +70,15 @@ class TenantTraffic:
                 self._exchange_frames(TICK_S)
         self._wait_for_last_frames()
         self._file.close()
+
+    def _open_port(self, side: int) -> StreamPort | DatagramPort:
+        if self._tenant.kind != "stream":
+            return DatagramPort(self._layout, self._tenant, side)
+        return StreamPort(self._layout, self._tenant, side, partial(self._record_activation, side))
+
+    def _send_tick_frames(self) -> None:
+        for _ in range(self._packets_per_tick):
+            self._send_random_frame()
 
     def _wait_for_last_frames(self) -> None:
         deadline = time.monotonic() + FINAL_TIMEOUT_S
@@ -87,7 +95,7 @@ class TenantTraffic:
         # Hot flows expose reordering. The others expose the loss of an idle entry.
         is_hot = self._random.random() < 0.6
         request = self._random.choice(
-            self._established[:HOT_FLOW_COUNT] if is_hot else self._established)
+            self._established[:self.hot_flow_count] if is_hot else self._established)
         if draw < 0.05 / self._tenant.rate_factor:
             self._send(SENT_UNSOLICITED, OUTSIDE, request.flow, UNSOLICITED_SOURCE, request.source)
         elif draw < 0.5:
@@ -96,15 +104,17 @@ class TenantTraffic:
             self._send_reply(request)
 
     def _send_request(self, flow: int) -> None:
-        self._send(SENT, INSIDE, flow, FIRST_CLIENT + (flow // 16 << 16) + flow % 16,
-                   SERVICE_ENDPOINT)
+        self._send(SENT, INSIDE, flow, self._get_client_endpoint(flow), SERVICE_ENDPOINT)
+
+    def _get_client_endpoint(self, flow: int) -> int:
+        return FIRST_CLIENT + (flow // 16 << 16) + flow % 16
 
     def _send_reply(self, request: Event) -> None:
         self._send(SENT, OUTSIDE, request.flow, request.destination, request.source)
 
     def _send(self, kind: int, side: int, flow: int, source: int, destination: int) -> None:
         self._sequence += 1
-        length = self._random.choice(FRAME_LENGTHS)
+        length = self._random.choice(self.frame_lengths)
         # A TAP attachment merges TCP segments, which then match no sent frame.
         is_tcp = (kind == SENT and flow % TCP_FLOW_INTERVAL == TCP_FLOW_INTERVAL - 1
                   and self._tenant.kind != "tap")
