@@ -13,7 +13,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: No controller reaches a store quorum, so no vswitch can fail over.
+          summary: No controller reaches a store quorum, so nothing can move or be repaired.
       - alert: ZinniaStoreAlarm
         expr: max(zinnia_store_alarms) > 0
         for: 30s
