@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
 
 #include "function/firewall/classifier.h"
@@ -111,6 +112,12 @@ absl::StatusOr<ConfigPointer> compile_config(proto::VSwitchConfig spec) {
   for (const proto::FunctionSpec& function : spec.functions()) {
     config->functions.push_back(compile_function(function, spec));
     config->memory_bytes += estimate_compiled_bytes(function);
+    if (const auto* nat = std::any_cast<NatSettings>(&config->functions.back())) {
+      for (const uint8_t protocol : kNatProtocols) {
+        config->recovery_period =
+            std::max(config->recovery_period, nat->get_recovery_period(protocol));
+      }
+    }
   }
   // The routes are in `spec`, in its encoding and in the router.
   config->memory_bytes += 3 * spec.route_table().ByteSizeLong();

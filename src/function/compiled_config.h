@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "zinnia/slice.pb.h"
 
 namespace zinnia {
@@ -21,6 +22,9 @@ struct CompiledConfig {
   std::vector<std::any> functions;
   // An estimate for all of the above.
   uint64_t memory_bytes = 0;
+  // How long a state loss restricts the ports of any NAT. The minimum lasts until a recovered
+  // vswitch has installed a NAT that its copy lacked.
+  Duration recovery_period = 60s;
 };
 
 using ConfigPointer = std::shared_ptr<const CompiledConfig>;

@@ -83,6 +83,12 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
   *checkpoint.mutable_replica_set() = replica_set;
   if (generation != checkpoint.generation() && log_.get_state().get_config().has_remote_replica()) {
     checkpoint.set_state_loss_clock_ns(log_.get_state().get_clock(now).count());
+    // This log may lack earlier recoveries too. Each raised the generation by one, from at least
+    // the store generation, which is the upper half of an epoch.
+    const int64_t former_generation =
+        std::max<int64_t>(checkpoint.generation(), static_cast<uint32_t>(view_.epoch >> 32));
+    checkpoint.set_state_loss_count(checkpoint.state_loss_count() +
+                                    std::max<int64_t>(generation - former_generation, 1));
   }
   checkpoint.set_generation(generation);
   append_checkpoint(std::move(checkpoint), now);
@@ -134,6 +140,11 @@ proto::Checkpoint Primary::build_checkpoint() const {
   checkpoint.set_last_link_serial(metadata.last_link_serial);
   checkpoint.set_refused_epoch(metadata.refused_epoch);
   checkpoint.set_state_loss_clock_ns(metadata.state_loss_clock.count());
+  // The present time would not do: a lost primary may have continued from the last record.
+  if (log_.get_state().get_record_clock() - metadata.state_loss_clock <
+      metadata.config->recovery_period) {
+    checkpoint.set_state_loss_count(metadata.state_loss_count);
+  }
   return checkpoint;
 }
 

@@ -237,7 +237,8 @@ bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
   metadata_.refused_epoch = checkpoint.refused_epoch();
   metadata_.state_loss_clock =
       Time(std::min<uint64_t>(checkpoint.state_loss_clock_ns(), kMaxStreamClock.count()));
-  store_->set_state_loss_clock(metadata_.state_loss_clock);
+  metadata_.state_loss_count = checkpoint.state_loss_count();
+  store_->set_state_loss(metadata_.state_loss_clock, metadata_.state_loss_count);
   metadata_.confirmation_view = {checkpoint.confirmation_epoch(), checkpoint.confirmation_term()};
   metadata_.feature_level = level;
   store_->set_feature_level(level);
@@ -303,7 +304,7 @@ void ReplicaState::restore(const RestorePoint& point) {
     metadata_ = *point.metadata;
     update_bucket_owners();
     store_->set_feature_level(metadata_.feature_level);
-    store_->set_state_loss_clock(metadata_.state_loss_clock);
+    store_->set_state_loss(metadata_.state_loss_clock, metadata_.state_loss_count);
   }
   for (size_t index = 0; index < metadata_.links.size(); ++index) {
     Link& link = metadata_.links[index];

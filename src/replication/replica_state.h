@@ -90,6 +90,7 @@ class ReplicaState {
     FeatureLevel feature_level = kMinFeatureLevel;
     Epoch refused_epoch = 0;
     Time state_loss_clock{};
+    uint32_t state_loss_count = 0;
     // See Checkpoint.confirmation_epoch.
     View confirmation_view;
     // See Checkpoint.
@@ -139,8 +140,9 @@ class ReplicaState {
 
   // The vswitch's own clock continues from the last record, so it does not depend on the machine.
   Time get_clock(Time now) const { return now + clock_offset_; }
+  Time get_record_clock() const { return record_clock_.value_or(0ns); }
   Duration get_record_age(Time now) const {
-    return std::max(get_clock(now) - record_clock_.value_or(0ns), 0ns);
+    return std::max(get_clock(now) - get_record_clock(), 0ns);
   }
   // Returns the clock for a record that this replica appends.
   Time stamp_record(Time now) { return record_clock_.emplace(get_clock(now)); }

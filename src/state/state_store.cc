@@ -27,7 +27,8 @@ StateStore::StateStore(PageAllocator& allocator, const StateStore& base)
       hash_seed_(base.hash_seed_),
       base_(&base),
       feature_level_(base.feature_level_),
-      state_loss_clock_(base.state_loss_clock_) {}
+      state_loss_clock_(base.state_loss_clock_),
+      state_loss_count_(base.state_loss_count_) {}
 
 StateStore::~StateStore() = default;
 

@@ -76,8 +76,13 @@ class StateStore {
   FeatureLevel get_feature_level() const { return feature_level_; }
   void set_feature_level(FeatureLevel level) { feature_level_ = level; }
 
-  // Takes Checkpoint.state_loss_clock_ns. All replicas change it at one log position.
-  void set_state_loss_clock(Time clock) { state_loss_clock_ = clock; }
+  // Takes Checkpoint.state_loss_clock_ns and state_loss_count. All replicas change them at one log
+  // position.
+  void set_state_loss(Time clock, uint32_t count) {
+    state_loss_clock_ = clock;
+    state_loss_count_ = count;
+  }
+  uint32_t get_state_loss_count() const { return state_loss_count_; }
   // How long before `clock` a recovery continued from outdated tables, or kNever.
   Duration get_state_loss_age(Time clock) const {
     return state_loss_clock_ == Time{} ? kNever : clock - state_loss_clock_;
@@ -156,6 +161,7 @@ class StateStore {
   std::vector<std::unique_ptr<TableStorage>> dropped_storage_;
   std::set<uint64_t> function_ids_;
   Time state_loss_clock_{};
+  uint32_t state_loss_count_ = 0;
 };
 
 }  // namespace zinnia

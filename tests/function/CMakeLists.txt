@@ -35,8 +35,8 @@ set(stationary_tests
     # Merged records count more toward the memory limit.
     MappingLogBoundTest.ALogAboveTheMemoryLimitKeepsItsLength
     # The time of a state loss belongs to a shard.
-    NatTest.KnownBugASecondRecoveryReusesARecoveryPort
     NatTest.RecoveryPortsAreAllocatedOnlyWhileUnknownMappingsMayExist
+    NatTest.RepeatedRecoveriesShareNoPort
     # A transfer restarts the timeout of a silent backend.
     LoadBalancerTest.WithoutChecksARemovedBackendKeepsUdpFlowsWhileItReplies)
 list(JOIN stationary_tests ":" transfer_filter)

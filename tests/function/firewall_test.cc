@@ -85,10 +85,10 @@ TEST_P(FirewallTest, ConnectionMayPassItsWindowOnlyAfterStateLoss) {
   };
   EXPECT_FALSE(is_forwarded(kTcpAck, 50 << 20));
   advance_clock(1s);
-  store.set_state_loss_clock(clock);
+  store.set_state_loss(clock, 1);
   advance_clock(3h);
   EXPECT_FALSE(is_forwarded(kTcpAck, 50 << 20));
-  store.set_state_loss_clock(clock);
+  store.set_state_loss(clock, 1);
   EXPECT_FALSE(is_forwarded(kTcpRst, 50 << 20));
   EXPECT_FALSE(is_forwarded(kTcpAck, 1 << 30));
   EXPECT_TRUE(is_forwarded(kTcpAck, 50 << 20));

@@ -128,7 +128,7 @@ TEST_F(NatTest, RecoveryPortsAreAllocatedOnlyWhileUnknownMappingsMayExist) {
   EXPECT_THAT(allocate_ports({.protocol = kProtocolIcmp, .flags = 8}, 10),
               ElementsAre(2000, 2001, 2002, 2003, 2004, 2005, 2006));
   vswitch.clock += 1s;
-  vswitch.store.set_state_loss_clock(vswitch.clock);
+  vswitch.store.set_state_loss(vswitch.clock, 1);
   vswitch.clock += 119s;
   EXPECT_THAT(allocate_ports({}, 10), ElementsAre(2007, 2008, 2009));
   vswitch.clock += 2s;
@@ -136,17 +136,32 @@ TEST_F(NatTest, RecoveryPortsAreAllocatedOnlyWhileUnknownMappingsMayExist) {
   EXPECT_THAT(allocate_ports(tcp.set_flags(kTcpSyn), 10), ElementsAre(2007, 2008, 2009));
 }
 
-TEST_F(NatTest, KnownBugASecondRecoveryReusesARecoveryPort) {
+TEST_F(NatTest, RepeatedRecoveriesShareNoPort) {
   ASSERT_EQ(vswitch.configure("has_remote_replica: true functions {id: 1 nat {pool: '203.0.113.1' "
-                              "ports: '2000-2009' recovery_ports: 1}}"),
+                              "ports: '2000-2099' recovery_ports: 64}}"),
             absl::OkStatus());
-  // This copy lacks the second between the losses, in which the primary may have allocated 2009.
-  for (int loss_count = 0; loss_count < 2; ++loss_count) {
+  FrameSpec spec;
+  std::set<uint16_t> lost_ports;
+  uint32_t loss_count = 0;
+  for (const size_t expected_count : {36, 56, 7, 1, 0, 0}) {
+    // The next copy lacks every mapping of this primary.
+    const UndoLog::Mark copy = vswitch.store.get_undo_mark();
+    vswitch.store.set_undo_recording(true);
+    const size_t former_count = lost_ports.size();
+    for (int index = 0; index < 100; ++index) {
+      ++spec.source_port;
+      if (const Result result = send_outbound(spec); result.verdict == "forwarded") {
+        EXPECT_TRUE(lost_ports.insert(result.packet.source_port).second) << loss_count;
+      }
+    }
+    EXPECT_EQ(lost_ports.size() - former_count, expected_count) << loss_count;
+    vswitch.store.set_undo_recording(false);
+    vswitch.store.undo_changes(copy);
     vswitch.clock += 1s;
-    vswitch.store.set_state_loss_clock(vswitch.clock);
+    vswitch.store.set_state_loss(vswitch.clock, ++loss_count);
   }
-  const Result result = send_outbound({});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.packet.source_port, 2009) << "FN-171", "FN-171");
+  vswitch.clock += 420s;
+  EXPECT_EQ(send_outbound({}).verdict, "forwarded");
 }
 
 TEST_F(NatTest, RecoveryPortsMustLeaveOthers) {

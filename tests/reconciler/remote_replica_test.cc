@@ -103,7 +103,8 @@ TEST_F(RecoveryPortsTest, UpdateAfterStateLossCannotExposeLostPorts) {
   EXPECT_THAT(apply_ports("1000-1998", 100), is_refused);
   EXPECT_THAT(apply_ports("1000-2000", 100), is_refused);
   EXPECT_THAT(apply_ports("1000-1999", 100, 299), is_refused);
-  EXPECT_EQ(apply_ports("500-1989", 80, 301), "OK");
+  EXPECT_THAT(apply_ports("1000-1999", 80), is_refused);
+  EXPECT_EQ(apply_ports("500-1999", 100, 301), "OK");
   EXPECT_EQ(apply_ports("1000-1999", 0), "OK");
 }
 
@@ -114,6 +115,25 @@ TEST_F(RecoveryPortsTest, UpdateBetweenSiteLossAndRecoveryCannotExposeLostPorts)
   }
   run_for(5s);
   EXPECT_THAT(apply_ports("1000-1999", 101), HasSubstr("needs its recovery ports"));
+}
+
+// The site can be lost at any moment, and the controller learns of that only later.
+TEST_F(RecoveryPortsTest, PortsChangeOnlyWithoutCopy) {
+  ASSERT_EQ(read_placement().remote_replicas_size(), 1);
+  const auto is_refused = HasSubstr("first apply the slice without `remote_replica`");
+  EXPECT_THAT(apply_ports("1000-1999", 101), is_refused);
+  EXPECT_THAT(apply_ports("1000-1999", 99), is_refused);
+  EXPECT_THAT(apply_ports("1000-2999", 100), is_refused);
+  EXPECT_EQ(apply_ports("500-1999", 100), "OK");
+  EXPECT_EQ(apply_ports("500-1999", 0), "OK");
+  EXPECT_THAT(apply_ports("500-1999", 100), is_refused);
+
+  spec.clear_remote_replica();
+  ASSERT_EQ(apply_ports("1000-1999", 100), "OK");
+  ASSERT_TRUE(run_until([&] { return read_placement().remote_replicas().empty(); }));
+  spec.set_remote_replica(true);
+  EXPECT_EQ(apply_ports("1000-2999", 200), "OK");
+  EXPECT_TRUE(run_until([&] { return read_placement().remote_replicas_size() == 1; }));
 }
 
 }  // namespace

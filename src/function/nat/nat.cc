@@ -164,7 +164,7 @@ inline const DeadlineRange& Nat::get_deadlines(uint8_t protocol, NatTcpState sta
 void Nat::process_batch(PacketBatch& batch) {
   batch_ = &batch;
   clock_ = batch.get_clock();
-  mappings_.start_batch(store_.get_state_loss_age(clock_));
+  mappings_.start_batch(clock_);
   tcp_deadlines_ = {DeadlineRange::make_exact(clock_, settings_.tcp_opening_timeout),
                     DeadlineRange::make_exact(clock_, settings_.tcp_established_timeout),
                     DeadlineRange::make_exact(clock_, settings_.tcp_closing_timeout)};

@@ -37,7 +37,7 @@ class NatMappings {
              statics.find_translation(Side::kOutside, mapping.outside));
   }
 
-  void start_batch(Duration state_loss_age) { allocator_.start_batch(state_loss_age); }
+  void start_batch(Time clock) { allocator_.start_batch(clock); }
   // Starts loading what acquire_mapping() reads for at most kMaxProbeCount inside `endpoints`, and
   // replaces each with the outside endpoint that it will probably get.
   void prefetch_mappings(std::span<NatEndpoint> endpoints);

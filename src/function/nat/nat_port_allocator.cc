@@ -37,7 +37,8 @@ uint32_t select_bit(std::span<const uint64_t> words, int rank) {
 
 NatPortAllocator::NatPortAllocator(StateStore& store, uint64_t function_id,
                                    const NatSettings& settings)
-    : settings_(settings),
+    : store_(store),
+      settings_(settings),
       blocks_(store, {function_id, kNatPortBlocks}),
       // No block has protocol 0, so the index never exposes the hashes of these keys.
       random_hasher_(function_id ^ uint64_t{blocks_.compute_hash({0, 0, 0})} << 32 ^
@@ -54,15 +55,11 @@ uint32_t NatPortAllocator::count_addresses(uint32_t subscriber) const {
              : settings_.pool.get_address_count();
 }
 
-PortRange NatPortAllocator::get_usable_ports(uint8_t protocol) const {
-  const PortRange ports = settings_.ports;
-  if (settings_.recovery_port_count == 0) {
-    return ports;
-  }
-  const auto last_ordinary = static_cast<uint16_t>(ports.last - settings_.recovery_port_count);
-  return state_loss_age_ < settings_.get_recovery_period(protocol)
-             ? PortRange{static_cast<uint16_t>(last_ordinary + 1), ports.last}
-             : PortRange{ports.first, last_ordinary};
+std::optional<PortRange> NatPortAllocator::get_usable_ports(uint8_t protocol) const {
+  const uint32_t loss_count = store_.get_state_loss_count();
+  return settings_.get_allocatable_ports(
+      loss_count != 0 && state_loss_age_ < settings_.get_recovery_period(protocol) ? loss_count
+                                                                                   : 0);
 }
 
 NatEndpoint NatPortAllocator::get_candidate(const Request& request, uint32_t address_offset) const {
@@ -71,7 +68,7 @@ NatEndpoint NatPortAllocator::get_candidate(const Request& request, uint32_t add
                                            purpose};
     return draw_below(bound, view_object(words));
   };
-  const PortRange ports = get_usable_ports(request.inside.get_protocol());
+  const PortRange ports = get_usable_ports(request.inside.get_protocol()).value_or(settings_.ports);
   // The first address depends on the subscriber alone, so that a trace predicts it. The others are
   // random, so that repeated requests reach the whole pool.
   const auto select_address = [&] {
@@ -103,29 +100,34 @@ void NatPortAllocator::prefetch_blocks(std::span<const NatEndpoint> candidates) 
 }
 
 std::optional<NatEndpoint> NatPortAllocator::allocate_port(const Request& request) {
+  const std::optional<PortRange> ports = get_usable_ports(request.inside.get_protocol());
+  if (!ports) {
+    return std::nullopt;
+  }
   const uint32_t attempt_count =
       request.address
           ? 1
           : std::min(count_addresses(request.inside.get_address()), kMaxAddressAttemptCount);
   for (uint32_t offset = 0; offset < attempt_count; ++offset) {
-    if (const auto outside = allocate_from_candidate(get_candidate(request, offset))) {
+    if (const auto outside = allocate_from_candidate(get_candidate(request, offset), *ports)) {
       return outside;
     }
   }
   return std::nullopt;
 }
 
-std::optional<NatEndpoint> NatPortAllocator::allocate_from_candidate(NatEndpoint candidate) {
+std::optional<NatEndpoint> NatPortAllocator::allocate_from_candidate(NatEndpoint candidate,
+                                                                     PortRange ports) {
   if (take_port(candidate)) {
     return candidate;
   }
-  const PortRange ports = get_usable_ports(candidate.get_protocol());
   const uint32_t first_block = ports.first / kPortsPerBlock;
   const uint32_t last_block = ports.last / kPortsPerBlock;
   uint32_t block = candidate.get_port() / kPortsPerBlock;
   for (uint32_t attempt = first_block; attempt <= last_block; ++attempt) {
-    if (const auto outside = allocate_in_block(NatEndpoint(
-            candidate.get_address(), block * kPortsPerBlock, candidate.get_protocol()))) {
+    if (const auto outside = allocate_in_block(
+            NatEndpoint(candidate.get_address(), block * kPortsPerBlock, candidate.get_protocol()),
+            ports)) {
       return outside;
     }
     block = block == last_block ? first_block : block + 1;
@@ -148,14 +150,13 @@ bool NatPortAllocator::take_port(NatEndpoint outside) {
                                                {used_bits, block.used_count + 1}, kNoDeadline));
 }
 
-std::optional<NatEndpoint> NatPortAllocator::allocate_in_block(NatEndpoint first) {
+std::optional<NatEndpoint> NatPortAllocator::allocate_in_block(NatEndpoint first, PortRange ports) {
   const auto entry = blocks_.find_stored_entry(first);
   if (entry && entry->value.used_count == kPortsPerBlock) {
     return std::nullopt;
   }
   const auto used_bits = (entry ? entry->value : Block{}).used_bits;
   const PortBitmap reserved_bits = settings_.static_mappings.get_reserved_ports(first);
-  const PortRange ports = get_usable_ports(first.get_protocol());
   PortBitmap free_bits;
   int free_count = 0;
   for (int word = 0; word < int{kWordsPerBlock}; ++word) {

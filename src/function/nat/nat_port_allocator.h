@@ -22,10 +22,9 @@ class NatPortAllocator {
 
   // Changes every candidate. The clock cannot serve for that, because a trace repeats its inputs at
   // a later time and needs the same ports.
-  // `state_loss_age` is the time since the last state loss, or kNever.
-  void start_batch(Duration state_loss_age) {
+  void start_batch(Time clock) {
     ++batch_count_;
-    state_loss_age_ = state_loss_age;
+    state_loss_age_ = store_.get_state_loss_age(clock);
   }
   // Takes a random free port that no static mapping reserves.
   std::optional<NatEndpoint> allocate_port(const Request& request);
@@ -43,17 +42,18 @@ class NatPortAllocator {
     uint32_t used_count;
   };
 
-  // After a state loss, any other free port than the recovery ports may have an unknown mapping.
-  PortRange get_usable_ports(uint8_t protocol) const;
+  // After a state loss, any other free port may have an unknown mapping.
+  std::optional<PortRange> get_usable_ports(uint8_t protocol) const;
   // The pool addresses that `subscriber` may use.
   uint32_t count_addresses(uint32_t subscriber) const;
-  std::optional<NatEndpoint> allocate_from_candidate(NatEndpoint candidate);
-  std::optional<NatEndpoint> allocate_in_block(NatEndpoint first);
+  std::optional<NatEndpoint> allocate_from_candidate(NatEndpoint candidate, PortRange ports);
+  std::optional<NatEndpoint> allocate_in_block(NatEndpoint first, PortRange ports);
   // Returns false if `outside` is used or reserved, or if the table is full.
   bool take_port(NatEndpoint outside);
   // A keyed hash of `nonce`, whose size is a multiple of 8, scaled to [0, bound).
   uint32_t draw_below(uint32_t bound, Bytes nonce) const;
 
+  const StateStore& store_;
   const NatSettings& settings_;
   // The key is the block's first endpoint.
   Table<NatEndpoint, Block> blocks_;

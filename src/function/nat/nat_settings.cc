@@ -248,6 +248,23 @@ Duration NatSettings::get_recovery_period(uint8_t protocol) const {
   return (protocol == kProtocolUdp ? udp_timeout : icmp_timeout) + port_hold;
 }
 
+std::optional<PortRange> NatSettings::get_allocatable_ports(uint32_t loss_count) const {
+  if (recovery_port_count == 0) {
+    return ports;
+  }
+  uint32_t first = ports.first;
+  uint32_t reserved_count = recovery_port_count;
+  for (uint32_t index = 0; index < loss_count; ++index) {
+    if (reserved_count == 0) {
+      return std::nullopt;
+    }
+    first = ports.last - reserved_count + 1;
+    reserved_count /= 8;
+  }
+  return PortRange{static_cast<uint16_t>(first),
+                   static_cast<uint16_t>(ports.last - reserved_count)};
+}
+
 ConnectionFilter::Settings NatSettings::make_filter_settings() const {
   // The filter refuses unsolicited packets. Validating the segments of a flow is a firewall's job.
   return {.has_midstream_pickup = true,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <bitset>
 #include <map>
 #include <memory>
@@ -81,6 +82,7 @@ class StaticMappings {
   std::bitset<65536> ports_;
 };
 
+inline constexpr std::array<uint8_t, 3> kNatProtocols = {kProtocolTcp, kProtocolUdp, kProtocolIcmp};
 inline constexpr uint32_t kDefaultLogRecordCount = 262144;
 
 // A parsed NatSpec.
@@ -94,6 +96,10 @@ struct NatSettings {
   bool is_exempt(NatEndpoint remote) const;
   // How long after a state loss an unknown mapping of `protocol` may exist or hold its port.
   Duration get_recovery_period(uint8_t protocol) const;
+  // The ports to allocate after `loss_count` state losses within each other's recovery periods. The
+  // ranges of different counts are disjoint: each loss takes seven eighths of the recovery ports
+  // that are left. Returns nothing once none are left.
+  std::optional<PortRange> get_allocatable_ports(uint32_t loss_count) const;
   // For the filter of IPv6 flows.
   ConnectionFilter::Settings make_filter_settings() const;
 

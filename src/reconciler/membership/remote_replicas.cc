@@ -120,60 +120,59 @@ const proto::NatSpec* find_nat(const proto::SliceSpec& spec, const std::string& 
   return nullptr;
 }
 
-bool adds_recovery_ports(const NatSettings& current, const NatSettings& updated) {
-  return updated.ports.last > current.ports.last ||
-         updated.ports.last - updated.recovery_port_count <
-             current.ports.last - current.recovery_port_count;
+// Returns nothing if `nat` has no recovery ports.
+std::optional<PortRange> get_recovery_ports(const NatSettings& nat, const proto::SliceSpec& spec) {
+  if (!spec.remote_replica() || nat.recovery_port_count == 0) {
+    return std::nullopt;
+  }
+  return PortRange{static_cast<uint16_t>(nat.ports.last - nat.recovery_port_count + 1),
+                   nat.ports.last};
 }
 
 // Refuses a `spec` under which NAT `function` could allocate the port of a mapping that a recovery
 // has lost, or that the remote replica lacks.
 absl::Status check_nat_update(const Step& step, const proto::VSwitchRecord& vswitch,
-                              const proto::FunctionSpec& function, const proto::SliceSpec& spec) {
+                              const proto::FunctionSpec& function, const proto::SliceSpec& spec,
+                              const proto::SliceSpec& previous_spec) {
   const proto::NatSpec* nat =
       find_nat(spec, step.store.get_config(vswitch).name(), function.name());
   NatSettings current;
   NatSettings updated;
   if (!function.has_nat() || nat == nullptr || parse_nat_settings(function.nat(), current) ||
-      parse_nat_settings(*nat, updated) || current.recovery_port_count == 0 ||
+      parse_nat_settings(*nat, updated) ||
       (nat->has_recovery_ports() && nat->recovery_ports() == 0)) {
     return absl::OkStatus();
   }
-  const auto make_error = [&](std::string_view duration, std::string_view change) {
-    return absl::FailedPreconditionError(fmt::format(
-        "the NAT of {} needs its recovery ports {}-{} {}, so {}; to risk the reuse of "
-        "lost mappings, first apply recovery_ports: 0",
-        step.store.get_full_name(vswitch), current.ports.last - current.recovery_port_count + 1,
-        current.ports.last, duration, change));
-  };
-  constexpr std::string_view kPortChange = "`ports` and `recovery_ports` cannot select others";
-  const bool selects_other_ports = spec.remote_replica() && (updated.recovery_port_count == 0 ||
-                                                             adds_recovery_ports(current, updated));
+  const std::optional<PortRange> ports = get_recovery_ports(current, previous_spec);
+  const bool changes_ports = get_recovery_ports(updated, spec) != ports;
+  const std::string subject =
+      fmt::format("the NAT of {} {}", step.store.get_full_name(vswitch),
+                  ports ? fmt::format("needs its recovery ports {}-{}", ports->first, ports->last)
+                        : "cannot get recovery ports");
   const double lost_at_s =
       std::max(vswitch.state_lost_at_s(), vswitch.acknowledged_state_lost_at_s());
-  for (const uint8_t protocol : {kProtocolTcp, kProtocolUdp, kProtocolIcmp}) {
+  for (const uint8_t protocol : kNatProtocols) {
     const Duration period = current.get_recovery_period(protocol);
     const double remaining_s = lost_at_s + period / 1.0s - step.unix_time_s;
-    if (lost_at_s == 0 || remaining_s <= 0) {
-      continue;
-    }
-    const std::string duration =
-        fmt::format("for {:.0f} s more after its loss of state", remaining_s);
-    if (!spec.remote_replica()) {
-      return make_error(duration, "`remote_replica` must stay");
-    }
-    if (selects_other_ports) {
-      return make_error(duration, kPortChange);
-    }
-    if (updated.get_recovery_period(protocol) < period) {
-      return make_error(duration, "`timeouts` cannot shorten that time");
+    if (ports && lost_at_s != 0 && remaining_s > 0 &&
+        (changes_ports || updated.get_recovery_period(protocol) < period)) {
+      return absl::FailedPreconditionError(fmt::format(
+          "{} for {:.0f} s more after its loss of state, so {}; to risk the reuse of lost "
+          "mappings, first apply recovery_ports: 0",
+          subject, remaining_s,
+          !spec.remote_replica() ? "`remote_replica` must stay"
+          : changes_ports        ? "`ports` and `recovery_ports` cannot select others"
+                                 : "`timeouts` cannot shorten that time"));
     }
   }
-  const Placement& placement = vswitch.placement();
-  if (selects_other_ports && !placement.remote_replicas().empty() &&
-      (!step.state.is_reachable(get_primary(placement.current())) ||
-       diagnose_remote_replica(step.state, vswitch))) {
-    return make_error("until its remote replica is up to date", kPortChange);
+  // No report proves that a copy will get this update. A new copy starts after its commit.
+  if (changes_ports && spec.remote_replica() &&
+      (previous_spec.remote_replica() || !vswitch.placement().remote_replicas().empty())) {
+    return absl::FailedPreconditionError(fmt::format(
+        "{} while it has a remote replica, whose copy could miss a change of `ports` or "
+        "`recovery_ports`; first apply the slice without `remote_replica`, which discards that "
+        "copy",
+        subject));
   }
   return absl::OkStatus();
 }
@@ -181,12 +180,12 @@ absl::Status check_nat_update(const Step& step, const proto::VSwitchRecord& vswi
 absl::Status check_nat_updates(const Step& step, const proto::SliceSpec& spec,
                                const proto::SliceRecord& previous) {
   absl::Status status;
-  if (previous.spec().remote_replica()) {
+  if (previous.spec().remote_replica() || spec.remote_replica()) {
     for (const EndpointId id : list_shard_ids(previous)) {
       // The store lacks the vswitches of a slice that is being adopted.
       if (const proto::VSwitchRecord* vswitch = step.store.find_vswitch(id)) {
         for (const proto::FunctionSpec& function : step.store.get_config(*vswitch).functions()) {
-          status.Update(check_nat_update(step, *vswitch, function, spec));
+          status.Update(check_nat_update(step, *vswitch, function, spec, previous.spec()));
         }
       }
     }

@@ -88,5 +88,43 @@ TEST(RemoteReplica, LeavesSiteThatPrimaryEnters) {
   scenario.expect_no_loss(300ms);
 }
 
+// Restarts every host in the primary's site after `outage`, and returns the number of state losses
+// that selects the ports of the recovered NAT.
+uint32_t recover_from_copy(Scenario& scenario, Duration outage) {
+  const double lost_at_s = scenario.get_vswitch_view().state_lost_at_s();
+  scenario.crash_processes(scenario.get_vswitch_view().remote_replica().site() == "site1"
+                               ? scenario.list_hosts({0, 1, 2, 3, 4, 5})
+                               : scenario.list_hosts({6, 7, 8}),
+                           outage);
+  EXPECT_TRUE(scenario.run_until(
+      [&] {
+        const proto::VSwitchView& view = scenario.get_vswitch_view();
+        return view.state_lost_at_s() != lost_at_s && view.health() == proto::HEALTH_PROTECTED;
+      },
+      outage + 30s));
+  const Replica& primary = get_replica(scenario, scenario.get_vswitch_view().primary());
+  return primary.get_log().get_state().get_store().get_state_loss_count();
+}
+
+TEST(RemoteReplica, StateLossesAccumulateWhileCopyIsInRecoveryPeriod) {
+  ScenarioOptions options = create_options();
+  options.edit_spec = [](proto::SliceSpec& spec) {
+    spec.set_remote_replica(true);
+    proto::VSwitchSpec& vswitch = *spec.mutable_vswitches(0);
+    vswitch.mutable_functions()->DeleteSubrange(1, vswitch.functions_size() - 1);
+    add_function(vswitch, R"(name: "nat" nat {
+        pool: "203.0.113.0/30" timeouts {
+          tcp_opening_s: 70 tcp_established_s: 70 tcp_closing_s: 70 udp_s: 70 port_hold_s: 10 } })");
+  };
+  Scenario scenario(options);
+  EXPECT_EQ(recover_from_copy(scenario, 1s), 1);
+  scenario.run_for(55s);
+  // The period ends during this outage, but the lost primary was still within it.
+  EXPECT_EQ(recover_from_copy(scenario, 30s), 2);
+  EXPECT_EQ(recover_from_copy(scenario, 1s), 3);
+  scenario.run_for(85s);
+  EXPECT_EQ(recover_from_copy(scenario, 1s), 1);
+}
+
 }  // namespace
 }  // namespace zinnia::simulation
