@@ -36,4 +36,4 @@ The controller checks only that a gateway has a BGP session if another has. A ro
 | In 100 drains, one TCP retransmission overtook earlier segments. The numbered flows were intact. | The machine was overloaded, and the sender's timeout expired. Linux then changes the outer source port: four retransmissions of a SYN used four ports, and one with `net.core.txrehash=0`. The run's outer ports were not captured. | No lane can order two source ports that arrive at different gateways. The manual says so, and the tests' hosts set that option. |
 
 With both changes, `ZINNIA_DRAIN_COUNT=100` passed in its one run: 100 drains, restarts and additions, with 344,319 captured packets and 128 numbered flows, and none lost, duplicated or reordered.
-The pause tests stop the gateway only inside a system call, so they do not cover the remaining window (GW-181).
+[GW-181](bugs/GW-181-late-send-after-pause.md) closed the remaining window.

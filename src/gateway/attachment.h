@@ -162,7 +162,7 @@ class Attachment {
   void update_routing();
   void block_egress(Time now);
   // These return false if the host took nothing. `index` is that of a link.
-  bool write_records(Bytes records, Time now);
+  bool write_records(Bytes records, std::optional<size_t> link_index, Time now);
   bool write_pending_output(Time now);
   bool write_batch(size_t index, const RecordBatch& batch, Time now);
   // Returns false if the link has nothing that may be written now.

@@ -87,9 +87,12 @@ void Attachment::block_egress(Time now) {
   egress_retry_time_ = get_port_state().backlog_size != 0 ? now + kEgressRetryInterval : kNever;
 }
 
-bool Attachment::write_records(Bytes records, Time now) {
+bool Attachment::write_records(Bytes records, std::optional<size_t> link_index, Time now) {
   if (records.empty()) {
     return true;
+  }
+  if (vxlan_lane_ != nullptr && is_open_) {
+    vxlan_lane_->prepare_write(link_index, now);
   }
   const EgressResult result = is_open_ ? host_.write_egress(id_, records) : EgressResult::kDown;
   if (result == EgressResult::kBlocked) {
@@ -140,7 +143,7 @@ bool Attachment::must_wait_for_neighbors(Time now) {
 bool Attachment::write_pending_output(Time now) {
   if (interface_.has_value()) {
     if ((vxlan_lane_ != nullptr && !vxlan_lane_->may_write_output(now)) ||
-        !write_records(interface_->get_output(), now)) {
+        !write_records(interface_->get_output(), std::nullopt, now)) {
       return false;
     }
     interface_->get_output() = {};
@@ -182,20 +185,24 @@ bool Attachment::write_batch(size_t index, const RecordBatch& batch, Time now) {
   } else if (interface_.has_value()) {
     // Routing has effects, so the batch is consumed even if the host blocks.
     const Bytes records = interface_->route_egress(batch.bytes, now);
-    if (!write_records(records, now)) {
+    if (!write_records(records, index, now)) {
       append_bytes(interface_->get_output(), records);
     }
     for (const ByteVector& error : interface_->take_errors()) {
       offer_ingress(error, now);
     }
   } else {
-    return write_records(batch.bytes, now);
+    return write_records(batch.bytes, index, now);
   }
   return true;
 }
 
 // The links take turns, one batch each, so none waits for another's backlog.
 bool Attachment::write_egress(Time now) {
+  // A movable attachment has its lease now, and a takeover follows that by kMaxGatewayStall.
+  if (role_ != nullptr && spec_.has_vxlan() && is_open_) {
+    host_.set_egress_deadline(id_, now + kMaxGatewayStall - kMaxUnderlaySkew);
+  }
   RecordBatch& batch = slice_.local.batch;
   size_t byte_count = 0;
   size_t frame_budget = has_kernel_port_ ? kKernelFramesPerTurn : SIZE_MAX;

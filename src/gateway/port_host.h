@@ -111,12 +111,15 @@ class PortHost {
   virtual void set_anycast_route(EndpointId /*id*/, bool /*is_announced*/) {}
   // Whether Node::handle_ingress() has got every datagram that reached the machine before `time`.
   virtual bool has_read_ingress(EndpointId /*id*/, Time /*time*/) { return true; }
-  // The lane holds every shard's lease. Its port drops an accepted frame that it has not sent
-  // within kMaxGatewayStall of the write or of this call, because an eviction may then have
-  // happened.
-  virtual void renew_egress_lease(EndpointId /*id*/) {}
+  // Counts the accepted frames that the port still holds as dropped.
+  virtual void drop_unsent_egress(EndpointId /*id*/) {}
   // Whether every written frame has left the machine.
   virtual bool is_egress_flushed(EndpointId /*id*/) { return true; }
+
+  // For the open port of a VXLAN lane or a floating address. From `deadline` on, another gateway
+  // may send later frames, so the port holds its frames until a later call, even if the process
+  // pauses.
+  virtual void set_egress_deadline(EndpointId /*id*/, Time /*deadline*/) {}
 
   // What an open port has learned about the tenant's hosts, for a move or a restart in place.
   virtual void save_learned_state(EndpointId /*id*/, proto::SavedAttachment& /*saved*/) const {}

@@ -111,6 +111,34 @@ bool VxlanLane::may_write_output(Time now) const {
          std::ranges::none_of(link_states_, &LinkState::blocks_output);
 }
 
+void VxlanLane::find_port_frames() {
+  const bool has_frames = !port_.host.get_port_state(port_.attachment_id).is_settled;
+  // After a restart in place or the reset of a link, the frames may be any link's.
+  const bool is_origin_known = std::ranges::any_of(link_states_, &LinkState::has_port_frames);
+  for (LinkState& link : link_states_) {
+    link.has_port_frames = has_frames && (link.has_port_frames || !is_origin_known);
+  }
+}
+
+void VxlanLane::update_egress_deadline() {
+  Time deadline = kNever;
+  for (const LinkState& link : link_states_) {
+    deadline = link.has_port_frames ? std::min(deadline, link.lease_expiry) : deadline;
+  }
+  if (deadline != kNever) {
+    port_.host.set_egress_deadline(port_.attachment_id, deadline);
+  }
+}
+
+void VxlanLane::prepare_write(std::optional<size_t> index, Time now) {
+  find_port_frames();
+  for (size_t other = 0; other < link_states_.size(); ++other) {
+    LinkState& link = link_states_[other];
+    link.has_port_frames |= index.has_value() ? other == index : now < link.lease_expiry;
+  }
+  update_egress_deadline();
+}
+
 bool VxlanLane::may_read_link(size_t index, Time now) const {
   return is_serving() && !is_egress_stopped_ && now < link_states_[index].lease_expiry &&
          shards_[index].is_marker_released() &&
@@ -180,8 +208,9 @@ bool VxlanLane::accept_assignment(size_t index, const Assignment& assignment, Ti
   link.poll_end = assignment.poll_time_ns() != 0 ? now + kSuccessorTimeout : link.poll_end;
   if (assignment.session() == session_ && assignment.lease().duration_us() != 0) {
     link.lease_expiry = std::max(link.lease_expiry, compute_lease_expiry(assignment.lease(), now));
-    if (is_serving() && std::cmp_equal(std::popcount(get_lease_mask(now)), link_states_.size())) {
-      port_.host.renew_egress_lease(port_.attachment_id);
+    if (is_serving() && port_.is_open) {
+      find_port_frames();
+      update_egress_deadline();
     }
   }
   if (assignment.map_version() >= std::max(shards_[index].map_version, link.map_version + 1)) {
@@ -295,6 +324,9 @@ void VxlanLane::close_session(Status::State state) {
   peers_.start_epoch(0, peers_.get_epoch());
   claims_.reset();
   tenant_state_.drop_frames();
+  if (port_.is_open) {
+    port_.host.drop_unsent_egress(port_.attachment_id);
+  }
   arrival_end_ = kNever;
 }
 

@@ -43,6 +43,9 @@ class VxlanLane final : public Lane {
   void enforce_leases(Time now);
   // Whether the routed interface's output may be written.
   bool may_write_output(Time now) const;
+  // Precedes each write to the open port. `index` is the frames' link, or empty for the routed
+  // interface's output.
+  void prepare_write(std::optional<size_t> index, Time now);
   void handle_message(const proto::GatewayMessage& message, Time now);
 
   void set_group(const proto::EndpointGroup& group) override;
@@ -63,6 +66,8 @@ class VxlanLane final : public Lane {
     bool has_parked_frames = false;
     // The lease has ended while the routed interface's output may have had frames of the link.
     bool blocks_output = false;
+    // The port may hold frames of the link.
+    bool has_port_frames = false;
     // Of the map in `peers_`.
     uint32_t map_version = 0;
     MarkerStage marker_stage = MarkerStage::kConfirmed;
@@ -93,6 +98,9 @@ class VxlanLane final : public Lane {
   void open_claims(uint32_t epoch, Time now);
   void close_session(Status::State state);
   bool is_egress_flushed() const;
+  // Updates `has_port_frames`.
+  void find_port_frames();
+  void update_egress_deadline();
   // These return the next deadline.
   Time advance_state(bool has_held_ingress, Time now);
   Time advance_start(Time now);

@@ -78,7 +78,6 @@ PacketLoop::PacketLoop(const SwitchOptions& options, const NodeOptions& node_opt
     attachment_context_.emplace(poller_, tasks_);
     attachment_context_->vxlan_dscp = options.vxlan_dscp;
     attachment_context_->get_feature_level = [this] { return node_.get_feature_level(); };
-    attachment_context_->get_node_time = [this] { return now_; };
   }
 }
 
@@ -464,11 +463,11 @@ bool PacketLoop::has_read_ingress(EndpointId id, Time time) {
   return attachments_.at(id)->has_read_ingress(time);
 }
 
-void PacketLoop::renew_egress_lease(EndpointId id) {
-  if (const auto entry = attachments_.find(id); entry != attachments_.end()) {
-    entry->second->renew_egress_lease();
-  }
+void PacketLoop::set_egress_deadline(EndpointId id, Time deadline) {
+  attachments_.at(id)->set_egress_deadline(deadline);
 }
+
+void PacketLoop::drop_unsent_egress(EndpointId id) { attachments_.at(id)->drop_unsent_egress(); }
 
 bool PacketLoop::is_egress_flushed(EndpointId id) {
   return attachments_.at(id)->is_egress_flushed();

@@ -91,7 +91,8 @@ class PacketLoop final : private Host {
   void set_port_mode(EndpointId id, PortMode mode, const View& view) override;
   void set_anycast_route(EndpointId id, bool is_announced) override;
   bool has_read_ingress(EndpointId id, Time time) override;
-  void renew_egress_lease(EndpointId id) override;
+  void set_egress_deadline(EndpointId id, Time deadline) override;
+  void drop_unsent_egress(EndpointId id) override;
   bool is_egress_flushed(EndpointId id) override;
   PortState get_port_state(EndpointId id) const override;
   void probe_tenant_path(EndpointId id, Time min_proof_time) override;

@@ -164,10 +164,16 @@ TunnelSocket::TunnelSocket(FileDescriptor socket, Address address, Buffer receiv
 
 int TunnelSocket::send_datagrams(Address destination, Bytes datagrams, size_t datagram_size,
                                  uint8_t traffic_class) {
-  sockaddr_in remote = convert_address(destination);
+  return send_datagrams(convert_address(destination), datagrams, datagram_size, traffic_class);
+}
+
+int TunnelSocket::send_datagrams(const sockaddr_in& destination, Bytes datagrams,
+                                 size_t datagram_size, uint8_t traffic_class) {
   iovec data{const_cast<uint8_t*>(datagrams.data()), datagrams.size()};
-  msghdr message{
-      .msg_name = &remote, .msg_namelen = sizeof(remote), .msg_iov = &data, .msg_iovlen = 1};
+  msghdr message{.msg_name = const_cast<sockaddr_in*>(&destination),
+                 .msg_namelen = sizeof(destination),
+                 .msg_iov = &data,
+                 .msg_iovlen = 1};
   std::array<ControlBuffer<int>, 2> control{};
   message.msg_control = &control;
   if (datagrams.size() > datagram_size) {

@@ -53,6 +53,9 @@ class TunnelSocket {
   // Returns zero or the errno. Thread-safe. A `traffic_class` of zero selects the socket's.
   int send_datagrams(Address destination, Bytes datagrams, size_t datagram_size,
                      uint8_t traffic_class = 0);
+  // The kernel reads `destination` itself, as SendFence requires.
+  int send_datagrams(const sockaddr_in& destination, Bytes datagrams, size_t datagram_size,
+                     uint8_t traffic_class = 0);
 
   // The same, but sends them one by one if the route refuses GSO, and counts a failure.
   void send_or_drop_datagrams(Address destination, Bytes datagrams, size_t datagram_size);

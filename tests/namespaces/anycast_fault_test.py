@@ -1,12 +1,11 @@
 """The fault of one gateway of a group disturbs only the flows that pass through it."""
 
-import os
-import pathlib
 import re
 import signal
 
 import anycast_test_base
 import namespace_lab as lab
+import thread_tracing
 from namespace_test_base import run_tests
 from numbered_flows import FIRST_PORT, FLOW_COUNT
 
@@ -32,18 +31,6 @@ class AnycastFaultTest(anycast_test_base.AnycastTest):
         return {int(port) - FIRST_PORT
                 for port in re.findall(r"\.(\d+) > [\d.]+\.9000:", log_path.read_text())}
 
-    def pause_gateway(self):
-        """Resumes gw1 and returns False if it may be between a clock check and a send (GW-181)."""
-        process = self.processes["gw1"]
-        process.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, process.pid, os.WSTOPPED)
-        # A thread that stopped outside a system call has the number -1.
-        if any(path.read_text().startswith("-1 ")
-               for path in pathlib.Path(f"/proc/{process.pid}/task").glob("*/syscall")):
-            process.send_signal(signal.SIGCONT)
-            return False
-        return True
-
     def check_fault(self, start_fault, end_fault):
         exposed_flows = [self.capture_flows("gw1", flows) for flows in self.flows]
         start_fault()
@@ -63,8 +50,13 @@ class AnycastFaultTest(anycast_test_base.AnycastTest):
         self.check_fault(self.processes["gw1"].kill, lambda: self.restart_daemon("gw1"))
 
     def test_a_paused_gateway(self):
-        self.check_fault(lambda: lab.wait_until(self.pause_gateway, "pause"),
+        self.check_fault(lambda: self.processes["gw1"].send_signal(signal.SIGSTOP),
                          lambda: self.processes["gw1"].send_signal(signal.SIGCONT))
+
+    def test_a_gateway_that_pauses_at_the_entry_of_a_send(self):
+        task = thread_tracing.find_packet_thread(self.processes["gw1"].pid)
+        self.check_fault(lambda: thread_tracing.stop_before_vxlan_send(task),
+                         lambda: thread_tracing.resume_thread(task))
 
     def test_a_gateway_that_pauses_with_unsent_frames(self):
         gateway = self.gateways["gw1"]
@@ -73,7 +65,7 @@ class AnycastFaultTest(anycast_test_base.AnycastTest):
             gateway.run_command("tc qdisc add dev underlay root tbf rate 50kbit burst 2k limit 2k")
             lab.wait_until(lambda: "dropped 0," not in gateway.run_command(
                 "tc -s qdisc show dev underlay"), "refusal by the qdisc")
-            lab.wait_until(self.pause_gateway, "pause")
+            self.processes["gw1"].send_signal(signal.SIGSTOP)
             gateway.run_command("tc qdisc del dev underlay root")
 
         self.check_fault(pause_with_backlog,

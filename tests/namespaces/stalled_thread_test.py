@@ -1,37 +1,26 @@
-"""Floating addresses of a gateway whose worker threads are not scheduled."""
+"""Floating addresses of a gateway whose threads are not scheduled."""
 
 import contextlib
-import ctypes
-import os
 import pathlib
 
 import namespace_lab as lab
 import tenant_path_test
+import thread_tracing
 from namespace_test_base import run_tests
+from tenant_traffic import TenantTraffic
 
-LIBC = ctypes.CDLL(None, use_errno=True)
-PTRACE_DETACH, PTRACE_SYSCALL, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 24, 0x4206, 0x4207
-WAIT_FOR_THREADS = 0x40000000
 CONDITION_WAIT_FUTEX_OPERATION = "0x189"
 # AF_NETLINK, and SOCK_RAW with SOCK_CLOEXEC.
 NETLINK_SOCKET_ARGUMENTS = ["0x10", "0x80003"]
 FLOATING_ADDRESS = "172.16.0.100"
 
 
-def call_ptrace(request, thread_id):
-    if LIBC.ptrace(request, thread_id, None, None) != 0:
-        raise OSError(ctypes.get_errno(), f"ptrace request {request} for thread {thread_id}")
-
-
 def stop_thread_if_idle(task_directory):
-    thread_id = int(task_directory.name)
-    call_ptrace(PTRACE_SEIZE, thread_id)
-    call_ptrace(PTRACE_INTERRUPT, thread_id)
-    os.waitpid(thread_id, WAIT_FOR_THREADS)
+    thread_tracing.stop_thread(task_directory)
     # An idle worker waits for a condition variable, and holds no mutex.
     if (task_directory / "syscall").read_text().split()[2] == CONDITION_WAIT_FUTEX_OPERATION:
         return True
-    call_ptrace(PTRACE_DETACH, thread_id)
+    thread_tracing.resume_thread(task_directory)
     return False
 
 
@@ -55,7 +44,7 @@ class StalledThreadTest(tenant_path_test.TenantPathBase):
         try:
             yield task
         finally:
-            call_ptrace(PTRACE_DETACH, int(task.name))
+            thread_tracing.resume_thread(task)
 
     def test_a_move_completes_without_the_address_threads(self):
         with self.stop_thread("gw1", "address"), self.stop_thread("gw2", "address"):
@@ -72,10 +61,31 @@ class StalledThreadTest(tenant_path_test.TenantPathBase):
 
     def test_known_bug_gw_37_the_address_expires_while_a_thread_stalls_inside_a_renewal(self):
         with self.stop_thread("gw1", "probe"), self.stop_thread("gw1", "address") as task:
-            while (task / "syscall").read_text().split()[1:3] != NETLINK_SOCKET_ARGUMENTS:
-                call_ptrace(PTRACE_SYSCALL, int(task.name))
-                os.waitpid(int(task.name), WAIT_FOR_THREADS)
+            while thread_tracing.run_to_system_call(task)[1:3] != NETLINK_SOCKET_ARGUMENTS:
+                pass
             lab.wait_until(lambda: not self.has_address("gw1", FLOATING_ADDRESS), "GW-37")
+
+
+class StalledSendTest(tenant_path_test.TenantPathBase):
+    def test_a_gateway_that_pauses_at_the_entry_of_a_send_sends_nothing_after_the_takeover(self):
+        self.create_slice({**self.floating_port, "gateway": "gw2"}, function={"meter": {}},
+                          standbys=["gw1"])
+        traffic = TenantTraffic(self, FLOATING_ADDRESS)
+        received = traffic.received["egress"]
+
+        def wait_for_frames(frame_count):
+            expected_count = len(received) + frame_count
+            lab.wait_until(lambda: len(received) >= expected_count, "egress frames")
+
+        with traffic.send_frames("egress"):
+            wait_for_frames(100)
+            task = thread_tracing.find_packet_thread(self.processes["gw2"].pid)
+            thread_tracing.stop_before_vxlan_send(task)
+            wait_for_frames(10)
+            thread_tracing.resume_thread(task)
+            self.wait_for_standbys(["gw2"])
+            wait_for_frames(10)
+        self.assertEqual(received, sorted(set(received)))
 
 
 if __name__ == "__main__":

@@ -24,7 +24,11 @@ class VxlanAttachmentTest : public testing::Test {
     spec.set_vni(1);
     spec.set_remote(format_address(remote_.get_address()));
     spec.set_listen(format_address(listen_address_));
-    auto attachment = create_vxlan_attachment(spec, context_, {}, nullptr);
+    auto attachment =
+        create_vxlan_attachment(spec, context_,
+                                {.on_drop = [this](proto::DropReason) { ++drop_count_; },
+                                 .on_egress_resumed = [this] { is_resumed_ = true; }},
+                                nullptr);
     ASSERT_TRUE(attachment.ok()) << attachment.status();
     attachment_ = *std::move(attachment);
   }
@@ -32,10 +36,14 @@ class VxlanAttachmentTest : public testing::Test {
   // Returns the frames that arrive, by their outer source port.
   std::map<uint16_t, Frames> send_frames(const Frames& frames) {
     EXPECT_EQ(attachment_->write_egress(join_records(frames)), EgressResult::kAccepted);
+    return receive_frames(frames.size());
+  }
+
+  std::map<uint16_t, Frames> receive_frames(size_t expected_count) {
     std::map<uint16_t, Frames> received;
     size_t frame_count = 0;
     for (const Time deadline = read_clock() + kTestTimeout;
-         frame_count < frames.size() && read_clock() < deadline;) {
+         frame_count < expected_count && read_clock() < deadline;) {
       wait_until_readable(remote_.get_descriptor(), kTestTimeout);
       remote_.receive_aggregates([&](Address source, MutableBytes aggregate, size_t size) {
         for (; !aggregate.empty(); ++frame_count) {
@@ -44,7 +52,7 @@ class VxlanAttachmentTest : public testing::Test {
         }
       });
     }
-    EXPECT_EQ(frame_count, frames.size());
+    EXPECT_EQ(frame_count, expected_count);
     return received;
   }
 
@@ -63,7 +71,24 @@ class VxlanAttachmentTest : public testing::Test {
     ASSERT_EQ(connect_remote(), 0);
   }
 
- private:
+  void write_after_deadline(const ByteVector& frame) {
+    ASSERT_TRUE(context_.send_fence.open_context().ok());
+    attachment_->set_egress_deadline(read_clock());
+    EXPECT_EQ(attachment_->write_egress(join_records({frame})), EgressResult::kAccepted);
+    EXPECT_FALSE(wait_until_readable(remote_.get_descriptor(), 20ms));
+    EXPECT_EQ(attachment_->write_egress(join_records({frame})), EgressResult::kBlocked);
+  }
+
+  void wait_for_resumption() {
+    for (const Time deadline = read_clock() + kTestTimeout; !is_resumed_;) {
+      ASSERT_LT(read_clock(), deadline);
+      poller_.wait_for_events(1ms);
+      poller_.dispatch_events();
+    }
+  }
+
+  size_t drop_count_ = 0;
+  bool is_resumed_ = false;
   Poller poller_;
   TaskQueue tasks_{poller_};
   AttachmentContext context_{poller_, tasks_};
@@ -94,6 +119,24 @@ TEST_F(VxlanAttachmentTest, ConnectionsUseAllSourcePortsAndEachStaysInOrderOnOne
     EXPECT_THAT(expected, SizeIs(kVxlanSourcePortCount));
     EXPECT_EQ(send_frames(frames), expected);
   }
+}
+
+TEST_F(VxlanAttachmentTest, AFrameThatMissesTheDeadlineWaitsForALaterOne) {
+  write_after_deadline(build_frame({}));
+  attachment_->set_egress_deadline(read_clock() + 1h);
+  wait_for_resumption();
+  EXPECT_THAT(receive_frames(1), SizeIs(1));
+  EXPECT_EQ(drop_count_, 0);
+}
+
+TEST_F(VxlanAttachmentTest, DroppingAHeldFrameUnblocksThePort) {
+  write_after_deadline(build_frame({}));
+  attachment_->drop_unsent_egress();
+  wait_for_resumption();
+  EXPECT_EQ(drop_count_, 1);
+  attachment_->set_egress_deadline(read_clock() + 1h);
+  const Frames frames = {build_frame({.payload_size = 7})};
+  EXPECT_THAT(send_frames(frames), testing::ElementsAre(testing::Pair(testing::_, frames)));
 }
 
 TEST_F(VxlanAttachmentTest, AnIcmpErrorCostsNoLaterFrame) {

@@ -17,6 +17,7 @@
 #include "switch/port/arrival_filter.h"
 #include "switch/port/gso_monitor.h"
 #include "switch/port/qdisc_drop_counter.h"
+#include "switch/port/send_fence.h"
 #include "switch/restart_channel.h"
 #include "switch/task_queue.h"
 #include "switch/tunnel_socket.h"
@@ -63,7 +64,8 @@ class AttachmentPort {
   // See the methods of PortHost with these names.
   virtual void set_anycast_route(bool /*is_announced*/) {}
   virtual bool has_read_ingress(Time /*time*/) { return true; }
-  virtual void renew_egress_lease() {}
+  virtual void set_egress_deadline(Time /*deadline*/) {}
+  virtual void drop_unsent_egress() {}
   virtual bool is_egress_flushed() const { return true; }
   virtual PortState get_state() const { return {}; }
 };
@@ -138,8 +140,6 @@ class AttachmentContext {
   // See SwitchOptions.
   std::optional<uint8_t> vxlan_dscp;
   std::function<FeatureLevel()> get_feature_level = [] { return kMaxFeatureLevel; };
-  // The time with which the node checks its leases. It lags after a pause.
-  std::function<Time()> get_node_time = [] { return read_clock(); };
   // Scratch space, valid within one handler or one write.
   ByteVector buffer = ByteVector(kAttachmentBufferSize);
   ByteVector records;
@@ -154,6 +154,8 @@ class AttachmentContext {
   std::map<std::string_view, uint64_t> drop_counts;
   QdiscDropCounter qdisc_drops;
   GsoMonitor gso_monitor;
+  // Open once a port has a floating or an anycast address.
+  SendFence send_fence;
 
  private:
   void run_address_tasks();

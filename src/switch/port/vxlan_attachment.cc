@@ -8,7 +8,6 @@
 
 #include "attachment/records.h"
 #include "attachment/vxlan.h"
-#include "base/gateway_timeouts.h"
 #include "spec/attachment_spec.h"
 #include "switch/port/anycast_address.h"
 #include "switch/port/floating_address.h"
@@ -23,6 +22,11 @@ constexpr size_t kReceiveBatchSize = 16;
 constexpr size_t kMaxAggregatesPerDispatch = 128;
 
 class VxlanAttachment;
+
+// Whether another gateway can replace this one as the sender of the port's frames.
+bool needs_send_fence(const VxlanConfig& config) {
+  return config.is_anycast || !config.floating_interface.empty();
+}
 
 }  // namespace
 
@@ -113,8 +117,8 @@ class VxlanAttachment final : public AttachmentPort {
                                 inherited != nullptr ? &inherited->saved : nullptr);
     }
     if (inherited != nullptr) {
-      if (config.is_anycast) {
-        VxlanAttachment::renew_egress_lease();
+      if (needs_send_fence(config)) {
+        sender_.set_send_deadline(Time::min());
       }
       sender_.defer_records(view_string(inherited->saved.output()));
     }
@@ -175,10 +179,8 @@ class VxlanAttachment final : public AttachmentPort {
     }
     return time <= ingress_read_time_;
   }
-  void renew_egress_lease() override {
-    const Time now = context_.get_node_time();
-    sender_.set_send_deadline(now + kMaxGatewayStall, now);
-  }
+  void set_egress_deadline(Time deadline) override { sender_.set_send_deadline(deadline); }
+  void drop_unsent_egress() override { sender_.drop_unsent_records(); }
   bool is_egress_flushed() const override {
     return sender_.get_unsent_records().empty() && sender_.read_queue_size() == 0;
   }
@@ -212,10 +214,6 @@ class VxlanAttachment final : public AttachmentPort {
   EgressResult write_egress(Bytes records) override {
     if (!sender_.accepts_records() || (floating_address_ && !floating_address_->is_local())) {
       return EgressResult::kBlocked;
-    }
-    // The write proves one shard's lease, and unsent records may be another's.
-    if (config_.is_anycast && sender_.get_unsent_records().empty()) {
-      renew_egress_lease();
     }
     sender_.send_records(records);
     if (floating_address_ && sender_.is_filtered()) {
@@ -511,6 +509,11 @@ absl::StatusOr<std::unique_ptr<AttachmentPort>> create_vxlan_attachment(
     return config.status();
   }
   config->is_anycast = is_anycast;
+  if (absl::Status status =
+          needs_send_fence(*config) ? context.send_fence.open_context() : absl::OkStatus();
+      !status.ok()) {
+    return status;
+  }
   auto socket = acquire_socket(*config, context, inherited);
   if (!socket.ok()) {
     return socket.status();

@@ -71,11 +71,19 @@ void VxlanSender::drop_unsent_records() {
   for (; !unsent_records_.empty(); take_record(unsent_records_)) {
     handlers_.on_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
   }
+  release_held_records();
 }
 
-void VxlanSender::set_send_deadline(Time deadline, Time now) {
-  if (now >= std::exchange(send_deadline_, deadline)) {
-    drop_unsent_records();
+void VxlanSender::set_send_deadline(Time deadline) {
+  if (deadline > std::exchange(send_deadline_, deadline)) {
+    release_held_records();
+  }
+}
+
+void VxlanSender::release_held_records() {
+  if (std::exchange(is_held_, false)) {
+    poll_count_ = 0;
+    start_timer();
   }
 }
 
@@ -153,12 +161,15 @@ int VxlanSender::send_datagrams(std::span<const Bytes> frames, OuterFields field
     codec_.append_datagram(frame, datagrams);
   }
   TunnelSocket& socket = sockets_[fields.get_source_port_index()];
-  // This is the last step before the system call, so that a pause rarely falls between them.
-  if (send_deadline_ != kNever && read_clock() >= send_deadline_) {
-    return ETIME;
-  }
-  const int error = socket.send_datagrams(
-      remote_, datagrams, kVxlanHeaderSize + frames.front().size(), fields.traffic_class);
+  const auto send_to = [&](const sockaddr_in& destination) {
+    return socket.send_datagrams(destination, datagrams, kVxlanHeaderSize + frames.front().size(),
+                                 fields.traffic_class);
+  };
+  const sockaddr_in remote = convert_address(remote_);
+  const int error = send_deadline_ == kNever
+                        ? send_to(remote)
+                        : context_.send_fence.run_send(remote, send_deadline_, send_to);
+  is_held_ = error == ETIME;
   const bool has_passed =
       probes_[fields.get_source_port_index()].read_timestamps(socket.get_descriptor());
   is_filtered_ = error == EPERM;
@@ -208,7 +219,7 @@ bool VxlanSender::send_frame(Bytes frame, OuterFields fields, bool may_wait) {
     if (error == 0) {
       return true;
     }
-    if (may_wait && (error == EAGAIN || error == ENOBUFS)) {
+    if (is_held_ || (may_wait && (error == EAGAIN || error == ENOBUFS))) {
       return false;
     }
   }
@@ -218,6 +229,9 @@ bool VxlanSender::send_frame(Bytes frame, OuterFields fields, bool may_wait) {
 }
 
 void VxlanSender::start_timer() {
+  if (is_held_) {
+    return;
+  }
   if (poll_count_ == 0) {
     wait_start_time_ = progress_time_ = read_clock();
     queue_size_ = read_queue_size();

@@ -28,9 +28,8 @@ class VxlanSender {
   void defer_records(Bytes records);
   Bytes get_unsent_records() const { return unsent_records_; }
   void drop_unsent_records();
-  // From `deadline` on, frames are dropped instead of sent. Unsent records whose deadline had
-  // passed at `now` do not get the new one.
-  void set_send_deadline(Time deadline, Time now);
+  // See PortHost::set_egress_deadline(). The context's SendFence must be open.
+  void set_send_deadline(Time deadline);
   // The machine's packet filter has dropped the last datagram.
   bool is_filtered() const { return is_filtered_; }
   // Of the frames sent so far.
@@ -59,6 +58,7 @@ class VxlanSender {
   // After the kernel has sent or dropped the datagrams in its neighbor queue.
   void finish_resolution(Time now);
   void start_timer();
+  void release_held_records();
   void resume_output();
   // After the kernel's queues have drained.
   void adapt_window(Time now);
@@ -93,6 +93,8 @@ class VxlanSender {
   // After a wait without progress, the link does not wait before this time.
   Time next_wait_time_ = Time::min();
   Time send_deadline_ = kNever;
+  // The unsent records wait for a later `send_deadline_`.
+  bool is_held_ = false;
   size_t max_frame_size_ = 0;
   bool is_filtered_ = false;
 };
