@@ -9,7 +9,10 @@ although its backup had all state.
 
 **Fix.** Every replica reports the transfer's committed stage. An end that lacks a majority is represented by its remaining replica.
 
-**Cost.** That replica may not know that its primary committed the cut-over just before it failed. If a lost write had then told a sender, and no
-switch of a shard, that sender returns to the source until the recovery ends. No test reaches that case, in which packets could be reordered.
+**A window in the first fix.** The remaining replica may not know that the cut-over has committed. If a lost write had told a sender, and no switch of a shard,
+the adoption sent that sender back to the source, which can reorder packets. We first suspected `backups: 1`, but there the backup applies each record before it commits.
+The window was in a set of three that has lost two members. The adoption now aborts a transfer only if, at each end, the members that report intersect every majority.
 
-**Test.** `ReshardingTest.RestoreRecoversAnEndOfATransferThatHasLostItsMajority`.
+**Cost.** In that case the slice waits for `zinnia recover --accept-state-loss`, unless a replica reports the cut-over. Two lost members of a shard mean a loss of state anyway, and that command can still turn a sender back.
+
+**Tests.** `ReshardingTest.RestoreRecoversAnEndOfATransferThatHasLostItsMajority` and `RestoreDoesNotAbortATransferOnTheReportOfOneReplicaOfThree`. Each failed before its change.

@@ -308,6 +308,33 @@ TEST_F(ReshardingTest, RestoreRecoversAnEndOfATransferThatHasLostItsMajority) {
   EXPECT_EQ(read_shard(0).state_lost_at_s(), 0);
 }
 
+// The two others may have committed the cut-over, and a lost write may have redirected a sender.
+TEST_F(ReshardingTest, RestoreDoesNotAbortATransferOnTheReportOfOneReplicaOfThree) {
+  create_slice(make_elastic_spec());
+  run_resharding("split", 2);
+  const FakeStore backup = store;
+  set_switch_flags(&FakeSwitch::cuts_over, false);
+  start_resharding("merge", 1);
+  ASSERT_TRUE(wait_for_transfer_phase(BucketTransfer::PHASE_ARMED));
+  run_for(100ms);
+  const proto::VSwitchView source = read_shard(1);
+  const uint64_t vswitch_id = read_slice().vswitches(0).id();
+  const uint64_t armed_version = read_map().version();
+  set_replicas_running(false);
+  start_switch(source.primary());
+  start_switch(source.backups(0));
+  restore_store(backup);
+  run_for(30s);
+  EXPECT_LE(switches["gw1"].forwarding.at(vswitch_id).group().version(), armed_version);
+  EXPECT_THAT(read_shard(1).detail(), HasSubstr("zinnia recover acme --accept-state-loss"));
+  proto::RecoverRequest request;
+  request.set_slice("acme");
+  request.set_accept_state_loss(true);
+  ASSERT_EQ(send_request(request).status, absl::OkStatus());
+  ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_TRUE(run_until([&] { return !read_map().has_transfer(); }));
+}
+
 TEST_F(ReshardingTest, RestoreWaitsForAShardThatOnlySilentSwitchesHold) {
   start_switch("s6");
   run_for(1s);

@@ -134,16 +134,40 @@ class MapAdoption {
     });
   }
 
+  bool is_cut_over_reported() const {
+    const BucketTransfer& transfer = map_.transfer();
+    const auto has_cut_over = [&](const proto::ReplicaStatus& replica) {
+      return replica.bucket_transfer().id() == transfer.id() &&
+             replica.bucket_transfer().is_committed();
+    };
+    return has_replica(transfer.source_index(), has_cut_over) ||
+           has_replica(transfer.target_index(), has_cut_over);
+  }
+
+  // Whether each commit of the shard is in the log of a member that has reported.
+  bool are_commits_reported(uint32_t shard_index) const {
+    const proto::Placement& placement = get_placement(shard_index);
+    const auto has_reported = [&](const proto::Member& member) {
+      return step_.state.get_replica_status(placement, member).replica_id() != 0;
+    };
+    return intersects_every_majority(
+        placement.current(), std::ranges::count_if(placement.current().members(), has_reported));
+  }
+
   // A later map may have recorded a cut-over, and the senders must not return to the source. A
-  // shard without a majority gets a primary only after the adoption, so its remaining replica must
-  // answer.
+  // shard without a majority gets a primary only after the adoption, so its remaining replicas must
+  // answer. One of three cannot rule out a cut-over.
   bool is_outcome_known() const {
+    const BucketTransfer& transfer = map_.transfer();
+    const bool is_undecided = transfer.phase() > BucketTransfer::PHASE_PREPARING &&
+                              transfer.phase() < BucketTransfer::PHASE_REDIRECTING &&
+                              !is_cut_over_reported();
     const auto has_reported = [&](uint32_t shard_index) {
       return is_attested(shards_[shard_index]) &&
+             (!is_undecided || are_commits_reported(shard_index)) &&
              (step_.state.get_primary_status(get_placement(shard_index)).committed() ||
               has_replica(shard_index, &proto::ReplicaStatus::lacks_majority));
     };
-    const BucketTransfer& transfer = map_.transfer();
     return reported_.logged_version <= map_.version() &&
            (!map_.has_transfer() || is_empty_fabric_recorded(step_.store) ||
             (has_reported(transfer.source_index()) &&
@@ -155,19 +179,12 @@ class MapAdoption {
   void settle_transfer() {
     map_.set_version(step_.store.get_successor(entry_.shards().version()));
     const BucketTransfer& transfer = map_.transfer();
-    const auto has_committed = [&](uint32_t shard_index) {
-      return has_replica(shard_index, [&](const proto::ReplicaStatus& replica) {
-        return replica.bucket_transfer().id() == transfer.id() &&
-               replica.bucket_transfer().is_committed();
-      });
-    };
     if (transfer.phase() == BucketTransfer::PHASE_PREPARING) {
       map_.clear_transfer();
       remove_empty_members(map_);
     } else if (transfer.phase() < BucketTransfer::PHASE_REDIRECTING) {
-      has_committed(transfer.source_index()) || has_committed(transfer.target_index())
-          ? record_cut_over(map_)
-          : map_.mutable_transfer()->set_phase(BucketTransfer::PHASE_ABORTING);
+      is_cut_over_reported() ? record_cut_over(map_)
+                             : map_.mutable_transfer()->set_phase(BucketTransfer::PHASE_ABORTING);
     }
     retire_unused_indexes(map_);
   }
