@@ -11,6 +11,7 @@
 #include <cerrno>
 #include <cstring>
 #include <system_error>
+#include <utility>
 
 namespace zinnia::traffic {
 namespace {
@@ -260,12 +261,27 @@ void Connection::flush_output(Time now) {
   }
 }
 
+void Connection::write_lane(size_t socket_index) {
+  const Socket& socket = sockets_[socket_index];
+  FrameQueue& queue = lanes_->get_output(socket_index);
+  while (socket.is_connected && !socket.is_blocked && !queue.peek_bytes().empty()) {
+    const Bytes bytes = queue.peek_bytes();
+    const ssize_t written = send(socket.descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (written < 0) {
+      return;
+    }
+    queue.consume_bytes(written);
+  }
+}
+
 void Connection::receive_frames(size_t socket_index, std::vector<Bytes>& frames) {
+  read_socket(socket_index);
+  parse_input(socket_index, frames);
+}
+
+void Connection::read_socket(size_t socket_index) {
   Socket& socket = sockets_[socket_index];
   StreamBuffer& input = socket.input;
-  receiving_index_ = socket_index;
-  frames.clear();
-  takeover_index_.reset();
   if (socket.descriptor < 0) {
     return;
   }
@@ -275,13 +291,19 @@ void Connection::receive_frames(size_t socket_index, std::vector<Bytes>& frames)
   input.offset = 0;
   const ssize_t received =
       recv(socket.descriptor, bytes + input.size, StreamBuffer::kCapacity - input.size, 0);
-  if (received <= 0) {
-    if (received == 0 || errno != EAGAIN) {
-      close_socket(socket, received == 0 ? ECONNRESET : errno);
-    }
-    return;
+  input.size += std::max<ssize_t>(received, 0);
+  socket.read_error = received == 0 ? ECONNRESET : received < 0 && errno != EAGAIN ? errno : 0;
+}
+
+void Connection::parse_input(size_t socket_index, std::vector<Bytes>& frames) {
+  Socket& socket = sockets_[socket_index];
+  StreamBuffer& input = socket.input;
+  frames.clear();
+  takeover_index_.reset();
+  if (const int error = std::exchange(socket.read_error, 0)) {
+    close_socket(socket, error);
   }
-  input.size += received;
+  const uint8_t* bytes = input.bytes.get();
   while (input.size - input.offset >= kRecordHeaderSize) {
     const uint32_t size = load_be32(bytes + input.offset);
     if (size > kMaxPacketSize) {

@@ -47,6 +47,9 @@ class Connection {
   uint8_t* append_frame(uint32_t size, uint32_t flow) {
     return lanes_ != nullptr ? lanes_->append_frame(size, flow) : output_.append_frame(size);
   }
+  // The two steps of append_frame(), for a connection with lanes.
+  bool can_append(uint32_t size, uint32_t flow) const { return lanes_->can_append(size, flow); }
+  uint8_t* append_record(uint32_t size, uint32_t flow) { return lanes_->append_record(size, flow); }
   // See SentSamples.lane_indexes.
   uint32_t get_lane_index(uint32_t flow) const {
     return lanes_ != nullptr ? lanes_->get_lane_index(flow) : 0;
@@ -60,8 +63,14 @@ class Connection {
   void receive_frames(size_t socket_index, std::vector<Bytes>& frames);
   // If that call has read the start record of a takeover, the number of frames before it.
   std::optional<size_t> get_takeover_index() const { return takeover_index_; }
-  // The `socket_index` of that call.
-  uint32_t get_receiving_index() const { return receiving_index_; }
+
+  size_t count_sockets() const { return sockets_.size(); }
+  // The two steps of receive_frames(). Threads may read different sockets at the same time.
+  void read_socket(size_t socket_index);
+  void parse_input(size_t socket_index, std::vector<Bytes>& frames);
+  // Does the writes of flush_output() for one lane, and leaves a full or failed socket to that
+  // function. Threads may write different lanes at the same time.
+  void write_lane(size_t socket_index);
 
   Time get_connect_time() const;
   // With lanes, whether all have started.
@@ -78,6 +87,8 @@ class Connection {
     uint64_t epoll_key = 0;
     int descriptor = -1;
     int last_error = 0;
+    // Of the last read_socket().
+    int read_error = 0;
     bool is_connected = false;
     bool is_blocked = false;
     // It was opened before `view_` arrived.
@@ -112,7 +123,6 @@ class Connection {
   std::unique_ptr<LaneClient> lanes_;
   // Only the addresses and changes of the lanes.
   proto::ReceiverRecord lane_record_;
-  uint32_t receiving_index_ = 0;
 };
 
 }  // namespace zinnia::traffic

@@ -274,13 +274,21 @@ absl::StatusOr<std::unique_ptr<Engine>> Engine::create(std::vector<proto::Tenant
   auto state = std::make_unique<State>();
   state->origin = options.origin.value_or(read_clock());
   state->has_both_sides = options.run_clients && options.run_servers;
-  for (std::vector<PortPlan>& plans :
-       assign_ports(*std::move(ports), options.thread_count, options.cpus.size())) {
-    std::optional<int> cpu;
-    if (!options.cpus.empty()) {
-      cpu = options.cpus[state->workers.size() % options.cpus.size()];
+  std::vector<std::vector<PortPlan>> assignment =
+      assign_ports(*std::move(ports), options.thread_count, options.cpus.size());
+  const size_t max_thread_count =
+      (options.thread_count != 0 ? options.thread_count : options.cpus.size()) /
+      std::max<size_t>(assignment.size(), 1);
+  size_t cpu_index = 0;
+  for (std::vector<PortPlan>& plans : assignment) {
+    const size_t thread_count = plans.size() == 1 && plans[0].has_lanes
+                                    ? std::clamp<size_t>(max_thread_count, 1, plans[0].paths.size())
+                                    : 1;
+    std::vector<int> cpus;
+    while (!options.cpus.empty() && cpus.size() < thread_count) {
+      cpus.push_back(options.cpus[cpu_index++ % options.cpus.size()]);
     }
-    auto worker = Worker::create(std::move(plans), options.seed, state->origin, cpu);
+    auto worker = Worker::create(std::move(plans), options.seed, state->origin, thread_count, cpus);
     if (!worker.ok()) {
       return worker.status();
     }

@@ -24,7 +24,8 @@ struct EngineOptions {
   // The reading of std::chrono::steady_clock that is time zero in packets and results. It must not
   // be in the future. Default: the time of create().
   std::optional<Time> origin;
-  // Zero selects a count from the packet rate. One attachment never uses more than one thread.
+  // Zero selects a count from the packet rate. An attachment with lanes can use one thread for each
+  // of its paths, as far as this count or else `cpus` allows. Any other uses at most one.
   size_t thread_count = 0;
   // Pins thread N to cpus[N % cpus.size()], unless empty.
   std::vector<int> cpus;

@@ -22,9 +22,8 @@ struct StreamBuffer {
 class FrameQueue {
  public:
   // Returns space for a frame of `size` bytes, or null if the queue is at its limit.
-  uint8_t* append_frame(uint32_t size) {
-    return has_room(size) || chunks_.size() < kMaxChunkCount ? append_record(size) : nullptr;
-  }
+  uint8_t* append_frame(uint32_t size) { return can_append(size) ? append_record(size) : nullptr; }
+  bool can_append(uint32_t size) const { return has_room(size) || chunks_.size() < kMaxChunkCount; }
   // The same without a limit.
   uint8_t* append_record(uint32_t size) {
     StreamBuffer& chunk = has_room(size) ? chunks_.back() : chunks_.emplace_back();

@@ -7,14 +7,9 @@ namespace {
 
 using Type = LaneRecord::Type;
 
-constexpr size_t kMaxHeldSize = size_t{256} << 20;
-
 }  // namespace
 
 uint8_t* LaneClient::hold_frame(Bucket& bucket, uint32_t size) {
-  if (held_size_ >= kMaxHeldSize) {
-    return nullptr;
-  }
   const size_t offset = bucket.held_records.size();
   bucket.held_records.resize(offset + kRecordHeaderSize + size);
   store_be32(&bucket.held_records[offset], size);

@@ -32,8 +32,15 @@ class LaneClient {
 
   // As in FrameQueue.
   uint8_t* append_frame(uint32_t size, uint32_t flow) {
+    return can_append(size, flow) ? append_record(size, flow) : nullptr;
+  }
+  bool can_append(uint32_t size, uint32_t flow) const {
+    const uint8_t index = get_lane_index(flow);
+    return index != kNoLane ? lanes_[index].output.can_append(size) : held_size_ < kMaxHeldSize;
+  }
+  uint8_t* append_record(uint32_t size, uint32_t flow) {
     Bucket& bucket = buckets_[mix_bits(flow) % kBucketCount];
-    return bucket.lane_index != kNoLane ? lanes_[bucket.lane_index].output.append_frame(size)
+    return bucket.lane_index != kNoLane ? lanes_[bucket.lane_index].output.append_record(size)
                                         : hold_frame(bucket, size);
   }
   // kNoLane while the frames of `flow` wait.
@@ -54,6 +61,7 @@ class LaneClient {
 
  private:
   static constexpr size_t kBucketCount = 256;
+  static constexpr size_t kMaxHeldSize = size_t{256} << 20;
 
   struct Lane {
     FrameQueue output;

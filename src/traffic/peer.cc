@@ -176,11 +176,18 @@ bool Peer::send_if_established(uint32_t flow, PacketKind kind, uint32_t size, Ti
   return true;
 }
 
+uint8_t* Peer::allocate_frame(uint32_t size, uint32_t flow) {
+  if (!is_staging_) {
+    return connection_.append_frame(size, flow);
+  }
+  return connection_.can_append(size, flow) ? stage_.append_frame(size, flow) : nullptr;
+}
+
 uint8_t* Peer::queue_frame(Packet& packet, uint32_t flow, Time time) {
   if (has_written_records_) {
     return nullptr;
   }
-  uint8_t* frame = connection_.append_frame(packet.frame_size, flow);
+  uint8_t* frame = allocate_frame(packet.frame_size, flow);
   if (frame == nullptr) {
     sender_.set_dropped(sender_.dropped() + 1);
     return nullptr;
@@ -251,7 +258,8 @@ uint8_t* Peer::send_denied_packet(Protocol protocol, uint8_t tcp_flags, Time tim
   return queue_frame(packet, 0, time);
 }
 
-void Peer::receive_packet(FrameStatus status, const Packet& packet, uint32_t flow, Time now) {
+void Peer::receive_packet(FrameStatus status, const Packet& packet, uint32_t flow,
+                          size_t socket_index, Time now) {
   const bool is_readable = status != FrameStatus::kUnreadable;
   if (is_readable && packet.tag.tenant != plan_.get_tenant()) {
     receiver_.set_cross_tenant(receiver_.cross_tenant() + 1);
@@ -265,7 +273,7 @@ void Peer::receive_packet(FrameStatus status, const Packet& packet, uint32_t flo
              (!plan_.get_profile().translated() && packet.tuple != plan_.make_tuple(flow))) {
     receiver_.set_corrupted(receiver_.corrupted() + 1);
   } else if (packet.tag.kind != PacketKind::kProbe) {
-    receive_sequenced(packet, flow, now);
+    receive_sequenced(packet, flow, socket_index, now);
   } else if (FlowState* state = find_flow(flow); state != nullptr && state->has_received_probe) {
     receiver_.set_duplicated(receiver_.duplicated() + 1);
   } else {
@@ -285,7 +293,7 @@ void Peer::verify_mapping(const Packet& packet, FlowState& state) {
   }
 }
 
-void Peer::receive_sequenced(const Packet& packet, uint32_t flow, Time now) {
+void Peer::receive_sequenced(const Packet& packet, uint32_t flow, size_t socket_index, Time now) {
   const Time send_time = restore_send_time(packet.tag.time, now);
   const uint64_t sequence = tracker_.restore_sequence(packet.tag.sequence, send_time, now);
   const SequenceTracker::Arrival arrival = tracker_.record_arrival(sequence);
@@ -300,7 +308,7 @@ void Peer::receive_sequenced(const Packet& packet, uint32_t flow, Time now) {
   if (plan_.is_sampled(flow)) {
     proto::ReceivedSamples& samples = *receiver_.mutable_samples();
     samples.add_sequences(sequence);
-    samples.add_lane_indexes(connection_.get_receiving_index());
+    samples.add_lane_indexes(socket_index);
     samples.add_delays(delay_ticks);
   }
 

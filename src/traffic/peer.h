@@ -9,6 +9,7 @@
 #include "traffic/delay_recorder.h"
 #include "traffic/engine.h"
 #include "traffic/frame.h"
+#include "traffic/frame_stage.h"
 #include "traffic/pacer.h"
 #include "traffic/path_plan.h"
 #include "traffic/sampler.h"
@@ -71,7 +72,12 @@ class Peer {
     }
   }
   // Checks a frame that arrived on this peer's attachment. `flow` is the path's own flow ID.
-  void receive_packet(FrameStatus status, const Packet& packet, uint32_t flow, Time now);
+  void receive_packet(FrameStatus status, const Packet& packet, uint32_t flow, size_t socket_index,
+                      Time now);
+
+  // From now on the peer only reads its connection, and its frames collect in get_stage().
+  void enable_staging() { is_staging_ = true; }
+  FrameStage& get_stage() { return stage_; }
 
   virtual void add_progress(Progress& progress) const;
   Duration take_max_delay();
@@ -129,15 +135,19 @@ class Peer {
  private:
   static constexpr size_t kPrefetchDistance = 16;
 
+  // Null if the queue is at its limit.
+  uint8_t* allocate_frame(uint32_t size, uint32_t flow);
   uint8_t* queue_frame(Packet& packet, uint32_t flow, Time time);
   uint32_t get_initial_tcp_sequence(uint32_t flow, bool is_server) const;
   void verify_mapping(const Packet& packet, FlowState& state);
-  void receive_sequenced(const Packet& packet, uint32_t flow, Time now);
+  void receive_sequenced(const Packet& packet, uint32_t flow, size_t socket_index, Time now);
   void receive_tcp_segment(const Packet& packet, FlowState& state, Time now);
 
   PathPlan plan_;
   bool is_server_;
   Connection& connection_;
+  bool is_staging_ = false;
+  FrameStage stage_;
   Random random_;
   FlowSampler flow_sampler_;
   SizeSampler size_sampler_;

@@ -14,8 +14,6 @@
 #include <system_error>
 
 #include "base/time_slice.h"
-#include "traffic/client.h"
-#include "traffic/server.h"
 
 namespace zinnia::traffic {
 namespace {
@@ -29,39 +27,21 @@ constexpr double kPinnedPollingRate = 10e3;
 // The least time between two rounds of scheduled packets. It bounds the system calls on both ends
 // of the socket, and adds half its length to the mean delay.
 constexpr Duration kShortSendInterval = 20us;
+constexpr Duration kParallelSendInterval = 100us;
 constexpr Duration kLongSendInterval = 250us;
 
 }  // namespace
 
-double PortPlan::get_packet_rate() const {
-  double rate = 0;
-  for (const PathPlan& path : paths) {
-    rate += std::max(path.get_profile().packets_per_s(), 3 * path.get_profile().new_flows_per_s());
-  }
-  return rate;
-}
-
-Port::Port(const PortPlan& plan, uint64_t seed, int epoll_descriptor, uint64_t epoll_key)
-    : connection(plan.addresses, epoll_descriptor, epoll_key, plan.has_lanes) {
-  for (const PathPlan& path : plan.paths) {
-    if (plan.is_server) {
-      peers.push_back(std::make_unique<Server>(path, seed, connection));
-    } else {
-      peers.push_back(std::make_unique<Client>(path, seed, connection));
-    }
-    peers_by_path.resize(plan.path_count, peers.front().get());
-    peers_by_path[path.get_path()] = peers.back().get();
-  }
-}
-
-Worker::Worker(Time origin)
+Worker::Worker(Time origin, size_t thread_count)
     : origin_(origin),
       epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)),
-      wake_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {}
+      wake_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      pool_(thread_count - 1) {}
 
 absl::StatusOr<std::unique_ptr<Worker>> Worker::create(std::vector<PortPlan> plans, uint64_t seed,
-                                                       Time origin, std::optional<int> cpu) {
-  std::unique_ptr<Worker> worker(new Worker(origin));
+                                                       Time origin, size_t thread_count,
+                                                       const std::vector<int>& cpus) {
+  std::unique_ptr<Worker> worker(new Worker(origin, thread_count));
   epoll_event event = {.events = EPOLLIN, .data = {.u64 = kWakeKey}};
   if (worker->epoll_descriptor_ < 0 || worker->wake_descriptor_ < 0 ||
       epoll_ctl(worker->epoll_descriptor_, EPOLL_CTL_ADD, worker->wake_descriptor_, &event) != 0) {
@@ -69,7 +49,7 @@ absl::StatusOr<std::unique_ptr<Worker>> Worker::create(std::vector<PortPlan> pla
                                         std::generic_category().message(errno));
   }
   worker->thread_ = std::jthread([self = worker.get(), plans = std::move(plans), seed,
-                                  cpu](const std::stop_token& stop_token) {
+                                  is_pinned = !cpus.empty()](const std::stop_token& stop_token) {
     // Each thread allocates its own flow tables, in parallel with the others.
     double rate = 0;
     for (const PortPlan& plan : plans) {
@@ -78,17 +58,22 @@ absl::StatusOr<std::unique_ptr<Worker>> Worker::create(std::vector<PortPlan> pla
       rate += plan.get_packet_rate();
     }
     self->deadlines_.resize(plans.size());
-    self->is_polling_ = rate >= (cpu ? kPinnedPollingRate : kHighRate);
+    self->is_polling_ = rate >= (is_pinned ? kPinnedPollingRate : kHighRate);
     self->send_interval_ = rate >= kHighRate ? kShortSendInterval : kLongSendInterval;
+    if (!self->pool_.get_threads().empty()) {
+      self->parallel_port_.emplace(*self->ports_.front(), self->pool_, self->origin_);
+      self->send_interval_ = std::max(self->send_interval_, kParallelSendInterval);
+    }
     self->run_loop(stop_token);
   });
   pthread_setname_np(worker->thread_.native_handle(), "traffic");
-  if (cpu) {
-    cpu_set_t cpus{};
-    CPU_SET(*cpu, &cpus);
-    if (const int error =
-            pthread_setaffinity_np(worker->thread_.native_handle(), sizeof(cpus), &cpus)) {
-      return absl::InvalidArgumentError(fmt::format("cannot pin the generator to CPU {}: {}", *cpu,
+  for (size_t index = 0; index < cpus.size(); ++index) {
+    std::jthread& thread = index == 0 ? worker->thread_ : worker->pool_.get_threads()[index - 1];
+    cpu_set_t set{};
+    CPU_SET(cpus[index], &set);
+    if (const int error = pthread_setaffinity_np(thread.native_handle(), sizeof(set), &set)) {
+      return absl::InvalidArgumentError(fmt::format("cannot pin the generator to CPU {}: {}",
+                                                    cpus[index],
                                                     std::generic_category().message(error)));
     }
   }
@@ -152,18 +137,26 @@ void Worker::run_loop(const std::stop_token& stop_token) {
 
 Time Worker::send_due_packets(Time now) {
   for (size_t index = 0; index < ports_.size(); ++index) {
-    if (deadlines_[index] <= now) {
+    if (deadlines_[index] > now) {
+      continue;
+    }
+    if (parallel_port_) {
+      parallel_port_->send_due_packets(now);
+    } else {
       for (const std::unique_ptr<Peer>& peer : ports_[index]->peers) {
         peer->send_due_packets(now);
       }
-      flush_port(index, now);
     }
+    flush_port(index, now);
   }
   return std::ranges::min(deadlines_);
 }
 
 void Worker::flush_port(size_t index, Time now) {
   Port& port = *ports_[index];
+  if (parallel_port_) {
+    parallel_port_->write_frames();
+  }
   port.connection.flush_output(now);
   deadlines_[index] = port.connection.get_connect_time();
   for (const std::unique_ptr<Peer>& peer : port.peers) {
@@ -192,45 +185,21 @@ void Worker::wait_for_events(Duration timeout) {
     if ((event.events & EPOLLOUT) != 0) {
       ports_[index]->connection.handle_writable(socket_index);
     }
-    if ((event.events & ~EPOLLOUT) != 0) {
-      receive_packets(*ports_[index], socket_index);
+    const bool is_readable = (event.events & ~EPOLLOUT) != 0;
+    if (is_readable && parallel_port_) {
+      readable_socket_indexes_.push_back(socket_index);
+      continue;
+    }
+    if (is_readable) {
+      ports_[index]->connection.receive_frames(socket_index, frames_);
+      ports_[index]->check_frames(frames_, socket_index, get_time());
     }
     flush_port(index, get_time());
   }
-}
-
-void Worker::receive_packets(Port& port, size_t socket_index) {
-  port.connection.receive_frames(socket_index, frames_);
-  const Time now = get_time();
-  std::span<const Bytes> frames = frames_;
-  if (const std::optional<size_t> index = port.connection.get_takeover_index()) {
-    check_frames(port, frames.first(*index), now);
-    frames = frames.subspan(*index);
-    for (const std::unique_ptr<Peer>& peer : port.peers) {
-      peer->record_takeover(now);
-    }
-  }
-  check_frames(port, frames, now);
-}
-
-void Worker::check_frames(Port& port, std::span<const Bytes> frames, Time now) {
-  const auto path_count = static_cast<uint32_t>(port.peers_by_path.size());
-  // Parsing a group before checking it overlaps the cache misses on the flow table.
-  std::array<ParsedFrame, 32> group;
-  for (size_t begin = 0; begin < frames.size(); begin += group.size()) {
-    const size_t count = std::min(group.size(), frames.size() - begin);
-    for (size_t index = 0; index < count; ++index) {
-      ParsedFrame& parsed = group[index];
-      parsed.status = parse_frame(frames[begin + index], parsed.packet);
-      parsed.peer = port.peers_by_path[parsed.packet.tag.flow % path_count];
-      parsed.flow = parsed.packet.tag.flow / path_count;
-    }
-    for (const ParsedFrame& parsed : std::span(group).first(count)) {
-      parsed.peer->prefetch_flow(parsed.flow);
-    }
-    for (const ParsedFrame& parsed : std::span(group).first(count)) {
-      parsed.peer->receive_packet(parsed.status, parsed.packet, parsed.flow, now);
-    }
+  if (!readable_socket_indexes_.empty()) {
+    parallel_port_->receive_packets(readable_socket_indexes_);
+    readable_socket_indexes_.clear();
+    flush_port(0, get_time());
   }
 }
 
