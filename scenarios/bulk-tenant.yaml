@@ -2,18 +2,18 @@ version: 1
 description: The search of large-tenant.yaml with frames of 1,514 bytes. Sized for 32 cores.
 topology:
   controllers: {cpus: 28-31}
-  traffic_cpus: 24-27
+  traffic_cpus: 20-27
   sites:
     - name: core
       machines:
         - name: host
           count: 12
           switches:
-            - {name: s, cpus: 0-15, capacity: {flows: 40000000, packets_per_s: 40000000}}
+            - {name: s, cpus: 0-11, capacity: {flows: 40000000, packets_per_s: 40000000}}
         - name: edge
           count: 8
           switches:
-            - {name: gw, gateway: true, cpus: 16-23}
+            - {name: gw, gateway: true, cpus: 12-19}
 tenants:
   - slice:
       name: acme
@@ -29,6 +29,8 @@ tenants:
                 rules: [{action: allow, from: inside}]
                 timeouts: {udp_s: 120, icmp_s: 120}
             - nat: {pool: [203.0.113.0/24]}
+    # The generator has a thread for each side of each path.
+    paths: [&path {client: lan, server: wan}, *path, *path, *path]
     traffic:
       sizes: [{bytes: 1514}]
       persistent_flows: 4000000

@@ -4,12 +4,12 @@ description: >
   consolidation. The controller decides every split and merge. Sized for 32 cores.
 topology:
   controllers: {cpus: 28-31}
-  traffic_cpus: 24-27
+  traffic_cpus: 20-27
   sites:
     - name: core
       machines:
-        - {name: host, count: 12, switches: [{name: s, cpus: 0-15}]}
-        - {name: edge, count: 8, switches: [{name: gw, gateway: true, cpus: 16-23}]}
+        - {name: host, count: 12, switches: [{name: s, cpus: 0-11}]}
+        - {name: edge, count: 8, switches: [{name: gw, gateway: true, cpus: 12-19}]}
 tenants:
   - slice:
       name: acme
@@ -25,6 +25,8 @@ tenants:
                 rules: [{action: allow, from: inside}]
                 timeouts: {udp_s: 120, icmp_s: 120}
             - nat: {pool: [203.0.113.0/24]}
+    # The generator has a thread for each side of each path.
+    paths: [&path {client: lan, server: wan}, *path, *path, *path]
     traffic:
       packets_per_s: 500000
       sizes: [{bytes: 64}]

@@ -4,18 +4,18 @@ description: >
   and a NAT in four shards, with four lanes on each side. Sized for 32 cores.
 topology:
   controllers: {cpus: 28-31}
-  traffic_cpus: 24-27
+  traffic_cpus: 20-27
   sites:
     - name: core
       machines:
         - name: host
           count: 12
           switches:
-            - {name: s, cpus: 0-15, capacity: {flows: 40000000, packets_per_s: 40000000}}
+            - {name: s, cpus: 0-11, capacity: {flows: 40000000, packets_per_s: 40000000}}
         - name: edge
           count: 8
           switches:
-            - {name: gw, gateway: true, cpus: 16-23}
+            - {name: gw, gateway: true, cpus: 12-19}
 tenants:
   - slice:
       name: acme
@@ -31,6 +31,8 @@ tenants:
                 rules: [{action: allow, from: inside}]
                 timeouts: {udp_s: 120, icmp_s: 120}
             - nat: {pool: [203.0.113.0/24]}
+    # The generator has a thread for each side of each path.
+    paths: [&path {client: lan, server: wan}, *path, *path, *path]
     traffic:
       sizes: [{bytes: 64}]
       persistent_flows: 4000000

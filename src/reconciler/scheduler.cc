@@ -328,7 +328,7 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
     reconcile_cycle_ports(step, record->slice());
     fence_overdue_drains(step, record->slice());
     if (!step.has_writes()) {
-      reconcile_shards(step, record->slice(), task.resharding_timers);
+      reconcile_shards(step, record->slice(), task.resharding_timers, task.rate_trends);
     }
   } else if (record && record->has_operation()) {
     reconcile_operation(step, record->operation());

@@ -50,6 +50,7 @@ class Scheduler {
     VSwitchTimers vswitch_timers;
     KeyTimers key_timers;
     ReshardingTimers resharding_timers;
+    RateTrends rate_trends;
     ReleaseTimes release_times;
     LaneMoveTimes lane_move_times;
     DeletionTimes deletion_times;

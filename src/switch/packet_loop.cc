@@ -14,9 +14,6 @@
 namespace zinnia {
 namespace {
 
-// The system calls of one batch take about this long. They fill the thread at a fraction of its
-// capacity and shrink as batches grow, so they are not load. See journal/cpu-load-measure.md.
-constexpr Duration kFixedBatchCost = 50us;
 constexpr Duration kTickInterval = 1s;
 constexpr Duration kTickStepInterval = 1ms;
 constexpr size_t kMaxTasksPerBatch = 8;
@@ -98,7 +95,9 @@ void PacketLoop::run() {
       return;
     }
     const Time batch_end = read_clock();
-    busy_time_ += std::max(batch_end - batch_start_ - kFixedBatchCost, Duration::zero());
+    busy_time_meter_.record_batch(
+        batch_end - batch_start_,
+        attachment_context_.has_value() || batch_policy_.is_shared(node_.get_activity()));
     wait_for_next_batch(pace_batches(batch_end, deadline), deadline);
     // The clock is read before the tunnel socket, so the node has every datagram that arrived
     // before `now_` even if this thread is preempted in between.
@@ -257,7 +256,7 @@ void PacketLoop::set_orphaned_output(bool is_present) {
 
 void PacketLoop::complete_load_report(proto::LoadReport& report) {
   report.set_time_ns(now_.count());
-  report.set_busy_ns(busy_time_.count());
+  report.set_busy_ns(busy_time_meter_.get_busy_time().count());
   timespec cpu_time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu_time);
   report.set_thread_cpu_ns((cpu_time.tv_sec * 1s + cpu_time.tv_nsec * 1ns) / 1ns);
@@ -294,6 +293,7 @@ void PacketLoop::send_datagrams(Address destination, Bytes datagrams, size_t dat
       return;
     }
   }
+  busy_time_meter_.record_send(datagrams.size());
   tunnel_.send_or_drop_datagrams(destination, datagrams, datagram_size);
 }
 

@@ -4,6 +4,7 @@
 
 #include "node/node.h"
 #include "switch/batch_policy.h"
+#include "switch/busy_time_meter.h"
 #include "switch/contention_policy.h"
 #include "switch/fault_guard.h"
 #include "switch/page_pool.h"
@@ -139,7 +140,7 @@ class PacketLoop final : private Host {
   // When the tunnel socket was last empty.
   Time drain_time_{};
   Time next_tick_time_{};
-  Duration busy_time_{};
+  BusyTimeMeter busy_time_meter_;
   bool is_stopped_ = false;
   // Exists during run().
   std::unique_ptr<FaultGuard> guard_;

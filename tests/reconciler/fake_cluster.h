@@ -58,8 +58,9 @@ struct FakeSwitch {
   std::set<std::string> missing_paths;
   // Entries reported for each replica.
   uint64_t flow_count = 0;
-  // The CPU load of each primary, which then has 100,000 packets/s. A backup takes a quarter.
+  // The CPU load of each primary, which then has `primary_packets_per_s`. A backup takes a quarter.
   double primary_cpu = 0;
+  uint64_t primary_packets_per_s = 100'000;
   // The same for each active attachment, whose packets are all egress.
   double attachment_cpu = 0;
   // The results of RTT probes, by the peer's site. Probes to other sites get none.

@@ -42,7 +42,7 @@ void add_second_of_load(FakeSwitch& fake) {
     const bool is_primary =
         std::ranges::count(status.replicas(), proto::ReplicaStatus::ROLE_PRIMARY,
                            &proto::ReplicaStatus::role) != 0;
-    fake.packet_counts[id] += is_primary ? 100'000 : 0;
+    fake.packet_counts[id] += is_primary ? fake.primary_packets_per_s : 0;
     fake.busy_ns += static_cast<uint64_t>(fake.primary_cpu * (is_primary ? 1e9 : 0.25e9));
   }
   for (const auto& [id, update] : fake.attachments) {

@@ -10,11 +10,13 @@ class ScalingTest : public ReshardingTest {
     spec.mutable_vswitches(0)->mutable_sharding()->set_max_shards(max_count);
     return spec;
   }
-  // Divides `cpu` equally among the shards.
-  void run_load(double cpu, Duration duration) {
+  // Divides `cpu`, and 1M packets/s for each core of it, equally among the shards.
+  void run_load(double cpu, Duration duration, double fixed_cpu_per_shard = 0) {
     for (const Time end = now + duration; now < end; run_for(200ms)) {
       for (auto& [name, fake] : switches) {
-        fake.primary_cpu = cpu / std::max(read_map().members_size(), 1);
+        const double share = cpu / std::max(read_map().members_size(), 1);
+        fake.primary_cpu = share + fixed_cpu_per_shard;
+        fake.primary_packets_per_s = static_cast<uint64_t>(share * 1e6);
       }
     }
   }
@@ -29,6 +31,48 @@ TEST_F(ScalingTest, RisingLoadIsSplitBeforeAShardSaturates) {
   }
   EXPECT_THAT(list_primaries(), SizeIs(3));
   EXPECT_THAT(get_core().list_moves().moves(0).reason(), HasSubstr("of switch s1"));
+}
+
+// A threshold on the present load reacts at 75%, because the reports and their average lag.
+TEST_F(ScalingTest, SteepRiseIsSplitWhileTheShardHasTimeForTheCopy) {
+  create_slice(make_scaling_spec(8));
+  for (int percent = 4; percent <= 120; percent += 4) {
+    run_load(percent / 100.0, 1s);
+    EXPECT_LE(percent / read_map().members_size(), 56);
+  }
+  run_load(1.2, 20s);
+  EXPECT_LE(read_map().members_size(), 4);
+  EXPECT_THAT(get_core().list_moves().moves(0).reason(), HasSubstr("and is rising"));
+}
+
+TEST_F(ScalingTest, StepsAndBurstsBelowTheThresholdAreNotExtrapolated) {
+  create_slice(make_scaling_spec(8));
+  for (const Duration duration : {12s, 1s, 2s, 3s, 4s, 5s, 6s, 7s, 12s}) {
+    for (int count = 0; count < 3; ++count) {
+      run_load(0.05, duration);
+      run_load(0.45, duration);
+    }
+  }
+  EXPECT_EQ(count_operations(), 0);
+}
+
+TEST_F(ScalingTest, ConsolidationMergesUntilTheFixedCostsOfShardsAreGone) {
+  create_slice(make_scaling_spec(5));
+  run_load(2, 30s);
+  run_load(0.1, 20s, 0.1);
+  ASSERT_THAT(read_map().members(), SizeIs(5));
+  const uint64_t id = start_operation(parse_request("consolidate {}"));
+  run_load(0.1, 30s, 0.1);
+  EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_THAT(read_map().members(), SizeIs(1));
+}
+
+TEST_F(ScalingTest, RefusalExplainsTheAutomaticSplit) {
+  create_slice(make_scaling_spec(4));
+  set_switch_flags(&FakeSwitch::copies_buckets, false);
+  run_load(0.7, 5s);
+  EXPECT_THAT(get_refusal("split { slice: 'acme' }"),
+              HasSubstr("It will leave 2 shards, and the controller started it: shard 0 uses"));
 }
 
 TEST_F(ScalingTest, SplitsStopAtTheNumberOfSwitches) {

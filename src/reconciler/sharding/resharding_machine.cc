@@ -248,10 +248,12 @@ void remove_shard_map(Step& step, const proto::SliceRecord& slice, int index) {
 
 }  // namespace
 
-void reconcile_shards(Step& step, const proto::SliceRecord& slice, ReshardingTimers& timers) {
+void reconcile_shards(Step& step, const proto::SliceRecord& slice, ReshardingTimers& timers,
+                      RateTrends& trends) {
   if (std::ranges::none_of(slice.vswitches(), &proto::SliceRecord::VSwitch::has_shards)) {
     return;
   }
+  sample_packet_rates(step, slice, trends);
   if (!adopt_shard_maps(step, slice) || !check_slice_confirmed(step.state, slice).ok()) {
     step.schedule_retry(kMemberFailureTimeout);
     return;
@@ -272,7 +274,7 @@ void reconcile_shards(Step& step, const proto::SliceRecord& slice, ReshardingTim
       }
     }
   }
-  scale_vswitches(step, slice);
+  scale_vswitches(step, slice, trends);
 }
 
 void add_resharding_progress(const ClusterState& state, const proto::MoveRecord& move,

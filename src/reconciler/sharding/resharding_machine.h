@@ -3,6 +3,7 @@
 // Runs the transfers of a split or a merge. The shards' logs decide each cut-over, and the
 // controller records it. See journal/split-and-merge-in-the-controller.md.
 
+#include "reconciler/sharding/scaling.h"
 #include "reconciler/state/step.h"
 
 namespace zinnia::reconciler {
@@ -16,7 +17,8 @@ struct ReshardingTimers {
 };
 
 // Takes the next step for the shards of `slice`, if there is one.
-void reconcile_shards(Step& step, const proto::SliceRecord& slice, ReshardingTimers& timers);
+void reconcile_shards(Step& step, const proto::SliceRecord& slice, ReshardingTimers& timers,
+                      RateTrends& trends);
 
 // Adds the reported progress and the present blocker to the view of an unfinished resharding.
 void add_resharding_progress(const ClusterState& state, const proto::MoveRecord& move,

@@ -101,9 +101,11 @@ std::string describe_plan(Step& step, const proto::SliceRecord& slice, const pro
 absl::Status check_no_resharding(const StoreCache& store, const proto::SliceRecord& slice) {
   if (const proto::MoveRecord* move = store.find_move(slice.resharding_move_id())) {
     const proto::MoveView& view = move->view();
-    return absl::FailedPreconditionError(
-        fmt::format("vswitch {}/{} is in a {}; wait for operation {} or cancel it", view.slice(),
-                    view.vswitch(), get_move_kind(view), view.operation_id()));
+    return absl::FailedPreconditionError(fmt::format(
+        "vswitch {}/{} is in a {}; wait for operation {} or cancel it. It will leave {}{}",
+        view.slice(), view.vswitch(), get_move_kind(view), view.operation_id(),
+        format_shard_count(view.resharding().shard_count()),
+        view.reason().empty() ? "" : ", and the controller started it: " + view.reason()));
   }
   for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
     if (!is_shard_map_stable(entry.shards())) {

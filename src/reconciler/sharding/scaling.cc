@@ -55,14 +55,23 @@ double compute_share(const ClusterState& state, EndpointId id, const Resources& 
   return planner::compute_utilization(convert_usage(demand), capacity);
 }
 
-double compute_shard_share(const ClusterState& state, EndpointId id) {
-  return compute_share(state, id, state.get_demand(state.store.find_vswitch(id)->placement()));
+Resources apply_growth(Resources demand, double growth_factor) {
+  demand.packets_per_s =
+      static_cast<uint64_t>(static_cast<double>(demand.packets_per_s) * growth_factor);
+  demand.cpu *= growth_factor;
+  return demand;
+}
+
+double compute_shard_share(const ClusterState& state, double growth_factor, EndpointId id) {
+  const Resources demand = state.get_demand(state.store.find_vswitch(id)->placement());
+  return compute_share(state, id, apply_growth(demand, growth_factor));
 }
 
 // It depends on the sum alone, so one flow that fills a shard causes no further split.
 uint32_t compute_shard_count(const ClusterState& state, const VSwitchEntry& entry,
-                             const proto::ShardingSpec& sharding, double max_share) {
-  const Resources total = sum_demand(state, entry);
+                             const proto::ShardingSpec& sharding, double max_share,
+                             double growth_factor = 1) {
+  const Resources total = apply_growth(sum_demand(state, entry), growth_factor);
   double share = 0;
   for (const EndpointId id : list_shard_ids(entry)) {
     share = std::max(share, compute_share(state, id, total));
@@ -91,7 +100,8 @@ struct Decision {
 };
 
 std::optional<Decision> decide_shard_count(const ClusterState& state, const VSwitchEntry& entry,
-                                           const proto::ShardingSpec& sharding) {
+                                           const proto::ShardingSpec& sharding,
+                                           const RateTrends& trends) {
   const uint32_t count = entry.shards().members_size();
   if (count < sharding.min_shards()) {
     return Decision{sharding.min_shards(), fmt::format("min_shards is {}", sharding.min_shards())};
@@ -105,26 +115,28 @@ std::optional<Decision> decide_shard_count(const ClusterState& state, const VSwi
   if (!scales_with_load(sharding)) {
     return std::nullopt;
   }
-  const auto get_share = std::bind_front(compute_shard_share, std::cref(state));
+  const double growth_factor = trends.at(entry.id()).compute_growth_factor();
+  const auto get_share = std::bind_front(compute_shard_share, std::cref(state), growth_factor);
   const EndpointId busiest_id = std::ranges::max(list_shard_ids(entry), {}, get_share);
   if (get_share(busiest_id) < kSplitShare) {
     return std::nullopt;
   }
   const proto::Hello& host = get_primary_identity(state, busiest_id);
   const uint32_t next_count =
-      std::min(compute_shard_count(state, entry, sharding, kShareAfterSplit),
+      std::min(compute_shard_count(state, entry, sharding, kShareAfterSplit, growth_factor),
                count_usable_switches(state, host.site()));
   if (next_count <= count) {
     return std::nullopt;
   }
+  const double present_share = compute_shard_share(state, 1, busiest_id);
   return Decision{next_count,
-                  fmt::format("shard {} uses {:.0f}% of the usable capacity of switch {}",
-                              get_member_index(entry.shards(), busiest_id),
-                              100 * get_share(busiest_id), host.name())};
+                  fmt::format("shard {} uses {:.0f}% of the usable capacity of switch {}{}",
+                              get_member_index(entry.shards(), busiest_id), 100 * present_share,
+                              host.name(), present_share < kSplitShare ? ", and is rising" : "")};
 }
 
-bool is_in_cooldown(const Step& step, const VSwitchEntry& entry) {
-  const uint32_t doublings = std::min(entry.failed_resharding_count(), kMaxCooldownDoublings);
+bool is_in_cooldown(const Step& step, const VSwitchEntry& entry, uint32_t failure_count) {
+  const uint32_t doublings = std::min(failure_count, kMaxCooldownDoublings);
   // The clock may have been set back.
   return entry.resharded_at_s() != 0 &&
          std::abs(step.unix_time_s - entry.resharded_at_s()) < kCooldownS * (1U << doublings);
@@ -166,15 +178,22 @@ struct DueMerge {
   uint32_t shard_count;
 };
 
-// An operation tries each vswitch once.
+// Each shard has fixed costs, so the sum of the loads overstates the merged load. An operation
+// therefore merges a vswitch again while that commits and leaves fewer shards than before.
 std::vector<DueMerge> list_due_merges(const ClusterState& state,
                                       const proto::OperationRecord& operation) {
   if (!operation.view().request().has_consolidate() || operation.cancel_requested()) {
     return {};
   }
-  std::set<EndpointId> tried_ids;
+  // By vswitch, the shard count that another merge must stay below.
+  std::map<EndpointId, uint32_t> count_limits;
   for (const uint64_t id : state.store.list_move_ids(operation)) {
-    tried_ids.insert(state.store.find_move(id)->vswitch_id());
+    const proto::MoveRecord& move = *state.store.find_move(id);
+    const uint32_t count = move.view().state() == proto::MoveView::STATE_COMMITTED
+                               ? move.view().resharding().shard_count()
+                               : 0;
+    uint32_t& limit = count_limits.try_emplace(move.vswitch_id(), count).first->second;
+    limit = std::min(limit, count);
   }
   const auto is_in_scope = [&](const std::string& site) {
     const std::string& scope = get_site_scope(operation.view().request());
@@ -187,13 +206,14 @@ std::vector<DueMerge> list_due_merges(const ClusterState& state,
     for (int index = 0; index < slice.vswitches_size(); ++index) {
       const VSwitchEntry& entry = slice.vswitches(index);
       const proto::ShardingSpec& sharding = slice.spec().vswitches(index).sharding();
-      if (!scales_with_load(sharding) || tried_ids.contains(entry.id()) ||
+      if (!scales_with_load(sharding) ||
           !is_in_scope(get_primary_identity(state, entry.id()).site())) {
         continue;
       }
       const uint32_t count = compute_shard_count(state, entry, sharding, kShareAfterMerge);
+      const uint32_t* limit = find_value(count_limits, entry.id());
       if (std::cmp_less(count, entry.shards().members_size()) &&
-          check_no_resharding(state.store, slice).ok() &&
+          (limit == nullptr || count < *limit) && check_no_resharding(state.store, slice).ok() &&
           check_slice_confirmed(state, slice).ok()) {
         merges.push_back({&slice, index, count});
       }
@@ -204,15 +224,28 @@ std::vector<DueMerge> list_due_merges(const ClusterState& state,
 
 }  // namespace
 
-void scale_vswitches(Step& step, const proto::SliceRecord& slice) {
+void sample_packet_rates(const Step& step, const proto::SliceRecord& slice, RateTrends& trends) {
+  RateTrends former_trends = std::exchange(trends, {});
+  for (int index = 0; index < slice.vswitches_size(); ++index) {
+    const VSwitchEntry& entry = slice.vswitches(index);
+    if (scales_with_load(slice.spec().vswitches(index).sharding())) {
+      RateTrend& trend = trends[entry.id()] = std::move(former_trends[entry.id()]);
+      trend.add_sample(step.now, static_cast<double>(sum_demand(step.state, entry).packets_per_s));
+    }
+  }
+}
+
+void scale_vswitches(Step& step, const proto::SliceRecord& slice, const RateTrends& trends) {
   for (int index = 0; index < slice.vswitches_size(); ++index) {
     const VSwitchEntry& entry = slice.vswitches(index);
     const proto::ShardingSpec& sharding = slice.spec().vswitches(index).sharding();
-    const std::optional<Decision> decision = decide_shard_count(step.state, entry, sharding);
+    const std::optional<Decision> decision =
+        decide_shard_count(step.state, entry, sharding, trends);
     if (decision || scales_with_load(sharding)) {
       step.schedule_retry(kLoadCheckInterval);
     }
-    if (decision && !step.state.has_partial_view && !is_in_cooldown(step, entry) &&
+    if (decision && !step.state.has_partial_view &&
+        !is_in_cooldown(step, entry, entry.failed_resharding_count()) &&
         check_slice_confirmed(step.state, slice).ok()) {
       start_automatic_operation(step, slice, index, *decision);
       return;
@@ -258,9 +291,15 @@ bool dispatch_merges(Step& step, const proto::OperationRecord& operation) {
   if (merges.empty()) {
     return active_count != 0;
   }
+  const auto merge = std::ranges::find_if(merges, [&](const DueMerge& due) {
+    return !is_in_cooldown(step, due.slice->vswitches(due.index), 0);
+  });
+  if (merge == merges.end()) {
+    return true;
+  }
   // A cancellation that commits first must prevent the start.
   step.require_unchanged(get_operation_key(operation));
-  const auto& [slice, index, shard_count] = merges.front();
+  const auto& [slice, index, shard_count] = *merge;
   if (const auto move = start_resharding(step, *slice, index, shard_count, operation.view());
       move.ok()) {
     (*move)->mutable_view()->set_reason(kMergeReason);
@@ -272,7 +311,7 @@ std::string describe_sharding_remedy(const ClusterState& state, const std::strin
   for (const EndpointId id : state.store.get_indexes().vswitches_by_incarnation.get_values(
            state.get_identity(switch_name).incarnation())) {
     if (get_primary_identity(state, id).name() != switch_name ||
-        compute_shard_share(state, id) <= 1) {
+        compute_shard_share(state, 1, id) <= 1) {
       continue;
     }
     const proto::VSwitchRecord& vswitch = *state.store.find_vswitch(id);
