@@ -5,6 +5,8 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <filesystem>
+#include <fstream>
 #include <set>
 #include <thread>
 
@@ -120,7 +122,7 @@ class EngineTest : public ::testing::Test {
   }
 
   void start_engine() {
-    engine_ = connect_engine(tenants_, {.thread_count = 2});
+    engine_ = connect_engine(tenants_, {.thread_count = thread_count_});
     ASSERT_EQ(engine_->warm_up(kTimeout), absl::OkStatus());
     is_running_ = true;
     engine_->start_traffic();
@@ -147,6 +149,7 @@ class EngineTest : public ::testing::Test {
     relay_.reset();
   }
 
+  size_t thread_count_ = 2;
   ReferenceFirewall firewall_;
   std::atomic<bool> is_running_ = false;
   std::atomic<bool> has_tampered_ = false;
@@ -248,6 +251,71 @@ TEST_F(EngineTest, CatchesDuplicatedPacket) {
                 return true;
               }));
   EXPECT_EQ(list_violations(run_engine()), (Violations{{"duplicated", 1}}));
+}
+
+// One tenant with two lanes and three paths, and so three threads, on each side.
+class ParallelPortTest : public EngineTest {
+ protected:
+  void start_lanes(const std::string& profile, const Tamper& tamper) {
+    const auto serve_lane = [this, tamper](Arrival& arrival) {
+      const std::optional<LaneRecord> request = parse_lane_record(arrival.frame);
+      if (!request) {
+        return tamper(arrival);
+      }
+      if (request->type == LaneRecord::Type::kFlush) {
+        relay_->send_frame(arrival.attachment, arrival.frame);
+        return true;
+      }
+      for (const LaneRecord::Type type : {LaneRecord::Type::kOpen, LaneRecord::Type::kStart}) {
+        const EncodedLaneRecord record = encode_lane_record({type, arrival.attachment + 1, 1});
+        relay_->send_frame(arrival.attachment, Bytes(record).subspan(kRecordHeaderSize));
+      }
+      return true;
+    };
+    start_relay(profile, serve_lane, 2);
+    proto::TrafficPath path = tenants_[0].paths(0);
+    path.set_client("lanes:" + path.client() + "," + tenants_[1].paths(0).client());
+    path.set_server("lanes:" + path.server() + "," + tenants_[1].paths(0).server());
+    tenants_.resize(1);
+    tenants_[0].clear_paths();
+    for (int count = 0; count < 3; ++count) {
+      *tenants_[0].add_paths() = path;
+    }
+    thread_count_ = 6;
+  }
+};
+
+TEST_F(ParallelPortTest, StrictFirewallSeesEveryPacket) {
+  start_lanes(kFullProfile, make_firewall());
+  const Verdict verdict = run_engine(5000);
+  EXPECT_EQ(list_violations(verdict), Violations{});
+  EXPECT_EQ(verdict.delivered, verdict.sent);
+  EXPECT_EQ(firewall_.get_denied_count(), verdict.denied_sent);
+  EXPECT_EQ(std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/task"),
+                                  [](const std::filesystem::path& task) {
+                                    std::string name;
+                                    std::ifstream(task / "comm") >> name;
+                                    return name == "traffic";
+                                  }),
+            6);
+}
+
+TEST_F(ParallelPortTest, CatchesALostADuplicatedAndACorruptedPacketOfEachPath) {
+  std::array<int, 3> counts{};
+  start_lanes(kBasicProfile, [&](Arrival& arrival) {
+    if (!is_running_ || arrival.packet.tag.kind != PacketKind::kData) {
+      return false;
+    }
+    const int count = ++counts.at(arrival.packet.tag.flow % 3);
+    if (count == 2) {
+      forward_frame(arrival);
+    } else if (count == 3) {
+      arrival.frame[0] ^= 1;
+    }
+    return count == 1;
+  });
+  EXPECT_EQ(list_violations(run_engine()),
+            (Violations{{"lost", 6}, {"duplicated", 3}, {"corrupted", 3}}));
 }
 
 class ReorderTest : public EngineTest {
