@@ -25,6 +25,9 @@ using VSwitchEntry = proto::SliceRecord::VSwitch;
 constexpr double kSplitShare = 0.85;
 constexpr double kShareAfterSplit = 0.6;
 constexpr double kShareAfterMerge = 0.5;
+// The first two for the forecast load.
+constexpr double kForecastSplitShare = 1;
+constexpr double kForecastShareAfterSplit = kSplitShare;
 
 constexpr Duration kLoadCheckInterval = 500ms;
 // The load reports show the effect of a resharding after this time. Each failure doubles it.
@@ -118,17 +121,19 @@ std::optional<Decision> decide_shard_count(const ClusterState& state, const VSwi
   const double growth_factor = trends.at(entry.id()).compute_growth_factor();
   const auto get_share = std::bind_front(compute_shard_share, std::cref(state), growth_factor);
   const EndpointId busiest_id = std::ranges::max(list_shard_ids(entry), {}, get_share);
-  if (get_share(busiest_id) < kSplitShare) {
+  const double present_share = compute_shard_share(state, 1, busiest_id);
+  if (present_share < kSplitShare && get_share(busiest_id) < kForecastSplitShare) {
     return std::nullopt;
   }
   const proto::Hello& host = get_primary_identity(state, busiest_id);
-  const uint32_t next_count =
-      std::min(compute_shard_count(state, entry, sharding, kShareAfterSplit, growth_factor),
-               count_usable_switches(state, host.site()));
+  const uint32_t next_count = std::min(
+      std::max(
+          compute_shard_count(state, entry, sharding, kShareAfterSplit),
+          compute_shard_count(state, entry, sharding, kForecastShareAfterSplit, growth_factor)),
+      count_usable_switches(state, host.site()));
   if (next_count <= count) {
     return std::nullopt;
   }
-  const double present_share = compute_shard_share(state, 1, busiest_id);
   return Decision{next_count,
                   fmt::format("shard {} uses {:.0f}% of the usable capacity of switch {}{}",
                               get_member_index(entry.shards(), busiest_id), 100 * present_share,
