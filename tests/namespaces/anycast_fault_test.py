@@ -9,6 +9,9 @@ import thread_tracing
 from namespace_test_base import run_tests
 from numbered_flows import FIRST_PORT, FLOW_COUNT
 
+# A source address in 10.0.0.0/24, any destination, a source port, and the destination port 9000.
+SOURCE_PORT_PATTERN = re.compile(rb"\x0a\x00\x00.{5}(..)\x23\x28", re.DOTALL)
+
 
 class AnycastFaultTest(anycast_test_base.AnycastTest):
     def setUp(self):
@@ -20,16 +23,21 @@ class AnycastFaultTest(anycast_test_base.AnycastTest):
         """Returns those of `flows` that enter or leave the fabric at the gateway."""
         vni_filter = " or ".join(f"udp[12:4] >> 8 = {host.index}" for host in flows.hosts)
         log_path = self.directory / "capture.log"
+        capture_path = self.directory / "capture.pcap"
         process = self.start_process(self.gateways[gateway_name], "capture",
-                                     "tcpdump -i underlay -n -l -s 128 -Z root --immediate-mode",
-                                     vni_filter)
+                                     "tcpdump -i underlay -s 8192 -U -Z root --immediate-mode -w",
+                                     str(capture_path), vni_filter)
+
+        def read_ports():
+            # tcpdump would decode only the first frame of each aggregate that the gateway sends.
+            return SOURCE_PORT_PATTERN.findall(capture_path.read_bytes())
+
         lab.wait_until(lambda: "listening on" in log_path.read_text(), "tcpdump start")
         flows.wait_for_progress()
-        lab.wait_until(lambda: log_path.read_text().count(".9000:") >= 10 * FLOW_COUNT, "capture")
+        lab.wait_until(lambda: len(read_ports()) >= 10 * FLOW_COUNT, "capture")
         process.terminate()
         process.wait()
-        return {int(port) - FIRST_PORT
-                for port in re.findall(r"\.(\d+) > [\d.]+\.9000:", log_path.read_text())}
+        return {int.from_bytes(port, "big") - FIRST_PORT for port in read_ports()}
 
     def check_fault(self, start_fault, end_fault):
         exposed_flows = [self.capture_flows("gw1", flows) for flows in self.flows]
