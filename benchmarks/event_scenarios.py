@@ -149,6 +149,8 @@ LOAD_SCENARIOS = {
     "rule-update": EventScenario(list_figures(move_max=5, update_max=None, outage_max_ms=None)),
     "wan-drain": EventScenario(list_figures(move_max=12, safe_to_stop_s=3.5)),
     "site-evacuation": EventScenario(list_figures(safe_to_stop_s=10, displaced_endpoints=0)),
+    **{name: EventScenario(list_figures(one_way_p50_us=None, one_way_p99_us=None))
+       for name in ("remote-replica", "remote-replica-control")},
     "wan-copy-jitter": EventScenario(list_figures(median_duration_s=1.5)),
     "controller-partition": EventScenario(list_figures(unrequested=0, median_delay_ms=3)),
     "nearest-backups": EventScenario(list_figures(median_delay_ms=10, worst_delay_ms=50)),

@@ -4,7 +4,7 @@ foreach(name real_traffic resharding gateway_restart rollout systemd_unit attach
                 floating_leaf_spine floating_loop floating_without_prepend
                 floating_order route_lookup site_fault site_evacuation tap_reuse unprivileged_stream
                 stalled_thread tenant_path vni_release vxlan_backlog vxlan_isolation
-                underlay_fault underlay_link bgp_session_loss anycast_drain anycast_fault)
+                underlay_fault underlay_link bgp_session_loss anycast_drain anycast_fault runbook)
   add_test(NAME namespaces.${name}
            COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py ${PROJECT_BINARY_DIR}/bin)
   set_tests_properties(namespaces.${name} PROPERTIES LABELS system TIMEOUT 900 ENVIRONMENT
