@@ -37,4 +37,4 @@ tenants:
     traffic: {packets_per_s: 60000, persistent_flows: 120000, new_flows_per_s: 1200, zipf_exponent: 1, translated: true}
 warmup_s: 3
 timeout_s: 60
-duration_s: 20
+duration_s: 10
