@@ -33,7 +33,7 @@ TEST_F(ScalingTest, RisingLoadIsSplitBeforeAShardSaturates) {
   EXPECT_THAT(get_core().list_moves().moves(0).reason(), HasSubstr("of switch s1"));
 }
 
-// A threshold on the present load reacts at 75%, because the reports and their average lag.
+// A threshold on the present load reacts at 64%, because the reports and their average lag.
 TEST_F(ScalingTest, SteepRiseIsSplitWhileTheShardHasTimeForTheCopy) {
   create_slice(make_scaling_spec(8));
   for (int percent = 4; percent <= 120; percent += 4) {
