@@ -279,11 +279,11 @@ void Connection::receive_frames(size_t socket_index, std::vector<Bytes>& frames)
   parse_input(socket_index, frames);
 }
 
-void Connection::read_socket(size_t socket_index) {
+bool Connection::read_socket(size_t socket_index) {
   Socket& socket = sockets_[socket_index];
   StreamBuffer& input = socket.input;
   if (socket.descriptor < 0) {
-    return;
+    return false;
   }
   uint8_t* bytes = input.bytes.get();
   input.size -= input.offset;
@@ -293,6 +293,7 @@ void Connection::read_socket(size_t socket_index) {
       recv(socket.descriptor, bytes + input.size, StreamBuffer::kCapacity - input.size, 0);
   input.size += std::max<ssize_t>(received, 0);
   socket.read_error = received == 0 ? ECONNRESET : received < 0 && errno != EAGAIN ? errno : 0;
+  return input.size == StreamBuffer::kCapacity;
 }
 
 void Connection::parse_input(size_t socket_index, std::vector<Bytes>& frames) {

@@ -65,8 +65,9 @@ class Connection {
   std::optional<size_t> get_takeover_index() const { return takeover_index_; }
 
   size_t count_sockets() const { return sockets_.size(); }
-  // The two steps of receive_frames(). Threads may read different sockets at the same time.
-  void read_socket(size_t socket_index);
+  // The two steps of receive_frames(). Threads may read different sockets at the same time. The
+  // first returns whether it has filled its buffer.
+  bool read_socket(size_t socket_index);
   void parse_input(size_t socket_index, std::vector<Bytes>& frames);
   // Does the writes of flush_output() for one lane, and leaves a full or failed socket to that
   // function. Threads may write different lanes at the same time.

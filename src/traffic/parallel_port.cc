@@ -5,6 +5,12 @@
 #include "base/clock.h"
 
 namespace zinnia::traffic {
+namespace {
+
+// Enough for the full-size frames of one round of sends, or an overloaded port would not catch up.
+constexpr int kMaxReadCount = 8;
+
+}  // namespace
 
 ParallelPort::ParallelPort(Port& port, ThreadPool& pool, Time origin)
     : port_(port),
@@ -26,21 +32,25 @@ void ParallelPort::receive_packets(std::span<const size_t> socket_indexes) {
   for (size_t index = 0; index < inputs_.size(); ++index) {
     inputs_[index].is_readable = std::ranges::count(socket_indexes, index) != 0;
   }
+  for (int count = 0;
+       count < kMaxReadCount && std::ranges::any_of(inputs_, &SocketInput::is_readable); ++count) {
+    read_sockets();
+  }
+}
+
+void ParallelPort::read_sockets() {
   pool_.run_loop(inputs_.size(), [&](size_t index) {
-    if (inputs_[index].is_readable) {
-      port_.connection.read_socket(index);
-    }
+    inputs_[index].is_readable = inputs_[index].is_readable && port_.connection.read_socket(index);
   });
   const Time now = read_clock() - origin_;
   // The frames count as read in the order of the sockets, in which each peer checks them.
   for (size_t index = 0; index < inputs_.size(); ++index) {
-    inputs_[index].frames.clear();
-    if (inputs_[index].is_readable) {
-      port_.connection.parse_input(index, inputs_[index].frames);
-    }
+    port_.connection.parse_input(index, inputs_[index].frames);
   }
   pool_.run_loop(inputs_.size(), [&](size_t index) { parse_frames(inputs_[index]); });
   pool_.run_loop(port_.peers.size(), [&](size_t index) { check_frames(index, now); });
+  // Replies must be queued before the next lane record moves their flows.
+  write_frames();
 }
 
 void ParallelPort::parse_frames(SocketInput& input) const {

@@ -26,12 +26,14 @@ class ParallelPort {
   struct alignas(64) PeerInput {
     std::vector<ParsedFrame> frames;
   };
-  struct SocketInput {
+  struct alignas(64) SocketInput {
     bool is_readable = false;
     std::vector<Bytes> frames;
     std::vector<PeerInput> peers;
   };
 
+  // Reads each readable socket once. It stays readable if that has filled its buffer.
+  void read_sockets();
   void parse_frames(SocketInput& input) const;
   void check_frames(size_t peer_index, Time now) const;
 

@@ -12,7 +12,7 @@ constexpr Duration kSpinDuration = 1ms;
 
 }  // namespace
 
-ThreadPool::ThreadPool(size_t thread_count) : stride_(thread_count + 1) {
+ThreadPool::ThreadPool(size_t thread_count) : shares_(thread_count + 1) {
   for (size_t index = 1; index <= thread_count; ++index) {
     threads_.emplace_back([this, index] { run_thread(index); });
     pthread_setname_np(threads_.back().native_handle(), "traffic");
@@ -20,42 +20,51 @@ ThreadPool::ThreadPool(size_t thread_count) : stride_(thread_count + 1) {
 }
 
 ThreadPool::~ThreadPool() {
-  body_ = nullptr;
-  ++loop_number_;
-  loop_number_.notify_all();
+  is_stopping_ = true;
+  for (Share& share : shares_) {
+    share.is_pending = true;
+    share.is_pending.notify_one();
+  }
 }
 
 void ThreadPool::run_loop(size_t count, absl::FunctionRef<void(size_t)> body) {
   count_ = count;
   body_ = &body;
-  running_count_ = threads_.size();
-  ++loop_number_;
-  loop_number_.notify_all();
-  run_iterations(0);
-  while (running_count_ != 0) {
+  unfinished_count_ = shares_.size();
+  for (Share& share : shares_) {
+    share.is_pending = true;
+    share.is_pending.notify_one();
+  }
+  for (size_t index = 0; index < shares_.size(); ++index) {
+    run_share(index);
+  }
+  while (unfinished_count_ != 0) {
     std::this_thread::yield();
   }
 }
 
-void ThreadPool::run_iterations(size_t thread_index) const {
-  for (size_t index = thread_index; index < count_; index += stride_) {
+void ThreadPool::run_share(size_t share_index) {
+  if (!shares_[share_index].is_pending.exchange(false)) {
+    return;
+  }
+  for (size_t index = share_index; index < count_; index += shares_.size()) {
     (*body_)(index);
   }
+  --unfinished_count_;
 }
 
-void ThreadPool::run_thread(size_t thread_index) {
+void ThreadPool::run_thread(size_t share_index) {
   shorten_time_slice();
-  for (uint32_t finished_count = 0;; ++finished_count) {
+  const std::atomic<bool>& is_pending = shares_[share_index].is_pending;
+  while (true) {
     const Time spin_end = read_clock() + kSpinDuration;
-    while (loop_number_ == finished_count && read_clock() < spin_end) {
-      std::this_thread::yield();
+    while (!is_pending && read_clock() < spin_end) {
     }
-    loop_number_.wait(finished_count);
-    if (body_ == nullptr) {
+    is_pending.wait(false);
+    if (is_stopping_) {
       return;
     }
-    run_iterations(thread_index);
-    --running_count_;
+    run_share(share_index);
   }
 }
 

@@ -3,7 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
-#include <cstdint>
+#include <cstddef>
 #include <thread>
 #include <vector>
 
@@ -21,20 +21,25 @@ class ThreadPool {
 
   std::vector<std::jthread>& get_threads() { return threads_; }
 
-  // Calls `body` for each index below `count`, and returns when all calls have. An index always
-  // runs on the same thread, which keeps its data in one cache.
+  // Calls `body` for each index below `count`, and returns when all calls have. An index stays with
+  // one thread, and so in one cache, unless that thread has not started when the caller is done.
   void run_loop(size_t count, absl::FunctionRef<void(size_t)> body);
 
  private:
-  void run_iterations(size_t thread_index) const;
-  void run_thread(size_t thread_index);
+  // The iterations of one thread. The first share is the caller's.
+  struct alignas(64) Share {
+    std::atomic<bool> is_pending = false;
+  };
 
-  const size_t stride_;
+  // Does nothing if another thread has taken the share.
+  void run_share(size_t share_index);
+  void run_thread(size_t share_index);
+
+  std::vector<Share> shares_;
   size_t count_ = 0;
-  // Null stops the threads.
   const absl::FunctionRef<void(size_t)>* body_ = nullptr;
-  std::atomic<uint32_t> loop_number_ = 0;
-  alignas(64) std::atomic<size_t> running_count_ = 0;
+  std::atomic<bool> is_stopping_ = false;
+  alignas(64) std::atomic<size_t> unfinished_count_ = 0;
   std::vector<std::jthread> threads_;
 };
 
