@@ -73,16 +73,17 @@ void Reassembler::configure(const proto::VSwitchConfig& config) {
   }
 }
 
-EntryScope Reassembler::get_entry_scope(uint8_t table_index, const uint8_t* entry) const {
+EntryScope Reassembler::get_entry_scope(uint8_t table_index, const uint8_t* entry,
+                                        const EntrySteering& steering) const {
   if (table_index != kDatagramTableIndex && table_index != kChunkTableIndex) {
-    return ShardScope{};
+    return kShardScope;
   }
   const auto key = load<Key>(entry);
   const size_t size = key.network_protocol == NetworkProtocol::kIpv4 ? 4 : 16;
   const Bytes source = Bytes(key.addresses).first(size);
   const Bytes destination = Bytes(key.addresses).subspan(size, size);
-  return key.port == inside_port_id_ ? EntryAddresses(source, destination)
-                                     : EntryAddresses(destination, source);
+  return key.port == inside_port_id_ ? steering.get_pair_scope(source, destination)
+                                     : steering.get_pair_scope(destination, source);
 }
 
 bool Reassembler::import_entry(uint8_t table_index, uint8_t* entry, Bytes /*context*/,

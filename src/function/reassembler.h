@@ -47,7 +47,8 @@ class Reassembler final : public TableOwner {
   // `cursor`, which is 0 at first and kNoSlot at the end.
   std::vector<ByteVector> take_fragments(uint32_t port, Slot& cursor);
 
-  EntryScope get_entry_scope(uint8_t table_index, const uint8_t* entry) const override;
+  EntryScope get_entry_scope(uint8_t table_index, const uint8_t* entry,
+                             const EntrySteering& steering) const override;
   bool import_entry(uint8_t table_index, uint8_t* entry, Bytes context,
                     const ImportTime& time) override;
 

@@ -62,8 +62,7 @@ Time BatchProcessor::process_turn(Time now) {
   }
   Time deadline = settlement_deadline;
   if (transfer_ != nullptr) [[unlikely]] {
-    if (const Bytes record = transfer_->finish_turn(
-            mark, has_more_input ? traffic_.packets_in - packet_count : 0, now);
+    if (const Bytes record = transfer_->finish_turn(mark, traffic_.packets_in - packet_count, now);
         !record.empty()) {
       queue_transfer_record(record, {now, now});
     }

@@ -12,18 +12,18 @@ namespace {
 
 using proto::BucketTransfer;
 
-// Packets wait for about 0.1 ms behind one step of a scan or an erasure.
+// A turn has one step of the scan or the erasure, so a source that keeps up with its input spends
+// only its idle time.
 constexpr size_t kEntriesPerStep = 1024;
-// A turn has one step, so a source that keeps up with its input spends only its idle time. One that
-// has not for this long is saturated, and the transfer is what relieves it.
-constexpr Duration kMinSaturationDuration = 500ms;
-// It adds a step for this many packets. It pays for the changes until the cut-over, so a short scan
-// costs it least.
-constexpr uint64_t kPacketsPerScanStep = 64;
-constexpr uint64_t kPacketsPerErasureStep = 512;
-// Packets wait behind the scan in the link too, and at the target. The changes do not count,
-// because those of a busy source alone would exceed it.
-constexpr uint64_t kMaxScanBacklog = uint64_t{1} << 20;
+// A long turn adds a step for this many packets, which costs a small fraction of their own time.
+// A saturated source then still finishes the transfer that relieves it.
+constexpr uint64_t kPacketsPerStep = 1024;
+// The target applies the scan between its own packets, and they wait for up to one window of it.
+// The changes do not count, because those of a busy source alone would exceed it.
+constexpr uint64_t kMinScanWindow = uint64_t{128} << 10;
+constexpr uint64_t kMaxScanWindow = uint64_t{1} << 20;
+// What each millisecond of the round trip to the target adds to the window.
+constexpr uint64_t kScanWindowPerMillisecond = uint64_t{64} << 10;
 // The changes that may wait for an unavailable target.
 constexpr uint64_t kMaxCopyBacklog = uint64_t{64} << 20;
 // Each change of the status causes a report.
@@ -73,7 +73,6 @@ void TransferAgent::follow_checkpoint(uint32_t link_index) {
     is_first_scan_ = cursor.has_value();
     cursor_ = cursor.value_or(cursor_);
   }
-  backlog_begin_ = kNever;
   is_cursor_at_end_ = false;
   gate_.reset_pause();
   // A predecessor may have forwarded anything in the link. No sender may use the target before that
@@ -103,10 +102,19 @@ bool TransferAgent::is_erasing() const {
           (stage == State::STAGE_IDLE && !is_source() && transfer_.target_generation() > 1));
 }
 
+uint64_t TransferAgent::count_scan_room() const {
+  const SliceContext& slice = context_.slice;
+  const Duration rtt = slice.estimate_rtt(slice.forwarding.get_location(peer_id_).address);
+  const uint64_t window =
+      std::min(kMinScanWindow + rtt / 1ms * kScanWindowPerMillisecond, kMaxScanWindow);
+  const uint64_t backlog =
+      scan_records_.empty() ? 0 : scanned_byte_count_ - scan_records_.front().scanned_byte_count;
+  return window - std::min(window, backlog);
+}
+
 bool TransferAgent::may_scan() const {
   return is_source() && get_stage() == State::STAGE_COPYING && !is_cursor_at_end_ &&
-         (scan_records_.empty() ||
-          scanned_byte_count_ - scan_records_.front().scanned_byte_count < kMaxScanBacklog);
+         count_scan_room() != 0;
 }
 
 SteeringRanges TransferAgent::list_steering_exceptions() const {
@@ -331,7 +339,8 @@ void TransferAgent::erase_entries(uint64_t step_count) {
 void TransferAgent::scan_entries(uint64_t step_count, Time now) {
   EntryCopier& copier = log_.get_state().get_pipeline().get_copier();
   const size_t former_size = record_.size();
-  for (; step_count > 0 && !is_cursor_at_end_ && record_.size() - former_size < kMaxScanBacklog / 4;
+  const uint64_t room = count_scan_room();
+  for (; step_count > 0 && !is_cursor_at_end_ && record_.size() - former_size < room;
        --step_count) {
     is_cursor_at_end_ = copier.copy_entries(buckets_, cursor_, kEntriesPerStep, record_);
   }
@@ -348,7 +357,7 @@ void TransferAgent::scan_entries(uint64_t step_count, Time now) {
   }
 }
 
-Bytes TransferAgent::finish_turn(UndoLog::Mark mark, uint64_t backlog_packet_count, Time now) {
+Bytes TransferAgent::finish_turn(UndoLog::Mark mark, uint64_t packet_count, Time now) {
   ReplicaState& state = log_.get_state();
   EntryCopier& copier = state.get_pipeline().get_copier();
   record_.resize(sizeof(SiblingEntriesHeader));
@@ -364,16 +373,14 @@ Bytes TransferAgent::finish_turn(UndoLog::Mark mark, uint64_t backlog_packet_cou
          scan_records_.front().link_offset <= get_sender().get_peer_committed()) {
     scan_records_.pop_front();
   }
-  backlog_begin_ = backlog_packet_count != 0 ? std::min(backlog_begin_, now) : kNever;
-  const uint64_t packet_count =
-      backlog_begin_ <= now - kMinSaturationDuration ? backlog_packet_count : 0;
+  const uint64_t step_count = 1 + packet_count / kPacketsPerStep;
   if (is_source() && get_stage() == State::STAGE_IDLE) {
     copier.reset_scan();
     is_cursor_at_end_ = true;
   } else if (may_scan() && now >= next_scan_time_) {
-    scan_entries(1 + packet_count / kPacketsPerScanStep, now);
+    scan_entries(step_count, now);
   } else if (is_erasing()) {
-    erase_entries(1 + packet_count / kPacketsPerErasureStep);
+    erase_entries(step_count);
   }
   return record_.size() > sizeof(SiblingEntriesHeader) ? Bytes(record_) : Bytes();
 }

@@ -57,9 +57,8 @@ class TransferAgent {
   bool accept_stage_record(Bytes record);
   bool accept_entries(Bytes record, Time send_clock, Time now);
   // Does a bounded part of the scan or the erasure. `mark` precedes the turn's changes. Returns a
-  // record for the other end, which may be empty. `backlog_packet_count` is the number of the
-  // turn's packets if it has left input unread, and otherwise zero.
-  Bytes finish_turn(UndoLog::Mark mark, uint64_t backlog_packet_count, Time now);
+  // record for the other end, which may be empty. The turn has read `packet_count` packets.
+  Bytes finish_turn(UndoLog::Mark mark, uint64_t packet_count, Time now);
   // When finish_turn() has more to do without any message.
   Time get_turn_deadline() const;
 
@@ -94,6 +93,8 @@ class TransferAgent {
   bool is_armed() const;
   bool is_forwarding() const;
   bool is_erasing() const;
+  // The bytes that the scan may send before the target commits earlier ones.
+  uint64_t count_scan_room() const;
   bool may_scan() const;
   // Empty unless the source has just finished its scan.
   SteeringRanges list_steering_exceptions() const;
@@ -131,8 +132,6 @@ class TransferAgent {
   uint64_t scanned_byte_count_ = 0;
   // Those that the target has not committed.
   std::deque<ScanRecord> scan_records_;
-  // Since when every turn has left input unread.
-  Time backlog_begin_ = kNever;
   // The target has nothing from beyond `cursor_`.
   bool is_first_scan_ = false;
   Time next_scan_time_ = Time::min();

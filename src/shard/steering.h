@@ -57,6 +57,11 @@ class Steering {
 
   // `pair` is a source address and a destination address.
   Bucket get_pair_bucket(Bytes pair, Side side) const;
+  Bucket get_ipv4_bucket(uint32_t source, uint32_t destination, Side side) const {
+    return is_address_pair_
+               ? hash_words(std::min(source, destination), std::max(source, destination))
+               : get_address_bucket(side == key_side_ ? source : destination);
+  }
   // If the key is one address: the bucket of the packets that have the IPv4 `address` there.
   Bucket get_address_bucket(uint32_t address) const {
     return address - first_range_address_ < range_span_ ? search_ranges(address)
@@ -79,11 +84,7 @@ class Steering {
   }
   // `addresses` points to the source address, which the destination address follows.
   Bucket get_ipv4_bucket(const uint8_t* addresses, Side side) const {
-    const uint32_t source = load_be32(addresses);
-    const uint32_t destination = load_be32(addresses + 4);
-    return is_address_pair_
-               ? hash_words(std::min(source, destination), std::max(source, destination))
-               : get_address_bucket(side == key_side_ ? source : destination);
+    return get_ipv4_bucket(load_be32(addresses), load_be32(addresses + 4), side);
   }
   Bucket get_general_bucket(const PacketView& view, Side side) const;
   Bucket parse_bucket(Bytes frame, Side side) const;

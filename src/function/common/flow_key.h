@@ -25,18 +25,17 @@ struct FlowKey {
 };
 
 // `table_offset` is 0 for the IPv4 table of a FlowTable and 1 for its IPv6 table. Any other has
-// ShardScope.
-inline EntryScope get_flow_scope(int table_offset, const uint8_t* entry) {
-  const auto convert_key = [](const auto& key) {
-    EntryAddresses addresses(key.addresses[0], key.addresses[1]);
-    addresses.inside_port = key.get_port(Side::kInside);
-    addresses.protocol = key.get_protocol();
-    return EntryScope(addresses);
+// kShardScope.
+inline EntryScope get_flow_scope(int table_offset, const uint8_t* entry,
+                                 const EntrySteering& steering) {
+  const auto get_key_scope = [&](const auto& key) {
+    return steering.get_flow_scope(key.addresses[0], key.addresses[1], key.get_port(Side::kInside),
+                                   key.get_protocol());
   };
   if (table_offset == 0) {
-    return convert_key(load<FlowKey<4>>(entry));
+    return get_key_scope(load<FlowKey<4>>(entry));
   }
-  return table_offset == 1 ? convert_key(load<FlowKey<16>>(entry)) : ShardScope{};
+  return table_offset == 1 ? get_key_scope(load<FlowKey<16>>(entry)) : kShardScope;
 }
 
 // `view` is an IP packet whose addresses have kAddressSize bytes, and came from `side`.

@@ -27,8 +27,8 @@ uint16_t permute_value(uint16_t value, int bit_count, const KeyHasher& hasher) {
 EntryScope IdentificationAllocator::get_entry_scope(const uint8_t* entry) const {
   const auto key = load<uint64_t>(entry);
   return key < kCounterCount
-             ? EntryScope(static_cast<Bucket>(key % shard_->get_steering().get_bucket_count()))
-             : ShardScope{};
+             ? EntryScope{static_cast<uint16_t>(key % shard_->get_steering().get_bucket_count())}
+             : kShardScope;
 }
 
 void IdentificationAllocator::replace_identification(const PacketView& view, PacketEnd steering_end,

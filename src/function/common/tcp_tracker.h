@@ -10,7 +10,7 @@ namespace zinnia {
 // for the latest only, so the replaced ones are in a table. So is a new SYN on an open connection.
 class TcpTracker {
  public:
-  // Above the auxiliary tables of every function. Its keys have no address, so it has CommonScope.
+  // Above the auxiliary tables of every function. Its keys have no address, so it has kCommonScope.
   static constexpr uint8_t kTableIndex = kFirstAuxiliaryTableIndex + 64;
 
   TcpTracker(StateStore& store, uint64_t function_id)

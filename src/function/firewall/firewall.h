@@ -25,9 +25,10 @@ class Firewall final : public Function {
   void share_values(SharedValues& values, Time clock) override {
     filter_.get_limiter().share_limits(values, filter_.get_flow_count(), clock);
   }
-  EntryScope get_entry_scope(uint8_t table_index, const uint8_t* entry) const override {
-    return table_index == TcpTracker::kTableIndex ? CommonScope{}
-                                                  : get_flow_scope(table_index, entry);
+  EntryScope get_entry_scope(uint8_t table_index, const uint8_t* entry,
+                             const EntrySteering& steering) const override {
+    return table_index == TcpTracker::kTableIndex ? kCommonScope
+                                                  : get_flow_scope(table_index, entry, steering);
   }
   bool import_entry(uint8_t table_index, uint8_t* /*entry*/, Bytes /*context*/,
                     const ImportTime& /*time*/) override {

@@ -81,7 +81,7 @@ class BalancedFlows {
   Slot sweep_flows(PacketBatch& batch, Slot cursor);
 
   // See TableOwner. The context is the client's MAC addresses.
-  EntryScope get_entry_scope(const uint8_t* bytes) const;
+  EntryScope get_entry_scope(const uint8_t* bytes, const EntrySteering& steering) const;
   void append_entry_context(const uint8_t* bytes, ByteVector& output) const;
   void import_entry(uint8_t* bytes, Bytes context, const ImportTime& time);
   // Adds `change` to the flow count of the entry's backend, if the entry is part of that.

@@ -53,14 +53,15 @@ void ClientAffinity::record_backend(const ServiceSettings& service, Bytes client
                            get_tick(clock + service.affinity_timeout) + 1);
 }
 
-EntryScope ClientAffinity::get_entry_scope(const uint8_t* entry, const BackendPool& pool) {
+EntryScope ClientAffinity::get_entry_scope(const uint8_t* entry, const BackendPool& pool,
+                                           const EntrySteering& steering) {
   const auto affinity = load<TableEntry<Key, Value>>(entry);
   const ServiceSettings* service = pool.find_settings(affinity.key.service_id);
   if (service == nullptr) {
-    return ShardScope{};
+    return kShardScope;
   }
   const Bytes address = service->address.get_address();
-  return EntryAddresses(
+  return steering.get_address_scope(
       affinity.value.is_hairpin != 0 ? address : Bytes(affinity.key.client).first(address.size()));
 }
 

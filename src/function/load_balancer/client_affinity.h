@@ -22,7 +22,8 @@ class ClientAffinity {
   void record_backend(const ServiceSettings& service, Bytes client, uint64_t backend_id,
                       bool is_hairpin, Time clock);
 
-  static EntryScope get_entry_scope(const uint8_t* entry, const BackendPool& pool);
+  static EntryScope get_entry_scope(const uint8_t* entry, const BackendPool& pool,
+                                    const EntrySteering& steering);
 
  private:
   struct Key {

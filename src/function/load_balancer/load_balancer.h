@@ -27,7 +27,8 @@ class LoadBalancer final : public Function {
     context_.identifications.use_shard(shard);
   }
   void share_values(SharedValues& values, Time clock) override;
-  EntryScope get_entry_scope(uint8_t table_index, const uint8_t* entry) const override;
+  EntryScope get_entry_scope(uint8_t table_index, const uint8_t* entry,
+                             const EntrySteering& steering) const override;
   void append_entry_context(uint8_t table_index, const uint8_t* entry,
                             ByteVector& output) const override;
   bool import_entry(uint8_t table_index, uint8_t* entry, Bytes context,

@@ -4,8 +4,9 @@
 namespace zinnia {
 
 template <size_t kAddressSize>
-EntryScope BalancedFlows<kAddressSize>::get_entry_scope(const uint8_t* bytes) const {
-  return EntryAddresses(get_steering_address(load<Key>(bytes)));
+EntryScope BalancedFlows<kAddressSize>::get_entry_scope(const uint8_t* bytes,
+                                                        const EntrySteering& steering) const {
+  return steering.get_address_scope(get_steering_address(load<Key>(bytes)));
 }
 
 template <size_t kAddressSize>
@@ -37,21 +38,22 @@ void BalancedFlows<kAddressSize>::count_entry(const uint8_t* bytes, int change) 
   }
 }
 
-EntryScope LoadBalancer::get_entry_scope(uint8_t table_index, const uint8_t* entry) const {
+EntryScope LoadBalancer::get_entry_scope(uint8_t table_index, const uint8_t* entry,
+                                         const EntrySteering& steering) const {
   switch (table_index) {
     case kBalancerIpv4Flows:
-      return ipv4_flows_.get_entry_scope(entry);
+      return ipv4_flows_.get_entry_scope(entry, steering);
     case kBalancerIpv6Flows:
-      return ipv6_flows_.get_entry_scope(entry);
+      return ipv6_flows_.get_entry_scope(entry, steering);
     case kBalancerAffinities:
-      return ClientAffinity::get_entry_scope(entry, context_.pool);
+      return ClientAffinity::get_entry_scope(entry, context_.pool, steering);
     case kBalancerIdentifications:
       return context_.identifications.get_entry_scope(entry);
     case kBalancerBackends:
     case TcpTracker::kTableIndex:
-      return CommonScope{};
+      return kCommonScope;
     default:
-      return ShardScope{};
+      return kShardScope;
   }
 }
 

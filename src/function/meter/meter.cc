@@ -38,10 +38,11 @@ void Meter::process_batch(PacketBatch& batch) {
   });
 }
 
-EntryScope Meter::get_entry_scope(uint8_t table_index, const uint8_t* entry) const {
+EntryScope Meter::get_entry_scope(uint8_t table_index, const uint8_t* entry,
+                                  const EntrySteering& steering) const {
   const bool has_shard_scope = table_index == 0 ? may_count_icmp_errors(load<FlowKey<4>>(entry))
                                                 : may_count_icmp_errors(load<FlowKey<16>>(entry));
-  return has_shard_scope ? ShardScope{} : get_flow_scope(table_index, entry);
+  return has_shard_scope ? kShardScope : get_flow_scope(table_index, entry, steering);
 }
 
 template <size_t kAddressSize>

@@ -16,7 +16,8 @@ class Meter final : public Function {
   void share_values(SharedValues& values, Time clock) override {
     flows_.get_limiter().share_limits(values, flows_.get_flow_count(), clock);
   }
-  EntryScope get_entry_scope(uint8_t table_index, const uint8_t* entry) const override;
+  EntryScope get_entry_scope(uint8_t table_index, const uint8_t* entry,
+                             const EntrySteering& steering) const override;
   Slot take_residue(Slot cursor, ResidueSink emit) override;
   void add_residue(Bytes record, const ImportTime& time) override;
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;

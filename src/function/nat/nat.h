@@ -30,7 +30,8 @@ class Nat final : public Function {
   std::optional<uint32_t> find_bucket_address(const PacketView& view, Side side) const override;
   std::optional<uint32_t> find_bucket_address(uint32_t address, uint16_t port,
                                               uint8_t protocol) const override;
-  EntryScope get_entry_scope(uint8_t table_index, const uint8_t* entry) const override;
+  EntryScope get_entry_scope(uint8_t table_index, const uint8_t* entry,
+                             const EntrySteering& steering) const override;
   bool import_entry(uint8_t table_index, uint8_t* /*entry*/, Bytes /*context*/,
                     const ImportTime& /*time*/) override {
     return ipv6_filter_.has_room_in(table_index);

@@ -4,18 +4,18 @@
 
 namespace zinnia {
 
-EntryScope Nat::get_entry_scope(uint8_t table_index, const uint8_t* entry) const {
+EntryScope Nat::get_entry_scope(uint8_t table_index, const uint8_t* entry,
+                                const EntrySteering& steering) const {
   switch (table_index) {
     case kNatInsideSessions:
     case kNatOutsideSessions: {
       const NatMapping mapping = NatSessions::get_mapping(
           table_index == kNatInsideSessions ? Side::kInside : Side::kOutside,
           load<NatSessions::Entry>(entry));
-      EntryAddresses addresses(mapping.inside.get_address_bytes());
-      if (!mapping.is_static) {
-        addresses.paired_address = mapping.outside.get_address();
-      }
-      return addresses;
+      const uint32_t subscriber = mapping.inside.get_address();
+      return mapping.is_static
+                 ? steering.get_address_scope(subscriber)
+                 : steering.get_paired_scope(subscriber, mapping.outside.get_address());
     }
     // These keys start with the address of a subscriber or of the pool.
     case kNatMappings:
@@ -23,13 +23,13 @@ EntryScope Nat::get_entry_scope(uint8_t table_index, const uint8_t* entry) const
     case kNatPortBlocks:
     case kNatSubscribers:
     case kNatPendingErrors:
-      return EntryAddresses(load<NatEndpoint>(entry).get_address_bytes());
+      return steering.get_address_scope(load<NatEndpoint>(entry).get_address());
     case kNatIdentifications:
       return identifications_.get_entry_scope(entry);
     case TcpTracker::kTableIndex:
-      return CommonScope{};
+      return kCommonScope;
     default:
-      return get_flow_scope(table_index - kNatFilterFlows, entry);
+      return get_flow_scope(table_index - kNatFilterFlows, entry, steering);
   }
 }
 

@@ -343,14 +343,16 @@ proto::DropReason Policer::police_packet(const PacketBatch& batch, const Packet&
              : proto::DROP_REASON_TABLE_FULL;
 }
 
-EntryScope Policer::get_entry_scope(uint8_t /*table_index*/, const uint8_t* entry) const {
+EntryScope Policer::get_entry_scope(uint8_t /*table_index*/, const uint8_t* entry,
+                                    const EntrySteering& steering) const {
   const auto key = load<Key>(entry);
   const auto protocol = static_cast<NetworkProtocol>(key.scope >> 8);
   if (protocol == NetworkProtocol::kOther) {
-    return ShardScope{};
+    return kShardScope;
   }
   const std::array<uint64_t, 2> address = {key.subscriber, 0};
-  return EntryAddresses(view_object(address).first(protocol == NetworkProtocol::kIpv4 ? 4 : 16));
+  return steering.get_address_scope(
+      view_object(address).first(protocol == NetworkProtocol::kIpv4 ? 4 : 16));
 }
 
 bool Policer::import_entry(uint8_t table_index, uint8_t* entry, Bytes /*context*/,

@@ -29,7 +29,8 @@ class Policer final : public Function {
   bool edits_frames() const override { return false; }
   void process_batch(PacketBatch& batch) override;
   void share_values(SharedValues& values, Time clock) override;
-  EntryScope get_entry_scope(uint8_t table_index, const uint8_t* entry) const override;
+  EntryScope get_entry_scope(uint8_t table_index, const uint8_t* entry,
+                             const EntrySteering& steering) const override;
   bool import_entry(uint8_t table_index, uint8_t* entry, Bytes context,
                     const ImportTime& time) override;
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;

@@ -1,8 +1,8 @@
 #include "function/sharding/entry_copier.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
+#include <array>
+#include <ranges>
 
 #include "function/function.h"
 #include "function/reassembler.h"
@@ -13,15 +13,18 @@ namespace {
 // No table has this ID. Its count is nonzero once a scan has met a steering exception, of which
 // a successor would not know.
 constexpr TableId kExceptionFlagId = {0, UINT8_MAX};
-// Of one write in the undo log.
-constexpr size_t kTypicalImageSize = 40;
+// The hardware does not prefetch across the end of a 4 KiB page.
+constexpr size_t kScanPrefetchDistance = 1024;
+// The cache misses of this many erasures overlap.
+constexpr size_t kErasureBatchSize = 64;
 
 const uint8_t* get_entry(const RawTable& table, Slot slot) {
   return table.get_storage().slots.get_entry(slot);
 }
 
+template <typename Appender>
 void append_copy_record(TableId table, CopiedEntryHeader::Kind kind, ByteVector& output,
-                        absl::FunctionRef<void()> append_body) {
+                        Appender append_body) {
   const size_t body_offset = output.size() + sizeof(CopiedEntryHeader);
   output.resize(body_offset);
   append_body();
@@ -30,36 +33,54 @@ void append_copy_record(TableId table, CopiedEntryHeader::Kind kind, ByteVector&
                           static_cast<uint16_t>(output.size() - body_offset)});
 }
 
-struct SlotChange {
-  const RawTable* table;
+struct SlotWrite {
   Slot slot;
-  // The entry before the first write, or null if the slot was free.
+  // The entry before the write, or null if the slot was free.
   const uint8_t* former;
+};
+
+struct TableWrites {
+  const RawTable* table;
+  std::vector<SlotWrite> writes;
 };
 
 bool is_scanned(const EntryCopier::Cursor* scan, TableId table, Slot slot) {
   return scan == nullptr || std::pair(table, slot) < std::pair(scan->table, scan->slot);
 }
 
-// Returns one element for each slot that `scan` has passed.
-std::vector<SlotChange> list_changes(const UndoLog& log, UndoLog::Mark mark,
+// Returns the writes since `mark` to the slots that `scan` has passed, the latest first.
+std::vector<TableWrites> list_writes(const UndoLog& log, UndoLog::Mark mark,
                                      const EntryCopier::Cursor* scan) {
-  std::map<TableId, std::vector<SlotChange>> changes_by_table;
-  absl::flat_hash_map<std::pair<const RawTable*, Slot>, size_t> indexes;
-  indexes.reserve((log.get_mark() - mark) / kTypicalImageSize);
+  std::vector<TableWrites> tables;
   log.visit_slots(mark, [&](const RawTable& table, Slot slot, const uint8_t* former) {
     if (!is_scanned(scan, table.get_id(), slot)) {
       return;
     }
-    std::vector<SlotChange>& table_changes = changes_by_table[table.get_id()];
-    const auto [entry, is_new] = indexes.try_emplace({&table, slot}, table_changes.size());
-    (is_new ? table_changes.emplace_back() : table_changes[entry->second]) = {&table, slot, former};
+    auto entry = std::ranges::find(tables, &table, &TableWrites::table);
+    if (entry == tables.end()) {
+      entry = tables.insert(entry, {&table, {}});
+    }
+    entry->writes.push_back({slot, former});
+    __builtin_prefetch(&table.get_storage().slots.get_group(slot));
   });
-  std::vector<SlotChange> changes;
-  for (const auto& [id, table_changes] : changes_by_table) {
-    changes.insert(changes.end(), table_changes.begin(), table_changes.end());
+  std::ranges::sort(tables, {}, [](const TableWrites& entry) { return entry.table->get_id(); });
+  return tables;
+}
+
+// Visits the earliest write to each slot.
+template <typename Visitor>
+void visit_first_writes(const TableWrites& table_writes, Visitor visit) {
+  const SlotArray& slots = table_writes.table->get_storage().slots;
+  for (const SlotWrite& write : std::views::reverse(table_writes.writes)) {
+    uint64_t& visited_bits = slots.get_group(write.slot).dirty;
+    if ((visited_bits & get_slot_bit(write.slot)) == 0) {
+      visited_bits |= get_slot_bit(write.slot);
+      visit(write);
+    }
   }
-  return changes;
+  for (const SlotWrite& write : table_writes.writes) {
+    slots.get_group(write.slot).dirty = 0;
+  }
 }
 
 }  // namespace
@@ -84,61 +105,35 @@ void EntryCopier::set_transferring(bool is_transferring) {
     return;
   }
   store_.set_foreign_filter([this](TableId table, const uint8_t* entry) {
-    const std::optional<Bucket> bucket = find_bucket(table, entry);
-    return bucket.has_value() && !shard_->owns_bucket(*bucket);
+    return is_foreign(get_table_scopes(table).get_scope(entry));
   });
 }
 
-TableOwner* EntryCopier::find_owner(uint64_t function_id) const {
-  for (const auto& [id, function] : functions_) {
-    if (id == function_id) {
-      return function;
-    }
+EntryCopier::TableScopes EntryCopier::get_table_scopes(TableId table) const {
+  const auto function =
+      std::ranges::find(functions_, table.function_id, &std::pair<uint64_t, Function*>::first);
+  if (function != functions_.end()) {
+    return {
+        function->second, table.index, {shard_->get_steering(), {functions_.begin(), function}}};
   }
-  return function_id == Reassembler::kTableOwnerId ? reassembler_ : nullptr;
+  return {table.function_id == Reassembler::kTableOwnerId ? reassembler_ : nullptr,
+          table.index,
+          {shard_->get_steering(), {}}};
 }
 
-EntryScope EntryCopier::get_scope(TableId table, const uint8_t* entry) const {
-  const TableOwner* owner = find_owner(table.function_id);
-  return owner != nullptr ? owner->get_entry_scope(table.index, entry) : ShardScope{};
-}
-
-std::optional<Bucket> EntryCopier::find_bucket(TableId table, const EntryScope& scope) const {
-  if (const Bucket* bucket = std::get_if<Bucket>(&scope)) {
-    return *bucket;
-  }
-  const auto* addresses = std::get_if<EntryAddresses>(&scope);
-  if (addresses == nullptr) {
-    return std::nullopt;
-  }
-  const Steering& steering = shard_->get_steering();
-  for (auto earlier = functions_.begin();
-       addresses->address_size == 4 && table.function_id != Reassembler::kTableOwnerId &&
-       earlier->first != table.function_id;
-       ++earlier) {
-    if (const auto address = earlier->second->find_bucket_address(
-            load_be32(addresses->bytes.data()), addresses->inside_port, addresses->protocol)) {
-      return steering.get_address_bucket(*address);
-    }
-  }
-  return steering.get_pair_bucket(Bytes(addresses->bytes).first(2 * addresses->address_size),
-                                  Side::kInside);
-}
-
-std::optional<Bucket> EntryCopier::find_bucket_in(const BucketSet& buckets, TableId table,
-                                                  const uint8_t* entry) const {
-  const std::optional<Bucket> bucket = find_bucket(table, entry);
-  return bucket.has_value() && buckets[*bucket] ? bucket : std::nullopt;
-}
-
-RawTable* EntryCopier::scan_entries(Cursor& cursor, size_t max_count, EntryVisitor visit) const {
+template <typename Visitor>
+RawTable* EntryCopier::scan_entries(Cursor& cursor, size_t max_count, Visitor visit) const {
   const RawTable* next = store_.find_next_table(cursor.table);
   if (next == nullptr) {
     return nullptr;
   }
   RawTable& table = *store_.find_table(next->get_id());
+  const TableScopes scopes = get_table_scopes(table.get_id());
   cursor.slot = table.scan_entries(table.get_id() == cursor.table ? cursor.slot : 0, max_count,
-                                   [&](Slot slot, const uint8_t*) { visit(table, slot); });
+                                   [&](Slot slot, const uint8_t* entry) {
+                                     __builtin_prefetch(entry + kScanPrefetchDistance);
+                                     visit(table, scopes, slot, entry);
+                                   });
   cursor.table = table.get_id();
   if (cursor.slot == kNoSlot) {
     // No table has the highest index.
@@ -148,28 +143,23 @@ RawTable* EntryCopier::scan_entries(Cursor& cursor, size_t max_count, EntryVisit
   return &table;
 }
 
-std::optional<Bucket> EntryCopier::copy_entry(const BucketSet& buckets, const RawTable& table,
-                                              const uint8_t* entry, ByteVector& output) {
-  const TableId id = table.get_id();
-  const EntryScope scope = get_scope(id, entry);
-  const std::optional<Bucket> bucket = find_bucket(id, scope);
-  const bool is_selected = bucket.has_value() && buckets[*bucket];
-  if (const auto* addresses = std::get_if<EntryAddresses>(&scope);
-      addresses != nullptr && addresses->paired_address.has_value()) {
-    const Bucket paired = shard_->get_steering().get_address_bucket(*addresses->paired_address);
-    if (buckets[paired] != is_selected &&
-        steering_exceptions_.size() <= kMaxSteeringExceptionCount) {
-      steering_exceptions_[load_be32(addresses->bytes.data())] = paired;
-      has_new_exception_ = true;
-    }
+EntryScope EntryCopier::copy_entry(const BucketSet& buckets, const RawTable& table,
+                                   const TableScopes& scopes, const uint8_t* entry,
+                                   ByteVector& output) {
+  const EntryScope scope = scopes.get_scope(entry);
+  if (scope.paired_bucket != scope.bucket &&
+      buckets[scope.paired_bucket] != buckets[scope.bucket] &&
+      steering_exceptions_.size() <= kMaxSteeringExceptionCount) {
+    steering_exceptions_[scope.subscriber] = scope.paired_bucket;
+    has_new_exception_ = true;
   }
-  if (is_selected || std::holds_alternative<CommonScope>(scope)) {
-    append_copy_record(id, Kind::kEntry, output, [&] {
+  if (scope.is_in(buckets) || scope.bucket == kCommonScope.bucket) {
+    append_copy_record(table.get_id(), Kind::kEntry, output, [&] {
       append_bytes(output, Bytes(entry, table.get_entry_size()));
-      find_owner(id.function_id)->append_entry_context(id.index, entry, output);
+      scopes.owner->append_entry_context(scopes.table_index, entry, output);
     });
   }
-  return is_selected ? bucket : std::nullopt;
+  return scope;
 }
 
 std::optional<EntryCopier::Cursor> EntryCopier::resume_scan() {
@@ -199,12 +189,15 @@ bool EntryCopier::copy_entries(const BucketSet& buckets, Cursor& cursor, size_t 
     steering_exceptions_.clear();
   }
   TransitCounts::Count step;
-  const RawTable* table = scan_entries(cursor, max_count, [&](RawTable& scanned, Slot slot) {
-    if (const auto bucket = copy_entry(buckets, scanned, get_entry(scanned, slot), output)) {
-      ++step.entry_count;
-      step.bucket = *bucket;
-    }
-  });
+  const RawTable* table = scan_entries(
+      cursor, max_count,
+      [&](const RawTable& scanned, const TableScopes& scopes, Slot, const uint8_t* entry) {
+        if (const EntryScope scope = copy_entry(buckets, scanned, scopes, entry, output);
+            scope.is_in(buckets)) {
+          ++step.entry_count;
+          step.bucket = scope.bucket;
+        }
+      });
   if (table == nullptr) {
     return true;
   }
@@ -234,36 +227,46 @@ void EntryCopier::write_counts() {
 
 void EntryCopier::copy_changes(const BucketSet& buckets, UndoLog::Mark mark, ByteVector& output,
                                const Cursor* first_scan) {
-  for (const auto& [table, slot, former] : list_changes(store_.get_undo_log(), mark, first_scan)) {
-    const TableId id = table->get_id();
-    const uint8_t* entry =
-        table->get_storage().slots.is_occupied(slot) ? get_entry(*table, slot) : nullptr;
-    // Most changes only refresh the deadline, on which no bucket depends.
-    if (entry != nullptr && former != nullptr &&
-        std::equal(entry, entry + table->get_entry_size() - sizeof(Tick), former)) {
-      copy_entry(buckets, *table, entry, output);
-      continue;
-    }
-    const std::optional<Bucket> former_bucket =
-        former != nullptr ? find_bucket_in(buckets, id, former) : std::nullopt;
-    if (former_bucket.has_value()) {
-      const Bytes key(former, table->get_key_size());
-      // The former key may have returned in another slot.
-      const Slot successor = entry != nullptr && std::equal(key.begin(), key.end(), entry)
-                                 ? slot
-                                 : table->find_slot(former);
-      if (successor == kNoSlot || !is_scanned(first_scan, id, successor) ||
-          !find_bucket_in(buckets, id, get_entry(*table, successor))) {
-        append_copy_record(id, Kind::kDeletion, output, [&] { append_bytes(output, key); });
-      }
-    }
-    const std::optional<Bucket> bucket =
-        entry != nullptr ? copy_entry(buckets, *table, entry, output) : std::nullopt;
-    if (bucket.has_value() != former_bucket.has_value() && slot < counts_.get_count(id).end_slot) {
-      count_entry(id, bucket.value_or(former_bucket.value_or(0)), bucket.has_value() ? 1 : -1);
-    }
+  for (const TableWrites& table_writes : list_writes(store_.get_undo_log(), mark, first_scan)) {
+    const RawTable& table = *table_writes.table;
+    const TableScopes scopes = get_table_scopes(table.get_id());
+    visit_first_writes(table_writes, [&](const SlotWrite& write) {
+      copy_change(buckets, table, scopes, write.slot, write.former, first_scan, output);
+    });
   }
   write_counts();
+}
+
+void EntryCopier::copy_change(const BucketSet& buckets, const RawTable& table,
+                              const TableScopes& scopes, Slot slot, const uint8_t* former,
+                              const Cursor* first_scan, ByteVector& output) {
+  const TableId id = table.get_id();
+  const uint8_t* entry =
+      table.get_storage().slots.is_occupied(slot) ? get_entry(table, slot) : nullptr;
+  // Most changes only refresh the deadline, on which no bucket depends.
+  if (entry != nullptr && former != nullptr &&
+      std::equal(entry, entry + table.get_entry_size() - sizeof(Tick), former)) {
+    copy_entry(buckets, table, scopes, entry, output);
+    return;
+  }
+  const EntryScope former_scope = former != nullptr ? scopes.get_scope(former) : kShardScope;
+  if (former_scope.is_in(buckets)) {
+    const Bytes key(former, table.get_key_size());
+    // The former key may have returned in another slot.
+    const Slot successor = entry != nullptr && std::equal(key.begin(), key.end(), entry)
+                               ? slot
+                               : table.find_slot(former);
+    if (successor == kNoSlot || !is_scanned(first_scan, id, successor) ||
+        !scopes.get_scope(get_entry(table, successor)).is_in(buckets)) {
+      append_copy_record(id, Kind::kDeletion, output, [&] { append_bytes(output, key); });
+    }
+  }
+  const EntryScope scope =
+      entry != nullptr ? copy_entry(buckets, table, scopes, entry, output) : kShardScope;
+  const bool is_selected = scope.is_in(buckets);
+  if (is_selected != former_scope.is_in(buckets) && slot < counts_.get_count(id).end_slot) {
+    count_entry(id, (is_selected ? scope : former_scope).bucket, is_selected ? 1 : -1);
+  }
 }
 
 SteeringRanges EntryCopier::list_steering_exceptions() const {
@@ -279,40 +282,44 @@ SteeringRanges EntryCopier::list_steering_exceptions() const {
 
 bool EntryCopier::erase_entries(const BucketSet& buckets, Cursor& cursor, size_t max_count) {
   std::vector<Slot> slots;
-  std::vector<const uint8_t*> keys;
-  RawTable* table = scan_entries(cursor, max_count, [&](RawTable& scanned, Slot slot) {
-    if (find_bucket_in(buckets, scanned.get_id(), get_entry(scanned, slot))) {
-      slots.push_back(slot);
-      keys.push_back(get_entry(scanned, slot));
-    }
-  });
+  std::vector<uint32_t> hashes;
+  Bucket last_bucket = 0;
+  RawTable* table = scan_entries(
+      cursor, max_count,
+      [&](const RawTable& scanned, const TableScopes& scopes, Slot slot, const uint8_t* entry) {
+        if (const EntryScope scope = scopes.get_scope(entry);
+            scope.is_in(buckets) && is_foreign(scope)) {
+          slots.push_back(slot);
+          hashes.push_back(scanned.get_hasher().compute_hash(entry, scanned.get_key_size()));
+          last_bucket = scope.bucket;
+        }
+      });
   if (table == nullptr) {
     counts_.erase_counts();
-  } else {
+  } else if (!slots.empty()) {
+    const TableScopes scopes = get_table_scopes(table->get_id());
     for (size_t index = 0; index < slots.size(); ++index) {
-      if (index % RawTable::kMaxPrefetchCount == 0) {
-        table->prefetch_keys(std::span(keys).subspan(
-            index, std::min(RawTable::kMaxPrefetchCount, keys.size() - index)));
+      if (index % kErasureBatchSize == 0) {
+        table->get_storage().index.prefetch_chains(
+            std::span(hashes).subspan(index, std::min(kErasureBatchSize, hashes.size() - index)));
       }
-      erase_foreign_entry(*table, slots[index]);
+      scopes.owner->release_entry(scopes.table_index, get_entry(*table, slots[index]));
+      table->erase_slot(slots[index], hashes[index]);
     }
-    write_counts();
+    counts_.add_entries(table->get_id(), last_bucket, -static_cast<int>(slots.size()));
   }
   publish_counts();
   return table == nullptr;
 }
 
-bool EntryCopier::erase_foreign_entry(RawTable& table, Slot slot) {
-  const TableId id = table.get_id();
-  const uint8_t* entry = get_entry(table, slot);
-  const std::optional<Bucket> bucket = find_bucket(id, entry);
-  if (!bucket.has_value() || shard_->owns_bucket(*bucket)) {
-    return false;
+void EntryCopier::apply_deletion(RawTable& table, const TableScopes& scopes, const uint8_t* key) {
+  const Slot slot = table.find_slot(key);
+  const EntryScope scope = slot != kNoSlot ? scopes.get_scope(get_entry(table, slot)) : kShardScope;
+  if (is_foreign(scope)) {
+    scopes.owner->release_entry(scopes.table_index, get_entry(table, slot));
+    table.erase_key(key);
+    count_entry(table.get_id(), scope.bucket, -1);
   }
-  find_owner(id.function_id)->release_entry(id.index, entry);
-  table.erase_key(entry);
-  count_entry(id, *bucket, -1);
-  return true;
 }
 
 bool EntryCopier::take_residue(ByteVector& output) {
@@ -363,19 +370,18 @@ bool EntryCopier::apply_entries(Bytes records, const ImportTime& time) {
     }
     const auto header = reader.read_object<CopiedEntryHeader>();
     const Bytes body = reader.read_bytes(header.body_size);
-    TableOwner* owner = reader.has_failed() ? nullptr : find_owner(header.function_id);
+    const TableScopes scopes = get_table_scopes({header.function_id, header.table_index});
+    TableOwner* owner = reader.has_failed() ? nullptr : scopes.owner;
     RawTable* table = store_.find_table({header.function_id, header.table_index});
     if (owner != nullptr && header.kind == Kind::kResidue) {
       owner->add_residue(body, time);
     } else if (owner == nullptr || table == nullptr) {
       is_valid = false;
     } else if (header.kind == Kind::kDeletion && body.size() == table->get_key_size()) {
-      if (const Slot slot = table->find_slot(body.data()); slot != kNoSlot) {
-        erase_foreign_entry(*table, slot);
-      }
+      apply_deletion(*table, scopes, body.data());
     } else {
       is_valid = header.kind == Kind::kEntry && body.size() >= table->get_entry_size() &&
-                 apply_entry(*table, body, time);
+                 apply_entry(*table, scopes, body, time);
     }
   }
   write_counts();
@@ -386,19 +392,18 @@ bool EntryCopier::apply_entries(Bytes records, const ImportTime& time) {
   return is_valid;
 }
 
-bool EntryCopier::apply_entry(RawTable& table, Bytes body, const ImportTime& time) {
+bool EntryCopier::apply_entry(RawTable& table, const TableScopes& scopes, Bytes body,
+                              const ImportTime& time) {
   const TableId id = table.get_id();
   const size_t size = table.get_entry_size();
   imported_entry_.assign(body.data(), body.data() + size);
   uint8_t* entry = imported_entry_.data();
-  const EntryScope scope = get_scope(id, entry);
-  const std::optional<Bucket> bucket = find_bucket(id, scope);
-  if (bucket.has_value() ? shard_->owns_bucket(*bucket)
-                         : !std::holds_alternative<CommonScope>(scope)) {
+  const EntryScope scope = scopes.get_scope(entry);
+  if (!is_foreign(scope) && scope.bucket != kCommonScope.bucket) {
     return false;
   }
-  TableOwner& owner = *find_owner(id.function_id);
-  const Slot former_slot = bucket.has_value() ? table.find_slot(entry) : kNoSlot;
+  TableOwner& owner = *scopes.owner;
+  const Slot former_slot = scope.has_bucket() ? table.find_slot(entry) : kNoSlot;
   if (former_slot != kNoSlot) {
     owner.release_entry(id.index, get_entry(table, former_slot));
   }
@@ -406,8 +411,8 @@ bool EntryCopier::apply_entry(RawTable& table, Bytes body, const ImportTime& tim
   if (owner.import_entry(id.index, entry, body.subspan(size), time) && !table.write_entry(entry)) {
     return false;
   }
-  if (bucket.has_value() && former_slot == kNoSlot) {
-    count_entry(id, *bucket, 1);
+  if (scope.has_bucket() && former_slot == kNoSlot) {
+    count_entry(id, scope.bucket, 1);
   }
   return true;
 }

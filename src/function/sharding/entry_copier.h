@@ -85,27 +85,37 @@ class EntryCopier {
 
  private:
   using Kind = CopiedEntryHeader::Kind;
-  using EntryVisitor = absl::FunctionRef<void(RawTable&, Slot)>;
 
-  // Null if there is none.
-  TableOwner* find_owner(uint64_t function_id) const;
-  EntryScope get_scope(TableId table, const uint8_t* entry) const;
-  std::optional<Bucket> find_bucket(TableId table, const EntryScope& scope) const;
-  std::optional<Bucket> find_bucket(TableId table, const uint8_t* entry) const {
-    return find_bucket(table, get_scope(table, entry));
+  // Computes the scopes of one table's entries.
+  struct TableScopes {
+    EntryScope get_scope(const uint8_t* entry) const {
+      return owner != nullptr ? owner->get_entry_scope(table_index, entry, steering) : kShardScope;
+    }
+
+    // Null if the table's function is unknown.
+    TableOwner* owner;
+    uint8_t table_index;
+    EntrySteering steering;
+  };
+
+  TableScopes get_table_scopes(TableId table) const;
+  bool is_foreign(EntryScope scope) const {
+    return scope.has_bucket() && !shard_->owns_bucket(scope.bucket);
   }
-  // The same, if the bucket is among `buckets`.
-  std::optional<Bucket> find_bucket_in(const BucketSet& buckets, TableId table,
-                                       const uint8_t* entry) const;
 
-  // Returns the table that it has scanned, or null if the scan is finished.
-  RawTable* scan_entries(Cursor& cursor, size_t max_count, EntryVisitor visit) const;
-  // Appends `entry` if `buckets` need it. Returns its bucket if that is among them.
-  std::optional<Bucket> copy_entry(const BucketSet& buckets, const RawTable& table,
-                                   const uint8_t* entry, ByteVector& output);
-  bool apply_entry(RawTable& table, Bytes body, const ImportTime& time);
-  // Returns false, and erases nothing, unless the entry belongs to another shard's bucket.
-  bool erase_foreign_entry(RawTable& table, Slot slot);
+  // Calls `visit(table, scopes, slot, entry)`. Returns the table that it has scanned, or null if
+  // the scan is finished.
+  template <typename Visitor>
+  RawTable* scan_entries(Cursor& cursor, size_t max_count, Visitor visit) const;
+  // Appends `entry` if `buckets` need it. Returns its scope.
+  EntryScope copy_entry(const BucketSet& buckets, const RawTable& table, const TableScopes& scopes,
+                        const uint8_t* entry, ByteVector& output);
+  // `former` is the slot's entry before the first write, or null if it was free.
+  void copy_change(const BucketSet& buckets, const RawTable& table, const TableScopes& scopes,
+                   Slot slot, const uint8_t* former, const Cursor* first_scan, ByteVector& output);
+  bool apply_entry(RawTable& table, const TableScopes& scopes, Bytes body, const ImportTime& time);
+  // Erases nothing unless `key` is that of an entry of another shard's bucket.
+  void apply_deletion(RawTable& table, const TableScopes& scopes, const uint8_t* key);
   // Prefetches for the first records, which have one table. Returns their number.
   size_t prefetch_records(Bytes records) const;
   // A write of the counts is logged, so one follows all changes of a call.

@@ -5,48 +5,13 @@
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
-#include <array>
-#include <optional>
-#include <variant>
 
 #include "base/bytes.h"
-#include "shard/steering.h"
+#include "function/sharding/entry_scope.h"
 #include "state/deadline.h"
 #include "state/slot.h"
 
 namespace zinnia {
-
-// The entry belongs to its shard, and never transfers.
-struct ShardScope {};
-// The packets of any bucket may need the entry. Each transfer copies it, and the source keeps it.
-struct CommonScope {};
-
-// The addresses of the packets that use an entry, which determine its bucket.
-struct EntryAddresses {
-  // Both have the same size.
-  EntryAddresses(Bytes inside, Bytes outside) : address_size(inside.size()) {
-    // A scan calls this for every entry, and a copy of a constant size is no call.
-    if (address_size == 4) {
-      store(bytes.data(),
-            std::array{load<uint32_t>(inside.data()), load<uint32_t>(outside.data())});
-    } else {
-      std::ranges::copy(outside, std::ranges::copy(inside, bytes.begin()).out);
-    }
-  }
-  // For a function that requires steering by one address, such as a subscriber's.
-  explicit EntryAddresses(Bytes address) : EntryAddresses(address, address) {}
-
-  // As in the header of a packet from the inside.
-  std::array<uint8_t, 32> bytes{};
-  size_t address_size;
-  // A static mapping of an earlier NAT may have them.
-  uint16_t inside_port = 0;
-  uint8_t protocol = 0;
-  // A NAT's pool address, whose bucket must stay in the shard of the entry.
-  std::optional<uint32_t> paired_address;
-};
-
-using EntryScope = std::variant<ShardScope, CommonScope, EntryAddresses, Bucket>;
 
 // Converts the times in a record from the source's clock to the target's.
 struct ImportTime {
@@ -73,14 +38,15 @@ class TableOwner {
  public:
   virtual ~TableOwner() = default;
 
-  virtual EntryScope get_entry_scope(uint8_t /*table_index*/, const uint8_t* /*entry*/) const {
-    return ShardScope{};
+  virtual EntryScope get_entry_scope(uint8_t /*table_index*/, const uint8_t* /*entry*/,
+                                     const EntrySteering& /*steering*/) const {
+    return kShardScope;
   }
-  // At the source: appends what `entry` refers to in tables with ShardScope.
+  // At the source: appends what `entry` refers to in tables with kShardScope.
   virtual void append_entry_context(uint8_t /*table_index*/, const uint8_t* /*entry*/,
                                     ByteVector& /*output*/) const {}
   // At the target: adapts `entry`, whose deadline is already shifted, and updates derived tables.
-  // Returns false if the caller is not to write it, which only CommonScope allows.
+  // Returns false if the caller is not to write it, which only kCommonScope allows.
   virtual bool import_entry(uint8_t /*table_index*/, uint8_t* /*entry*/, Bytes /*context*/,
                             const ImportTime& /*time*/) {
     return true;
