@@ -58,7 +58,11 @@ std::optional<Time> DeliveryChecker::find_stall_start(size_t side, Routes routes
     const Tenant::Packet* oldest = find_waiting_packet(side, index);
     if (oldest != nullptr &&
         (routes == Routes::kAll || route.delivered_end > direction.window_end)) {
-      start = std::min(start.value_or(kNever), std::max(oldest->sent_at, route.last_delivery_time));
+      const auto later =
+          direction.delivery_times.lower_bound(oldest - tenant_.get_packets(side).data());
+      const Time progress_time =
+          later == direction.delivery_times.begin() ? Time{} : std::prev(later)->second;
+      start = std::min(start.value_or(kNever), std::max(oldest->sent_at, progress_time));
     }
   }
   return start;
@@ -94,7 +98,9 @@ void DeliveryChecker::handle_egress(EndpointId attachment_id, Bytes frame) {
     direction.is_delivered.resize(std::max(direction.is_delivered.size(), route.delivered_end));
     direction.is_delivered[tag->sequence] = true;
     route.awaits_link_restart &= route.delivered_end <= direction.window_end;
-    route.last_delivery_time = environment_.get_time();
+    direction.delivery_times.erase(direction.delivery_times.upper_bound(tag->sequence),
+                                   direction.delivery_times.end());
+    direction.delivery_times[tag->sequence] = environment_.get_time();
     worst_delay_ = std::max(worst_delay_, environment_.get_time() - packet.sent_at);
     ++environment_.counters["packets.delivered"];
   }

@@ -18,8 +18,9 @@ class DeliveryChecker : public Observer {
     return sequence < directions_[side].is_delivered.size() &&
            directions_[side].is_delivered[sequence];
   }
-  // Since when a packet from `side` has waited without any delivery on its route. Absent if none
-  // waits. A route is established once it has delivered a packet from after the last fault window.
+  // Since when a packet from `side` has waited without the delivery of any earlier one, behind
+  // which it may be queued. Absent if none waits. A route is established once it has delivered a
+  // packet from after the last fault window.
   enum class Routes { kAll, kEstablished };
   std::optional<Time> find_stall_start(size_t side, Routes routes = Routes::kAll) const;
   std::vector<size_t> list_waiting_routes(size_t side) const;
@@ -33,7 +34,6 @@ class DeliveryChecker : public Observer {
   struct Route {
     // The sequence number after that of the last delivered packet.
     size_t delivered_end = 0;
-    Time last_delivery_time{};
     // The window lasts until a packet from `window_end` on arrives, because the link restarts only
     // when both of its ends have heard from a controller.
     bool awaits_link_restart = false;
@@ -41,6 +41,9 @@ class DeliveryChecker : public Observer {
   struct Direction {
     // By sequence number, up to the last delivered packet.
     std::vector<bool> is_delivered;
+    // The time of each delivery that no delivery of a lower sequence number has followed, by its
+    // sequence number.
+    std::map<size_t, Time> delivery_times;
     // By Tenant::get_route().
     std::vector<Route> routes;
     // Lower sequence numbers were sent before the end of the last fault window.
