@@ -147,7 +147,7 @@ void Replica::handle_link_message(const LinkMessage& message, Time now) {
   if (term_ != nullptr) {
     term_->handle_link_message(message, now);
   } else if (std::holds_alternative<Ack>(message.content) && draining_primary_ != nullptr) {
-    draining_primary_->handle_message(message, now);
+    draining_primary_->handle_draining_ack(message, now);
   } else if (std::holds_alternative<Segment>(message.content) &&
              message.header.to_view.epoch > log_.get_view().epoch &&
              early_messages_.get_size() < kMaxEarlyBytes) {

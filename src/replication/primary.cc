@@ -464,16 +464,28 @@ void Primary::stage_record() {
   retention_.stage_literals();
 }
 
+uint32_t Primary::find_receiving_link(const LinkHeader& header) const {
+  const uint32_t index = links_.find_index(header.link_id);
+  // A removed lane may have had the same link ID.
+  return index < links_.size() && lane_addresses_[index] != Address() &&
+                 header.origin != lane_addresses_[index]
+             ? links_.size()
+             : index;
+}
+
+void Primary::handle_draining_ack(const LinkMessage& message, Time now) {
+  if (const uint32_t index = find_receiving_link(message.header); index < links_.size()) {
+    links_.activate_link(index).handle_message(message, now);
+    release_barriers();
+  }
+}
+
 void Primary::handle_message(const LinkMessage& message, Time now) {
   if (!std::holds_alternative<Ack>(message.content) || !retention_.is_settled()) {
     input_deadline_ = Time::min();
   }
-  const uint32_t index = links_.find_index(message.header.link_id);
+  const uint32_t index = find_receiving_link(message.header);
   if (index == links_.size()) {
-    return;
-  }
-  // A removed lane may have had the same link ID.
-  if (lane_addresses_[index] != Address() && message.header.origin != lane_addresses_[index]) {
     return;
   }
   LinkPort& link = links_.activate_link(index);

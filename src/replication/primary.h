@@ -111,8 +111,10 @@ class Primary {
 
   // After a handoff: passes the unread input to the successor in the forwarding table.
   void redirect_senders();
-  // Leaves only the transmission of released outputs running.
+  // Leaves only the transmission of released outputs running. The log then has the successor's
+  // state, so only transmit() and handle_draining_ack() may follow, which do not read it.
   void stop_receiving();
+  void handle_draining_ack(const LinkMessage& message, Time now);
 
   const LinkSet& get_ports() const { return links_; }
   // Every follower could supply every retained output that this replica has or can rebuild.
@@ -143,6 +145,8 @@ class Primary {
 
   // Returns links_.size() unless `peer_id` is a neighbor.
   uint32_t find_link_index(EndpointId peer_id) const;
+  // The same unless `header` is of one of the links.
+  uint32_t find_receiving_link(const LinkHeader& header) const;
   // Returns the logged metadata, without configuration and links.
   proto::Checkpoint build_checkpoint() const;
   // Adds the links of `config`, or if that is null of the current one, and appends `checkpoint`.
@@ -156,6 +160,7 @@ class Primary {
                       proto::Checkpoint& checkpoint) const;
   // Makes `transfer_` and `barriers_` match the log and `links_`.
   void follow_transfers();
+  void release_barriers();
   void handle_transfer_ack();
   void update_selectors();
   // Call before `link` ends.

@@ -113,13 +113,17 @@ Time Primary::advance_transfer(bool are_lanes_confirmed, Time now) {
   return now;
 }
 
-void Primary::handle_transfer_ack() {
+void Primary::release_barriers() {
   for (auto& [link_id, barrier] : barriers_) {
     if (barrier.release_target()) {
       context_.control_task.wake();
     }
   }
-  if (transfer_ != nullptr && is_receiving_) {
+}
+
+void Primary::handle_transfer_ack() {
+  release_barriers();
+  if (transfer_ != nullptr) {
     input_deadline_ = Time::min();
     if (transfer_->update_confirmed_position() > input_position_ &&
         input_position_ < commit_position_) {
