@@ -12,18 +12,6 @@ namespace {
 
 using proto::BucketTransfer;
 
-// A turn has one step of the scan or the erasure, so a source that keeps up with its input spends
-// only its idle time.
-constexpr size_t kEntriesPerStep = 1024;
-// A long turn adds a step for this many packets, which costs a small fraction of their own time.
-// A saturated source then still finishes the transfer that relieves it.
-constexpr uint64_t kPacketsPerStep = 1024;
-// The target applies the scan between its own packets, and they wait for up to one window of it.
-// The changes do not count, because those of a busy source alone would exceed it.
-constexpr uint64_t kMinScanWindow = uint64_t{128} << 10;
-constexpr uint64_t kMaxScanWindow = uint64_t{1} << 20;
-// What each millisecond of the round trip to the target adds to the window.
-constexpr uint64_t kScanWindowPerMillisecond = uint64_t{64} << 10;
 // The changes that may wait for an unavailable target.
 constexpr uint64_t kMaxCopyBacklog = uint64_t{64} << 20;
 // Each change of the status causes a report.
@@ -102,19 +90,9 @@ bool TransferAgent::is_erasing() const {
           (stage == State::STAGE_IDLE && !is_source() && transfer_.target_generation() > 1));
 }
 
-uint64_t TransferAgent::count_scan_room() const {
-  const SliceContext& slice = context_.slice;
-  const Duration rtt = slice.estimate_rtt(slice.forwarding.get_location(peer_id_).address);
-  const uint64_t window =
-      std::min(kMinScanWindow + rtt / 1ms * kScanWindowPerMillisecond, kMaxScanWindow);
-  const uint64_t backlog =
-      scan_records_.empty() ? 0 : scanned_byte_count_ - scan_records_.front().scanned_byte_count;
-  return window - std::min(window, backlog);
-}
-
 bool TransferAgent::may_scan() const {
   return is_source() && get_stage() == State::STAGE_COPYING && !is_cursor_at_end_ &&
-         count_scan_room() != 0;
+         pacer_.count_room() != 0;
 }
 
 SteeringRanges TransferAgent::list_steering_exceptions() const {
@@ -225,7 +203,7 @@ TransferAgent::State TransferAgent::build_state(TransferStage stage, Time now) c
   state.set_id(id_);
   state.set_stage(stage);
   if (stage == State::STAGE_COPIED) {
-    state.set_bytes_copied(scanned_byte_count_);
+    state.set_bytes_copied(pacer_.get_scanned_byte_count());
     state.set_entries_copied(cursor_.selected_count);
   } else if (stage == State::STAGE_CUT_OVER && is_source()) {
     state.set_pause_begin_ns(replica.get_clock(gate_.get_pause_begin()).count());
@@ -332,26 +310,24 @@ void TransferAgent::erase_entries(uint64_t step_count) {
   has_residue_ =
       has_residue_ && is_source() && !state.owns_buckets() && !copier.take_residue(record_);
   for (; step_count > 0 && !has_residue_ && !is_cursor_at_end_; --step_count) {
-    is_cursor_at_end_ = copier.erase_entries(buckets_, cursor_, kEntriesPerStep);
+    is_cursor_at_end_ = copier.erase_entries(buckets_, cursor_, TransferPacer::kEntriesPerStep);
   }
 }
 
 void TransferAgent::scan_entries(uint64_t step_count, Time now) {
   EntryCopier& copier = log_.get_state().get_pipeline().get_copier();
   const size_t former_size = record_.size();
-  const uint64_t room = count_scan_room();
+  const uint64_t room = pacer_.count_room();
   for (; step_count > 0 && !is_cursor_at_end_ && record_.size() - former_size < room;
        --step_count) {
-    is_cursor_at_end_ = copier.copy_entries(buckets_, cursor_, kEntriesPerStep, record_);
+    is_cursor_at_end_ =
+        copier.copy_entries(buckets_, cursor_, TransferPacer::kEntriesPerStep, record_);
   }
   const uint64_t byte_count = record_.size() - former_size;
-  if (byte_count != 0) {
-    scan_records_.push_back({get_sender().get_cursor() + record_.size(), scanned_byte_count_});
-  }
-  if (scanned_byte_count_ % kProgressUnit + byte_count >= kProgressUnit) {
+  if (pacer_.get_scanned_byte_count() % kProgressUnit + byte_count >= kProgressUnit) {
     context_.control_task.wake();
   }
-  scanned_byte_count_ += byte_count;
+  pacer_.record_scan(byte_count, get_sender().get_cursor() + record_.size(), now);
   if (const uint64_t rate = transfer_.copy_bytes_per_s(); rate != 0) {
     next_scan_time_ = now + Duration(byte_count * Duration(1s).count() / rate);
   }
@@ -369,11 +345,8 @@ Bytes TransferAgent::finish_turn(UndoLog::Mark mark, uint64_t packet_count, Time
     copier.copy_changes(buckets_, mark, record_, scan);
   }
   has_erased_ = is_erasing();
-  while (!scan_records_.empty() &&
-         scan_records_.front().link_offset <= get_sender().get_peer_committed()) {
-    scan_records_.pop_front();
-  }
-  const uint64_t step_count = 1 + packet_count / kPacketsPerStep;
+  pacer_.record_commit(get_sender().get_peer_committed(), now);
+  const uint64_t step_count = TransferPacer::count_steps(packet_count);
   if (is_source() && get_stage() == State::STAGE_IDLE) {
     copier.reset_scan();
     is_cursor_at_end_ = true;
@@ -394,8 +367,8 @@ Time TransferAgent::get_turn_deadline() const {
 
 void TransferAgent::add_progress(proto::BucketTransferStatus& status) const {
   status.set_blocking_peer_id(is_armed() ? gate_.get_blocking_peer_id() : 0);
-  status.set_bytes_copied(
-      std::max(status.bytes_copied(), scanned_byte_count_ / kProgressUnit * kProgressUnit));
+  status.set_bytes_copied(std::max(
+      status.bytes_copied(), pacer_.get_scanned_byte_count() / kProgressUnit * kProgressUnit));
 }
 
 }  // namespace zinnia

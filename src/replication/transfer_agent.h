@@ -4,6 +4,7 @@
 
 #include "replication/cut_over_gate.h"
 #include "replication/replica_log.h"
+#include "replication/transfer_pacer.h"
 #include "replication/transfer_state.h"
 
 namespace zinnia {
@@ -77,12 +78,6 @@ class TransferAgent {
     uint64_t link_offset;
   };
 
-  struct ScanRecord {
-    uint64_t link_offset;
-    // Of all earlier ones.
-    uint64_t scanned_byte_count;
-  };
-
   bool is_source() const { return role_ == TransferRole::kSource; }
   const State& get_state() const { return log_.get_state().get_metadata().transfer; }
   TransferStage get_stage() const { return get_state().stage(); }
@@ -93,8 +88,6 @@ class TransferAgent {
   bool is_armed() const;
   bool is_forwarding() const;
   bool is_erasing() const;
-  // The bytes that the scan may send before the target commits earlier ones.
-  uint64_t count_scan_room() const;
   bool may_scan() const;
   // Empty unless the source has just finished its scan.
   SteeringRanges list_steering_exceptions() const;
@@ -129,9 +122,7 @@ class TransferAgent {
   // In the last turn, during which a stage record may have waited.
   bool has_erased_ = false;
   bool has_residue_ = true;
-  uint64_t scanned_byte_count_ = 0;
-  // Those that the target has not committed.
-  std::deque<ScanRecord> scan_records_;
+  TransferPacer pacer_;
   // The target has nothing from beyond `cursor_`.
   bool is_first_scan_ = false;
   Time next_scan_time_ = Time::min();

@@ -204,6 +204,33 @@ TEST(BucketTransfer, FinishesAScanThatTakesLongerThanTheSourceStaysOnOneSwitch) 
   scenario.expect_no_loss(3ms);
 }
 
+// The packets of a merge's target wait while it applies what has accumulated in its link.
+TEST(BucketTransfer, QueuesFewEntriesForABusyTarget) {
+  ScenarioOptions options = create_options();
+  options.profile.max_flow_count = 20'000;
+  Scenario scenario(options);
+  scenario.start_traffic(20us, kMinFrameSize);
+  scenario.run_for(1s);
+  scenario.stop_traffic();
+  ASSERT_TRUE(change_shards(scenario, 2));
+  request_shards(scenario, 1);
+  SimulatedSwitch* source = wait_for_stage(scenario, 1, TransferState::STAGE_COPYING);
+  ASSERT_NE(source, nullptr);
+  SimulatedSwitch& target = scenario.cluster.get_switch(scenario.get_vswitch_view(0).primary());
+  ASSERT_NE(source, &target);
+  scenario.start_fault(create_pause(target), 5ms);
+  scenario.run_for(4ms);
+  uint64_t queued_byte_count = 0;
+  for (const auto& link :
+       source->find_replica(scenario.get_vswitch_view(1).id())->get_log().get_state().get_links()) {
+    queued_byte_count += link.outputs->get_end() - link.outputs->get_begin();
+  }
+  EXPECT_THAT(queued_byte_count,
+              ::testing::AllOf(::testing::Gt(64 << 10), ::testing::Lt(256 << 10)));
+  EXPECT_TRUE(scenario.wait_for_move());
+  scenario.expect_no_loss(3ms);
+}
+
 TEST(BucketTransfer, CountsNoFlowTwiceTowardTheLimit) {
   ScenarioOptions options = create_options();
   options.profile.max_flow_count = 4700;

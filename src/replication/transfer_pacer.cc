@@ -1,0 +1,47 @@
+#include "replication/transfer_pacer.h"
+
+#include <algorithm>
+
+namespace zinnia {
+namespace {
+
+// A turn has one step, so a source that keeps up with its input spends only its idle time. A long
+// turn adds a step for this many packets, which take about ten times as long. A saturated source
+// then still finishes the transfer that relieves it.
+constexpr uint64_t kPacketsPerStep = 1024;
+// The target applies the scan between its own packets, which wait for up to one window of it. The
+// changes do not count, because those of a busy source alone would exceed it.
+constexpr uint64_t kMinWindow = uint64_t{128} << 10;
+constexpr uint64_t kMaxWindow = uint64_t{1} << 20;
+// The window grows with the commit delay, so that distant replicas allow this rate. It takes under
+// a tenth of the target's time, so a target that causes the delay itself is not overloaded.
+constexpr uint64_t kMinBytesPerMicrosecond = 32;
+
+}  // namespace
+
+uint64_t TransferPacer::count_steps(uint64_t packet_count) {
+  return 1 + packet_count / kPacketsPerStep;
+}
+
+uint64_t TransferPacer::count_room() const {
+  const uint64_t window =
+      std::min(kMinWindow + commit_delay_ / 1us * kMinBytesPerMicrosecond, kMaxWindow);
+  const uint64_t backlog =
+      records_.empty() ? 0 : scanned_byte_count_ - records_.front().scanned_byte_count;
+  return window - std::min(window, backlog);
+}
+
+void TransferPacer::record_scan(uint64_t byte_count, uint64_t link_offset, Time now) {
+  if (byte_count != 0) {
+    records_.push_back({link_offset, scanned_byte_count_, now});
+    scanned_byte_count_ += byte_count;
+  }
+}
+
+void TransferPacer::record_commit(uint64_t link_offset, Time now) {
+  for (; !records_.empty() && records_.front().link_offset <= link_offset; records_.pop_front()) {
+    commit_delay_ = now - records_.front().queued_at;
+  }
+}
+
+}  // namespace zinnia
