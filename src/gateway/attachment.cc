@@ -142,11 +142,11 @@ const proto::EndpointGroup& Attachment::get_shards() const {
 }
 
 void Attachment::update_links() {
-  if (!ingress_queues_.empty() && !links_.keeps_links(build_link_end(), get_shards())) {
-    flush_scheduled_ingress();
-  }
+  const Time now = slice_.local.outbox.get_time();
+  std::vector<FlowQueues::Frame> rerouted = take_rerouted_ingress(now);
   is_report_due_ = true;
   links_.update_links(build_link_end(), get_shards(), limits_);
+  add_rerouted_ingress(std::move(rerouted), now);
   if (lane_ != nullptr) {
     if (vxlan_lane_ != nullptr) {
       vxlan_lane_->set_transfer(get_shards().has_transfer());

@@ -133,7 +133,14 @@ class Attachment {
   // Returns false if `frame` enters its link directly.
   bool schedule_ingress(LinkSender& sender, Bytes frame, Time now);
   void release_scheduled_ingress(Time now);
+  IngressQueue& create_ingress_queue(LinkSender& sender, Time now);
+  // Null if the link has none.
+  IngressQueue* find_ingress_queue(const LinkSender& sender) const;
   void flush_scheduled_ingress();
+  void update_shared_watermark(Time now);
+  // These precede and follow a change of the links.
+  std::vector<FlowQueues::Frame> take_rerouted_ingress(Time now);
+  void add_rerouted_ingress(std::vector<FlowQueues::Frame> frames, Time now);
   // No frame that has yet to enter `sender` has arrived before the result.
   Time get_watermark(const LinkSender& sender, Time now) const;
   // Ignores the limit of the queue.
@@ -227,6 +234,9 @@ class Attachment {
   Duration queue_delay_{};
   // For the links that were recently busy.
   std::vector<std::unique_ptr<IngressQueue>> ingress_queues_;
+  // The limit of every link's watermark: a bucket transfer can move a waiting frame to another
+  // link.
+  Time shared_watermark_ = kNever;
   IngressPause last_pause_;
   // Queued beyond the limit, less a share of what was queued within it afterwards.
   size_t excess_control_bytes_ = 0;

@@ -117,20 +117,20 @@ bool Attachment::may_schedule_ingress() const {
 }
 
 bool Attachment::schedule_ingress(LinkSender& sender, Bytes frame, Time now) {
-  auto queue = std::ranges::find(ingress_queues_, &sender, &IngressQueue::get_sender);
-  if (queue == ingress_queues_.end() ? !IngressQueue::is_link_busy(sender) : (*queue)->may_bypass())
-      [[likely]] {
+  IngressQueue* queue = find_ingress_queue(sender);
+  if (queue == nullptr ? !IngressQueue::is_link_busy(sender) : queue->may_bypass()) [[likely]] {
     return false;
   }
   if (!may_schedule_ingress()) {
     flush_scheduled_ingress();
     return false;
   }
-  if (queue == ingress_queues_.end()) {
-    queue = ingress_queues_.insert(
-        queue, std::make_unique<IngressQueue>(sender, counters_.drops, queue_delay_, now));
+  if (queue == nullptr) {
+    queue = &create_ingress_queue(sender, now);
   }
-  (*queue)->add_frame(frame, {get_earliest_arrival(now), now});
+  const Time earliest = get_earliest_arrival(now);
+  queue->add_frame(frame, {earliest, now});
+  shared_watermark_ = links_.size() > 1 ? std::min(shared_watermark_, earliest) : kNever;
   return true;
 }
 
@@ -142,6 +142,7 @@ void Attachment::release_scheduled_ingress(Time now) {
     queue->release_frames(now);
     return queue->is_idle(now);
   });
+  update_shared_watermark(now);
 }
 
 void Attachment::flush_scheduled_ingress() {
@@ -150,16 +151,28 @@ void Attachment::flush_scheduled_ingress() {
   }
 }
 
-Time Attachment::get_watermark(const LinkSender& sender, Time now) const {
+IngressQueue& Attachment::create_ingress_queue(LinkSender& sender, Time now) {
+  return *ingress_queues_.emplace_back(std::make_unique<IngressQueue>(
+      sender, counters_.drops, shared_watermark_, queue_delay_, now));
+}
+
+IngressQueue* Attachment::find_ingress_queue(const LinkSender& sender) const {
   const auto queue = std::ranges::find(ingress_queues_, &sender, &IngressQueue::get_sender);
-  return std::min(is_ingress_held() ? drain_->hold_start_time : get_earliest_arrival(now),
-                  queue == ingress_queues_.end() ? kNever : (*queue)->find_earliest_arrival());
+  return queue == ingress_queues_.end() ? nullptr : queue->get();
+}
+
+Time Attachment::get_watermark(const LinkSender& sender, Time now) const {
+  const IngressQueue* queue = find_ingress_queue(sender);
+  return std::min({shared_watermark_,
+                   is_ingress_held() ? drain_->hold_start_time : get_earliest_arrival(now),
+                   queue == nullptr ? kNever : queue->find_earliest_arrival()});
 }
 
 void Attachment::enter_link(LinkSender& sender, Bytes frame, Time now) {
   if (now > sender.get_last_arrival().latest && slice_.local.writes_time_records()) {
     const Time earliest = get_earliest_arrival(now);
-    sender.queue_time_record({{earliest, now + kArrivalResolution}, earliest});
+    sender.queue_time_record(
+        {{earliest, now + kArrivalResolution}, std::min(earliest, shared_watermark_)});
   }
   sender.queue_packet(frame);
 }

@@ -32,15 +32,13 @@ size_t AttachmentLinks::find_index(EndpointId peer_id) const {
          links_.begin();
 }
 
-bool AttachmentLinks::keeps_links(const LinkEnd& port, const proto::EndpointGroup& shards) const {
-  return shards.version() == shard_map_version_ && !shards.has_transfer() &&
-         std::ranges::equal(
-             list_ends(port, shards), links_, [&](const LinkEnd& end, const auto& link) {
-               const LinkEnd& former = link->get_end();
-               return former.link_id == end.link_id && former.peer_id == end.peer_id &&
-                      former.generation == end.generation &&
-                      !former.is_reset_by(slice_.forwarding.get_location(end.peer_id).generation);
-             });
+bool AttachmentLinks::keeps_link(const LinkEnd& former, const LinkEnd& port,
+                                 const proto::EndpointGroup& shards) const {
+  return std::ranges::any_of(list_ends(port, shards), [&](const LinkEnd& end) {
+    return former.link_id == end.link_id && former.peer_id == end.peer_id &&
+           former.generation == end.generation &&
+           !former.is_reset_by(slice_.forwarding.get_location(end.peer_id).generation);
+  });
 }
 
 void AttachmentLinks::update_links(const LinkEnd& port, const proto::EndpointGroup& shards,

@@ -30,8 +30,9 @@ class AttachmentLinks {
   // peer generation, and names the whole peer. `shards` has no members unless that is sharded.
   void update_links(const LinkEnd& port, const proto::EndpointGroup& shards,
                     const proto::SliceLimits& limits);
-  // Whether update_links() would keep every link, and the link of every frame.
-  bool keeps_links(const LinkEnd& port, const proto::EndpointGroup& shards) const;
+  // Whether update_links() would keep the link that has the end `former`.
+  bool keeps_link(const LinkEnd& former, const LinkEnd& port,
+                  const proto::EndpointGroup& shards) const;
   // For a link that another process has begun. update_links() must follow.
   void adopt_link(std::unique_ptr<LinkPort> link) { links_.push_back(std::move(link)); }
   LinkPorts take_links() {

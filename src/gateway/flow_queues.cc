@@ -57,7 +57,23 @@ void FlowQueues::schedule_flow(Flow& flow, Schedule& default_schedule) {
 }
 
 void FlowQueues::add_frame(Bytes bytes, TimeInterval arrival) {
-  const uint32_t flow_hash = hash_flow(bytes);
+  append_frame({{bytes.begin(), bytes.end()}, arrival, 0, hash_flow(bytes)});
+}
+
+void FlowQueues::adopt_frame(Frame frame) {
+  const Time earliest = frame.arrival.earliest;
+  std::list<Frame>& frames = append_frame(std::move(frame)).frames;
+  // find_earliest_arrival() reads only the first frame of each queue.
+  for (auto other = std::next(frames.rbegin());
+       other != frames.rend() && other->arrival.earliest > earliest; ++other) {
+    other->arrival.earliest = earliest;
+  }
+}
+
+FlowQueues::Flow& FlowQueues::append_frame(Frame frame) {
+  const Bytes bytes = frame.bytes;
+  const uint32_t flow_hash = frame.flow_hash;
+  frame.sequence = next_sequence_++;
   Assignment& assignment = assignments_[flow_hash];
   if (assignment.frame_count++ == 0) {
     assignment.flow = &flows_[has_priority_dscp(bytes)
@@ -65,7 +81,7 @@ void FlowQueues::add_frame(Bytes bytes, TimeInterval arrival) {
                                   : scale_hash(flow_hash, kOrdinaryFlowCount)];
   }
   Flow& flow = *assignment.flow;
-  flow.frames.push_back({{bytes.begin(), bytes.end()}, arrival, next_sequence_++, flow_hash});
+  flow.frames.push_back(std::move(frame));
   flow.byte_count += bytes.size();
   byte_count_ += bytes.size();
   priority_byte_count_ += has_priority(flow) ? bytes.size() : 0;
@@ -74,6 +90,7 @@ void FlowQueues::add_frame(Bytes bytes, TimeInterval arrival) {
     flow.deficit = kQuantum;
     schedule_flow(flow, new_flows_);
   }
+  return flow;
 }
 
 FlowQueues::Flow& FlowQueues::find_next_flow() {
@@ -108,9 +125,9 @@ FlowQueues::Flow& FlowQueues::find_next_flow() {
   }
 }
 
-FlowQueues::Frame FlowQueues::remove_first_frame(Flow& flow) {
-  Frame frame = std::move(flow.frames.front());
-  flow.frames.pop_front();
+FlowQueues::Frame FlowQueues::remove_frame(Flow& flow, std::list<Frame>::iterator position) {
+  Frame frame = std::move(*position);
+  flow.frames.erase(position);
   flow.byte_count -= frame.bytes.size();
   byte_count_ -= frame.bytes.size();
   priority_byte_count_ -= has_priority(flow) ? frame.bytes.size() : 0;
@@ -140,7 +157,7 @@ bool FlowQueues::is_signal_due(Flow& flow, bool exceeds_target, Time now) {
 std::optional<FlowQueues::Frame> FlowQueues::take_frame(Duration target_delay, bool may_drop,
                                                         Time now) {
   Flow& flow = find_next_flow();
-  Frame frame = remove_first_frame(flow);
+  Frame frame = remove_frame(flow, flow.frames.begin());
   const bool exceeds_target = !flow.frames.empty() && now - frame.arrival.latest > target_delay;
   if (is_signal_due(flow, exceeds_target, now) && !mark_congestion(frame.bytes)) {
     // A priority flow may be waiting for bulk frames that are already in the link.
@@ -152,6 +169,20 @@ std::optional<FlowQueues::Frame> FlowQueues::take_frame(Duration target_delay, b
   return frame;
 }
 
+std::vector<FlowQueues::Frame> FlowQueues::extract_frames(
+    absl::FunctionRef<bool(Bytes)> is_selected) {
+  std::vector<Frame> frames;
+  for (Flow& flow : flows_) {
+    for (auto next = flow.frames.begin(); next != flow.frames.end();) {
+      if (const auto position = next++; is_selected(position->bytes)) {
+        frames.push_back(remove_frame(flow, position));
+      }
+    }
+  }
+  std::ranges::sort(frames, {}, &Frame::sequence);
+  return frames;
+}
+
 size_t FlowQueues::drop_from_longest_flow(bool includes_priority) {
   const std::span candidates(flows_.data(), includes_priority ? flows_.size() : kOrdinaryFlowCount);
   Flow& flow = *std::ranges::max_element(candidates, {}, [&](const Flow& candidate) {
@@ -159,7 +190,7 @@ size_t FlowQueues::drop_from_longest_flow(bool includes_priority) {
   });
   const size_t count = std::min((flow.frames.size() + 1) / 2, kMaxDropCount);
   for (size_t index = 0; index < count; ++index) {
-    remove_first_frame(flow);
+    remove_frame(flow, flow.frames.begin());
   }
   return count;
 }

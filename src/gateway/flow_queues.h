@@ -1,11 +1,13 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <deque>
 #include <list>
 #include <optional>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/time_interval.h"
@@ -31,6 +33,10 @@ class FlowQueues {
   // Requires a frame. Marks it if its flow is due a signal, or else returns nullopt for a drop
   // if `may_drop`.
   std::optional<Frame> take_frame(Duration target_delay, bool may_drop, Time now);
+  // Adds a frame of another instance, which may be older than those that wait here.
+  void adopt_frame(Frame frame);
+  // Removes the frames that `is_selected` accepts, and returns them in their order of arrival.
+  std::vector<Frame> extract_frames(absl::FunctionRef<bool(Bytes)> is_selected);
   // Removes a few frames from the longest flow, preferably one without priority. Returns their
   // number.
   size_t drop_from_longest_flow(bool includes_priority);
@@ -65,7 +71,8 @@ class FlowQueues {
 
   uint32_t hash_flow(Bytes bytes);
   bool has_priority(const Flow& flow) const { return &flow >= &flows_[kOrdinaryFlowCount]; }
-  Frame remove_first_frame(Flow& flow);
+  Flow& append_frame(Frame frame);
+  Frame remove_frame(Flow& flow, std::list<Frame>::iterator position);
   void schedule_flow(Flow& flow, Schedule& default_schedule);
   Flow& find_next_flow();
   static bool is_signal_due(Flow& flow, bool exceeds_target, Time now);

@@ -152,6 +152,12 @@ void IngressQueue::flush_frames() {
   write_frames(frames);
 }
 
+void IngressQueue::adopt_frame(FlowQueues::Frame frame, Time now) {
+  // Later frames may have overtaken it in the source's link.
+  frame.arrival.latest = use_time_ = now;
+  flows_.adopt_frame(std::move(frame));
+}
+
 // A frame's time record also covers the frames that it overtakes, and those that have overtaken it.
 // Both bounds then rise along the link, so traffic that conformed to a rate on arrival still does.
 void IngressQueue::write_frames(std::vector<FlowQueues::Frame>& frames) {
@@ -168,7 +174,8 @@ void IngressQueue::write_frames(std::vector<FlowQueues::Frame>& frames) {
         earliest < last.earliest || earliest > last.earliest + kArrivalResolution ||
         arrival.latest > last.latest) {
       sender_.queue_time_record(
-          {{earliest, std::max(last.latest, arrival.latest + kArrivalResolution)}, earliest});
+          {{earliest, std::max(last.latest, arrival.latest + kArrivalResolution)},
+           std::min(earliest, max_watermark_)});
     }
     sender_.queue_packet(bytes);
   }

@@ -15,8 +15,14 @@ namespace zinnia {
 // drain, and counts too.
 class IngressQueue {
  public:
-  IngressQueue(LinkSender& sender, DropCounters& drops, Duration target_delay, Time now)
-      : sender_(sender), drops_(drops), target_delay_(target_delay), progress_time_(now) {}
+  // `max_watermark` limits the watermarks of the time records, and must outlive the queue.
+  IngressQueue(LinkSender& sender, DropCounters& drops, const Time& max_watermark,
+               Duration target_delay, Time now)
+      : sender_(sender),
+        drops_(drops),
+        max_watermark_(max_watermark),
+        target_delay_(target_delay),
+        progress_time_(now) {}
 
   // Whether a link without an IngressQueue needs one.
   static bool is_link_busy(const LinkSender& sender) { return sender.has_unsent_bytes(kPageSize); }
@@ -34,6 +40,13 @@ class IngressQueue {
   bool can_release_frames() const { return flows_.get_byte_count() != 0 && count_link_room() != 0; }
   // Passes on all frames.
   void flush_frames();
+  // These three pass the flows of a bucket transfer to the target's queue. Without the source's
+  // window, a new queue would first fill the later hops.
+  std::vector<FlowQueues::Frame> extract_frames(absl::FunctionRef<bool(Bytes)> is_selected) {
+    return flows_.extract_frames(is_selected);
+  }
+  void adopt_frame(FlowQueues::Frame frame, Time now);
+  void copy_window(const IngressQueue& source) { window_.copy_size(source.window_); }
   // Whether it has been empty for so long that its measurements are outdated.
   bool is_idle(Time now) const;
 
@@ -60,6 +73,7 @@ class IngressQueue {
 
   LinkSender& sender_;
   DropCounters& drops_;
+  const Time& max_watermark_;
   Duration target_delay_;
   IngressWindow window_;
   // The link's freed offset, when that last rose, and the decaying peak of the time between rises.

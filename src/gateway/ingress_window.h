@@ -25,6 +25,8 @@ class IngressWindow {
   // For a wait, whose rate is not the bottleneck's.
   void discard_measurement() { measurement_.reset(); }
 
+  void copy_size(const IngressWindow& other) { size_ = other.size_; }
+
   uint64_t get_size() const { return size_; }
   // What the slice has recently delivered in that time.
   uint64_t estimate_byte_count(Duration duration) const {
