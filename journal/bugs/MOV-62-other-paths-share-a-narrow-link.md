@@ -18,7 +18,7 @@ The source adds its own demands, and the path proves that total.
 | The total is written with the move's record | Not built. The attachments of one drain start in one transaction, and would not see each other. It is computed for each update from the committed store instead. |
 
 A model tester moved three slices of 5.6 Mbit/s behind 20 Mbit/s on real processes. All committed, and their delay rose by 0.1 s per second, because headers, acknowledgements and
-retransmissions take the rest. The other slices now count 1.5 times. Two slices of 13.6 Mbit/s were refused before that too. A drain whose moves exceed a link together repeats them together, and moves none.
+retransmissions take the rest. The other slices now count 1.5 times. Two slices of 13.6 Mbit/s were refused before that too. A drain whose moves exceed a link together repeated them together, and moved none (MOV-72).
 
 **Limits.** A proof ends at 2 Gbit/s, and one path cannot measure a link that is wider than itself. A path whose own bottleneck is between 80% and all of the sites' total is refused although it shares
 no link; `--allow-unverified` moves there. Links that several pairs of sites share are unknown.

@@ -19,4 +19,9 @@ inline std::string describe_narrow_path(std::string_view from, std::string_view 
       static_cast<double>(required_bytes_per_s) / kBytesPerMegabit);
 }
 
+// Whether `detail` is a result of describe_narrow_path().
+inline bool is_narrow_path_description(std::string_view detail) {
+  return detail.find("Mbit/s, but its traffic would be") != std::string_view::npos;
+}
+
 }  // namespace zinnia

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/narrow_path.h"
 #include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/attachments/lanes.h"
 #include "reconciler/fleet/candidates.h"
@@ -35,6 +36,38 @@ size_t count_slow_start_slots(const Step& step, const proto::OperationRecord& op
   return limit - std::min(limit, active_count);
 }
 
+bool are_in_different_sites(const ClusterState& state, const std::string& name,
+                            const std::string& other_name) {
+  return state.get_identity(name).site() != state.get_identity(other_name).site();
+}
+
+// Whether the move takes a primary to another site, or an attachment after such a primary.
+bool changes_site(const ClusterState& state, const proto::PlannedMove& planned) {
+  const proto::VSwitchRecord* vswitch = state.store.find_vswitch(planned.vswitch_id());
+  return vswitch == nullptr
+             ? planned.neighbor_id() != 0
+             : are_in_different_sites(state, planned.switches(0),
+                                      get_primary(vswitch->placement().current()).switch_name());
+}
+
+bool has_active_site_change(const ClusterState& state, const proto::OperationRecord& operation) {
+  return std::ranges::any_of(
+      state.store.get_indexes().active_moves_by_operation.get_values(operation.view().id()),
+      [&](uint64_t id) {
+        const proto::MoveView& view = state.store.find_move(id)->view();
+        return are_in_different_sites(state, view.source(), view.target());
+      });
+}
+
+// Concurrent moves prove the sum of their traffic. Each may fit alone, and its traffic leaves the
+// link between the sites again when its neighbors have followed.
+bool must_change_sites_serially(const StoreCache& store, const proto::OperationRecord& operation) {
+  return operation.replan_count() > 0 &&
+         std::ranges::any_of(store.list_move_ids(operation), [&](uint64_t id) {
+           return is_narrow_path_description(store.find_move(id)->view().detail());
+         });
+}
+
 class Dispatcher {
  public:
   enum class Outcome { kStarted, kObsolete, kLimited, kAwaitsNeighbor, kBlocked };
@@ -43,7 +76,9 @@ class Dispatcher {
       : step_(step),
         operation_(operation),
         settings_(get_settings(step.store)),
-        selector_(step.state) {
+        selector_(step.state),
+        changes_sites_serially_(must_change_sites_serially(step.store, operation)),
+        has_site_change_(changes_sites_serially_ && has_active_site_change(step.state, operation)) {
     const std::set<EndpointId>& ids = step.store.get_indexes().moving_vswitch_ids;
     free_slot_count_ = std::min(kMaxMovesPerTransaction,
                                 settings_.max_concurrent_moves() -
@@ -67,11 +102,15 @@ class Dispatcher {
   }
 
   Outcome dispatch_move(const proto::PlannedMove& planned) {
-    if (!has_free_slot(planned)) {
+    const bool is_serial = changes_sites_serially_ && changes_site(step_.state, planned);
+    if (!has_free_slot(planned) || (is_serial && has_site_change_)) {
       return Outcome::kLimited;
     }
-    return planned.attachment_id() == 0 ? dispatch_vswitch_move(planned)
-                                        : dispatch_attachment_move(planned);
+    const Outcome outcome = planned.attachment_id() == 0 ? dispatch_vswitch_move(planned)
+                                                         : dispatch_attachment_move(planned);
+    has_site_change_ |=
+        is_serial && (outcome == Outcome::kStarted || outcome == Outcome::kAwaitsNeighbor);
+    return outcome;
   }
 
  private:
@@ -156,6 +195,9 @@ class Dispatcher {
   const proto::OperationRecord& operation_;
   const proto::PlannerSettings settings_;
   ReplicaSelector selector_;
+  const bool changes_sites_serially_;
+  // Whether a move to another site is active, or is next. Only with `changes_sites_serially_`.
+  bool has_site_change_;
   size_t free_slot_count_ = 0;
   bool has_vswitch_move_ = false;
   size_t attachment_move_count_ = 0;

@@ -170,6 +170,29 @@ TEST_F(SlicesOnASharedLink, AnUnverifiedMoveIgnoresTheOtherSlice) {
   EXPECT_TRUE(scenario.wait_for_move());
 }
 
+// A slice uses 45% of the link from its vswitch's move until its attachments have followed.
+TEST(CapacityProof, ASiteDrainFinishesAlthoughItsMovesTogetherExceedTheLink) {
+  ScenarioOptions options = create_options();
+  options.slice_count = 3;
+  options.chain.mobility = Mobility::kStream;
+  options.chain.gateway_indexes = {0, 0};
+  options.gateway_sites = {0, 1};
+  Scenario scenario(options);
+  start_two_way_traffic(scenario, 4);
+  proto::OperationRequest request;
+  request.mutable_drain()->mutable_of()->set_site("site0");
+  request.mutable_drain()->add_to_sites("site1");
+  scenario.submit_move(request);
+  const Reconciler& api = scenario.cluster.controllers[0]->get_reconciler();
+  const auto is_safe_to_stop = [&] {
+    return std::ranges::any_of(api.list_operations().operations(),
+                               &proto::OperationView::safe_to_stop_size);
+  };
+  // The traffic lasts for 18.5 s more.
+  EXPECT_TRUE(scenario.run_until(is_safe_to_stop, 18s));
+  scenario.expect_no_loss(2s);
+}
+
 TEST(CapacityProof, AbortsAMoveWhoseLogExceedsThePathToABackup) {
   ScenarioOptions options = create_options();
   options.profile.max_flow_count = 1000;
