@@ -87,3 +87,30 @@ A handoff that accepts any pause times no barrier.
 | 7,692 | 20, with 1,084 to 4,706 | 0 |
 
 The two changes were measured only together.
+
+## Over 60% of loss
+
+**Cause.** There were two.
+
+- A repair had at most four copies, of which all are lost in 41% of the cases at 80% of loss.
+- A probe ends after 32 losses, so after about 40 datagrams. At 80% of loss, it often measured over the limit of 85%. The sender then took the loss for congestion, and waited up to 1 s for its next probe at the minimum window.
+
+**Fix.** The number of copies is such that three arrive on average, so at most 20. In the first 5 s of a loss, a probe above 85% counts as 85%, unless nothing arrived.
+
+The table has the simulated seeds that lost packets, and their largest loss, with 86 of 100 Mbit/s and 40 ms to the only backup.
+
+| Variant | 60% of loss, 10 seeds | 70%, 20 seeds | 80%, 20 seeds | 90%, 10 seeds |
+|---|---|---|---|---|
+| Before | 1, 349 | 4, 2,431 | 16, 3,247 | 10, 49,142 |
+| Only the probe's limit | | 3, 590 | 15, 2,798 | |
+| Only the copies: two arrive, of at most 10 | | 1, 2,094 | 8, 3,247 | |
+| Both | 0 | 0 | 3, 278 | 9, 49,045 |
+| The probe's limit, and three copies arrive (chosen) | 0 | 0 | 1, 169 | 5, 49,045 |
+
+**Cost.** The copies count against the window, so they slow the new log of a path that loses over 30%: at 35%, a repair has four copies instead of three.
+The change was not run on real processes, whose losses come in bursts.
+
+**Open.** The remaining seed at 80% was not traced. In one seed at 90%, no probe ended and the backup stayed for the 8 s of the run; the other four lost under 1,000 packets.
+Loss beside stalls of 80 ms is unchanged.
+
+**Tests.** `VeryLossyBackupOfABusySlice.CostsNoPacket` has three seeds that lost 1,362 to 3,087 packets. `HeavyLoss.KnownBugOf90PercentAtTheOnlyBackupCostsPackets` is the expected failure.

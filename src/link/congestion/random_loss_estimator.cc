@@ -95,10 +95,12 @@ void RandomLossEstimator::add_datagrams(int64_t total_count, int64_t lost_count,
   } else if (sample_.total_count >= kMaxProbeCount || sample_.lost_count >= kMaxProbeLostCount ||
              now >= sample_.start_time + kMaxProbeDuration) {
     // Other senders keep the queue of an overloaded link full, whatever this one does.
-    const bool is_random = ratio >= kMinRatio && ratio <= max_ratio &&
+    // Under heavy loss, a probe of about 40 datagrams often exceeds kMaxNewRatio by chance.
+    const bool is_random = ratio >= kMinRatio &&
+                           (is_loss_new(now) ? ratio < 1 : ratio <= max_ratio) &&
                            2 * sample_.undelayed_count > sample_.total_count;
     // One probe may miss the bursts of loss by chance.
-    ratio_ = std::max(is_random ? ratio : 0, ratio_ / 2);
+    ratio_ = std::max(is_random ? std::min(ratio, max_ratio) : 0, ratio_ / 2);
     backoff_factor_ = is_random ? 0 : std::clamp(2 * backoff_factor_, 1, kMaxBackoffFactor);
     next_probe_time_ =
         now + backoff_factor_ *

@@ -21,7 +21,8 @@ constexpr Duration kMaxProbeInterval = 100ms;
 constexpr Duration kBacklogProbeInterval = 20ms;
 // RandomLossEstimator exceeds this only in the first seconds of loss.
 constexpr double kMinCopiedLossRatio = 0.3;
-constexpr int kMaxRepairCopyCount = 4;
+// The mean number of a repair's copies that arrive. Under 5% of the repairs then lose all of them.
+constexpr double kArrivingCopyCount = 3;
 
 }  // namespace
 
@@ -284,7 +285,7 @@ uint64_t StreamSender::repair_losses(const StreamRoute& route, uint64_t budget, 
 int StreamSender::count_repair_copies() const {
   const double loss_ratio = path_->get_random_loss_ratio();
   return traffic_class_ == TrafficClass::kLog && loss_ratio > kMinCopiedLossRatio
-             ? std::min(static_cast<int>(2 / (1 - loss_ratio)), kMaxRepairCopyCount)
+             ? static_cast<int>(kArrivingCopyCount / (1 - loss_ratio))
              : 1;
 }
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest-spi.h>
 
+#include <memory>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace zinnia::simulation {
@@ -128,27 +130,50 @@ TEST(HeavyLoss, ReplacesTheOnlyBackup) {
   scenario.expect_no_loss(10s);
 }
 
-// The log has about half the rate of the packets. The parameters are the packet interval in
-// microseconds and the seed.
+// The log has about half the rate of the packets.
+std::unique_ptr<Scenario> run_lossy_backup(double loss_probability, Duration interval,
+                                           uint64_t seed) {
+  ScenarioOptions options = create_remote_backup_options(loss_probability);
+  options.seed = seed;
+  options.chain.bits_per_s = 100'000'000;
+  auto scenario = std::make_unique<Scenario>(options);
+  scenario->start_traffic(interval, 1400);
+  scenario->run_for(3s);
+  start_loss(*scenario, 1, 8s, PathDirection::kInbound);
+  scenario->run_for(8s);
+  return scenario;
+}
+
+// The parameters are the packet interval in microseconds and the seed.
 class LossyBackupOfABusySlice : public ::testing::TestWithParam<std::tuple<int, uint64_t>> {};
 
 TEST_P(LossyBackupOfABusySlice, CostsNoPacket) {
   const auto [interval_us, seed] = GetParam();
-  ScenarioOptions options = create_remote_backup_options(0.6);
-  options.seed = seed;
-  options.chain.bits_per_s = 100'000'000;
-  Scenario scenario(options);
-  scenario.start_traffic(interval_us * 1us, 1400);
-  scenario.run_for(3s);
-  start_loss(scenario, 1, 8s, PathDirection::kInbound);
-  scenario.run_for(8s);
-  EXPECT_NE(scenario.get_vswitch_view().backups(0), scenario.get_host(1).name);
-  scenario.expect_no_loss(10s);
+  const std::unique_ptr<Scenario> scenario = run_lossy_backup(0.6, interval_us * 1us, seed);
+  EXPECT_NE(scenario->get_vswitch_view().backups(0), scenario->get_host(1).name);
+  scenario->expect_no_loss(10s);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LossyBackupOfABusySlice,
                          ::testing::Values(std::tuple{200, 4}, std::tuple{200, 6},
                                            std::tuple{200, 9}, std::tuple{130, 1}));
+
+// The parameter is the seed.
+using VeryLossyBackupOfABusySlice = ::testing::TestWithParam<uint64_t>;
+
+TEST_P(VeryLossyBackupOfABusySlice, CostsNoPacket) {
+  const std::unique_ptr<Scenario> scenario = run_lossy_backup(0.8, 130us, GetParam());
+  EXPECT_NE(scenario->get_vswitch_view().backups(0), scenario->get_host(1).name);
+  scenario->expect_no_loss(10s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, VeryLossyBackupOfABusySlice, ::testing::Values(1, 2, 5));
+
+TEST(HeavyLoss, KnownBugOf90PercentAtTheOnlyBackupCostsPackets) {
+  const std::unique_ptr<Scenario> scenario = run_lossy_backup(0.9, 130us, 1);
+  scenario->expect_no_violation();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scenario->count_lost_packets(), 0) << "MOV-29", "MOV-29");
+}
 
 TEST(HeavyLoss, BetweenSitesReplacesTheBackupOnlyOnce) {
   Scenario scenario(create_remote_backup_options(0.45));
