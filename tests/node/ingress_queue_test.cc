@@ -1,5 +1,6 @@
 // AttachmentSpec.queue_delay_ms, in front of an egress that carries 200 Mbit/s.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "node/test_fabric.h"
@@ -344,6 +345,19 @@ TEST_F(IngressQueueTest, TheBacklogOfAFailoverIsNotDropped) {
   fabric.is_paused[1] = true;
   run_traffic(5s);
   EXPECT_EQ(count_lost_frames(), 0);
+}
+
+// ASparseFlowPassesBulkFlows has the same limit without a fault.
+TEST_F(IngressQueueTest, KnownBugBulkFlowsLengthenTheirQueueAfterAPause) {
+  start_fabric();
+  add_bulk_flows(0);
+  run_traffic(2s);
+  fabric.is_paused[1] = fabric.is_paused[2] = fabric.is_paused[3] = true;
+  run_traffic(1s);
+  fabric.is_paused = {};
+  run_traffic(1s);
+  EXPECT_GT(measure_traffic(500ms), 0.97 * kFramesPerTick);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_median_delay_ms(1), 25) << "GW-90", "GW-90");
 }
 
 TEST_F(IngressQueueTest, AMoveOfTheAttachmentKeepsTheWaitingFrames) {

@@ -1,5 +1,7 @@
 // Sharded vswitches with a NAT whose static mappings pass packets between the shards.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 #include "spec/slice_defaults.h"
 
@@ -100,6 +102,19 @@ TEST(Shards, AShardServesMovesAndFailsOverWhileItsSiblingIsUnavailable) {
   scenario.run_for(500ms);
   EXPECT_GT(read_statistics(scenario, scenario.get_vswitch_view(0)).packets_out(), 100);
   scenario.expect_no_loss(7s);
+}
+
+// A vswitch without shards resumes after one copy: see Recovery.*.
+TEST(Shards, KnownBugAShardThatLosesBothBackupsWaitsForOneOfThem) {
+  Scenario scenario(create_options({2}));
+  scenario.start_traffic(2ms);
+  scenario.run_for(100ms);
+  const Switches members = scenario.cluster.views.list_members(scenario.get_vswitch_view(1));
+  scenario.isolate_processes({members[1]}, 5s);
+  scenario.isolate_processes({members[2]}, 5s);
+  scenario.run_for(4s);
+  // Any other violation, or a loss, would be a second failure.
+  EXPECT_NONFATAL_FAILURE(scenario.expect_no_loss(1s), "worst_delay");
 }
 
 // Host 7 is in a remote site.
