@@ -40,4 +40,32 @@ This part rests on reading the differences. It omits most changes to fixtures, f
 | `test_a_paused_gateway` of the anycast tests | **Weaker.** It repeats the pause until that misses the window of GW-181, which has no expected-failure test. |
 | `shards_test.cc`, `slice_validation_test.cc` | The removed refusals are of features that now exist. |
 
-The weaker checks have not been restored.
+## Restored checks
+
+Another model tester, who also wrote none of that code, restored these. GW-181's file has the anycast pause.
+
+| Check | Now | How it was seen to fail |
+|---|---|---|
+| `move_checker.cc` | A move's vswitch may be missing only if it is a shard other than 0 of a vswitch that has been split or merged, and the removal must abort the move. | `Checkers.ReportAMove*` forge such moves. |
+| `shard_checker.cc` | A replica without shard metadata is checked. After a state loss, only that shard may keep foreign flows, and only those that it had at the first check of its new generation. `wrong_shard` is excused only for a vswitch that lost state in a split or merge. | The mutant `keep_entries_after_state_loss`, whose fault starts only after a state loss |
+| A site's drain | `FleetTest.OnlyFixedAttachmentsBlockASiteDrainThatCanPlaceEveryReplica` has the former assertions. `PlacementPolicyTest.ASiteDrainWithAFixedAttachmentMovesNothing` already had one of them. | |
+
+The move checker had skipped more than its comment said. A move keeps its name when an update adds or removes `sharding`, so `v0` did not match `v0:0`. In 43 of 120 seeds of `--transfers`, with and without `--routers`,
+it skipped a move that no merge had ended. It now checks those.
+
+The first plan was to remove the shard checker's exemption entirely, and those 120 seeds passed without it. `TransferStateLoss.*` then crashed a shard at each moment of a split or merge, and showed that two narrow ones are needed:
+
+- A shard that continues from a backup which missed the cut-over keeps the entries of its former buckets until they expire. The manual now says so.
+- If a merge's source is lost in one window of 3 ms, probably that of its cut-over, the target counts some packets as `wrong_shard`. They are inside the fault window of that state loss.
+
+Neither checker found a fault of the system.
+
+## Later changes of tests
+
+These verdicts rest on reading.
+
+| Change | Verdict |
+|---|---|
+| `OmittedChangeTest` instead of the snapshot mutant, for `hot-tenant` and `split-faults` | As strict. The assertions are the same, and the mutant breaks the mechanism that these scenarios exercise. `split-faults` requests no move of a vswitch, and `hot-tenant` has one only if its consolidation plans it. |
+| `busy_ns` in `ReportsToEveryControllerAndRepliesToTheOneThatAsked` | As strict. The assertion is unchanged. The test now gives the switch work, where it had relied on a slow idle batch. |
+| `net.core.txrehash=0` in the anycast tests | Justified, with less coverage. Order is promised per outer source port, and the manual names this setting. No anycast test now has a TCP connection that changes its port, as Linux does by default after a timeout. |

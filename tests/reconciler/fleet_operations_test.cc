@@ -243,6 +243,21 @@ TEST_F(FleetTest, ASiteDrainGoesToTheNearestSiteWithinTheLatencyBound) {
   EXPECT_THAT(view.safe_to_stop(), SizeIs(7));
 }
 
+TEST_F(FleetTest, OnlyFixedAttachmentsBlockASiteDrainThatCanPlaceEveryReplica) {
+  for (const char* name : {"n1", "n2", "n3"}) {
+    start_switch(name, "near");
+  }
+  run_for(1s);
+  create_slice();
+  const OperationView view = run_operation("drain { of { site: 'east' } }");
+  EXPECT_EQ(view.state(), OperationView::STATE_FAILED);
+  EXPECT_THAT(view.safe_to_stop(), IsEmpty());
+  EXPECT_THAT(view.blockers(), Contains(HasSubstr("terminates attachment acme/lan")));
+  EXPECT_THAT(view.blockers(), Contains(HasSubstr("terminates attachment acme/wan")));
+  EXPECT_THAT(run_dry("drain { of { site: 'east' } }").blockers(),
+              Each(HasSubstr("terminates attachment")));
+}
+
 // A whole-slice move whose first vswitch has left s1, while the second one stays armed on s2.
 class RollbackTest : public FleetTest, public ::testing::WithParamInterface<bool> {
  protected:

@@ -8,6 +8,16 @@ namespace zinnia::simulation {
 
 using proto::MoveView;
 
+namespace {
+
+// An update that adds or removes `sharding` renames a vswitch to its shard 0 or back, and a move
+// keeps the name that it started with.
+std::string normalize_name(const std::string& name) {
+  return is_shard_name(name) ? name : format_shard_name(name, 0);
+}
+
+}  // namespace
+
 void MoveChecker::handle_move_change(const MoveView& before, const MoveView& after) {
   Environment& environment = cluster_.environment;
   if (environment.is_tracing()) {
@@ -16,6 +26,9 @@ void MoveChecker::handle_move_change(const MoveView& before, const MoveView& aft
   if (is_move_finished(before)) {
     environment.report_violation("P5.move_outcome", "move {} changed after it had ended",
                                  after.id());
+  }
+  if (after.has_resharding()) {
+    resharded_vswitches_.emplace(after.slice(), after.vswitch());
   }
   if (!is_move_finished(after)) {
     return;
@@ -30,9 +43,11 @@ void MoveChecker::handle_move_change(const MoveView& before, const MoveView& aft
     return;
   }
   const auto& vswitches = cluster_.get_slice(after.slice()).view.vswitches();
-  const auto entry = std::ranges::find(vswitches, after.vswitch(), &proto::VSwitchView::name);
-  // A merge has removed the shard.
+  const auto entry =
+      std::ranges::find(vswitches, normalize_name(after.vswitch()),
+                        [](const auto& view) { return normalize_name(view.name()); });
   if (entry == vswitches.end()) {
+    moves_without_vswitch_.push_back(after);
     return;
   }
   const proto::VSwitchView& vswitch = *entry;
@@ -58,6 +73,17 @@ void MoveChecker::check_resharding(const MoveView& move) {
       shard_count != move.resharding().shard_count()) {
     cluster_.environment.report_violation("P5.move_outcome", "{{{}}} ended with {} shards",
                                           move.ShortDebugString(), shard_count);
+  }
+}
+
+// Only a merge or an aborted split removes a shard, never shard 0, and that aborts its moves.
+void MoveChecker::check_move_without_vswitch(const MoveView& move) {
+  const std::string name(strip_shard_index(move.vswitch()));
+  if (!resharded_vswitches_.contains({move.slice(), name}) ||
+      normalize_name(move.vswitch()) == normalize_name(name) ||
+      (cluster_.views.is_consecutive() && move.state() != MoveView::STATE_ABORTED)) {
+    cluster_.environment.report_violation("P5.move_outcome", "{{{}}} ended without its vswitch",
+                                          move.ShortDebugString());
   }
 }
 
@@ -96,6 +122,9 @@ void MoveChecker::count_move(const MoveView& move) {
 }
 
 void MoveChecker::handle_views(const Reconciler& api) {
+  for (const MoveView& move : std::exchange(moves_without_vswitch_, {})) {
+    check_move_without_vswitch(move);
+  }
   for (Slice& slice : cluster_.slices) {
     for (const proto::VSwitchView& vswitch : slice.view.vswitches()) {
       check_members(vswitch);

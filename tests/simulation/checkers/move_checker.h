@@ -19,6 +19,7 @@ class MoveChecker : public Observer {
   void handle_views(const Reconciler& api) override;
 
   void check_resharding(const proto::MoveView& move);
+  void check_move_without_vswitch(const proto::MoveView& move);
   void check_attachment_move(const proto::MoveView& move);
   void count_move(const proto::MoveView& move);
   void check_members(const proto::VSwitchView& vswitch);
@@ -29,6 +30,10 @@ class MoveChecker : public Observer {
   std::map<EndpointId, uint64_t> epochs_;
   std::map<EndpointId, uint64_t> member_masks_;
   std::map<size_t, uint64_t> generations_;
+  // The slice and vswitch names of all splits and merges so far.
+  std::set<std::pair<std::string, std::string>> resharded_vswitches_;
+  // Checked after all moves of the same views, which may include the merge.
+  std::vector<proto::MoveView> moves_without_vswitch_;
 };
 
 }  // namespace zinnia::simulation

@@ -1,5 +1,10 @@
 #include "simulation/checkers/shard_checker.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
 #include "failover/replica.h"
 #include "function/sharding/shard.h"
 #include "packet/frame_builder.h"
@@ -10,7 +15,63 @@ namespace {
 
 constexpr uint64_t kTicksPerCheck = 100;
 
+google::protobuf::RepeatedPtrField<proto::Flow> read_all_flows(const Pipeline& pipeline) {
+  google::protobuf::RepeatedPtrField<proto::Flow> flows;
+  uint64_t cursor = 0;
+  do {
+    cursor = pipeline.read_flows(cursor, 4096, Time{}, flows);
+  } while (cursor != 0);
+  return flows;
+}
+
+std::string format_flow_key(const proto::Flow& flow) {
+  return fmt::format("{} {}:{} {}:{}", flow.function(), flow.source(), flow.source_port(),
+                     flow.destination(), flow.destination_port());
+}
+
+bool may_hold_flow(const ReplicaState& state, const std::string& shard_name,
+                   const proto::Flow& flow) {
+  const Shard* shard = state.get_pipeline().get_shard();
+  const proto::EndpointGroup* shards = state.get_metadata().find_shards();
+  // The API names shard 0 as soon as an update adds `sharding`, before its log has that update.
+  if (shard == nullptr) {
+    return shard_name.ends_with(":0");
+  }
+  // These are the hosts of `wan`. The key of a mesh does not depend on the side.
+  const Side side = flow.source().starts_with("192.0.2.") ? Side::kOutside : Side::kInside;
+  const ByteVector frame =
+      build_frame({.source = flow.source(), .destination = flow.destination()});
+  const Bucket bucket = shard->get_steering().get_bucket(frame, side);
+  return shard->owns_bucket(bucket) ||
+         (shards != nullptr &&
+          std::ranges::count(view_string(shards->transfer().buckets()), bucket) != 0);
+}
+
 }  // namespace
+
+void ShardChecker::handle_state_loss(const Slice& slice, int vswitch_index) {
+  if (!slice.is_created()) {
+    return;
+  }
+  const proto::VSwitchView& damaged = slice.view.vswitches(vswitch_index);
+  recovered_flows_.try_emplace(damaged.id());
+  const std::string name(strip_shard_index(damaged.name()));
+  for (const proto::VSwitchView& shard : slice.view.vswitches()) {
+    if (selects_shard(name, shard.name()) &&
+        std::ranges::count(std::views::values(reshardings_), std::pair(slice.spec.name(), name)) !=
+            0) {
+      interrupted_shard_ids_.insert(shard.id());
+    }
+  }
+}
+
+void ShardChecker::handle_move_change(const proto::MoveView&, const proto::MoveView& after) {
+  if (after.has_resharding() && !is_move_finished(after)) {
+    reshardings_[after.id()] = {after.slice(), after.vswitch()};
+  } else {
+    reshardings_.erase(after.id());
+  }
+}
 
 void ShardChecker::handle_tick() {
   if (++tick_count_ % kTicksPerCheck == 0) {
@@ -20,22 +81,18 @@ void ShardChecker::handle_tick() {
 
 void ShardChecker::check_final_state() {
   for (const Slice& slice : cluster_.slices) {
-    // A shard that has lost its state may continue from a log that precedes a transfer.
-    if (cluster_.environment.profile.has_transfers && damaged_slices_.contains(slice.index)) {
-      continue;
-    }
     for (const proto::VSwitchView& shard : slice.view.vswitches()) {
       if (!is_shard_name(shard.name()) || shard.primary().empty()) {
         continue;
       }
       SimulatedSwitch& host = cluster_.get_switch(shard.primary());
       const Replica* replica = host.find_replica(shard.id());
-      if (replica == nullptr || !replica->get_snapshots().is_complete() ||
-          replica->get_log().get_state().get_metadata().find_shards() == nullptr) {
+      if (replica == nullptr || !replica->get_snapshots().is_complete()) {
         continue;
       }
-      check_flows(*replica, shard.name());
-      if (host.read_statistics(slice.view.id(), shard.id()).drops().contains("wrong_shard")) {
+      check_flows(*replica, shard);
+      if (!interrupted_shard_ids_.contains(shard.id()) &&
+          host.read_statistics(slice.view.id(), shard.id()).drops().contains("wrong_shard")) {
         cluster_.environment.report_violation("P3.wrong_shard", "{}/{} got another shard's packet",
                                               slice.spec.name(), shard.name());
       }
@@ -43,26 +100,27 @@ void ShardChecker::check_final_state() {
   }
 }
 
-void ShardChecker::check_flows(const Replica& replica, const std::string& shard_name) {
-  const Pipeline& pipeline = replica.get_log().get_state().get_pipeline();
-  google::protobuf::RepeatedPtrField<proto::Flow> flows;
-  uint64_t cursor = 0;
-  do {
-    cursor = pipeline.read_flows(cursor, 4096, Time{}, flows);
-  } while (cursor != 0);
+void ShardChecker::check_flows(const Replica& replica, const proto::VSwitchView& view) {
+  const ReplicaState& state = replica.get_log().get_state();
+  const auto flows = read_all_flows(state.get_pipeline());
   cluster_.environment.counters["shard_entries_checked"] += flows.size();
-  const Bytes transferred_buckets =
-      view_string(replica.get_log().get_state().get_metadata().find_shards()->transfer().buckets());
+  const auto entry = recovered_flows_.find(view.id());
+  RecoveredFlows* recovered = entry != recovered_flows_.end() ? &entry->second : nullptr;
+  if (recovered != nullptr && recovered->generation < state.get_metadata().generation) {
+    *recovered = {.generation = state.get_metadata().generation};
+    for (const proto::Flow& flow : flows) {
+      recovered->keys.insert(format_flow_key(flow));
+    }
+  }
   for (const proto::Flow& flow : flows) {
-    // These are the hosts of `wan`. The key of a mesh does not depend on the side.
-    const Side side = flow.source().starts_with("192.0.2.") ? Side::kOutside : Side::kInside;
-    const ByteVector frame =
-        build_frame({.source = flow.source(), .destination = flow.destination()});
-    const Shard& shard = *pipeline.get_shard();
-    const Bucket bucket = shard.get_steering().get_bucket(frame, side);
-    if (!shard.owns_bucket(bucket) && std::ranges::count(transferred_buckets, bucket) == 0) {
+    if (may_hold_flow(state, view.name(), flow)) {
+      continue;
+    }
+    if (recovered != nullptr && recovered->keys.contains(format_flow_key(flow))) {
+      ++cluster_.environment.counters["shard_entries_of_outdated_logs"];
+    } else {
       cluster_.environment.report_violation("P3.foreign_entry", "{} holds another shard's flow: {}",
-                                            shard_name, flow.ShortDebugString());
+                                            view.name(), flow.ShortDebugString());
     }
   }
 }

@@ -88,6 +88,32 @@ TEST(Checkers, ReportAnAttachmentMoveThatCommitsAtItsSource) {
   EXPECT_THAT(scenario.environment.get_violations(), Contains(Key("P5.move_outcome")));
 }
 
+// Returns whether a committed move of `vswitch_name` to a switch outside its set is a violation.
+bool is_forged_move_reported(const std::string& vswitch_name) {
+  Scenario scenario;
+  scenario.request_move({3});
+  EXPECT_TRUE(scenario.run_until([&] { return scenario.cluster.views.is_consecutive(); }, 1s));
+  proto::MoveView move;
+  move.set_slice("slice0");
+  move.set_vswitch(vswitch_name);
+  move.set_target(scenario.get_host(5).name);
+  move.set_state(proto::MoveView::STATE_COMMITTED);
+  scenario.cluster.notify_observers(&Observer::handle_move_change, proto::MoveView(), move);
+  scenario.run_for(100ms);
+  return scenario.environment.get_violations().contains("P5.move_outcome");
+}
+
+TEST(Checkers, ReportAMoveThatCommitsWithoutItsTarget) {
+  EXPECT_TRUE(is_forged_move_reported("v0"));
+  // Its name before an update removed `sharding`.
+  EXPECT_TRUE(is_forged_move_reported("v0:0"));
+}
+
+TEST(Checkers, ReportAMoveWhoseVSwitchIsMissingWithoutAMerge) {
+  EXPECT_TRUE(is_forged_move_reported("v0:1"));
+  EXPECT_TRUE(is_forged_move_reported("v1"));
+}
+
 TEST(Checkers, CountASecondLossOnlyBeforeProtectionReturns) {
   for (const bool has_controllers : {false, true}) {
     Scenario scenario;

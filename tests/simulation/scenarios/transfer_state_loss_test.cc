@@ -1,0 +1,55 @@
+// A shard loses its state in or after a split or a merge.
+
+#include <fmt/format.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace zinnia::simulation {
+namespace {
+
+// The index of the shard, whether it is a merge, and whether an outdated backup remains.
+class TransferStateLoss : public ::testing::TestWithParam<std::tuple<int, bool, bool>> {};
+INSTANTIATE_TEST_SUITE_P(Ends, TransferStateLoss,
+                         ::testing::Combine(::testing::Values(0, 1), ::testing::Bool(),
+                                            ::testing::Bool()));
+
+void request_shards(Scenario& scenario, uint32_t shard_count) {
+  scenario.submit_move(build_resharding(scenario.get_slice_view(), "v0", shard_count));
+}
+
+TEST_P(TransferStateLoss, LeavesNoOtherForeignFlowsThanThoseOfAnOutdatedLog) {
+  const auto [shard_index, is_merge, has_outdated_backup] = GetParam();
+  uint64_t state_loss_count = 0;
+  for (Duration delay = 23ms; delay < 64ms; delay += 8ms) {
+    SCOPED_TRACE(fmt::format("the crash is {} ms after the request", delay / 1ms));
+    Scenario scenario(
+        {.edit_spec = [](proto::SliceSpec& spec) { allow_resharding(*spec.mutable_vswitches(0)); },
+         .host_sites = std::vector<size_t>(12),
+         .profile = {.has_parallel_routes = true, .has_transfers = true}});
+    request_shards(scenario, is_merge ? 3 : 2);
+    ASSERT_TRUE(scenario.wait_for_move());
+    scenario.run_for(100ms);
+    Switches members = scenario.cluster.views.list_members(scenario.get_vswitch_view(shard_index));
+    if (has_outdated_backup) {
+      scenario.isolate_processes({members.back()}, delay);
+      members.pop_back();
+    }
+    scenario.start_traffic(200us);
+    request_shards(scenario, is_merge ? 1 : 4);
+    scenario.run_for(delay);
+    scenario.crash_processes({members.begin(), members.end()}, 100ms);
+    scenario.run_for(600ms);
+    scenario.start_traffic(5ms);
+    scenario.run_for(1s);
+    request_shards(scenario, 1);
+    scenario.run_for(1s);
+    request_shards(scenario, 3);
+    scenario.run_for(1s);
+    scenario.expect_no_violation();
+    state_loss_count += scenario.get_counter("state_losses.after_double_fault");
+  }
+  EXPECT_GT(state_loss_count, 0);
+}
+
+}  // namespace
+}  // namespace zinnia::simulation
