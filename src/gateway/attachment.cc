@@ -64,7 +64,11 @@ void Attachment::apply_update(const proto::AttachmentUpdate& update) {
     spec_ = update.spec();
     host_.update_attachment(id_, spec_);
     has_kernel_port_ = spec_.has_tap() || spec_.has_vxlan();
-    queue_delay_ = get_queue_delay_ms(spec_) * 1ms;
+    // A queue keeps its target, and without one the next frames would overtake it.
+    if (const Duration delay = get_queue_delay_ms(spec_) * 1ms;
+        std::exchange(queue_delay_, delay) != delay) {
+      flush_scheduled_ingress();
+    }
     policer_.set_priority_class(queue_delay_ != Duration{});
     update_routing();
   }

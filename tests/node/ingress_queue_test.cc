@@ -36,6 +36,12 @@ class IngressQueueTest : public testing::Test {
     fabric.packet_interval = kNever;
     fabric.set_contracted_rate(4'000'000'000);
     fabric.publish_placement();
+    publish_attachments(queue_delay_ms);
+    fabric.egress_observer = [this](EndpointId, Bytes frame) { receive_frame(frame); };
+    fabric.run_for(2s);
+  }
+
+  void publish_attachments(std::optional<uint32_t> queue_delay_ms) {
     fabric.edit_attachment = [queue_delay_ms](proto::AttachmentUpdate& update) {
       update.mutable_limits()->set_bits_per_s(4'000'000'000);
       update.mutable_spec()->clear_addresses();
@@ -47,8 +53,6 @@ class IngressQueueTest : public testing::Test {
       }
     };
     fabric.publish_movable_attachments();
-    fabric.egress_observer = [this](EndpointId, Bytes frame) { receive_frame(frame); };
-    fabric.run_for(2s);
   }
 
   void send_frame(size_t flow_index) {
@@ -181,6 +185,15 @@ TEST_F(IngressQueueTest, AChangeOfTheTargetKeepsThePortOpen) {
   const size_t open_count = fabric.port_open_count;
   start_fabric(7);
   EXPECT_EQ(fabric.port_open_count, open_count);
+}
+
+TEST_F(IngressQueueTest, AChangeToATargetOfZeroKeepsTheOrderOfTheWaitingFrames) {
+  start_fabric();
+  add_bulk_flows(kEcnCapable);
+  run_traffic(1s);
+  publish_attachments(0);
+  run_traffic(1s);
+  EXPECT_EQ(count_lost_frames(), 0);
 }
 
 TEST_F(IngressQueueTest, EcnCapableFlowsAreMarkedInsteadOfDropped) {
