@@ -58,11 +58,14 @@ std::optional<Time> DeliveryChecker::find_stall_start(size_t side, Routes routes
     const Tenant::Packet* oldest = find_waiting_packet(side, index);
     if (oldest != nullptr &&
         (routes == Routes::kAll || route.delivered_end > direction.window_end)) {
-      const auto later =
-          direction.delivery_times.lower_bound(oldest - tenant_.get_packets(side).data());
+      const Time wait_start = std::max(oldest->sent_at, route.last_delivery_time);
+      const auto& packets = tenant_.get_packets(side);
+      const auto later = direction.delivery_times.lower_bound(
+          std::ranges::upper_bound(packets, wait_start, {}, &Tenant::Packet::sent_at) -
+          packets.begin());
       const Time progress_time =
           later == direction.delivery_times.begin() ? Time{} : std::prev(later)->second;
-      start = std::min(start.value_or(kNever), std::max(oldest->sent_at, progress_time));
+      start = std::min(start.value_or(kNever), std::max(wait_start, progress_time));
     }
   }
   return start;
@@ -95,6 +98,7 @@ void DeliveryChecker::handle_egress(EndpointId attachment_id, Bytes frame) {
   } else {
     account_for_gap(*tag, route_index);
     route.delivered_end = tag->sequence + 1;
+    route.last_delivery_time = environment_.get_time();
     direction.is_delivered.resize(std::max(direction.is_delivered.size(), route.delivered_end));
     direction.is_delivered[tag->sequence] = true;
     route.awaits_link_restart &= route.delivered_end <= direction.window_end;

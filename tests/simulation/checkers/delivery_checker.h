@@ -18,9 +18,9 @@ class DeliveryChecker : public Observer {
     return sequence < directions_[side].is_delivered.size() &&
            directions_[side].is_delivered[sequence];
   }
-  // Since when a packet from `side` has waited without the delivery of any earlier one, behind
-  // which it may be queued. Absent if none waits. A route is established once it has delivered a
-  // packet from after the last fault window.
+  // Since when a packet from `side` has waited without a delivery on its route, or of a packet that
+  // was in the slice when its wait began and so may be queued before it. Absent if none waits. A
+  // route is established once it has delivered a packet from after the last fault window.
   enum class Routes { kAll, kEstablished };
   std::optional<Time> find_stall_start(size_t side, Routes routes = Routes::kAll) const;
   std::vector<size_t> list_waiting_routes(size_t side) const;
@@ -34,6 +34,7 @@ class DeliveryChecker : public Observer {
   struct Route {
     // The sequence number after that of the last delivered packet.
     size_t delivered_end = 0;
+    Time last_delivery_time{};
     // The window lasts until a packet from `window_end` on arrives, because the link restarts only
     // when both of its ends have heard from a controller.
     bool awaits_link_restart = false;

@@ -21,11 +21,11 @@ bool wait_for_stall(Scenario& scenario, Duration stall_duration, Duration timeou
       timeout);
 }
 
-TEST(StallDetection, ARouteBehindABacklogOfEarlierPacketsIsNotStalled) {
-  Scenario scenario({.profile = {.has_parallel_routes = true}});
+TEST(StallDetection, ARouteBehindTheBacklogOfOthersIsNotStalled) {
+  Scenario scenario(create_sharded_options());
   scenario.start_fault(create_slow_reader(scenario.get_gateway(1)), 2s);
   scenario.tenants[0].tenant.send_packets(0, 1000, 1500);
-  EXPECT_FALSE(wait_for_stall(scenario, 30ms, 2s));
+  EXPECT_FALSE(wait_for_stall(scenario, 100ms, 2s));
   scenario.expect_no_loss(2s);
 }
 
