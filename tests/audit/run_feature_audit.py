@@ -26,6 +26,8 @@ from namespace_lab import enter_sandbox  # noqa: E402
 
 # Beyond the duration of the random rounds.
 CASE_TIMEOUT_S = 420
+ERROR_RULES = {TimeoutError: "stalled", RuntimeError: "refused",
+               ChildProcessError: "program_exited"}
 SUMMARY_COUNTS = ["packets_sent", "packets_lost_before_exemptions", "faults"]
 
 
@@ -59,14 +61,12 @@ def run_case(arguments: argparse.Namespace) -> None:
     cluster.start_machines()
     try:
         case.run_steps(audit, arguments.duration_s)
-    except (TimeoutError, RuntimeError) as error:
+        audit.check_records()
+    except tuple(ERROR_RULES) as error:
         traceback.print_exc()
-        audit.check_condition(False, "stalled" if isinstance(error, TimeoutError) else "refused",
-                              str(error))
+        audit.check_condition(False, ERROR_RULES[type(error)], str(error))
         for path in ["/status", *(f"/slices/{name}?stale=true" for name in audit.specs)]:
             cluster.api.call_controller(CONTROLLERS[0], "GET", path)
-    else:
-        audit.check_records()
     verdict = audit.verdict
     (directory / "result.json").write_text(json.dumps({
         "violations": verdict.violations, "examples": verdict.examples, "counts": verdict.counts,

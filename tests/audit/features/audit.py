@@ -169,6 +169,4 @@ class Audit:
             self.log_event(f"{name} has the drops "
                            f"{self.call_api('GET', f'/slices/{name}/statistics')['drops']}")
         self.check_operation_states()
-        for name, process in self.cluster.processes.items():
-            self.check_condition(process.poll() is None, "program_exited",
-                                 f"{name} exited with {process.returncode}")
+        self.cluster.check_processes()

@@ -100,7 +100,8 @@ class Cluster:
         with (self.directory / f"{name}.log").open("ab") as log:
             self.processes[name] = subprocess.Popen(
                 ["ip", "netns", "exec", name, *capabilities, directory / program, "--insecure",
-                 *options, *arguments], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+                 *options, *arguments], stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                cwd=self.directory, start_new_session=True)
 
     def send_signal(self, name: str, signal_number: int) -> None:
         """Signals the program of machine `name`, and a controller's etcd too."""
@@ -120,9 +121,15 @@ class Cluster:
     def list_site_switches(self, site: str) -> list[str]:
         return [name for name, machine in self.machines.items() if machine.site == site]
 
+    def check_processes(self) -> None:
+        for name, process in self.processes.items():
+            if process.poll() is not None:
+                raise ChildProcessError(f"{name} exited with code {process.returncode}")
+
     def wait_for_connections(self) -> None:
         """Waits until each controller has a quorum and reaches every running switch."""
         def is_connected(controller: str) -> bool:
+            self.check_processes()
             status = self.api.call_controller(controller, "GET", "/status")[1]
             return (status.get("quorum")
                     and status["connected_switch_count"] == len(self.processes) - len(CONTROLLERS)

@@ -103,9 +103,10 @@ def terminate_host(audit: Audit, host: str) -> None:
 
 
 def pause_two_hosts(audit: Audit, host: str) -> None:
-    """Both return with their memory, so traffic may wait, but nothing may be lost."""
-    other = audit.random.choice([name for name in audit.cluster.hosts if name != host])
-    with pause_machines(audit, host, other):
+    """Traffic may wait, but nothing may be lost. Two adjacent primaries could skip packets."""
+    others = [view["name"] for view in audit.call_api("GET", "/switches")["switches"]
+              if view["backups"] and not view["primaries"] and view["name"] != host]
+    with pause_machines(audit, host, *others[:1]):
         time.sleep(audit.random.uniform(0.5, 2.5))
 
 
@@ -173,6 +174,11 @@ def crash_gateway(audit: Audit, _host: str) -> None:
         with crash_machines(audit, gateway):
             time.sleep(audit.random.uniform(0, 1.5))
         audit.wait_for_traffic(f"the crash of {gateway}")
+
+
+def crash_gateway_and_host(audit: Audit, host: str) -> None:
+    with crash_machines(audit, host):
+        crash_gateway(audit, host)
 
 
 def silence_gateway(audit: Audit, _host: str) -> None:

@@ -2,13 +2,14 @@
 import dataclasses
 import time
 
-from features import faults
+from features import faults, updates
 from features.audit import Audit
 from features.cluster import CONTROLLERS, Topology
 from features.faults import CONTROLLER_FAULTS, HOST_FAULTS
 from features.registry import register_case
 from features.rounds import (build_attachment_move, build_fleet_operation, build_gateway_drain,
-                             build_host_drain, build_move, build_resharding, run_round, run_rounds)
+                             build_host_drain, build_move, build_resharding, run_round, run_rounds,
+                             run_second_operation)
 from features.tenants import MANUAL_SHARDING, build_feature_spec, build_tenant
 
 ONE_SITE = Topology({"a": (6, 3)})
@@ -90,7 +91,8 @@ def audit_vxlan_lanes(audit: Audit, duration_s: float) -> None:
                      sharding={"min_shards": 2, "max_shards": 2}))
     check_routed_lane_refusals(audit)
     run_rounds(audit, duration_s, LANE_REQUESTS, HOST_FAULTS + [
-        faults.crash_gateway, faults.silence_gateway, faults.restart_gateway_in_place])
+        faults.crash_gateway, faults.silence_gateway, faults.silence_gateway,
+        faults.restart_gateway_in_place, faults.restore_store])
 
 
 @register_case(ONE_SITE)
@@ -107,7 +109,8 @@ def audit_backlogs(audit: Audit, duration_s: float) -> None:
         build_tenant(0, "ga1", "ga2", "ga3", sharding=MANUAL_SHARDING),
         build_tenant(1, ALL_GATEWAYS, ALL_GATEWAYS, kind="stream_lanes", sharding=MANUAL_SHARDING),
         build_tenant(2, "ga1", "ga2", sharding=MANUAL_SHARDING, settings=ONE_BACKUP))
-    run_rounds(audit, duration_s, SHARD_REQUESTS, HOST_FAULTS, has_backlog=True)
+    run_rounds(audit, duration_s, SHARD_REQUESTS + [build_gateway_drain], HOST_FAULTS,
+               has_backlog=True)
     audit.check_condition(audit.verdict.counts["backlogs_above_20_mb"], "injection_unobserved",
                           "no backlog exceeded 20 MB inside the fabric")
 
@@ -126,7 +129,8 @@ def audit_controllers(audit: Audit, duration_s: float) -> None:
     audit.start_tenants(
         build_tenant(0, ALL_GATEWAYS, ALL_GATEWAYS, ALL_GATEWAYS, settings=ONE_BACKUP),
         build_tenant(1, ALL_GATEWAYS, ALL_GATEWAYS, kind="stream_lanes", sharding=MANUAL_SHARDING))
-    run_rounds(audit, duration_s, SHARD_REQUESTS + [build_gateway_drain], CONTROLLER_FAULTS)
+    run_rounds(audit, duration_s, SHARD_REQUESTS + [build_gateway_drain],
+               CONTROLLER_FAULTS + [faults.restore_store] * 2)
 
 
 @register_case(Topology({"a": (4, 2), "b": (4, 2), "r": (2, 0)}, {"ab": 6, "ar": 4, "br": 8}))
@@ -139,6 +143,37 @@ def audit_detours(audit: Audit, duration_s: float) -> None:
                [faults.fail_host_during_detour, faults.fail_relay])
     audit.check_condition(audit.verdict.counts["detours_observed"], "injection_unobserved",
                           "the status never listed a detour")
+
+
+@register_case(ONE_SITE)
+def audit_updates(audit: Audit, duration_s: float) -> None:
+    audit.start_tenants(
+        build_tenant(0, "ga1", "ga2", "ga3", sharding=MANUAL_SHARDING),
+        build_tenant(1, ALL_GATEWAYS, ALL_GATEWAYS, kind="stream_lanes", sharding=MANUAL_SHARDING))
+    run_rounds(audit, duration_s, SHARD_REQUESTS, HOST_FAULTS + [faults.restart_controller],
+               updates=[updates.change_backup_count, updates.change_rules, updates.change_chain,
+                        updates.change_chain, updates.change_lanes, updates.rotate_key,
+                        run_second_operation])
+
+
+@register_case(ONE_SITE)
+def audit_double_faults(audit: Audit, duration_s: float) -> None:
+    audit.start_tenants(
+        build_tenant(0, "ga1", "ga2", "ga3", sharding=MANUAL_SHARDING),
+        build_tenant(1, ALL_GATEWAYS, ALL_GATEWAYS, kind="stream_lanes", sharding=MANUAL_SHARDING),
+        build_tenant(2, "ga1 ga2", "ga2 ga3", "ga3 ga1"))
+    run_rounds(audit, duration_s, SHARD_REQUESTS, [
+        faults.crash_gateway_and_host, faults.crash_gateway_and_host, faults.pause_two_hosts,
+        faults.crash_host_without_controllers])
+
+
+@register_case(Topology({"a": (3, 0), "b": (4, 0), "e": (0, 2)}, {"ab": 6, "ae": 2, "be": 8}))
+def audit_site_diversity(audit: Audit, duration_s: float) -> None:
+    audit.start_tenants(build_tenant(
+        0, "ge1 ge2", "ge1 ge2", "ge1 ge2", kind="stream_lanes", site="a", sharding=MANUAL_SHARDING,
+        settings={"site_diversity": True}, packets_per_s=500))
+    run_rounds(audit, duration_s, [build_resharding, build_resharding, build_gateway_drain],
+               HOST_FAULTS)
 
 
 def change_release(audit: Audit, name: str) -> None:

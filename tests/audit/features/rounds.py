@@ -1,14 +1,16 @@
 """Random rounds, each of one operation and one fault that strikes while it runs."""
+import concurrent.futures
 import itertools
 import threading
 import time
-from typing import Callable
+from typing import Callable, Sequence
 
 from features.audit import Audit
 from features.client import MAX_FRAME_LENGTH, Client
 from features.cluster import wait_until
 from features.faults import restore_store, restore_store_and_crash_host
 from features.tenants import ATTACHMENT_NAMES, FeatureTenant
+from features.updates import Update
 
 # About 44 MB, of which the client's and the gateway's sockets hold under 12.
 BACKLOG_FRAME_COUNT = 30_000
@@ -104,8 +106,12 @@ def stop_drained_switches(audit: Audit, request: dict, result: dict) -> None:
     audit.require_operation({"uncordon": request["drain"]["of"]})
 
 
+def run_second_operation(audit: Audit, tenant: FeatureTenant) -> None:
+    audit.run_operation(audit.random.choice([build_move, build_resharding])(audit, tenant))
+
+
 def run_round(audit: Audit, build_request: RequestBuilder, fault: Fault,
-              has_backlog: bool = False) -> None:
+              has_backlog: bool = False, update: Update | None = None) -> None:
     client = audit.random.choice(audit.clients)
     restores_store = fault in (restore_store, restore_store_and_crash_host)
     if restores_store:
@@ -117,11 +123,14 @@ def run_round(audit: Audit, build_request: RequestBuilder, fault: Fault,
     if audit.random.random() < 0.3:
         request["copy_bytes_per_s"] = 1_000_000
     operation = audit.start_operation(request)
-    host = select_host(audit, shards, operation)
-    if "id" in operation and audit.random.random() < 0.1:
-        audit.cluster.api.call_any("POST", f"/operations/{operation['id']}/cancel")
-    audit.log_event(f"fault {fault.__name__}, host {host}")
-    fault(audit, host)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        future = executor.submit(update or (lambda *_: None), audit, client.tenant)
+        host = select_host(audit, shards, operation)
+        if "id" in operation and audit.random.random() < 0.1:
+            audit.cluster.api.call_any("POST", f"/operations/{operation['id']}/cancel")
+        audit.log_event(f"fault {fault.__name__}, host {host}")
+        fault(audit, host)
+        future.result()
     audit.verdict.counts.update(["faults", f"fault_{fault.__name__}"])
     result = audit.finish_operation(operation)
     if restores_store:
@@ -137,11 +146,13 @@ def run_round(audit: Audit, build_request: RequestBuilder, fault: Fault,
 
 
 def run_rounds(audit: Audit, duration_s: float, request_builders: list[RequestBuilder],
-               faults: list[Fault], has_backlog: bool = False) -> None:
+               faults: list[Fault], has_backlog: bool = False,
+               updates: Sequence[Update | None] = (None,)) -> None:
     """Starts rounds for `duration_s`. No fault repeats until every one of `faults` has run."""
     deadline = time.monotonic() + duration_s
     for fault in itertools.chain.from_iterable(
             audit.random.sample(faults, len(faults)) for _ in itertools.count()):
-        run_round(audit, audit.random.choice(request_builders), fault, has_backlog)
+        run_round(audit, audit.random.choice(request_builders), fault, has_backlog,
+                  audit.random.choice(updates))
         if time.monotonic() > deadline:
             return
