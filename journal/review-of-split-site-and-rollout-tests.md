@@ -69,3 +69,12 @@ These verdicts rest on reading.
 | `OmittedChangeTest` instead of the snapshot mutant, for `hot-tenant` and `split-faults` | As strict. The assertions are the same, and the mutant breaks the mechanism that these scenarios exercise. `split-faults` requests no move of a vswitch, and `hot-tenant` has one only if its consolidation plans it. |
 | `busy_ns` in `ReportsToEveryControllerAndRepliesToTheOneThatAsked` | As strict. The assertion is unchanged. The test now gives the switch work, where it had relied on a slow idle batch. |
 | `net.core.txrehash=0` in the anycast tests | Justified, with less coverage. Order is promised per outer source port, and the manual names this setting. No anycast test now has a TCP connection that changes its port, as Linux does by default after a timeout. |
+| `DeliveryChecker::find_stall_start` | Unchanged for a slice with one route. With several it is **weaker, within a bound**: a stopped shard counts as stalled only once the others have delivered the packets that were sent before its wait began. Later packets excuse nothing, so the ingress backlog bounds that. The checker cannot see which queue a packet waits in, and the former rule failed a draining one. `StallDetection.*` has both cases; its first, with the limit of 100 ms, was seen to fail under the former rule. |
+| The anycast fault test's capture (TST-330) | Justified. The set of flows that may lose packets is now complete, and no larger than the flows that pass the gateway, unless five fixed bytes match by chance. |
+| `test_a_paused_gateway` | Restored, and a new test stops the gateway exactly in the former window. |
+| The generator's repeated reads and its thread pool | Hides nothing. Delay counts from the scheduled send time, each read has its own timestamp, and the rules for an invalid run are unchanged. Idle threads now spin for 1 ms without yielding, so on shared cores they can add delay, but not remove any. |
+| `test_every_run_must_meet_a_target` | Stricter: the worst run decides, where the median did. |
+| `hot-tenant`, `large-tenant`, `bulk-tenant` | The same traffic and limits. The generator has four more cores, and the switches four fewer. |
+| `remote-replica` and its control, 10 s instead of 20 s | Both are equally shorter, and have no events. Their figures rest on half the samples. |
+| `RepeatedRecoveriesShareNoPort`, and the refused changes of `recovery_ports` | Stricter. An expected failure became a test, and one accepted update is now refused. |
+| The audit's `_get_ordering_key` | Unchanged for the former audit. The new one orders by flow, as shards and lanes promise, and judges no delay. |
