@@ -36,8 +36,20 @@ Three of the four changes fail a fault test:
 | The backlog, also when only doubled | `LossWithHostStalls` loses 262 packets in one seed. |
 | The lateness | `PacketsThatUseOneLinkOfARingAreNotSentToBackups` loses 313 packets. This was not traced. |
 
-Only the quantum was raised, and it was not timed by itself. [larger-backlogs.patch](alternatives/larger-backlogs.patch) has the last two changes.
+Only the quantum was raised at first, and without being timed by itself. [larger-backlogs.patch](alternatives/larger-backlogs.patch) has the last two changes.
 A failover also ignores load, so each crash can concentrate more primaries on one switch. That was not changed.
+
+## The quantum alone
+
+That was a mistake. Two builds of ad2da45d that differ only in the quantum ran the whole `peak-crash` alternately, on 32 idle cores. No packet was lost.
+
+| Quantum | Longest outage, ms | Median outage | Worst delay of the largest tenant | Steady p99 | Protected again, s |
+|---|---|---|---|---|---|
+| 1,048,576 | 336, 86, 231 | 45, 40, 46 | 71, 90, 59 | 11.5, 8.0, 8.0 | 4.0, 4.0, 2.7 |
+| 262,144 | 207, 44, 97 | 60, 37, 32 | 211, 37, 101 | 8.9, 7.7, 7.5 | 4.6, 7.9, 2.2 |
+
+The larger quantum caps the largest tenant's delay, but in two of three runs a tenant outside the four largest waited over 230 ms, and the longest outage and the steady p99 are worse in each round.
+We returned to the smaller one. Three runs with this spread do not prove that it is better, only that the larger one has no gain to show.
 
 ## The cost per batch
 

@@ -34,9 +34,8 @@ inline constexpr std::array kPriorities{Priority::kRelease, Priority::kForegroun
 // their cost exceeds what the rounds so far have granted.
 class TaskGroup {
  public:
-  // The cost that each round grants. The visits to small slices stretch a round to milliseconds, so
-  // this limits a large slice's rate. See journal/large-tenant-among-small-ones.md.
-  static constexpr int64_t kQuantum = int64_t{1024} * 1024;
+  // The cost that each round grants.
+  static constexpr int64_t kQuantum = int64_t{256} * 1024;
 
   // A unit of cost is about the time to process one byte of a packet, or a nanosecond. A turn whose
   // functions took longer than its packets suggest costs `function_time`.
@@ -50,7 +49,7 @@ class TaskGroup {
   friend class Scheduler;
 
   static constexpr uint64_t kCostPerPacket = 128;
-  static constexpr uint64_t kMaxTurnCost = 4 * kQuantum;
+  static constexpr uint64_t kMaxTurnCost = 8 * kQuantum;
 
   // Grants the quantum of `round` once. Returns true if a task of the group may run.
   bool request_turn(uint64_t round);

@@ -31,9 +31,9 @@ TEST(Scheduler, GroupsGetEqualSharesWhateverTheirTaskCountsAndTurnCosts) {
   TaskGroup small_group;
   std::deque<BusyTask> large_group_tasks;
   for (int index = 0; index < 10; ++index) {
-    large_group_tasks.emplace_back(scheduler, large_group, TaskGroup::kQuantum * 3 / 8);
+    large_group_tasks.emplace_back(scheduler, large_group, 100'000);
   }
-  const BusyTask single_task(scheduler, small_group, TaskGroup::kQuantum * 8 / 3);
+  const BusyTask single_task(scheduler, small_group, 700'000);
   for (int round = 0; round < 1000; ++round) {
     scheduler.run_tasks(Priority::kForeground, {});
   }
