@@ -82,6 +82,7 @@ void add_move_command(CommandTable& commands) {
       "move", "Move a slice, a vswitch or an attachment to another switch while traffic flows",
       {run_move});
   add_vswitch_argument(move, *request->mutable_slice(), *request->mutable_vswitch());
+  move.get_option("slice")->description("A slice, or one of its vswitches, shards or attachments");
   move.add_option("--to", *request->mutable_to(), "The new primary or gateway")
       ->type_name("SWITCH")
       ->required()

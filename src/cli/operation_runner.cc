@@ -104,7 +104,8 @@ void print_result(const Operation& operation, Console& console) {
                                    format_detail(is_plan ? move.reason() : move.detail())));
   }
   if (is_plan && operation.estimated_duration_s() > 0) {
-    console.print_line(fmt::format("estimate: {} moves copy {} in {}", operation.moves_size(),
+    console.print_line(fmt::format("estimate: {} {} {} in {}", operation.moves_size(),
+                                   operation.moves_size() == 1 ? "move copies" : "moves copy",
                                    format_bytes(operation.estimated_bytes()),
                                    format_seconds(operation.estimated_duration_s())));
   }
