@@ -9,6 +9,7 @@
 namespace zinnia {
 
 inline constexpr size_t kMaxProbeCount = 128;
+static_assert(RawTable::kMaxHandledEntryCount <= kMaxProbeCount);
 
 // At most kMaxProbeCount lookups in one table, whose cache misses overlap. Add the keys, call
 // probe_entries() once, and then find each entry. The table may change after probe_entries(), but

@@ -387,14 +387,20 @@ void RawTable::expire_slots(std::span<const SlotSet> sets, Tick now) {
   SlotArray& slots = storage_->slots;
   std::array<uint32_t, HashIndex::kMaxPrefetchCount> hashes;
   static_assert(kMaxDeletionsPerStep + kSlotsPerGroup <= hashes.size());
+  std::array<const uint8_t*, hashes.size()> expired_entries;
   size_t count = 0;
   for (const SlotSet set : sets) {
     const uint8_t* entries = slots.get_entry(set.first_slot);
     visit_bits(set.bits, [&](uint32_t index) {
-      hashes[count++] = hash_entry(entries + index * entry_size_);
+      expired_entries[count] = entries + index * entry_size_;
+      hashes[count] = hash_entry(expired_entries[count]);
+      ++count;
     });
   }
   storage_->index.prefetch_chains(std::span(hashes).first(count));
+  if (count != 0 && expiry_prefetcher_) {
+    expiry_prefetcher_(std::span(expired_entries).first(std::min(count, kMaxHandledEntryCount)));
+  }
   const uint32_t* hash = hashes.data();
   for (const SlotSet set : sets) {
     if (expiry_handler_) {

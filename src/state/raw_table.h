@@ -95,6 +95,13 @@ class RawTable {
 
   using ExpiryHandler = std::function<void(const uint8_t* entry, Tick now)>;
   void set_expiry_handler(ExpiryHandler handler) { expiry_handler_ = std::move(handler); }
+  // Precedes the handler's calls in each step of a sweep, with at most kMaxHandledEntryCount
+  // entries.
+  using ExpiryPrefetcher = std::function<void(std::span<const uint8_t* const> entries)>;
+  static constexpr size_t kMaxHandledEntryCount = 2 * size_t{kSlotsPerGroup};
+  void set_expiry_prefetcher(ExpiryPrefetcher prefetcher) {
+    expiry_prefetcher_ = std::move(prefetcher);
+  }
 
   Slot get_end_slot() const { return is_used_ ? storage_->slots.get_end_slot() : 0; }
   bool has_changes() const { return !dirty_slots_.empty() || !refreshes_.empty(); }
@@ -187,7 +194,7 @@ class RawTable {
   static constexpr int kMaxGroupsPerStep = 1024;
   static constexpr size_t kMaxDeletionsPerStep = 192;
 
-  // A handler's cache misses do not overlap, so its table takes smaller steps.
+  // A handler writes other tables too, so its table takes smaller steps.
   size_t get_step_size() const {
     return expiry_handler_ ? kSlotsPerGroup / 2 : kMaxDeletionsPerStep;
   }
@@ -282,6 +289,7 @@ class RawTable {
   // By page and index: the deadline that a learner's log has given to an entry which a chunk has
   // yet to supply, or zero.
   std::unordered_map<uint32_t, std::vector<Tick>> uncopied_deadlines_;
+  ExpiryPrefetcher expiry_prefetcher_;
 };
 
 }  // namespace zinnia

@@ -91,6 +91,11 @@ class Table {
     });
   }
 
+  // `prefetcher(entries)` starts loading what the handler will read for a sweep's next entries.
+  void set_expiry_prefetcher(RawTable::ExpiryPrefetcher prefetcher) {
+    table_.set_expiry_prefetcher(std::move(prefetcher));
+  }
+
   // Updates `reference`, the result of a lookup of `key`, or inserts an entry if that is false.
   Reference write_entry(Reference reference, const Key& key, const Value& value, Tick deadline) {
     if (!reference) {

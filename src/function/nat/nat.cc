@@ -247,7 +247,9 @@ size_t Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
       new_endpoints[new_count] = lookups.get_key(index).local;
       remote_endpoints[new_count++] = lookups.get_key(index).remote;
     } else if (entry != nullptr && can_have_session(view, side) && !is_steady(view, side, *entry)) {
-      opposite_table.prefetch_slot(lookups.get_slot(index));
+      sessions_.has_equal_slots()
+          ? opposite_table.prefetch_slot(lookups.get_slot(index))
+          : opposite_lookups.add_key(NatSessions::make_opposite_key(*entry));
     }
   }
   mappings_.prefetch_mappings(std::span(new_endpoints).first(new_count));

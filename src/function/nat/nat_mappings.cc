@@ -1,5 +1,7 @@
 #include "function/nat/nat_mappings.h"
 
+#include <algorithm>
+
 #include "state/batch_lookup.h"
 
 namespace zinnia {
@@ -12,6 +14,12 @@ NatMappings::NatMappings(StateStore& store, uint64_t function_id, const NatSetti
       allocator_(store, function_id, settings),
       log_(store, function_id) {
   ports_.set_expiry_handler([this](const auto& entry, Tick) { allocator_.free_port(entry.key); });
+  ports_.set_expiry_prefetcher([this](std::span<const uint8_t* const> entries) {
+    std::array<NatEndpoint, kMaxProbeCount> endpoints;
+    std::ranges::transform(entries, endpoints.begin(),
+                           [](const uint8_t* entry) { return load<NatEndpoint>(entry); });
+    allocator_.prefetch_blocks(std::span(endpoints).first(entries.size()));
+  });
 }
 
 uint32_t& NatMappings::get_port_count(Subscriber& subscriber, uint8_t protocol) {
@@ -123,6 +131,20 @@ proto::DropReason NatMappings::create_mapping(NatEndpoint inside, Subscriber& su
   log_.append_record(NatLog::Event::kCreated, inside, *outside, clock, settings_.log_record_count);
   mapping = {inside, *outside, false};
   return proto::DROP_REASON_UNSPECIFIED;
+}
+
+void NatMappings::prefetch_releases(std::span<const NatMapping> mappings) {
+  BatchLookup subscriber_lookups(subscribers_);
+  BatchLookup port_lookups(ports_);
+  BatchLookup mapping_lookups(outside_endpoints_);
+  for (const NatMapping& mapping : mappings) {
+    subscriber_lookups.add_key(mapping.inside.get_address());
+    port_lookups.add_key(mapping.outside);
+    mapping_lookups.add_key(mapping.inside);
+  }
+  subscriber_lookups.probe_entries();
+  port_lookups.probe_entries();
+  mapping_lookups.probe_entries();
 }
 
 void NatMappings::release_mapping(const NatMapping& mapping, Time clock, Time hold_begin) {

@@ -45,6 +45,8 @@ class NatMappings {
   // `mapping`. Returns the reason for a refusal, which changes nothing.
   proto::DropReason acquire_mapping(NatEndpoint inside, Time clock, bool replaces_session,
                                     NatMapping& mapping);
+  // Starts loading what release_mapping() reads for at most kMaxProbeCount `mappings`.
+  void prefetch_releases(std::span<const NatMapping> mappings);
   // Reverts acquire_mapping(). The last session starts the port's hold, at `hold_begin`.
   void release_mapping(const NatMapping& mapping, Time clock, Time hold_begin);
 

@@ -26,12 +26,31 @@ NatSessions::NatSessions(StateStore& store, uint64_t function_id, NatMappings& m
       release_session(side, entry, times.clock,
                       is_reclaimed ? get_tick_time(entry.deadline) : times.clock);
     });
+    get_table(side).set_expiry_prefetcher([this, side](std::span<const uint8_t* const> entries) {
+      prefetch_releases(side, entries);
+    });
   }
 }
 
+void NatSessions::prefetch_releases(Side side, std::span<const uint8_t* const> entries) {
+  Lookups opposite_lookups(get_table(get_opposite_side(side)));
+  std::array<NatMapping, kMaxProbeCount> mappings;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const auto entry = load<Entry>(entries[index]);
+    opposite_lookups.add_key(make_opposite_key(entry));
+    mappings[index] = get_mapping(side, entry);
+  }
+  opposite_lookups.probe_entries();
+  mappings_.prefetch_releases(std::span(mappings).first(entries.size()));
+}
+
 NatSessions::Reference NatSessions::find_opposite_entry(Side side, Reference session) {
-  return get_table(get_opposite_side(side))
-      .find_stored_entry(make_opposite_key(*session.entry), session.slot);
+  const SessionTable& table = get_table(get_opposite_side(side));
+  const NatSessionKey key = make_opposite_key(*session.entry);
+  const Reference opposite =
+      has_equal_slots_ ? table.find_stored_entry(key, session.slot) : table.find_stored_entry(key);
+  has_equal_slots_ &= !opposite || opposite.slot == session.slot;
+  return opposite;
 }
 
 NatTcpConnection NatSessions::read_connection(Side side, Reference session) {

@@ -40,6 +40,9 @@ class NatSessions {
 
   SessionTable& get_table(Side side) { return tables_[static_cast<size_t>(side)]; }
   size_t get_session_count() const { return tables_[0].get_entry_count(); }
+  // The tables gain and lose their entries together, so a session has the same slot in both, until
+  // a bucket transfer inserts entries one table at a time. It only selects prefetches.
+  bool has_equal_slots() const { return has_equal_slots_; }
 
   // In these functions, `entry` and `session` are from the table of `side`.
   static NatEndpoint get_translation(const Entry& entry) {
@@ -68,13 +71,14 @@ class NatSessions {
                            const NatTcpConnection& connection, Tick deadline, Time clock);
 
  private:
-  // The tables gain and lose their entries together, so a session has the same slot in both.
   Reference find_opposite_entry(Side side, Reference session);
+  void prefetch_releases(Side side, std::span<const uint8_t* const> entries);
   void release_session(Side side, const Entry& entry, Time clock, Time hold_begin);
 
   NatMappings& mappings_;
   // Indexed by Side.
   std::array<SessionTable, 2> tables_;
+  bool has_equal_slots_ = true;
 };
 
 }  // namespace zinnia
