@@ -42,10 +42,10 @@ Time BatchProcessor::process_turn(Time now) {
   bool has_more_input = retention_.select_edits(context_.slice.local.edits);
   arrivals_.start_turn(now);
   is_blocked_ = {!has_room_for(0), !has_room_for(1)};
-  guarded_time_limit_ = context_.slice.local.guard->get_guarded_time() + kFunctionTimePerTurn;
+  const Duration guarded_time = context_.slice.local.guard->get_guarded_time();
+  guarded_time_limit_ = guarded_time + kFunctionTimePerTurn;
   output_byte_limit_ = traffic_.bytes_out + kOutputBytesPerTurn;
   const UndoLog::Mark mark = log_.get_state().get_store().get_undo_mark();
-  const uint64_t packet_count = traffic_.packets_in;
   const bool is_paused = transfer_ != nullptr && transfer_->is_paused();
   if (log_.get_state().can_process_input()) {
     if (!is_paused) {
@@ -62,7 +62,8 @@ Time BatchProcessor::process_turn(Time now) {
   }
   Time deadline = settlement_deadline;
   if (transfer_ != nullptr) [[unlikely]] {
-    if (const Bytes record = transfer_->finish_turn(mark, traffic_.packets_in - packet_count, now);
+    if (const Bytes record = transfer_->finish_turn(
+            mark, context_.slice.local.guard->get_guarded_time() - guarded_time, now);
         !record.empty()) {
       queue_transfer_record(record, {now, now});
     }

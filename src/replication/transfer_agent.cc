@@ -333,7 +333,7 @@ void TransferAgent::scan_entries(uint64_t step_count, Time now) {
   }
 }
 
-Bytes TransferAgent::finish_turn(UndoLog::Mark mark, uint64_t packet_count, Time now) {
+Bytes TransferAgent::finish_turn(UndoLog::Mark mark, Duration function_time, Time now) {
   ReplicaState& state = log_.get_state();
   EntryCopier& copier = state.get_pipeline().get_copier();
   record_.resize(sizeof(SiblingEntriesHeader));
@@ -346,7 +346,7 @@ Bytes TransferAgent::finish_turn(UndoLog::Mark mark, uint64_t packet_count, Time
   }
   has_erased_ = is_erasing();
   pacer_.record_commit(get_sender().get_peer_committed(), now);
-  const uint64_t step_count = TransferPacer::count_steps(packet_count);
+  const uint64_t step_count = TransferPacer::count_steps(function_time);
   if (is_source() && get_stage() == State::STAGE_IDLE) {
     copier.reset_scan();
     is_cursor_at_end_ = true;

@@ -58,8 +58,9 @@ class TransferAgent {
   bool accept_stage_record(Bytes record);
   bool accept_entries(Bytes record, Time send_clock, Time now);
   // Does a bounded part of the scan or the erasure. `mark` precedes the turn's changes. Returns a
-  // record for the other end, which may be empty. The turn has read `packet_count` packets.
-  Bytes finish_turn(UndoLog::Mark mark, uint64_t packet_count, Time now);
+  // record for the other end, which may be empty. The turn has spent `function_time` in the
+  // functions.
+  Bytes finish_turn(UndoLog::Mark mark, Duration function_time, Time now);
   // When finish_turn() has more to do without any message.
   Time get_turn_deadline() const;
 

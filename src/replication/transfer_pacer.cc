@@ -6,9 +6,11 @@ namespace zinnia {
 namespace {
 
 // A turn has one step, so a source that keeps up with its input spends only its idle time. A long
-// turn adds a step for this many packets, which take about ten times as long. A saturated source
-// then still finishes the transfer that relieves it.
-constexpr uint64_t kPacketsPerStep = 1024;
+// turn adds a step, of about 25 us, for this much time in the functions. A saturated source then
+// soon finishes the transfer that relieves it, and stops paying for the copy of its changes.
+constexpr Duration kFunctionTimePerStep = 125us;
+// The time of a turn includes any preemption.
+constexpr uint64_t kMaxStepCount = 10;
 // The target applies the scan between its own packets, which wait for up to one window of it. The
 // changes do not count, because those of a busy source alone would exceed it.
 constexpr uint64_t kMinWindow = uint64_t{128} << 10;
@@ -19,8 +21,8 @@ constexpr uint64_t kMinBytesPerMicrosecond = 32;
 
 }  // namespace
 
-uint64_t TransferPacer::count_steps(uint64_t packet_count) {
-  return 1 + packet_count / kPacketsPerStep;
+uint64_t TransferPacer::count_steps(Duration function_time) {
+  return std::min<uint64_t>(1 + function_time / kFunctionTimePerStep, kMaxStepCount);
 }
 
 uint64_t TransferPacer::count_room() const {

@@ -14,8 +14,8 @@ class TransferPacer {
  public:
   static constexpr size_t kEntriesPerStep = 1024;
 
-  // For a turn that has read `packet_count` packets.
-  static uint64_t count_steps(uint64_t packet_count);
+  // For a turn that has spent `function_time` in the functions.
+  static uint64_t count_steps(Duration function_time);
 
   // The bytes that the scan may send before the target commits earlier ones.
   uint64_t count_room() const;

@@ -7,10 +7,11 @@
 namespace zinnia {
 namespace {
 
-// The costs of a firewall's primary, rounded against the source.
-constexpr Duration kPacketCost = 300ns;
+// The approximate costs at the primary of a firewall and a NAT.
+constexpr Duration kPacketCost = 900ns;
+constexpr Duration kFunctionCost = 600ns;
 constexpr Duration kEntryCost = 25ns;
-constexpr int64_t kMaxTurnPacketCount = 6144;
+constexpr int64_t kMaxTurnPacketCount = 1ms / kFunctionCost;
 
 struct ScanResult {
   Duration duration;
@@ -25,8 +26,8 @@ ScanResult run_scan(Duration packet_interval) {
   for (uint64_t entry_count = 0; entry_count < 20'000'000;) {
     const int64_t packet_count =
         std::clamp<int64_t>((now - next_arrival) / packet_interval, 0, kMaxTurnPacketCount);
-    const auto step_entry_count = static_cast<int64_t>(TransferPacer::count_steps(packet_count) *
-                                                       TransferPacer::kEntriesPerStep);
+    const auto step_entry_count = static_cast<int64_t>(
+        TransferPacer::count_steps(packet_count * kFunctionCost) * TransferPacer::kEntriesPerStep);
     next_arrival += packet_count * packet_interval;
     now += packet_count * kPacketCost + step_entry_count * kEntryCost;
     entry_count += step_entry_count;
@@ -46,15 +47,17 @@ uint64_t measure_rate(Duration delay) {
   return pacer.get_scanned_byte_count();
 }
 
-TEST(TransferPacer, ASourceAtThreeQuartersOfItsCapacityDrainsABacklogDuringTheScan) {
-  EXPECT_LT(run_scan(400ns).backlog, 1ms);
+TEST(TransferPacer, ASourceAtThreeQuartersOfItsCapacityReducesABacklogDuringTheScan) {
+  EXPECT_LT(run_scan(kPacketCost * 4 / 3).backlog, 700ms);
 }
 
-TEST(TransferPacer, ASaturatedSourceFinishesTheScanAndKeepsNineTenthsOfItsRate) {
+TEST(TransferPacer, ASaturatedSourceFinishesTheScanAndKeepsFourFifthsOfItsRate) {
   const ScanResult result = run_scan(kPacketCost);
-  EXPECT_LT(result.duration, 10s);
-  EXPECT_LT(result.backlog - 1s, result.duration / 10);
+  EXPECT_LT(result.duration, 5s);
+  EXPECT_LT(result.backlog - 1s, result.duration / 5);
 }
+
+TEST(TransferPacer, APreemptedTurnHasFewSteps) { EXPECT_LE(TransferPacer::count_steps(1s), 10); }
 
 TEST(TransferPacer, DistantReplicasDoNotSlowTheScanInProportion) {
   EXPECT_GT(measure_rate(500us), 250'000'000);
