@@ -347,6 +347,10 @@ void Primary::update_links(Time now) {
 void Primary::apply_config(const CompiledConfig& config, Time now) {
   proto::Checkpoint checkpoint = build_checkpoint();
   checkpoint.set_config(config.serialized_spec);
+  // After an empty restart, a lost mapping may be on the ports of any earlier generation.
+  if (log_.get_state().get_config().version() == 0 && config.spec.has_remote_replica()) {
+    checkpoint.set_state_loss_count(std::max(checkpoint.generation(), 1U) - 1);
+  }
   append_checkpoint(std::move(checkpoint), now, &config.spec);
 }
 

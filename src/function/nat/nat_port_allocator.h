@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -24,7 +25,8 @@ class NatPortAllocator {
   // a later time and needs the same ports.
   void start_batch(Time clock) {
     ++batch_count_;
-    state_loss_age_ = store_.get_state_loss_age(clock);
+    // The clock starts at an empty restart.
+    state_loss_age_ = std::min(store_.get_state_loss_age(clock), clock);
   }
   // Takes a random free port that no static mapping reserves.
   std::optional<NatEndpoint> allocate_port(const Request& request);

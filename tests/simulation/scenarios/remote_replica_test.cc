@@ -1,5 +1,7 @@
 // A vswitch in site 0 with a remote replica in site 1.
 
+#include <span>
+
 #include "failover/replica.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -106,7 +108,8 @@ uint32_t recover_from_copy(Scenario& scenario, Duration outage) {
   return primary.get_log().get_state().get_store().get_state_loss_count();
 }
 
-TEST(RemoteReplica, StateLossesAccumulateWhileCopyIsInRecoveryPeriod) {
+// The NAT's recovery period is 80 s.
+ScenarioOptions create_nat_options() {
   ScenarioOptions options = create_options();
   options.edit_spec = [](proto::SliceSpec& spec) {
     spec.set_remote_replica(true);
@@ -116,7 +119,11 @@ TEST(RemoteReplica, StateLossesAccumulateWhileCopyIsInRecoveryPeriod) {
         pool: "203.0.113.0/30" timeouts {
           tcp_opening_s: 70 tcp_established_s: 70 tcp_closing_s: 70 udp_s: 70 port_hold_s: 10 } })");
   };
-  Scenario scenario(options);
+  return options;
+}
+
+TEST(RemoteReplica, StateLossesAccumulateWhileCopyIsInRecoveryPeriod) {
+  Scenario scenario(create_nat_options());
   EXPECT_EQ(recover_from_copy(scenario, 1s), 1);
   scenario.run_for(55s);
   // The period ends during this outage, but the lost primary was still within it.
@@ -124,6 +131,36 @@ TEST(RemoteReplica, StateLossesAccumulateWhileCopyIsInRecoveryPeriod) {
   EXPECT_EQ(recover_from_copy(scenario, 1s), 3);
   scenario.run_for(85s);
   EXPECT_EQ(recover_from_copy(scenario, 1s), 1);
+}
+
+TEST(RemoteReplica, EmptyRestartAvoidsPortsOfEarlierGenerations) {
+  using ::testing::AllOf, ::testing::Each, ::testing::Ge, ::testing::Le;
+  Scenario scenario(create_nat_options());
+  const auto list_new_ports = [&] {
+    scenario.start_traffic(5ms);
+    scenario.run_for(1s);
+    scenario.stop_traffic();
+    const Tenant& tenant = scenario.tenants[0].tenant;
+    std::vector<uint16_t> ports;
+    for (const Tenant::Flow& flow :
+         std::span(tenant.get_flows()).subspan(tenant.get_first_valid_flow())) {
+      if (flow.translated_tuple.has_value()) {
+        ports.push_back(flow.translated_tuple->source_port);
+      }
+    }
+    EXPECT_FALSE(ports.empty());
+    return ports;
+  };
+  const auto restart_all_hosts = [&] {
+    scenario.crash_processes(scenario.list_hosts({0, 1, 2, 3, 4, 5, 6, 7, 8}), 1s);
+    scenario.run_for(10s);
+  };
+  EXPECT_THAT(list_new_ports(), Each(Le(57'471)));
+  restart_all_hosts();
+  EXPECT_THAT(list_new_ports(), Each(AllOf(Ge(57'472), Le(64'527))));
+  EXPECT_EQ(recover_from_copy(scenario, 1s), 2);
+  restart_all_hosts();
+  EXPECT_THAT(list_new_ports(), Each(AllOf(Ge(65'410), Le(65'520))));
 }
 
 }  // namespace
