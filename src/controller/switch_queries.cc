@@ -98,9 +98,9 @@ std::vector<SwitchProcess> list_holders(EventLoop& loop, Controller& controller,
     SwitchServer& server = controller.get_switch_server();
     std::vector<SwitchProcess> processes = server.get_drop_registry().get_holders(slice_id);
     std::erase_if(processes, [&](const SwitchProcess& process) {
-      const auto view = controller.get_reconciler().get_switch(process.name);
-      return !view.ok() || server.is_replaced(process) ||
-             (kind == HolderKind::kGateway && !view->gateway());
+      const proto::Hello* identity = controller.get_reconciler().find_identity(process.name);
+      return identity == nullptr || server.is_replaced(process) ||
+             (kind == HolderKind::kGateway && !identity->gateway());
     });
     return processes;
   });

@@ -483,6 +483,11 @@ ViewBuilder<proto::SiteList> Reconciler::scan_sites() const {
   return reconciler::scan_sites(components_->state);
 }
 
+const proto::Hello* Reconciler::find_identity(const std::string& switch_name) const {
+  const proto::SwitchRecord* record = components_->state.store.find_switch(switch_name);
+  return record != nullptr ? &record->identity() : nullptr;
+}
+
 absl::StatusOr<proto::SwitchView> Reconciler::get_switch(const std::string& name) const {
   if (const proto::SwitchRecord* record = components_->state.store.find_switch(name)) {
     return build_switch_view(components_->state, record->identity());

@@ -83,6 +83,8 @@ class Reconciler {
   proto::UpgradeStatus get_upgrade_status() const;
   std::vector<proto::DetourView> list_detours() const;
   proto::SwitchList list_switches() const { return complete_view(scan_switches()); }
+  // Null if the switch is not registered. Valid until the next input.
+  const proto::Hello* find_identity(const std::string& switch_name) const;
   absl::StatusOr<proto::SwitchView> get_switch(const std::string& name) const;
   proto::SliceList list_slices() const { return complete_view(scan_slices()); }
   std::vector<uint64_t> list_slice_ids() const;
