@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <csignal>
+#include <set>
 
 #include "config/scalar_text.h"
+#include "lab/concurrency.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
 #include "spec/attachment_spec.h"
@@ -14,6 +16,9 @@ namespace zinnia::lab {
 namespace {
 
 constexpr Duration kMonitorInterval = 50ms;
+// Concurrent creations do not count each other's replicas. This ratio bounds the resulting
+// imbalance, and keeps the placements of smaller scenarios reproducible.
+constexpr size_t kSlicesPerNodeAndRequest = 16;
 
 bool is_controller(const NodeSpec& node) { return node.kind == NodeSpec::Kind::kController; }
 
@@ -141,13 +146,26 @@ absl::StatusOr<proto::ApplyReply> Lab::apply_slice(const proto::SliceSpec& slice
 }
 
 absl::Status Lab::create_slices() {
-  std::vector<std::string> names;
+  std::vector<const proto::SliceSpec*> slices;
+  std::set<std::string> names;
   for (const proto::Tenant& tenant : scenario_.tenants) {
-    if (tenant.deferred()) {
-      continue;
+    if (!tenant.deferred()) {
+      slices.push_back(&tenant.slice());
+      names.insert(tenant.slice().name());
     }
-    names.push_back(tenant.slice().name());
-    ZINNIA_RETURN_IF_ERROR(apply_slice(tenant.slice()).status());
+  }
+  const size_t thread_count = std::clamp<size_t>(
+      slices.size() / (kSlicesPerNodeAndRequest * scenario_.nodes.size()), 1, kMaxRequestCount);
+  ZINNIA_RETURN_IF_ERROR(run_concurrently(slices.size(), thread_count, [&](size_t index) {
+    return apply_slice(*slices[index]).status();
+  }));
+  // A request for each slice would add its own time to that of the creation.
+  ZINNIA_ASSIGN_OR_RETURN(const proto::SliceList list,
+                          fetch_value([](ApiClient& api) { return api.list_slices(); }));
+  for (const proto::SliceView& slice : list.slices()) {
+    if (slice.health() == proto::HEALTH_PROTECTED) {
+      names.erase(slice.name());
+    }
   }
   for (const std::string& name : names) {
     ZINNIA_RETURN_IF_ERROR(wait_until_protected(name));

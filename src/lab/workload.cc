@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <algorithm>
 
+#include "lab/concurrency.h"
 #include "lab/firewall_check.h"
 #include "lab/status_macros.h"
 #include "lab/wait.h"
@@ -233,12 +234,18 @@ absl::StatusOr<std::shared_ptr<Workload::Group>> Workload::open_group(
     const std::vector<const proto::Tenant*>& tenants) {
   auto group = std::make_shared<Group>();
   std::vector<proto::TenantTraffic> traffic;
-  for (const proto::Tenant* tenant : tenants) {
-    ZINNIA_ASSIGN_OR_RETURN(const proto::SliceView view, read_slice(tenant->slice().name()));
+  std::vector<proto::SliceView> views(tenants.size());
+  ZINNIA_RETURN_IF_ERROR(run_concurrently(tenants.size(), kMaxRequestCount, [&](size_t index) {
+    ZINNIA_ASSIGN_OR_RETURN(views[index], read_slice(tenants[index]->slice().name()));
+    return absl::OkStatus();
+  }));
+  for (size_t index = 0; index < tenants.size(); ++index) {
+    const proto::Tenant* tenant = tenants[index];
     const std::scoped_lock lock(mutex_);
     const uint32_t id = ids_by_slice_[tenant->slice().name()] = ++last_tenant_id_;
     group->tenants_by_id[id] = tenant;
-    initial_placements_.push_back({id, view, {tenant->paths().begin(), tenant->paths().end()}});
+    initial_placements_.push_back(
+        {id, std::move(views[index]), {tenant->paths().begin(), tenant->paths().end()}});
     traffic.push_back(make_tenant_traffic(id, *tenant, lab_.assign_sockets(tenant->slice()),
                                           lab_.get_cluster().get_nodes()));
   }
@@ -309,9 +316,20 @@ absl::Status Workload::finish_group(const std::shared_ptr<Group>& group, bool de
   const proto::TrafficResults traffic = group->engine->collect_results();
   std::vector<TenantResult> tenants;
   for (const auto& [id, tenant] : group->tenants_by_id) {
-    ZINNIA_ASSIGN_OR_RETURN(tenants.emplace_back(), read_tenant_result(*group, id, traffic));
-    tenants.back().deleted = deleted;
-    tenants.back().stalled_count = backlogs.counts[id];
+    tenants.emplace_back().id = id;
+  }
+  ZINNIA_RETURN_IF_ERROR(run_concurrently(tenants.size(), kMaxRequestCount, [&](size_t index) {
+    ZINNIA_ASSIGN_OR_RETURN(tenants[index], read_tenant_result(*group, tenants[index].id, traffic));
+    return absl::OkStatus();
+  }));
+  for (TenantResult& result : tenants) {
+    const proto::Tenant& tenant = *group->tenants_by_id.at(result.id);
+    ZINNIA_ASSIGN_OR_RETURN(
+        result.meters,
+        check_meters(lab_, tenant.slice(), *group->engine, result.id,
+                     tenant.traffic().persistent_flows() + tenant.traffic().idle_flows()));
+    result.deleted = deleted;
+    result.stalled_count = backlogs.counts[result.id];
   }
 
   const std::scoped_lock lock(mutex_);
@@ -340,9 +358,6 @@ absl::StatusOr<TenantResult> Workload::read_tenant_result(const Group& group, ui
   ZINNIA_ASSIGN_OR_RETURN(const proto::SliceView view, read_slice(slice.name()));
   result.recreated_count =
       count_recreated_entries(view.spec(), result.statistics, count_openings(tenant, id, traffic));
-  ZINNIA_ASSIGN_OR_RETURN(result.meters, check_meters(lab_, slice, *group.engine, id,
-                                                      tenant.traffic().persistent_flows() +
-                                                          tenant.traffic().idle_flows()));
   return result;
 }
 
