@@ -158,11 +158,17 @@ struct DelayAccumulator {
   uint32_t max_ticks = 0;
 };
 
-// Adds each delay to the accumulator that select(tenant, interval start) returns, unless null.
+// Adds each delay of a tenant of `windows` to the accumulator that select(tenant, interval start)
+// returns, unless null.
 template <typename Select>
-void accumulate_delays(const proto::TrafficResults& results, Select select) {
+void accumulate_delays(const proto::TrafficResults& results, const std::vector<Window>& windows,
+                       Select select) {
   for (const proto::ReceiverRecord& receiver : results.receivers()) {
     const uint32_t tenant = receiver.stream().tenant();
+    if (std::ranges::none_of(windows,
+                             [&](const Window& window) { return window.has_tenant(tenant); })) {
+      continue;
+    }
     visit_bins(receiver.delays(), kWholeRun, [&](Time time, uint32_t ticks, uint64_t count) {
       if (DelayAccumulator* accumulator = select(tenant, time)) {
         accumulator->histogram.add_delay(ticks, count);
@@ -307,7 +313,7 @@ Time ExcessAnalysis::find_recovery_time(Time earliest) const {
 DelaySummary summarize_delay(const proto::TrafficResults& results,
                              const std::vector<Window>& windows) {
   DelayAccumulator accumulator;
-  accumulate_delays(results, [&](uint32_t tenant, Time time) {
+  accumulate_delays(results, windows, [&](uint32_t tenant, Time time) {
     const Time middle = time + kHistogramInterval / 2;
     const bool is_selected = std::ranges::any_of(windows, [&](const Window& window) {
       return window.begin <= middle && middle < window.end && window.has_tenant(tenant);
@@ -343,10 +349,9 @@ std::vector<DelayPoint> compute_delay_series(const proto::TrafficResults& result
   step = std::max<int64_t>(1, (step + kHistogramInterval - 1ns) / kHistogramInterval) *
          kHistogramInterval;
   std::map<Time, DelayAccumulator> accumulators;
-  accumulate_delays(results, [&](uint32_t tenant, Time time) {
-    return overlaps_window(window, time, kHistogramInterval) && window.has_tenant(tenant)
-               ? &accumulators[time - time % step]
-               : nullptr;
+  accumulate_delays(results, {window}, [&](uint32_t /*tenant*/, Time time) {
+    return overlaps_window(window, time, kHistogramInterval) ? &accumulators[time - time % step]
+                                                             : nullptr;
   });
   std::vector<DelayPoint> points;
   points.reserve(accumulators.size());
