@@ -7,11 +7,15 @@
 namespace zinnia::reconciler {
 
 std::string make_key(std::string_view prefix, std::string_view name) {
-  return fmt::format("{}{}", prefix, name);
+  std::string key;
+  key.reserve(prefix.size() + name.size());
+  key.append(prefix).append(name);
+  return key;
 }
 
 std::string make_key(std::string_view prefix, uint64_t id) {
-  return fmt::format("{}{}", prefix, id);
+  const fmt::format_int digits(id);
+  return make_key(prefix, std::string_view(digits.data(), digits.size()));
 }
 
 SliceSize measure_slice(const proto::SliceRecord& slice) {
