@@ -46,7 +46,8 @@ void estimate_cost(const ClusterState& state, proto::OperationRecord& operation)
     byte_count += state_bytes * cost.copy_count;
     total_s += move_s;
     for (const std::string& name : cost.switches) {
-      durations_by_switch_s[name] += move_s / settings.max_moves_per_switch();
+      durations_by_switch_s[name] += move_s * static_cast<double>(cost.reserved_bytes_per_s) /
+                                     static_cast<double>(settings.switch_copy_bytes_per_s());
       duration_s = std::max({duration_s, move_s, durations_by_switch_s[name]});
     }
   }

@@ -147,7 +147,7 @@ absl::StatusOr<std::string> resolve_rack(const StoreCache& store, const std::str
 proto::PlannerSettings apply_default_settings(const proto::PlannerSettings& overrides) {
   proto::PlannerSettings settings;
   settings.set_max_concurrent_moves(64);
-  settings.set_max_moves_per_switch(8);
+  settings.set_max_moves_per_switch(32);
   settings.set_switch_copy_bytes_per_s(1'000'000'000);
   settings.set_max_utilization(0.8);
   settings.set_hot_utilization(0.85);

@@ -22,6 +22,23 @@ constexpr size_t kMaxAttachmentMovesPerTransaction = 64;
 // A consolidation starts this many moves, then more at this rate and two for each that finishes.
 constexpr size_t kInitialMoveCount = 8;
 constexpr double kAddedMovesPerS = 16;
+// Below both thresholds, a move's duration is that of its round trips, and neither its copy nor its
+// handoff delays other vswitches. See journal/controller-scale.md.
+constexpr uint64_t kMinLargeMoveEntryCount = 4096;
+constexpr uint64_t kMinLargeMovePacketsPerS = 500;
+constexpr uint32_t kMaxLargeMovesPerSwitch = 8;
+
+// The part of `switch_copy_bytes_per_s` that a move of `placement` reserves on each of its
+// switches.
+uint64_t compute_bandwidth_share(const ClusterState& state, const proto::PlannerSettings& settings,
+                                 const proto::Placement& placement) {
+  const Resources demand = state.get_demand(placement);
+  const bool is_large =
+      demand.flows >= kMinLargeMoveEntryCount || demand.packets_per_s >= kMinLargeMovePacketsPerS;
+  return settings.switch_copy_bytes_per_s() /
+         (is_large ? std::min(settings.max_moves_per_switch(), kMaxLargeMovesPerSwitch)
+                   : settings.max_moves_per_switch());
+}
 
 // Copies that start together fault in their memory together, and a consolidation is not urgent.
 size_t count_slow_start_slots(const Step& step, const proto::OperationRecord& operation) {
@@ -87,8 +104,14 @@ class Dispatcher {
       free_slot_count_ = std::min(free_slot_count_, count_slow_start_slots(step, operation));
     }
     for (auto id = ids.begin(); free_slot_count_ > 0 && id != ids.end(); ++id) {
-      for (const proto::Member* member : list_replicas(step.store.find_vswitch(*id)->placement())) {
-        ++move_counts_[member->switch_name()];
+      const proto::Placement& placement = step.store.find_vswitch(*id)->placement();
+      // The vswitch may have shrunk since its copies got their limit.
+      const uint64_t share =
+          std::max(compute_bandwidth_share(step.state, settings_, placement),
+                   std::min(placement.copy_bytes_per_s() * placement.learners_size(),
+                            settings_.switch_copy_bytes_per_s() / kMaxLargeMovesPerSwitch));
+      for (const proto::Member* member : list_replicas(placement)) {
+        reserved_bytes_per_s_[member->switch_name()] += share;
       }
     }
   }
@@ -114,14 +137,29 @@ class Dispatcher {
   }
 
  private:
+  bool exceeds_bandwidth(const std::string& switch_name, uint64_t share) const {
+    const uint64_t* reserved = find_value(reserved_bytes_per_s_, switch_name);
+    return reserved != nullptr && *reserved + share > settings_.switch_copy_bytes_per_s();
+  }
+
   Outcome dispatch_vswitch_move(const proto::PlannedMove& planned) {
     const proto::VSwitchRecord* vswitch = step_.store.find_vswitch(planned.vswitch_id());
     if (vswitch == nullptr || vswitch->placement().current().epoch() != planned.epoch()) {
       return Outcome::kObsolete;
     }
+    // Most deferred moves of a drain end here, without the computation of their cost.
+    const uint64_t min_share =
+        settings_.switch_copy_bytes_per_s() / settings_.max_moves_per_switch();
+    if (std::ranges::any_of(vswitch->placement().current().members(),
+                            [&](const proto::Member& member) {
+                              return exceeds_bandwidth(member.switch_name(), min_share);
+                            })) {
+      return Outcome::kLimited;
+    }
     const MoveCost cost = compute_move_cost(step_.state, settings_, operation_, planned);
+    const uint64_t share = cost.reserved_bytes_per_s;
     if (std::ranges::any_of(cost.switches, [&](const std::string& name) {
-          return move_counts_[name] >= settings_.max_moves_per_switch();
+          return exceeds_bandwidth(name, share);
         })) {
       return Outcome::kLimited;
     }
@@ -145,7 +183,7 @@ class Dispatcher {
       vswitch_step.edit_record().set_rebalanced_at_s(step_.unix_time_s);
     }
     for (const std::string& name : cost.switches) {
-      ++move_counts_[name];
+      reserved_bytes_per_s_[name] += share;
     }
     --free_slot_count_;
     has_vswitch_move_ = true;
@@ -201,7 +239,8 @@ class Dispatcher {
   size_t free_slot_count_ = 0;
   bool has_vswitch_move_ = false;
   size_t attachment_move_count_ = 0;
-  std::map<std::string, size_t> move_counts_;
+  // By switch name.
+  std::map<std::string, uint64_t> reserved_bytes_per_s_;
 };
 
 }  // namespace
@@ -224,8 +263,9 @@ MoveCost compute_move_cost(const ClusterState& state, const proto::PlannerSettin
     cost.switches.insert(member.switch_name());
   }
   // One switch may serve every snapshot of each of its moves.
-  cost.copy_bytes_per_s = settings.switch_copy_bytes_per_s() / settings.max_moves_per_switch() /
-                          std::max<size_t>(cost.copy_count, 1);
+  cost.reserved_bytes_per_s = compute_bandwidth_share(
+      state, settings, state.store.find_vswitch(move.vswitch_id())->placement());
+  cost.copy_bytes_per_s = cost.reserved_bytes_per_s / std::max<size_t>(cost.copy_count, 1);
   if (const uint64_t requested = operation.view().request().copy_bytes_per_s(); requested != 0) {
     cost.copy_bytes_per_s = std::min(cost.copy_bytes_per_s, requested);
   }

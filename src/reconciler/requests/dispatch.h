@@ -12,6 +12,8 @@ struct MoveCost {
   size_t copy_count = 0;
   // Cap on each snapshot.
   uint64_t copy_bytes_per_s = 0;
+  // Of the `switch_copy_bytes_per_s` of each of `switches`.
+  uint64_t reserved_bytes_per_s = 0;
 };
 
 // The vswitch of `move` must exist.
