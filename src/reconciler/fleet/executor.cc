@@ -211,7 +211,9 @@ class OperationStep {
     }
     const char* success = request_.has_spread() ? "the load is spread" : "no hotspot is left";
     const char* failure =
-        request_.has_spread() ? "some moves failed" : "some hotspots cannot be relieved";
+        request_.has_spread() || (!is_complete && timers_.planner_blockers.empty())
+            ? "some moves failed"
+            : "some hotspots cannot be relieved";
     if (blockers.empty()) {
       failure = "some displaced replicas or attachments have not returned";
     }

@@ -1,6 +1,8 @@
 #include "reconciler/requests/dispatch.h"
 
 #include <algorithm>
+#include <set>
+#include <utility>
 
 #include "base/narrow_path.h"
 #include "reconciler/attachments/attachment_moves.h"
@@ -77,12 +79,26 @@ bool has_active_site_change(const ClusterState& state, const proto::OperationRec
 }
 
 // Concurrent moves prove the sum of their traffic. Each may fit alone, and its traffic leaves the
-// link between the sites again when its neighbors have followed.
+// link between the sites again when its neighbors have followed. If one fails twice with no commit
+// in between, it has failed alone too, and serial moves would only delay the operation's failure.
 bool must_change_sites_serially(const StoreCache& store, const proto::OperationRecord& operation) {
-  return operation.replan_count() > 0 &&
-         std::ranges::any_of(store.list_move_ids(operation), [&](uint64_t id) {
-           return is_narrow_path_description(store.find_move(id)->view().detail());
-         });
+  if (operation.replan_count() == 0) {
+    return false;
+  }
+  bool has_narrow_path = false;
+  bool has_failed_alone = false;
+  std::set<std::pair<EndpointId, EndpointId>> failed_endpoints;
+  for (const uint64_t id : store.list_move_ids(operation)) {
+    const proto::MoveRecord& move = *store.find_move(id);
+    if (move.view().state() == proto::MoveView::STATE_COMMITTED) {
+      failed_endpoints.clear();
+      has_failed_alone = false;
+    } else if (is_narrow_path_description(move.view().detail())) {
+      has_narrow_path = true;
+      has_failed_alone |= !failed_endpoints.emplace(move.vswitch_id(), move.attachment_id()).second;
+    }
+  }
+  return has_narrow_path && !has_failed_alone;
 }
 
 class Dispatcher {

@@ -76,7 +76,7 @@ TEST(CapacityProof, CommitsAMoveWhoseFormerPathFillsTheSameLink) {
 }
 
 // For 20 s, each gateway of each slice sends `batch_size` times 1.12 Mbit/s.
-void start_two_way_traffic(Scenario& scenario, size_t batch_size) {
+void schedule_two_way_traffic(Scenario& scenario, size_t batch_size) {
   for (Duration delay{}; delay < 20s; delay += 10ms) {
     scenario.environment.schedule_action(delay, [&scenario, batch_size] {
       for (CheckedTenant& checked : scenario.tenants) {
@@ -85,6 +85,10 @@ void start_two_way_traffic(Scenario& scenario, size_t batch_size) {
       }
     });
   }
+}
+
+void start_two_way_traffic(Scenario& scenario, size_t batch_size) {
+  schedule_two_way_traffic(scenario, batch_size);
   scenario.run_for(1500ms);
 }
 
@@ -170,26 +174,50 @@ TEST_F(SlicesOnASharedLink, AnUnverifiedMoveIgnoresTheOtherSlice) {
   EXPECT_TRUE(scenario.wait_for_move());
 }
 
-// A slice uses 45% of the link from its vswitch's move until its attachments have followed.
-TEST(CapacityProof, ASiteDrainFinishesAlthoughItsMovesTogetherExceedTheLink) {
+// A slice crosses the link from its vswitch's move until its attachments have followed.
+ScenarioOptions create_site_drain_options() {
   ScenarioOptions options = create_options();
   options.slice_count = 3;
   options.chain.mobility = Mobility::kStream;
   options.chain.gateway_indexes = {0, 0};
   options.gateway_sites = {0, 1};
-  Scenario scenario(options);
-  start_two_way_traffic(scenario, 4);
+  return options;
+}
+
+// Returns the state in which the drain has ended, or STATE_RUNNING after `timeout`.
+proto::OperationView::State drain_first_site(Scenario& scenario, Duration timeout) {
   proto::OperationRequest request;
   request.mutable_drain()->mutable_of()->set_site("site0");
   request.mutable_drain()->add_to_sites("site1");
   scenario.submit_move(request);
-  const Reconciler& api = scenario.cluster.controllers[0]->get_reconciler();
-  const auto is_safe_to_stop = [&] {
-    return std::ranges::any_of(api.list_operations().operations(),
-                               &proto::OperationView::safe_to_stop_size);
-  };
-  // The traffic lasts for 18.5 s more.
-  EXPECT_TRUE(scenario.run_until(is_safe_to_stop, 18s));
+  auto state = proto::OperationView::STATE_RUNNING;
+  for (; timeout > 0s && state == proto::OperationView::STATE_RUNNING; timeout -= 500ms) {
+    scenario.run_for(500ms);
+    const auto list = scenario.cluster.controllers[0]->get_reconciler().list_operations();
+    state = list.operations().at(0).state();
+  }
+  return state;
+}
+
+// Each slice uses 45% of the link, until 18.5 s after the request.
+TEST(CapacityProof, ASiteDrainFinishesAlthoughItsMovesTogetherExceedTheLink) {
+  Scenario scenario(create_site_drain_options());
+  start_two_way_traffic(scenario, 4);
+  EXPECT_EQ(drain_first_site(scenario, 18s), proto::OperationView::STATE_SUCCEEDED);
+  scenario.expect_no_loss(2s);
+}
+
+// Its 11 plans take about 5.5 s each, and nearly twice that with serial moves.
+TEST(CapacityProof, ASiteDrainWhoseMovesExceedTheLinkAloneFailsInTime) {
+  ScenarioOptions options = create_site_drain_options();
+  options.profile.wan_bytes_per_s = 200'000;
+  Scenario scenario(options);
+  for (Duration delay{}; delay < 80s; delay += 20s) {
+    scenario.environment.schedule_action(delay, [&] { schedule_two_way_traffic(scenario, 1); });
+  }
+  scenario.run_for(1500ms);
+  EXPECT_EQ(drain_first_site(scenario, 75s), proto::OperationView::STATE_FAILED);
+  scenario.run_for(20s);
   scenario.expect_no_loss(2s);
 }
 

@@ -175,6 +175,19 @@ TEST(HeavyLoss, KnownBugOf90PercentAtTheOnlyBackupCostsPackets) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scenario->count_lost_packets(), 0) << "MOV-29", "MOV-29");
 }
 
+TEST(HeavyLoss, KnownBugInBothDirectionsToTheOnlyBackupStallsTraffic) {
+  Scenario scenario({.chain = {.backup_count = 1, .bits_per_s = 1'000'000'000},
+                     .profile = {.burst_loss_probability = 0.7}});
+  scenario.start_traffic(200us);
+  scenario.run_for(2s);
+  scenario.start_fault(create_path_fault(scenario.cluster, kLossBurst, scenario.list_hosts({0}),
+                                         scenario.list_hosts({1}), PathDirection::kBoth),
+                       10s);
+  scenario.run_for(10s);
+  // A violation or a loss would be a second failure. The delay is the known issue MOV-341.
+  EXPECT_NONFATAL_FAILURE(scenario.expect_no_loss(2s), "worst_delay");
+}
+
 TEST(HeavyLoss, BetweenSitesReplacesTheBackupOnlyOnce) {
   Scenario scenario(create_remote_backup_options(0.45));
   scenario.start_traffic(1ms);
