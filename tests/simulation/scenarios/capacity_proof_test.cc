@@ -228,7 +228,9 @@ TEST(CapacityProof, AbortsAMoveWhoseLogExceedsThePathToABackup) {
   Scenario scenario(options);
   start_heavy_traffic(scenario);
   scenario.request_move({1, 2, 3});
-  EXPECT_THAT(wait_for_abort(scenario), HasSubstr("the path from s3 to s5 carries about "));
+  EXPECT_THAT(
+      wait_for_abort(scenario),
+      HasSubstr("the path from s3 to s5 lost too much of its test traffic to measure a rate"));
   scenario.expect_no_loss(2ms);
 }
 
