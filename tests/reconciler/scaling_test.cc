@@ -58,13 +58,34 @@ TEST_F(ScalingTest, StepsAndBurstsBelowTheThresholdAreNotExtrapolated) {
 
 TEST_F(ScalingTest, ConsolidationMergesUntilTheFixedCostsOfShardsAreGone) {
   create_slice(make_scaling_spec(5));
+  // The sum of the loads, 100%, first allows only two shards.
   run_load(2, 30s);
-  run_load(0.1, 20s, 0.1);
+  run_load(0.1, 20s, 0.18);
   ASSERT_THAT(read_map().members(), SizeIs(5));
   const uint64_t id = start_operation(parse_request("consolidate {}"));
-  run_load(0.1, 30s, 0.1);
+  run_load(0.1, 30s, 0.18);
   EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_SUCCEEDED);
   EXPECT_THAT(read_map().members(), SizeIs(1));
+}
+
+// One shard then takes 40% of its thread, and two take 55% together.
+TEST_F(ScalingTest, MergeExpectsThePacketCostOfABusyShard) {
+  create_slice(make_scaling_spec(2));
+  run_load(1.2, 30s);
+  run_load(0.25, 20s, 0.15);
+  const uint64_t id = start_operation(parse_request("consolidate {}"));
+  run_load(0.25, 60s, 0.15);
+  EXPECT_EQ(wait_for_operation(id).state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_THAT(read_map().members(), SizeIs(1));
+  EXPECT_EQ(count_operations(), 2);
+}
+
+TEST_F(ScalingTest, MergeCannotSaturateAShardWhosePacketsHaveBecomeExpensive) {
+  create_slice(make_scaling_spec(2));
+  run_load(1.2, 30s);
+  run_load(0.1, 20s, 0.4);
+  EXPECT_FALSE(
+      std::ranges::any_of(run_dry("consolidate {}").moves(), &proto::MoveView::has_resharding));
 }
 
 TEST_F(ScalingTest, RefusalExplainsTheAutomaticSplit) {

@@ -28,6 +28,8 @@ constexpr double kShareAfterMerge = 0.5;
 // The first two for the forecast load.
 constexpr double kForecastSplitShare = 1;
 constexpr double kForecastShareAfterSplit = kSplitShare;
+// If the packets have become more expensive since a shard was busy, a merge can leave this mean.
+constexpr double kWorstShareAfterMerge = 1.2;
 
 constexpr Duration kLoadCheckInterval = 500ms;
 // The load reports show the effect of a resharding after this time. Each failure doubles it.
@@ -72,15 +74,29 @@ double compute_shard_share(const ClusterState& state, double growth_factor, Endp
 
 // It depends on the sum alone, so one flow that fills a shard causes no further split.
 uint32_t compute_shard_count(const ClusterState& state, const VSwitchEntry& entry,
-                             const proto::ShardingSpec& sharding, double max_share,
-                             double growth_factor = 1) {
-  const Resources total = apply_growth(sum_demand(state, entry), growth_factor);
+                             const proto::ShardingSpec& sharding, const Resources& total,
+                             double max_share) {
   double share = 0;
   for (const EndpointId id : list_shard_ids(entry)) {
     share = std::max(share, compute_share(state, id, total));
   }
   return static_cast<uint32_t>(std::clamp<double>(std::ceil(share / max_share),
                                                   sharding.min_shards(), sharding.max_shards()));
+}
+
+// Each shard has fixed costs, so the sum of their CPU loads is only an upper bound of the merged
+// load.
+uint32_t compute_merged_shard_count(const ClusterState& state, const VSwitchEntry& entry,
+                                    const proto::ShardingSpec& sharding) {
+  const Resources total = sum_demand(state, entry);
+  Resources expected = total;
+  for (const EndpointId id : list_shard_ids(entry)) {
+    if (const double* cost_s = state.observations.find_busy_packet_cost(id)) {
+      expected.cpu = std::min(expected.cpu, *cost_s * static_cast<double>(total.packets_per_s));
+    }
+  }
+  return std::max(compute_shard_count(state, entry, sharding, expected, kShareAfterMerge),
+                  compute_shard_count(state, entry, sharding, total, kWorstShareAfterMerge));
 }
 
 bool scales_with_load(const proto::ShardingSpec& sharding) {
@@ -126,10 +142,11 @@ std::optional<Decision> decide_shard_count(const ClusterState& state, const VSwi
     return std::nullopt;
   }
   const proto::Hello& host = get_primary_identity(state, busiest_id);
+  const Resources total = sum_demand(state, entry);
   const uint32_t next_count = std::min(
-      std::max(
-          compute_shard_count(state, entry, sharding, kShareAfterSplit),
-          compute_shard_count(state, entry, sharding, kForecastShareAfterSplit, growth_factor)),
+      std::max(compute_shard_count(state, entry, sharding, total, kShareAfterSplit),
+               compute_shard_count(state, entry, sharding, apply_growth(total, growth_factor),
+                                   kForecastShareAfterSplit)),
       count_usable_switches(state, host.site()));
   if (next_count <= count) {
     return std::nullopt;
@@ -183,8 +200,8 @@ struct DueMerge {
   uint32_t shard_count;
 };
 
-// Each shard has fixed costs, so the sum of the loads overstates the merged load. An operation
-// therefore merges a vswitch again while that commits and leaves fewer shards than before.
+// A merge lowers the fixed costs, which may allow another. An operation merges a vswitch again
+// while that commits and leaves fewer shards than before.
 std::vector<DueMerge> list_due_merges(const ClusterState& state,
                                       const proto::OperationRecord& operation) {
   if (!operation.view().request().has_consolidate() || operation.cancel_requested()) {
@@ -215,7 +232,7 @@ std::vector<DueMerge> list_due_merges(const ClusterState& state,
           !is_in_scope(get_primary_identity(state, entry.id()).site())) {
         continue;
       }
-      const uint32_t count = compute_shard_count(state, entry, sharding, kShareAfterMerge);
+      const uint32_t count = compute_merged_shard_count(state, entry, sharding);
       const uint32_t* limit = find_value(count_limits, entry.id());
       if (std::cmp_less(count, entry.shards().members_size()) &&
           (limit == nullptr || count < *limit) && check_no_resharding(state.store, slice).ok() &&

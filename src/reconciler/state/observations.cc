@@ -11,6 +11,7 @@ constexpr uint64_t kMinLoadIntervalNs = 500'000'000;
 constexpr double kCpuAverageWeight = 0.4;
 // CPU time beyond this is not caused by the packets, but for example by a state copy.
 constexpr double kMaxCpuPerPacketS = 50e-6;
+constexpr double kMinBusyCpu = 0.5;
 
 bool is_primary(const Session& session, EndpointId id) {
   if (const proto::AttachmentStatus* attachment = find_value(session.attachments, id)) {
@@ -207,6 +208,7 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
     if (status.removed() &&
         std::ranges::none_of(get_reporting_switches(status.vswitch_id()), has_replica)) {
       primary_rates_.erase(status.vswitch_id());
+      busy_packet_costs_s_.erase(status.vswitch_id());
       traffic_.erase(status.vswitch_id());
     }
   }
@@ -249,6 +251,9 @@ void Observations::attribute_cpu_load(Session& session) {
     if (load.has_complete_rate) {
       primary_rates_[id] = {.packets_per_s = get_usage(session, load).packets_per_s,
                             .cpu = load.resources.cpu};
+      if (load.resources.cpu >= kMinBusyCpu && !session.identity.gateway()) {
+        busy_packet_costs_s_[id] = cpu_per_packet_s;
+      }
     }
   }
 }

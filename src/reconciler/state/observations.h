@@ -120,6 +120,11 @@ class Observations {
   const Resources* find_primary_rates(EndpointId vswitch_id) const {
     return find_value(primary_rates_, vswitch_id);
   }
+  // The CPU seconds for each packet when the primary last took half a thread, or null. A lighter
+  // load has smaller batches, whose fixed costs make each packet seem more expensive.
+  const double* find_busy_packet_cost(EndpointId vswitch_id) const {
+    return find_value(busy_packet_costs_s_, vswitch_id);
+  }
   // The latest that any primary has reported, or null.
   const proto::VSwitchTraffic* find_traffic(EndpointId vswitch_id) const {
     return find_value(traffic_, vswitch_id);
@@ -149,6 +154,7 @@ class Observations {
   std::set<std::pair<Time, IncarnationId>> silence_queue_;
   LivenessChanges changes_;
   absl::flat_hash_map<EndpointId, Resources> primary_rates_;
+  absl::flat_hash_map<EndpointId, double> busy_packet_costs_s_;
   absl::flat_hash_map<EndpointId, proto::VSwitchTraffic> traffic_;
 };
 
