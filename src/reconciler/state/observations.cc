@@ -252,7 +252,7 @@ void Observations::attribute_cpu_load(Session& session) {
       primary_rates_[id] = {.packets_per_s = get_usage(session, load).packets_per_s,
                             .cpu = load.resources.cpu};
       if (load.resources.cpu >= kMinBusyCpu && !session.identity.gateway()) {
-        busy_packet_costs_s_[id] = cpu_per_packet_s;
+        busy_packet_costs_s_[id] = session.average_work / session.average_packets_per_s;
       }
     }
   }
