@@ -80,6 +80,9 @@ std::vector<std::string> list_unconfirmed_gateways(const ClusterState& state,
       names.push_back(name);
     }
   }
+  if (names.empty()) {
+    return names;
+  }
   for (const auto& [gateway, status] :
        list_attachment_reports(state, update.slice_id(), update.attachment_id())) {
     if (state.is_reachable(gateway) && !state.is_gone(gateway) &&

@@ -119,13 +119,22 @@ void FleetTotals::update_members(const Contribution& contribution, bool is_added
 }
 
 void FleetTotals::update_vswitch(const ClusterState& state, EndpointId id) {
-  if (const auto former = contributions_.extract(id)) {
-    update_members(former.mapped(), false);
+  Contribution current{.record = state.store.find_record(make_key(kVSwitchPrefix, id))};
+  if (current.record) {
+    current.demand = state.get_demand(current.record->vswitch().placement());
+    current.demand.cpu =
+        std::round(std::min(current.demand.cpu, kMaxCpuDemand) / kCpuResolution) * kCpuResolution;
   }
-  if (const RecordPointer record = state.store.find_record(make_key(kVSwitchPrefix, id))) {
-    Resources demand = state.get_demand(record->vswitch().placement());
-    demand.cpu = std::round(std::min(demand.cpu, kMaxCpuDemand) / kCpuResolution) * kCpuResolution;
-    update_members(contributions_[id] = {record, demand}, true);
+  if (const auto former = contributions_.find(id); former != contributions_.end()) {
+    // The load report of a backup's switch rarely changes the demand.
+    if (former->second.record == current.record && former->second.demand == current.demand) {
+      return;
+    }
+    update_members(former->second, false);
+    contributions_.erase(former);
+  }
+  if (current.record) {
+    update_members(contributions_[id] = std::move(current), true);
   }
 }
 
