@@ -1,6 +1,7 @@
 """Divides the output of `zinnia-lab expand` among hosts. Every host computes the same layout."""
 
 import dataclasses
+import fnmatch
 import itertools
 import pathlib
 from typing import Any
@@ -22,28 +23,61 @@ class Daemon:
     nice_increment: int = 0
 
 
+@dataclasses.dataclass
+class Attachment:
+    host: str
+    # The values of `stream.listen` and of a TrafficPath.
+    listen: str
+    address: str
+
+
+@dataclasses.dataclass
+class Region:
+    hosts: list[str]
+    site_pattern: str = "*"
+
+
+def assign_hosts(switches: list[dict[str, Any]], regions: list[Region]) -> dict[str, str]:
+    """Returns each switch's host.
+
+    A site goes to the region with the fewest sites among those whose pattern matches it. Machines
+    go to the region's hosts in turn. Those with a gateway have their own turn, because they carry
+    the most traffic.
+    """
+    site_counts = [0] * len(regions)
+    region_indexes = {}
+    for site in dict.fromkeys(switch["site"] for switch in switches):
+        matching_indexes = [index for index, region in enumerate(regions)
+                            if fnmatch.fnmatchcase(site, region.site_pattern)]
+        if not matching_indexes:
+            raise ValueError(f"no pattern of --switch-hosts matches site {site}")
+        region_indexes[site] = min(matching_indexes, key=site_counts.__getitem__)
+        site_counts[region_indexes[site]] += 1
+    gateway_machines = {item["machine"] for item in switches if "--gateway" in item["options"]}
+    host_cycles = [{has_gateway: itertools.cycle(region.hosts) for has_gateway in (False, True)}
+                   for region in regions]
+    sites_by_machine = {switch["machine"]: switch["site"] for switch in switches}
+    hosts_by_machine = {
+        machine: next(host_cycles[region_indexes[site]][machine in gateway_machines])
+        for machine, site in sites_by_machine.items()}
+    return {switch["name"]: hosts_by_machine[switch["machine"]] for switch in switches}
+
+
 class HostLayout:
-    """The scenario's sites go to `regions` in turn, and their machines to the region's hosts in
-    turn. Each controller host runs one replica.
+    """Each controller host runs one replica.
 
     Hosts are IPv4 addresses. A host keeps its files in the subdirectory of `directory` that has its
     address as the name.
     """
 
-    def __init__(self, scenario: dict[str, Any], regions: list[list[str]],
+    def __init__(self, scenario: dict[str, Any], regions: list[Region],
                  controller_hosts: list[str], directory: pathlib.Path) -> None:
         self.switches = scenario["switches"]
         self.tenants = scenario["tenants"]
         self.controller_names = {host: f"c{number}"
                                  for number, host in enumerate(controller_hosts, start=1)}
         self.directory = directory
-        sites_by_machine = {switch["machine"]: switch["site"] for switch in self.switches}
-        hosts_by_site = dict(zip(dict.fromkeys(sites_by_machine.values()),
-                                 itertools.cycle([itertools.cycle(hosts) for hosts in regions])))
-        hosts_by_machine = {machine: next(hosts_by_site[site])
-                            for machine, site in sites_by_machine.items()}
-        self.hosts_by_switch = {switch["name"]: hosts_by_machine[switch["machine"]]
-                                for switch in self.switches}
+        self.hosts_by_switch = assign_hosts(self.switches, regions)
 
     def list_controller_endpoints(self, port: int) -> list[str]:
         return [f"{host}:{port}" for host in self.controller_names]
@@ -65,15 +99,24 @@ class HostLayout:
                 switch["nice"]))
         return daemons
 
-    def locate_attachment(self, spec: dict[str, Any], name: str) -> tuple[str, str]:
-        """Returns the host and the socket of the attachment `name` of the slice `spec`."""
-        gateway = next(item["gateway"] for item in spec["attachments"] if item["name"] == name)
-        host = self.hosts_by_switch[gateway]
-        return host, f"unix:{self.directory / host}/{spec['name']}.{name}"
+    def locate_attachment(self, spec: dict[str, Any], name: str) -> Attachment:
+        """One generator connects to all gateways of an attachment, so they must share a host."""
+        item = next(item for item in spec["attachments"] if item["name"] == name)
+        gateways = item.get("gateways") or [item["gateway"]]
+        hosts = {self.hosts_by_switch.get(gateway) for gateway in gateways}
+        if (host := hosts.pop()) is None or hosts:
+            raise ValueError(f"attachment {spec['name']}/{name} needs a `gateway`, or `gateways` "
+                             "that are all on one machine")
+        socket = f"unix:{self.directory / host}/{spec['name']}.{name}"
+        if item["gateway"]:
+            return Attachment(host, socket, socket)
+        sockets = ",".join(f"{socket}.{gateway}" for gateway in gateways)
+        return Attachment(host, socket + ".{gateway}",
+                          f"lanes:{sockets}" if item.get("all_active") else sockets)
 
     def list_slices(self) -> list[dict[str, Any]]:
         return [{**spec, "attachments": [
-            {"stream": {"listen": self.locate_attachment(spec, item["name"])[1]}, **item}
+            {"stream": {"listen": self.locate_attachment(spec, item["name"]).listen}, **item}
             for item in spec["attachments"]]}
             for spec in (tenant["slice"] for tenant in self.tenants)]
 
@@ -82,7 +125,7 @@ class HostLayout:
         def resolve_path(spec: dict[str, Any], path: dict[str, Any]) -> dict[str, Any]:
             ends = {side: self.locate_attachment(spec, path[side]) for side in SIDES}
             return {"weight": path.get("weight", 1),
-                    **{side: socket for side, (owner, socket) in ends.items() if owner == host}}
+                    **{side: end.address for side, end in ends.items() if end.host == host}}
 
         def scale_rate(profile: dict[str, Any]) -> dict[str, Any]:
             return {**profile, "packets_per_s": profile.get("packets_per_s", 0) * rate_factor}
@@ -93,6 +136,6 @@ class HostLayout:
 
     def list_generators(self) -> set[tuple[str, str]]:
         """Returns the host and the side of each generator process."""
-        return {(self.locate_attachment(tenant["slice"], path[side])[0], side)
+        return {(self.locate_attachment(tenant["slice"], path[side]).host, side)
                 for tenant in self.tenants if "traffic" in tenant
                 for path in tenant["paths"] for side in SIDES}

@@ -14,7 +14,7 @@ import sys
 import time
 from typing import Any
 
-from host_layout import API_PORT, RESULTS_PORT, SIDES, HostLayout
+from host_layout import API_PORT, RESULTS_PORT, SIDES, HostLayout, Region
 
 RESULTS_TIMEOUT_S = 600
 
@@ -134,10 +134,15 @@ def parse_options() -> argparse.Namespace:
     def resolve_hosts(text: str) -> list[str]:
         return [socket.gethostbyname(name) for name in text.split(",")]
 
+    def parse_region(text: str) -> Region:
+        site_pattern, _, hosts = text.rpartition("=")
+        return Region(resolve_hosts(hosts), site_pattern or "*")
+
     parser = argparse.ArgumentParser(description=__doc__, fromfile_prefix_chars="@")
     parser.add_argument("--scenario", required=True)
-    parser.add_argument("--switch-hosts", type=resolve_hosts, required=True, metavar="HOST,...",
-                        action="append", dest="regions", help="repeat it for each region")
+    parser.add_argument("--switch-hosts", type=parse_region, required=True, action="append",
+                        metavar="[SITE_PATTERN=]HOST,...", dest="regions",
+                        help="repeat it for each region")
     parser.add_argument("--controller-hosts", type=resolve_hosts, required=True, metavar="HOST,...")
     parser.add_argument("--host", type=socket.gethostbyname, required=True, help="this host")
     parser.add_argument("--directory", type=pathlib.Path, required=True,
@@ -152,7 +157,7 @@ def parse_options() -> argparse.Namespace:
                          help="multiplies each tenant's packets_per_s")
     traffic.set_defaults(command=run_traffic)
     options, other_arguments = parser.parse_known_args()
-    options.switch_hosts = [host for hosts in options.regions for host in hosts]
+    options.switch_hosts = [host for region in options.regions for host in region.hosts]
     options.generate_options = other_arguments
     if options.generate_options and options.command is serve_daemons:
         parser.error(f"unrecognized arguments: {' '.join(options.generate_options)}")
@@ -169,7 +174,7 @@ def main() -> int:
         return int(options.command(HostLayout(scenario, options.regions,
                                               options.controller_hosts,
                                               options.directory.absolute()), options))
-    except (OSError, subprocess.CalledProcessError) as error:
+    except (OSError, ValueError, subprocess.CalledProcessError) as error:
         sys.exit(f"{sys.argv[0]}: {error}")
 
 

@@ -45,11 +45,13 @@ absl::Status reject_overwrite(const std::string& output_path,
 
 absl::StatusOr<bool> check_files(const std::vector<std::string>& paths,
                                  const std::vector<NamedWindow>& windows,
+                                 const std::vector<TenantWindow>& tenant_windows,
                                  const std::string& report_path) {
   ZINNIA_RETURN_IF_ERROR(reject_overwrite(report_path, paths));
   ZINNIA_ASSIGN_OR_RETURN(proto::TrafficResults results, load_result_files(paths));
   if (!windows.empty()) {
-    ZINNIA_ASSIGN_OR_RETURN(const std::string table, format_window_delays(results, windows));
+    ZINNIA_ASSIGN_OR_RETURN(const std::string table,
+                            format_window_delays(results, windows, tenant_windows));
     std::cout << table << "\n";
   }
   const proto::Report report = check_results(std::move(results));
@@ -173,6 +175,13 @@ int run_command(int argc, char** argv) {
                    "window is the baseline of the excess delay")
       ->type_name("NAME BEGIN END")
       ->allow_extra_args(false);
+  std::vector<TenantWindow> tenant_windows;
+  check
+      ->add_option("--tenant-window", tenant_windows,
+                   "Print one tenant's largest excess delay between two such times")
+      ->type_name("ID BEGIN END")
+      ->allow_extra_args(false)
+      ->needs("--window");
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
@@ -187,7 +196,7 @@ int run_command(int argc, char** argv) {
   } else if (validate->parsed() || expand->parsed()) {
     passed = print_scenario(scenario_path, expand->parsed());
   } else if (check->parsed()) {
-    passed = check_files(result_paths, windows, options.report_path);
+    passed = check_files(result_paths, windows, tenant_windows, options.report_path);
   } else if (const absl::Status status = generate->parsed() ? generate_traffic(generator_options)
                                          : !up->parsed()    ? stop_background_lab()
                                          : foreground

@@ -1,10 +1,12 @@
 #include "lab/split_traffic.h"
 
+#include <algorithm>
 #include <deque>
 #include <fstream>
 #include <set>
 #include <thread>
 #include <tuple>
+#include <utility>
 
 #include "base/clock.h"
 #include "config/yaml_message.h"
@@ -62,6 +64,22 @@ absl::Status run_phases(traffic::Engine& engine, const GeneratorOptions& options
   return is_interrupted() ? absl::CancelledError("interrupted") : absl::OkStatus();
 }
 
+// Rounds the send times down to milliseconds. They are most of a busy stream's results, which are
+// copied between machines.
+void merge_send_runs(proto::SenderRecord& sender) {
+  constexpr uint32_t kIntervalsPerRun = 1ms / traffic::kRunInterval;
+  const auto lengths = std::exchange(*sender.mutable_run_lengths(), {});
+  const auto intervals = std::exchange(*sender.mutable_run_intervals(), {});
+  for (int run = 0; run < intervals.size(); ++run) {
+    const uint32_t interval = intervals[run] - intervals[run] % kIntervalsPerRun;
+    if (sender.run_intervals().empty() || *sender.run_intervals().rbegin() != interval) {
+      sender.add_run_intervals(interval);
+      sender.add_run_lengths(0);
+    }
+    *sender.mutable_run_lengths()->rbegin() += lengths[run];
+  }
+}
+
 // Each stream needs exactly one sender record and one receiver record.
 absl::Status validate_streams(const proto::TrafficResults& results) {
   using Stream = std::tuple<uint32_t, uint32_t, bool>;
@@ -115,7 +133,9 @@ absl::Status run_generator(const GeneratorOptions& options) {
     return absl::InvalidArgumentError("no path has an address for this --side");
   }
   ZINNIA_RETURN_IF_ERROR(run_phases(*engine, options));
-  if (!engine->collect_results().SerializeToOstream(&output) || !output.flush()) {
+  proto::TrafficResults results = engine->collect_results();
+  std::ranges::for_each(*results.mutable_senders(), merge_send_runs);
+  if (!results.SerializeToOstream(&output) || !output.flush()) {
     return absl::ErrnoToStatus(errno, "cannot write " + options.output_path);
   }
   return absl::OkStatus();
@@ -165,29 +185,48 @@ proto::Report check_results(proto::TrafficResults results) {
 }
 
 absl::StatusOr<std::string> format_window_delays(const proto::TrafficResults& results,
-                                                 const std::vector<NamedWindow>& windows) {
+                                                 const std::vector<NamedWindow>& windows,
+                                                 const std::vector<TenantWindow>& tenant_windows) {
   std::optional<traffic::ExcessAnalysis> analysis;
-  std::string table = fmt::format("{:<16} {:>9} {:>9} {:>9} {:>15} {:>15}\n", "window", "p50_ms",
-                                  "p99_ms", "max_ms", "excess_p99_ms", "excess_max_ms");
-  for (const auto& [name, begin_s, end_s] : windows) {
+  // `option` describes the window in errors.
+  const auto compute_excess =
+      [&](const std::string& option, double begin_s, double end_s,
+          std::vector<uint32_t> tenants) -> absl::StatusOr<traffic::ExcessDelay> {
     if (!(begin_s >= 0 && begin_s < end_s && end_s <= to_seconds(kMaxRunDuration))) {
-      return absl::InvalidArgumentError(
-          fmt::format("--window {} {} {}: expected 0 <= BEGIN < END <= {}", name, begin_s, end_s,
-                      kMaxRunDuration / 1s));
+      return absl::InvalidArgumentError(fmt::format("{} {} {}: expected 0 <= BEGIN < END <= {}",
+                                                    option, begin_s, end_s, kMaxRunDuration / 1s));
     }
-    const traffic::Window window{from_seconds(begin_s), from_seconds(end_s)};
+    const traffic::Window window{from_seconds(begin_s), from_seconds(end_s), std::move(tenants)};
     if (!analysis.has_value()) {
       analysis.emplace(results, traffic::Baseline{window});
     }
-    const std::optional<traffic::ExcessDelay> excess = analysis->compute_excess_delay(window);
-    if (!excess.has_value()) {
-      return absl::InvalidArgumentError(fmt::format(
-          "--window {} {} {}: no delivered packet was sent in that time", name, begin_s, end_s));
+    if (const std::optional<traffic::ExcessDelay> excess = analysis->compute_excess_delay(window)) {
+      return *excess;
     }
-    const traffic::DelaySummary delay = traffic::summarize_delay(results, {window});
+    return absl::InvalidArgumentError(
+        fmt::format("{} {} {}: no delivered packet was sent in that time", option, begin_s, end_s));
+  };
+  std::string table = fmt::format("{:<16} {:>9} {:>9} {:>9} {:>15} {:>15}\n", "window", "p50_ms",
+                                  "p99_ms", "max_ms", "excess_p99_ms", "excess_max_ms");
+  for (const auto& [name, begin_s, end_s] : windows) {
+    ZINNIA_ASSIGN_OR_RETURN(const traffic::ExcessDelay excess,
+                            compute_excess("--window " + name, begin_s, end_s, {}));
+    const traffic::DelaySummary delay =
+        traffic::summarize_delay(results, {{from_seconds(begin_s), from_seconds(end_s)}});
     table += fmt::format("{:<16} {:>9.1f} {:>9.1f} {:>9.1f} {:>15.1f} {:>15.1f}\n", name,
                          delay.p50_us / 1e3, delay.p99_us / 1e3, delay.max_us / 1e3,
-                         excess->worst_second_p99_us / 1e3, excess->max_us / 1e3);
+                         excess.worst_second_p99_us / 1e3, excess.max_us / 1e3);
+  }
+  if (!tenant_windows.empty()) {
+    table +=
+        fmt::format("\n{:<6} {:>9} {:>9} {:>15}\n", "tenant", "begin_s", "end_s", "excess_max_ms");
+  }
+  for (const auto& [tenant, begin_s, end_s] : tenant_windows) {
+    ZINNIA_ASSIGN_OR_RETURN(
+        const traffic::ExcessDelay excess,
+        compute_excess(fmt::format("--tenant-window {}", tenant), begin_s, end_s, {tenant}));
+    table += fmt::format("{:<6} {:>9.3f} {:>9.3f} {:>15.1f}\n", tenant, begin_s, end_s,
+                         excess.max_us / 1e3);
   }
   return table;
 }

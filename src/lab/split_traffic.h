@@ -41,8 +41,13 @@ proto::Report check_results(proto::TrafficResults results);
 // A name, and the beginning and end in seconds from GeneratorOptions::start_time_s.
 using NamedWindow = std::tuple<std::string, double, double>;
 
-// Returns a table with the delay and the excess delay in each window. The first is the baseline.
+// The same with a tenant's ID in place of the name.
+using TenantWindow = std::tuple<uint32_t, double, double>;
+
+// Returns a table with the delay and the excess delay in each of `windows`, of which the first is
+// the baseline. A second table has the largest excess delay in each of `tenant_windows`.
 absl::StatusOr<std::string> format_window_delays(const proto::TrafficResults& results,
-                                                 const std::vector<NamedWindow>& windows);
+                                                 const std::vector<NamedWindow>& windows,
+                                                 const std::vector<TenantWindow>& tenant_windows);
 
 }  // namespace zinnia::lab
