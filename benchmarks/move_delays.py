@@ -39,7 +39,8 @@ def measure_excess_ms(windows: list[Window], options: argparse.Namespace) -> lis
     arguments = ["zinnia-lab", "check", *sorted(options.directory.glob("results-*.bin")),
                  "--window", "baseline", *map(str, options.baseline)]
     for window in windows:
-        arguments += ["--tenant-window", *map(str, dataclasses.astuple(window))]
+        arguments += ["--tenant-window", str(window.tenant_id), f"{window.begin_s:.3f}",
+                      f"{window.end_s:.3f}"]
     result = subprocess.run(arguments, stdout=subprocess.PIPE, text=True, check=False)
     # Exit code 1 is a broken promise, which separate_machines.py has reported.
     if result.returncode not in (0, 1):

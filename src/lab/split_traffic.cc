@@ -17,6 +17,7 @@
 #include "traffic/delay_analysis.h"
 #include "traffic/engine.h"
 #include "traffic/sequence.h"
+#include "traffic/verdict.h"
 
 namespace zinnia::lab {
 namespace {
@@ -78,6 +79,16 @@ void merge_send_runs(proto::SenderRecord& sender) {
     }
     *sender.mutable_run_lengths()->rbegin() += lengths[run];
   }
+}
+
+// `option` names the window in the error.
+absl::StatusOr<traffic::Window> make_window(const std::string& option, double begin_s,
+                                            double end_s) {
+  if (!(begin_s >= 0 && begin_s < end_s && end_s <= to_seconds(kMaxRunDuration))) {
+    return absl::InvalidArgumentError(fmt::format("{} {} {}: expected 0 <= BEGIN < END <= {}",
+                                                  option, begin_s, end_s, kMaxRunDuration / 1s));
+  }
+  return traffic::Window{from_seconds(begin_s), from_seconds(end_s)};
 }
 
 // Each stream needs exactly one sender record and one receiver record.
@@ -188,45 +199,39 @@ absl::StatusOr<std::string> format_window_delays(const proto::TrafficResults& re
                                                  const std::vector<NamedWindow>& windows,
                                                  const std::vector<TenantWindow>& tenant_windows) {
   std::optional<traffic::ExcessAnalysis> analysis;
-  // `option` describes the window in errors.
-  const auto compute_excess =
-      [&](const std::string& option, double begin_s, double end_s,
-          std::vector<uint32_t> tenants) -> absl::StatusOr<traffic::ExcessDelay> {
-    if (!(begin_s >= 0 && begin_s < end_s && end_s <= to_seconds(kMaxRunDuration))) {
-      return absl::InvalidArgumentError(fmt::format("{} {} {}: expected 0 <= BEGIN < END <= {}",
-                                                    option, begin_s, end_s, kMaxRunDuration / 1s));
-    }
-    const traffic::Window window{from_seconds(begin_s), from_seconds(end_s), std::move(tenants)};
-    if (!analysis.has_value()) {
-      analysis.emplace(results, traffic::Baseline{window});
-    }
-    if (const std::optional<traffic::ExcessDelay> excess = analysis->compute_excess_delay(window)) {
-      return *excess;
-    }
-    return absl::InvalidArgumentError(
-        fmt::format("{} {} {}: no delivered packet was sent in that time", option, begin_s, end_s));
-  };
   std::string table = fmt::format("{:<16} {:>9} {:>9} {:>9} {:>15} {:>15}\n", "window", "p50_ms",
                                   "p99_ms", "max_ms", "excess_p99_ms", "excess_max_ms");
   for (const auto& [name, begin_s, end_s] : windows) {
-    ZINNIA_ASSIGN_OR_RETURN(const traffic::ExcessDelay excess,
-                            compute_excess("--window " + name, begin_s, end_s, {}));
-    const traffic::DelaySummary delay =
-        traffic::summarize_delay(results, {{from_seconds(begin_s), from_seconds(end_s)}});
+    ZINNIA_ASSIGN_OR_RETURN(const traffic::Window window,
+                            make_window("--window " + name, begin_s, end_s));
+    if (!analysis.has_value()) {
+      analysis.emplace(results, traffic::Baseline{window});
+    }
+    const std::optional<traffic::ExcessDelay> excess = analysis->compute_excess_delay(window);
+    if (!excess.has_value()) {
+      return absl::InvalidArgumentError(fmt::format(
+          "--window {} {} {}: no delivered packet was sent in that time", name, begin_s, end_s));
+    }
+    const traffic::DelaySummary delay = traffic::summarize_delay(results, {window});
     table += fmt::format("{:<16} {:>9.1f} {:>9.1f} {:>9.1f} {:>15.1f} {:>15.1f}\n", name,
                          delay.p50_us / 1e3, delay.p99_us / 1e3, delay.max_us / 1e3,
-                         excess.worst_second_p99_us / 1e3, excess.max_us / 1e3);
+                         excess->worst_second_p99_us / 1e3, excess->max_us / 1e3);
   }
-  if (!tenant_windows.empty()) {
-    table +=
-        fmt::format("\n{:<6} {:>9} {:>9} {:>15}\n", "tenant", "begin_s", "end_s", "excess_max_ms");
+  if (!analysis.has_value() || tenant_windows.empty()) {
+    return table;
   }
+  table +=
+      fmt::format("\n{:<6} {:>9} {:>9} {:>15}\n", "tenant", "begin_s", "end_s", "excess_max_ms");
   for (const auto& [tenant, begin_s, end_s] : tenant_windows) {
-    ZINNIA_ASSIGN_OR_RETURN(
-        const traffic::ExcessDelay excess,
-        compute_excess(fmt::format("--tenant-window {}", tenant), begin_s, end_s, {tenant}));
+    const std::string option = fmt::format("--tenant-window {}", tenant);
+    ZINNIA_ASSIGN_OR_RETURN(traffic::Window window, make_window(option, begin_s, end_s));
+    window.tenants = {tenant};
+    if (traffic::count_sent_packets(results, window) == 0) {
+      return absl::InvalidArgumentError(
+          fmt::format("{} {} {}: the tenant sent no packet in that time", option, begin_s, end_s));
+    }
     table += fmt::format("{:<6} {:>9.3f} {:>9.3f} {:>15.1f}\n", tenant, begin_s, end_s,
-                         excess.max_us / 1e3);
+                         analysis->compute_outage(window) / 1.0ms);
   }
   return table;
 }

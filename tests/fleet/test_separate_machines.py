@@ -22,13 +22,20 @@ topology:
       machines:
         - {name: host, count: 4, switches: [{name: s}]}
         - {name: edge, count: 3, switches: [{name: gw, gateway: true}]}
+        - {name: lanes, switches: [{name: lane, count: 2, gateway: true}]}
 tenants:
   - count: 2
     traffic: {packets_per_s: 200, persistent_flows: 150, protocols: {udp: 1}}
     slice:
       name: tenant
       attachments: [{name: lan, gateway: gw*}, {name: wan, gateway: gw*}]
-      vswitches: [{name: edge, functions: [{firewall: {rules: [{action: allow, from: inside}]}}]}]
+      vswitches:
+        - {name: edge, functions: &firewall [{firewall: {rules: [{action: allow, from: inside}]}}]}
+  - traffic: {packets_per_s: 200, persistent_flows: 100, protocols: {udp: 1}}
+    slice:
+      name: sharded
+      attachments: [{name: lan, gateways: [lane*], all_active: true}, {name: wan, gateway: gw1}]
+      vswitches: [{name: edge, sharding: {min_shards: 2, max_shards: 2}, functions: *firewall}]
 """
 
 
@@ -39,6 +46,7 @@ class Hosts:
         prefix = reserve_subnet()
         self.addresses = [f"{prefix}.{number}" for number in range(2, 7)]
         self.directory = directory
+        self.start_time = None
         self.first_directory = directory / self.addresses[0]
         self.environment = {
             **{name: value for name, value in os.environ.items() if not name.startswith("ZINNIA_")},
@@ -58,7 +66,8 @@ class Hosts:
 
     def run_traffic(self, addresses):
         """Returns each host's exit code."""
-        options = ("--start-time", str(time.time() + 10), "--setup-s", "8", "--duration-s", "2")
+        self.start_time = time.time() + 10
+        options = ("--start-time", str(self.start_time), "--setup-s", "8", "--duration-s", "2")
         processes = [self.start_share(address, "traffic", *options) for address in addresses]
         return [process.wait(2 * TIMEOUT_S) for process in processes]
 
@@ -76,7 +85,7 @@ def start_hosts():
         servers = [hosts.start_share(address, "serve", "--ca", hosts.directory / "ca")
                    for address in hosts.addresses]
         try:
-            wait_until(lambda: hosts.count_connected_switches() == 7, "7 connected switches")
+            wait_until(lambda: hosts.count_connected_switches() == 9, "9 connected switches")
             hosts.run_program("zinnia", "apply", "--wait", "-f",
                               hosts.first_directory / "slices.yaml").check_returncode()
             yield hosts
@@ -90,8 +99,26 @@ def test_the_first_host_checks_the_traffic_of_all(hosts):
     assert hosts.run_traffic(hosts.addresses) == [0] * 5
     report = json.loads((hosts.first_directory / "report.json").read_text())
     assert report["valid"]
-    assert report["flows"]["probed"] == 300
-    assert report["packets"]["delivered"] == report["packets"]["sent"] > 300
+    assert report["flows"]["probed"] == 400
+    assert report["packets"]["delivered"] == report["packets"]["sent"] > 400
+
+    def make_move(move_id, state):
+        return {"id": move_id, "slice": "sharded", "state": state,
+                "started_at_s": hosts.start_time + 9.1, "finished_at_s": hosts.start_time + 9.2}
+
+    operation_path = hosts.directory / "operation.json"
+    operation_path.write_text(json.dumps(
+        {"moves": [make_move("1", "STATE_ABORTED"), make_move("2", "STATE_COMMITTED")]}))
+    hosts.run_program(sys.executable, "-B", BENCHMARKS / "move_delays.py", hosts.first_directory,
+                      operation_path, "--start-time", str(hosts.start_time),
+                      "--baseline", "8", "9", "--control", "8", "9").check_returncode()
+    [move] = json.loads((hosts.first_directory / "moves.json").read_text())
+    assert (move["id"], move["tenant_id"]) == ("2", 3)
+    assert (move["begin_s"], move["end_s"]) == pytest.approx((9, 10.2), abs=1e-3)
+    table = hosts.run_program(
+        "zinnia-lab", "check", *hosts.first_directory.glob("results-*.bin"),
+        "--window", "baseline", "8", "9", "--tenant-window", "3", "8", "9").stdout
+    assert move["control_ms"] == float(table.split("\n\n")[1].split()[-1])
 
 
 def test_a_generator_that_fails_before_the_checker_starts_fails_the_check(hosts):
@@ -99,18 +126,44 @@ def test_a_generator_that_fails_before_the_checker_starts_fails_the_check(hosts)
     log_path = hosts.directory / failing_address / "clients.log"
     failing_host = hosts.start_share(failing_address, "traffic", "--start-time", "1")
     wait_until(lambda: log_path.exists() and "--start-time" in log_path.read_text(), "the failure")
-    assert hosts.run_traffic(hosts.addresses[:2])[0] == 2
+    assert hosts.run_traffic([*hosts.addresses[:2], hosts.addresses[3]])[0] == 2
     assert failing_host.wait() == 1
 
 
-def test_a_site_stays_within_one_region(monkeypatch):
+@pytest.fixture(name="host_layout")
+def import_host_layout(monkeypatch):
     monkeypatch.syspath_prepend(BENCHMARKS)
-    switches = [{"name": name, "site": name[0], "machine": name}
-                for name in ("a1", "b1", "b2", "b3", "c1", "c2")]
-    layout = importlib.import_module("host_layout").HostLayout(
-        {"switches": switches, "tenants": []}, [["east1", "east2"], ["west1", "west2"]], [], None)
-    assert list(layout.hosts_by_switch.values()) == [
-        "east1", "west1", "west2", "west1", "east2", "east1"]
+    return importlib.import_module("host_layout")
+
+
+def make_switches(*names):
+    """The site is the first letter of the name. A gateway's name ends in g."""
+    return [{"name": name, "site": name[0], "machine": name,
+             "options": ["--gateway"] if name.endswith("g") else []} for name in names]
+
+
+def test_a_site_stays_within_one_region(host_layout):
+    hosts_by_switch = host_layout.assign_hosts(
+        make_switches("a1", "b1", "b2", "b3", "c1", "c2"),
+        [host_layout.Region(["east1", "east2"]), host_layout.Region(["west1", "west2"])])
+    assert list(hosts_by_switch.values()) == ["east1", "west1", "west2", "west1", "east2", "east1"]
+
+
+def test_patterns_select_the_region_and_gateways_use_every_host(host_layout):
+    regions = [host_layout.Region(["east1", "east2"], "[ab]"), host_layout.Region(["west1"], "c")]
+    hosts_by_switch = host_layout.assign_hosts(make_switches("a1", "ag", "b1", "bg", "c1"), regions)
+    assert list(hosts_by_switch.values()) == ["east1", "east1", "east2", "east2", "west1"]
+    with pytest.raises(ValueError, match="matches site d"):
+        host_layout.assign_hosts(make_switches("d1"), regions)
+
+
+def test_lanes_on_two_hosts_are_refused(host_layout):
+    spec = {"name": "acme", "attachments": [{"name": "lan", "gateways": ["a1g", "a2g"]}]}
+    layout = host_layout.HostLayout(
+        {"switches": make_switches("a1g", "a2g"), "tenants": [{"slice": spec}]},
+        [host_layout.Region(["east1", "east2"])], [], pathlib.Path("/run"))
+    with pytest.raises(ValueError, match="acme/lan needs"):
+        layout.list_slices()
 
 
 def test_every_timed_request_succeeds(hosts):

@@ -52,6 +52,11 @@ def test_the_checker_joins_both_sides(create_slice, tmp_path, timeout_s, exit_co
     assert 0 <= excess_max_ms <= max_ms
     for window, expected_error in ((("8", "7"), "BEGIN < END"), (("900", "901"), "no delivered")):
         assert expected_error in run_program("check", *paths, "--window", "w", *window).stderr
+    baseline = ("--window", "first", "6", "7")
+    table = run_program("check", *baseline, "--tenant-window", "1", "7", "8", *paths).stdout
+    assert table.split("\n\n")[1].split()[4:] == ["1", "7.000", "8.000", f"{excess_max_ms:.1f}"]
+    assert "the tenant sent no packet" in run_program(
+        "check", *paths, *baseline, "--tenant-window", "2", "7", "8").stderr
     for incomplete_paths in (paths[:1], paths * 2):
         assert "one file from --side clients" in run_program("check", *incomplete_paths).stderr
     assert "is not an output" in run_program("check", tmp_path / "traffic.yaml").stderr

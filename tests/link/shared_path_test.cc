@@ -1,5 +1,6 @@
 // Streams that share a path or a link, in virtual time.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ranges>
@@ -178,6 +179,13 @@ TEST_F(SharedPathTest, StallsDoNotStarveACopy) {
   EXPECT_LT(measure_noisy_copy(20ms, 18'500'000,
                                {.max_drift = 1ms, .drift_interval = 1ms, .max_stall = 6ms}),
             3);
+}
+
+// As towards a virtual machine that gets under half of its CPU time. The link needs 0.12 s.
+TEST_F(SharedPathTest, LargeDriftStarvesACopy) {
+  const double duration_s =
+      measure_noisy_copy(2ms, 30'000'000, {.max_drift = 20ms, .drift_interval = 20ms});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration_s, 15) << "MOV-350", "MOV-350");
 }
 
 TEST_F(SharedPathTest, ReorderingDoesNotStarveACopy) {
