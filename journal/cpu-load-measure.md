@@ -22,3 +22,7 @@ the switch delivered at most 750,000 to 810,000 packets/s, on a busy machine:
 No run lost a packet. A saturated switch reports the rate that it manages and not the offered one, so
 the first plan moves too little and a second is needed. Time during which the thread is preempted
 counts as load.
+
+**Many peers.** A shard between eight lanes sends to ten peers, and its fixed cost is far above 50 µs. A batch now leaves out 16 µs for each send if that is more,
+in proportion to the unused part of the send's 65,000 bytes. That is the former constant divided among three peers, and was not tuned either. Gateways and switches with eight
+or more active slices keep 50 µs, because their batches follow a timer. The fixed cost is still not gone: [a shard's load is far from proportional to its rate](bugs/OPS-310-consolidation-leaves-shards.md).

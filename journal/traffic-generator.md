@@ -89,3 +89,16 @@ overloaded machine then delayed packets by 110 s, and the checker reported 45,68
 probably for this reason. A packet sent more than 1 s after every earlier arrival now counts as ahead
 of them. After a gap of 16M packets or more the loss count is exact, but the send times of the lost
 packets are not.
+
+## Several threads for one attachment
+
+One thread for each side was near its limit at 7M packets/s. A lane has one connection, and the vswitch chooses each frame's lane, so a thread cannot own a connection and its flows.
+
+A tenant's paths already have their own flows, sequence numbers and records. An attachment with lanes now gives each path a thread, and every packet is checked as before. The port's thread runs
+parallel loops over the sockets (system calls and parsing) and over the paths (building and checking). Between them it alone handles the lane records, so the protocol needs no lock.
+The alternative, a thread for all I/O with queues to the others, was not built: it would copy all bytes in one thread, and the lane of each sample would be unknown.
+
+With four threads on each side, `hot-tenant` has a steady p99 of 4 to 6 ms instead of 310. The new ceiling was not measured, because [the shards saturate first](one-large-tenant.md).
+
+The first version collapsed to 35,000 of 800,000 large frames per second on an overloaded machine. A round sent 2,048 frames and read at most 340, and each loop waited for every preempted thread.
+A round now reads up to eight times, and the port's thread takes the share of a thread that has not started.
