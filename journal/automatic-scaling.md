@@ -37,7 +37,8 @@ had a steady p99 of 310 ms, with one generator thread for each side and other CP
 | Splits; the longest split or merge, s | | 5, 5, 5; 1.4, 1.5, 1.5 |
 | Mean CPU load of a shard, sampled every 5 s of the rise | | 29 to 66% |
 
-Both delays of 82 ms fell in the 5 s in which the rate had stepped to 1.04M packets/s, shortly before the samples show two shards. Their cause was not traced. All other seconds stayed under 50 ms.
+Both delays of 82 ms fell in the 5 s in which the rate had stepped to 1.04M packets/s, shortly before the samples show two shards. Their cause was not traced (MOV-311). All other seconds stayed under 50 ms.
+The two final shards led to [a further fix](bugs/OPS-310-consolidation-leaves-shards.md).
 I had taken eight shards for too many. They are not: with eight lanes, a shard [saturates near 1.6M packets/s](one-large-tenant.md), and each had about 1M.
 
 ## Not built

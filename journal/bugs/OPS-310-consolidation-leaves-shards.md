@@ -26,6 +26,8 @@ The packets may have become more expensive since, so the sum still bounds the me
 | Fitting the fixed cost in the switch | Batches of a steady load hardly vary in size, and preemption dominates their duration. Not built. |
 | The cost in the slice's record | It would survive a restart of all controllers, which now falls back to the sum and may leave a shard too many. |
 
+**The second fix has not been run at full size.** It rests on the table above and on fake switches.
+
 **Cost.** A merged shard can exceed the 50% that the merge expected: up to 57% in the table. A consolidation takes at least 4 s longer for each further merge.
 
 **Tests.** `ScalingTest.ConsolidationMergesUntilTheFixedCostsOfShardsAreGone`, `MergeExpectsThePacketCostOfABusyShard`, `MergeCannotSaturateAShardWhosePacketsHaveBecomeExpensive` and `BusyTimeMeter.*`.
