@@ -78,3 +78,6 @@ These verdicts rest on reading.
 | `remote-replica` and its control, 10 s instead of 20 s | Both are equally shorter, and have no events. Their figures rest on half the samples. |
 | `RepeatedRecoveriesShareNoPort`, and the refused changes of `recovery_ports` | Stricter. An expected failure became a test, and one accepted update is now refused. |
 | The audit's `_get_ordering_key` | Unchanged for the former audit. The new one orders by flow, as shards and lanes promise, and judges no delay. |
+| `transfer_pacer_test.cc` (9093b618) | **Weaker, by a change of design.** The scan now takes a larger share, so a source at 75% only reduces its backlog where it had to drain it, and a saturated one keeps 80% of its rate instead of 90%. The scan must end in 5 s instead of 10 s. These tests model the pacer's own rule, and the manual promises neither figure. |
+| `AbortsAMoveWhoseLogExceedsThePathToABackup` | As strict. It had matched the wrong figure "about 0.0 Mbit/s", and now expects the error without a rate. The reviewer made this change. |
+| `scaling_test.cc`, `scheduler_test.cc`, `test_separate_machines.py`, up to 566e4d6b | As strict or stricter: more fixed cost per shard, the former costs, and a further tenant. |
