@@ -183,6 +183,24 @@ TEST_F(SiteEvacuationTest, ARemoteReplicaNeedsASiteBesidesThePrimarys) {
   expect_success("drain { of { site: 'west' } }");
 }
 
+TEST_F(SiteEvacuationTest, ConsolidationNeitherAwaitsNorRecopiesNeededRemoteReplica) {
+  proto::SliceSpec spec = make_spec();
+  spec.set_remote_replica(true);
+  create_slice(spec);
+  run_for(2s);
+  ASSERT_THAT(read_placement().remote_replicas(), SizeIs(1));
+  const proto::Member remote = read_placement().remote_replicas(0).member();
+  for (const char* request : {"consolidate {}", "consolidate { cordon: true }"}) {
+    const OperationView view = expect_success(request);
+    EXPECT_THAT(view.blockers(), IsEmpty());
+    EXPECT_THAT(view.standby_switches(), ::testing::Not(Contains(remote.switch_name())));
+    EXPECT_THAT(view.safe_to_stop(), ::testing::Not(Contains(remote.switch_name())));
+    run_for(2s);
+    ASSERT_THAT(read_placement().remote_replicas(), SizeIs(1));
+    EXPECT_EQ(read_placement().remote_replicas(0).member().replica_id(), remote.replica_id());
+  }
+}
+
 TEST_F(SiteEvacuationTest, RefusesInvalidTargets) {
   EXPECT_THAT(get_refusal("drain { of { site: 'core' } to_sites: 'mtero' }"),
               HasSubstr("unknown site \"mtero\""));

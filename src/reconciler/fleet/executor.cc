@@ -293,11 +293,15 @@ class OperationStep {
     bool has_attachments = false;
     for (const std::string& name : names) {
       const size_t blocker_count = blockers.size();
-      // A consolidation does not wait for a stopped switch. Its view omits an unreported one.
-      (request_.has_drain() ? add_blockers : add_known_blockers)(step_.state, name, blockers);
-      // A consolidation has lost its hold on a switch that restarted.
-      const bool is_empty = blockers.size() == blocker_count &&
-                            !is_in_service(step_.store, step_.state.get_identity(name));
+      // A consolidation has lost its hold on a switch that restarted, or that a replica needs.
+      const bool is_held = !is_in_service(step_.store, step_.state.get_identity(name));
+      if (request_.has_drain()) {
+        add_blockers(step_.state, name, blockers);
+      } else if (is_held || holds_current_replica(name)) {
+        // A consolidation does not wait for a stopped switch. Its view omits an unreported one.
+        add_known_blockers(step_.state, name, blockers);
+      }
+      const bool is_empty = blockers.size() == blocker_count && is_held;
       (is_empty ? empty_switches : blocked_switches).push_back(name);
       has_attachments |= !is_empty && step_.state.get_identity(name).gateway();
     }

@@ -39,12 +39,11 @@ bool has_reported_copy(const ClusterState& state, const Placement& placement,
 }
 
 // Until a consolidation has started all its moves, the room that they need counts as free.
-bool must_leave_switch(const StoreCache& store, const proto::Hello& identity) {
-  return is_cordoned(store, identity) ||
-         (is_on_standby(store, identity) &&
-          std::ranges::none_of(store.get_indexes().running_planned_operation_ids, [&](uint64_t id) {
-            return count_pending_moves(store, *store.find_operation(id)) > 0;
-          }));
+bool must_leave_standby_switch(const StoreCache& store, const proto::Hello& identity) {
+  return is_on_standby(store, identity) &&
+         std::ranges::none_of(store.get_indexes().running_planned_operation_ids, [&](uint64_t id) {
+           return count_pending_moves(store, *store.find_operation(id)) > 0;
+         });
 }
 
 // A brief outage of the path costs no copy.
@@ -54,7 +53,7 @@ bool is_switch_unusable(const VSwitchStep& vswitch, const proto::Member& member)
          (vswitch.step.has_elapsed(state.get_unreachable_since(member),
                                    kUnreachableLearnerTimeout) &&
           !state.is_reachable_only_elsewhere({&member})) ||
-         must_leave_switch(state.store, state.get_identity(member.switch_name())) ||
+         is_cordoned(state.store, state.get_identity(member.switch_name())) ||
          is_in_site_of(state, member.switch_name(), get_primary(vswitch.placement.current()));
 }
 
@@ -73,13 +72,16 @@ bool has_copy_failed(const VSwitchStep& vswitch, const proto::Learner& remote) {
          !state.has_complete_replica(placement, member);
 }
 
-void start_copy(const VSwitchStep& vswitch) {
+// `standby_name` is the switch of a healthy copy that is on standby, or empty. That switch returns
+// to service instead of another one.
+void start_copy(const VSwitchStep& vswitch, const std::string& standby_name = "") {
   const ClusterState& state = vswitch.state;
   const Placement& placement = vswitch.placement;
   const proto::Member& primary = get_primary(placement.current());
   std::set<std::string> excluded = vswitch.list_failed_learners();
   for (const proto::Member* member : list_named_members(placement)) {
-    if (!is_remote_replica(placement, *member) || is_switch_unusable(vswitch, *member)) {
+    if (!is_remote_replica(placement, *member) || is_switch_unusable(vswitch, *member) ||
+        must_leave_standby_switch(state.store, state.get_identity(member->switch_name()))) {
       excluded.insert(member->switch_name());
     }
   }
@@ -87,6 +89,11 @@ void start_copy(const VSwitchStep& vswitch) {
                          .select_replicas(vswitch.record, {.primary = primary.switch_name(),
                                                            .backup_count = 1,
                                                            .site_diversity = true});
+  if (!standby_name.empty() &&
+      (!names.ok() || is_on_standby(state.store, state.get_identity(names->back())))) {
+    claim_switches(vswitch.step, {&standby_name, 1});
+    return;
+  }
   if (!names.ok() ||
       state.load_history.has_pending_rtt(state.get_identity(primary.switch_name()).site())) {
     return;
@@ -243,15 +250,17 @@ void maintain_remote_replica(const VSwitchStep& vswitch) {
   const proto::Learner& last = *remotes.rbegin();
   const bool has_failed =
       has_copy_failed(vswitch, last) || is_switch_unusable(vswitch, last.member());
+  const std::string& name = last.member().switch_name();
+  const bool must_leave = must_leave_standby_switch(state.store, state.get_identity(name));
   if (!last.has_snapshot_source()) {
-    if (has_failed) {
-      start_copy(vswitch);
+    if (has_failed || must_leave) {
+      start_copy(vswitch, has_failed ? "" : name);
     }
   } else if (has_reported_copy(state, placement, last.member())) {
     remove_remotes(0, remotes.size() - 1);
     vswitch.edit_placement().mutable_remote_replicas(0)->clear_snapshot_source();
-  } else if (has_failed) {
-    vswitch.timers.failed_learners[last.member().switch_name()] = vswitch.step.now;
+  } else if (has_failed || must_leave) {
+    vswitch.timers.failed_learners[name] = vswitch.step.now;
     remove_remotes(remotes.size() - 1, 1);
   }
 }
