@@ -53,3 +53,6 @@ total is unchanged. The lightest tenant of `peak-drain` sends about 1,500 packet
 
 At a load average of 110, `many-slices-4000` created its slices, and then collapsed: packet threads ran for 27 s and waited 154 s for a core, delays grew to a minute, and control
 connections timed out. The drain of a site with 800 slices behaved alike. Neither run says anything about the controller's scale.
+
+With 1,000 packets/s and 40,000 flows, 4,000 slices passed at a load average of 80 to 105: creation took 48 s, the drain of 2,064 moves 87 s, and every slice was protected 30 s after the restart.
+Each event loop got 28% of a core, and views and load reports still took two thirds of that. They grow with the slices, so they are the next suspect if 4,000 slices take more than 2.5 times as long as 2,000.
