@@ -100,6 +100,10 @@ most stolen time took 40 s. The second plan, which the lost host made necessary,
 
 It passes the link tests, but all that a copy tolerates becomes a queue on a full link, and a stalling host may well be one. A slow move costs less than that delay, so the patch is not applied.
 
+A reviewer who wrote neither agrees. The bug costs time and no packet or state, although it can prolong a repair, and with it the time with one replica fewer. The reviewer reproduced the table's copies, and tried the smallest step of
+the patch, a limit of 16 ms. That ends the drift of 20 ms in 8.2 s too, but not that of 40 ms, and a tenant still waits 59 ms beside one copy and 62 instead of 36 ms beside twenty. In those runs of 20 s, the whole patch reached 329 ms beside twenty.
+`LargeDriftStarvesACopy` reports an unexpected success with the patch, so it can fail. It would also have accepted a copy that stops, and now requires progress.
+
 **The lab.** `check` took over two minutes, because each of the 400 tenants' figures read every stream; it now reads the tenant's own. Send times at 100 us would have been
 about 4 GB, so `generate` rounds them to 1 ms, and the results were 1.5 GB. The first host receives them one after another, which took a minute. A timeout of the calling command cut 16 of those transfers in the
 run with the rising rate, and the same files were sent again.

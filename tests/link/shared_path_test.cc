@@ -186,6 +186,8 @@ TEST_F(SharedPathTest, LargeDriftStarvesACopy) {
   const double duration_s =
       measure_noisy_copy(2ms, 30'000'000, {.max_drift = 20ms, .drift_interval = 20ms});
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration_s, 15) << "MOV-350", "MOV-350");
+  // The copy is slow, but must not stop.
+  EXPECT_GT(streams.front().get_delivered_bytes(), 3'000'000U);
 }
 
 TEST_F(SharedPathTest, ReorderingDoesNotStarveACopy) {
