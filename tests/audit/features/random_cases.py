@@ -176,6 +176,21 @@ def audit_site_diversity(audit: Audit, duration_s: float) -> None:
                HOST_FAULTS)
 
 
+@register_case(Topology({"a": (5, 3), "b": (3, 0)}, {"ab": 6}))
+def audit_remote_replicas(audit: Audit, duration_s: float) -> None:
+    fields = {"site": "a", "packets_per_s": 500}
+    audit.start_tenants(
+        build_tenant(0, ALL_GATEWAYS, ALL_GATEWAYS, ALL_GATEWAYS, kind="stream_lanes", **fields,
+                     sharding={"min_shards": 3, "max_shards": 3},
+                     settings={"remote_replica": True}),
+        build_tenant(1, "ga1", "ga2", **fields, settings={"remote_replica": True, **ONE_BACKUP}))
+    blockers = audit.require_operation({"consolidate": {}})["blockers"]
+    audit.check_condition(not blockers, "operation_failed", f"consolidation with {blockers}")
+    audit.wait_for_protection()
+    run_rounds(audit, duration_s, [build_move, build_host_drain, build_fleet_operation],
+               HOST_FAULTS + [faults.terminate_host, faults.restore_store])
+
+
 def change_release(audit: Audit, name: str) -> None:
     """Upgrades machine `name`, or rolls it back. Only a gateway is drained first."""
     cluster = audit.cluster
