@@ -21,6 +21,6 @@ Each lower bug is fixed, a known issue with its reason, or a limit in the manual
 
 ## Simulator
 
-`zinnia-simulator --routers --site-diversity --keep-going` ran seeds 1 to 2,700 of e26e71a0, with 271,218 moves. That commit precedes the last fix of MOV-29.
+`zinnia-simulator --routers --site-diversity --keep-going` ran seeds 1 to 2,900 of e26e71a0, with 291,511 moves. That commit precedes the last fix of MOV-29.
 None lost a packet or state outside a fault window. Seeds 232, 2442 and 2529 failed `liveness`. All three have 20 Mbit/s between their sites, so they are MOV-12 or MOV-24 by inference.
-A seed took 4.6 s of CPU time on an overloaded machine.
+A seed took 4.7 s of CPU time on an overloaded machine.
