@@ -9,8 +9,8 @@ so their ports differ. The vswitch's clock starts at the restart, and so measure
 
 Counting only recent losses, in the controller, would leave more ports. It is not safe: a mapping from an old recovery stays on its port as long as it is used, and an empty vswitch does not know it.
 
-**Cost.** For the period, an empty NAT has 7,056 ports per address after its first loss ever, 882 after its second, and none from the sixth on. A restored store skips generations,
-which count too. `recovery_ports: 0` lifts the restriction.
+**Cost.** For the period, an empty NAT has 7,056 ports per address after its first loss ever, 882 after its second, and none from the sixth on. [FN-390](FN-390-store-generations-count-as-losses.md) has since
+replaced the generation with a count. `recovery_ports: 0` lifts the restriction.
 
 **What remains.** Mappings that were created without `remote_replica`, or under other recovery ports, can be on any port. A copy knows them, and an empty vswitch does not.
 

@@ -202,7 +202,7 @@ void PrimaryTerm::update_config(Time now) {
     if (logged_version != 0 && now < config_deadline_ && !have_followers_compiled(version)) {
       return;
     }
-    primary_->apply_config(*context_.configs.back(), now);
+    primary_->apply_config(*context_.configs.back(), now, desired_.placement.state_loss_count());
   }
   config_deadline_ = kNever;
 }

@@ -344,12 +344,12 @@ void Primary::update_links(Time now) {
   redelivery_.hold_inputs();
 }
 
-void Primary::apply_config(const CompiledConfig& config, Time now) {
+void Primary::apply_config(const CompiledConfig& config, Time now, uint32_t state_loss_count) {
   proto::Checkpoint checkpoint = build_checkpoint();
   checkpoint.set_config(config.serialized_spec);
   // After an empty restart, a lost mapping may be on the ports of any earlier generation.
   if (log_.get_state().get_config().version() == 0 && config.spec.has_remote_replica()) {
-    checkpoint.set_state_loss_count(std::max(checkpoint.generation(), 1U) - 1);
+    checkpoint.set_state_loss_count(state_loss_count);
   }
   append_checkpoint(std::move(checkpoint), now, &config.spec);
 }

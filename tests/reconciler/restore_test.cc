@@ -183,6 +183,8 @@ TEST_F(RestoreTest, LostMajorityNeedsAnOperatorAfterARestoreAndKeepsThePrimarysS
   EXPECT_THAT(read_members(), ElementsAre("s1", "s4", "s5"));
   EXPECT_EQ(get_status("s1").replica_id(), replica_id);
   EXPECT_NE(get_core().get_slice("acme")->vswitches(0).state_lost_at_s(), 0);
+  // The lost writes may include state losses, so no recovery ports are known to be unused.
+  EXPECT_GT(read_placement().state_loss_count(), 5U);
 }
 
 TEST_F(RestoreTest, SliceCreatedAfterTheBackupKeepsRunningAndIsReported) {

@@ -218,7 +218,8 @@ void SimulatedController::deliver_watch_events() {
   } else {
     post_action([this, entries = store.read_snapshot(), revision = store.revision] {
       view_revision_ = revision;
-      reconciler_->handle_store_snapshot(entries, revision, 0, read_clock());
+      reconciler_->handle_store_snapshot(entries, revision, cluster_.store.generation,
+                                         read_clock());
     });
   }
 }

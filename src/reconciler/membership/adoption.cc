@@ -208,6 +208,12 @@ void adopt_placement(const VSwitchStep& vswitch) {
   Placement& edited = vswitch.edit_placement();
   vswitch.edit_record().set_state_loss_accepted(
       is_state_loss_accepted(vswitch.state.store, vswitch.record));
+  const uint32_t state_loss_count =
+      vswitch.state.store.is_lossless_since(vswitch.placement.version()) ||
+              is_reported_by_majority(vswitch.state, newest)
+          ? newest.state_loss_count()
+          : kUnknownStateLossCount;
+  edited.set_state_loss_count(state_loss_count);
   // A record without an allocated epoch is itself a copy of a report.
   if (&newest == &vswitch.placement && vswitch.record.last_epoch() != 0) {
     return;
@@ -215,6 +221,7 @@ void adopt_placement(const VSwitchStep& vswitch) {
   const uint64_t version = edited.version();
   edited = newest;
   edited.set_version(version);
+  edited.set_state_loss_count(state_loss_count);
   edited.clear_outline();
   vswitch.edit_record().clear_superseded_set();
   vswitch.edit_record().clear_previous_set();

@@ -8,6 +8,10 @@
 
 namespace zinnia::reconciler {
 
+// Placement.state_loss_count if the store's lost writes may include state losses. It leaves a NAT
+// no recovery ports after an empty restart.
+inline constexpr uint32_t kUnknownStateLossCount = 1 << 16;
+
 // Whether two members of each set that may commit in `placement` report it, and no later epoch.
 bool is_reported_by_majority(const ClusterState& state, const proto::Placement& placement);
 

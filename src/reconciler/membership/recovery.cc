@@ -422,6 +422,7 @@ void restart_with_state_loss(const VSwitchStep& vswitch, const proto::Member* su
   vswitch.edit_record().set_lost_copy_age_s(copy_age / 1.0s);
   vswitch.edit_placement().set_generation(
       vswitch.state.store.get_next_link_generation(vswitch.placement.generation()));
+  vswitch.edit_placement().set_state_loss_count(vswitch.placement.state_loss_count() + 1);
   vswitch.edit_record().set_state_lost_at_s(vswitch.step.unix_time_s);
   vswitch.log_event(fmt::format(
       "StateLost: the replicas that may have held the last commits {}",

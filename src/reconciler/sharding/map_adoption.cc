@@ -207,6 +207,7 @@ class MapAdoption {
       }
       proto::VSwitchRecord& created = step_.edit_vswitch(id);
       created.mutable_placement()->set_generation(step_.store.get_next_link_generation(1));
+      created.mutable_placement()->set_state_loss_count(kUnknownStateLossCount);
       created.set_state_lost_at_s(step_.unix_time_s);
     }
     return absl::OkStatus();

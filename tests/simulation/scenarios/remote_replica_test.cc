@@ -133,34 +133,47 @@ TEST(RemoteReplica, StateLossesAccumulateWhileCopyIsInRecoveryPeriod) {
   EXPECT_EQ(recover_from_copy(scenario, 1s), 1);
 }
 
+std::vector<uint16_t> list_new_ports(Scenario& scenario) {
+  scenario.start_traffic(5ms);
+  scenario.run_for(1s);
+  scenario.stop_traffic();
+  const Tenant& tenant = scenario.tenants[0].tenant;
+  std::vector<uint16_t> ports;
+  for (const Tenant::Flow& flow :
+       std::span(tenant.get_flows()).subspan(tenant.get_first_valid_flow())) {
+    if (flow.translated_tuple.has_value()) {
+      ports.push_back(flow.translated_tuple->source_port);
+    }
+  }
+  EXPECT_FALSE(ports.empty());
+  return ports;
+}
+
+void restart_all_hosts(Scenario& scenario) {
+  scenario.crash_processes(scenario.list_hosts({0, 1, 2, 3, 4, 5, 6, 7, 8}), 1s);
+  scenario.run_for(10s);
+}
+
 TEST(RemoteReplica, EmptyRestartAvoidsPortsOfEarlierGenerations) {
   using ::testing::AllOf, ::testing::Each, ::testing::Ge, ::testing::Le;
   Scenario scenario(create_nat_options());
-  const auto list_new_ports = [&] {
-    scenario.start_traffic(5ms);
-    scenario.run_for(1s);
-    scenario.stop_traffic();
-    const Tenant& tenant = scenario.tenants[0].tenant;
-    std::vector<uint16_t> ports;
-    for (const Tenant::Flow& flow :
-         std::span(tenant.get_flows()).subspan(tenant.get_first_valid_flow())) {
-      if (flow.translated_tuple.has_value()) {
-        ports.push_back(flow.translated_tuple->source_port);
-      }
-    }
-    EXPECT_FALSE(ports.empty());
-    return ports;
-  };
-  const auto restart_all_hosts = [&] {
-    scenario.crash_processes(scenario.list_hosts({0, 1, 2, 3, 4, 5, 6, 7, 8}), 1s);
-    scenario.run_for(10s);
-  };
-  EXPECT_THAT(list_new_ports(), Each(Le(57'471)));
-  restart_all_hosts();
-  EXPECT_THAT(list_new_ports(), Each(AllOf(Ge(57'472), Le(64'527))));
+  EXPECT_THAT(list_new_ports(scenario), Each(Le(57'471)));
+  restart_all_hosts(scenario);
+  EXPECT_THAT(list_new_ports(scenario), Each(AllOf(Ge(57'472), Le(64'527))));
   EXPECT_EQ(recover_from_copy(scenario, 1s), 2);
-  restart_all_hosts();
-  EXPECT_THAT(list_new_ports(), Each(AllOf(Ge(65'410), Le(65'520))));
+  restart_all_hosts(scenario);
+  EXPECT_THAT(list_new_ports(scenario), Each(AllOf(Ge(65'410), Le(65'520))));
+}
+
+TEST(RemoteReplica, EmptyRestartCountsNoGenerationOfTheStore) {
+  using ::testing::AllOf, ::testing::Each, ::testing::Ge, ::testing::Le;
+  Scenario scenario(create_nat_options());
+  // A restore takes the Unix time.
+  scenario.cluster.store.generation = 1'800'000'000;
+  scenario.crash_processes(scenario.cluster.list_controllers(), 1s);
+  scenario.run_for(10s);
+  restart_all_hosts(scenario);
+  EXPECT_THAT(list_new_ports(scenario), Each(AllOf(Ge(57'472), Le(64'527))));
 }
 
 }  // namespace
