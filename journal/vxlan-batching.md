@@ -44,7 +44,7 @@ A firewall and a NAT with two backups, one CPU for each gateway, and eight CUBIC
 
 The run that delivered nothing in its measured second was not traced. The ingress gateway's core was full and the others idle, which suggests that the softirq starved the packet thread.
 
-These runs include [a patch](alternatives/flow-queue-reuse.patch) with which `FlowQueues` reuses its frames' memory. It is not applied, because bugs that lose packets were open.
+These runs include a change with which `FlowQueues` reuses its frames' memory. It is not applied, because bugs that lose packets were open, and is now part of [another patch](alternatives/vxlan-socket-backlog.patch).
 With only one spare frame, which is close to the present code, the first row was 3.17, 3.51 and 2.97, so reuse alone gains 18%. The second row did not change measurably (2.75, 2.62, 2.09).
 
 ## The roofline
@@ -63,4 +63,4 @@ The first two take about 2.8 us, so with one datagram per read a core ends near 
 GRO is the ambiguity of [ISO-1](bugs/ISO-1-udp-payload-enters-other-slice.md). Against `recvmmsg`, a receiving packet ring saved nothing in total, and generic AF_XDP 1.1 us for small frames and 0.2 us for large ones.
 AF_XDP ingress was built only in the benchmark: it bypasses the firewall and reassembly, and needs a limit per tenant before its shared ring.
 
-With that core full, the queue is probably in the UDP socket, where the ingress queues cannot see it. That would explain the ping of 45 ms. The same slice had 4.2 ms when the hosts sent aggregates, and the limit was inside the fabric.
+With that core full, the queue is probably in the UDP socket, where the ingress queues cannot see it. That would explain the ping of 45 ms, and was [later confirmed](backlog-in-the-vxlan-socket.md). The same slice had 4.2 ms when the hosts sent aggregates, and the limit was inside the fabric.
