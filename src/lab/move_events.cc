@@ -186,7 +186,9 @@ absl::Status EventRunner::run_move(Action& action) {
   request.set_idempotency_key(fmt::format("lab-{:016x}", action.random()));
   ApiClient& api = lab_.get_api(event.controller());
   traffic::Window window{.begin = workload_.get_time()};
-  if (const std::optional<uint32_t> id = workload_.find_tenant_id(request.move().slice())) {
+  const proto::ReshardRequest& reshard = request.has_split() ? request.split() : request.merge();
+  if (const std::optional<uint32_t> id =
+          workload_.find_tenant_id(request.has_move() ? request.move().slice() : reshard.slice())) {
     window.tenants = {*id};
   }
   const absl::StatusOr<proto::OperationView> view = api.start_operation(request);

@@ -114,6 +114,7 @@ TEST_F(ScenarioTest, SplitsAndMergesKeepEveryPacketMappingAndCount) {
   const proto::Report report = expect_lossless_run("split-merge.yaml");
   EXPECT_EQ(report.moves().splits(), 4);
   EXPECT_EQ(report.moves().merges(), 4);
+  EXPECT_GT(report.excess_us().move_max(), 0);
   EXPECT_GE(report.flows().meter_checked(), 20'000);
   EXPECT_EQ(report.placement().max_shards(), 4);
 }
