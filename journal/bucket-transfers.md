@@ -34,6 +34,8 @@ The Spin model still describes the markers, so only the simulator checks this de
 
 ## A saturated source
 
+[MOV-101](bugs/MOV-101-transfer-overloads-its-source.md) has the present pacing, which replaced the last row below.
+
 These are single runs of the first transfer of `split-merge` (4.5M flows, 1.2M packets/s), on 32 cores with a load average of 45 to 75. They show only which design converges.
 
 | Version | First copy | Delivered meanwhile |

@@ -5,7 +5,7 @@
 **Symptom.** "No packet from side 0 has arrived" for 2 s, although the switches reached each other.
 
 **Cause.** The checker, and not a transfer. A sharded slice promises order only for each of the tenant's 16 routes, so the checker asked for a delivery on each route every 2 s.
-Both seeds have a link of 2.5 MB/s with a backlog of several megabytes, and eight of the routes have few flows. Throughout the reported stall, that side delivered 250 to 800 packets/s
+Both seeds have a saturated link of 2.5 MB/s with seconds of backlog, and eight of the routes have few flows. Throughout the reported stall, that side delivered 250 to 800 packets/s
 in seed 88, none of them sent later than the waiting one. Seed 217 had one gap of under 0.4 s, for a fault.
 
 **Fix.** A route makes progress with the delivery of any packet that was in the slice when its wait began. Those are finitely many, so a stopped route is still reported, 2 s after the last of them.
