@@ -106,7 +106,6 @@ class VxlanAttachment final : public AttachmentPort {
                   std::vector<TunnelSocket> send_sockets, AttachmentContext& context,
                   AttachmentHandlers handlers, const InheritedPort* inherited)
       : config_(config),
-        context_(context),
         socket_(std::move(socket)),
         handlers_(std::move(handlers)),
         codec_(config.vni, config.mtu),
@@ -302,7 +301,6 @@ class VxlanAttachment final : public AttachmentPort {
   size_t get_full_packet_size() const { return kVxlanOverhead + ETH_HLEN + config_.mtu; }
 
   VxlanConfig config_;
-  AttachmentContext& context_;
   std::shared_ptr<VxlanSocket> socket_;
   AttachmentHandlers handlers_;
   VxlanCodec codec_;
