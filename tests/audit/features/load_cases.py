@@ -1,5 +1,6 @@
-"""Cases for automatic scaling, and for small tenants beside a flood."""
+"""Cases for automatic scaling, small tenants beside a flood, and an overloaded tenant."""
 import contextlib
+import itertools
 import socket
 import threading
 import time
@@ -7,10 +8,11 @@ import time
 from features import faults
 from features.audit import Audit
 from features.cluster import PROCESS_CONTEXT, Topology, wait_until
+from features.network import limit_delay_line
 from features.placement_cases import CAPACITY_ARGUMENTS, PACKET_CAPACITY
 from features.registry import register_case
-from features.rounds import build_move, run_rounds
-from features.tenants import build_feature_spec, build_tenant
+from features.rounds import build_gateway_drain, build_move, build_resharding, run_rounds
+from features.tenants import MANUAL_SHARDING, build_feature_spec, build_tenant
 from frames import build_frame
 from records import INSIDE, SENT, Event
 from tenant_traffic import FIRST_CLIENT, SERVICE_ENDPOINT
@@ -18,6 +20,8 @@ from verdict import get_time_bucket
 
 FLOOD_FLOW_COUNT = 4096
 FLOOD_PHASE_S = 6
+# About half of what the overloaded tenant needs.
+NARROW_BITS_PER_S = 10_000_000
 # Far above a scheduler's round, so that a busy machine does not fail the case.
 MAX_MEDIAN_DELAY_BESIDE_FLOOD_S = 0.25
 
@@ -122,3 +126,39 @@ def audit_flood(audit: Audit, duration_s: float) -> None:
     with send_flood(64):
         measure_phase("flood of 64-byte frames")
         run_rounds(audit, duration_s / 4, [build_move], [faults.crash_host, faults.pause_host])
+
+
+@register_case(Topology({"a": (5, 0), "e": (0, 3)}, {"ae": 4}, has_anycast=True))
+def audit_vxlan_overload(audit: Audit, duration_s: float) -> None:
+    """The ingress queues of VXLAN lanes may drop frames, but must count each one."""
+    def check_drop_count(client) -> None:
+        check_intact_tenant(client)
+        drops = audit.call_api("GET", "/slices/tenant0/statistics")["drops"]
+        lost_count = audit.verdict.violations.pop("lost", 0)
+        audit.verdict.examples = [example for example in audit.verdict.examples
+                                  if not example.startswith("lost")]
+        unsolicited_count = audit.verdict.counts["unsolicited_packets"]
+        audit.check_condition(
+            sum(map(int, drops.values())) == lost_count + unsolicited_count
+            and drops.keys() <= {"queue_delay", "queue_full", "policy", "nat_no_mapping"}, "lost",
+            f"{lost_count} lost and {unsolicited_count} unsolicited packets, but {drops=}")
+
+    check_intact_tenant, audit.check_tenant = audit.check_tenant, check_drop_count
+    tenant = build_tenant(0, "ge1 ge2 ge3", "ge1 ge2 ge3", kind="vxlan_lanes", site="a",
+                          sharding=MANUAL_SHARDING, queue_delay_ms=5, packets_per_s=3000)
+    audit.start_tenants(tenant)
+    deadline = time.monotonic() + duration_s
+    for build_request in itertools.cycle([build_move, build_resharding, build_gateway_drain]):
+        limit_delay_line(NARROW_BITS_PER_S)
+        time.sleep(4)
+        request = build_request(audit, tenant)
+        operation = audit.start_operation(request)
+        time.sleep(3)
+        limit_delay_line(100 * NARROW_BITS_PER_S)
+        audit.finish_operation(operation)
+        if "drain" in request:
+            audit.require_operation({"uncordon": request["drain"]["of"]})
+        audit.wait_for_traffic("the overload")
+        audit.wait_for_protection()
+        if time.monotonic() > deadline:
+            return

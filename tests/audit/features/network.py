@@ -82,6 +82,12 @@ def start_anycast_routing(gateways: list[Machine]) -> None:
         threading.Thread(target=follow_announcements, args=(gateway, monitor), daemon=True).start()
 
 
+def limit_delay_line(bits_per_s: int) -> None:
+    """Limits the sum of all packets that pass the delay line."""
+    run_command(f"tc qdisc replace dev {DELAY_DEVICE} root tbf rate {bits_per_s} burst 16k "
+                "latency 30ms".split())
+
+
 def run_delay_line(delays_s: dict[tuple[int, int], float]) -> None:
     """Delays packets by `delays_s[source site number, destination site number]`, until killed."""
     descriptor = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)

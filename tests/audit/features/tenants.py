@@ -22,6 +22,8 @@ class FeatureTenant(Tenant):
     # Further keys of the slice.
     settings: dict = dataclasses.field(default_factory=dict)
     nat_settings: dict = dataclasses.field(default_factory=dict)
+    # Of VXLAN attachments. Above 0 it permits drops, also after a stall of this machine.
+    queue_delay_ms: int = 0
     packets_per_s: int = 1000
 
     def has_router(self) -> bool:
@@ -55,8 +57,7 @@ def build_attachment_spec(tenant: FeatureTenant, index: int) -> dict:
         address, next_hop = ROUTED_ADDRESSES[index]
         spec.update(addresses=[f"{address}/24"], next_hops=[next_hop],
                     mac_address=GATEWAY_MAC_ADDRESS)
-    # Above 0, `queue_delay_ms` permits drops, as after a stall of this machine.
-    return {**spec, "queue_delay_ms": 0, "vxlan": {
+    return {**spec, "queue_delay_ms": tenant.queue_delay_ms, "vxlan": {
         "vni": port, "listen": ANYCAST_ADDRESS,
         "remote": f"{CLIENT_ADDRESS}:{get_vxlan_remote_port(tenant, index)}"}}
 
