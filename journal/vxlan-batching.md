@@ -64,3 +64,17 @@ GRO is the ambiguity of [ISO-1](bugs/ISO-1-udp-payload-enters-other-slice.md). A
 AF_XDP ingress was built only in the benchmark: it bypasses the firewall and reassembly, and needs a limit per tenant before its shared ring.
 
 With that core full, the queue is probably in the UDP socket, where the ingress queues cannot see it. That would explain the ping of 45 ms, and was [later confirmed](backlog-in-the-vxlan-socket.md). The same slice had 4.2 ms when the hosts sent aggregates, and the limit was inside the fabric.
+
+## Commit db10b369
+
+`benchmarks/vxlan_router.py linux` and `zinnia` alternated three times on an otherwise idle EPYC virtual machine with 32 cores and Linux 6.18.
+
+| | Zinnia | Linux router | Target |
+|---|---|---|---|
+| Eight TCP connections, Gbit/s | 2.85, 2.58, 2.35 | 4.63, 3.77, 4.88 | Missed |
+| Median ping beside them, ms | 10.5, 44.9, 17.0 | 0.56, 2.16, 0.91 | Missed |
+| 64-byte frames, best Mpps | 0.312, 0.330, 0.341 | 0.146, 0.158, 0.140 | Missed: 2.3 times Linux's, instead of 4 |
+| Ping behind 200 Mbit/s, ms | 6.00, 6.06, 6.03 | 5.85, 5.81, 5.82 | Met |
+| Goodput there, Mbit/s | 184.5, 184.4, 184.5 | 184.6, 184.6, 184.6 | Met |
+
+The rate of four lanes was not measured.
