@@ -73,8 +73,7 @@ It also checks nine combinations of a loss and a gateway's fault.
 ## Wrong alarms
 
 - On the final code, `stream_lanes` drained one of an attachment's two gateways, cut off the other 2 ms later, and required traffic. The manual says that the last lane waits.
-  The second and third runs gave each attachment of `stream_lanes` and `standbys` three gateways, with the same rules. That came after the code freeze, so it is [a patch](alternatives/audit-with-three-gateways.patch).
-  Without it, those two cases can report `stalled` for this reason.
+  The second and third runs gave each attachment of `stream_lanes` and `standbys` three gateways, with the same rules. A model that did not write the change checked it against the manual.
 - A paused switch exited without a message. The shell that had started the audit ended in that second, and two `sleep` processes confirmed that a stopped one then gets SIGHUP. Each program now has its own session.
 - TCP flows whose handshake ended after a remote copy was cut off were dropped after the recovery. They now count as younger than the copy.
 - After a load balancer's empty restart, one flow appeared on another's port. The NAT had kept its state, and the balancer had rewritten about 90 ports to resolve conflicts, so this is probably one of those.

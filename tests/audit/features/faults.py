@@ -182,7 +182,7 @@ def crash_gateway_and_host(audit: Audit, host: str) -> None:
 
 
 def silence_gateway(audit: Audit, _host: str) -> None:
-    """Requires a takeover or an eviction, so every attachment needs a second gateway."""
+    """Requires a takeover or an eviction. Beside a drain, each attachment needs three gateways."""
     gateway = audit.random.choice(audit.cluster.gateways)
     with contextlib.ExitStack() as stack:
         with record_gateway_fault(audit, gateway, False):

@@ -59,7 +59,7 @@ def audit_one_backup(audit: Audit, duration_s: float) -> None:
 def audit_stream_lanes(audit: Audit, duration_s: float) -> None:
     audit.start_tenants(
         build_tenant(0, ALL_GATEWAYS, ALL_GATEWAYS, kind="stream_lanes", sharding=MANUAL_SHARDING),
-        build_tenant(1, "ga1 ga2", "ga2 ga3", "ga1 ga3", kind="stream_lanes",
+        build_tenant(1, ALL_GATEWAYS, ALL_GATEWAYS, ALL_GATEWAYS, kind="stream_lanes",
                      sharding=MANUAL_SHARDING))
     run_rounds(audit, duration_s, LANE_REQUESTS, HOST_FAULTS + [
         faults.crash_gateway, faults.silence_gateway, faults.restart_gateway_in_place])
@@ -97,7 +97,7 @@ def audit_vxlan_lanes(audit: Audit, duration_s: float) -> None:
 
 @register_case(ONE_SITE)
 def audit_standbys(audit: Audit, duration_s: float) -> None:
-    audit.start_tenants(build_tenant(0, "ga1 ga2", "ga2 ga3", "ga3 ga1"),
+    audit.start_tenants(build_tenant(0, "ga1 ga2 ga3", "ga2 ga3 ga1", "ga3 ga1 ga2"),
                         build_tenant(1, ALL_GATEWAYS, ALL_GATEWAYS, settings=ONE_BACKUP))
     run_rounds(audit, duration_s, [build_attachment_move, build_gateway_drain, build_move],
                HOST_FAULTS + [faults.crash_gateway, faults.silence_gateway] * 2)
