@@ -56,3 +56,8 @@ connections timed out. The drain of a site with 800 slices behaved alike. Neithe
 
 With 1,000 packets/s and 40,000 flows, 4,000 slices passed at a load average of 80 to 105: creation took 48 s, the drain of 2,064 moves 87 s, and every slice was protected 30 s after the restart.
 Each event loop got 28% of a core, and views and load reports still took two thirds of that. They grow with the slices, so they are the next suspect if 4,000 slices take more than 2.5 times as long as 2,000.
+
+## Reverted: load reports in an arena
+
+Parsing each envelope into a protobuf arena saved the copy of its load report. Under the thread sanitizer, the controller then crashed in `ThreadSafeArena::SpaceAllocated` and in Asio's thread-local storage.
+We suspect a mismatch between the instrumented headers and Debian's library, but did not trace it, so the copy is back. The final benchmarks ran with the arena.

@@ -60,23 +60,22 @@ void LoadRegistry::add_snapshot_entries(std::span<const StateEvent> entries) {
   }
 }
 
-void LoadRegistry::record_report(const SwitchProcess& sender,
-                                 std::shared_ptr<const proto::LoadReport> report) {
+void LoadRegistry::record_report(const SwitchProcess& sender, const proto::LoadReport& report) {
   LastReport& last = reports_by_switch_[sender.name];
   if (known_incarnations_.insert(sender.incarnation).second &&
       (has_snapshot_ || last.report != nullptr)) {
     last = {sender.incarnation, std::make_shared<proto::LoadReport>()};
   }
   if (last.report != nullptr && last.incarnation == sender.incarnation) {
-    if (report->time_ns() < last.report->time_ns()) {
+    if (report.time_ns() < last.report->time_ns()) {
       return;  // It was delayed on an earlier connection.
     }
-    for (const Statistics& current : report->endpoints()) {
+    for (const Statistics& current : report.endpoints()) {
       add_increases(last.get_counters(current.endpoint_id()), current,
                     totals_[current.endpoint_id()]);
     }
   }
-  last = {sender.incarnation, std::move(report)};
+  last = {sender.incarnation, std::make_shared<proto::LoadReport>(report)};
 }
 
 void LoadRegistry::record_final_statistics(const SwitchProcess& sender,

@@ -20,7 +20,7 @@ class LoadRegistry {
   void finish_snapshot() { has_snapshot_ = true; }
   // An older process's first report only sets the base of later increases. Any other process is
   // counted from zero.
-  void record_report(const SwitchProcess& sender, std::shared_ptr<const proto::LoadReport> report);
+  void record_report(const SwitchProcess& sender, const proto::LoadReport& report);
   void record_final_statistics(const SwitchProcess& sender, const proto::SwitchMessage& message);
   void remove_slices_if(const std::function<bool(SliceId)>& predicate);
 

@@ -127,9 +127,7 @@ void SwitchServer::accept_connection(std::unique_ptr<Connection> connection) {
 
 void SwitchServer::handle_message(ConnectionId id, Bytes bytes) {
   Session& session = sessions_.at(id);
-  // A load report has several allocations for each endpoint of its switch.
-  const auto arena = std::make_shared<google::protobuf::Arena>();
-  auto& envelope = *google::protobuf::Arena::CreateMessage<proto::SwitchEnvelope>(arena.get());
+  proto::SwitchEnvelope envelope;
   if (!parse_message(bytes, envelope)) {
     refuse_connection(id, fmt::format("a message of {} bytes is not a SwitchEnvelope of control "
                                       "protocol version {}",
@@ -137,15 +135,14 @@ void SwitchServer::handle_message(ConnectionId id, Bytes bytes) {
   } else if (envelope.report().has_hello() == session.process.has_value()) {
     refuse_connection(id, "the first message of a connection, and no other, must carry a Hello");
   } else if (envelope.has_report()) {
-    handle_report(id, session, {arena, &envelope.report()});
+    handle_report(id, session, envelope.report());
   } else if (envelope.has_reply()) {
     handle_reply(session, std::move(*envelope.mutable_reply()));
   }
 }
 
 void SwitchServer::handle_report(ConnectionId id, Session& session,
-                                 const std::shared_ptr<const proto::SwitchMessage>& message) {
-  const proto::SwitchMessage& report = *message;
+                                 const proto::SwitchMessage& report) {
   if (report.has_hello()) {
     const proto::Hello& hello = report.hello();
     if (const absl::Status status =
@@ -174,7 +171,7 @@ void SwitchServer::handle_report(ConnectionId id, Session& session,
   load_registry_.record_final_statistics(*session.process, report);
   if (report.has_load()) {
     session.clock_offset.convert_time(Time(report.load().time_ns()), read_clock());
-    load_registry_.record_report(*session.process, {message, &report.load()});
+    load_registry_.record_report(*session.process, report.load());
   }
   handlers_.on_report(id, report);
 }

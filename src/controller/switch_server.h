@@ -81,8 +81,7 @@ class SwitchServer {
 
   void accept_connection(std::unique_ptr<Connection> connection);
   void handle_message(ConnectionId id, Bytes bytes);
-  void handle_report(ConnectionId id, Session& session,
-                     const std::shared_ptr<const proto::SwitchMessage>& message);
+  void handle_report(ConnectionId id, Session& session, const proto::SwitchMessage& report);
   // Returns the tunnel address of another connected process with the name in `hello`.
   std::optional<Address> find_name_conflict(const proto::Hello& hello) const;
   void handle_reply(Session& session, proto::QueryReply reply);

@@ -20,7 +20,7 @@ TEST(LoadRegistryTest, CountsTheFirstReportOfAProcessThatStartedAfterTheControll
   const auto report_packets = [&](const SwitchProcess& sender, uint64_t packet_count) {
     proto::LoadReport report;
     report.add_endpoints()->set_packets_in(packet_count);
-    registry.record_report(sender, std::make_shared<proto::LoadReport>(report));
+    registry.record_report(sender, report);
   };
   report_packets({"s1", "old"}, 5000);
   report_packets({"s1", "old"}, 5001);
@@ -47,7 +47,7 @@ TEST(LoadRegistryTest, CountsFinalStatisticsOnce) {
     }
     proto::LoadReport report;
     report.add_endpoints()->set_packets_in(periodic_count);
-    registry.record_report(sender, std::make_shared<proto::LoadReport>(report));
+    registry.record_report(sender, report);
     EXPECT_EQ(registry.find_totals(0)->packets_in(), periodic_count);
   }
 }
