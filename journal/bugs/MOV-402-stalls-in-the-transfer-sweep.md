@@ -21,7 +21,7 @@ Inference: the stall survives new primaries, so it is in the logged state of the
 **Next step.** Compare the target's output offsets with the source's input cursor on that link, and test a merge, a split and a handoff in this order.
 `zinnia cancel` was not tried. It may not help, since the target's stage records also confirm an abort.
 
-## Seed 912: a lossy primary keeps its role during an armed move (product stall, ends)
+## Seed 912: a lossy primary keeps its role during an armed move (the stall ends, cause not found)
 
 **How it showed.** `liveness`: no packet from side 0 of slice1 has arrived from 18.58 s to 22.59 s.
 
@@ -29,7 +29,8 @@ Inference: the stall survives new primaries, so it is in the logged state of the
 `v1:0` replaces s5 after 0.3 s, but `v0:0` does so only at 23.42 s. The move restarts at 23.60 s with "the source did not hand off in time".
 The stall ends: a merge commits at 24.13 s, and the run has no further violation.
 
-Inference: the packets waited for `v0:0`, and the armed handoff delayed its election. The trace does not show why. This resembles MOV-13 and MOV-45, but the delay between sites is under 1 ms.
+Inference: the packets waited for `v0:0`. The trace does not show why its election was late. The armed handoff is one candidate.
+The network is another: the seed has 8% of random loss and 20 Mbit/s between sites, and the backup on s3 is in another site, so this may be MOV-12 or MOV-24.
 
 **Next step.** Test a loss burst on a primary that starts just before its move is armed.
 
@@ -37,9 +38,9 @@ Inference: the packets waited for `v0:0`, and the armed handoff delayed its elec
 
 **How it showed.** `liveness` at 26.65 s, and with `--keep-going` also `convergence` at 90.93 s. What does not converge is move 20067 of the shard `v0:0`, not a bucket transfer.
 
-**What is known.** Capacity proofs measure 16 to 20 Mbit/s between the sites. `v0:0` has its primary on s3, a local backup on s6 and a remote backup on s2.
+**What is known.** The link between the sites carries 20 Mbit/s. `v0:0` has its primary on s3, a local backup on s6 and a remote backup on s2.
 At 24.64 s s3 is paused for 3.3 s, and s6 takes over at 24.76 s. s2 is then at log position 11 million, and s3 was at 38 million.
-Inference: s6 cannot commit until s2 has caught up or s3 returns, which is MOV-12. The stall ends: s3 resumes at 27.95 s, and a merge commits at 29.06 s.
+Inference: s6 cannot commit until s2 has caught up or s3 returns, which is MOV-12's lagging backup, here after the loss of the primary. The stall ends: s3 resumes at 27.95 s, and a merge commits at 29.06 s.
 
 Move 20067 has s2 as its target. It is armed at 73.66 s, and restarts at 78.67 s with "the source did not hand off in time".
 At the end of the run s2 is at 54.2 of 68.5 million and gains about 0.9 million a second, while the log has almost stopped growing.
