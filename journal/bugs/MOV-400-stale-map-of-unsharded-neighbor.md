@@ -1,0 +1,48 @@
+# MOV-400: a switch keeps an outdated shard map of a vswitch whose `sharding` was removed (open, traced)
+
+This is a product bug that violates P2. It is no queue overflow and no error of the checker.
+
+**How it showed.** `zinnia-simulator --seed 1252 --moves 100 --transfers --trace` reports
+`P2.packet_loss: packets 3591 to 3939 from side 1 of slice1, sent from 4433637 us, were lost outside any fault window`.
+With `--keep-going`, 183 packets are lost, all sent from `wan` between 4.434 s and 4.948 s. None arrives later.
+No counter records them. In the statistics of every switch, read every 10 ms from 4.4 s to 5.5 s, the slice's only drop reason is `nat_no_mapping`,
+a few per primary, which the tenant's unsolicited packets are expected to cause.
+
+**What the trace shows.** The slice is `lan - v0 - v1 - v2 - wan`.
+
+| Time (s) | Event |
+|---|---|
+| 4.088 | An update removes the `sharding` of `v0`, which starts a merge of `v0:1` (endpoint 10051) into `v0:0`. |
+| 4.105 | A move has removed the replica of `v0:0` from switch `s2`. The map of `v0` is at version 69, with two shards. `s2` keeps a replica of `v2`, which is no neighbor of `v0`. |
+| 4.177 | The merge commits with map version 74, and endpoint 10051 is deleted. |
+| 4.406 | A split of `v1` starts `v1:1` on `s2`. It opens links to both former shards of `v0`, with map version 69. |
+| 4.434 | The split cuts over. The first lost packet is sent. |
+| 4.538 | The next transfer, from `v1:1`, reports `blocking_peer_id: 10051`. |
+| 4.999 | A requested move makes `s6` the primary of `v1:1`. It has map version 74, and no link to 10051. |
+| 5.032 | Later packets of the affected routes arrive, and the checker reports the gap. |
+
+The faults of that period are a cut of `s2` for 3.6 ms at 4.489 s, a pause of a controller, and a crash of `s4` at 4.988 s. All start after the first lost packet was sent.
+
+**Cause.** `remove_shard_map` moves the last map to `former_shards`, and `add_forwarding_entry` (`src/reconciler/distributor.cc`) then sends no group for that vswitch.
+`ForwardingTable::apply_entry` replaces a group only by one of a higher version, so a switch keeps whichever map it last received.
+The controller waits until the present neighbors have the last map, but not for other switches that hold a part of the slice.
+
+**Inferred, not observed.**
+
+- `v1:1` queued the packets of the buckets of `v0:1` in its link to 10051, and they were discarded with that link. The trace does not follow single packets.
+- No fault is needed. A move, a repair or a failover that puts a neighbor's primary on such a switch should have the same effect as this split.
+- Those buckets stay blocked until that primary leaves the switch, or the vswitch gets `sharding` again.
+- Keeping `sharding` with `min_shards: 1` and `max_shards: 1`, instead of removing it, avoids the bug, because the map is then still sent.
+
+**Proposed fix.** In `add_forwarding_entry`, send `former_shards` if the vswitch has no `shards`:
+
+```cpp
+const auto& vswitch_entry = get_vswitch_entry(store.get_slice_of(*vswitch), id);
+const proto::EndpointGroup& group =
+    vswitch_entry.has_shards() ? vswitch_entry.shards() : vswitch_entry.former_shards();
+```
+
+With that change, the trace is identical up to the first report of `v1:1` at 4.406 s, which has no link to 10051, and the seed passes.
+Seeds 1200 to 1211 pass too. A run of 60 seeds was stopped after 130 s, without a result.
+The change is not applied, because it came after the code freeze of 0.3.0. It needs a scripted scenario, and the tests of restores and of adding `sharding` again have not run with it.
+The bug has no expected-failure test.
