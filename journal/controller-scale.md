@@ -25,7 +25,7 @@ The runs below shared their machine with compilers, so their times show directio
 | A delay summary skips other tenants' streams. | It was 99% of the lab's time after the last probe: each tenant visited every stream. | The report no longer visits each stream once for each tenant. |
 | The dispatcher rejects a deferred move before it computes its cost. | `compute_move_cost` was 7% of the loop. | At most that. |
 | `make_key` uses no format string. | 7% of the loop | At most that. |
-| A load report is parsed into an arena and not copied. | The copy and the destructors were 10% of the loop with 4,000 slices. | At most that. |
+| A load report is parsed into an arena and not copied; [reverted](#reverted-load-reports-in-an-arena). | The copy and the destructors were 10% of the loop with 4,000 slices. | At most that. |
 | `FleetTotals` skips a vswitch whose record and demand are unchanged. | Updating its members was 10% of the loop with 4,000 slices. | At most that. |
 | An attachment's view reads no reports unless a gateway is unconfirmed. | 6% of the loop | At most that. |
 
