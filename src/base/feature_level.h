@@ -11,7 +11,7 @@ namespace zinnia {
 using FeatureLevel = uint32_t;
 
 inline constexpr FeatureLevel kMinFeatureLevel = 2;
-inline constexpr FeatureLevel kMaxFeatureLevel = 3;
+inline constexpr FeatureLevel kMaxFeatureLevel = 4;
 
 constexpr bool is_feature_level_supported(FeatureLevel level) {
   return level >= kMinFeatureLevel && level <= kMaxFeatureLevel;
