@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 
 #include "switch/file_descriptor.h"
 #include "transport/event_loop.h"
@@ -11,6 +12,8 @@ namespace zinnia {
 // qdisc such as tbf, or a device without a queue, splits the send: its result is then that of one
 // datagram, so the sender would lose or repeat others. Any interface of the network namespace
 // counts, because stacked devices and tc redirects can lead to it.
+//
+// It also forbids such sends on a kernel that repeats their IPv4 identifications.
 class GsoMonitor {
  public:
   // False from a change of a qdisc or an interface until `worker` has checked them again. This
@@ -26,8 +29,9 @@ class GsoMonitor {
   std::atomic<uint64_t> approved_count_ = 0;
   std::atomic<bool> is_checking_ = false;
   Time next_check_time_{};
-  // Of the last check. Only the worker uses it.
+  // Of the last check. Only the worker uses them.
   std::string blocker_;
+  std::optional<bool> has_unique_identifications_;
 };
 
 }  // namespace zinnia
