@@ -1,5 +1,6 @@
 #include "switch/port/echo_probe.h"
 
+#include <absl/random/random.h>
 #include <netinet/ip_icmp.h>
 #include <netinet/udp.h>
 
@@ -13,7 +14,7 @@ namespace {
 
 // Replies count as missing once this many rounds of requests have followed the first.
 constexpr int kMinRepetitionCount = 4;
-constexpr uint16_t kTraceroutePort = 33434;
+constexpr uint16_t kMinSourcePort = 32768;
 
 FileDescriptor open_raw_socket(int protocol) {
   FileDescriptor descriptor(socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, protocol));
@@ -55,16 +56,24 @@ size_t query_route_mtu(uint32_t source_ip, uint32_t remote_ip) {
              : 0;
 }
 
+TracerouteNonce generate_nonce() {
+  absl::BitGen generator;
+  // The kernel would replace an identification of zero.
+  return {absl::Uniform<uint16_t>(generator, 1, UINT16_MAX),
+          absl::Uniform<uint16_t>(generator, kMinSourcePort, UINT16_MAX)};
+}
+
 }  // namespace
 
-EchoProbe::EchoProbe(const VxlanConfig& config, EchoSender sender, EventLoop& closing_thread)
+EchoProbe::EchoProbe(const VxlanConfig& config, EchoSender sender, AttachmentContext& context)
     : flow_{config.remote.get_ip(), config.local.get_ip(), sender.move_id},
       local_(config.local),
       remote_(config.remote),
       is_target_(sender.is_target),
-      monitor_(EchoReplyMonitor::get_instance(closing_thread)),
-      socket_(open_raw_socket(IPPROTO_ICMP)) {
-  monitor_->add_flow(flow_, state_);
+      monitor_(EchoReplyMonitor::get_instance(context)),
+      socket_(open_raw_socket(IPPROTO_ICMP)),
+      nonce_(generate_nonce()) {
+  monitor_->add_flow(flow_, nonce_, state_);
 }
 
 int EchoProbe::send_request(uint32_t source_ip, size_t full_size) {
@@ -105,19 +114,32 @@ bool EchoProbe::is_egress_filtered() const {
          EPERM;
 }
 
+void EchoProbe::send_traceroute_probe(const FileDescriptor& descriptor, uint32_t source_ip) const {
+  // The kernel sets the IP length, the checksum and a missing source address.
+  TracerouteProbe probe{};
+  probe.ip.version = IPVERSION;
+  probe.ip.ihl = sizeof(iphdr) / sizeof(uint32_t);
+  probe.ip.id = htons(nonce_.identification);
+  probe.ip.ttl = 1;
+  probe.ip.protocol = IPPROTO_UDP;
+  probe.ip.saddr = htonl(source_ip);
+  probe.ip.daddr = htonl(flow_.remote_ip);
+  probe.udp.source = htons(nonce_.source_port);
+  probe.udp.dest = htons(kTraceroutePort);
+  probe.udp.len = htons(sizeof(udphdr));
+  ByteVector packet;
+  append_object(packet, probe);
+  send_packet(descriptor, source_ip, flow_.remote_ip, packet);
+}
+
 void EchoProbe::send_route_requests() {
   // A router answers with Time Exceeded and the remote endpoint with Port Unreachable, so a filter
   // of pings hides neither.
   const FileDescriptor traceroute_socket = open_raw_socket(IPPROTO_UDP);
-  set_socket_option(traceroute_socket, IPPROTO_IP, IP_TTL, 1);
-  udphdr header{};
-  header.source = header.dest = htons(kTraceroutePort);
-  header.len = htons(sizeof(header));
-  ByteVector datagram;
-  append_object(datagram, header);
+  set_socket_option(traceroute_socket, IPPROTO_IP, IP_HDRINCL, 1);
   for (const uint32_t source_ip : {flow_.floating_ip, 0U}) {
     send_request(source_ip, 0);
-    send_packet(traceroute_socket, source_ip, flow_.remote_ip, datagram);
+    send_traceroute_probe(traceroute_socket, source_ip);
   }
 }
 

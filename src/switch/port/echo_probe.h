@@ -9,8 +9,7 @@ namespace zinnia {
 // Never blocks, and needs CAP_NET_RAW.
 class EchoProbe {
  public:
-  // See EchoReplyMonitor for `closing_thread`.
-  EchoProbe(const VxlanConfig& config, EchoSender sender, EventLoop& closing_thread);
+  EchoProbe(const VxlanConfig& config, EchoSender sender, AttachmentContext& context);
   EchoProbe(const EchoProbe&) = delete;
   EchoProbe& operator=(const EchoProbe&) = delete;
   ~EchoProbe() { monitor_->remove_flow(flow_); }
@@ -35,6 +34,7 @@ class EchoProbe {
   // Returns zero or an errno value.
   int send_request(uint32_t source_ip, size_t full_size);
   void send_full_request(size_t full_size);
+  void send_traceroute_probe(const FileDescriptor& descriptor, uint32_t source_ip) const;
   bool is_egress_filtered() const;
 
   EchoReplyMonitor::Flow flow_;
@@ -43,6 +43,7 @@ class EchoProbe {
   bool is_target_;
   std::shared_ptr<EchoReplyMonitor> monitor_;
   FileDescriptor socket_;
+  TracerouteNonce nonce_;
   EchoState state_;
   int round_count_ = 0;
   Time next_round_time_ = Time::min();

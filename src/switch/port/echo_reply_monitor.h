@@ -1,11 +1,15 @@
 #pragma once
 
+#include <netinet/ip.h>
+#include <netinet/udp.h>
+
 #include <map>
 #include <memory>
+#include <set>
 
 #include "attachment/echo_state.h"
 #include "switch/file_descriptor.h"
-#include "transport/event_loop.h"
+#include "switch/port/attachment.h"
 
 namespace zinnia {
 
@@ -17,7 +21,25 @@ struct EchoPayload {
   uint16_t is_full_size = 0;
 };
 
+inline constexpr uint16_t kTraceroutePort = 33434;
+
+// An ICMP error quotes at least these headers.
+struct TracerouteProbe {
+  iphdr ip;
+  udphdr udp;
+};
+
+// Random fields of a flow's traceroute probes. An error may have any source address, so only they
+// show that its sender has seen the probe.
+struct TracerouteNonce {
+  bool operator==(const TracerouteNonce&) const = default;
+
+  uint16_t identification = 0;
+  uint16_t source_port = 0;
+};
+
 // Sees the ICMP echo replies and errors that reach the machine, even if its firewall drops them.
+// Like VXLAN datagrams, they must pass the ArrivalFilter.
 class EchoReplyMonitor {
  public:
   struct Flow {
@@ -29,21 +51,36 @@ class EchoReplyMonitor {
   };
 
   // The kernel filters every IPv4 packet for each instance, so the packet thread shares one while
-  // it needs any. `closing_thread` destroys it, because that waits for an RCU grace period.
-  static std::shared_ptr<EchoReplyMonitor> get_instance(EventLoop& closing_thread);
+  // it needs any. The probe thread destroys it, because that waits for an RCU grace period.
+  static std::shared_ptr<EchoReplyMonitor> get_instance(AttachmentContext& context);
 
   // Until remove_flow(), read_replies() adds the flow's later replies to `state`.
-  void add_flow(const Flow& flow, EchoState& state);
+  void add_flow(const Flow& flow, TracerouteNonce nonce, EchoState& state);
   void remove_flow(const Flow& flow) { flows_.erase(flow); }
   void read_replies();
 
  private:
-  EchoReplyMonitor();
-  // The arguments are the addresses of the traceroute probe.
-  void record_first_hop_reply(uint32_t source_ip, uint32_t remote_ip);
+  struct FlowState {
+    TracerouteNonce nonce;
+    EchoState* replies = nullptr;
+  };
 
+  explicit EchoReplyMonitor(ArrivalFilter& arrival_filter);
+  bool attach_filter();
+  void clear_excluded_interfaces();
+  // Returns whether the kernel now discards the interface's packets, because no flow accepts them.
+  bool exclude_interface(int interface_index);
+  bool accepts_reply(const Flow& flow, bool is_control, int interface_index);
+  void record_first_hop_reply(const iphdr& header, const TracerouteProbe& probe,
+                              int interface_index);
+  void record_echo_reply(const iphdr& header, const EchoPayload& payload, int interface_index);
+
+  ArrivalFilter& arrival_filter_;
   FileDescriptor socket_;
-  std::map<Flow, EchoState*> flows_;
+  std::map<Flow, FlowState> flows_;
+  // A tenant could fill the socket's buffer through them.
+  std::set<int> excluded_interfaces_;
+  Time exclusion_expiry_ = kNever;
 };
 
 }  // namespace zinnia

@@ -39,13 +39,13 @@ bool is_monitored(PortMode mode) {
 
 // Returns zero or a negative libnl error.
 int set_address(nl_sock* netlink, int interface_index, uint32_t ip_address, PortMode mode,
-                uint32_t metric) {
+                AddressOptions options) {
   const bool is_loopback = interface_index == kLoopbackIndex;
   if (is_loopback ? mode == PortMode::kStandby : !attracts_traffic(mode)) {
     return remove_interface_address(netlink, interface_index, ip_address);
   }
   return add_interface_address(netlink, interface_index, ip_address,
-                               {.metric = is_loopback ? 0 : metric});
+                               is_loopback ? AddressOptions{} : options);
 }
 
 // With the kernel's defaults, ARP messages of a draining gateway would attract the address again.
@@ -172,7 +172,8 @@ absl::StatusOr<UnderlayState> apply_mode(const VxlanConfig& config, PortMode mod
     if (is_outdated()) {
       return make_timeout();
     }
-    if (const int error = set_address(interface->netlink.get(), index, ip_address, mode, metric);
+    if (const int error = set_address(interface->netlink.get(), index, ip_address, mode,
+                                      {.metric = metric, .carries_packets = interface->uses_arp()});
         error < 0) {
       return make_netlink_status(config.floating_interface, error);
     }
@@ -276,7 +277,7 @@ void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
 EchoState FloatingAddress::ping_remote(EchoSender sender, size_t full_size) {
   if (move_probe_ == nullptr || move_probe_->get_sender() != sender) {
     // The probes overlap, because closing their EchoReplyMonitor would delay probe_path().
-    move_probe_ = std::make_unique<EchoProbe>(config_, sender, context_.get_probe_thread());
+    move_probe_ = std::make_unique<EchoProbe>(config_, sender, context_);
     ingress_probe_ = {};
   }
   probe_ingress();
@@ -303,7 +304,7 @@ void FloatingAddress::probe_ingress() {
   auto task = wrap_task([config = config_, needs_address] {
     const auto set_loopback_mode = [&](PortMode mode) {
       if (needs_address) {
-        set_address(open_netlink().get(), kLoopbackIndex, config.local.get_ip(), mode, 0);
+        set_address(open_netlink().get(), kLoopbackIndex, config.local.get_ip(), mode, {});
       }
     };
     set_loopback_mode(PortMode::kDraining);
@@ -402,8 +403,7 @@ void FloatingAddress::update_monitor(std::string_view link_error) {
   } else if (monitor_probe_.has_value()) {
     monitor_probe_->send_route_requests();
   } else {
-    monitor_probe_.emplace(config_, EchoSender{}, context_.get_probe_thread())
-        .send_route_requests();
+    monitor_probe_.emplace(config_, EchoSender{}, context_).send_route_requests();
   }
   if (monitor_.get_fault().kind != UnderlayFault::Kind::kNone) {
     proof_time_.reset();

@@ -26,9 +26,6 @@ NetlinkPointer<rtnl_addr> build_interface_address(int interface_index, uint32_t 
         address.get(),
         build_address(IN_LOOPBACKNET << IN_CLASSA_NSHIFT | (ip_address & IN_CLASSA_HOST)).get());
   }
-  // Neither scope lets the kernel choose the address as the source of a routed packet.
-  rtnl_addr_set_scope(address.get(),
-                      interface_index == kLoopbackIndex ? RT_SCOPE_HOST : RT_SCOPE_LINK);
   return address;
 }
 
@@ -37,6 +34,11 @@ NetlinkPointer<rtnl_addr> build_interface_address(int interface_index, uint32_t 
 int add_interface_address(nl_sock* netlink, int interface_index, uint32_t ip_address,
                           AddressOptions options) {
   const NetlinkPointer<rtnl_addr> address = build_interface_address(interface_index, ip_address);
+  // The kernel must not choose the address as the source of other packets. The link scope, which
+  // routing daemons may require, excludes only the routes of other interfaces.
+  rtnl_addr_set_scope(address.get(), interface_index == kLoopbackIndex || options.carries_packets
+                                         ? RT_SCOPE_HOST
+                                         : RT_SCOPE_LINK);
   if (options.has_lifetime) {
     rtnl_addr_set_valid_lifetime(address.get(), kAddressLifetime / 1s);
     // The kernel checks lifetimes at most once a second. This makes it check 1 s and 2 s after the

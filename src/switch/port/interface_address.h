@@ -14,6 +14,8 @@ struct AddressOptions {
   // The kernel removes the address after kAddressLifetime.
   bool has_lifetime = true;
   uint32_t metric = 0;
+  // The interface also has routes without a gateway, as on a shared segment.
+  bool carries_packets = false;
 };
 
 // Also renews an existing address.

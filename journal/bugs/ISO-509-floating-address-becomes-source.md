@@ -1,0 +1,13 @@
+# ISO-509: a floating address becomes another slice's source address
+
+**Found by** a model tester of the fabric's edge.
+
+**Symptom.** A slice that listened on 0.0.0.0 sent from another slice's floating address. Its endpoint learned that address, and lost 2 s of pings when it moved.
+
+**Cause.** The address had the link scope, which Linux prefers for a route without a gateway on the same interface.
+
+**Fix.** On an interface with ARP the address has the host scope, for which the kernel still answers requests. An interface without ARP has no other routes, and keeps the link scope for the routing daemons.
+
+**Cost.** None. Linux does not change the scope of an existing address, so one that a restart in place inherits from 0.3.0 keeps it until its next move.
+
+**Test.** `DatagramHeaderTest` in `namespaces.underlay_isolation`.
