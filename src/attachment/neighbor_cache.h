@@ -2,8 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <functional>
 #include <list>
+#include <optional>
 
 #include "attachment/neighbor_message.h"
 #include "base/saved_state.h"
@@ -62,9 +64,11 @@ class NeighborCache {
     return unresolved_.empty() ? kNever : unresolved_.front().next_request_time;
   }
 
-  // For a restart in place or a move.
-  void save_state(proto::SavedAttachment& saved) const;
+  // For a restart in place or a move, and for another lane.
+  void save_state(proto::SavedAttachment& saved, bool is_lane = false) const;
   void restore_state(const proto::SavedAttachment& saved, Time now);
+  // Where another lane has a different MAC address, takes the newer one, and verifies the result.
+  void correct_bindings(const proto::SavedAttachment& saved, Time now);
 
  private:
   struct Entry {
@@ -74,10 +78,19 @@ class NeighborCache {
     // Requests since the last answer.
     int request_count = 0;
     Time next_request_time{};
+    // When any lane last received the binding, if that is known.
+    std::optional<Time> learn_time;
     ByteVector queue;
   };
   using Entries = std::list<Entry>;
 
+  struct Binding {
+    HostAddress address;
+    MacAddress mac_address{};
+    Time learn_time;
+  };
+
+  void record_uncached_binding(const Binding& binding);
   // For an entry whose next request is due. Restarts its count if the last one is undelivered.
   bool check_expiry(Entry& entry) const;
   void send_request(Entry& entry, Time now);
@@ -89,6 +102,8 @@ class NeighborCache {
   // Earliest `next_request_time` first.
   Entries unresolved_;
   absl::flat_hash_map<HostAddress, Entries::iterator> index_;
+  // Another lane may have an entry for them, and miss their message. Oldest first.
+  std::deque<Binding> uncached_bindings_;
   size_t queued_byte_count_ = 0;
   Time delivery_time_ = kNever;
 };

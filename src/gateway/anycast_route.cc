@@ -20,6 +20,8 @@ constexpr Duration kNoticeTime = 200ms;
 constexpr Duration kMinSilence = 100ms;
 
 bool has_more_leases(std::span<const RouteVote> votes, Address gateway) {
+  const EndpointId newest_id =
+      std::ranges::max_element(votes, {}, &RouteVote::attachment_id)->attachment_id;
   bool has_further_lease = false;
   for (const RouteVote& vote : votes) {
     const auto presence = vote.presences.find(gateway);
@@ -27,7 +29,10 @@ bool has_more_leases(std::span<const RouteVote> votes, Address gateway) {
     if ((vote.lease_mask & ~mask) != 0) {
       return false;
     }
-    has_further_lease |= mask != vote.lease_mask;
+    // A gateway that no controller reaches has no vote for a new attachment.
+    has_further_lease |=
+        mask != vote.lease_mask ||
+        (presence != vote.presences.end() && presence->second.newest_attachment_id() > newest_id);
   }
   return has_further_lease;
 }
@@ -73,6 +78,22 @@ Time AnycastRoute::get_converged_change(Time now) const {
   return now >= change_time_ + kRouteConvergenceTime ? change_time_ : Time{};
 }
 
+uint32_t AnycastRoute::get_ingress_silence_ms(Time now) const {
+  const Time start = std::max({ingress_time_, change_time_ + kRouteConvergenceTime, now - 24h});
+  return std::max(now - start, Duration{}) / 1ms;
+}
+
+void AnycastRoute::record_source_port(uint16_t port, Time now) {
+  auto* const entry =
+      std::ranges::find(recent_ports_.begin(), recent_ports_.end() - 1, port, &SourcePort::port);
+  std::shift_right(recent_ports_.begin(), entry + 1, 1);
+  recent_ports_.front() = {port, now};
+}
+
+bool AnycastRoute::is_route_ignored(const Presence& presence, Time now) const {
+  return recent_ports_.back().ingress_time > now - presence.ingress_silence_ms() * 1ms;
+}
+
 // A claim orders only one change of a flow's lane, so the underlay must follow each change first.
 bool AnycastRoute::has_turn(std::span<const RouteVote> votes, Time now) const {
   const auto goes_first = [&](const auto& entry) {
@@ -111,9 +132,14 @@ Time AnycastRoute::run(Time now) {
   std::vector<RouteVote> votes;
   EndpointId open_attachment_id = 0;
   intent_ = Intent::kWithdraw;
+  newest_attachment_id_ = 0;
+  bool has_other_announcer = false;
   for (const auto& [attachment_id, voter] : voters_) {
     const RouteVote& vote = votes.emplace_back(voter(now));
     intent_ = std::max(intent_, vote.intent);
+    newest_attachment_id_ = vote.lease_mask != 0 ? attachment_id : newest_attachment_id_;
+    has_other_announcer |=
+        std::ranges::any_of(std::views::values(vote.presences), &Presence::is_announced);
     open_attachment_id = vote.is_port_open ? attachment_id : open_attachment_id;
   }
   inferior_since_ = is_gateway_inferior(votes) ? std::min(inferior_since_, now) : kNever;
@@ -122,9 +148,10 @@ Time AnycastRoute::run(Time now) {
   const bool has_planned_change = is_withdrawn ? is_justified_ : intent_ == Intent::kWithdraw;
   waiting_since_ = has_planned_change ? std::min(waiting_since_, now) : kNever;
   // Packets are being lost, so this change waits for no other gateway.
-  const bool has_urgent_change =
-      is_withdrawn ? intent_ == Intent::kReturn && inferior_since_ == kNever && has_announced_
-                   : now - kWithdrawalDelay >= inferior_since_;
+  const bool has_urgent_change = is_withdrawn
+                                     ? intent_ == Intent::kReturn && !has_other_announcer &&
+                                           inferior_since_ == kNever && has_announced_
+                                     : now - kWithdrawalDelay >= inferior_since_;
   const bool must_change = get_state(now) != Presence::ROUTE_STATE_CHANGING &&
                            (has_urgent_change || has_turn(votes, now));
   if (open_attachment_id != 0) {

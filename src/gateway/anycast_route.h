@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <memory>
@@ -19,13 +20,15 @@ struct RouteVote {
     kWithdraw,
     // Some shard still uses the draining lane, or no other gateway keeps its route.
     kKeep,
-    // No other gateway announces, so this one returns if it has had a route.
+    // The lane hears no other gateway announce. If none does, this one returns if it has had a
+    // route.
     kReturn,
     // EndpointGroup.Member.may_announce.
     kAnnounce,
   };
 
   Intent intent = Intent::kWithdraw;
+  EndpointId attachment_id = 0;
   bool is_port_open = false;
   bool has_other_lanes = false;
   // See LanePresence.
@@ -35,7 +38,8 @@ struct RouteVote {
 };
 
 // Whether the gateway reaches no switch, or another gateway that keeps its route holds a strict
-// superset of its leases. `votes` are those of all lanes of one address.
+// superset of its leases, which includes one of an attachment that is newer than all of this
+// gateway's. `votes` are those of all lanes of one address.
 bool is_gateway_inferior(std::span<const RouteVote> votes);
 
 // Decides whether a gateway announces one anycast address, for the lanes of all slices there.
@@ -63,14 +67,29 @@ class AnycastRoute {
   // See LanePresence.
   proto::LanePresence::RouteState get_state(Time now) const;
   Time get_converged_change(Time now) const;
+  uint32_t get_ingress_silence_ms(Time now) const;
+  EndpointId get_newest_attachment_id() const { return newest_attachment_id_; }
 
   // Frames may arrive by a dead predecessor's route, whose changes the other lanes do not hear of.
   bool may_be_inherited(Time now) const { return now < inheritance_end_; }
   void record_ingress(Time now) { ingress_time_ = now; }
+  // Of a frame that has arrived.
+  void record_source_port(uint16_t port, Time now);
+  // Whether so many outer source ports have reached this gateway since the last frame at the
+  // gateway of `presence` that the routers evidently do not use its route.
+  bool is_route_ignored(const proto::LanePresence& presence, Time now) const;
   // From when on the underlay has followed a planned withdrawal, or kNever.
   Time get_silence_time() const;
 
  private:
+  // With ECMP, this many in a row reach the same of two gateways with a probability of 1 in 4,096.
+  static constexpr size_t kRecentPortCount = 12;
+
+  struct SourcePort {
+    uint16_t port = 0;
+    Time ingress_time = Time::min();
+  };
+
   bool has_turn(std::span<const RouteVote> votes, Time now) const;
   void set_announced(EndpointId attachment_id, bool is_announced, Time now);
   Time run(Time now);
@@ -90,6 +109,9 @@ class AnycastRoute {
   Time change_time_ = Time::min();
   Time inferior_since_ = kNever;
   Time ingress_time_ = Time::min();
+  // Distinct, and the latest first.
+  std::array<SourcePort, kRecentPortCount> recent_ports_;
+  EndpointId newest_attachment_id_ = 0;
   Task task_;
 };
 

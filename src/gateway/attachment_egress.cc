@@ -56,6 +56,9 @@ void Attachment::update_port_error(std::string error) {
     error = port.is_flushing ? kPortOpeningMessage : port.underlay_error;
     if (vxlan_lane_ != nullptr) {
       vxlan_lane_->set_port_state(port);
+      if (!vxlan_lane_->get_path_blocker().empty()) {
+        error = vxlan_lane_->get_path_blocker();
+      }
     }
   }
   is_report_due_ |= std::exchange(open_error_, error) != error;

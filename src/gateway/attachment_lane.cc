@@ -75,7 +75,10 @@ void Attachment::follow_lane_session() {
 Time Attachment::run_lane(Time now) {
   const Time deadline = lane_->run_session(drain_ != nullptr && drain_->held_count != 0, now);
   follow_lane_session();
-  is_report_due_ |= lane_->take_status_change();
+  if (lane_->take_status_change()) {
+    is_report_due_ = true;
+    update_port_error(open_error_);
+  }
   return stream_lane_ == nullptr || stream_lane_->get_output().empty() || is_egress_blocked_
              ? deadline
              : now;

@@ -9,11 +9,9 @@ namespace {
 
 using proto::LaneMap;
 
-constexpr Duration kHeartbeatInterval = 200ms;
-// Replaces that around a change of the route, whose notice must not get lost.
+// Replaces kHeartbeatInterval around a change of the route, whose notice must not get lost.
 constexpr Duration kNoticeInterval = 25ms;
-constexpr Duration kDirectPathTimeout = kHeartbeatInterval * 3 / 2;
-constexpr Duration kPresenceTimeout = 4 * kHeartbeatInterval;
+constexpr Duration kDirectPathTimeout = LanePeers::kHeartbeatInterval * 3 / 2;
 // A lane that has failed acknowledges nothing. A new epoch discards its backlog.
 constexpr uint64_t kMaxBacklogSize = uint64_t{8} << 20;
 
@@ -143,12 +141,51 @@ std::map<Address, proto::LanePresence> LanePeers::list_presences(Time now) const
   return presences;
 }
 
+void LanePeers::send_presence(const GatewayRoute& route, bool is_query) const {
+  proto::LaneSegment segment;
+  *segment.mutable_presence() = presence_;
+  segment.set_is_query(is_query);
+  proto::GatewayMessage message;
+  message.set_lane_segment(segment.SerializeAsString());
+  send_gateway_message(slice_, id_, route, std::move(message));
+}
+
+Time LanePeers::query_presences(Address relay, Time now) {
+  Time deadline = kNever;
+  for (auto& [lane_id, peer] : peers_) {
+    if (now >= peer.heartbeat_time) {
+      peer.heartbeat_time = now + kHeartbeatInterval / 2;
+      send_presence({lane_id, peer.address}, true);
+      send_presence({lane_id, peer.address, relay}, true);
+    }
+    deadline = std::min(deadline, peer.heartbeat_time);
+  }
+  return deadline;
+}
+
+void LanePeers::handle_presence(const proto::GatewayMessage& message,
+                                const proto::LaneSegment& segment, Time now) {
+  const EndpointId lane_id = message.location().endpoint_id();
+  if (segment.is_query()) {
+    send_presence({lane_id, Address{message.origin()}, Address{message.relay()}}, false);
+  } else if (const auto peer = peers_.find(lane_id); session_ == 0 && peer != peers_.end()) {
+    peer->second.presence = segment.presence();
+    peer->second.receive_time = now;
+  }
+}
+
 void LanePeers::handle_message(const proto::GatewayMessage& message, Time now) {
   const EndpointId lane_id = message.location().endpoint_id();
   proto::LaneSegment segment;
+  if (lane_id == id_ || !segment.ParseFromString(message.lane_segment())) {
+    return;
+  }
+  if (segment.epoch() == 0) {
+    handle_presence(message, segment, now);
+    return;
+  }
   // A gateway that no controller reaches learns of a new lane from the shards.
-  if (session_ == 0 || lane_id == id_ || !segment.ParseFromString(message.lane_segment()) ||
-      segment.epoch() == 0 || (!peers_.contains(lane_id) && !is_admitted_anywhere(lane_id))) {
+  if (session_ == 0 || (!peers_.contains(lane_id) && !is_admitted_anywhere(lane_id))) {
     return;
   }
   Peer& peer = add_peer(lane_id, Address{message.origin()});
@@ -159,7 +196,7 @@ void LanePeers::handle_message(const proto::GatewayMessage& message, Time now) {
     const bool was_awaited = peer.channel.get_acknowledged_offset() < peer.awaited_offset;
     peer = {peer.address,    peer.watch,       peer.is_member, peer.converged_change_ns,
             segment.epoch(), segment.session()};
-    handlers_.open_channel(lane_id);
+    handlers_.open_channel(lane_id, now);
     peer.awaited_offset = was_awaited ? peer.channel.get_end_offset() : 0;
   }
   peer.receive_time = now;
@@ -204,6 +241,7 @@ void LanePeers::send_segment(EndpointId lane_id, proto::LaneSegment& segment,
 Time LanePeers::send_segments(const proto::LanePresence& presence, std::span<const Address> relays,
                               Time now) {
   if (session_ == 0) {
+    presence_ = presence;
     return kNever;
   }
   if (std::ranges::any_of(std::views::values(peers_), [](const Peer& peer) {

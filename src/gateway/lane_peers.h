@@ -16,9 +16,12 @@ class LanePeers {
   // By lane.
   using Sessions = std::map<EndpointId, uint32_t>;
 
+  static constexpr Duration kHeartbeatInterval = 200ms;
+  static constexpr Duration kPresenceTimeout = 4 * kHeartbeatInterval;
+
   struct Handlers {
     // The channel to `lane_id` is new. The items of a former one may be lost, in both directions.
-    std::function<void(EndpointId lane_id)> open_channel;
+    std::function<void(EndpointId lane_id, Time now)> open_channel;
     std::function<void(EndpointId lane_id, const proto::LaneItem&, Time now)> handle_item;
     // The underlay has followed a change of another gateway's route.
     std::function<void(Time now)> handle_convergence;
@@ -52,15 +55,18 @@ class LanePeers {
   void await_delivery();
   bool is_delivered(size_t index) const;
 
-  // By gateway, of the lanes whose heartbeats arrive.
+  // By gateway, of the lanes whose heartbeats or answers to query_presences() arrive.
   std::map<Address, proto::LanePresence> list_presences(Time now) const;
   bool is_empty() const { return peers_.empty(); }
+  size_t get_peer_count() const { return peers_.size(); }
 
   void handle_message(const proto::GatewayMessage& message, Time now);
   // `relays` are switches that may reach a lane that this gateway does not. Returns the next
   // deadline.
   Time send_segments(const proto::LanePresence& presence, std::span<const Address> relays,
                      Time now);
+  // For a lane without a session, which gets no heartbeats. Returns the next deadline.
+  Time query_presences(Address relay, Time now);
 
  private:
   struct Peer {
@@ -93,6 +99,9 @@ class LanePeers {
   bool is_admitted_anywhere(EndpointId lane_id) const;
   Peer& add_peer(EndpointId lane_id, Address address);
   void update_sessions();
+  void send_presence(const GatewayRoute& route, bool is_query) const;
+  void handle_presence(const proto::GatewayMessage& message, const proto::LaneSegment& segment,
+                       Time now);
   void send_segment(EndpointId lane_id, proto::LaneSegment& segment,
                     std::span<const Address> relays, Time now);
 

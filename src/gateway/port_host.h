@@ -39,6 +39,20 @@ enum class PortMode : uint8_t {
   kDraining,
 };
 
+// What a gateway's machine knows of a VXLAN lane's path to its remote endpoint.
+struct LanePathState {
+  bool operator==(const LanePathState&) const = default;
+
+  // The probes have neither confirmed the path nor found a lasting defect.
+  bool is_pending = false;
+  // There has been no route or no answer of the next hop for kUnderlayTimeout.
+  bool is_unreachable = false;
+  // The firewall has not yet passed a VXLAN datagram in each direction.
+  bool is_filtered = false;
+  // The gateway has had no BGP session since it has had the anycast address.
+  bool awaits_bgp_session = false;
+};
+
 struct PortState {
   bool has_client() const { return client_serial != 0; }
 
@@ -79,6 +93,8 @@ struct PortState {
   bool is_route_unknown = false;
   // Until then, the remote endpoint may queue packets that are older than a floating port.
   Time remote_queue_expiry = Time::min();
+  // A VXLAN lane also sets `underlay_mtu` and `required_mtu`.
+  LanePathState lane_path;
 };
 
 // The part of a Host that operates the tenants' ports.

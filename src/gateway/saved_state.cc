@@ -45,7 +45,7 @@ void Attachment::save_tenant_state(proto::SavedAttachment& saved) {
         saved.reserve_extension_use(), link->get_sender().get_reserve().estimate_extension_use()));
   }
   if (interface_.has_value()) {
-    interface_->get_neighbors().save_state(saved);
+    interface_->get_neighbors().save_state(saved, vxlan_lane_ != nullptr);
     saved.mutable_routed_output()->assign(interface_->get_output().begin(),
                                           interface_->get_output().end());
   }

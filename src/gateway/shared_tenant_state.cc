@@ -175,11 +175,12 @@ void SharedTenantState::drop_frames() {
   port_.drops.count_drop(proto::DROP_REASON_LINK_RESET, frame_count);
 }
 
-void SharedTenantState::open_channel(EndpointId lane_id) {
+void SharedTenantState::open_channel(EndpointId lane_id, Time now) {
   proto::SavedAttachment saved;
   codec_.save_state(saved);
   if (port_.interface.has_value()) {
-    port_.interface->get_neighbors().save_state(saved);
+    port_.interface->get_neighbors().save_state(saved, true);
+    saved.set_saved_at_ns(now.count());
     // A reply may have reached the other lane while it had no channel.
     port_.interface->get_neighbors().repeat_requests();
   }
@@ -225,6 +226,8 @@ void SharedTenantState::handle_item(EndpointId lane_id, const proto::LaneItem& i
     merge_path_mtus(saved);
     if (is_joining && port_.interface.has_value()) {
       port_.interface->get_neighbors().restore_state(saved, now);
+    } else if (port_.interface.has_value()) {
+      port_.interface->get_neighbors().correct_bindings(saved, now);
     }
   }
 }

@@ -52,8 +52,9 @@ class SharedTenantState {
   void adopt_frames(size_t index, uint32_t map_version);
   void drop_frames();
 
-  void open_channel(EndpointId lane_id);
-  // `is_joining` is whether this lane takes the other lanes' neighbor caches.
+  void open_channel(EndpointId lane_id, Time now);
+  // `is_joining` is whether this lane takes the other lanes' neighbor caches. Otherwise they only
+  // correct its own, because a former channel may have lost bindings.
   void handle_item(EndpointId lane_id, const proto::LaneItem& item, bool is_joining, Time now);
 
  private:

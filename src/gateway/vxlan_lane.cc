@@ -272,13 +272,13 @@ void VxlanLane::handle_message(const proto::GatewayMessage& message, Time now) {
   if (is_serving()) {
     enforce_leases(now);
     claims_->set_rank(get_rank(now));
-    peers_.handle_message(message, now);
   }
+  peers_.handle_message(message, now);
 }
 
 // The learned state precedes the answer that lets the other lane start.
-void VxlanLane::open_channel(EndpointId lane_id) {
-  tenant_state_.open_channel(lane_id);
+void VxlanLane::open_channel(EndpointId lane_id, Time now) {
+  tenant_state_.open_channel(lane_id, now);
   claims_->open_channel(lane_id);
 }
 
@@ -293,16 +293,21 @@ void VxlanLane::handle_item(EndpointId lane_id, const proto::LaneItem& item, Tim
 }
 
 RouteVote VxlanLane::build_vote(Time now) const {
-  RouteVote vote{.is_port_open = port_.is_open,
+  RouteVote vote{.attachment_id = port_.attachment_id,
+                 .is_port_open = port_.is_open,
                  .has_other_lanes = !peers_.is_empty(),
                  .lease_mask = is_started() ? get_lease_mask(now) : 0,
                  .presences = peers_.list_presences(now)};
-  const bool has_substitute =
-      std::ranges::any_of(std::views::values(vote.presences), &proto::LanePresence::keeps_route);
+  const bool has_substitute = std::ranges::any_of(
+      std::views::values(vote.presences), [&](const proto::LanePresence& other) {
+        return other.keeps_route() && !route_->is_route_ignored(other, now);
+      });
+  // The heartbeats of a lane that has yet to begin its session are missing too.
+  const bool knows_peers = is_started() && now >= epoch_start_ + LanePeers::kPresenceTimeout;
   if (may_announce_ && !is_draining_) {
     vote.intent = RouteVote::Intent::kAnnounce;
-  } else if (is_started() && std::ranges::none_of(std::views::values(vote.presences),
-                                                  &proto::LanePresence::is_announced)) {
+  } else if (knows_peers && std::ranges::none_of(std::views::values(vote.presences),
+                                                 &proto::LanePresence::is_announced)) {
     vote.intent = RouteVote::Intent::kReturn;
   } else if (is_serving() && (!has_substitute || (is_draining_ && !has_ended_egress()))) {
     vote.intent = RouteVote::Intent::kKeep;
@@ -312,6 +317,7 @@ RouteVote VxlanLane::build_vote(Time now) const {
 
 void VxlanLane::open_claims(uint32_t epoch, Time now) {
   peers_.start_epoch(session_, epoch);
+  epoch_start_ = now;
   claims_ = std::make_unique<PortClaims>(id_, links_, peers_, port_.drops, claim_handlers_);
   claims_->set_transfer(has_transfer_);
   claims_->set_rank(get_rank(now));
@@ -328,6 +334,23 @@ void VxlanLane::close_session(Status::State state) {
     port_.host.drop_unsent_egress(port_.attachment_id);
   }
   arrival_end_ = kNever;
+}
+
+Time VxlanLane::await_session(Time now) {
+  const std::string_view former_blocker = path_.get_blocker();
+  // A controller may act on the report of a drained lane at any later time.
+  if (!port_.is_open || is_draining_) {
+    path_.cancel_wait();
+  } else if (path_.may_begin_session(peers_.list_presences(now), peers_.get_peer_count(), now)) {
+    begin_session();
+    open_claims(peers_.get_epoch() + 1, now);
+  }
+  has_status_change_ |= path_.get_blocker() != former_blocker;
+  if (!path_.needs_presences()) {
+    return kNever;
+  }
+  return peers_.query_presences(slice_.forwarding.get_location(links_[0].get_end().peer_id).address,
+                                now);
 }
 
 // Until the other lanes know the session, they forward a flow's later frames without asking here.
@@ -364,7 +387,8 @@ Time VxlanLane::advance_drain(bool has_held_ingress, Time now) {
 }
 
 Time VxlanLane::advance_state(bool has_held_ingress, Time now) {
-  if (is_serving() && !port_.is_open) {
+  if (is_serving() && (!port_.is_open || (path_.get_report().is_unreachable() &&
+                                          path_.must_end_session(peers_.list_presences(now))))) {
     close_session(Status::STATE_CLOSING);
   }
   switch (state_) {
@@ -383,12 +407,7 @@ Time VxlanLane::advance_state(bool has_held_ingress, Time now) {
       }
       return arrival_end_;
     default:
-      // A controller may act on the report of a drained lane at any later time.
-      if (port_.is_open && !is_draining_) {
-        begin_session();
-        open_claims(peers_.get_epoch() + 1, now);
-      }
-      return kNever;
+      return await_session(now);
   }
 }
 
@@ -405,6 +424,10 @@ Time VxlanLane::send_segments(Time now) {
   presence.set_is_announced(is_announced_ && !has_underlay_error_);
   presence.set_route_state(route_->get_state(now));
   presence.set_converged_change_ns(route_->get_converged_change(now).count());
+  *presence.mutable_path() = path_.get_report();
+  presence.set_has_session(is_serving());
+  presence.set_ingress_silence_ms(route_->get_ingress_silence_ms(now));
+  presence.set_newest_attachment_id(route_->get_newest_attachment_id());
   return peers_.send_segments(presence, relays, now);
 }
 
@@ -434,6 +457,7 @@ Time VxlanLane::run_session(bool has_held_ingress, Time now) {
 
 void VxlanLane::set_port_state(const PortState& port) {
   has_underlay_error_ = !port.underlay_error.empty();
+  path_.set_port_state(port);
   has_status_change_ |=
       std::exchange(lacks_bgp_session_, port.lacks_bgp_session) != port.lacks_bgp_session;
 }

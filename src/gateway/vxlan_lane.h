@@ -3,6 +3,7 @@
 #include "base/lane_timeouts.h"
 #include "gateway/anycast_route.h"
 #include "gateway/lane.h"
+#include "gateway/lane_path.h"
 #include "gateway/port_claims.h"
 #include "gateway/shared_tenant_state.h"
 
@@ -12,8 +13,9 @@ namespace zinnia {
 // writes a shard's packets only under that shard's lease, and claims its ingress from the other
 // lanes. See journal/vxlan-lanes.md.
 //
-// A session begins whenever the port is open, and starts once all shards and lanes know it. It
-// closes until its egress has reached the tenant, because its end releases later packets.
+// A session begins whenever the port is open and LanePath permits it, and starts once all shards
+// and lanes know it. It closes until its egress has reached the tenant, because its end releases
+// later packets.
 class VxlanLane final : public Lane {
  public:
   // `handlers.has_read_ingress` is set here.
@@ -29,6 +31,8 @@ class VxlanLane final : public Lane {
   // Whether the shards are transferring buckets. follow_links() must follow.
   void set_transfer(bool has_transfer) { has_transfer_ = has_transfer; }
   void set_port_state(const PortState& port);
+  // See LanePath.
+  std::string_view get_path_blocker() const { return path_.get_blocker(); }
   SharedTenantState& get_tenant_state() { return tenant_state_; }
 
   // Follows each read of the port. Returns false if its frames must be dropped: later ones may have
@@ -36,7 +40,10 @@ class VxlanLane final : public Lane {
   bool accept_ingress(Time now);
   void set_source_port(uint16_t port) { source_port_ = port; }
   // See PortClaims.
-  bool admit_frame(Bytes frame, Time now) { return claims_->admit_frame(source_port_, frame, now); }
+  bool admit_frame(Bytes frame, Time now) {
+    route_->record_source_port(source_port_, now);
+    return claims_->admit_frame(source_port_, frame, now);
+  }
   Time get_hold_time() const { return claims_ != nullptr ? claims_->get_hold_time() : kNever; }
 
   // Precedes each use of the routed interface, whose waiting frames also need their shard's lease.
@@ -93,7 +100,7 @@ class VxlanLane final : public Lane {
   uint32_t get_lease_mask(Time now) const;
   PortClaims::Rank get_rank(Time now) const;
   RouteVote build_vote(Time now) const;
-  void open_channel(EndpointId lane_id);
+  void open_channel(EndpointId lane_id, Time now);
   void handle_item(EndpointId lane_id, const proto::LaneItem& item, Time now);
   void open_claims(uint32_t epoch, Time now);
   void close_session(Status::State state);
@@ -103,6 +110,7 @@ class VxlanLane final : public Lane {
   void update_egress_deadline();
   // These return the next deadline.
   Time advance_state(bool has_held_ingress, Time now);
+  Time await_session(Time now);
   Time advance_start(Time now);
   Time advance_drain(bool has_held_ingress, Time now);
   Time advance_marker(size_t index, Time now);
@@ -124,7 +132,10 @@ class VxlanLane final : public Lane {
   bool lacks_bgp_session_ = false;
   // By link.
   std::vector<LinkState> link_states_;
+  LanePath path_;
   LanePeers peers_;
+  // When the channels to the other lanes were opened.
+  Time epoch_start_{};
   SharedTenantState tenant_state_;
   // Null unless is_serving().
   std::unique_ptr<PortClaims> claims_;

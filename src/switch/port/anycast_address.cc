@@ -113,6 +113,9 @@ void AnycastAddress::request_mode(Mode mode) {
 void AnycastAddress::handle_result(const absl::Status& result) {
   if (!status_.ok()) {
     status_ = result;
+    if (status_.ok()) {
+      handlers_.on_probe_due();
+    }
     handlers_.on_status_changed();
   } else if (std::exchange(has_request_error_, !result.ok()) == result.ok()) {
     handlers_.on_state_changed();
@@ -141,11 +144,14 @@ void AnycastAddress::handle_bgp_probe(bool has_session) {
   // The ports open after the first probe, so that their first report has its result.
   if (!status_.ok()) {
     request_mode(Mode::kLocal);
+  } else {
+    handlers_.on_probe_due();
   }
 }
 
 void AnycastAddress::add_state(PortState& state) const {
   state.lacks_bgp_session = bgp_session_ != BgpSession::kEstablished;
+  state.lane_path.awaits_bgp_session = bgp_session_ == BgpSession::kNeverSeen;
   if (has_request_error_) {
     state.underlay_error = "the addresses of lo and zinnia-anycast cannot be changed";
   } else if (bgp_session_ == BgpSession::kLost) {

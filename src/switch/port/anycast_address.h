@@ -19,6 +19,8 @@ class AnycastAddress {
     std::function<void()> on_status_changed;
     // After a change of what add_state() reports.
     std::function<void()> on_state_changed;
+    // Every kAddressRefreshInterval while the address is local.
+    std::function<void()> on_probe_due;
   };
 
   // An inherited address stays as it is until set_route().
@@ -35,6 +37,7 @@ class AnycastAddress {
 
   // OK from when the address is first local.
   const absl::Status& get_status() const { return status_; }
+  bool has_lost_bgp_session() const { return bgp_session_ == BgpSession::kLost; }
   void add_state(PortState& state) const;
   void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const;
 

@@ -65,6 +65,25 @@ TracerouteNonce generate_nonce() {
 
 }  // namespace
 
+bool is_egress_filtered(Address local, Address remote) {
+  // The checksum is wrong, and the VXLAN header is missing, so the remote endpoint discards it.
+  udphdr header{};
+  header.source = htons(local.get_port());
+  header.dest = htons(remote.get_port());
+  header.len = htons(sizeof(header));
+  ByteVector datagram;
+  append_object(datagram, std::array{htonl(local.get_ip()), htonl(remote.get_ip()),
+                                     htonl(IPPROTO_UDP << 16 | sizeof(header))});
+  append_object(datagram, header);
+  Checksum checksum;
+  checksum.add_bytes(datagram);
+  header.check = checksum.get_result() == 1 ? 2 : 1;
+  datagram.clear();
+  append_object(datagram, header);
+  return send_packet(open_raw_socket(IPPROTO_UDP), local.get_ip(), remote.get_ip(), datagram) ==
+         EPERM;
+}
+
 EchoProbe::EchoProbe(const VxlanConfig& config, EchoSender sender, AttachmentContext& context)
     : flow_{config.remote.get_ip(), config.local.get_ip(), sender.move_id},
       local_(config.local),
@@ -93,25 +112,6 @@ void EchoProbe::send_full_request(size_t full_size) {
   if (send_request(flow_.floating_ip, full_size) == EMSGSIZE) {
     send_request(flow_.floating_ip, query_route_mtu(flow_.floating_ip, flow_.remote_ip));
   }
-}
-
-bool EchoProbe::is_egress_filtered() const {
-  // The checksum is wrong, and the VXLAN header is missing, so the remote endpoint discards it.
-  udphdr header{};
-  header.source = htons(local_.get_port());
-  header.dest = htons(remote_.get_port());
-  header.len = htons(sizeof(header));
-  ByteVector datagram;
-  append_object(datagram, std::array{htonl(flow_.floating_ip), htonl(flow_.remote_ip),
-                                     htonl(IPPROTO_UDP << 16 | sizeof(header))});
-  append_object(datagram, header);
-  Checksum checksum;
-  checksum.add_bytes(datagram);
-  header.check = checksum.get_result() == 1 ? 2 : 1;
-  datagram.clear();
-  append_object(datagram, header);
-  return send_packet(open_raw_socket(IPPROTO_UDP), flow_.floating_ip, flow_.remote_ip, datagram) ==
-         EPERM;
 }
 
 void EchoProbe::send_traceroute_probe(const FileDescriptor& descriptor, uint32_t source_ip) const {
@@ -160,7 +160,7 @@ EchoState EchoProbe::poll_remote(size_t full_size, Time now) {
     send_full_request(full_size);
     send_request(flow_.floating_ip, 0);
     send_request(0, 0);
-    state_.is_egress_filtered = is_egress_filtered();
+    state_.is_egress_filtered = is_egress_filtered(local_, remote_);
   }
   state_.is_pending = !is_complete && round_count_ <= kMinRepetitionCount;
   return state_;

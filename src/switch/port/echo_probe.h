@@ -5,6 +5,10 @@
 
 namespace zinnia {
 
+// Whether the machine's firewall drops datagrams from `local`, which the machine need not have, to
+// the VXLAN endpoint `remote`. Never blocks, and is false without CAP_NET_RAW.
+bool is_egress_filtered(Address local, Address remote);
+
 // Pings a remote endpoint from a floating address, which the machine need not have. See EchoState.
 // Never blocks, and needs CAP_NET_RAW.
 class EchoProbe {
@@ -35,7 +39,6 @@ class EchoProbe {
   int send_request(uint32_t source_ip, size_t full_size);
   void send_full_request(size_t full_size);
   void send_traceroute_probe(const FileDescriptor& descriptor, uint32_t source_ip) const;
-  bool is_egress_filtered() const;
 
   EchoReplyMonitor::Flow flow_;
   Address local_;

@@ -37,11 +37,12 @@ NextHopState probe_next_hop(Address remote, uint32_t local_ip, Time min_proof_ti
   if (!request.has_value()) {
     return {};
   }
-  const auto link = query_kernel<ifinfomsg>(netlink.get(), RTM_GETLINK,
-                                            {{.ifi_index = request->header.ndm_ifindex}});
+  const int interface_index = request->header.ndm_ifindex;
+  const auto link =
+      query_kernel<ifinfomsg>(netlink.get(), RTM_GETLINK, {{.ifi_index = interface_index}});
   const uint32_t mtu = link.has_value() ? link->get_integer(IFLA_MTU) : 0;
   if (link.has_value() && (link->header.ifi_flags & (IFF_NOARP | IFF_LOOPBACK)) != 0) {
-    return {now, mtu};
+    return {now, mtu, interface_index};
   }
   NetlinkMessage<ndmsg> entry =
       query_kernel(netlink.get(), RTM_GETNEIGH, *request).value_or(NetlinkMessage<ndmsg>{});
@@ -51,7 +52,7 @@ NextHopState probe_next_hop(Address remote, uint32_t local_ip, Time min_proof_ti
     if ((entry.header.ndm_state & (NUD_PERMANENT | NUD_NOARP)) != 0 ||
         (entry.header.ndm_flags & NTF_EXT_LEARNED) != 0 ||
         entry.attributes.contains(NDA_FLAGS_EXT)) {
-      return {now, mtu};
+      return {now, mtu, interface_index};
     }
     const auto times = load<nda_cacheinfo>(entry.attributes.at(NDA_CACHEINFO).data());
     proof_time = now - Duration{1s} / sysconf(_SC_CLK_TCK) * times.ndm_confirmed;
@@ -64,7 +65,7 @@ NextHopState probe_next_hop(Address remote, uint32_t local_ip, Time min_proof_ti
     request->header.ndm_flags = (entry.header.ndm_flags & NTF_ROUTER) | (is_outdated ? 0 : NTF_USE);
     send_netlink_request(netlink.get(), RTM_NEWNEIGH, NLM_F_CREATE | NLM_F_REPLACE, *request);
   }
-  return {proof_time, mtu};
+  return {proof_time, mtu, interface_index};
 }
 
 }  // namespace zinnia

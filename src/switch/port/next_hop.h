@@ -14,6 +14,7 @@ struct NextHopState {
   std::optional<Time> proof_time;
   // Of the interface that leads to it. Zero without a route.
   uint32_t mtu = 0;
+  int interface_index = 0;
 };
 
 // Examines the next hop towards `remote`. `local_ip` is the packets' source, which the machine need

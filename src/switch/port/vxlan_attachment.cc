@@ -8,10 +8,12 @@
 
 #include "attachment/records.h"
 #include "attachment/vxlan.h"
+#include "base/gateway_timeouts.h"
 #include "spec/attachment_spec.h"
 #include "switch/port/anycast_address.h"
 #include "switch/port/floating_address.h"
 #include "switch/port/ingress_probe.h"
+#include "switch/port/lane_path_probe.h"
 #include "switch/port/vxlan_queues.h"
 #include "switch/port/vxlan_sender.h"
 
@@ -20,6 +22,8 @@ namespace {
 
 constexpr size_t kReceiveBatchSize = 16;
 constexpr size_t kMaxAggregatesPerDispatch = 128;
+// A gateway group with more lanes probes each less often than every kAddressRefreshInterval.
+constexpr int64_t kPathProbesPerInterval = 64;
 
 class VxlanAttachment;
 
@@ -60,6 +64,9 @@ class VxlanSocket {
     }
   }
 
+  Duration get_path_probe_interval() const {
+    return kAddressRefreshInterval * (std::ssize(attachments_) / kPathProbesPerInterval);
+  }
   bool has_attachment(Key key) const { return attachments_.contains(key); }
   // The input that waits now may be a former tenant's. Unless it is inherited, the attachment
   // receives nothing until that is read.
@@ -114,6 +121,12 @@ class VxlanAttachment final : public AttachmentPort {
     if (!config.floating_interface.empty()) {
       floating_address_.emplace(config, context, handlers_,
                                 inherited != nullptr ? &inherited->saved : nullptr);
+    }
+    if (config.is_anycast) {
+      path_probe_.emplace(config, context, [this] { report_state_change(); });
+      if (inherited == nullptr && socket_->get_anycast_address()->get_status().ok()) {
+        probe_lane_path();
+      }
     }
     if (inherited != nullptr) {
       if (needs_send_fence(config)) {
@@ -186,7 +199,9 @@ class VxlanAttachment final : public AttachmentPort {
   PortState get_state() const override {
     PortState state{.is_settled = sender_.get_unsent_records().empty()};
     if (config_.is_anycast) {
+      path_probe_->add_state(state);
       socket_->get_anycast_address()->add_state(state);
+      state.required_mtu = get_full_packet_size();
     } else if (floating_address_) {
       // The target of a move would overtake the datagrams that wait in this machine.
       state.is_settled &=
@@ -288,8 +303,14 @@ class VxlanAttachment final : public AttachmentPort {
   bool accept_ingress_probe() {
     if (floating_address_) {
       floating_address_->finish_ingress_probe();
+    } else if (path_probe_) {
+      path_probe_->finish_ingress_probe();
     }
-    return floating_address_.has_value();
+    return floating_address_.has_value() || path_probe_.has_value();
+  }
+  void probe_lane_path() {
+    path_probe_->start_probe(socket_->get_anycast_address()->has_lost_bgp_session(),
+                             socket_->get_path_probe_interval());
   }
   void report_unread_ingress() const { handlers_.on_unread_ingress(); }
   void report_state_change() const { handlers_.on_egress_resumed(); }
@@ -306,6 +327,8 @@ class VxlanAttachment final : public AttachmentPort {
   VxlanCodec codec_;
   VxlanSender sender_;
   std::optional<FloatingAddress> floating_address_;
+  // Present for a lane.
+  std::optional<LanePathProbe> path_probe_;
   uint16_t last_source_port_ = 0;
   // For has_read_ingress(): the latest barrier, its creation time, and that of the last passed one.
   VxlanQueues::Barrier ingress_barrier_;
@@ -384,16 +407,17 @@ absl::StatusOr<std::shared_ptr<VxlanSocket>> acquire_socket(const VxlanConfig& c
 }  // namespace
 
 void VxlanSocket::open_anycast_address(const InheritedPort* inherited) {
-  const auto notify_attachments = [this](void (VxlanAttachment::*report_change)() const) {
+  const auto notify_attachments = [this](auto method) {
     for (const auto& [key, attachment] : attachments_) {
-      (attachment->*report_change)();
+      (attachment->*method)();
     }
   };
   anycast_address_ = std::make_unique<AnycastAddress>(
       address_.get_ip(), context_,
       AnycastAddress::Handlers{
           std::bind_front(notify_attachments, &VxlanAttachment::report_status_change),
-          std::bind_front(notify_attachments, &VxlanAttachment::report_state_change)},
+          std::bind_front(notify_attachments, &VxlanAttachment::report_state_change),
+          std::bind_front(notify_attachments, &VxlanAttachment::probe_lane_path)},
       inherited);
 }
 

@@ -1,0 +1,75 @@
+#include "gateway/lane_path.h"
+
+#include <ranges>
+
+#include "gateway/lane_peers.h"
+
+namespace zinnia {
+namespace {
+
+using PathReport = proto::LanePresence::Path;
+
+// Returns a defect of `own` that `other` lacks, or an empty string.
+std::string_view find_defect(const PathReport& own, const PathReport& other) {
+  if (other.is_unreachable()) {
+    return "";
+  }
+  if (own.is_unreachable()) {
+    return "it has no route to vxlan.remote, or the next hop does not answer";
+  }
+  if (own.is_filtered() && !other.is_filtered()) {
+    return "its firewall drops VXLAN packets to or from vxlan.remote";
+  }
+  if (own.missing_mtu() > other.missing_mtu()) {
+    return "the MTU of its interface towards vxlan.remote is below vxlan.mtu plus 50 bytes";
+  }
+  return own.awaits_bgp_session() && !other.awaits_bgp_session() ? "it has no BGP session" : "";
+}
+
+}  // namespace
+
+void LanePath::set_port_state(const PortState& port) {
+  is_pending_ = port.lane_path.is_pending;
+  report_.set_is_unreachable(port.lane_path.is_unreachable);
+  report_.set_is_filtered(port.lane_path.is_filtered);
+  report_.set_missing_mtu(port.required_mtu - std::min(port.underlay_mtu, port.required_mtu));
+  report_.set_awaits_bgp_session(port.lane_path.awaits_bgp_session);
+}
+
+void LanePath::cancel_wait() {
+  wait_start_ = kNever;
+  blocker_ = {};
+}
+
+bool LanePath::may_begin_session(const Presences& presences, size_t peer_count, Time now) {
+  if (is_pending_) {
+    return false;
+  }
+  blocker_ = {};
+  wait_start_ = std::min(wait_start_, now);
+  bool may_have_better_lane = presences.size() < peer_count &&
+                              !find_defect(report_, PathReport::default_instance()).empty();
+  for (const proto::LanePresence& presence : std::views::values(presences)) {
+    const std::string_view defect = find_defect(report_, presence.path());
+    may_have_better_lane |= !defect.empty();
+    if (!defect.empty() && presence.has_session()) {
+      blocker_ = defect;
+      wait_start_ = now;
+    }
+  }
+  if (may_have_better_lane && now < wait_start_ + LanePeers::kPresenceTimeout) {
+    return false;
+  }
+  cancel_wait();
+  return true;
+}
+
+bool LanePath::must_end_session(const Presences& presences) const {
+  // A lane of release 0.3.0 reports no path.
+  return report_.is_unreachable() &&
+         std::ranges::any_of(std::views::values(presences), [](const proto::LanePresence& other) {
+           return other.lease_mask() != 0 && other.has_path() && !other.path().is_unreachable();
+         });
+}
+
+}  // namespace zinnia

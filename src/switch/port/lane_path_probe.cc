@@ -1,0 +1,76 @@
+#include "switch/port/lane_path_probe.h"
+
+#include "base/gateway_timeouts.h"
+#include "switch/port/echo_probe.h"
+#include "switch/port/ingress_probe.h"
+
+namespace zinnia {
+namespace {
+
+// The firewall counts as a filter once this many probes have not passed it.
+constexpr int kMaxFirewallProbeCount = 3;
+
+}  // namespace
+
+void LanePathProbe::start_probe(bool has_lost_bgp_session, Duration min_interval) {
+  if (read_clock() - min_interval < end_time_) {
+    return;
+  }
+  end_time_ = kNever;
+  context_.get_probe_thread().post_task(
+      [config = config_, has_lost_bgp_session, passes_egress = passes_egress_,
+       passes_ingress = passes_ingress_, &tasks = context_.tasks, handle = std::weak_ptr(handle_)] {
+        const Time now = read_clock();
+        // Without the session's keepalives, nothing else would verify the neighbor entry in time.
+        const Time min_proof_time = has_lost_bgp_session ? now - kUnderlayTimeout : Time::min();
+        const Result result{
+            .start_time = now,
+            .has_lost_bgp_session = has_lost_bgp_session,
+            .next_hop = probe_next_hop(config.remote, config.local.get_ip(), min_proof_time),
+            .passes_egress = passes_egress || !is_egress_filtered(config.local, config.remote),
+            .has_sent_ingress_probe = !passes_ingress && send_ingress_probe(config)};
+        tasks.post_task([handle, result] {
+          if (const auto probe = handle.lock()) {
+            (*probe)->handle_result(result);
+          }
+        });
+      });
+}
+
+void LanePathProbe::handle_result(const Result& result) {
+  end_time_ = read_clock();
+  start_time_ = result.start_time;
+  const NextHopState& next_hop = result.next_hop;
+  if (!result.has_lost_bgp_session || interface_index_ == 0) {
+    interface_index_ = next_hop.interface_index;
+  }
+  // When the uplink fails, a default route, as that of a management network, replaces its routes.
+  const bool is_reachable =
+      next_hop.proof_time.has_value() && next_hop.interface_index == interface_index_;
+  failure_time_ = is_reachable ? kNever : std::min(failure_time_, start_time_);
+  // A probe without a route tests no firewall.
+  if (next_hop.interface_index != 0) {
+    passes_egress_ = result.passes_egress;
+    passes_ingress_ |= !result.has_sent_ingress_probe;
+    firewall_probe_count_ = std::min(firewall_probe_count_ + 1, kMaxFirewallProbeCount);
+  }
+  mtu_ = next_hop.mtu;
+  on_result_();
+}
+
+void LanePathProbe::finish_ingress_probe() {
+  passes_ingress_ = true;
+  on_result_();
+}
+
+void LanePathProbe::add_state(PortState& state) const {
+  const bool passes_firewall = passes_egress_ && passes_ingress_;
+  const bool has_failed = failure_time_ != kNever;
+  LanePathState& path = state.lane_path;
+  path.is_unreachable = has_failed && start_time_ >= failure_time_ + kUnderlayTimeout;
+  path.is_filtered = !passes_firewall && firewall_probe_count_ == kMaxFirewallProbeCount;
+  path.is_pending = !path.is_unreachable && (has_failed || (!passes_firewall && !path.is_filtered));
+  state.underlay_mtu = mtu_;
+}
+
+}  // namespace zinnia

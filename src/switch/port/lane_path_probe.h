@@ -1,0 +1,56 @@
+#pragma once
+
+#include "spec/attachment_spec.h"
+#include "switch/port/attachment.h"
+#include "switch/port/next_hop.h"
+
+namespace zinnia {
+
+// Examines what one gateway's machine knows of a VXLAN lane's path to its remote endpoint. It sends
+// no echo request, because the reply to an anycast address may reach any gateway.
+class LanePathProbe {
+ public:
+  // `on_result` follows each probe.
+  LanePathProbe(const VxlanConfig& config, AttachmentContext& context,
+                std::function<void()> on_result)
+      : config_(config), context_(context), on_result_(std::move(on_result)) {}
+  LanePathProbe(const LanePathProbe&) = delete;
+  LanePathProbe& operator=(const LanePathProbe&) = delete;
+
+  // Starts a probe, unless one runs or has ended within `min_interval`. The address must be local.
+  void start_probe(bool has_lost_bgp_session, Duration min_interval);
+  // A datagram of send_ingress_probe() has arrived.
+  void finish_ingress_probe();
+  void add_state(PortState& state) const;
+
+ private:
+  struct Result {
+    Time start_time;
+    bool has_lost_bgp_session = false;
+    NextHopState next_hop;
+    bool passes_egress = false;
+    bool has_sent_ingress_probe = false;
+  };
+
+  void handle_result(const Result& result);
+
+  const VxlanConfig config_;
+  AttachmentContext& context_;
+  std::function<void()> on_result_;
+  // kNever while a probe runs.
+  Time end_time_ = Time::min();
+  // Of the last probe, and of the first in a series that has found no next hop.
+  Time start_time_ = Time::min();
+  Time failure_time_ = kNever;
+  // Of the last route that had no lost BGP session.
+  int interface_index_ = 0;
+  uint32_t mtu_ = 0;
+  // The firewall is tested until it has passed a datagram in each direction.
+  bool passes_egress_ = false;
+  bool passes_ingress_ = false;
+  int firewall_probe_count_ = 0;
+  // Expires with this object.
+  std::shared_ptr<LanePathProbe*> handle_ = std::make_shared<LanePathProbe*>(this);
+};
+
+}  // namespace zinnia

@@ -1,0 +1,116 @@
+"""A gateway of a group carries traffic only while it has a path and a lane for it."""
+
+import copy
+import json
+import signal
+import threading
+import time
+
+import anycast_test_base
+import namespace_lab as lab
+from namespace_test_base import run_tests
+
+# More than the time in which a gateway that starts a lane announces its address.
+OBSERVATION_TIME_S = 3
+
+
+class AnycastPathTest(anycast_test_base.AnycastTest):
+    gateway_names = ("gw1", "gw2")
+
+    def setUp(self):
+        super().setUp()
+        self.start_routed_flows()
+
+    def apply_slice(self, spec, gateway_names=gateway_names):
+        super().apply_slice(spec, gateway_names)
+
+    def copy_slice(self, name, vni_offset):
+        spec = {**copy.deepcopy(self.specs["routed"]), "name": name}
+        for attachment in spec["attachments"]:
+            attachment["vxlan"]["vni"] += vni_offset
+        return spec
+
+    def add_filter(self, gateway_name, hook, condition):
+        self.gateways[gateway_name].run_command(
+            "nft", f"add table ip filter; add chain ip filter {hook} "
+            f"{{ type filter hook {hook} priority 0; {condition} drop; }}")
+
+    def check_lane_is_refused(self, cause):
+        self.cluster.run_cli("uncordon", "gw2")
+        time.sleep(OBSERVATION_TIME_S)
+        self.check_flows_are_intact()
+        lab.wait_until(lambda: cause in self.read_lanes("routed")["gw2"]["detail"], "report of gw2")
+        self.wait_for_next_hops("gw1")
+
+    def test_the_egress_leaves_a_gateway_without_its_uplink_and_returns(self):
+        gateway = self.gateways["gw1"]
+        for has_default_route in (False, True):
+            if has_default_route:
+                gateway.configure_network("route add default via 172.30.0.1")
+            gateway.configure_network("link set underlay down")
+            self.wait_for_next_hops("gw2")
+            lab.wait_until(lambda: "no route" in self.read_lanes("routed")["gw1"]["detail"],
+                           "report of gw1")
+            self.wait_for_flows()
+            gateway.configure_network(
+                f"link set underlay up\nroute add 172.16.0.0/12 via 172.16.{gateway.index}.1")
+            # The router's FRR 8.4 does not always use a next hop again after its carrier was lost.
+            lab.wait_until(lambda: self.read_lanes("routed")["gw1"]["state"] == "STATE_ACTIVE",
+                           "announcement of gw1")
+            self.wait_for_flows()
+        self.assertEqual(self.flows[0].find_inversions(), {})
+
+    def test_a_gateway_joins_only_once_its_mtu_and_its_firewall_pass_the_frames(self):
+        gateway = self.gateways["gw2"]
+        self.cluster.run_cli("drain", "gw2")
+        gateway.configure_network("link set underlay mtu 1400")
+        self.check_lane_is_refused("MTU")
+        self.cluster.run_cli("drain", "gw2")
+        gateway.configure_network("link set underlay mtu 1500")
+        self.add_filter("gw2", "input", "udp dport 4789")
+        self.check_lane_is_refused("firewall")
+        gateway.run_command("nft flush ruleset")
+        self.wait_for_next_hops("gw1", "gw2")
+        self.check_flows_are_intact()
+
+    def test_the_only_gateway_whose_route_the_router_accepts_is_not_drained(self):
+        commands = ("configure", "ip prefix-list none seq 5 deny any", "router bgp",
+                    "address-family ipv4 unicast",
+                    f"neighbor {self.get_underlay_address(self.gateways['gw2'])} "
+                    "prefix-list none in")
+        self.router.run_command(f"vtysh --vty_socket {self.directory}/{self.router.name}-frr",
+                                *(word for command in commands for word in ("-c", command)))
+        self.wait_for_next_hops("gw1")
+        self.wait_for_flows()
+        with self.assertRaisesRegex(RuntimeError, "no other gateway announces"):
+            self.cluster.run_cli("drain", "gw1")
+        self.check_flows_are_intact()
+
+    def test_a_gateway_without_a_controller_withdraws_for_a_new_tenant(self):
+        self.add_filter("gw1", "input", "tcp sport 7481")
+        self.cluster.run_cli("apply", "-f", "-", input_text=json.dumps(self.copy_slice("new", 100)))
+        self.wait_for_next_hops("gw2")
+        self.gateways["gw1"].run_command("nft flush ruleset")
+        self.wait_for_next_hops("gw1", "gw2")
+        self.check_flows_are_intact()
+
+    def test_a_new_tenant_does_not_make_an_idle_gateway_announce(self):
+        self.apply_slice(self.copy_slice("other", 100))
+        self.apply_slice(self.specs["routed"], ["gw2"])
+        self.wait_for_next_hops("gw2")
+        lab.wait_until(lambda: list(self.read_lanes("routed")) == ["gw2"], "removal of the lane")
+        time.sleep(OBSERVATION_TIME_S)
+        self.start_process(self.gateways["gw1"], "monitor", "ip monitor address dev zinnia-anycast")
+        for number in range(2, 5):
+            # gw1 starts the lanes first.
+            self.processes["gw2"].send_signal(signal.SIGSTOP)
+            threading.Timer(0.2, self.processes["gw2"].send_signal, [signal.SIGCONT]).start()
+            self.apply_slice(self.copy_slice(f"new{number}", 100 * number))
+            self.wait_for_flows()
+        time.sleep(OBSERVATION_TIME_S)
+        self.assertNotIn(anycast_test_base.ANYCAST_ADDRESS,
+                         (self.directory / "monitor.log").read_text())
+
+
+if __name__ == "__main__":
+    run_tests()

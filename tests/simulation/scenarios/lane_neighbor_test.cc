@@ -1,0 +1,46 @@
+// The neighbor caches of routed VXLAN lanes.
+#include "attachment/neighbor_message.h"
+#include "attachment/records.h"
+#include "simulation/scenarios/lane_scenario.h"
+
+namespace zinnia::simulation {
+namespace {
+
+TEST(LaneNeighbors, ARestartInPlaceLosesNoChangeOfAMacAddress) {
+  constexpr MacAddress kNewMac{2, 0, 0, 0, 0, 0xcc};
+  LaneScenario scenario({.gateway_count = 2, .anycast = AnycastOptions{}, .max_arp_delay = 1ms});
+  Cluster& cluster = scenario.cluster;
+  const auto send_egress = [&] {
+    for (uint32_t index = 1; index < LaneScenario::kFlowCount; index += 2) {
+      scenario.send_packet(index);
+    }
+    scenario.environment.run_for(200ms);
+  };
+  send_egress();
+
+  SimulatedSwitch& gateway = scenario.get_gateway(0);
+  inject_fault(cluster,
+               create_path_fault(cluster, kCut, {&gateway}, cluster.list_other_processes(gateway)),
+               30ms);
+  for (uint32_t index = 1; index < LaneScenario::kFlowCount; index += 2) {
+    const HostAddress host{0x0a000001 + index};
+    ByteVector record;
+    append_record(record, make_neighbor_frame({true, host, kNewMac, host}, kBroadcastAddress));
+    scenario.underlay->send_frame(cluster.slices[0].get_attachment_id(0), index, record);
+  }
+  scenario.environment.run_for(20ms);
+  gateway.post_action([&] { EXPECT_TRUE(gateway.restart_in_place()); });
+  scenario.environment.run_for(500ms);
+
+  size_t updated_count = 0;
+  scenario.frame_filter = [&](Bytes frame) {
+    updated_count += load<MacAddress>(frame.data()) == kNewMac ? 1 : 0;
+    return false;
+  };
+  send_egress();
+  EXPECT_EQ(updated_count, LaneScenario::kFlowCount / 2);
+  scenario.expect_no_violation();
+}
+
+}  // namespace
+}  // namespace zinnia::simulation
