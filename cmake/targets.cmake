@@ -91,17 +91,28 @@ function(zinnia_add_mutant name mutation)
   target_link_libraries(${name} PRIVATE ${ARGN})
 endfunction()
 
-# zinnia_add_pytests(NAME): one system test for each test_*.py, which can import
-# the harness in tests/packets. Debian's interpreter is the one that has the packaged modules.
+# zinnia_add_pytest(TEST_NAME FILE): a system test that can import the harness in tests/packets.
+# Debian's interpreter is the one that has the packaged modules.
+function(zinnia_add_pytest test_name test_file)
+  add_test(NAME ${test_name}
+           COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider
+                   --confcutdir ${PROJECT_SOURCE_DIR}/tests ${test_file})
+  set_tests_properties(
+    ${test_name} PROPERTIES LABELS system TIMEOUT 900 ENVIRONMENT
+    "ZINNIA_BINARY_DIRECTORY=${PROJECT_BINARY_DIR}/bin;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/packets")
+endfunction()
+
+# zinnia_add_pytests(NAME): one such test for each test_*.py.
 function(zinnia_add_pytests name)
   file(GLOB test_files CONFIGURE_DEPENDS test_*.py)
   foreach(test_file IN LISTS test_files)
     cmake_path(GET test_file STEM stem)
-    add_test(NAME ${name}.${stem}
-             COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider
-                     --confcutdir ${PROJECT_SOURCE_DIR}/tests ${test_file})
-    set_tests_properties(
-      ${name}.${stem} PROPERTIES LABELS system TIMEOUT 900 ENVIRONMENT
-      "ZINNIA_BINARY_DIRECTORY=${PROJECT_BINARY_DIR}/bin;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/packets")
+    zinnia_add_pytest(${name}.${stem} ${test_file})
   endforeach()
+endfunction()
+
+# Makes an upgrade test start from release 0.3.0 instead of 0.2.1.
+function(zinnia_start_from_release_0_3 test_name)
+  set_property(TEST ${test_name} APPEND PROPERTY ENVIRONMENT ZINNIA_PREVIOUS_FEATURE_LEVEL=3
+               ZINNIA_PREVIOUS_BINARY_DIRECTORY=${PROJECT_SOURCE_DIR}/.cache/release-0.3.0/bin)
 endfunction()

@@ -1,3 +1,11 @@
+# add_namespace_test(TEST_NAME FILE_STEM [TEST_CASE...])
+function(add_namespace_test name stem)
+  add_test(NAME namespaces.${name} COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${stem}_test.py
+                                           ${PROJECT_BINARY_DIR}/bin ${ARGN})
+  set_tests_properties(namespaces.${name} PROPERTIES LABELS system TIMEOUT 900 ENVIRONMENT
+                       PYTHONPATH=${PROJECT_SOURCE_DIR}/scripts)
+endfunction()
+
 # Real Linux hosts on TAP and VXLAN attachments. Each program runs in namespaces of its own.
 foreach(name real_traffic resharding gateway_restart rollout systemd_unit attachment bind_mount
                 firewall_window linux_behavior floating_address floating_route
@@ -5,8 +13,7 @@ foreach(name real_traffic resharding gateway_restart rollout systemd_unit attach
                 floating_order route_lookup site_fault site_evacuation tap_reuse unprivileged_stream
                 stalled_thread tenant_path vni_release vxlan_backlog vxlan_isolation
                 underlay_fault underlay_link bgp_session_loss anycast_drain anycast_fault runbook)
-  add_test(NAME namespaces.${name}
-           COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py ${PROJECT_BINARY_DIR}/bin)
-  set_tests_properties(namespaces.${name} PROPERTIES LABELS system TIMEOUT 900 ENVIRONMENT
-                       PYTHONPATH=${PROJECT_SOURCE_DIR}/scripts)
+  add_namespace_test(${name} ${name})
 endforeach()
+add_namespace_test(rollout_from_0_3 rollout RolloutTest.test_upgrade_and_plain_stops)
+zinnia_start_from_release_0_3(namespaces.rollout_from_0_3)

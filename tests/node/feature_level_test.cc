@@ -26,10 +26,10 @@ class FeatureLevelTest : public testing::Test {
 TEST_F(FeatureLevelTest, TheLogCarriesTheLevelToBackupsAndLearners) {
   fabric.raise_feature_level({1});
   fabric.run_for(10ms);
-  EXPECT_EQ(fabric.get_feature_level(2), 3);
+  EXPECT_EQ(fabric.get_feature_level(2), kMaxFeatureLevel);
   EXPECT_EQ(fabric.get_feature_level(4), 2);
   ASSERT_TRUE(fabric.move_vswitch({4, 2, 3}));
-  EXPECT_EQ(fabric.get_feature_level(4), 3);
+  EXPECT_EQ(fabric.get_feature_level(4), kMaxFeatureLevel);
 }
 
 TEST_F(FeatureLevelTest, ASuccessorLogsALevelThatItsPredecessorDidNotKnow) {
@@ -39,7 +39,7 @@ TEST_F(FeatureLevelTest, ASuccessorLogsALevelThatItsPredecessorDidNotKnow) {
   fabric.is_paused[1] = true;
   ASSERT_TRUE(fabric.wait_for_primary({2, 3}));
   fabric.is_paused[1] = false;
-  EXPECT_TRUE(fabric.run_until([&] { return fabric.get_feature_level(1) == 3; }));
+  EXPECT_TRUE(fabric.run_until([&] { return fabric.get_feature_level(1) == kMaxFeatureLevel; }));
 }
 
 TEST_F(FeatureLevelTest, TheLevelFallsOnlyOnASwitchWithoutEndpoints) {
@@ -49,7 +49,7 @@ TEST_F(FeatureLevelTest, TheLevelFallsOnlyOnASwitchWithoutEndpoints) {
   outdated.set_feature_level(2);
   for (const size_t node : {0, 1, 6}) {
     fabric.inject_control_message(node, outdated);
-    EXPECT_EQ(fabric.get_feature_level(node), node == 6 ? 2 : 3);
+    EXPECT_EQ(fabric.get_feature_level(node), node == 6 ? 2 : kMaxFeatureLevel);
   }
 }
 

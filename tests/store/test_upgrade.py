@@ -1,4 +1,4 @@
-"""Upgrades from the real programs of the previous release, as in docs/upgrades.md."""
+"""Upgrades from the real programs of an earlier release, as in docs/upgrades.md."""
 
 import contextlib
 import json
@@ -21,6 +21,9 @@ from test_live_updates import run_streams
 ROOT = pathlib.Path(__file__).parents[2]
 PREVIOUS_PROGRAMS = pathlib.Path(os.environ.get("ZINNIA_PREVIOUS_BINARY_DIRECTORY",
                                                 ROOT / ".cache/previous-release/bin"))
+# The highest feature levels of those programs and of the present ones.
+PREVIOUS_LEVEL = int(os.environ.get("ZINNIA_PREVIOUS_FEATURE_LEVEL", 2))
+LEVEL = 4
 FLOW_COUNT = 50
 
 
@@ -154,13 +157,13 @@ def test_mixed_releases_fail_over_and_roll_back(fabric, capfd):
 
         status = fabric.get_upgrade_status()
         assert {process["name"] for process in status["controllers"] + status["switches"]
-                if process["max_level"] == 3} == set(upgraded_names)
+                if process["max_level"] == LEVEL} == set(upgraded_names)
         assert [blocker.split()[1] for blocker in status["blockers"]] == [
             "c2", "c3", "gw2", "s3", "s4"]
         with pytest.raises(subprocess.CalledProcessError):
             fabric.run_command("upgrade", "finalize")
-        assert "controller c2 supports levels up to 2" in capfd.readouterr().err
-        assert fabric.get_upgrade_status()["active_level"] == 2
+        assert f"controller c2 supports levels up to {PREVIOUS_LEVEL}" in capfd.readouterr().err
+        assert fabric.get_upgrade_status()["active_level"] == PREVIOUS_LEVEL
 
         fabric.replace_processes(PREVIOUS_PROGRAMS, *reversed(upgraded_names))
 
@@ -169,15 +172,16 @@ def test_a_finalized_upgrade_keeps_every_flow_and_excludes_the_previous_release(
     with check_traffic_and_flows(fabric):
         fabric.replace_processes(PROGRAMS, *NAMES, *SWITCH_NAMES)
         wait_until(lambda: not fabric.get_upgrade_status()["blockers"], "no blocker")
-        assert fabric.get_upgrade_status()["active_level"] == 2
+        assert fabric.get_upgrade_status()["active_level"] == PREVIOUS_LEVEL
         backup = fabric.write_backup()
-        assert fabric.run_command("upgrade", "finalize") == "feature level 3 is active\n"
+        assert fabric.run_command("upgrade", "finalize") == f"feature level {LEVEL} is active\n"
         assert [event["type"] for event in fabric.get_resource("events")["events"]
                 ].count("FeatureLevelActivated") == 1
         fabric.fail_over("s1", "s2", "s3")
 
         fabric.install_programs(PREVIOUS_PROGRAMS, "gw1", "c3")
-        assert "levels up to 2, but level 3 is active" in fabric.restart_in_place("gw1").stderr
+        assert (f"levels up to {PREVIOUS_LEVEL}, but level {LEVEL} is active"
+                in fabric.restart_in_place("gw1").stderr)
         fabric.stop_controllers("c3")
         fabric.start_controller("c3")
         fabric.wait_for_voters()
@@ -186,7 +190,7 @@ def test_a_finalized_upgrade_keeps_every_flow_and_excludes_the_previous_release(
         fabric.install_programs(PROGRAMS, "gw1", "c3")
 
         fabric.restart_with_empty_disks("--store-restore", backup)
-        wait_until(lambda: fabric.get_upgrade_status()["active_level"] == 3, "level 3")
+        wait_until(lambda: fabric.get_upgrade_status()["active_level"] == LEVEL, f"level {LEVEL}")
         fabric.wait_for_protection()
 
 
@@ -195,10 +199,10 @@ def test_a_new_cluster_starts_at_the_highest_level(group, capfd):
     group.install_programs(PREVIOUS_PROGRAMS, "s1")
     group.start_switches("s1")
     group.start_controllers(*NAMES)
-    wait_until(lambda: "level 3 is active; upgrade the switch" in capfd.readouterr().err,
+    wait_until(lambda: f"level {LEVEL} is active; upgrade the switch" in capfd.readouterr().err,
                "s1 logs its refusal")
     status = json.loads(group.run_command("upgrade", "status", "-o", "json"))
-    assert (status["active_level"], status["switches"]) == (3, [])
+    assert (status["active_level"], status["switches"]) == (LEVEL, [])
 
 
 def test_the_rolling_restart_scenario_passes_as_an_upgrade(tmp_path):
