@@ -16,6 +16,9 @@ std::string serialize_port(proto::AttachmentSpec spec) {
   spec.clear_mac_address();
   spec.clear_mtu();
   spec.clear_queue_delay_ms();
+  // An absent key equals its default, and a key of a later release has no effect here.
+  spec.set_all_active(spec.all_active());
+  spec.DiscardUnknownFields();
   spec.set_site(is_movable(spec) ? "any" : "");
   spec.clear_gateways();
   if (spec.has_stream()) {
