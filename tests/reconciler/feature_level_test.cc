@@ -54,11 +54,11 @@ TEST_F(FeatureLevelTest, AFinalizationReachesEveryEndpointAndStopsEarlierControl
   ASSERT_EQ(finalize_upgrade(), "");
   run_for(100ms);
   for (const char* name : {"gw1", "gw2", "s1", "s2", "s3"}) {
-    EXPECT_EQ(switches[name].hello.protocol_version(), 3) << name;
+    EXPECT_EQ(switches[name].hello.protocol_version(), kMaxFeatureLevel) << name;
   }
   proto::StoreRecord meta;
   ASSERT_TRUE(meta.ParseFromString(store.entries.at("/zinnia/state/meta").value.value_or("")));
-  EXPECT_EQ(meta.format_version(), 3);
+  EXPECT_EQ(meta.format_version(), kMaxFeatureLevel);
   EXPECT_EQ(finalize_upgrade({"controller c2 is unreachable"}), "");
 }
 
@@ -86,7 +86,7 @@ TEST_F(FeatureLevelTest, ARestartInPlaceChangesTheLevelsOfAGateway) {
   EXPECT_THAT(finalize_upgrade(), HasSubstr("gateway gw1 is not connected"));
   reconnect_switch("gw1");
   EXPECT_THAT(finalize_upgrade(), HasSubstr("gw1 supports levels up to 2"));
-  switches["gw1"].hello.set_max_feature_level(3);
+  switches["gw1"].hello.set_max_feature_level(kMaxFeatureLevel);
   reconnect_switch("gw1");
   EXPECT_EQ(finalize_upgrade(), "");
 }
@@ -95,7 +95,7 @@ TEST_F(FeatureLevelTest, ASwitchBelowTheActiveLevelCannotRegister) {
   ASSERT_EQ(finalize_upgrade(), "");
   start_level_2_switch("s6");
   run_for(1s);
-  EXPECT_THAT(switches["s6"].refusal, HasSubstr("up to 2, but level 3 is active"));
+  EXPECT_THAT(switches["s6"].refusal, HasSubstr("up to 2, but level 4 is active"));
   EXPECT_FALSE(get_core().get_switch("s6").ok());
 }
 
@@ -126,7 +126,7 @@ TEST_F(FeatureLevelTest, TheLevelOfTheRunningSwitchesPrevailsAfterARestore) {
   ASSERT_EQ(finalize_upgrade(), "");
   run_for(100ms);
   restore_store(backup, 1'900'000'000);
-  EXPECT_EQ(get_active_level(), 3);
+  EXPECT_EQ(get_active_level(), kMaxFeatureLevel);
 }
 
 TEST_F(FeatureLevelTest, AnIdleSwitchOfAnotherClusterDoesNotRaiseTheLevel) {
@@ -136,6 +136,18 @@ TEST_F(FeatureLevelTest, AnIdleSwitchOfAnotherClusterDoesNotRaiseTheLevel) {
   hello.mutable_registration()->set_version(1);
   run_for(1s);
   EXPECT_TRUE(get_core().get_switch("s6").ok());
+  EXPECT_EQ(get_active_level(), 2);
+}
+
+// An empty store has raised the idle switch, and the restored one lowers it after its Hello.
+TEST_F(FeatureLevelTest, AnOutdatedHelloDoesNotRaiseTheLevelOnceItsSwitchHasAnEndpoint) {
+  switches["s1"].hello.set_protocol_version(kMaxFeatureLevel);
+  switches["s1"].hello.mutable_registration()->set_store_id(77);
+  reconnect_switch("s1");
+  switches["s1"].hello.set_protocol_version(2);
+  create_slice();
+  lose_switch("s1");
+  run_for(5s);
   EXPECT_EQ(get_active_level(), 2);
 }
 

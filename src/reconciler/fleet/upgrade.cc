@@ -11,9 +11,10 @@ namespace {
 
 constexpr size_t kMaxBlockersInError = 3;
 
-// An idle process may have got its level from another store.
+// A process that was idle at its Hello may have got that level from another store, and has
+// followed this store's since.
 bool belongs_to_store(const ClusterState& state, const Session& session) {
-  if (session.vswitches.empty() && session.attachments.empty()) {
+  if (!session.had_endpoints_at_hello) {
     return session.identity.registration().version() != 0 &&
            session.identity.registration().store_id() == state.store.get_meta().slice_id_offset();
   }
@@ -72,7 +73,7 @@ FeatureLevel get_max_feature_level(const proto::Hello& hello) {
 absl::Status check_switch_levels(const StoreCache& store, const proto::Hello& hello) {
   if (!is_feature_level_supported(hello.protocol_version())) {
     return absl::InvalidArgumentError(fmt::format(
-        "the switch speaks control protocol version {}; the controller requires {} or {}",
+        "the switch speaks control protocol version {}; the controller requires {} to {}",
         hello.protocol_version(), kMinFeatureLevel, kMaxFeatureLevel));
   }
   // It also calls its formats version 2, but reads only a part of them.

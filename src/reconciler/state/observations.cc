@@ -170,6 +170,9 @@ void Observations::index_attachment(const Session& session, const proto::Attachm
 void Observations::record_message(ConnectionId connection, const proto::SwitchMessage& message,
                                   Time now) {
   Session& session = *connections_.at(connection);
+  if (message.has_hello()) {
+    session.had_endpoints_at_hello = message.vswitches_size() + message.attachments_size() != 0;
+  }
   if (message.has_suspicions()) {
     session.reported_suspicions = message.suspicions();
   }

@@ -31,6 +31,8 @@ struct Session {
   proto::Hello identity;
   // As listed in the last Hello.
   std::map<EndpointId, proto::Placement> placements;
+  // The message with the last Hello reported a vswitch or an attachment.
+  bool had_endpoints_at_hello = false;
   std::map<SliceId, proto::SliceKeys> slice_keys;
   std::optional<ConnectionId> connection;
   // The registered processes of the same name that this one is known to have outlived.
