@@ -319,7 +319,13 @@ void HostedVSwitch::add_statistics(proto::EndpointStatistics& statistics) const 
   statistics.set_entry_count(state.get_store().get_flow_count());
   statistics.set_state_bytes(state.get_store().get_memory_bytes() + get_config_bytes());
   statistics.set_entries_copied(replica->get_snapshots().get_copied_entry_count());
-  statistics.set_copy_age_ns(replica->get_copy_age().count());
+  // The remote replica is not the newest one if a move has added a learner or a backup.
+  for (const auto& other : replicas_) {
+    if (other->get_role() == proto::ReplicaStatus::ROLE_FOLLOWER) {
+      statistics.set_copy_age_ns(
+          std::max<uint64_t>(statistics.copy_age_ns(), other->get_copy_age().count()));
+    }
+  }
   state.get_pipeline().read_statistics(*statistics.mutable_functions());
   if (const PrimaryTerm* term = replica->get_term()) {
     statistics.set_replication_lag_bytes(term->get_shipper().get_backup_lag());

@@ -52,6 +52,19 @@ TEST(RemoteReplica, NoPacketWaitsForItsNarrowOrCutPath) {
   scenario.expect_no_loss(5ms);
 }
 
+TEST(RemoteReplica, ReportsItsAgeBesideALearnerOnItsSwitch) {
+  ScenarioOptions options = create_options();
+  options.profile.wan_bytes_per_s = 100'000;
+  Scenario scenario(options);
+  scenario.start_traffic(50us, 100);
+  scenario.run_for(4s);
+  ASSERT_GT(scenario.get_vswitch_view().remote_replica().age_s(), 1);
+  scenario.request_move({6, 7, 8});
+  scenario.run_for(2s);
+  EXPECT_GT(scenario.get_vswitch_view().remote_replica().age_s(), 1);
+  EXPECT_EQ(scenario.get_vswitch_view().health(), proto::HEALTH_DEGRADED);
+}
+
 TEST(RemoteReplica, FollowsMovesAndFailoversWithoutNewCopy) {
   Scenario scenario(create_options());
   scenario.start_traffic(500us);
