@@ -70,6 +70,20 @@ TEST_F(RacksTest, WithTwoRacksThePrimaryIsAloneUntilAThirdRackJoins) {
   expect_distinct_racks();
 }
 
+TEST_F(RacksTest, WithTwoRacksThePrimaryIsAloneAfterAFailover) {
+  start_racks("ab");
+  for (const char* name : {"a3", "b3"}) {
+    start_switch(name, "core", 1000).hello.set_rack(std::string(1, name[0]));
+  }
+  run_for(3s);
+  create_slice(make_movable_spec({"gw1"}, "core"));
+  const std::vector<std::string> members = read_members();
+  lose_switch(members[0]);
+  run_for(10s);
+  ASSERT_THAT(read_members(), Not(Contains(members[0])));
+  EXPECT_THAT(list_set_racks(), Each(::testing::AnyOf("abb", "baa")));
+}
+
 TEST_F(RacksTest, ARackDrainCordonsLaterSwitchesAndItsReplicasReturn) {
   start_racks("abc");
   create_core_slice();

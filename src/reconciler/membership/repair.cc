@@ -23,6 +23,13 @@ bool can_follow_survivor(const ClusterState& state, const proto::Placement& plac
          state.get_replica_status(placement, backup).fence_epoch() == placement.fence_epoch();
 }
 
+bool is_in_rack_of(const ClusterState& state, const std::string& switch_name,
+                   const proto::Member& member) {
+  const std::string& rack = state.get_identity(switch_name).rack();
+  return !rack.empty() && rack == state.get_identity(member.switch_name()).rack() &&
+         is_in_site_of(state, switch_name, member);
+}
+
 RepairNeed classify_backups(const VSwitchStep& vswitch) {
   const ClusterState& state = vswitch.state;
   const proto::Placement& placement = vswitch.placement;
@@ -75,6 +82,13 @@ std::vector<std::string> select_repair_replicas(const VSwitchStep& vswitch, cons
   const bool is_stopped = need.is_tentative || is_recovering(vswitch.placement);
   if (is_stopped || (kept_backups.empty() && vswitch.record.has_copy_failures())) {
     request.backup_count = std::max<size_t>(kept_backups.size(), 1);
+  } else {
+    // The loss of the primary's rack with one backup could lose commits. The placement keeps such a
+    // backup only if no other rack has room.
+    std::erase_if(request.required_backups, [&](const std::string& name) {
+      return vswitch.state.is_reachable(vswitch.state.make_member(name)) &&
+             is_in_rack_of(vswitch.state, name, get_primary(vswitch.placement.current()));
+    });
   }
   std::set<std::string> excluded = vswitch.list_failed_learners();
   excluded.insert(need.failed_backups.begin(), need.failed_backups.end());
