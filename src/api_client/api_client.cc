@@ -358,17 +358,14 @@ absl::Status ApiClient::force_recovery(const proto::RecoverRequest& request) {
       .status();
 }
 
-absl::StatusOr<proto::RecoverSiteReply> ApiClient::recover_site(
-    const proto::RecoverRequest& request) {
-  for (proto::RecoverSiteReply total;;) {
+absl::Status ApiClient::recover_site(const proto::RecoverRequest& request,
+                                     proto::RecoverSiteReply& total) {
+  for (;;) {
     const auto reply = parse_reply<proto::RecoverSiteReply>(
         send_request("POST", "/v1/sites/" + encode_component(request.site()) + "/recover",
                      format_json_message(request, JsonLayout::kRequest)));
-    if (!reply.ok()) {
+    if (!reply.ok() || reply->vswitches().empty()) {
       return reply.status();
-    }
-    if (reply->vswitches().empty()) {
-      return total;
     }
     total.MergeFrom(*reply);
   }

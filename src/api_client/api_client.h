@@ -111,8 +111,9 @@ class ApiClient {
 
   // Returns once the request is stored. The slice's health shows the result.
   absl::Status force_recovery(const proto::RecoverRequest& request);
-  // Repeats the request until no further vswitch waits for `request.site`.
-  absl::StatusOr<proto::RecoverSiteReply> recover_site(const proto::RecoverRequest& request);
+  // Repeats the request until no further vswitch waits for `request.site`. Adds the vswitches that
+  // recover to `total`, also if a later one is refused.
+  absl::Status recover_site(const proto::RecoverRequest& request, proto::RecoverSiteReply& total);
   absl::Status acknowledge_state_loss(const proto::AcknowledgeRequest& request);
   absl::StatusOr<proto::BackupReply> write_backup();
 

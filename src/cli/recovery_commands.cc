@@ -18,7 +18,12 @@ void print_site_recovery(const proto::RecoverSiteReply& reply, Console& console)
 absl::Status run_recover(const proto::RecoverRequest& request, ApiClient& client,
                          Console& console) {
   if (request.has_site()) {
-    return console.print_reply(client.recover_site(request), print_site_recovery);
+    proto::RecoverSiteReply total;
+    const absl::Status status = client.recover_site(request, total);
+    if ((status.ok() || !total.vswitches().empty()) && !console.print_if_structured(total)) {
+      print_site_recovery(total, console);
+    }
+    return status;
   }
   const absl::Status status = client.force_recovery(request);
   if (status.ok() && !console.print_if_structured(request)) {

@@ -6,6 +6,7 @@
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/recovery.h"
 #include "reconciler/slices/slice_adoption.h"
+#include "reconciler/slices/slice_reports.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -44,6 +45,26 @@ absl::Status check_switch_lost(Step& step, const std::string& site, const proto:
              : absl::UnavailableError("this controller may lack the reports of some switches");
 }
 
+// After a restore, the switches' placements and the neighbors' links outrank the stored placement.
+bool may_wait_for_site(const ClusterState& state, const proto::VSwitchRecord& vswitch,
+                       const std::string& site) {
+  const proto::Placement* placement = &vswitch.placement();
+  if (!is_confirmed(state.store, *placement)) {
+    placement = &find_newest_placement(state, *placement);
+    const proto::LinkStatus& link =
+        find_latest_link(state, state.store.get_slice_of(vswitch), placement->vswitch_id());
+    if (link.peer_epoch() > placement->current().epoch()) {
+      return state.get_identity(state.describe_address(link.peer_address())).site() == site;
+    }
+    if (is_reported_by_majority(state, *placement)) {
+      return false;
+    }
+  }
+  return std::ranges::any_of(list_replicas(*placement), [&](const proto::Member* member) {
+    return state.get_identity(member->switch_name()).site() == site;
+  });
+}
+
 }  // namespace
 
 absl::StatusOr<proto::RecoverSiteReply> recover_site(Step& step,
@@ -66,6 +87,12 @@ absl::StatusOr<proto::RecoverSiteReply> recover_site(Step& step,
       ids.insert(held_ids.begin(), held_ids.end());
     }
   }
+  for (const proto::StoreRecord* record : step.store.list_records(kVSwitchPrefix)) {
+    if (const proto::Placement& placement = record->vswitch().placement();
+        !is_confirmed(step.store, placement)) {
+      ids.insert(placement.vswitch_id());
+    }
+  }
   proto::RecoverSiteReply reply;
   // A slice that cannot recover must not hold up the others.
   absl::Status refusal;
@@ -78,9 +105,7 @@ absl::StatusOr<proto::RecoverSiteReply> recover_site(Step& step,
     if (reply.vswitches_size() == kMaxVSwitchesPerRequest || has_survivor ||
         is_state_loss_accepted(step.store, *vswitch) ||
         !is_waiting_for_replica(step.state, placement) ||
-        std::ranges::none_of(list_replicas(placement), [&](const proto::Member* member) {
-          return step.state.get_identity(member->switch_name()).site() == request.site();
-        })) {
+        !may_wait_for_site(step.state, *vswitch, request.site())) {
       continue;
     }
     proto::RecoverRequest slice_request = request;
