@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/clock.h"
 #include "config/json_message.h"
 #include "controller/api_support.h"
 #include "controller/backup_file.h"
@@ -106,7 +107,11 @@ absl::StatusOr<proto::MoveView> get_visible_move(const Reconciler& reconciler,
 }  // namespace
 
 Api::Api(EventLoop& loop, Controller& controller, ApiOptions options)
-    : loop_(loop), controller_(controller), options_(std::move(options)) {
+    : loop_(loop),
+      controller_(controller),
+      options_(std::move(options)),
+      incarnation_(absl::BytesToHexString(generate_random_bytes(16))),
+      start_time_(read_clock()) {
   if (options_.tls) {
     certificate_problems_.emplace(loop, controller.get_store(), options_.replica_name, [this] {
       return list_certificate_problems(*options_.tls, options_.replica_name);
@@ -406,6 +411,8 @@ proto::ClusterStatus Api::build_status() {
   // The controllers' own problems come first, because they put the others in doubt.
   std::ranges::rotate(*status.mutable_problems(),
                       status.mutable_problems()->begin() + other_problem_count);
+  status.set_incarnation(incarnation_);
+  status.set_uptime_s((read_clock() - start_time_) / 1.0s);
   return status;
 }
 

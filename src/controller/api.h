@@ -82,6 +82,8 @@ class Api {
   EventLoop& loop_;
   Controller& controller_;
   const ApiOptions options_;
+  const std::string incarnation_;
+  const Time start_time_;
   // The last synchronization of the cache has failed.
   std::atomic<bool> has_read_failed_ = false;
   std::atomic<Time> successful_barrier_start_time_{Time::min()};

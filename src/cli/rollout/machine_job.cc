@@ -162,7 +162,7 @@ absl::Status MachineJob::wait_for_processes() {
   };
   for (const std::string& name : machine_.controllers) {
     check_process("controller " + name, context_.monitor.get_serving_controllers().contains(name),
-                  counts.controllers[name] != former_restart_counts_.controllers[name]);
+                  context_.monitor.has_controller_restarted(name, former_restart_counts_));
   }
   for (const proto::SwitchView& view : context_.switches.switches()) {
     if (const std::string& name = view.name(); machine_.has_switch(name)) {

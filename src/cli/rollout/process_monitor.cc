@@ -4,6 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/clock.h"
+
 namespace zinnia::cli {
 namespace {
 
@@ -28,12 +30,15 @@ absl::StatusOr<ProcessMonitor::Answer> ProcessMonitor::query_endpoint(Endpoint& 
   if (!status.ok() || !status->quorum()) {
     return absl::UnavailableError("the endpoint has no quorum");
   }
+  ControllerProcess process{
+      status->incarnation(),
+      read_clock() - std::chrono::duration_cast<Duration>(status->uptime_s() * 1.0s)};
   absl::StatusOr<proto::EventList> events = endpoint.client.list_events(
       endpoint.cursor, endpoint.cursor.empty() ? 1 : kEventPageSize, false);
   if (!events.ok()) {
     return events.status();
   }
-  return Answer{status->controller(), *std::move(events)};
+  return Answer{status->controller(), std::move(process), *std::move(events)};
 }
 
 void ProcessMonitor::record_answer(const Answer& answer, Endpoint& endpoint) {
@@ -45,13 +50,41 @@ void ProcessMonitor::record_answer(const Answer& answer, Endpoint& endpoint) {
       ++restart_counts_.switches[event.switch_name()];
     }
   }
-  if (is_first || answer.events.incomplete()) {
+  ControllerProcess& process =
+      controller_processes_.try_emplace(answer.controller, answer.process).first->second;
+  if (process.incarnation != answer.process.incarnation ||
+      (!is_first && answer.events.incomplete())) {
     ++restart_counts_.controllers[answer.controller];
+  }
+  if (process.incarnation != answer.process.incarnation ||
+      answer.process.start_time < process.start_time) {
+    process = answer.process;
+  }
+  if (is_first || answer.events.incomplete()) {
     endpoint.cursor = answer.events.next_cursor();
   } else if (const int count = answer.events.events_size(); count > kRepeatedEventCount) {
     const std::string& cursor = answer.events.events(count - kRepeatedEventCount).cursor();
     endpoint.cursor = cursor != answer.events.next_cursor() ? cursor : endpoint.cursor;
   }
+}
+
+ProcessMonitor::RestartCounts ProcessMonitor::get_restart_counts() const {
+  RestartCounts counts = restart_counts_;
+  counts.time = read_clock();
+  return counts;
+}
+
+bool ProcessMonitor::has_controller_restarted(const std::string& name,
+                                              const RestartCounts& former) const {
+  const auto process = controller_processes_.find(name);
+  if (process != controller_processes_.end() && !process->second.incarnation.empty()) {
+    return process->second.start_time > former.time;
+  }
+  const auto get_count = [&](const RestartCounts& counts) {
+    const auto count = counts.controllers.find(name);
+    return count != counts.controllers.end() ? count->second : 0;
+  };
+  return get_count(restart_counts_) != get_count(former);
 }
 
 void ProcessMonitor::poll_endpoints() {

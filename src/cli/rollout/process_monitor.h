@@ -11,13 +11,17 @@ namespace zinnia::cli {
 
 // Asks each API endpoint separately, because the others list a stopped controller as reachable
 // until its lease expires. It detects restarts however short they are: a switch's by its event, and
-// a controller's by the loss of its earlier events.
+// a controller's by its start time.
 class ProcessMonitor {
  public:
   // By name. A count differs after a write to the store and a later restart of the process.
   struct RestartCounts {
+    // Controllers up to release 0.3.0 report no start time. They count when they replace a later
+    // release or lose their earlier events.
     std::map<std::string, size_t> controllers;
     std::map<std::string, size_t> switches;
+    // When the counts were read.
+    Time time{};
   };
 
   explicit ProcessMonitor(const ApiClientOptions& options);
@@ -26,7 +30,9 @@ class ProcessMonitor {
 
   // Those that have answered the last poll with a quorum, and so vote in the store.
   const std::set<std::string>& get_serving_controllers() const { return serving_controllers_; }
-  const RestartCounts& get_restart_counts() const { return restart_counts_; }
+  RestartCounts get_restart_counts() const;
+  // Whether the process that last answered as controller `name` started after `former` was read.
+  bool has_controller_restarted(const std::string& name, const RestartCounts& former) const;
 
  private:
   struct Endpoint {
@@ -37,8 +43,14 @@ class ProcessMonitor {
     // loads.
     std::string cursor;
   };
+  struct ControllerProcess {
+    std::string incarnation;
+    // The earliest one that its answers imply, each of which adds its time in transit.
+    Time start_time{};
+  };
   struct Answer {
     std::string controller;
+    ControllerProcess process;
     proto::EventList events;
   };
 
@@ -47,6 +59,7 @@ class ProcessMonitor {
 
   std::deque<Endpoint> endpoints_;
   std::set<std::string> serving_controllers_;
+  std::map<std::string, ControllerProcess> controller_processes_;
   RestartCounts restart_counts_;
   // The switch and the cursor of each counted event, which every endpoint repeats.
   std::set<std::pair<std::string, std::string>> counted_events_;
