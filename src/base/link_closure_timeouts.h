@@ -11,7 +11,10 @@ namespace zinnia {
 inline constexpr Duration kLinkClosureTimeout = 8s;
 inline constexpr Duration kLinkDrainTimeout = 1500ms;
 inline constexpr Duration kLinkClosureInterval = 200ms;
-// At a switch, which then asks the controllers to fence a request that has stopped its input.
+// After this time without a closure, a switch turns to the next request, and asks the controllers
+// to fence one that has stopped its input. The queues must hold this time and the fence's commit.
+inline constexpr Duration kLinkClosureRenewalTimeout = 4 * kLinkClosureInterval;
+// A primary keeps logging literal outputs for this time, so a repeated request finds them logged.
 inline constexpr Duration kLinkClosureLifetime = 5s;
 
 static_assert(kLinkClosureTimeout + kLinkDrainTimeout < 10s, "the default timeout of a client");

@@ -188,13 +188,15 @@ std::map<std::string, ReplicaProgram> Controller::get_replica_programs() const {
 
 void Controller::handle_live_replicas(const std::vector<kv::Entry>& replicas) {
   std::vector<std::string> names;
+  std::map<std::string, FeatureLevel> max_levels;
   replica_programs_.clear();
   for (const kv::Entry& replica : replicas) {
     names.push_back(replica.key);
     replica_programs_[replica.key] = parse_announcement(replica.value);
+    max_levels[replica.key] = replica_programs_[replica.key].max_feature_level;
   }
   spdlog::info("live controllers: {}", absl::StrJoin(names, ", "));
-  reconciler_.set_live_replicas(names);
+  reconciler_.set_live_replicas(std::move(names), std::move(max_levels));
   schedule_poll();
 }
 

@@ -107,8 +107,8 @@ Time PrimaryTerm::drain_closing_links(Time now) {
     context_.slice.moves.report_move();
   }
   for (size_t index = 0; index < ports.size(); ++index) {
-    primary_->set_input_paused(index,
-                               stops_input && !closures.stops_input(ports[index]->get_end()));
+    primary_->set_input_paused(
+        index, stops_input && closures.is_missed_by_a_stop(ports[index]->get_end()));
     deadline = std::min(deadline, closures.poll_port(*ports[index], now));
   }
   return deadline;

@@ -28,7 +28,9 @@ LinkClosures::Closure& LinkClosures::open_closure(const proto::LinkClosure& mess
 
 void LinkClosures::add_closure(const proto::LinkClosure& closure, Time now) {
   Closure& entry = open_closure(closure);
+  const bool has_ended = entry.message.stops_input() && !closure.stops_input();
   entry.message = closure;
+  entry.renewal_deadline = has_ended ? now : now + kLinkClosureRenewalTimeout;
   entry.expiry = now + kLinkClosureLifetime;
 }
 
@@ -45,19 +47,33 @@ Time LinkClosures::expire_closures(std::span<const LinkEnd> ends, uint64_t appli
                                    Time now) {
   Time next_expiry = kNever;
   awaited_fence_ = 0;
+  current_drain_id_ = 0;
+  stopping_drain_ids_.clear();
   std::erase_if(closures_, [&](const Closure& closure) {
-    if (closure.expiry > now) {
-      next_expiry = std::min(next_expiry, closure.expiry);
-      return false;
-    }
-    const bool is_overdue =
-        closure.message.stops_input() && closure.message.drain_fence() >= applied_fence &&
+    const proto::LinkClosure& message = closure.message;
+    const bool has_link =
         std::ranges::any_of(ends, [&](const LinkEnd& end) { return closure.applies_to(end); });
-    if (is_overdue) {
-      awaited_fence_ = std::max(awaited_fence_, closure.message.drain_fence() + 1);
+    if (closure.renewal_deadline > now) {
+      next_expiry = std::min(next_expiry, closure.renewal_deadline);
+      if (has_link && current_drain_id_ == 0) {
+        current_drain_id_ = message.drain_id();
+      }
+    } else if (!message.stops_input() && closure.expiry > now) {
+      next_expiry = std::min(next_expiry, closure.expiry);
+    } else if (message.stops_input() && has_link && message.drain_fence() >= applied_fence) {
+      awaited_fence_ = std::max(awaited_fence_, message.drain_fence() + 1);
+    } else {
+      return true;
     }
-    return !is_overdue;
+    if (message.stops_input() && has_link &&
+        std::ranges::count(stopping_drain_ids_, message.drain_id()) == 0) {
+      stopping_drain_ids_.push_back(message.drain_id());
+    }
+    return false;
   });
+  if (!stopping_drain_ids_.empty()) {
+    current_drain_id_ = stopping_drain_ids_.front();
+  }
   return next_expiry;
 }
 
@@ -88,6 +104,15 @@ bool LinkClosures::stops_input(const LinkEnd& end) const {
   });
 }
 
+bool LinkClosures::is_missed_by_a_stop(const LinkEnd& end) const {
+  return std::ranges::any_of(stopping_drain_ids_, [&](uint64_t drain_id) {
+    return std::ranges::none_of(closures_, [&](const Closure& closure) {
+      return closure.message.drain_id() == drain_id && closure.message.stops_input() &&
+             closure.applies_to(end);
+    });
+  });
+}
+
 bool LinkClosures::keeps_gateway(const LinkEnd& end) const {
   return std::ranges::any_of(closures_, [&](const Closure& closure) {
     return closure.message.stops_input() && closure.message.next_peer_generation() == 0 &&
@@ -112,7 +137,11 @@ void LinkClosures::add_drains(LinkPort& port, bool has_unwritten_output, Drains&
   const uint64_t delivered_end =
       std::max(sender.get_peer_committed(), sender.get_queue().get_begin());
   for (const Closure& closure : closures_) {
-    if (!closure.applies_to(port.get_end()) || delivered_end < closure.preceding_end) {
+    // Only vswitches order the requests, so the two ends of an attachment's link cannot disagree.
+    const bool is_waiting = port.get_end().is_replicated && !closure.message.stops_input() &&
+                            closure.message.drain_id() != current_drain_id_;
+    if (is_waiting || !closure.applies_to(port.get_end()) ||
+        delivered_end < closure.preceding_end) {
       continue;
     }
     proto::LinkDrain& drain = *drains.Add();

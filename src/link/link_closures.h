@@ -9,7 +9,8 @@ namespace zinnia {
 
 class LinkPort;
 
-// The proto::LinkClosure messages that are in force at one endpoint.
+// The proto::LinkClosure messages that are in force at one endpoint. A vswitch answers one request
+// at a time, so a later one stops no input until the earlier one has ended.
 class LinkClosures {
  public:
   using Drains = google::protobuf::RepeatedPtrField<proto::LinkDrain>;
@@ -34,6 +35,9 @@ class LinkClosures {
                                [&](const Closure& closure) { return closure.applies_to(end); });
   }
   bool stops_input(const LinkEnd& end) const;
+  // For a vswitch: whether a request that stops one of its links does not stop `end`. As of the
+  // last expire_closures().
+  bool is_missed_by_a_stop(const LinkEnd& end) const;
   // For an attachment: whether an update that stops `end` leaves the attachment at this gateway.
   bool keeps_gateway(const LinkEnd& end) const;
 
@@ -48,6 +52,7 @@ class LinkClosures {
     bool applies_to(const LinkEnd& end) const;
 
     proto::LinkClosure message;
+    Time renewal_deadline{};
     Time expiry{};
     // The sender's cursor at the first poll_port().
     uint64_t preceding_end = UINT64_MAX;
@@ -57,6 +62,10 @@ class LinkClosures {
 
   std::vector<Closure> closures_;
   uint64_t awaited_fence_ = 0;
+  // The requests that stop a link of the endpoint.
+  std::vector<uint64_t> stopping_drain_ids_;
+  // The first of those, or else the first request that renews its closures.
+  uint64_t current_drain_id_ = 0;
 };
 
 }  // namespace zinnia

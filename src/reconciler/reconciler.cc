@@ -22,6 +22,7 @@
 #include "reconciler/requests/views.h"
 #include "reconciler/scheduler.h"
 #include "reconciler/slices/key_rotation.h"
+#include "reconciler/slices/orphaned_drains.h"
 #include "reconciler/slices/slices.h"
 #include "reconciler/state/connection_exchange.h"
 #include "reconciler/state/record_format.h"
@@ -246,6 +247,7 @@ struct Reconciler::Components {
   Scheduler scheduler{state, options, committer, plan_queue};
   RequestQueue requests{state, options, committer, plan_queue};
   Distributor distributor{state};
+  OrphanedDrains orphaned_drains{state};
   RelayDistributor relay_distributor{state};
   SiteProber site_prober{state, options};
   std::vector<OutgoingMessage> replies;
@@ -333,8 +335,9 @@ void Reconciler::handle_transaction_result(uint64_t transaction_id, TransactionO
   components_->committer.handle_result(transaction_id, outcome, revision, components_->time);
 }
 
-void Reconciler::set_live_replicas(std::vector<std::string> names) {
-  components_->connection_exchange.set_live_replicas(std::move(names));
+void Reconciler::set_live_replicas(std::vector<std::string> names,
+                                   std::map<std::string, FeatureLevel> max_levels) {
+  components_->connection_exchange.set_live_replicas(std::move(names), std::move(max_levels));
 }
 
 absl::Status Reconciler::check_hello(const proto::Hello& hello) const {
@@ -373,6 +376,7 @@ void Reconciler::handle_switch_message(ConnectionId connection, const proto::Swi
   core.state.load_history.record_rtts(core.state.store, session, message.probed_rtts_ns());
   core.state.totals.handle_report(core.state.store, session, message);
   core.scheduler.handle_report(message);
+  core.orphaned_drains.handle_report(connection, message);
   if (auto progress = message.is_stopping()
                           ? build_stop_progress(core.state.store, session.identity)
                           : std::nullopt) {
@@ -434,6 +438,7 @@ ReconcilerOutput Reconciler::poll(Time now) {
     }
     core.distributor.delete_unknown_endpoints(core.committer.get_completed_barrier());
     core.distributor.build_messages(output.messages);
+    core.orphaned_drains.add_resumptions(output.messages);
     core.relay_distributor.add_tickets(core.time, output.messages);
     core.committer.flush_output(core.time, output);
     output.deadline = std::min(output.deadline, core.scheduler.get_deadline());

@@ -48,7 +48,9 @@ class Reconciler {
   void handle_transaction_result(uint64_t transaction_id, TransactionOutcome outcome,
                                  int64_t revision, Time now);
   // The replicas that share the work. This replica always counts, whether listed or not.
-  void set_live_replicas(std::vector<std::string> names);
+  // One whose entry in `max_levels` is below the active feature level does no work.
+  void set_live_replicas(std::vector<std::string> names,
+                         std::map<std::string, FeatureLevel> max_levels = {});
 
   // Why a connection with `hello` would be refused.
   absl::Status check_hello(const proto::Hello& hello) const;

@@ -489,7 +489,11 @@ TEST_F(OutdatedStoreTest, ApplyingTheFileOfTheBackupRevertsTheSlice) {
   spec.mutable_attachments(1)->set_gateway("gw3");
   ASSERT_EQ(apply_spec(spec), absl::OkStatus());
   restore_store(backup);
-  create_slice(make_spec(2));
+  EXPECT_THAT(apply_spec(make_spec(2)).ToString(), HasSubstr("--allow-packet-loss"));
+  ASSERT_EQ(
+      send_request(ApplySliceRequest{.spec = make_spec(2), .allows_packet_loss = true}).status,
+      absl::OkStatus());
+  ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
   EXPECT_EQ(list_configs().size(), 2U);
   EXPECT_EQ(list_sockets("gw2").size(), 1U);
   EXPECT_THAT(list_sockets("gw3"), IsEmpty());
@@ -544,7 +548,8 @@ TEST_F(OutdatedStoreTest, FunctionKeepsItsIdAcrossARestartOfTheRestoredControlle
 TEST_F(OutdatedStoreTest, ApplyListsADiscardedFunctionThatTheStoreLacks) {
   create_slice(make_spec(2));
   restore_store(backup);
-  const ApiResponse response = send_request(ApplySliceRequest{make_spec()});
+  const ApiResponse response =
+      send_request(ApplySliceRequest{.spec = make_spec(), .allows_packet_loss = true});
   ASSERT_EQ(response.status, absl::OkStatus());
   EXPECT_THAT(std::get<proto::ApplyReply>(response.body).discarded_functions(),
               ElementsAre("v1/meter"));

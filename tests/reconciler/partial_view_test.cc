@@ -119,6 +119,18 @@ TEST_P(PartialViewTest, RequestsThatDependOnReportsAreLeftToAnotherController) {
   EXPECT_EQ(send_request(deletion, GetParam()).status, absl::OkStatus());
 }
 
+TEST_P(PartialViewTest, ConnectionsOfAControllerOfAnEarlierReleaseDoNotCount) {
+  replicas[GetParam()].is_running = false;
+  for (FakeReplica& replica : replicas) {
+    replica.core->set_live_replicas({"c0", "c1", "c2"},
+                                    {{"c" + std::to_string(GetParam()), kMaxFeatureLevel - 1}});
+  }
+  disconnect_switch("s5");
+  run_for(3s);
+  EXPECT_FALSE(replicas[get_other_index()].core->get_cluster_status().has_partial_view());
+  EXPECT_EQ(send_request(make_drain("s4"), get_other_index()).status, absl::OkStatus());
+}
+
 TEST_P(PartialViewTest, ConnectionsOfAStoppedControllerDoNotCount) {
   replicas[GetParam()].is_running = false;
   std::vector<std::string> live_names{"c0", "c1", "c2"};

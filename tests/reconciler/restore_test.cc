@@ -234,7 +234,8 @@ TEST_F(RestoreTest, EndpointsThatARestoredStoreLacksEndWithAnApplyOrADelete) {
   restore_store();
   EXPECT_TRUE(absl::IsUnavailable(send_request(ApplySliceRequest{make_spec(1, "smaller")}).status));
   run_for(3s);
-  ASSERT_EQ(send_request(ApplySliceRequest{make_spec(1, "smaller")}).status, absl::OkStatus());
+  const ApplySliceRequest request{.spec = make_spec(1, "smaller"), .allows_packet_loss = true};
+  ASSERT_EQ(send_request(request).status, absl::OkStatus());
   ASSERT_EQ(send_request(DeleteSliceRequest{"deleted"}).status, absl::OkStatus());
   run_for(100ms);
   connect_switch("s3");

@@ -319,6 +319,10 @@ void RequestQueue::run_request(RequestId id, Request& request, Step step) {
   if (absl::IsAborted(status)) {
     // It waits for a switch's report, and the next poll evaluates the request again.
     request.blocker = std::string(status.message());
+    // What it waits for, such as a split, may need the links that it has stopped.
+    if (request.link_closer.has_value() && request.uncertain_count == 0) {
+      request.link_closer->restart_drain(messages_);
+    }
     return;
   }
   request.blocker.clear();

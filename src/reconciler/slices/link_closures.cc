@@ -5,6 +5,8 @@
 #include "base/bytes.h"
 #include "base/link_closure_timeouts.h"
 #include "reconciler/attachments/attachment_adoption.h"
+#include "reconciler/attachments/gateways.h"
+#include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "shard/sibling_record.h"
@@ -97,12 +99,82 @@ ClosingEnd build_attachment_end(const Step& step, const proto::AttachmentRecord&
   return end;
 }
 
-// Whether the packets of the attachment's link are lost with its gateway.
+// Whether the packets of the attachment's link are lost with its gateway. A silent gateway may be
+// paused or cut off, and still hold them.
 bool is_gateway_lost(const ClusterState& state, const proto::AttachmentRecord& attachment,
                      uint32_t link_generation) {
   // A later generation belongs to a takeover that the store has yet to record.
-  return link_generation <= attachment.update().generation() &&
-         state.get_liveness(make_gateway_member(attachment)) >= Liveness::kUnresponsive;
+  const proto::Member gateway = make_gateway_member(attachment);
+  return link_generation <= attachment.update().generation() && state.is_gone(gateway) &&
+         !state.is_reachable(gateway);
+}
+
+bool has_link(const proto::SliceRecord& slice, LinkId id) {
+  return std::ranges::count(slice.link_ids(), get_logical_link_id(id), get_logical_link_id) != 0;
+}
+
+// The gateway that reports the latest view of attachment `id`, or else the stored one, or none.
+std::string find_running_gateway(const ClusterState& state, SliceId slice_id, EndpointId id) {
+  const proto::AttachmentRecord* stored = state.store.find_attachment(id);
+  std::string name = stored != nullptr ? stored->update().spec().gateway() : "";
+  View latest_view;
+  for (const auto& [gateway, status] : list_attachment_reports(state, slice_id, id)) {
+    if (const View view{status->epoch(), status->term()}; view > latest_view) {
+      latest_view = view;
+      name = gateway.switch_name();
+    }
+  }
+  return name;
+}
+
+// Names a link of `running` that `next_slice` removes or gives another gateway. Empty if none.
+std::string describe_ended_link(const ClusterState& state, const proto::SliceRecord& running,
+                                const proto::SliceRecord& next_slice) {
+  for (int index = 0; index < running.link_ids_size(); ++index) {
+    if (!has_link(next_slice, running.link_ids(index))) {
+      const proto::LinkSpec& link = running.spec().links(index);
+      return fmt::format("the link from {} to {}", link.from(), link.to());
+    }
+  }
+  for (int index = 0; index < next_slice.attachment_ids_size(); ++index) {
+    const proto::AttachmentSpec& spec = next_slice.spec().attachments(index);
+    const std::string gateway =
+        find_running_gateway(state, running.id(), next_slice.attachment_ids(index));
+    if (!spec.all_active() && state.store.find_switch(gateway) != nullptr &&
+        !is_gateway_allowed(spec, state.get_identity(gateway))) {
+      return fmt::format("the link of attachment {} at gateway {}", spec.name(), gateway);
+    }
+  }
+  return "";
+}
+
+// After a rebuild or a restore, the stored records may not name the ends that a drain must reach.
+absl::Status check_unconfirmed_links(const Step& step, const proto::SliceRecord* stored,
+                                     const proto::SliceRecord& next_slice) {
+  const ClusterState& state = step.state;
+  const bool is_outdated =
+      stored == nullptr || stored->id() != next_slice.id() || is_slice_outdated(state, *stored);
+  if (state.get_feature_level() < kDrainLevel ||
+      (!is_outdated && check_slice_confirmed(state, *stored).ok() &&
+       std::ranges::all_of(stored->attachment_ids(), [&](EndpointId id) {
+         return is_confirmed(step.store, *step.store.find_attachment(id));
+       }))) {
+    return absl::OkStatus();
+  }
+  const absl::StatusOr<RunningSlice> running = find_running_slice(step, next_slice.spec().name());
+  if (!running.ok()) {
+    return running.status();
+  }
+  const std::string link = describe_ended_link(state, running->record, next_slice);
+  if (link.empty()) {
+    return absl::OkStatus();
+  }
+  return {is_outdated ? absl::StatusCode::kFailedPrecondition : absl::StatusCode::kAborted,
+          fmt::format("the update ends {}, which cannot be drained until the rebuilt or restored "
+                      "store has confirmed the slice; first apply the slice with the links and "
+                      "gateways that it runs, or discard the link's packets with "
+                      "--allow-packet-loss",
+                      link)};
 }
 
 void add_closing_ends(const Step& step, const proto::VSwitchRecord& vswitch,
@@ -111,9 +183,7 @@ void add_closing_ends(const Step& step, const proto::VSwitchRecord& vswitch,
   for (const proto::Port& port : list_link_ports(step.store, vswitch)) {
     const uint32_t generation =
         get_peer_generation(state.get_primary_status(vswitch.placement()), port);
-    const bool is_removed =
-        std::ranges::count(next_slice.link_ids(), get_logical_link_id(port.link_id()),
-                           get_logical_link_id) == 0;
+    const bool is_removed = !has_link(next_slice, port.link_id());
     proto::LinkClosure closure;
     closure.set_link_id(port.link_id());
     closure.set_next_peer_generation(is_removed ? 0 : find_next_generation(step, port.peer_id()));
@@ -124,7 +194,7 @@ void add_closing_ends(const Step& step, const proto::VSwitchRecord& vswitch,
     if (attachment != nullptr && attachment->update().has_lanes()) {
       continue;
     }
-    // The switches may not have the links of a restored record.
+    // After check_unconfirmed_links(), the switches do not run the link of an unconfirmed record.
     const bool can_drain =
         state.get_feature_level() >= kDrainLevel && is_confirmed(step.store, vswitch.placement()) &&
         (attachment != nullptr
@@ -274,14 +344,24 @@ bool is_same_message(const OutgoingMessage& first, const OutgoingMessage& second
 }  // namespace
 
 LinkCloser::LinkCloser(const ReconcilerOptions& options, Time request_time)
-    : options_(&options), deadline_(request_time + kLinkClosureTimeout) {}
+    : options_(&options),
+      first_deadline_(request_time + kLinkClosureTimeout),
+      deadline_(first_deadline_) {}
 
 absl::Status LinkCloser::close_links(const Step& step, const std::string& slice_name,
                                      std::vector<OutgoingMessage>& messages) {
   const auto* write = find_value(step.writes, make_key(kSlicePrefix, slice_name));
   const proto::SliceRecord* stored = step.store.find_slice(slice_name);
-  if (write == nullptr || stored == nullptr) {
+  if (write == nullptr) {
     return absl::OkStatus();
+  }
+  if (absl::Status status = check_unconfirmed_links(step, stored, (*write)->slice());
+      !status.ok() || stored == nullptr) {
+    return status;
+  }
+  // Another update has committed, so this one may end other links.
+  if (std::exchange(slice_generation_, stored->generation()) != stored->generation()) {
+    restart_drain(messages);
   }
   if (absl::Status status = check_closing_lanes(step.state, *stored, (*write)->slice());
       !status.ok()) {
@@ -324,6 +404,16 @@ void LinkCloser::resume_input(std::vector<OutgoingMessage>& messages) const {
          *messages.emplace_back(sent).message.mutable_link_closures()) {
       closure.clear_stops_input();
     }
+  }
+}
+
+void LinkCloser::restart_drain(std::vector<OutgoingMessage>& messages) {
+  if (std::exchange(stops_input_, false)) {
+    resume_input(messages);
+    sent_messages_.clear();
+    // The reports of the former drain prove nothing once its ends have resumed.
+    drain_id_ = 0;
+    deadline_ = first_deadline_;
   }
 }
 

@@ -24,13 +24,19 @@ class LinkCloser {
   Time get_deadline() const { return deadline_; }
   // For a request that has changed nothing.
   void resume_input(std::vector<OutgoingMessage>& messages) const;
+  // Returns to step 1, for a request that must wait and none of whose transactions can commit.
+  void restart_drain(std::vector<OutgoingMessage>& messages);
 
  private:
   const ReconcilerOptions* options_;
   // Zero until a link needs a drain.
   uint64_t drain_id_ = 0;
+  // Of step 1, and of the present step.
+  Time first_deadline_;
   Time deadline_;
   bool stops_input_ = false;
+  // Of the stored slice whose links are closing.
+  uint64_t slice_generation_ = 0;
   std::vector<OutgoingMessage> sent_messages_;
   Time next_send_time_ = Time::min();
 };

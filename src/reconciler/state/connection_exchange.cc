@@ -18,7 +18,21 @@ bool reaches_strict_subset(const proto::BarrierRecord* record, const proto::Barr
 
 }  // namespace
 
-void ConnectionExchange::set_live_replicas(std::vector<std::string> names) {
+void ConnectionExchange::set_live_replicas(std::vector<std::string> names,
+                                           std::map<std::string, FeatureLevel> max_levels) {
+  live_names_ = std::move(names);
+  max_levels_ = std::move(max_levels);
+  select_working_replicas();
+}
+
+// A replica of an earlier release keeps its lease and its predecessor's record, but refuses every
+// switch.
+void ConnectionExchange::select_working_replicas() {
+  std::vector<std::string> names = live_names_;
+  std::erase_if(names, [&](const std::string& name) {
+    const FeatureLevel* max_level = find_value(max_levels_, name);
+    return max_level != nullptr && *max_level < state_.get_feature_level();
+  });
   std::erase_if(partial_since_,
                 [&](const auto& entry) { return std::ranges::count(names, entry.first) == 0; });
   for (const std::string& name : names) {
@@ -49,6 +63,7 @@ void ConnectionExchange::exchange_records(Time now, bool has_liveness_changed) {
     return;
   }
   exchanged_at_ = now;
+  select_working_replicas();
   publish_record();
   // Only stored records are compared, so the replicas agree and at least one has no partial view.
   for (auto& [name, since] : partial_since_) {

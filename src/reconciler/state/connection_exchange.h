@@ -11,20 +11,24 @@ class ConnectionExchange {
   ConnectionExchange(ClusterState& state, const ReconcilerOptions& options, Committer& committer)
       : state_(state), options_(options), committer_(committer) {}
 
-  void set_live_replicas(std::vector<std::string> names);
+  void set_live_replicas(std::vector<std::string> names,
+                         std::map<std::string, FeatureLevel> max_levels);
   // Publishes this replica's record if the store has another, and updates `has_partial_view`.
   void exchange_records(Time now, bool has_liveness_changed);
   // The live replicas without a partial view.
   std::vector<std::string> list_ranked_replicas() const;
 
  private:
+  void select_working_replicas();
   void publish_record();
   bool has_partial_view(const std::string& name) const;
 
   ClusterState& state_;
   const ReconcilerOptions& options_;
   Committer& committer_;
-  // For each live replica, since when the records have shown a partial view, or kNever.
+  std::vector<std::string> live_names_;
+  std::map<std::string, FeatureLevel> max_levels_;
+  // For each working replica, since when the records have shown a partial view, or kNever.
   std::map<std::string, Time> partial_since_;
   Time exchanged_at_ = Time::min();
   uint64_t barrier_ = 0;

@@ -247,6 +247,15 @@ TEST_F(DrainedLink, FencesALateTransactionBeforeItResumes) {
   expect_no_loss(1);
 }
 
+TEST_F(DrainedLink, ResumesWithinItsQueueAfterItsControllerHasCrashed) {
+  ASSERT_NO_FATAL_FAILURE(drain_link(14s));
+  scenario.crash_processes({scenario.cluster.controllers[0].get()}, 60s);
+  const MeshTenant::Flow& flow = scenario.mesh_tenants[0].get_flow(1, 0);
+  const size_t delivered_count = flow.delivered_count;
+  EXPECT_TRUE(scenario.run_until([&] { return flow.delivered_count > delivered_count; }, 1500ms));
+  expect_no_loss(1);
+}
+
 // The successor applies the update before any acknowledgement of gateway 1 arrives.
 TEST_F(DrainedLink, CountsNoDropAtASuccessor) {
   apply_with_fault([&] { cut_from_controllers(scenario.list_hosts({0}), 3s); });
