@@ -8,6 +8,8 @@ did not reach, or during the 50 ms of a restart in place.
 **Fix.** Only a new process under the gateway's name, or its deletion, is proof. The reports proposed to require the primary's own suspicion and 3.5 s of silence. That was rejected,
 because a gateway that is paused or cut off for longer still holds its packets, and delivers them when it returns.
 
+That alone refused the runbook's update after the loss of a site. A loss of state at the vswitch resets the link, so it is proof too if the gateway has been disconnected since before it.
+
 **Cost.** An update that ends a link of a dead gateway waits 8 s and is refused, until the gateway has restarted or `--allow-packet-loss` is given.
 
 **Test.** `LinkUpdateTest.IsRefusedWhileItsGatewayMayStillRun` fails without the fix.

@@ -40,6 +40,8 @@ class Inbox {
   // the proof.
   bool authorize_section(const SliceCipher& cipher, const SectionOrigin& origin);
 
+  Time get_relay_time() const { return relay_.get_forward_time(); }
+
  private:
   // Returns whether any frame is authentic and new.
   bool handle_frames(MutableBytes datagram, Time now);

@@ -27,6 +27,7 @@ class FrameDispatcher final : private Inbox::Receiver {
   // Decrypts `datagram` in place. The link messages of one slice and peer stay in order, and so do
   // the others.
   void handle_datagram(MutableBytes datagram, Time now) { inbox_.handle_datagram(datagram, now); }
+  Time get_relay_time() const { return inbox_.get_relay_time(); }
 
   // Loads what every visit reads. Does nothing if that is probably cached.
   void prefetch_slice(HostedSlice& slice, Time now);

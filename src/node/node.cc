@@ -141,6 +141,7 @@ class Node::Implementation {
   EndpointRegistry& get_endpoints() { return endpoints_; }
   const ActivityMeter& get_activity() const { return context_.activity; }
   PeerMonitor& get_monitor() { return monitor_; }
+  Time get_relay_time() const { return dispatcher_.get_relay_time(); }
 
   Time poll(Time now) {
     record_stall(now);
@@ -212,6 +213,9 @@ class Node::Implementation {
   }
 
   void send_changes() {
+    for (const auto& [address, rtt] : monitor_.take_echo_rtts()) {
+      (*report_.mutable_probed_rtts_ns())[address.value] = rtt.count();
+    }
     if (report_.vswitches().empty() && report_.attachments().empty() && !report_.has_suspicions() &&
         report_.probed_rtts_ns().empty() && report_.move_reports().empty()) {
       return;
@@ -339,6 +343,8 @@ const ActivityMeter& Node::get_activity() const { return implementation_->get_ac
 size_t Node::get_endpoint_count() const {
   return implementation_->get_endpoints().get_endpoint_count();
 }
+
+Time Node::get_relay_time() const { return implementation_->get_relay_time(); }
 
 bool Node::is_peer_unreachable(Address address) const {
   return implementation_->get_monitor().get_suspects().contains(address);

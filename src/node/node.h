@@ -93,6 +93,8 @@ class Node {
   FeatureLevel get_feature_level() const;
   const ActivityMeter& get_activity() const;
   size_t get_endpoint_count() const;
+  // When it last relayed a datagram of another tunnel, or Time::min().
+  Time get_relay_time() const;
   bool is_peer_unreachable(Address address) const;
   // When the latest datagram from `address` arrived, or Time::min().
   Time get_peer_receive_time(Address address) const;

@@ -377,6 +377,7 @@ void Reconciler::handle_switch_message(ConnectionId connection, const proto::Swi
   core.state.totals.handle_report(core.state.store, session, message);
   core.scheduler.handle_report(message);
   core.orphaned_drains.handle_report(connection, message);
+  core.requests.handle_report(session, message);
   if (auto progress = message.is_stopping()
                           ? build_stop_progress(core.state.store, session.identity)
                           : std::nullopt) {

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "link/cpu_contention.h"
 #include "switch/config_compiler.h"
 #include "switch/controller_session.h"
 #include "switch/gateway_restart.h"
@@ -323,8 +324,10 @@ class SwitchDaemon {
                        });
     packet_loop_->post_task([this, &sequence] {
       const Node& node = packet_loop_->get_node();
-      const bool needs_drain =
-          node.get_endpoint_count() != 0 && node.get_feature_level() >= kStopDrainLevel;
+      // An idle tunnel uses its relay once in kContendedIdleProbeInterval.
+      const bool is_relay = node.get_relay_time() > read_clock() - 2 * kContendedIdleProbeInterval;
+      const bool needs_drain = (node.get_endpoint_count() != 0 || is_relay) &&
+                               node.get_feature_level() >= kStopDrainLevel;
       control_loop_.post_task([this, &sequence, needs_drain] {
         needs_drain ? sequence.start_drain(stop_timeout_) : sequence.start_transfers();
       });

@@ -136,6 +136,33 @@ TEST_F(DetourTest, LossOfAllRelaysEndsHysteresis) {
   EXPECT_LT(wait_for_return(), 300ms);
 }
 
+// Switch 1 only acknowledges, so it does not notice the loss of its relay.
+TEST_F(DetourTest, ReceiverFollowsItsPeerBackFromAFailedRelay) {
+  start_traffic();
+  set_loss(0, 1, 1);
+  network_.run_for(2s);
+  set_loss(0, 1, 0);
+  network_.run_for(1s);
+  set_loss(0, 2, 1);
+  set_loss(0, 3, 1);
+  ASSERT_LT(network_.run_until([&] { return get_route(0) == kDirect; }, 1s), 1s);
+  EXPECT_LT(wait_for_return(), 20ms);
+}
+
+TEST_F(DetourTest, ProbesBackOffIfAllRoutesShareTheLoss) {
+  start_traffic();
+  for (const size_t other : {1, 2, 3}) {
+    set_loss(0, other, 0.4);
+  }
+  network_.run_for(10s);
+  datagram_counts_.clear();
+  network_.run_for(10s);
+  EXPECT_LT((datagram_counts_[{0, 2}]), 400);
+  set_loss(0, 2, 0);
+  set_loss(1, 2, 0);
+  EXPECT_LT(network_.run_until([&] { return get_route(0) == 2; }, 20s), 10s);
+}
+
 TEST_F(DetourTest, LossyPathIsAvoided) {
   start_traffic();
   loss_ratios_[{0, 1}] = 0.3;
@@ -262,6 +289,27 @@ TEST_F(DetourTest, RelayForwardsOnlyAuthorizedDatagrams) {
                                           compute_relay_tag(derive_key(2), valid)));
   append_bytes(nested, valid);
   EXPECT_THAT(deliver_to_relay(2, nested), IsEmpty());
+}
+
+TEST_F(DetourTest, EchoShowsTheRelaysThatRun) {
+  const Address address = TestNetwork::get_address(0);
+  proto::RelayTickets tickets;
+  tickets.set_peer_address(address.value);
+  for (const size_t relay : {2, 3}) {
+    const RelayKey key =
+        derive_relay_key(network_[relay].outbox.get_relay_secret(), address, address);
+    proto::RelayTickets::Ticket& ticket = *tickets.add_tickets();
+    ticket.set_relay_address(TestNetwork::get_address(relay).value);
+    ticket.set_key(key.data(), key.size());
+  }
+  set_loss(0, 3, 1);
+  network_[0].outbox.set_time(network_.now);
+  network_[0].monitor.set_relay_tickets(tickets);
+  network_.run_for(100ms);
+  EXPECT_THAT(network_[0].monitor.take_echo_rtts(),
+              ElementsAre(Pair(TestNetwork::get_address(2), testing::Ge(30ms))));
+  EXPECT_GT(network_[2].inbox.get_relay_time(), Time::min());
+  EXPECT_EQ(network_[3].inbox.get_relay_time(), Time::min());
 }
 
 // The relay serves slice 1 too.

@@ -92,6 +92,19 @@ TEST_F(LinkUpdateTest, IsRefusedWhileItsGatewayMayStillRun) {
   EXPECT_EQ(apply_spec(make_spec(2)), "");
 }
 
+TEST_F(LinkUpdateTest, DoesNotWaitForAGatewayThatHasMissedALossOfState) {
+  create_slice();
+  lose_switch("gw2");
+  run_for(5s);
+  for (const char* name : {"s1", "s2", "s3"}) {
+    start_switch(name);
+  }
+  ASSERT_TRUE(run_until([&] { return read_vswitch().state_lost_at_s() != 0; }));
+  proto::SliceSpec spec = make_spec();
+  spec.mutable_attachments(1)->set_gateway("gw1");
+  EXPECT_EQ(apply_spec(spec), "");
+}
+
 TEST_F(LinkUpdateTest, ResumesItsInputWhenASplitStarts) {
   proto::SliceSpec spec = make_sharded_spec({1});
   proto::SliceSpec next_spec = make_sharded_spec({1, 0});

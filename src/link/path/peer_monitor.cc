@@ -207,6 +207,10 @@ void PeerMonitor::handle_datagram(Address sender, const DatagramSummary& datagra
   Peer& peer = *find_peer(sender);
   peer.receive_time = now;
   peer.prober.handle_datagram(datagram, now);
+  if (peer.tunnel.detour.has_value()) [[unlikely]] {
+    peer.route_selector->handle_datagram(now);
+    peer.task.wake();
+  }
   if (datagram.probe.has_value() && datagram.probe->type >= PeerProbe::Type::kCapacityLoad) {
     peer.get_capacity_prover(outbox_).handle_probe(*datagram.probe, datagram.probe_payload,
                                                    datagram.header.number, now);
@@ -215,9 +219,12 @@ void PeerMonitor::handle_datagram(Address sender, const DatagramSummary& datagra
 }
 
 void PeerMonitor::set_relay_tickets(const proto::RelayTickets& tickets) {
-  if (Peer* peer = find_peer(outbox_.get_tunnel({tickets.peer_address()}).address)) {
+  if (tickets.peer_address() == outbox_.get_address().value) {
+    relay_echo_.send_probes(tickets, outbox_.get_time());
+  } else if (Peer* peer = find_peer(outbox_.get_tunnel({tickets.peer_address()}).address)) {
     if (peer->route_selector == nullptr) {
-      peer->route_selector = std::make_unique<RouteSelector>(outbox_, peer->tunnel, peer->prober);
+      peer->route_selector =
+          std::make_unique<RouteSelector>(outbox_, peer->tunnel, peer->prober, probe_budget_time_);
     }
     peer->route_selector->set_tickets(tickets);
     peer->task.wake();
@@ -264,6 +271,9 @@ void PeerMonitor::handle_relayed_datagram(Address sender, Address relay, Time no
 
 proto::DropReason PeerMonitor::handle_route_probe(Address sender, const RelayHeader& header,
                                                   Bytes body, Time now) {
+  if (sender == outbox_.get_address()) {
+    return relay_echo_.handle_probe(header, body, now);
+  }
   Peer* peer = find_peer(sender);
   if (peer == nullptr || peer->route_selector == nullptr) {
     return proto::DROP_REASON_TUNNEL_UNKNOWN_KEY;

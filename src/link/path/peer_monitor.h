@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "link/path/peer_prober.h"
+#include "link/path/relay_echo.h"
 
 namespace zinnia {
 
@@ -76,8 +77,9 @@ class PeerMonitor {
   // Returns true once after each change of get_suspects() or list_detours().
   bool take_suspects_change() { return std::exchange(have_suspects_changed_, false); }
 
-  // See RouteSelector.
+  // See RouteSelector, or RelayEcho if the peer is this switch.
   void set_relay_tickets(const proto::RelayTickets& tickets);
+  std::map<Address, Duration> take_echo_rtts() { return relay_echo_.take_rtts(); }
   // Those of the watched peers that answer.
   google::protobuf::RepeatedPtrField<proto::Detour> list_detours() const;
 
@@ -104,6 +106,9 @@ class PeerMonitor {
   Duration failure_timeout_;
   SwitchStalls stalls_;
   Time stall_sample_time_ = Time::min();
+  RelayEcho relay_echo_{outbox_};
+  // See RouteSelector.
+  Time probe_budget_time_ = Time::min();
   absl::flat_hash_map<Address, std::unique_ptr<Peer>> peers_;
   std::set<Address> suspects_;
   // The relay of each peer in list_detours().

@@ -14,6 +14,7 @@ bool Relay::forward_datagram(const RelayHeader& header, Address sender, Bytes bo
   if (known == keys_.end()) {
     keys_.emplace(std::pair(sender, destination), key);
   }
+  forward_time_ = outbox_.get_time();
   outbox_.get_relay_writer().append_datagram(
       destination, make_relay_header(RelayHeader::Hop::kLast, outbox_.get_address(), header.tag),
       body);

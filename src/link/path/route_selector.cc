@@ -22,6 +22,15 @@ constexpr int64_t kLossPenalty = 12;
 constexpr int64_t kRequiredScore = 64;
 // Without loss, a candidate reaches the score in 0.3 s, and the direct route in 3.2 s.
 constexpr Duration kCandidateProbeInterval = 5ms;
+// The loss may be on a link that all routes share, so the interval grows by this fraction of the
+// measurement's duration, unless a candidate has kPromisingScore.
+constexpr int kBackoffDivisor = 64;
+constexpr Duration kMaxCandidateProbeInterval = 1s;
+constexpr int64_t kPromisingScore = 24;
+// The backoff starts again after this long without a degradation.
+constexpr Duration kBackoffLifetime = 10s;
+// Between the probes of candidates of all tunnels of a switch, on average.
+constexpr Duration kProbeBudgetInterval = 250us;
 constexpr Duration kDirectProbeInterval = 50ms;
 // A detour that starts this soon after a return doubles the score that the next return requires.
 constexpr Duration kRecurrenceWindow = 60s;
@@ -223,7 +232,20 @@ Time RouteSelector::measure_candidates(Time now) {
     return kNever;
   }
   if (now >= next_candidate_probe_time_) {
-    next_candidate_probe_time_ = now + kCandidateProbeInterval;
+    if (next_candidate_probe_time_ < std::max(now - kBackoffLifetime, change_time_)) {
+      measurement_start_ = now;
+    }
+    const bool is_promising = std::ranges::any_of(relay_routes_, [&](const Route& route) {
+      return &route != &get_current_route() && route.score >= kPromisingScore &&
+             route.answer_time > now - kMaxCandidateProbeInterval - kMaxUsableRtt;
+    });
+    const Duration backoff = is_promising ? 0ms : (now - measurement_start_) / kBackoffDivisor;
+    budget_time_ =
+        std::max(budget_time_, now) +
+        std::ranges::count_if(relay_routes_, &Route::is_candidate) * kProbeBudgetInterval;
+    next_candidate_probe_time_ =
+        std::max(budget_time_,
+                 now + std::clamp(backoff, kCandidateProbeInterval, kMaxCandidateProbeInterval));
     probe_candidates(now);
   }
   return next_candidate_probe_time_;
@@ -235,6 +257,13 @@ Time RouteSelector::measure_direct_route(Time now) {
   }
   if (!prober_.is_watched() &&
       std::max(change_time_, tunnel_.path.get_last_ack_time()) < now - kUnusedDetourTimeout) {
+    select_route(direct_route_, now);
+    return kNever;
+  }
+  // The peer has returned, and the relay may have failed. A tunnel that only acknowledges would
+  // notice that too late. An earlier direct datagram may precede the peer's change to the relay.
+  if (last_datagram_time_ > std::max(last_relayed_time_, change_time_ + kMaxUsableRtt) &&
+      direct_route_.answer_time > std::max(change_time_, now - kMaxUsableRtt)) {
     select_route(direct_route_, now);
     return kNever;
   }

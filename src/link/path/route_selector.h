@@ -10,21 +10,24 @@ namespace zinnia {
 //
 //   The peer times out       It probes all routes, and takes the first that answers.
 //   The route is degraded    It takes the first relay whose probes show low loss.
-//   The peer takes a relay   It follows.
+//   The peer changes route   It follows: to the direct route if that answers its probes.
 //   On a detour              It returns once the probes of the direct route show low loss.
 //
 // A healthy direct route costs no probe. The search does not delay the verdict of the PeerProber.
 class RouteSelector {
  public:
-  RouteSelector(Outbox& outbox, Tunnel& tunnel, PeerProber& prober)
-      : outbox_(outbox), tunnel_(tunnel), prober_(prober) {}
+  // All tunnels of a switch share `budget_time`, until which its probes of candidates are booked.
+  RouteSelector(Outbox& outbox, Tunnel& tunnel, PeerProber& prober, Time& budget_time)
+      : outbox_(outbox), tunnel_(tunnel), prober_(prober), budget_time_(budget_time) {}
 
   // Replaces the candidates. Recent former tickets still answer the peer, whose list may differ.
   void set_tickets(const proto::RelayTickets& tickets);
 
   // `body` is a RouteProbe from the peer. Returns DROP_REASON_UNSPECIFIED if it is authentic.
   proto::DropReason handle_probe(const RelayHeader& header, Bytes body, Time now);
-  // An authentic datagram that is no replay has arrived through `relay`.
+  // An authentic datagram that is no replay has arrived on a detour, by any route.
+  void handle_datagram(Time now) { last_datagram_time_ = now; }
+  // Such a datagram has arrived through `relay`.
   void handle_relayed_datagram(Address relay, Time now);
 
   // Sends what is due, and returns the next deadline.
@@ -70,6 +73,7 @@ class RouteSelector {
   Outbox& outbox_;
   Tunnel& tunnel_;
   PeerProber& prober_;
+  Time& budget_time_;
   Route direct_route_;
   // The most recently listed first.
   std::vector<Route> relay_routes_;
@@ -79,11 +83,14 @@ class RouteSelector {
   // kNever without a search.
   Time search_start_ = kNever;
   Time next_search_time_{};
+  // Of the measurement of the candidates on the present route.
+  Time measurement_start_{};
   Time next_candidate_probe_time_ = Time::min();
   Time next_direct_probe_time_ = Time::min();
   // The consecutive detours that began soon after a return.
   int recurrence_count_ = 0;
   Time last_relayed_time_ = Time::min();
+  Time last_datagram_time_ = Time::min();
 };
 
 }  // namespace zinnia

@@ -1,10 +1,9 @@
 #include "reconciler/membership/site_recovery.h"
 
-#include <fmt/format.h>
-
 #include "reconciler/fleet/name_checks.h"
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/recovery.h"
+#include "reconciler/membership/site_check.h"
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/timeouts.h"
@@ -27,17 +26,11 @@ std::string find_reaching_switch(const ClusterState& state, uint64_t address) {
 
 absl::Status check_switch_lost(Step& step, const std::string& site, const proto::Member& process) {
   const ClusterState& state = step.state;
-  const auto refuse_request = [&](const std::string& witness) {
-    return absl::FailedPreconditionError(fmt::format(
-        "site {} is not lost: {} still reaches its switch {}; `zinnia recover SLICE` recovers a "
-        "single slice",
-        site, witness, process.switch_name()));
-  };
   if (state.is_reachable(process) || state.is_reachable_only_elsewhere({&process})) {
-    return refuse_request("a controller");
+    return refuse_site_recovery(site, "a controller", process.switch_name());
   }
   if (const std::string name = find_reaching_switch(state, process.address()); !name.empty()) {
-    return refuse_request("switch " + name);
+    return refuse_site_recovery(site, "switch " + name, process.switch_name());
   }
   // Until then, neither that switch nor those that reach it need have connected.
   return step.has_elapsed(state.generation_loaded_at, kSilenceTimeout) && !state.has_partial_view

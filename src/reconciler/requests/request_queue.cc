@@ -148,6 +148,14 @@ void RequestQueue::add_request(RequestId id, ApiRequest request, const RequestOr
   }
 }
 
+void RequestQueue::handle_report(const Session& session, const proto::SwitchMessage& message) {
+  if (!message.probed_rtts_ns().empty()) {
+    for (auto& [id, request] : requests_) {
+      request.site_check.handle_report(session, message);
+    }
+  }
+}
+
 // After an uncertain transaction, finding the work already done counts as having done it.
 absl::Status RequestQueue::evaluate_request(Step& step, Request& request) const {
   if (const auto* apply = std::get_if<ApplySliceRequest>(&request.body)) {
@@ -330,6 +338,14 @@ void RequestQueue::run_request(RequestId id, Request& request, Step step) {
   status.Update(check_placement_writes(step));
   if (status.ok() && request.link_closer.has_value()) {
     if (status = close_links(step, request); absl::IsAborted(status)) {
+      request.blocker = std::string(status.message());
+      return;
+    }
+  }
+  if (const auto* recovery = std::get_if<proto::RecoverRequest>(&request.body);
+      status.ok() && recovery != nullptr && recovery->has_site() && step.has_writes()) {
+    status = request.site_check.check_silence(step, recovery->site(), messages_);
+    if (absl::IsAborted(status)) {
       request.blocker = std::string(status.message());
       return;
     }

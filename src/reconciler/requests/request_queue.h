@@ -1,5 +1,6 @@
 #pragma once
 
+#include "reconciler/membership/site_check.h"
 #include "reconciler/slices/link_closures.h"
 #include "reconciler/state/committer.h"
 
@@ -14,6 +15,7 @@ class RequestQueue {
       : state_(state), options_(options), committer_(committer), plan_queue_(plan_queue) {}
 
   void add_request(RequestId id, ApiRequest request, const RequestOrigin& origin, Time now);
+  void handle_report(const Session& session, const proto::SwitchMessage& message);
   // Evaluates the requests, oldest first, within a TurnBudget.
   void run_requests(Time now, double unix_time_s);
   bool has_backlog() const { return has_backlog_; }
@@ -42,6 +44,7 @@ class RequestQueue {
     uint32_t former_key_id = 0;
     uint32_t released_count = 0;
     proto::RecoverSiteReply site_recovery{};
+    SiteCheck site_check{};
     // The result if its transaction commits. That of a refused retry holds only the receipt.
     absl::Status status;
     PlanCache plan_cache;

@@ -100,13 +100,18 @@ ClosingEnd build_attachment_end(const Step& step, const proto::AttachmentRecord&
 }
 
 // Whether the packets of the attachment's link are lost with its gateway. A silent gateway may be
-// paused or cut off, and still hold them.
+// paused or cut off, and still hold them, unless a loss of state at `peer` has since reset the
+// link.
 bool is_gateway_lost(const ClusterState& state, const proto::AttachmentRecord& attachment,
-                     uint32_t link_generation) {
-  // A later generation belongs to a takeover that the store has yet to record.
+                     const proto::Placement& peer, uint32_t link_generation) {
   const proto::Member gateway = make_gateway_member(attachment);
-  return link_generation <= attachment.update().generation() && state.is_gone(gateway) &&
-         !state.is_reachable(gateway);
+  const uint32_t peer_generation =
+      get_link_status(state.get_attachment_status(attachment), peer.vswitch_id()).peer_generation();
+  const bool has_missed_reset = peer_generation != 0 && peer_generation < peer.generation() &&
+                                !state.is_reachable_only_elsewhere({&gateway});
+  // A later generation belongs to a takeover that the store has yet to record.
+  return link_generation <= attachment.update().generation() && !state.is_reachable(gateway) &&
+         (state.is_gone(gateway) || has_missed_reset);
 }
 
 bool has_link(const proto::SliceRecord& slice, LinkId id) {
@@ -199,7 +204,7 @@ void add_closing_ends(const Step& step, const proto::VSwitchRecord& vswitch,
         state.get_feature_level() >= kDrainLevel && is_confirmed(step.store, vswitch.placement()) &&
         (attachment != nullptr
              ? is_confirmed(step.store, *attachment) &&
-                   !is_gateway_lost(state, *attachment, generation)
+                   !is_gateway_lost(state, *attachment, vswitch.placement(), generation)
              : is_confirmed(step.store, step.store.find_vswitch(port.peer_id())->placement()));
     if (can_drain && attachment != nullptr) {
       ends.emplace_back(build_attachment_end(step, *attachment, vswitch.placement().vswitch_id(),

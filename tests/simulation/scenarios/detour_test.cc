@@ -48,6 +48,24 @@ TEST(Detour, MoveProvesItsPathsThroughRelays) {
   scenario.expect_no_loss(300ms);
 }
 
+// No slice has a tunnel between the sites.
+TEST(Detour, SiteThatOnlyLacksTheControllersIsNotRecovered) {
+  Scenario scenario({.host_sites = {0, 0, 0, 1, 1, 1}, .controller_site = 1});
+  scenario.start_traffic(1ms);
+  scenario.run_for(15s);
+  scenario.cut_paths(list_site(scenario, 0), scenario.cluster.list_controllers(), 10s);
+  scenario.run_for(6s);
+  proto::RecoverRequest request;
+  request.set_site("site0");
+  request.set_accept_state_loss(true);
+  std::optional<absl::Status> status;
+  scenario.cluster.controllers[0]->submit_request(
+      request, [&](const ApiResponse& response) { status = response.status; });
+  ASSERT_TRUE(scenario.run_until([&] { return status.has_value(); }, 3s));
+  EXPECT_THAT(status->ToString(), ::testing::HasSubstr("site site0 is not lost"));
+  scenario.expect_no_loss(50ms);
+}
+
 class PartialDetour : public ::testing::TestWithParam<uint64_t> {};
 
 // Each member is in another site, and each site can relay between the other two.

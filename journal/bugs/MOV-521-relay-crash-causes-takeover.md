@@ -1,0 +1,12 @@
+# MOV-521: a relay's crash or SIGTERM caused a takeover although the direct path worked (fixed)
+
+**Found by** a model tester of sites. The return from the detour took 0.5 to 1.4 s, a healthy gateway was replaced, and 140 to 600 packets were lost.
+
+**Cause.** An end followed its peer onto a relay, but not back. One that only acknowledged kept using the dead relay until its own idle check failed. A relay without endpoints also skipped its drain on SIGTERM.
+
+**Fix.** An end returns as soon as a datagram arrives directly, if its own probes of the direct route have been answered within 0.4 s. Without that condition, a peer that had fallen back to a cut path would have drawn it off a working relay.
+A switch that has relayed within 20 s drains on SIGTERM.
+
+**Cost.** One branch for each datagram. The only relay of a detour now waits for the return, or for `--stop-timeout-s`.
+
+**Tests.** `DetourTest.ReceiverFollowsItsPeerBackFromAFailedRelay` takes 2.0 s without the fix, and expects 20 ms. For SIGTERM, the project tests only that a relay records its use; the finder's script tests the drain.

@@ -1,0 +1,19 @@
+# REP-503: `recover --site` discarded the state of a site that worked (fixed)
+
+**Found by** a model tester of sites. A site had only lost the controllers, and kept serving. The command succeeded, and all mappings changed when the site reconnected.
+
+**Cause.** The only evidence was the tunnels that some slice used, and none crossed to that site.
+
+**Fix.** Before the transaction, one switch of each site has every switch of the suspected site relay a probe back to it, every 100 ms for 0.8 s. Any answer refuses the request.
+
+| Option | Verdict |
+|---|---|
+| An `RttProbe` | Both ends need its secret from a controller. |
+| A probe under a slice's key | It gives the key to a switch that does not serve the slice, or repeats nonces on one that does. |
+| **A relayed probe to oneself** | The controller already has each process's relay secret, the target keeps no state, and a target of 0.3.0 answers too. |
+
+A prober of 0.3.0 ignores the request, so the check is only as good as before until the connected switches are upgraded.
+
+**Cost.** A site's recovery starts 0.8 s later.
+
+**Test.** `Detour.SiteThatOnlyLacksTheControllersIsNotRecovered` raises `StateLost` without the fix.
