@@ -94,7 +94,9 @@ void add_attachment_effects(const proto::SliceView& current, const proto::SliceV
     if (next == planned.attachments().end()) {
       add_reason(packets, Diff::LOSS_YES, path,
                  "the gateway closes the port and drops the frames that it holds");
-    } else if (next->gateway() != view.gateway() && view.lanes().empty()) {
+    } else if (next->gateway() != view.gateway() && view.lanes().empty() &&
+               // `apply` first moves the attachment to a standby.
+               std::ranges::count(view.standbys(), next->gateway()) == 0) {
       add_reason(packets, Diff::LOSS_YES, path,
                  fmt::format("traffic stops until the tenant uses gateway {} instead of {}",
                              next->gateway(), view.gateway()));

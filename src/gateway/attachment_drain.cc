@@ -3,12 +3,18 @@
 #include "gateway/attachment.h"
 #include "gateway/attachment_role.h"
 #include "link/fragment_recall.h"
+#include "spec/listen_address.h"
 
 namespace zinnia {
 namespace {
 
 // Exceeds the ingress of one turn, so the held frames run out.
 constexpr size_t kReleasedBytesPerTurn = size_t{1} << 20;
+
+bool has_tcp_client(const proto::AttachmentSpec& spec) {
+  const absl::StatusOr<ListenAddress> address = parse_listen_address(spec.stream().listen());
+  return address.ok() && address->unix_path.empty();
+}
 
 }  // namespace
 
@@ -154,8 +160,11 @@ Time Attachment::run_drain(Time now) {
       }
     }
   }
-  drain_->has_unwritten_output =
-      !get_port_state().is_settled || (interface_.has_value() && !interface_->get_output().empty());
+  // A closed TCP socket discards its send buffer at the client's next frame.
+  const PortState port = get_port_state();
+  drain_->has_unwritten_output = !port.is_settled ||
+                                 (port.backlog_size != 0 && has_tcp_client(spec_)) ||
+                                 (interface_.has_value() && !interface_->get_output().empty());
   proto::AttachmentStatus status;
   add_drains(status);
   const std::string drains = status.SerializeAsString();

@@ -1,5 +1,7 @@
 #include "reconciler/fleet/site_traffic.h"
 
+#include "reconciler/state/endpoint_groups.h"
+
 namespace zinnia::reconciler {
 namespace {
 
@@ -48,6 +50,35 @@ EndpointSites get_endpoint_sites(const StoreCache& store, EndpointId id) {
   return {};
 }
 
+// A primary reports the rates of an all-active attachment by lane, and a lane has no record.
+const proto::Member* find_lane_gateway(const StoreCache& store, EndpointId vswitch_id,
+                                       EndpointId lane_id) {
+  const proto::VSwitchRecord* vswitch = store.find_vswitch(vswitch_id);
+  if (vswitch == nullptr) {
+    return nullptr;
+  }
+  for (const proto::Port& port : store.get_config(*vswitch).ports()) {
+    const proto::AttachmentRecord* attachment = store.find_attachment(port.peer_id());
+    if (attachment == nullptr || !attachment->update().has_lanes()) {
+      continue;
+    }
+    for (const proto::Member& gateway : attachment->update().members()) {
+      if (get_lane(attachment->update(), gateway).endpoint_id() == lane_id) {
+        return &gateway;
+      }
+    }
+  }
+  return nullptr;
+}
+
+EndpointSites get_peer_sites(const StoreCache& store, EndpointId vswitch_id, EndpointId peer_id) {
+  if (const proto::Member* gateway = find_lane_gateway(store, vswitch_id, peer_id)) {
+    const std::string_view site = get_site(store, gateway->switch_name());
+    return {site, site};
+  }
+  return get_endpoint_sites(store, peer_id);
+}
+
 // The number of backups whose log passes between `sites`.
 uint64_t count_log_streams(const StoreCache& store, const proto::ReplicaSet& set, SitePair sites) {
   const std::string_view primary_site = get_site(store, get_primary(set).switch_name());
@@ -72,7 +103,7 @@ Totals sum_vswitch_traffic(const ClusterState& state, EndpointId id, SitePair si
                          SitePair{from.planned, to.planned} == sites ? 1 : 0,
                          id == moving_id || link.peer_id() == moving_id);
     };
-    const EndpointSites peer = get_endpoint_sites(store, link.peer_id());
+    const EndpointSites peer = get_peer_sites(store, id, link.peer_id());
     add_link(link.output_bytes_per_s(), own, peer);
     // A neighboring vswitch reports this as its output.
     if (store.find_vswitch(link.peer_id()) == nullptr) {
@@ -149,6 +180,9 @@ class ListBuilder {
       peer = state_.get_acting_primary(vswitch->placement());
     } else if (const proto::AttachmentRecord* attachment = state_.store.find_attachment(peer_id)) {
       peer = make_gateway_member(*attachment);
+    } else if (const proto::Member* gateway =
+                   find_lane_gateway(state_.store, moving_id_, peer_id)) {
+      peer = *gateway;
     }
     add_path(peer, target);
     add_path(target, peer);

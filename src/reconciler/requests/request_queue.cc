@@ -271,15 +271,35 @@ void RequestQueue::handle_result(RequestId id, TransactionOutcome outcome) {
   }
 }
 
-absl::Status RequestQueue::close_links(const Step& step, Request& request) {
-  absl::Status status = request.link_closer->close_links(
-      step, std::get<ApplySliceRequest>(request.body).spec.name(), messages_);
-  if (absl::IsAborted(status)) {
-    request.deadline = step.now < request.link_closer->get_deadline()
-                           ? step.now + options_.request_timeout
-                           : step.now;
+absl::Status RequestQueue::prepare_update(RequestId id, const Step& step, Request& request) {
+  const proto::SliceSpec& spec = std::get<ApplySliceRequest>(request.body).spec;
+  Step move_step = committer_.create_step(step.now, step.unix_time_s);
+  if (absl::Status status = request.gateway_mover.start_move(move_step, spec, options_);
+      !status.ok()) {
+    return status;
   }
-  return status;
+  if (!move_step.has_writes()) {
+    return request.link_closer->close_links(step, spec.name(), messages_);
+  }
+  request.is_waiting = true;
+  committer_.submit_step(move_step, {[this, id](TransactionOutcome outcome) {
+                                       if (outcome == TransactionOutcome::kSuccess) {
+                                         resume_request(id);
+                                       }
+                                     },
+                                     [this, id] { resume_request(id); }});
+  return absl::AbortedError("the update first moves an attachment off an excluded gateway");
+}
+
+void RequestQueue::postpone_deadline(Request& request, Time now) const {
+  request.deadline =
+      now < request.link_closer->get_deadline() ? now + options_.request_timeout : now;
+}
+
+void RequestQueue::resume_request(RequestId id) {
+  if (Request* request = find_value(requests_, id)) {
+    request->is_waiting = false;
+  }
 }
 
 void RequestQueue::write_receipt(Step& step, const Request& request) const {
@@ -320,7 +340,12 @@ void RequestQueue::run_request(RequestId id, Request& request, Step step) {
   const uint64_t first_id = step.next_id;
   step.plan_queue = &plan_queue_;
   step.plan_cache = &request.plan_cache;
-  absl::Status status = evaluate_request(step, request);
+  absl::Status status = request.gateway_mover.check_move(step.store);
+  if (absl::IsAborted(status)) {
+    postpone_deadline(request, step.now);
+  } else if (status.ok()) {
+    status = evaluate_request(step, request);
+  }
   if (step.awaits_plan) {
     request.deadline = std::min(step.now + options_.request_timeout, request.final_deadline);
   }
@@ -337,7 +362,8 @@ void RequestQueue::run_request(RequestId id, Request& request, Step step) {
   status = defer_until_registered(step, status);
   status.Update(check_placement_writes(step));
   if (status.ok() && request.link_closer.has_value()) {
-    if (status = close_links(step, request); absl::IsAborted(status)) {
+    if (status = prepare_update(id, step, request); absl::IsAborted(status)) {
+      postpone_deadline(request, step.now);
       request.blocker = std::string(status.message());
       return;
     }
@@ -367,11 +393,7 @@ void RequestQueue::run_request(RequestId id, Request& request, Step step) {
     write_receipt(step, request);
   }
   request.is_waiting = true;
-  const auto resume = [this, id] {
-    if (Request* waiting = find_value(requests_, id)) {
-      waiting->is_waiting = false;
-    }
-  };
+  const auto resume = [this, id] { resume_request(id); };
   const auto on_result = [this, id](TransactionOutcome outcome) { handle_result(id, outcome); };
   request.uncertain_count += committer_.submit_step(step, {on_result, resume}) ? 1 : 0;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "reconciler/attachments/excluded_gateways.h"
 #include "reconciler/membership/site_check.h"
 #include "reconciler/slices/link_closures.h"
 #include "reconciler/state/committer.h"
@@ -38,6 +39,7 @@ class RequestQueue {
     std::string blocker;
     // Present if the request may have to empty links. A wait for it postpones `deadline`.
     std::optional<LinkCloser> link_closer;
+    ExcludedGatewayMover gateway_mover{};
     proto::ApplyReply::Outcome outcome = proto::ApplyReply::OUTCOME_UNSPECIFIED;
     std::vector<std::string> discarded_functions;
     uint64_t operation_id = 0;
@@ -51,7 +53,12 @@ class RequestQueue {
   };
 
   absl::Status evaluate_request(Step& step, Request& request) const;
-  absl::Status close_links(const Step& step, Request& request);
+  // Returns kAborted while the update in `step` must wait for a move or for its links.
+  absl::Status prepare_update(RequestId id, const Step& step, Request& request);
+  // Keeps `request` waiting for up to the deadline of its LinkCloser.
+  void postpone_deadline(Request& request, Time now) const;
+  // Evaluates the request again.
+  void resume_request(RequestId id);
   void write_receipt(Step& step, const Request& request) const;
   // Returns whether an attempt has left a receipt, and if so copies its result to `request`.
   bool read_receipt(Request& request) const;
