@@ -5,7 +5,7 @@
 **Cause.** An end followed its peer onto a relay, but not back. One that only acknowledged kept using the dead relay until its own idle check failed. A relay without endpoints also skipped its drain on SIGTERM.
 
 **Fix.** An end returns as soon as a datagram arrives directly, if its own probes of the direct route have been answered within 0.4 s. Without that condition, a peer that had fallen back to a cut path would have drawn it off a working relay.
-A switch that has relayed within 20 s drains on SIGTERM.
+A switch that has relayed within 20 s drains on SIGTERM. With that alone, each stop waited for the doubling hysteresis, up to 51 s. A stopping relay is therefore withdrawn, and a tunnel leaves a withdrawn relay after 24 direct answers.
 
 **Cost.** One branch for each datagram. The only relay of a detour now waits for the return, or for `--stop-timeout-s`.
 

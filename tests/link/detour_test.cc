@@ -238,6 +238,17 @@ TEST_F(DetourTest, WithdrawnRelayIsLeftWithoutPause) {
   EXPECT_LT(stream_.max_delay_ms, 35);
 }
 
+TEST_F(DetourTest, WithdrawnLastRelayIsLeftOnceTheDirectRouteWorks) {
+  start_traffic();
+  set_loss(0, 1, 1);
+  network_.run_for(2s);
+  send_tickets({});
+  network_.run_for(5s);
+  ASSERT_NE(get_route(0), kDirect);
+  set_loss(0, 1, 0);
+  EXPECT_LT(wait_for_return(), 1500ms);
+}
+
 TEST_F(DetourTest, SearchForDeadPeerBacksOff) {
   start_traffic();
   network_.pause_switch(1, 1min);

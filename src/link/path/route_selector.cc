@@ -160,11 +160,11 @@ bool RouteSelector::is_better_route(const Route& route, Time sent_at) {
   const bool has_failed =
       prober_.has_timed_out() && sent_at >= search_start_ &&
       (&current == &direct_route_ || current.answer_time < sent_at - kMaxUsableRtt);
+  const bool is_withdrawn = &current != &direct_route_ && !current.is_candidate;
   if (&route == &direct_route_) {
-    return route.score >= kRequiredScore << recurrence_count_ ||
+    return route.score >= (is_withdrawn ? kPromisingScore : kRequiredScore << recurrence_count_) ||
            (has_failed && sent_at >= search_start_ + kDirectSearchDelay);
   }
-  const bool is_withdrawn = &current != &direct_route_ && !current.is_candidate;
   return route.is_candidate && (has_failed || is_withdrawn ||
                                 (tunnel_.path.is_degraded() && route.score >= kRequiredScore));
 }

@@ -85,7 +85,8 @@ bool RelayDistributor::update_sites() {
       const RelayState state = session == nullptr || !session->reachable ? RelayState::kUnreachable
                                : is_cordoned(state_.store, identity)     ? RelayState::kCordoned
                                                                          : RelayState::kInService;
-      if (!identity.relay_secret().empty()) {
+      // Unlike a cordoned relay, a stopping one is no last resort.
+      if (!identity.relay_secret().empty() && !identity.is_stopping()) {
         site.relays.push_back({identity.address(),
                                read_relay_key(view_string(identity.relay_secret())),
                                identity.machine(), state});
