@@ -1,11 +1,11 @@
 #include "reconciler/membership/site_recovery.h"
 
-#include <fmt/format.h>
-
 #include "reconciler/fleet/name_checks.h"
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/recovery.h"
+#include "reconciler/membership/site_check.h"
 #include "reconciler/slices/slice_adoption.h"
+#include "reconciler/slices/slice_reports.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -26,22 +26,36 @@ std::string find_reaching_switch(const ClusterState& state, uint64_t address) {
 
 absl::Status check_switch_lost(Step& step, const std::string& site, const proto::Member& process) {
   const ClusterState& state = step.state;
-  const auto refuse_request = [&](const std::string& witness) {
-    return absl::FailedPreconditionError(fmt::format(
-        "site {} is not lost: {} still reaches its switch {}; `zinnia recover SLICE` recovers a "
-        "single slice",
-        site, witness, process.switch_name()));
-  };
   if (state.is_reachable(process) || state.is_reachable_only_elsewhere({&process})) {
-    return refuse_request("a controller");
+    return refuse_site_recovery(site, "a controller", process.switch_name());
   }
   if (const std::string name = find_reaching_switch(state, process.address()); !name.empty()) {
-    return refuse_request("switch " + name);
+    return refuse_site_recovery(site, "switch " + name, process.switch_name());
   }
   // Until then, neither that switch nor those that reach it need have connected.
   return step.has_elapsed(state.generation_loaded_at, kSilenceTimeout) && !state.has_partial_view
              ? absl::OkStatus()
              : absl::UnavailableError("this controller may lack the reports of some switches");
+}
+
+// After a restore, the switches' placements and the neighbors' links outrank the stored placement.
+bool may_wait_for_site(const ClusterState& state, const proto::VSwitchRecord& vswitch,
+                       const std::string& site) {
+  const proto::Placement* placement = &vswitch.placement();
+  if (!is_confirmed(state.store, *placement)) {
+    placement = &find_newest_placement(state, *placement);
+    const proto::LinkStatus& link =
+        find_latest_link(state, state.store.get_slice_of(vswitch), placement->vswitch_id());
+    if (link.peer_epoch() > placement->current().epoch()) {
+      return state.get_identity(state.describe_address(link.peer_address())).site() == site;
+    }
+    if (is_reported_by_majority(state, *placement)) {
+      return false;
+    }
+  }
+  return std::ranges::any_of(list_replicas(*placement), [&](const proto::Member* member) {
+    return state.get_identity(member->switch_name()).site() == site;
+  });
 }
 
 }  // namespace
@@ -66,6 +80,12 @@ absl::StatusOr<proto::RecoverSiteReply> recover_site(Step& step,
       ids.insert(held_ids.begin(), held_ids.end());
     }
   }
+  for (const proto::StoreRecord* record : step.store.list_records(kVSwitchPrefix)) {
+    if (const proto::Placement& placement = record->vswitch().placement();
+        !is_confirmed(step.store, placement)) {
+      ids.insert(placement.vswitch_id());
+    }
+  }
   proto::RecoverSiteReply reply;
   // A slice that cannot recover must not hold up the others.
   absl::Status refusal;
@@ -78,9 +98,7 @@ absl::StatusOr<proto::RecoverSiteReply> recover_site(Step& step,
     if (reply.vswitches_size() == kMaxVSwitchesPerRequest || has_survivor ||
         is_state_loss_accepted(step.store, *vswitch) ||
         !is_waiting_for_replica(step.state, placement) ||
-        std::ranges::none_of(list_replicas(placement), [&](const proto::Member* member) {
-          return step.state.get_identity(member->switch_name()).site() == request.site();
-        })) {
+        !may_wait_for_site(step.state, *vswitch, request.site())) {
       continue;
     }
     proto::RecoverRequest slice_request = request;

@@ -148,6 +148,14 @@ void RequestQueue::add_request(RequestId id, ApiRequest request, const RequestOr
   }
 }
 
+void RequestQueue::handle_report(const Session& session, const proto::SwitchMessage& message) {
+  if (!message.probed_rtts_ns().empty()) {
+    for (auto& [id, request] : requests_) {
+      request.site_check.handle_report(session, message);
+    }
+  }
+}
+
 // After an uncertain transaction, finding the work already done counts as having done it.
 absl::Status RequestQueue::evaluate_request(Step& step, Request& request) const {
   if (const auto* apply = std::get_if<ApplySliceRequest>(&request.body)) {
@@ -263,15 +271,35 @@ void RequestQueue::handle_result(RequestId id, TransactionOutcome outcome) {
   }
 }
 
-absl::Status RequestQueue::close_links(const Step& step, Request& request) {
-  absl::Status status = request.link_closer->close_links(
-      step, std::get<ApplySliceRequest>(request.body).spec.name(), messages_);
-  if (absl::IsAborted(status)) {
-    request.deadline = step.now < request.link_closer->get_deadline()
-                           ? step.now + options_.request_timeout
-                           : step.now;
+absl::Status RequestQueue::prepare_update(RequestId id, const Step& step, Request& request) {
+  const proto::SliceSpec& spec = std::get<ApplySliceRequest>(request.body).spec;
+  Step move_step = committer_.create_step(step.now, step.unix_time_s);
+  if (absl::Status status = request.gateway_mover.start_move(move_step, spec, options_);
+      !status.ok()) {
+    return status;
   }
-  return status;
+  if (!move_step.has_writes()) {
+    return request.link_closer->close_links(step, spec.name(), messages_);
+  }
+  request.is_waiting = true;
+  committer_.submit_step(move_step, {[this, id](TransactionOutcome outcome) {
+                                       if (outcome == TransactionOutcome::kSuccess) {
+                                         resume_request(id);
+                                       }
+                                     },
+                                     [this, id] { resume_request(id); }});
+  return absl::AbortedError("the update first moves an attachment off an excluded gateway");
+}
+
+void RequestQueue::postpone_deadline(Request& request, Time now) const {
+  request.deadline =
+      now < request.link_closer->get_deadline() ? now + options_.request_timeout : now;
+}
+
+void RequestQueue::resume_request(RequestId id) {
+  if (Request* request = find_value(requests_, id)) {
+    request->is_waiting = false;
+  }
 }
 
 void RequestQueue::write_receipt(Step& step, const Request& request) const {
@@ -312,20 +340,38 @@ void RequestQueue::run_request(RequestId id, Request& request, Step step) {
   const uint64_t first_id = step.next_id;
   step.plan_queue = &plan_queue_;
   step.plan_cache = &request.plan_cache;
-  absl::Status status = evaluate_request(step, request);
+  absl::Status status = request.gateway_mover.check_move(step.store);
+  if (absl::IsAborted(status)) {
+    postpone_deadline(request, step.now);
+  } else if (status.ok()) {
+    status = evaluate_request(step, request);
+  }
   if (step.awaits_plan) {
     request.deadline = std::min(step.now + options_.request_timeout, request.final_deadline);
   }
   if (absl::IsAborted(status)) {
     // It waits for a switch's report, and the next poll evaluates the request again.
     request.blocker = std::string(status.message());
+    // What it waits for, such as a split, may need the links that it has stopped.
+    if (request.link_closer.has_value() && request.uncertain_count == 0) {
+      request.link_closer->restart_drain(messages_);
+    }
     return;
   }
   request.blocker.clear();
   status = defer_until_registered(step, status);
   status.Update(check_placement_writes(step));
   if (status.ok() && request.link_closer.has_value()) {
-    if (status = close_links(step, request); absl::IsAborted(status)) {
+    if (status = prepare_update(id, step, request); absl::IsAborted(status)) {
+      postpone_deadline(request, step.now);
+      request.blocker = std::string(status.message());
+      return;
+    }
+  }
+  if (const auto* recovery = std::get_if<proto::RecoverRequest>(&request.body);
+      status.ok() && recovery != nullptr && recovery->has_site() && step.has_writes()) {
+    status = request.site_check.check_silence(step, recovery->site(), messages_);
+    if (absl::IsAborted(status)) {
       request.blocker = std::string(status.message());
       return;
     }
@@ -347,11 +393,7 @@ void RequestQueue::run_request(RequestId id, Request& request, Step step) {
     write_receipt(step, request);
   }
   request.is_waiting = true;
-  const auto resume = [this, id] {
-    if (Request* waiting = find_value(requests_, id)) {
-      waiting->is_waiting = false;
-    }
-  };
+  const auto resume = [this, id] { resume_request(id); };
   const auto on_result = [this, id](TransactionOutcome outcome) { handle_result(id, outcome); };
   request.uncertain_count += committer_.submit_step(step, {on_result, resume}) ? 1 : 0;
 }

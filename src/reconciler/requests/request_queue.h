@@ -1,5 +1,7 @@
 #pragma once
 
+#include "reconciler/attachments/excluded_gateways.h"
+#include "reconciler/membership/site_check.h"
 #include "reconciler/slices/link_closures.h"
 #include "reconciler/state/committer.h"
 
@@ -14,6 +16,7 @@ class RequestQueue {
       : state_(state), options_(options), committer_(committer), plan_queue_(plan_queue) {}
 
   void add_request(RequestId id, ApiRequest request, const RequestOrigin& origin, Time now);
+  void handle_report(const Session& session, const proto::SwitchMessage& message);
   // Evaluates the requests, oldest first, within a TurnBudget.
   void run_requests(Time now, double unix_time_s);
   bool has_backlog() const { return has_backlog_; }
@@ -36,19 +39,26 @@ class RequestQueue {
     std::string blocker;
     // Present if the request may have to empty links. A wait for it postpones `deadline`.
     std::optional<LinkCloser> link_closer;
+    ExcludedGatewayMover gateway_mover{};
     proto::ApplyReply::Outcome outcome = proto::ApplyReply::OUTCOME_UNSPECIFIED;
     std::vector<std::string> discarded_functions;
     uint64_t operation_id = 0;
     uint32_t former_key_id = 0;
     uint32_t released_count = 0;
     proto::RecoverSiteReply site_recovery{};
+    SiteCheck site_check{};
     // The result if its transaction commits. That of a refused retry holds only the receipt.
     absl::Status status;
     PlanCache plan_cache;
   };
 
   absl::Status evaluate_request(Step& step, Request& request) const;
-  absl::Status close_links(const Step& step, Request& request);
+  // Returns kAborted while the update in `step` must wait for a move or for its links.
+  absl::Status prepare_update(RequestId id, const Step& step, Request& request);
+  // Keeps `request` waiting for up to the deadline of its LinkCloser.
+  void postpone_deadline(Request& request, Time now) const;
+  // Evaluates the request again.
+  void resume_request(RequestId id);
   void write_receipt(Step& step, const Request& request) const;
   // Returns whether an attempt has left a receipt, and if so copies its result to `request`.
   bool read_receipt(Request& request) const;
