@@ -235,9 +235,10 @@ std::string describe_undrained_lane(const ClusterState& state,
   }
   const proto::LaneStatus& lane = state.get_attachment_status(attachment, gateway).lane();
   if (attachment.update().spec().has_vxlan()) {
-    return lane.is_announced() ? "no other gateway announces the anycast address"
-                               : "the underlay still sends to the gateway, or the lane has not "
-                                 "delivered its packets";
+    return lane.is_announced()
+               ? "no other gateway announces the anycast address, or the routers use no other route"
+               : "the underlay still sends to the gateway, or the lane has not "
+                 "delivered its packets";
   }
   return lane.state() == proto::LaneStatus::STATE_STARTED
              ? "no other lane has taken its flows; the client must connect to another gateway"

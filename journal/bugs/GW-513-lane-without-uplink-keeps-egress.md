@@ -1,0 +1,16 @@
+# GW-513: a lane without its uplink keeps its egress
+
+**Found by** a model tester of gateway groups.
+
+**Symptom.** With one of three gateways' links to the router down, a third of every tenant's address pairs got no packet for as long as that lasted. `uncordon` gave egress to such a gateway too.
+
+**Cause.** A session began whenever the port was open, and only a fault of the tunnels ended it.
+
+**Fix.** `LanePathProbe` checks each lane's route and next hop, and the lanes tell each other the result. `LanePath` ends the session of a lane that has had neither for 1.5 s while another lane has both and a lease.
+After the loss of the BGP session, a route through another interface counts as none, because a management network's default route replaces the uplink's.
+A lane without a session gets no heartbeats, so it asks with segments of epoch 0, which 0.3.0 ignores. It begins none while a lane with a session lacks its defect.
+No defect counts by itself: a remote endpoint that is down would stop all lanes. A controller could compare the lanes too, but the manual promises that faults need none.
+
+**Cost.** Up to about 256 probes/s for each group, on the probe thread. A lane with a defect waits up to 0.8 s for the others' answers. During an upgrade, the rule applies only between upgraded gateways.
+
+**Test.** `test_the_egress_leaves_a_gateway_without_its_uplink_and_returns` in `namespaces.anycast_path`.

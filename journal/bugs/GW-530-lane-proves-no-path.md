@@ -1,0 +1,17 @@
+# GW-530: a drain or an addition commits onto a lane without a path
+
+**Found by** a model tester of the fabric's edge. Partly fixed.
+
+**Symptom.** A gateway with a small MTU or a firewall joined, and lost up to 92% of the datagrams. The drain of the only gateway whose route the router accepted lost all. The slice stayed `protected`.
+
+**Cause.** Only the BGP session was checked.
+
+**Fix.** Before its session, a lane tests its interface's MTU and its firewall as a move's target does, and waits while another lane is better ([GW-513](GW-513-lane-without-uplink-keeps-egress.md)).
+A draining gateway keeps its route if 12 outer source ports have reached it since the last frame at each other announcing gateway. The drain then aborts without loss.
+
+**Cost.** With ECMP, the last 12 ports reach the same of two gateways in one case of 4,096, and such a drain waits for another flow. An underlay that hashes no ports, which the manual excludes, cannot drain the gateway that it prefers while 12 ports use it.
+
+**What remains.** With fewer than 12 ports since the route was refused, nothing shows it, and the drain commits. A filter or a small MTU beyond the gateway's machine is not found either.
+A floating address's pings do not help: all replies have one hash, so they prove one gateway. Replies with varying ports, such as TCP resets, would. That was not built.
+
+**Tests.** The joining and the draining gateway in `namespaces.anycast_path`.
