@@ -1,5 +1,7 @@
 #include "failover/primary_term.h"
 
+#include "shard/map_compatibility.h"
+
 namespace zinnia {
 namespace {
 
@@ -16,6 +18,13 @@ constexpr int kLossDetectionRttCount = 64;
 constexpr Duration kHeartbeatInterval = 250ms;
 // Each change of the status causes a report.
 constexpr uint64_t kUnsettledBytesUnit = uint64_t{256} << 10;
+
+// Whether the switch has the shard map of a later configuration instead of that of the desired one.
+bool is_desired_config_superseded(const VSwitchContext& context) {
+  const proto::VSwitchConfig& config = context.configs.back()->spec;
+  const proto::EndpointGroup& map = context.slice.forwarding.get_group(config.shard().vswitch_id());
+  return config.has_shard() && map.has_steering() && !is_map_compatible(map, config);
+}
 
 }  // namespace
 
@@ -197,7 +206,8 @@ void PrimaryTerm::update_config(Time now) {
   const uint64_t logged_version = log_.get_state().get_config().version();
   // Each uncommitted configuration keeps its predecessor in memory.
   const bool is_committed = log_.get_committed_metadata().config->spec.version() == logged_version;
-  if (version > logged_version && is_committed && log_.get_undecided_handoff() == nullptr) {
+  if (version > logged_version && is_committed && log_.get_undecided_handoff() == nullptr &&
+      (logged_version == 0 || !is_desired_config_superseded(context_))) {
     config_deadline_ = std::min(config_deadline_, now + kConfigTimeout);
     if (logged_version != 0 && now < config_deadline_ && !have_followers_compiled(version)) {
       return;

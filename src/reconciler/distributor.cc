@@ -75,7 +75,10 @@ void add_forwarding_entry(const ClusterState& state, EndpointId id, ForwardingEn
     proto::ForwardingEntry& entry = *entries.Add() = make_forwarding_entry(*vswitch);
     entry.set_version(vswitch->placement().version());
     apply_reported_location(state, vswitch->slice_name(), entry);
-    const proto::EndpointGroup& group = get_group(store.get_slice_of(*vswitch), id);
+    // A switch replaces a group only by a later one, so a vswitch stays a group of one.
+    const auto& record = get_vswitch_entry(store.get_slice_of(*vswitch), id);
+    const proto::EndpointGroup& group =
+        record.has_shards() ? record.shards() : record.former_shards();
     if (!group.members().empty() && group.members(0).endpoint_id() == id) {
       *entry.mutable_group() = group;
     }

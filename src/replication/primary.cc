@@ -1,6 +1,7 @@
 #include "replication/primary.h"
 
 #include "replication/transfer_agent.h"
+#include "shard/map_compatibility.h"
 
 namespace zinnia {
 namespace {
@@ -48,6 +49,18 @@ std::map<EndpointId, LaneLink> write_groups(const PeerGroups& groups,
     *entry.mutable_lane_map() = std::move(change.map);
   }
   return links;
+}
+
+// Whether `id` is a shard in `former_groups`, and its vswitch has lost it in `groups`.
+bool is_removed_shard(EndpointId id, const PeerGroups& former_groups, const PeerGroups& groups) {
+  for (const auto& [peer_id, group] : former_groups) {
+    for (const proto::EndpointGroup::Member& shard : group.members()) {
+      if (shard.endpoint_id() == id && group.has_steering() && groups.contains(peer_id)) {
+        return get_shard_id(groups.at(peer_id), shard.index()) != id;
+      }
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -198,14 +211,9 @@ void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
     write_transfer(next_config, groups, checkpoint);
   }
   // A shard is removed once it has committed every packet, which a successor may not know yet.
-  for (const auto& [peer_id, group] : state.get_metadata().peer_groups) {
-    for (const proto::EndpointGroup::Member& shard : group.members()) {
-      if (group.has_steering() && groups.contains(peer_id) &&
-          get_shard_id(groups.at(peer_id), shard.index()) != shard.endpoint_id()) {
-        if (const uint32_t index = find_link_index(shard.endpoint_id()); index < links_.size()) {
-          links_[index]->get_sender().withdraw_packets(0);
-        }
-      }
+  for (const auto& link : links_) {
+    if (is_removed_shard(link->get_end().peer_id, state.get_metadata().peer_groups, groups)) {
+      link->get_sender().withdraw_packets(0);
     }
   }
   // An idle lane is removed once it has delivered its queue, which a successor may not know yet.
@@ -252,11 +260,14 @@ PeerGroups Primary::find_peer_groups(const proto::VSwitchConfig& config) const {
   PeerGroups groups;
   for (const LinkIdentity& port : list_ports(config)) {
     const proto::EndpointGroup& group = context_.slice.forwarding.get_group(port.peer_id);
-    if (const auto logged = logged_groups.find(port.peer_id);
-        logged != logged_groups.end() && logged->second.version() >= group.version()) {
-      groups.insert(*logged);
-    } else if (group.version() != 0 && context_.slice.local.outbox.get_feature_level() >= 3) {
+    const auto logged = logged_groups.find(port.peer_id);
+    const bool is_logged = logged != logged_groups.end();
+    if (group.version() > (is_logged ? logged->second.version() : 0) &&
+        context_.slice.local.outbox.get_feature_level() >= 3 &&
+        (port.peer_id != config.shard().vswitch_id() || is_map_compatible(group, config))) {
       groups.emplace(port.peer_id, group);
+    } else if (is_logged) {
+      groups.insert(*logged);
     }
   }
   return groups;
@@ -386,12 +397,14 @@ uint32_t Primary::find_link_index(EndpointId peer_id) const {
 
 void Primary::reset_link(EndpointId peer_id, uint32_t peer_generation, Time now,
                          std::optional<uint64_t> delivered_end) {
-  const size_t index = find_link_index(peer_id);
-  OutputCarryover carryover(log_.get_state().get_links()[index].outputs,
-                            links_[index]->get_sender().withdraw_packets(delivered_end));
+  const size_t former_index = find_link_index(peer_id);
+  OutputCarryover carryover(log_.get_state().get_links()[former_index].outputs,
+                            links_[former_index]->get_sender().withdraw_packets(delivered_end));
   append_checkpoint(build_checkpoint(), now, nullptr,
                     {peer_id, peer_generation, carryover.get_size()});
   if (carryover.get_size() != 0) {
+    // Each checkpoint adopts the latest groups, which renumbers the links.
+    const size_t index = find_link_index(peer_id);
     links_[index]->get_sender().mark_untransmitted();
     carryover.set_destination(log_.get_state().get_links()[index].outputs);
     carryovers_.push_back(std::move(carryover));

@@ -37,6 +37,8 @@ struct FakeSwitch {
   bool applies_forwarding = true;
   bool settles_outputs = true;
   bool has_stalled_links = false;
+  // Each port has a second link to its peer, which has not passed its route barrier.
+  bool has_backlogged_parallel_links = false;
   proto::LaneStatus::State lane_state = proto::LaneStatus::STATE_STARTED;
   bool drains_lanes = true;
   // As the source of a bucket transfer.

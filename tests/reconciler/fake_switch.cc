@@ -186,6 +186,10 @@ proto::LinkStatus FakeSwitch::make_link_status(uint64_t peer_id) const {
 
 void FakeSwitch::add_shard_links(
     uint64_t peer_id, google::protobuf::RepeatedPtrField<proto::LinkStatus>& links) const {
+  if (has_backlogged_parallel_links) {
+    links.Add(make_link_status(peer_id));
+    links.rbegin()->clear_shard_map_version();
+  }
   if (const auto* entry = find_value(forwarding, peer_id)) {
     const proto::EndpointGroup& group = entry->group();
     for (int index = group.is_lane_group() ? 0 : 1; index < group.members_size(); ++index) {

@@ -13,7 +13,7 @@ constexpr size_t kMaxPauseCount = 64;
 
 }  // namespace
 
-void FlowLimiter::set_limits(const proto::SliceLimits& limits) {
+void FlowLimiter::set_limits(const proto::SliceLimits& limits, bool is_in_shard) {
   const auto rate = static_cast<double>(limits.new_flows_per_s());
   if (limits.new_flows_per_s() == 0) {
     new_flow_tokens_.reset();
@@ -22,6 +22,15 @@ void FlowLimiter::set_limits(const proto::SliceLimits& limits) {
     refill_time_ = Time::min();
   }
   limits_ = limits;
+  // Only a shard calls share_limits(), whose last results would otherwise remain.
+  if (!is_in_shard) {
+    sibling_flow_count_ = 0;
+    sibling_memory_bytes_ = 0;
+    new_flow_rate_ = {};
+    if (new_flow_tokens_) {
+      new_flow_tokens_->set_rate(rate);
+    }
+  }
 }
 
 void FlowLimiter::share_limits(SharedValues& values, size_t flow_count, Time clock) {

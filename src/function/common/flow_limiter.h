@@ -24,7 +24,7 @@ class FlowLimiter {
   FlowLimiter(StateStore& store, uint64_t function_id) : store_(store), function_id_(function_id) {}
 
   // A limit of zero sets none.
-  void set_limits(const proto::SliceLimits& limits);
+  void set_limits(const proto::SliceLimits& limits, bool is_in_shard);
 
   // For Function::share_values(). Uses the value IDs below kSharedValueCount.
   static constexpr uint64_t kSharedValueCount = 3;

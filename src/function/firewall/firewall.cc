@@ -25,7 +25,7 @@ void Firewall::use_compiled(const std::any& compiled) {
 }
 
 void Firewall::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
-  filter_.get_limiter().set_limits(config.limits());
+  filter_.get_limiter().set_limits(config.limits(), config.has_shard());
   // The defaults are those of Linux connection tracking.
   const proto::FirewallTimeouts& timeouts = spec.firewall().timeouts();
   filter_.set_settings({

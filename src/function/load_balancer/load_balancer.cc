@@ -15,7 +15,7 @@ constexpr Duration kSweepStepInterval = 250us;
 
 void LoadBalancer::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
   const proto::LoadBalancerSpec& settings = spec.load_balancer();
-  context_.limiter.set_limits(config.limits());
+  context_.limiter.set_limits(config.limits(), config.has_shard());
   context_.affinity.set_max_client_count(config.limits().flows());
   context_.backend_side = parse_side(settings.backend_port()).value_or(Side::kInside);
   const proto::LoadBalancerTimeouts& timeouts = settings.timeouts();

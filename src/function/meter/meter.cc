@@ -20,7 +20,7 @@ bool may_count_icmp_errors(const FlowKey<kAddressSize>& key) {
 
 void Meter::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) {
   idle_timeout_ = get_timeout(spec.meter().idle_timeout_s(), 600s);
-  flows_.get_limiter().set_limits(config.limits());
+  flows_.get_limiter().set_limits(config.limits(), config.has_shard());
 }
 
 void Meter::process_batch(PacketBatch& batch) {

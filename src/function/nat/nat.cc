@@ -89,13 +89,16 @@ Nat::Nat(StateStore& store, uint64_t id)
 }
 
 void Nat::configure(const proto::FunctionSpec& /*spec*/, const proto::VSwitchConfig& config) {
-  ipv6_filter_.get_limiter().set_limits(config.limits());
+  ipv6_filter_.get_limiter().set_limits(config.limits(), config.has_shard());
   ipv6_filter_.set_settings(settings_.make_filter_settings());
   mappings_.get_log().set_growth_limit(
       compute_max_log_records(config.limits(), config.functions()));
   remote_masks_ = {get_remote_mask(settings_.filtering),
                    get_remote_mask(proto::NatSpec::FILTERING_ADDRESS_AND_PORT_DEPENDENT)};
   sweep_cursor_ = 0;
+  if (!config.has_shard()) {
+    mappings_.clear_sibling_held_ports();
+  }
   identifications_.use_shard(shard_, [this](uint32_t source) {
     return settings_.static_mappings.has_outside_address(source);
   });

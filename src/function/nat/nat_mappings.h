@@ -54,6 +54,7 @@ class NatMappings {
     sibling_held_port_count_ =
         values.share_count(key, get_held_port_count(), settings_.max_held_port_count);
   }
+  void clear_sibling_held_ports() { sibling_held_port_count_ = 0; }
 
   NatLog& get_log() { return log_; }
   const NatLog& get_log() const { return log_; }

@@ -134,6 +134,7 @@ class ReshardingStep {
     proto::VSwitchConfig& config =
         *edit_slice(step_, slice_).mutable_vswitches(index_)->mutable_config();
     config.set_version(step_.store.get_successor(config.version()));
+    edit_map().set_min_config_version(config.version());
     return true;
   }
 

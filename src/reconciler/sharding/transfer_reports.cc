@@ -20,6 +20,18 @@ std::string describe_awaited_vswitch(const ClusterState& state,
                      detail.empty() ? "" : " (" + detail + ")");
 }
 
+// The lowest among the links of `sender` to `shard_id`, each of which has its own route barrier.
+// Zero without such a link.
+uint64_t get_followed_map_version(const proto::ReplicaStatus& sender, EndpointId shard_id) {
+  std::optional<uint64_t> version;
+  for (const proto::LinkStatus& link : sender.links()) {
+    if (link.peer_id() == shard_id) {
+      version = std::min(version.value_or(UINT64_MAX), link.shard_map_version());
+    }
+  }
+  return version.value_or(0);
+}
+
 std::string describe_lagging_gateway(const ClusterState& state,
                                      const proto::AttachmentRecord& attachment,
                                      const proto::Placement& source, uint64_t version) {
@@ -95,14 +107,10 @@ std::string describe_lagging_endpoint(const ClusterState& state, const proto::En
     }
   }
   const proto::VSwitchRecord& source = get_shard(state.store, map, map.transfer().source_index());
-  const auto follows_map = [&](const proto::LinkStatus& link) {
-    return link.peer_id() == source.placement().vswitch_id() &&
-           link.shard_map_version() >= map.version();
-  };
   for (const EndpointId id : list_peer_ids(state.store, source)) {
     if (const proto::VSwitchRecord* sender = state.store.find_vswitch(id)) {
-      if (std::ranges::none_of(state.get_primary_status(sender->placement()).links(),
-                               follows_map)) {
+      if (get_followed_map_version(state.get_primary_status(sender->placement()),
+                                   source.placement().vswitch_id()) < map.version()) {
         return describe_awaited_vswitch(state, *sender);
       }
     } else if (std::string blocker = describe_lagging_gateway(

@@ -177,6 +177,9 @@ CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
         entry.has_shards() != find_vswitch_entry(previous, config.name()).has_shards()) {
       config.set_version(step.store.get_successor(config.version()));
     }
+    if (entry.has_shards() && !find_vswitch_entry(previous, config.name()).has_shards()) {
+      entry.mutable_shards()->set_min_config_version(config.version());
+    }
   }
   return compiled;
 }
