@@ -1,4 +1,4 @@
-# MOV-400: a switch keeps an outdated shard map of a vswitch whose `sharding` was removed (open, traced)
+# MOV-400: a switch keeps an outdated shard map of a vswitch whose `sharding` was removed
 
 This is a product bug that violates P2. It is no queue overflow and no error of the checker.
 
@@ -32,17 +32,13 @@ The controller waits until the present neighbors have the last map, but not for 
 - `v1:1` queued the packets of the buckets of `v0:1` in its link to 10051, and they were discarded with that link. The trace does not follow single packets.
 - No fault is needed. A move, a repair or a failover that puts a neighbor's primary on such a switch should have the same effect as this split.
 - Those buckets stay blocked until that primary leaves the switch, or the vswitch gets `sharding` again.
-- Keeping `sharding` with `min_shards: 1` and `max_shards: 1`, instead of removing it, avoids the bug, because the map is then still sent.
 
-**Proposed fix.** In `add_forwarding_entry`, send `former_shards` if the vswitch has no `shards`:
+Model testers later showed it on real processes without a fault, at a gateway and after a move. Three quarters of a sender's flows stopped, and no drop was counted.
 
-```cpp
-const auto& vswitch_entry = get_vswitch_entry(store.get_slice_of(*vswitch), id);
-const proto::EndpointGroup& group =
-    vswitch_entry.has_shards() ? vswitch_entry.shards() : vswitch_entry.former_shards();
-```
+**Fix.** `add_forwarding_entry` sends `former_shards`, which has one member and the highest version, as the group of a vswitch without `shards`. Seed 1252 then passes.
 
-With that change, the trace is identical up to the first report of `v1:1` at 4.406 s, which has no link to 10051, and the seed passes.
-Seeds 1200 to 1211 pass too. A run of 60 seeds was stopped after 130 s, without a result.
-The change is not applied, because it came after the code freeze of 0.3.0. It needs a scripted scenario, and the tests of restores and of adding `sharding` again have not run with it.
-The bug has no expected-failure test.
+**Cost.** One more group in the entry of such a vswitch.
+
+**Not covered (inferred).** A store that is restored from before the removal has no `former_shards`, so a switch that missed the last map keeps its outdated one.
+
+**Test.** `ReshardingTest.AVSwitchWithoutShardingRemainsAGroupOfOne`
