@@ -23,7 +23,7 @@ None of the rejected options below was built, so they have no measurements.
 | Question | Chosen | Rejected |
 |---|---|---|
 | Records | One for each slice name, and one for each deleted gateway. The cache indexes their entries by address. | The gateway's record, which every `apply` rewrites and `delete switch` erases. One record for each address, because deleting a gateway of 4,000 slices would exceed the 2,047 operations of a transaction. |
-| Scope of a VNI with its remote, and of a floating address | The cluster, at both feature levels | The site (ISO-26). Sites with overlapping underlay addresses now need distinct VNIs. Stored duplicates keep running, and may change gateways. |
+| Scope of a VNI with its remote, and of a floating address | The cluster, at both feature levels | The site (ISO-26). Sites with overlapping underlay addresses now need distinct VNIs. Stored duplicates keep running, and may change gateways within their sites. |
 | A fixed VXLAN `listen` address | Not reserved, because tenants share it | |
 | A gateway that has not confirmed | The release waits, also with `--force`. | Letting `--force` pass it. The paused process would send its frames when it resumes. |
 | A deleted gateway of a `site` attachment | Needs `--force` at the slice's later release, even if it was drained. | Trusting its last report, which a restarted controller no longer has |
@@ -47,9 +47,9 @@ A tenant cannot choose addresses, list reservations or release them, so it never
 | A deletion | The restored slice holds its addresses again. |
 | A release | The reservation returns. A slice that already runs with the address is still adopted. |
 | A creation | Deleting that slice reserves the addresses that its gateways report. |
-| Both the claim of an address and its end | Nothing records the address, so it is free. Gateways keep no state on disk. |
+| Both the claim of an address and its end | The gateway's process remembers it, and the store reserves it again ([ISO-504](bugs/ISO-504-restore-frees-address.md)). |
 
 ## A gateway that changes its machine or site
 
 At first that left no reservation, because a container whose machine name changes at each start would grow the record without a bound. It leaked frames on real processes (ISO-29, ISO-30).
-The gateway's record now gets one entry for each VXLAN address, which names only the first machine. Sockets and TAP names on a former machine are still not reserved.
+The gateway's record now gets one entry for each VXLAN address, which names only the first machine. Sockets and TAP names followed with [ISO-505](bugs/ISO-505-relocated-gateway-frees-socket.md).

@@ -162,6 +162,7 @@ void EndpointRegistry::apply_update(const proto::AttachmentUpdate& update) {
       return;
     }
     remove_endpoint(id, update.deleted());
+    served_addresses_.record_removal(id);
     proto::AttachmentStatus& status = *report_.add_attachments();
     status.set_attachment_id(id);
     status.set_slice_id(slice_id);
@@ -179,6 +180,7 @@ void EndpointRegistry::apply_update(const proto::AttachmentUpdate& update) {
                                        *captures, host_, anycast_routes_, report_);
     }
     slice->find_attachment(id)->apply_update(update);
+    served_addresses_.record_update(update);
   }
 }
 

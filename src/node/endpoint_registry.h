@@ -6,6 +6,7 @@
 #include "gateway/anycast_route.h"
 #include "node/host.h"
 #include "node/hosted_slice.h"
+#include "node/served_addresses.h"
 
 namespace zinnia {
 
@@ -44,6 +45,7 @@ class EndpointRegistry {
 
   // Has an entry for every hosted endpoint.
   const std::map<EndpointId, CounterRecord>& get_counter_records() const { return records_; }
+  const ServedAddresses& get_served_addresses() const { return served_addresses_; }
 
   // See Node.
   absl::Status save_state(proto::SavedGateway& saved) const;
@@ -61,6 +63,7 @@ class EndpointRegistry {
   proto::SwitchMessage& report_;
   StateReclaimer reclaimer_;
   AnycastRoutes anycast_routes_;
+  ServedAddresses served_addresses_;
   // Never forgotten, so that a late update cannot recreate an endpoint. Never iterated.
   absl::flat_hash_map<EndpointId, uint64_t> versions_;
   std::map<EndpointId, CounterRecord> records_;

@@ -189,6 +189,7 @@ class Node::Implementation {
     report.mutable_hello()->set_protocol_version(outbox_.get_feature_level());
     report.mutable_hello()->set_max_feature_level(kMaxFeatureLevel);
     report.mutable_hello()->set_relay_secret(outbox_.get_relay_secret().data(), sizeof(RelayKey));
+    endpoints_.get_served_addresses().add_former_attachments(report);
     add_suspicions(report);
     add_switch_statistics(*report.mutable_load());
     return report;

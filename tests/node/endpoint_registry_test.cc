@@ -39,6 +39,34 @@ class EndpointRegistryTest : public testing::Test {
   EndpointRegistry registry{context, host, report};
 };
 
+TEST_F(EndpointRegistryTest, ReportsTheLastAttachmentOfEachFormerAddress) {
+  const auto open_and_close = [&](EndpointId id, const std::string& tap_name, bool closes = true) {
+    proto::AttachmentUpdate update = create_update(id, 1);
+    update.mutable_spec()->mutable_tap()->set_name(tap_name);
+    registry.apply_update(update);
+    if (closes) {
+      registry.apply_update(create_update(id, 2));
+    }
+  };
+  const auto list_former_ids = [&] {
+    proto::SwitchMessage message;
+    registry.get_served_addresses().add_former_attachments(message);
+    std::vector<EndpointId> ids;
+    std::ranges::transform(message.former_attachments(), std::back_inserter(ids),
+                           &proto::AttachmentStatus::attachment_id);
+    return ids;
+  };
+  open_and_close(1, "first");
+  open_and_close(2, "second");
+  open_and_close(3, "first");
+  open_and_close(4, "second", /*closes=*/false);
+  EXPECT_EQ(list_former_ids(), std::vector<EndpointId>{3});
+  for (EndpointId id = 5; id < 5 + ServedAddresses::kMaxFormerCount; ++id) {
+    open_and_close(id, std::to_string(id));
+  }
+  EXPECT_EQ(list_former_ids().front(), 5);
+}
+
 TEST_F(EndpointRegistryTest, KeepsTheCountersOfTheLatestFormerEndpointsOnly) {
   constexpr EndpointId kLastId = 3 * EndpointRegistry::kMaxFormerEndpoints;
   registry.apply_update(create_update(1, 1));

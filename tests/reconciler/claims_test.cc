@@ -103,6 +103,14 @@ TEST_P(ClaimsTest, SlicesOfTwoSitesKeepAVniThatBothHaveStored) {
   EXPECT_EQ(apply_slice("beta", "gateway: 'gw5'", kVni), absl::OkStatus());
 }
 
+TEST_P(ClaimsTest, AVniThatTwoSitesHaveStoredCannotEnterAThirdSite) {
+  start_switch("gw5", "west");
+  start_switch("gw6", "north");
+  expect_accepted("acme", "gateway: 'gw1'", kVni);
+  store_slice_with_same_vni("gw5");
+  EXPECT_THAT(apply_slice("beta", "gateway: 'gw6'", kVni).ToString(), HasSubstr("acme/lan"));
+}
+
 TEST_P(ClaimsTest, AnApplyWaitsUntilTheRemoteEndpointHasDroppedTheFormerTenantsPackets) {
   expect_accepted("acme", "gateway: 'gw1'", kVni);
   run_for(1s);

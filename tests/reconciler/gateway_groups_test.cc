@@ -1,4 +1,5 @@
 #include "reconciler/claims_fixture.h"
+#include "reconciler/slices/tenant_policy.h"
 
 namespace zinnia::testing {
 namespace {
@@ -45,10 +46,21 @@ class GatewayGroupsTest : public ClaimsFixture {
   }
 };
 
+TEST(TenantError, NamesNoAttachmentOfAnotherSlice) {
+  EXPECT_EQ(reconciler::hide_other_slices(
+                absl::FailedPreconditionError("attachment t1/lan has the VNI of attachment t2/wan, "
+                                              "as for attachment t10/x; see unix:/run/a"),
+                "t1"),
+            absl::FailedPreconditionError(
+                "attachment t1/lan has the VNI of an attachment of another slice, as for an "
+                "attachment of another slice; see unix:/run/a"));
+}
+
 TEST_F(GatewayGroupsTest, AGatewayAnnouncesOnlyWithAStartedLaneOfEveryAttachment) {
   apply_tenant(1, kThreeGateways);
   EXPECT_THAT(list_announcers(), ElementsAre("gw1", "gw3"));
-  EXPECT_THAT(read_attachment("t1").lanes(2).detail(), HasSubstr("no lane of attachment t2/lan"));
+  EXPECT_THAT(read_attachment("t1").lanes(2).detail(), HasSubstr("no lane of another slice"));
+  EXPECT_THAT(get_core().get_slice("t1")->DebugString(), Not(HasSubstr("t2")));
   EXPECT_EQ(read_attachment("t1").health(), proto::HEALTH_PROTECTED);
   switches["gw4"].lane_state = proto::LaneStatus::STATE_JOINING;
   apply_tenant(2, kThreeGateways);

@@ -221,7 +221,6 @@ absl::Status check_claims(const ClusterState& state, const proto::SliceRecord& s
            });
   };
   absl::Status status;
-  const bool is_stored = has_stored_address(state.store, slice, spec);
   const std::string own_prefix = fmt::format("attachment {}/", slice.spec().name());
   const ClaimHolders holders = find_holders(state, collect_lookup_keys(state, requested_claims));
   for (const HeldClaim& held : list_held_claims(state, holders, is_relevant)) {
@@ -231,8 +230,9 @@ absl::Status check_claims(const ClusterState& state, const proto::SliceRecord& s
       continue;
     }
     for (const HeldClaim& requested : requested_claims) {
-      if (is_stored && !held.is_unrecorded &&
-          find_common_scope(*requested.gateway, *held.gateway) == ClaimScope::kCluster) {
+      if (!held.is_unrecorded &&
+          find_common_scope(*requested.gateway, *held.gateway) == ClaimScope::kCluster &&
+          has_stored_address(state.store, slice, spec, requested.gateway->site())) {
         continue;
       }
       const std::optional<std::string> conflict =
@@ -249,10 +249,16 @@ absl::Status check_claims(const ClusterState& state, const proto::SliceRecord& s
 }
 
 bool has_stored_address(const StoreCache& store, const proto::SliceRecord& slice,
-                        const proto::AttachmentSpec& spec) {
+                        const proto::AttachmentSpec& spec, const std::string& site) {
+  const auto is_in_site = [&](const std::string& name) {
+    const proto::SwitchRecord* gateway = store.find_switch(name);
+    return gateway != nullptr && gateway->identity().site() == site;
+  };
   return spec.has_vxlan() && std::ranges::any_of(slice.attachment_ids(), [&](EndpointId id) {
            const proto::AttachmentRecord* stored = store.find_attachment(id);
-           return stored != nullptr && have_same_claim(stored->update().spec(), spec, "");
+           return stored != nullptr && have_same_claim(stored->update().spec(), spec, "") &&
+                  std::ranges::any_of(list_allowed_gateways(store, stored->update().spec()),
+                                      is_in_site);
          });
 }
 

@@ -18,10 +18,11 @@ absl::Status check_claims(const ClusterState& state, const proto::SliceRecord& s
                           const std::vector<std::string>& gateways,
                           ClaimScope min_scope = ClaimScope::kCluster);
 
-// Whether the store already gives the VXLAN address of `spec` to an attachment of `slice`. Slices
-// of different sites may have been stored with the same address, and then both keep it.
+// Whether the store already gives the VXLAN address of `spec` to an attachment of `slice` in
+// `site`. Slices of different sites may have been stored with the same address, and then each keeps
+// it there. Any other site may reach the other tenant's remote endpoint.
 bool has_stored_address(const StoreCache& store, const proto::SliceRecord& slice,
-                        const proto::AttachmentSpec& spec);
+                        const proto::AttachmentSpec& spec, const std::string& site);
 
 // The gateways at which `spec` has a claim that `other` lacks.
 std::vector<std::string> subtract_claims(const StoreCache& store, const proto::AttachmentSpec& spec,

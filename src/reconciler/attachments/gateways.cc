@@ -11,6 +11,7 @@
 #include "reconciler/attachments/lanes.h"
 #include "reconciler/attachments/reservations.h"
 #include "reconciler/attachments/takeovers.h"
+#include "reconciler/attachments/unknown_claims.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/name_checks.h"
@@ -66,6 +67,7 @@ absl::Status check_attachment(const ClusterState& state, const proto::SliceRecor
       !reservation.ok() && !absl::IsFailedPrecondition(status)) {
     status = std::move(reservation);
   }
+  status.Update(check_unknown_claims(state, slice, slice.attachment_ids(index), spec));
   status.Update(check_lanes(state, slice.id(), slice.attachment_ids(index), spec));
   status.Update(check_gateway_group(state, slice, index));
   return {status.code(), fmt::format("attachments[{}].{}", index, std::string(status.message()))};

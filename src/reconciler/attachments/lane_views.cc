@@ -51,9 +51,12 @@ void set_anycast_state(const ClusterState& state, const proto::AttachmentRecord&
   } else if (const proto::AttachmentRecord* other = find_unserved_attachment(
                  state.store, get_anycast_ip(update.spec()), gateway.incarnation());
              is_started && other != nullptr) {
-    set_state(LaneView::STATE_IDLE,
-              "does not announce the anycast address, because it has no lane of attachment " +
-                  get_full_name(*other));
+    // A tenant can read the view.
+    set_state(
+        LaneView::STATE_IDLE,
+        "does not announce the anycast address, because it has no lane of " +
+            (other->slice_name() == attachment.slice_name() ? "attachment " + get_full_name(*other)
+                                                            : "another slice of its group"));
   } else {
     view.set_state(LaneView::STATE_STARTING);
   }

@@ -2,12 +2,17 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "reconciler/attachments/claim_releases.h"
 #include "reconciler/attachments/claims.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/attachments/held_claim.h"
+#include "reconciler/fleet/registration.h"
+#include "reconciler/slices/deletions.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/record_scan.h"
+#include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -16,12 +21,17 @@ using Entry = proto::ReservationRecord::Entry;
 // By make_entry_key().
 using Entries = std::map<std::string, Entry>;
 
-constexpr FeatureLevel kReservationLevel = 3;
+// Of one address at one gateway and site. A further one is stored as every machine of the site, so
+// a container with a new name at each start does not grow the record.
+constexpr size_t kMaxFormerScopeCount = 8;
+// Keeps a transaction within the store's operation limit.
+constexpr size_t kMaxRecordsPerTransaction = 256;
 
 std::string make_entry_key(const Entry& entry) {
   const proto::Hello& gateway = entry.gateway();
-  return fmt::format("{} {} {} {} {}", entry.slice_name(), entry.spec().SerializeAsString(),
-                     gateway.name(), gateway.site(), gateway.machine());
+  return fmt::format("{} {} {} {} {} {}", entry.slice_name(), entry.spec().SerializeAsString(),
+                     gateway.name(), gateway.site(), gateway.machine(),
+                     entry.spec().has_vxlan() ? 0 : gateway.network_namespace());
 }
 
 void merge_entry(Entries& entries, const Entry& entry) {
@@ -194,6 +204,26 @@ bool proves_exit(const proto::Hello& successor, const proto::Hello& former) {
          (successor.listen_address() == former.listen_address() || former.listen_address() == 0);
 }
 
+// The absolute path of the Unix socket of `spec` at `gateway`, or empty.
+std::string get_socket_path(const proto::AttachmentSpec& spec, const proto::Hello& gateway) {
+  const std::optional<HeldClaim> held = build_claim(spec, gateway, 0, "");
+  return held && held->claim.stream ? held->claim.stream->unix_path : "";
+}
+
+// Whether a lost write gave the reported attachment its address at `gateway`, and no later write
+// has accounted for it.
+bool is_claim_unrecorded(const StoreCache& store, const proto::AttachmentStatus& status,
+                         const proto::Hello& gateway) {
+  const proto::AttachmentRecord* stored = store.find_attachment(status.attachment_id());
+  return !status.slice_name().empty() && !store.is_lossless_since(status.version()) &&
+         !knows_all_endpoints(store, status.slice_id()) &&
+         (stored != nullptr
+              ? stored->update().version() < status.version() &&
+                    !(is_gateway_allowed(stored->update().spec(), gateway) &&
+                      have_same_claim(stored->update().spec(), status.spec(), gateway.name()))
+              : !is_deleted(store, status.slice_id(), status.attachment_id()));
+}
+
 }  // namespace
 
 absl::Status check_reservations(const ClusterState& state, const proto::SliceRecord& slice,
@@ -204,8 +234,6 @@ absl::Status check_reservations(const ClusterState& state, const proto::SliceRec
   }
   const std::vector<HeldClaim> requested_claims =
       build_requested_claims(state, spec, slice.id(), gateways);
-  const ClaimScope min_scope =
-      has_stored_address(state.store, slice, spec) ? ClaimScope::kSite : ClaimScope::kCluster;
   for (const Entry& entry : find_candidate_entries(state, requested_claims)) {
     if (entry.slice_name() == slice.spec().name()) {
       continue;
@@ -213,7 +241,16 @@ absl::Status check_reservations(const ClusterState& state, const proto::SliceRec
     // A restart of the gateway may have changed its network namespace and its mounts.
     const proto::Hello& latest = get_latest_identity(state, entry.gateway().name());
     for (const HeldClaim& requested : requested_claims) {
-      for (const proto::Hello* gateway : {&entry.gateway(), &latest}) {
+      const ClaimScope min_scope =
+          has_stored_address(state.store, slice, spec, requested.gateway->site())
+              ? ClaimScope::kSite
+              : ClaimScope::kCluster;
+      proto::Hello former = entry.gateway();
+      // See kMaxFormerScopeCount.
+      if (former.machine().empty()) {
+        former.set_machine(requested.gateway->machine());
+      }
+      for (const proto::Hello* gateway : {&std::as_const(former), &latest}) {
         if (const auto path = find_reserved_field(requested, entry, *gateway, min_scope)) {
           return absl::FailedPreconditionError(
               fmt::format("{0}: {1} is reserved for slice {2}, because attachment {2}/{3} had it "
@@ -303,31 +340,42 @@ void reserve_gateway_addresses(Step& step, const proto::SwitchRecord& gateway) {
 void reserve_former_scope(Step& step, const proto::Hello& successor) {
   const std::string& name = successor.name();
   const proto::Hello& former = get_latest_identity(step.state, name);
+  // A former process that resumes needs no connection to serve its ports.
   const bool may_be_paused = !proves_exit(successor, former);
   const bool changes_site = former.site() != successor.site();
   if (step.state.get_feature_level() < kReservationLevel || !former.gateway() ||
-      !(may_be_paused || changes_site)) {
+      !(may_be_paused || changes_site ||
+        former.working_directory() != successor.working_directory())) {
     return;
   }
   const std::string key = make_key(kReservationPrefix, make_key(kSwitchPrefix, name));
   Entries entries = read_entries(step.store, key);
-  // One entry forces an address's release, however often the gateway changes its machine.
-  std::set<std::pair<std::string, std::string>> forced_addresses;
-  const auto add_forced_address = [&](const Entry& entry) {
-    return forced_addresses.emplace(entry.slice_name(), entry.spec().SerializeAsString()).second;
+  // The scope of a VXLAN address is the cluster, so one entry covers every machine.
+  const auto make_address_key = [](const Entry& entry) {
+    return std::tuple(entry.slice_name(), entry.spec().SerializeAsString(),
+                      entry.spec().has_vxlan() ? "" : entry.gateway().site());
   };
+  std::map<decltype(make_address_key(Entry())), size_t> scope_counts;
   for (const auto& [entry_key, entry] : entries) {
-    if (entry.needs_force()) {
-      add_forced_address(entry);
-    }
+    scope_counts[make_address_key(entry)] += entry.needs_force() ? 1 : 0;
   }
   const auto add_entry = [&](const proto::AttachmentSpec& spec, SliceId slice_id,
                              const std::string& full_name) {
     Entry entry = build_entry(spec, former, slice_id, full_name, step.unix_time_s);
-    // A former process that resumes needs no connection to send its VXLAN output.
-    entry.set_needs_force(may_be_paused && spec.has_vxlan());
-    entry.mutable_gateway()->set_address(entry.needs_force() ? former.address() : 0);
-    if (entry.needs_force() ? add_forced_address(entry) : changes_site && !spec.site().empty()) {
+    const std::string path = get_socket_path(spec, former);
+    const bool changes_path = path != get_socket_path(spec, successor);
+    if (changes_path) {
+      entry.mutable_spec()->mutable_stream()->set_listen("unix:" + path);
+    }
+    entry.set_needs_force(may_be_paused);
+    entry.mutable_gateway()->set_address(may_be_paused ? former.address() : 0);
+    const size_t scope_count = may_be_paused ? scope_counts[make_address_key(entry)]++ : 0;
+    if (scope_count >= kMaxFormerScopeCount) {
+      entry.mutable_gateway()->clear_machine();
+      entry.mutable_gateway()->clear_network_namespace();
+    }
+    if (may_be_paused ? !spec.has_vxlan() || scope_count == 0
+                      : changes_path || (changes_site && !spec.site().empty())) {
       merge_entry(entries, entry);
     }
   };
@@ -343,6 +391,50 @@ void reserve_former_scope(Step& step, const proto::Hello& successor) {
     }
   }
   write_entries(step, key, entries);
+}
+
+void reserve_reported_addresses(Step& step, const std::string& gateway) {
+  const proto::SwitchRecord* record = step.store.find_switch(gateway);
+  std::map<std::string, Entries> entries_by_key;
+  for (const IncarnationId& incarnation : step.state.observations.get_incarnations(gateway)) {
+    const Session& session = *step.state.observations.find_session(incarnation);
+    // The operator may have released these addresses since the confirmation.
+    if ((record != nullptr && record->identity().incarnation() == incarnation &&
+         is_switch_confirmed(step.store, *record)) ||
+        is_from_other_store(step.state, session)) {
+      continue;
+    }
+    const auto add_status = [&](const proto::AttachmentStatus& status) {
+      if (!is_claim_unrecorded(step.store, status, session.identity)) {
+        return;
+      }
+      const std::string key =
+          make_key(kReservationPrefix, make_key(kSlicePrefix, status.slice_name()));
+      if (!entries_by_key.contains(key)) {
+        entries_by_key[key] = read_entries(step.store, key);
+      }
+      merge_entry(entries_by_key[key],
+                  build_entry(status.spec(), session.identity, status.slice_id(),
+                              status.slice_name() + "/" + status.spec().name(), step.unix_time_s));
+    };
+    std::ranges::for_each(session.attachments | std::views::values, add_status);
+    std::ranges::for_each(session.former_attachments, add_status);
+  }
+  if (!entries_by_key.empty() && step.state.get_feature_level() < kReservationLevel) {
+    // The store may be about to adopt the switches' level.
+    step.schedule_retry(kMemberFailureTimeout);
+    return;
+  }
+  for (const auto& [key, entries] : entries_by_key) {
+    if (step.writes.size() < kMaxRecordsPerTransaction) {
+      const size_t write_count = step.writes.size();
+      write_entries(step, key, entries);
+      // A concurrent `apply` or deletion of the slice accounts for its addresses itself.
+      if (step.writes.size() != write_count) {
+        step.require_unchanged(make_key(kSlicePrefix, entries.begin()->second.slice_name()));
+      }
+    }
+  }
 }
 
 absl::StatusOr<uint32_t> release_reservations(Step& step, const proto::ReleaseRequest& request) {

@@ -8,6 +8,8 @@
 
 namespace zinnia::reconciler {
 
+inline constexpr FeatureLevel kReservationLevel = 3;
+
 // Fails with "PATH: CAUSE" if the address of `spec`, an attachment of `slice`, is reserved for
 // another name at one of `gateways`.
 absl::Status check_reservations(const ClusterState& state, const proto::SliceRecord& slice,
@@ -27,8 +29,11 @@ void update_reservations(Step& step, const proto::SliceRecord& running,
 // For a step that deletes `gateway`: reserves each address whose frames it may still hold.
 void reserve_gateway_addresses(Step& step, const proto::SwitchRecord& gateway);
 // Before the registration of `successor`. Reserves the addresses that its predecessor leaves behind
-// in another site, or may still send from.
+// in another scope, or may still serve.
 void reserve_former_scope(Step& step, const proto::Hello& successor);
+// After a loss of writes: reserves the addresses that a process of `gateway` has or had, and that
+// the store lacks. Its reports end with the process.
+void reserve_reported_addresses(Step& step, const std::string& gateway);
 
 // Returns the number of reservations that it ends. The code is kAborted while a gateway has yet to
 // confirm that it holds no frame of them.

@@ -217,6 +217,12 @@ void register_switch(Step& step, const std::string& name) {
   if (adopt_feature_level(step, name)) {
     return;
   }
+  // A registration ends the reports of the former process.
+  reserve_reported_addresses(step, name);
+  if (step.has_writes()) {
+    step.schedule_retry(kMemberFailureTimeout);
+    return;
+  }
   const IncarnationId& registered = step.state.get_identity(name).incarnation();
   for (const IncarnationId& incarnation : step.state.observations.get_incarnations(name)) {
     const Session& session = *step.state.observations.find_session(incarnation);

@@ -172,7 +172,9 @@ absl::Status RequestQueue::evaluate_request(Step& step, Request& request) const 
     if (outcome.ok() && !apply->is_by_tenant) {
       clear_checked_gateways(step, apply->spec.name());
     }
-    return outcome.ok() ? check_cluster_size(step, apply->spec.name(), options_) : outcome.status();
+    const absl::Status status =
+        outcome.ok() ? check_cluster_size(step, apply->spec.name(), options_) : outcome.status();
+    return apply->is_by_tenant ? hide_other_slices(status, apply->spec.name()) : status;
   }
   if (const auto* deletion = std::get_if<DeleteSliceRequest>(&request.body)) {
     const absl::Status status = delete_slice(step, deletion->name);

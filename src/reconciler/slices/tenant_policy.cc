@@ -70,6 +70,21 @@ absl::Status check_settings_memory(const proto::SliceSpec& spec, const proto::Sl
 
 }  // namespace
 
+absl::Status hide_other_slices(const absl::Status& status, const std::string& slice_name) {
+  constexpr std::string_view kPrefix = "attachment ";
+  std::string message(status.message());
+  for (size_t begin = 0; (begin = message.find(kPrefix, begin)) != std::string::npos;
+       begin += kPrefix.size()) {
+    const size_t name_begin = begin + kPrefix.size();
+    const size_t end = std::min(message.find_first_of(" ,;:", name_begin), message.size());
+    const std::string name = message.substr(name_begin, end - name_begin);
+    if (name.find('/') != std::string::npos && !name.starts_with(slice_name + "/")) {
+      message.replace(begin, end - begin, "an attachment of another slice");
+    }
+  }
+  return {status.code(), message};
+}
+
 absl::Status check_tenant_change(const ClusterState& state, const proto::SliceSpec& spec) {
   const proto::SliceRecord* slice = state.store.find_slice(spec.name());
   if (slice == nullptr) {

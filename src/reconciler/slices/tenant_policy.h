@@ -10,4 +10,8 @@ namespace zinnia::reconciler {
 // operator has given to the existing slice of that name.
 absl::Status check_tenant_change(const ClusterState& state, const proto::SliceSpec& spec);
 
+// For the tenant of `slice_name`: `status` without the names of other slices' attachments, which
+// messages have as "attachment SLICE/NAME".
+absl::Status hide_other_slices(const absl::Status& status, const std::string& slice_name);
+
 }  // namespace zinnia::reconciler

@@ -172,6 +172,7 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
   Session& session = *connections_.at(connection);
   if (message.has_hello()) {
     session.had_endpoints_at_hello = message.vswitches_size() + message.attachments_size() != 0;
+    session.former_attachments = message.former_attachments();
   }
   if (message.has_suspicions()) {
     session.reported_suspicions = message.suspicions();

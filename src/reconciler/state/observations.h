@@ -33,6 +33,7 @@ struct Session {
   std::map<EndpointId, proto::Placement> placements;
   // The message with the last Hello reported a vswitch or an attachment.
   bool had_endpoints_at_hello = false;
+  google::protobuf::RepeatedPtrField<proto::AttachmentStatus> former_attachments;
   std::map<SliceId, proto::SliceKeys> slice_keys;
   std::optional<ConnectionId> connection;
   // The registered processes of the same name that this one is known to have outlived.

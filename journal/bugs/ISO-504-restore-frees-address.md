@@ -1,0 +1,22 @@
+# ISO-504: after a restore, another slice got the VNI of a slice that was never released (fixed)
+
+**Found by** a model tester of outside assumptions. About 600 frames leaked in 3 s, in each of three cases of a slice that was created after the backup.
+
+**Cause.** Only the report of a connected gateway held such an address, and a missing report counted as a free address.
+
+| Case | Fix |
+|---|---|
+| The gateway restarts after the restore | A controller stores each reported address that the store lacks as a reservation, before it registers another process. The adopting `apply` ends it. |
+| The gateway is cut off | A new address is refused while a gateway in its scope has not reported since the restore. |
+| The gateway restarted before the restore (same mistake, not in the report) | A new address is refused while a vswitch reports an attachment that neither the store nor a gateway has. |
+| The slice was deleted, and never released | The gateway's process remembers the last attachment at each address that it has given up, and sends those with its `Hello`. |
+
+An adoption is exempt from both refusals, or two such slices would block each other. So is a VXLAN address that its slice already has in that site, or no slice could leave a dead gateway.
+
+Requiring an acknowledgement for every new address after a restore was rejected. The operator would have to confirm what nobody can list.
+
+**What remains.** If a slice was created and deleted after the backup, and its gateway has restarted too, nothing knows the address. Gateways keep no state on disk, and a restart in place does not carry the list.
+
+**Cost.** A restore can reserve an address again that was released before the backup, because the gateway does not learn of releases. A `Hello` grows by up to 4,096 statuses.
+
+**Tests.** Three tests of `ForgottenClaimsTest` fail without the fix, for each kind of address. A fourth has the deletion, which needs the new field.

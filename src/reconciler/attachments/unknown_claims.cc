@@ -1,0 +1,95 @@
+#include "reconciler/attachments/unknown_claims.h"
+
+#include <fmt/format.h>
+
+#include "reconciler/attachments/attachment_adoption.h"
+#include "reconciler/attachments/claims.h"
+#include "reconciler/attachments/gateways.h"
+#include "reconciler/attachments/held_claim.h"
+#include "reconciler/attachments/reservations.h"
+#include "reconciler/fleet/registration.h"
+#include "reconciler/slices/deletions.h"
+#include "reconciler/slices/slice_reports.h"
+
+namespace zinnia::reconciler {
+namespace {
+
+// The slices of which a vswitch reports an attachment that neither the store nor a gateway has.
+std::set<std::string> list_slices_with_unknown_attachment(const ClusterState& state) {
+  std::set<std::string> names;
+  for (const auto& [incarnation, session] : state.observations.get_sessions()) {
+    for (const auto& [vswitch_id, placement] : session.placements) {
+      if (!session.vswitches.contains(vswitch_id) ||
+          state.store.is_lossless_since(placement.version())) {
+        continue;
+      }
+      for (const EndpointId id : placement.outline().attachment_ids()) {
+        if (state.store.find_attachment(id) == nullptr &&
+            !is_deleted(state.store, placement.slice_id(), id) &&
+            !knows_all_endpoints(state.store, placement.slice_id()) &&
+            list_attachment_reports(state, placement.slice_id(), id).empty()) {
+          names.insert(placement.outline().slice_name());
+        }
+      }
+    }
+  }
+  return names;
+}
+
+// A gateway that has not reported since the loss, and whose claims could exclude one at `names`.
+std::string find_silent_gateway(const ClusterState& state, const proto::AttachmentSpec& spec,
+                                const std::vector<std::string>& names) {
+  for (const std::string& gateway : list_gateways(state.store)) {
+    const auto shares_scope = [&](const std::string& name) {
+      return spec.has_vxlan() || find_common_scope(state.get_identity(name),
+                                                   state.get_identity(gateway)) > ClaimScope::kSite;
+    };
+    if (!is_switch_confirmed(state.store, *state.store.find_switch(gateway)) &&
+        !state.is_reachable(state.make_member(gateway)) &&
+        std::ranges::any_of(names, shares_scope)) {
+      return gateway;
+    }
+  }
+  return "";
+}
+
+}  // namespace
+
+absl::Status check_unknown_claims(const ClusterState& state, const proto::SliceRecord& slice,
+                                  EndpointId id, const proto::AttachmentSpec& spec) {
+  const proto::AttachmentRecord* stored = state.store.find_attachment(id);
+  // An adoption states an address that its slice already has.
+  if (state.store.is_lossless_since(0) || state.get_feature_level() < kReservationLevel ||
+      (stored != nullptr ? !is_confirmed(state.store, *stored) : !state.store.is_current(id))) {
+    return absl::OkStatus();
+  }
+  std::vector<std::string> names = list_new_claims(state, slice, id, spec);
+  std::erase_if(names, [&](const std::string& name) {
+    return has_stored_address(state.store, slice, spec, state.get_identity(name).site());
+  });
+  if (names.empty()) {
+    return absl::OkStatus();
+  }
+  std::vector<std::string> causes;
+  if (const std::string gateway = find_silent_gateway(state, spec, names); !gateway.empty()) {
+    causes.push_back(fmt::format(
+        "gateway {0} has not reported its addresses: connect it, or run `zinnia delete switch {0}`",
+        gateway));
+  }
+  if (const std::set<std::string> slices = list_slices_with_unknown_attachment(state);
+      !slices.empty()) {
+    causes.push_back(fmt::format(
+        "slice {} runs with an attachment whose address is unknown: apply or delete it first",
+        *slices.begin()));
+  }
+  return causes.empty()
+             ? absl::OkStatus()
+             : absl::FailedPreconditionError(fmt::format(
+                   "{}: the store was restored, and another slice may have this address; {}",
+                   spec.has_vxlan() ? "vxlan"
+                   : spec.has_tap() ? "tap"
+                                    : "stream",
+                   fmt::join(causes, "; ")));
+}
+
+}  // namespace zinnia::reconciler

@@ -1,0 +1,125 @@
+// No new process, machine, namespace or restore frees an address without a release.
+
+#include "reconciler/claims_fixture.h"
+
+namespace zinnia::testing {
+namespace {
+
+constexpr const char* kTcpSocket = "stream { listen: '127.0.0.1:7000' }";
+constexpr const char* kTap = "tap { name: 'tap0' }";
+
+// The parameter is the port of attachment acme/lan.
+class ForgottenClaimsTest : public ClaimsFixture,
+                            public ::testing::WithParamInterface<const char*> {
+ protected:
+  ForgottenClaimsTest() {
+    start_switch("gw4").hello.set_machine("machine-gw3");
+    run_for(1s);
+    backup = store;
+    EXPECT_EQ(apply_slice("acme", "gateway: 'gw3'", GetParam()), absl::OkStatus());
+    run_for(1s);
+  }
+
+  void restore_backup() {
+    for (auto& [name, fake] : switches) {
+      fake.returns_keys = true;
+    }
+    store = backup;
+    store.generation = 1'800'000'000;
+    restart_replicas();
+  }
+  // At the gateway that shares the first machine of gw3.
+  std::string apply_next_tenant() {
+    return apply_slice("beta", "gateway: 'gw4'", GetParam()).ToString();
+  }
+
+  FakeStore backup;
+};
+
+TEST_P(ForgottenClaimsTest, AReplacedProcessOnTheSameMachineNeedsAForcedRelease) {
+  start_switch("gw3").hello.set_address(777);
+  run_for(1s);
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  run_for(6s);
+  EXPECT_THAT(release_addresses("acme").ToString(), HasSubstr("gw3 was replaced"));
+  EXPECT_EQ(release_addresses("acme", /*force=*/true), absl::OkStatus());
+  EXPECT_EQ(apply_next_tenant(), "OK");
+}
+
+TEST_P(ForgottenClaimsTest, AGatewayThatChangesItsMachineLeavesAReservation) {
+  start_switch("gw3").hello.set_machine("other");
+  run_for(1s);
+  EXPECT_THAT(apply_next_tenant(), HasSubstr("acme"));
+}
+
+TEST_P(ForgottenClaimsTest, ManyFormerMachinesStayReservedInABoundedRecord) {
+  for (int index = 0; index < 20; ++index) {
+    start_switch("gw3").hello.set_machine(index == 10 ? "shared" : std::to_string(index));
+    run_for(500ms);
+  }
+  start_switch("gw4").hello.set_machine("shared");
+  run_for(1s);
+  EXPECT_LE(get_core().list_reservations().reservations_size(), 10);
+  EXPECT_THAT(apply_next_tenant(), HasSubstr("acme"));
+}
+
+TEST_P(ForgottenClaimsTest, AGatewayThatRestartsAfterARestoreLeavesAReservation) {
+  restore_backup();
+  start_switch("gw3");
+  run_for(2s);
+  EXPECT_THAT(apply_next_tenant(), HasSubstr("acme"));
+  EXPECT_EQ(apply_slice("acme", "gateway: 'gw3'", GetParam()), absl::OkStatus());
+  EXPECT_THAT(get_core().list_reservations().reservations(), IsEmpty());
+}
+
+TEST_P(ForgottenClaimsTest, ASliceThatWasCreatedAndDeletedAfterTheBackupLeavesAReservation) {
+  proto::SwitchMessage hello;
+  const proto::AttachmentUpdate update = switches["gw3"].attachments.begin()->second;
+  proto::AttachmentStatus& status = *hello.add_former_attachments();
+  status.set_attachment_id(update.attachment_id());
+  status.set_slice_id(update.slice_id());
+  status.set_slice_name(update.slice_name());
+  status.set_version(update.version());
+  *status.mutable_spec() = update.spec();
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  run_for(1s);
+  disconnect_switch("gw3");
+  restore_backup();
+  *hello.mutable_hello() = switches["gw3"].hello;
+  replicas[0].core->handle_switch_message(UINT32_MAX, hello, now);
+  run_for(2s);
+  connect_switch("gw3");
+  run_for(1s);
+  EXPECT_THAT(apply_next_tenant(), HasSubstr("reserved for slice acme"));
+  EXPECT_EQ(release_addresses("acme"), absl::OkStatus());
+  EXPECT_EQ(apply_next_tenant(), "OK");
+}
+
+TEST_P(ForgottenClaimsTest, AGatewayThatRestartsBeforeARestoreBlocksNewAddresses) {
+  set_replicas_running(false);
+  start_switch("gw3");
+  restore_backup();
+  EXPECT_THAT(apply_next_tenant(), HasSubstr("slice acme"));
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", GetParam()), absl::OkStatus());
+  run_for(2s);
+  EXPECT_EQ(apply_slice("beta", "gateway: 'gw4'", kOtherSocket), absl::OkStatus());
+}
+
+TEST_P(ForgottenClaimsTest, AGatewayThatHasNotReportedSinceARestoreBlocksNewAddresses) {
+  for (const char* name : {"gw2", "gw3", "s1", "s2", "s3"}) {
+    disconnect_switch(name);
+  }
+  restore_backup();
+  start_switch("gw2");
+  for (const char* name : {"s1", "s2", "s3"}) {
+    start_switch(name);
+  }
+  run_for(2s);
+  EXPECT_THAT(apply_next_tenant(), HasSubstr("gateway gw3 has not reported"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Ports, ForgottenClaimsTest,
+                         ::testing::Values(kSocket, kTcpSocket, kTap, kVni));
+
+}  // namespace
+}  // namespace zinnia::testing
