@@ -5,7 +5,7 @@
 namespace zinnia {
 
 void ByteQuota::configure(const proto::FunctionSpec& /*spec*/, const proto::VSwitchConfig& config) {
-  limiter_.set_limits(config.limits());
+  limiter_.set_limits(config.limits(), config.has_shard());
 }
 
 void ByteQuota::process_batch(PacketBatch& batch) {
