@@ -1,10 +1,11 @@
 #include "gateway/flow_queues.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cmath>
 
 #include "gateway/control_frame.h"
 #include "packet/address_hash.h"
-#include "packet/fragment.h"
 #include "packet/traffic_class.h"
 
 namespace zinnia {
@@ -21,34 +22,20 @@ constexpr Duration kSignalMemory = 4 * FlowQueues::kInterval;
 constexpr size_t kPriorityLengthFactor = 64;
 // Repays the search for the longest flow.
 constexpr size_t kMaxDropCount = 64;
-
-size_t scale_hash(uint32_t hash, size_t size) { return uint64_t{hash} * size >> 32; }
+// A flow takes the shortest of this many queues.
+constexpr size_t kQueueChoiceCount = 8;
 
 }  // namespace
 
-uint32_t FlowQueues::hash_flow(Bytes bytes) {
-  PacketView view;
-  if (!parse_constant_frame(bytes, view) ||
-      view.get_network_protocol() == NetworkProtocol::kOther) {
-    return 0;
+FlowQueues::Priority FlowQueues::select_priority(Bytes bytes) {
+  if (has_priority_dscp(bytes)) {
+    return Priority::kDscp;
   }
-  const uint32_t address_hash = hash_addresses(view);
-  const auto hash_ports = [&](uint8_t protocol, Bytes transport) {
-    const bool has_ports =
-        (protocol == kProtocolTcp || protocol == kProtocolUdp) && transport.size() >= 4;
-    return has_ports ? extend_hash(address_hash, transport.data()) : address_hash;
-  };
-  if (!view.is_fragment()) {
-    return hash_ports(view.get_protocol(), view.get_transport_bytes());
+  if (excess_control_bytes_ >= kMaxExcessControlBytes || !is_control_frame(bytes)) {
+    return Priority::kNone;
   }
-  const FragmentHeader header = read_fragment_header(view);
-  const uint32_t datagram_hash =
-      extend_hash(address_hash, view_object(header.identification).data());
-  uint32_t& flow_hash = fragment_flows_[scale_hash(datagram_hash, fragment_flows_.size())];
-  if (header.offset == 0) {
-    flow_hash = hash_ports(view.get_protocol(), view.get_transport_bytes());
-  }
-  return flow_hash;
+  excess_control_bytes_ += bytes.size();
+  return Priority::kControl;
 }
 
 void FlowQueues::schedule_flow(Flow& flow, Schedule& default_schedule) {
@@ -57,30 +44,64 @@ void FlowQueues::schedule_flow(Flow& flow, Schedule& default_schedule) {
 }
 
 void FlowQueues::add_frame(Bytes bytes, TimeInterval arrival) {
-  append_frame({{bytes.begin(), bytes.end()}, arrival, 0, hash_flow(bytes)});
+  if (frame_count_ == 0) {
+    // Frames bypass an empty queue.
+    classifier_.forget_datagrams();
+  }
+  adopt_frame({{bytes.begin(), bytes.end()},
+               arrival,
+               0,
+               classifier_.classify_frame(bytes),
+               select_priority(bytes)});
 }
 
 void FlowQueues::adopt_frame(Frame frame) {
-  const Time earliest = frame.arrival.earliest;
-  std::list<Frame>& frames = append_frame(std::move(frame)).frames;
-  // find_earliest_arrival() reads only the first frame of each queue.
-  for (auto other = std::next(frames.rbegin());
-       other != frames.rend() && other->arrival.earliest > earliest; ++other) {
-    other->arrival.earliest = earliest;
+  frame.sequence = next_sequence_++;
+  const FlowKey key = frame.key;
+  const auto assignment = assignments_.find(key);
+  std::vector<Frame> older_frames;
+  if (assignment == assignments_.end() && key == key.get_unknown_key()) {
+    older_frames = remove_host_frames(key);
+    assignments_[key] = {&select_queue(frame)};
+  } else if (assignment != assignments_.end() &&
+             assignment->second.priority == Priority::kControl &&
+             frame.priority == Priority::kNone) {
+    // A control frame passes no priority on to the data of its flow.
+    older_frames = remove_flows(key, key);
+    std::ranges::for_each(older_frames, [](Frame& older) { older.priority = Priority::kNone; });
   }
+  for (Frame& older : older_frames) {
+    append_frame(std::move(older));
+  }
+  append_frame(std::move(frame));
 }
 
-FlowQueues::Flow& FlowQueues::append_frame(Frame frame) {
+FlowQueues::Flow& FlowQueues::select_queue(const Frame& frame) {
+  const std::span<Flow> queues = frame.priority == Priority::kNone
+                                     ? std::span(flows_).first(kOrdinaryFlowCount)
+                                     : std::span(flows_).subspan(kOrdinaryFlowCount);
+  const size_t first_index =
+      scale_hash(frame.key.flow_hash ^ frame.key.host_hash, queues.size() - kQueueChoiceCount + 1);
+  return *std::ranges::min_element(queues.subspan(first_index, kQueueChoiceCount), {},
+                                   &Flow::byte_count);
+}
+
+void FlowQueues::append_frame(Frame frame) {
   const Bytes bytes = frame.bytes;
-  const uint32_t flow_hash = frame.flow_hash;
-  frame.sequence = next_sequence_++;
-  Assignment& assignment = assignments_[flow_hash];
-  if (assignment.frame_count++ == 0) {
-    assignment.flow = &flows_[has_priority_dscp(bytes)
-                                  ? kOrdinaryFlowCount + scale_hash(flow_hash, kPriorityFlowCount)
-                                  : scale_hash(flow_hash, kOrdinaryFlowCount)];
+  Assignment& assignment = assignments_[frame.key];
+  if (assignment.flow == nullptr) {
+    const auto unknown = assignments_.find(frame.key.get_unknown_key());
+    assignment = unknown != assignments_.end()
+                     ? Assignment{unknown->second.flow}
+                     : Assignment{&select_queue(frame), 0, frame.priority};
   }
+  ++assignment.frame_count;
   Flow& flow = *assignment.flow;
+  // find_earliest_arrival() reads only the first frame of each queue.
+  for (auto other = flow.frames.rbegin();
+       other != flow.frames.rend() && other->arrival.earliest > frame.arrival.earliest; ++other) {
+    other->arrival.earliest = frame.arrival.earliest;
+  }
   flow.frames.push_back(std::move(frame));
   flow.byte_count += bytes.size();
   byte_count_ += bytes.size();
@@ -90,7 +111,6 @@ FlowQueues::Flow& FlowQueues::append_frame(Frame frame) {
     flow.deficit = kQuantum;
     schedule_flow(flow, new_flows_);
   }
-  return flow;
 }
 
 FlowQueues::Flow& FlowQueues::find_next_flow() {
@@ -132,9 +152,44 @@ FlowQueues::Frame FlowQueues::remove_frame(Flow& flow, std::list<Frame>::iterato
   byte_count_ -= frame.bytes.size();
   priority_byte_count_ -= has_priority(flow) ? frame.bytes.size() : 0;
   --frame_count_;
-  if (const auto assignment = assignments_.find(frame.flow_hash);
-      --assignment->second.frame_count == 0) {
+  if (const auto assignment = assignments_.find(frame.key); --assignment->second.frame_count == 0) {
     assignments_.erase(assignment);
+  }
+  return frame;
+}
+
+std::vector<FlowQueues::Frame> FlowQueues::remove_flows(FlowKey first, FlowKey last) {
+  absl::flat_hash_map<Flow*, size_t> frame_counts;
+  for (auto next = assignments_.lower_bound(first);
+       next != assignments_.end() && next->first <= last; ++next) {
+    frame_counts[next->second.flow] += next->second.frame_count;
+  }
+  std::vector<Frame> frames;
+  for (auto& [flow, frame_count] : frame_counts) {
+    for (auto end = flow->frames.end(); frame_count != 0;) {
+      if (const auto position = std::prev(end); first <= position->key && position->key <= last) {
+        frames.push_back(remove_frame(*flow, position));
+        --frame_count;
+      } else {
+        end = position;
+      }
+    }
+  }
+  std::ranges::sort(frames, {}, &Frame::sequence);
+  return frames;
+}
+
+std::vector<FlowQueues::Frame> FlowQueues::remove_host_frames(FlowKey key) {
+  return remove_flows(key.get_unknown_key(), {key.host_hash, UINT32_MAX});
+}
+
+// The last unknown fragment of two hosts returns their flows to separate queues.
+FlowQueues::Frame FlowQueues::remove_first_frame(Flow& flow) {
+  Frame frame = remove_frame(flow, flow.frames.begin());
+  if (frame.key == frame.key.get_unknown_key() && !assignments_.contains(frame.key)) {
+    for (Frame& later : remove_host_frames(frame.key)) {
+      append_frame(std::move(later));
+    }
   }
   return frame;
 }
@@ -156,15 +211,21 @@ bool FlowQueues::is_signal_due(Flow& flow, bool exceeds_target, Time now) {
 
 std::optional<FlowQueues::Frame> FlowQueues::take_frame(Duration target_delay, bool may_drop,
                                                         Time now) {
+  const ptrdiff_t former_debt = priority_debt_;
   Flow& flow = find_next_flow();
-  Frame frame = remove_frame(flow, flow.frames.begin());
+  Frame frame = remove_first_frame(flow);
   const bool exceeds_target = !flow.frames.empty() && now - frame.arrival.latest > target_delay;
   if (is_signal_due(flow, exceeds_target, now) && !mark_congestion(frame.bytes)) {
     // A priority flow may be waiting for bulk frames that are already in the link.
     if (may_drop && !has_priority(flow)) {
+      priority_debt_ = former_debt;
       return std::nullopt;
     }
     flow.signal_count = 0;
+  }
+  if (frame.priority != Priority::kControl) {
+    excess_control_bytes_ -=
+        std::min(excess_control_bytes_, frame.bytes.size() / (kControlShareDivisor - 1));
   }
   return frame;
 }
@@ -188,9 +249,10 @@ size_t FlowQueues::drop_from_longest_flow(bool includes_priority) {
   Flow& flow = *std::ranges::max_element(candidates, {}, [&](const Flow& candidate) {
     return candidate.byte_count * (has_priority(candidate) ? 1 : kPriorityLengthFactor);
   });
-  const size_t count = std::min((flow.frames.size() + 1) / 2, kMaxDropCount);
-  for (size_t index = 0; index < count; ++index) {
-    remove_frame(flow, flow.frames.begin());
+  const size_t max_count = std::min((flow.frames.size() + 1) / 2, kMaxDropCount);
+  size_t count = 0;
+  for (; count < max_count && !flow.frames.empty(); ++count) {
+    remove_first_frame(flow);
   }
   return count;
 }

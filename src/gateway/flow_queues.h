@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <array>
@@ -11,22 +11,28 @@
 
 #include "base/bytes.h"
 #include "base/time_interval.h"
+#include "gateway/flow_classifier.h"
 
 namespace zinnia {
 
 // Schedules frames fairly by flow, and signals each flow's standing queue, as FQ-CoDel does
-// (RFC 8290). A flow's frames keep their order, also if their DSCPs differ.
+// (RFC 8290). A flow's frames keep their order, also if their DSCPs differ. For that, all flows of
+// two hosts share one queue while a fragment of theirs waits whose flow is unknown.
 class FlowQueues {
  public:
   // A delay must last this long before it is signaled.
   static constexpr Duration kInterval = 100ms;
+
+  // Why a frame has priority.
+  enum class Priority : uint8_t { kNone, kControl, kDscp };
 
   struct Frame {
     ByteVector bytes;
     TimeInterval arrival;
     // Rises with each added frame.
     uint64_t sequence;
-    uint32_t flow_hash;
+    FlowKey key;
+    Priority priority;
   };
 
   void add_frame(Bytes bytes, TimeInterval arrival);
@@ -64,30 +70,36 @@ class FlowQueues {
   struct Assignment {
     Flow* flow = nullptr;
     size_t frame_count = 0;
+    Priority priority = Priority::kNone;
   };
 
   static constexpr size_t kOrdinaryFlowCount = 1024;
   static constexpr size_t kPriorityFlowCount = 256;
 
-  uint32_t hash_flow(Bytes bytes);
+  Priority select_priority(Bytes bytes);
   bool has_priority(const Flow& flow) const { return &flow >= &flows_[kOrdinaryFlowCount]; }
-  Flow& append_frame(Frame frame);
+  Flow& select_queue(const Frame& frame);
+  void append_frame(Frame frame);
+  // Removes the frames of the keys from `first` to `last`, and returns them in their order.
+  std::vector<Frame> remove_flows(FlowKey first, FlowKey last);
+  std::vector<Frame> remove_host_frames(FlowKey key);
+  Frame remove_first_frame(Flow& flow);
   Frame remove_frame(Flow& flow, std::list<Frame>::iterator position);
   void schedule_flow(Flow& flow, Schedule& default_schedule);
   Flow& find_next_flow();
   static bool is_signal_due(Flow& flow, bool exceeds_target, Time now);
 
   std::array<Flow, kOrdinaryFlowCount + kPriorityFlowCount> flows_;
-  // By `flow_hash`.
-  absl::flat_hash_map<uint32_t, Assignment> assignments_;
-  // By a hash of a datagram's identification: the flow of its first fragment.
-  std::array<uint32_t, 1024> fragment_flows_{};
+  absl::btree_map<FlowKey, Assignment> assignments_;
+  FlowClassifier classifier_;
   // Each flow with frames is in one of these. They are served in this order.
   Schedule priority_flows_;
   Schedule new_flows_;
   Schedule old_flows_;
   // The priority class waits for the others while this is positive.
   ptrdiff_t priority_debt_ = 0;
+  // By how much control frames have exceeded their share.
+  size_t excess_control_bytes_ = 0;
   size_t byte_count_ = 0;
   size_t priority_byte_count_ = 0;
   size_t frame_count_ = 0;

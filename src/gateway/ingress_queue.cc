@@ -15,6 +15,8 @@ constexpr Duration kUnsentDuration = 1ms;
 constexpr uint64_t kMinUnsentBytes = uint64_t{16} << 10;
 constexpr uint64_t kMaxUnsentBytes = uint64_t{256} << 10;
 constexpr Duration kMaxExemptionDuration = 1s;
+// A backlog that drains reaches a new minimum at least this often.
+constexpr Duration kMaxDrainStepInterval = 300ms;
 constexpr int kGapDecayDivisor = 16;
 constexpr Duration kIdleTimeout = 10s;
 
@@ -61,7 +63,10 @@ void IngressQueue::update_excess(Time now) {
     progress_time_ = now;
   }
   const uint64_t backlog = flows_.get_byte_count() + count_unfreed_bytes();
-  min_backlog_ = now < exemption_end_ ? backlog : std::min(min_backlog_, backlog);
+  if (now < exemption_end_ || backlog < min_backlog_) {
+    min_backlog_ = backlog;
+    min_backlog_time_ = now;
+  }
   excess_size_ = backlog - min_backlog_;
   const bool has_excess =
       is_saturated() && excess_size_ > window_.estimate_byte_count(target_delay_);
@@ -140,8 +145,10 @@ void IngressQueue::release_frames(Time now) {
     }
     write_frames(frames);
   }
-  window_.add_sample({sender_.get_queue().get_begin(), sender_.get_cursor(), is_saturated()},
-                     target_delay_, now);
+  const bool is_draining = min_backlog_ != 0 && now < min_backlog_time_ + kMaxDrainStepInterval;
+  window_.add_sample(
+      {sender_.get_queue().get_begin(), sender_.get_cursor(), is_saturated(), !is_draining},
+      target_delay_, now);
 }
 
 void IngressQueue::flush_frames() {
@@ -164,7 +171,7 @@ void IngressQueue::write_frames(std::vector<FlowQueues::Frame>& frames) {
   const Time earliest_waiting = flows_.find_earliest_arrival();
   // They leave together, and in this order they need the fewest time records.
   std::ranges::sort(frames, {}, &FlowQueues::Frame::sequence);
-  for (const auto& [bytes, arrival, sequence, flow_hash] : frames) {
+  for (const auto& [bytes, arrival, sequence, key, priority] : frames) {
     if (!sender_.can_retain(bytes.size())) {
       sender_.offer_packet(bytes);
       continue;

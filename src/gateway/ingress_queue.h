@@ -86,6 +86,7 @@ class IngressQueue {
   // An exempt backlog has exceeded this queue. It waits in the link, and new frames follow it.
   bool has_overflowed_ = false;
   uint64_t min_backlog_ = UINT64_MAX;
+  Time min_backlog_time_ = progress_time_;
   uint64_t excess_size_ = 0;
   // Since when the excess has been over the target.
   Time excess_start_time_ = kNever;

@@ -33,13 +33,14 @@ void IngressWindow::add_sample(const Sample& sample, Duration target_delay, Time
       awaited_offset_ = sample.end_offset;
     }
   } else if (now >= measurement_->start_time + kMinMeasurementDuration) {
-    adjust_size(*measurement_, target_delay, now);
+    adjust_size(*measurement_, sample.may_halve, target_delay, now);
     measurement_.reset();
     awaited_offset_ = sample.end_offset;
   }
 }
 
-void IngressWindow::adjust_size(const Measurement& measurement, Duration target_delay, Time now) {
+void IngressWindow::adjust_size(const Measurement& measurement, bool may_halve,
+                                Duration target_delay, Time now) {
   const std::chrono::duration<double> duration = now - measurement.start_time;
   const double rate =
       static_cast<double>(freed_offset_ - measurement.start_offset) / duration.count();
@@ -60,7 +61,7 @@ void IngressWindow::adjust_size(const Measurement& measurement, Duration target_
        now - kProbeInterval >= change_time_)) {
     size_ *= 2;
     last_change_ = Change::kDoubled;
-  } else if (now >= next_halving_time_ && used_size > min_size + min_size / 4) {
+  } else if (may_halve && now >= next_halving_time_ && used_size > min_size + min_size / 4) {
     size_ = used_size / 2;
     last_change_ = Change::kHalved;
   }

@@ -19,6 +19,9 @@ class IngressWindow {
     uint64_t end_offset;
     // Frames wait for the link.
     bool is_saturated;
+    // False while the backlog of a wait drains. A halving that lowers the rate would let it grow
+    // like a standing queue.
+    bool may_halve;
   };
 
   void add_sample(const Sample& sample, Duration target_delay, Time now);
@@ -44,7 +47,7 @@ class IngressWindow {
     bool is_saturated;
   };
 
-  void adjust_size(const Measurement& measurement, Duration target_delay, Time now);
+  void adjust_size(const Measurement& measurement, bool may_halve, Duration target_delay, Time now);
 
   uint64_t size_ = UINT64_MAX;
   double bytes_per_s_ = 0;

@@ -18,6 +18,9 @@ inline uint32_t extend_hash(uint32_t hash, const uint8_t* word) {
   return (std::rotl(hash, 16) ^ load_be32(word)) * 0x9e3779b1U;
 }
 
+// Returns an index below `size`.
+inline size_t scale_hash(uint32_t hash, size_t size) { return uint64_t{hash} * size >> 32; }
+
 // `view` is an IP packet.
 inline uint32_t hash_addresses(const PacketView& view) {
   uint32_t hash = 0;

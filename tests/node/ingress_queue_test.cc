@@ -334,6 +334,20 @@ TEST_F(IngressQueueTest, TheBacklogOfAPauseIsNotDropped) {
   EXPECT_EQ(count_lost_frames(), 0);
 }
 
+TEST_F(IngressQueueTest, TheBacklogOfAPauseIsNotDroppedOnALongPath) {
+  fabric.latency = 15ms;
+  start_fabric();
+  flows = {{.frames_per_tick = 9}};
+  for (int index = 0; index < 3; ++index) {
+    run_traffic(500ms);
+    fabric.is_paused[1] = fabric.is_paused[2] = fabric.is_paused[3] = true;
+    run_traffic(250ms);
+    fabric.is_paused = {};
+    run_traffic(3s);
+  }
+  EXPECT_EQ(count_lost_frames(), 0);
+}
+
 // Without the pause, the later hops would absorb the dip.
 TEST_F(IngressQueueTest, ADipOfTheCapacityDoesNotExposeThatBacklog) {
   start_fabric();

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+
+#include "base/bytes.h"
+
+namespace zinnia {
+
+struct FlowKey {
+  // Of a fragment whose ports are unknown. It may belong to any flow of its `host_hash`.
+  static constexpr uint32_t kUnknownFlow = 0;
+
+  auto operator<=>(const FlowKey&) const = default;
+  FlowKey get_unknown_key() const { return {host_hash, kUnknownFlow}; }
+
+  // Of the VLAN ID and the two IP addresses. Without IP, the EtherType and MAC addresses count.
+  uint32_t host_hash = 0;
+  // Of `host_hash`, the protocol and the ports.
+  uint32_t flow_hash = kUnknownFlow;
+};
+
+// Finds the flow of each frame of a sequence. A later fragment has that of its first fragment.
+class FlowClassifier {
+ public:
+  FlowKey classify_frame(Bytes frame);
+  // Call if frames may pass unclassified. An identification could repeat unnoticed.
+  void forget_datagrams() { ++generation_; }
+
+ private:
+  struct Datagram {
+    uint64_t generation = 0;
+    uint32_t identification = 0;
+    uint8_t protocol = 0;
+    FlowKey key;
+  };
+
+  // By a hash of the addresses and the identification.
+  std::array<Datagram, 1024> datagrams_;
+  uint64_t generation_ = 1;
+};
+
+}  // namespace zinnia
