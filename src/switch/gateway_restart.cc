@@ -35,6 +35,17 @@ constexpr Duration kRetryInterval = 100ms;
 // The pause grows with the queues, and a long one deepens an overload.
 constexpr size_t kMaxBacklogMib = 32;
 
+// `how` is SIG_BLOCK or SIG_UNBLOCK. Applies to the calling thread.
+void change_sigterm_mask(int how) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(how, &signals, nullptr);
+}
+
+// The pending signals of the thread that executes a program are preserved.
+void send_to_main_thread(int signal) { tgkill(getpid(), getpid(), signal); }
+
 // The arguments of posix_spawnp() and execvpe().
 class Command {
  public:
@@ -123,21 +134,28 @@ class GatewayRestart::StopSignals {
  public:
   StopSignals() {
     signals_.async_wait(
-        [this](boost::system::error_code error, int /*signal*/) { has_signal_ = !error; });
+        [this](boost::system::error_code error, int signal) { signal_ = error ? 0 : signal; });
   }
 
-  // Returns whether a signal has arrived. A later one ends the process at once.
-  bool restore_default_actions() {
-    std::signal(SIGTERM, SIG_DFL);
+  // Returns whether the process must stop. A later signal ends it at once. With `defers_sigterm`,
+  // SIGTERM instead stays pending for the next program. Call it on the main thread.
+  bool prepare_execution(bool defers_sigterm) {
+    if (defers_sigterm) {
+      change_sigterm_mask(SIG_BLOCK);
+    }
+    std::signal(SIGTERM, defers_sigterm ? send_to_main_thread : SIG_DFL);
     std::signal(SIGINT, SIG_DFL);
     context_.poll();
-    return has_signal_;
+    if (defers_sigterm && signal_ == SIGTERM) {
+      send_to_main_thread(std::exchange(signal_, 0));
+    }
+    return signal_ != 0;
   }
 
  private:
   boost::asio::io_context context_;
   boost::asio::signal_set signals_{context_, SIGTERM, SIGINT};
-  bool has_signal_ = false;
+  int signal_ = 0;
 };
 
 GatewayRestart::GatewayRestart(EventLoop& loop, Program program, const Incarnation& incarnation,
@@ -266,6 +284,7 @@ absl::Status GatewayRestart::hand_over(const proto::SavedGateway& saved,
   if (!status.ok()) {
     return status;
   }
+  successor_unblocks_sigterm_ = confirmation.unblocks_sigterm();
   if (const FeatureLevel level = std::max(confirmation.max_feature_level(), kMinFeatureLevel);
       level < saved.feature_level()) {
     return absl::FailedPreconditionError(
@@ -276,7 +295,7 @@ absl::Status GatewayRestart::hand_over(const proto::SavedGateway& saved,
 }
 
 void GatewayRestart::execute_program() {
-  if (stop_signals_->restore_default_actions()) {
+  if (stop_signals_->prepare_execution(successor_unblocks_sigterm_)) {
     // The temporary process has the ports, and stops when the channel closes.
     channel_.reset();
     waitpid(child_id_, nullptr, 0);
@@ -323,6 +342,7 @@ void GatewayRestart::take_over(
   proto::RestoreConfirmation confirmation;
   confirmation.set_supports_socket_options(true);
   confirmation.set_max_feature_level(kMaxFeatureLevel);
+  confirmation.set_unblocks_sigterm(true);
   exit_on_error(channel.send_message(confirmation));
   exit_on_error(receive_confirmation(channel));
   handlers_.set_socket_options();
@@ -331,6 +351,7 @@ void GatewayRestart::take_over(
     waitpid(child_id, nullptr, 0);
     spdlog::info("restarted in place");
     report_restart_outcome(absl::OkStatus());
+    change_sigterm_mask(SIG_UNBLOCK);
     return;
   }
   is_temporary_ = true;

@@ -88,6 +88,7 @@ class GatewayRestart {
   // The remaining members describe a restart in progress, during which `channel_` is not null.
   std::unique_ptr<RestartChannel> channel_;
   pid_t child_id_ = 0;
+  bool successor_unblocks_sigterm_ = false;
   Time deadline_{};
   Timer timer_;
 };

@@ -33,6 +33,8 @@ namespace {
 constexpr Duration kOrphanedOutputPollInterval = 50ms;
 // A controller of an earlier level would not know that the switch is cordoned.
 constexpr FeatureLevel kStopDrainLevel = 3;
+// How long after a restart in place a drain waits for the first connection to a controller.
+constexpr Duration kReconnectTimeout = 2s;
 
 void convert_to_unix_time(proto::CapturePage& page) {
   const Duration offset = read_unix_time() - read_clock();
@@ -177,6 +179,7 @@ class SwitchDaemon {
     if (predecessor.has_value() && restart_.has_value()) {
       restart_->take_over(*std::move(predecessor),
                           std::bind_front(&PacketLoop::restore_state, &*packet_loop_));
+      reconnect_deadline_ = read_clock() + kReconnectTimeout;
     } else {
       packet_loop_->set_orphaned_output(hello_.gateway() && !OrphanedOutput().poll_queues());
       start_packet_thread();
@@ -340,7 +343,8 @@ class SwitchDaemon {
     for (const auto& session : sessions_) {
       session->send_report(envelope);
     }
-    return std::ranges::any_of(sessions_, &ControllerSession::has_sent_hello);
+    return std::ranges::any_of(sessions_, &ControllerSession::has_sent_hello) ||
+           read_clock() < reconnect_deadline_;
   }
 
   void transfer_primaries() {
@@ -456,6 +460,7 @@ class SwitchDaemon {
   std::optional<MountMonitor> mount_monitor_;
   // Empty before SIGTERM.
   std::optional<StopSequence> stop_sequence_;
+  Time reconnect_deadline_ = Time::min();
   PageArena arena_;
   ConfigCompiler compiler_;
   std::vector<std::unique_ptr<ControllerSession>> sessions_;

@@ -188,6 +188,24 @@ def test_a_sigterm_during_the_handover_stops_the_gateway(cluster):
         cluster.gateways[0] = Gateway(cluster, gateway.name, gateway.original_program)
 
 
+def test_a_sigterm_during_the_start_of_the_program_is_followed_by_a_drain(cluster, create_slice):
+    create_slice(METER)
+    gateway = cluster.gateways[0]
+    script = cluster.directory / "signaled-program"
+    # The main process gets the signal before the new program has a handler.
+    script.write_text(f"#!/bin/bash\n[ $$ = {gateway.process.pid} ] && kill $$\n"
+                      f'exec {gateway.original_program} "$@"')
+    script.chmod(0o700)
+    gateway.install_program(script)
+    log_offset = len(gateway.log_path.read_text())
+    gateway.process.send_signal(signal.SIGUSR2)
+    try:
+        assert gateway.process.wait(TIMEOUT_S) == 0
+        assert "drains this switch" in gateway.log_path.read_text()[log_offset:]
+    finally:
+        cluster.gateways[0] = Gateway(cluster, gateway.name, gateway.original_program)
+
+
 def test_a_partial_record_and_unread_output_survive(cluster, create_slice):
     tenant = create_slice(METER, limits={"bits_per_s": 10**10})
     frames = [FRAME + struct.pack("!I", number) * 200 for number in range(20000)]

@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+import subprocess
 import types
 
 import pytest
@@ -52,16 +53,23 @@ def get_vswitch(group):
     return group.get_resource("slices/acme")["vswitches"][0]
 
 
-def begin_gateway_stop(group):
-    """Returns the clients while gw1 waits for the answer to its stop record."""
+def begin_gateway_stop(group, *command):
+    """Returns the clients while gw1 waits for the answer to its stop record.
+
+    With `command`, that starts the move before the signal.
+    """
     create_slice(group, gateways=["gw1", "gw2"], stream={"listen": "unix:./lan-{gateway}"})
     wait_until(lambda: group.get_resource("slices/acme")["attachments"][0]["standbys"], "standby")
     clients = types.SimpleNamespace(source=group.connect_client("lan-gw1"),
                                     target=group.connect_client("lan-gw2"),
                                     wan=group.connect_client("acme-wan"))
     assert len(clients.source.receive_frame()) == 12
+    if command:
+        group.run_command(*command)
+        assert clients.source.receive_frame() == b""
     group.switches["gw1"].terminate()
-    assert clients.source.receive_frame() == b""
+    if not command:
+        assert clients.source.receive_frame() == b""
     return clients
 
 
@@ -92,6 +100,16 @@ def test_a_gateway_hands_over_its_attachment(group):
     wait_until(lambda: group.get_resource("slices/acme")["attachments"][0]["standbys"] == ["gw1"],
                "gw1 as a standby")
     assert group.get_resource("slices/acme")["attachments"][0]["takeover_count"] == "0"
+
+
+def test_a_gateway_waits_for_the_move_of_another_operation(group):
+    clients = begin_gateway_stop(group, "drain", "gw1", "--no-wait")
+    with pytest.raises(subprocess.TimeoutExpired):
+        group.switches["gw1"].wait(1)
+    clients.source.send_packets(PACKET / "last", b"")
+    assert group.switches.pop("gw1").wait(TIMEOUT_S) == 0
+    clients.wan.expect_packets(PACKET / "last")
+    assert "without a complete drain" not in group.read_log("switches")
 
 
 def test_a_second_signal_ends_the_drain(group):

@@ -116,9 +116,13 @@ class OperationStep {
 
   // Returns whether there is a new plan, or one is being computed.
   bool replan_operation() {
+    // The last plan may have skipped an attachment whose move has ended since.
+    const bool is_outdated = timers_.attachment_moved_at != Time::min() &&
+                             timers_.planned_at < timers_.attachment_moved_at + kReplanDelay &&
+                             step_.has_elapsed(timers_.attachment_moved_at, kReplanDelay);
     if (operation_.replan_count() >= kMaxReplanCount ||
         !step_.has_elapsed(timers_.idle_since, kReplanDelay) ||
-        !step_.has_elapsed(timers_.planned_at, kReplanInterval)) {
+        !(is_outdated || step_.has_elapsed(timers_.planned_at, kReplanInterval))) {
       return false;
     }
     OperationPlan plan = plan_operation(step_, operation_);
@@ -272,6 +276,15 @@ class OperationStep {
     }
   }
 
+  // A plan skips such an attachment. Its move may free the gateway, or bring it there.
+  bool has_moving_attachment(const std::string& name) const {
+    return std::ranges::any_of(
+        step_.store.get_indexes().attachments_by_gateway.get_values(name), [&](EndpointId id) {
+          const proto::AttachmentRecord& attachment = *step_.store.find_attachment(id);
+          return attachment.update().has_move() || !attachment.lane_move_ids().empty();
+        });
+  }
+
   // For a drain or a consolidation.
   void conclude_evacuation() {
     // A placement that preceded the cordon is in the cache once the watch has passed the cordon.
@@ -279,6 +292,10 @@ class OperationStep {
       return;
     }
     const auto& names = operation_.vacated_switches();
+    if (std::ranges::any_of(names,
+                            [&](const std::string& name) { return has_moving_attachment(name); })) {
+      timers_.attachment_moved_at = step_.now;
+    }
     const bool has_replicas = std::ranges::any_of(
         names, [&](const std::string& name) { return holds_current_replica(name); });
     const bool has_active_attachments = std::ranges::any_of(names, [&](const std::string& name) {
@@ -310,9 +327,11 @@ class OperationStep {
                                            : has_attachments;
     const Duration unplaceable_timeout =
         is_stop_drain(request_) ? kStopUnplaceableTimeout : kUnplaceableTimeout;
-    if (!blockers.empty() &&
-        !step_.has_elapsed(timers_.idle_since,
-                           is_permanent ? unplaceable_timeout : kVacateTimeout)) {
+    const bool is_unplaceable =
+        is_permanent && step_.has_elapsed(std::max(timers_.idle_since, timers_.attachment_moved_at),
+                                          unplaceable_timeout);
+    if (!blockers.empty() && !is_unplaceable &&
+        !step_.has_elapsed(timers_.idle_since, kVacateTimeout)) {
       if (!has_replicas && !has_attachments) {
         // The end of a detour triggers no evaluation.
         step_.schedule_retry(kReplanDelay);

@@ -13,6 +13,8 @@ struct ExecutorTimers {
     uint32_t replan_count = 0;
     // Since when no move of the current plan has been running or waiting for a limit.
     Time idle_since = kNever;
+    // When another operation last moved an attachment or a lane of a vacated gateway.
+    Time attachment_moved_at = Time::min();
     // When the planner last found no move.
     Time planned_at = Time::min();
     std::vector<std::string> planner_blockers;
