@@ -95,7 +95,14 @@ void MovablePorts::handle_status(const SimulatedSwitch& gateway,
     return;
   }
   const bool is_new_view = view != View{previous.epoch(), previous.term()};
-  if (is_new_view && view.epoch > 1 && view.term == 0) {
+  const bool is_new_epoch = is_new_view && view.epoch > 1 && view.term == 0;
+  const uint32_t generation = status.link().peer_generation();
+  const bool follows_state_loss =
+      is_new_epoch && std::exchange(port.vswitch_generation, generation) < generation;
+  if (follows_state_loss && previous.epoch() != 0) {
+    // The controller has started this epoch at the active gateway, so no gateway is lost.
+    cluster_.notify_observers(&Observer::handle_link_reset, id);
+  } else if (is_new_epoch) {
     report_takeover(id, gateway, true);
   } else if (status.takeover_move_id() != previous.takeover_move_id()) {
     report_takeover(id, gateway, false);

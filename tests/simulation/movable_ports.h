@@ -46,6 +46,8 @@ class MovablePorts : public Observer {
     bool is_gateway_lost = false;
     // The latest of each gateway.
     std::array<proto::AttachmentStatus, kGatewayCount> statuses;
+    // The vswitch's generation at the start of the latest epoch.
+    uint32_t vswitch_generation = 1;
     // Earlier impairments explain no further takeover.
     Time min_impairment_time = Time::min();
   };

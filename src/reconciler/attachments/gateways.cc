@@ -91,6 +91,14 @@ std::string choose_first_gateway(const ClusterState& state, const proto::Attachm
   });
 }
 
+// The gateway with `update.incarnation` starts the new view.
+void start_epoch(const StoreCache& store, uint32_t skipped_count, proto::AttachmentUpdate& update) {
+  update.set_epoch(store.get_successor(update.epoch()) + skipped_count);
+  update.set_generation(store.get_next_link_generation(update.generation()) + skipped_count);
+  update.clear_term();
+  update.clear_is_observed();
+}
+
 // Starts a new epoch and generation on the registered process of the gateway.
 void bind_attachment(Step& step, const proto::SliceRecord& slice,
                      proto::AttachmentRecord& attachment) {
@@ -106,12 +114,8 @@ void bind_attachment(Step& step, const proto::SliceRecord& slice,
     }
   }
   const proto::Hello& gateway = state.get_identity(update.spec().gateway());
-  const uint32_t skipped_count = update.members().empty() ? 0 : kUnobservedTakeoverLimit;
   update.set_incarnation(gateway.incarnation());
-  update.set_epoch(state.store.get_successor(update.epoch()) + skipped_count);
-  update.set_generation(state.store.get_next_link_generation(update.generation()) + skipped_count);
-  update.clear_term();
-  update.clear_is_observed();
+  start_epoch(state.store, update.members().empty() ? 0 : kUnobservedTakeoverLimit, update);
   attachment.set_address(gateway.address());
 }
 
@@ -388,6 +392,19 @@ void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment)
     step.schedule_retry(kMemberRetryInterval);
   } else {
     set_members(step, *step.edit_attachment(update.attachment_id()).mutable_update(), members);
+  }
+}
+
+void supersede_takeovers(Step& step, const proto::VSwitchRecord& vswitch) {
+  for (const EndpointId id : list_peer_ids(step.store, vswitch)) {
+    const proto::AttachmentRecord* attachment = step.store.find_attachment(id);
+    if (attachment == nullptr || !is_movable(attachment->update().spec()) ||
+        attachment->update().has_lanes() || attachment->update().epoch() == 0 ||
+        !is_confirmed(step.store, *attachment)) {
+      continue;
+    }
+    // If the recorded process has failed, the vswitch replaces it, as in any other epoch.
+    start_epoch(step.store, kUnobservedTakeoverLimit, *step.edit_attachment(id).mutable_update());
   }
 }
 

@@ -26,6 +26,10 @@ void set_active_gateway(proto::AttachmentRecord& attachment, const proto::Member
 // Follows restarts, cordons, handoffs and takeovers.
 void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment);
 
+// For a recovery that loses state, and with it the takeovers in the discarded logs. Gives each
+// movable attachment of `vswitch` an epoch above those that the abandoned replicas can order.
+void supersede_takeovers(Step& step, const proto::VSwitchRecord& vswitch);
+
 // Every registered gateway.
 std::vector<std::string> list_gateways(const StoreCache& store);
 

@@ -284,6 +284,13 @@ bool is_switch_confirmed(const StoreCache& store, const proto::SwitchRecord& rec
   return store.is_lossless_since(uint64_t{record.confirmed_generation()} << 32);
 }
 
+bool is_proved_gone(const ClusterState& state, const proto::Member& member) {
+  const proto::SwitchRecord* record = state.store.find_switch(member.switch_name());
+  return state.is_gone(member) &&
+         is_switch_confirmed(state.store,
+                             record != nullptr ? *record : proto::SwitchRecord::default_instance());
+}
+
 absl::Status delete_switch(Step& step, const std::string& name) {
   if (step.store.find_switch(name) == nullptr) {
     return check_switch_name(step.store, name);

@@ -35,6 +35,9 @@ bool are_lost_registrations_pending(const Step& step);
 // Whether the store knows every endpoint that the registered process may run.
 bool is_switch_confirmed(const StoreCache& store, const proto::SwitchRecord& record);
 
+// ClusterState::is_gone(), but false while the store may have lost the registration of `member`.
+bool is_proved_gone(const ClusterState& state, const proto::Member& member);
+
 // Forgets a stopped switch that no slice uses. It registers again if it is started.
 absl::Status delete_switch(Step& step, const std::string& name);
 

@@ -108,6 +108,11 @@ bool is_state_loss_accepted(const StoreCache& store, const proto::VSwitchRecord&
                       uint64_t{vswitch.state_loss_accepted_generation()} << 32));
 }
 
+bool has_unrecorded_state_loss(const ClusterState& state, const Placement& stored) {
+  return !is_confirmed(state.store, stored) &&
+         find_newest_placement(state, stored).generation() > stored.generation();
+}
+
 bool is_of_replaced_slice(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
   return !is_confirmed(state.store, vswitch.placement()) &&
          state.observations.get_reporting_switches(vswitch.placement().vswitch_id()).empty() &&
@@ -120,7 +125,7 @@ bool can_adopt_placement(const Step& step, const proto::VSwitchRecord& vswitch) 
   const MemberList replicas = list_replicas(newest);
   // A member that started after the backup would look restarted until it is registered.
   if (is_superseded(state, newest) ||
-      std::ranges::any_of(replicas, [&](const proto::Member* member) {
+      std::ranges::any_of(list_named_members(newest), [&](const proto::Member* member) {
         return state.is_reachable(*member) && state.is_gone(*member);
       })) {
     return false;
@@ -223,6 +228,10 @@ void adopt_placement(const VSwitchStep& vswitch) {
   edited.set_version(version);
   edited.set_state_loss_count(state_loss_count);
   edited.clear_outline();
+  if (has_unrecorded_state_loss(vswitch.state, vswitch.placement)) {
+    vswitch.edit_record().set_state_lost_at_s(vswitch.step.unix_time_s);
+    vswitch.edit_record().clear_lost_copy_age_s();
+  }
   vswitch.edit_record().clear_superseded_set();
   vswitch.edit_record().clear_previous_set();
   vswitch.edit_record().clear_move_ids();

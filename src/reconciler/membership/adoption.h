@@ -19,6 +19,10 @@ bool is_reported_by_majority(const ClusterState& state, const proto::Placement& 
 // does not count, because its recovery may have ended.
 bool is_state_loss_accepted(const StoreCache& store, const proto::VSwitchRecord& vswitch);
 
+// Whether a switch reports a state loss that followed the placement `stored`. No switch knows its
+// time or its acknowledgement, so it counts as having happened now.
+bool has_unrecorded_state_loss(const ClusterState& state, const proto::Placement& stored);
+
 // Whether the unconfirmed `vswitch` runs nowhere, and the switches run a later slice of its name.
 bool is_of_replaced_slice(const ClusterState& state, const proto::VSwitchRecord& vswitch);
 

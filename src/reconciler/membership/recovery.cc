@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "reconciler/attachments/gateways.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/copy_failures.h"
 #include "reconciler/fleet/fleet_policy.h"
@@ -413,6 +414,7 @@ void restart_with_state_loss(const VSwitchStep& vswitch, const proto::Member* su
   } else if (!create_empty_set(vswitch)) {
     return;
   }
+  supersede_takeovers(vswitch.step, vswitch.record);
   // Their logs belong to the former generation.
   vswitch.edit_placement().clear_remote_replicas();
   const Duration copy_age(

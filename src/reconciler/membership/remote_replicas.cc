@@ -7,6 +7,8 @@
 #include "function/nat/nat_settings.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/registration.h"
+#include "reconciler/membership/adoption.h"
 #include "reconciler/requests/dispatch.h"
 #include "reconciler/sharding/resharding_start.h"
 #include "reconciler/slices/shards.h"
@@ -157,7 +159,9 @@ absl::Status check_nat_update(const Step& step, const proto::VSwitchRecord& vswi
                   ports ? fmt::format("needs its recovery ports {}-{}", ports->first, ports->last)
                         : "cannot get recovery ports");
   const double lost_at_s =
-      std::max(vswitch.state_lost_at_s(), vswitch.acknowledged_state_lost_at_s());
+      has_unrecorded_state_loss(step.state, vswitch.placement())
+          ? step.unix_time_s
+          : std::max(vswitch.state_lost_at_s(), vswitch.acknowledged_state_lost_at_s());
   for (const uint8_t protocol : kNatProtocols) {
     const Duration period = current.get_recovery_period(protocol);
     const double remaining_s = lost_at_s + period / 1.0s - step.unix_time_s;
@@ -231,8 +235,9 @@ void maintain_remote_replica(const VSwitchStep& vswitch) {
     return;
   }
   vswitch.step.schedule_retry(kPollInterval);
-  const auto gone = std::ranges::find_if(
-      remotes, [&](const proto::Learner& remote) { return state.is_gone(remote.member()); });
+  const auto gone = std::ranges::find_if(remotes, [&](const proto::Learner& remote) {
+    return is_proved_gone(state, remote.member());
+  });
   if (gone != remotes.end()) {
     remove_remotes(gone - remotes.begin(), 1);
     return;

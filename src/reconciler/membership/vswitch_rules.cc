@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "reconciler/fleet/copy_failures.h"
+#include "reconciler/fleet/registration.h"
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/health.h"
 #include "reconciler/membership/move_machine.h"
@@ -61,7 +62,7 @@ void record_election(const VSwitchStep& vswitch) {
 void remove_retired_members(const VSwitchStep& vswitch) {
   const ClusterState& state = vswitch.state;
   const auto& retiring = vswitch.placement.retiring();
-  const auto is_gone = [&](const proto::Member& member) { return state.is_gone(member); };
+  const auto is_gone = [&](const proto::Member& member) { return is_proved_gone(state, member); };
   if (retiring.empty()) {
     return;
   }

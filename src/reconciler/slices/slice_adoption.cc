@@ -366,6 +366,10 @@ void adopt_vswitch(Step& step, const proto::Placement& reported) {
   record.set_slice_name(reported.outline().slice_name());
   *record.mutable_placement() = reported;
   record.mutable_placement()->clear_outline();
+  // See has_unrecorded_state_loss().
+  if (reported.generation() > 1) {
+    record.set_state_lost_at_s(step.unix_time_s);
+  }
 }
 
 std::string describe_unknown_endpoint(const Session& session, EndpointId id) {
