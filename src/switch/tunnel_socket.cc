@@ -2,6 +2,7 @@
 
 #include <linux/sock_diag.h>
 #include <netinet/in.h>
+#include <netinet/ip.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
@@ -179,10 +180,19 @@ int TunnelSocket::send_datagrams(const sockaddr_in& destination, Bytes datagrams
   if (datagrams.size() > datagram_size) {
     append_control_message<uint16_t>(message, SOL_UDP, UDP_SEGMENT, datagram_size);
   }
-  if (traffic_class != 0) {
+  // Linux derives a priority from these obsolete bits, and only a socket option can override it.
+  const bool implies_priority = (traffic_class & (IPTOS_LOWDELAY | IPTOS_THROUGHPUT)) != 0;
+  if (implies_priority) {
+    set_socket_option(socket_, IPPROTO_IP, IP_TOS, traffic_class);
+    set_socket_option(socket_, SOL_SOCKET, SO_PRIORITY, 0);
+  } else if (traffic_class != 0) {
     append_control_message<int>(message, IPPROTO_IP, IP_TOS, traffic_class);
   }
-  return sendmsg(socket_.get_value(), &message, 0) < 0 ? errno : 0;
+  const int error = sendmsg(socket_.get_value(), &message, 0) < 0 ? errno : 0;
+  if (implies_priority) {
+    set_socket_option(socket_, IPPROTO_IP, IP_TOS, 0);
+  }
+  return error;
 }
 
 void TunnelSocket::send_or_drop_datagrams(Address destination, Bytes datagrams,

@@ -50,7 +50,8 @@ class TunnelSocket {
   Address get_address() const { return address_; }
 
   // Sends all or none of `datagrams`, which are as in Host::send_datagrams(), in one system call.
-  // Returns zero or the errno. Thread-safe. A `traffic_class` of zero selects the socket's.
+  // Returns zero or the errno. A `traffic_class` of zero selects the socket's, and only such a send
+  // is thread-safe. No `traffic_class` changes the priority in this machine's qdiscs.
   int send_datagrams(Address destination, Bytes datagrams, size_t datagram_size,
                      uint8_t traffic_class = 0);
   // The kernel reads `destination` itself, as SendFence requires.

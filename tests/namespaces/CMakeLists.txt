@@ -13,7 +13,7 @@ foreach(name real_traffic resharding gateway_restart rollout systemd_unit attach
                 floating_order route_lookup site_fault site_evacuation tap_reuse unprivileged_stream
                 stalled_thread tenant_path vni_release vxlan_backlog vxlan_isolation
                 underlay_fault underlay_link bgp_session_loss anycast_drain anycast_fault runbook
-                anycast_path underlay_isolation)
+                anycast_path egress_window underlay_isolation)
   add_namespace_test(${name} ${name})
 endforeach()
 add_namespace_test(rollout_from_0_3 rollout RolloutTest.test_upgrade_and_plain_stops)

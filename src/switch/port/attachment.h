@@ -15,6 +15,7 @@
 #include "node/host.h"
 #include "switch/poller.h"
 #include "switch/port/arrival_filter.h"
+#include "switch/port/egress_window.h"
 #include "switch/port/gso_monitor.h"
 #include "switch/port/qdisc_drop_counter.h"
 #include "switch/port/send_fence.h"
@@ -154,6 +155,7 @@ class AttachmentContext {
   std::map<std::string_view, uint64_t> drop_counts;
   QdiscDropCounter qdisc_drops;
   GsoMonitor gso_monitor;
+  EgressWindows egress_windows;
   // Open once a port has a floating or an anycast address.
   SendFence send_fence;
 

@@ -9,12 +9,22 @@
 #include <array>
 
 namespace zinnia {
+namespace {
+
+// A lower device repeats the timestamps of a whole backlog between two sends, and the kernel
+// discards the next send's if they have filled the error queue. Unused space is free.
+constexpr int kErrorQueueSize = 8 << 20;
+
+}  // namespace
 
 void NeighborQueueProbe::enable_timestamps(const FileDescriptor& socket) {
   sock_filter drop_packet = BPF_STMT(BPF_RET | BPF_K, 0);
   const sock_fprog filter{1, &drop_packet};
   setsockopt(socket.get_value(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter));
   while (recv(socket.get_value(), nullptr, 0, MSG_DONTWAIT) >= 0) {
+  }
+  if (!set_socket_option(socket, SOL_SOCKET, SO_RCVBUFFORCE, kErrorQueueSize)) {
+    set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, kErrorQueueSize);
   }
   set_socket_option(
       socket, SOL_SOCKET, SO_TIMESTAMPING,

@@ -7,16 +7,10 @@
 namespace zinnia {
 namespace {
 
-constexpr uint64_t kMaxWindowSize = 8 << 20;
-constexpr size_t kQueueCheckInterval = 32 * 1024;
 // About what the kernel charges for a send beyond its size.
 constexpr size_t kDatagramOverhead = 768;
-// The kernel has no event for a drained queue.
-constexpr Duration kPollInterval = 250us;
-// A window that takes longer to drain is halved. CoDel drops after 100 ms of a standing queue.
-constexpr Duration kMaxDrainTime = 30ms;
-// An unused window returns to kMinWindowSize, because the interface's rate may have changed.
-constexpr Duration kWindowLifetime = 5s;
+// The route to the remote endpoint is looked up again after this time.
+constexpr Duration kRouteLifetime = 2s;
 // A neighbor that is down, or a frame that the device always refuses, must not block the link.
 constexpr Duration kProgressTimeout = 300ms;
 constexpr Duration kWaitBackoff = 10s;
@@ -25,8 +19,9 @@ constexpr size_t kMinPollCount = 8;
 // With IP_RECVERR, an ICMP error for an earlier datagram fails one send.
 constexpr int kMaxSendAttemptCount = 4;
 constexpr size_t kMaxBatchFrameCount = 512;
-// While the next hop is down: the limit of the unsent records, and the longest poll interval.
+// While the next hop is down: the limit of the unsent records, and the range of poll intervals.
 constexpr size_t kMaxUnresolvedSize = 256 * 1024;
+constexpr Duration kMinPollInterval = 250us;
 constexpr Duration kMaxPollInterval = 20ms;
 
 Bytes get_record(Bytes frame) {
@@ -42,11 +37,18 @@ VxlanSender::VxlanSender(std::vector<TunnelSocket> sockets, Address remote, Vxla
       codec_(codec),
       context_(context),
       handlers_(handlers),
-      timer_(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC)) {
+      timer_(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC)),
+      window_(std::make_shared<EgressWindow>()) {
+  busy_sockets_.set();
   for (const TunnelSocket& socket : sockets_) {
     // Routers may fragment the datagrams, but this machine does not (RFC 7348, section 4.3).
     set_socket_option(socket.get_descriptor(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_INTERFACE);
   }
+}
+
+VxlanSender::~VxlanSender() {
+  window_->remove_sender(window_sender_);
+  context_.poller.unwatch_descriptor(timer_);
 }
 
 void VxlanSender::set_socket_options() {
@@ -95,6 +97,26 @@ uint64_t VxlanSender::read_queue_size() const {
   return size;
 }
 
+uint64_t VxlanSender::measure_queue_size() {
+  uint64_t total_size = 0;
+  for (size_t index = 0; index < sockets_.size(); ++index) {
+    const uint64_t size = busy_sockets_[index] ? sockets_[index].read_send_queue_size() : 0;
+    busy_sockets_[index] = size > 0;
+    total_size += size;
+  }
+  return total_size;
+}
+
+void VxlanSender::update_window() {
+  if (const Time now = read_clock(); now >= window_expiry_) {
+    window_expiry_ = now + kRouteLifetime;
+    auto window = context_.egress_windows.find_window(remote_, sockets_[0].get_address().get_ip());
+    if (window != window_) {
+      std::exchange(window_, std::move(window))->remove_sender(window_sender_);
+    }
+  }
+}
+
 void VxlanSender::send_records(Bytes records) {
   if (is_resolving_) {
     buffer_.erase(buffer_.begin(), buffer_.end() - std::ssize(unsent_records_));
@@ -117,6 +139,7 @@ void VxlanSender::send_records(Bytes records) {
 }
 
 void VxlanSender::send_frames(Bytes records) {
+  update_window();
   const bool may_wait = read_clock() >= next_wait_time_;
   VxlanBatch& batch = context_.vxlan_batch;
   ByteVector unsent;
@@ -142,16 +165,14 @@ void VxlanSender::send_frames(Bytes records) {
   unsent_records_ = buffer_;
 }
 
-bool VxlanSender::is_window_full() {
-  if (unchecked_size_ < kQueueCheckInterval) {
-    return false;
+size_t VxlanSender::count_allowed_frames(std::span<const Bytes> frames, bool may_wait) {
+  if (is_resolving_ || !may_wait) {
+    return is_resolving_ ? 0 : frames.size();
   }
-  unchecked_size_ = 0;
-  const uint64_t size = read_queue_size();
-  const Time now = read_clock();
-  window_size_ = now > window_use_time_ + kWindowLifetime ? kMinWindowSize : window_size_;
-  window_use_time_ = size >= kMinWindowSize ? now : window_use_time_;
-  return size >= window_size_;
+  const size_t datagram_size = kVxlanHeaderSize + frames.front().size();
+  const uint64_t allowance =
+      window_->get_allowance(window_sender_, frames.size() * datagram_size, read_clock());
+  return (allowance + datagram_size - 1) / datagram_size;
 }
 
 int VxlanSender::send_datagrams(std::span<const Bytes> frames, OuterFields fields) {
@@ -177,7 +198,13 @@ int VxlanSender::send_datagrams(std::span<const Bytes> frames, OuterFields field
     return error;
   }
   is_resolving_ = !has_passed && socket.read_send_queue_size() > 0;
-  unchecked_size_ += datagrams.size() + kDatagramOverhead;
+  busy_sockets_.set(fields.get_source_port_index());
+  // Datagrams in a neighbor queue do not wait at the interface.
+  if (is_resolving_) {
+    window_->remove_sender(window_sender_);
+  } else {
+    window_->record_send(window_sender_, datagrams.size() + kDatagramOverhead, read_clock());
+  }
   max_frame_size_ = std::max(max_frame_size_, frames.front().size());
   poll_count_ = 0;
   Bytes adjacent = get_record(frames.front());
@@ -196,23 +223,22 @@ int VxlanSender::send_datagrams(std::span<const Bytes> frames, OuterFields field
 std::span<const Bytes> VxlanSender::send_aggregate(const VxlanBatch::Aggregate& aggregate,
                                                    bool may_wait) {
   std::span<const Bytes> frames = aggregate.frames;
-  if (must_wait(may_wait)) {
-    return frames;
-  }
-  if (frames.size() > 1 && send_datagrams(frames, aggregate.fields) == 0) {
-    return {};
-  }
   // A route, a filter or a short queue that refuses an aggregate may accept its datagrams.
-  while (!frames.empty() && send_frame(frames.front(), aggregate.fields, may_wait)) {
-    frames = frames.subspan(1);
+  for (bool is_refused = false; !frames.empty();) {
+    const size_t count = count_allowed_frames(is_refused ? frames.first(1) : frames, may_wait);
+    if (count > 1) {
+      is_refused = send_datagrams(frames.first(count), aggregate.fields) != 0;
+      frames = frames.subspan(is_refused ? 0 : count);
+    } else if (count == 1 && send_frame(frames.front(), aggregate.fields, may_wait)) {
+      frames = frames.subspan(1);
+    } else {
+      break;
+    }
   }
   return frames;
 }
 
 bool VxlanSender::send_frame(Bytes frame, OuterFields fields, bool may_wait) {
-  if (must_wait(may_wait)) {
-    return false;
-  }
   int error = 0;
   for (int attempt = 0; attempt < kMaxSendAttemptCount; ++attempt) {
     error = send_datagrams({&frame, 1}, fields);
@@ -234,28 +260,16 @@ void VxlanSender::start_timer() {
   }
   if (poll_count_ == 0) {
     wait_start_time_ = progress_time_ = read_clock();
-    queue_size_ = read_queue_size();
-    queue_delay_ = {};
+    queue_size_ = measure_queue_size();
+    if (!is_resolving_) {
+      window_->start_wait(window_sender_, queue_size_, wait_start_time_);
+    }
   }
   const Duration interval = is_resolving_ ? std::clamp((read_clock() - wait_start_time_) / 8,
-                                                       kPollInterval, kMaxPollInterval)
-                                          : kPollInterval;
+                                                       kMinPollInterval, kMaxPollInterval)
+                                          : window_->get_poll_interval();
   const itimerspec setting{.it_value = {.tv_nsec = interval.count()}};
   timerfd_settime(timer_.get_value(), 0, &setting, nullptr);
-}
-
-void VxlanSender::adapt_window(Time now) {
-  // Each window waits for `queue_delay_`, whatever its size.
-  const Duration drain_time = now - wait_start_time_ - queue_delay_;
-  if (drain_time < 2 * queue_delay_) {
-    window_size_ *= 4;
-  } else if (poll_count_ == 1) {
-    // The interface may have been idle for most of the wait.
-    window_size_ *= 2;
-  } else if (drain_time > kMaxDrainTime + 8 * queue_delay_) {
-    window_size_ /= 2;
-  }
-  window_size_ = std::clamp(window_size_, kMinWindowSize, kMaxWindowSize);
 }
 
 void VxlanSender::finish_resolution(Time now) {
@@ -276,19 +290,24 @@ void VxlanSender::resume_output() {
   }
   if (unsent_records_.empty() && !is_resolving_) {
     // They have been dropped.
+    window_->remove_sender(window_sender_);
     handlers_.on_egress_resumed();
     return;
   }
   const Time now = read_clock();
-  const uint64_t former_size = std::exchange(queue_size_, read_queue_size());
+  const uint64_t former_size = std::exchange(queue_size_, measure_queue_size());
+  const bool is_drained =
+      is_resolving_ ? queue_size_ == 0 : window_->poll_wait(window_sender_, queue_size_, now);
   progress_time_ = queue_size_ < former_size ? now : progress_time_;
-  queue_delay_ =
-      progress_time_ == wait_start_time_ && queue_size_ > 0 ? now - wait_start_time_ : queue_delay_;
+  // The datagrams of other attachments may be ahead in the interface's queue.
+  if (!is_resolving_ && !is_drained) {
+    progress_time_ = std::max(progress_time_, window_->get_progress_time());
+  }
   const bool has_timed_out =
       ++poll_count_ >= kMinPollCount && now >= progress_time_ + kProgressTimeout;
   const bool was_blocked = !accepts_records();
   next_wait_time_ = has_timed_out ? now + kWaitBackoff : next_wait_time_;
-  if (queue_size_ > 0 && (is_resolving_ || !has_timed_out)) {
+  if (!is_drained && (is_resolving_ || !has_timed_out)) {
     start_timer();
     if (was_blocked && has_timed_out) {
       handlers_.on_egress_resumed();
@@ -297,8 +316,8 @@ void VxlanSender::resume_output() {
   }
   if (is_resolving_) {
     finish_resolution(now);
-  } else if (!has_timed_out) {
-    adapt_window(now);
+  } else if (has_timed_out) {
+    window_->remove_sender(window_sender_);
   }
   send_frames(unsent_records_);
   if (!unsent_records_.empty() || is_resolving_) {

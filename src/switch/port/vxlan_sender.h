@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "switch/port/attachment.h"
 #include "switch/port/neighbor_queue_probe.h"
 #include "switch/tunnel_socket.h"
@@ -10,14 +12,16 @@ namespace zinnia {
 //
 // The kernel drops silently what waits too long in a CoDel queue, and lets a new datagram overtake
 // those that have waited for the resolution of the next hop. The sender therefore lets the kernel's
-// queues drain when they hold a window of its output, refuse a datagram, or keep one in a neighbor
-// queue. It sends aggregates while GsoMonitor permits that.
+// queues drain when they hold its share of an EgressWindow, refuse a datagram, or keep one in a
+// neighbor queue. It sends aggregates while GsoMonitor permits that.
 class VxlanSender {
  public:
   // `codec` and `handlers` must outlive the sender.
   VxlanSender(std::vector<TunnelSocket> sockets, Address remote, VxlanCodec& codec,
               AttachmentContext& context, const AttachmentHandlers& handlers);
-  ~VxlanSender() { context_.poller.unwatch_descriptor(timer_); }
+  VxlanSender(const VxlanSender&) = delete;
+  VxlanSender& operator=(const VxlanSender&) = delete;
+  ~VxlanSender();
 
   absl::Status watch_timer() { return context_.poller.watch_descriptor(timer_, EPOLLIN, handler_); }
 
@@ -42,8 +46,6 @@ class VxlanSender {
   std::vector<TunnelSocket> take_sockets() { return std::move(sockets_); }
 
  private:
-  static constexpr uint64_t kMinWindowSize = 96 * 1024;
-
   // Replaces `unsent_records_` with those of `records` that must wait.
   void send_frames(Bytes records);
   // Returns the frames that must wait.
@@ -52,16 +54,18 @@ class VxlanSender {
   bool send_frame(Bytes frame, OuterFields fields, bool may_wait);
   // Each of `frames` is the body of a record. Returns zero or an errno value.
   int send_datagrams(std::span<const Bytes> frames, OuterFields fields);
-  bool is_window_full();
-  bool must_wait(bool may_wait) { return is_resolving_ || (may_wait && is_window_full()); }
+  // Follows a change of the route.
+  void update_window();
+  // How many of `frames` the next send may have.
+  size_t count_allowed_frames(std::span<const Bytes> frames, bool may_wait);
+  // Like read_queue_size(), but skips the sockets that have been empty since their last send.
+  uint64_t measure_queue_size();
   bool is_next_hop_down() const { return is_resolving_ && read_clock() < next_wait_time_; }
   // After the kernel has sent or dropped the datagrams in its neighbor queue.
   void finish_resolution(Time now);
   void start_timer();
   void release_held_records();
   void resume_output();
-  // After the kernel's queues have drained.
-  void adapt_window(Time now);
 
   // Their source ports let ECMP and RSS spread the attachment's flows.
   std::vector<TunnelSocket> sockets_;
@@ -75,19 +79,17 @@ class VxlanSender {
   ByteVector buffer_;
   // The end of `buffer_`.
   Bytes unsent_records_;
-  uint64_t window_size_ = kMinWindowSize;
+  std::shared_ptr<EgressWindow> window_;
+  EgressWindow::Sender window_sender_{[this] { return measure_queue_size(); }};
+  Time window_expiry_ = Time::min();
+  // One bit for each socket that may have datagrams in the kernel.
+  std::bitset<kVxlanSourcePortCount> busy_sockets_;
   // The last send may be in the neighbor queue.
   bool is_resolving_ = false;
-  // When read_queue_size() was last found to be at least kMinWindowSize.
-  Time window_use_time_{};
-  // An estimate of what has been added to read_queue_size() since the last check.
-  size_t unchecked_size_ = 0;
   // Since the last datagram was sent.
   Time wait_start_time_{};
   size_t poll_count_ = 0;
-  // For how long after `wait_start_time_` no datagram left, as behind the packets of other senders.
-  Duration queue_delay_{};
-  // At the last poll, and when it last fell or a datagram was sent.
+  // At the last poll, and when a datagram last left the interface or was sent.
   uint64_t queue_size_ = 0;
   Time progress_time_{};
   // After a wait without progress, the link does not wait before this time.
