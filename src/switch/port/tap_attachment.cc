@@ -6,12 +6,11 @@
 #include <net/if.h>
 #include <poll.h>
 #include <sys/ioctl.h>
-#include <sys/uio.h>
 
 #include "attachment/offload.h"
-#include "attachment/tcp_coalescer.h"
 #include "spec/attachment_spec.h"
 #include "switch/port/netlink.h"
+#include "switch/port/tap_writer.h"
 
 namespace zinnia {
 namespace {
@@ -83,6 +82,13 @@ bool is_device_up(const FileDescriptor& device) {
 
 // Passes from the setup thread to the packet thread and back.
 struct Device {
+  // For the setup thread.
+  void set_buffer_size(int size) const {
+    if (descriptor.ok()) {
+      ioctl(descriptor->get_value(), TUNSETSNDBUF, &size);
+    }
+  }
+
   absl::StatusOr<FileDescriptor> descriptor;
   // Used only on the packet thread. Empty once the attachment is destroyed.
   std::function<void()> on_opened;
@@ -101,6 +107,9 @@ class TapAttachment final : public AttachmentPort {
     if (inherited != nullptr) {
       device_->descriptor = inherited->take_descriptor(0);
       finish_opening(inherited->saved.is_awaiting_setup());
+      if (status_.ok()) {
+        writer_->defer_records(view_string(inherited->saved.output()));
+      }
       return;
     }
     device_->on_opened = [this, was_open] { finish_opening(was_open); };
@@ -120,46 +129,30 @@ class TapAttachment final : public AttachmentPort {
     if (is_watched_) {
       context_.poller.unwatch_descriptor(*device_->descriptor);
     }
-    context_.get_setup_thread().post_task(
-        [device = device_] { device->descriptor = FileDescriptor(); });
+    context_.get_setup_thread().post_task([device = device_] {
+      // A persistent device keeps the size for its next user.
+      device->set_buffer_size(TapWriter::kUnlimitedBufferSize);
+      device->descriptor = FileDescriptor();
+    });
   }
 
   absl::Status get_status() const override { return status_; }
   bool is_opening() const override { return is_opening_; }
 
-  // A TAP device passes each packet to the network stack at once, so it never blocks.
   EgressResult write_egress(Bytes records) override {
-    for (bool is_first = true; !records.empty(); is_first = false) {
-      if (!status_.ok()) {
-        return EgressResult::kDown;
-      }
-      const Bytes unwritten = records;
-      const TcpCoalescer::Packet packet = coalescer_.take_packet(records);
-      vectors_.clear();
-      for (const Bytes piece : packet.pieces) {
-        vectors_.push_back({const_cast<uint8_t*>(piece.data()), piece.size()});
-      }
-      if (writev(device_->descriptor->get_value(), vectors_.data(),
-                 static_cast<int>(vectors_.size())) >= 0) {
-        handlers_.on_sent(unwritten.first(unwritten.size() - records.size()));
-        continue;
-      }
-      const bool is_malformed = errno == EINVAL;
-      if (is_first && !is_malformed) {
-        return EgressResult::kDown;
-      }
-      for (size_t index = 0; index < packet.frame_count; ++index) {
-        handlers_.on_drop(is_malformed ? proto::DROP_REASON_MALFORMED
-                                       : proto::DROP_REASON_ATTACHMENT_DOWN);
-      }
-    }
-    return EgressResult::kAccepted;
+    return status_.ok() ? writer_->write_records(records) : EgressResult::kDown;
+  }
+
+  PortState get_state() const override {
+    return {.is_settled = !writer_.has_value() || writer_->get_unwritten_records().empty()};
   }
 
   void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const override {
     if (is_watched_) {
       saved.add_descriptors(descriptors.add_descriptor(*device_->descriptor));
       saved.set_is_awaiting_setup(is_opening_);
+      const Bytes output = writer_->get_unwritten_records();
+      saved.mutable_output()->assign(output.begin(), output.end());
     }
   }
 
@@ -173,6 +166,12 @@ class TapAttachment final : public AttachmentPort {
                               : descriptor.status();
     is_watched_ = status_.ok();
     is_opening_ = is_watched_ && is_down;
+    if (is_watched_ && !writer_.has_value()) {
+      writer_.emplace(
+          *descriptor, context_, handlers_,
+          TapWriter::DeviceHandlers{std::bind_front(&TapAttachment::set_buffer_size, this),
+                                    std::bind_front(&TapAttachment::watch_writability, this)});
+    }
     if (is_opening_) {
       status_ = absl::UnavailableError(
           fmt::format("TAP device {} was recreated or is down; configure it and set it up", name_));
@@ -180,10 +179,30 @@ class TapAttachment final : public AttachmentPort {
     handlers_.on_status_changed();
   }
 
+  void set_buffer_size(int size) {
+    context_.get_setup_thread().post_task(
+        [device = device_, size] { device->set_buffer_size(size); });
+  }
+
+  // If this fails, the writer's timer resumes the output.
+  void watch_writability(bool is_enabled) {
+    if (is_watched_) {
+      context_.poller
+          .watch_descriptor(*device_->descriptor, is_enabled ? EPOLLIN | EPOLLOUT : EPOLLIN,
+                            handler_, handlers_.ingress_group)
+          .IgnoreError();
+    }
+  }
+
   void handle_events(uint32_t events) {
-    if ((events & EPOLLOUT) != 0) {
+    if ((events & EPOLLOUT) != 0 && is_opening_) {
       finish_opening(false);
-    } else {
+      return;
+    }
+    if ((events & EPOLLOUT) != 0) {
+      writer_->resume_output();
+    }
+    if (events != EPOLLOUT) {
       read_packets();
     }
   }
@@ -229,8 +248,8 @@ class TapAttachment final : public AttachmentPort {
   bool is_opening_ = true;
   bool is_watched_ = false;
   std::shared_ptr<Device> device_;
-  TcpCoalescer coalescer_;
-  std::vector<iovec> vectors_;
+  // Present once the device has been watched.
+  std::optional<TapWriter> writer_;
 };
 
 }  // namespace
