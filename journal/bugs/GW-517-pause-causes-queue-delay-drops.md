@@ -15,3 +15,6 @@ backlog neither drains nor grows, so the window stayed wide.
 
 **Test.** `IngressQueueTest.TheBacklogOfAPauseIsNotDroppedOnALongPath` lost 15,817 frames before the fix. Of 24 combinations of pause, latency
 and rate in that fixture, only this one lost any, because its bottleneck is the egress and not the first hop.
+
+The original case lost none of 281,317 datagrams, while the former programs lost 128 beside it. An earlier run of the fixed programs, beside a
+load average of 74 on 32 cores, lost 19,533, starting 10 s after a pause and with delays of 4.3 s. The lack of CPU time is the inferred cause.

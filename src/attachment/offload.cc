@@ -4,6 +4,7 @@
 
 #include "attachment/records.h"
 #include "packet/checksum.h"
+#include "packet/ip_options.h"
 #include "packet/rewrite.h"
 
 namespace zinnia {
@@ -25,6 +26,35 @@ void replace_be16(uint8_t* field, uint16_t value, uint8_t* checksum) {
   update_checksum(checksum, view_object(before), {field, 2});
 }
 
+// The address that the transport's pseudo-header has (RFC 8200, section 8.1).
+Bytes find_final_destination(const PacketView& view) {
+  Bytes destination(view.get_destination_address(), view.get_address_size());
+  if (!view.is_source_routed()) {
+    return destination;
+  }
+  const MutableBytes headers(view.get_network_header(), view.get_transport_bytes().data());
+  if (view.get_network_protocol() == NetworkProtocol::kIpv4) {
+    visit_options(headers.subspan(kIpv4HeaderSize), [&](Bytes option) {
+      // A pointer beyond the option's end marks a completed route.
+      if (is_source_route_option(option) && option.size() >= 7 && option[2] <= option.size()) {
+        destination = option.last(4);
+      }
+    });
+    return destination;
+  }
+  constexpr uint8_t kSegmentRouting = 4;
+  uint8_t type = headers[6];
+  for (Bytes rest = headers.subspan(kIpv6HeaderSize); !rest.empty();) {
+    const Bytes header = rest.first(type == kIpv6Fragment ? 8 : 8 + rest[1] * 8);
+    if (type == kIpv6Routing && header[3] != 0 && header.size() >= 24) {
+      destination = header[2] == kSegmentRouting ? header.subspan(8, 16) : header.last(16);
+    }
+    type = header[0];
+    rest = rest.subspan(header.size());
+  }
+  return destination;
+}
+
 }  // namespace
 
 size_t get_transport_offset(const PacketView& view) {
@@ -38,7 +68,8 @@ size_t get_payload_offset(const PacketView& view) {
 
 uint16_t compute_partial_checksum(const PacketView& view, size_t transport_size) {
   Checksum checksum;
-  checksum.add_bytes({view.get_source_address(), 2 * view.get_address_size()});
+  checksum.add_bytes({view.get_source_address(), view.get_address_size()});
+  checksum.add_bytes(find_final_destination(view));
   checksum.add_be16(view.get_protocol());
   checksum.add_be16(transport_size);
   return ~checksum.get_result();

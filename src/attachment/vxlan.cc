@@ -7,6 +7,7 @@
 #include "attachment/records.h"
 #include "packet/address_hash.h"
 #include "packet/checksum.h"
+#include "packet/ip_options.h"
 #include "packet/traffic_class.h"
 #include "zinnia/restart.pb.h"
 
@@ -15,6 +16,9 @@ namespace {
 
 constexpr uint8_t kVniFlag = 0x08;
 constexpr size_t kMinPathMtu = 296;
+constexpr uint8_t kTcpMssOption = 2;
+constexpr uint8_t kTcpMd5Option = 19;
+constexpr uint8_t kTcpAuthenticationOption = 29;
 constexpr uint8_t kEcnCapable1 = 1;
 constexpr uint8_t kEcnCapable0 = 2;
 // CS6 and above are for the underlay's routing protocols (RFC 4594).
@@ -39,19 +43,25 @@ bool is_unsegmented_udp(MutableBytes aggregate, size_t segment_size) {
   return next.size() < kVxlanHeaderSize || load_be32(next.data()) != kVniFlag << 24 || next[7] != 0;
 }
 
+// Returns the value of the option `kind` of the TCP segment `view`, or nothing.
+Bytes find_tcp_option(const PacketView& view, uint8_t kind) {
+  const size_t start = get_transport_offset(view) + 20;
+  Bytes value;
+  visit_options(view.get_frame().subspan(start, get_payload_offset(view) - start),
+                [&](Bytes option) { value = option[0] == kind ? option.subspan(2) : value; });
+  return value;
+}
+
 // Returns zero if the TCP segment `view` has no MSS option.
 size_t find_mss_option(const PacketView& view) {
-  const size_t start = get_transport_offset(view) + 20;
-  ByteReader options(view.get_frame().subspan(start, get_payload_offset(view) - start));
-  for (uint8_t kind = 0; (kind = options.read_object<uint8_t>()) != 0;) {
-    if (kind != 1) {
-      const Bytes value = options.read_bytes(options.read_object<uint8_t>() - size_t{2});
-      if (kind == 2 && value.size() == 2) {
-        return load_be16(value.data());
-      }
-    }
-  }
-  return 0;
+  const Bytes value = find_tcp_option(view, kTcpMssOption);
+  return value.size() == 2 ? load_be16(value.data()) : 0;
+}
+
+// A signature covers its whole segment, so no sender leaves the segmentation to an offload.
+bool is_signed(const PacketView& view) {
+  return !find_tcp_option(view, kTcpMd5Option).empty() ||
+         !find_tcp_option(view, kTcpAuthenticationOption).empty();
 }
 
 // RFC 6040, section 4.2. Returns false if the packet must be dropped.
@@ -142,7 +152,7 @@ std::optional<proto::DropReason> VxlanCodec::append_frames(const VxlanPacket& pa
     return std::nullopt;
   }
   size_t segment_size = packet.udp_segment_size > 0 ? packet.udp_segment_size : UINT16_MAX;
-  if (view.get_protocol() == kProtocolTcp) {
+  if (view.get_protocol() == kProtocolTcp && !is_signed(view)) {
     const size_t mtu = std::min(
         path_mtu_limit_, find_path_mtu({view.get_destination_address(), view.get_address_size()}));
     const size_t header_size =

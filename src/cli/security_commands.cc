@@ -142,6 +142,10 @@ struct RotationOptions {
 };
 
 absl::Status run_rotation(const RotationOptions& options, ApiClient& client, Console& console) {
+  const absl::StatusOr<proto::KeyStatus> former_keys = client.get_key_status(options.slice);
+  if (!former_keys.ok()) {
+    return former_keys.status();
+  }
   absl::StatusOr<proto::KeyStatus> keys = client.rotate_key(options.slice);
   if (!keys.ok()) {
     return keys.status();
@@ -152,7 +156,16 @@ absl::Status run_rotation(const RotationOptions& options, ApiClient& client, Con
         if (!keys.ok()) {
           return keys.status();
         }
-        return keys->accepted_key_ids_size() == 1 && keys->pending_switches().empty();
+        if (keys->accepted_key_ids_size() != 1 || !keys->pending_switches().empty()) {
+          return false;
+        }
+        if (std::ranges::all_of(former_keys->accepted_key_ids(),
+                                [&](uint32_t id) { return id < keys->send_key_id(); })) {
+          return true;
+        }
+        // A restore has lost the request.
+        keys = client.rotate_key(options.slice);
+        return keys.ok() ? absl::StatusOr<bool>(false) : keys.status();
       },
       options.timeout, client, console);
   if (absl::IsDeadlineExceeded(status) && keys.ok()) {

@@ -1,5 +1,6 @@
 // `validate`, `apply` and `delete`.
 #include <fmt/core.h>
+#include <google/protobuf/util/message_differencer.h>
 
 #include <set>
 
@@ -64,30 +65,58 @@ absl::Status send_slices(const std::vector<SliceDocument>& documents, const Slic
   return absl::OkStatus();
 }
 
-// Updates the slices in `output` until each has been protected.
+// A restore can lose a confirmed write. `current` may also be a later update's.
+absl::Status check_update_kept(const proto::SliceView& applied, const proto::SliceView& current) {
+  const bool has_other_spec =
+      applied.has_spec() && current.generation() == applied.generation() &&
+      !google::protobuf::util::MessageDifferencer::Equivalent(current.spec(), applied.spec());
+  if (current.id() != applied.id() || has_other_spec) {
+    return absl::AbortedError(fmt::format(
+        "slice {} no longer has the applied specification, as after a restore; apply it again",
+        applied.name()));
+  }
+  return absl::OkStatus();
+}
+
+// Updates the slices in `output` until each has been protected with its applied specification.
 absl::Status wait_for_slices(proto::ApplyOutput& output, Duration timeout, ApiClient& client,
                              Console& console) {
+  const proto::ApplyOutput applied_output = output;
   int index = 0;
+  std::string cause;
   const auto check_done = [&]() -> absl::StatusOr<bool> {
     for (; index < output.results_size(); ++index) {
+      const proto::SliceView& applied = applied_output.results(index).slice();
       proto::SliceView& slice = *output.mutable_results(index)->mutable_slice();
       absl::StatusOr<proto::SliceView> reply = client.get_slice(slice.name());
       if (!reply.ok()) {
         return reply.status();
       }
       slice = *std::move(reply);
-      if (!is_slice_protected(slice)) {
-        console.show_progress(describe_health(slice), describe_health(slice));
+      if (absl::Status status = check_update_kept(applied, slice); !status.ok()) {
+        return status;
+      }
+      // The controller that answers may also lag behind the one that took the update.
+      const bool is_outdated = slice.generation() < applied.generation();
+      if (is_outdated || !is_slice_protected(slice)) {
+        cause = is_outdated ? fmt::format(
+                                  "slice/{} has generation {} instead of the applied {}; "
+                                  "after a restore, apply it again",
+                                  slice.name(), slice.generation(), applied.generation())
+                            : describe_health(slice);
+        console.show_progress(cause, cause);
         return false;
       }
+      cause.clear();
       print_unconfirmed_standbys(slice, console);
     }
     return true;
   };
   absl::Status status = poll_controllers_until(check_done, timeout, client, console);
   if (absl::IsDeadlineExceeded(status)) {
-    return absl::DeadlineExceededError(fmt::format("{}: {}", std::string(status.message()),
-                                                   describe_health(output.results(index).slice())));
+    return absl::DeadlineExceededError(
+        fmt::format("{}: {}", std::string(status.message()),
+                    cause.empty() ? describe_health(output.results(index).slice()) : cause));
   }
   return status;
 }

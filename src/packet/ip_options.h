@@ -24,4 +24,11 @@ void visit_options(MutableBytes options, Visitor visit) {
   }
 }
 
+// `option` is an IPv4 option.
+inline bool is_source_route_option(Bytes option) {
+  constexpr uint8_t kLooseSourceRoute = 131;
+  constexpr uint8_t kStrictSourceRoute = 137;
+  return option[0] == kLooseSourceRoute || option[0] == kStrictSourceRoute;
+}
+
 }  // namespace zinnia

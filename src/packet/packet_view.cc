@@ -27,12 +27,9 @@ bool is_extension_header(uint8_t protocol) {
 }
 
 [[gnu::noinline]] bool has_source_route_option(MutableBytes options) {
-  constexpr uint8_t kLooseSourceRoute = 131;
-  constexpr uint8_t kStrictSourceRoute = 137;
   bool is_found = false;
-  visit_options(options, [&](Bytes option) {
-    is_found = is_found || option[0] == kLooseSourceRoute || option[0] == kStrictSourceRoute;
-  });
+  visit_options(options,
+                [&](Bytes option) { is_found = is_found || is_source_route_option(option); });
   return is_found;
 }
 

@@ -257,5 +257,41 @@ TEST_P(OffloadTest, SegmentsFollowTheMssOptionAndTooBigErrors) {
             make_segments(kProtocolTcp, {840, 840, 821}));
 }
 
+TEST_P(OffloadTest, ASignedSegmentIsNotSplit) {
+  ByteVector frame = build_frame(make_spec(kProtocolTcp, 1200));
+  frame[get_transport_start() + 12] = 0xa0;
+  std::ranges::copy(ByteVector{1, 1, 19, 18}, &frame[get_transport_start() + 20]);
+  write_checksums(frame, true);
+  const Frames frames = read_vxlan_aggregate(encapsulate_frame(frame), 0);
+  write_checksums(frame, false);
+  EXPECT_THAT(frames, ElementsAre(frame));
+}
+
+TEST_P(OffloadTest, TheChecksumOfASourceRoutedPacketIsCompleted) {
+  const size_t address_size = GetParam() ? 16 : 4;
+  // Moves the destination to a routing header or option, and sets another first hop.
+  const auto add_route = [&](ByteVector frame) {
+    ByteVector route =
+        GetParam() ? ByteVector{kProtocolTcp, 2, 4, 1, 0, 0, 0, 0} : ByteVector{1, 131, 7, 4};
+    append_bytes(route, Bytes(frame).first(get_transport_start()).last(address_size));
+    frame[get_transport_start() - 1] ^= 0x40;
+    frame.insert(frame.begin() + static_cast<ptrdiff_t>(get_transport_start()), route.begin(),
+                 route.end());
+    if (GetParam()) {
+      store_be16(&frame[18], frame.size() - 54);
+      frame[20] = kIpv6Routing;
+    } else {
+      frame[14] = 0x47;
+      store_be16(&frame[16], frame.size() - 14);
+      store_be16(&frame[24], 0);
+      store_be16(&frame[24], compute_reference_checksum(Bytes(frame).subspan(14, 28)));
+    }
+    return frame;
+  };
+  const FrameSpec spec = make_spec(kProtocolTcp, 100);
+  EXPECT_THAT(read_vxlan_aggregate(encapsulate_frame(add_route(make_partial_frame(spec))), 0),
+              ElementsAre(add_route(build_frame(spec))));
+}
+
 }  // namespace
 }  // namespace zinnia

@@ -94,6 +94,28 @@ TEST_F(CliTest, ApplyWaitsUntilTheSliceIsProtected) {
   EXPECT_EQ(output.results(0).slice().health(), proto::HEALTH_PROTECTED);
 }
 
+TEST_F(CliTest, ApplyConfirmsNoUpdateThatARestoreHasLost) {
+  server_.add_reply("PUT /v1/slices/acme", R"({"outcome":"OUTCOME_UPDATED",
+                    "slice":{"id":7,"generation":2,"spec":{"description":"applied"}}})");
+  server_.add_reply("GET /v1/slices/acme",
+                    R"({"name":"acme","id":7,"generation":1,"health":"HEALTH_PROTECTED"})");
+  server_.add_reply("GET /v1/slices/acme", R"({"name":"acme","id":7,"generation":2,
+                    "health":"HEALTH_PROTECTED","spec":{"description":"other"}})");
+  EXPECT_NE(run_cli("apply -f firewall.yaml --wait"), kExitSuccess);
+  EXPECT_THAT(error_output_, HasSubstr("has generation 1 instead of the applied 2"));
+  EXPECT_THAT(error_output_, HasSubstr("no longer has the applied specification"));
+}
+
+TEST_F(CliTest, RotateKeyRepeatsARequestThatARestoreHasLost) {
+  const std::string rotating = R"({"send_key_id":1,"accepted_key_ids":[1,2]})";
+  server_.add_reply("POST /v1/slices/acme/keys/rotate", rotating);
+  server_.add_reply("GET /v1/slices/acme/keys", rotating);
+  server_.add_reply("GET /v1/slices/acme/keys", R"({"send_key_id":2,"accepted_key_ids":[2]})");
+  server_.add_reply("GET /v1/slices/acme/keys", R"({"send_key_id":3,"accepted_key_ids":[3]})");
+  EXPECT_EQ(run_cli("rotate-key acme"), kExitSuccess);
+  EXPECT_EQ(output_, "slice acme now uses only key 3\n");
+}
+
 TEST_F(CliTest, ApplyWaitsForAnOutdatedStandby) {
   server_.add_reply("PUT /v1/slices/acme", kCreated);
   server_.add_reply("GET /v1/slices/acme", R"({"name":"acme","health":"HEALTH_PROTECTED",

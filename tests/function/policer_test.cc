@@ -35,6 +35,21 @@ TEST_F(PolicerTest, AdmitsTheBurstAndThenTheRateInOneDirection) {
   EXPECT_EQ(count_forwarded(kInside, {}, 50), 20);
 }
 
+TEST_F(PolicerTest, ALoweredLimitAdmitsItsRateAtOnce) {
+  ASSERT_TRUE(configure("from_inside {packets_per_s: 1000 burst_packets: 1000} "
+                        "from_outside {bits_per_s: 8000000 burst_bytes: 1000000}")
+                  .ok());
+  const FrameSpec kilobyte_frame{.payload_size = 958};
+  EXPECT_EQ(count_forwarded(kInside, {}, 1000), 1000);
+  EXPECT_EQ(count_forwarded(kOutside, kilobyte_frame, 1000), 1000);
+  ASSERT_TRUE(configure("from_inside {packets_per_s: 100 burst_packets: 10} "
+                        "from_outside {bits_per_s: 800000 burst_bytes: 10000}")
+                  .ok());
+  vswitch.advance_clock(20ms);
+  EXPECT_EQ(count_forwarded(kInside, {}, 10), 2);
+  EXPECT_EQ(count_forwarded(kOutside, kilobyte_frame, 10), 2);
+}
+
 TEST_F(PolicerTest, APacketLargerThanTheBurstStillGetsTheBitRate) {
   ASSERT_TRUE(configure("from_outside {bits_per_s: 8000}").ok());
   EXPECT_EQ(count_forwarded(kOutside, {.payload_size = 958}, 100, 100ms), 10);

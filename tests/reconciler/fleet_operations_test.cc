@@ -22,6 +22,16 @@ TEST_F(FleetTest, ACordonKeepsNewReplicasAwayAndLeavesPresentOnes) {
             OperationView::STATE_SUCCEEDED);
 }
 
+TEST_F(FleetTest, TheCordonOfAMachineWithoutSwitchesCanBeLifted) {
+  run_operation("cordon { machine: 'machine-s4' }");
+  lose_switch("s4");
+  run_for(10s);
+  ASSERT_EQ(run_operation("delete_switch: 's4'").state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_EQ(run_operation("uncordon { machine: 'machine-s4' }").state(),
+            OperationView::STATE_SUCCEEDED);
+  EXPECT_THAT(get_refusal("uncordon { machine: 'machine-s4' }"), HasSubstr("unknown machine"));
+}
+
 TEST_F(FleetTest, ADrainIsSafeOnlyAfterOutputsAndRelaysAreGone) {
   create_slice();
   switches["s2"].settles_outputs = false;

@@ -72,6 +72,9 @@ bool is_overtaken(const TimeInterval& arrival, int64_t updated_ns) {
   return arrival.latest + kArrivalJitter < Time(updated_ns);
 }
 
+// From this level on, a lower burst also lowers a bucket's usage.
+constexpr FeatureLevel kBurstClampLevel = 4;
+
 uint64_t compute_bit_units(const Packet& packet) {
   return packet.view.get_frame().size() * 8 * kUnitsPerToken;
 }
@@ -185,6 +188,15 @@ Duration Policer::compute_drain_time(const Bucket& bucket, Side side) const {
                   bit_limits_[static_cast<size_t>(side)].compute_drain_time(bucket.bit_units));
 }
 
+void Policer::clamp_usage(Bucket& bucket, Side side) const {
+  const auto index = static_cast<size_t>(side);
+  bucket.packet_units = std::min(uint64_t{bucket.packet_units},
+                                 std::max(packet_limits_[index].burst_units, kUnitsPerToken));
+  bucket.bit_units = std::min(
+      uint64_t{bucket.bit_units},
+      std::max(bit_limits_[index].burst_units, uint64_t{bucket.frame_size} * 8 * kUnitsPerToken));
+}
+
 bool Policer::charge_bucket(Bucket& bucket, const PacketBatch& batch, const Packet& packet,
                             const TimeInterval& arrival) const {
   const Limit& packet_limit = packet_limits_[static_cast<size_t>(batch.get_side())];
@@ -204,7 +216,10 @@ bool Policer::charge_bucket(Bucket& bucket, const PacketBatch& batch, const Pack
                : drain_units(used_units, limit.rate, charge_time - updated_time) + cost_units;
   };
   bucket = {charge_time.count(), charge_units(bucket.packet_units, packet_limit, kUnitsPerToken),
-            charge_units(bucket.bit_units, bit_limit, bit_cost), 0};
+            charge_units(bucket.bit_units, bit_limit, bit_cost),
+            store_.get_feature_level() >= kBurstClampLevel
+                ? static_cast<uint32_t>(packet.view.get_frame().size())
+                : 0};
   return true;
 }
 
@@ -292,6 +307,9 @@ proto::DropReason Policer::police_packet(const PacketBatch& batch, const Packet&
   const auto read_bucket = [&](Reference stored) {
     Bucket value = stored ? stored->value : Bucket{arrival.earliest.count()};
     value.updated_ns = std::min(int64_t{value.updated_ns}, clock.count());
+    if (store_.get_feature_level() >= kBurstClampLevel) {
+      clamp_usage(value, side);
+    }
     return value;
   };
   // The extra second keeps the entry of a steady sender, instead of deleting and creating it.

@@ -67,7 +67,8 @@ class Policer final : public Function {
     int64_t updated_ns;
     uint64_t packet_units;
     uint64_t bit_units;
-    uint32_t reserved;
+    // Of the last charged frame, which may exceed the burst. Zero before feature level 4.
+    uint32_t frame_size;
   };
   using Reference = Table<Key, Bucket>::Reference;
   struct History {
@@ -86,6 +87,8 @@ class Policer final : public Function {
   // false, and changes nothing, if there is none.
   bool charge_bucket(Bucket& bucket, const PacketBatch& batch, const Packet& packet,
                      const TimeInterval& arrival) const;
+  // Removes the usage that only a former, larger burst has allowed.
+  void clamp_usage(Bucket& bucket, Side side) const;
   Duration compute_drain_time(const Bucket& bucket, Side side) const;
   // The key of the first secondary bucket of `key` that has not overtaken `arrival`. Without
   // `may_create`, the bucket must exist.

@@ -370,6 +370,14 @@ absl::StatusOr<std::vector<std::string>> cordon_switches(Step& step,
 absl::StatusOr<std::vector<std::string>> uncordon_switches(Step& step,
                                                            const proto::SwitchSelector& selector) {
   auto names = select_switches(step.store, selector);
+  // A cordon outlasts the deletion of the last switch of its machine, rack or site.
+  const proto::FleetRecord& stored = step.store.get_fleet();
+  if (absl::IsNotFound(names.status()) &&
+      (contains_name(stored.cordoned_machines(), selector.machine()) ||
+       contains_name(stored.cordoned_racks(), selector.rack()) ||
+       contains_name(stored.cordoned_sites(), selector.site()))) {
+    names = std::vector<std::string>();
+  }
   if (!names.ok()) {
     return names;
   }
@@ -391,6 +399,8 @@ absl::StatusOr<std::vector<std::string>> uncordon_switches(Step& step,
   for (const std::string& name : *names) {
     update_name(*fleet.mutable_cordoned_standby_switches(), name, false);
   }
+  update_name(*fleet.mutable_cordoned_machines(), selector.machine(), false);
+  update_name(*fleet.mutable_cordoned_racks(), selector.rack(), false);
   update_name(*fleet.mutable_cordoned_sites(), selector.site(), false);
   erase_evacuation(fleet, selector.site());
   for (const std::string& name : selector.standby() ? std::vector<std::string>() : *names) {
