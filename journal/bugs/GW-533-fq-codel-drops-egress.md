@@ -1,6 +1,6 @@
 # GW-533: `fq_codel` drops an egress backlog
 
-**Found by** a model tester of the fabric's edge, on Debian's kernel under QEMU. Reduced, and still open.
+**Found by** a model tester of the fabric's edge, on Debian's kernel under QEMU. Changed, and still open.
 
 **Symptom.** After four stalls of 0.8 s at 10 Mbit/s, four tenants had lost 436 to 787 of 9,270 frames, and no slice counted them.
 
@@ -16,7 +16,7 @@ The attachment that ended a round starts the next alone, because `fq_codel` rese
 | 0.3.0 | About 50 | 198, and it fell behind |
 | Without the last rule | 24 | 8 of 9,274 frames |
 | Final, but a late poll may double the window | 88 | 129 and 124 |
-| Final | 100 | 15 and 27, and it fell behind |
+| Final | 90 to 100 | 15, 27 and 186, and it fell behind |
 
 The remaining drops were not traced. At 10 Mbit/s one frame of each of four flows already takes CoDel's target of 5 ms, and a starved emulator also delays the shaper. The next step is a run on an idle machine.
 
