@@ -10,13 +10,13 @@ uint32_t extend_hash_by_value(uint32_t hash, uint32_t value) {
   return extend_hash(hash, view_object(value).data());
 }
 
-FlowKey make_key(uint32_t host_hash, uint8_t protocol, uint32_t ports) {
+FlowQueueKey make_key(uint32_t host_hash, uint8_t protocol, uint32_t ports) {
   return {host_hash, extend_hash_by_value(extend_hash_by_value(host_hash, protocol), ports) | 1};
 }
 
 }  // namespace
 
-FlowKey FlowClassifier::classify_frame(Bytes frame) {
+FlowQueueKey FlowClassifier::classify_frame(Bytes frame) {
   PacketView view;
   if (!parse_constant_frame(frame, view)) {
     return make_key(0, 0, 0);
@@ -33,7 +33,8 @@ FlowKey FlowClassifier::classify_frame(Bytes frame) {
   const Bytes transport = view.get_transport_bytes();
   const bool has_ports =
       (protocol == kProtocolTcp || protocol == kProtocolUdp) && transport.size() >= 4;
-  const FlowKey key = make_key(host_hash, protocol, has_ports ? load_be32(transport.data()) : 0);
+  const FlowQueueKey key =
+      make_key(host_hash, protocol, has_ports ? load_be32(transport.data()) : 0);
   if (!view.is_fragment()) {
     return key;
   }

@@ -8,12 +8,12 @@
 
 namespace zinnia {
 
-struct FlowKey {
+struct FlowQueueKey {
   // Of a fragment whose ports are unknown. It may belong to any flow of its `host_hash`.
   static constexpr uint32_t kUnknownFlow = 0;
 
-  auto operator<=>(const FlowKey&) const = default;
-  FlowKey get_unknown_key() const { return {host_hash, kUnknownFlow}; }
+  auto operator<=>(const FlowQueueKey&) const = default;
+  FlowQueueKey get_unknown_key() const { return {host_hash, kUnknownFlow}; }
 
   // Of the VLAN ID and the two IP addresses. Without IP, the EtherType and MAC addresses count.
   uint32_t host_hash = 0;
@@ -24,7 +24,7 @@ struct FlowKey {
 // Finds the flow of each frame of a sequence. A later fragment has that of its first fragment.
 class FlowClassifier {
  public:
-  FlowKey classify_frame(Bytes frame);
+  FlowQueueKey classify_frame(Bytes frame);
   // Call if frames may pass unclassified. An identification could repeat unnoticed.
   void forget_datagrams() { ++generation_; }
 
@@ -33,7 +33,7 @@ class FlowClassifier {
     uint64_t generation = 0;
     uint32_t identification = 0;
     uint8_t protocol = 0;
-    FlowKey key;
+    FlowQueueKey key;
   };
 
   // By a hash of the addresses and the identification.

@@ -57,7 +57,7 @@ void FlowQueues::add_frame(Bytes bytes, TimeInterval arrival) {
 
 void FlowQueues::adopt_frame(Frame frame) {
   frame.sequence = next_sequence_++;
-  const FlowKey key = frame.key;
+  const FlowQueueKey key = frame.key;
   const auto assignment = assignments_.find(key);
   std::vector<Frame> older_frames;
   if (assignment == assignments_.end() && key == key.get_unknown_key()) {
@@ -158,7 +158,7 @@ FlowQueues::Frame FlowQueues::remove_frame(Flow& flow, std::list<Frame>::iterato
   return frame;
 }
 
-std::vector<FlowQueues::Frame> FlowQueues::remove_flows(FlowKey first, FlowKey last) {
+std::vector<FlowQueues::Frame> FlowQueues::remove_flows(FlowQueueKey first, FlowQueueKey last) {
   absl::flat_hash_map<Flow*, size_t> frame_counts;
   for (auto next = assignments_.lower_bound(first);
        next != assignments_.end() && next->first <= last; ++next) {
@@ -179,7 +179,7 @@ std::vector<FlowQueues::Frame> FlowQueues::remove_flows(FlowKey first, FlowKey l
   return frames;
 }
 
-std::vector<FlowQueues::Frame> FlowQueues::remove_host_frames(FlowKey key) {
+std::vector<FlowQueues::Frame> FlowQueues::remove_host_frames(FlowQueueKey key) {
   return remove_flows(key.get_unknown_key(), {key.host_hash, UINT32_MAX});
 }
 

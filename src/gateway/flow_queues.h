@@ -31,7 +31,7 @@ class FlowQueues {
     TimeInterval arrival;
     // Rises with each added frame.
     uint64_t sequence;
-    FlowKey key;
+    FlowQueueKey key;
     Priority priority;
   };
 
@@ -81,8 +81,8 @@ class FlowQueues {
   Flow& select_queue(const Frame& frame);
   void append_frame(Frame frame);
   // Removes the frames of the keys from `first` to `last`, and returns them in their order.
-  std::vector<Frame> remove_flows(FlowKey first, FlowKey last);
-  std::vector<Frame> remove_host_frames(FlowKey key);
+  std::vector<Frame> remove_flows(FlowQueueKey first, FlowQueueKey last);
+  std::vector<Frame> remove_host_frames(FlowQueueKey key);
   Frame remove_first_frame(Flow& flow);
   Frame remove_frame(Flow& flow, std::list<Frame>::iterator position);
   void schedule_flow(Flow& flow, Schedule& default_schedule);
@@ -90,7 +90,7 @@ class FlowQueues {
   static bool is_signal_due(Flow& flow, bool exceeds_target, Time now);
 
   std::array<Flow, kOrdinaryFlowCount + kPriorityFlowCount> flows_;
-  absl::btree_map<FlowKey, Assignment> assignments_;
+  absl::btree_map<FlowQueueKey, Assignment> assignments_;
   FlowClassifier classifier_;
   // Each flow with frames is in one of these. They are served in this order.
   Schedule priority_flows_;
