@@ -89,10 +89,10 @@ groups:
             {{ $labels.slice }}/{{ $labels.vswitch }}{{ with $labels.shard }}:{{ . }}{{ end }}
             lacks a backup.
       - alert: ZinniaStateLost
-        expr: time() - max by (slice, vswitch) (zinnia_vswitch_state_lost_timestamp_seconds > 0) < 3600
+        expr: max by (slice, vswitch) (zinnia_vswitch_state_lost_timestamp_seconds) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.slice }}/{{ $labels.vswitch }} lost its state within the last hour."
+          summary: "{{ $labels.slice }}/{{ $labels.vswitch }} lost its state."
       - alert: ZinniaAttachmentDown
         expr: >-
           max by (slice, attachment)

@@ -6,6 +6,8 @@
 #include <set>
 
 #include "cli/spec_changes.h"
+#include "function/nat/nat_settings.h"
+#include "function/settings_memory.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia::cli {
@@ -85,6 +87,28 @@ std::set<std::vector<std::string>> list_stateful_pipelines(const proto::SliceSpe
   return pipelines;
 }
 
+// The NATs of a vswitch share the room that limits.memory_bytes has for their logs.
+void add_log_effects(const proto::SliceSpec& current, const proto::SliceSpec& planned,
+                     Diff::Effect* state) {
+  for (const proto::VSwitchSpec& vswitch : current.vswitches()) {
+    const auto next =
+        std::ranges::find(planned.vswitches(), vswitch.name(), &proto::VSwitchSpec::name);
+    if (next == planned.vswitches().end()) {
+      continue;
+    }
+    const uint32_t max_count = compute_max_log_records(planned.limits(), next->functions());
+    const auto exceeds_maximum = [&](const proto::FunctionSpec& function) {
+      const uint32_t count = function.nat().log_records();
+      return function.has_nat() && (count != 0 ? count : kDefaultLogRecordCount) > max_count;
+    };
+    if (max_count < compute_max_log_records(current.limits(), vswitch.functions()) &&
+        std::ranges::any_of(vswitch.functions(), exceeds_maximum)) {
+      add_reason(state, Diff::LOSS_UNKNOWN, fmt::format("vswitches[{}]", vswitch.name()),
+                 fmt::format("limits.memory_bytes leaves each NAT's log {} records", max_count));
+    }
+  }
+}
+
 void add_attachment_effects(const proto::SliceView& current, const proto::SliceView& planned,
                             Diff::Effect* packets) {
   for (const proto::AttachmentView& view : current.attachments()) {
@@ -157,6 +181,7 @@ Diff::Slice build_slice_diff(const proto::SliceView& current, const proto::Apply
   if (plan.outcome() == proto::ApplyReply::OUTCOME_CREATED) {
     return diff;
   }
+  add_log_effects(current.spec(), spec, diff.mutable_state());
   add_attachment_effects(current, plan.slice(), diff.mutable_packets());
   add_link_effects(current, spec, feature_level, diff.mutable_packets());
   if (list_stateful_pipelines(current.spec()) != list_stateful_pipelines(spec)) {

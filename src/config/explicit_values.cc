@@ -64,6 +64,7 @@ const std::map<std::string_view, std::string_view>& get_omission_effects() {
       // Other requests, and the configuration file of `zinnia`.
       {"OperationRequest.copy_bytes_per_s", kUseDefault},
       {"MoveRequest.backups", kLetControllerChoose},
+      {"DrainRequest.to_sites", "allow every other site"},
       {"ReshardRequest.vswitch", "select the only vswitch with `sharding`"},
       {"ReshardRequest.shards", "add or remove one shard"},
       {"RecoverRequest.vswitch", "select every vswitch"},

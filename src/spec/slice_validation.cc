@@ -120,7 +120,6 @@ class SliceValidator {
     if (!attachment.gateway().empty() || (!names.empty() && !attachment.site().empty())) {
       add_error(path, "expected only one of gateway, gateways and site");
     }
-    check_maximum(path + ".queue_delay_ms", attachment.queue_delay_ms(), kMaxQueueDelayMs, "");
     if (attachment.all_active() && attachment.has_stream() && attachment.queue_delay_ms() != 0) {
       add_error(path + ".queue_delay_ms", "must be 0 with `all_active` on a stream");
     }
@@ -169,6 +168,7 @@ class SliceValidator {
       check_all_active(path + ".all_active", attachment);
     }
     check_gateways(path, attachment);
+    check_maximum(path + ".queue_delay_ms", attachment.queue_delay_ms(), kMaxQueueDelayMs, "");
     if (attachment.kind_case() == proto::AttachmentSpec::KIND_NOT_SET) {
       add_error(path, "the attachment has no kind; expected stream, tap or vxlan");
     }

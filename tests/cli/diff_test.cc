@@ -38,6 +38,20 @@ TEST(DiffTest, ListsAreAlignedByValue) {
   EXPECT_THAT(compare_backups("a", "a, a"), ElementsAre("[1]>a"));
 }
 
+TEST(DiffTest, AMemoryLimitThatShortensANatsLogMayLoseState) {
+  proto::SliceView current;
+  *current.mutable_spec() = parse_spec(
+      "{limits: {memory_bytes: 1000000000}, vswitches: [{name: edge, functions: [{nat: {}}]}]}");
+  proto::ApplyReply plan;
+  plan.set_outcome(proto::ApplyReply::OUTCOME_UPDATED);
+  plan.mutable_slice()->set_generation(1);
+  proto::SliceSpec& spec = *plan.mutable_slice()->mutable_spec() = current.spec();
+  spec.mutable_limits()->set_memory_bytes(100'000'000);
+  EXPECT_EQ(build_slice_diff(current, plan, 3).state().loss(), Diff::LOSS_NO);
+  spec.mutable_limits()->set_memory_bytes(1'000'000);
+  EXPECT_EQ(build_slice_diff(current, plan, 3).state().loss(), Diff::LOSS_UNKNOWN);
+}
+
 TEST(DiffTest, EndingALinkIsLosslessOnlyInAProtectedSliceAtLevel3) {
   proto::SliceView current;
   current.set_health(proto::HEALTH_PROTECTED);

@@ -44,6 +44,13 @@ TEST(ExplicitValues, RefusesAListWhoseLastItemIsCommentedOut) {
       "match every address");
 }
 
+TEST(ExplicitValues, AnEmptyListOfTargetSitesDoesNotAllowEverySite) {
+  proto::OperationRequest request;
+  EXPECT_THAT(
+      parse_json_message(R"({"drain": {"of": {"site": "a"}, "to_sites": []}})", request).ToString(),
+      HasSubstr("omit the key to allow every other site"));
+}
+
 TEST(ExplicitValues, ARepeatedJsonKeyCannotHideAnEmptyList) {
   proto::FirewallSpec firewall;
   EXPECT_FALSE(parse_json_message(R"({"rules": [{"source": []}], "rules": []})", firewall).ok());

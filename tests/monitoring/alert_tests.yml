@@ -132,19 +132,20 @@ tests:
     alert_rule_test:
       - {alertname: ZinniaAttachmentStalled, eval_time: 3m, exp_alerts: *stalled}
 
-  - name: a loss of state alerts for one hour
+  - name: a loss of state alerts until it is acknowledged
     interval: 1m
     input_series:
       - series: 'zinnia_vswitch_state_lost_timestamp_seconds{slice="acme",vswitch="edge"}'
-        values: 0 0 120x70
+        values: 0 0 120x70 0x5
     alert_rule_test:
       - {alertname: ZinniaStateLost, eval_time: 1m, exp_alerts: []}
       - alertname: ZinniaStateLost
         eval_time: 3m
-        exp_alerts:
+        exp_alerts: &state_lost
           - exp_labels: {severity: critical, slice: acme, vswitch: edge}
-            exp_annotations: {summary: acme/edge lost its state within the last hour.}
-      - {alertname: ZinniaStateLost, eval_time: 65m, exp_alerts: []}
+            exp_annotations: {summary: acme/edge lost its state.}
+      - {alertname: ZinniaStateLost, eval_time: 65m, exp_alerts: *state_lost}
+      - {alertname: ZinniaStateLost, eval_time: 75m, exp_alerts: []}
 
   - name: the first and each later function fault alert for an hour
     interval: 1m

@@ -344,6 +344,15 @@ TEST_F(RecoveryTest, OperatorForcesARestartFromTheRemainingReplica) {
   expect_long_wait("machine-s3");
 }
 
+TEST_F(RecoveryTest, StoppedReplicasAreNotProtectedAfterAForcedRecovery) {
+  for (const std::string& name : read_members()) {
+    lose_switch(name);
+  }
+  run_for(100ms);
+  ASSERT_EQ(force_recovery(), absl::OkStatus());
+  EXPECT_EQ(get_core().get_slice("acme")->health(), proto::HEALTH_UNAVAILABLE);
+}
+
 TEST_F(RecoveryTest, ForcedRecoveryOfALostSiteRestartsInAnother) {
   start_remote_site();
   for (const char* name : {"s1", "s2", "s3", "s4", "s5"}) {

@@ -41,6 +41,12 @@ TEST(SliceValidation, AcceptsASliceBeforeAndAfterDefaults) {
   EXPECT_EQ(get_error(slice), "");
 }
 
+TEST(SliceValidation, LimitsTheQueueDelayOfAFixedAttachment) {
+  proto::SliceSpec slice = parse_slice(kSlice);
+  slice.mutable_attachments(0)->set_queue_delay_ms(101);
+  EXPECT_THAT(get_error(slice), HasSubstr("queue_delay_ms: 101 is above the maximum of 100"));
+}
+
 TEST(SliceValidation, ShardingErrorsNameTheAlternative) {
   const auto parse_sharded = [](const std::string& sharding) {
     return parse_slice(

@@ -180,6 +180,10 @@ Diagnosis diagnose_vswitch(const ClusterState& state, const proto::VSwitchRecord
     }
     return {proto::HEALTH_DEGRADED, kOutdatedSliceMessage};
   }
+  // The fence follows in the next write, whatever the replicas last reported.
+  if (vswitch.state_loss_accepted() && !is_recovering(placement)) {
+    return {proto::HEALTH_UNAVAILABLE, "the forced recovery is pending"};
+  }
   const bool has_handed_off = state.is_handoff_observed(placement);
   const proto::ReplicaStatus& primary = state.get_primary_status(placement);
   const bool lacks_majority =
