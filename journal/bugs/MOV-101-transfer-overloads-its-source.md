@@ -53,3 +53,12 @@ so the run does not show whether that share is the cause.
 The simulator's processes take no time, so the open part has no expected-failure test.
 
 `zinnia-simulator --transfers --seeds 630 --keep-going` ran 29,664 transfers with these changes, of which 26,235 committed, without a violation.
+
+## Loss at the ingress queue
+
+A model tester of suspected losses split a NAT at 80% of its rate, and 35,000 to 495,000 packets were dropped as `queue_full`. A transfer reported a move only around its cut-over, so the queues lacked a move's reserve during the copy and the erasure.
+
+Both ends now report a move in every turn of those stages. While a queue of the slice has nearly filled its reserve, which also postpones a handoff, a turn with 125 us or more in the functions scans and erases nothing.
+The cost is a longer transfer, and up to four times the queue's memory and delay. The copy of changed entries does not yield, so a source that it alone saturates can still overflow the queue.
+
+Tests: `TransferReserve.TheIngressQueueHasItsReserveDuringTheCopy`, which lost 1,597 packets before, and `TransferPacer.AFullQueueLeavesTheTransferOnlyShortTurns`.

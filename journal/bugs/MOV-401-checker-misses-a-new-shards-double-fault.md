@@ -1,4 +1,4 @@
-# MOV-401: the checker misses the double fault of a new shard (open, checker error)
+# MOV-401: the checker misses the double fault of a new shard
 
 **How it showed.** `P1.state_lost: slice2/v1:2 raised StateLost without a double fault`.
 
@@ -21,7 +21,6 @@ The shard's first transfer (43) never left `PHASE_PREPARING`, so the shard owned
 That asks whether the switch's running process is registered, not whether it is the incarnation in the shard's record. The controllers knew of s6's restart by 31.5687, at most 3.4 ms after the creation.
 If the tracker first saw the shard after that registration, it counted only s3.
 
-**Proposed fix, not built.** In the checker, count a new shard's member as lost if its recorded incarnation is not the running one.
-In the controller, recreate a shard that has never owned a bucket without raising `StateLost`.
+**Fix.** The controller raises no `StateLost` for a shard that owns no bucket and is no end of an armed transfer. Its generation still rises, so a running copy aborts. The checker is unchanged.
 
-**Test.** None but the seed.
+**Test.** `ReshardingTest.AShardWithoutBucketsLosesNoState`

@@ -4,7 +4,9 @@
 
 Seeds 912 and 1256 ran to their ends with `--keep-going`, and 638 fails only the final check. None violates a check of loss, order or state. There is no test but the seeds.
 
-## Seed 638: a split never finishes (product bug, cause not found)
+## Seed 638: a split never finishes (fixed)
+
+The cause and the fix are in [MOV-500](MOV-500-shard-map-precedes-its-configuration.md). The rest of this section is the first analysis.
 
 **How it showed.** `convergence`: `v1:1` is degraded with "the link to vswitch v1:0 makes no progress on the path from s8 to s3".
 

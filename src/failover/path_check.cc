@@ -51,6 +51,21 @@ PathState PathCheck::get_state(ReplicaId replica_id, Address address) const {
   return entry == states_.end() ? PathState::kUnknown : entry->second;
 }
 
+PathState prove_path(const SliceContext& slice, Address address, Time start_time, Time now) {
+  const PathState state = get_path_state(slice, address);
+  if (address == slice.local.address) {
+    return state;
+  }
+  PeerMonitor& monitor = slice.local.monitor;
+  monitor.check_liveness(address);
+  if (monitor.get_proof_time(address) >= start_time) {
+    return state;
+  }
+  monitor.request_proof(address, start_time);
+  const bool drops_proofs = state <= PathState::kDegraded && now > start_time + kProofTimeout;
+  return std::max(state, drops_proofs ? PathState::kUnreachable : PathState::kUnknown);
+}
+
 void CheckResponder::handle_request(const ReplicaHeader& header, ByteReader reader, Address sender,
                                     Time now) {
   const auto check = reader.read_object<CheckHeader>();
@@ -69,19 +84,10 @@ void CheckResponder::handle_request(const ReplicaHeader& header, ByteReader read
   ByteVector body;
   append_object(body, check);
   for (const Address address : addresses) {
-    PathState state = get_path_state(context_.slice, address);
-    if (address != context_.slice.local.address) {
-      monitor.check_liveness(address);
-      if (check.needs_low_loss != 0) {
-        monitor.measure_loss(address, now);
-        state = monitor.has_low_loss(address) ? state : std::max(state, PathState::kDegraded);
-      }
-      if (monitor.get_proof_time(address) < series_time) {
-        monitor.request_proof(address, series_time);
-        const bool drops_proofs =
-            state <= PathState::kDegraded && now > series_time + kProofTimeout;
-        state = std::max(state, drops_proofs ? PathState::kUnreachable : PathState::kUnknown);
-      }
+    PathState state = prove_path(context_.slice, address, series_time, now);
+    if (address != context_.slice.local.address && check.needs_low_loss != 0) {
+      monitor.measure_loss(address, now);
+      state = monitor.has_low_loss(address) ? state : std::max(state, PathState::kDegraded);
     }
     append_object(body, CheckResult{address, static_cast<uint64_t>(state)});
   }

@@ -36,6 +36,10 @@ class PathCheck {
   std::map<std::pair<ReplicaId, Address>, PathState> states_;
 };
 
+// Requests a proof of the path to the watched `address` that is not older than `start_time`. The
+// result is kUnknown while that is outstanding.
+PathState prove_path(const SliceContext& slice, Address address, Time start_time, Time now);
+
 class CheckResponder {
  public:
   explicit CheckResponder(const VSwitchContext& context) : context_(context), watches_(context) {}

@@ -26,6 +26,11 @@ bool is_desired_config_superseded(const VSwitchContext& context) {
   return config.has_shard() && map.has_steering() && !is_map_compatible(map, config);
 }
 
+bool is_retiring_shard(const PeerGroups& groups, EndpointId id) {
+  return std::ranges::any_of(
+      groups, [&](const auto& entry) { return get_retiring_shard_id(entry.second) == id; });
+}
+
 }  // namespace
 
 PrimaryTerm::PrimaryTerm(const VSwitchContext& context, const DesiredVSwitch& desired,
@@ -76,12 +81,14 @@ std::vector<Address> PrimaryTerm::list_holders() const {
   return holders;
 }
 
-// A successor could rebuild nothing from the input of a gateway that is down, or of a closed link.
+// A successor could rebuild nothing from the input of a gateway that is down, of a closed link, or
+// of a shard that a merge removes. The merge waits until that input is freed.
 void PrimaryTerm::log_gateway_inputs(Time now) {
   for (size_t index = 0; index < primary_->get_ports().size(); ++index) {
     const LinkPort& port = *primary_->get_ports()[index];
     const Location peer = context_.slice.forwarding.get_location(port.get_end().peer_id);
     if (context_.link_closures.is_closing(port.get_end()) ||
+        is_retiring_shard(log_.get_state().get_metadata().peer_groups, port.get_end().peer_id) ||
         (port.is_peer_gateway() &&
          get_path_state(context_.slice, peer.address) == PathState::kUnreachable)) {
       primary_->unsettle_input(index, now);
@@ -409,7 +416,7 @@ Time PrimaryTerm::run_control(Time now) {
   }
   traffic_.add_samples(*primary_, *shipper_, desired_.placement, now);
   return std::min(
-      {config_deadline_, drain_deadline, append_heartbeat(now),
+      {config_deadline_, drain_deadline, append_heartbeat(now), transfer_proof_.run(traffic_, now),
        gate_ != nullptr ? gate_->check_paths(desired_.placement, traffic_, now) : kNever,
        resumption_gate_ != nullptr
            ? resumption_gate_->check_paths(desired_.placement, traffic_, now)
@@ -496,6 +503,9 @@ void PrimaryTerm::add_status(proto::ReplicaStatus& status) const {
     link.set_is_stalled(port->get_sender().is_stalled());
   }
   primary_->add_transfer_status(status);
+  if (status.has_bucket_transfer()) {
+    transfer_proof_.add_status(*status.mutable_bucket_transfer());
+  }
 }
 
 void PrimaryTerm::list_hot_members(WorkingSet& set) const {

@@ -4,6 +4,7 @@
 #include "failover/handoff_gate.h"
 #include "failover/lane_arbiter.h"
 #include "failover/transfer_policy.h"
+#include "failover/transfer_proof.h"
 #include "replication/primary.h"
 
 namespace zinnia {
@@ -96,6 +97,7 @@ class PrimaryTerm {
   Duration handoff_pause_{};
   Time start_time_;
   TrafficMeter traffic_{context_.slice, log_};
+  TransferProof transfer_proof_{context_, log_};
   GatewayArbiter arbiter_{context_, log_, start_time_};
   // An eviction lets other lanes send the flows of packets that this shard may still be forwarding.
   LaneArbiter lane_arbiter_{context_, log_,

@@ -82,11 +82,19 @@ proto::ReplicaStatus Replica::build_status() const {
       *status.add_links() = build_link_status(context_.slice.forwarding, link.end, link.admission);
     }
   }
+  // Only a recovery reads the versions of groups, and each change of the status causes a report.
+  const bool may_recover = status.lacks_majority() || status.fence_epoch() != 0;
   for (proto::LinkStatus& link : *status.mutable_links()) {
     for (const ReplicaState::Link& committed_link : committed.links) {
       if (committed_link.end.peer_id == link.peer_id() &&
           context_.slice.forwarding.is_movable_attachment(link.peer_id())) {
         link.set_committed_peer_version(committed_link.admission.fence.version);
+      }
+    }
+    for (const auto& [peer_id, group] : committed.peer_groups) {
+      if (may_recover && std::ranges::count(group.members(), link.peer_id(),
+                                            &proto::EndpointGroup::Member::endpoint_id) != 0) {
+        link.set_committed_peer_version(group.version());
       }
     }
   }

@@ -29,6 +29,21 @@ std::string serialize_port(proto::AttachmentSpec spec) {
   return spec.SerializeAsString();
 }
 
+// An assignment is subject to the PeerAdmission of its link. It has no view, but follows a
+// redirect, so that of the known primary applies.
+bool accept_assignment_sender(const ForwardingTable& forwarding, const AttachmentLinks& links,
+                              const proto::GatewayMessage& message) {
+  const EndpointId vswitch_id = message.lane_assignment().vswitch_id();
+  const size_t index = links.find_index(vswitch_id);
+  const Location primary = forwarding.get_location(vswitch_id);
+  if (index == links.size() || primary.address.value != message.origin() ||
+      primary.view.epoch < links[index].get_admission().fence.epoch) {
+    return false;
+  }
+  links[index].accept_view(primary.view);
+  return true;
+}
+
 }  // namespace
 
 Attachment::Attachment(SliceContext& slice, RangeTransfers& transfers, EndpointId id,
@@ -219,9 +234,11 @@ void Attachment::handle_gateway_message(const proto::GatewayMessage& message, Ti
     role_->handle_message(message, now);
     task_.wake();
   } else if (lane_ != nullptr && message.has_lane_assignment()) {
-    lane_->handle_assignment(message.lane_assignment(), now);
-    follow_lane_session();
-    task_.wake();
+    if (accept_assignment_sender(slice_.forwarding, links_, message)) {
+      lane_->handle_assignment(message.lane_assignment(), now);
+      follow_lane_session();
+      task_.wake();
+    }
   } else if (vxlan_lane_ != nullptr && message.has_lane_segment()) {
     vxlan_lane_->handle_message(message, now);
     task_.wake();

@@ -59,8 +59,13 @@ void AttachmentLinks::update_links(const LinkEnd& port, const proto::EndpointGro
       adopt_link(std::move(*former));
       former_links.erase(former);
     } else {
+      // A lane stays a witness of the views that its earlier sessions have accepted.
+      const bool is_new_session =
+          former_end.peer_id == end.peer_id && former_end.peer_generation == end.peer_generation;
+      const PeerAdmission admission{
+          {}, is_new_session ? (*former)->get_admission().accepted_view : View{}};
       adopt_link(
-          std::make_unique<LinkPort>(slice_, counters_, end, PeerAdmission{}, 0,
+          std::make_unique<LinkPort>(slice_, counters_, end, admission, 0,
                                      std::make_shared<SparseQueue>(slice_.local.allocator, 0)));
     }
     links_.back()->set_end(end);

@@ -2,6 +2,7 @@
 
 #include "replication/transfer_agent.h"
 #include "shard/map_compatibility.h"
+#include "shard/sibling_record.h"
 
 namespace zinnia {
 namespace {
@@ -49,6 +50,18 @@ std::map<EndpointId, LaneLink> write_groups(const PeerGroups& groups,
     *entry.mutable_lane_map() = std::move(change.map);
   }
   return links;
+}
+
+// The queue of a link between shards also holds a SiblingPacketHeader for each datagram.
+proto::SliceLimits get_link_limits(const proto::VSwitchConfig& config, uint32_t port) {
+  // An Ethernet and an IPv4 header.
+  constexpr size_t kMinRelayedFrameSize = 34;
+  static_assert(sizeof(SiblingPacketHeader) <= kMinRelayedFrameSize);
+  proto::SliceLimits limits = config.limits();
+  if (std::cmp_equal(port, config.ports_size())) {
+    limits.set_bits_per_s(2 * std::min(limits.bits_per_s(), UINT64_MAX / 2));
+  }
+  return limits;
 }
 
 // Whether `id` is a shard in `former_groups`, and its vswitch has lost it in `groups`.
@@ -337,7 +350,7 @@ void Primary::update_links(Time now) {
     link_port.set_end(end);
     // A successor on another machine inherits the time records in this link's queue.
     link_port.get_sender().set_clock_offset(log_.get_state().get_clock(now) - now);
-    link_port.set_limits(log_.get_state().get_config().limits());
+    link_port.set_limits(get_link_limits(log_.get_state().get_config(), link.port));
     link_port.follow_fence();
     link_port.stage_accepted_view(link.admission.accepted_view, log_.get_position());
   }

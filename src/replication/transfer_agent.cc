@@ -346,7 +346,12 @@ Bytes TransferAgent::finish_turn(UndoLog::Mark mark, Duration function_time, Tim
   }
   has_erased_ = is_erasing();
   pacer_.record_commit(get_sender().get_peer_committed(), now);
-  const uint64_t step_count = TransferPacer::count_steps(function_time);
+  // Both ends spend the time of their packets on the transfer.
+  if (is_copy_stage(get_stage()) || has_erased_) {
+    context_.slice.moves.report_move();
+  }
+  const uint64_t step_count =
+      TransferPacer::count_steps(function_time, context_.slice.moves.has_full_queue(now));
   if (is_source() && get_stage() == State::STAGE_IDLE) {
     copier.reset_scan();
     is_cursor_at_end_ = true;

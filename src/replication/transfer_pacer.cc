@@ -21,7 +21,10 @@ constexpr uint64_t kMinBytesPerMicrosecond = 32;
 
 }  // namespace
 
-uint64_t TransferPacer::count_steps(Duration function_time) {
+uint64_t TransferPacer::count_steps(Duration function_time, bool has_full_queue) {
+  if (has_full_queue && function_time >= kFunctionTimePerStep) {
+    return 0;
+  }
   return std::min<uint64_t>(1 + function_time / kFunctionTimePerStep, kMaxStepCount);
 }
 

@@ -14,8 +14,9 @@ class TransferPacer {
  public:
   static constexpr size_t kEntriesPerStep = 1024;
 
-  // For a turn that has spent `function_time` in the functions.
-  static uint64_t count_steps(Duration function_time);
+  // For a turn that has spent `function_time` in the functions. See MoveNotifier for
+  // `has_full_queue`, with which a long turn has no step.
+  static uint64_t count_steps(Duration function_time, bool has_full_queue = false);
 
   // The bytes that the scan may send before the target commits earlier ones.
   uint64_t count_room() const;

@@ -4,6 +4,7 @@
 
 #include "failover/replica.h"
 #include "node/test_fabric.h"
+#include "shard/sibling_record.h"
 
 namespace zinnia {
 namespace {
@@ -41,14 +42,20 @@ class ShardMapTest : public testing::Test {
     fabric.publish_placement();
   }
 
-  void publish_map(uint64_t version, uint32_t bucket_count, uint64_t min_config_version) {
+  proto::EndpointGroup create_map(uint64_t version, uint32_t bucket_count,
+                                  uint64_t min_config_version) const {
     proto::EndpointGroup map;
     map.set_version(version);
     map.set_min_config_version(min_config_version);
     map.add_members()->set_endpoint_id(fabric.placement.vswitch_id());
     map.mutable_steering()->set_modulus(bucket_count);
     distribute_buckets(map);
-    publish_group(fabric, fabric.placement.vswitch_id(), map);
+    return map;
+  }
+
+  void publish_map(uint64_t version, uint32_t bucket_count, uint64_t min_config_version) {
+    publish_group(fabric, fabric.placement.vswitch_id(),
+                  create_map(version, bucket_count, min_config_version));
   }
 
   // The committed versions of the configuration and of the map.
@@ -92,6 +99,21 @@ TEST_F(ShardMapTest, AConfigurationWhoseMapWasReplacedIsSkipped) {
   publish_config(2);
   fabric.run_for(50ms);
   EXPECT_EQ(get_versions(), std::pair(4, 3));
+}
+
+TEST_F(ShardMapTest, ALinkBetweenShardsHoldsHalfASecondOfSmallFrames) {
+  fabric.packets_per_interval = 0;
+  fabric.set_contracted_rate(128'000'000);
+  proto::EndpointGroup map = create_map(2, 4, 2);
+  proto::EndpointGroup::Member& sibling = *map.add_members();
+  sibling.set_index(1);
+  sibling.set_endpoint_id(100);
+  publish_group(fabric, fabric.placement.vswitch_id(), map);
+  fabric.run_for(2s);
+  const LinkSet& links = fabric.get_replica(1).get_term()->get_primary().get_ports();
+  ASSERT_TRUE(links.size() == 3 && links.is_sibling_link(2));
+  constexpr size_t kFrameCount = 128'000'000 / 8 / 2 / 64;
+  EXPECT_TRUE(links[2]->get_sender().can_retain(kFrameCount * (sizeof(SiblingPacketHeader) + 64)));
 }
 
 TEST(LinkResetTest, CarriesTheOutputsOverALinkThatTheCheckpointRenumbers) {

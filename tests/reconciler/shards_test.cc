@@ -110,8 +110,18 @@ TEST_F(ShardsTest, LostSwitchIsReplacedInEveryShard) {
   EXPECT_EQ(read_vswitch().failover_count(), 1U);
 }
 
-TEST_F(ShardsTest, NeighborsProveNoSurvivorOfAShard) {
+TEST_F(ShardsTest, NeighborsProveTheSurvivorOfAShard) {
   create_slice(make_sharded_spec({1}));
+  lose_switch("s2");
+  lose_switch("s3");
+  run_for(10s);
+  EXPECT_EQ(read_shard(0).health(), proto::HEALTH_PROTECTED);
+  EXPECT_EQ(read_shard(0).state_lost_at_s(), 0);
+}
+
+TEST_F(ShardsTest, NeighborsProveNoSurvivorOfAShardThatTheyHaveSeenReplaced) {
+  create_slice(make_sharded_spec({1}));
+  switches["gw1"].accepted_views[read_shard(0).id()] = {read_placement().current().epoch(), 2};
   lose_switch("s2");
   lose_switch("s3");
   run_for(10s);

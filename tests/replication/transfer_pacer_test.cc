@@ -57,6 +57,11 @@ TEST(TransferPacer, ASaturatedSourceFinishesTheScanAndKeepsFourFifthsOfItsRate) 
   EXPECT_LT(result.backlog - 1s, result.duration / 5);
 }
 
+TEST(TransferPacer, AFullQueueLeavesTheTransferOnlyShortTurns) {
+  EXPECT_EQ(TransferPacer::count_steps(1ms, /*has_full_queue=*/true), 0);
+  EXPECT_EQ(TransferPacer::count_steps(0ms, /*has_full_queue=*/true), 1);
+}
+
 TEST(TransferPacer, APreemptedTurnHasFewSteps) { EXPECT_LE(TransferPacer::count_steps(1s), 10); }
 
 TEST(TransferPacer, DistantReplicasDoNotSlowTheScanInProportion) {

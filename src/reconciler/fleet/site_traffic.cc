@@ -1,5 +1,8 @@
 #include "reconciler/fleet/site_traffic.h"
 
+#include "reconciler/state/endpoint_groups.h"
+#include "shard/shard_map.h"
+
 namespace zinnia::reconciler {
 namespace {
 
@@ -163,17 +166,41 @@ class ListBuilder {
   SiteTrafficList list_;
 };
 
+// Adds the links that the source of a bucket transfer passes to a target in another site.
+void add_transfer_links(const ClusterState& state, const proto::VSwitchRecord& vswitch,
+                        const proto::VSwitchTraffic& traffic, ListBuilder& builder) {
+  const StoreCache& store = state.store;
+  const EndpointId id = vswitch.placement().vswitch_id();
+  const proto::EndpointGroup& map = get_group(store.get_slice_of(vswitch), id);
+  if (map.transfer().phase() != proto::BucketTransfer::PHASE_COPYING ||
+      get_shard_id(map, map.transfer().source_index()) != id) {
+    return;
+  }
+  const proto::Member& target = state.get_acting_primary(
+      store.find_vswitch(get_shard_id(map, map.transfer().target_index()))->placement());
+  if (get_site(store, target.switch_name()) !=
+      get_site(store, state.get_acting_primary(vswitch.placement()).switch_name())) {
+    for (const proto::VSwitchTraffic::Link& link : traffic.links()) {
+      builder.add_link(target, link.peer_id());
+    }
+  }
+}
+
 }  // namespace
 
 SiteTrafficList list_site_traffic(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
   const StoreCache& store = state.store;
   const proto::Placement& placement = vswitch.placement();
   const proto::VSwitchTraffic* traffic = state.observations.find_traffic(placement.vswitch_id());
-  if (!placement.needs_capacity_proof() || placement.pending().members().empty() ||
-      traffic == nullptr || allows_unverified(store, vswitch)) {
+  if (traffic == nullptr) {
     return {};
   }
   ListBuilder builder(state, placement.vswitch_id());
+  add_transfer_links(state, vswitch, *traffic, builder);
+  if (!placement.needs_capacity_proof() || placement.pending().members().empty() ||
+      allows_unverified(store, vswitch)) {
+    return builder.take_list();
+  }
   const proto::Member& target = get_primary(placement.pending());
   const EndpointSites own = get_endpoint_sites(store, placement.vswitch_id());
   if (own.planned != own.present) {

@@ -14,9 +14,23 @@
 #include "reconciler/membership/survivor_rules.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/timeouts.h"
+#include "shard/shard_map.h"
 
 namespace zinnia::reconciler {
 namespace {
+
+// False for a shard that owns no bucket, and that no cut-over can have given one.
+bool may_have_flows(const VSwitchStep& vswitch) {
+  const StoreCache& store = vswitch.state.store;
+  const EndpointId id = vswitch.placement.vswitch_id();
+  const proto::EndpointGroup& map = get_group(store.get_slice_of(vswitch.record), id);
+  const uint32_t index = get_member_index(map, id);
+  const proto::BucketTransfer& transfer = map.transfer();
+  return map.members().empty() || !store.is_lossless_since(map.version()) ||
+         owns_buckets(map, index) ||
+         (transfer.phase() >= proto::BucketTransfer::PHASE_ARMED &&
+          (transfer.source_index() == index || transfer.target_index() == index));
+}
 
 using proto::Placement;
 using Action = RecoveryDecision::Action;
@@ -423,6 +437,10 @@ void restart_with_state_loss(const VSwitchStep& vswitch, const proto::Member* su
   vswitch.edit_placement().set_generation(
       vswitch.state.store.get_next_link_generation(vswitch.placement.generation()));
   vswitch.edit_placement().set_state_loss_count(vswitch.placement.state_loss_count() + 1);
+  if (!may_have_flows(vswitch)) {
+    vswitch.log_event("the shard has no bucket, and starts again without its former replicas");
+    return;
+  }
   vswitch.edit_record().set_state_lost_at_s(vswitch.step.unix_time_s);
   vswitch.log_event(fmt::format(
       "StateLost: the replicas that may have held the last commits {}",

@@ -8,8 +8,6 @@
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/requests/dispatch.h"
-#include "reconciler/sharding/resharding_start.h"
-#include "reconciler/slices/shards.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/timeouts.h"
 
@@ -208,12 +206,7 @@ absl::Status check_remote_replica(const Step& step, const proto::SliceSpec& spec
       !status.ok() || !spec.remote_replica()) {
     return status;
   }
-  // The copies of two shards could disagree on the owner of a bucket, and a new shard would not
-  // know of a state loss.
-  absl::Status status = check_fixed_shard_counts(spec, previous, "remote_replica");
-  status.Update(step.state.check_feature_level(kRemoteReplicaLevel, "`remote_replica`"));
-  status.Update(check_no_resharding(step.store, previous));
-  return status;
+  return step.state.check_feature_level(kRemoteReplicaLevel, "`remote_replica`");
 }
 
 void maintain_remote_replica(const VSwitchStep& vswitch) {

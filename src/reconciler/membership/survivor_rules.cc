@@ -13,6 +13,9 @@ using proto::Placement;
 using proto::ReplicaStatus;
 using Action = RecoveryDecision::Action;
 
+// From this level on, a lane applies the fence to assignments and reports their views.
+constexpr FeatureLevel kLaneWitnessLevel = 4;
+
 // Whether a later commit than this log's last record needs a later view.
 bool holds_whole_view(const ReplicaStatus& status) {
   return status.is_log_author() || status.log_term() == 0;
@@ -45,25 +48,6 @@ bool holds_discarded_input(const StoreCache& store, const ReplicaStatus& status)
 // versions.
 bool is_latest_version(const StoreCache& store, uint64_t stored_version) {
   return (stored_version >> 32) + 1 >= store.get_generation();
-}
-
-// Whether the store's neighbors are all that a view above that of `survivor` can have served. Such
-// a view starts from a configuration at least as new as the survivor's committed one. The members
-// of a group are not part of the configuration.
-bool knows_all_witnesses(const StoreCache& store, const proto::VSwitchRecord& vswitch,
-                         const ReplicaStatus& survivor) {
-  const proto::SliceRecord& slice = store.get_slice_of(vswitch);
-  const auto is_in_group = [&](EndpointId id) {
-    const proto::AttachmentRecord* attachment = store.find_attachment(id);
-    return attachment != nullptr ? attachment->update().has_lanes()
-                                 : !get_group(slice, id).members().empty();
-  };
-  if (is_in_group(vswitch.placement().vswitch_id()) ||
-      std::ranges::any_of(list_peer_ids(store, vswitch), is_in_group)) {
-    return false;
-  }
-  const uint64_t version = store.get_config(vswitch).version();
-  return survivor.committed_config_version() == version && is_latest_version(store, version);
 }
 
 std::vector<proto::Member> list_slice_gateways(const StoreCache& store,
@@ -288,15 +272,17 @@ class NeighborProof {
     }
     // The store has term 1 of a set before that term starts.
     const proto::ReplicaSet& current = replicas.placement.current();
-    if (!knows_all_witnesses(store, replicas.record, status) ||
+    if (!knows_all_witnesses(replicas, status) ||
         (current.term() > 1 && View{current.epoch(), current.term()} > get_log_view(status))) {
       return Result::kRefuted;
     }
     Result result = Result::kProved;
-    for (const proto::Port& port : store.get_config(replicas.record).ports()) {
-      if (const proto::AttachmentRecord* attachment = store.find_attachment(port.peer_id())) {
-        result = std::max(result, check_gateway(replicas, status, *attachment));
-      } else if (const proto::VSwitchRecord* neighbor = store.find_vswitch(port.peer_id())) {
+    for (const EndpointId id : list_peer_ids(store, replicas.record)) {
+      if (const proto::AttachmentRecord* attachment = store.find_attachment(id)) {
+        result = std::max(result, attachment->update().has_lanes()
+                                      ? check_lanes(replicas, status, *attachment)
+                                      : check_gateway(replicas, status, *attachment));
+      } else if (const proto::VSwitchRecord* neighbor = store.find_vswitch(id)) {
         result = std::max(result, check_vswitch(replicas, status, *neighbor));
       } else {
         return Result::kRefuted;
@@ -321,19 +307,46 @@ class NeighborProof {
            });
   }
 
+  static bool has_committed_version(const FencedReplicas& replicas, const ReplicaStatus& survivor,
+                                    EndpointId peer_id, uint64_t version) {
+    return is_latest_version(replicas.state.store, version) &&
+           ((!has_usable_links(replicas, survivor) && survivor.links().empty()) ||
+            std::ranges::any_of(list_links(survivor, peer_id), [&](const auto* link) {
+              return link->committed_peer_version() == version;
+            }));
+  }
+
+  // Whether the store's neighbors, siblings and lanes are all that a view above that of `survivor`
+  // can have served. Such a view starts from the survivor's committed configuration and groups.
+  static bool knows_all_witnesses(const FencedReplicas& replicas, const ReplicaStatus& survivor) {
+    const StoreCache& store = replicas.state.store;
+    const proto::SliceRecord& slice = store.get_slice_of(replicas.record);
+    const proto::VSwitchConfig& config = store.get_config(replicas.record);
+    const auto knows_group = [&](const proto::Port& port) {
+      const proto::AttachmentRecord* attachment = store.find_attachment(port.peer_id());
+      const proto::EndpointGroup& group =
+          attachment != nullptr ? attachment->update().lanes() : get_group(slice, port.peer_id());
+      return group.members().empty()
+                 ? !group.is_lane_group()
+                 : has_committed_version(replicas, survivor, group.members(0).endpoint_id(),
+                                         group.version());
+    };
+    const uint64_t map_version = get_group(slice, replicas.placement.vswitch_id()).version();
+    return survivor.committed_config_version() == config.version() &&
+           is_latest_version(store, config.version()) &&
+           survivor.shard_map_version() == map_version &&
+           (map_version == 0 || is_latest_version(store, map_version)) &&
+           std::ranges::all_of(config.ports(), knows_group);
+  }
+
   // Whether the members of a movable attachment are all the gateways that a later view can have
   // used. That view's log has every version of the attachment that the survivor has committed.
   static bool knows_all_gateways(const FencedReplicas& replicas, const ReplicaStatus& survivor,
                                  const proto::AttachmentRecord& attachment) {
     const proto::AttachmentUpdate& update = attachment.update();
-    return is_latest_version(replicas.state.store, update.version()) &&
-           std::ranges::all_of(list_named_members(replicas.placement),
+    return std::ranges::all_of(list_named_members(replicas.placement),
                                &proto::Member::checks_logged_gateways) &&
-           ((!has_usable_links(replicas, survivor) && survivor.links().empty()) ||
-            std::ranges::any_of(list_links(survivor, update.attachment_id()),
-                                [&](const auto* link) {
-                                  return link->committed_peer_version() == update.version();
-                                }));
+           has_committed_version(replicas, survivor, update.attachment_id(), update.version());
   }
 
   Result await_switch(const std::string& switch_name) {
@@ -367,7 +380,8 @@ class NeighborProof {
     }
     const ClusterState& state = replicas.state;
     Result result = check_links(replicas, survivor, make_gateway_member(attachment),
-                                {&state.get_attachment_status(attachment).link()});
+                                {&get_link_status(state.get_attachment_status(attachment),
+                                                  replicas.placement.vswitch_id())});
     // Another primary may have let any standby take over.
     for (const proto::Member& gateway : update.members()) {
       const proto::AttachmentStatus& status = state.get_attachment_status(attachment, gateway);
@@ -378,6 +392,23 @@ class NeighborProof {
         return Result::kRefuted;
       }
       result = std::max(result, check_links(replicas, survivor, gateway, {&status.link()}));
+    }
+    return result;
+  }
+
+  Result check_lanes(const FencedReplicas& replicas, const ReplicaStatus& survivor,
+                     const proto::AttachmentRecord& attachment) {
+    const ClusterState& state = replicas.state;
+    if (!state.check_feature_level(kLaneWitnessLevel, "a lane's proof").ok()) {
+      return Result::kRefuted;
+    }
+    Result result = Result::kProved;
+    for (const proto::Member& gateway : list_active_gateways(attachment)) {
+      const proto::LinkStatus& link = get_link_status(
+          state.get_attachment_status(attachment, gateway), replicas.placement.vswitch_id());
+      result = std::max(result, state.is_gone(gateway)
+                                    ? Result::kRefuted
+                                    : check_links(replicas, survivor, gateway, {&link}));
     }
     return result;
   }

@@ -22,7 +22,8 @@ namespace {
 using proto::BucketTransfer;
 using proto::MoveView;
 
-// For the preparation, and from arming to the cut-over. It covers a failover and a repair.
+// For the preparation, for the proofs, and from arming to the cut-over. It covers a failover and a
+// repair.
 constexpr Duration kPhaseTimeout = 10s;
 // The resolution of BucketTransferStatus.bytes_copied.
 constexpr uint64_t kProgressStepBytes = 1 << 20;
@@ -140,22 +141,29 @@ class ReshardingStep {
 
   void advance_undecided_transfer(const proto::BucketTransferStatus& source,
                                   const std::string& blocker) {
+    // The end of the copy and a narrow path each start another timeout.
+    const uint64_t progress =
+        source.is_ready() ? UINT64_MAX - (source.has_narrow_path() ? 0 : 1) : source.bytes_copied();
     if (const std::pair phase(slice_.resharding_move_id(), map_.version());
-        phase != timers_.phase || source.bytes_copied() > timers_.copied_bytes) {
-      timers_ = {phase, source.bytes_copied(), step_.now};
+        phase != timers_.phase || progress > timers_.copied_bytes) {
+      timers_ = {phase, progress, step_.now};
     }
     if (!get_abort_reason().empty()) {
       abort_transfer(get_abort_reason());
     } else if (blocker.empty()) {
       enter_next_phase(source);
     } else if (!step_.state.has_partial_view &&
-               step_.has_elapsed(timers_.progressed_at, get_phase_timeout())) {
-      abort_transfer(fmt::format("timeout after {} s of {}", get_phase_timeout() / 1s, blocker));
+               step_.has_elapsed(timers_.progressed_at, get_phase_timeout(source))) {
+      abort_transfer(
+          fmt::format("timeout after {} s of {}", get_phase_timeout(source) / 1s, blocker));
     }
   }
 
-  Duration get_phase_timeout() const {
-    if (map_.transfer().phase() != BucketTransfer::PHASE_COPYING) {
+  Duration get_phase_timeout(const proto::BucketTransferStatus& source) const {
+    if (source.has_narrow_path()) {
+      return kNarrowPathTimeout;
+    }
+    if (map_.transfer().phase() != BucketTransfer::PHASE_COPYING || source.is_ready()) {
       return kPhaseTimeout;
     }
     const uint64_t bytes_per_s = map_.transfer().copy_bytes_per_s();

@@ -6,6 +6,8 @@
 
 #include "reconciler/sharding/bucket_plan.h"
 #include "reconciler/sharding/shard_maps.h"
+#include "reconciler/sharding/transfer_reports.h"
+#include "reconciler/slices/shards.h"
 #include "reconciler/slices/slice_compiler.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/slices/slices.h"
@@ -82,6 +84,40 @@ absl::Status add_shards(Step& step, const proto::SliceRecord& slice, int index,
   return absl::OkStatus();
 }
 
+// Checks each transfer to an existing shard as a move of its buckets to that shard's switches.
+absl::Status check_target_capacity(const ClusterState& state, const proto::EndpointGroup& map,
+                                   uint32_t shard_count) {
+  ReplicaSelector selector(state);
+  for (const PlannedTransfer& transfer : plan_transfers(map.bucket_owners(), shard_count)) {
+    if (std::cmp_greater_equal(transfer.target, map.members_size())) {
+      continue;
+    }
+    proto::VSwitchRecord source = get_shard(state.store, map, transfer.source);
+    const Resources total = state.get_demand(source.placement());
+    // The selector would otherwise reserve the demand of the whole shard.
+    source.mutable_placement()->clear_vswitch_id();
+    const auto scale = [&](auto amount) {
+      return amount * transfer.buckets.size() / count_buckets(map.bucket_owners(), transfer.source);
+    };
+    const auto& members =
+        get_shard(state.store, map, transfer.target).placement().current().members();
+    PlacementRequest request;
+    request.demand = {scale(total.flows), scale(total.packets_per_s), scale(total.memory_bytes)};
+    request.primary = members[0].switch_name();
+    for (int index = 1; index < members.size(); ++index) {
+      request.required_backups.push_back(members[index].switch_name());
+    }
+    request.backup_count = request.required_backups.size();
+    // A cordoned or disconnected switch is no reason to refuse: drains and repairs replace it.
+    if (const absl::Status status = selector.select_replicas(source, request).status();
+        absl::IsResourceExhausted(status)) {
+      return add_field_path(status, fmt::format("shard {} cannot take the flows of shard {}",
+                                                transfer.target, transfer.source));
+    }
+  }
+  return absl::OkStatus();
+}
+
 std::string describe_plan(Step& step, const proto::SliceRecord& slice, const proto::MoveView& view,
                           int index) {
   const proto::EndpointGroup& map = edit_slice(step, slice).vswitches(index).shards();
@@ -144,11 +180,18 @@ proto::MoveView plan_resharding(const ClusterState& state, const proto::SliceRec
   return view;
 }
 
+absl::Status check_resharding(const ClusterState& state, const proto::SliceRecord& slice,
+                              const proto::SliceRecord::VSwitch& entry, uint32_t shard_count) {
+  absl::Status status = check_slice_confirmed(state, slice);
+  status.Update(check_no_resharding(state.store, slice));
+  status.Update(check_transfer_allowed(slice.spec(), entry, shard_count));
+  return status.ok() ? check_target_capacity(state, entry.shards(), shard_count) : status;
+}
+
 absl::StatusOr<proto::MoveRecord*> start_resharding(Step& step, const proto::SliceRecord& slice,
                                                     int index, uint32_t shard_count,
                                                     const proto::OperationView& operation) {
-  absl::Status status = check_slice_confirmed(step.state, slice);
-  status.Update(check_no_resharding(step.store, slice));
+  absl::Status status = check_resharding(step.state, slice, slice.vswitches(index), shard_count);
   if (status.ok()) {
     status = add_shards(step, slice, index, shard_count);
   }

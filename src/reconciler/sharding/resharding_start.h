@@ -16,6 +16,11 @@ Resources sum_demand(const ClusterState& state, const proto::SliceRecord::VSwitc
 proto::MoveView plan_resharding(const ClusterState& state, const proto::SliceRecord& slice,
                                 const proto::SliceRecord::VSwitch& entry, uint32_t shard_count);
 
+// Whether the vswitch `entry` of `slice` can start to get `shard_count` shards, except for the
+// placement of new ones.
+absl::Status check_resharding(const ClusterState& state, const proto::SliceRecord& slice,
+                              const proto::SliceRecord::VSwitch& entry, uint32_t shard_count);
+
 // Places the missing shards of the vswitch at `index` in `slice`, and returns the new move.
 absl::StatusOr<proto::MoveRecord*> start_resharding(Step& step, const proto::SliceRecord& slice,
                                                     int index, uint32_t shard_count,

@@ -147,7 +147,8 @@ std::optional<Decision> decide_shard_count(const ClusterState& state, const VSwi
       std::max(compute_shard_count(state, entry, sharding, total, kShareAfterSplit),
                compute_shard_count(state, entry, sharding, apply_growth(total, growth_factor),
                                    kForecastShareAfterSplit)),
-      count_usable_switches(state, host.site()));
+      std::min<uint32_t>(count_usable_switches(state, host.site()),
+                         entry.shards().bucket_owners().size()));
   if (next_count <= count) {
     return std::nullopt;
   }
@@ -235,8 +236,8 @@ std::vector<DueMerge> list_due_merges(const ClusterState& state,
       const uint32_t count = compute_merged_shard_count(state, entry, sharding);
       const uint32_t* limit = find_value(count_limits, entry.id());
       if (std::cmp_less(count, entry.shards().members_size()) &&
-          (limit == nullptr || count < *limit) && check_no_resharding(state.store, slice).ok() &&
-          check_slice_confirmed(state, slice).ok()) {
+          (limit == nullptr || count < *limit) &&
+          check_resharding(state, slice, entry, count).ok()) {
         merges.push_back({&slice, index, count});
       }
     }

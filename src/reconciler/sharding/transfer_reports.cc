@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/narrow_path.h"
 #include "reconciler/membership/health.h"
 #include "reconciler/sharding/bucket_plan.h"
 #include "reconciler/state/endpoint_groups.h"
@@ -60,6 +61,40 @@ std::string describe_unprepared_end(const ClusterState& state, const proto::VSwi
     }
   }
   return "";
+}
+
+// The transfer of `map` has finished its copy.
+std::string describe_missing_proof(const ClusterState& state, const proto::EndpointGroup& map,
+                                   const proto::VSwitchRecord& source,
+                                   const proto::VSwitchRecord& target) {
+  const auto& source_status = get_transfer_status(state, map, source.placement());
+  const auto& target_status = get_transfer_status(state, map, target.placement());
+  if (source_status.has_narrow_path()) {
+    const proto::ReplicaStatus::NarrowPath& path = source_status.narrow_path();
+    return "waiting for capacity: " +
+           describe_narrow_path(state.describe_address(path.from_address()),
+                                state.describe_address(path.to_address()),
+                                path.measured_bytes_per_s(), path.required_bytes_per_s());
+  }
+  if (!target_status.is_ready()) {
+    return describe_awaited_vswitch(state, target);
+  }
+  uint64_t address = target_status.unproven_address();
+  for (const proto::LinkStatus& link : state.get_primary_status(source.placement()).links()) {
+    if (link.peer_generation() != 0 && state.store.find_vswitch(link.peer_id()) == nullptr &&
+        is_lane_evicted(state.get_primary_status(target.placement()), link.peer_id())) {
+      address = link.peer_address();
+    }
+  }
+  const std::string& switch_name = state.get_acting_primary(target.placement()).switch_name();
+  if (address != 0) {
+    return fmt::format("waiting for the path from {} to {} to carry full-size datagrams",
+                       switch_name, state.describe_address(address));
+  }
+  return source_status.lacks_capacity_proof()
+             ? fmt::format("waiting for the proof that the paths of {} carry the traffic",
+                           switch_name)
+             : "";
 }
 
 // `peer_id` is a vswitch, an attachment or a lane.
@@ -128,7 +163,7 @@ std::string describe_transfer_blocker(const ClusterState& state, const proto::En
   const proto::VSwitchRecord& target = get_shard(state.store, map, map.transfer().target_index());
   const proto::BucketTransferStatus& status = get_transfer_status(state, map, source.placement());
   if (phase == BucketTransfer::PHASE_COPYING) {
-    return status.is_ready() ? ""
+    return status.is_ready() ? describe_missing_proof(state, map, source, target)
                              : fmt::format("waiting for the copy from {} to {}",
                                            get_shard_name(state.store, source),
                                            get_shard_name(state.store, target));

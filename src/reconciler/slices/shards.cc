@@ -34,8 +34,40 @@ absl::Status check_excess_shards(proto::SliceSpec spec, const proto::SliceRecord
                            fmt::join(names, ", "), std::string(status.message())));
 }
 
-}  // namespace
+// Returns the setting of `spec` that rules out every bucket transfer, or an empty string.
+std::string describe_transfer_ban(const proto::SliceSpec& spec) {
+  // The copies of two shards could disagree on the owner of a bucket, and a new shard would not
+  // know of a state loss.
+  if (spec.remote_replica()) {
+    return "remote_replica";
+  }
+  // A transfer could reorder the frames that wait for a neighbor's address. See
+  // journal/bucket-transfers.md.
+  for (const proto::AttachmentSpec& attachment : spec.attachments()) {
+    if (attachment.all_active() && attachment.has_vxlan() && !attachment.addresses().empty()) {
+      return fmt::format("attachment {} has routed VXLAN lanes", attachment.name());
+    }
+  }
+  return "";
+}
 
+const proto::ShardingSpec& find_sharding(const proto::SliceSpec& spec, const std::string& name) {
+  const auto vswitch = std::ranges::find(spec.vswitches(), name, &proto::VSwitchSpec::name);
+  return vswitch != spec.vswitches().end() ? vswitch->sharding()
+                                           : proto::ShardingSpec::default_instance();
+}
+
+absl::Status check_bucket_count(const proto::SliceRecord::VSwitch& entry, uint32_t shard_count) {
+  const size_t bucket_count = entry.shards().bucket_owners().size();
+  return shard_count <= bucket_count
+             ? absl::OkStatus()
+             : absl::FailedPreconditionError(fmt::format(
+                   "vswitch {} cannot have {} shards, because its NAT pool had {} addresses when "
+                   "it got `sharding`; remove `sharding` with --wait, and add it again",
+                   entry.config().name(), shard_count, bucket_count));
+}
+
+// Refuses a `spec` that would allow a split or merge. `cause` starts the message.
 absl::Status check_fixed_shard_counts(const proto::SliceSpec& spec,
                                       const proto::SliceRecord& previous, std::string_view cause) {
   for (const proto::VSwitchSpec& vswitch : spec.vswitches()) {
@@ -55,21 +87,28 @@ absl::Status check_fixed_shard_counts(const proto::SliceSpec& spec,
   return absl::OkStatus();
 }
 
+}  // namespace
+
+absl::Status check_transfer_allowed(const proto::SliceSpec& spec,
+                                    const proto::SliceRecord::VSwitch& entry,
+                                    uint32_t shard_count) {
+  if (const std::string ban = describe_transfer_ban(spec); !ban.empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("{}: vswitch {} cannot split or merge", ban, entry.config().name()));
+  }
+  return check_bucket_count(entry, shard_count);
+}
+
 absl::Status check_sharding(const ClusterState& state, const proto::SliceSpec& spec,
                             const proto::SliceRecord& previous) {
   if (absl::Status status = check_excess_shards(spec, previous); !status.ok()) {
     return status;
   }
-  // A transfer could reorder the frames that wait for a neighbor's address. See
-  // journal/bucket-transfers.md.
-  for (const proto::AttachmentSpec& attachment : spec.attachments()) {
-    if (attachment.all_active() && attachment.has_vxlan() && !attachment.addresses().empty()) {
-      if (absl::Status status = check_fixed_shard_counts(
-              spec, previous,
-              fmt::format("attachment {} has routed VXLAN lanes", attachment.name()));
-          !status.ok()) {
-        return status;
-      }
+  if (const std::string ban = describe_transfer_ban(spec); !ban.empty()) {
+    absl::Status status = check_fixed_shard_counts(spec, previous, ban);
+    status.Update(check_no_resharding(state.store, previous));
+    if (!status.ok()) {
+      return status;
     }
   }
   for (int index = 0; index < spec.vswitches_size(); ++index) {
@@ -88,6 +127,15 @@ absl::Status check_sharding(const ClusterState& state, const proto::SliceSpec& s
     if (const auto error = check_steering(vswitch.functions(), entry->shards().steering())) {
       return absl::FailedPreconditionError(
           fmt::format("vswitches[{}].{}: {}", index, error->path, error->message));
+    }
+    // Release 0.3.0 has stored such limits, and other updates of those slices stay possible.
+    const proto::ShardingSpec& former = find_sharding(previous.spec(), vswitch.name());
+    const proto::ShardingSpec& limits = vswitch.sharding();
+    if (absl::Status status = check_bucket_count(*entry, limits.max_shards());
+        !status.ok() &&
+        (limits.max_shards() > former.max_shards() || limits.min_shards() > former.min_shards())) {
+      return absl::FailedPreconditionError(
+          fmt::format("{}: {}", path, std::string(status.message())));
     }
   }
   return absl::OkStatus();

@@ -20,8 +20,9 @@ void compile_shard_map(const StoreCache& store, proto::SliceRecord::VSwitch& ent
 // The configuration that the replicas of shard `id` run.
 proto::VSwitchConfig make_shard_config(const proto::SliceRecord& slice, EndpointId id);
 
-// Refuses a `spec` that would allow a split or merge. `cause` starts the message.
-absl::Status check_fixed_shard_counts(const proto::SliceSpec& spec,
-                                      const proto::SliceRecord& previous, std::string_view cause);
+// Whether the running vswitch `entry` of a slice with `spec` may transfer buckets until it has
+// `shard_count` shards.
+absl::Status check_transfer_allowed(const proto::SliceSpec& spec,
+                                    const proto::SliceRecord::VSwitch& entry, uint32_t shard_count);
 
 }  // namespace zinnia::reconciler

@@ -233,15 +233,15 @@ TEST(BucketTransfer, QueuesFewEntriesForABusyTarget) {
 
 TEST(BucketTransfer, CountsNoFlowTwiceTowardTheLimit) {
   ScenarioOptions options = create_options();
-  options.profile.max_flow_count = 4700;
+  options.profile.max_flow_count = 9400;
   options.edit_spec = [edit_spec = options.edit_spec](proto::SliceSpec& spec) {
     edit_spec(spec);
-    spec.mutable_limits()->set_flows(5000);
+    spec.mutable_limits()->set_flows(10000);
   };
   Scenario scenario(options);
   scenario.start_traffic(200us, kMinFrameSize);
   const Tenant& tenant = scenario.tenants[0].tenant;
-  ASSERT_TRUE(scenario.run_until([&] { return tenant.get_flows().size() >= 4000; }, 5s));
+  ASSERT_TRUE(scenario.run_until([&] { return tenant.get_flows().size() >= 8000; }, 10s));
   for (const uint32_t shard_count : {2, 1, 2, 1}) {
     EXPECT_TRUE(change_shards(scenario, shard_count));
   }

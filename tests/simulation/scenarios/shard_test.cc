@@ -1,7 +1,5 @@
 // Sharded vswitches with a NAT whose static mappings pass packets between the shards.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/scenario.h"
 #include "spec/slice_defaults.h"
 
@@ -104,8 +102,7 @@ TEST(Shards, AShardServesMovesAndFailsOverWhileItsSiblingIsUnavailable) {
   scenario.expect_no_loss(7s);
 }
 
-// A vswitch without shards resumes after one copy: see Recovery.*.
-TEST(Shards, KnownBugAShardThatLosesBothBackupsWaitsForOneOfThem) {
+TEST(Shards, AShardThatLosesBothBackupsResumesAfterOneCopy) {
   Scenario scenario(create_options({2}));
   scenario.start_traffic(2ms);
   scenario.run_for(100ms);
@@ -113,8 +110,7 @@ TEST(Shards, KnownBugAShardThatLosesBothBackupsWaitsForOneOfThem) {
   scenario.isolate_processes({members[1]}, 5s);
   scenario.isolate_processes({members[2]}, 5s);
   scenario.run_for(4s);
-  // Any other violation, or a loss, would be a second failure.
-  EXPECT_NONFATAL_FAILURE(scenario.expect_no_loss(1s), "worst_delay");
+  scenario.expect_no_loss(1s);
 }
 
 // Host 7 is in a remote site.

@@ -1,0 +1,106 @@
+// Shards and lanes are witnesses for a primary that has lost both backups.
+
+#include "simulation/scenarios/lane_scenario.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace zinnia::simulation {
+namespace {
+
+// The views are those of v0:0, v0:1 and v1.
+ScenarioOptions create_options() {
+  return {
+      .chain = {.vswitch_count = 2},
+      .edit_spec = [](proto::SliceSpec& spec) { set_shard_count(*spec.mutable_vswitches(0), 2); },
+      .host_sites = std::vector<size_t>(12),
+      .profile = {.has_parallel_routes = true}};
+}
+
+// The parameter is the index of the view that loses its backups.
+class ShardWitness : public ::testing::TestWithParam<int> {
+ protected:
+  void SetUp() override {
+    for (const int index : {0, 1, 2}) {
+      const size_t first = 3 * static_cast<size_t>(index);
+      scenario.request_move({first + 2, first + 1, first}, index);
+      ASSERT_TRUE(scenario.wait_for_move());
+      scenario.run_for(100ms);
+    }
+    members = scenario.cluster.views.list_members(scenario.get_vswitch_view(GetParam()));
+    scenario.start_traffic(2ms);
+    scenario.run_for(100ms);
+  }
+
+  Scenario scenario{create_options()};
+  Switches members;
+};
+INSTANTIATE_TEST_SUITE_P(Views, ShardWitness, ::testing::Values(0, 1, 2));
+
+TEST_P(ShardWitness, ThePrimaryContinuesAfterBothBackupsRestart) {
+  scenario.crash_processes({members[1], members[2]}, 2s);
+  scenario.run_for(4s);
+  EXPECT_EQ(scenario.get_vswitch_view(GetParam()).state_lost_at_s(), 0);
+  scenario.expect_no_loss(1s);
+}
+
+TEST_P(ShardWitness, APrimaryThatTheBackupsHaveReplacedIsNotTakenAsComplete) {
+  scenario.isolate_controllers(600ms);
+  scenario.isolate_processes({members[0]}, 550ms);
+  scenario.run_for(500ms);
+  scenario.crash_processes({members[1], members[2]}, 200ms);
+  scenario.run_for(8s);
+  EXPECT_NE(scenario.get_vswitch_view(GetParam()).state_lost_at_s(), 0);
+  scenario.expect_no_violation();
+}
+
+// The parameter selects VXLAN lanes.
+class LaneWitness : public ::testing::TestWithParam<bool> {
+ protected:
+  static LaneOptions create_lane_options() {
+    return {.anycast = GetParam() ? std::optional(AnycastOptions{}) : std::nullopt};
+  }
+
+  void SetUp() override {
+    scenario.start_traffic(2ms);
+    scenario.environment.run_for(100ms);
+    members = scenario.cluster.views.list_members(get_view());
+  }
+  const proto::VSwitchView& get_view() { return *list_shard_views(scenario.get_slice_view())[0]; }
+  void restart_backups(Duration duration) {
+    inject_fault(scenario.cluster, create_crash(scenario.cluster, {members[1], members[2]}),
+                 duration);
+  }
+
+  LaneScenario scenario{create_lane_options()};
+  Switches members;
+};
+INSTANTIATE_TEST_SUITE_P(Kinds, LaneWitness, ::testing::Bool());
+
+TEST_P(LaneWitness, ThePrimaryContinuesAfterBothBackupsRestart) {
+  restart_backups(2s);
+  scenario.environment.run_for(4s);
+  EXPECT_EQ(get_view().state_lost_at_s(), 0);
+  scenario.expect_no_violation();
+  EXPECT_LE(scenario.find_worst_delay_ms(), 1000);
+}
+
+TEST_P(LaneWitness, APrimaryThatTheBackupsHaveReplacedIsNotTakenAsComplete) {
+  Cluster& cluster = scenario.cluster;
+  Processes others = cluster.list_controllers();
+  for (const auto& other : cluster.switches) {
+    if (&*other != members[0]) {
+      others.push_back(&*other);
+    }
+  }
+  inject_fault(cluster, create_path_fault(cluster, kCut, {members[0]}, others), 550ms);
+  inject_fault(
+      cluster,
+      create_path_fault(cluster, kCut, {members[1], members[2]}, cluster.list_controllers()),
+      550ms);
+  scenario.environment.run_for(500ms);
+  restart_backups(200ms);
+  scenario.environment.run_for(8s);
+  EXPECT_NE(get_view().state_lost_at_s(), 0);
+}
+
+}  // namespace
+}  // namespace zinnia::simulation
