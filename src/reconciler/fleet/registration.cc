@@ -217,6 +217,12 @@ void register_switch(Step& step, const std::string& name) {
   if (adopt_feature_level(step, name)) {
     return;
   }
+  // A registration ends the reports of the former process.
+  reserve_reported_addresses(step, name);
+  if (step.has_writes()) {
+    step.schedule_retry(kMemberFailureTimeout);
+    return;
+  }
   const IncarnationId& registered = step.state.get_identity(name).incarnation();
   for (const IncarnationId& incarnation : step.state.observations.get_incarnations(name)) {
     const Session& session = *step.state.observations.find_session(incarnation);
@@ -276,6 +282,13 @@ bool are_lost_registrations_pending(const Step& step) {
 
 bool is_switch_confirmed(const StoreCache& store, const proto::SwitchRecord& record) {
   return store.is_lossless_since(uint64_t{record.confirmed_generation()} << 32);
+}
+
+bool is_proved_gone(const ClusterState& state, const proto::Member& member) {
+  const proto::SwitchRecord* record = state.store.find_switch(member.switch_name());
+  return state.is_gone(member) &&
+         is_switch_confirmed(state.store,
+                             record != nullptr ? *record : proto::SwitchRecord::default_instance());
 }
 
 absl::Status delete_switch(Step& step, const std::string& name) {
