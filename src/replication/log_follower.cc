@@ -1,5 +1,6 @@
 #include "replication/log_follower.h"
 
+#include "link/stream/redundancy.h"
 #include "replication/log_shipper.h"
 
 namespace zinnia {
@@ -82,8 +83,15 @@ void LogFollower::stop_following() {
 void LogFollower::send_ack(const ReplicaHeader& header, FollowerStatus::State state, Bytes ack,
                            Address destination) const {
   const LogAckHeader ack_header{header, {state, session_, context_.desired_config_version}};
-  context_.slice.get_writer(destination)
-      .send_message(MessageType::kLogAck, view_object(ack_header), ack);
+  auto writer = context_.slice.get_writer(destination);
+  const int copy_count = count_copies(estimate_persistent_loss_ratio(writer.get_path()));
+  for (int index = 0; index < copy_count; ++index) {
+    // The datagrams of one send tend to be lost together.
+    if (index > 0) {
+      writer.flush();
+    }
+    writer.send_message(MessageType::kLogAck, view_object(ack_header), ack);
+  }
 }
 
 void LogFollower::set_status_awaited(bool is_awaited) {

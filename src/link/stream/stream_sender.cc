@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "link/stream/redundancy.h"
+
 namespace zinnia {
 namespace {
 
@@ -19,10 +21,6 @@ constexpr uint64_t kAdoptedSegmentSize = 512;
 constexpr Duration kMaxProbeInterval = 100ms;
 // Probes back off only to this interval while a backlog of more than a window waits.
 constexpr Duration kBacklogProbeInterval = 20ms;
-// RandomLossEstimator exceeds this only in the first seconds of loss.
-constexpr double kMinCopiedLossRatio = 0.3;
-// The mean number of a repair's copies that arrive. Under 5% of the repairs then lose all of them.
-constexpr double kArrivingCopyCount = 3;
 
 }  // namespace
 
@@ -280,12 +278,11 @@ uint64_t StreamSender::repair_losses(const StreamRoute& route, uint64_t budget, 
   return byte_count;
 }
 
-// A commit waits for the last gap of the log. At 60% of loss, single repairs need over ten round
-// trips to close it. The copies count against the window, so they add no load to a full path.
+// The copies count against the window, so they add no load to a full path.
 int StreamSender::count_repair_copies() const {
-  const double loss_ratio = path_->get_random_loss_ratio();
-  return traffic_class_ == TrafficClass::kLog && loss_ratio > kMinCopiedLossRatio
-             ? static_cast<int>(kArrivingCopyCount / (1 - loss_ratio))
+  return traffic_class_ == TrafficClass::kLog
+             ? count_copies(
+                   std::max(path_->get_random_loss_ratio(), estimate_persistent_loss_ratio(*path_)))
              : 1;
 }
 

@@ -175,8 +175,12 @@ TEST(HeavyLoss, KnownBugOf90PercentAtTheOnlyBackupCostsPackets) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scenario->count_lost_packets(), 0) << "MOV-29", "MOV-29");
 }
 
-TEST(HeavyLoss, KnownBugInBothDirectionsToTheOnlyBackupStallsTraffic) {
-  Scenario scenario({.chain = {.backup_count = 1, .bits_per_s = 1'000'000'000},
+// The parameter is the seed.
+using TwoWayLossToTheOnlyBackup = ::testing::TestWithParam<uint64_t>;
+
+TEST_P(TwoWayLossToTheOnlyBackup, ReplacesItWithoutAStall) {
+  Scenario scenario({.seed = GetParam(),
+                     .chain = {.backup_count = 1, .bits_per_s = 1'000'000'000},
                      .profile = {.burst_loss_probability = 0.7}});
   scenario.start_traffic(200us);
   scenario.run_for(2s);
@@ -184,9 +188,11 @@ TEST(HeavyLoss, KnownBugInBothDirectionsToTheOnlyBackupStallsTraffic) {
                                          scenario.list_hosts({1}), PathDirection::kBoth),
                        10s);
   scenario.run_for(10s);
-  // A violation or a loss would be a second failure. The delay is the known issue MOV-341.
-  EXPECT_NONFATAL_FAILURE(scenario.expect_no_loss(2s), "worst_delay");
+  EXPECT_NE(scenario.get_vswitch_view().backups(0), scenario.get_host(1).name);
+  scenario.expect_no_loss(2s);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TwoWayLossToTheOnlyBackup, ::testing::Values(1, 3, 6));
 
 TEST(HeavyLoss, BetweenSitesReplacesTheBackupOnlyOnce) {
   Scenario scenario(create_remote_backup_options(0.45));
