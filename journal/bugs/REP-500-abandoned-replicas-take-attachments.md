@@ -14,6 +14,6 @@ That also covers replicas that ordered a takeover and then restarted. No format 
 **Cost.** The attachment's link starts again, as it already did for the vswitch's new generation. A stream client gets a new start record. An unfinished move of the attachment ends as aborted.
 The simulator took every new epoch for a takeover; it now expects one at the active gateway after a loss of state.
 
-**Remains.** During the partition, a tenant that reaches both sides alternates between their gateways, since the isolated one hears of no later epoch. An attachment that is still unconfirmed after a restore gets no new epoch, because its record cannot be written.
+**Remains.** During the partition, a tenant that reaches both sides alternates between their gateways, since the isolated one hears of no later epoch. A stream client that connected to the returning gateway at the heal lost 8 packets in one run, against 33 to 95 before, probably for that reason. An attachment that is still unconfirmed after a restore gets no new epoch, because its record cannot be written.
 
 **Test.** `AbandonedReplicas.TakeNoAttachmentFromTheRecoveredVSwitch`
