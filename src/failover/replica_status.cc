@@ -86,6 +86,11 @@ proto::ReplicaStatus Replica::build_status() const {
   const bool may_recover = status.lacks_majority() || status.fence_epoch() != 0;
   for (proto::LinkStatus& link : *status.mutable_links()) {
     for (const ReplicaState::Link& committed_link : committed.links) {
+      // The controllers take a lane without a session for evicted, which a successor could undo.
+      if (committed_link.end.peer_id == link.peer_id() && link.peer_generation() == 0 &&
+          committed_link.is_lane()) {
+        link.set_peer_generation(committed_link.end.peer_generation);
+      }
       if (committed_link.end.peer_id == link.peer_id() &&
           context_.slice.forwarding.is_movable_attachment(link.peer_id())) {
         link.set_committed_peer_version(committed_link.admission.fence.version);
