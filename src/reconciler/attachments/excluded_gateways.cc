@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include "base/sort_by_key.h"
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/attachments/gateways.h"
@@ -33,8 +34,8 @@ std::vector<std::string> list_move_targets(const ClusterState& state,
   std::erase_if(names, [&](const std::string& name) {
     return !is_gateway_allowed(update.spec(), state.get_identity(name));
   });
-  std::ranges::stable_partition(names, [&](const std::string& name) {
-    return describe_blocker(state, attachment, name).empty();
+  sort_by_key(names, [&](const std::string& name) {
+    return !describe_blocker(state, attachment, name).empty();
   });
   return names;
 }
