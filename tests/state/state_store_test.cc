@@ -350,21 +350,45 @@ TEST(StateStoreTest, ReclaimingDeletesABoundedNumberOfOverdueEntries) {
   }
 }
 
-TEST(StateStoreTest, AHeldWatermarkKeepsABoundedNumberOfOverdueEntries) {
-  SmallReplica replica;
+class FullPageAllocator final : public PageAllocator {
+ public:
+  uint8_t* allocate_page() override { return heap_.allocate_page(); }
+  void free_page(uint8_t* page) override { heap_.free_page(page); }
+  bool is_over_capacity() const override { return true; }
+
+ private:
+  HeapPageAllocator heap_;
+};
+
+// Inserts 3,000,000 entries while the watermark stays at zero, and checks the table's size.
+void insert_behind_held_watermark(PageAllocator& allocator, uint64_t min_count,
+                                  uint64_t max_count) {
+  StateStore store(allocator);
+  Table<uint64_t, SmallValue> table(store, {7, 0});
   uint64_t key = 0;
   for (Time clock = 0s; key < 3'000'000; clock += 10ms) {
-    for (int index = 0; index < 1000; ++index) {
-      replica.put_value(key++, 0, get_tick(clock + 1s));
+    for (int index = 0; index < 1000; ++index, ++key) {
+      table.insert_entry(key, table.compute_hash(key), {}, get_tick(clock + 1s));
     }
-    if (replica.store.get_next_expiry(0s) <= clock) {
-      replica.store.expire_entries(clock, 0s);
+    if (store.get_next_expiry(0s) <= clock) {
+      store.expire_entries(clock, 0s);
     }
-    replica.take_changes();
-    replica.store.set_times(clock, 0s);
-    ASSERT_GE(replica.store.get_entry_count(), std::min<uint64_t>(key, 1'000'000));
-    ASSERT_LT(replica.store.get_entry_count(), 2'500'000);
+    ByteVector changes;
+    store.write_changes(changes);
+    store.set_times(clock, 0s);
+    ASSERT_GE(store.get_entry_count(), std::min(key, min_count));
+    ASSERT_LE(store.get_entry_count(), max_count);
   }
+}
+
+TEST(StateStoreTest, AHeldWatermarkKeepsAllOverdueEntriesWhileMemoryIsFree) {
+  HeapPageAllocator allocator;
+  insert_behind_held_watermark(allocator, 3'000'000, 3'000'000);
+}
+
+TEST(StateStoreTest, AHeldWatermarkKeepsABoundedNumberOfOverdueEntriesOverCapacity) {
+  FullPageAllocator allocator;
+  insert_behind_held_watermark(allocator, 1'000'000, 2'499'999);
 }
 
 TEST(StateStoreTest, SweepsDeleteExactlyTheExpiredEntriesAcrossPromotions) {

@@ -167,6 +167,40 @@ void restart_all_hosts(Scenario& scenario) {
   scenario.run_for(10s);
 }
 
+TEST(RemoteReplica, WithoutItEmptyRestartsAlternateBetweenTwoPortRanges) {
+  using ::testing::AllOf, ::testing::Each, ::testing::Ge, ::testing::Le;
+  ScenarioOptions options = create_nat_options();
+  options.edit_spec = [add_nat = options.edit_spec](proto::SliceSpec& spec) {
+    add_nat(spec);
+    spec.set_remote_replica(false);
+  };
+  Scenario scenario(options);
+  EXPECT_THAT(list_new_ports(scenario), Each(Le(29'247)));
+  restart_all_hosts(scenario);
+  EXPECT_THAT(list_new_ports(scenario), Each(AllOf(Ge(29'248), Le(57'471))));
+  restart_all_hosts(scenario);
+  EXPECT_THAT(list_new_ports(scenario), Each(Le(29'247)));
+}
+
+TEST(RemoteReplica, ALateRecoveryKeepsSessionsWhoseTimeoutEndedDuringTheOutage) {
+  Scenario scenario(create_nat_options());
+  const auto count_sessions = [&] {
+    const proto::VSwitchView& view = scenario.get_vswitch_view();
+    return scenario.cluster.get_switch(view.primary())
+        .read_statistics(scenario.get_slice_view().id(), view.id())
+        .functions(1)
+        .flow_count();
+  };
+  scenario.run_for(1s);
+  const uint64_t session_count = count_sessions();
+  ASSERT_GT(session_count, 0);
+  recover_from_copy(scenario, 75s);
+  scenario.run_for(2s);
+  EXPECT_EQ(count_sessions(), session_count);
+  scenario.run_for(85s);
+  EXPECT_EQ(count_sessions(), 0);
+}
+
 TEST(RemoteReplica, EmptyRestartAvoidsPortsOfEarlierGenerations) {
   using ::testing::AllOf, ::testing::Each, ::testing::Ge, ::testing::Le;
   Scenario scenario(create_nat_options());
