@@ -83,7 +83,9 @@ std::any compile_function(const proto::FunctionSpec& spec, const proto::VSwitchC
   if (spec.has_nat()) {
     NatSettings settings;
     parse_nat_settings(spec.nat(), settings);
-    settings.recovery_port_count = config.has_remote_replica() ? settings.recovery_port_count : 0;
+    if (!config.has_remote_replica()) {
+      settings.use_alternating_ports();
+    }
     if (config.has_shard()) {
       settings.sharded_pool =
           std::make_shared<ShardedPool>(settings.pool, config.shard().steering());
@@ -102,17 +104,32 @@ std::any compile_function(const proto::FunctionSpec& spec, const proto::VSwitchC
   return {};
 }
 
+std::shared_ptr<const std::any> find_or_compile_function(const proto::FunctionSpec& spec,
+                                                         const proto::VSwitchConfig& config,
+                                                         FunctionCache* cache) {
+  // The other functions depend on `config` too.
+  const bool is_cached = cache != nullptr && (spec.has_firewall() || spec.has_load_balancer());
+  std::weak_ptr<const std::any> uncached;
+  std::weak_ptr<const std::any>& entry = is_cached ? (*cache)[spec.SerializeAsString()] : uncached;
+  std::shared_ptr<const std::any> compiled = entry.lock();
+  if (compiled == nullptr) {
+    compiled = std::make_shared<const std::any>(compile_function(spec, config));
+    entry = compiled;
+  }
+  return compiled;
+}
+
 }  // namespace
 
-absl::StatusOr<ConfigPointer> compile_config(proto::VSwitchConfig spec) {
+absl::StatusOr<ConfigPointer> compile_config(proto::VSwitchConfig spec, FunctionCache* cache) {
   if (absl::Status status = validate_config(spec); !status.ok()) {
     return status;
   }
   auto config = std::make_shared<CompiledConfig>();
   for (const proto::FunctionSpec& function : spec.functions()) {
-    config->functions.push_back(compile_function(function, spec));
+    config->functions.push_back(find_or_compile_function(function, spec, cache));
     config->memory_bytes += estimate_compiled_bytes(function);
-    if (const auto* nat = std::any_cast<NatSettings>(&config->functions.back())) {
+    if (const auto* nat = std::any_cast<NatSettings>(config->functions.back().get())) {
       for (const uint8_t protocol : kNatProtocols) {
         config->recovery_period =
             std::max(config->recovery_period, nat->get_recovery_period(protocol));

@@ -3,6 +3,7 @@
 #include <absl/status/statusor.h>
 
 #include <any>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -19,7 +20,7 @@ struct CompiledConfig {
   // The encoding of `spec`, as the log holds it.
   std::string serialized_spec;
   // For Function::use_compiled(), one for each of `spec.functions`.
-  std::vector<std::any> functions;
+  std::vector<std::shared_ptr<const std::any>> functions;
   // An estimate for all of the above.
   uint64_t memory_bytes = 0;
   // How long a state loss restricts the ports of any NAT. The minimum lasts until a recovered
@@ -29,8 +30,13 @@ struct CompiledConfig {
 
 using ConfigPointer = std::shared_ptr<const CompiledConfig>;
 
+// Elements of CompiledConfig::functions, by the encoding of their FunctionSpec. It lets the shards
+// and versions of a vswitch share them.
+using FunctionCache = std::map<std::string, std::weak_ptr<const std::any>>;
+
 // Ports are named "inside" and "outside", or are those of a router, whose routes compile_routes()
 // has replaced. Function IDs are distinct. A large `spec` takes tens of milliseconds.
-absl::StatusOr<ConfigPointer> compile_config(proto::VSwitchConfig spec);
+absl::StatusOr<ConfigPointer> compile_config(proto::VSwitchConfig spec,
+                                             FunctionCache* cache = nullptr);
 
 }  // namespace zinnia

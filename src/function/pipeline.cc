@@ -108,7 +108,7 @@ void Pipeline::install_config(ConfigPointer compiled) {
       function = create_function(config.functions(index), store_);
     }
     function->use_shard(shard);
-    function->use_compiled(compiled->functions[index]);
+    function->use_compiled(*compiled->functions[index]);
     function->configure(config.functions(index), config);
     functions.push_back(function.get());
     functions_with_ids.emplace_back(stages_[index].id, function.get());

@@ -59,16 +59,21 @@ void Reassembler::configure(const proto::VSwitchConfig& config) {
   const uint64_t max_bytes = config.limits().fragment_bytes();
   max_bytes_ = max_bytes == 0 ? kDefaultMaxBytes : max_bytes;
   port_ids_.clear();
+  former_port_ids_.clear();
   // Only a router's ports change their indexes.
   const bool has_router = std::ranges::any_of(config.functions(), &proto::FunctionSpec::has_router);
-  inside_port_id_.reset();
+  inside_port_.reset();
   for (int index = 0; index < config.ports_size(); ++index) {
     const std::string& name = config.ports(index).name();
+    const std::optional<Side> side = parse_side(name);
     if (has_router) {
       port_ids_.push_back(compute_port_id(name));
     }
-    if (parse_side(name) == Side::kInside) {
-      inside_port_id_ = get_port_id(index);
+    // Without a router, the index of a port is that of its side.
+    former_port_ids_.push_back(has_router && side ? static_cast<uint32_t>(*side)
+                                                  : compute_port_id(name));
+    if (side == Side::kInside) {
+      inside_port_ = index;
     }
   }
 }
@@ -82,8 +87,9 @@ EntryScope Reassembler::get_entry_scope(uint8_t table_index, const uint8_t* entr
   const size_t size = key.network_protocol == NetworkProtocol::kIpv4 ? 4 : 16;
   const Bytes source = Bytes(key.addresses).first(size);
   const Bytes destination = Bytes(key.addresses).subspan(size, size);
-  return key.port == inside_port_id_ ? steering.get_pair_scope(source, destination)
-                                     : steering.get_pair_scope(destination, source);
+  return inside_port_ && is_id_of_port(key.port, *inside_port_)
+             ? steering.get_pair_scope(source, destination)
+             : steering.get_pair_scope(destination, source);
 }
 
 bool Reassembler::import_entry(uint8_t table_index, uint8_t* entry, Bytes /*context*/,
@@ -119,7 +125,10 @@ std::optional<Reassembler::Datagram> Reassembler::add_fragment(const PacketView&
     drops_.count_drop(proto::DROP_REASON_FRAGMENT);
     return std::nullopt;
   }
-  const Key key = make_key(fragment, header, get_port_id(port));
+  const Key former_key = make_key(fragment, header, get_former_port_id(port));
+  const Key key = datagrams_.find_stored_entry(former_key)
+                      ? former_key
+                      : make_key(fragment, header, get_port_id(port));
   const uint32_t hash = datagrams_.compute_hash(key);
   auto entry = datagrams_.find_entry(key, hash, 0);
   if (entry && entry->value.expiry <= get_tick(time.expiry_clock)) {
@@ -299,7 +308,7 @@ std::optional<Reassembler::Datagram> Reassembler::join_frames(std::vector<ByteVe
 std::vector<ByteVector> Reassembler::take_fragments(uint32_t port, Slot& cursor) {
   std::vector<Key> keys;
   cursor = datagrams_.scan_entries(cursor, kMaxScanStepCount, [&](const auto& entry) {
-    if (entry.key.port == get_port_id(port)) {
+    if (is_id_of_port(entry.key.port, port)) {
       keys.push_back(entry.key);
     }
   });

@@ -109,6 +109,14 @@ class Reassembler final : public TableOwner {
   uint32_t get_port_id(uint32_t port) const {
     return port < port_ids_.size() ? port_ids_[port] : port;
   }
+  // The ID that `port` had before an update that added or removed the router. It is the present
+  // one for a port that only a router has.
+  uint32_t get_former_port_id(uint32_t port) const {
+    return port < former_port_ids_.size() ? former_port_ids_[port] : port;
+  }
+  bool is_id_of_port(uint32_t id, uint32_t port) const {
+    return id == get_port_id(port) || id == get_former_port_id(port);
+  }
   static Key make_key(const PacketView& fragment, const FragmentHeader& header, uint32_t port);
   static Fit add_extent(PartialDatagram& datagram, const FragmentHeader& header, size_t size);
   // Evicts other datagrams than that of `key` until a frame of
@@ -128,7 +136,8 @@ class Reassembler final : public TableOwner {
   uint64_t max_bytes_ = kDefaultMaxBytes;
   // For each port, a number that an update of other ports does not change.
   std::vector<uint32_t> port_ids_;
-  std::optional<uint32_t> inside_port_id_;
+  std::vector<uint32_t> former_port_ids_;
+  std::optional<uint32_t> inside_port_;
   uint32_t datagram_count_ = 0;
   Slot eviction_cursor_ = 0;
   Slot scan_cursor_ = 0;

@@ -11,6 +11,8 @@ constexpr Duration kSenderRetryTime = 250ms;
 constexpr Duration kMinSustainedBackpressure = 500ms;
 // How often a primary that keeps overdue entries logs its clock.
 constexpr Duration kClockRecordInterval = 1s;
+// After a recovery, expiry waits for the duration of the outage, but at most this long.
+constexpr Duration kMaxExpiryHold = 300s;
 
 // The range of the input that holds `offset`, which is in the batch at the cursor.
 ArrivalTimeline::Mark find_arrival(LinkPort& link, uint64_t offset, Time now) {
@@ -36,6 +38,12 @@ void ArrivalTracker::start_term(Time inherited_arrival, const proto::Handoff* ha
       min_expiry_time_ = handoff != nullptr ? now : inherited_arrival;
       inherit_input_records(inherited_arrival, handoff, now);
     }
+  }
+  // The first checkpoint of this term has recorded a recovery from a copy.
+  if (const ReplicaState& state = log_.get_state();
+      inherited_arrival < now && state.get_metadata().state_loss_clock == state.get_clock(now)) {
+    copy_end_ = inherited_arrival;
+    expiry_hold_end_ = now + std::min(now - inherited_arrival, kMaxExpiryHold);
   }
   inherited_arrival_ = inherited_arrival;
   takeover_end_ = now + kSenderRetryTime;
@@ -153,6 +161,10 @@ BatchTime ArrivalTracker::build_batch_time(std::span<const BatchTime::Run> runs,
     time.watermark = state.get_clock(watermarks_.get_watermark());
     time.expiry_clock =
         std::max(std::min(time.expiry_clock, time.get_arrival().earliest), time.watermark);
+  }
+  if (now < expiry_hold_end_) {
+    time.expiry_clock = std::min(time.expiry_clock, state.get_clock(copy_end_));
+    time.watermark = std::min(time.watermark, time.expiry_clock);
   }
   return time;
 }

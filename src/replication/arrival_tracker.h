@@ -70,6 +70,10 @@ class ArrivalTracker {
   // also waited for a blocked output until `first_term_begin_`.
   Time first_term_begin_ = Time::min();
   Duration backpressure_duration_{};
+  // A recovery has dropped the packets that would have refreshed the entries since `copy_end_`.
+  // Until `expiry_hold_end_`, entries expire as of that time, so that their flows can send again.
+  Time copy_end_{};
+  Time expiry_hold_end_ = Time::min();
   absl::InlinedVector<BatchTime::Run, 1> runs_;
 };
 

@@ -5,6 +5,12 @@ namespace {
 
 // Far below a tick of the deadlines. It saves most turns the visit of every link.
 constexpr Duration kUpdateInterval = 10ms;
+// A sibling of an earlier level reports no partial watermarks, on which returning inputs rely.
+constexpr FeatureLevel kReturningInputLevel = 4;
+
+bool can_return_packets(const proto::FunctionSpec& function) {
+  return function.has_router() || function.has_nat() || function.has_load_balancer();
+}
 
 }  // namespace
 
@@ -53,12 +59,51 @@ WatermarkTracker::Minima WatermarkTracker::compute_minima(size_t passage_count, 
   return minima;
 }
 
+bool WatermarkTracker::is_returning(uint32_t input_port, uint32_t port) const {
+  const ReplicaState& state = log_.get_state();
+  if (state.get_feature_level() < kReturningInputLevel) {
+    return false;
+  }
+  if (input_port == links_.get_port_count()) {
+    return links_.get_siblings().get_size() != 0;
+  }
+  // A gateway has no entries that wait for a watermark.
+  const LinkGroup& group = links_.get_group(input_port);
+  return input_port == port && group.get_size() != 0 && !links_[group.begin]->is_peer_gateway() &&
+         std::ranges::any_of(state.get_config().functions(), can_return_packets);
+}
+
+Time WatermarkTracker::get_returning_watermark(uint32_t port, size_t passage_count) const {
+  return passage_count == 0 || port >= returning_.size()
+             ? kNever
+             : returning_[port][std::min(passage_count, kReturnPassageCount) - 1];
+}
+
+void WatermarkTracker::read_returning_watermarks(Time now) {
+  const uint32_t sibling_port = links_.get_port_count();
+  returning_.resize(sibling_port + 1);
+  for (size_t count = 0; count < kReturnPassageCount; ++count) {
+    const Time sibling_watermark = is_returning(sibling_port, sibling_port)
+                                       ? compute_input_watermark(links_.get_siblings(), count, now)
+                                       : kNever;
+    returning_[sibling_port][count] = sibling_watermark;
+    for (uint32_t port = 0; port < sibling_port; ++port) {
+      returning_[port][count] =
+          is_returning(port, port)
+              ? std::min(sibling_watermark,
+                         compute_input_watermark(links_.get_group(port), count, now))
+              : sibling_watermark;
+    }
+  }
+}
+
 void WatermarkTracker::read_watermarks(Time now) {
   next_update_ = now + kUpdateInterval;
   complete_ = compute_minima(SIZE_MAX, now);
   watermark_ = std::max(
       watermark_,
       std::min(complete_.lowest, compute_input_watermark(links_.get_siblings(), SIZE_MAX, now)));
+  read_returning_watermarks(now);
   partial_.clear();
   for (const auto& link : links_) {
     while (partial_.size() < link->get_receiver().get_times().get_partial_watermarks().size()) {
@@ -69,10 +114,11 @@ void WatermarkTracker::read_watermarks(Time now) {
 
 Time WatermarkTracker::get_output_watermark(uint32_t port) const {
   const uint32_t max_passage_count = get_max_passage_count(port);
-  return max_passage_count == 0
-             ? complete_.get_lowest_except(port)
-             : std::min(complete_.lowest_outside_rings,
-                        get_minima(max_passage_count - 1).get_lowest_except(port));
+  const Time passing = max_passage_count == 0
+                           ? complete_.get_lowest_except(port)
+                           : std::min(complete_.lowest_outside_rings,
+                                      get_minima(max_passage_count - 1).get_lowest_except(port));
+  return std::min(passing, get_returning_watermark(port, kReturnPassageCount));
 }
 
 Watermarks WatermarkTracker::get_output_watermarks(uint32_t port) const {
@@ -82,10 +128,18 @@ Watermarks WatermarkTracker::get_output_watermarks(uint32_t port) const {
       const Time passing = count == 0 ? kNever : get_minima(count - 1).get_lowest_except(port);
       watermarks.partial.push_back(std::min(get_minima(count).lowest_outside_rings, passing));
     }
+  } else if (get_returning_watermark(port, kReturnPassageCount) != kNever) {
+    for (size_t count = 0; count < std::max(partial_.size(), kReturnPassageCount); ++count) {
+      watermarks.partial.push_back(get_minima(count).get_lowest_except(port));
+    }
   } else if (port < links_.get_port_count()) {
     for (const Minima& minima : partial_) {
       watermarks.partial.push_back(minima.get_lowest_except(port));
     }
+  }
+  for (size_t count = 0; count < watermarks.partial.size(); ++count) {
+    watermarks.partial[count] =
+        std::min(watermarks.partial[count], get_returning_watermark(port, count));
   }
   return watermarks;
 }
@@ -102,8 +156,14 @@ void WatermarkTracker::answer_queries(Time now) {
       const uint32_t input_port = links_.get_port(input);
       const bool is_passage =
           get_max_passage_count(port) != 0 && get_max_passage_count(input_port) != 0;
-      if (input_port != port && !links_.is_sibling_link(input) &&
-          (!is_passage || *passage_count < get_max_passage_count(port))) {
+      // A query may have spent the passages of a cycle before those of a return, or after them.
+      if (is_returning(input_port, port)) {
+        if (*passage_count < Watermarks::kMaxPassageCount + kReturnPassageCount) {
+          links_[input]->query_watermark(*passage_count + 1, now);
+        }
+      } else if (input_port != port && !links_.is_sibling_link(input) &&
+                 (!is_passage ||
+                  *passage_count < get_max_passage_count(port) + kReturnPassageCount)) {
         links_[input]->query_watermark(*passage_count + (is_passage ? 1 : 0), now);
       }
     }

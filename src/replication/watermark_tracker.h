@@ -9,8 +9,9 @@ namespace zinnia {
 // queried, but only while entries await expiry, so an idle slice sends nothing. A sender that does
 // not answer holds the watermark. All times are on the local clock.
 //
-// A shard's siblings hold its watermark, but not those of its outputs. Otherwise the shards of two
-// adjacent vswitches would wait for each other.
+// A *returning* input of an output is that of a sibling, or that of the same port if a function can
+// send its packets back. Their watermarks may depend on the output's, so such a packet makes a
+// passage, as on a cycle of links. See Watermarks.
 class WatermarkTracker {
  public:
   WatermarkTracker(const ReplicaLog& log, const LinkSet& links) : log_(log), links_(links) {}
@@ -32,6 +33,9 @@ class WatermarkTracker {
   Time get_output_watermark(uint32_t port) const;
 
  private:
+  // The complete watermark of an output covers the packets that return with fewer passages.
+  static constexpr size_t kReturnPassageCount = 2;
+
   // Of one partial watermark of the inputs, or of the complete one.
   struct Minima {
     // An output ignores the input of its own port, or the ends of a link would wait for each other.
@@ -52,6 +56,11 @@ class WatermarkTracker {
   const Minima& get_minima(size_t passage_count) const {
     return passage_count < partial_.size() ? partial_[passage_count] : complete_;
   }
+  // True if the input of `input_port` is a returning input of the output of `port`.
+  bool is_returning(uint32_t input_port, uint32_t port) const;
+  // The lowest of the returning inputs of `port`, for packets that leave with `passage_count`.
+  Time get_returning_watermark(uint32_t port, size_t passage_count) const;
+  void read_returning_watermarks(Time now);
   Watermarks get_output_watermarks(uint32_t port) const;
   Time compute_input_watermark(const LinkGroup& group, size_t passage_count, Time now) const;
   Minima compute_minima(size_t passage_count, Time now) const;
@@ -67,6 +76,8 @@ class WatermarkTracker {
   // See Watermarks.
   Minima complete_;
   std::vector<Minima> partial_;
+  // By output port, and by the passages before the return. It is kNever without returning inputs.
+  std::vector<std::array<Time, kReturnPassageCount>> returning_;
 };
 
 }  // namespace zinnia

@@ -208,7 +208,10 @@ void StateStore::finish_learning() {
 void StateStore::set_times(Time clock, Time watermark) {
   if (times_.insertion_count >= kInsertionsPerPeriod) {
     times_.insertion_count = 0;
-    min_watermark_ = std::exchange(period_begin_, clock);
+    const Time former_begin = std::exchange(period_begin_, clock);
+    if (allocator_.is_over_capacity()) {
+      min_watermark_ = former_begin;
+    }
   }
   times_.clock = clock;
   times_.watermark = get_tick(std::min(clock, std::max(watermark, min_watermark_)));

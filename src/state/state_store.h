@@ -107,8 +107,8 @@ class StateStore {
   std::optional<size_t> apply_snapshot(Bytes chunk);
   void finish_learning();
 
-  // Precedes each batch. See ExpiryTimes. Whatever `watermark` is, an entry stays overdue for at
-  // most two periods of 2^20 insertions, so that a lasting overload does not inflate the tables.
+  // Precedes each batch. See ExpiryTimes. While the allocator is over its capacity, an entry stays
+  // overdue for at most two periods of 2^20 insertions, whatever `watermark` is.
   void set_times(Time clock, Time watermark);
   const ExpiryTimes& get_times() const { return times_; }
   void set_foreign_filter(decltype(ExpiryTimes::is_foreign) filter) {

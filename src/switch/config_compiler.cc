@@ -19,7 +19,7 @@ ConfigPointer ConfigCompiler::find_or_compile(EndpointId id, proto::VSwitchConfi
   if (const auto entry = configs_.find(spec.SerializeAsString()); entry != configs_.end()) {
     return entry->second;
   }
-  const absl::StatusOr<ConfigPointer> config = compile_config(std::move(spec));
+  const absl::StatusOr<ConfigPointer> config = compile_config(std::move(spec), &functions_);
   if (!config.ok()) {
     spdlog::error("ignoring an invalid configuration of vswitch {}: {:?}", id,
                   std::string(config.status().message()));
@@ -32,6 +32,7 @@ ConfigPointer ConfigCompiler::find_or_compile(EndpointId id, proto::VSwitchConfi
 size_t ConfigCompiler::free_unused_configs() {
   const size_t former_count = configs_.size();
   absl::erase_if(configs_, [](const auto& entry) { return entry.second.use_count() == 1; });
+  std::erase_if(functions_, [](const auto& entry) { return entry.second.expired(); });
   return former_count - configs_.size();
 }
 

@@ -23,6 +23,7 @@ class ConfigCompiler {
 
   // By CompiledConfig::serialized_spec.
   absl::flat_hash_map<std::string_view, ConfigPointer> configs_;
+  FunctionCache functions_;
 };
 
 }  // namespace zinnia

@@ -58,9 +58,8 @@ TEST(SurvivingStateTest, ARemovedBackendIsCheckedAfterASplit) {
   const auto run_timers = [&](Duration duration) {
     size_t check_count = 0;
     for (const Time end = clock + duration; clock < end; clock += 100ms) {
-      check_count += std::ranges::count_if(group.run_timers(clock), [](const auto& output) {
-        return output.frame[33] == 1;
-      });
+      check_count += std::ranges::count_if(
+          group.run_timers(clock), [](const auto& output) { return output.frame[33] == 1; });
     }
     return check_count;
   };
@@ -88,6 +87,23 @@ TEST(SurvivingStateTest, ARemovedBackendIsCheckedAfterASplit) {
   }
   ASSERT_EQ(group.select_shard(kOutside, build_frame({.source = "192.0.2.1"})), target_shard);
   EXPECT_GT(run_timers(2s), 0);
+}
+
+TEST(SurvivingStateTest, ShardsAndVersionsShareTheCompiledFunctionsThatAreEqual) {
+  auto config = parse_message<proto::VSwitchConfig>(R"(
+      functions {id: 1 firewall {}}
+      functions {id: 2 load_balancer {services {
+          protocol: 'udp' address: '192.0.2.1' port: 80 backends {address: '10.0.0.1'}}}}
+      shard {vswitch_id: 1})");
+  ASSERT_FALSE(derive_steering(config.functions(), 2, *config.mutable_shard()->mutable_steering()));
+  FunctionCache cache;
+  const ConfigPointer first_shard = compile_config(config, &cache).value();
+  config.mutable_shard()->set_index(1);
+  EXPECT_EQ(compile_config(config, &cache).value()->functions, first_shard->functions);
+  config.mutable_functions(1)->mutable_load_balancer()->mutable_services(0)->set_port(81);
+  const ConfigPointer updated = compile_config(config, &cache).value();
+  EXPECT_EQ(updated->functions[0], first_shard->functions[0]);
+  EXPECT_NE(updated->functions[1], first_shard->functions[1]);
 }
 
 }  // namespace

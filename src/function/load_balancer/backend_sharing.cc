@@ -41,7 +41,10 @@ BackendRecord BackendPool::adopt_check_results(const Records::Entry& entry) cons
 
 bool BackendPool::has_sibling_flows(const Records::Entry& entry) const {
   const ServiceSettings* service = find_settings(entry.value);
-  return shard_ != nullptr && service != nullptr && sends_checks(*service) &&
+  // Any shard may become the sender of the checks. Two that have had flows must not keep each
+  // other's record.
+  return shard_ != nullptr && service != nullptr &&
+         (sends_checks(*service) || !entry.value.has_had_flows()) &&
          (get_sibling_flags(entry.key) & kUsedFlag) != 0;
 }
 

@@ -34,7 +34,8 @@ void BackendPool::import_record(const Records::Entry& entry, Bytes context,
   } else if (value.drain_deadline != kNoDeadline) {
     value.drain_deadline = std::min(value.drain_deadline, drain_deadline);
   }
-  value.has_imported_flows |= source.has_had_flows() ? 1 : 0;
+  // The source keeps a removed backend only while it or a sibling has had flows.
+  value.has_imported_flows |= source.has_had_flows() || source.is_removed != 0 ? 1 : 0;
   // The bucket of the service's address may be among the transferred ones, and with it the reply to
   // the pending check.
   if (const ServiceSettings* service = find_settings(value);

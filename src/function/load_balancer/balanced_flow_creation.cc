@@ -6,11 +6,20 @@ namespace zinnia {
 namespace {
 
 // Translated source ports end where those of health checks begin.
-constexpr uint32_t kFirstSourcePort = 1024;
-constexpr uint32_t kSourcePortCount = 61440 - kFirstSourcePort;
+constexpr PortRange kSourcePorts{1024, 61439};
+// Those of a UDP flow that keeps its client's address. They are below the usual ephemeral ports.
+constexpr PortRange kUdpConflictPorts{24576, 32767};
 constexpr uint32_t kSourcePortAttemptCount = 64;
 
 }  // namespace
+
+template <size_t kAddressSize>
+bool BalancedFlows<kAddressSize>::may_reply_to_replaced_port(const Key& key) const {
+  return key.get_side() == context_.backend_side && key.get_protocol() == kProtocolUdp &&
+         key.get_destination_port() >= kUdpConflictPorts.first &&
+         key.get_destination_port() <= kUdpConflictPorts.last &&
+         context_.pool.is_backend_endpoint({key.source, key.get_source_port()}, kProtocolUdp);
+}
 
 template <size_t kAddressSize>
 auto BalancedFlows<kAddressSize>::open_flow(PacketBatch& batch, Packet& packet, const Key& key,
@@ -48,6 +57,10 @@ auto BalancedFlows<kAddressSize>::open_flow(PacketBatch& batch, Packet& packet, 
 template <size_t kAddressSize>
 auto BalancedFlows<kAddressSize>::open_direct_flow(PacketBatch& batch, Packet& packet,
                                                    const Key& key) -> std::optional<Value> {
+  if (may_reply_to_replaced_port(key)) {
+    batch.drop_packet(packet, proto::DROP_REASON_NO_STATE);
+    return std::nullopt;
+  }
   const PacketView& view = packet.view;
   const bool is_from_client = key.get_side() != context_.backend_side;
   std::optional<Key> partner = key.make_reply(get_opposite_side(key.get_side()));
@@ -115,11 +128,14 @@ auto BalancedFlows<kAddressSize>::allocate_partner(const Key& key, const SocketA
   const bool is_hairpin = key.get_side() == context_.backend_side;
   Key partner{load<IpAddress>(backend.bytes.data()), is_hairpin ? key.destination : key.source,
               key.transport};
+  const PortRange ports =
+      !is_hairpin && key.get_protocol() == kProtocolUdp ? kUdpConflictPorts : kSourcePorts;
   for (uint32_t attempt = 0; attempt < kSourcePortAttemptCount; ++attempt) {
     // The client keeps its port unless it reaches the same backend in another flow.
-    const uint16_t port = attempt == 0 && !is_hairpin
-                              ? key.get_source_port()
-                              : kFirstSourcePort + (hash + attempt * 7919) % kSourcePortCount;
+    const uint16_t port =
+        attempt == 0 && !is_hairpin
+            ? key.get_source_port()
+            : ports.first + (hash + attempt * 7919) % (ports.last - ports.first + 1);
     partner.set_ports(backend.port, port, context_.backend_side);
     if (partner != key && !find_flow(partner)) {
       return partner;
@@ -128,6 +144,8 @@ auto BalancedFlows<kAddressSize>::allocate_partner(const Key& key, const SocketA
   return std::nullopt;
 }
 
+template bool BalancedFlows<4>::may_reply_to_replaced_port(const Key&) const;
+template bool BalancedFlows<16>::may_reply_to_replaced_port(const Key&) const;
 template auto BalancedFlows<4>::open_flow(PacketBatch&, Packet&, const Key&,
                                           const BackendPool::Service&) -> std::optional<Value>;
 template auto BalancedFlows<4>::open_direct_flow(PacketBatch&, Packet&, const Key&)

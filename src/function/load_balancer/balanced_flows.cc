@@ -282,7 +282,7 @@ inline void BalancedFlows<kAddressSize>::translate_packet(PacketBatch& batch, Pa
   }
 }
 
-// Returns false if the error concerns no flow. An error changes no state (RFC 5508 REQ-6).
+// Returns false if the error cannot concern a flow. An error changes no state (RFC 5508 REQ-6).
 template <size_t kAddressSize>
 bool BalancedFlows<kAddressSize>::translate_error(PacketBatch& batch, Packet& packet) {
   const PacketView& view = packet.view;
@@ -294,6 +294,10 @@ bool BalancedFlows<kAddressSize>::translate_error(PacketBatch& batch, Packet& pa
   const Key key = make_key(quoted, batch.get_side()).make_reply(batch.get_side());
   Reference entry = find_flow(key.toggle_suspension());
   entry = entry ? entry : find_flow(key);
+  if (!entry && may_reply_to_replaced_port(key)) {
+    batch.drop_packet(packet, proto::DROP_REASON_NO_STATE);
+    return true;
+  }
   if (!entry) {
     return false;
   }

@@ -190,6 +190,9 @@ class BalancedFlows {
                                  const BackendPool::Service& service);
   // For a packet with ports that has no flow and is not for a service address.
   std::optional<Value> open_direct_flow(PacketBatch& batch, Packet& packet, const Key& key);
+  // True if `key`, which has no flow, may be that of a reply to a source port that
+  // allocate_partner() has replaced. Behind a NAT, that port may belong to another subscriber.
+  bool may_reply_to_replaced_port(const Key& key) const;
   // Creates both entries of the flow that `view`, with `key`, opens. Returns the limit that refuses
   // it, or DROP_REASON_UNSPECIFIED.
   proto::DropReason insert_flow(const PacketView& view, const Key& key, Value value,

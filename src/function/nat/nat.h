@@ -23,7 +23,10 @@ class Nat final : public Function {
     settings_ = std::any_cast<const NatSettings&>(compiled);
   }
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
-  void use_shard(Shard* shard) override { shard_ = shard; }
+  void use_shard(Shard* shard) override {
+    shard_ = shard;
+    mappings_.use_shard(shard);
+  }
   void share_values(SharedValues& values, Time clock) override;
   bool has_bucket_addresses() const override { return !settings_.static_mappings.is_empty(); }
   // The sessions of a static mapping are in the bucket of its inside host.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "function/sharding/shard.h"
 #include "state/batch_lookup.h"
 
 namespace zinnia {
@@ -81,9 +82,13 @@ void NatMappings::prefetch_mappings(std::span<NatEndpoint> endpoints) {
 
 NatPortAllocator::Request NatMappings::make_request(NatEndpoint inside,
                                                     const Subscriber& subscriber) const {
-  // A full paired address refuses the mapping (RFC 7857, section 4).
-  const bool is_paired = subscriber.port_counts != std::array<uint32_t, 3>{} &&
-                         settings_.pool.contains_address(subscriber.outside_address);
+  // A full paired address refuses the mapping (RFC 7857, section 4). A transfer follows only the
+  // addresses of sessions, so that of an ended mapping may now belong to another shard.
+  const bool is_paired =
+      subscriber.port_counts != std::array<uint32_t, 3>{} &&
+      settings_.pool.contains_address(subscriber.outside_address) &&
+      (shard_ == nullptr ||
+       shard_->owns_bucket(shard_->get_steering().get_address_bucket(subscriber.outside_address)));
   return {inside, is_paired ? std::optional(subscriber.outside_address) : std::nullopt};
 }
 

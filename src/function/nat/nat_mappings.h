@@ -7,6 +7,8 @@
 
 namespace zinnia {
 
+class Shard;
+
 struct NatMapping {
   NatEndpoint inside;
   NatEndpoint outside;
@@ -37,6 +39,7 @@ class NatMappings {
              statics.find_translation(Side::kOutside, mapping.outside));
   }
 
+  void use_shard(const Shard* shard) { shard_ = shard; }
   void start_batch(Time clock) { allocator_.start_batch(clock); }
   // Starts loading what acquire_mapping() reads for at most kMaxProbeCount inside `endpoints`, and
   // replaces each with the outside endpoint that it will probably get.
@@ -88,6 +91,7 @@ class NatMappings {
                                    NatMapping& mapping);
 
   const NatSettings& settings_;
+  const Shard* shard_ = nullptr;
   Table<NatEndpoint, OutsideEndpoint> outside_endpoints_;
   Table<NatEndpoint, Port> ports_;
   // The key is the inside address.

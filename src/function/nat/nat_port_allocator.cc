@@ -57,9 +57,17 @@ uint32_t NatPortAllocator::count_addresses(uint32_t subscriber) const {
 
 std::optional<PortRange> NatPortAllocator::get_usable_ports(uint8_t protocol) const {
   const uint32_t loss_count = store_.get_state_loss_count();
-  return settings_.get_allocatable_ports(
-      loss_count != 0 && state_loss_age_ < settings_.get_recovery_period(protocol) ? loss_count
-                                                                                   : 0);
+  if (loss_count == 0 || state_loss_age_ >= settings_.get_recovery_period(protocol)) {
+    return settings_.get_allocatable_ports(0);
+  }
+  const std::optional<PortRange> ports = settings_.get_alternating_ports(loss_count);
+  return ports ? ports : settings_.get_allocatable_ports(loss_count);
+}
+
+std::optional<PortRange> NatPortAllocator::get_preferred_ports(uint8_t protocol) const {
+  const std::optional<PortRange> ports =
+      settings_.get_alternating_ports(store_.get_state_loss_count());
+  return ports ? ports : get_usable_ports(protocol);
 }
 
 NatEndpoint NatPortAllocator::get_candidate(const Request& request, uint32_t address_offset) const {
@@ -68,7 +76,8 @@ NatEndpoint NatPortAllocator::get_candidate(const Request& request, uint32_t add
                                            purpose};
     return draw_below(bound, view_object(words));
   };
-  const PortRange ports = get_usable_ports(request.inside.get_protocol()).value_or(settings_.ports);
+  const PortRange ports =
+      get_preferred_ports(request.inside.get_protocol()).value_or(settings_.ports);
   // The first address depends on the subscriber alone, so that a trace predicts it. The others are
   // random, so that repeated requests reach the whole pool.
   const auto select_address = [&] {
@@ -104,12 +113,19 @@ std::optional<NatEndpoint> NatPortAllocator::allocate_port(const Request& reques
   if (!ports) {
     return std::nullopt;
   }
+  const PortRange preferred_ports =
+      get_preferred_ports(request.inside.get_protocol()).value_or(*ports);
   const uint32_t attempt_count =
       request.address
           ? 1
           : std::min(count_addresses(request.inside.get_address()), kMaxAddressAttemptCount);
   for (uint32_t offset = 0; offset < attempt_count; ++offset) {
-    if (const auto outside = allocate_from_candidate(get_candidate(request, offset), *ports)) {
+    const NatEndpoint candidate = get_candidate(request, offset);
+    std::optional<NatEndpoint> outside = allocate_from_candidate(candidate, preferred_ports);
+    if (!outside && preferred_ports != *ports) {
+      outside = allocate_from_candidate(candidate, *ports);
+    }
+    if (outside) {
       return outside;
     }
   }

@@ -46,6 +46,8 @@ class NatPortAllocator {
 
   // After a state loss, any other free port may have an unknown mapping.
   std::optional<PortRange> get_usable_ports(uint8_t protocol) const;
+  // Those of them to allocate first.
+  std::optional<PortRange> get_preferred_ports(uint8_t protocol) const;
   // The pool addresses that `subscriber` may use.
   uint32_t count_addresses(uint32_t subscriber) const;
   std::optional<NatEndpoint> allocate_from_candidate(NatEndpoint candidate, PortRange ports);

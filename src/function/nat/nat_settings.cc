@@ -265,6 +265,23 @@ std::optional<PortRange> NatSettings::get_allocatable_ports(uint32_t loss_count)
                    static_cast<uint16_t>(ports.last - reserved_count)};
 }
 
+std::optional<PortRange> NatSettings::get_alternating_ports(uint32_t loss_count) const {
+  if (alternating_port_count == 0) {
+    return std::nullopt;
+  }
+  const uint32_t first = ports.first + loss_count % 2 * alternating_port_count;
+  return PortRange{static_cast<uint16_t>(first),
+                   static_cast<uint16_t>(first + alternating_port_count - 1)};
+}
+
+void NatSettings::use_alternating_ports() {
+  // The ranges omit the recovery ports, so that those are free if the slice gets a remote replica.
+  if (recovery_port_count != 0) {
+    alternating_port_count = (ports.last - ports.first + 1 - recovery_port_count) / 2;
+    recovery_port_count = 0;
+  }
+}
+
 ConnectionFilter::Settings NatSettings::make_filter_settings() const {
   // The filter refuses unsolicited packets. Validating the segments of a flow is a firewall's job.
   return {.has_midstream_pickup = true,

@@ -67,6 +67,10 @@ class StaticMappings {
 
   // Returns the endpoint on the other side of `endpoint`, which is on `side`.
   std::optional<NatEndpoint> find_translation(Side side, NatEndpoint endpoint) const;
+  // By the endpoint on `side`.
+  const std::map<NatEndpoint, NatEndpoint>& get_translations(Side side) const {
+    return translations_[static_cast<size_t>(side)];
+  }
   // The mapped outside ports of a block.
   PortBitmap get_reserved_ports(NatEndpoint block_key) const;
   bool has_outside_address(uint32_t address) const { return outside_addresses_.contains(address); }
@@ -100,6 +104,11 @@ struct NatSettings {
   // ranges of different counts are disjoint: each loss takes seven eighths of the recovery ports
   // that are left. Returns nothing once none are left.
   std::optional<PortRange> get_allocatable_ports(uint32_t loss_count) const;
+  // The ports to allocate first after `loss_count` state losses in all. Consecutive counts have
+  // disjoint ranges. Returns nothing if `alternating_port_count` is zero.
+  std::optional<PortRange> get_alternating_ports(uint32_t loss_count) const;
+  // For a vswitch without a remote replica, which reserves no ports.
+  void use_alternating_ports();
   // For the filter of IPv6 flows.
   ConnectionFilter::Settings make_filter_settings() const;
 
@@ -111,6 +120,8 @@ struct NatSettings {
   PortRange ports{1024, 65535};
   // At the end of `ports`, and fewer than those.
   uint32_t recovery_port_count = 0;
+  // The size of each of the two ranges of get_alternating_ports(), at the start of `ports`.
+  uint32_t alternating_port_count = 0;
   proto::NatSpec::Filtering filtering = proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT;
   uint32_t ports_per_subscriber = ~uint32_t{0};
   uint32_t sessions_per_subscriber = ~uint32_t{0};

@@ -5,6 +5,7 @@
 #include <bitset>
 
 #include "function/nat/nat_settings.h"
+#include "packet/ip_address.h"
 #include "shard/steering.h"
 
 namespace zinnia {
@@ -45,10 +46,10 @@ FunctionError make_error(int function_index, std::string_view path, std::string 
   return {fmt::format("functions[{}]{}", function_index, path), std::move(message)};
 }
 
-AddressPool parse_pool(const proto::NatSpec& spec) {
+NatSettings parse_nat(const proto::NatSpec& spec) {
   NatSettings settings;
   parse_nat_settings(spec, settings);
-  return std::move(settings.pool);
+  return settings;
 }
 
 // An unsharded NAT first offers a subscriber the address with the index `hash % address_count`.
@@ -87,7 +88,7 @@ std::optional<FunctionError> check_nat(const FunctionSpecs& functions, int index
                       get_function_name(later)));
     }
   }
-  const AddressPool pool = parse_pool(nat);
+  const AddressPool pool = parse_nat(nat).pool;
   std::bitset<kMaxBucketCount> has_address;
   for (uint32_t address_index = 0; address_index < pool.get_address_count(); ++address_index) {
     has_address.set(steering.get_address_bucket(pool.get_address(address_index)));
@@ -127,7 +128,7 @@ std::optional<FunctionError> derive_steering(const FunctionSpecs& functions, uin
     keyed_function = &function;
     steering.set_key(*key);
     if (function.has_nat() && steering.ranges().empty()) {
-      steer_by_pool(parse_pool(function.nat()), function.id(), steering);
+      steer_by_pool(parse_nat(function.nat()).pool, function.id(), steering);
       if (steering.modulus() < shard_count) {
         return make_error(index, ".nat.pool",
                           fmt::format("{} shards need at least as many pool addresses, but the "
@@ -163,6 +164,35 @@ std::optional<FunctionError> check_steering(const FunctionSpecs& functions,
       if (auto error = check_nat(functions, index, Steering(steering))) {
         return error;
       }
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<FunctionError> check_static_mapping_update(const FunctionSpecs& former_functions,
+                                                         const FunctionSpecs& functions,
+                                                         const proto::Steering& steering) {
+  const auto former_nat = std::ranges::find_if(former_functions, &proto::FunctionSpec::has_nat);
+  const auto nat = std::ranges::find_if(functions, &proto::FunctionSpec::has_nat);
+  const auto stateful = std::find_if(nat, functions.end(), [](const proto::FunctionSpec& function) {
+    return function.has_firewall() || function.has_meter();
+  });
+  if (former_nat == former_functions.end() || stateful == functions.end()) {
+    return std::nullopt;
+  }
+  const Steering buckets(steering);
+  const NatSettings former = parse_nat(former_nat->nat());
+  const NatSettings updated = parse_nat(nat->nat());
+  for (const auto& [outside, inside] : updated.static_mappings.get_translations(Side::kOutside)) {
+    const auto former_inside = former.static_mappings.find_translation(Side::kOutside, outside);
+    if (former_inside && buckets.get_address_bucket(former_inside->get_address()) !=
+                             buckets.get_address_bucket(inside.get_address())) {
+      return make_error(
+          static_cast<int>(nat - functions.begin()), ".nat.static_mappings",
+          fmt::format("the new inside host of {}:{} is in another bucket than the entries of its "
+                      "flows in \"{}\"; merge to one shard for this update",
+                      format_ip_address(outside.get_address_bytes()), outside.get_port(),
+                      get_function_name(*stateful)));
     }
   }
   return std::nullopt;

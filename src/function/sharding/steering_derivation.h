@@ -20,4 +20,11 @@ std::optional<FunctionError> derive_steering(const FunctionSpecs& functions, uin
 std::optional<FunctionError> check_steering(const FunctionSpecs& functions,
                                             const proto::Steering& steering);
 
+// The entries of a static mapping's flows in the functions after its NAT are in the shard of its
+// inside host. Returns an error if an update from `former_functions` would separate those flows
+// from their entries in a vswitch with several shards.
+std::optional<FunctionError> check_static_mapping_update(const FunctionSpecs& former_functions,
+                                                         const FunctionSpecs& functions,
+                                                         const proto::Steering& steering);
+
 }  // namespace zinnia

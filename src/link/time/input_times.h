@@ -13,7 +13,7 @@ struct Watermarks {
   static constexpr uint32_t kMaxPassageCount = 64;
 
   Time complete;
-  // Empty in a slice without a cycle.
+  // Empty in a slice without a cycle or a returning input; see WatermarkTracker.
   std::vector<Time> partial = {};
 };
 

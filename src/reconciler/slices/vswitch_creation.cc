@@ -75,10 +75,14 @@ absl::Status create_shard(Step& step, ReplicaSelector& selector, const proto::Sl
     request.primary = spec.initial_switch();
     request.required_backups = {spec.initial_backups().begin(), spec.initial_backups().end()};
   }
+  // Without a remote replica, it selects a NAT's ports. A new shard must avoid the same ones.
+  uint32_t state_loss_count = 0;
   for (const EndpointId sibling_id : list_shard_ids(slice.vswitches(index))) {
     if (const auto sibling = find_written_record(step, make_key(kVSwitchPrefix, sibling_id))) {
       request.sibling_primaries.push_back(
           get_primary(sibling->vswitch().placement().current()).switch_name());
+      state_loss_count =
+          std::max(state_loss_count, sibling->vswitch().placement().state_loss_count());
     }
   }
   request.site = get_preferred_site(step, slice, request.sibling_primaries);
@@ -96,6 +100,7 @@ absl::Status create_shard(Step& step, ReplicaSelector& selector, const proto::Sl
   placement.set_slice_id(slice.id());
   placement.set_vswitch_id(id);
   placement.set_generation(1);
+  placement.set_state_loss_count(slice.spec().remote_replica() ? 0 : state_loss_count);
   *placement.mutable_current() = allocate_replica_set(step.state, record, *names, {});
   return absl::OkStatus();
 }
