@@ -67,6 +67,7 @@ TEST(SurvivingStateTest, ARemovedBackendIsCheckedAfterASplit) {
     return build_frame({.source = fmt::format("198.51.100.{}", host)});
   };
   ASSERT_EQ(apply_backend("10.0.0.1"), absl::OkStatus());
+  run_timers(1s);
   const uint32_t checking_shard =
       group.select_shard(kOutside, build_frame({.source = "192.0.2.1"}));
   const uint32_t flow_shard = (checking_shard + 1) % 3;

@@ -108,6 +108,13 @@ void NatPortAllocator::prefetch_blocks(std::span<const NatEndpoint> candidates) 
   lookups.probe_entries();
 }
 
+uint16_t NatPortAllocator::draw_other_port(PortRange ports, PortRange excluded_ports) {
+  const uint32_t excluded_count = excluded_ports.last - excluded_ports.first + 1;
+  const uint32_t port = ports.first + draw_below(ports.last - ports.first + 1 - excluded_count,
+                                                 view_object(++draw_count_));
+  return port < excluded_ports.first ? port : port + excluded_count;
+}
+
 std::optional<NatEndpoint> NatPortAllocator::allocate_port(const Request& request) {
   const std::optional<PortRange> ports = get_usable_ports(request.inside.get_protocol());
   if (!ports) {
@@ -123,7 +130,9 @@ std::optional<NatEndpoint> NatPortAllocator::allocate_port(const Request& reques
     const NatEndpoint candidate = get_candidate(request, offset);
     std::optional<NatEndpoint> outside = allocate_from_candidate(candidate, preferred_ports);
     if (!outside && preferred_ports != *ports) {
-      outside = allocate_from_candidate(candidate, *ports);
+      const uint16_t port = draw_other_port(*ports, preferred_ports);
+      outside = allocate_from_candidate({candidate.get_address(), port, candidate.get_protocol()},
+                                        *ports);
     }
     if (outside) {
       return outside;

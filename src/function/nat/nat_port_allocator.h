@@ -48,6 +48,8 @@ class NatPortAllocator {
   std::optional<PortRange> get_usable_ports(uint8_t protocol) const;
   // Those of them to allocate first.
   std::optional<PortRange> get_preferred_ports(uint8_t protocol) const;
+  // A random one of `ports` that is not in `excluded_ports`, which are some of them.
+  uint16_t draw_other_port(PortRange ports, PortRange excluded_ports);
   // The pool addresses that `subscriber` may use.
   uint32_t count_addresses(uint32_t subscriber) const;
   std::optional<NatEndpoint> allocate_from_candidate(NatEndpoint candidate, PortRange ports);
