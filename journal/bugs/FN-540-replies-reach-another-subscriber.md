@@ -1,0 +1,21 @@
+# FN-540: replies reach another subscriber
+
+**Found by** a model tester of suspected losses.
+
+**How it showed.** Of 3,000 replies, 128 reached another subscriber after an empty restart of a NAT. Behind a load balancer, 152 did after its restart, and 147 without any fault.
+
+**Cause.** An empty NAT without `remote_replica` allocated all its ports at once. A load balancer gave a conflicting flow any port of the client's address, which behind a NAT may be another subscriber's, and passed a reply without a flow unchanged.
+
+**Fix.** Without `remote_replica`, a NAT allocates from one of two ranges first, by the parity of its losses of state, and only from that range during the recovery period.
+A new shard takes the count of its siblings. A load balancer takes the port of a conflicting UDP flow from 24576-32767, and drops a backend's datagram or ICMP error for that range unless it has a flow.
+The ranges omit the recovery ports, which closes most of what [FN-320](FN-320-empty-restart-reuses-nat-ports.md) left: a mapping from before `remote_replica` is on a recovery port only if its range was full.
+
+**What failed.** The first version searched the other ports from the candidate in the full range. `NatTest.EveryPortIsAllocatedOnceInAnUnpredictableOrder` showed that those ports became predictable.
+Reserving recovery ports for every NAT was rejected on paper: it has none from the sixth loss on. So was a longer timeout for rewritten flows: the balancer knows neither the NAT's timeout nor, after a loss, its flows.
+
+**What remains (inferred).** A lost mapping can be reused if it was outside its generation's range: the range was full, release 0.3.0 or a NAT with `remote_replica` created it, or it came from an outdated survivor or a shard with another count.
+So can one after two losses within one period, or after a restore has made the count unknown. The balancer's rule ends with a backend's removal, and does not cover a subscriber who opens a direct flow from the replaced port.
+
+**Cost.** For the recovery period, a NAT has 28,224 ports per address instead of 64,512. A port has 1.2 bits less entropy. One client address has 8,192 ports for conflicts with one UDP backend. A direct UDP flow with a client port in that range needs an entry for its replies.
+
+**Test.** `ConflictingPortTest.RepliesToExpiredFlowsReachNobody`, `EmptyRestartTest.*` and `RemoteReplica.WithoutItEmptyRestartsAlternateBetweenTwoPortRanges` fail without the fix.
