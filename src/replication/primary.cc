@@ -107,8 +107,10 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
   }
   proto::Checkpoint checkpoint = build_checkpoint();
   *checkpoint.mutable_replica_set() = replica_set;
-  if (generation != checkpoint.generation() && log_.get_state().get_config().has_remote_replica()) {
-    checkpoint.set_state_loss_clock_ns(log_.get_state().get_clock(now).count());
+  if (generation != checkpoint.generation()) {
+    if (log_.get_state().get_config().has_remote_replica()) {
+      checkpoint.set_state_loss_clock_ns(log_.get_state().get_clock(now).count());
+    }
     // This log may lack earlier recoveries too. Each raised the generation by one, from at least
     // the store generation, which is the upper half of an epoch.
     const int64_t former_generation =
@@ -167,8 +169,9 @@ proto::Checkpoint Primary::build_checkpoint() const {
   checkpoint.set_refused_epoch(metadata.refused_epoch);
   checkpoint.set_state_loss_clock_ns(metadata.state_loss_clock.count());
   // The present time would not do: a lost primary may have continued from the last record.
-  if (log_.get_state().get_record_clock() - metadata.state_loss_clock <
-      metadata.config->recovery_period) {
+  if (!metadata.config->spec.has_remote_replica() ||
+      log_.get_state().get_record_clock() - metadata.state_loss_clock <
+          metadata.config->recovery_period) {
     checkpoint.set_state_loss_count(metadata.state_loss_count);
   }
   return checkpoint;
@@ -371,8 +374,10 @@ void Primary::update_links(Time now) {
 void Primary::apply_config(const CompiledConfig& config, Time now, uint32_t state_loss_count) {
   proto::Checkpoint checkpoint = build_checkpoint();
   checkpoint.set_config(config.serialized_spec);
-  // After an empty restart, a lost mapping may be on the ports of any earlier generation.
-  if (log_.get_state().get_config().version() == 0 && config.spec.has_remote_replica()) {
+  // After an empty restart, a lost mapping may be on the ports of any earlier generation. Without
+  // a remote replica, the count selects a NAT's ports beyond the recovery period too.
+  if (config.spec.has_remote_replica() ? log_.get_state().get_config().version() == 0
+                                       : state_loss_count != 0) {
     checkpoint.set_state_loss_count(state_loss_count);
   }
   append_checkpoint(std::move(checkpoint), now, &config.spec);

@@ -23,8 +23,8 @@ class Primary {
   void start_term(const proto::ReplicaSet& replica_set, uint32_t generation,
                   std::vector<Address> holders, Time now);
 
-  // Each of these appends one record. `state_loss_count` is that of the placement, and applies only
-  // to the first configuration.
+  // Each of these appends one record. `state_loss_count` is that of the placement. With a remote
+  // replica, it applies only to the first configuration.
   void apply_config(const CompiledConfig& config, Time now, uint32_t state_loss_count = 0);
   void start_learner_log(Time now);
   void refuse_epoch(Epoch epoch, Time now);

@@ -124,7 +124,13 @@ absl::Status check_sharding(const ClusterState& state, const proto::SliceSpec& s
     if (entry == previous.vswitches().end() || !entry->has_shards()) {
       continue;
     }
-    if (const auto error = check_steering(vswitch.functions(), entry->shards().steering())) {
+    const proto::Steering& steering = entry->shards().steering();
+    std::optional<FunctionError> error = check_steering(vswitch.functions(), steering);
+    if (!error && entry->shards().members_size() > 1) {
+      error =
+          check_static_mapping_update(entry->config().functions(), vswitch.functions(), steering);
+    }
+    if (error) {
       return absl::FailedPreconditionError(
           fmt::format("vswitches[{}].{}: {}", index, error->path, error->message));
     }
