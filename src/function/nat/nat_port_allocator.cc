@@ -57,9 +57,17 @@ uint32_t NatPortAllocator::count_addresses(uint32_t subscriber) const {
 
 std::optional<PortRange> NatPortAllocator::get_usable_ports(uint8_t protocol) const {
   const uint32_t loss_count = store_.get_state_loss_count();
-  return settings_.get_allocatable_ports(
-      loss_count != 0 && state_loss_age_ < settings_.get_recovery_period(protocol) ? loss_count
-                                                                                   : 0);
+  if (loss_count == 0 || state_loss_age_ >= settings_.get_recovery_period(protocol)) {
+    return settings_.get_allocatable_ports(0);
+  }
+  const std::optional<PortRange> ports = settings_.get_alternating_ports(loss_count);
+  return ports ? ports : settings_.get_allocatable_ports(loss_count);
+}
+
+std::optional<PortRange> NatPortAllocator::get_preferred_ports(uint8_t protocol) const {
+  const std::optional<PortRange> ports =
+      settings_.get_alternating_ports(store_.get_state_loss_count());
+  return ports ? ports : get_usable_ports(protocol);
 }
 
 NatEndpoint NatPortAllocator::get_candidate(const Request& request, uint32_t address_offset) const {
@@ -68,7 +76,8 @@ NatEndpoint NatPortAllocator::get_candidate(const Request& request, uint32_t add
                                            purpose};
     return draw_below(bound, view_object(words));
   };
-  const PortRange ports = get_usable_ports(request.inside.get_protocol()).value_or(settings_.ports);
+  const PortRange ports =
+      get_preferred_ports(request.inside.get_protocol()).value_or(settings_.ports);
   // The first address depends on the subscriber alone, so that a trace predicts it. The others are
   // random, so that repeated requests reach the whole pool.
   const auto select_address = [&] {
@@ -99,17 +108,33 @@ void NatPortAllocator::prefetch_blocks(std::span<const NatEndpoint> candidates) 
   lookups.probe_entries();
 }
 
+uint16_t NatPortAllocator::draw_other_port(PortRange ports, PortRange excluded_ports) {
+  const uint32_t excluded_count = excluded_ports.last - excluded_ports.first + 1;
+  const uint32_t port = ports.first + draw_below(ports.last - ports.first + 1 - excluded_count,
+                                                 view_object(++draw_count_));
+  return port < excluded_ports.first ? port : port + excluded_count;
+}
+
 std::optional<NatEndpoint> NatPortAllocator::allocate_port(const Request& request) {
   const std::optional<PortRange> ports = get_usable_ports(request.inside.get_protocol());
   if (!ports) {
     return std::nullopt;
   }
+  const PortRange preferred_ports =
+      get_preferred_ports(request.inside.get_protocol()).value_or(*ports);
   const uint32_t attempt_count =
       request.address
           ? 1
           : std::min(count_addresses(request.inside.get_address()), kMaxAddressAttemptCount);
   for (uint32_t offset = 0; offset < attempt_count; ++offset) {
-    if (const auto outside = allocate_from_candidate(get_candidate(request, offset), *ports)) {
+    const NatEndpoint candidate = get_candidate(request, offset);
+    std::optional<NatEndpoint> outside = allocate_from_candidate(candidate, preferred_ports);
+    if (!outside && preferred_ports != *ports) {
+      const uint16_t port = draw_other_port(*ports, preferred_ports);
+      outside = allocate_from_candidate({candidate.get_address(), port, candidate.get_protocol()},
+                                        *ports);
+    }
+    if (outside) {
       return outside;
     }
   }
