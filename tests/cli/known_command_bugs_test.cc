@@ -1,4 +1,4 @@
-// Expected failures for open bugs of `rollout` and `export`.
+// Expected failures for open bugs of `rollout`, `export` and `mappings`.
 
 #include <absl/strings/match.h>
 #include <fmt/format.h>
@@ -135,6 +135,32 @@ TEST_F(CliTest, KnownBugTheExportOfALargeSliceIsRefused) {
   ASSERT_EQ(run_cli("export large --output-directory slices"), kExitSuccess) << error_output_;
   const ExitCode code = run_cli("validate -f slices");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, kExitSuccess) << "OPS-527: " << error_output_, "OPS-527");
+}
+
+// OPS-529: `mappings --follow` does not report the overwritten records of a shard that is new.
+TEST_F(CliTest, KnownBugAFollowerDoesNotReportTheMissedRecordsOfANewShard) {
+  const auto format_route = [](const std::string& suffix, int cursor) {
+    return fmt::format("GET /v1/slices/acme/mappings?vswitch=edge{}&function=&limit=1000&cursor={}",
+                       suffix, cursor);
+  };
+  const std::string empty_page = R"({"log_id":1,"oldest_sequence":1,"end_sequence":1})";
+  server_.add_reply(format_route("", 0), empty_page);
+  server_.add_reply(format_route("", 1), R"({"error":"each shard has its own log"})", 409);
+  server_.add_reply("GET /v1/slices/acme", R"({"vswitches":[{"name":"edge",
+      "shards":[{"name":"edge:0","id":"1"},{"name":"edge:1","id":"2"}]}]})");
+  server_.add_reply("GET /v1/slices/acme", R"({"error":"no such slice"})", 404);
+  server_.add_reply(format_route("%3A0", 1), empty_page);
+  for (const int cursor : {0, 1}) {
+    server_.add_reply(
+        format_route("%3A1", cursor),
+        R"({"log_id":2,"oldest_sequence":7,"end_sequence":8,"records":[{"sequence":7}]})");
+  }
+  ASSERT_NE(run_cli("mappings acme/edge --follow"), kExitSuccess);
+  ASSERT_THAT(output_, testing::StartsWith("edge:1 7 "));
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(error_output_, testing::HasSubstr("Records 1 to 6 were overwritten"))
+          << "OPS-529",
+      "OPS-529");
 }
 
 }  // namespace
