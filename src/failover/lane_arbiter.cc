@@ -13,6 +13,9 @@ using proto::LaneMap;
 constexpr Duration kContactProbeInterval = 20ms;
 // A shorter pause adds no more to a failed lane's loss than the detection of that failure does.
 constexpr Duration kMinOutageDuration = 50ms;
+// Within this time, another shard that suspects a stream lane has evicted it, and the client has
+// closed its connection.
+constexpr Duration kShardPrecedenceDelay = 1s;
 
 // The delay of a takeover, so that a stall which costs a standby nothing costs a lane nothing.
 Duration compute_eviction_delay(const SliceContext& slice, Address gateway) {
@@ -69,6 +72,7 @@ bool LaneArbiter::record_report(EndpointId port_id, EndpointId lane_id,
   const std::tuple former(lane.session, lane.confirmed_version, lane.ended_session,
                           lane.group_version);
   if (report.session() > lane.session) {
+    lane.reconnection_time = lane.session != 0 ? now : lane.reconnection_time;
     lane.session = report.session();
     lane.confirmed_version = 0;
   }
@@ -162,6 +166,26 @@ bool LaneArbiter::is_lane_working(const LaneMap& map, const Member& member, Time
          get_path_state(context_.slice, Address{member.address()}) != PathState::kUnreachable;
 }
 
+// Across a partition, each shard would evict the lanes that the other keeps, and no session starts
+// without every shard's admission. So the shards that cannot reach each other evict in the order of
+// their indexes, and a later one then has no working lane.
+Duration LaneArbiter::compute_precedence_delay(Time now) const {
+  const proto::EndpointGroup* shards = log_.get_state().get_metadata().find_shards();
+  if (shards == nullptr) {
+    return {};
+  }
+  const auto& members = shards->members();
+  const auto is_out_of_contact = [&](const Member& shard) {
+    const Address address = context_.slice.forwarding.get_location(shard.endpoint_id()).address;
+    return address != context_.slice.local.address &&
+           !probe_recent_contact(context_.slice, address, now);
+  };
+  return kShardPrecedenceDelay *
+         std::count_if(members.begin(),
+                       std::ranges::find(members, context_.id, &Member::endpoint_id),
+                       is_out_of_contact);
+}
+
 Time LaneArbiter::update_suspicions(Primary& primary, EndpointId port_id, Time now) {
   const LaneMap& map = log_.get_state().get_metadata().lane_maps.at(port_id);
   const auto has_session = [&](const Member& member) {
@@ -198,8 +222,17 @@ Time LaneArbiter::update_suspicions(Primary& primary, EndpointId port_id, Time n
       deadline = std::min(deadline, lane.report_time + kMaxAttachmentSilence);
     } else if (is_suspected) {
       lane.suspected_since = may_evict() ? lane.suspected_since : now;
-      const Time eviction_time =
-          lane.suspected_since + compute_eviction_delay(context_.slice, Address{member.address()});
+      const Duration precedence_delay = lane.uses_leases ? 0s : compute_precedence_delay(now);
+      // A later session lacks the admission of the shards that are out of contact.
+      const auto may_have_started = [&](const Member& other) {
+        return is_working(other) &&
+               get_lane(other.endpoint_id(), now).reconnection_time <= lane.report_time;
+      };
+      if (precedence_delay != 0s && std::ranges::none_of(members, may_have_started)) {
+        lane.suspected_since = now;
+      }
+      const Time eviction_time = lane.suspected_since + precedence_delay +
+                                 compute_eviction_delay(context_.slice, Address{member.address()});
       deadline = std::min({deadline, eviction_time, now + kContactProbeInterval});
       if (now >= eviction_time) {
         lane.ended_session =
@@ -259,6 +292,10 @@ void LaneArbiter::detect_pause(Primary& primary, Time now) {
 Time LaneArbiter::run_poll(Primary& primary, EndpointId port_id, Time now) {
   const auto entry = polls_.find(port_id);
   if (entry == polls_.end()) {
+    // A handoff that keeps the primary keeps its links, but ends the former term's polls.
+    for (const Member& member : get_group(port_id).members()) {
+      primary.set_link_suspended(member.endpoint_id(), false);
+    }
     return kNever;
   }
   Poll& poll = entry->second;

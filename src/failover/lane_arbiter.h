@@ -61,6 +61,8 @@ class LaneArbiter {
     // lease of any primary can have an effect.
     uint32_t revoked_session = 0;
     Time fencing_time = report_time + kLaneFencingTime;
+    // When `session` replaced another one that it had reported in this term.
+    Time reconnection_time = Time::min();
   };
 
   // What all lanes of a port were last sent.
@@ -93,6 +95,8 @@ class LaneArbiter {
   bool is_session_revoked(const proto::LaneMap::Lane& entry) const;
   bool is_lane_working(const proto::LaneMap& map, const proto::EndpointGroup::Member& member,
                        Time now);
+  // How much longer this shard waits before it evicts a silent stream lane.
+  Duration compute_precedence_delay(Time now) const;
   // Ends the sessions of the lanes that have been suspected for too long.
   Time update_suspicions(Primary& primary, EndpointId port_id, Time now);
   void log_decisions(Primary& primary, EndpointId port_id, Time now);

@@ -215,7 +215,7 @@ Time AttachmentRole::run_move(Time now) {
   if (has_route_trial() && port.underlay_error.empty()) {
     move_->cancel_move();
   }
-  const Time deadline =
+  Time deadline =
       move_->run({.port = port,
                   .has_unwritten_frames = interface.has_value() && !interface->get_output().empty(),
                   .has_path_proof = has_path_proof(port, move_->get_request().id()),
@@ -225,6 +225,9 @@ Time AttachmentRole::run_move(Time now) {
                  now);
   if (!is_floating() && move_->get_stage() == AttachmentMove::Stage::kDraining) {
     attachment_.credit_pause({move_->get_stage_start(), now});
+    // No frame is written behind the stop record, so the slice's queues need their reserve.
+    slice_.moves.report_move();
+    deadline = std::min(deadline, now + kMaxRetryInterval);
   }
   attachment_.is_report_due_ |= move_->get_stage() != stage;
   if (const uint64_t move_id = move_->get_request().id(); move_->has_replaced_target()) {

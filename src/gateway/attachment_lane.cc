@@ -35,6 +35,7 @@ void Attachment::update_lane(const proto::AttachmentUpdate& update) {
   }
   if (lane_ != nullptr) {
     lane_->set_group(update.lanes());
+    policer_.set_lane_count(update.lanes().members_size());
   }
 }
 
@@ -73,6 +74,10 @@ void Attachment::follow_lane_session() {
 }
 
 Time Attachment::run_lane(Time now) {
+  // A client holds the frames of the flows that change lanes, and then sends them at once.
+  if (lane_->take_map_change() && stream_lane_ != nullptr) {
+    policer_.retain_unused_tokens(now);
+  }
   const Time deadline = lane_->run_session(drain_ != nullptr && drain_->held_count != 0, now);
   follow_lane_session();
   if (lane_->take_status_change()) {

@@ -11,6 +11,8 @@ using proto::GatewayMessage;
 
 // A controller's move loses nothing, so it has this long to precede a route trial.
 constexpr Duration kMoveRequestTimeout = 1s;
+// The longest outage before a takeover for which the policer admits a stream client's backlog.
+constexpr Duration kMaxCreditedOutage = 10s;
 
 }  // namespace
 
@@ -319,6 +321,11 @@ void AttachmentRole::accept_takeover(const GatewayMessage::Takeover& takeover, T
   const View view{takeover.epoch(), 0};
   if (takeover.token() == token_ && attachment_.may_start_view(view) &&
       standby_leases_.allows_takeover(now) && !is_outdated()) {
+    // The client has queued its frames since the failure of the replaced gateway at the earliest.
+    const Time last_contact =
+        slice_.local.monitor.get_receive_time(slice_.forwarding.get_location(id_).address);
+    const Time failure_time =
+        last_contact == Time::min() ? now : std::max(last_contact, now - kMaxCreditedOutage);
     record_takeover(view.epoch);
     standby_updates_.restore_path_mtus();
     const std::optional<PendingHandoff> handoff = std::exchange(abandoned_handoff_, std::nullopt);
@@ -329,9 +336,10 @@ void AttachmentRole::accept_takeover(const GatewayMessage::Takeover& takeover, T
     }
     attachment_.neighbor_wait_end_ = now + kNeighborWaitTimeout;
     if (!is_floating()) {
-      attachment_.credit_pause({std::min(now - kLocationCheckInterval - kDisputedTakeoverDelay,
-                                         handoff.has_value() ? handoff->start_time : now),
-                                now});
+      attachment_.credit_pause(
+          {std::min({now - kLocationCheckInterval - kDisputedTakeoverDelay, failure_time,
+                     handoff.has_value() ? handoff->start_time : now}),
+           now});
     }
     end_announcement(now);
   }

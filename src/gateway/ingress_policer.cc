@@ -16,6 +16,11 @@ constexpr Duration kBurstDuration = kMaxGatewayStall + 2 * kGatewayLeaseTime;
 constexpr double kMinBurstPackets = 64;
 // A credit lasts as long as its pause, and this much longer.
 constexpr Duration kCreditLifetime = 10s;
+// A lane shares its usage once it amounts to this time at the contracted rate. The unshared usage
+// of kMaxGroupSize lanes stays below half of the policer's burst.
+constexpr Duration kMaxUnsharedUsage = 10ms;
+// The longest wait of a client for a flush record's echo that loses no frame. A drain's timeout.
+constexpr Duration kMaxLaneChangeDuration = 10s;
 
 }  // namespace
 
@@ -23,10 +28,15 @@ void IngressPolicer::set_limits(const proto::SliceLimits& limits) {
   const auto create_limit = [](double rate, double min_burst, double max_debt) {
     const double burst = std::max(rate * Seconds(kBurstDuration).count(), min_burst);
     return rate == 0 ? Limit{}
-                     : Limit{rate, TokenBucket(rate, burst),
-                             TokenBucket(rate / kControlShareDivisor, std::min(burst, max_debt)),
-                             TokenBucket(rate, burst)};
+                     : Limit{.tokens_per_s = rate,
+                             .bucket = TokenBucket(rate, burst),
+                             .control_bucket = TokenBucket(rate / kControlShareDivisor,
+                                                           std::min(burst, max_debt)),
+                             .priority_bucket = TokenBucket(rate, burst),
+                             .burst = burst};
   };
+  // The former limits have admitted it.
+  unshared_usage_ = {};
   has_unread_input_ = false;
   packets_ = create_limit(static_cast<double>(limits.packets_per_s()), kMinBurstPackets,
                           kMaxExcessControlFrames);
@@ -49,20 +59,54 @@ void IngressPolicer::credit_pause(IngressPause pause) {
   credit_expiry_ = pause.end + (pause.end - pause.start) + kCreditLifetime;
 }
 
-bool IngressPolicer::exceeds_allowance(const IngressUsage& usage, Duration duration) const {
+std::optional<IngressUsage> IngressPolicer::collect_usage(const IngressUsage& usage) {
+  unshared_usage_.packet_count += usage.packet_count;
+  unshared_usage_.byte_count += usage.byte_count;
   const auto exceeds_limit = [&](const Limit& limit, uint64_t tokens) {
     return limit.bucket.has_value() &&
-           static_cast<double>(tokens) > limit.tokens_per_s * Seconds(duration).count();
+           static_cast<double>(tokens) > limit.tokens_per_s * Seconds(kMaxUnsharedUsage).count();
   };
-  return exceeds_limit(packets_, usage.packet_count) || exceeds_limit(bytes_, usage.byte_count);
+  if (!exceeds_limit(packets_, unshared_usage_.packet_count) &&
+      !exceeds_limit(bytes_, unshared_usage_.byte_count)) {
+    return std::nullopt;
+  }
+  return std::exchange(unshared_usage_, {});
+}
+
+void IngressPolicer::retain_unused_tokens(Time now) {
+  if (now >= retention_end_) {
+    retention_start_ = now;
+    packets_.retained_tokens = bytes_.retained_tokens = 0;
+  }
+  retention_end_ = lane_count_ > 1 ? now + kMaxLaneChangeDuration : retention_end_;
+}
+
+void IngressPolicer::refill_bucket(Limit& limit, Duration credited_time, Time now) const {
+  if (now >= retention_end_) [[likely]] {
+    limit.retained_tokens = 0;
+  } else if (const Time start = std::max(limit.bucket->get_full_time(), retention_start_);
+             start < now - credited_time) {
+    limit.retained_tokens = std::min(
+        limit.retained_tokens + limit.tokens_per_s * Seconds(now - credited_time - start).count(),
+        limit.tokens_per_s * Seconds(kMaxLaneChangeDuration).count());
+  }
+  limit.bucket->refill_tokens(now);
 }
 
 void IngressPolicer::charge_usage(const IngressUsage& usage, Time now) {
   const auto charge_limit = [&](Limit& limit, uint64_t tokens) {
-    if (limit.bucket.has_value()) {
-      limit.bucket->refill_tokens(now);
-      limit.consume_tokens(static_cast<double>(tokens));
+    if (!limit.bucket.has_value()) {
+      return;
     }
+    refill_bucket(limit, {}, now);
+    limit.consume_tokens(static_cast<double>(tokens));
+    if (limit.retained_tokens < 0) {
+      limit.bucket->consume_tokens(-std::exchange(limit.retained_tokens, 0));
+    }
+    // Simultaneous bursts cause no more debt. A lane that still has a higher limit would.
+    const double max_debt = limit.burst * std::max(lane_count_ - 1, 1);
+    const double debt = limit.tokens_per_s * Seconds(limit.bucket->get_ready_time() - now).count();
+    limit.bucket->consume_tokens(std::min(0.0, max_debt - debt));
   };
   charge_limit(packets_, usage.packet_count);
   charge_limit(bytes_, usage.byte_count);
@@ -116,7 +160,7 @@ void IngressPolicer::refill_tokens(Time now) {
       limit->backlog_credit =
           std::max(0.0, unused + limit->tokens_per_s * Seconds(wait - idle_time).count());
       limit->credit += limit->backlog_credit - unused;
-      limit->bucket->refill_tokens(now);
+      refill_bucket(*limit, wait, now);
     }
     if (limit->control_bucket.has_value()) {
       limit->control_bucket->refill_tokens(now);

@@ -36,8 +36,13 @@ class IngressPolicer {
   // A flood causes its own wait, so the time after a batch with a dropped frame earns no credit.
   void report_drop() { has_dropped_frame_ = true; }
 
-  // Whether `usage` is more than the contracted rates allow in `duration`.
-  bool exceeds_allowance(const IngressUsage& usage, Duration duration) const;
+  // `lane_count` policers share the contracted rates.
+  void set_lane_count(int lane_count) { lane_count_ = lane_count; }
+  // Adds `usage` to what the other lanes have not been told. Returns and clears that sum if it
+  // matters to the contracted rates.
+  std::optional<IngressUsage> collect_usage(const IngressUsage& usage);
+  // For kMaxLaneChangeDuration, the tokens that no lane uses accumulate beyond the burst.
+  void retain_unused_tokens(Time now);
   // Takes the tokens for what another lane of the attachment has admitted.
   void charge_usage(const IngressUsage& usage, Time now);
 
@@ -55,10 +60,14 @@ class IngressPolicer {
 
  private:
   struct Limit {
-    bool has_tokens() const { return !bucket.has_value() || bucket->has_tokens() || credit > 0; }
+    bool has_tokens() const {
+      return !bucket.has_value() || bucket->has_tokens() || credit > 0 || retained_tokens > 0;
+    }
     void consume_tokens(double tokens) {
-      if (bucket.has_value() && (bucket->has_tokens() || credit <= 0)) {
+      if (bucket.has_value() && (bucket->has_tokens() || (credit <= 0 && retained_tokens <= 0))) {
         bucket->consume_tokens(tokens);
+      } else if (credit <= 0) {
+        retained_tokens -= tokens;
       } else {
         credit = std::max(0.0, credit - tokens);
       }
@@ -76,11 +85,16 @@ class IngressPolicer {
     double priority_credit = 0;
     // The part of `credit` for the backlog of a slow gateway. It decays instead of expiring.
     double backlog_credit = 0;
+    // See retain_unused_tokens().
+    double retained_tokens = 0;
+    double burst = 0;
   };
 
   // Returns true if `frame` is a control or priority frame that may take its tokens on debt, which
   // the other frames repay.
   bool borrow_tokens(Bytes frame);
+  // Refills `limit.bucket`. `credited_time` of its overflow has become backlog credit.
+  void refill_bucket(Limit& limit, Duration credited_time, Time now) const;
 
   Limit packets_;
   Limit bytes_;
@@ -91,6 +105,10 @@ class IngressPolicer {
   bool has_unread_input_ = false;
   bool has_dropped_frame_ = false;
   bool has_priority_class_ = false;
+  int lane_count_ = 1;
+  IngressUsage unshared_usage_;
+  Time retention_start_ = Time::min();
+  Time retention_end_ = Time::min();
 };
 
 }  // namespace zinnia

@@ -7,10 +7,6 @@ namespace {
 
 using proto::LaneMap;
 
-// A lane shares its usage once it amounts to this time at the contracted rate. The unshared usage
-// of kMaxGroupSize lanes stays below half of the policer's burst.
-constexpr Duration kMaxUnsharedUsage = 10ms;
-
 }  // namespace
 
 const proto::EndpointGroup::Member* find_lane(const proto::AttachmentUpdate& update,
@@ -96,6 +92,7 @@ void Lane::handle_assignment(const Assignment& assignment, Time now) {
     return;
   }
   shard.group_version = std::max(shard.group_version, assignment.group_version());
+  has_map_change_ |= shard.map_version != assignment.map_version();
   shard.map_version = assignment.map_version();
   shard.state = assignment.session() == session_ ? assignment.state() : LaneMap::STATE_EVICTED;
   shard.has_evicted_session = assignment.session() >= session_ && !shard.is_admitted();
@@ -111,16 +108,14 @@ void Lane::handle_assignment(const Assignment& assignment, Time now) {
   }
 }
 
-void Lane::share_usage(const IngressUsage& usage, const IngressPolicer& policer) {
-  unshared_usage_.packet_count += usage.packet_count;
-  unshared_usage_.byte_count += usage.byte_count;
-  if (!policer.exceeds_allowance(unshared_usage_, kMaxUnsharedUsage)) {
+void Lane::share_usage(const IngressUsage& usage, IngressPolicer& policer) {
+  const std::optional<IngressUsage> due_usage = policer.collect_usage(usage);
+  if (!due_usage.has_value()) {
     return;
   }
   proto::GatewayMessage message;
-  message.mutable_lane_usage()->set_packet_count(unshared_usage_.packet_count);
-  message.mutable_lane_usage()->set_byte_count(unshared_usage_.byte_count);
-  unshared_usage_ = {};
+  message.mutable_lane_usage()->set_packet_count(due_usage->packet_count);
+  message.mutable_lane_usage()->set_byte_count(due_usage->byte_count);
   for (const proto::EndpointGroup::Member& lane : group_.members()) {
     send_gateway_message(slice_, id_, {lane.endpoint_id(), Address{lane.address()}}, message);
   }
@@ -188,6 +183,10 @@ Time Lane::send_due_reports(Time now) {
   Time deadline = kNever;
   for (size_t index = 0; index < shards_.size(); ++index) {
     if (now >= get_due_time(index)) {
+      // The packets behind the marker wait for the slowest client of any lane.
+      if (is_serving() && !shards_[index].is_marker_released()) {
+        slice_.moves.report_move();
+      }
       send_report(index, now);
       shards_[index].needs_report = true;
       shards_[index].retry.record_attempt(now);

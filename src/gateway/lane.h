@@ -60,8 +60,10 @@ class Lane {
   virtual void handle_marker(size_t index, Bytes body) = 0;
 
   void handle_assignment(const Assignment& assignment, Time now);
-  // Tells the other lanes what `policer` has admitted, once that matters to the contracted rate.
-  void share_usage(const IngressUsage& usage, const IngressPolicer& policer);
+  // Adds `usage` to what `policer` has admitted, and tells the other lanes if that is due.
+  void share_usage(const IngressUsage& usage, IngressPolicer& policer);
+  // Returns true once after each new lane map of a shard.
+  bool take_map_change() { return std::exchange(has_map_change_, false); }
 
   // `has_held_ingress` is whether admitted frames wait for a new link. Returns the next deadline.
   virtual Time run_session(bool has_held_ingress, Time now) = 0;
@@ -142,7 +144,7 @@ class Lane {
   void send_report(size_t index, Time now) const;
 
   const uint32_t index_;
-  IngressUsage unshared_usage_;
+  bool has_map_change_ = false;
   proto::EndpointGroup group_;
 };
 

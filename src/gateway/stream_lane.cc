@@ -1,6 +1,7 @@
 #include "gateway/stream_lane.h"
 
 #include <bit>
+#include <ranges>
 
 #include "zinnia/restart.pb.h"
 
@@ -24,7 +25,7 @@ void StreamLane::follow_links() {
 
 void StreamLane::reset_link_state(size_t index) {
   link_states_[index] = {};
-  for (LostSession& lost : lost_sessions_) {
+  for (LostSession& lost : std::views::values(lost_sessions_)) {
     lost.evictions.reset(index);
   }
 }
@@ -49,7 +50,7 @@ void StreamLane::set_client(uint64_t client_serial) {
   connection_ = {.serial = client_serial};
   // The frames behind a fence outlast their connection.
   std::erase_if(lost_sessions_,
-                [](const LostSession& lost) { return lost.request.type != Type::kFence; });
+                [](const auto& entry) { return entry.second.request.type != Type::kFence; });
   if (is_serving()) {
     set_state(Status::STATE_CLOSING);
   }
@@ -105,24 +106,33 @@ void StreamLane::handle_request(const LaneRecord& record) {
 }
 
 void StreamLane::add_lost_session(const LaneRecord& request) {
-  const auto lost = std::ranges::find_if(lost_sessions_, [&](const LostSession& other) {
-    return other.request.lane_id == request.lane_id && other.request.number == request.number;
-  });
-  if (lost == lost_sessions_.end()) {
-    lost_sessions_.push_back({request});
+  const auto [entry, is_new] =
+      lost_sessions_.try_emplace({request.lane_id, request.number}, LostSession{request});
+  if (is_new) {
     std::ranges::for_each(shards_, schedule_report);
-  } else if (request.type == Type::kFence) {
-    lost->request = request;
   }
-  apply_fences();
+  if (request.type != Type::kFence) {
+    return;
+  }
+  // A client can repeat its records without limit, so none of them scans `lost_sessions_`.
+  LostSession& lost = entry->second;
+  lost.request = request;
+  for (size_t index = 0; index < links_.size(); ++index) {
+    if (!lost.evictions[index]) {
+      links_[index].get_sender().set_suspended(true);
+    }
+  }
 }
 
 void StreamLane::apply_fences() {
+  std::bitset<kMaxGroupSize> fenced_links;
+  for (const LostSession& lost : std::views::values(lost_sessions_)) {
+    if (lost.request.type == Type::kFence) {
+      fenced_links |= ~lost.evictions;
+    }
+  }
   for (size_t index = 0; index < links_.size(); ++index) {
-    links_[index].get_sender().set_suspended(
-        std::ranges::any_of(lost_sessions_, [&](const LostSession& lost) {
-          return lost.request.type == Type::kFence && !lost.evictions[index];
-        }));
+    links_[index].get_sender().set_suspended(fenced_links[index]);
   }
 }
 
@@ -152,11 +162,11 @@ bool StreamLane::accept_assignment(size_t index, const Assignment& assignment, T
     if (is_new_release && is_serving()) {
       send_record({Type::kClose, evicted.lane_id(), evicted.session()});
     }
-    for (LostSession& lost : lost_sessions_) {
-      if (lost.request.lane_id == evicted.lane_id() && lost.request.number == evicted.session()) {
-        lost.fence_time = lost.evictions.none() ? now + kFenceDelay : lost.fence_time;
-        lost.evictions.set(index);
-      }
+    if (const auto entry = lost_sessions_.find({evicted.lane_id(), evicted.session()});
+        entry != lost_sessions_.end()) {
+      LostSession& lost = entry->second;
+      lost.fence_time = lost.evictions.none() ? now + kFenceDelay : lost.fence_time;
+      lost.evictions.set(index);
     }
   }
   apply_fences();
@@ -171,12 +181,12 @@ void StreamLane::handle_eviction() {
 }
 
 bool StreamLane::has_open_request(size_t index, Time /*now*/) const {
-  return std::ranges::any_of(lost_sessions_,
+  return std::ranges::any_of(std::views::values(lost_sessions_),
                              [&](const LostSession& lost) { return !lost.evictions[index]; });
 }
 
 void StreamLane::extend_report(size_t index, Report& report, Time /*now*/) const {
-  for (const LostSession& lost : lost_sessions_) {
+  for (const LostSession& lost : std::views::values(lost_sessions_)) {
     if (!lost.evictions[index] && std::cmp_less(report.lost_sessions_size(), kMaxGroupSize)) {
       proto::LaneSession& entry = *report.add_lost_sessions();
       entry.set_lane_id(lost.request.lane_id);
@@ -272,7 +282,8 @@ void StreamLane::answer_flushes(bool has_held_ingress) {
 
 Time StreamLane::answer_lost_sessions(Time now) {
   Time deadline = kNever;
-  std::erase_if(lost_sessions_, [&](LostSession& lost) {
+  for (auto entry = lost_sessions_.begin(); entry != lost_sessions_.end();) {
+    LostSession& lost = entry->second;
     const bool is_evicted =
         std::cmp_greater_equal(std::countr_one(lost.evictions.to_ulong()), shards_.size());
     if (is_evicted || (now >= lost.fence_time && lost.request.type == Type::kLost)) {
@@ -281,8 +292,8 @@ Time StreamLane::answer_lost_sessions(Time now) {
     }
     lost.fence_time = is_evicted || now >= lost.fence_time ? kNever : lost.fence_time;
     deadline = std::min(deadline, lost.fence_time);
-    return is_evicted;
-  });
+    entry = is_evicted ? lost_sessions_.erase(entry) : std::next(entry);
+  }
   return deadline;
 }
 
@@ -334,7 +345,7 @@ bool StreamLane::save_state(proto::SavedLane& saved) const {
   }
   std::ranges::for_each(connection_.started_flushes, save_request);
   std::ranges::for_each(connection_.queued_flushes, save_request);
-  std::ranges::for_each(lost_sessions_, save_request, &LostSession::request);
+  std::ranges::for_each(std::views::values(lost_sessions_), save_request, &LostSession::request);
   return true;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <map>
 
 #include "base/lane_record.h"
 #include "gateway/lane.h"
@@ -93,7 +94,8 @@ class StreamLane final : public Lane {
 
   std::array<LinkState, kMaxGroupSize> link_states_;
   Connection connection_;
-  std::vector<LostSession> lost_sessions_;
+  // By lane and session.
+  std::map<std::pair<EndpointId, uint32_t>, LostSession> lost_sessions_;
 };
 
 }  // namespace zinnia

@@ -1,6 +1,8 @@
 // One lane between a scripted client and three scripted shards.
 #include <gmock/gmock.h>
 
+#include <ctime>
+
 #include "gateway/test_gateway.h"
 #include "link/lane_marker.h"
 
@@ -349,6 +351,96 @@ TEST_F(LaneTest, ClientThatReadsNoAnswerIsRefused) {
   set_egress_blocked(false);
   EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kClose, 1)));
   EXPECT_TRUE(shards[0].report.has_ended());
+}
+
+// ISO-501.
+TEST_F(LaneTest, CostOfARepeatedRequestDoesNotGrowWithTheUnansweredOnes) {
+  constexpr uint32_t kSessionCount = 4000;
+  start_session();
+  const auto measure_cpu_time = [&](uint32_t session_count) {
+    const std::clock_t start = std::clock();
+    for (uint32_t index = 0; index < 10 * kSessionCount; ++index) {
+      send_record({Type::kLost, kOtherLaneId, 1 + index % session_count});
+    }
+    return std::clock() - start;
+  };
+  const std::clock_t baseline = measure_cpu_time(1);
+  EXPECT_LT(measure_cpu_time(kSessionCount), 10 * baseline + CLOCKS_PER_SEC / 100);
+  EXPECT_EQ(get_status().state(), LaneStatus::STATE_STARTED);
+}
+
+// GW-519.
+TEST_F(LaneTest, QueuesKeepTheirReserveUntilAMarkerIsReleased) {
+  start_session();
+  shards[1].send_record(view_object(MapMarker{.version = 2, .wait_version = 2}));
+  network.run_for(3s);
+  EXPECT_TRUE(slice.context.moves.is_move_recent());
+  assign_lane(1, 2, LaneMap::STATE_ACTIVE, 2);
+  network.run_for(2s);
+  EXPECT_FALSE(slice.context.moves.is_move_recent());
+}
+
+// The other lane is on the switch of shard 0.
+class LaneRateTest : public LaneTest {
+ protected:
+  LaneRateTest() {
+    proto::EndpointGroup::Member& other_lane = *update.mutable_lanes()->add_members();
+    other_lane.set_endpoint_id(kOtherLaneId);
+    other_lane.set_address(TestNetwork::get_address(1).value);
+    set_packet_rate(1'000'000);
+    start_session();
+    network.run_for(11s);
+  }
+
+  void set_packet_rate(uint64_t packets_per_s) {
+    update.mutable_limits()->set_packets_per_s(packets_per_s);
+    publish_update();
+  }
+
+  void report_other_usage(uint64_t packet_count) {
+    proto::GatewayMessage message;
+    message.mutable_lane_usage()->set_packet_count(packet_count);
+    attachment->handle_gateway_message(message, network.now);
+  }
+
+  // Returns the number of admitted frames.
+  size_t send_burst(size_t frame_count) {
+    for (size_t index = 0; index < frame_count; ++index) {
+      send_frame(create_frame(2));
+    }
+    run_network();
+    return std::exchange(shards[2].ingress, {}).size();
+  }
+};
+
+// GW-502.
+TEST_F(LaneRateTest, UsageUnderAFormerLimitIsNotShared) {
+  send_burst(5000);
+  set_packet_rate(1000);
+  send_burst(22);
+  EXPECT_EQ(shards[0].shared_packet_count, 22);
+}
+
+TEST_F(LaneRateTest, DebtIsAtMostOneBurstForEachOtherLane) {
+  set_packet_rate(1000);
+  report_other_usage(100'000);
+  network.run_for(390ms);
+  EXPECT_EQ(send_burst(10), 0);
+  EXPECT_EQ(send_burst(10), 10);
+}
+
+// GW-518. The other lane uses 40% of the rate, and the client holds the remaining frames for 3 s.
+TEST_F(LaneRateTest, RateThatIsUnusedAfterALaneChangeAdmitsHeldFrames) {
+  set_packet_rate(1000);
+  assign_lane(0, 2, LaneMap::STATE_ACTIVE);
+  run_network();
+  for (int step = 0; step < 300; ++step) {
+    report_other_usage(4);
+    network.run_for(10ms);
+  }
+  EXPECT_NEAR(send_burst(3000), 400 + 1800, 20);
+  network.run_for(11s);
+  EXPECT_EQ(send_burst(3000), 400);
 }
 
 }  // namespace

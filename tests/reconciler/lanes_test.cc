@@ -274,5 +274,17 @@ TEST_F(FormerLevelLanesTest, LanesAreRefused) {
               HasSubstr("needs feature level 3"));
 }
 
+// GW-526.
+TEST_F(LanesTest, AttachmentWhoseSessionsAllAwaitAdmissionIsNotProtected) {
+  for (const char* name : {"gw1", "gw3", "gw4"}) {
+    EXPECT_EQ(read_attachment().health(), proto::HEALTH_PROTECTED);
+    switches[name].lane_state = proto::LaneStatus::STATE_JOINING;
+    restart_replicas();
+    run_for(3s);
+  }
+  EXPECT_EQ(read_attachment().health(), proto::HEALTH_STARTING);
+  EXPECT_THAT(read_attachment().detail(), HasSubstr("to admit the session of gateway gw1"));
+}
+
 }  // namespace
 }  // namespace zinnia::testing

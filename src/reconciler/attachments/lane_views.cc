@@ -94,6 +94,27 @@ LaneView build_lane_view(const ClusterState& state, const proto::AttachmentRecor
   return view;
 }
 
+// A stream without any session has no client. One whose sessions are all joining passes no frame.
+void add_admission_waits(const ClusterState& state, const proto::AttachmentRecord& attachment,
+                         std::vector<std::string>& waits) {
+  const auto get_state = [&](const proto::Member& gateway) {
+    return state.is_reachable(gateway)
+               ? state.get_attachment_status(attachment, gateway).lane().state()
+               : proto::LaneStatus::STATE_IDLE;
+  };
+  const auto& gateways = attachment.update().members();
+  if (std::ranges::count(gateways, proto::LaneStatus::STATE_STARTED, get_state) != 0) {
+    return;
+  }
+  for (const proto::Member& gateway : gateways) {
+    if (get_state(gateway) == proto::LaneStatus::STATE_JOINING) {
+      waits.push_back(
+          "waiting for the vswitch or one of its shards to admit the session of gateway " +
+          gateway.switch_name());
+    }
+  }
+}
+
 template <typename Item>
 Item& find_or_add_item(google::protobuf::RepeatedPtrField<Item>& items, const std::string& key,
                        const auto& get_key) {
@@ -128,6 +149,9 @@ void add_lane_views(const ClusterState& state, const proto::AttachmentRecord& at
     if (!is_open || status.version() < attachment.update().version()) {
       waits.push_back("waiting for gateway " + lane.gateway());
     }
+  }
+  if (!is_anycast) {
+    add_admission_waits(state, attachment, waits);
   }
   const auto set_health = [&](proto::Health health, const std::vector<std::string>& details) {
     view.set_health(health);

@@ -562,5 +562,19 @@ TEST(FixedGateway, DrainNamesTheAttachment) {
               ElementsAre(HasSubstr("attachment slice0/lan, which cannot move")));
 }
 
+// GW-519. The client answers the stop record after 1.5 s, in which 6.3 MB arrive for it.
+TEST(GatewayMove, QueuesHaveTheirReserveWhileAStreamDrains) {
+  GatewayScenario scenario(Mobility::kStream, {.chain = {.bits_per_s = 40'000'000}});
+  scenario.stop_traffic();
+  scenario.start_fault(create_blocked_egress(scenario.get_switch(0)), 1500ms);
+  const uint64_t id = scenario.move_lan("gw1");
+  for (int step = 0; step < 1500; ++step) {
+    scenario.tenants[0].tenant.send_packets(1, 3, 1400);
+    scenario.run_for(1ms);
+  }
+  EXPECT_EQ(scenario.wait_for_operation(id).state(), kSucceeded);
+  scenario.expect_no_loss(2s);
+}
+
 }  // namespace
 }  // namespace zinnia::simulation

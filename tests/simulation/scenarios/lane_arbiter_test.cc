@@ -1,4 +1,5 @@
 // When a vswitch evicts and admits lanes, and what a lost lane costs the others.
+#include "failover/replica.h"
 #include "simulation/scenarios/lane_scenario.h"
 
 namespace zinnia::simulation {
@@ -184,6 +185,22 @@ TEST_F(LaneArbitration, LanesKeepTheirSessionsAfterALossOfState) {
   EXPECT_EQ(environment.counters["lane_sessions"], session_count);
 }
 
+// Moves shard 0 to hosts 0 to 2, and shard 1 to hosts 3 to 5.
+void separate_shards(LaneScenario& scenario) {
+  for (const size_t index : {0, 1}) {
+    proto::OperationRequest request;
+    request.mutable_move()->set_slice(scenario.get_slice_view().name());
+    request.mutable_move()->set_vswitch(list_shard_views(scenario.get_slice_view())[index]->name());
+    request.mutable_move()->set_to(scenario.get_host(3 * index).name);
+    request.mutable_move()->add_backups(scenario.get_host(3 * index + 1).name);
+    request.mutable_move()->add_backups(scenario.get_host(3 * index + 2).name);
+    scenario.submit_operation(request);
+    ASSERT_TRUE(scenario.run_until([&] {
+      return scenario.get_last_operation().state() == proto::OperationView::STATE_SUCCEEDED;
+    }));
+  }
+}
+
 enum class ShardOutage : uint8_t { kPause, kIsolation, kCutFromGateways };
 
 // The second parameter is whether the lanes use VXLAN.
@@ -199,18 +216,7 @@ TEST_P(LaneFailureDuringShardOutage, LosesNoBacklogAndDelaysNoOtherShard) {
                          .anycast = uses_vxlan ? std::optional(AnycastOptions{}) : std::nullopt});
   Environment& environment = scenario.environment;
   Cluster& cluster = scenario.cluster;
-  for (const size_t index : {0, 1}) {
-    proto::OperationRequest request;
-    request.mutable_move()->set_slice(scenario.get_slice_view().name());
-    request.mutable_move()->set_vswitch(list_shard_views(scenario.get_slice_view())[index]->name());
-    request.mutable_move()->set_to(scenario.get_host(3 * index).name);
-    request.mutable_move()->add_backups(scenario.get_host(3 * index + 1).name);
-    request.mutable_move()->add_backups(scenario.get_host(3 * index + 2).name);
-    scenario.submit_operation(request);
-    ASSERT_TRUE(scenario.run_until([&] {
-      return scenario.get_last_operation().state() == proto::OperationView::STATE_SUCCEEDED;
-    }));
-  }
+  ASSERT_NO_FATAL_FAILURE(separate_shards(scenario));
   const Processes hosts{&scenario.get_host(3), &scenario.get_host(4), &scenario.get_host(5)};
   const Processes gateways{&scenario.get_gateway(0), &scenario.get_gateway(1),
                            &scenario.get_gateway(2)};
@@ -258,6 +264,64 @@ INSTANTIATE_TEST_SUITE_P(Outages, LaneFailureDuringShardOutage,
                                                               ShardOutage::kIsolation,
                                                               ShardOutage::kCutFromGateways),
                                             ::testing::Bool()));
+
+// GW-531. The handoff keeps the primary and its links, and commits after the paths have healed.
+TEST_F(LaneArbitration, HandoffDuringAPollLeavesNoLaneSuspended) {
+  SimulatedSwitch& primary = scenario.get_primary();
+  const proto::VSwitchView vswitch = scenario.get_slice_view().vswitches(0);
+  proto::OperationRequest request;
+  request.mutable_move()->set_slice(scenario.get_slice_view().name());
+  request.mutable_move()->set_to(primary.name);
+  request.mutable_move()->add_backups(vswitch.backups(0));
+  for (size_t index = 0; request.move().backups_size() < 2; ++index) {
+    const std::string& name = scenario.get_host(index).name;
+    if (name != primary.name && std::ranges::count(vswitch.backups(), name) == 0) {
+      request.mutable_move()->add_backups(name);
+    }
+  }
+  const Fault cut = create_path_fault(cluster, kCut, list_switches(false), list_switches(true));
+  scenario.start_traffic(1ms);
+  cut.toggle(1);
+  environment.run_for(1s);
+  scenario.submit_operation(request);
+  const Time deadline = environment.get_time() + 5s;
+  while (primary.find_replica(vswitch.id())->get_log().get_undecided_handoff() == nullptr) {
+    ASSERT_LT(environment.get_time(), deadline);
+    environment.run_for(10us);
+  }
+  cut.toggle(-1);
+  for (Process* host : list_switches(false)) {
+    if (host != &primary) {
+      inject_fault(cluster, create_pause(*host), 150ms);
+    }
+  }
+  environment.run_for(2s);
+  EXPECT_EQ(&scenario.get_primary(), &primary);
+  expect_max_delay(2500);
+}
+
+// GW-526. Each side of the partition has one shard and one lane of each attachment.
+TEST(LanePartition, FlowsOfOneShardContinue) {
+  LaneScenario scenario(
+      {.gateway_count = 2, .shard_counts = {2}, .max_client_delay = 500us, .host_count = 6});
+  ASSERT_NO_FATAL_FAILURE(separate_shards(scenario));
+  const auto list_side = [&](size_t index) {
+    return Processes{&scenario.get_gateway(index), &scenario.get_host(3 * index),
+                     &scenario.get_host(3 * index + 1), &scenario.get_host(3 * index + 2)};
+  };
+  scenario.start_traffic(1ms);
+  scenario.environment.run_for(300ms);
+  scenario.inject_lane_fault(create_path_fault(scenario.cluster, kCut, list_side(0), list_side(1)),
+                             5s);
+  scenario.environment.run_for(3s);
+  const auto first_index = std::ssize(scenario.packets);
+  scenario.environment.run_for(1s);
+  EXPECT_GT(std::count_if(scenario.packets.begin() + first_index, scenario.packets.end(),
+                          [](const auto& packet) { return packet.delivery_time != kNever; }),
+            200);
+  EXPECT_NE(scenario.get_slice_view().health(), proto::HEALTH_PROTECTED);
+  scenario.expect_no_violation();
+}
 
 }  // namespace
 }  // namespace zinnia::simulation
