@@ -1,0 +1,103 @@
+// Open bugs of the functions after a split. Each test passes only while its bug shows.
+
+#include <fmt/format.h>
+#include <gtest/gtest-spi.h>
+
+#include "function/forwarding_fixture.h"
+
+namespace zinnia {
+namespace {
+
+proto::VSwitchConfig parse_config(const std::string& text) {
+  return parse_message<proto::VSwitchConfig>("ports {name: 'outside'} ports {name: 'inside'} " +
+                                             text);
+}
+
+// FN-602: a meter's entry for ICMP other than echoes stays in the source, and is created again.
+TEST(SplitMeter, KnownBugListsAnIcmpFlowTwice) {
+  constexpr int kHostCount = 32;
+  constexpr uint8_t kIcmpRouterSolicitation = 10;
+  TestVSwitch vswitch{2};
+  ASSERT_EQ(vswitch.pipeline.add_sharding(parse_config("functions {id: 1 meter {}}")),
+            absl::OkStatus());
+  const auto send_packets = [&] {
+    for (int index = 1; index <= kHostCount; ++index) {
+      EXPECT_EQ(vswitch.send_packet(kInside, {.protocol = kProtocolIcmp,
+                                              .source = fmt::format("10.0.0.{}", index),
+                                              .flags = kIcmpRouterSolicitation}),
+                "forwarded");
+    }
+  };
+  send_packets();
+  ASSERT_EQ(vswitch.read_flows().size(), kHostCount);
+  vswitch.pipeline.start_transfer(0, 1, ~BucketSet() << 128);
+  vswitch.pipeline.finish_transfer();
+  send_packets();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(vswitch.read_flows().size(), kHostCount) << "FN-602", "FN-602");
+}
+
+// FN-505: a new primary of a split's target subtracts its whole count from that of the source.
+TEST(SplitTarget, KnownBugANewPrimaryIgnoresTheFlowsOfTheSource) {
+  HeapPageAllocator allocator;
+  std::array stores{StateStore(allocator), StateStore(allocator)};
+  SharedValues source(stores[0], 0);
+  // The shared store stands for replication.
+  SharedValues primary(stores[1], 1);
+  SharedValues backup(stores[1], 1);
+  const std::array<uint8_t, 2> owners = {0, 1};
+  primary.set_owners(owners, 0);
+  backup.set_owners(owners, 0);
+  source.share_count({}, 50, 100);
+  ASSERT_TRUE(primary.apply_report(source.take_report(false)));
+  ASSERT_EQ(primary.share_count({}, 45, 100), 50);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(backup.share_count({}, 45, 100), 50) << "FN-505", "FN-505");
+}
+
+proto::VSwitchConfig create_balancer_config(int backend_host, int drain_timeout_s) {
+  return parse_config(fmt::format(
+      "functions {{id: 1 load_balancer {{services {{protocol: 'udp' address: '192.0.2.1' port: 80 "
+      "backends {{address: '10.0.0.{}'}} drain_timeout_s: {}}}}}}}",
+      backend_host, drain_timeout_s));
+}
+
+// Returns the last byte of the address of the backend that gets the flow's next packet.
+int find_backend_host(Pipeline& shard, Time clock) {
+  while (shard.get_next_timer(clock) <= clock) {
+    shard.run_timers(clock);
+  }
+  ByteVector frame = build_frame({.source = "198.51.100.1"});
+  const MutableBytes view = frame;
+  return copy_outputs(shard.process_frames(kOutside, {&view, 1}, clock)).at(0).second[33];
+}
+
+// FN-504: a lower `drain_timeout_s` wraps the deadline of a drain that began before the shard did.
+TEST(SplitBalancer, KnownBugALoweredDrainTimeoutNeverEnds) {
+  TestVSwitch vswitch{2};
+  PipelineGroup& group = vswitch.pipeline;
+  Pipeline& source = group.get_shard(0);
+  Pipeline& target = group.get_shard(1);
+  ASSERT_EQ(group.add_sharding(create_balancer_config(1, 600)), absl::OkStatus());
+  ASSERT_EQ(find_backend_host(source, 0s), 1);
+  ASSERT_EQ(group.apply_config(create_balancer_config(2, 600)), absl::OkStatus());
+  ASSERT_EQ(find_backend_host(source, 1s), 1);
+
+  const auto cut_over = [&] {
+    const std::string owners(group.get_buckets(0).count(), 1);
+    source.set_bucket_owners(owners);
+    target.set_bucket_owners(owners);
+    return true;
+  };
+  // The target's clock starts at 10 s of the source's.
+  PipelineTransfer transfer({source, group.get_store(0), 0s}, {target, group.get_store(1), -10s},
+                            group.get_buckets(0), cut_over);
+  while (transfer.get_phase() != PipelineTransfer::Phase::kFinished) {
+    transfer.run_step(64, 10s);
+  }
+  ASSERT_EQ(find_backend_host(target, 1s), 1);
+  ASSERT_EQ(group.apply_config(create_balancer_config(2, 2)), absl::OkStatus());
+  cut_over();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_backend_host(target, 5s), 2) << "FN-504", "FN-504");
+}
+
+}  // namespace
+}  // namespace zinnia
