@@ -271,6 +271,7 @@ void PrimaryTerm::apply_instructions(Time now) {
 void PrimaryTerm::handle_log_ack(const LogAckHeader& header, const Ack& ack, Time now) {
   const uint64_t former_position = shipper_->get_commit_position();
   shipper_->handle_ack(header, ack, now);
+  primary_->set_backup_over_capacity(shipper_->has_voter_over_capacity());
   if (config_deadline_ != kNever && have_followers_compiled(context_.desired_config_version)) {
     context_.control_task.wake();
   }

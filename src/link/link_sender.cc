@@ -56,7 +56,9 @@ void LinkSender::stage_cursor(uint64_t log_position) {
   if (get_cursor() >= last_mark + kPageSize) {
     count_marks_.push_back({get_cursor(), queued_count_});
   }
-  allowed_size_ = slice_.local.allocator.is_over_capacity() ? kMinRetention : retention_limit_;
+  allowed_size_ = slice_.local.allocator.is_over_capacity() || is_backup_over_capacity_
+                      ? kMinRetention
+                      : retention_limit_;
 }
 
 void LinkSender::commit(uint64_t log_position) {

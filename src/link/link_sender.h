@@ -80,6 +80,11 @@ class LinkSender {
            end - queue_->get_begin() <=
                kMaxUnfreedFactor * allowed_size_ + reserve_.get_extension(allowed_size_);
   }
+  // Whether a backup that retains this queue too is over its memory capacity. It applies from the
+  // next stage_cursor() on.
+  void set_backup_over_capacity(bool is_over_capacity) {
+    is_backup_over_capacity_ = is_over_capacity;
+  }
   uint64_t get_allowed_size() const { return allowed_size_; }
   bool is_nearly_full() const { return !can_retain(allowed_size_ / 2); }
 
@@ -225,6 +230,7 @@ class LinkSender {
   uint64_t retention_limit_ = 0;
   // The retention limit, or kMinRetention while the switch is out of memory.
   uint64_t allowed_size_ = 0;
+  bool is_backup_over_capacity_ = false;
   QueueReserve reserve_{slice_.moves};
   uint64_t queued_count_ = 0;
   Duration clock_offset_{};

@@ -387,6 +387,8 @@ struct FollowerStatus {
     kLagging,
     // It has the handoff that the sender is passing on.
     kPastHandoff,
+    // As kComplete, and its switch is over its memory capacity. Only from feature level 4 on.
+    kOverCapacity,
   };
 
   State state;

@@ -4,6 +4,12 @@
 #include "replication/log_shipper.h"
 
 namespace zinnia {
+namespace {
+
+// A primary of an earlier level takes kOverCapacity for an incomplete replica.
+constexpr FeatureLevel kOverCapacityStateLevel = 4;
+
+}  // namespace
 
 LogFollower::LogFollower(const VSwitchContext& context, ReplicaId replica_id, ReplicaLog& log)
     : context_(context), replica_id_(replica_id), log_(log) {}
@@ -112,7 +118,12 @@ Time LogFollower::send_acks(bool is_complete, Time now) {
     stream_->schedule_acks(now);
   }
   using enum FollowerStatus::State;
-  const FollowerStatus::State state = has_failed_ ? kLagging : is_complete ? kComplete : kLearning;
+  const bool is_over_capacity = log_.get_state().get_feature_level() >= kOverCapacityStateLevel &&
+                                context_.slice.local.allocator.is_over_capacity();
+  const FollowerStatus::State complete_state = is_over_capacity ? kOverCapacity : kComplete;
+  const FollowerStatus::State state = has_failed_   ? kLagging
+                                      : is_complete ? complete_state
+                                                    : kLearning;
   stream_->send_acks(
       log_.get_commit_position(), now, [&](const StreamReceiver::Sender& sender, Bytes ack) {
         send_ack({context_.id, sender.epoch, replica_id_, view_}, state, ack, sender.address);

@@ -128,7 +128,8 @@ void LogShipper::handle_ack(const LogAckHeader& header, const Ack& ack, Time now
   Progress& progress = follower->progress;
   progress.position = std::clamp(ack.header.consumed, progress.position, log_.get_position());
   progress.config_version = std::max(progress.config_version, config_version);
-  progress.is_complete |= state == kComplete;
+  progress.is_complete |= state == kComplete || state == kOverCapacity;
+  follower->is_over_capacity = state == kOverCapacity;
   const uint64_t position = std::min(ack.header.received, log_.get_position());
   if (progress.is_complete && position >= follower->start.sync_position &&
       position > commit_position_) {
@@ -334,6 +335,12 @@ uint64_t LogShipper::get_validated_window() const {
     window = std::max(window, follower->is_voter() ? follower->stream.get_validated_window() : 0);
   }
   return window;
+}
+
+bool LogShipper::has_voter_over_capacity() const {
+  return std::ranges::any_of(followers_, [](const auto& follower) {
+    return follower->is_over_capacity && follower->is_voter() && follower->is_answering();
+  });
 }
 
 uint64_t LogShipper::get_slowest_position() const {

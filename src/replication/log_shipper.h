@@ -77,6 +77,8 @@ class LogShipper {
   uint64_t get_slowest_position() const;
   Progress get_progress(ReplicaId replica_id) const;
   uint64_t get_backup_lag() const;
+  // Whether the switch of a voter that answers is over its memory capacity.
+  bool has_voter_over_capacity() const;
 
   // Followers that need a part of the log which is no longer held.
   const std::vector<ReplicaId>& get_lagging_ids() const { return lagging_ids_; }
@@ -103,6 +105,7 @@ class LogShipper {
     uint64_t limit = 0;
     Time limit_time = Time::min();
     bool is_remote = false;
+    bool is_over_capacity = false;
   };
 
   // The commit position that `follower` is told.

@@ -493,7 +493,11 @@ bool Primary::has_backlog() const {
 }
 
 void Primary::stage_record() {
+  const bool limits_queues =
+      is_backup_over_capacity_ && std::ranges::any_of(log_.get_state().get_config().functions(),
+                                                      &proto::FunctionSpec::has_router);
   for (const uint32_t index : links_.get_active_indexes()) {
+    links_[index]->get_sender().set_backup_over_capacity(limits_queues);
     links_[index]->stage_cursors(log_.get_position());
   }
   retention_.stage_literals();

@@ -117,6 +117,10 @@ class Primary {
   void stop_receiving();
   void handle_draining_ack(const LinkMessage& message, Time now);
 
+  // Backups retain the queues of a router, whose outputs are in the log.
+  void set_backup_over_capacity(bool is_over_capacity) {
+    is_backup_over_capacity_ = is_over_capacity;
+  }
   const LinkSet& get_ports() const { return links_; }
   // Every follower could supply every retained output that this replica has or can rebuild.
   bool is_settled() const { return retention_.is_settled() && redelivery_.is_logged(); }
@@ -206,6 +210,7 @@ class Primary {
   std::vector<Address> lane_addresses_;
   // Sends what a commit has released before the switch processes more input.
   Task release_task_;
+  bool is_backup_over_capacity_ = false;
 };
 
 }  // namespace zinnia

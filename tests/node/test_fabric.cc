@@ -71,7 +71,7 @@ class TestFabric::Machine : public Host {
               .session_secret = session_secret,
               .machine = std::to_string(index),
               .feature_level = fabric.initial_feature_level_},
-             *this, fabric.allocator_),
+             *this, fabric.allocators[index]),
         fabric_(fabric),
         index_(index) {}
 

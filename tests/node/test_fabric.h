@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "link/limited_allocator.h"
 #include "node/node.h"
 
 namespace zinnia {
@@ -88,6 +89,8 @@ class TestFabric {
   void inject_frame(Bytes frame, EndpointId id);
   static proto::SliceKeys create_keys();
 
+  // Of each node.
+  std::array<LimitedAllocator, kNodeCount> allocators;
   proto::Placement placement;
   Duration packet_interval = 50us;
   size_t packets_per_interval = 1;
@@ -160,7 +163,6 @@ class TestFabric {
   std::mt19937_64 random_;
   Duration clock_offset_;
   FeatureLevel initial_feature_level_;
-  HeapPageAllocator allocator_;
   std::vector<std::unique_ptr<Machine>> machines_;
   Time now_ = 1s;
   Time next_packet_time_ = now_;
