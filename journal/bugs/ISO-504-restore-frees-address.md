@@ -11,7 +11,13 @@
 | The gateway restarted before the restore (same mistake, not in the report) | A new address is refused while a vswitch reports an attachment that neither the store nor a gateway has. |
 | The slice was deleted, and never released | The gateway's process remembers the last attachment at each address that it has given up, and sends those with its `Hello`. |
 
-An adoption is exempt from both refusals, or two such slices would block each other. So is a VXLAN address that its slice already has in that site, or no slice could leave a dead gateway.
+A slice with an unknown address is exempt from the last refusal, or two such slices would block each other. An attachment that keeps its stored address is exempt from both, or no slice could leave a dead gateway.
+
+**The first fix was incomplete.** A model tester of the fix found two more leaks and a regression, which are fixed too:
+
+- An attachment whose address changed after the backup keeps its ID, so it counted as known although its gateway had restarted.
+- Every unconfirmed attachment was exempt from both refusals, so an outdated slice could take any address.
+- Only a VXLAN address within its site could leave a dead gateway. `apply` advised deleting that gateway, which is refused while it is in use.
 
 Requiring an acknowledgement for every new address after a restore was rejected. The operator would have to confirm what nobody can list.
 
@@ -19,4 +25,4 @@ Requiring an acknowledgement for every new address after a restore was rejected.
 
 **Cost.** A restore can reserve an address again that was released before the backup, because the gateway does not learn of releases. A `Hello` grows by up to 4,096 statuses.
 
-**Tests.** Three tests of `ForgottenClaimsTest` fail without the fix, for each kind of address. A fourth has the deletion, which needs the new field.
+**Tests.** Six tests of `ForgottenClaimsTest` fail without the fix, for each kind of address. Another has the deletion, which needs the new field.

@@ -21,3 +21,7 @@ That argument is by reading; the model of the protocol does not cover it.
 **Not covered.** If a group changes after the survivor's last commit, as with a step of a running transfer or a lane's restart, the proof is refused as before.
 
 **Tests.** `ShardWitness.*`, `LaneWitness.*`, `Shards.AShardThatLosesBothBackupsResumesAfterOneCopy` and `ShardsTest.NeighborsProve*`. The two changes of the lanes have no test of their own.
+
+**A regression of the fix,** found by a model tester of it. A gateway whose lane had long been evicted was awaited as a witness without a limit, so the
+restart of both backups stopped the slice until that gateway returned. Such a gateway now refutes the proof, and the recovery reports a loss of state as
+before. `LaneWitness.AnEvictedLaneDoesNotBlockTheRecovery` failed before that.

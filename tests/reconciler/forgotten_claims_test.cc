@@ -118,6 +118,48 @@ TEST_P(ForgottenClaimsTest, AGatewayThatHasNotReportedSinceARestoreBlocksNewAddr
   EXPECT_THAT(apply_next_tenant(), HasSubstr("gateway gw3 has not reported"));
 }
 
+TEST_P(ForgottenClaimsTest, AnUpdateAfterTheBackupBlocksNewAddressesIfItsGatewayHasRestarted) {
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kOtherSocket), absl::OkStatus());
+  run_for(6s);
+  ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
+  run_for(6s);
+  backup = store;
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", GetParam()), absl::OkStatus());
+  run_for(1s);
+  set_replicas_running(false);
+  start_switch("gw3");
+  restore_backup();
+  EXPECT_THAT(apply_next_tenant(), HasSubstr("slice acme"));
+}
+
+TEST_P(ForgottenClaimsTest, ASliceLeavesADeadGatewayWithItsAddressAfterARestore) {
+  start_switch("gw5").hello.set_site("other");
+  run_for(1s);
+  backup = store;
+  lose_switch("gw3");
+  disconnect_switch("gw3");
+  restore_backup();
+  proto::SliceSpec spec = get_core().get_slice("acme")->spec();
+  spec.mutable_attachments(0)->set_gateway(spec.attachments(0).has_vxlan() ? "gw5" : "gw4");
+  EXPECT_THAT(
+      send_request(ApplySliceRequest{.spec = spec, .allows_packet_loss = true}).status.ToString(),
+      Not(HasSubstr("the store was restored")));
+}
+
+TEST_P(ForgottenClaimsTest, AnOutdatedSliceTakesNoNewAddressBesideASilentGateway) {
+  backup = store;
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kOtherSocket), absl::OkStatus());
+  run_for(1s);
+  disconnect_switch("gw3");
+  restore_backup();
+  proto::SliceSpec spec = get_core().get_slice("acme")->spec();
+  spec.mutable_attachments(0)->set_gateway("gw4");
+  spec.mutable_attachments(0)->mutable_tap()->set_name("tap1");
+  EXPECT_THAT(
+      send_request(ApplySliceRequest{.spec = spec, .allows_packet_loss = true}).status.ToString(),
+      HasSubstr("gateway gw3 has not reported"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Ports, ForgottenClaimsTest,
                          ::testing::Values(kSocket, kTcpSocket, kTap, kVni));
 

@@ -14,7 +14,23 @@
 namespace zinnia::reconciler {
 namespace {
 
-// The slices of which a vswitch reports an attachment that neither the store nor a gateway has.
+// Whether the address of attachment `id` may differ from the store's, if no gateway reports it.
+bool may_have_lost_address(const ClusterState& state, SliceId slice_id, EndpointId id) {
+  if (const proto::AttachmentRecord* stored = state.store.find_attachment(id)) {
+    return !is_confirmed(state.store, *stored) && state.is_gone(make_gateway_member(*stored));
+  }
+  return !is_deleted(state.store, slice_id, id) && !knows_all_endpoints(state.store, slice_id);
+}
+
+// Whether `spec` has the address that its tenant knows from `stored`, at whichever gateway.
+bool keeps_address(const proto::AttachmentSpec& stored, const proto::AttachmentSpec& spec) {
+  return stored.kind_case() == spec.kind_case() && stored.vxlan().vni() == spec.vxlan().vni() &&
+         stored.vxlan().remote() == spec.vxlan().remote() &&
+         stored.stream().listen() == spec.stream().listen() &&
+         stored.tap().name() == spec.tap().name();
+}
+
+// The slices of which a vswitch reports an attachment whose address no one knows.
 std::set<std::string> list_slices_with_unknown_attachment(const ClusterState& state) {
   std::set<std::string> names;
   for (const auto& [incarnation, session] : state.observations.get_sessions()) {
@@ -24,9 +40,7 @@ std::set<std::string> list_slices_with_unknown_attachment(const ClusterState& st
         continue;
       }
       for (const EndpointId id : placement.outline().attachment_ids()) {
-        if (state.store.find_attachment(id) == nullptr &&
-            !is_deleted(state.store, placement.slice_id(), id) &&
-            !knows_all_endpoints(state.store, placement.slice_id()) &&
+        if (may_have_lost_address(state, placement.slice_id(), id) &&
             list_attachment_reports(state, placement.slice_id(), id).empty()) {
           names.insert(placement.outline().slice_name());
         }
@@ -58,9 +72,9 @@ std::string find_silent_gateway(const ClusterState& state, const proto::Attachme
 absl::Status check_unknown_claims(const ClusterState& state, const proto::SliceRecord& slice,
                                   EndpointId id, const proto::AttachmentSpec& spec) {
   const proto::AttachmentRecord* stored = state.store.find_attachment(id);
-  // An adoption states an address that its slice already has.
+  // Otherwise no slice could leave a dead gateway, which cannot be deleted while it is in use.
   if (state.store.is_lossless_since(0) || state.get_feature_level() < kReservationLevel ||
-      (stored != nullptr ? !is_confirmed(state.store, *stored) : !state.store.is_current(id))) {
+      (stored != nullptr && keeps_address(stored->update().spec(), spec))) {
     return absl::OkStatus();
   }
   std::vector<std::string> names = list_new_claims(state, slice, id, spec);
@@ -76,8 +90,9 @@ absl::Status check_unknown_claims(const ClusterState& state, const proto::SliceR
         "gateway {0} has not reported its addresses: connect it, or run `zinnia delete switch {0}`",
         gateway));
   }
+  // Only its own `apply` can state such an address, and two such slices must not block each other.
   if (const std::set<std::string> slices = list_slices_with_unknown_attachment(state);
-      !slices.empty()) {
+      !slices.empty() && !slices.contains(slice.spec().name())) {
     causes.push_back(fmt::format(
         "slice {} runs with an attachment whose address is unknown: apply or delete it first",
         *slices.begin()));

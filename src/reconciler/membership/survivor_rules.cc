@@ -406,7 +406,13 @@ class NeighborProof {
     for (const proto::Member& gateway : list_active_gateways(attachment)) {
       const proto::LinkStatus& link = get_link_status(
           state.get_attachment_status(attachment, gateway), replicas.placement.vswitch_id());
-      result = std::max(result, state.is_gone(gateway)
+      // A gateway whose lane is evicted may stay down for days, and must not block the recovery.
+      const bool is_lost =
+          !state.is_responsive(gateway) &&
+          std::ranges::all_of(
+              list_links(survivor, get_lane(attachment.update(), gateway).endpoint_id()),
+              [](const proto::LinkStatus* lane) { return lane->peer_generation() == 0; });
+      result = std::max(result, is_lost || state.is_gone(gateway)
                                     ? Result::kRefuted
                                     : check_links(replicas, survivor, gateway, {&link}));
     }

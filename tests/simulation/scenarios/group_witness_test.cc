@@ -83,6 +83,14 @@ TEST_P(LaneWitness, ThePrimaryContinuesAfterBothBackupsRestart) {
   EXPECT_LE(scenario.find_worst_delay_ms(), 1000);
 }
 
+TEST_P(LaneWitness, AnEvictedLaneDoesNotBlockTheRecovery) {
+  scenario.inject_lane_fault(create_crash(scenario.cluster, {&scenario.get_gateway(1)}), 20s);
+  scenario.environment.run_for(5s);
+  restart_backups(1s);
+  scenario.environment.run_for(8s);
+  EXPECT_NE(get_view().health(), proto::HEALTH_UNAVAILABLE) << get_view().detail();
+}
+
 TEST_P(LaneWitness, APrimaryThatTheBackupsHaveReplacedIsNotTakenAsComplete) {
   Cluster& cluster = scenario.cluster;
   Processes others = cluster.list_controllers();
