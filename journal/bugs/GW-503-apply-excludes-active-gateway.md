@@ -10,3 +10,7 @@ Only refusing was rejected, because removing a gateway from a list is an ordinar
 **Cost.** The moves and the drain share the request's 8 s. After that the update is refused, the move continues, and a second `apply` succeeds. An attachment that has moved stays there if the update then fails.
 
 **Test.** Both tests of `ExcludedGatewayTest` fail without the fix.
+
+**A regression of the fix,** found by a model tester of it. `apply` tried only the first remaining gateway, and was refused every time although another
+could take the attachment. It now tries each: `ExcludedGatewayTest.EachRemainingGatewayIsTriedBeforeTheRefusal`. If every remaining gateway of the former
+list is dead or cordoned, the update still needs `--allow-packet-loss`, and `diff` does not say so.

@@ -14,3 +14,7 @@ No defect counts by itself: a remote endpoint that is down would stop all lanes.
 **Cost.** Up to about 256 probes/s for each group, on the probe thread. A lane with a defect waits up to 0.8 s for the others' answers. During an upgrade, the rule applies only between upgraded gateways.
 
 **Test.** `test_the_egress_leaves_a_gateway_without_its_uplink_and_returns` in `namespaces.anycast_path`.
+
+**Still open with a default route,** as a model tester of the fix showed. If the gateway has one through a management network, about half of the egress is lost, uncounted,
+when BGP notices the failure only by its hold timer, or after a restart in place. `LanePathProbe::handle_result` adopts the management interface while
+the session seems alive, and `interface_index_` is not saved (both from reading).

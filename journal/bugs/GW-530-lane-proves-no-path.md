@@ -15,3 +15,7 @@ A draining gateway keeps its route if 12 outer source ports have reached it sinc
 A floating address's pings do not help: all replies have one hash, so they prove one gateway. Replies with varying ports, such as TCP resets, would. That was not built.
 
 **Tests.** The joining and the draining gateway in `namespaces.anycast_path`.
+
+**A regression of the fix,** found by a model tester of it. A restart in place lost the time of the last frame, so the gateway reported a long silence. Another
+gateway then took its route for unused, aborted its own drain, and lost 79 datagrams on SIGTERM. The silence now starts at the restart:
+`AnycastRoute.ARestartInPlaceProvesNoEarlierSilence`.

@@ -12,3 +12,6 @@ Refusing the `apply` would let one dead gateway block every new tenant, and woul
 **Cost.** The new tenant still loses that gateway's share for about 1 s. Its slice is `degraded`, and `apply --wait` does not succeed.
 
 **Test.** `test_a_gateway_without_a_controller_withdraws_for_a_new_tenant` in `namespaces.anycast_path`.
+
+**Still open for a change of `vxlan.vni`,** as a model tester of the fix showed: the disconnected gateway keeps announcing with the former VNI, and half of
+that tenant's frames are lost, uncounted. The heartbeat compares only the highest attachment ID.

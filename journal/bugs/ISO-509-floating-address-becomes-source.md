@@ -11,3 +11,5 @@
 **Cost.** None. Linux does not change the scope of an existing address, so one that a restart in place inherits from 0.3.0 keeps it until its next move.
 
 **Test.** `DatagramHeaderTest` in `namespaces.underlay_isolation`.
+
+**A cost that a model tester of the fix found.** With `arp_ignore=3`, Linux answers no ARP request for an address of that scope, and nothing reports it. The manual sets 1.

@@ -13,3 +13,6 @@ That alone refused the runbook's update after the loss of a site. A loss of stat
 **Cost.** An update that ends a link of a dead gateway waits 8 s and is refused, until the gateway has restarted or `--allow-packet-loss` is given.
 
 **Test.** `LinkUpdateTest.IsRefusedWhileItsGatewayMayStillRun` fails without the fix.
+
+**A model tester of the fix** found that the refusal also applies to a gateway that has exited after SIGTERM, and to one that never had the attachment.
+Deleting the gateway is no remedy, since that is refused while it is in use. Such an update takes 8 s to fail, and needs `--allow-packet-loss`.

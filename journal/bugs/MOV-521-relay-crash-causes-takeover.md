@@ -10,3 +10,6 @@ A switch that has relayed within 20 s drains on SIGTERM. With that alone, each s
 **Cost.** One branch for each datagram. The only relay of a detour now waits for the return, or for `--stop-timeout-s`.
 
 **Tests.** `DetourTest.ReceiverFollowsItsPeerBackFromAFailedRelay` takes 2.0 s without the fix, and expects 20 ms. For SIGTERM, the project tests only that a relay records its use; the finder's script tests the drain.
+
+**A side effect,** found by a model tester of the fix and not traced. SIGTERM of a relay, 1 s after the direct path has healed, made a healthy primary fail over in
+25 of 27 rounds. No packet was lost.

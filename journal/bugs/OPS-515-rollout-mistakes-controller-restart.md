@@ -12,3 +12,5 @@ it may have been paused or down. The uptime alone could grow too slowly in a sus
 **Cost.** None.
 
 **Test.** `ProcessMonitorTest.NeitherAFirstAnswerNorLostEventsAreARestart` fails with the former rule.
+
+**A side effect,** found by a model tester of the fix. A rollout whose command starts a stopped controller of 0.3.0 waits for its timeout and fails, unless it has `--restart-optional`.

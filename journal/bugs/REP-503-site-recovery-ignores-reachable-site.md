@@ -17,3 +17,7 @@ A prober of 0.3.0 ignores the request, so the check is only as good as before un
 **Cost.** A site's recovery starts 0.8 s later.
 
 **Test.** `Detour.SiteThatOnlyLacksTheControllersIsNotRecovered` raises `StateLost` without the fix.
+
+**Still open after a restore,** as a model tester of the fix showed. If the site's processes have restarted since the backup, the stored relay secrets are stale,
+no switch answers the probes, and all 132 mappings of a working site were lost. Refusing every site with unconfirmed records would also refuse the recovery of
+a site that was lost with the store, so the probe needs a form without those secrets.

@@ -257,6 +257,7 @@ void LaneArbiter::log_decisions(Primary& primary, EndpointId port_id, Time now) 
         !primary.is_input_stopped(member.endpoint_id());
     decisions[member.endpoint_id()] = {lane.ended_session, may_admit ? lane.session : 0,
                                        lane.confirmed_version, lane.group_version};
+    decisions[member.endpoint_id()].is_suspected = lane.suspected_since != kNever;
   }
   const LaneMap& map = log_.get_state().get_metadata().lane_maps.at(port_id);
   if (advance_lane_map(map, get_group(port_id), decisions).map.version() != map.version()) {

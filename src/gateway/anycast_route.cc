@@ -65,6 +65,8 @@ void AnycastRoute::restore_state(bool is_announced, Time change_time, Time now) 
   expiry_ = is_announced ? now + kAddressLifetime - kAddressRefreshInterval : Time::min();
   is_justified_ = is_announced;
   change_time_ = std::min(change_time, now);
+  // The former program's last frame is unknown, so no silence before now is proved.
+  ingress_time_ = now;
 }
 
 Presence::RouteState AnycastRoute::get_state(Time now) const {

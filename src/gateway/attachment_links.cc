@@ -60,8 +60,8 @@ void AttachmentLinks::update_links(const LinkEnd& port, const proto::EndpointGro
       former_links.erase(former);
     } else {
       // A lane stays a witness of the views that its earlier sessions have accepted.
-      const bool is_new_session =
-          former_end.peer_id == end.peer_id && former_end.peer_generation == end.peer_generation;
+      const bool is_new_session = has_former && former_end.peer_id == end.peer_id &&
+                                  former_end.peer_generation == end.peer_generation;
       const PeerAdmission admission{
           {}, is_new_session ? (*former)->get_admission().accepted_view : View{}};
       adopt_link(

@@ -31,6 +31,25 @@ void append_marker(std::string& records, const auto& marker) {
   records.append(record.begin(), record.end());
 }
 
+// An eviction discards the packets that are queued for its lane. So while an active lane of `map`
+// is suspected, the sessions that are active in `former` keep their flows.
+void postpone_drains(const LaneMap& former, const LaneDecisions& decisions, LaneMap& map) {
+  const auto is_suspected = [&](const LaneMap::Lane& lane) {
+    return decisions.contains(lane.lane_id()) && decisions.at(lane.lane_id()).is_suspected;
+  };
+  if (std::ranges::none_of(map.lanes(), [&](const LaneMap::Lane& lane) {
+        return is_active(lane) && is_suspected(lane);
+      })) {
+    return;
+  }
+  for (LaneMap::Lane& lane : *map.mutable_lanes()) {
+    if (is_admitted(lane) && !is_suspected(lane) && admits_session(former, lane) &&
+        is_active(get_lane_entry(former, lane.lane_id()))) {
+      lane.set_state(LaneMap::STATE_ACTIVE);
+    }
+  }
+}
+
 // Returns a map that has only `lanes`.
 LaneMap assign_states(const LaneMap& former, const proto::EndpointGroup& group,
                       const LaneDecisions& decisions) {
@@ -54,6 +73,7 @@ LaneMap assign_states(const LaneMap& former, const proto::EndpointGroup& group,
       lane.set_state(member.is_draining() || may_end ? LaneMap::STATE_IDLE : LaneMap::STATE_ACTIVE);
     }
   }
+  postpone_drains(former, decisions, map);
   // An idle lane may have reported that it is drained, and may be removed at any moment. It becomes
   // active again only if no active lane is left to keep.
   for (const bool keeps_active_lanes : {true, false}) {

@@ -22,6 +22,8 @@ struct LaneDecision {
   uint64_t group_version = 0;
   // Starts a new version even if nothing changes, so that the lanes confirm their earlier packets.
   bool needs_marker = false;
+  // Its eviction may follow, so no drain gives it further flows.
+  bool is_suspected = false;
 };
 
 // By lane.

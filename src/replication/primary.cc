@@ -190,7 +190,13 @@ void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
   const ForwardingTable& forwarding = context_.slice.forwarding;
   const proto::VSwitchConfig& next_config = config != nullptr ? *config : state.get_config();
   const PeerGroups groups = find_peer_groups(next_config);
-  const auto lanes = write_groups(groups, state.get_metadata(), decisions, checkpoint);
+  LaneDecisions lane_decisions = decisions;
+  for (const auto& link : links_) {
+    if (link->is_suspected()) {
+      lane_decisions[link->get_end().peer_id].is_suspected = true;
+    }
+  }
+  const auto lanes = write_groups(groups, state.get_metadata(), lane_decisions, checkpoint);
   for (const LinkIdentity& identity : list_links(next_config, groups)) {
     const auto lane = lanes.find(identity.peer_id);
     const uint32_t peer_generation = identity.peer_id == reset.peer_id

@@ -28,6 +28,7 @@ set(stationary_tests
     */FirewallTest.MemoryAndRateLimitsRefuseOnlyNewFlows/*
     MergedInputTest.*
     PausedFlowsTest.*
+    PolicerTest.ALoweredLimitAdmitsItsRateAtOnce
     PolicerTest.APacketLargerThanTheBurstStillGetsTheBitRate
     PolicerTest.AdmitsTheBurstAndThenTheRateInOneDirection
     PolicerTest.TheDefaultByteBurstKeepsTheTokensOfARetransmissionTimeout

@@ -29,6 +29,15 @@ TEST_F(ExcludedGatewayTest, EachAttachmentMovesAndKeepsItsLink) {
   EXPECT_EQ(switches["gw2"].attachments.begin()->second.generation(), generation);
 }
 
+TEST_F(ExcludedGatewayTest, EachRemainingGatewayIsTriedBeforeTheRefusal) {
+  for (auto& [name, fake] : switches) {
+    fake.accepts_attachments = false;
+    fake.refuses_attachment_moves = true;
+  }
+  EXPECT_FALSE(exclude_active_gateway().ok());
+  EXPECT_EQ(count_moves(proto::MoveView::STATE_ABORTED), 2);
+}
+
 TEST_F(ExcludedGatewayTest, AnAbortedMoveRefusesTheUpdate) {
   for (auto& [name, fake] : switches) {
     fake.accepts_attachments = false;

@@ -42,7 +42,7 @@ std::vector<std::string> list_move_targets(const ClusterState& state,
 
 }  // namespace
 
-absl::Status ExcludedGatewayMover::check_move(const StoreCache& store) const {
+absl::Status ExcludedGatewayMover::check_move(const StoreCache& store) {
   const RecordPointer record = store.find_record(make_key(kOperationPrefix, idempotency_key_));
   if (record == nullptr) {
     return absl::OkStatus();
@@ -54,8 +54,13 @@ absl::Status ExcludedGatewayMover::check_move(const StoreCache& store) const {
                     "gateway; apply it again",
                     view.id(), view.request().move().vswitch()));
   }
-  return view.state() == proto::OperationView::STATE_SUCCEEDED ? absl::OkStatus()
-                                                               : refuse_update(view.detail());
+  if (view.state() == proto::OperationView::STATE_CANCELLED) {
+    return refuse_update(view.detail());
+  }
+  if (view.state() != proto::OperationView::STATE_SUCCEEDED) {
+    failures_[{view.request().move().vswitch(), view.request().move().to()}] = view.detail();
+  }
+  return absl::OkStatus();
 }
 
 absl::Status ExcludedGatewayMover::start_move(Step& step, const proto::SliceSpec& spec,
@@ -71,9 +76,15 @@ absl::Status ExcludedGatewayMover::start_move(Step& step, const proto::SliceSpec
     if (targets.empty()) {
       continue;
     }
+    const auto target = std::ranges::find_if(targets, [&](const std::string& name) {
+      return !failures_.contains({attachment_spec.name(), name});
+    });
+    if (target == targets.end()) {
+      return refuse_update(failures_.at({attachment_spec.name(), targets.front()}));
+    }
     idempotency_key_ = absl::BytesToHexString(options.generate_random_bytes(16));
     request.set_idempotency_key(idempotency_key_);
-    request.mutable_move()->set_to(targets.front());
+    request.mutable_move()->set_to(*target);
     const absl::Status status = create_operation(step, request).status();
     return absl::IsFailedPrecondition(status) ? refuse_update(std::string(status.message()))
                                               : status;

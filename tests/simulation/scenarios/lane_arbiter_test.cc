@@ -1,5 +1,4 @@
 // When a vswitch evicts and admits lanes, and what a lost lane costs the others.
-#include <gtest/gtest-spi.h>
 
 #include "failover/replica.h"
 #include "simulation/scenarios/lane_scenario.h"
@@ -267,14 +266,13 @@ INSTANTIATE_TEST_SUITE_P(Outages, LaneFailureDuringShardOutage,
                                                               ShardOutage::kCutFromGateways),
                                             ::testing::Bool()));
 
-// GW-521, which is open.
 TEST_F(LaneArbitration, DrainMovesNoFlowToASuspectedLane) {
   disturb_gateway(create_pause(gateway), 1s);
   environment.run_for(100ms);
   scenario.drain_gateway(2);
   environment.run_for(800ms);
   EXPECT_TRUE(scenario.is_safe_to_stop(2));
-  EXPECT_NONFATAL_FAILURE(expect_max_delay(25), "find_worst_delay_ms");
+  expect_max_delay(25);
 }
 
 // GW-531. The handoff keeps the primary and its links, and commits after the paths have healed.
