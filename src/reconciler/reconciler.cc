@@ -199,8 +199,13 @@ struct Reconciler::Components {
     }
   }
 
+  absl::Status check_hello(const proto::Hello& hello) const {
+    const absl::Status status = reconciler::check_hello(state.store, hello);
+    return status.ok() ? check_relocation(state, hello) : status;
+  }
+
   bool accept_hello(ConnectionId connection, const proto::Hello& hello) {
-    if (const absl::Status status = reconciler::check_hello(state.store, hello); !status.ok()) {
+    if (const absl::Status status = check_hello(hello); !status.ok()) {
       refuse_connection(connection, std::string(status.message()));
       return false;
     }
@@ -341,7 +346,7 @@ void Reconciler::set_live_replicas(std::vector<std::string> names,
 }
 
 absl::Status Reconciler::check_hello(const proto::Hello& hello) const {
-  return reconciler::check_hello(components_->state.store, hello);
+  return components_->check_hello(hello);
 }
 
 std::optional<int64_t> Reconciler::find_outdated_meta_revision(const proto::Hello& hello) const {

@@ -52,6 +52,24 @@ TEST_P(ForgottenClaimsTest, AGatewayThatChangesItsMachineLeavesAReservation) {
   EXPECT_THAT(apply_next_tenant(), HasSubstr("acme"));
 }
 
+using RelocationTest = ClaimsFixture;
+
+TEST_F(RelocationTest, AGatewayCannotStartWhereItsSocketIsReservedForAnotherSlice) {
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kTcpSocket), absl::OkStatus());
+  ASSERT_EQ(apply_slice("beta", "gateway: 'gw4'", kTcpSocket), absl::OkStatus());
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  run_for(6s);
+  proto::Hello hello = switches["gw4"].hello;
+  hello.set_incarnation(std::string(16, 'x'));
+  hello.clear_registration();
+  hello.set_machine("other");
+  EXPECT_EQ(get_core().check_hello(hello), absl::OkStatus());
+  hello.set_machine("machine-gw3");
+  EXPECT_THAT(get_core().check_hello(hello).ToString(), HasSubstr("reserved for slice acme"));
+  ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
+  EXPECT_EQ(get_core().check_hello(hello), absl::OkStatus());
+}
+
 TEST_P(ForgottenClaimsTest, ManyFormerMachinesStayReservedInABoundedRecord) {
   for (int index = 0; index < 20; ++index) {
     start_switch("gw3").hello.set_machine(index == 10 ? "shared" : std::to_string(index));

@@ -224,16 +224,12 @@ bool is_claim_unrecorded(const StoreCache& store, const proto::AttachmentStatus&
               : !is_deleted(store, status.slice_id(), status.attachment_id()));
 }
 
-}  // namespace
-
-absl::Status check_reservations(const ClusterState& state, const proto::SliceRecord& slice,
-                                const proto::AttachmentSpec& spec,
-                                const std::vector<std::string>& gateways) {
+absl::Status check_reserved_claims(const ClusterState& state, const proto::SliceRecord& slice,
+                                   const proto::AttachmentSpec& spec,
+                                   const std::vector<HeldClaim>& requested_claims) {
   if (state.get_feature_level() < kReservationLevel) {
     return absl::OkStatus();
   }
-  const std::vector<HeldClaim> requested_claims =
-      build_requested_claims(state, spec, slice.id(), gateways);
   for (const Entry& entry : find_candidate_entries(state, requested_claims)) {
     if (entry.slice_name() == slice.spec().name()) {
       continue;
@@ -260,6 +256,44 @@ absl::Status check_reservations(const ClusterState& state, const proto::SliceRec
                           entry.attachment_name(), entry.gateway().name()));
         }
       }
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status check_reservations(const ClusterState& state, const proto::SliceRecord& slice,
+                                const proto::AttachmentSpec& spec,
+                                const std::vector<std::string>& gateways) {
+  return check_reserved_claims(state, slice, spec,
+                               build_requested_claims(state, spec, slice.id(), gateways));
+}
+
+absl::Status check_relocation(const ClusterState& state, const proto::Hello& successor) {
+  const std::string& name = successor.name();
+  const proto::Hello& former = state.get_identity(name);
+  if (!successor.gateway() || successor.incarnation() == former.incarnation() ||
+      (proves_exit(successor, former) && successor.site() == former.site() &&
+       successor.working_directory() == former.working_directory())) {
+    return absl::OkStatus();
+  }
+  for (const EndpointId id : state.store.get_indexes().attachments_by_gateway.get_values(name)) {
+    const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
+    const proto::AttachmentSpec& spec = attachment.update().spec();
+    const proto::SliceRecord* slice = state.store.find_slice(attachment.slice_name());
+    const std::optional<HeldClaim> claim =
+        build_claim(spec, successor, attachment.update().slice_id(), "");
+    if (slice == nullptr || !claim.has_value()) {
+      continue;
+    }
+    // A conflict that the former process had too is no effect of the relocation.
+    if (const absl::Status status = check_reserved_claims(state, *slice, spec, {*claim});
+        !status.ok() && check_reservations(state, *slice, spec, {name}).ok()) {
+      return absl::FailedPreconditionError(
+          fmt::format("gateway {} cannot serve attachment {}/{} on machine {}: {}", name,
+                      attachment.slice_name(), spec.name(), successor.machine(),
+                      std::string(status.message())));
     }
   }
   return absl::OkStatus();

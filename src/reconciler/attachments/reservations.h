@@ -16,6 +16,10 @@ absl::Status check_reservations(const ClusterState& state, const proto::SliceRec
                                 const proto::AttachmentSpec& spec,
                                 const std::vector<std::string>& gateways);
 
+// Refuses a new process of a gateway if its machine, network namespace or working directory would
+// give one of its attachments an address that is reserved for another slice.
+absl::Status check_relocation(const ClusterState& state, const proto::Hello& successor);
+
 // The gateways at which `spec` gives attachment `id` of `slice` an address that it has neither in
 // the store nor under a write that the store has lost.
 std::vector<std::string> list_new_claims(const ClusterState& state, const proto::SliceRecord& slice,
