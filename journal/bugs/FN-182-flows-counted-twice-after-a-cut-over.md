@@ -12,3 +12,6 @@ the transfer ended. The target's primary then counted them itself and in the sou
 **Cost.** A backup counts the copied entries during a transfer, but enforces no limit.
 
 **Test.** `BucketTransfer.CountsNoFlowTwiceTowardTheLimit`.
+
+The path proofs of MOV-502 lengthen each transfer, so the tenant ran out of new flows before the test's four transfers had ended. Its three flow counts are doubled,
+with the same ratios and rate. Two other models read that change, and with this fix reverted the test loses 36 packets and fails.

@@ -62,3 +62,7 @@ Both ends now report a move in every turn of those stages. While a queue of the 
 The cost is a longer transfer, and up to four times the queue's memory and delay. The copy of changed entries does not yield, so a source that it alone saturates can still overflow the queue.
 
 Tests: `TransferReserve.TheIngressQueueHasItsReserveDuringTheCopy`, which lost 1,597 packets before, and `TransferPacer.AFullQueueLeavesTheTransferOnlyShortTurns`.
+
+**A cost of the reserve,** found by a model tester of it. With a throttled copy and a standing backlog of 2.5 to 4 queue limits, the ingress queue counts as nearly full,
+and seven moves of that shard in a row aborted. Nothing was lost, where the former programs dropped that backlog. That `HandoffGate::is_postponed` holds the handoff is
+inferred. A throttled copy would not need the reserve.
