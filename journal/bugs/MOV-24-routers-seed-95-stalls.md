@@ -35,7 +35,7 @@ Without the limit, the second row still builds a backlog of 1.3 s. That is the o
 Limiting a segment to a third of the window gained nothing: four seeds dropped 122,161 datagrams instead of 118,337.
 
 A stall of 2 s in `--standbys --seed 88` of a development build was no collapse. Every stream advanced, except one whose receiver had no room. Several links had 2 to 4 MB to send at about 100 kB/s,
-just after a vswitch's move. Which of them the stalled direction waited for was not found.
+just after a vswitch's move. That seed stalled again later, and [MOV-602](MOV-602-urgent-range-waits-behind-logs.md) has the cause of that run.
 
 **Tests.** `SaturatedShortQueue.KnownBugDropsManyDatagrams` is the expected failure. `LossOnALongerRoute.DropsNoPacket` loses 8,037 packets with the limit.
 

@@ -34,8 +34,12 @@ bool RangeTransfers::Server::is_finished() const {
 void RangeTransfers::handle_request(const RangeHeader& request, const RangeSource& source,
                                     Address requester) {
   const std::pair key(requester, request.stream);
+  // No later packet of the link can be delivered before an urgent range, as before a commit.
+  const TrafficClass traffic_class =
+      request.urgent_offset != 0 ? TrafficClass::kLog : TrafficClass::kPackets;
   if (const auto server = servers_.find(key);
       server != servers_.end() && server->second.header.request_id >= request.request_id) {
+    server->second.stream->set_traffic_class(traffic_class);
     return;
   }
   const RangeHeader header{request.stream, request.request_id, source.find_range(request.range),
@@ -46,9 +50,9 @@ void RangeTransfers::handle_request(const RangeHeader& request, const RangeSourc
     return;
   }
   servers_.erase(key);
-  servers_[key] = {header, source.queue,
-                   std::make_unique<StreamSender>(source.queue->get_bytes(), header.range.begin,
-                                                  TrafficClass::kPackets)};
+  servers_[key] = {
+      header, source.queue,
+      std::make_unique<StreamSender>(source.queue->get_bytes(), header.range.begin, traffic_class)};
   task_.wake();
 }
 

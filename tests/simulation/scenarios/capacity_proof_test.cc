@@ -228,9 +228,12 @@ TEST(CapacityProof, AbortsAMoveWhoseLogExceedsThePathToABackup) {
   Scenario scenario(options);
   start_heavy_traffic(scenario);
   scenario.request_move({1, 2, 3});
+  // Whether enough of the test traffic arrives depends on timing. A stated rate must be the link's.
   EXPECT_THAT(
       wait_for_abort(scenario),
-      HasSubstr("the path from s3 to s5 lost too much of its test traffic to measure a rate"));
+      ::testing::AnyOf(
+          HasSubstr("the path from s3 to s5 lost too much of its test traffic to measure a rate"),
+          HasSubstr("the path from s3 to s5 carries about 4.0 Mbit/s,")));
   scenario.expect_no_loss(2ms);
 }
 
