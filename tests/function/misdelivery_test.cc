@@ -1,5 +1,6 @@
 // A reply reaches the subscriber who sent the request, or nobody.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "function/forwarding_fixture.h"
 
@@ -67,6 +68,24 @@ TEST_F(ConflictingPortTest, RepliesPassWhileTheirFlowsExist) {
 TEST_F(ConflictingPortTest, RepliesToExpiredFlowsReachNobody) {
   vswitch.advance_clock(4s);
   EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
+}
+
+// The flow began before its server was a backend, so it has no entry.
+TEST(DirectFlowTest, KnownBugANewBackendsRepliesToItsDirectClientsAreDropped) {
+  TestVSwitch vswitch{.shard_count = 1};
+  const auto add_backend = [&](std::string_view address) {
+    return vswitch.configure(fmt::format(
+        "functions {{id: 1 load_balancer {{backend_port: 'outside' services {{protocol: 'udp' "
+        "address: '192.0.2.1' port: 80 backends {{address: '{}'}}}}}}}}",
+        address));
+  };
+  ASSERT_EQ(add_backend("192.0.2.2"), absl::OkStatus());
+  const std::vector<ByteVector> requests =
+      send_requests(vswitch, 0, 1, {.destination = "192.0.2.3", .source_port = 30000});
+  ASSERT_EQ(count_delivered_replies(vswitch, requests), 1);
+  ASSERT_EQ(add_backend("192.0.2.3"), absl::OkStatus());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_delivered_replies(vswitch, requests), 1) << "FN-604",
+                          "FN-604");
 }
 
 constexpr std::string_view kSmallNat =
