@@ -16,3 +16,5 @@ five times from 1 s before the stall to 0.9 s into it. Each run then passed.
 **Another test that the timing changed.** `CapacityProof.AbortsAMoveWhoseLogExceedsThePathToABackup` expected that the aborted move states no rate, and had earlier expected
 that it states one. The move now reports 4.0 Mbit/s, which is the link's rate. Both answers are true, so the test accepts no rate or exactly that one. Its workload and its check
 for losses are unchanged.
+
+A model tester read that change, and found it right but weaker: no other test required the answer without a rate. `NarrowPath.StatesNoRateThatWasNotMeasured` now does.
