@@ -50,9 +50,12 @@ void IngressPolicer::credit_pause(IngressPause pause) {
     return;
   }
   for (Limit* limit : {&packets_, &bytes_}) {
+    const double tokens = limit->tokens_per_s * Seconds(duration).count();
     limit->credit = (pause.end < credit_expiry_ ? limit->credit
                                                 : std::min(limit->credit, limit->backlog_credit)) +
-                    limit->tokens_per_s * Seconds(duration).count();
+                    tokens;
+    limit->unshared_credit =
+        (pause.end < credit_expiry_ ? limit->unshared_credit : 0) + static_cast<uint64_t>(tokens);
     limit->priority_credit = limit->credit;
   }
   credited_until_ = pause.end;
@@ -60,8 +63,13 @@ void IngressPolicer::credit_pause(IngressPause pause) {
 }
 
 std::optional<IngressUsage> IngressPolicer::collect_usage(const IngressUsage& usage) {
-  unshared_usage_.packet_count += usage.packet_count;
-  unshared_usage_.byte_count += usage.byte_count;
+  const auto deduct_credit = [](Limit& limit, uint64_t tokens) {
+    const uint64_t credited_tokens = std::min(tokens, limit.unshared_credit);
+    limit.unshared_credit -= credited_tokens;
+    return tokens - credited_tokens;
+  };
+  unshared_usage_.packet_count += deduct_credit(packets_, usage.packet_count);
+  unshared_usage_.byte_count += deduct_credit(bytes_, usage.byte_count);
   const auto exceeds_limit = [&](const Limit& limit, uint64_t tokens) {
     return limit.bucket.has_value() &&
            static_cast<double>(tokens) > limit.tokens_per_s * Seconds(kMaxUnsharedUsage).count();
@@ -168,6 +176,7 @@ void IngressPolicer::refill_tokens(Time now) {
     }
     limit->credit = now < credit_expiry_ ? limit->credit : limit->backlog_credit;
     limit->priority_credit = now < credit_expiry_ ? limit->priority_credit : 0;
+    limit->unshared_credit = now < credit_expiry_ ? limit->unshared_credit : 0;
   }
   has_unread_input_ = has_dropped_frame_ = false;
 }

@@ -83,6 +83,9 @@ class IngressPolicer {
     double credit = 0;
     // The tokens of pauses, which enter `priority_bucket` when it is empty.
     double priority_credit = 0;
+    // The tokens of pauses. The other lanes have discarded theirs for that time, so they are not
+    // charged for this much usage.
+    uint64_t unshared_credit = 0;
     // The part of `credit` for the backlog of a slow gateway. It decays instead of expiring.
     double backlog_credit = 0;
     // See retain_unused_tokens().
