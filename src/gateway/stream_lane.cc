@@ -76,12 +76,18 @@ void StreamLane::report_dropped_ingress() {
 
 void StreamLane::handle_client_record(Bytes body) {
   const std::optional<LaneRecord> record = parse_lane_record(body);
-  if (!record.has_value() || !connection_.error.empty()) {
+  if (!record.has_value()) {
     return;
   }
   if (connection_.stage != Connection::Stage::kUnopened) {
-    handle_request(*record);
-  } else if (record->type != Type::kOpen || record->number != kLaneProtocolVersion) {
+    if (connection_.error.empty()) {
+      handle_request(*record);
+    }
+    return;
+  }
+  // The error of report_dropped_ingress() ends with the first record.
+  has_status_change_ |= !std::exchange(connection_.error, {}).empty();
+  if (record->type != Type::kOpen || record->number != kLaneProtocolVersion) {
     refuse_client("the client's first lane record is not an open record of version 1");
   } else if (is_closing() || is_draining_) {
     connection_.stage = Connection::Stage::kAwaitingSession;

@@ -102,6 +102,25 @@ TEST_F(LaneTest, ClientWithoutAnOpenRecordGetsNothingAndIsReported) {
   EXPECT_EQ(attachment->build_status().error(), "");
 }
 
+// GW-523
+TEST_F(LaneTest, AnswersAnOpenRecordThatFollowsAFrame) {
+  send_frame(create_frame(0));
+  send_record({Type::kOpen, 0, kLaneProtocolVersion});
+  EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kOpen, 1)));
+  EXPECT_EQ(slice.counters.drops.get_count(proto::DROP_REASON_ATTACHMENT_DOWN), 1);
+  EXPECT_EQ(attachment->build_status().error(), "");
+}
+
+// GW-522. The port accepts the connection before the restored attachment has run.
+TEST_F(LaneTest, StartsASessionForAClientThatReconnectsDuringARestartInPlace) {
+  start_session();
+  restore_attachment();
+  set_client(0);
+  set_client(2);
+  send_record({Type::kOpen, 0, kLaneProtocolVersion});
+  EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kOpen, 2)));
+}
+
 TEST_F(LaneTest, RefusesAnotherProtocolVersion) {
   send_record({Type::kOpen, 0, kLaneProtocolVersion + 1});
   EXPECT_THAT(read_egress(), ElementsAre(encode_body(Type::kClose, 0)));

@@ -157,9 +157,10 @@ void TestGateway::start_shard_links(uint32_t generation) {
   }
 }
 
-void TestGateway::restart_in_place() {
+void TestGateway::restore_attachment() {
   proto::SavedAttachment saved;
   ZINNIA_CHECK(attachment->save_state(saved));
+  saved.mutable_port();
   create_attachment();
   slice.context.forwarding = {};
   update = saved.update();
@@ -167,6 +168,10 @@ void TestGateway::restart_in_place() {
   attachment->restore_state(saved, network.now);
   // The new process numbers its connections anew.
   client_serial_ *= 3;
+}
+
+void TestGateway::restart_in_place() {
+  restore_attachment();
   network[0].poll(network.now);
 }
 

@@ -60,6 +60,8 @@ class TestGateway : private PortHost {
   void publish_update();
   void start_shard_links(uint32_t generation);
   void restart_in_place();
+  // The part of that before the first poll.
+  void restore_attachment();
   // Lets all messages arrive.
   void run_network() { network.run_for(60ms); }
 
