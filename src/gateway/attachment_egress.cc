@@ -24,8 +24,9 @@ constexpr Duration kBacklogCheckInterval = 20ms;
 void Attachment::resume_egress() {
   if (role_ != nullptr) {
     role_->handle_port_change();
-  } else if (stream_lane_ != nullptr && is_open_) {
-    stream_lane_->set_client(get_port_state().client_serial);
+  } else if (stream_lane_ != nullptr && needs_close_) {
+    // An inherited port accepts clients before open_port() has run.
+    stream_lane_->set_client(host_.get_port_state(id_).client_serial);
   }
   update_port_error(open_error_);
   is_egress_blocked_ = false;
