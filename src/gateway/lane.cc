@@ -128,10 +128,12 @@ bool Lane::has_followed_drain(const Shard& shard) const {
          shard.released_version >= shard.map_version;
 }
 
+bool Lane::has_ended_egress(const Shard& shard) const {
+  return has_followed_drain(shard) && shard.confirmed_version >= shard.map_version;
+}
+
 bool Lane::has_ended_egress() const {
-  return std::ranges::all_of(shards_, [&](const Shard& shard) {
-    return has_followed_drain(shard) && shard.confirmed_version >= shard.map_version;
-  });
+  return std::ranges::all_of(shards_, [&](const Shard& shard) { return has_ended_egress(shard); });
 }
 
 void Lane::schedule_report(Shard& shard) {

@@ -124,7 +124,8 @@ class Lane {
   void record_marker(size_t index, const MapMarker& marker);
   static void confirm_marker(Shard& shard);
   bool has_followed_drain(const Shard& shard) const;
-  // No shard has a further packet for the draining lane.
+  // The shard, or each shard, has no further packet for the draining lane.
+  bool has_ended_egress(const Shard& shard) const;
   bool has_ended_egress() const;
   static void schedule_report(Shard& shard);
   Time send_due_reports(Time now);

@@ -292,6 +292,14 @@ void VxlanLane::handle_item(EndpointId lane_id, const proto::LaneItem& item, Tim
   }
 }
 
+// The route serves all tenants, so an unavailable shard of one must not keep it. The lane still
+// delivers that shard's frames, in order, if the shard returns.
+bool VxlanLane::is_used_by_a_shard(Time now) const {
+  return std::ranges::any_of(std::views::iota(size_t{0}, shards_.size()), [&](size_t index) {
+    return now < link_states_[index].lease_expiry && !has_ended_egress(shards_[index]);
+  });
+}
+
 RouteVote VxlanLane::build_vote(Time now) const {
   RouteVote vote{.attachment_id = port_.attachment_id,
                  .is_port_open = port_.is_open,
@@ -309,7 +317,7 @@ RouteVote VxlanLane::build_vote(Time now) const {
   } else if (knows_peers && std::ranges::none_of(std::views::values(vote.presences),
                                                  &proto::LanePresence::is_announced)) {
     vote.intent = RouteVote::Intent::kReturn;
-  } else if (is_serving() && (!has_substitute || (is_draining_ && !has_ended_egress()))) {
+  } else if (is_serving() && (!has_substitute || (is_draining_ && is_used_by_a_shard(now)))) {
     vote.intent = RouteVote::Intent::kKeep;
   }
   return vote;

@@ -99,6 +99,7 @@ class VxlanLane final : public Lane {
   }
   uint32_t get_lease_mask(Time now) const;
   PortClaims::Rank get_rank(Time now) const;
+  bool is_used_by_a_shard(Time now) const;
   RouteVote build_vote(Time now) const;
   void open_channel(EndpointId lane_id, Time now);
   void handle_item(EndpointId lane_id, const proto::LaneItem& item, Time now);

@@ -238,7 +238,7 @@ std::string describe_undrained_lane(const ClusterState& state,
     return lane.is_announced()
                ? "no other gateway announces the anycast address, or the routers use no other route"
                : "the underlay still sends to the gateway, or the lane has not "
-                 "delivered its packets";
+                 "delivered its packets; its vswitch may be unavailable";
   }
   return lane.state() == proto::LaneStatus::STATE_STARTED
              ? "no other lane has taken its flows; the client must connect to another gateway"
