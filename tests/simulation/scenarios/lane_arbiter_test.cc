@@ -188,18 +188,8 @@ TEST_F(LaneArbitration, LanesKeepTheirSessionsAfterALossOfState) {
 
 // Moves shard 0 to hosts 0 to 2, and shard 1 to hosts 3 to 5.
 void separate_shards(LaneScenario& scenario) {
-  for (const size_t index : {0, 1}) {
-    proto::OperationRequest request;
-    request.mutable_move()->set_slice(scenario.get_slice_view().name());
-    request.mutable_move()->set_vswitch(list_shard_views(scenario.get_slice_view())[index]->name());
-    request.mutable_move()->set_to(scenario.get_host(3 * index).name);
-    request.mutable_move()->add_backups(scenario.get_host(3 * index + 1).name);
-    request.mutable_move()->add_backups(scenario.get_host(3 * index + 2).name);
-    scenario.submit_operation(request);
-    ASSERT_TRUE(scenario.run_until([&] {
-      return scenario.get_last_operation().state() == proto::OperationView::STATE_SUCCEEDED;
-    }));
-  }
+  ASSERT_TRUE(scenario.move_shard(0, {0, 1, 2}));
+  ASSERT_TRUE(scenario.move_shard(1, {3, 4, 5}));
 }
 
 enum class ShardOutage : uint8_t { kPause, kIsolation, kCutFromGateways };
@@ -275,6 +265,20 @@ TEST_F(LaneArbitration, DrainMovesNoFlowToASuspectedLane) {
   expect_max_delay(25);
 }
 
+// GW-521. The drain begins before the primary suspects gateway 1.
+TEST_F(LaneArbitration, DrainMovesNoFlowToALaneThatHasJustFailed) {
+  // Stalls raise its failure timeout above the time in which a drain reaches the primary.
+  for (int count = 0; count < 4; ++count) {
+    inject_fault(cluster, create_pause(gateway), 80ms);
+    environment.run_for(100ms);
+  }
+  disturb_gateway(create_pause(gateway), 1s);
+  scenario.drain_gateway(2);
+  environment.run_for(900ms);
+  EXPECT_TRUE(scenario.is_safe_to_stop(2));
+  expect_max_delay(25, 650ms);
+}
+
 // GW-531. The handoff keeps the primary and its links, and commits after the paths have healed.
 TEST_F(LaneArbitration, HandoffDuringAPollLeavesNoLaneSuspended) {
   SimulatedSwitch& primary = scenario.get_primary();
@@ -311,26 +315,77 @@ TEST_F(LaneArbitration, HandoffDuringAPollLeavesNoLaneSuspended) {
 }
 
 // GW-526. Each side of the partition has one shard and one lane of each attachment.
-TEST(LanePartition, FlowsOfOneShardContinue) {
-  LaneScenario scenario(
-      {.gateway_count = 2, .shard_counts = {2}, .max_client_delay = 500us, .host_count = 6});
-  ASSERT_NO_FATAL_FAILURE(separate_shards(scenario));
-  const auto list_side = [&](size_t index) {
-    return Processes{&scenario.get_gateway(index), &scenario.get_host(3 * index),
-                     &scenario.get_host(3 * index + 1), &scenario.get_host(3 * index + 2)};
-  };
-  scenario.start_traffic(1ms);
-  scenario.environment.run_for(300ms);
-  scenario.inject_lane_fault(create_path_fault(scenario.cluster, kCut, list_side(0), list_side(1)),
-                             5s);
-  scenario.environment.run_for(3s);
-  const auto first_index = std::ssize(scenario.packets);
-  scenario.environment.run_for(1s);
-  EXPECT_GT(std::count_if(scenario.packets.begin() + first_index, scenario.packets.end(),
-                          [](const auto& packet) { return packet.delivery_time != kNever; }),
-            200);
-  EXPECT_NE(scenario.get_slice_view().health(), proto::HEALTH_PROTECTED);
-  scenario.expect_no_violation();
+class LanePartition : public ::testing::Test {
+ protected:
+  void create_scenario(std::optional<AnycastOptions> anycast) {
+    scenario = std::make_unique<LaneScenario>(LaneOptions{.gateway_count = 2,
+                                                          .shard_counts = {2},
+                                                          .max_client_delay = 500us,
+                                                          .host_count = 6,
+                                                          .anycast = anycast});
+    separate_shards(*scenario);
+    scenario->start_traffic(1ms);
+    scenario->environment.run_for(1300ms);
+  }
+
+  Processes list_hosts(size_t side) const {
+    return {&scenario->get_host(3 * side), &scenario->get_host(3 * side + 1),
+            &scenario->get_host(3 * side + 2)};
+  }
+  Processes list_switches(size_t side) const {
+    Processes switches = list_hosts(side);
+    switches.push_back(&scenario->get_gateway(side));
+    return switches;
+  }
+
+  void cut_paths(const Processes& side, const Processes& others,
+                 PathDirection direction = PathDirection::kBoth) const {
+    scenario->inject_lane_fault(create_path_fault(scenario->cluster, kCut, side, others, direction),
+                                6s);
+  }
+
+  void expect_flows_of_one_shard() const {
+    scenario->environment.run_for(3s);
+    const auto first_index = std::ssize(scenario->packets);
+    scenario->environment.run_for(1s);
+    EXPECT_GT(std::count_if(scenario->packets.begin() + first_index, scenario->packets.end(),
+                            [](const auto& packet) { return packet.delivery_time != kNever; }),
+              200);
+    EXPECT_NE(scenario->get_slice_view().health(), proto::HEALTH_PROTECTED);
+    scenario->expect_no_violation();
+  }
+
+  std::unique_ptr<LaneScenario> scenario;
+};
+
+TEST_F(LanePartition, FlowsOfOneShardContinue) {
+  ASSERT_NO_FATAL_FAILURE(create_scenario(std::nullopt));
+  cut_paths(list_switches(0), list_switches(1));
+  expect_flows_of_one_shard();
+}
+
+// Shard 1 evicts first, and shard 0 admits the next session of the evicted lane.
+TEST_F(LanePartition, SessionThatCannotStartJustifiesNoEviction) {
+  ASSERT_NO_FATAL_FAILURE(create_scenario(std::nullopt));
+  cut_paths(list_switches(0), list_hosts(1));
+  scenario->environment.run_for(1800ms);
+  cut_paths(list_switches(0), {&scenario->get_gateway(1)});
+  expect_flows_of_one_shard();
+}
+
+// Each lane still receives the messages of the shard that evicts it.
+TEST_F(LanePartition, OneWayCutsLeaveEachShardAVxlanLane) {
+  ASSERT_NO_FATAL_FAILURE(create_scenario(AnycastOptions{}));
+  for (const size_t side : {0, 1}) {
+    cut_paths({&scenario->get_gateway(side)}, list_hosts(1 - side), PathDirection::kOutbound);
+  }
+  expect_flows_of_one_shard();
+}
+
+TEST_F(LanePartition, TwoWayCutLeavesEachShardAVxlanLane) {
+  ASSERT_NO_FATAL_FAILURE(create_scenario(AnycastOptions{}));
+  cut_paths(list_switches(0), list_switches(1));
+  expect_flows_of_one_shard();
 }
 
 }  // namespace

@@ -21,6 +21,25 @@ class LaneScenario : public LaneSimulation {
     return cluster.get_switch(list_shard_views(get_slice_view())[0]->primary());
   }
 
+  // Returns whether the move has succeeded. The first of `host_indexes` becomes the primary.
+  bool move_shard(size_t shard_index, std::array<size_t, 3> host_indexes) {
+    proto::OperationRequest request;
+    request.mutable_move()->set_slice(get_slice_view().name());
+    request.mutable_move()->set_vswitch(list_shard_views(get_slice_view())[shard_index]->name());
+    request.mutable_move()->set_to(get_host(host_indexes[0]).name);
+    request.mutable_move()->add_backups(get_host(host_indexes[1]).name);
+    request.mutable_move()->add_backups(get_host(host_indexes[2]).name);
+    submit_operation(request);
+    return run_until(
+        [&] { return get_last_operation().state() == proto::OperationView::STATE_SUCCEEDED; });
+  }
+
+  void send_packet_per_flow() {
+    for (uint32_t index = 0; index < kFlowCount; ++index) {
+      send_packet(index);
+    }
+  }
+
   // Dense during a lane change that starts now, and then sparse.
   void start_dense_traffic(Duration duration) {
     start_traffic(30us);

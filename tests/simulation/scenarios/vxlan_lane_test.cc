@@ -86,11 +86,7 @@ TEST_P(VxlanLanes, FramesThatWaitForANeighborFollowTheirFlows) {
 TEST_P(VxlanLanes, IdleFlowReturnsInOrder) {
   options.anycast->max_convergence_time = {};
   LaneScenario scenario(options);
-  const auto send_packets = [&] {
-    for (uint32_t index = 0; index < LaneScenario::kFlowCount; ++index) {
-      scenario.send_packet(index);
-    }
-  };
+  const auto send_packets = [&] { scenario.send_packet_per_flow(); };
   scenario.drain_gateway(0);
   ASSERT_TRUE(scenario.run_until([&] { return scenario.is_safe_to_stop(0); }));
   send_packets();
@@ -99,6 +95,30 @@ TEST_P(VxlanLanes, IdleFlowReturnsInOrder) {
   scenario.underlay->route_observer = send_packets;
   scenario.drain_gateway(0);
   ASSERT_TRUE(scenario.wait_for_lanes({1, 2}));
+  scenario.underlay->route_observer = [] {};
+  scenario.expect_no_violation();
+}
+
+// Gateway 1 still owns the ports of the idle flows, and hears late of the drain.
+TEST_P(VxlanLanes, IdleFlowReturnsInOrderToAGatewayThatMissesTheNotice) {
+  options.gateway_count = 2;
+  options.anycast->max_convergence_time = {};
+  LaneScenario scenario(options);
+  scenario.drain_gateway(0);
+  ASSERT_TRUE(scenario.run_until([&] { return scenario.is_safe_to_stop(0); }));
+  scenario.send_packet_per_flow();
+  scenario.uncordon_gateway(0);
+  ASSERT_TRUE(scenario.wait_for_lanes({0, 1}));
+  scenario.environment.run_for(2s);
+  scenario.underlay->route_observer = [&] { scenario.send_packet_per_flow(); };
+  scenario.drain_gateway(0);
+  scenario.environment.run_for(10ms);
+  inject_fault(scenario.cluster,
+               create_path_fault(scenario.cluster, kDatagramCut, {&scenario.get_gateway(1)},
+                                 scenario.cluster.list_other_processes(scenario.get_gateway(1)),
+                                 PathDirection::kInbound),
+               300ms);
+  ASSERT_TRUE(scenario.wait_for_lanes({1}));
   scenario.underlay->route_observer = [] {};
   scenario.expect_no_violation();
 }
@@ -178,6 +198,36 @@ TEST_P(VxlanLanes, KilledGatewayDisturbsOnlyItsFlows) {
         return create_crash(scenario.cluster, {&scenario.get_gateway(1)}, false);
       },
       425ms);
+}
+
+// GW-606. The flows are idle while the router follows the last announcement.
+TEST_P(VxlanLanes, IdleFlowsWaitForNoEviction) {
+  LaneScenario scenario(options);
+  scenario.send_packet_per_flow();
+  scenario.environment.run_for(2s);
+  const std::set<uint32_t> disturbed_flows = scenario.list_flows(1);
+  scenario.inject_lane_fault(create_crash(scenario.cluster, {&scenario.get_gateway(1)}, false), 1s);
+  scenario.send_packet_per_flow();
+  scenario.expect_no_violation();
+  EXPECT_LE(scenario.find_worst_delay_ms(
+                [&](const Packet& packet) { return !disturbed_flows.contains(packet.flow_index); }),
+            25);
+}
+
+// GW-524. The vswitch stays unavailable, and other tenants of the group depend on the withdrawal.
+TEST_P(VxlanLanes, DrainedGatewayWithdrawsDuringAnOutageOfTheVSwitch) {
+  LaneScenario scenario(options);
+  scenario.start_traffic(1ms);
+  scenario.environment.run_for(1500ms);
+  for (Process* host : list_hosts(scenario)) {
+    inject_fault(scenario.cluster, create_pause(*host), 2500ms);
+  }
+  scenario.environment.run_for(500ms);
+  scenario.drain_gateway(0);
+  scenario.environment.run_for(1s);
+  EXPECT_THAT(scenario.list_used_lanes(), ElementsAre(1, 2));
+  EXPECT_TRUE(scenario.run_until([&] { return scenario.is_safe_to_stop(0); }, 5s));
+  scenario.expect_no_violation();
 }
 
 TEST_P(VxlanLanes, RouteOfAPausedGatewayExpires) {
@@ -280,6 +330,73 @@ TEST_P(VxlanLanes, RestartsInPlaceLoseNothing) {
 
 INSTANTIATE_TEST_SUITE_P(Shards, VxlanLanes, ::testing::Values(1, 3),
                          ::testing::PrintToStringParamName());
+
+// MOV-600. Hosts 3 to 5 have a round trip of 180 ms to all other switches.
+class DistantVSwitch : public ::testing::Test {
+ protected:
+  static constexpr double kRoundTripMs = 180;
+
+  DistantVSwitch() { EXPECT_TRUE(scenario.move_shard(0, {0, 1, 2})); }
+
+  // Returns the worst delay of the packets that are sent from now on, for 2 s.
+  double measure_worst_delay_ms() {
+    const Time start = environment.get_time();
+    environment.run_for(4s);
+    return scenario.find_worst_delay_ms([&](const Packet& packet) {
+      return packet.send_time >= start && packet.send_time < start + 2s;
+    });
+  }
+
+  LaneScenario scenario{{.host_count = 6,
+                         .distant_host_count = 3,
+                         .anycast = AnycastOptions{},
+                         .profile = {.wan_delay = 90ms}}};
+  Environment& environment = scenario.environment;
+};
+
+TEST_F(DistantVSwitch, KeepsTheLeasesOfItsLanes) {
+  scenario.start_traffic(2ms);
+  ASSERT_TRUE(scenario.move_shard(0, {3, 4, 5}));
+  environment.run_for(1s);
+  EXPECT_LE(measure_worst_delay_ms(), kRoundTripMs + 25);
+  scenario.expect_no_violation();
+}
+
+TEST_F(DistantVSwitch, KeepsTheLeasesOfItsLanesWithDistantBackups) {
+  scenario.start_traffic(2ms);
+  ASSERT_TRUE(scenario.move_shard(0, {3, 1, 2}));
+  environment.run_for(2s);
+  EXPECT_LE(measure_worst_delay_ms(), 2 * kRoundTripMs + 25);
+  scenario.expect_no_violation();
+}
+
+// The successor is near the gateways, so its own leases would be short.
+TEST_F(DistantVSwitch, SuccessorEvictsNoLaneBeforeAnExtendedLeaseEnds) {
+  scenario.start_traffic(2ms);
+  ASSERT_TRUE(scenario.move_shard(0, {3, 1, 2}));
+  environment.run_for(2s);
+  Cluster& cluster = scenario.cluster;
+  SimulatedSwitch& gateway = scenario.get_gateway(1);
+  inject_fault(cluster, create_blocked_egress(gateway), 1000ms);
+  environment.run_for(400ms);
+  scenario.inject_lane_fault(
+      create_path_fault(cluster, kCut, {&gateway}, cluster.list_other_processes(gateway)), 3s);
+  inject_fault(cluster, create_pause(scenario.get_host(3)), 3s);
+  environment.run_for(3s);
+  scenario.expect_no_violation();
+}
+
+TEST_F(DistantVSwitch, EvictsAfterTheUsualDelayOnceItHasReturned) {
+  scenario.start_traffic(2ms);
+  ASSERT_TRUE(scenario.move_shard(0, {3, 1, 2}));
+  environment.run_for(2s);
+  ASSERT_TRUE(scenario.move_shard(0, {0, 1, 2}));
+  environment.run_for(2s);
+  scenario.inject_lane_fault(create_crash(scenario.cluster, {&scenario.get_gateway(1)}, false), 5s);
+  environment.run_for(425ms);
+  EXPECT_LE(measure_worst_delay_ms(), 25);
+  scenario.expect_no_violation();
+}
 
 }  // namespace
 }  // namespace zinnia::simulation
