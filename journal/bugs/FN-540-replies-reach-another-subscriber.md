@@ -14,8 +14,8 @@ The ranges omit the recovery ports, which closes most of what [FN-320](FN-320-em
 Reserving recovery ports for every NAT was rejected on paper: it has none from the sixth loss on. So was a longer timeout for rewritten flows: the balancer knows neither the NAT's timeout nor, after a loss, its flows.
 
 **What remains (inferred).** A lost mapping can be reused if it was outside its generation's range: the range was full, release 0.3.0 or a NAT with `remote_replica` created it, or it came from an outdated survivor or a shard with another count.
-So can one after two losses within one period, or after a restore has made the count unknown. The balancer's rule ends with a backend's removal, and does not cover a subscriber who opens a direct flow from the replaced port.
+So can one after two losses within one period, or after a restore has made the count unknown. [FN-604](FN-604-balancer-drops-direct-replies.md)'s holds cover a removed backend, and a subscriber who opens a flow from the replaced port, unless a loss of state has taken them.
 
-**Cost.** For the recovery period, a NAT has 28,224 ports per address instead of 64,512. A port has 1.2 bits less entropy. One client address has 8,192 ports for conflicts with one UDP backend. A direct UDP flow with a client port in that range needs an entry for its replies.
+**Cost.** For the recovery period, a NAT has 28,224 ports per address instead of 64,512. A port has 1.2 bits less entropy. One client address has 8,192 ports for conflicts with one UDP backend.
 
 **Test.** `ConflictingPortTest.RepliesToExpiredFlowsReachNobody`, `EmptyRestartTest.*` and `RemoteReplica.WithoutItEmptyRestartsAlternateBetweenTwoPortRanges` fail without the fix.

@@ -134,6 +134,9 @@ absl::StatusOr<ConfigPointer> compile_config(proto::VSwitchConfig spec, Function
         config->recovery_period =
             std::max(config->recovery_period, nat->get_recovery_period(protocol));
       }
+    } else if (function.has_load_balancer()) {
+      config->recovery_period = std::max(
+          config->recovery_period, get_udp_timeout(function.load_balancer()) + kReplacedPortHold);
     }
   }
   // The routes are in `spec`, in its encoding and in the router.

@@ -23,8 +23,8 @@ struct CompiledConfig {
   std::vector<std::shared_ptr<const std::any>> functions;
   // An estimate for all of the above.
   uint64_t memory_bytes = 0;
-  // How long a state loss restricts the ports of any NAT. The minimum lasts until a recovered
-  // vswitch has installed a NAT that its copy lacked.
+  // How long a state loss restricts the ports of any NAT or load balancer. The minimum lasts until
+  // a recovered vswitch has installed a NAT that its copy lacked.
   Duration recovery_period = 60s;
 };
 

@@ -1,6 +1,5 @@
 // A reply reaches the subscriber who sent the request, or nobody.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "function/forwarding_fixture.h"
 
@@ -40,16 +39,24 @@ size_t count_delivered_replies(TestVSwitch& vswitch, const std::vector<ByteVecto
   });
 }
 
+std::string make_balancer(std::string_view backend_address) {
+  return fmt::format(
+      "functions {{id: 2 load_balancer {{backend_port: 'outside' timeouts {{udp_s: 2}} services {{"
+      "protocol: 'udp' address: '192.0.2.1' port: 80 backends {{address: '{}'}}}}}}}}",
+      backend_address);
+}
+
 class ConflictingPortTest : public testing::Test {
  protected:
   static constexpr int kSubscriberCount = 2000;
 
+  absl::Status set_backend(std::string_view address) {
+    return vswitch.configure("functions {id: 1 nat {pool: '203.0.113.1'}} " +
+                             make_balancer(address));
+  }
+
   void SetUp() override {
-    ASSERT_EQ(vswitch.configure(R"(
-        functions {id: 1 nat {pool: '203.0.113.1'}}
-        functions {id: 2 load_balancer {backend_port: 'outside' timeouts {udp_s: 2} services {
-            protocol: 'udp' address: '192.0.2.1' port: 80 backends {address: '192.0.2.2'}}}})"),
-              absl::OkStatus());
+    ASSERT_EQ(set_backend("192.0.2.2"), absl::OkStatus());
     send_requests(vswitch, kSubscriberCount, kSubscriberCount, {.destination = "198.51.100.1"});
     send_requests(vswitch, 0, kSubscriberCount, {.destination = "192.0.2.2"});
     requests = send_requests(vswitch, 0, kSubscriberCount);
@@ -70,22 +77,82 @@ TEST_F(ConflictingPortTest, RepliesToExpiredFlowsReachNobody) {
   EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
 }
 
-// The flow began before its server was a backend, so it has no entry.
-TEST(DirectFlowTest, KnownBugANewBackendsRepliesToItsDirectClientsAreDropped) {
+TEST_F(ConflictingPortTest, LateRepliesOfARemovedBackendReachNobody) {
+  ASSERT_EQ(set_backend("192.0.2.3"), absl::OkStatus());
+  vswitch.advance_clock(4s);
+  EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
+}
+
+TEST_F(ConflictingPortTest, LateRepliesDoNotReachTheNewFlowsOfThePortsOwners) {
+  vswitch.advance_clock(4s);
+  const std::vector<ByteVector> new_requests =
+      send_requests(vswitch, kSubscriberCount, kSubscriberCount, {.destination = "192.0.2.2"});
+  EXPECT_EQ(count_delivered_replies(vswitch, new_requests), kSubscriberCount);
+  EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
+}
+
+class DirectFlowTest : public testing::Test {
+ protected:
+  // The requests of `count` clients to the service, whose ports conflict with direct flows.
+  std::vector<ByteVector> send_conflicting_requests(int count, uint16_t source_port = 1000) {
+    send_requests(vswitch, 1, count, {.destination = "192.0.2.2", .source_port = source_port});
+    return send_requests(vswitch, 1, count, {.source_port = source_port});
+  }
+
+  // The port is among those that replace conflicting ones.
+  const FrameSpec direct_request{.destination = "192.0.2.2", .source_port = 30000};
   TestVSwitch vswitch{.shard_count = 1};
-  const auto add_backend = [&](std::string_view address) {
-    return vswitch.configure(fmt::format(
-        "functions {{id: 1 load_balancer {{backend_port: 'outside' services {{protocol: 'udp' "
-        "address: '192.0.2.1' port: 80 backends {{address: '{}'}}}}}}}}",
-        address));
-  };
-  ASSERT_EQ(add_backend("192.0.2.2"), absl::OkStatus());
-  const std::vector<ByteVector> requests =
-      send_requests(vswitch, 0, 1, {.destination = "192.0.2.3", .source_port = 30000});
+};
+
+TEST_F(DirectFlowTest, RepliesPassIfTheFlowBeganBeforeItsServerWasABackend) {
+  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.3")), absl::OkStatus());
+  const std::vector<ByteVector> requests = send_requests(vswitch, 0, 1, direct_request);
   ASSERT_EQ(count_delivered_replies(vswitch, requests), 1);
-  ASSERT_EQ(add_backend("192.0.2.3"), absl::OkStatus());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_delivered_replies(vswitch, requests), 1) << "FN-604",
-                          "FN-604");
+  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
+  EXPECT_EQ(count_delivered_replies(vswitch, requests), 1);
+}
+
+TEST_F(DirectFlowTest, RepliesPassIfALimitRefusedTheFlowWhileOtherPortsAreHeld) {
+  ASSERT_EQ(vswitch.configure("limits {flows: 2} " + make_balancer("192.0.2.2")), absl::OkStatus());
+  ASSERT_EQ(send_conflicting_requests(1).size(), 1);
+  EXPECT_EQ(count_delivered_replies(vswitch, send_requests(vswitch, 0, 200, direct_request)), 200);
+}
+
+TEST_F(DirectFlowTest, APortIsHeldForAnHourAfterTheLastPacketOfItsFlow) {
+  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
+  const std::vector<ByteVector> requests = send_conflicting_requests(1);
+  for (int second = 0; second < 200; ++second) {
+    vswitch.advance_clock(1s);
+    ASSERT_EQ(count_delivered_replies(vswitch, requests), 1);
+  }
+  vswitch.advance_clock(3600s);
+  EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
+  vswitch.advance_clock(70s);
+  EXPECT_EQ(count_delivered_replies(vswitch, requests), 1);
+}
+
+TEST_F(DirectFlowTest, ConflictsBeyondTheLimitOfHoldsAreProtectedToo) {
+  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
+  std::vector<ByteVector> requests;
+  for (const uint16_t source_port : {1000, 1001, 1002}) {
+    requests = send_conflicting_requests(33'000, source_port);
+  }
+  ASSERT_EQ(requests.size(), 33'000);
+  vswitch.advance_clock(4s);
+  EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
+}
+
+TEST_F(DirectFlowTest, WithoutItsHoldsABalancerDropsRepliesToAllConflictPorts) {
+  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
+  const std::vector<ByteVector> requests = {build_frame(direct_request)};
+  vswitch.store.set_feature_level(3);
+  EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
+  vswitch.store.set_feature_level(4);
+  vswitch.store.set_state_loss(Time{}, 1);
+  vswitch.advance_clock(3600s);
+  EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
+  vswitch.advance_clock(3s);
+  EXPECT_EQ(count_delivered_replies(vswitch, requests), 1);
 }
 
 constexpr std::string_view kSmallNat =

@@ -24,6 +24,8 @@ enum BalancerTable : uint8_t {
   kBalancerAffinities,
   kBalancerIdentifications,
   kBalancerMacAddresses,
+  kBalancerIpv4PortHolds,
+  kBalancerIpv6PortHolds,
 };
 
 // The values are part of the state format.

@@ -7,19 +7,9 @@ namespace {
 
 // Translated source ports end where those of health checks begin.
 constexpr PortRange kSourcePorts{1024, 61439};
-// Those of a UDP flow that keeps its client's address. They are below the usual ephemeral ports.
-constexpr PortRange kUdpConflictPorts{24576, 32767};
 constexpr uint32_t kSourcePortAttemptCount = 64;
 
 }  // namespace
-
-template <size_t kAddressSize>
-bool BalancedFlows<kAddressSize>::may_reply_to_replaced_port(const Key& key) const {
-  return key.get_side() == context_.backend_side && key.get_protocol() == kProtocolUdp &&
-         key.get_destination_port() >= kUdpConflictPorts.first &&
-         key.get_destination_port() <= kUdpConflictPorts.last &&
-         context_.pool.is_backend_endpoint({key.source, key.get_source_port()}, kProtocolUdp);
-}
 
 template <size_t kAddressSize>
 auto BalancedFlows<kAddressSize>::open_flow(PacketBatch& batch, Packet& packet, const Key& key,
@@ -68,7 +58,7 @@ auto BalancedFlows<kAddressSize>::open_direct_flow(PacketBatch& batch, Packet& p
   const SocketAddress backend(backend_key.source, backend_key.get_source_port());
   // The receiver would attribute the unchanged packet to another flow, possibly of a removed
   // backend.
-  const bool has_conflict = static_cast<bool>(find_flow(*partner));
+  const bool has_conflict = find_flow(*partner) || has_port_hold(*partner);
   if (has_conflict) {
     partner = is_from_client ? allocate_partner(key, backend, key.compute_hash(0)) : std::nullopt;
   } else if (!context_.pool.is_backend_endpoint(backend, key.get_protocol()) ||
@@ -137,15 +127,15 @@ auto BalancedFlows<kAddressSize>::allocate_partner(const Key& key, const SocketA
             ? key.get_source_port()
             : ports.first + (hash + attempt * 7919) % (ports.last - ports.first + 1);
     partner.set_ports(backend.port, port, context_.backend_side);
-    if (partner != key && !find_flow(partner)) {
+    // The last attempts accept a held port, or the holds of a busy address would refuse its flows.
+    if (partner != key && !find_flow(partner) &&
+        (attempt >= kSourcePortAttemptCount / 2 || !has_port_hold(partner))) {
       return partner;
     }
   }
   return std::nullopt;
 }
 
-template bool BalancedFlows<4>::may_reply_to_replaced_port(const Key&) const;
-template bool BalancedFlows<16>::may_reply_to_replaced_port(const Key&) const;
 template auto BalancedFlows<4>::open_flow(PacketBatch&, Packet&, const Key&,
                                           const BackendPool::Service&) -> std::optional<Value>;
 template auto BalancedFlows<4>::open_direct_flow(PacketBatch&, Packet&, const Key&)

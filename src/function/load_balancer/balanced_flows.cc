@@ -343,6 +343,7 @@ void BalancedFlows<kAddressSize>::write_flow(Reference entry, Value value) {
     value.count_deadline = count_deadline;
   }
   table_.refresh_entry(entry, value, deadline);
+  hold_replaced_port(*entry.entry);
   if (const Reference partner = find_flow(value.get_partner())) {
     value.set_partner(entry->key);
     value.is_from_client ^= 1;

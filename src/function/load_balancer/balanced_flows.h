@@ -28,6 +28,7 @@ struct BalancerContext {
         limiter(store, function_id) {}
 
   void set_clock(const BatchTime& time) {
+    clock = time.clock;
     now = get_tick(time.clock);
     expiry_tick = get_tick(time.expiry_clock);
     for (size_t kind = 0; kind < kTimeoutKindCount; ++kind) {
@@ -46,6 +47,7 @@ struct BalancerContext {
   Side backend_side = Side::kInside;
   std::array<Duration, kTimeoutKindCount> timeouts{};
   // For the current batch's clock.
+  Time clock{};
   Tick now = 0;
   Tick expiry_tick = 0;
   std::array<DeadlineRange, kTimeoutKindCount> deadlines;
@@ -62,12 +64,13 @@ struct BalancerContext {
 //
 // A direct flow joins a client and a backend's own address and port. It has entries too, because
 // the backend could not tell it from a service's flow with the same client port. The later of the
-// two gets another port.
+// two gets another port. Behind a NAT, that port may belong to another subscriber, so it is *held*
+// beyond the end of a UDP flow: the backend's datagrams to it need a flow.
 template <size_t kAddressSize>
 class BalancedFlows {
  public:
-  BalancedFlows(BalancerContext& context, StateStore& store, TableId id)
-      : context_(context), table_(store, id) {}
+  BalancedFlows(BalancerContext& context, StateStore& store, TableId id, TableId port_holds_id)
+      : context_(context), table_(store, id), store_(store), port_holds_(store, port_holds_id) {}
 
   size_t get_flow_count() const { return table_.get_entry_count() / 2; }
 
@@ -86,6 +89,10 @@ class BalancedFlows {
   void import_entry(uint8_t* bytes, Bytes context, const ImportTime& time);
   // Adds `change` to the flow count of the entry's backend, if the entry is part of that.
   void count_entry(const uint8_t* bytes, int change);
+
+  EntryScope get_hold_scope(const uint8_t* bytes, const EntrySteering& steering) const;
+  // Returns false if this shard's hold with the same key ends later.
+  bool import_hold(const uint8_t* bytes) const;
 
   // Returns false for the backend's entry of a flow.
   static bool describe_entry(const uint8_t* bytes, proto::Flow& flow);
@@ -153,6 +160,9 @@ class BalancedFlows {
   using Entry = typename Flows::Entry;
   using Reference = typename Flows::Reference;
   using Lookups = BatchLookup<Key, Value>;
+  // By the key of the backend's replies. The value is unused. Key{} stands for the holds for which
+  // the table had no room.
+  using PortHolds = Table<Key, uint32_t>;
 
   static Key make_key(const PacketView& view, Side side);
   // The client's address, or the service's for a client among the backends.
@@ -190,9 +200,6 @@ class BalancedFlows {
                                  const BackendPool::Service& service);
   // For a packet with ports that has no flow and is not for a service address.
   std::optional<Value> open_direct_flow(PacketBatch& batch, Packet& packet, const Key& key);
-  // True if `key`, which has no flow, may be that of a reply to a source port that
-  // allocate_partner() has replaced. Behind a NAT, that port may belong to another subscriber.
-  bool may_reply_to_replaced_port(const Key& key) const;
   // Creates both entries of the flow that `view`, with `key`, opens. Returns the limit that refuses
   // it, or DROP_REASON_UNSPECIFIED.
   proto::DropReason insert_flow(const PacketView& view, const Key& key, Value value,
@@ -203,6 +210,12 @@ class BalancedFlows {
   void translate_packet(PacketBatch& batch, Packet& packet, const PacketView& view,
                         const Value& value);
   bool translate_error(PacketBatch& batch, Packet& packet);
+
+  // Holds the client's port in the flow of `entry`, if allocate_partner() has replaced it.
+  void hold_replaced_port(const Entry& entry);
+  bool has_port_hold(const Key& key) const;
+  // True if `key`, which has no flow, may be that of a reply to a replaced port.
+  bool may_reply_to_replaced_port(const Key& key) const;
 
   // Suspends or resumes the flow of `entry`, a client's entry, and returns its new entry. It
   // replaces a flow with the new key.
@@ -219,6 +232,8 @@ class BalancedFlows {
   BalancerContext& context_;
   Flows table_;
   size_t other_flow_count_ = 0;
+  const StateStore& store_;
+  PortHolds port_holds_;
 };
 
 }  // namespace zinnia

@@ -19,9 +19,9 @@ void LoadBalancer::configure(const proto::FunctionSpec& spec, const proto::VSwit
   context_.affinity.set_max_client_count(config.limits().flows());
   context_.backend_side = parse_side(settings.backend_port()).value_or(Side::kInside);
   const proto::LoadBalancerTimeouts& timeouts = settings.timeouts();
-  context_.timeouts = {
-      get_timeout(timeouts.tcp_opening_s(), 60s), get_timeout(timeouts.tcp_established_s(), 900s),
-      get_timeout(timeouts.tcp_closing_s(), 120s), get_timeout(timeouts.udp_s(), 120s)};
+  context_.timeouts = {get_timeout(timeouts.tcp_opening_s(), 60s),
+                       get_timeout(timeouts.tcp_established_s(), 900s),
+                       get_timeout(timeouts.tcp_closing_s(), 120s), get_udp_timeout(settings)};
   context_.pool.set_backend_side(context_.backend_side);
 }
 

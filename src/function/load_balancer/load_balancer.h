@@ -15,8 +15,8 @@ class LoadBalancer final : public Function {
  public:
   LoadBalancer(StateStore& store, uint64_t id)
       : context_(store, id),
-        ipv4_flows_(context_, store, {id, kBalancerIpv4Flows}),
-        ipv6_flows_(context_, store, {id, kBalancerIpv6Flows}) {}
+        ipv4_flows_(context_, store, {id, kBalancerIpv4Flows}, {id, kBalancerIpv4PortHolds}),
+        ipv6_flows_(context_, store, {id, kBalancerIpv6Flows}, {id, kBalancerIpv6PortHolds}) {}
 
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   void use_compiled(const std::any& compiled) override {

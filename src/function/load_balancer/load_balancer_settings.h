@@ -17,6 +17,12 @@ inline constexpr int kMaxServiceCount = 64;
 // Of all services of one load balancer together.
 inline constexpr int kMaxBackendCount = 256;
 
+// The replacements for the client's port of a UDP flow. They are below the usual ephemeral ports.
+inline constexpr PortRange kUdpConflictPorts{24576, 32767};
+// How long such a port is held after its flow. A NAT with default settings protects the port of an
+// idle UDP mapping for 420 s.
+inline constexpr Duration kReplacedPortHold = 3600s;
+
 // An address and a port. It is part of the state format.
 struct SocketAddress {
   // In network order. An IPv4 address is followed by zeros.
@@ -71,6 +77,10 @@ struct ServiceSettings {
   // Zero disables client affinity.
   Duration affinity_timeout{};
 };
+
+inline Duration get_udp_timeout(const proto::LoadBalancerSpec& spec) {
+  return get_timeout(spec.timeouts().udp_s(), 120s);
+}
 
 // Fills `services`, or returns the first error with a path relative to the FunctionSpec.
 std::optional<FunctionError> parse_services(const proto::LoadBalancerSpec& spec,

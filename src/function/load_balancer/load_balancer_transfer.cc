@@ -38,6 +38,20 @@ void BalancedFlows<kAddressSize>::count_entry(const uint8_t* bytes, int change) 
   }
 }
 
+template <size_t kAddressSize>
+EntryScope BalancedFlows<kAddressSize>::get_hold_scope(const uint8_t* bytes,
+                                                       const EntrySteering& steering) const {
+  const auto key = load<Key>(bytes);
+  return key == Key{} ? kCommonScope : steering.get_address_scope(key.destination);
+}
+
+template <size_t kAddressSize>
+bool BalancedFlows<kAddressSize>::import_hold(const uint8_t* bytes) const {
+  const auto hold = load<typename PortHolds::Entry>(bytes);
+  const auto own = port_holds_.find_stored_entry(hold.key);
+  return hold.key != Key{} || !own || own->deadline < hold.deadline;
+}
+
 EntryScope LoadBalancer::get_entry_scope(uint8_t table_index, const uint8_t* entry,
                                          const EntrySteering& steering) const {
   switch (table_index) {
@@ -45,6 +59,10 @@ EntryScope LoadBalancer::get_entry_scope(uint8_t table_index, const uint8_t* ent
       return ipv4_flows_.get_entry_scope(entry, steering);
     case kBalancerIpv6Flows:
       return ipv6_flows_.get_entry_scope(entry, steering);
+    case kBalancerIpv4PortHolds:
+      return ipv4_flows_.get_hold_scope(entry, steering);
+    case kBalancerIpv6PortHolds:
+      return ipv6_flows_.get_hold_scope(entry, steering);
     case kBalancerAffinities:
       return ClientAffinity::get_entry_scope(entry, context_.pool, steering);
     case kBalancerIdentifications:
@@ -77,6 +95,10 @@ bool LoadBalancer::import_entry(uint8_t table_index, uint8_t* entry, Bytes conte
   } else if (table_index == kBalancerBackends) {
     context_.pool.import_record(load<BackendPool::Records::Entry>(entry), context, time);
     return false;
+  } else if (table_index == kBalancerIpv4PortHolds) {
+    return ipv4_flows_.import_hold(entry);
+  } else if (table_index == kBalancerIpv6PortHolds) {
+    return ipv6_flows_.import_hold(entry);
   }
   return table_index != TcpTracker::kTableIndex || context_.tcp_tracker.has_room();
 }

@@ -1,0 +1,70 @@
+// The holds of the client ports that BalancedFlows has replaced.
+#include "function/load_balancer/balanced_flows.h"
+
+namespace zinnia {
+namespace {
+
+constexpr FeatureLevel kPortHoldLevel = 4;
+// For each IP version.
+constexpr size_t kMaxPortHoldCount = 65536;
+// A hold lasts up to this much longer than necessary, so that few refreshes of a flow write it.
+constexpr Duration kPortHoldSlack = 60s;
+
+}  // namespace
+
+template <size_t kAddressSize>
+void BalancedFlows<kAddressSize>::hold_replaced_port(const Entry& entry) {
+  const Key partner = entry.value.get_partner();
+  const bool is_from_client = entry.value.is_from_client != 0;
+  const Key& request_key = is_from_client ? entry.key : partner;
+  const Key& reply_key = is_from_client ? partner : entry.key;
+  if (reply_key.get_destination_port() == request_key.get_source_port() ||
+      reply_key.get_protocol() != kProtocolUdp || reply_key.destination != request_key.source ||
+      store_.get_feature_level() < kPortHoldLevel) [[likely]] {
+    return;
+  }
+  const bool has_room =
+      port_holds_.get_entry_count() < kMaxPortHoldCount || port_holds_.find_stored_entry(reply_key);
+  const Key key = has_room ? reply_key : Key{};
+  const auto hold = port_holds_.find_stored_entry(key);
+  const Time end = get_tick_time(entry.deadline) + kReplacedPortHold;
+  if (!hold || hold->deadline <= get_tick(end)) {
+    port_holds_.write_entry(hold, key, 0, get_tick(end + kPortHoldSlack));
+  }
+}
+
+template <size_t kAddressSize>
+bool BalancedFlows<kAddressSize>::has_port_hold(const Key& key) const {
+  if (port_holds_.get_entry_count() == 0) {
+    return false;
+  }
+  const auto hold = port_holds_.find_stored_entry(key);
+  return hold && hold->deadline > context_.expiry_tick;
+}
+
+template <size_t kAddressSize>
+bool BalancedFlows<kAddressSize>::may_reply_to_replaced_port(const Key& key) const {
+  if (key.get_side() != context_.backend_side || key.get_protocol() != kProtocolUdp) {
+    return false;
+  }
+  // The clock starts at an empty restart.
+  const bool may_have_lost_holds =
+      store_.get_state_loss_count() != 0 &&
+      std::min(store_.get_state_loss_age(context_.clock), context_.clock) <
+          context_.timeouts[BalancerContext::kUdp] + kReplacedPortHold;
+  const bool may_lack_holds =
+      may_have_lost_holds || store_.get_feature_level() < kPortHoldLevel || has_port_hold(Key{});
+  return has_port_hold(key) ||
+         (may_lack_holds && key.get_destination_port() >= kUdpConflictPorts.first &&
+          key.get_destination_port() <= kUdpConflictPorts.last &&
+          context_.pool.is_backend_endpoint({key.source, key.get_source_port()}, kProtocolUdp));
+}
+
+template void BalancedFlows<4>::hold_replaced_port(const Entry&);
+template void BalancedFlows<16>::hold_replaced_port(const Entry&);
+template bool BalancedFlows<4>::has_port_hold(const Key&) const;
+template bool BalancedFlows<16>::has_port_hold(const Key&) const;
+template bool BalancedFlows<4>::may_reply_to_replaced_port(const Key&) const;
+template bool BalancedFlows<16>::may_reply_to_replaced_port(const Key&) const;
+
+}  // namespace zinnia
