@@ -9,6 +9,7 @@
 #include "link/move_notifier.h"
 #include "link/path/peer_monitor.h"
 #include "link/pause_detector.h"
+#include "link/restart_notices.h"
 #include "link/stream/stream_receiver.h"
 #include "link/time/time_record.h"
 
@@ -110,6 +111,7 @@ struct SliceContext {
   std::vector<CapacityCheck*> capacity_checks;
   // From the latest update of each moving endpoint.
   std::map<EndpointId, std::vector<proto::SiteTraffic>> site_traffic;
+  RestartNotices restart_notices;
 };
 
 // The traffic counters of one endpoint on one switch.
