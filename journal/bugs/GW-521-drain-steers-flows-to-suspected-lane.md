@@ -6,10 +6,11 @@
 
 **Cause.** `assign_states` moved the flows at once, and the eviction discarded the suspected lane's queue.
 
-**Fix.** A draining lane stays active while another active lane is suspected.
+**Fix.** A draining lane stays active until every other active lane has answered a probe that was sent after the drain began, or is evicted.
 
-**Open:** a lane that has failed but is not yet suspected still gets the flows. That needs an eviction to steer untransmitted packets again.
+The first fix waited only while a lane was suspected, so a lane that had failed but was not yet suspected still got the flows.
+A lane that fails after its answer loses them as it would just after the drain.
 
-**Cost.** The drain waits for the eviction or the end of the suspicion.
+**Cost.** One round trip in each drain, or the wait for the eviction.
 
-**Test.** `LaneArbitration.DrainMovesNoFlowToASuspectedLane`.
+**Test.** `LaneArbitration.DrainMovesNoFlowToASuspectedLane` and `DrainMovesNoFlowToALaneThatHasJustFailed`.

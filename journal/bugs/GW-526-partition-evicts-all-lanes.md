@@ -6,10 +6,15 @@
 
 **Cause.** Each shard evicted the other side's lane, and a new session needs every shard's admission. Health took a joining session for a lane without a client.
 
-**Fix.** A shard evicts a silent stream lane 1 s later for each lower shard that it does not reach. The order is that of the shards, so all attachments keep the same side. The delay alone failed: the evicted lane reconnected, its own side's shard admitted it, and that justified the second eviction. So such a shard also needs a working session that is older than the silence. An attachment whose sessions are all joining is `starting`.
+**Fix.** A shard evicts a silent stream lane 1 s later for each lower shard that it does not reach. The order is that of the shards, so all attachments keep the same side. The delay alone failed: the evicted lane reconnected, its own side's shard admitted it, and that justified the second eviction. So a session justifies an eviction only once its lane has reported the admission of all other shards. At first only the later shards had such a rule, and the first shard still evicted the last lane if its suspicion came over 1 s late. An attachment whose sessions are all joining is `starting`.
+
+Two shards also ended each other's VXLAN lanes if those still received the evicting shard's messages, as in one-way cuts. A VXLAN lane now learns of its eviction only from the answer to its report,
+so it keeps serving the other shards while it could not be admitted again. That is the state of a two-way cut, which already worked.
 
 Starting a session with some shards' admission was rejected: a shard that has not admitted a session cannot answer for its loss.
 
-**Cost.** A silently lost stream lane is evicted 1 s later for each unavailable lower shard, unless the client reports it. The order rests on time: if the sides suspect the lanes more than 1 s apart, both can still evict. VXLAN lanes are unchanged.
+**Cost.** A silently lost stream lane is evicted 1 s later for each unavailable lower shard, unless the client reports it. With shards, each new session sends one more report. A VXLAN lane hears of its eviction up to 50 ms later.
 
-**Test.** `LanePartition.FlowsOfOneShardContinue` and `LanesTest.AttachmentWhoseSessionsAllAwaitAdmissionIsNotProtected`.
+**What remains,** by reasoning: two evictions within one round trip of the client, or a partition that heals for a moment and returns. A lane that has left cannot start again until every shard admits it.
+
+**Test.** `LanePartition.*` and `LanesTest.AttachmentWhoseSessionsAllAwaitAdmissionIsNotProtected`.

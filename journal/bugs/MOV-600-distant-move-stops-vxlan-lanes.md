@@ -1,10 +1,15 @@
-# MOV-600: a move beyond the round-trip limit of VXLAN lanes commits, and stops the slice (open)
+# MOV-600: a move to over 100 ms from VXLAN lanes stopped the slice
 
 **Found by** a model tester of clients. A slice with VXLAN `all_active` attachments moved to a switch 160 ms away. The move committed, and no
 packet was delivered afterwards. At 110 ms, 5 of 8 flows stalled. At 40, 80 and 94 ms nothing was lost. Health blamed the path.
 
-**Cause.** A lease ends 300 ms after the append of the latest committed record, and one such record is in flight. A lane therefore needs its own
-round trip, twice the commit's and 50 ms to fit in 300 ms. Neither the move's validation, the planner nor the path check tests that.
+**Cause.** A lease ended 300 ms after the append of the latest committed record, whatever the round trips. A lane that awaited a lease also sent only one request in each round trip, which aged that record further.
 
-**Proposed fix.** Abort the move in the path check and name the cause, and give the planner the same bound. Better, scale the lease and the fencing
-time with the round trip, as floating addresses do.
+**Fix.** The lease grows with the round trips to the lane and to the nearest backup. A successor may be near the gateways and cannot know those, so the extension is in the logged lane map:
+a primary grants it only after its commit, and lowers it only after the longer leases have ended. Every eviction waits for it. A lane reports every 50 ms at any distance.
+
+Aborting the move in the path check was rejected: a failover, a repair, the first placement and a longer route would still stop the slice.
+
+**Cost.** `LaneMap.Lane.lease_extension_ms`, from feature level 4, because an earlier release would evict too soon. An eviction at a distant vswitch waits for the longer lease.
+
+**Tests.** `DistantVSwitch.*`, with 180 ms. Without the fix, packets waited 512 ms with near backups, and none passed with distant ones. `SuccessorEvictsNoLaneBeforeAnExtendedLeaseEnds` fails if a successor ignores the logged extension.

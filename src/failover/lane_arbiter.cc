@@ -16,6 +16,20 @@ constexpr Duration kMinOutageDuration = 50ms;
 // Within this time, another shard that suspects a stream lane has evicted it, and the client has
 // closed its connection.
 constexpr Duration kShardPrecedenceDelay = 1s;
+constexpr FeatureLevel kLeaseExtensionLevel = 4;
+constexpr Duration kLeaseExtensionStep = 100ms;
+
+// A lease must last for the round trip of its request, and for the age of the record that proves
+// it, which is up to two commits. `delay` is their sum. Each of the three waits for a report.
+Duration compute_lease_extension(Duration delay) {
+  const Duration excess = delay * 3 / 2 + 3 * kLaneRenewalInterval - kLaneLeaseTime;
+  return (std::max(excess, Duration{}) + kLeaseExtensionStep - 1ns) / kLeaseExtensionStep *
+         kLeaseExtensionStep;
+}
+
+Duration get_lease_extension(const LaneMap& map, EndpointId lane_id) {
+  return get_lane_entry(map, lane_id).lease_extension_ms() * 1ms;
+}
 
 // The delay of a takeover, so that a stall which costs a standby nothing costs a lane nothing.
 Duration compute_eviction_delay(const SliceContext& slice, Address gateway) {
@@ -36,6 +50,18 @@ bool probe_recent_contact(const SliceContext& slice, Address address, Time now) 
 }
 
 }  // namespace
+
+LaneArbiter::Lane& LaneArbiter::get_lane(EndpointId id, Time now) {
+  const auto [entry, is_new] =
+      lanes_.try_emplace(id, Lane{.report_time = now, .fencing_time = now + kLaneFencingTime});
+  if (is_new) {
+    // A former primary may have granted the logged extension.
+    for (const LaneMap& map : std::views::values(log_.get_state().get_metadata().lane_maps)) {
+      entry->second.fencing_time += get_lease_extension(map, id);
+    }
+  }
+  return entry->second;
+}
 
 const proto::EndpointGroup& LaneArbiter::get_group(EndpointId port_id) const {
   return log_.get_state().get_metadata().peer_groups.at(port_id);
@@ -72,12 +98,14 @@ bool LaneArbiter::record_report(EndpointId port_id, EndpointId lane_id,
   const std::tuple former(lane.session, lane.confirmed_version, lane.ended_session,
                           lane.group_version);
   if (report.session() > lane.session) {
-    lane.reconnection_time = lane.session != 0 ? now : lane.reconnection_time;
     lane.session = report.session();
     lane.confirmed_version = 0;
   }
   if (report.session() == lane.session && report.vswitch_generation() == metadata.generation) {
     lane.confirmed_version = std::max(lane.confirmed_version, report.confirmed_version());
+  }
+  if (!report.lacks_admission()) {
+    lane.startable_session = std::max(lane.startable_session, report.session());
   }
   lane.group_version = std::max(lane.group_version, report.group_version());
   const bool has_new_shard_map = report.shard_map_version() > lane.shard_map_version;
@@ -128,18 +156,22 @@ void LaneArbiter::handle_report(const proto::GatewayMessage& message, Time now) 
       context_.slice.local.monitor.probe_frequently(Address{member.address()},
                                                     now + 2 * kLocationCheckInterval);
       send_assignment(port_id, member, {},
-                      report.has_lease() ? grant_lease(port_id, lane_id, report, now) : Lease());
+                      report.has_lease() ? grant_lease(port_id, member, report, now) : Lease());
     }
   }
 }
 
-LaneArbiter::Lease LaneArbiter::grant_lease(EndpointId port_id, EndpointId lane_id,
+LaneArbiter::Lease LaneArbiter::grant_lease(EndpointId port_id, const Member& member,
                                             const proto::GatewayMessage::LaneReport& report,
                                             Time now) {
+  const EndpointId lane_id = member.endpoint_id();
   const LaneMap::Lane& entry =
       get_lane_entry(log_.get_state().get_metadata().lane_maps.at(port_id), lane_id);
   Lane& lane = lanes_.at(lane_id);
-  const Time end = authority_.request_lease_end(now);
+  const Duration extension = std::min<Duration>(
+      {entry.lease_extension_ms() * 1ms, get_lease_extension(get_committed_map(port_id), lane_id),
+       compute_lease_extensions(Address{member.address()}).second});
+  const Time end = authority_.request_lease_end(now) + extension;
   if (authority_.needs_record()) {
     context_.control_task.wake();
   }
@@ -149,9 +181,46 @@ LaneArbiter::Lease LaneArbiter::grant_lease(EndpointId port_id, EndpointId lane_
       lane.suspected_since == kNever) {
     lease.set_requested_at_ns(report.lease().requested_at_ns());
     lease.set_duration_us((end - now) / 1us);
-    lane.fencing_time = now + kLaneFencingTime;
+    lane.fencing_time = std::max(lane.fencing_time, now + kLaneFencingTime + extension);
   }
   return lease;
+}
+
+std::pair<Duration, Duration> LaneArbiter::compute_lease_extensions(Address gateway) const {
+  const SliceContext& slice = context_.slice;
+  Duration commit_time = kMaxUsableRtt;
+  for (const proto::Member& backup : log_.get_state().get_replica_set().members()) {
+    if (const Address address{backup.address()};
+        address != slice.local.address &&
+        get_path_state(slice, backup) != PathState::kUnreachable) {
+      commit_time = std::min(commit_time, slice.estimate_rtt(address));
+    }
+  }
+  const Duration delay = std::min(slice.estimate_rtt(gateway), kMaxUsableRtt) + 2 * commit_time;
+  // The margin keeps a varying round trip from changing the log.
+  return {compute_lease_extension(delay), compute_lease_extension(delay * 5 / 4)};
+}
+
+// A successor waits for the logged extension before it evicts. So a longer one is granted only
+// after its commit, and a shorter one is logged only after the longer leases have ended.
+std::optional<uint32_t> LaneArbiter::update_lease_extension(EndpointId port_id,
+                                                            const Member& member, Time now) {
+  const Lane& lane = get_lane(member.endpoint_id(), now);
+  const LaneMap::Lane& entry =
+      get_lane_entry(log_.get_state().get_metadata().lane_maps.at(port_id), member.endpoint_id());
+  const Duration logged = entry.lease_extension_ms() * 1ms;
+  if (!lane.uses_leases || !is_admitted(entry) ||
+      log_.get_state().get_feature_level() < kLeaseExtensionLevel ||
+      logged != get_lease_extension(get_committed_map(port_id), member.endpoint_id()) ||
+      !has_majority(context_.slice, log_.get_state())) {
+    return std::nullopt;
+  }
+  const auto [min_extension, max_extension] = compute_lease_extensions(Address{member.address()});
+  if (logged < min_extension ||
+      (logged > max_extension && lane.fencing_time <= now + kLaneFencingTime + max_extension)) {
+    return max_extension / 1ms;
+  }
+  return std::nullopt;
 }
 
 bool LaneArbiter::is_session_revoked(const LaneMap::Lane& entry) const {
@@ -196,11 +265,15 @@ Time LaneArbiter::update_suspicions(Primary& primary, EndpointId port_id, Time n
     return probe_recent_contact(context_.slice, Address{peer.address()}, now);
   };
   const auto& members = get_group(port_id).members();
+  // A session that another shard has not admitted takes no ingress, so it replaces no lane.
+  const auto is_substitute = [&](const Member& other) {
+    return is_working(other) && has_contact(other) &&
+           get_lane(other.endpoint_id(), now).startable_session >=
+               get_lane_entry(map, other.endpoint_id()).session();
+  };
   // Otherwise the fault may be here, and an eviction would only lose packets.
   const auto may_evict = [&] {
-    return std::ranges::any_of(
-               members,
-               [&](const Member& other) { return is_working(other) && has_contact(other); }) &&
+    return std::ranges::any_of(members, is_substitute) &&
            std::ranges::any_of(log_.get_state().get_replica_set().members(), has_contact);
   };
   const bool has_working_lane = std::ranges::any_of(members, is_working);
@@ -223,16 +296,10 @@ Time LaneArbiter::update_suspicions(Primary& primary, EndpointId port_id, Time n
     } else if (is_suspected) {
       lane.suspected_since = may_evict() ? lane.suspected_since : now;
       const Duration precedence_delay = lane.uses_leases ? 0s : compute_precedence_delay(now);
-      // A later session lacks the admission of the shards that are out of contact.
-      const auto may_have_started = [&](const Member& other) {
-        return is_working(other) &&
-               get_lane(other.endpoint_id(), now).reconnection_time <= lane.report_time;
-      };
-      if (precedence_delay != 0s && std::ranges::none_of(members, may_have_started)) {
-        lane.suspected_since = now;
-      }
-      const Time eviction_time = lane.suspected_since + precedence_delay +
-                                 compute_eviction_delay(context_.slice, Address{member.address()});
+      const Time eviction_time =
+          std::max(lane.suspected_since + precedence_delay +
+                       compute_eviction_delay(context_.slice, Address{member.address()}),
+                   lane.fencing_time);
       deadline = std::min({deadline, eviction_time, now + kContactProbeInterval});
       if (now >= eviction_time) {
         lane.ended_session =
@@ -243,7 +310,27 @@ Time LaneArbiter::update_suspicions(Primary& primary, EndpointId port_id, Time n
   return deadline;
 }
 
-void LaneArbiter::log_decisions(Primary& primary, EndpointId port_id, Time now) {
+Time LaneArbiter::update_drain_times(EndpointId port_id, Time now) {
+  const LaneMap& map = log_.get_state().get_metadata().lane_maps.at(port_id);
+  Time latest = Time::min();
+  for (const Member& member : get_group(port_id).members()) {
+    Time& drain_time = get_lane(member.endpoint_id(), now).drain_time;
+    if (member.is_draining() &&
+        get_lane_entry(map, member.endpoint_id()).state() == LaneMap::STATE_ACTIVE) {
+      drain_time = std::min(drain_time, now);
+      latest = std::max(latest, drain_time);
+    } else {
+      drain_time = kNever;
+    }
+  }
+  return latest == Time::min() ? kNever : latest;
+}
+
+Time LaneArbiter::log_decisions(Primary& primary, EndpointId port_id, Time now) {
+  PeerMonitor& monitor = context_.slice.local.monitor;
+  const Time drain_time = update_drain_times(port_id, now);
+  Time deadline = kNever;
+  bool has_new_extension = false;
   const uint64_t former_position = log_.get_position();
   const proto::EndpointGroup* shards = log_.get_state().get_metadata().find_shards();
   LaneDecisions decisions;
@@ -255,12 +342,23 @@ void LaneArbiter::log_decisions(Primary& primary, EndpointId port_id, Time now) 
         get_path_state(context_.slice, Address{member.address()}) <= PathState::kDegraded &&
         (shards == nullptr || lane.shard_map_version >= shards->steering_version()) &&
         !primary.is_input_stopped(member.endpoint_id());
-    decisions[member.endpoint_id()] = {lane.ended_session, may_admit ? lane.session : 0,
-                                       lane.confirmed_version, lane.group_version};
-    decisions[member.endpoint_id()].is_suspected = lane.suspected_since != kNever;
+    LaneDecision& decision =
+        decisions[member.endpoint_id()] = {lane.ended_session, may_admit ? lane.session : 0,
+                                           lane.confirmed_version, lane.group_version};
+    decision.is_suspected = lane.suspected_since != kNever;
+    const Address gateway{member.address()};
+    decision.has_answered = monitor.get_proof_time(gateway) >= drain_time;
+    if (drain_time != kNever && !decision.has_answered && !member.is_draining() &&
+        get_path_state(context_.slice, gateway) != PathState::kUnreachable) {
+      monitor.request_proof(gateway, drain_time);
+      deadline = now + kMinRetryInterval;
+    }
+    decision.lease_extension_ms = update_lease_extension(port_id, member, now);
+    has_new_extension |= decision.lease_extension_ms.has_value();
   }
   const LaneMap& map = log_.get_state().get_metadata().lane_maps.at(port_id);
-  if (advance_lane_map(map, get_group(port_id), decisions).map.version() != map.version()) {
+  if (has_new_extension ||
+      advance_lane_map(map, get_group(port_id), decisions).map.version() != map.version()) {
     primary.apply_lane_decisions(decisions, now);
   }
   // A deposed primary commits no record, so it answers for no session that its successor admitted.
@@ -272,6 +370,7 @@ void LaneArbiter::log_decisions(Primary& primary, EndpointId port_id, Time now) 
       lane.lost_position = log_.get_position();
     }
   }
+  return deadline;
 }
 
 void LaneArbiter::report_outage(Primary& primary) {
@@ -395,10 +494,14 @@ Time LaneArbiter::send_assignments(EndpointId port_id, Time now) {
     // The lane may have confirmed it to a former primary.
     const bool is_unconfirmed =
         is_admitted(entry) && get_confirmed_version(entry) < map.transfer_version();
+    // An eviction ends a VXLAN lane's session at all shards. If this shard does not hear the lane,
+    // no other session could start, and the lane may be the last one of another shard. So the lane
+    // learns of its eviction only from the answer to a report.
+    const bool needs_notice = lane.uses_leases ? is_admitted(entry) : entry.session() != 0;
     if (lane.lost_position != 0 && lane.lost_position <= log_.get_commit_position()) {
       lane.lost_position = 0;
       send_assignment(port_id, member, std::exchange(lane.lost_sessions, {}));
-    } else if ((has_changed && entry.session() != 0) || (is_unconfirmed && is_retry_due)) {
+    } else if ((has_changed && needs_notice) || (is_unconfirmed && is_retry_due)) {
       send_assignment(port_id, member);
     }
     awaits_commit |= lane.lost_position != 0;
@@ -447,9 +550,8 @@ Time LaneArbiter::run(Primary& primary, Time now) {
   Time deadline = kNever;
   for (const EndpointId port_id : port_ids) {
     deadline = std::min(deadline, update_suspicions(primary, port_id, now));
-    log_decisions(primary, port_id, now);
-    deadline =
-        std::min({deadline, run_poll(primary, port_id, now), send_assignments(port_id, now)});
+    deadline = std::min({deadline, log_decisions(primary, port_id, now),
+                         run_poll(primary, port_id, now), send_assignments(port_id, now)});
   }
   // A port whose lanes have all failed must not stop the others.
   if (hold_end_ != kNever && (polls_.empty() || now >= hold_end_)) {

@@ -60,9 +60,11 @@ class LaneArbiter {
     // Another shard has evicted this session. It gets no lease, and ends at `fencing_time`, when no
     // lease of any primary can have an effect.
     uint32_t revoked_session = 0;
-    Time fencing_time = report_time + kLaneFencingTime;
-    // When `session` replaced another one that it had reported in this term.
-    Time reconnection_time = Time::min();
+    Time fencing_time;
+    // The latest session that all other shards have admitted.
+    uint32_t startable_session = 0;
+    // Since when it is draining and still has its flows.
+    Time drain_time = kNever;
   };
 
   // What all lanes of a port were last sent.
@@ -79,9 +81,7 @@ class LaneArbiter {
     RetryTimer retry;
   };
 
-  Lane& get_lane(EndpointId id, Time now) {
-    return lanes_.try_emplace(id, Lane{now}).first->second;
-  }
+  Lane& get_lane(EndpointId id, Time now);
   // `port_id` is the Port.peer_id of a port with lanes.
   const proto::EndpointGroup& get_group(EndpointId port_id) const;
   const proto::LaneMap& get_committed_map(EndpointId port_id) const;
@@ -90,8 +90,14 @@ class LaneArbiter {
   // Returns whether run() has work.
   bool record_report(EndpointId port_id, EndpointId lane_id,
                      const proto::GatewayMessage::LaneReport& report, Time now);
-  Lease grant_lease(EndpointId port_id, EndpointId lane_id,
+  Lease grant_lease(EndpointId port_id, const proto::EndpointGroup::Member& member,
                     const proto::GatewayMessage::LaneReport& report, Time now);
+  // The least and the largest useful extension of the leases of the lane at `gateway`.
+  std::pair<Duration, Duration> compute_lease_extensions(Address gateway) const;
+  // Returns the next LaneMap.Lane.lease_extension_ms, if that must change.
+  std::optional<uint32_t> update_lease_extension(EndpointId port_id,
+                                                 const proto::EndpointGroup::Member& member,
+                                                 Time now);
   bool is_session_revoked(const proto::LaneMap::Lane& entry) const;
   bool is_lane_working(const proto::LaneMap& map, const proto::EndpointGroup::Member& member,
                        Time now);
@@ -99,7 +105,9 @@ class LaneArbiter {
   Duration compute_precedence_delay(Time now) const;
   // Ends the sessions of the lanes that have been suspected for too long.
   Time update_suspicions(Primary& primary, EndpointId port_id, Time now);
-  void log_decisions(Primary& primary, EndpointId port_id, Time now);
+  // Returns the start of the latest drain whose lane still has its flows, or kNever.
+  Time update_drain_times(EndpointId port_id, Time now);
+  Time log_decisions(Primary& primary, EndpointId port_id, Time now);
   Time run_poll(Primary& primary, EndpointId port_id, Time now);
   void send_assignment(EndpointId port_id, const proto::EndpointGroup::Member& member,
                        Sessions lost_sessions = {}, const Lease& lease = {}) const;

@@ -94,9 +94,14 @@ void Lane::handle_assignment(const Assignment& assignment, Time now) {
   shard.group_version = std::max(shard.group_version, assignment.group_version());
   has_map_change_ |= shard.map_version != assignment.map_version();
   shard.map_version = assignment.map_version();
+  const bool was_admitted = shard.is_admitted();
   shard.state = assignment.session() == session_ ? assignment.state() : LaneMap::STATE_EVICTED;
   shard.has_evicted_session = assignment.session() >= session_ && !shard.is_admitted();
   shard.needs_report = assignment.confirmed_version() < shard.confirmed_version;
+  if (!was_admitted && shards_.size() > 1 && std::ranges::all_of(shards_, &Shard::is_admitted)) {
+    // The former reports have had `lacks_admission`.
+    std::ranges::for_each(shards_, schedule_report);
+  }
   if (assignment.poll_time_ns() != 0) {
     shard.needs_report = true;
     if (std::exchange(shard.poll_time_ns, assignment.poll_time_ns()) != assignment.poll_time_ns()) {
@@ -162,6 +167,9 @@ void Lane::send_report(size_t index, Time now) const {
   report.set_confirmed_version(shards_[index].confirmed_version);
   report.set_vswitch_generation(end.peer_generation);
   report.set_poll_time_ns(shards_[index].poll_time_ns);
+  report.set_lacks_admission(std::ranges::any_of(shards_, [&](const Shard& other) {
+    return &other != &shards_[index] && !other.is_admitted();
+  }));
   extend_report(index, report, now);
   if (shards_[index].retry.get_attempt_count() > 1) {
     send_to_members(slice_, id_, end.peer_id, message);
@@ -176,11 +184,13 @@ Time Lane::send_due_reports(Time now) {
     return kNever;
   }
   const auto get_due_time = [&](size_t index) {
+    const Time renewal_time = shards_[index].report_time + get_report_interval();
     if (!awaits_shard(index, now)) {
-      return shards_[index].report_time + get_report_interval();
+      return renewal_time;
     }
     const Location primary = slice_.forwarding.get_location(links_[index].get_end().peer_id);
-    return shards_[index].retry.get_deadline(slice_.estimate_rtt(primary.address));
+    return std::min(renewal_time,
+                    shards_[index].retry.get_deadline(slice_.estimate_rtt(primary.address)));
   };
   Time deadline = kNever;
   for (size_t index = 0; index < shards_.size(); ++index) {

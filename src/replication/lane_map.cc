@@ -11,6 +11,11 @@ using proto::LaneMap;
 
 bool is_active(const LaneMap::Lane& lane) { return lane.state() == LaneMap::STATE_ACTIVE; }
 
+LaneDecision get_decision(const LaneDecisions& decisions, EndpointId lane_id) {
+  const auto entry = decisions.find(lane_id);
+  return entry == decisions.end() ? LaneDecision{} : entry->second;
+}
+
 // Whether `map` admits the session of `lane`.
 bool admits_session(const LaneMap& map, const LaneMap::Lane& lane) {
   const LaneMap::Lane& entry = get_lane_entry(map, lane.lane_id());
@@ -32,13 +37,14 @@ void append_marker(std::string& records, const auto& marker) {
 }
 
 // An eviction discards the packets that are queued for its lane. So while an active lane of `map`
-// is suspected, the sessions that are active in `former` keep their flows.
+// may have failed, the sessions that are active in `former` keep their flows.
 void postpone_drains(const LaneMap& former, const LaneDecisions& decisions, LaneMap& map) {
   const auto is_suspected = [&](const LaneMap::Lane& lane) {
-    return decisions.contains(lane.lane_id()) && decisions.at(lane.lane_id()).is_suspected;
+    return get_decision(decisions, lane.lane_id()).is_suspected;
   };
   if (std::ranges::none_of(map.lanes(), [&](const LaneMap::Lane& lane) {
-        return is_active(lane) && is_suspected(lane);
+        return is_active(lane) &&
+               (is_suspected(lane) || !get_decision(decisions, lane.lane_id()).has_answered);
       })) {
     return;
   }
@@ -56,8 +62,7 @@ LaneMap assign_states(const LaneMap& former, const proto::EndpointGroup& group,
   LaneMap map;
   for (const proto::EndpointGroup::Member& member : group.members()) {
     const LaneMap::Lane& logged = get_lane_entry(former, member.endpoint_id());
-    const auto entry = decisions.find(member.endpoint_id());
-    const LaneDecision decision = entry == decisions.end() ? LaneDecision{} : entry->second;
+    const LaneDecision decision = get_decision(decisions, member.endpoint_id());
     const uint32_t session =
         std::max({logged.session(), decision.evicted_session, decision.admitted_session});
     if (session == 0) {
@@ -66,6 +71,7 @@ LaneMap assign_states(const LaneMap& former, const proto::EndpointGroup& group,
     LaneMap::Lane& lane = *map.add_lanes();
     lane.set_lane_id(member.endpoint_id());
     lane.set_session(session);
+    lane.set_lease_extension_ms(decision.lease_extension_ms.value_or(logged.lease_extension_ms()));
     if (session > decision.evicted_session && (session > logged.session() || is_admitted(logged))) {
       // An idle session may end itself until its lane has heard that the drain is aborted.
       const bool may_end = logged.state() == LaneMap::STATE_IDLE && session == logged.session() &&
@@ -159,7 +165,9 @@ LaneMapChange advance_lane_map(const LaneMap& former, const proto::EndpointGroup
   };
   if (std::ranges::none_of(map.lanes(), needs_marker) &&
       std::ranges::equal(map.lanes(), former.lanes(), {}, list_fields, list_fields)) {
-    return {former};
+    LaneMap unchanged = former;
+    unchanged.mutable_lanes()->Swap(map.mutable_lanes());
+    return {std::move(unchanged)};
   }
   map.set_version(former.version() + 1);
   map.set_transfer_version(transfers_flows(former, map) ? map.version()

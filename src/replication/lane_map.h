@@ -3,6 +3,7 @@
 // The transitions of a port's proto::LaneMap. See journal/lanes-at-the-vswitch.md.
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "base/view.h"
@@ -22,8 +23,12 @@ struct LaneDecision {
   uint64_t group_version = 0;
   // Starts a new version even if nothing changes, so that the lanes confirm their earlier packets.
   bool needs_marker = false;
-  // Its eviction may follow, so no drain gives it further flows.
+  // Its eviction may follow, so its own drain waits for no other lane.
   bool is_suspected = false;
+  // It has answered since the latest drain began, which may therefore give it further flows.
+  bool has_answered = false;
+  // Replaces LaneMap.Lane.lease_extension_ms, which starts no new version.
+  std::optional<uint32_t> lease_extension_ms;
 };
 
 // By lane.

@@ -33,7 +33,10 @@ class LaneMapTest : public testing::Test {
     advance_map({{1, {0, 1}}, {2, {0, 1}}, {3, {0, 1}}});
   }
 
-  void advance_map(const LaneDecisions& decisions = {}) {
+  void advance_map(LaneDecisions decisions = {}) {
+    for (EndpointId id = 1; id <= kLaneCount; ++id) {
+      decisions[id].has_answered = id != silent_lane_id;
+    }
     const LaneMapChange change = advance_lane_map(map, group, decisions);
     map = change.map;
     markers.clear();
@@ -75,6 +78,7 @@ class LaneMapTest : public testing::Test {
 
   LaneMap::State get_state(EndpointId id) const { return get_lane_entry(map, id).state(); }
 
+  EndpointId silent_lane_id = 0;
   proto::EndpointGroup group;
   LaneMap map;
   std::map<EndpointId, Markers> markers;
@@ -122,6 +126,23 @@ TEST_F(LaneMapTest, DrainingLaneIsActiveOnlyWithoutAnother) {
   EXPECT_EQ(get_state(1), LaneMap::STATE_IDLE);
   advance_map({{2, {.evicted_session = 1}}, {3, {.evicted_session = 1}}});
   EXPECT_EQ(get_state(1), LaneMap::STATE_ACTIVE);
+}
+
+TEST_F(LaneMapTest, DrainWaitsForAnAnswerOfEachActiveLane) {
+  silent_lane_id = 3;
+  group.mutable_members(0)->set_is_draining(true);
+  advance_map();
+  EXPECT_EQ(get_state(1), LaneMap::STATE_ACTIVE);
+  advance_map({{3, {.evicted_session = 1}}});
+  EXPECT_EQ(get_state(1), LaneMap::STATE_IDLE);
+}
+
+TEST_F(LaneMapTest, KeepsALeaseExtensionWithoutMarkers) {
+  advance_map({{1, {.lease_extension_ms = 200}}});
+  EXPECT_EQ(map.version(), 1);
+  EXPECT_THAT(markers, IsEmpty());
+  advance_map({{2, {.evicted_session = 1}}});
+  EXPECT_EQ(get_lane_entry(map, 1).lease_extension_ms(), 200);
 }
 
 // No lane confirms anything, so every session that has ever carried a flow may hold its packets.
