@@ -13,5 +13,6 @@ Refusing the `apply` would let one dead gateway block every new tenant, and woul
 
 **Test.** `test_a_gateway_without_a_controller_withdraws_for_a_new_tenant` in `namespaces.anycast_path`.
 
-**Still open for a change of `vxlan.vni`,** as a model tester of the fix showed: the disconnected gateway keeps announcing with the former VNI, and half of
-that tenant's frames are lost, uncounted. The heartbeat compares only the highest attachment ID.
+**A change of `vxlan.vni`** still lost half of that tenant's frames, as a model tester of the fix showed. Each heartbeat now has the VNI and both addresses, with the update's version.
+A lane that hears of later, different values has a defect of its path: it ends its session once an updated lane holds a lease, which moves its egress, and its gateway withdraws.
+`VxlanLanes.GatewayThatMissesAChangeOfTheVniWithdraws` fails without that.

@@ -31,7 +31,7 @@ void Attachment::update_lane(const proto::AttachmentUpdate& update) {
     const VxlanConfig config = parse_vxlan_config(spec_.vxlan()).value_or(VxlanConfig{});
     vxlan_lane_->set_route(routes_.acquire_route(config.local.get_ip(), slice_.local.address,
                                                  slice_.local.scheduler, host_));
-    vxlan_lane_->get_tenant_state().set_mtu(config.mtu);
+    vxlan_lane_->set_config(config, update.version());
   }
   if (lane_ != nullptr) {
     lane_->set_group(update.lanes());

@@ -9,10 +9,17 @@ namespace {
 
 using PathReport = proto::LanePresence::Path;
 
+bool reaches_tenant(const PathReport& path) {
+  return !path.is_unreachable() && !path.is_outdated();
+}
+
 // Returns a defect of `own` that `other` lacks, or an empty string.
 std::string_view find_defect(const PathReport& own, const PathReport& other) {
-  if (other.is_unreachable()) {
+  if (!reaches_tenant(other)) {
     return "";
+  }
+  if (own.is_outdated()) {
+    return "it has not received a change of vxlan.vni, vxlan.remote or vxlan.listen";
   }
   if (own.is_unreachable()) {
     return "it has no route to vxlan.remote, or the next hop does not answer";
@@ -35,6 +42,24 @@ void LanePath::set_port_state(const PortState& port) {
   report_.set_missing_mtu(port.required_mtu - std::min(port.underlay_mtu, port.required_mtu));
   report_.set_awaits_bgp_session(port.lane_path.awaits_bgp_session);
 }
+
+void LanePath::set_tunnel(const proto::LanePresence::Tunnel& tunnel) {
+  tunnel_ = tunnel;
+  handle_tunnel(tunnel);
+}
+
+void LanePath::handle_tunnel(const proto::LanePresence::Tunnel& tunnel) {
+  if (tunnel.version() >= latest_tunnel_.version()) {
+    latest_tunnel_ = tunnel;
+  }
+  const auto list_values = [](const proto::LanePresence::Tunnel& entry) {
+    return std::tuple(entry.vni(), entry.local_address(), entry.remote_address());
+  };
+  report_.set_is_outdated(latest_tunnel_.version() > tunnel_.version() &&
+                          list_values(latest_tunnel_) != list_values(tunnel_));
+}
+
+bool LanePath::can_send() const { return reaches_tenant(report_); }
 
 void LanePath::cancel_wait() {
   wait_start_ = kNever;
@@ -66,9 +91,9 @@ bool LanePath::may_begin_session(const Presences& presences, size_t peer_count, 
 
 bool LanePath::must_end_session(const Presences& presences) const {
   // A lane of release 0.3.0 reports no path.
-  return report_.is_unreachable() &&
+  return !can_send() &&
          std::ranges::any_of(std::views::values(presences), [](const proto::LanePresence& other) {
-           return other.lease_mask() != 0 && other.has_path() && !other.path().is_unreachable();
+           return other.lease_mask() != 0 && other.has_path() && reaches_tenant(other.path());
          });
 }
 

@@ -17,6 +17,10 @@ class LanePath {
   using Presences = std::map<Address, proto::LanePresence>;
 
   void set_port_state(const PortState& port);
+  void set_tunnel(const proto::LanePresence::Tunnel& tunnel);
+  const proto::LanePresence::Tunnel& get_tunnel() const { return tunnel_; }
+  // Takes that of another lane. A gateway that no controller reaches hears of no other update.
+  void handle_tunnel(const proto::LanePresence::Tunnel& tunnel);
   const proto::LanePresence::Path& get_report() const { return report_; }
 
   // For a lane without a session, at each of its runs. `peer_count` is the number of other lanes.
@@ -28,11 +32,15 @@ class LanePath {
   // Why the lane begins no session, or empty. A static string.
   std::string_view get_blocker() const { return blocker_; }
 
+  bool can_send() const;
   // The end of a session loses packets, so only a lane that can send none ends it.
   bool must_end_session(const Presences& presences) const;
 
  private:
   bool is_pending_ = false;
+  proto::LanePresence::Tunnel tunnel_;
+  // The one with the highest version among all lanes.
+  proto::LanePresence::Tunnel latest_tunnel_;
   proto::LanePresence::Path report_;
   // Since when the lane has waited without hearing of a better lane with a session.
   Time wait_start_ = kNever;

@@ -180,6 +180,7 @@ void LanePeers::handle_message(const proto::GatewayMessage& message, Time now) {
   if (lane_id == id_ || !segment.ParseFromString(message.lane_segment())) {
     return;
   }
+  handlers_.handle_tunnel(segment.presence().tunnel());
   if (segment.epoch() == 0) {
     handle_presence(message, segment, now);
     return;

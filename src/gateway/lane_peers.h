@@ -25,6 +25,8 @@ class LanePeers {
     std::function<void(EndpointId lane_id, const proto::LaneItem&, Time now)> handle_item;
     // The underlay has followed a change of another gateway's route.
     std::function<void(Time now)> handle_convergence;
+    // From each presence that arrives.
+    std::function<void(const proto::LanePresence::Tunnel& tunnel)> handle_tunnel;
   };
 
   LanePeers(SliceContext& slice, EndpointId id, Handlers handlers)

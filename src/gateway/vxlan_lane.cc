@@ -27,7 +27,8 @@ VxlanLane::VxlanLane(SliceContext& slice, const AttachmentLinks& links,
       peers_(slice, id_,
              {std::bind_front(&VxlanLane::open_channel, this),
               std::bind_front(&VxlanLane::handle_item, this),
-              [this](Time now) { claims_->release_idle_ports(now); }}),
+              [this](Time now) { claims_->release_idle_ports(now); },
+              std::bind_front(&LanePath::handle_tunnel, &path_)}),
       tenant_state_(id_, port, links, peers_) {
   claim_handlers_.has_read_ingress = [this](Time time) {
     return port_.host.has_read_ingress(port_.attachment_id, time);
@@ -52,6 +53,16 @@ void VxlanLane::set_group(const proto::EndpointGroup& group) {
       std::ranges::find(group.members(), id_, &proto::EndpointGroup::Member::endpoint_id)
           ->may_announce();
   peers_.set_group(group);
+}
+
+void VxlanLane::set_config(const VxlanConfig& config, uint64_t version) {
+  tenant_state_.set_mtu(config.mtu);
+  proto::LanePresence::Tunnel tunnel;
+  tunnel.set_version(version);
+  tunnel.set_vni(config.vni);
+  tunnel.set_local_address(config.local.value);
+  tunnel.set_remote_address(config.remote.value);
+  path_.set_tunnel(tunnel);
 }
 
 void VxlanLane::follow_links() {
@@ -395,8 +406,8 @@ Time VxlanLane::advance_drain(bool has_held_ingress, Time now) {
 }
 
 Time VxlanLane::advance_state(bool has_held_ingress, Time now) {
-  if (is_serving() && (!port_.is_open || (path_.get_report().is_unreachable() &&
-                                          path_.must_end_session(peers_.list_presences(now))))) {
+  if (is_serving() && (!port_.is_open ||
+                       (!path_.can_send() && path_.must_end_session(peers_.list_presences(now))))) {
     close_session(Status::STATE_CLOSING);
   }
   switch (state_) {
@@ -433,6 +444,7 @@ Time VxlanLane::send_segments(Time now) {
   presence.set_route_state(route_->get_state(now));
   presence.set_converged_change_ns(route_->get_converged_change(now).count());
   *presence.mutable_path() = path_.get_report();
+  *presence.mutable_tunnel() = path_.get_tunnel();
   presence.set_has_session(is_serving());
   presence.set_ingress_silence_ms(route_->get_ingress_silence_ms(now));
   presence.set_newest_attachment_id(route_->get_newest_attachment_id());

@@ -6,6 +6,7 @@
 #include "gateway/lane_path.h"
 #include "gateway/port_claims.h"
 #include "gateway/shared_tenant_state.h"
+#include "spec/attachment_spec.h"
 
 namespace zinnia {
 
@@ -28,6 +29,8 @@ class VxlanLane final : public Lane {
 
   // Precedes any other call.
   void set_route(std::shared_ptr<AnycastRoute> route);
+  // `version` is that of the AttachmentUpdate.
+  void set_config(const VxlanConfig& config, uint64_t version);
   // Whether the shards are transferring buckets. follow_links() must follow.
   void set_transfer(bool has_transfer) { has_transfer_ = has_transfer; }
   void set_port_state(const PortState& port);
