@@ -141,6 +141,19 @@ std::map<Address, proto::LanePresence> LanePeers::list_presences(Time now) const
   return presences;
 }
 
+bool LanePeers::do_all_keep_routes() const {
+  return std::ranges::all_of(std::views::values(peers_),
+                             [](const Peer& peer) { return peer.presence.keeps_route(); });
+}
+
+bool LanePeers::is_withdrawal_acknowledged(Time now) const {
+  return !presence_.keeps_route() &&
+         std::ranges::all_of(std::views::values(peers_), [&](const Peer& peer) {
+           return now >= peer.receive_time + kPresenceTimeout ||
+                  peer.acknowledged_serial > kept_route_serial_;
+         });
+}
+
 void LanePeers::send_presence(const GatewayRoute& route, bool is_query) const {
   proto::LaneSegment segment;
   *segment.mutable_presence() = presence_;
@@ -204,6 +217,10 @@ void LanePeers::handle_message(const proto::GatewayMessage& message, Time now) {
   peer.direct_receive_time = message.relay() == 0 ? now : peer.direct_receive_time;
   if (segment.serial() > peer.serial) {
     peer.serial = segment.serial();
+    // Its withdrawal waits for the acknowledgement.
+    if (peer.presence.keeps_route() && !segment.presence().keeps_route()) {
+      peer.heartbeat_time = Time::min();
+    }
     peer.presence = segment.presence();
     peer.needs_relay = segment.needs_relay();
     if (const int64_t change_ns = peer.presence.converged_change_ns();
@@ -215,6 +232,10 @@ void LanePeers::handle_message(const proto::GatewayMessage& message, Time now) {
     peer.heartbeat_time = Time::min();
     return;
   }
+  // A lane of release 0.3.0 gives up its idle ports without a notice.
+  peer.acknowledged_serial =
+      std::max(peer.acknowledged_serial,
+               segment.has_acknowledged_serial() ? segment.acknowledged_serial() : UINT64_MAX);
   for (const proto::LaneItem& item : peer.channel.handle_segment(segment)) {
     handlers_.handle_item(lane_id, item, now);
   }
@@ -227,6 +248,8 @@ void LanePeers::send_segment(EndpointId lane_id, proto::LaneSegment& segment,
   segment.set_epoch(epoch_);
   segment.set_peer_epoch(peer.epoch);
   segment.set_serial(++serial_);
+  segment.set_acknowledged_serial(peer.serial);
+  kept_route_serial_ = presence_.keeps_route() ? serial_ : kept_route_serial_;
   *segment.mutable_presence() = presence_;
   segment.set_needs_relay(peer.channel.is_stalled() ||
                           now >= peer.direct_receive_time + kDirectPathTimeout);

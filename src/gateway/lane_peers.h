@@ -59,6 +59,10 @@ class LanePeers {
 
   // By gateway, of the lanes whose heartbeats or answers to query_presences() arrive.
   std::map<Address, proto::LanePresence> list_presences(Time now) const;
+  // See LanePresence.keeps_route.
+  bool do_all_keep_routes() const;
+  // Whether the lanes whose heartbeats arrive have heard that this gateway does not keep its route.
+  bool is_withdrawal_acknowledged(Time now) const;
   bool is_empty() const { return peers_.empty(); }
   size_t get_peer_count() const { return peers_.size(); }
 
@@ -84,6 +88,7 @@ class LanePeers {
     uint64_t awaited_offset = 0;
     // From its latest segment.
     uint64_t serial = 0;
+    uint64_t acknowledged_serial = 0;
     proto::LanePresence presence;
     bool needs_relay = false;
     Time receive_time = Time::min();
@@ -113,6 +118,8 @@ class LanePeers {
   uint32_t session_ = 0;
   uint32_t epoch_ = 0;
   uint64_t serial_ = 0;
+  // No later segment has had LanePresence.keeps_route.
+  uint64_t kept_route_serial_ = 0;
   proto::LanePresence presence_;
   std::map<EndpointId, Peer> peers_;
   std::vector<Shard> shards_;

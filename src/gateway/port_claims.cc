@@ -56,7 +56,7 @@ size_t PortClaims::select_link_index(Bytes frame) const {
 }
 
 bool PortClaims::admit_unowned_frame(uint16_t port, Bytes frame, Time now) {
-  if (expiring_ports_[port] && now < expiry_) {
+  if (expiring_ports_[port] && !have_idle_ports_expired(now)) {
     owned_ports_.set(port);
     return true;
   }
@@ -233,7 +233,7 @@ void PortClaims::send_answers(EndpointId lane_id, Peer& peer, size_t index) {
 
 Time PortClaims::run(bool has_held_ingress, Time now) {
   send_open_claim();
-  if (now >= expiry_) {
+  if (have_idle_ports_expired(now)) {
     expiring_ports_.reset();
     expiry_ = kNever;
     needs_flush_ = true;

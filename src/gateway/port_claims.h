@@ -47,9 +47,12 @@ class PortClaims {
   // During a bucket transfer, lanes may steer one flow to different shards. A frame then waits for
   // the answers of all shards.
   void set_transfer(bool has_transfer);
-  // Follows each change of the routes, and gives up the ports without a frame soon afterwards. The
-  // lane may no longer get them, and a later change that returns them must cause a claim.
+  // Follows each change of the routes. The lane may no longer get a port without a frame since
+  // then, and a later change that returns it must cause a claim. So it gives such ports up before
+  // the next change, and no sooner, because a claim waits for the eviction of a failed lane.
   void release_idle_ports(Time now);
+  // Whether any gateway may be about to change its route.
+  void set_route_change_pending(bool is_pending) { is_route_change_pending_ = is_pending; }
   // A shard with a new lane map may have let another lane take any port.
   void handle_link_reset(size_t index, bool is_new_shard);
 
@@ -117,6 +120,9 @@ class PortClaims {
   };
 
   bool owns_port(uint16_t port) const { return owned_ports_[port] || expiring_ports_[port]; }
+  bool have_idle_ports_expired(Time now) const {
+    return is_route_change_pending_ && now >= expiry_;
+  }
   Claim& open_claim(Time now);
   bool admit_unowned_frame(uint16_t port, Bytes frame, Time now);
   size_t select_link_index(Bytes frame) const;
@@ -133,9 +139,10 @@ class PortClaims {
   DropCounters& drops_;
   const Handlers handlers_;
   std::bitset<UINT16_MAX + 1> owned_ports_;
-  // It owns these too, and keeps those with a frame before `expiry_`.
+  // It owns these too, and keeps those with a frame before have_idle_ports_expired().
   std::bitset<UINT16_MAX + 1> expiring_ports_;
   Time expiry_ = kNever;
+  bool is_route_change_pending_ = true;
   // The claim whose answers make the lane own each port.
   absl::flat_hash_map<uint16_t, uint64_t> claimed_ports_;
   // By number. Only the last one can be unsent, and still takes ports then.

@@ -270,11 +270,17 @@ PortClaims::Rank VxlanLane::get_rank(Time now) const {
                                                                  : Claim::RANK_STEADY;
 }
 
+void VxlanLane::update_claims(Time now) {
+  const PortClaims::Rank rank = get_rank(now);
+  claims_->set_rank(rank);
+  claims_->set_route_change_pending(rank != Claim::RANK_STEADY || !peers_.do_all_keep_routes());
+}
+
 bool VxlanLane::accept_ingress(Time now) {
   route_->record_ingress(now);
   if (is_started()) {
     enforce_leases(now);
-    claims_->set_rank(get_rank(now));
+    update_claims(now);
   }
   return is_started() && !route_->may_be_inherited(now);
 }
@@ -282,7 +288,7 @@ bool VxlanLane::accept_ingress(Time now) {
 void VxlanLane::handle_message(const proto::GatewayMessage& message, Time now) {
   if (is_serving()) {
     enforce_leases(now);
-    claims_->set_rank(get_rank(now));
+    update_claims(now);
   }
   peers_.handle_message(message, now);
 }
@@ -328,7 +334,9 @@ RouteVote VxlanLane::build_vote(Time now) const {
   } else if (knows_peers && std::ranges::none_of(std::views::values(vote.presences),
                                                  &proto::LanePresence::is_announced)) {
     vote.intent = RouteVote::Intent::kReturn;
-  } else if (is_serving() && (!has_substitute || (is_draining_ && is_used_by_a_shard(now)))) {
+  } else if (is_serving() &&
+             (!has_substitute || (is_draining_ && is_used_by_a_shard(now)) ||
+              (route_->is_announced(now) && !peers_.is_withdrawal_acknowledged(now)))) {
     vote.intent = RouteVote::Intent::kKeep;
   }
   return vote;
@@ -339,7 +347,7 @@ void VxlanLane::open_claims(uint32_t epoch, Time now) {
   epoch_start_ = now;
   claims_ = std::make_unique<PortClaims>(id_, links_, peers_, port_.drops, claim_handlers_);
   claims_->set_transfer(has_transfer_);
-  claims_->set_rank(get_rank(now));
+  update_claims(now);
   claims_->introduce_session(now);
   arrival_end_ = kNever;
 }
@@ -461,8 +469,9 @@ Time VxlanLane::run_session(bool has_held_ingress, Time now) {
         change != Time{} && std::exchange(converged_change_, change) != change) {
       claims_->release_idle_ports(now);
     }
+    update_claims(now);
     deadline = claims_->run(has_held_ingress, now);
-    claims_->set_rank(get_rank(now));
+    update_claims(now);
     for (size_t index = 0; index < links_.size(); ++index) {
       deadline = std::min(deadline, advance_marker(index, now));
     }

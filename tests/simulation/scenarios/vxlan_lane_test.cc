@@ -1,5 +1,7 @@
 // VXLAN lanes behind a router with ECMP, with the controllers and the vswitches.
 #include "attachment/records.h"
+#include "base/lane_timeouts.h"
+#include "failover/replica.h"
 #include "packet/frame_builder.h"
 #include "simulation/scenarios/lane_scenario.h"
 
@@ -103,24 +105,23 @@ TEST_P(VxlanLanes, IdleFlowReturnsInOrder) {
 TEST_P(VxlanLanes, IdleFlowReturnsInOrderToAGatewayThatMissesTheNotice) {
   options.gateway_count = 2;
   options.anycast->max_convergence_time = {};
-  LaneScenario scenario(options);
-  scenario.drain_gateway(0);
-  ASSERT_TRUE(scenario.run_until([&] { return scenario.is_safe_to_stop(0); }));
-  scenario.send_packet_per_flow();
-  scenario.uncordon_gateway(0);
-  ASSERT_TRUE(scenario.wait_for_lanes({0, 1}));
-  scenario.environment.run_for(2s);
-  scenario.underlay->route_observer = [&] { scenario.send_packet_per_flow(); };
-  scenario.drain_gateway(0);
-  scenario.environment.run_for(10ms);
-  inject_fault(scenario.cluster,
-               create_path_fault(scenario.cluster, kDatagramCut, {&scenario.get_gateway(1)},
-                                 scenario.cluster.list_other_processes(scenario.get_gateway(1)),
-                                 PathDirection::kInbound),
-               300ms);
-  ASSERT_TRUE(scenario.wait_for_lanes({1}));
-  scenario.underlay->route_observer = [] {};
-  scenario.expect_no_violation();
+  // In some phase of the votes, the egress moves before the pause, and the notice follows it.
+  for (Duration phase{}; phase < 50ms; phase += 10ms) {
+    LaneScenario scenario(options);
+    scenario.drain_gateway(0);
+    ASSERT_TRUE(scenario.run_until([&] { return scenario.is_safe_to_stop(0); }));
+    scenario.send_packet_per_flow();
+    scenario.uncordon_gateway(0);
+    ASSERT_TRUE(scenario.wait_for_lanes({0, 1}));
+    scenario.environment.run_for(2s + phase);
+    scenario.underlay->route_observer = [&] { scenario.send_packet_per_flow(); };
+    scenario.drain_gateway(0);
+    scenario.environment.run_for(40ms);
+    inject_fault(scenario.cluster, create_pause(scenario.get_gateway(1)), 330ms);
+    ASSERT_TRUE(scenario.wait_for_lanes({1}));
+    scenario.underlay->route_observer = [] {};
+    scenario.expect_no_violation();
+  }
 }
 
 TEST_P(VxlanLanes, GatewaysChangeTheirRoutesInTurn) {
@@ -254,6 +255,32 @@ TEST_P(VxlanLanes, GatewayWithFewerLeasesWithdraws) {
       1500ms);
 }
 
+// GW-534
+TEST_P(VxlanLanes, GatewayThatMissesAChangeOfTheVniWithdraws) {
+  LaneScenario scenario(options);
+  Cluster& cluster = scenario.cluster;
+  scenario.environment.run_for(1500ms);
+  scenario.inject_lane_fault(
+      create_path_fault(cluster, kCut, {&scenario.get_gateway(1)}, cluster.list_controllers()), 5s);
+  proto::SliceSpec spec = cluster.slices[0].spec;
+  spec.mutable_attachments(0)->mutable_vxlan()->set_vni(100);
+  cluster.controllers[0]->submit_request(ApplySliceRequest{spec}, [](const ApiResponse& response) {
+    EXPECT_EQ(response.status, absl::OkStatus());
+  });
+  scenario.environment.run_for(2s);
+  EXPECT_THAT(scenario.list_used_lanes(), ElementsAre(0, 2));
+  scenario.start_traffic(1ms);
+  scenario.environment.run_for(2s);
+  EXPECT_LE(scenario.find_worst_delay_ms(
+                [](const Packet& packet) { return packet.delivery_time != kNever; }),
+            25);
+  for (const Packet& packet : scenario.packets) {
+    // The odd flows leave at the changed attachment.
+    ASSERT_TRUE(packet.flow_index % 2 == 0 || packet.egress_lane != 1);
+  }
+  scenario.expect_no_violation();
+}
+
 TEST_P(VxlanLanes, OutageOfTheVSwitchWithdrawsNoRoute) {
   options.new_flow_probability = 0.5;
   LaneScenario scenario(options);
@@ -377,12 +404,20 @@ TEST_F(DistantVSwitch, SuccessorEvictsNoLaneBeforeAnExtendedLeaseEnds) {
   environment.run_for(2s);
   Cluster& cluster = scenario.cluster;
   SimulatedSwitch& gateway = scenario.get_gateway(1);
-  inject_fault(cluster, create_blocked_egress(gateway), 1000ms);
-  environment.run_for(400ms);
+  const auto read_entry = [&] {
+    const Replica* replica =
+        scenario.get_host(1).find_replica(scenario.get_slice_view().vswitches(0).id());
+    // The lanes are in the order of their gateways.
+    return replica->get_log().get_state().get_metadata().lane_maps.begin()->second.lanes(1);
+  };
+  const Duration lease_time = kLaneLeaseTime + read_entry().lease_extension_ms() * 1ms;
+  ASSERT_GT(lease_time, 1s);
   scenario.inject_lane_fault(
       create_path_fault(cluster, kCut, {&gateway}, cluster.list_other_processes(gateway)), 3s);
   inject_fault(cluster, create_pause(scenario.get_host(3)), 3s);
-  environment.run_for(3s);
+  const auto is_evicted = [&] { return read_entry().state() == proto::LaneMap::STATE_EVICTED; };
+  EXPECT_FALSE(scenario.run_until(is_evicted, lease_time));
+  EXPECT_TRUE(scenario.run_until(is_evicted, 1s));
   scenario.expect_no_violation();
 }
 
