@@ -148,7 +148,7 @@ class UdpProxy::Route {
   }
 
   void set_timer() {
-    timer_.expires_at(std::chrono::steady_clock::time_point(delay_line_.begin()->first));
+    timer_.expires_after(delay_line_.begin()->first - read_clock());
     timer_.async_wait([this](const boost::system::error_code& error) {
       if (!error) {
         send_due_aggregates();

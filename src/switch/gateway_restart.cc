@@ -43,6 +43,25 @@ void change_sigterm_mask(int how) {
   pthread_sigmask(how, &signals, nullptr);
 }
 
+Duration read_suspended_time() { return read_clock() - read_posix_clock(CLOCK_MONOTONIC); }
+
+// The format has its times on CLOCK_MONOTONIC. Converts them to a clock that is `offset` ahead.
+void shift_saved_times(proto::SavedGateway& saved, Duration offset) {
+  const auto shift_link = [&](proto::SavedLink& link) {
+    link.set_stream_clock_offset_ns(link.stream_clock_offset_ns() - offset.count());
+  };
+  for (proto::SavedAttachment& attachment : *saved.mutable_attachments()) {
+    std::ranges::for_each(*attachment.mutable_shard_links(), shift_link);
+    if (attachment.has_link()) {
+      shift_link(*attachment.mutable_link());
+    }
+    if (attachment.has_announcement()) {
+      auto& announcement = *attachment.mutable_announcement();
+      announcement.set_first_arrival_ns(announcement.first_arrival_ns() + offset.count());
+    }
+  }
+}
+
 // The pending signals of the thread that executes a program are preserved.
 void send_to_main_thread(int signal) { tgkill(getpid(), getpid(), signal); }
 
@@ -254,6 +273,7 @@ void GatewayRestart::poll_successor() {
     blocker = check_backlog();
     blocker = blocker.ok() ? handlers_.save_state(saved, descriptors) : blocker;
     if (blocker.ok()) {
+      shift_saved_times(saved, -read_suspended_time());
       blocker = hand_over(saved, descriptors);
       deadline_ = Time::min();
     }
@@ -338,6 +358,7 @@ void GatewayRestart::take_over(
   proto::SavedGateway saved;
   auto descriptors = channel.receive_message(saved);
   exit_on_error(descriptors.status());
+  shift_saved_times(saved, read_suspended_time());
   exit_on_error(restore_state(saved, *descriptors));
   proto::RestoreConfirmation confirmation;
   confirmation.set_supports_socket_options(true);

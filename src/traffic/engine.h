@@ -21,8 +21,8 @@ struct EngineOptions {
   // another process.
   bool run_clients = true;
   bool run_servers = true;
-  // The reading of std::chrono::steady_clock that is time zero in packets and results. It must not
-  // be in the future. Default: the time of create().
+  // The result of read_clock() that is time zero in packets and results. It must not be in
+  // the future. Default: the time of create().
   std::optional<Time> origin;
   // Zero selects a count from the packet rate. An attachment with lanes can use one thread for each
   // of its paths, as far as this count or else `cpus` allows. Any other uses at most one.

@@ -1,7 +1,10 @@
 #include "switch/port/send_fence.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sched.h>
 
+#include <fstream>
 #include <thread>
 
 #include "switch/poller.h"
@@ -11,13 +14,26 @@
 namespace zinnia {
 namespace {
 
+// Advances CLOCK_BOOTTIME alone, as a suspension does. The process must have one thread.
+void simulate_suspension(Duration duration) {
+  if (geteuid() != 0) {
+    const uid_t user_id = geteuid();
+    ASSERT_EQ(unshare(CLONE_NEWUSER), 0);
+    std::ofstream("/proc/self/uid_map") << "0 " << user_id << " 1";
+  }
+  ASSERT_EQ(unshare(CLONE_NEWTIME), 0);
+  std::ofstream("/proc/self/timens_offsets") << "boottime " << duration / 1s << " 0";
+  const FileDescriptor time_namespace(open("/proc/self/ns/time_for_children", O_RDONLY));
+  ASSERT_EQ(setns(time_namespace.get_value(), CLONE_NEWTIME), 0);
+}
+
 class SendFenceTest : public testing::Test {
  protected:
-  void SetUp() override { ASSERT_TRUE(fence_.open_context().ok()); }
+  void SetUp() override { ASSERT_TRUE(fence_.emplace().open_context().ok()); }
 
   // Pauses between the clock check and the system call until `pause_end` has passed in the kernel.
   int send_datagram(Time deadline, std::optional<Time> pause_end = std::nullopt) {
-    return fence_.run_send(
+    return fence_->run_send(
         convert_address(receiver_.get_address()), deadline, [&](const sockaddr_in& destination) {
           if (const std::optional<Time> end = std::exchange(pause_end, std::nullopt)) {
             std::this_thread::sleep_for(*end + 50ms - read_clock());
@@ -33,10 +49,11 @@ class SendFenceTest : public testing::Test {
     return count;
   }
 
+  std::optional<SendFence> fence_;
+
  private:
   static constexpr uint32_t kLoopback = 0x7f000001;
 
-  SendFence fence_;
   TunnelSocket sender_ = *TunnelSocket::open_send_socket(kLoopback);
   TunnelSocket receiver_ = *TunnelSocket::open_socket(Address::from_parts(kLoopback, 0));
 };
@@ -57,6 +74,20 @@ TEST_F(SendFenceTest, TheExpiryOfAnEarlierDeadlineCostsNoDatagram) {
   count_received_datagrams(20ms);
   EXPECT_EQ(send_datagram(read_clock() + 1h, read_clock() + 50ms), 0);
   EXPECT_EQ(count_received_datagrams(kTestTimeout), 1);
+}
+
+TEST_F(SendFenceTest, ASuspensionOfTheMachineCountsTowardsTheDeadline) {
+  const auto run_child = [this] {
+    const Time deadline = read_clock() + 1h;
+    simulate_suspension(2h);
+    // A child inherits no AIO context.
+    ASSERT_TRUE(fence_.emplace().open_context().ok());
+    EXPECT_EQ(send_datagram(deadline), ETIME);
+    const Time next_deadline = read_clock() + 100ms;
+    EXPECT_EQ(send_datagram(next_deadline, next_deadline), ETIME);
+  };
+  EXPECT_EXIT((run_child(), _exit(HasFailure() ? 1 : 0)), testing::ExitedWithCode(0), "");
+  EXPECT_EQ(count_received_datagrams(20ms), 0);
 }
 
 TEST_F(SendFenceTest, TheFenceHoldsAfterTheRingHasWrapped) {

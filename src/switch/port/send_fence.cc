@@ -42,7 +42,7 @@ absl::Status SendFence::open_context() {
   if (context_ != 0) {
     return absl::OkStatus();
   }
-  timer_ = FileDescriptor(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
+  timer_ = FileDescriptor(timerfd_create(kClockId, TFD_CLOEXEC));
   if (!timer_.is_open()) {
     return make_errno_status("timerfd_create");
   }
