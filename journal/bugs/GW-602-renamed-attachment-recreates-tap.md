@@ -1,11 +1,16 @@
-# GW-602: renaming a TAP attachment destroys the tenant's device (open)
+# GW-602: renaming a TAP attachment destroyed the tenant's device
 
 **Found by** a model tester of clients. An update changed an attachment's `name`, and kept `gateway` and `tap.name`. The device vanished from the
 tenant's namespace, and the gateway created one of the same name, up, in its own. All traffic was lost, `apply --wait` succeeded, and the
 slice was `protected`.
 
-**Cause.** Whether a device was open is kept by attachment ID, in `PacketLoop::opened_tap_names_` and in `src/reconciler/attachments/gateways.cc`.
-A new name is a new ID.
+**Cause.** A new name was a new attachment ID, so the gateway closed one port and opened another. Linux deletes the device with its descriptor.
 
-**Proposed fix.** Keep the descriptor if one update gives the same gateway and `tap.name` to another attachment of the slice. At least set
-`had_tap_device`, so that the new device stays down, and let `diff` say so.
+**Fix.** The controller identifies a TAP attachment by its gateway and device before its name, so it keeps its ID, its link and its default MAC address.
+The gateway no longer reopens a port for a change of the name. The adoption after a restore and `diff` follow the ID.
+
+**Rejected, and not built.** Passing the descriptor from the deleted attachment to the new one: the gateway may get the two updates in different messages.
+
+**Cost.** A gateway of release 0.3.0 still reopens the port.
+
+**Tests.** `RenamedAttachmentTest`, and `test_a_renamed_attachment_keeps_its_device` in `namespaces.tap_reuse`.

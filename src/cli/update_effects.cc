@@ -113,8 +113,10 @@ void add_attachment_effects(const proto::SliceView& current, const proto::SliceV
                             Diff::Effect* packets) {
   for (const proto::AttachmentView& view : current.attachments()) {
     const std::string path = fmt::format("attachments[{}]", view.name());
-    const auto next =
-        std::ranges::find(planned.attachments(), view.name(), &proto::AttachmentView::name);
+    // A renamed TAP attachment keeps its ID and its port.
+    const auto next = std::ranges::find_if(planned.attachments(), [&](const auto& other) {
+      return other.name() == view.name() || (view.id() != 0 && other.id() == view.id());
+    });
     if (next == planned.attachments().end()) {
       add_reason(packets, Diff::LOSS_YES, path,
                  "the gateway closes the port and drops the frames that it holds");

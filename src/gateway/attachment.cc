@@ -10,6 +10,7 @@ namespace {
 
 // The part of `spec` that identifies the port. A change of the rest must not reopen it.
 std::string serialize_port(proto::AttachmentSpec spec) {
+  spec.clear_name();
   spec.clear_addresses();
   spec.clear_next_hops();
   spec.clear_proxy_prefixes();

@@ -1,9 +1,11 @@
-"""A persistent TAP device passes from one slice to another."""
+"""A TAP device passes from one slice or attachment name to another."""
 
+import json
 import socket
+import subprocess
 
 import namespace_lab as lab
-from namespace_test_base import NamespaceTest, run_tests
+from namespace_test_base import FIREWALL, NamespaceTest, run_tests
 
 ETHERNET_HEADER = bytes.fromhex("020000000001" "020000000002" "88b5")
 
@@ -41,6 +43,17 @@ class TapReuseTest(NamespaceTest):
             self.assertEqual(frame.rstrip(), ETHERNET_HEADER + name.encode())
             self.cluster.run_cli("delete", "slice", name)
             self.cluster.run_cli("release", name)
+
+    def test_a_renamed_attachment_keeps_its_device(self):
+        client, _, spec = self.create_path("renamed", "tap", [FIREWALL])
+        client.run_command("ping -c 1 -W 5 192.0.2.11")
+        text = json.dumps(spec).replace(f'"{spec["attachments"][0]["name"]}"', '"office"')
+        diff = subprocess.run(
+            [self.cluster.binary_directory / "zinnia", "diff", "-o", "json", "-f", "-"],
+            input=text, stdout=subprocess.PIPE, text=True, check=False).stdout
+        self.cluster.apply_slice(json.loads(text))
+        client.run_command("ping -c 1 -W 5 192.0.2.11")
+        self.assertEqual(json.loads(diff)["slices"][0]["packets"]["loss"], "LOSS_NO")
 
 
 if __name__ == "__main__":

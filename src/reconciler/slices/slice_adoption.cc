@@ -82,12 +82,21 @@ VSwitchEntry& assign_vswitch_id(proto::SliceRecord& slice, const std::string& na
 
 void assign_attachment_id(proto::SliceRecord& slice, const std::string& name, EndpointId id) {
   auto& specs = *slice.mutable_spec()->mutable_attachments();
-  const auto found = std::ranges::find(specs, name, &proto::AttachmentSpec::name);
-  if (found != specs.end()) {
-    slice.set_attachment_ids(static_cast<int>(found - specs.begin()), id);
+  auto& ids = *slice.mutable_attachment_ids();
+  const auto named_index = static_cast<int>(
+      std::ranges::find(specs, name, &proto::AttachmentSpec::name) - specs.begin());
+  const auto id_index = static_cast<int>(std::ranges::find(ids, id) - ids.begin());
+  if (id_index < ids.size()) {
+    // A TAP attachment keeps its ID when it is renamed, also to the name of another attachment.
+    if (named_index < specs.size()) {
+      specs[named_index].set_name(std::string(specs[id_index].name()));
+    }
+    specs[id_index].set_name(name);
+  } else if (named_index < specs.size()) {
+    ids[named_index] = id;
   } else {
     specs.Add()->set_name(name);
-    slice.add_attachment_ids(id);
+    ids.Add(id);
   }
 }
 

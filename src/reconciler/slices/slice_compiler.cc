@@ -37,6 +37,30 @@ EndpointId find_attachment_id(const proto::SliceRecord& slice, const std::string
   return 0;
 }
 
+// Returns the ID that each attachment of `spec` has in `previous`, or zero. A TAP device is deleted
+// with its port, so it identifies an attachment before the name does.
+std::vector<EndpointId> match_attachments(const proto::SliceSpec& spec,
+                                          const proto::SliceRecord& previous) {
+  const auto& former_specs = previous.spec().attachments();
+  std::vector<EndpointId> ids;
+  for (const proto::AttachmentSpec& attachment : spec.attachments()) {
+    const auto former = std::ranges::find_if(former_specs, [&](const proto::AttachmentSpec& other) {
+      return other.has_tap() && other.tap().name() == attachment.tap().name() &&
+             other.gateway() == attachment.gateway();
+    });
+    const EndpointId id =
+        former != former_specs.end() ? find_attachment_id(previous, former->name()) : 0;
+    ids.push_back(std::ranges::count(ids, id) == 0 ? id : 0);
+  }
+  for (int index = 0; index < spec.attachments_size(); ++index) {
+    const EndpointId id = find_attachment_id(previous, spec.attachments(index).name());
+    if (ids[index] == 0 && std::ranges::count(ids, id) == 0) {
+      ids[index] = id;
+    }
+  }
+  return ids;
+}
+
 ResolvedEnd resolve_end(const proto::SliceRecord& slice, const std::string& text) {
   const LinkEnd end = parse_link_end(text).value_or(LinkEnd{});
   return {end.is_attachment() ? find_attachment_id(slice, end.endpoint)
@@ -141,8 +165,8 @@ CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
     }
     entry.mutable_config()->set_name(vswitch.name());
   }
-  for (const proto::AttachmentSpec& attachment : spec.attachments()) {
-    slice.add_attachment_ids(keep_or_allocate(find_attachment_id(previous, attachment.name())));
+  for (const EndpointId id : match_attachments(spec, previous)) {
+    slice.add_attachment_ids(keep_or_allocate(id));
   }
   std::map<ResolvedEnd, proto::Port> ports = compile_links(step, slice, previous);
   for (const EndpointId id : slice.attachment_ids()) {
