@@ -47,6 +47,17 @@ class RouteLookupTest(tenant_path_test.TenantPathBase):
                            f"probe of {route['gateway']} with the rules {rules}")
             self.standby.configure_network(commands.replace("rule add", "rule del"))
 
+    def test_a_move_verifies_every_next_hop_of_a_multipath_route(self):
+        self.create_slice(self.floating_port)
+        self.standby.run_command("sysctl net.ipv4.fib_multipath_hash_policy=1")
+        self.standby.configure_network(f"""
+            rule add {SOURCE} table 100
+            route add default table 100 nexthop via {self.tenant_address} nexthop via 172.16.0.250
+            """)
+        self.check_move_fails("gw2 does not reach the next hop")
+        self.standby.run_command("sysctl net.ipv4.fib_multipath_use_neigh=1")
+        self.move_lan()
+
     def test_a_move_verifies_the_next_hop_in_a_table_of_200000_routes(self):
         routes = "".join(
             f"route add 10.{index >> 16}.{index >> 8 & 255}.{index & 255} dev underlay table 100\n"

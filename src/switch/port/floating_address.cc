@@ -6,8 +6,6 @@
 #include <netinet/if_ether.h>
 #include <netlink/route/link.h>
 
-#include <fstream>
-
 #include "base/gateway_timeouts.h"
 #include "switch/port/bgp_session.h"
 #include "switch/port/ingress_probe.h"
@@ -53,9 +51,7 @@ absl::Status check_arp_settings(const std::string& interface) {
   for (const auto& [name, expected] : {std::pair{"arp_ignore", 1}, {"arp_announce", 2}}) {
     int effective = 0;
     for (const std::string& scope : {std::string("all"), interface}) {
-      int value = 0;
-      std::ifstream(fmt::format("/proc/sys/net/ipv4/conf/{}/{}", scope, name)) >> value;
-      effective = std::max(effective, value);
+      effective = std::max(effective, read_ipv4_setting(fmt::format("conf/{}/{}", scope, name)));
     }
     if (effective != expected) {
       return absl::FailedPreconditionError(

@@ -25,8 +25,9 @@ struct ProbePacket {
 }  // namespace
 
 bool send_ingress_probe(const VxlanConfig& config) {
-  const auto route = find_output_route(open_netlink().get(), config.remote, config.local.get_ip());
-  if (!route.has_value()) {
+  const auto routes =
+      list_output_routes(open_netlink().get(), config.remote, config.local.get_ip());
+  if (routes.empty()) {
     return false;
   }
   // The kernel sets the IP length and checksum.
@@ -45,7 +46,7 @@ bool send_ingress_probe(const VxlanConfig& config) {
   // group loops the packet back on its interface, and transmits no packet whose TTL is zero.
   const FileDescriptor descriptor(
       socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_RAW));
-  const ip_mreqn interface{.imr_ifindex = route->get_integer(RTA_OIF)};
+  const ip_mreqn interface{.imr_ifindex = routes[0].get_integer(RTA_OIF)};
   const sockaddr_in group = convert_address(Address::from_parts(INADDR_ALLHOSTS_GROUP, 0));
   return setsockopt(descriptor.get_value(), IPPROTO_IP, IP_MULTICAST_IF, &interface,
                     sizeof(interface)) == 0 &&

@@ -41,15 +41,16 @@ void LanePathProbe::handle_result(const Result& result) {
   end_time_ = read_clock();
   start_time_ = result.start_time;
   const NextHopState& next_hop = result.next_hop;
+  const int interface_index = next_hop.hops.empty() ? 0 : next_hop.hops[0].interface_index;
   if (!result.has_lost_bgp_session || interface_index_ == 0) {
-    interface_index_ = next_hop.interface_index;
+    interface_index_ = interface_index;
   }
   // When the uplink fails, a default route, as that of a management network, replaces its routes.
   const bool is_reachable =
-      next_hop.proof_time.has_value() && next_hop.interface_index == interface_index_;
+      next_hop.proof_time.has_value() && interface_index == interface_index_;
   failure_time_ = is_reachable ? kNever : std::min(failure_time_, start_time_);
   // A probe without a route tests no firewall.
-  if (next_hop.interface_index != 0) {
+  if (interface_index != 0) {
     passes_egress_ = result.passes_egress;
     passes_ingress_ |= !result.has_sent_ingress_probe;
     firewall_probe_count_ = std::min(firewall_probe_count_ + 1, kMaxFirewallProbeCount);

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 
 namespace zinnia {
 namespace {
@@ -83,25 +84,26 @@ std::vector<const Rule*> select_rules(const std::vector<Rule>& rules, Address re
   return selected;
 }
 
-// Adds the attributes of a multipath route's first live next hop. Returns false for a dead route.
-bool select_next_hop(Route& route) {
+// Returns a copy of `route` for each of its live next hops, with the attributes of that hop.
+std::vector<Route> expand_next_hops(const Route& route) {
   if (!route.attributes.contains(RTA_MULTIPATH)) {
-    return (route.header.rtm_flags & RTNH_F_DEAD) == 0;
+    return (route.header.rtm_flags & RTNH_F_DEAD) == 0 ? std::vector{route} : std::vector<Route>();
   }
-  for (Bytes hops = route.attributes[RTA_MULTIPATH]; !hops.empty();) {
+  std::vector<Route> routes;
+  for (Bytes hops = route.attributes.at(RTA_MULTIPATH); !hops.empty();) {
     const auto hop = load<rtnexthop>(hops.data());
     if ((hop.rtnh_flags & RTNH_F_DEAD) == 0) {
-      route.attributes.merge(parse_attributes(hops.first(hop.rtnh_len).subspan(sizeof(hop))));
-      append_object(route.attributes[RTA_OIF], hop.rtnh_ifindex);
-      return true;
+      NetlinkAttributes& attributes = routes.emplace_back(route).attributes;
+      attributes.merge(parse_attributes(hops.first(hop.rtnh_len).subspan(sizeof(hop))));
+      append_object(attributes[RTA_OIF], hop.rtnh_ifindex);
     }
     hops = hops.subspan(hop.rtnh_len);
   }
-  return false;
+  return routes;
 }
 
-// Returns the live route with the longest prefix and the lowest metric.
-std::optional<Route> find_route_in_table(int table, uint32_t ip_address) {
+// Returns the next hops of the live route with the longest prefix and the lowest metric.
+std::vector<Route> find_route_in_table(int table, uint32_t ip_address) {
   const NetlinkPointer<nl_sock> netlink = open_netlink();
   // Without it, the kernel dumps all tables.
   constexpr int kEnabled = 1;
@@ -109,15 +111,15 @@ std::optional<Route> find_route_in_table(int table, uint32_t ip_address) {
              sizeof(kEnabled));
   Route request{{.rtm_family = AF_INET}};
   append_object(request.attributes[RTA_TABLE], table);
-  std::optional<Route> best;
+  std::vector<Route> best;
   // The routes of one prefix come in the order of their metrics.
   visit_messages(netlink.get(), RTM_GETROUTE, request, [&](nlmsghdr* message) {
     const auto& header = *static_cast<rtmsg*>(nlmsg_data(message));
     const nlattr* prefix = nlmsg_find_attr(message, sizeof(header), RTA_DST);
-    if (header.rtm_tos == 0 && (!best || header.rtm_dst_len > best->header.rtm_dst_len) &&
+    if (header.rtm_tos == 0 && (best.empty() || header.rtm_dst_len > best[0].header.rtm_dst_len) &&
         (prefix == nullptr || contains_address(nla_data(prefix), header.rtm_dst_len, ip_address))) {
-      if (Route route = parse_netlink_message<rtmsg>(message); select_next_hop(route)) {
-        best = std::move(route);
+      if (auto hops = expand_next_hops(parse_netlink_message<rtmsg>(message)); !hops.empty()) {
+        best = std::move(hops);
       }
     }
   });
@@ -140,18 +142,40 @@ bool is_route_suppressed(nl_sock* netlink, const Rule& rule, const Route& route)
   return route.header.rtm_dst_len <= rule.get_integer(FRA_SUPPRESS_PREFIXLEN);
 }
 
+// Like query_route(), but with each next hop that the datagrams may use. A `local_ip` of zero
+// stands for an address that the machine lacks.
+std::vector<Route> query_next_hops(nl_sock* netlink, Address remote, uint32_t local_ip) {
+  const std::optional<Route> route = query_route(netlink, remote, local_ip);
+  if (!route.has_value()) {
+    return {};
+  }
+  // By default only the two addresses choose the next hop.
+  const auto entry = local_ip != 0 && read_ipv4_setting("fib_multipath_hash_policy") == 0
+                         ? std::nullopt
+                         : query_route(netlink, remote, local_ip, RTM_F_FIB_MATCH);
+  return entry && entry->attributes.contains(RTA_MULTIPATH) ? expand_next_hops(*entry)
+                                                            : std::vector{*route};
+}
+
 }  // namespace
 
-std::optional<Route> query_route(nl_sock* netlink, Address remote, uint32_t local_ip) {
+int read_ipv4_setting(const std::string& path) {
+  int value = 0;
+  std::ifstream("/proc/sys/net/ipv4/" + path) >> value;
+  return value;
+}
+
+std::optional<Route> query_route(nl_sock* netlink, Address remote, uint32_t local_ip,
+                                 unsigned flags) {
   NetlinkAttributes selectors{{RTA_IP_PROTO, {IPPROTO_UDP}}};
   append_object(selectors[RTA_SPORT], htons(kEphemeralPort));
   append_object(selectors[RTA_DPORT], htons(remote.get_port()));
-  return find_route(netlink, remote.get_ip(), 0, local_ip, std::move(selectors));
+  return find_route(netlink, remote.get_ip(), flags, local_ip, std::move(selectors));
 }
 
-std::optional<Route> find_output_route(nl_sock* netlink, Address remote, uint32_t local_ip) {
-  if (auto route = query_route(netlink, remote, local_ip)) {
-    return route;
+std::vector<Route> list_output_routes(nl_sock* netlink, Address remote, uint32_t local_ip) {
+  if (auto routes = query_next_hops(netlink, remote, local_ip); !routes.empty()) {
+    return routes;
   }
   std::vector<Rule> all_rules;
   visit_messages(netlink, RTM_GETRULE, Rule{{.family = AF_INET}}, [&](nlmsghdr* message) {
@@ -167,14 +191,14 @@ std::optional<Route> find_output_route(nl_sock* netlink, Address remote, uint32_
   }
   for (const Rule* rule : rules) {
     if (rule->header.action != FR_ACT_TO_TBL) {
-      return std::nullopt;
+      return {};
     }
-    if (auto route = find_route_in_table(rule->get_integer(FRA_TABLE), remote.get_ip());
-        route && !is_route_suppressed(netlink, *rule, *route)) {
-      return route;
+    if (auto routes = find_route_in_table(rule->get_integer(FRA_TABLE), remote.get_ip());
+        !routes.empty() && !is_route_suppressed(netlink, *rule, routes[0])) {
+      return routes[0].attributes.contains(RTA_OIF) ? routes : std::vector<Route>();
     }
   }
-  return can_omit_source ? query_route(netlink, remote, 0) : std::nullopt;
+  return can_omit_source ? query_next_hops(netlink, remote, 0) : std::vector<Route>();
 }
 
 }  // namespace zinnia
