@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 
@@ -49,6 +50,9 @@ struct EchoState {
   bool has_first_hop_reply = false;
   // It has answered one from the machine's own address.
   bool has_first_hop_control_reply = false;
+  // The largest datagram to this machine's VXLAN port that all its next hops have routed back.
+  // Absent if it can send none, as when the remote endpoint is the next hop.
+  std::optional<EchoReply> hairpin_reply;
   // Of the latest echo reply to the floating address.
   Time last_reply_time = Time::min();
 };

@@ -51,6 +51,11 @@ struct LanePathState {
   bool is_filtered = false;
   // The gateway has had no BGP session since it has had the anycast address.
   bool awaits_bgp_session = false;
+  // For kUnderlayTimeout, the route has led to a router on an interface that has had no BGP
+  // session, although another interface has had one.
+  bool bypasses_uplinks = false;
+  // See EchoState.
+  std::optional<EchoReply> hairpin_reply;
 };
 
 struct PortState {
