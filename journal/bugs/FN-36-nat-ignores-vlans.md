@@ -1,4 +1,4 @@
-# FN-36: the NAT ignores VLANs (given up after two built attempts failed)
+# FN-36: the NAT ignores VLANs (fixed with `separate_vlans`; the default remains)
 
 **Found by** a model's review of the manual, which stated it as a limit.
 
@@ -17,4 +17,17 @@ ended the connections of a host whose VLAN changed ([FN-46](FN-46-vlan-change-en
 A host that changes its VLAN and a second host with the same endpoint can send identical frames through a router. The manual of 0.2.0
 allows the first and excludes the second, so only a new setting could separate them.
 
-**Test.** `NatVlanTest.KnownBugEqualEndpointsOfTwoVlansShareAMapping`, an expected failure.
+**Third attempt, which stays.** With `separate_vlans`, the VLAN ID is in the inside endpoint of a mapping, in the subscriber's key and in the remote endpoint of both session keys. The three protocols
+need only two bits, which leaves room for it. The setting needs feature level 4, so no earlier release reads such keys. A reply must have its request's VLAN, or it is dropped.
+
+**Why the default is unchanged.** The NAT keeps every tag, so a reply reaches the other host only if the outside network returns it on that host's VLAN. The frames are then: a datagram on VLAN 10,
+one from the same endpoint on VLAN 20, and a reply on VLAN 20. FN-46 requires that exactly these frames pass with one mapping. Two defaults were rejected on paper:
+
+| Default | Why not |
+|---|---|
+| Drop the later VLAN's packets, unless a TCP sequence number proves that the host is the same. | A host whose VLAN changes loses UDP for up to `udp_s`, which is worse than FN-46. |
+| Let the mapping follow the later VLAN, and drop the former one's packets. | The first host's replies can still reach the second. It also cuts off hosts whose replies return on their own VLAN, and a route that changes back. |
+
+**Cost.** One predictable branch for each packet, not measured.
+
+**Test.** `SeparateVlansTest.*`, which cannot configure its NAT without the fix. `NatVlanTest.KnownBugEqualEndpointsOfTwoVlansShareAMappingByDefault` remains an expected failure.

@@ -37,10 +37,11 @@ void print_records(const proto::MappingLogPage& page, const std::string& prefix,
             ? fmt::format(" (record {} of shard {})", record.former_sequence(),
                           record.former_shard_index())
             : "";
-    console.print_line(fmt::format("{}{} {} {} {} {}:{} {}:{}{}", prefix, record.sequence(),
+    const std::string vlan = record.vlan_id() != 0 ? fmt::format(" vlan {}", record.vlan_id()) : "";
+    console.print_line(fmt::format("{}{} {} {} {} {}:{} {}:{}{}{}", prefix, record.sequence(),
                                    format_time(record.time_s()), record.event(), record.protocol(),
                                    record.inside_address(), record.inside_port(),
-                                   record.outside_address(), record.outside_port(), origin));
+                                   record.outside_address(), record.outside_port(), vlan, origin));
   }
 }
 

@@ -134,9 +134,17 @@ std::optional<uint32_t> Nat::find_bucket_address(uint32_t address, uint16_t port
   return inside ? std::optional(inside->get_address()) : std::nullopt;
 }
 
+[[gnu::always_inline]] inline NatEndpoint Nat::add_vlan_id(NatEndpoint endpoint,
+                                                           const PacketView& view) const {
+  if (settings_.separates_vlans) [[unlikely]] {
+    return endpoint.replace_vlan_id(view.get_vlan_id());
+  }
+  return endpoint;
+}
+
 [[gnu::always_inline]] inline NatSessionKey Nat::make_key(const PacketView& view, Side side) const {
   const NatSessionKey key = read_endpoints(view, side);
-  return {key.local, key.remote.apply_mask(remote_masks_[view.get_tcp_mask() & 1])};
+  return {key.local, add_vlan_id(key.remote.apply_mask(remote_masks_[view.get_tcp_mask() & 1]), view)};
 }
 
 inline const DeadlineRange& Nat::get_deadlines(uint8_t protocol, NatTcpState state) const {
@@ -331,14 +339,14 @@ Nat::Reference Nat::find_session(Side side, const NatSessionKey& key) {
 
 Nat::Reference Nat::find_former_session(const PacketView& view, Side side) {
   const NatSessionKey key = read_endpoints(view, side);
-  if (view.get_protocol() == kProtocolTcp || !mappings_.find_mapping(side, key.local)) {
+  if (view.get_protocol() == kProtocolTcp || !mappings_.find_mapping(side, side == Side::kInside ? add_vlan_id(key.local, view) : key.local)) {
     return {};
   }
   for (const auto filtering : {proto::NatSpec::FILTERING_ADDRESS_AND_PORT_DEPENDENT,
                                proto::NatSpec::FILTERING_ADDRESS_DEPENDENT,
                                proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT}) {
     if (const Reference session =
-            find_session(side, {key.local, key.remote.apply_mask(get_remote_mask(filtering))})) {
+            find_session(side, {key.local, add_vlan_id(key.remote.apply_mask(get_remote_mask(filtering)), view)})) {
       return session;
     }
   }
@@ -409,11 +417,12 @@ proto::DropReason Nat::open_session(const PacketView& view, Side side, const Nat
   }
   // A session that replaces another is no new flow.
   const Reference former = find_former_session(view, side);
-  NatEndpoint inside = key.local;
+  NatEndpoint inside = add_vlan_id(key.local, view);
   if (side == Side::kOutside) {
     const std::optional<NatMapping> mapping = mappings_.find_mapping(side, key.local);
     if (!mapping || (!mapping->is_static &&
-                     settings_.filtering != proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT)) {
+                     (settings_.filtering != proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT ||
+                      mapping->inside.get_vlan_id() != key.remote.get_vlan_id()))) {
       if (is_tcp) {
         defer_error(view, key);
       }
@@ -424,7 +433,7 @@ proto::DropReason Nat::open_session(const PacketView& view, Side side, const Nat
         sessions_.get_table(side).find_stored_entry(key)) {
       return proto::DROP_REASON_NAT_NO_MAPPING;
     }
-    inside = mapping->inside;
+    inside = add_vlan_id(mapping->inside, view);
   }
   const auto count_flows = [&] { return get_flow_count(); };
   if (const proto::DropReason reason =

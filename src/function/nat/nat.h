@@ -63,6 +63,8 @@ class Nat final : public Function {
 
   // `view` came from `side`, or is a quoted packet that went to the side opposite to `side`.
   NatSessionKey make_key(const PacketView& view, Side side) const;
+  // Adds the VLAN ID of `view`, if the NAT separates VLANs.
+  NatEndpoint add_vlan_id(NatEndpoint endpoint, const PacketView& view) const;
   const DeadlineRange& get_deadlines(uint8_t protocol, NatTcpState state) const;
   // True if the packet needs no check beyond these, and changes nothing.
   bool is_steady(const PacketView& view, Side side, const NatSessions::Entry& entry) const;

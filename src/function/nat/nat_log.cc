@@ -127,6 +127,7 @@ void NatLog::read_records(uint64_t first_sequence, size_t limit, Time clock,
     }
     record.set_age_s(std::chrono::duration<double>(clock - event_clock).count());
     record.set_protocol(get_protocol_name(inside.get_protocol()));
+    record.set_vlan_id(inside.get_vlan_id());
     record.set_inside_address(format_ip_address(inside.get_address_bytes()));
     record.set_inside_port(inside.get_port());
     record.set_outside_address(format_ip_address(outside.get_address_bytes()));

@@ -59,7 +59,7 @@ void NatMappings::prefetch_mappings(std::span<NatEndpoint> endpoints) {
   BatchLookup subscriber_lookups(subscribers_);
   BatchLookup mapping_lookups(outside_endpoints_);
   for (const NatEndpoint inside : endpoints) {
-    subscriber_lookups.add_key(inside.get_address());
+    subscriber_lookups.add_key(get_subscriber_key(inside));
     mapping_lookups.add_key(inside);
   }
   subscriber_lookups.probe_entries();
@@ -94,7 +94,7 @@ NatPortAllocator::Request NatMappings::make_request(NatEndpoint inside,
 
 proto::DropReason NatMappings::acquire_mapping(NatEndpoint inside, Time clock,
                                                bool replaces_session, NatMapping& mapping) {
-  const auto entry = subscribers_.find_stored_entry(inside.get_address());
+  const auto entry = subscribers_.find_stored_entry(get_subscriber_key(inside));
   Subscriber subscriber = entry ? entry->value : Subscriber{};
   if (!replaces_session && subscriber.session_count >= settings_.sessions_per_subscriber) {
     return proto::DROP_REASON_NAT_QUOTA;
@@ -109,7 +109,7 @@ proto::DropReason NatMappings::acquire_mapping(NatEndpoint inside, Time clock,
     return reason;
   }
   ++subscriber.session_count;
-  subscribers_.write_entry(entry, inside.get_address(), subscriber, kNoDeadline);
+  subscribers_.write_entry(entry, get_subscriber_key(inside), subscriber, kNoDeadline);
   return proto::DROP_REASON_UNSPECIFIED;
 }
 
@@ -143,7 +143,7 @@ void NatMappings::prefetch_releases(std::span<const NatMapping> mappings) {
   BatchLookup port_lookups(ports_);
   BatchLookup mapping_lookups(outside_endpoints_);
   for (const NatMapping& mapping : mappings) {
-    subscriber_lookups.add_key(mapping.inside.get_address());
+    subscriber_lookups.add_key(get_subscriber_key(mapping.inside));
     port_lookups.add_key(mapping.outside);
     mapping_lookups.add_key(mapping.inside);
   }
@@ -153,7 +153,7 @@ void NatMappings::prefetch_releases(std::span<const NatMapping> mappings) {
 }
 
 void NatMappings::release_mapping(const NatMapping& mapping, Time clock, Time hold_begin) {
-  const auto entry = subscribers_.find_stored_entry(mapping.inside.get_address());
+  const auto entry = subscribers_.find_stored_entry(get_subscriber_key(mapping.inside));
   // The tables agree unless a former primary was faulty, which must not crash this switch.
   if (!entry) {
     return;

@@ -82,6 +82,9 @@ class NatMappings {
     std::array<uint32_t, 3> port_counts;
   };
 
+  static uint64_t get_subscriber_key(NatEndpoint inside) {
+    return inside.get_address() | uint64_t{inside.get_vlan_id()} << 32;
+  }
   static uint32_t& get_port_count(Subscriber& subscriber, uint8_t protocol);
   size_t get_held_port_count() const {
     return ports_.get_entry_count() - outside_endpoints_.get_entry_count();
@@ -94,7 +97,7 @@ class NatMappings {
   const Shard* shard_ = nullptr;
   Table<NatEndpoint, OutsideEndpoint> outside_endpoints_;
   Table<NatEndpoint, Port> ports_;
-  // The key is the inside address.
+  // By get_subscriber_key().
   Table<uint64_t, Subscriber> subscribers_;
   NatPortAllocator allocator_;
   NatLog log_;

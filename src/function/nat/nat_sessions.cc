@@ -109,7 +109,7 @@ NatSessions::Reference NatSessions::insert_session(Side side, const NatMapping& 
                                                    NatEndpoint remote,
                                                    const NatTcpConnection& connection,
                                                    Tick deadline, Time clock) {
-  const std::array endpoints = {mapping.inside, mapping.outside};
+  const std::array endpoints = {mapping.inside.replace_vlan_id(0), mapping.outside};
   for (size_t index = 0; index < kSides.size(); ++index) {
     if (const Reference obsolete = tables_[index].find_stored_entry({endpoints[index], remote})) {
       erase_session(kSides[index], obsolete, clock);

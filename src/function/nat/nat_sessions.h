@@ -12,7 +12,8 @@ namespace zinnia {
 struct NatSessionKey {
   // The inside endpoint for packets from the inside, and the outside endpoint for the others.
   NatEndpoint local;
-  // For UDP and ICMP, only the parts that the filtering mode compares.
+  // For UDP and ICMP, only the parts that the filtering mode compares. It alone has the VLAN ID of
+  // the mapping's inside endpoint, so that the packets of both sides need that ID.
   NatEndpoint remote;
 };
 
@@ -52,9 +53,10 @@ class NatSessions {
     return {get_translation(entry), entry.key.remote};
   }
   static NatMapping get_mapping(Side side, const Entry& entry) {
-    const bool is_static = entry.value.is_static != 0;
-    return side == Side::kInside ? NatMapping{entry.key.local, get_translation(entry), is_static}
-                                 : NatMapping{get_translation(entry), entry.key.local, is_static};
+    const NatEndpoint inside = side == Side::kInside ? entry.key.local : get_translation(entry);
+    return {inside.replace_vlan_id(entry.key.remote.get_vlan_id()),
+            side == Side::kInside ? get_translation(entry) : entry.key.local,
+            entry.value.is_static != 0};
   }
   NatTcpConnection read_connection(Side side, Reference session);
   void update_session(Side side, Reference session, const NatTcpConnection& connection,

@@ -225,7 +225,7 @@ std::optional<NatEndpoint> StaticMappings::find_translation(Side side, NatEndpoi
     return std::nullopt;
   }
   const auto& translations = translations_[static_cast<size_t>(side)];
-  const auto found = translations.find(endpoint);
+  const auto found = translations.find(endpoint.replace_vlan_id(0));
   return found == translations.end() ? std::nullopt : std::optional(found->second);
 }
 
@@ -325,6 +325,7 @@ std::optional<FunctionError> parse_nat_settings(const proto::NatSpec& spec, NatS
     settings.max_held_port_count = spec.max_held_ports();
   }
   settings.passes_non_ipv4 = spec.pass_non_ipv4();
+  settings.separates_vlans = spec.separate_vlans();
 
   // The defaults are those of RFC 4787, 5382, 5508 and 6888.
   const proto::NatTimeouts& timeouts = spec.timeouts();

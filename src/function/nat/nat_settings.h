@@ -65,7 +65,8 @@ class StaticMappings {
   // Returns false, and adds nothing, if either endpoint is mapped already.
   bool add_mapping(NatEndpoint inside, NatEndpoint outside);
 
-  // Returns the endpoint on the other side of `endpoint`, which is on `side`.
+  // Returns the endpoint on the other side of `endpoint`, which is on `side`. A static mapping
+  // applies in every VLAN, and the result has no VLAN ID.
   std::optional<NatEndpoint> find_translation(Side side, NatEndpoint endpoint) const;
   // By the endpoint on `side`.
   const std::map<NatEndpoint, NatEndpoint>& get_translations(Side side) const {
@@ -86,7 +87,6 @@ class StaticMappings {
   std::bitset<65536> ports_;
 };
 
-inline constexpr std::array<uint8_t, 3> kNatProtocols = {kProtocolTcp, kProtocolUdp, kProtocolIcmp};
 inline constexpr uint32_t kDefaultLogRecordCount = 262144;
 
 // A parsed NatSpec.
@@ -130,6 +130,7 @@ struct NatSettings {
   std::vector<Exemption> exemptions;
   uint32_t log_record_count = kDefaultLogRecordCount;
   bool passes_non_ipv4 = false;
+  bool separates_vlans = false;
   Duration tcp_opening_timeout{};
   Duration tcp_established_timeout{};
   Duration tcp_closing_timeout{};

@@ -207,6 +207,14 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
       std::ranges::any_of(spec.attachments(), &proto::AttachmentSpec::queue_delay_ms)) {
     return status;
   }
+  if (absl::Status status = step.state.check_feature_level(4, "`separate_vlans`");
+      !status.ok() && std::ranges::any_of(spec.vswitches(), [](const auto& vswitch) {
+        return std::ranges::any_of(vswitch.functions(), [](const auto& function) {
+          return function.nat().separate_vlans();
+        });
+      })) {
+    return status;
+  }
   if (absl::Status status = check_remote_replica(step, spec, previous); !status.ok()) {
     return status;
   }
