@@ -1,4 +1,4 @@
-# FN-44: a raised timeout does not extend idle entries (given up after a built attempt failed)
+# FN-44: a raised timeout does not extend idle entries
 
 **Found by** a model tester of tenant functions, as a lead.
 
@@ -16,4 +16,12 @@ entries and 37 ms for 10,000,000 (one run), against a failure timeout of 10 ms. 
 **Rejected on paper.** A gradual shift by the primary replicates the whole table, a load like the one that lost packets in [FN-15](FN-15-late-expiry.md)'s first
 attempt. A successor could also not tell which deadlines were already shifted.
 
-**Test.** `ExpiryBoundTest.KnownBugARaisedTimeoutDoesNotExtendAnIdleEntry`, an expected failure.
+**Fix.** No entry is rewritten. The primary records the raise in a table: its time, the latest deadline that the former timeout can have produced, and the difference. An entry whose stored deadline has passed
+is checked against the raises of its own timeout before a lookup or the sweep expires it. The record names the configuration's version, so a successor writes it only if it is missing.
+A bucket transfer copies the extended deadline. The tables need feature level 4.
+
+Pausing a function's expiry for the difference was rejected on paper: raising a firewall's TCP timeout by a day would keep its UDP entries open for a day.
+
+**Cost.** One indirect call for each entry that expires, not measured. A backend's `flow_count` omits an extended flow from its former deadline until its next packet. Affinities are not extended.
+
+**Test.** `RaisedTimeoutTest.*` covers the four functions, and replaces the expected failure.

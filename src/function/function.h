@@ -2,6 +2,7 @@
 
 #include <any>
 #include <optional>
+#include <vector>
 
 #include "function/packet_batch.h"
 #include "function/sharding/table_owner.h"
@@ -37,6 +38,14 @@ class Function : public TableOwner {
   // Runs with an empty batch once the clock reaches get_next_timer(), to originate packets.
   virtual void run_timer(PacketBatch& /*batch*/) {}
   virtual Time get_next_timer() const { return kNever; }
+
+  // The configured idle timeouts, whose order and number never change. If one rises, so does the
+  // lifetime of each entry for which find_timeout_index() returns its index.
+  virtual std::vector<Duration> list_timeouts() const { return {}; }
+  virtual std::optional<size_t> find_timeout_index(uint8_t /*table_index*/,
+                                                   const uint8_t* /*entry*/) const {
+    return std::nullopt;
+  }
 
   // Precedes each configure(). `shard` is valid until the next call, or null in a whole vswitch.
   virtual void use_shard(Shard* /*shard*/) {}

@@ -122,6 +122,7 @@ void Pipeline::install_config(ConfigPointer compiled) {
   chain_->get_reassembler().configure(config);
   chain_->configure(std::move(functions), side_ports[0], side_ports[1]);
   chain_->use_shard(shard, config);
+  timeout_raises_.configure(functions_with_ids, config.version());
   copier_.configure(std::move(functions_with_ids), chain_->get_reassembler(), shard);
   if (shard == nullptr) {
     shard_.reset();
@@ -158,12 +159,14 @@ bool Pipeline::has_changing_values() const { return shard_->get_values().needs_u
 std::span<const Pipeline::Output> Pipeline::process_frames(uint32_t port,
                                                            std::span<const MutableBytes> frames,
                                                            const BatchTime& time) {
+  timeout_raises_.record_raises(time.clock);
   store_.set_times(time.clock, time.watermark);
   return chain_->process_frames(port, frames, time);
 }
 
 std::optional<uint32_t> Pipeline::run_functions(uint32_t port, std::span<const MutableBytes> frames,
                                                 const BatchTime& time) {
+  timeout_raises_.record_raises(time.clock);
   store_.set_times(time.clock, time.watermark);
   store_.repay_sweep_debt();
   return chain_->run_functions(port, frames, time);
@@ -193,6 +196,7 @@ std::span<const FrameEdit> Pipeline::get_reported_edits() const {
 }
 
 std::span<const Pipeline::Output> Pipeline::run_timers(const BatchTime& time) {
+  timeout_raises_.record_raises(time.clock);
   store_.expire_entries(time.clock, time.watermark);
   return chain_->run_timers(time);
 }
@@ -202,6 +206,9 @@ bool Pipeline::is_expiry_due(Time clock) const {
 }
 
 Time Pipeline::get_next_timer(const BatchTime& time) const {
+  if (timeout_raises_.has_unrecorded_raises()) {
+    return time.clock;
+  }
   Time next = store_.get_next_expiry();
   if (next != kNever && next > time.watermark) {
     // The watermark may stand still, even for days.

@@ -14,6 +14,7 @@
 #include "function/batch_time.h"
 #include "function/compiled_config.h"
 #include "function/sharding/entry_copier.h"
+#include "function/timeout_raises.h"
 #include "packet/frame_edit.h"
 #include "zinnia/inspection.pb.h"
 #include "zinnia/slice.pb.h"
@@ -128,6 +129,7 @@ class Pipeline {
   // By how much a router's smallest MTU can multiply the fragments of a batch.
   size_t fragment_factor_ = 1;
   std::unique_ptr<Shard> shard_;
+  TimeoutRaises timeout_raises_{store_};
   EntryCopier copier_{store_};
 };
 

@@ -51,7 +51,7 @@ uint64_t Pipeline::read_flows(uint64_t cursor, size_t limit, Time clock,
     for (const auto& [stage, table] : tables) {
       table->scan_entries(begin, share, [&](Slot slot, const uint8_t* entry) {
         remaining -= std::min<size_t>(remaining, 1);
-        const Tick deadline = table->get_deadline(entry);
+        const Tick deadline = table->get_extended_deadline(entry);
         proto::Flow flow;
         if (slot < end && deadline > get_tick(clock) && !table->is_foreign(entry) &&
             stage->function->describe_entry(table->get_id().index, entry, flow)) {

@@ -37,6 +37,8 @@ struct ExpiryTimes {
   uint64_t insertion_count = 0;
   // Set during a bucket transfer. Selects the entries that belong to another shard.
   std::function<bool(TableId, const uint8_t* entry)> is_foreign;
+  // Returns when `entry` expires, which is after its stored `deadline` if its timeout has risen.
+  std::function<Tick(TableId, const uint8_t* entry, Tick deadline)> extend_deadline;
 };
 
 // The deadlines that satisfy an idle timeout at one instant. An entry never expires early, and

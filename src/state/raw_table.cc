@@ -127,13 +127,20 @@ void RawTable::expire_slot(Slot slot, uint32_t hash, Tick now) {
   erase_slot(slot, hash);
 }
 
-void RawTable::expire_or_hide_slot(Slot slot, uint32_t hash, Tick now) {
-  if (id_.index < kFirstAuxiliaryTableIndex &&
-      get_deadline(storage_->slots.get_entry(slot)) > times_.watermark) {
+bool RawTable::expire_or_hide_slot(Slot slot, uint32_t hash, Tick now) {
+  const uint8_t* entry = storage_->slots.get_entry(slot);
+  const Tick deadline = get_extended_deadline(entry);
+  if (deadline > now) {
+    // A sweep may have taken the extended deadline as a lower bound, and an update can precede it.
+    record_deadline(slot, get_deadline(entry));
+    return false;
+  }
+  if (id_.index < kFirstAuxiliaryTableIndex && deadline > times_.watermark) {
     has_hidden_entries_ = true;
   } else {
     expire_slot(slot, hash, now);
   }
+  return true;
 }
 
 void RawTable::write_header(size_t offset, size_t write_count, size_t deletion_count,
@@ -371,14 +378,14 @@ uint64_t RawTable::find_expired_slots(Slot first_slot, Tick now) {
     expired_bits |= uint64_t{is_expired} << index;
     earliest = std::min(earliest, deadline | -is_expired);
   });
-  if (times_.is_foreign) [[unlikely]] {
-    visit_bits(expired_bits, [&](uint32_t index) {
-      if (is_foreign(entries + index * entry_size_)) {
-        expired_bits &= ~(uint64_t{1} << index);
-        earliest = now + 1;
-      }
-    });
-  }
+  visit_bits(expired_bits, [&](uint32_t index) {
+    const uint8_t* entry = entries + index * entry_size_;
+    if (const Tick deadline = is_foreign(entry) ? now + 1 : get_extended_deadline(entry);
+        deadline > now) [[unlikely]] {
+      expired_bits &= ~(uint64_t{1} << index);
+      earliest = std::min(earliest, deadline);
+    }
+  });
   group.earliest_deadline = earliest;
   return expired_bits;
 }

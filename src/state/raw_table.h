@@ -59,6 +59,11 @@ class RawTable {
   Tick get_deadline(const uint8_t* entry) const {
     return load<Tick>(entry + entry_size_ - sizeof(Tick));
   }
+  // See ExpiryTimes::extend_deadline.
+  Tick get_extended_deadline(const uint8_t* entry) const {
+    return times_.extend_deadline ? times_.extend_deadline(id_, entry, get_deadline(entry))
+                                  : get_deadline(entry);
+  }
 
   // The address of an entry is valid while this count is unchanged.
   uint64_t get_erase_count() const { return erase_count_; }
@@ -89,7 +94,8 @@ class RawTable {
   // Runs the expiry handler and erases the slot.
   void expire_slot(Slot slot, uint32_t hash, Tick now);
   // The same, except that a flow's entry stays if the watermark has not reached its deadline.
-  void expire_or_hide_slot(Slot slot, uint32_t hash, Tick now);
+  // Returns false, and keeps the entry visible, if its extended deadline is after `now`.
+  bool expire_or_hide_slot(Slot slot, uint32_t hash, Tick now);
   // Whether such an entry has stayed since the last write_changes().
   bool has_hidden_entries() const { return has_hidden_entries_; }
 

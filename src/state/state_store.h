@@ -114,6 +114,9 @@ class StateStore {
   void set_foreign_filter(decltype(ExpiryTimes::is_foreign) filter) {
     times_.is_foreign = std::move(filter);
   }
+  void set_deadline_extender(decltype(ExpiryTimes::extend_deadline) extender) {
+    times_.extend_deadline = std::move(extender);
+  }
   // Calls set_times(), and deletes entries whose deadline both times have passed: a bounded number,
   // plus 9/8 for each insertion that no step has repaid yet. Only a primary calls it.
   void expire_entries(Time clock, Time watermark = kNever);

@@ -54,11 +54,14 @@ class Table {
   // packet may still refresh it. BatchLookup is faster for many keys.
   Reference find_entry(const Key& key, uint32_t hash, Tick now) {
     const Reference found = search_index(key, hash);
-    if (found && found->deadline <= now) {
-      table_.expire_or_hide_slot(found.slot, hash, now);
+    if (found && found->deadline <= now && table_.expire_or_hide_slot(found.slot, hash, now)) {
       return {};
     }
     return found;
+  }
+
+  Tick get_extended_deadline(const Entry& entry) const {
+    return table_.get_extended_deadline(view_object(entry).data());
   }
 
   // Ignores the deadline, so it changes nothing and may run on any replica.

@@ -1,6 +1,5 @@
 // Bounds on the lifetime and the size of the functions' state.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "function/forwarding_fixture.h"
 #include "function/nat/nat_log.h"
@@ -29,16 +28,6 @@ TEST(ExpiryBoundTest, NatAndLoadBalancerEntriesExpireOnTime) {
       ASSERT_EQ(vswitch.read_flows().size(), 0) << function;
     }
   }
-}
-
-TEST(ExpiryBoundTest, KnownBugARaisedTimeoutDoesNotExtendAnIdleEntry) {
-  TestVSwitch vswitch;
-  ASSERT_TRUE(vswitch.configure("functions {id: 1 meter {idle_timeout_s: 10}}").ok());
-  ASSERT_EQ(vswitch.send_packet(kInside, {}), "forwarded");
-  ASSERT_TRUE(vswitch.configure("functions {id: 1 meter {idle_timeout_s: 100}}").ok());
-  ASSERT_EQ(vswitch.read_flows().size(), 1);
-  vswitch.advance_clock(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(vswitch.read_flows().size(), 1) << "expired", "expired");
 }
 
 class MappingLogBoundTest : public testing::Test {

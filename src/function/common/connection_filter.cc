@@ -10,7 +10,44 @@ namespace {
 
 static_assert(sizeof(TableEntry<FlowKey<4>, TrackedConnection>) == 32);
 
+size_t get_timeout_index(bool has_ports, bool is_icmp, ConnectionState state) {
+  constexpr size_t kStateCount = 8;
+  if (has_ports) {
+    return static_cast<size_t>(state) % kStateCount;
+  }
+  return is_icmp ? kStateCount : kStateCount + 1;
+}
+
+template <size_t kAddressSize>
+size_t get_timeout_index(const uint8_t* bytes) {
+  const auto entry = load<TableEntry<FlowKey<kAddressSize>, TrackedConnection>>(bytes);
+  const uint8_t protocol = entry.key.get_protocol();
+  return get_timeout_index(protocol == kProtocolTcp || protocol == kProtocolUdp,
+                           protocol == (kAddressSize == 4 ? kProtocolIcmp : kProtocolIcmpv6),
+                           entry.value.state);
+}
+
 }  // namespace
+
+std::array<Duration, 10> ConnectionFilter::list_timeouts() const {
+  return {settings_.tcp_opening_timeout,
+          settings_.tcp_opening_timeout,
+          settings_.tcp_established_timeout,
+          settings_.tcp_closing_timeout,
+          settings_.tcp_closing_timeout,
+          settings_.tcp_reset_timeout,
+          settings_.udp_timeout,
+          settings_.udp_stream_timeout,
+          settings_.icmp_timeout,
+          settings_.other_timeout};
+}
+
+std::optional<size_t> ConnectionFilter::find_timeout_index(int table_offset, const uint8_t* entry) {
+  if (table_offset == 0) {
+    return get_timeout_index<4>(entry);
+  }
+  return table_offset == 1 ? std::optional(get_timeout_index<16>(entry)) : std::nullopt;
+}
 
 template <IpVersions kVersions>
 void ConnectionFilter::filter_batch(PacketBatch& batch, size_t other_flow_count) {
@@ -18,17 +55,7 @@ void ConnectionFilter::filter_batch(PacketBatch& batch, size_t other_flow_count)
     return settings_.has_exact_deadlines ? DeadlineRange::make_exact(batch.get_clock(), timeout)
                                          : DeadlineRange(batch.get_clock(), timeout);
   };
-  const std::array state_timeouts = {settings_.tcp_opening_timeout,
-                                     settings_.tcp_opening_timeout,
-                                     settings_.tcp_established_timeout,
-                                     settings_.tcp_closing_timeout,
-                                     settings_.tcp_closing_timeout,
-                                     settings_.tcp_reset_timeout,
-                                     settings_.udp_timeout,
-                                     settings_.udp_stream_timeout};
-  std::ranges::transform(state_timeouts, state_deadlines_.begin(), make_range);
-  icmp_deadlines_ = make_range(settings_.icmp_timeout);
-  other_deadlines_ = make_range(settings_.other_timeout);
+  std::ranges::transform(list_timeouts(), deadlines_.begin(), make_range);
   flows_.set_other_flow_count(other_flow_count);
   const size_t ip_packet_count =
       flows_.visit_flows<kVersions>(batch, [&](Packet& packet, auto& lookup) {
@@ -58,10 +85,7 @@ inline bool ConnectionFilter::can_open_connection(uint8_t flags) const {
 
 inline const DeadlineRange& ConnectionFilter::get_deadlines(const PacketView& view,
                                                             ConnectionState state) const {
-  if (view.has_ports()) {
-    return state_deadlines_[static_cast<size_t>(state) % state_deadlines_.size()];
-  }
-  return view.is_icmp() ? icmp_deadlines_ : other_deadlines_;
+  return deadlines_[get_timeout_index(view.has_ports(), view.is_icmp(), state)];
 }
 
 inline bool ConnectionFilter::is_steady(const PacketView& view, Side side,

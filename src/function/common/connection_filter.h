@@ -53,7 +53,11 @@ class ConnectionFilter {
   template <IpVersions kVersions>
   void filter_batch(PacketBatch& batch, size_t other_flow_count);
 
-  // `table_offset` is relative to `first_table`.
+  // Those of TCP and UDP by ConnectionState, and then those of ICMP and of other protocols.
+  std::array<Duration, 10> list_timeouts() const;
+
+  // In these two, `table_offset` is relative to `first_table`.
+  static std::optional<size_t> find_timeout_index(int table_offset, const uint8_t* entry);
   static void describe_entry(uint8_t table_offset, const uint8_t* entry, proto::Flow& flow);
 
  private:
@@ -88,10 +92,8 @@ class ConnectionFilter {
 
   FlowTable<TrackedConnection> flows_;
   Settings settings_;
-  // The ranges for the current batch's clock. The first are for TCP and UDP, by ConnectionState.
-  std::array<DeadlineRange, 8> state_deadlines_;
-  DeadlineRange icmp_deadlines_;
-  DeadlineRange other_deadlines_;
+  // The ranges of list_timeouts() for the current batch's clock.
+  std::array<DeadlineRange, 10> deadlines_;
   // Counts this replica's time as primary only.
   uint64_t created_flow_count_ = 0;
   TcpTracker tcp_tracker_;

@@ -412,6 +412,11 @@ Slot BalancedFlows<kAddressSize>::sweep_flows(PacketBatch& batch, Slot cursor) {
 }
 
 template <size_t kAddressSize>
+size_t BalancedFlows<kAddressSize>::get_timeout_index(const uint8_t* bytes) {
+  return get_timeout_kind(load<Entry>(bytes).value.connection.state);
+}
+
+template <size_t kAddressSize>
 bool BalancedFlows<kAddressSize>::describe_entry(const uint8_t* bytes, proto::Flow& flow) {
   const auto entry = load<typename Flows::Entry>(bytes);
   const Key partner = entry.value.get_partner();

@@ -94,6 +94,8 @@ class BalancedFlows {
   // Returns false if this shard's hold with the same key ends later.
   bool import_hold(const uint8_t* bytes) const;
 
+  // An index into BalancerContext::timeouts.
+  static size_t get_timeout_index(const uint8_t* bytes);
   // Returns false for the backend's entry of a flow.
   static bool describe_entry(const uint8_t* bytes, proto::Flow& flow);
 

@@ -25,6 +25,16 @@ void LoadBalancer::configure(const proto::FunctionSpec& spec, const proto::VSwit
   context_.pool.set_backend_side(context_.backend_side);
 }
 
+std::optional<size_t> LoadBalancer::find_timeout_index(uint8_t table_index,
+                                                       const uint8_t* entry) const {
+  if (table_index == kBalancerIpv4Flows) {
+    return BalancedFlows<4>::get_timeout_index(entry);
+  }
+  return table_index == kBalancerIpv6Flows
+             ? std::optional(BalancedFlows<16>::get_timeout_index(entry))
+             : std::nullopt;
+}
+
 void LoadBalancer::share_values(SharedValues& values, Time clock) {
   context_.limiter.share_limits(values, ipv4_flows_.get_flow_count() + ipv6_flows_.get_flow_count(),
                                 clock);

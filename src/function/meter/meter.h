@@ -13,6 +13,11 @@ class Meter final : public Function {
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   bool edits_frames() const override { return false; }
   void process_batch(PacketBatch& batch) override;
+  std::vector<Duration> list_timeouts() const override { return {idle_timeout_}; }
+  std::optional<size_t> find_timeout_index(uint8_t /*table_index*/,
+                                           const uint8_t* /*entry*/) const override {
+    return 0;
+  }
   void share_values(SharedValues& values, Time clock) override {
     flows_.get_limiter().share_limits(values, flows_.get_flow_count(), clock);
   }

@@ -18,6 +18,9 @@ namespace {
 constexpr size_t kMaxPendingErrorCount = 1024;
 constexpr Duration kSweepStepInterval = 250us;
 
+// Indexes into list_timeouts(), which begins with those of NatTcpState::Phase.
+enum TimeoutIndex : uint8_t { kUdpTimeout = 3, kIcmpTimeout, kPortHold, kFirstFilterTimeout };
+
 NatEndpoint get_remote_mask(proto::NatSpec::Filtering filtering) {
   return {filtering == proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT ? 0 : ~uint32_t{0},
           static_cast<uint16_t>(
@@ -104,6 +107,30 @@ void Nat::configure(const proto::FunctionSpec& /*spec*/, const proto::VSwitchCon
   });
 }
 
+std::vector<Duration> Nat::list_timeouts() const {
+  std::vector timeouts = {settings_.tcp_opening_timeout, settings_.tcp_established_timeout,
+                          settings_.tcp_closing_timeout, settings_.udp_timeout,
+                          settings_.icmp_timeout,        settings_.port_hold};
+  std::ranges::copy(ipv6_filter_.list_timeouts(), std::back_inserter(timeouts));
+  return timeouts;
+}
+
+std::optional<size_t> Nat::find_timeout_index(uint8_t table_index, const uint8_t* entry) const {
+  if (table_index == kNatInsideSessions || table_index == kNatOutsideSessions) {
+    const auto session = load<NatSessions::Entry>(entry);
+    const uint8_t protocol = session.key.local.get_protocol();
+    if (protocol == kProtocolTcp) {
+      return static_cast<size_t>(session.value.tcp_state.get_phase());
+    }
+    return protocol == kProtocolUdp ? kUdpTimeout : kIcmpTimeout;
+  }
+  if (table_index == kNatPorts) {
+    return kPortHold;
+  }
+  const auto index = ConnectionFilter::find_timeout_index(table_index - kNatFilterFlows, entry);
+  return index ? std::optional(kFirstFilterTimeout + *index) : std::nullopt;
+}
+
 void Nat::share_values(SharedValues& values, Time clock) {
   ipv6_filter_.get_limiter().share_limits(values, get_flow_count(), clock);
   mappings_.share_held_ports(values, {id_, FlowLimiter::kSharedValueCount});
@@ -144,7 +171,8 @@ std::optional<uint32_t> Nat::find_bucket_address(uint32_t address, uint16_t port
 
 [[gnu::always_inline]] inline NatSessionKey Nat::make_key(const PacketView& view, Side side) const {
   const NatSessionKey key = read_endpoints(view, side);
-  return {key.local, add_vlan_id(key.remote.apply_mask(remote_masks_[view.get_tcp_mask() & 1]), view)};
+  return {key.local,
+          add_vlan_id(key.remote.apply_mask(remote_masks_[view.get_tcp_mask() & 1]), view)};
 }
 
 inline const DeadlineRange& Nat::get_deadlines(uint8_t protocol, NatTcpState state) const {
@@ -339,14 +367,17 @@ Nat::Reference Nat::find_session(Side side, const NatSessionKey& key) {
 
 Nat::Reference Nat::find_former_session(const PacketView& view, Side side) {
   const NatSessionKey key = read_endpoints(view, side);
-  if (view.get_protocol() == kProtocolTcp || !mappings_.find_mapping(side, side == Side::kInside ? add_vlan_id(key.local, view) : key.local)) {
+  if (view.get_protocol() == kProtocolTcp ||
+      !mappings_.find_mapping(side,
+                              side == Side::kInside ? add_vlan_id(key.local, view) : key.local)) {
     return {};
   }
   for (const auto filtering : {proto::NatSpec::FILTERING_ADDRESS_AND_PORT_DEPENDENT,
                                proto::NatSpec::FILTERING_ADDRESS_DEPENDENT,
                                proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT}) {
-    if (const Reference session =
-            find_session(side, {key.local, add_vlan_id(key.remote.apply_mask(get_remote_mask(filtering)), view)})) {
+    if (const Reference session = find_session(
+            side,
+            {key.local, add_vlan_id(key.remote.apply_mask(get_remote_mask(filtering)), view)})) {
       return session;
     }
   }

@@ -33,7 +33,8 @@ class NatEndpoint {
   NatEndpoint replace_vlan_id(uint16_t vlan_id) const {
     NatEndpoint result(get_address(), get_port(), get_protocol());
     if (vlan_id != 0) {
-      const uint64_t index = std::ranges::find(kNatProtocols, get_protocol()) - kNatProtocols.begin();
+      const uint64_t index =
+          std::ranges::find(kNatProtocols, get_protocol()) - kNatProtocols.begin();
       result.bits_ = (bits_ << 16 >> 16) | uint64_t{vlan_id} << 48 | (index + 1) << 60;
     }
     return result;

@@ -22,9 +22,9 @@ NatSessions::NatSessions(StateStore& store, uint64_t function_id, NatMappings& m
     get_table(side).set_expiry_handler([this, side, &store](const Entry& entry, Tick) {
       const ExpiryTimes& times = store.get_times();
       // A reclaimed session frees its port as early as if it had not been kept for waiting packets.
-      const bool is_reclaimed = entry.deadline > times.watermark;
+      const Tick deadline = get_table(side).get_extended_deadline(entry);
       release_session(side, entry, times.clock,
-                      is_reclaimed ? get_tick_time(entry.deadline) : times.clock);
+                      deadline > times.watermark ? get_tick_time(deadline) : times.clock);
     });
     get_table(side).set_expiry_prefetcher([this, side](std::span<const uint8_t* const> entries) {
       prefetch_releases(side, entries);

@@ -156,6 +156,7 @@ EntryScope EntryCopier::copy_entry(const BucketSet& buckets, const RawTable& tab
   if (scope.is_in(buckets) || scope.bucket == kCommonScope.bucket) {
     append_copy_record(table.get_id(), Kind::kEntry, output, [&] {
       append_bytes(output, Bytes(entry, table.get_entry_size()));
+      store(&output[output.size() - sizeof(Tick)], table.get_extended_deadline(entry));
       scopes.owner->append_entry_context(scopes.table_index, entry, output);
     });
   }
