@@ -280,6 +280,26 @@ TEST_F(TransferredBalancerTest, TheTargetTakesTheReplyToACheckAndSendsTheNextOne
   EXPECT_EQ(read_statistics().backends(0).health(), "healthy");
 }
 
+TEST_F(TransferredBalancerTest, TransfersAddNoCheckToAnInterval) {
+  add_sharding(make_config("protocol: 'udp' health_check {interval_s: 1}"));
+  const auto run_timers = [&] {
+    std::vector<SentFrame> checks;
+    while (group.get_next_timer(vswitch.clock) <= vswitch.clock) {
+      std::ranges::move(copy_outputs(group.run_timers(vswitch.clock)), std::back_inserter(checks));
+    }
+    return checks;
+  };
+  std::vector<SentFrame> checks = run_timers();
+  ASSERT_THAT(checks, SizeIs(1));
+  transfer_buckets(0, 1);
+  process_frame(vswitch, kInside, make_echo_reply(parse_view(checks[0].second)));
+  EXPECT_THAT(run_timers(), IsEmpty());
+  transfer_buckets(1, 2);
+  EXPECT_THAT(run_timers(), IsEmpty());
+  vswitch.clock += 1s;
+  EXPECT_THAT(run_timers(), SizeIs(1));
+}
+
 TEST_F(TransferredBalancerTest, AFlowKeepsTheMacAddressesOfItsClient) {
   add_sharding(make_config("protocol: 'tcp' drain_timeout_s: 1"));
   const ByteVector client = {10, 0, 0, 1};

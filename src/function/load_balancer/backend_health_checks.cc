@@ -150,7 +150,12 @@ void BackendPool::run_check(PacketBatch& batch, const ServiceSettings& service,
   next_check_ = std::min(next_check_, (completed_rounds + 1) * check.interval);
   const uint32_t round = get_check_round(batch.get_clock(), check.interval);
   BackendRecord value = record->value;
-  if (value.is_awaiting_reply == 0 && value.check_round == round) {
+  // A check from another shard keeps that shard's round, on which its token depends.
+  const auto sent = sent_checks_.find(backend_id);
+  const uint32_t last_round = sent != sent_checks_.end() && sent->second.round == value.check_round
+                                  ? get_check_round(sent->second.clock, check.interval)
+                                  : value.check_round;
+  if (value.is_awaiting_reply == 0 && last_round == round) {
     return;
   }
   if (value.is_check_pending != 0) {

@@ -100,7 +100,7 @@ class BackendPool {
   void share_backends(Time clock);
   // Merges the record of another shard, which is transferring buckets here, into this shard's.
   void import_record(const Records::Entry& entry, Bytes context, const ImportTime& time);
-  // That context: when the pending check of a backend was sent.
+  // That context: when the last check of a backend was sent.
   void append_check_time(const Records::Entry& entry, ByteVector& output) const;
   // This shard may now send health checks, and have further flows of ended backends.
   void handle_cut_over() {

@@ -46,7 +46,7 @@ void BackendPool::import_record(const Records::Entry& entry, Bytes context,
     value.is_check_pending = source.is_check_pending;
     value.check_round = source.check_round;
     const Duration interval = service->health_check->interval;
-    if (source.is_check_pending != 0) {
+    if (source.is_check_pending != 0 || context.size() == sizeof(int64_t)) {
       sent_checks_[entry.key] = {source.check_round,
                                  context.size() == sizeof(int64_t)
                                      ? time.shift_past_time(Time(load<int64_t>(context.data())))
