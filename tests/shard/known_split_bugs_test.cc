@@ -70,8 +70,7 @@ int find_backend_host(Pipeline& shard, Time clock) {
   return copy_outputs(shard.process_frames(kOutside, {&view, 1}, clock)).at(0).second[33];
 }
 
-// FN-504: a lower `drain_timeout_s` wraps the deadline of a drain that began before the shard did.
-TEST(SplitBalancer, KnownBugALoweredDrainTimeoutNeverEnds) {
+TEST(SplitBalancer, ALoweredTimeoutEndsADrainThatBeganBeforeTheShard) {
   TestVSwitch vswitch{2};
   PipelineGroup& group = vswitch.pipeline;
   Pipeline& source = group.get_shard(0);
@@ -96,7 +95,7 @@ TEST(SplitBalancer, KnownBugALoweredDrainTimeoutNeverEnds) {
   ASSERT_EQ(find_backend_host(target, 1s), 1);
   ASSERT_EQ(group.apply_config(create_balancer_config(2, 2)), absl::OkStatus());
   cut_over();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_backend_host(target, 5s), 2) << "FN-504", "FN-504");
+  EXPECT_EQ(find_backend_host(target, 5s), 2);
 }
 
 }  // namespace

@@ -22,9 +22,10 @@ bool fails_checks(const BackendRecord& record) {
 
 void set_drain_timeout(BackendRecord& record, const ServiceSettings& service) {
   const Tick drain_timeout = get_tick(service.drain_timeout) + 2;
-  // A drain in progress keeps its start.
+  // A drain in progress keeps its start, which can precede the clock of a new shard.
   if (record.drain_deadline != kNoDeadline) {
-    record.drain_deadline += drain_timeout - record.drain_timeout;
+    record.drain_deadline = std::max(record.drain_deadline + drain_timeout, record.drain_timeout) -
+                            record.drain_timeout;
   }
   record.drain_timeout = drain_timeout;
 }
