@@ -36,8 +36,7 @@ TEST(SplitMeter, KnownBugListsAnIcmpFlowTwice) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(vswitch.read_flows().size(), kHostCount) << "FN-602", "FN-602");
 }
 
-// FN-505: a new primary of a split's target subtracts its whole count from that of the source.
-TEST(SplitTarget, KnownBugANewPrimaryIgnoresTheFlowsOfTheSource) {
+TEST(SplitTarget, ANewPrimaryCountsTheFlowsOfTheSource) {
   HeapPageAllocator allocator;
   std::array stores{StateStore(allocator), StateStore(allocator)};
   SharedValues source(stores[0], 0);
@@ -45,12 +44,14 @@ TEST(SplitTarget, KnownBugANewPrimaryIgnoresTheFlowsOfTheSource) {
   SharedValues primary(stores[1], 1);
   SharedValues backup(stores[1], 1);
   const std::array<uint8_t, 2> owners = {0, 1};
+  source.share_count({}, 95, 100);
+  ASSERT_TRUE(primary.apply_report(source.take_report(false)));
   primary.set_owners(owners, 0);
   backup.set_owners(owners, 0);
   source.share_count({}, 50, 100);
   ASSERT_TRUE(primary.apply_report(source.take_report(false)));
   ASSERT_EQ(primary.share_count({}, 45, 100), 50);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(backup.share_count({}, 45, 100), 50) << "FN-505", "FN-505");
+  EXPECT_EQ(backup.share_count({}, 45, 100), 50);
 }
 
 proto::VSwitchConfig create_balancer_config(int backend_host, int drain_timeout_s) {

@@ -31,6 +31,12 @@ void SharedValues::set_owners(std::span<const uint8_t> owners,
     has_buckets_.set(std::min<uint32_t>(owner, kMaxShardCount));
   }
   source_index_ = source_index;
+  source_values_.clear();
+  for (Slot cursor = source_index ? 0 : kNoSlot; cursor != kNoSlot;) {
+    cursor = rows_.scan_entries(cursor, rows_.get_entry_count() + 1, [&](const auto& entry) {
+      source_values_[entry.key] = get_stored_values(entry.key)[source_index.value_or(0)];
+    });
+  }
   for (auto& [key, count] : own_counts_) {
     count.gain.reset();
   }
@@ -135,8 +141,8 @@ uint64_t SharedValues::share_count(const SharedValueKey& key, uint64_t count, ui
   uint64_t sibling_count = sum_sibling_values(key);
   // Both this shard and the source's last report count these.
   uint64_t duplicate_count = 0;
-  if (source_index_.has_value()) {
-    duplicate_count = std::min({*own.gain, count, get_stored_values(key)[*source_index_]});
+  if (source_index_.has_value() && source_values_[key] == get_stored_values(key)[*source_index_]) {
+    duplicate_count = std::min({*own.gain, count, source_values_[key]});
     sibling_count -= has_buckets_[*source_index_] ? duplicate_count : 0;
   }
   // The unreported changes of all shards together stay below half of the remainder.

@@ -71,6 +71,9 @@ class SharedValues {
   std::bitset<kMaxShardCount + 1> has_buckets_;
   // Until its next report, that shard's counts include the entries that this one has gained.
   std::optional<uint32_t> source_index_;
+  // Its values at the cut-over. Only a primary reads the next report, but on every replica a stored
+  // value that differs shows that it has arrived.
+  std::map<SharedValueKey, uint64_t> source_values_;
   std::map<SharedValueKey, OwnCount> own_counts_;
 };
 
