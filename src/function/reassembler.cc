@@ -176,7 +176,10 @@ Reassembler::Fit Reassembler::add_extent(PartialDatagram& datagram, const Fragme
     return Fit::kConflict;
   }
   const size_t end = header.offset + size;
-  for (const Extent& extent : std::span(datagram.extents).first(datagram.fragment_count)) {
+  const bool has_free_extent = datagram.fragment_count < kMaxExtentCount;
+  Extent* preceding = nullptr;
+  for (Extent& extent : std::span(datagram.extents)
+                            .first(has_free_extent ? datagram.fragment_count : kMaxExtentCount)) {
     if (extent.offset == header.offset && extent.size == size) {
       return Fit::kDuplicate;
     }
@@ -184,16 +187,23 @@ Reassembler::Fit Reassembler::add_extent(PartialDatagram& datagram, const Fragme
     if (extent_end > header.offset && (extent.offset < end || !header.has_more_fragments)) {
       return Fit::kConflict;
     }
+    preceding = extent_end == header.offset ? &extent : preceding;
   }
-  if (datagram.total_size != 0 && end > datagram.total_size) {
+  if ((datagram.total_size != 0 && end > datagram.total_size) ||
+      (!has_free_extent && preceding == nullptr)) {
     return Fit::kConflict;
   }
   if (!header.has_more_fragments) {
     datagram.total_size = end;
   }
   datagram.received_size += size;
-  datagram.extents[datagram.fragment_count++] = {static_cast<uint16_t>(header.offset),
+  if (has_free_extent) {
+    datagram.extents[datagram.fragment_count] = {static_cast<uint16_t>(header.offset),
                                                  static_cast<uint16_t>(size)};
+  } else {
+    preceding->size += size;
+  }
+  ++datagram.fragment_count;
   return Fit::kFits;
 }
 

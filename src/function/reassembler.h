@@ -18,7 +18,10 @@ class Reassembler final : public TableOwner {
  public:
   // No function has this ID.
   static constexpr uint64_t kTableOwnerId = ~uint64_t{0};
-  static constexpr size_t kMaxFragmentCount = 128;
+  // This many fragments may arrive in any order. Each further one must follow an earlier one.
+  static constexpr size_t kMaxExtentCount = 128;
+  // What a router's port with the smallest MTU makes of the largest datagram.
+  static constexpr size_t kMaxFragmentCount = 1365;
   static constexpr Duration kTimeout = 15s;
   static constexpr uint64_t kDefaultMaxBytes = 4 << 20;
 
@@ -77,7 +80,7 @@ class Reassembler final : public TableOwner {
     bool operator==(const Key&) const = default;
   };
 
-  // The data of one fragment within its datagram.
+  // The data of one fragment within its datagram, or of consecutive ones beyond kMaxExtentCount.
   struct Extent {
     uint16_t offset;
     uint16_t size;
@@ -94,7 +97,7 @@ class Reassembler final : public TableOwner {
     uint16_t received_size;
     uint16_t fragment_count;
     uint16_t max_fragment_size;
-    std::array<Extent, kMaxFragmentCount> extents;
+    std::array<Extent, kMaxExtentCount> extents;
   };
 
   // The frames of a datagram's fragments, in order of arrival, each in one or more chunks.

@@ -29,6 +29,43 @@ TEST(RefragmentationTest, ACongestionMarkOnAnyFragmentIsKept) {
   }
 }
 
+TEST(RefragmentationTest, TheNextVSwitchAcceptsTheFragmentsOfEveryMtu) {
+  ByteVector datagram = build_frame({.payload_size = 65'507});
+  PacketView view;
+  ASSERT_EQ(view.parse_frame(datagram), ParseResult::kOk);
+  for (const size_t mtu : {68, 296, 531}) {
+    std::vector<ByteVector> fragments;
+    split_datagram(view, mtu, 7, fragments);
+    ASSERT_GT(fragments.size(), 128);
+    TestVSwitch vswitch;
+    ASSERT_EQ(vswitch.configure("functions {id: 1 meter {}}"), absl::OkStatus());
+    std::vector<ByteVector> outputs;
+    for (const ByteVector& fragment : fragments) {
+      for (auto& [port, frame] : process_frame(vswitch, kInside, fragment)) {
+        outputs.push_back(std::move(frame));
+      }
+    }
+    EXPECT_TRUE(outputs == fragments) << "mtu " << mtu;
+  }
+}
+
+TEST(RefragmentationTest, AGapOrAnOverlapAfter128FragmentsDiscardsTheDatagram) {
+  ByteVector datagram = build_frame({.payload_size = 9000});
+  PacketView view;
+  ASSERT_EQ(view.parse_frame(datagram), ParseResult::kOk);
+  std::vector<ByteVector> fragments;
+  split_datagram(view, 68, 7, fragments);
+  for (const size_t last_index : {140, 151}) {
+    TestVSwitch vswitch;
+    ASSERT_EQ(vswitch.configure("functions {id: 1 meter {}}"), absl::OkStatus());
+    for (const ByteVector& fragment : std::span(fragments).first(150)) {
+      process_frame(vswitch, kInside, fragment);
+    }
+    process_frame(vswitch, kInside, fragments[last_index]);
+    EXPECT_EQ(vswitch.drops.get_total(), 151);
+  }
+}
+
 // A turn ends only between two batches.
 TEST(RefragmentationTest, ASmallMtuDoesNotMultiplyTheOutputsOfABatch) {
   auto config = parse_message<proto::VSwitchConfig>(R"(
