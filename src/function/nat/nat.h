@@ -27,6 +27,9 @@ class Nat final : public Function {
     shard_ = shard;
     mappings_.use_shard(shard);
   }
+  std::vector<Duration> list_timeouts() const override;
+  std::optional<size_t> find_timeout_index(uint8_t table_index,
+                                           const uint8_t* entry) const override;
   void share_values(SharedValues& values, Time clock) override;
   bool has_bucket_addresses() const override { return !settings_.static_mappings.is_empty(); }
   // The sessions of a static mapping are in the bucket of its inside host.
@@ -63,6 +66,8 @@ class Nat final : public Function {
 
   // `view` came from `side`, or is a quoted packet that went to the side opposite to `side`.
   NatSessionKey make_key(const PacketView& view, Side side) const;
+  // Adds the VLAN ID of `view`, if the NAT separates VLANs.
+  NatEndpoint add_vlan_id(NatEndpoint endpoint, const PacketView& view) const;
   const DeadlineRange& get_deadlines(uint8_t protocol, NatTcpState state) const;
   // True if the packet needs no check beyond these, and changes nothing.
   bool is_steady(const PacketView& view, Side side, const NatSessions::Entry& entry) const;
