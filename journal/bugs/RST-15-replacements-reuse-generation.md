@@ -1,6 +1,6 @@
 # RST-15: empty replacements reused a store generation
 
-**State.** Fixed as soon as one switch that saw a lost write connects. No fix is possible without one.
+**State.** Fixed, unless every process that outlives the rebuild was disconnected during the lost deletion.
 
 **Found by.** A model tester of backups and restores.
 
@@ -34,7 +34,31 @@ raises the generation as after a restore. That transaction fails if only the con
 
 **Cost.** About 35 bytes per message to a switch. IDs after a rebuild start at a random offset.
 
-**No fix is possible** if every switch that saw a lost write has restarted or stays away. All disks and messages are then those of a history without these writes.
+**No detection is possible** if every switch that saw a lost write has restarted or stays away. All disks and messages are then those of a history without these writes.
 
-**Tests.** `test_rebuild_from_three_old_disks_deletes_no_later_slice`, `test_rebuild_from_snapshots_of_running_controllers_counts_as_a_restore`, and the expected failure
-`test_rebuild_from_three_old_disks_reopens_no_deleted_socket_after_every_switch_has_restarted`.
+**Tests.** `test_rebuild_from_three_old_disks_deletes_no_later_slice`, `test_rebuild_from_snapshots_of_running_controllers_counts_as_a_restore`.
+
+## Third attempt: a refusal
+
+A model reviewer of the history noted that the missing evidence counted as permission to open the ports.
+
+**Fix.** After a rebuild, an attachment stays unconfirmed until a process connects that was registered no later than the attachment's store generation,
+or until an operator applies the slice. That process's `Hello` would have shown the lost writes. It used to learn a revision only with an update of its own
+endpoints, so now every connected process gets the revision at which any attachment gives an address up.
+
+| Rejected, unbuilt | Why |
+|---|---|
+| Require each gateway's own process, as after a restore | A gateway's restart during any outage of the controllers would need an operator. |
+| Record the doubt in the attachment after 3 s | A process that connects later could no longer end it. |
+| Gateways keep their last revision on disk | A cold start would need no operator, but gateways have no state directory, and one snapshot can roll back both disks. |
+
+**Cost.** After a stop of all controllers, switches and gateways, including a cold upgrade, no port opens until an operator applies its slice. A deletion,
+or an update that gives an address up, sends one small message from each controller to each switch.
+
+**What remains.** A process that was disconnected from the deletion until the rollback counts as evidence, although it has none. So does a gateway that has restarted in place
+meanwhile. This is inferred.
+
+**Tests.** `OutdatedStoreTest.OnlyAnOperatorOpensAddressesAfterARebuildThatNoProcessOutlives`, `OneLateProcessThatOutlivesARebuildOpensTheAddresses` and
+`SwitchWithoutEndpointsDetectsARebuildThatLacksADeletion` fail without the fix. On real processes,
+`test_rebuild_from_three_old_disks_reopens_no_deleted_socket_after_every_switch_has_restarted` was an expected failure. Two tests of cold upgrades had required open ports
+without an `apply`, and now require closed ones before it and traffic after it.

@@ -330,6 +330,16 @@ void Distributor::queue_pending_releases(const std::string& gateway) {
 void Distributor::handle_switch_change(const RecordChange& change) {
   const proto::Hello& registered = get_or_empty(change.after).switch_record().identity();
   queue_pending_releases(registered.name());
+  // Every process gets the revision at which an attachment gives an address up, so that any of them
+  // detects a rebuild that lacks it.
+  if (get_or_empty(change.after).switch_record().pending_releases_size() >
+      get_or_empty(change.before).switch_record().pending_releases_size()) {
+    for (const auto& [incarnation, session] : state_.observations.get_sessions()) {
+      if (Outbox* outbox = open_outbox(incarnation)) {
+        outbox->sent_registration.Clear();
+      }
+    }
+  }
   for (const IncarnationId& incarnation : state_.observations.get_incarnations(registered.name())) {
     if (Outbox* outbox = open_outbox(incarnation)) {
       outbox->is_predecessor_due = true;

@@ -429,6 +429,46 @@ TEST_F(OutdatedStoreTest, LosslessRebuildReopensTheAddressesOfRestartedGateways)
   EXPECT_EQ(list_sockets(), sockets);
 }
 
+// Such a rebuild cannot be distinguished from one whose disks lack the slice's deletion.
+TEST_F(OutdatedStoreTest, OnlyAnOperatorOpensAddressesAfterARebuildThatNoProcessOutlives) {
+  const auto sockets = list_sockets();
+  for (const char* name : {"gw1", "gw2", "s1", "s2", "s3", "s4", "s5"}) {
+    start_switch(name);
+  }
+  // The processes that registered after the first rebuild prove nothing in the second.
+  for (const uint32_t rebuild_count : {1, 2}) {
+    store.generation = store.lossless_rebuild_count = rebuild_count;
+    restart_controllers();
+    ASSERT_THAT(list_sockets(), IsEmpty());
+  }
+  EXPECT_THAT(get_core().get_slice("acme")->attachments(0).detail(),
+              HasSubstr("apply the slice again"));
+  EXPECT_FALSE(
+      send_request(ApplySliceRequest{.spec = make_spec(), .is_by_tenant = true}).status.ok());
+  create_slice();
+  EXPECT_EQ(list_sockets(), sockets);
+}
+
+TEST_F(OutdatedStoreTest, OneLateProcessThatOutlivesARebuildOpensTheAddresses) {
+  const auto sockets = list_sockets();
+  for (const char* name : {"gw1", "gw2", "s1", "s2", "s3", "s4"}) {
+    start_switch(name);
+  }
+  set_connected({"s5"}, false);
+  rebuild_store();
+  EXPECT_THAT(list_sockets(), IsEmpty());
+  set_connected({"s5"}, true);
+  EXPECT_EQ(list_sockets(), sockets);
+}
+
+TEST_F(OutdatedStoreTest, SwitchWithoutEndpointsDetectsARebuildThatLacksADeletion) {
+  start_switch("s5").hello.mutable_registration();
+  rebuild_store();
+  const int64_t former_revision = store.revision;
+  delete_slice();
+  EXPECT_GT(switches["s5"].hello.registration().revision(), former_revision);
+}
+
 TEST_F(OutdatedStoreTest, SocketOfASliceThatTheStoreLacksIsNotGrantedAgain) {
   restore_store(empty_backup);
   EXPECT_THAT(std::string(apply_spec(make_spec_with_socket("beta", "/run/acme-lan")).message()),

@@ -61,7 +61,7 @@ TEST_P(UpgradeTest, EverySliceRunsAgainOnceTheSwitchesHaveRestarted) {
     run_for(200ms);
   }
   run_for(5s);
-  if (GetParam() == kRestoredGeneration) {
+  if (GetParam() != 0) {
     for (const auto& [name, fake] : switches) {
       EXPECT_TRUE(fake.attachments.empty()) << name;
     }

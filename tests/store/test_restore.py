@@ -13,7 +13,6 @@ from scapy.layers.inet import IP, UDP
 
 from controller_group import NAMES, build_faketime_preload, encode_bytes
 from harness import wait_until
-from known_bugs import check_promise, mark_known_bug
 from switch_group import SPARE_NAMES, SWITCH_NAMES, SwitchGroup, build_spec
 
 # Written by version 0.2.0 after moves, a key rotation, a rebuild and a deletion: the data
@@ -56,25 +55,23 @@ def test_data_of_version_0_2_0_opens_and_its_slices_start(group, source):
     group.start_switches(*SWITCH_NAMES)
     assert len(group.get_resource("slices")["slices"]) == len(expected["slices"])
     for view in expected["slices"]:
-        if source == "store":
-            group.wait_for_health(view["name"])
         actual = group.get_resource(f"slices/{view['name']}")
         for field in ("id", "generation", "spec"):
             assert actual[field] == view[field]
-    if source == "backup":
-        # No gateway shows that the addresses still belong to these slices.
-        def is_waiting_for_apply(name):
-            view = group.get_resource(f"slices/{name}")
-            return (all(vswitch["health"] == "HEALTH_PROTECTED" for vswitch in view["vswitches"])
-                    and all("apply the slice again" in attachment["detail"]
-                            for attachment in view["attachments"]))
 
-        wait_until(lambda: all(is_waiting_for_apply(view["name"]) for view in expected["slices"]),
-                   "every slice runs and asks for an apply")
-        assert not [path for path in group.directory.iterdir() if path.is_socket()]
-        for view in expected["slices"]:
-            group.apply_slice(view["spec"])
-            group.wait_for_health(view["name"])
+    # No gateway shows that the addresses still belong to these slices.
+    def is_waiting_for_apply(name):
+        view = group.get_resource(f"slices/{name}")
+        return (all(vswitch["health"] == "HEALTH_PROTECTED" for vswitch in view["vswitches"])
+                and all("apply the slice again" in attachment["detail"]
+                        for attachment in view["attachments"]))
+
+    wait_until(lambda: all(is_waiting_for_apply(view["name"]) for view in expected["slices"]),
+               "every slice runs and asks for an apply")
+    assert not [path for path in group.directory.iterdir() if path.is_socket()]
+    for view in expected["slices"]:
+        group.apply_slice(view["spec"])
+        group.wait_for_health(view["name"])
     assert [(view["id"], view["state"]) for view in group.get_resource("operations")["operations"]
             ] == [(view["id"], view["state"]) for view in expected["operations"]]
     assert group.get_resource("slices/fixed/keys")["accepted_key_ids"] == [2]
@@ -428,7 +425,6 @@ def test_rebuild_from_snapshots_of_running_controllers_counts_as_a_restore(fabri
                "a history without a lossless rebuild")
 
 
-@mark_known_bug("RST-15")
 def test_rebuild_from_three_old_disks_reopens_no_deleted_socket_after_every_switch_has_restarted(
         fabric):
     lose_deletion(fabric)
@@ -440,7 +436,12 @@ def test_rebuild_from_three_old_disks_reopens_no_deleted_socket_after_every_swit
     wait_until(lambda: deleted_socket.exists()
                or "apply the slice again" in str(fabric.get_resource("slices/acme")),
                "the attachment's confirmation")
-    check_promise(not deleted_socket.exists(), "the deleted slice's socket is open")
+    # The detail appears before the vswitch restarts, after which the socket would open.
+    wait_until(lambda: fabric.get_resource("slices/acme")["vswitches"][0]["health"]
+               == "HEALTH_PROTECTED", "the vswitch's restart")
+    assert not deleted_socket.exists(), "the deleted slice's socket is open"
+    fabric.apply_slice(build_spec("acme", "port1"))
+    wait_until(deleted_socket.exists, "the socket after an operator's apply")
 
 
 def test_a_takeover_while_all_controllers_are_stopped_raises_its_event(fabric):

@@ -6,6 +6,7 @@
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/attachments/lanes.h"
 #include "reconciler/attachments/takeovers.h"
+#include "reconciler/fleet/registration.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/timeouts.h"
@@ -41,6 +42,28 @@ bool may_have_lost_writes(const StoreCache& store, const proto::AttachmentRecord
          std::ranges::any_of(store.find_slice(attachment.slice_name())->vswitches(), is_restored);
 }
 
+// Only a process that has outlived a rebuild can show that all its disks were old, and may lack the
+// attachment's deletion. See has_seen_unknown_writes().
+bool is_rebuild_unverified(const ClusterState& state, const proto::AttachmentRecord& attachment) {
+  const uint64_t version = attachment.update().version();
+  if (state.store.is_current(version) || may_have_lost_writes(state.store, attachment)) {
+    return false;
+  }
+  for (const auto& [registration_version, incarnation] : state.store.get_indexes().registrations) {
+    if (registration_version >> 32 > version >> 32) {
+      break;
+    }
+    if (const Session* session = state.observations.find_session(incarnation);
+        session != nullptr && session->reachable &&
+        !has_seen_unknown_writes(state.store, session->identity)) {
+      return false;
+    }
+  }
+  return list_attachment_reports(state, attachment.update().slice_id(),
+                                 attachment.update().attachment_id())
+      .empty();
+}
+
 std::string format_checked_gateway(const ClusterState& state, const std::string& name) {
   return fmt::format("{} {}", name, state.get_identity(name).machine());
 }
@@ -50,7 +73,7 @@ std::string format_checked_gateway(const ClusterState& state, const std::string&
 std::vector<std::string> list_unchecked_gateways(const ClusterState& state,
                                                  const proto::AttachmentRecord& attachment) {
   const proto::AttachmentSpec& spec = attachment.update().spec();
-  if (may_have_lost_writes(state.store, attachment)) {
+  if (may_have_lost_writes(state.store, attachment) || is_rebuild_unverified(state, attachment)) {
     const std::vector<std::string> names = list_allowed_gateways(state.store, spec);
     return names.empty() ? std::vector{spec.gateway()} : names;
   }
@@ -253,7 +276,7 @@ void confirm_attachment(Step& step, const proto::AttachmentRecord& attachment) {
       can_adopt_attachment(state, slice.id(), update.attachment_id()) &&
       !(update.has_lanes() && !step.store.is_lossless_since(update.version()) &&
         may_have_unreported_lane(state, slice)) &&
-      !is_slice_outdated(state, slice)) {
+      !is_slice_outdated(state, slice) && !is_rebuild_unverified(state, attachment)) {
     adopt_attachment(step, slice, update.attachment_id());
     confirm_gateways(step, attachment);
   } else {

@@ -90,6 +90,8 @@ void StoreCache::update_indexes(const std::string& key, const proto::StoreRecord
     }
   } else if (record.has_switch_record()) {
     const proto::Hello& identity = record.switch_record().identity();
+    update_set(indexes_.registrations,
+               std::pair(record.switch_record().registration_version(), identity.incarnation()));
     indexes_.sites_by_address.update(identity.address(), {identity.site(), identity.name()},
                                      present);
     (identity.gateway() ? indexes_.gateways_by_site : indexes_.switches_by_site)
