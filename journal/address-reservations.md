@@ -31,8 +31,8 @@ None of the rejected options below was built, so they have no measurements.
 
 ## Another tenant with the same name
 
-The name is the tenant's identity: a tenant certificate grants access by slice name. Giving the name to another tenant therefore already gives the former one its API access.
-A new slice of the name still waits for the former gateways and the quarantine, and the controller logs that it took reserved addresses. The manual says not to reuse names.
+At first a new slice of the name needed no release, because a tenant certificate grants access by slice name, so the name counted as the tenant's identity.
+A reservation now belongs to the slice's ID ([ISO-600](bugs/ISO-600-reused-name-takes-addresses.md)).
 
 ## What a tenant learns
 

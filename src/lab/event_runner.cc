@@ -208,6 +208,11 @@ absl::Status EventRunner::create_tenant(Action& action) {
       std::ranges::find(lab_.get_scenario().tenants, name, [](const proto::Tenant& tenant) {
         return tenant.slice().name();
       })->slice();
+  // After a `delete` event, the addresses are reserved for this tenant's former slice.
+  proto::ReleaseRequest release;
+  release.set_slice(name);
+  ZINNIA_RETURN_IF_ERROR(lab_.wait_until(
+      [&] { return lab_.get_api(event.controller()).release_addresses(release).status(); }));
   ZINNIA_RETURN_IF_ERROR(lab_.apply_slice(spec, event.controller()).status());
   ZINNIA_RETURN_IF_ERROR(lab_.wait_until_protected(name));
   ZINNIA_RETURN_IF_ERROR(observe_slice(name));

@@ -32,6 +32,7 @@ def create_mobile_slice(cluster):
     wait_for_standby(cluster)
     yield
     cluster.call_api("DELETE", "slices/mobile")
+    cluster.call_api("POST", "slices/mobile/release", {"force": True})
 
 
 def count_delivered_packets(cluster):

@@ -75,6 +75,7 @@ class LinuxBehaviorTest(NamespaceTest):
         underlay_neighbor = f"172.16.{server.index}.2 dev veth{server.index}"
         lab.run_command(f"ip neighbor replace {underlay_neighbor} lladdr 02:00:00:00:00:77".split())
         self.cluster.run_cli("delete", "slice", "announce")
+        self.cluster.run_cli("release", "announce")
         spec["attachments"][1]["mac_address"] = NEW_MAC_ADDRESS
         spec["attachments"][1]["proxy_prefixes"].append("fd00:2::65")
         self.cluster.apply_slice(spec)

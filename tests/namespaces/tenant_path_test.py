@@ -218,6 +218,7 @@ class TenantPathTest(TenantPathBase):
         self.cluster.run_cli("delete", "slice", "acme")
         lab.wait_until(lambda: not self.has_address("gw1", "172.16.0.100"), "withdrawal")
         lab.run_command(f"ip link set veth{self.tenant.index} master segment".split())
+        self.cluster.run_cli("release", "acme")
         self.create_slice(self.floating_port)
         self.assertFalse(self.has_received_queued_frame())
 

@@ -94,6 +94,7 @@ def create_tenant(cluster, request):
         for name in list(client.connections):
             client.close_connection(name)
     cluster.call_api("DELETE", "slices/lanes")
+    cluster.call_api("POST", "slices/lanes/release", {"force": True})
     wait_until(lambda: not list(cluster.directory.glob("?an-gw?")), "the sockets to close")
 
 

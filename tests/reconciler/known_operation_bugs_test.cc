@@ -98,19 +98,6 @@ TEST_F(AttachmentBugsTest, KnownBugARenamedAttachmentForgetsItsTapDevice) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(update.had_tap_device()) << "GW-602", "GW-602");
 }
 
-// ISO-600: a new slice with a deleted slice's name gets its reserved addresses without a release.
-TEST_F(AttachmentBugsTest, KnownBugAReusedSliceNameGetsTheReservedAddresses) {
-  ASSERT_EQ(apply_slice("acme", "gateway: 'gw1'", kVni), absl::OkStatus());
-  ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
-  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
-  run_for(6s);
-  ASSERT_THAT(apply_slice("beta", "gateway: 'gw1'", kVni).ToString(),
-              HasSubstr("reserved for slice acme"));
-  const absl::Status status = apply_slice("acme", "gateway: 'gw1'", kVni);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(absl::IsFailedPrecondition(status)) << "ISO-600: " << status,
-                          "ISO-600");
-}
-
 class FinalizationBugsTest : public FleetTest {
  protected:
   FinalizationBugsTest() : FleetTest(2) {}

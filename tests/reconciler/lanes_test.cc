@@ -241,6 +241,7 @@ INSTANTIATE_TEST_SUITE_P(Crashed, UnreportedLaneTest, ::testing::Bool());
 TEST_F(LanesTest, ApplyAdoptsLanesThatTheBackupLacks) {
   EXPECT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
   run_for(1s);
+  ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
   const FakeStore backup = store;
   apply_gateways(kAllGateways);
   const std::string group = read_group().DebugString();

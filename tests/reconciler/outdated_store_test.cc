@@ -73,6 +73,11 @@ class OutdatedStoreTest : public FakeCluster {
     ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
     run_for(1s);
   }
+  void recreate_slice() {
+    delete_slice();
+    ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
+    create_slice();
+  }
   void rotate_key() {
     ASSERT_EQ(send_request(RotateKeyRequest{"acme"}).status, absl::OkStatus());
     run_for(5s);
@@ -241,8 +246,7 @@ TEST_F(OutdatedStoreTest, SliceDeletedAfterTheBackupOpensNoSocket) {
   restart_switch("gw1");
   restore_store(backup);
   EXPECT_THAT(list_sockets(), IsEmpty());
-  delete_slice();
-  create_slice();
+  recreate_slice();
 }
 
 TEST_F(OutdatedStoreTest, ReplicasThatMissedADeletionReopenNoAddress) {
@@ -700,8 +704,7 @@ TEST_F(OutdatedStoreTest, OutdatedVSwitchWithoutAReplicaIsUnavailable) {
 }
 
 TEST_F(OutdatedStoreTest, StatusAdvisesNoDeletionOfARecreatedSlice) {
-  delete_slice();
-  create_slice();
+  recreate_slice();
   restore_store(backup);
   const std::string view = get_core().get_slice("acme")->DebugString();
   EXPECT_THAT(view, ::testing::Not(HasSubstr("delete it")));
@@ -709,8 +712,7 @@ TEST_F(OutdatedStoreTest, StatusAdvisesNoDeletionOfARecreatedSlice) {
 }
 
 TEST_F(OutdatedStoreTest, RecreatedSliceIsAdopted) {
-  delete_slice();
-  create_slice();
+  recreate_slice();
   expect_adoption(make_spec());
 }
 
@@ -755,6 +757,7 @@ TEST_F(OutdatedStoreTest, DeletionStandsAfterARebuildAndItsRecordIsTrimmed) {
   set_connected(names, true);
   EXPECT_THAT(list_configs(), IsEmpty());
   EXPECT_THAT(list_sockets(), IsEmpty());
+  ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
   create_slice();
   EXPECT_NE(read_slice().vswitches(0).id(), deleted.vswitches(0).id());
   run_for(30s);
@@ -777,6 +780,7 @@ TEST_F(OutdatedStoreTest, DeletedGatewayThatReturnsRegistersAndClosesItsPort) {
     set_connected({"gw2"}, true);
     ASSERT_EQ(get_core().get_switch("gw2").status(), absl::OkStatus());
     EXPECT_THAT(list_sockets("gw2"), IsEmpty());
+    ASSERT_EQ(release_addresses("acme", /*force=*/true), absl::OkStatus());
     create_slice();
   }
 }
@@ -825,8 +829,7 @@ TEST_F(OutdatedStoreTest, ForcedRecoveryOfTheBackupIsNotRepeated) {
 }
 
 TEST_F(OutdatedStoreTest, RecoverDoesNotStartThePredecessorOfARecreatedSlice) {
-  delete_slice();
-  create_slice();
+  recreate_slice();
   restore_store(backup);
   EXPECT_THAT(recover_slice().ToString(), HasSubstr("`zinnia apply` adopts"));
 }

@@ -16,6 +16,7 @@ class RecoveryTest : public FakeCluster {
 
   void recreate_slice(const proto::SliceSpec& spec) {
     ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+    ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
     create_slice(spec);
   }
   void use_one_backup() {

@@ -95,12 +95,26 @@ TEST_F(ReservationsTest, AReleaseFreesOnlyWhatAnUpdateHasGivenUp) {
   EXPECT_EQ(release_addresses("acme"), absl::OkStatus());
 }
 
-TEST_F(ReservationsTest, ASliceOfTheSameNameNeedsNoRelease) {
+TEST_F(ReservationsTest, ASliceNeedsNoReleaseOfItsOwnFormerAddress) {
   apply_acme("gateway: 'gw1'", kVni);
   apply_acme("gateway: 'gw1'", kSocket);
-  delete_slice();
   apply_acme("gateway: 'gw1'", kVni);
   EXPECT_THAT(list_reservations(), ElementsAre("acme|socket unix:/run/shared|gw1|"));
+}
+
+TEST_F(ReservationsTest, ANewSliceOfTheSameNameNeedsARelease) {
+  apply_acme("gateway: 'gw1'", kVni);
+  delete_slice();
+  const auto is_refusal = AllOf(HasSubstr("FAILED_PRECONDITION"), HasSubstr("a former slice acme"),
+                                HasSubstr("`zinnia release acme`"));
+  EXPECT_THAT(apply_slice("acme", "gateway: 'gw1'", kVni).ToString(), is_refusal);
+  proto::SliceSpec spec = make_spec();
+  spec.mutable_attachments(0)->mutable_tap()->set_name("tap0");
+  spec.mutable_attachments(1)->mutable_tap()->set_name("tap1");
+  create_slice(spec);
+  EXPECT_THAT(apply_slice("acme", "gateway: 'gw1'", kVni).ToString(), is_refusal);
+  ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
+  apply_acme("gateway: 'gw1'", kVni);
 }
 
 TEST_F(ReservationsTest, ASliceOfTheSameNameStillWaitsForTheFormerGateway) {
@@ -108,7 +122,24 @@ TEST_F(ReservationsTest, ASliceOfTheSameNameStillWaitsForTheFormerGateway) {
   disconnect_switch("gw3");
   delete_slice();
   EXPECT_THAT(apply_slice("acme", "gateway: 'gw1'", kVni).ToString(),
-              HasSubstr("gw3 has not confirmed"));
+              HasSubstr("`zinnia release acme`"));
+  EXPECT_THAT(release_addresses("acme").ToString(), HasSubstr("gw3 has not confirmed"));
+}
+
+TEST_F(ReservationsTest, AnOutdatedSliceDoesNotBlockTheReleaseOfAFormerSliceOfItsName) {
+  apply_acme("gateway: 'gw3'", kSocket);
+  delete_slice();
+  proto::SliceSpec spec = make_spec();
+  spec.mutable_attachments(1)->mutable_tap()->set_name("tap1");
+  create_slice(spec);
+  const FakeStore backup = store;
+  ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
+  spec.set_description("updated");
+  create_slice(spec);
+  restore_store(backup);
+  ASSERT_THAT(list_reservations(), SizeIs(1));
+  EXPECT_EQ(release_addresses("acme"), absl::OkStatus());
+  EXPECT_THAT(list_reservations(), IsEmpty());
 }
 
 TEST_F(ReservationsTest, TheQuarantineStartsAgainAtTheRelease) {

@@ -199,6 +199,7 @@ TEST_F(RestoreTest, SliceCreatedAfterTheBackupKeepsRunningAndIsReported) {
 
 TEST_F(RestoreTest, SliceCreatedAfterTheBackupIsAdoptedByApplyingItAgain) {
   ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
   backup = store;
   expect_adoption(make_spec(2));
   EXPECT_NE(read_slice().keys().send_key_id(), 1U);
@@ -206,6 +207,7 @@ TEST_F(RestoreTest, SliceCreatedAfterTheBackupIsAdoptedByApplyingItAgain) {
 
 TEST_F(RestoreTest, AdoptionResetsNoLinkWhileNoPrimaryReports) {
   ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
   backup = store;
   create_slice();
   const proto::AttachmentUpdate before = switches["gw1"].attachments.begin()->second;

@@ -111,6 +111,7 @@ TEST_F(SliceTest, DeleteReachesASwitchThatWasDisconnectedAndIdsAreNotReused) {
   EXPECT_TRUE(switches["s1"].statuses.empty());
   EXPECT_TRUE(switches["gw1"].attachments.empty());
   EXPECT_FALSE(switches["s3"].statuses.empty());
+  ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
   connect_switch("s3");
   EXPECT_TRUE(run_until([&] { return switches["s3"].statuses.empty(); }));
   create_slice();

@@ -66,6 +66,8 @@ TEST_F(SliceTest, CreatingAndDeletingANeighborDisturbsNothing) {
     const ProgramResult deletion = run_cli({"delete", "slice", "globex"});
     ASSERT_EQ(deletion.exit_code, 0) << deletion.error;
     EXPECT_EQ(count_slices(), 1);
+    const ProgramResult release = run_cli({"release", "globex"});
+    ASSERT_EQ(release.exit_code, 0) << release.error;
   }
   ASSERT_OK(wait_for_deliveries(200));
   expect_clean_traffic(1);

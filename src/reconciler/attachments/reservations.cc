@@ -231,9 +231,10 @@ absl::Status check_reserved_claims(const ClusterState& state, const proto::Slice
     return absl::OkStatus();
   }
   for (const Entry& entry : find_candidate_entries(state, requested_claims)) {
-    if (entry.slice_name() == slice.spec().name()) {
+    if (entry.slice_id() == slice.id()) {
       continue;
     }
+    const bool has_same_name = entry.slice_name() == slice.spec().name();
     // A restart of the gateway may have changed its network namespace and its mounts.
     const proto::Hello& latest = get_latest_identity(state, entry.gateway().name());
     for (const HeldClaim& requested : requested_claims) {
@@ -248,12 +249,13 @@ absl::Status check_reserved_claims(const ClusterState& state, const proto::Slice
       }
       for (const proto::Hello* gateway : {&std::as_const(former), &latest}) {
         if (const auto path = find_reserved_field(requested, entry, *gateway, min_scope)) {
-          return absl::FailedPreconditionError(
-              fmt::format("{0}: {1} is reserved for slice {2}, because attachment {2}/{3} had it "
-                          "at gateway {4}; "
-                          "once that tenant can no longer send to it, run `zinnia release {2}`",
-                          *path, describe_address(entry.spec()), entry.slice_name(),
-                          entry.attachment_name(), entry.gateway().name()));
+          return absl::FailedPreconditionError(fmt::format(
+              "{0}: {1} is reserved for {5}slice {2}, because attachment {2}/{3} had "
+              "it at gateway {4}; once that tenant can no longer send to it{6}, run "
+              "`zinnia release {2}`",
+              *path, describe_address(entry.spec()), entry.slice_name(), entry.attachment_name(),
+              entry.gateway().name(), has_same_name ? "a former " : "",
+              has_same_name ? ", or if this slice has the same tenant" : ""));
         }
       }
     }
@@ -332,7 +334,7 @@ void update_reservations(Step& step, const proto::SliceRecord& running,
   if (std::erase_if(entries, [&](const auto& item) { return kept_keys.contains(item.first); }) !=
       0) {
     step.events.push_back(
-        fmt::format("slice {} takes addresses that were reserved for its name", next.name()));
+        fmt::format("slice {} takes addresses that were reserved for it", next.name()));
   }
   for (const proto::SliceRecord* slice : {step.store.find_slice(next.name()), &running}) {
     for (int index = 0; slice != nullptr && index < slice->attachment_ids_size(); ++index) {
@@ -473,11 +475,9 @@ void reserve_reported_addresses(Step& step, const std::string& gateway) {
 
 absl::StatusOr<uint32_t> release_reservations(Step& step, const proto::ReleaseRequest& request) {
   const std::string& name = request.slice();
-  if (const proto::SliceRecord* slice = step.store.find_slice(name);
-      slice != nullptr && is_slice_outdated(step.state, *slice)) {
-    return absl::FailedPreconditionError(
-        fmt::format("slice {} cannot release its addresses yet: {}", name, kOutdatedSliceMessage));
-  }
+  // An outdated slice keeps its own reservations, but its `apply` may need those of a former one.
+  const proto::SliceRecord* slice = step.store.find_slice(name);
+  const bool is_outdated = slice != nullptr && is_slice_outdated(step.state, *slice);
   const Index<std::string, std::string> unconfirmed = index_unconfirmed_gateways(step.state);
   if (const std::set<std::string>& gateways = unconfirmed.get_values(name); !gateways.empty()) {
     return absl::AbortedError(fmt::format(
@@ -491,9 +491,15 @@ absl::StatusOr<uint32_t> release_reservations(Step& step, const proto::ReleaseRe
   for (const std::string& key : step.store.get_indexes().reservations_by_slice.get_values(name)) {
     Entries remaining;
     for (const Entry& entry : step.store.find_record(key)->reservation().entries()) {
-      merge_entry(entry.slice_name() == name ? released : remaining, entry);
+      const bool is_kept =
+          entry.slice_name() != name || (is_outdated && entry.slice_id() == slice->id());
+      merge_entry(is_kept ? remaining : released, entry);
     }
     write_entries(step, key, remaining);
+  }
+  if (is_outdated && released.empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("slice {} cannot release its addresses yet: {}", name, kOutdatedSliceMessage));
   }
   for (const auto& [entry_key, entry] : released) {
     if (entry.needs_force() && !request.force()) {

@@ -1,8 +1,9 @@
 #pragma once
 
 // No gateway can tell a former tenant's late frame or returning client from the next tenant's. From
-// feature level 3 on, an address that a slice gives up therefore stays reserved for the slice's
-// name until an operator releases it. See journal/address-reservations.md.
+// feature level 3 on, an address that a slice gives up therefore stays reserved for that slice
+// until an operator releases it, also against a later slice of its name. See
+// journal/address-reservations.md.
 
 #include "reconciler/state/step.h"
 
@@ -11,7 +12,7 @@ namespace zinnia::reconciler {
 inline constexpr FeatureLevel kReservationLevel = 3;
 
 // Fails with "PATH: CAUSE" if the address of `spec`, an attachment of `slice`, is reserved for
-// another name at one of `gateways`.
+// another slice at one of `gateways`.
 absl::Status check_reservations(const ClusterState& state, const proto::SliceRecord& slice,
                                 const proto::AttachmentSpec& spec,
                                 const std::vector<std::string>& gateways);
