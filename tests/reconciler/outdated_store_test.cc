@@ -73,6 +73,11 @@ class OutdatedStoreTest : public FakeCluster {
     ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
     run_for(1s);
   }
+  void recreate_slice() {
+    delete_slice();
+    ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
+    create_slice();
+  }
   void rotate_key() {
     ASSERT_EQ(send_request(RotateKeyRequest{"acme"}).status, absl::OkStatus());
     run_for(5s);
@@ -241,8 +246,7 @@ TEST_F(OutdatedStoreTest, SliceDeletedAfterTheBackupOpensNoSocket) {
   restart_switch("gw1");
   restore_store(backup);
   EXPECT_THAT(list_sockets(), IsEmpty());
-  delete_slice();
-  create_slice();
+  recreate_slice();
 }
 
 TEST_F(OutdatedStoreTest, ReplicasThatMissedADeletionReopenNoAddress) {
@@ -427,6 +431,46 @@ TEST_F(OutdatedStoreTest, LosslessRebuildReopensTheAddressesOfRestartedGateways)
   start_switch("gw2");
   rebuild_store();
   EXPECT_EQ(list_sockets(), sockets);
+}
+
+// Such a rebuild cannot be distinguished from one whose disks lack the slice's deletion.
+TEST_F(OutdatedStoreTest, OnlyAnOperatorOpensAddressesAfterARebuildThatNoProcessOutlives) {
+  const auto sockets = list_sockets();
+  for (const char* name : {"gw1", "gw2", "s1", "s2", "s3", "s4", "s5"}) {
+    start_switch(name);
+  }
+  // The processes that registered after the first rebuild prove nothing in the second.
+  for (const uint32_t rebuild_count : {1, 2}) {
+    store.generation = store.lossless_rebuild_count = rebuild_count;
+    restart_controllers();
+    ASSERT_THAT(list_sockets(), IsEmpty());
+  }
+  EXPECT_THAT(get_core().get_slice("acme")->attachments(0).detail(),
+              HasSubstr("apply the slice again"));
+  EXPECT_FALSE(
+      send_request(ApplySliceRequest{.spec = make_spec(), .is_by_tenant = true}).status.ok());
+  create_slice();
+  EXPECT_EQ(list_sockets(), sockets);
+}
+
+TEST_F(OutdatedStoreTest, OneLateProcessThatOutlivesARebuildOpensTheAddresses) {
+  const auto sockets = list_sockets();
+  for (const char* name : {"gw1", "gw2", "s1", "s2", "s3", "s4"}) {
+    start_switch(name);
+  }
+  set_connected({"s5"}, false);
+  rebuild_store();
+  EXPECT_THAT(list_sockets(), IsEmpty());
+  set_connected({"s5"}, true);
+  EXPECT_EQ(list_sockets(), sockets);
+}
+
+TEST_F(OutdatedStoreTest, SwitchWithoutEndpointsDetectsARebuildThatLacksADeletion) {
+  start_switch("s5").hello.mutable_registration();
+  rebuild_store();
+  const int64_t former_revision = store.revision;
+  delete_slice();
+  EXPECT_GT(switches["s5"].hello.registration().revision(), former_revision);
 }
 
 TEST_F(OutdatedStoreTest, SocketOfASliceThatTheStoreLacksIsNotGrantedAgain) {
@@ -660,8 +704,7 @@ TEST_F(OutdatedStoreTest, OutdatedVSwitchWithoutAReplicaIsUnavailable) {
 }
 
 TEST_F(OutdatedStoreTest, StatusAdvisesNoDeletionOfARecreatedSlice) {
-  delete_slice();
-  create_slice();
+  recreate_slice();
   restore_store(backup);
   const std::string view = get_core().get_slice("acme")->DebugString();
   EXPECT_THAT(view, ::testing::Not(HasSubstr("delete it")));
@@ -669,8 +712,7 @@ TEST_F(OutdatedStoreTest, StatusAdvisesNoDeletionOfARecreatedSlice) {
 }
 
 TEST_F(OutdatedStoreTest, RecreatedSliceIsAdopted) {
-  delete_slice();
-  create_slice();
+  recreate_slice();
   expect_adoption(make_spec());
 }
 
@@ -715,6 +757,7 @@ TEST_F(OutdatedStoreTest, DeletionStandsAfterARebuildAndItsRecordIsTrimmed) {
   set_connected(names, true);
   EXPECT_THAT(list_configs(), IsEmpty());
   EXPECT_THAT(list_sockets(), IsEmpty());
+  ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
   create_slice();
   EXPECT_NE(read_slice().vswitches(0).id(), deleted.vswitches(0).id());
   run_for(30s);
@@ -737,6 +780,7 @@ TEST_F(OutdatedStoreTest, DeletedGatewayThatReturnsRegistersAndClosesItsPort) {
     set_connected({"gw2"}, true);
     ASSERT_EQ(get_core().get_switch("gw2").status(), absl::OkStatus());
     EXPECT_THAT(list_sockets("gw2"), IsEmpty());
+    ASSERT_EQ(release_addresses("acme", /*force=*/true), absl::OkStatus());
     create_slice();
   }
 }
@@ -785,8 +829,7 @@ TEST_F(OutdatedStoreTest, ForcedRecoveryOfTheBackupIsNotRepeated) {
 }
 
 TEST_F(OutdatedStoreTest, RecoverDoesNotStartThePredecessorOfARecreatedSlice) {
-  delete_slice();
-  create_slice();
+  recreate_slice();
   restore_store(backup);
   EXPECT_THAT(recover_slice().ToString(), HasSubstr("`zinnia apply` adopts"));
 }
