@@ -93,6 +93,23 @@ uint32_t hash_flow(const PacketView& view) {
   return hash;
 }
 
+// The same in both directions. `view` has ports.
+uint32_t hash_connection(const PacketView& view, bool is_from_peer) {
+  const Bytes source(view.get_source_address(), view.get_address_size());
+  const Bytes destination(view.get_destination_address(), view.get_address_size());
+  const std::pair sender(source, view.get_source_port());
+  const std::pair recipient(destination, view.get_destination_port());
+  uint32_t hash = 0;
+  for (const auto& [address, port] :
+       {is_from_peer ? sender : recipient, is_from_peer ? recipient : sender}) {
+    for (size_t offset = 0; offset < address.size(); offset += sizeof(uint32_t)) {
+      hash = extend_hash(hash, &address[offset]);
+    }
+    hash = extend_hash(hash, std::bit_cast<std::array<uint8_t, 4>>(uint32_t{port}).data());
+  }
+  return hash;
+}
+
 }  // namespace
 
 std::optional<VxlanPacket> take_vxlan_packet(MutableBytes& aggregate, size_t segment_size) {
@@ -153,8 +170,7 @@ std::optional<proto::DropReason> VxlanCodec::append_frames(const VxlanPacket& pa
   }
   size_t segment_size = packet.udp_segment_size > 0 ? packet.udp_segment_size : UINT16_MAX;
   if (view.get_protocol() == kProtocolTcp && !is_signed(view)) {
-    const size_t mtu = std::min(
-        path_mtu_limit_, find_path_mtu({view.get_destination_address(), view.get_address_size()}));
+    const size_t mtu = find_segment_mtu(view);
     const size_t header_size =
         packet.frame.data() + get_payload_offset(view) - view.get_network_header();
     segment_size = mtu - std::min(mtu, header_size);
@@ -182,10 +198,22 @@ void VxlanCodec::append_datagram(Bytes frame, ByteVector& datagrams) const {
   append_bytes(datagrams, frame);
 }
 
-uint16_t& VxlanCodec::find_path_mtu(Bytes address) {
+size_t VxlanCodec::get_peer_index(Bytes address) {
   Checksum hash;
   hash.add_bytes(address);
-  return path_mtus_[hash.get_result() * 40503U / 64 % path_mtus_.size()];
+  return hash.get_result() * 40503U / 64 % kPeerCount;
+}
+
+size_t VxlanCodec::find_segment_mtu(const PacketView& view) {
+  connections_.resize(kConnectionCount);
+  const size_t index = get_peer_index({view.get_destination_address(), view.get_address_size()});
+  uint16_t mtu = path_mtus_[index];
+  if (const uint16_t icmp_mtu = path_mtus_[kPeerCount + index]; mtu < icmp_mtu) {
+    const uint32_t hash = hash_connection(view, /*is_from_peer=*/false);
+    const Connection& connection = connections_[scale_hash(hash, kConnectionCount)];
+    mtu = connection.hash == hash ? std::clamp(connection.mtu, mtu, icmp_mtu) : mtu;
+  }
+  return std::min(path_mtu_limit_, mtu);
 }
 
 void VxlanCodec::learn_path_mtu(const PacketView& view) {
@@ -193,18 +221,23 @@ void VxlanCodec::learn_path_mtu(const PacketView& view) {
   const bool is_ipv4 = address_size == 4;
   const size_t ip_header_size = is_ipv4 ? 20 : 40;
   const Bytes transport = view.get_transport_bytes();
-  const auto lower_mtu = [&](Bytes address, size_t mtu) {
-    lower_entry(find_path_mtu(address), mtu);
-  };
   if (view.has_ports() && view.get_protocol() == kProtocolTcp &&
       (view.get_tcp_flags() & kTcpSyn) != 0) {
     if (const size_t mss = find_mss_option(view); mss > 0) {
-      lower_mtu({view.get_source_address(), address_size}, ip_header_size + 20 + mss);
+      const auto mtu = static_cast<uint16_t>(std::min<size_t>(ip_header_size + 20 + mss, mtu_));
+      lower_entry(path_mtus_[get_peer_index({view.get_source_address(), address_size})], mtu);
+      if (!connections_.empty()) {
+        const uint32_t hash = hash_connection(view, /*is_from_peer=*/true);
+        connections_[scale_hash(hash, kConnectionCount)] = {hash, mtu};
+      }
     }
   } else if (view.is_icmp() && transport.size() >= 8 + ip_header_size &&
              load_be16(transport.data()) == (is_ipv4 ? 0x0304 : 0x0200)) {
     // The quoted header ends with its destination address.
-    lower_mtu(transport.first(8 + ip_header_size).last(address_size), load_be32(&transport[4]));
+    const size_t index = get_peer_index(transport.first(8 + ip_header_size).last(address_size));
+    for (const size_t offset : {size_t{0}, kPeerCount}) {
+      lower_entry(path_mtus_[offset + index], load_be32(&transport[4]));
+    }
   }
 }
 

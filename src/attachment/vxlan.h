@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "base/saved_state.h"
 #include "packet/packet_view.h"
@@ -67,7 +68,18 @@ class VxlanCodec {
   uint32_t get_state_version() const { return state_version_; }
 
  private:
-  uint16_t& find_path_mtu(Bytes address);
+  static constexpr size_t kPeerCount = 1024;
+  static constexpr size_t kConnectionCount = 4096;
+
+  // The IP packet size that the MSS option of a connection's peer allows.
+  struct Connection {
+    uint32_t hash = 0;
+    uint16_t mtu = 0;
+  };
+
+  static size_t get_peer_index(Bytes address);
+  // For the tenant's TCP segment `view`.
+  size_t find_segment_mtu(const PacketView& view);
   void learn_path_mtu(const PacketView& view);
   void lower_entry(uint16_t& entry, size_t mtu);
 
@@ -76,8 +88,12 @@ class VxlanCodec {
   // Applies to every peer. See SavedAttachment::min_path_mtu.
   uint16_t path_mtu_limit_ = mtu_;
   // By a hash of the peer's address: the least size that an MSS option or an ICMP error has
-  // allowed. Entries only fall, since segments that are too small merely cost throughput.
-  std::array<uint16_t, 1024> path_mtus_{};
+  // allowed, and from kPeerCount on the same for the ICMP errors alone. Entries only fall, since
+  // segments that are too small merely cost throughput.
+  std::array<uint16_t, 2 * kPeerCount> path_mtus_{};
+  // By their hash, those whose SYN has last passed. The MSS options of other connections do not
+  // apply to them. Empty until the remote endpoint leaves a segmentation to this codec.
+  std::vector<Connection> connections_;
   uint16_t min_learned_mtu_ = mtu_;
   uint32_t state_version_ = 0;
 };
