@@ -36,15 +36,40 @@ void AddressAnnouncer::start_rounds() {
       addresses_.push_back({prefix.first + offset, prefix.is_ipv6});
     }
   }
-  next_index_ = 0;
+  has_large_ipv6_prefix_ = std::ranges::any_of(large_prefixes_, &IpPrefix::is_ipv6);
+  next_index_ = report_index_ = 0;
   completed_round_count_ = 0;
   deadline_ = Time::zero();
 }
 
 void AddressAnnouncer::run_timers(Time now) {
-  if (now < deadline_) {
-    return;
+  if (now >= deadline_) {
+    has_report_request_ |= next_index_ == 0;
+    send_announcements(now);
   }
+  if (now >= get_report_deadline()) {
+    send_reports(now);
+  }
+}
+
+void AddressAnnouncer::send_reports(Time now) {
+  if (report_index_ == 0) {
+    has_report_request_ = false;
+    if (has_large_ipv6_prefix_) {
+      send_frame_(make_multicast_router_advertisement(config_.mac_address));
+    }
+  }
+  for (size_t count = 0; count < kBurstSize && report_index_ < addresses_.size(); ++report_index_) {
+    if (addresses_[report_index_].is_ipv6) {
+      send_frame_(make_listener_report(config_.mac_address, addresses_[report_index_]));
+      ++count;
+    }
+  }
+  report_index_ = report_index_ < addresses_.size() ? report_index_ : 0;
+  next_report_time_ = now + kBurstInterval;
+}
+
+void AddressAnnouncer::send_announcements(Time now) {
   for (const size_t end = std::min(next_index_ + kBurstSize, addresses_.size()); next_index_ < end;
        ++next_index_) {
     if (can_announce(addresses_[next_index_])) {

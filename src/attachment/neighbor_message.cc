@@ -19,6 +19,50 @@ constexpr uint8_t kTargetLinkOption = 2;
 constexpr uint8_t kRouterFlag = 0x80;
 constexpr uint8_t kSolicitedFlag = 0x40;
 constexpr uint8_t kOverrideFlag = 0x20;
+constexpr uint8_t kListenerQuery = 130;
+constexpr uint8_t kListenerReport = 131;
+constexpr size_t kListenerMessageSize = 24;
+constexpr uint8_t kMulticastRouterAdvertisement = 151;
+constexpr uint64_t kAllNodesGroup = 1;
+constexpr uint64_t kAllSnoopersGroup = 0x6a;
+
+uint64_t get_solicited_node_group(const HostAddress& address) {
+  return 0x1ff000000 | (absl::Uint128Low64(address.value) & 0xffffff);
+}
+
+HostAddress make_group_address(uint64_t group) {
+  return {absl::MakeUint128(uint64_t{0xff02} << 48, group), true};
+}
+
+MacAddress make_group_mac_address(uint64_t group) {
+  MacAddress address = {0x33, 0x33};
+  store_be32(&address[2], group);
+  return address;
+}
+
+void set_checksum(ByteVector& frame) {
+  PacketView view;
+  view.parse_frame(frame);
+  recompute_transport_checksum(view);
+}
+
+// The ICMPv6 `message` goes from the link-local address of `source`, with a router alert.
+ByteVector make_group_management_frame(const MacAddress& source, uint64_t group, Bytes message) {
+  constexpr auto kHopByHopHeader = std::to_array<uint8_t>({kProtocolIcmpv6, 0, 5, 2, 0, 0, 1, 0});
+  const auto payload_size = static_cast<uint8_t>(kHopByHopHeader.size() + message.size());
+  ByteVector frame;
+  append_object(frame, make_group_mac_address(group));
+  append_object(frame, source);
+  append_object(frame, std::to_array<uint8_t>({0x86, 0xdd, 0x60, 0, 0, 0, 0, payload_size, 0, 1}));
+  append_object(frame, std::to_array<uint8_t>(
+                           {0xfe, 0x80, 0, 0, 0, 0, 0, 0, static_cast<uint8_t>(source[0] ^ 2),
+                            source[1], source[2], 0xff, 0xfe, source[3], source[4], source[5]}));
+  append_address(frame, make_group_address(group));
+  append_object(frame, kHopByHopHeader);
+  append_bytes(frame, message);
+  set_checksum(frame);
+  return frame;
+}
 
 std::optional<NeighborMessage> parse_arp(Bytes frame) {
   if (frame.size() < kArpFrameSize ||
@@ -71,13 +115,10 @@ ByteVector make_discovery_frame(const NeighborMessage& message, MacAddress desti
   HostAddress destination_ip = message.target;
   const bool is_solicited = message.target.value != 0;
   if (message.is_request ? destination == kBroadcastAddress : !is_solicited) {
-    // The target's solicited-node group, or all nodes.
-    const uint64_t group = message.is_request
-                               ? 0x1ff000000 | (absl::Uint128Low64(message.target.value) & 0xffffff)
-                               : 1;
-    destination_ip.value = absl::MakeUint128(uint64_t{0xff02} << 48, group);
-    destination = {0x33, 0x33};
-    store_be32(&destination[2], group);
+    const uint64_t group =
+        message.is_request ? get_solicited_node_group(message.target) : kAllNodesGroup;
+    destination_ip = make_group_address(group);
+    destination = make_group_mac_address(group);
   }
   ByteVector frame(destination.begin(), destination.end());
   append_object(frame, message.sender_mac);
@@ -94,9 +135,7 @@ ByteVector make_discovery_frame(const NeighborMessage& message, MacAddress desti
   frame.push_back(message.is_request ? kSourceLinkOption : kTargetLinkOption);
   frame.push_back(1);
   append_object(frame, message.sender_mac);
-  PacketView view;
-  view.parse_frame(frame);
-  recompute_transport_checksum(view);
+  set_checksum(frame);
   return frame;
 }
 
@@ -115,6 +154,27 @@ std::optional<NeighborMessage> parse_neighbor_message(const PacketView& view) {
 ByteVector make_neighbor_frame(const NeighborMessage& message, const MacAddress& destination) {
   return message.sender.is_ipv6 ? make_discovery_frame(message, destination)
                                 : make_arp_frame(message, destination);
+}
+
+bool is_listener_query(const PacketView& view) {
+  return view.get_network_protocol() == NetworkProtocol::kIpv6 && view.is_icmp() &&
+         view.get_transport_bytes().size() >= kListenerMessageSize &&
+         view.get_transport_bytes()[0] == kListenerQuery;
+}
+
+ByteVector make_listener_report(const MacAddress& source, const HostAddress& address) {
+  const uint64_t group = get_solicited_node_group(address);
+  ByteVector message;
+  append_object(message, std::array<uint8_t, 8>{kListenerReport});
+  append_address(message, make_group_address(group));
+  return make_group_management_frame(source, group, message);
+}
+
+ByteVector make_multicast_router_advertisement(const MacAddress& source) {
+  // It follows each query, so this is the greatest interval that the RFC permits, in seconds.
+  constexpr uint8_t kInterval = 180;
+  return make_group_management_frame(
+      source, kAllSnoopersGroup, std::array<uint8_t, 8>{kMulticastRouterAdvertisement, kInterval});
 }
 
 }  // namespace zinnia

@@ -62,4 +62,11 @@ std::optional<NeighborMessage> parse_neighbor_message(const PacketView& view);
 // For IPv6, a `destination` of kBroadcastAddress selects the multicast group that the RFC requires.
 ByteVector make_neighbor_frame(const NeighborMessage& message, const MacAddress& destination);
 
+// Whether `view` is an MLD query of either version.
+bool is_listener_query(const PacketView& view);
+// An MLDv1 report (RFC 2710), which MLDv2 accepts too, for the solicited-node group of `address`.
+ByteVector make_listener_report(const MacAddress& source, const HostAddress& address);
+// A multicast router advertisement (RFC 4286), which asks a snooping bridge for all groups.
+ByteVector make_multicast_router_advertisement(const MacAddress& source);
+
 }  // namespace zinnia

@@ -65,7 +65,8 @@ RoutedInterface::RoutedInterface(RoutingConfig config, DropCounters& drops)
                 drops_.count_drop(proto::DROP_REASON_NEIGHBOR_UNRESOLVED, count);
               },
       }),
-      announcer_(config_, std::bind_front(&RoutedInterface::send_announcement, this)) {}
+      announcer_(config_, std::bind_front(&RoutedInterface::send_announcement, this),
+                 std::bind_front(&RoutedInterface::send_frame, this)) {}
 
 bool RoutedInterface::filter_ingress(Bytes frame, Time now) {
   const auto destination_mac = load<MacAddress>(frame.data());
@@ -77,6 +78,10 @@ bool RoutedInterface::filter_ingress(Bytes frame, Time now) {
       view.get_vlan_id() == 0) {
     if (const std::optional<NeighborMessage> message = parse_neighbor_message(view)) {
       handle_neighbor_message(*message, now);
+      return false;
+    }
+    if (!is_unicast && is_listener_query(view)) {
+      announcer_.request_reports();
       return false;
     }
   }

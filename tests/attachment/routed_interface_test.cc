@@ -238,11 +238,34 @@ class AnnouncementTest : public RoutedInterfaceTest {
     interface.announce_addresses();
   }
 
+  // It has a hop-by-hop header.
+  static bool is_group_management(const ByteVector& frame) {
+    return load_be16(&frame[12]) == 0x86dd && frame[20] == 0;
+  }
+
+  // Runs all timers. Returns the ICMPv6 type and the end of the MAC address of each such frame.
+  std::vector<std::pair<int, uint32_t>> collect_group_messages() {
+    std::vector<std::pair<int, uint32_t>> messages;
+    while (interface.get_deadline() != kNever) {
+      now = std::max(now, interface.get_deadline());
+      interface.run_timers(now);
+      for (const ByteVector& frame : take_output()) {
+        if (is_group_management(frame)) {
+          messages.emplace_back(frame[62], load_be32(&frame[2]));
+        }
+      }
+    }
+    return messages;
+  }
+
   std::vector<HostAddress> take_announced_addresses() {
     std::vector<HostAddress> addresses;
     for (ByteVector& frame : take_output()) {
       PacketView view;
       view.parse_frame(frame);
+      if (is_group_management(frame)) {
+        continue;
+      }
       const NeighborMessage message = parse_neighbor_message(view).value_or(NeighborMessage{});
       EXPECT_EQ(message.sender_mac, kGatewayMac);
       addresses.push_back(message.sender);
@@ -266,6 +289,22 @@ TEST_F(AnnouncementTest, OwnAndProxiedAddressesAreAnnouncedInPacedRounds) {
     EXPECT_EQ(std::ranges::count(addresses, parse_host(address)), 6) << address;
   }
   EXPECT_EQ(std::ranges::count(addresses, parse_host("10.0.0.2")), 0) << "it is a next hop";
+}
+
+TEST_F(AnnouncementTest, SolicitedNodeGroupsAreReportedInEachRoundAndAfterAQuery) {
+  start_announcements({"fd00::100/120", "fd00:9::/64"});
+  const auto expect_reports = [&](int count) {
+    const auto messages = collect_group_messages();
+    for (const auto& expected :
+         {std::pair<int, uint32_t>{131, 0xff000001}, {131, 0xff0001ff}, {151, 0x6a}}) {
+      EXPECT_EQ(std::ranges::count(messages, expected), count) << expected.second;
+    }
+  };
+  expect_reports(AddressAnnouncer::kRoundCount);
+  ByteVector query = make_listener_report({2, 0, 0, 0, 0, 9}, parse_host("fd00::1"));
+  query[62] = 130;
+  EXPECT_FALSE(interface.filter_ingress(query, now));
+  expect_reports(1);
 }
 
 TEST_F(AnnouncementTest, AnAddressOfALargePrefixIsAnnouncedWhenItSends) {

@@ -120,6 +120,23 @@ class AttachmentTest(NamespaceTest):
             for address in ("192.0.2.12", "fd00:2::12", "10.0.0.1", "fd00:1::1"):
                 client.run_command(f"{PING} {address}")
 
+    def test_a_host_resolves_the_gateway_through_a_bridge_with_an_mld_querier(self):
+        client, _, _ = self.create_path("snooping", "tap", [FIREWALL])
+        client.configure_network("""
+            address flush dev eth0
+            link add bridge0 type bridge mcast_query_response_interval 10
+            link set eth0 master bridge0
+            link add port0 up master bridge0 type veth peer name host0
+            address add fe80::2/64 dev bridge0 nodad
+            address add fd00:1::2/64 dev host0 nodad
+            link set host0 up
+            link set bridge0 up
+            link set bridge0 type bridge mcast_querier 1""")
+        # The bridge floods until the query's response interval has passed.
+        client.run_command("sh -c", "sleep 0.5; ping -c 1 -w 10 -I host0 fd00:1::1")
+        # An unsolicited advertisement also completes the entry, but leaves it unconfirmed.
+        self.assertIn("REACHABLE", client.run_command("ip neighbor show fd00:1::1 dev host0"))
+
     def test_a_tap_device_survives_an_address_change_and_returns_after_deletion(self):
         client, _, spec = self.create_path("change", "tap", [FIREWALL])
         spec["attachments"][0]["addresses"].append("10.0.0.3/24")

@@ -17,7 +17,7 @@ import time
 import urllib.error
 import urllib.request
 
-from scapy.layers.inet6 import ICMPv6ND_NA
+from scapy.layers.inet6 import ICMPv6MLReport, ICMPv6MRD_Advertisement, ICMPv6ND_NA
 from scapy.layers.l2 import ARP, Ether
 
 TIMEOUT_S = 60
@@ -57,6 +57,10 @@ def get_announced_address(frame):
     return None
 
 
+def is_group_report(frame):
+    return any(layer in Ether(frame) for layer in (ICMPv6MLReport, ICMPv6MRD_Advertisement))
+
+
 class Attachment:
     """The client of one stream attachment, which is routed if it has `addresses`."""
 
@@ -76,9 +80,10 @@ class Attachment:
         return self.reader.read(size)
 
     def receive_frame(self):
-        """Skips only the gateway's announcements of its own addresses, which follow a timer."""
+        """Skips only the gateway's announcements of its addresses and groups, sent by a timer."""
         frame = self.receive_any_frame()
-        while self.gateway_addresses and get_announced_address(frame) in self.gateway_addresses:
+        while self.gateway_addresses and (get_announced_address(frame) in self.gateway_addresses
+                                          or is_group_report(frame)):
             frame = self.receive_any_frame()
         return frame
 

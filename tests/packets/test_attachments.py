@@ -6,7 +6,7 @@ import pytest
 from scapy.layers.inet import ICMP, IP, UDP, fragment
 from scapy.layers.inet6 import (ICMPv6ND_NA, ICMPv6NDOptDstLLAddr, ICMPv6PacketTooBig, IPv6,
                                 IPv6ExtHdrFragment, fragment6)
-from scapy.layers.l2 import ARP, Dot1Q
+from scapy.layers.l2 import ARP, Dot1Q, Ether
 from scapy.layers.vxlan import VXLAN
 
 from harness import ETHERNET, TIMEOUT_S, get_announced_address, wait_until
@@ -145,8 +145,9 @@ def test_a_routed_vxlan_attachment_has_the_mtu_of_the_remote_device(create_slice
 
 def test_an_idle_routed_attachment_sends_only_repeated_announcements(create_slice):
     tenant = create_slice(FIREWALL, attachments=[{"name": "lan"}, dict(ROUTED_WAN)])
-    addresses = [get_announced_address(tenant.wan.receive_any_frame()) for _ in range(4)]
-    assert addresses == ["192.0.2.254", "2001:db8::fe"] * 2
+    frames = [tenant.wan.receive_any_frame() for _ in range(6)]
+    addresses = [get_announced_address(frame) or Ether(frame).mladdr for frame in frames]
+    assert addresses == ["192.0.2.254", "2001:db8::fe", "ff02::1:ff00:fe"] * 2
 
 
 def test_the_mtu_is_reported_through_a_nat(create_slice):
