@@ -62,6 +62,15 @@ std::string PathProof::describe_blocker() const {
   if (std::string blocker = describe_reverse_path_blocker(); !blocker.empty()) {
     return blocker;
   }
+  // A filter that permits only the tenant's addresses fails this proof too, hence the option.
+  if (source_.echo.hairpin_reply > EchoReply::kNone && target_.path().has_hairpin_reply() &&
+      target_.path().hairpin_reply() == static_cast<uint32_t>(EchoReply::kNone) &&
+      !request_.allow_unverified()) {
+    return fmt::format(
+        "the router of gateway {} returns no datagram to that gateway's VXLAN port, unlike the "
+        "source's; check its filters, or use --allow-unverified",
+        request_.target().switch_name());
+  }
   // Replies need the source's route. If that may be lost, only an announcement can restore traffic.
   return has_echo_reply() || allows_silence() || source_.has_underlay_error
              ? ""

@@ -52,6 +52,9 @@ GatewayMessage::PathReport AttachmentRole::build_path_report(const PortState& po
   report.set_underlay_mtu(port.underlay_mtu);
   report.set_lacks_mtu(port.underlay_mtu < port.required_mtu);
   report.set_is_egress_filtered(echo.is_egress_filtered);
+  if (echo.hairpin_reply.has_value()) {
+    report.set_hairpin_reply(static_cast<uint32_t>(*echo.hairpin_reply));
+  }
   report.set_has_echo_reply(echo.has_reply());
   report.set_target_reply(static_cast<uint32_t>(echo.target_reply));
   const bool has_withdrawn =

@@ -50,6 +50,15 @@ TEST_F(PathProofTest, TheTargetsRequestsNeedTheRepliesThatTheSourcesGet) {
   EXPECT_EQ(describe_blocker(), "");
 }
 
+TEST_F(PathProofTest, TheTargetsRouterMustReturnADatagramIfTheSourcesDoes) {
+  source.echo.hairpin_reply = kFullSize;
+  EXPECT_EQ(describe_blocker(), "") << "the target has no router";
+  target.mutable_path()->set_hairpin_reply(static_cast<uint32_t>(kNone));
+  EXPECT_THAT(describe_blocker(), HasSubstr("returns no datagram"));
+  source.echo.hairpin_reply = kNone;
+  EXPECT_EQ(describe_blocker(), "");
+}
+
 TEST_F(PathProofTest, IngressProvesNoReversePath) {
   source.echo = {.has_control_reply = true};
   source.last_ingress_time = kStartTime;

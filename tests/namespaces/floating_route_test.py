@@ -56,6 +56,11 @@ class BgpTest(floating_test_base.FloatingTest):
             link set underlay up
             route add 172.16.0.0/12 via 172.16.{host.index}.1""")
 
+    def add_router_filter(self, gateway):
+        self.router.run_command(
+            "nft", "add table ip filter; add chain ip filter forward { type filter hook forward "
+            f"priority 0; oifname veth{gateway.index} udp dport 4789 drop; }}")
+
     def start_frr(self, host, config):
         directory = self.directory / f"{host.name}-frr"
         directory.mkdir()
@@ -84,7 +89,18 @@ class RoutedUnderlayTest(BgpTest):
         self.start_frr(self.router, ROUTER_CONFIG.format(
             *map(self.get_underlay_address, self.gateways.values()), number=65000))
         self.start_cluster()
+        self.check_move_avoids_router_filter()
         self.check_moves_and_takeovers()
+
+    def check_move_avoids_router_filter(self):
+        client, _, _ = self.create_path("filtered", "vxlan", [{"meter": {}}])
+        client.run_command("sh -c", "until ping -c 1 -W 1 192.0.2.11; do :; done")
+        self.add_router_filter(self.gateways["gw2"])
+        with self.assertRaisesRegex(RuntimeError, "the router of gateway gw2 returns no datagram"):
+            self.cluster.run_cli("move", "filtered/lan", "--to", "gw2")
+        self.router.run_command("nft flush ruleset")
+        self.cluster.run_cli("delete", "slice", "filtered")
+        self.cluster.run_cli("release", "filtered")
 
 
 if __name__ == "__main__":

@@ -8,6 +8,7 @@
 
 #include "base/gateway_timeouts.h"
 #include "switch/port/bgp_session.h"
+#include "switch/port/hairpin_probe.h"
 #include "switch/port/ingress_probe.h"
 #include "switch/port/interface_address.h"
 #include "switch/port/netlink.h"
@@ -275,8 +276,10 @@ EchoState FloatingAddress::ping_remote(EchoSender sender, size_t full_size) {
     // The probes overlap, because closing their EchoReplyMonitor would delay probe_path().
     move_probe_ = std::make_unique<EchoProbe>(config_, sender, context_);
     ingress_probe_ = {};
+    hairpin_probe_ = {};
   }
   probe_ingress();
+  probe_routers();
   EchoState state = move_probe_->poll_remote(full_size, read_clock());
   if (state.has_reply()) {
     monitor_.record_echo_reply(state.last_reply_time);
@@ -284,7 +287,27 @@ EchoState FloatingAddress::ping_remote(EchoSender sender, size_t full_size) {
   // The flag blocks a move at the target, and lifts that requirement at the source.
   state.is_egress_filtered |= !ingress_probe_.is_finished &&
                               (sender.is_target || ingress_probe_.sent_count > kMinLostProbeCount);
+  // Without a result, the source requires the proof and the target lacks it.
+  const EchoReply pending_reply = sender.is_target ? EchoReply::kNone : EchoReply::kFullSize;
+  state.hairpin_reply = hairpin_probe_.has_result ? hairpin_probe_.reply : pending_reply;
   return state;
+}
+
+void FloatingAddress::probe_routers() {
+  if (read_clock() < hairpin_probe_.next_send_time) {
+    return;
+  }
+  hairpin_probe_.next_send_time = kNever;
+  context_.get_probe_thread().post_task(wrap_task([config = config_] {
+    // The pings test the MTU.
+    const std::optional<EchoReply> reply =
+        probe_hairpins(probe_next_hop(config.remote, config.local.get_ip(), Time::min()),
+                       config.remote, config.local.get_port(), 0, kEchoRequestInterval);
+    return [reply](FloatingAddress& address) {
+      address.hairpin_probe_ = {
+          true, reply, reply == EchoReply::kNone ? read_clock() + kEchoRequestInterval : kNever};
+    };
+  }));
 }
 
 void FloatingAddress::probe_ingress() {

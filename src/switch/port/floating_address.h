@@ -98,12 +98,19 @@ class FloatingAddress {
     int sent_count = 0;
     Time next_send_time = Time::min();
   };
+  // The test of the routers in one move.
+  struct HairpinProbe {
+    bool has_result = false;
+    std::optional<EchoReply> reply;
+    Time next_send_time = Time::min();
+  };
   using Completion = std::function<void(FloatingAddress&)>;
 
   // The function runs `task`, and then its result on the packet thread if this object exists.
   std::function<void()> wrap_task(std::function<Completion()> task) const;
   void close_idle_move_probe();
   void probe_ingress();
+  void probe_routers();
   // Reports to `monitor_`.
   void probe_bgp_session();
   // After a renewal in kActive or kActiveWithoutAnnouncement.
@@ -132,6 +139,7 @@ class FloatingAddress {
   std::optional<EchoProbe> monitor_probe_;
   std::unique_ptr<EchoProbe> move_probe_;
   IngressProbe ingress_probe_;
+  HairpinProbe hairpin_probe_;
   Time announcement_end_{};
   Time expiry_ = Time::min();
   uint64_t request_serial_ = 0;
