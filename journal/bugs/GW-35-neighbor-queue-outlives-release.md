@@ -36,3 +36,7 @@ and one that is destroyed both send nothing. Only the operator can tell them apa
 
 **Tests.** `namespaces.vni_release`, `ReservationsTest`, `ClaimsTest.TheVniOfADeletedGatewayStaysInQuarantine`, and in `namespaces.vxlan_isolation`: `test_no_frame_leaves_the_neighbor_queue_after_the_release_of_its_vni`
 and `test_the_release_waits_for_a_resolution_of_over_ten_seconds`.
+
+**Fifth fix** (J35, found by a model reviewer of the journal). The rule for `fq_codel`, `fq_pie` and `sfq` took a queue's share from the qdisc's length at two instants, but that share depends on the flows between them.
+No leak was reproduced. The estimate is gone: such a qdisc must be seen empty, so one that other programs saturate delays releases after a gateway's start.
+`test_the_release_waits_until_a_fair_queue_is_empty` in `namespaces.vni_release` skips itself on a kernel without `fq_codel`.

@@ -131,6 +131,24 @@ class VniReleaseTest(tenant_path_test.TenantPathBase):
             self.assertFalse(self.is_successor_accepted())
         self.check_release_waits_for(self.gateway, "tc qdisc del dev underlay root")
 
+    def test_the_release_waits_until_a_fair_queue_is_empty(self):
+        self.gateway.run_command(
+            "tc qdisc add dev underlay root handle 1: tbf rate 800kbit burst 2k limit 1m")
+        try:
+            self.gateway.run_command("tc qdisc add dev underlay parent 1:1 fq_codel target 60s")
+        except RuntimeError:
+            self.skipTest("the kernel has no fq_codel")
+        sender = BULK_SENDER.replace(
+            "for _", "sender.setsockopt(1, socket.SO_SNDBUF, 16000)\nfor _")
+        self.start_process(self.gateway, "bulk", sys.executable, "-c", sender,
+                           self.tenant_address, "0")
+        lab.wait_until(lambda: self.read_backlog() > 4000, "backlog")
+        self.restart_daemon("gw1")
+        self.cluster.run_cli("delete", "slice", "red")
+        for _ in range(3):
+            self.assertFalse(self.is_successor_accepted())
+        self.check_release_waits_for(self.gateway, "tc qdisc del dev underlay root")
+
     def test_a_busy_qdisc_delays_no_release_of_a_slice_that_is_newer_than_the_process(self):
         self.gateway.run_command(
             "tc qdisc add dev underlay root handle 1: tbf rate 80kbit burst 2k limit 1m")

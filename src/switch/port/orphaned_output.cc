@@ -15,21 +15,12 @@ namespace {
 // Covers the packets that a qdisc has dequeued and the device has not sent.
 constexpr Duration kMinBusyQdiscWait = 5s;
 
-// A classful one keeps its packets in child qdiscs, which are followed separately.
+// Only their sent bytes show that a backlog has left. Any other qdisc must be seen empty, because a
+// queue's share of its output depends on traffic that no poll sees. A classful one keeps its
+// packets in child qdiscs, which are followed separately.
 constexpr auto kFifoKinds = std::to_array<std::string_view>(
     {"pfifo", "bfifo", "pfifo_head_drop", "codel", "pie", "red", "drr", "ets", "hfsc", "htb", "mq",
      "mqprio", "multiq", "prio", "qfq", "tbf"});
-constexpr auto kFairQueueKinds = std::to_array<std::string_view>({"fq_codel", "fq_pie", "sfq"});
-
-// Returns the least fraction of its output that `qdisc` takes from each of its nonempty queues. It
-// is zero for one that can starve a queue, such as pfifo_fast.
-double compute_min_share(rtnl_tc* qdisc) {
-  const std::string_view kind = rtnl_tc_get_kind(qdisc);
-  if (std::ranges::count(kFairQueueKinds, kind) != 0) {
-    return 1.0 / static_cast<double>(rtnl_tc_get_stat(qdisc, RTNL_TC_QLEN));
-  }
-  return std::ranges::count(kFifoKinds, kind) != 0 ? 1 : 0;
-}
 
 }  // namespace
 
@@ -65,7 +56,7 @@ OrphanedOutput::Backlogs OrphanedOutput::read_backlogs() const {
                                        rtnl_tc_get_handle(qdisc)}] = {
                                  rtnl_tc_get_stat(qdisc, RTNL_TC_BYTES),
                                  rtnl_tc_get_stat(qdisc, RTNL_TC_BACKLOG),
-                                 compute_min_share(qdisc)};
+                                 std::ranges::count(kFifoKinds, rtnl_tc_get_kind(qdisc)) != 0};
                            }
                          });
   return backlogs;
@@ -87,10 +78,9 @@ bool OrphanedOutput::poll_queues() {
       return true;
     }
     const Backlog& current = backlogs.at(key);
-    return read_clock() >= backlog_time_ + kMinBusyQdiscWait &&
-           static_cast<double>(current.sent_byte_count - initial.sent_byte_count) *
-                   std::min(initial.min_share, current.min_share) >
-               static_cast<double>(initial.queued_byte_count);
+    return initial.is_fifo && current.is_fifo &&
+           read_clock() >= backlog_time_ + kMinBusyQdiscWait &&
+           current.sent_byte_count - initial.sent_byte_count > initial.queued_byte_count;
   });
   return initial_backlogs_->empty();
 }

@@ -29,8 +29,7 @@ class OrphanedOutput {
   struct Backlog {
     uint64_t sent_byte_count = 0;
     uint64_t queued_byte_count = 0;
-    // Each queue of the qdisc sends at least this fraction of `sent_byte_count`.
-    double min_share = 0;
+    bool is_fifo = false;
   };
   // By the interface index, parent and handle of the qdisc.
   using Backlogs = std::map<std::tuple<int, uint32_t, uint32_t>, Backlog>;
