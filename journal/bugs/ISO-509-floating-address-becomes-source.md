@@ -12,4 +12,6 @@
 
 **Test.** `DatagramHeaderTest` in `namespaces.underlay_isolation`.
 
-**A cost that a model tester of the fix found.** With `arp_ignore=3`, Linux answers no ARP request for an address of that scope, and nothing reports it. The manual sets 1.
+**A regression that a model tester of the fix found.** With `arp_ignore=3`, Linux answers no ARP request for an address of that scope. The gateway refused that setting only when it opened the port, so a later change hid the address unnoticed.
+A standby now checks both ARP settings at each probe, and is then no target. For the active gateway the values 3 and 8 are a fault of its underlay, which ends in a takeover.
+The test is `test_a_gateway_whose_arp_setting_changes_neither_gets_nor_keeps_the_address` in `namespaces.tenant_path`.

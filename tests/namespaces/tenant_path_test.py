@@ -136,6 +136,15 @@ class TenantPathTest(TenantPathBase):
         self.wait_for_standbys(["gw2"])
         self.move_lan()
 
+    def test_a_gateway_whose_arp_setting_changes_neither_gets_nor_keeps_the_address(self):
+        self.create_slice(self.floating_port)
+        self.standby.run_command("sysctl net.ipv4.conf.underlay.arp_ignore=3")
+        self.check_move_fails("gw2")
+        self.standby.run_command("sysctl net.ipv4.conf.underlay.arp_ignore=1")
+        self.wait_for_standbys(["gw2"])
+        self.gateways["gw1"].run_command("sysctl net.ipv4.conf.underlay.arp_ignore=3")
+        lab.wait_until(lambda: self.get_lan()["gateway"] == "gw2", "takeover")
+
     def test_a_move_removes_no_other_address_with_the_same_loopback_peer(self):
         self.create_slice(self.floating_port)
         lab.wait_until(lambda: self.has_address("gw1", "172.16.0.100"), "floating address")

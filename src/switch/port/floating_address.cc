@@ -47,14 +47,15 @@ int set_address(nl_sock* netlink, int interface_index, uint32_t ip_address, Port
                                is_loopback ? AddressOptions{} : options);
 }
 
+int read_effective_setting(const std::string& interface, std::string_view name) {
+  return std::max(read_ipv4_setting(fmt::format("conf/all/{}", name)),
+                  read_ipv4_setting(fmt::format("conf/{}/{}", interface, name)));
+}
+
 // With the kernel's defaults, ARP messages of a draining gateway would attract the address again.
 absl::Status check_arp_settings(const std::string& interface) {
   for (const auto& [name, expected] : {std::pair{"arp_ignore", 1}, {"arp_announce", 2}}) {
-    int effective = 0;
-    for (const std::string& scope : {std::string("all"), interface}) {
-      effective = std::max(effective, read_ipv4_setting(fmt::format("conf/{}/{}", scope, name)));
-    }
-    if (effective != expected) {
+    if (const int effective = read_effective_setting(interface, name); effective != expected) {
       return absl::FailedPreconditionError(
           fmt::format("a floating address needs the sysctl net.ipv4.conf.{}.{}={}, but it is {}",
                       interface, name, expected, effective));
@@ -146,6 +147,13 @@ LinkIdentity get_link_identity(const Interface& interface) {
 std::string_view find_underlay_error(const VxlanConfig& config, const Interface& interface) {
   if (!check_link_state(interface).ok()) {
     return "floating_interface is down or has no carrier";
+  }
+  // The values 4 to 7 are reserved.
+  if (const int mode = interface.uses_arp()
+                           ? read_effective_setting(config.floating_interface, "arp_ignore")
+                           : 0;
+      mode == 3 || mode == 8) {
+    return "the sysctl arp_ignore of floating_interface hides the address; set it to 1";
   }
   return query_route(open_netlink().get(), config.remote, config.local.get_ip()).has_value()
              ? ""
@@ -361,8 +369,12 @@ void FloatingAddress::probe_path(Time min_proof_time) {
         probe_next_hop(config.remote, config.local.get_ip(), min_proof_time);
     const absl::StatusOr<Interface> interface = read_interface(config.floating_interface);
     const absl::Status status = interface.ok() ? check_link_state(*interface) : interface.status();
+    // The settings may have changed since the port opened.
+    const absl::Status arp_status = status.ok() && interface->uses_arp()
+                                        ? check_arp_settings(config.floating_interface)
+                                        : absl::OkStatus();
     const bool lacks_session = interface.ok() && !interface->uses_arp() && !has_bgp_session();
-    return [start_time, next_hop, status, lacks_session](FloatingAddress& address) {
+    return [start_time, next_hop, status, arp_status, lacks_session](FloatingAddress& address) {
       address.probe_start_time_ = start_time;
       address.probe_end_time_ = read_clock();
       address.lacks_bgp_session_ = lacks_session;
@@ -377,6 +389,8 @@ void FloatingAddress::probe_path(Time min_proof_time) {
                                 : std::nullopt;
       if (!status.ok() && address.mode_ < PortMode::kActive) {
         address.set_status(status);
+      } else if (!arp_status.ok() && address.mode_ == PortMode::kStandby) {
+        address.set_status(arp_status);
       }
     };
   }));
