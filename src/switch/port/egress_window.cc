@@ -1,6 +1,9 @@
 #include "switch/port/egress_window.h"
 
+#include <netlink/route/qdisc.h>
+
 #include <algorithm>
+#include <array>
 
 #include "switch/port/route_lookup.h"
 
@@ -14,17 +17,43 @@ constexpr Duration kSizeLifetime = 5s;
 // The kernel has no event for a drained queue.
 constexpr Duration kMinPollInterval = 250us;
 constexpr Duration kPollIntervalPerSender = 25us;
-// CoDel drops once the delay has exceeded its target for 100 ms (RFC 8289).
+// CoDel drops a flow's datagram if it and the earlier ones of 100 ms have waited longer (RFC 8289).
+// Linux does not restart that interval when the flow's queue is empty, so a pause does not help.
 constexpr Duration kCodelTarget = 5ms;
 // A window that takes longer to drain is halved.
 constexpr Duration kMaxDrainTime = 30ms;
-// A sender waits this long for the others of its round, which a slower class may delay.
-constexpr Duration kMaxRoundWait = 2 * kMaxDrainTime;
-// A sender that has waited longer belongs to no round.
-constexpr Duration kMaxRoundTime = 300ms;
+constexpr Duration kMaxCodelDrainTime = 4ms;
+// About the kernel's memory for a datagram of 1,500 bytes.
+constexpr uint64_t kDatagramSize = 2304;
+// CoDel drops nothing that has at most one full-sized datagram behind it.
+constexpr uint64_t kMinCodelSize = 2 * kDatagramSize;
+// After a decrease, a late poll proves no spare capacity for this long.
+constexpr Duration kCodelHoldTime = 500ms;
+constexpr Duration kQdiscCheckInterval = 5s;
 constexpr Duration kShareLifetime = 100ms;
 // A shaper passes an aggregate at once and then pauses, which would look like a standing queue.
 constexpr uint64_t kMinSendsPerWindow = 16;
+
+// Blocks. An interface without a qdisc, such as a VLAN or a bridge, may use any other's.
+bool may_have_codel(int interface_index) {
+  constexpr auto kKinds =
+      std::to_array<std::string_view>({"cake", "codel", "fq_codel", "fq_pie", "pie"});
+  bool has_own_queue = false;
+  bool has_own_codel = false;
+  bool has_any_codel = false;
+  const NetlinkMessage<tcmsg> request{{}, {{TCA_DUMP_INVISIBLE, {}}}};
+  visit_objects<rtnl_tc>(
+      open_netlink().get(), make_cache_allocator("route/qdisc", RTM_GETQDISC, request),
+      [&](rtnl_tc* qdisc) {
+        const std::string_view kind = rtnl_tc_get_kind(qdisc);
+        const bool is_own = rtnl_tc_get_ifindex(qdisc) == interface_index;
+        const bool is_codel = std::ranges::count(kKinds, kind) != 0;
+        has_own_queue |= is_own && rtnl_tc_get_parent(qdisc) == TC_H_ROOT && kind != "noqueue";
+        has_own_codel |= is_own && is_codel;
+        has_any_codel |= is_codel;
+      });
+  return has_own_queue ? has_own_codel : has_any_codel;
+}
 
 }  // namespace
 
@@ -56,28 +85,67 @@ void EgressWindow::measure_senders(Time now) {
   });
 }
 
-uint64_t EgressWindow::compute_limit(const Sender& sender, Time now) const {
+uint64_t EgressWindow::compute_share(const Sender& sender, Time now) const {
   const auto has_share = [&](const Sender* other) {
-    return other != &sender && (other->wait_start != kNever || now < other->contention_end);
+    return other != &sender && !other->is_in_slower_class() &&
+           (other->wait_start != kNever || now < other->contention_end);
   };
-  const uint64_t share = size_ / (1 + std::ranges::count_if(senders_, has_share));
-  const uint64_t unused_size = size_ - std::min(size_, queue_size_ - sender.queue_size);
+  return size_ / (1 + std::ranges::count_if(senders_, has_share));
+}
+
+uint64_t EgressWindow::compute_unused_size(const Sender& sender, Time now) const {
+  uint64_t used_size = 0;
+  for (const Sender* other : senders_) {
+    // The datagrams of a stopped class would block the senders that could overtake them.
+    const bool is_stopped = has_codel_ && other->wait_start <= now - kMaxDrainTime;
+    used_size +=
+        other == &sender || other->is_in_slower_class() || is_stopped ? 0 : other->queue_size;
+  }
+  return size_ - std::min(size_, used_size);
+}
+
+uint64_t EgressWindow::compute_limit(const Sender& sender, Time now) const {
   // The others may have filled the window while they had larger shares.
-  return std::min(share, std::max(unused_size, size_ / (4 * (1 + senders_.size()))));
+  return std::min(
+      {sender.max_share, compute_share(sender, now),
+       std::max(compute_unused_size(sender, now), size_ / (4 * (1 + senders_.size())))});
+}
+
+bool EgressWindow::has_turn(const Sender& sender, Time now) const {
+  const uint64_t earlier_count = std::ranges::count_if(
+      senders_, [&](const Sender* other) { return other->blocked_time < sender.blocked_time; });
+  return !has_codel_ || sender.is_in_slower_class() ||
+         compute_unused_size(sender, now) >= (earlier_count + 1) * kDatagramSize;
+}
+
+void EgressWindow::reset_outdated_sizes(Sender& sender, Time now) {
+  if (const bool has_codel = reported_codel_; std::exchange(has_codel_, has_codel) != has_codel) {
+    size_ = kInitialSize;
+    for (Sender* other : senders_) {
+      other->max_share = has_codel ? kMinCodelSize : kMaxSize;
+    }
+  }
+  if (now - kSizeLifetime > use_time_) {
+    size_ = has_codel_ ? std::min(size_, kInitialSize) : kInitialSize;
+  }
+  // The sender's class may be too slow for the share that the others' rate allows.
+  if (sender.max_share == 0) {
+    sender.max_share = has_codel_ ? kMinCodelSize : kMaxSize;
+  }
 }
 
 uint64_t EgressWindow::get_allowance(Sender& sender, uint64_t size, Time now) {
   // A sender whose waiting frames were dropped continues before its wait has ended.
   sender.wait_start = kNever;
-  if (now > use_time_ + kSizeLifetime) {
-    size_ = kInitialSize;
-  }
+  reset_outdated_sizes(sender, now);
   const bool has_share = now < sender.contention_end;
-  size = has_share ? std::min(size, size_ / kMinSendsPerWindow) : size;
+  size = has_share ? std::clamp<uint64_t>(size_ / kMinSendsPerWindow, 1, size) : size;
   uint64_t limit = compute_limit(sender, now);
   // Traffic just above the interface's rate would keep a queue for long before it fills the window.
   const auto is_queue_standing = [&] { return sender.busy_start <= now - kMaxDrainTime; };
-  if (sender.queue_size + size > limit || is_queue_standing() || unmeasured_size_ >= size_) {
+  const auto is_blocked = [&] { return sender.queue_size == 0 && !has_turn(sender, now); };
+  if (sender.queue_size + size > limit || is_queue_standing() || unmeasured_size_ >= size_ ||
+      is_blocked()) {
     if (unmeasured_size_ >= size_ / 2) {
       measure_senders(now);
     } else {
@@ -88,7 +156,8 @@ uint64_t EgressWindow::get_allowance(Sender& sender, uint64_t size, Time now) {
   }
   sender.has_small_sends = has_share;
   sender.is_limited = sender.queue_size > 0 && sender.queue_size >= limit;
-  return sender.is_limited || is_queue_standing()
+  sender.blocked_time = is_blocked() ? std::min(sender.blocked_time, now) : kNever;
+  return sender.is_limited || is_queue_standing() || sender.blocked_time != kNever
              ? 0
              : std::clamp<uint64_t>(limit - sender.queue_size, 1, size);
 }
@@ -101,21 +170,15 @@ void EgressWindow::record_send(Sender& sender, uint64_t size, Time now) {
 
 void EgressWindow::start_wait(Sender& sender, uint64_t queue_size, Time now) {
   set_queue_size(sender, queue_size);
-  sender.wait_start = use_time_ = now;
-  sender.own_departure_time = sender.first_departure_time = sender.drain_time = kNever;
-  sender.round_time = Time::min();
+  sender.wait_start = sender.busy_time = use_time_ = now;
+  sender.own_departure_time = sender.first_departure_time = kNever;
   sender.poll_count = 0;
+  sender.total_queue_size = queue_size_;
 }
 
 Duration EgressWindow::get_poll_interval() const {
-  return std::clamp(kPollIntervalPerSender * std::ssize(senders_), kMinPollInterval, kCodelTarget);
-}
-
-bool EgressWindow::is_round_running(const Sender& sender, Time now) const {
-  return std::ranges::any_of(senders_, [&](const Sender* other) {
-    return other->wait_start <= sender.drain_time && other->drain_time == kNever &&
-           now - kMaxRoundTime < other->wait_start;
-  });
+  return std::clamp(kPollIntervalPerSender * std::ssize(senders_), kMinPollInterval,
+                    has_codel_ ? kMaxCodelDrainTime * 3 / 4 : kCodelTarget);
 }
 
 bool EgressWindow::poll_wait(Sender& sender, uint64_t queue_size, Time now) {
@@ -123,8 +186,10 @@ bool EgressWindow::poll_wait(Sender& sender, uint64_t queue_size, Time now) {
     return queue_size == 0;
   }
   ++sender.poll_count;
-  if (queue_size < sender.queue_size || (queue_size == 0 && sender.drain_time == kNever)) {
-    progress_time_ = queue_size < sender.queue_size ? now : progress_time_;
+  if (queue_size < sender.queue_size) {
+    progress_time_ = sender.departure_time = now;
+  }
+  if (queue_size < sender.queue_size || queue_size == 0) {
     sender.own_departure_time = std::min(sender.own_departure_time, now);
   }
   if (progress_time_ > sender.wait_start || queue_size == 0) {
@@ -132,72 +197,135 @@ bool EgressWindow::poll_wait(Sender& sender, uint64_t queue_size, Time now) {
   }
   set_queue_size(sender, queue_size);
   if (queue_size > 0) {
-    busy_time_ = now;
+    sender.busy_time = now;
     return false;
   }
-  sender.drain_time = std::min(sender.drain_time, now);
-  // If each refilled the queue as soon as its own datagrams had left, CoDel would never see it
-  // empty.
-  if (sender.poll_count > 1 && sender.drain_time >= sender.wait_start + kCodelTarget &&
-      now < sender.drain_time + kMaxRoundWait && is_round_running(sender, now)) {
-    sender.round_time = now;
-    return false;
-  }
-  // fq_codel notices an empty flow only when it dequeues another's packet, so the sender that ended
-  // the round starts the next one alone.
-  if (now < sender.round_time + kCodelTarget && progress_time_ <= round_start_) {
-    return false;
-  }
-  round_start_ = sender.round_time == Time::min() ? now : round_start_;
-  if (sender.is_limited && sender.wait_start >= adaptation_time_) {
-    adapt_size(sender, now);
+  if (sender.blocked_time != kNever) {
+    measure_senders(now);
+    if (sender.poll_count == 1 && sender.wait_start >= adaptation_time_ &&
+        compute_unused_size(sender, now) == size_ && is_wait_short(sender, now)) {
+      size_ = std::min(2 * size_, kMaxSize);
+      adaptation_time_ = now;
+    }
+    if (!has_turn(sender, now)) {
+      return false;
+    }
+  } else {
+    mark_overtaken_senders(sender);
+    if (sender.is_limited) {
+      adapt_size(sender, now);
+    }
+    sender.was_overtaken = std::exchange(sender.is_overtaken, false);
   }
   sender.wait_start = kNever;
   sender.contention_end = now + kShareLifetime;
   return true;
 }
 
-void EgressWindow::adapt_size(const Sender& sender, Time now) {
-  const uint64_t former_size = size_;
-  if (sender.drain_time < sender.wait_start + kCodelTarget || sender.poll_count == 1) {
+void EgressWindow::mark_overtaken_senders(const Sender& drained) {
+  for (Sender* other : senders_) {
+    if (!other->is_overtaken && other->queue_size > 0 &&
+        std::max(other->wait_start, other->departure_time) < drained.wait_start) {
+      other->is_overtaken = other->read_queue_size() >= other->queue_size;
+    }
+  }
+}
+
+bool EgressWindow::is_wait_short(const Sender& sender, Time now) const {
+  // After a late poll, twice the window may take too long.
+  const bool is_near_target = has_codel_ && now - kCodelHoldTime < shrink_time_;
+  return now < sender.wait_start + (is_near_target ? kMaxCodelDrainTime / 2 : kMaxDrainTime);
+}
+
+double EgressWindow::compute_growth(const Sender& sender, Time now) {
+  const Duration max_time = has_codel_ ? kMaxCodelDrainTime : kMaxDrainTime;
+  const Duration short_time = has_codel_ ? max_time / 2 : kCodelTarget;
+  if (now < sender.wait_start + short_time || sender.poll_count == 1) {
     // The interface may have been idle for most of the wait, or busy with others' datagrams.
     const Duration delay = sender.own_departure_time - sender.wait_start;
     const bool has_standing_queue = std::ranges::any_of(senders_, [&](const Sender* other) {
-      return other->wait_start <= now - kCodelTarget && other->poll_count > 0 &&
-             other->queue_size > 0;
+      return other->wait_start <= now - short_time && other->poll_count > 0 &&
+             other->queue_size > 0 && !other->is_in_slower_class();
     });
-    // After a late poll, twice the window may take too long.
-    const bool is_short = now < sender.wait_start + kMaxDrainTime;
-    size_ *= is_short && !has_standing_queue && now - sender.own_departure_time < 2 * delay ? 2 : 1;
-    // The wait of such a sender is no round.
-    adaptation_time_ = size_ != former_size ? now : adaptation_time_;
-  } else {
-    // Each round waits behind a standing queue of other programs, whatever the window's size.
-    const Duration delay =
-        sender.has_small_sends ? sender.first_departure_time - sender.wait_start : Duration{};
-    const Duration standing_delay = std::min(delay, std::exchange(queue_delay_, delay));
-    // A late poll must not shrink the window.
-    const Duration min_drain_time = busy_time_ - sender.first_departure_time;
-    if (now - sender.first_departure_time < 2 * standing_delay) {
-      size_ *= 2;
-    } else if (min_drain_time > kMaxDrainTime + 4 * standing_delay) {
-      size_ /= 2;
+    return is_wait_short(sender, now) && !has_standing_queue &&
+                   now - sender.own_departure_time < 2 * delay
+               ? 2
+               : 1;
+  }
+  // A late poll must not shrink the window.
+  if (sender.is_in_slower_class()) {
+    return sender.busy_time > sender.wait_start + max_time ? 0.5 : 1;
+  }
+  // Each wait is behind a standing queue of other programs, whatever the window's size.
+  const Duration delay =
+      sender.has_small_sends ? sender.first_departure_time - sender.wait_start : Duration{};
+  const Duration standing_delay = std::min(delay, std::exchange(queue_delay_, delay));
+  const Duration min_drain_time = sender.busy_time - sender.first_departure_time;
+  const Duration max_drain_time = now - sender.first_departure_time;
+  if (!has_codel_) {
+    adaptation_time_ = now;
+    if (max_drain_time < 2 * standing_delay) {
+      return 2;
     }
+    return min_drain_time > max_time + 4 * standing_delay ? 0.5 : 1;
+  }
+  if (standing_delay <= kCodelTarget) {
+    return sender.busy_time > sender.wait_start + max_time ? 0.5 : 1;
+  }
+  // The transmission of one datagram must not pass for such a queue.
+  if (max_drain_time < standing_delay / 2) {
+    return 2;
+  }
+  return min_drain_time > standing_delay ? 0.5 : 1;
+}
+
+void EgressWindow::adapt_size(Sender& sender, Time now) {
+  const uint64_t share = compute_share(sender, now);
+  const bool is_capped = sender.max_share < share;
+  const bool affects_window = !sender.is_in_slower_class() && sender.wait_start >= adaptation_time_;
+  if (!affects_window && !is_capped && !sender.is_in_slower_class()) {
+    return;
+  }
+  const double factor = compute_growth(sender, now);
+  const auto scale_size = [factor](uint64_t size, uint64_t min_size) {
+    return std::clamp(static_cast<uint64_t>(static_cast<double>(size) * factor), min_size,
+                      kMaxSize);
+  };
+  const uint64_t own_size = scale_size(std::min(sender.max_share, share), kDatagramSize);
+  if (factor < 1 && (is_capped || sender.is_in_slower_class())) {
+    sender.max_share = own_size;
+  } else if (!has_codel_ && !sender.is_in_slower_class()) {
+    sender.max_share = std::min(2 * sender.max_share, kMaxSize);
+  } else if (factor > 1) {
+    sender.max_share = std::max(sender.max_share, own_size);
+  }
+  if (affects_window && factor < 1) {
+    // The caps may have kept the queue far below the window.
+    size_ = has_codel_ ? scale_size(std::min(size_, std::max(sender.total_queue_size, queue_size_)),
+                                    kMinCodelSize)
+                       : scale_size(size_, kMinSize);
+    adaptation_time_ = shrink_time_ = now;
+  } else if (affects_window && factor > 1 && !is_capped) {
+    size_ = scale_size(size_, 0);
     adaptation_time_ = now;
   }
-  size_ = std::clamp(size_, kMinSize, kMaxSize);
 }
 
 EgressWindows::EgressWindows() : netlink_(open_netlink()) {}
 
-std::shared_ptr<EgressWindow> EgressWindows::find_window(Address remote, uint32_t local_ip) {
-  std::erase_if(windows_, [](const auto& entry) { return entry.second.use_count() == 1; });
+std::shared_ptr<EgressWindow> EgressWindows::find_window(Address remote, uint32_t local_ip,
+                                                         EventLoop& worker) {
+  std::erase_if(windows_, [](const auto& entry) { return entry.second.window.use_count() == 1; });
   const auto route = query_route(netlink_.get(), remote, local_ip);
-  std::shared_ptr<EgressWindow>& window = windows_[route ? route->get_integer(RTA_OIF) : 0];
-  if (window == nullptr) {
-    window = std::make_shared<EgressWindow>();
+  const int interface_index = route ? route->get_integer(RTA_OIF) : 0;
+  Entry& entry = windows_[interface_index];
+  if (const Time now = read_clock(); now >= entry.next_check_time) {
+    entry.next_check_time = now + kQdiscCheckInterval;
+    worker.post_task([window = entry.window, interface_index] {
+      window->set_codel(may_have_codel(interface_index));
+    });
   }
-  return window;
+  return entry.window;
 }
 
 }  // namespace zinnia

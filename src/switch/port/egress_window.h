@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -7,6 +8,7 @@
 
 #include "base/address.h"
 #include "base/time.h"
+#include "transport/event_loop.h"
 
 struct nl_sock;
 
@@ -14,11 +16,14 @@ namespace zinnia {
 
 // Limits the kernel's memory for the VXLAN datagrams that wait at one interface, and divides that
 // limit evenly among the senders that reach it. A sender with its share in the kernel waits until
-// that has left. See journal/bugs/ISO-508-bulk-tenants-starve-egress.md.
+// that has left. A sender that later datagrams overtake is in a slower class of the qdisc, so it
+// neither occupies nor shrinks the window. See ISO-508, ISO-723 and GW-533 in journal/bugs.
 class EgressWindow {
  public:
   // One attachment. Only the window changes its members.
   struct Sender {
+    bool is_in_slower_class() const { return is_overtaken || was_overtaken; }
+
     // Measures the kernel's memory for its datagrams.
     std::function<uint64_t()> read_queue_size;
     // The last measurement, plus an estimate for later sends.
@@ -32,16 +37,30 @@ class EgressWindow {
     bool is_limited = false;
     // Its sends since the last wait had the size limit of a sender with a share.
     bool has_small_sends = false;
-    // Of its wait: the start, the first departure of its own and of any sender's datagrams, and the
-    // departure of its last. kNever until they happen.
+    // Of its wait: the start, and the first departure of its own and of any sender's datagrams.
+    // kNever until they happen.
     Time wait_start = kNever;
     Time own_departure_time = kNever;
     Time first_departure_time = kNever;
-    Time drain_time = kNever;
-    // Of its last poll that found other senders of its round waiting.
-    Time round_time = Time::min();
+    // Of its last poll that found a datagram in the kernel.
+    Time busy_time{};
     size_t poll_count = 0;
+    // Of all senders, at the start of the wait.
+    uint64_t total_queue_size = 0;
+    // When a poll last found that a datagram of its own had left.
+    Time departure_time = Time::min();
+    // Another sender has waited and drained while no datagram of this one left, during its present
+    // and during its previous wait.
+    bool is_overtaken = false;
+    bool was_overtaken = false;
+    // Caps its share. Zero until its first send.
+    uint64_t max_share = 0;
+    // Since when it has had no datagram in the kernel, and no room for one.
+    Time blocked_time = kNever;
   };
+
+  // Whether a qdisc on the way drops datagrams by their delay. Thread-safe.
+  void set_codel(bool has_codel) { reported_codel_ = has_codel; }
 
   // Returns how many of `size` bytes the sender may pass to the kernel in one send. Unless that is
   // zero, it may always send one datagram.
@@ -60,14 +79,27 @@ class EgressWindow {
  private:
   static constexpr uint64_t kInitialSize = 64 * 1024;
 
+  // Follows a change of the qdiscs, and a long time without a wait.
+  void reset_outdated_sizes(Sender& sender, Time now);
   void set_queue_size(Sender& sender, uint64_t size);
   // Forgets the senders that have neither datagrams nor a share.
   void measure_senders(Time now);
+  uint64_t compute_share(const Sender& sender, Time now) const;
+  // The part of the window that the other senders' datagrams leave.
+  uint64_t compute_unused_size(const Sender& sender, Time now) const;
   uint64_t compute_limit(const Sender& sender, Time now) const;
-  // The senders whose datagrams were ahead of or among those of `sender` have not drained.
-  bool is_round_running(const Sender& sender, Time now) const;
-  void adapt_size(const Sender& sender, Time now);
+  // For a sender without datagrams in the kernel. Those that were blocked earlier go first.
+  bool has_turn(const Sender& sender, Time now) const;
+  void mark_overtaken_senders(const Sender& drained);
+  // Whether the window may grow, although the first poll of a wait has found it drained.
+  bool is_wait_short(const Sender& sender, Time now) const;
+  // Returns the factor for the window or the share, after the wait of `sender`.
+  double compute_growth(const Sender& sender, Time now);
+  void adapt_size(Sender& sender, Time now);
 
+  // True until the qdiscs are known.
+  std::atomic<bool> reported_codel_ = true;
+  bool has_codel_ = true;
   uint64_t size_ = kInitialSize;
   std::vector<Sender*> senders_;
   // The sum of their `queue_size`.
@@ -75,14 +107,11 @@ class EgressWindow {
   // Sent since measure_senders().
   uint64_t unmeasured_size_ = 0;
   // When the queue last exceeded kInitialSize or made a sender wait.
-  Time use_time_{};
+  Time use_time_ = Time::min();
   Time adaptation_time_ = Time::min();
-  // When a sender last continued without having waited for others.
-  Time round_start_ = Time::min();
-  // Of the last poll that found a datagram in the kernel.
-  Time busy_time_{};
+  Time shrink_time_ = Time::min();
   Time progress_time_ = Time::min();
-  // For how long no datagram left at the start of the previous round.
+  // For how long no datagram left at the start of the previous long wait.
   Duration queue_delay_{};
 };
 
@@ -91,13 +120,19 @@ class EgressWindows {
  public:
   EgressWindows();
 
-  // That of the interface through which datagrams from `local_ip` reach `remote`.
-  std::shared_ptr<EgressWindow> find_window(Address remote, uint32_t local_ip);
+  // That of the interface through which datagrams from `local_ip` reach `remote`. `worker` reads
+  // its qdiscs.
+  std::shared_ptr<EgressWindow> find_window(Address remote, uint32_t local_ip, EventLoop& worker);
 
  private:
+  struct Entry {
+    std::shared_ptr<EgressWindow> window = std::make_shared<EgressWindow>();
+    Time next_check_time = Time::min();
+  };
+
   std::shared_ptr<nl_sock> netlink_;
   // By interface index, which is zero without a route.
-  std::map<int, std::shared_ptr<EgressWindow>> windows_;
+  std::map<int, Entry> windows_;
 };
 
 }  // namespace zinnia

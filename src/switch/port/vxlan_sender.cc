@@ -110,7 +110,8 @@ uint64_t VxlanSender::measure_queue_size() {
 void VxlanSender::update_window() {
   if (const Time now = read_clock(); now >= window_expiry_) {
     window_expiry_ = now + kRouteLifetime;
-    auto window = context_.egress_windows.find_window(remote_, sockets_[0].get_address().get_ip());
+    auto window = context_.egress_windows.find_window(remote_, sockets_[0].get_address().get_ip(),
+                                                      context_.get_setup_thread());
     if (window != window_) {
       std::exchange(window_, std::move(window))->remove_sender(window_sender_);
     }
