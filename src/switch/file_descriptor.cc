@@ -38,11 +38,13 @@ void set_socket_buffer_sizes(const FileDescriptor& socket, int size) {
   }
 }
 
-void reserve_descriptor_table() {
+void reserve_descriptor_table() { duplicate_to_highest_number(STDERR_FILENO); }
+
+FileDescriptor duplicate_to_highest_number(int descriptor) {
   // Enough for about 3,000 floating addresses, in 512 KiB of kernel memory.
   constexpr long kDescriptorCount = 65536;
-  const FileDescriptor highest(
-      fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(kDescriptorCount, sysconf(_SC_OPEN_MAX)) - 1));
+  return FileDescriptor(
+      fcntl(descriptor, F_DUPFD_CLOEXEC, std::min(kDescriptorCount, sysconf(_SC_OPEN_MAX)) - 1));
 }
 
 }  // namespace zinnia

@@ -54,4 +54,7 @@ void set_socket_buffer_sizes(const FileDescriptor& socket, int size);
 // for an RCU grace period.
 void reserve_descriptor_table();
 
+// Returns a copy of `descriptor` with the last number of that table, or none if that is taken.
+FileDescriptor duplicate_to_highest_number(int descriptor);
+
 }  // namespace zinnia

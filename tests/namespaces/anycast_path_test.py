@@ -86,6 +86,21 @@ class AnycastPathTest(anycast_test_base.AnycastTest):
             self.cluster.run_cli("drain", "gw1")
         self.check_flows_are_intact()
 
+    def test_a_killed_gateway_loses_its_route_before_its_tap_devices(self):
+        spec = self.copy_slice("local", 0)
+        spec["attachments"] = [{"name": name, "gateway": "gw1", "tap": {"name": f"tap-{name}"}}
+                               for name in ("lan", "wan")]
+        self.cluster.run_cli("apply", "--wait", "-f", "-", input_text=json.dumps(spec))
+        gateway = self.gateways["gw1"]
+        self.start_process(gateway, "links", "ip -oneline monitor link")
+        log_path = self.directory / "links.log"
+        lab.wait_until(lambda: gateway.configure_network("link set lo alias probe")
+                       or log_path.read_text(), "start of the monitor")
+        self.processes["gw1"].kill()
+        self.processes["gw1"].wait()
+        lab.wait_until(lambda: log_path.read_text().count("Deleted") == 3, "deletions")
+        self.assertRegex(log_path.read_text().partition("Deleted")[2], r"^ \d+: zinnia-anycast")
+
     def test_a_gateway_without_a_controller_withdraws_for_a_new_tenant(self):
         self.add_filter("gw1", "input", "tcp sport 7481")
         self.cluster.run_cli("apply", "-f", "-", input_text=json.dumps(self.copy_slice("new", 100)))

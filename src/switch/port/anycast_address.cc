@@ -46,6 +46,13 @@ AnycastAddress::AnycastAddress(uint32_t ip_address, AttachmentContext& context, 
     device = inherited != nullptr
                  ? std::move(inherited->descriptors.at(inherited->saved.anycast_device()))
                  : FileDescriptor(open("/dev/net/tun", O_RDWR | O_CLOEXEC));
+    // Linux releases a dead process's files from the highest number down, and the route ends with
+    // this one. Each TAP device before it would take about 25 ms.
+    if (FileDescriptor copy =
+            device.is_open() ? duplicate_to_highest_number(device.get_value()) : FileDescriptor();
+        copy.is_open()) {
+      device = std::move(copy);
+    }
   }
   if (absl::Status status =
           device.is_open() ? context.poller.watch_descriptor(probe_timer_, EPOLLIN, timer_handler_)
