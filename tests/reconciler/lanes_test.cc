@@ -238,6 +238,19 @@ TEST_P(UnreportedLaneTest, RestoreKeepsALaneThatOnlyTheVSwitchReportsUntilItIsEv
 
 INSTANTIATE_TEST_SUITE_P(Crashed, UnreportedLaneTest, ::testing::Bool());
 
+// RST-743
+TEST_F(LanesTest, AnUpdatedSliceWithoutAMajorityRecoversAfterARestore) {
+  const FakeStore backup = store;
+  proto::SliceSpec spec = read_slice().spec();
+  spec.set_description("after the backup");
+  create_slice(spec);
+  lose_switch("s1");
+  lose_switch("s2");
+  restore_store(backup);
+  run_for(5s);
+  EXPECT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
+}
+
 TEST_F(LanesTest, ApplyAdoptsLanesThatTheBackupLacks) {
   EXPECT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
   run_for(1s);

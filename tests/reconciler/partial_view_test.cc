@@ -215,5 +215,18 @@ TEST_P(PartialViewTest, DisconnectedStandbyThatMissedAnUpdateIsUnconfirmed) {
 
 INSTANTIATE_TEST_SUITE_P(Replicas, PartialViewTest, ::testing::Range<size_t>(0, 3));
 
+using CutOffControllerTest = FakeCluster;
+
+// OPS-530
+TEST_F(CutOffControllerTest, DefersAValidMove) {
+  create_slice();
+  for (auto& [name, fake] : switches) {
+    replicas[0].core->handle_disconnect(fake.connections.extract(0).mapped(), now);
+  }
+  run_for(200ms);
+  EXPECT_EQ(send_request(make_move("s4"), 0).status.code(), absl::StatusCode::kUnavailable);
+  EXPECT_EQ(send_request(make_move("s4"), 1).status, absl::OkStatus());
+}
+
 }  // namespace
 }  // namespace zinnia::testing

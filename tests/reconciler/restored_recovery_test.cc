@@ -119,6 +119,49 @@ TEST_F(RestoredRecoveryTest, RefusesRemovalOfRecoveryPortsInTheApplyThatAdopts) 
   EXPECT_THAT(apply_spec(), HasSubstr("needs its recovery ports"));
 }
 
+// RST-740
+TEST_F(RestoredRecoveryTest, AdoptsRecoveryPortsThatChangedAfterTheBackup) {
+  spec.clear_remote_replica();
+  ASSERT_EQ(apply_spec(), "OK");
+  run_for(2s);
+  spec.mutable_vswitches(0)->mutable_functions(0)->mutable_nat()->set_recovery_ports(100);
+  spec.set_remote_replica(true);
+  ASSERT_EQ(apply_spec(), "OK");
+  run_for(2s);
+  restore_store(backup);
+  run_for(5s);
+  EXPECT_EQ(apply_spec(), "OK");
+}
+
+// RST-742
+TEST_F(RestoredRecoveryTest, KeepsRecoveryPortsThatTheBackupLacks) {
+  spec.clear_remote_replica();
+  ASSERT_EQ(apply_spec(), "OK");
+  run_for(2s);
+  backup = store;
+  spec.set_remote_replica(true);
+  ASSERT_EQ(apply_spec(), "OK");
+  run_for(2s);
+  restart_switches({"s1", "s2", "s3"});
+  restore_store(backup);
+  run_for(5s);
+  spec.clear_remote_replica();
+  EXPECT_THAT(apply_spec(), HasSubstr("needs its recovery ports"));
+}
+
+// RST-744
+TEST_F(RestoredRecoveryTest, AdoptsTheRemovalOfAVSwitch) {
+  spec = make_spec(2, "chain");
+  create_slice(spec);
+  backup = store;
+  spec = make_spec(1, "chain");
+  ASSERT_EQ(apply_spec(), "OK");
+  run_for(2s);
+  restore_store(backup);
+  run_for(5s);
+  EXPECT_EQ(apply_spec(), "OK");
+}
+
 TEST_F(RestoredRecoveryTest, ReportsNoStateLossWithoutOne) {
   restore_store(backup);
   run_for(5s);

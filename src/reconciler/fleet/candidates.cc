@@ -56,7 +56,7 @@ absl::Status check_connection(const ClusterState& state, const std::string& name
 }
 
 absl::Status defer_refusal(const ClusterState& state, const absl::Status& status) {
-  return state.has_partial_view &&
+  return state.may_have_partial_view &&
                  (absl::IsFailedPrecondition(status) || absl::IsResourceExhausted(status))
              ? absl::UnavailableError(fmt::format("{}; other controllers reach more switches",
                                                   std::string(status.message())))
@@ -73,8 +73,8 @@ absl::Status check_host_switch(const ClusterState& state, const std::string& nam
         fmt::format("switch {} is a gateway and cannot host a vswitch", name));
   }
   if (!state.is_reachable(state.make_member(name))) {
-    // Without a partial view, the other replicas are about to publish the same loss.
-    absl::Status status = state.has_partial_view ? check_connection(state, name) : absl::OkStatus();
+    absl::Status status =
+        state.may_have_partial_view ? check_connection(state, name) : absl::OkStatus();
     status.Update(absl::FailedPreconditionError(fmt::format("switch {} is not connected", name)));
     return status;
   }
@@ -229,6 +229,22 @@ absl::StatusOr<std::vector<std::string>> ReplicaSelector::select_replicas(
     add_load(reservations_[name], request.demand, name == names->front());
   }
   return names;
+}
+
+absl::StatusOr<std::string> ReplicaSelector::select_remote_replica(
+    const proto::VSwitchRecord& vswitch, const std::string& primary) {
+  const std::map<std::string, Candidate> former_reservations = reservations_;
+  const auto names =
+      select_replicas(vswitch, {.primary = primary, .backup_count = 1, .site_diversity = true});
+  if (!names.ok()) {
+    return names.status();
+  }
+  // The primary's switch gains no load.
+  reservations_.erase(primary);
+  if (const Candidate* reservation = find_value(former_reservations, primary)) {
+    reservations_[primary] = *reservation;
+  }
+  return names->back();
 }
 
 absl::StatusOr<std::vector<std::string>> ReplicaSelector::select_move_replicas(

@@ -9,8 +9,8 @@ namespace zinnia::reconciler {
 // reach the switch.
 absl::Status check_connection(const ClusterState& state, const std::string& name);
 
-// Turns a refused selection of switches into kUnavailable if this replica has a partial view, so
-// that the client tries another. Returns any other `status` unchanged.
+// Turns a refused selection of switches into kUnavailable if this replica may have a partial view,
+// so that the client tries another. Returns any other `status` unchanged.
 absl::Status defer_refusal(const ClusterState& state, const absl::Status& status);
 
 // Checks that a switch is registered, connected and not a gateway.
@@ -37,8 +37,11 @@ class ReplicaSelector {
   // include switches on standby: see claim_switches().
   absl::StatusOr<std::vector<std::string>> select_replicas(const proto::VSwitchRecord& vswitch,
                                                            PlacementRequest request);
-  // The same, for a move to `target`. If `backups` is empty the planner chooses them. Refuses a
-  // named switch on standby, which the operator may be about to stop.
+  // Returns a switch outside the site of `primary`, which may be on standby.
+  absl::StatusOr<std::string> select_remote_replica(const proto::VSwitchRecord& vswitch,
+                                                    const std::string& primary);
+  // Like select_replicas(), for a move to `target`. If `backups` is empty the planner chooses them.
+  // Refuses a named switch on standby, which the operator may be about to stop.
   absl::StatusOr<std::vector<std::string>> select_move_replicas(
       const proto::VSwitchRecord& vswitch, const std::string& target,
       const google::protobuf::RepeatedPtrField<std::string>& backups);

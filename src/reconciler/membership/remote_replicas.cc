@@ -85,24 +85,23 @@ void start_copy(const VSwitchStep& vswitch, const std::string& standby_name = ""
       excluded.insert(member->switch_name());
     }
   }
-  const auto names = ReplicaSelector(state, std::move(excluded))
-                         .select_replicas(vswitch.record, {.primary = primary.switch_name(),
-                                                           .backup_count = 1,
-                                                           .site_diversity = true});
+  const absl::StatusOr<std::string> name =
+      ReplicaSelector(state, std::move(excluded))
+          .select_remote_replica(vswitch.record, primary.switch_name());
   if (!standby_name.empty() &&
-      (!names.ok() || is_on_standby(state.store, state.get_identity(names->back())))) {
+      (!name.ok() || is_on_standby(state.store, state.get_identity(*name)))) {
     claim_switches(vswitch.step, {&standby_name, 1});
     return;
   }
-  if (!names.ok() ||
+  if (!name.ok() ||
       state.load_history.has_pending_rtt(state.get_identity(primary.switch_name()).site())) {
     return;
   }
-  claim_switches(vswitch.step, std::span(*names).last(1));
+  claim_switches(vswitch.step, {&*name, 1});
   proto::VSwitchRecord& edited = vswitch.edit_record();
   edited.set_last_replica_id(state.store.get_successor(edited.last_replica_id()));
   proto::Learner& remote = *edited.mutable_placement()->add_remote_replicas();
-  *remote.mutable_member() = state.make_member(names->back());
+  *remote.mutable_member() = state.make_member(*name);
   remote.mutable_member()->set_replica_id(edited.last_replica_id());
   remote.mutable_member()->set_checks_logged_gateways(true);
   const MemberList backups = list_backups(placement.current());
@@ -110,7 +109,7 @@ void start_copy(const VSwitchStep& vswitch, const std::string& standby_name = ""
     return state.is_backup_healthy(placement, *backup);
   });
   *remote.mutable_snapshot_source() = source != backups.end() ? **source : primary;
-  vswitch.log_event(fmt::format("switch {} becomes the remote replica", names->back()));
+  vswitch.log_event(fmt::format("switch {} becomes the remote replica", *name));
 }
 
 // Returns null if `spec` has no such NAT.
@@ -128,8 +127,8 @@ const proto::NatSpec* find_nat(const proto::SliceSpec& spec, const std::string& 
 }
 
 // Returns nothing if `nat` has no recovery ports.
-std::optional<PortRange> get_recovery_ports(const NatSettings& nat, const proto::SliceSpec& spec) {
-  if (!spec.remote_replica() || nat.recovery_port_count == 0) {
+std::optional<PortRange> get_recovery_ports(const NatSettings& nat, bool has_remote_replica) {
+  if (!has_remote_replica || nat.recovery_port_count == 0) {
     return std::nullopt;
   }
   return PortRange{static_cast<uint16_t>(nat.ports.last - nat.recovery_port_count + 1),
@@ -140,7 +139,7 @@ std::optional<PortRange> get_recovery_ports(const NatSettings& nat, const proto:
 // has lost, or that the remote replica lacks.
 absl::Status check_nat_update(const Step& step, const proto::VSwitchRecord& vswitch,
                               const proto::FunctionSpec& function, const proto::SliceSpec& spec,
-                              const proto::SliceSpec& previous_spec) {
+                              bool had_remote_replica) {
   const proto::NatSpec* nat =
       find_nat(spec, step.store.get_config(vswitch).name(), function.name());
   NatSettings current;
@@ -150,8 +149,8 @@ absl::Status check_nat_update(const Step& step, const proto::VSwitchRecord& vswi
       (nat->has_recovery_ports() && nat->recovery_ports() == 0)) {
     return absl::OkStatus();
   }
-  const std::optional<PortRange> ports = get_recovery_ports(current, previous_spec);
-  const bool changes_ports = get_recovery_ports(updated, spec) != ports;
+  const std::optional<PortRange> ports = get_recovery_ports(current, had_remote_replica);
+  const bool changes_ports = get_recovery_ports(updated, spec.remote_replica()) != ports;
   const std::string subject =
       fmt::format("the NAT of {} {}", step.store.get_full_name(vswitch),
                   ports ? fmt::format("needs its recovery ports {}-{}", ports->first, ports->last)
@@ -176,7 +175,7 @@ absl::Status check_nat_update(const Step& step, const proto::VSwitchRecord& vswi
   }
   // No report proves that a copy will get this update. A new copy starts after its commit.
   if (changes_ports && spec.remote_replica() &&
-      (previous_spec.remote_replica() || !vswitch.placement().remote_replicas().empty())) {
+      (had_remote_replica || !vswitch.placement().remote_replicas().empty())) {
     return absl::FailedPreconditionError(fmt::format(
         "{} while it has a remote replica, whose copy could miss a change of `ports` or "
         "`recovery_ports`; first apply the slice without `remote_replica`, which discards that "
@@ -186,16 +185,34 @@ absl::Status check_nat_update(const Step& step, const proto::VSwitchRecord& vswi
   return absl::OkStatus();
 }
 
+// After a restore, `previous` has the outline of a vswitch whose stored configuration is outdated.
+// An outline of release 0.3.0 has no settings.
+const proto::VSwitchConfig& get_running_config(const StoreCache& store,
+                                               const proto::SliceRecord& previous,
+                                               const proto::VSwitchRecord& vswitch) {
+  const proto::VSwitchConfig& config =
+      get_vswitch_entry(previous, vswitch.placement().vswitch_id()).config();
+  const auto lacks_settings = [](const proto::FunctionSpec& function) {
+    return function.has_nat() && function.nat().pool().empty();
+  };
+  return std::ranges::any_of(config.functions(), lacks_settings) ? store.get_config(vswitch)
+                                                                 : config;
+}
+
 absl::Status check_nat_updates(const Step& step, const proto::SliceSpec& spec,
                                const proto::SliceRecord& previous) {
   absl::Status status;
-  if (previous.spec().remote_replica() || spec.remote_replica()) {
-    for (const EndpointId id : list_shard_ids(previous)) {
-      // The store lacks the vswitches of a slice that is being adopted.
-      if (const proto::VSwitchRecord* vswitch = step.store.find_vswitch(id)) {
-        for (const proto::FunctionSpec& function : step.store.get_config(*vswitch).functions()) {
-          status.Update(check_nat_update(step, *vswitch, function, spec, previous.spec()));
-        }
+  for (const EndpointId id : list_shard_ids(previous)) {
+    // The store lacks the vswitches of a slice that is being adopted.
+    const proto::VSwitchRecord* vswitch = step.store.find_vswitch(id);
+    if (vswitch == nullptr) {
+      continue;
+    }
+    const proto::VSwitchConfig& config = get_running_config(step.store, previous, *vswitch);
+    for (const proto::FunctionSpec& function : config.functions()) {
+      if (config.has_remote_replica() || spec.remote_replica()) {
+        status.Update(
+            check_nat_update(step, *vswitch, function, spec, config.has_remote_replica()));
       }
     }
   }

@@ -100,30 +100,32 @@ void assign_attachment_id(proto::SliceRecord& slice, const std::string& name, En
   }
 }
 
-// A switch never accepts the ID of a deleted endpoint again.
-void remove_unlisted_endpoints(const proto::VSwitchMetadata& outline, proto::SliceRecord& slice) {
-  for (int index = slice.vswitches_size() - 1; index >= 0; --index) {
-    if (std::ranges::count(outline.vswitch_ids(), slice.vswitches(index).id()) == 0) {
-      slice.mutable_vswitches()->DeleteSubrange(index, 1);
-    }
-  }
-  for (int index = slice.attachment_ids_size() - 1; index >= 0; --index) {
-    if (std::ranges::count(outline.attachment_ids(), slice.attachment_ids(index)) == 0) {
-      slice.mutable_spec()->mutable_attachments()->DeleteSubrange(index, 1);
-      slice.mutable_attachment_ids()->ExtractSubrange(index, 1, nullptr);
-    }
-  }
-}
-
-void remove_links(const std::string& vswitch_name, proto::SliceRecord& slice) {
+void remove_links(const std::string& endpoint_name, proto::SliceRecord& slice) {
   const auto is_own_end = [&](const std::string& text) {
-    return parse_link_end(text).value_or(LinkEnd{}).endpoint == vswitch_name;
+    return parse_link_end(text).value_or(LinkEnd{}).endpoint == endpoint_name;
   };
   for (int index = slice.link_ids_size() - 1; index >= 0; --index) {
     if (const proto::LinkSpec& link = slice.spec().links(index);
         is_own_end(link.from()) || is_own_end(link.to())) {
       slice.mutable_spec()->mutable_links()->DeleteSubrange(index, 1);
       slice.mutable_link_ids()->ExtractSubrange(index, 1, nullptr);
+    }
+  }
+}
+
+// A switch never accepts the ID of a deleted endpoint again.
+void remove_unlisted_endpoints(const proto::VSwitchMetadata& outline, proto::SliceRecord& slice) {
+  for (int index = slice.vswitches_size() - 1; index >= 0; --index) {
+    if (std::ranges::count(outline.vswitch_ids(), slice.vswitches(index).id()) == 0) {
+      remove_links(get_name(slice.vswitches(index)), slice);
+      slice.mutable_vswitches()->DeleteSubrange(index, 1);
+    }
+  }
+  for (int index = slice.attachment_ids_size() - 1; index >= 0; --index) {
+    if (std::ranges::count(outline.attachment_ids(), slice.attachment_ids(index)) == 0) {
+      remove_links(slice.spec().attachments(index).name(), slice);
+      slice.mutable_spec()->mutable_attachments()->DeleteSubrange(index, 1);
+      slice.mutable_attachment_ids()->ExtractSubrange(index, 1, nullptr);
     }
   }
 }
@@ -279,12 +281,20 @@ proto::VSwitchMetadata make_outline(const StoreCache& store, const proto::VSwitc
   }
   outline.mutable_config()->set_name(config.name());
   outline.mutable_config()->set_version(config.version());
+  outline.mutable_config()->set_has_remote_replica(config.has_remote_replica());
   for (const proto::FunctionSpec& function : config.functions()) {
     proto::FunctionSpec& stub = *outline.mutable_config()->add_functions();
     stub.set_name(function.name());
     stub.set_id(function.id());
     proto::FunctionSpec::GetReflection()->MutableMessage(
         &stub, proto::FunctionSpec::descriptor()->FindFieldByNumber(function.kind_case()));
+    // What check_remote_replica() compares with an update.
+    if (function.has_nat()) {
+      proto::NatSpec& nat = *stub.mutable_nat() = function.nat();
+      nat.mutable_pool()->DeleteSubrange(1, nat.pool_size() - 1);
+      nat.clear_static_mappings();
+      nat.clear_exemptions();
+    }
   }
   for (const proto::Port& port : config.ports()) {
     const auto index =

@@ -37,6 +37,9 @@ struct ClusterState {
   std::vector<std::string> other_replica_names;
   // One of them reaches every switch that this replica reaches, and more.
   bool has_partial_view = false;
+  // Like `has_partial_view`, but set at once, and so also while the others are about to publish the
+  // same loss of a switch.
+  bool may_have_partial_view = false;
   // When this replica first read the present generation of the store.
   Time generation_loaded_at{};
 

@@ -42,7 +42,7 @@ void ConnectionExchange::select_working_replicas() {
   std::erase(state_.other_replica_names, options_.replica_name);
 }
 
-void ConnectionExchange::publish_record() {
+proto::BarrierRecord ConnectionExchange::publish_record() {
   proto::BarrierRecord record;
   for (const auto& [incarnation, session] : state_.observations.get_sessions()) {
     if (!session.reachable) {
@@ -55,7 +55,8 @@ void ConnectionExchange::publish_record() {
                                                 record.unreachable_incarnations()))) {
     barrier_ = committer_.request_barrier();
   }
-  committer_.set_barrier_record(std::move(record));
+  committer_.set_barrier_record(record);
+  return record;
 }
 
 void ConnectionExchange::exchange_records(Time now, bool has_liveness_changed) {
@@ -64,7 +65,7 @@ void ConnectionExchange::exchange_records(Time now, bool has_liveness_changed) {
   }
   exchanged_at_ = now;
   select_working_replicas();
-  publish_record();
+  const proto::BarrierRecord own_record = publish_record();
   // Only stored records are compared, so the replicas agree and at least one has no partial view.
   for (auto& [name, since] : partial_since_) {
     const proto::BarrierRecord* record = state_.find_barrier(name);
@@ -74,6 +75,11 @@ void ConnectionExchange::exchange_records(Time now, bool has_liveness_changed) {
     since = is_partial ? std::min(since, now) : kNever;
   }
   state_.has_partial_view = has_partial_view(options_.replica_name);
+  state_.may_have_partial_view =
+      state_.has_partial_view ||
+      std::ranges::any_of(state_.other_replica_names, [&](const std::string& name) {
+        return reaches_strict_subset(&own_record, state_.find_barrier(name));
+      });
 }
 
 bool ConnectionExchange::has_partial_view(const std::string& name) const {

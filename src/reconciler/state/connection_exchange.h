@@ -20,7 +20,7 @@ class ConnectionExchange {
 
  private:
   void select_working_replicas();
-  void publish_record();
+  proto::BarrierRecord publish_record();
   bool has_partial_view(const std::string& name) const;
 
   ClusterState& state_;
