@@ -9,6 +9,7 @@
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/home_switches.h"
 #include "reconciler/membership/move_failure.h"
+#include "reconciler/sharding/shard_maps.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/state/relocation.h"
 #include "reconciler/timeouts.h"
@@ -32,14 +33,13 @@ struct StopRequest {
 // The present on the wall clock of the replica that started `move`, which may differ from this one.
 double estimate_move_time_s(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
   const MoveView& view = move.view();
-  const VSwitchTimers& timers = vswitch.timers;
   double time_s = vswitch.step.unix_time_s;
-  if (timers.started_move_id == view.id()) {
+  if (const auto* start = find_value(vswitch.timers.move_starts, view.id())) {
     using Seconds = std::chrono::duration<double>;
     const double earliest_s =
-        view.started_at_s() + Seconds(vswitch.step.now - timers.move_seen_at).count();
+        view.started_at_s() + Seconds(vswitch.step.now - start->seen_at).count();
     if (time_s < earliest_s ||
-        (timers.saw_move_start && time_s > earliest_s + Seconds(kMaxWatchDelay).count())) {
+        (start->is_observed && time_s > earliest_s + Seconds(kMaxWatchDelay).count())) {
       time_s = earliest_s;
     }
   }
@@ -54,7 +54,7 @@ std::vector<const proto::MoveRecord*> list_siblings(const StoreCache& store,
   if (operation != nullptr && operation->atomic() && !move.rollback()) {
     for (const uint64_t id : operation->move_ids()) {
       const proto::MoveRecord* sibling = store.find_move(id);
-      if (sibling != nullptr && id != move.view().id()) {
+      if (sibling != nullptr && id != move.view().id() && !is_shard_merged(store, *sibling)) {
         siblings.push_back(sibling);
       }
     }

@@ -115,8 +115,9 @@ void MoveTrafficRecorder::reconcile_move(Step& step, const std::string& key) {
     return;
   }
   if (measurement->committed_at == kNever) {
-    // The reports omit what another primary has processed.
-    if (count_failovers(step.store, move) != measurement->failover_count) {
+    // The reports omit earlier attempts, and what another primary has processed.
+    if (move.attempt_count() > 1 ||
+        count_failovers(step.store, move) != measurement->failover_count) {
       measurements_.erase(key);
       return;
     }

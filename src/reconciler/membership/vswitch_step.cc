@@ -29,11 +29,12 @@ VSwitchStep::VSwitchStep(Step& step, const proto::VSwitchRecord& record, VSwitch
   const std::array<uint64_t, 3> identity{static_cast<uint64_t>(placement.phase()),
                                          record.last_epoch(),
                                          record.move_ids().empty() ? 0 : record.move_ids(0)};
+  std::erase_if(timers.move_starts, [&](const auto& entry) {
+    return std::ranges::count(record.move_ids(), entry.first) == 0;
+  });
   if (const proto::MoveRecord* move = find_first_move();
-      move != nullptr && move->attempt_count() > 0 && move->view().id() != timers.started_move_id) {
-    timers.started_move_id = move->view().id();
-    timers.move_seen_at = step.now;
-    timers.saw_move_start = timers.phase_started_at != kNever;
+      move != nullptr && move->attempt_count() > 0) {
+    timers.move_starts.insert({move->view().id(), {step.now, timers.phase_started_at != kNever}});
   }
   if (identity != timers.phase_identity) {
     timers.phase_identity = identity;

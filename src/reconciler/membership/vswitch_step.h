@@ -18,11 +18,13 @@ struct VSwitchTimers {
   uint64_t copied_entry_count = 0;
   // The lowest non-zero ReplicaStatus.unsettled_bytes in this phase.
   uint64_t min_unsettled_bytes = UINT64_MAX;
-  // The first move, once it has started, and when this replica saw that. `saw_move_start` is false
-  // if the move may be older than this process.
-  uint64_t started_move_id = 0;
-  Time move_seen_at = kNever;
-  bool saw_move_start = false;
+  struct MoveStart {
+    Time seen_at = kNever;
+    // False if the move may be older than this process.
+    bool is_observed = false;
+  };
+  // When this replica first saw that each unfinished move had started, by move ID.
+  std::map<uint64_t, MoveStart> move_starts;
   Time fence_needed_since = kNever;
   Time deposition_needed_since = kNever;
   // The last change of the record's stalled_paths, or zero. Attachments use it too.

@@ -11,10 +11,12 @@
 #include "reconciler/fleet/home_switches.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/sharding/resharding_start.h"
+#include "reconciler/sharding/shard_maps.h"
 #include "reconciler/slices/slices.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/timeouts.h"
 #include "spec/request_text.h"
+#include "spec/shard_names.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -173,6 +175,9 @@ absl::StatusOr<uint64_t> create_operation(Step& step, const proto::OperationRequ
   if (request.has_move() && (request.move().slice().empty() || request.move().to().empty())) {
     return absl::InvalidArgumentError("an operation needs move.slice and move.to");
   }
+  if (request.keeps_switch_cordons() && request.uncordon().machine().empty()) {
+    return absl::InvalidArgumentError("keeps_switch_cordons needs uncordon.machine");
+  }
   proto::OperationRecord& operation = add_operation_record(step, request);
   operation.mutable_excluded_sites()->Assign(excluded_sites.begin(), excluded_sites.end());
   OperationView& view = *operation.mutable_view();
@@ -223,6 +228,10 @@ void reconcile_operation(Step& step, const proto::OperationRecord& operation) {
       enqueue_awaited_rollbacks(step, operation);
       return;
     }
+    if (!is_shard_name(operation.view().request().move().vswitch()) &&
+        is_shard_merged(step.store, *move)) {
+      continue;
+    }
     is_reversed |= move->rollback() || move->view().state() != MoveView::STATE_COMMITTED;
     const MoveView& view = move->view();
     if (view.state() == MoveView::STATE_COMMITTED) {
@@ -234,6 +243,8 @@ void reconcile_operation(Step& step, const proto::OperationRecord& operation) {
       first_failure = &view;
     }
   }
+  // The only rollback may have been that of a merged shard.
+  is_reversed |= operation.rolling_back();
   if (is_reversed && operation.atomic() && !operation.rolling_back()) {
     for (const proto::MoveRecord* move : committed) {
       enqueue_rollback(step, operation, *move);

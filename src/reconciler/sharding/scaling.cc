@@ -280,15 +280,20 @@ std::string describe_pending_sharding(const StoreCache& store, const proto::Slic
                                       const VSwitchEntry& entry) {
   const proto::ShardingSpec& sharding = get_sharding(slice, entry);
   const proto::MoveRecord* move = store.find_move(slice.resharding_move_id());
-  const uint32_t count = move != nullptr && move->vswitch_id() == entry.id()
-                             ? move->view().resharding().former_shard_count()
-                             : entry.shards().members_size();
-  if (count >= sharding.min_shards() && count <= sharding.max_shards()) {
+  std::vector<uint32_t> counts{static_cast<uint32_t>(entry.shards().members_size())};
+  if (move != nullptr && move->vswitch_id() == entry.id()) {
+    const auto& resharding = move->view().resharding();
+    counts = {resharding.former_shard_count(), resharding.shard_count()};
+  }
+  const auto count = std::ranges::find_if(counts, [&](uint32_t candidate) {
+    return candidate < sharding.min_shards() || candidate > sharding.max_shards();
+  });
+  if (count == counts.end()) {
     return "";
   }
   return fmt::format(
       "waiting for {}; see `zinnia get operations`",
-      count < sharding.min_shards()
+      *count < sharding.min_shards()
           ? "a split into " + format_shard_count(sharding.min_shards())
           : "a merge into " + format_shard_count(std::max(sharding.max_shards(), 1U)));
 }

@@ -5,8 +5,10 @@
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/sharding/bucket_plan.h"
 #include "reconciler/slices/deletions.h"
+#include "reconciler/slices/slices.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "shard/shard_map.h"
+#include "spec/shard_names.h"
 
 namespace zinnia::reconciler {
 
@@ -81,6 +83,13 @@ void erase_removed_shards(Step& step, SliceId slice_id, const proto::EndpointGro
     }
     record_deletion(step, slice_id, id);
   }
+}
+
+bool is_shard_merged(const StoreCache& store, const proto::MoveRecord& move) {
+  const proto::MoveView& view = move.view();
+  return !view.has_resharding() && is_shard_name(view.vswitch()) &&
+         store.find_vswitch(move.vswitch_id()) == nullptr &&
+         select_vswitches(store, view.slice(), std::string(strip_shard_index(view.vswitch()))).ok();
 }
 
 void record_resharding_end(Step& step, const proto::SliceRecord& slice, int index,

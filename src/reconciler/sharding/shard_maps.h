@@ -27,4 +27,7 @@ void erase_removed_shards(Step& step, SliceId slice_id, const proto::EndpointGro
 void record_resharding_end(Step& step, const proto::SliceRecord& slice, int index,
                            bool is_committed);
 
+// Whether a merge has removed the shard of `move`, whose outcome then concerns no other shard.
+bool is_shard_merged(const StoreCache& store, const proto::MoveRecord& move);
+
 }  // namespace zinnia::reconciler

@@ -153,6 +153,8 @@ CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
     VSwitchEntry& entry = *slice.add_vswitches();
     const VSwitchEntry& previous_entry = find_vswitch_entry(previous, vswitch.name());
     entry.set_id(keep_or_allocate(previous_entry.id()));
+    entry.set_resharded_at_s(previous_entry.resharded_at_s());
+    entry.set_failed_resharding_count(previous_entry.failed_resharding_count());
     if (previous_entry.has_shards()) {
       *entry.mutable_shards() = previous_entry.shards();
     } else if (vswitch.has_sharding()) {
