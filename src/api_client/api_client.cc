@@ -244,7 +244,7 @@ absl::StatusOr<proto::ApplyReply> ApiClient::apply_slice(const proto::SliceSpec&
   const char* query = allows_packet_loss ? "?allow_packet_loss=true" : "";
   // The check has its own path and method, so that a controller without it cannot apply `slice`.
   return parse_reply<proto::ApplyReply>(send_request(
-      dry_run ? "POST" : "PUT", get_slice_target(slice.name()) + (dry_run ? "/check" : query),
+      dry_run ? "POST" : "PUT", get_slice_target(slice.name()) + (dry_run ? "/check" : "") + query,
       format_json_message(slice, JsonLayout::kRequest)));
 }
 

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "cli/commands.h"
+#include "cli/slice_check.h"
 #include "cli/slice_files.h"
 #include "cli/update_effects.h"
 #include "config/scalar_text.h"
@@ -37,13 +38,13 @@ absl::Status run_diff(const std::vector<std::string>& paths, ApiClient& client, 
   Diff output;
   std::optional<uint32_t> feature_level;
   for (const SliceDocument& document : *documents) {
-    const auto plan = client.apply_slice(document.spec, /*dry_run=*/true);
+    const auto plan = check_slice(client, document.spec, /*allows_packet_loss=*/true);
     if (!plan.ok()) {
       return absl::IsUnavailable(plan.status()) ? plan.status()
                                                 : document.source.locate_error(plan.status());
     }
     absl::StatusOr<proto::SliceView> current = proto::SliceView();
-    if (plan->outcome() == proto::ApplyReply::OUTCOME_UPDATED) {
+    if (plan->reply.outcome() == proto::ApplyReply::OUTCOME_UPDATED) {
       current = client.get_slice(document.spec.name());
       if (!current.ok()) {
         return current.status();
@@ -53,7 +54,12 @@ absl::Status run_diff(const std::vector<std::string>& paths, ApiClient& client, 
         feature_level = client.get_status().value_or(proto::ClusterStatus()).feature_level();
       }
     }
-    *output.add_slices() = build_slice_diff(*current, *plan, feature_level.value_or(0));
+    Diff::Slice& diff = *output.add_slices() =
+        build_slice_diff(*current, plan->reply, feature_level.value_or(0));
+    if (!plan->packet_loss_cause.empty()) {
+      diff.mutable_packets()->set_loss(Diff::LOSS_YES);
+      diff.mutable_packets()->add_reasons("`apply` refuses it: " + plan->packet_loss_cause);
+    }
   }
   const bool is_structured = console.print_if_structured(output);
   int changed_count = 0;

@@ -6,6 +6,7 @@
 
 #include "cli/commands.h"
 #include "cli/polling.h"
+#include "cli/slice_check.h"
 #include "cli/slice_files.h"
 #include "cli/slice_health.h"
 #include "config/scalar_text.h"
@@ -49,12 +50,20 @@ absl::Status run_validate(const SliceOptions& options, ApiClient& /*client*/, Co
   return absl::OkStatus();
 }
 
+absl::StatusOr<proto::ApplyReply> send_slice(const proto::SliceSpec& spec,
+                                             const SliceOptions& options, ApiClient& client) {
+  if (!options.dry_run) {
+    return client.apply_slice(spec, /*dry_run=*/false, options.allows_packet_loss);
+  }
+  const absl::StatusOr<SliceCheck> check = check_slice(client, spec, options.allows_packet_loss);
+  return check.ok() ? absl::StatusOr<proto::ApplyReply>(check->reply) : check.status();
+}
+
 // Sends `documents` in order, and stops at the first that the controller does not accept.
 absl::Status send_slices(const std::vector<SliceDocument>& documents, const SliceOptions& options,
                          ApiClient& client, proto::ApplyOutput& output) {
   for (const SliceDocument& document : documents) {
-    absl::StatusOr<proto::ApplyReply> reply =
-        client.apply_slice(document.spec, options.dry_run, options.allows_packet_loss);
+    absl::StatusOr<proto::ApplyReply> reply = send_slice(document.spec, options, client);
     if (!reply.ok()) {
       return absl::IsUnavailable(reply.status()) ? reply.status()
                                                  : document.source.locate_error(reply.status());
@@ -129,7 +138,9 @@ absl::Status run_apply(const SliceOptions& options, ApiClient& client, Console& 
   // The controller applies one slice atomically. Several are first checked against the cluster.
   if (documents->size() > 1 && !options.dry_run) {
     proto::ApplyOutput plan;
-    if (absl::Status status = send_slices(*documents, {.dry_run = true}, client, plan);
+    if (absl::Status status = send_slices(
+            *documents, {.dry_run = true, .allows_packet_loss = options.allows_packet_loss}, client,
+            plan);
         !status.ok()) {
       return status;
     }

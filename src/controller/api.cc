@@ -231,7 +231,7 @@ std::vector<HttpRoute> Api::create_slice_routes() {
        kMaxSliceBodySize},
       {"POST",
        "/v1/slices/*/check",
-       {},
+       {"allow_packet_loss"},
        [this](auto& request) { return apply_slice(request, true); },
        {"Check a slice without applying it", proto::SliceSpec::descriptor(),
         proto::ApplyReply::descriptor()},

@@ -73,7 +73,7 @@ bool AttachmentRole::may_write_frames(Time now) const {
 void AttachmentRole::handle_port_opened() {
   port_mode_.reset();
   confirmation_ = {};
-  has_port_change_ = true;
+  handle_port_change();
 }
 
 void AttachmentRole::apply_update(const proto::AttachmentUpdate& update) {
@@ -200,7 +200,10 @@ Time AttachmentRole::handle_underlay_error(Time now) {
 
 void AttachmentRole::handle_port_change() {
   has_port_change_ = true;
-  is_port_route_unknown_ = is_floating() && attachment_.get_port_state().is_route_unknown;
+  const PortState port = attachment_.get_port_state();
+  is_port_route_unknown_ = is_floating() && port.is_route_unknown;
+  const bool has_client = !is_floating() && port.has_client();
+  attachment_.is_report_due_ |= std::exchange(has_client_, has_client) != has_client;
 }
 
 void AttachmentRole::update_route_status() {
@@ -484,6 +487,9 @@ void AttachmentRole::add_status(proto::AttachmentStatus& status) const {
   }
   status.set_source_move_id(move_.has_value() ? move_->get_request().id() : 0);
   status.set_is_route_unknown(is_route_unknown_);
+  if (!is_floating()) {
+    status.set_has_client(has_client_);
+  }
   status.set_is_fetching(is_fetching());
   for (const Address target : requested_move_targets_) {
     status.add_requested_move_targets(target.value);

@@ -220,6 +220,7 @@ class AttachmentRole {
   bool is_port_route_unknown_ = false;
   // See AttachmentStatus.
   bool is_route_unknown_ = false;
+  bool has_client_ = false;
   std::vector<Address> requested_move_targets_;
   // Standbys renew no leases during a move, so its candidates are those of this time.
   Time last_move_request_time_{};

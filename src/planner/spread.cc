@@ -41,6 +41,10 @@ class Spread {
         move_backups_nearer(index);
       }
     }
+    std::map<Index, std::vector<Index>> returned_replicas;
+    for (const Index index : plan.returned_vswitches) {
+      returned_replicas[index] = assignment_.get_replicas(index);
+    }
     sort_largest_first(fleet_, vswitches, [](Index) { return true; });
     for (Index index = 0; index < fleet_.vswitches.size(); ++index) {
       count_peers(index, 1);
@@ -54,6 +58,12 @@ class Spread {
         count_peers(index, 1);
       }
     }
+    // A return that the spread has undone is none, unless the primary changes its site.
+    std::erase_if(plan.returned_vswitches, [&](Index index) {
+      const std::vector<Index>& replicas = assignment_.get_replicas(index);
+      return replicas != returned_replicas.at(index) &&
+             get_site(replicas.front()) == get_site(fleet_.vswitches[index].replicas.front());
+    });
     spread_attachments();
     assignment_.export_moves(plan);
     return plan;

@@ -114,6 +114,18 @@ def test_a_client_changes_gateways_without_loss(tenant):
     tenant.expect_traffic(target)
 
 
+def test_a_dry_run_needs_a_client_at_the_target(tenant):
+    """OPS-521."""
+    def run_dry_move():
+        return run_cli(tenant.cluster, "move", "mobile/lan", "--to", "gw2", "--dry-run")
+
+    cause = "the stream client is not connected to gateway gw2"
+    wait_until(lambda: cause in run_dry_move().stdout, "the refusal of the dry run")
+    assert cause in run_cli(tenant.cluster, "drain", "gw1", "--dry-run").stdout
+    tenant.connect_client("lan-gw2")
+    wait_until(lambda: run_dry_move().returncode == 0, "the success of the dry run")
+
+
 def test_a_move_keeps_every_neighbor_and_the_frames_that_wait_for_one(tenant):
     def build_arp(operation, host):
         return ARP(op=operation, psrc=f"10.0.0.{host}", pdst="10.0.0.1", hwsrc=ETHERNET.src)

@@ -118,6 +118,27 @@ std::string describe_lane_blocker(const ClusterState& state,
              : "no other connected gateway has a lane of it";
 }
 
+std::string describe_missing_client(const ClusterState& state,
+                                    const proto::AttachmentRecord& attachment,
+                                    const std::string& source,
+                                    std::span<const std::string> targets) {
+  const auto has_client = [&](const std::string& name) -> std::optional<bool> {
+    const proto::AttachmentStatus& status =
+        state.get_attachment_status(attachment, state.make_member(name));
+    if (status.has_lane()) {
+      return status.lane().state() != proto::LaneStatus::STATE_IDLE;
+    }
+    return status.has_has_client() ? std::optional(status.has_client()) : std::nullopt;
+  };
+  return attachment.update().spec().has_stream() && has_client(source).value_or(false) &&
+                 std::ranges::none_of(
+                     targets,
+                     [&](const std::string& name) { return has_client(name).value_or(true); })
+             ? fmt::format("the stream client is not connected to gateway {}",
+                           fmt::join(targets, " or "))
+             : "";
+}
+
 std::vector<std::string> list_lane_targets(const proto::AttachmentRecord& attachment,
                                            const proto::OperationRecord& operation) {
   std::vector<std::string> targets = list_remaining_gateways(attachment.update());
@@ -194,9 +215,13 @@ absl::Status start_requested_move(Step& step, const proto::AttachmentRecord& att
     }
     return absl::OkStatus();
   }
-  const std::string blocker = is_movable(update.spec())
-                                  ? describe_blocker(step.state, attachment, request.to())
-                                  : describe_move_refusal(update.spec());
+  std::string blocker = is_movable(update.spec())
+                            ? describe_blocker(step.state, attachment, request.to())
+                            : describe_move_refusal(update.spec());
+  if (blocker.empty() && operation.view().request().dry_run()) {
+    blocker = describe_missing_client(step.state, attachment, update.spec().gateway(),
+                                      {&request.to(), 1});
+  }
   if (!blocker.empty()) {
     return defer_refusal(step.state, absl::FailedPreconditionError(fmt::format(
                                          "attachment {} cannot move: {}", name, blocker)));

@@ -42,4 +42,11 @@ bool start_planned_move(Step& step, const proto::AttachmentRecord& attachment,
 std::string describe_gateway_use(const proto::AttachmentRecord& attachment,
                                  const std::string& gateway);
 
+// Empty unless `source` has reported a stream client, and each of `targets` has reported none. For
+// a dry run: a real move asks the gateways, and gives the client time to connect.
+std::string describe_missing_client(const ClusterState& state,
+                                    const proto::AttachmentRecord& attachment,
+                                    const std::string& source,
+                                    std::span<const std::string> targets);
+
 }  // namespace zinnia::reconciler

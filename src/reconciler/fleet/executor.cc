@@ -237,6 +237,17 @@ class OperationStep {
         });
   }
 
+  // Without one that is being replaced.
+  bool holds_remote_replica(const std::string& name) const {
+    const IncarnationId& incarnation = step_.state.get_identity(name).incarnation();
+    return std::ranges::any_of(
+        step_.store.get_indexes().vswitches_by_incarnation.get_values(incarnation),
+        [&](EndpointId id) {
+          const auto& remotes = step_.store.find_vswitch(id)->placement().remote_replicas();
+          return !remotes.empty() && remotes.rbegin()->member().incarnation() == incarnation;
+        });
+  }
+
   // Whether a site has lost a switch, and a new plan would keep more of its `empty_switches`.
   bool lacks_reserve(const std::vector<std::string>& empty_switches) const {
     const ClusterState& state = step_.state;
@@ -296,8 +307,9 @@ class OperationStep {
                             [&](const std::string& name) { return has_moving_attachment(name); })) {
       timers_.attachment_moved_at = step_.now;
     }
-    const bool has_replicas = std::ranges::any_of(
-        names, [&](const std::string& name) { return holds_current_replica(name); });
+    const bool has_replicas = std::ranges::any_of(names, [&](const std::string& name) {
+      return holds_current_replica(name) || (request_.has_drain() && holds_remote_replica(name));
+    });
     const bool has_active_attachments = std::ranges::any_of(names, [&](const std::string& name) {
       return !step_.store.get_indexes().attachments_by_active_gateway.get_values(name).empty();
     });

@@ -116,7 +116,9 @@ absl::Status start_planned_operation(Step& step, proto::OperationRecord& operati
       request.consolidate().cordon() && !status.ok()) {
     return status;
   }
-  if (step.state.has_partial_view) {
+  // The executor plans a drain again until the switches are empty. Other plans are final.
+  if (request.has_drain() && !request.dry_run() ? step.state.has_partial_view
+                                                : step.state.may_have_partial_view) {
     return absl::UnavailableError(
         "this controller cannot plan, because another one reaches more switches; nothing was "
         "changed");
@@ -199,7 +201,9 @@ absl::Status start_fleet_operation(Step& step, proto::OperationRecord& operation
     return status.ok() ? check_connection(step.state, request.delete_switch()) : status;
   }
   const auto names = request.has_cordon() ? cordon_switches(step, request.cordon())
-                                          : uncordon_switches(step, request.uncordon());
+                     : request.keeps_switch_cordons()
+                         ? lift_machine_cordon(step, request.uncordon())
+                         : uncordon_switches(step, request.uncordon());
   if (names.ok()) {
     view.set_detail(fmt::format("switches {}: {}", request.has_cordon() ? "cordoned" : "uncordoned",
                                 names->size()));

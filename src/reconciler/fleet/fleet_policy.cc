@@ -35,6 +35,14 @@ void update_name(NameList& names, const std::string& name, bool present) {
   }
 }
 
+bool has_cordon(const proto::FleetRecord& fleet, const proto::Hello& identity) {
+  return contains_name(fleet.cordoned_switches(), identity.name()) ||
+         contains_name(fleet.cordoned_standby_switches(), identity.name()) ||
+         contains_name(fleet.cordoned_machines(), identity.machine()) ||
+         contains_name(fleet.cordoned_racks(), get_rack_path(identity)) ||
+         contains_name(fleet.cordoned_sites(), identity.site());
+}
+
 void erase_evacuation(proto::FleetRecord& fleet, const std::string& site) {
   auto& entries = *fleet.mutable_evacuations();
   const auto removed = std::ranges::remove(entries, site, &proto::FleetRecord::Evacuation::site);
@@ -142,6 +150,18 @@ absl::StatusOr<std::string> resolve_rack(const StoreCache& store, const std::str
                                                   name, fmt::join(matches, ", ")));
   }
   return *matches.begin();
+}
+
+absl::Status check_not_vacating(const StoreCache& store, std::span<const std::string> names) {
+  for (const uint64_t id : store.get_indexes().running_planned_operation_ids) {
+    for (const std::string& name : names) {
+      if (contains_name(store.find_operation(id)->vacated_switches(), name)) {
+        return absl::FailedPreconditionError(
+            fmt::format("operation {} is emptying switch {}; cancel it first", id, name));
+      }
+    }
+  }
+  return absl::OkStatus();
 }
 
 proto::PlannerSettings apply_default_settings(const proto::PlannerSettings& overrides) {
@@ -278,12 +298,11 @@ std::vector<std::string> list_evacuation_targets(const StoreCache& store, const 
 }
 
 bool is_cordoned(const StoreCache& store, const proto::Hello& identity) {
-  const proto::FleetRecord& fleet = store.get_fleet();
-  return identity.is_stopping() || contains_name(fleet.cordoned_switches(), identity.name()) ||
-         is_cordoned_by_consolidation(store, identity.name()) ||
-         contains_name(fleet.cordoned_machines(), identity.machine()) ||
-         contains_name(fleet.cordoned_racks(), get_rack_path(identity)) ||
-         contains_name(fleet.cordoned_sites(), identity.site());
+  return identity.is_stopping() || has_cordon(store.get_fleet(), identity);
+}
+
+bool is_machine_cordoned(const StoreCache& store, const std::string& machine) {
+  return contains_name(store.get_fleet().cordoned_machines(), machine);
 }
 
 bool is_cordoned_by_consolidation(const StoreCache& store, const std::string& name) {
@@ -367,6 +386,21 @@ absl::StatusOr<std::vector<std::string>> cordon_switches(Step& step,
   return names;
 }
 
+absl::StatusOr<std::vector<std::string>> lift_machine_cordon(
+    Step& step, const proto::SwitchSelector& selector) {
+  auto names = select_switches(step.store, selector);
+  if (absl::Status status = names.ok() ? check_not_vacating(step.store, *names) : names.status();
+      !status.ok()) {
+    return status;
+  }
+  proto::FleetRecord& fleet = edit_fleet(step);
+  update_name(*fleet.mutable_cordoned_machines(), selector.machine(), false);
+  std::erase_if(*names, [&](const std::string& name) {
+    return has_cordon(fleet, step.state.get_identity(name));
+  });
+  return names;
+}
+
 absl::StatusOr<std::vector<std::string>> uncordon_switches(Step& step,
                                                            const proto::SwitchSelector& selector) {
   auto names = select_switches(step.store, selector);
@@ -381,13 +415,8 @@ absl::StatusOr<std::vector<std::string>> uncordon_switches(Step& step,
   if (!names.ok()) {
     return names;
   }
-  for (const uint64_t id : step.store.get_indexes().running_planned_operation_ids) {
-    for (const std::string& name : *names) {
-      if (contains_name(step.store.find_operation(id)->vacated_switches(), name)) {
-        return absl::FailedPreconditionError(
-            fmt::format("operation {} is emptying switch {}; cancel it first", id, name));
-      }
-    }
+  if (absl::Status status = check_not_vacating(step.store, *names); !status.ok()) {
+    return status;
   }
   proto::FleetRecord& fleet = edit_fleet(step);
   // As after a restart, the entry stays and marks its site as consolidated until the next spread.

@@ -59,4 +59,10 @@ void claim_switches(Step& step, std::span<const std::string> names);
 // Removes the cordon and the standby that name the switch itself.
 void erase_switch_policy(Step& step, const std::string& name);
 
+// Whether `machine` has a cordon of its own, whatever its switches, rack and site have.
+bool is_machine_cordoned(const StoreCache& store, const std::string& machine);
+// Lifts only that cordon of selector.machine(), and returns the switches that then have none.
+absl::StatusOr<std::vector<std::string>> lift_machine_cordon(Step& step,
+                                                             const proto::SwitchSelector& selector);
+
 }  // namespace zinnia::reconciler

@@ -13,6 +13,7 @@
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/home_switches.h"
+#include "reconciler/fleet/remote_replica_planning.h"
 #include "reconciler/fleet/slice_snapshot.h"
 #include "reconciler/membership/recovery.h"
 #include "reconciler/sharding/scaling.h"
@@ -30,6 +31,8 @@ constexpr double kConsolidatedCpuShare = 0.7;
 // A rebalance moves an endpoint again within this time only to end an overload.
 constexpr double kRebalanceCooldownS = 300;
 constexpr Duration kPlanPollInterval = 10ms;
+// Of MoveView.reason.
+constexpr char kSpreadReasonPrefix[] = "spreads from ";
 
 // A spike, such as that of a state copy, counts as just under `hot_utilization`.
 double get_cpu_load(const Session& session, double hot_utilization) {
@@ -67,6 +70,9 @@ class FleetSnapshot {
     }
     if (operation.view().id() != 0) {
       avoid_failed_targets();
+    }
+    if (operation.view().id() != 0 && request_.has_spread()) {
+      pin_spread_vswitches();
     }
   }
 
@@ -116,9 +122,7 @@ class FleetSnapshot {
     if (request_.has_drain()) {
       add_primary_blockers(result);
     }
-    if (!request_.drain().of().site().empty()) {
-      add_remote_replica_blockers(result);
-    }
+    check_remote_replicas(state_, request_, result);
     slices_.convert_plan(plan, result);
     return result;
   }
@@ -361,27 +365,6 @@ class FleetSnapshot {
     }
   }
 
-  // A remote replica is replaced outside the plan, in any site but that of its primary.
-  void add_remote_replica_blockers(OperationPlan& result) const {
-    std::set<planner::Index> sites;
-    for (const planner::Switch& host : fleet_.switches) {
-      if (host.accepts_replicas()) {
-        sites.insert(host.site);
-      }
-    }
-    const auto is_vacated = [&](const auto& replica) {
-      return std::ranges::binary_search(operation_.vacated_switches(),
-                                        replica.member().switch_name());
-    };
-    for (size_t index = 0; index < vswitches_.size() && sites.size() == 1; ++index) {
-      if (std::ranges::any_of(vswitches_[index]->placement().remote_replicas(), is_vacated)) {
-        result.blockers.push_back(fmt::format(
-            "vswitch {}: no switch outside site {} can take its remote replica",
-            state_.store.get_full_name(*vswitches_[index]), get_name(sites_, *sites.begin())));
-      }
-    }
-  }
-
   void add_primary_blockers(OperationPlan& result) const {
     for (size_t index = 0; index < vswitches_.size(); ++index) {
       const std::vector<planner::Index>& replicas = fleet_.vswitches[index].replicas;
@@ -467,6 +450,22 @@ class FleetSnapshot {
     }
   }
 
+  // Otherwise each further plan would return them and spread them again, as their load varies.
+  void pin_spread_vswitches() {
+    std::set<EndpointId> ids;
+    for (const uint64_t id : state_.store.list_move_ids(operation_)) {
+      const proto::MoveRecord& move = *state_.store.find_move(id);
+      if (move.view().state() == proto::MoveView::STATE_COMMITTED &&
+          move.view().reason().starts_with(kSpreadReasonPrefix)) {
+        ids.insert(move.vswitch_id());
+      }
+    }
+    for (size_t index = 0; index < vswitches_.size(); ++index) {
+      fleet_.vswitches[index].is_pinned |=
+          ids.contains(vswitches_[index]->placement().vswitch_id());
+    }
+  }
+
   std::string describe_utilization(const planner::Assignment& assignment,
                                    planner::Index host) const {
     constexpr std::array kNames{"flow capacity", "packet capacity", "memory", "CPU"};
@@ -493,7 +492,7 @@ class FleetSnapshot {
       return "relieves " + describe_utilization(before, host);
     }
     if (request_.has_spread()) {
-      return "spreads from " + describe_utilization(before, host);
+      return kSpreadReasonPrefix + describe_utilization(before, host);
     }
     return fmt::format("{} switch {}", request_.has_drain() ? "drains" : "consolidates from",
                        identities_[host]->name());

@@ -126,8 +126,11 @@ std::vector<planner::Index> SliceSnapshot::list_targets(const proto::AttachmentR
       continue;
     }
     const std::string* failure = find_value(failures_, std::pair(update.attachment_id(), name));
-    if (std::string blocker = failure != nullptr ? *failure : describe_blocker(state, record, name);
-        !blocker.empty()) {
+    std::string blocker = failure != nullptr ? *failure : describe_blocker(state, record, name);
+    if (blocker.empty() && context_.operation.view().request().dry_run()) {
+      blocker = describe_missing_client(state, record, update.spec().gateway(), {&name, 1});
+    }
+    if (!blocker.empty()) {
       blockers.push_back(std::move(blocker));
     } else {
       targets.push_back(context_.intern_switch(name));
@@ -149,8 +152,11 @@ void SliceSnapshot::add_lane_drains(const proto::AttachmentRecord& record) {
     }
     const std::vector<std::string> targets = list_lane_targets(record, context_.operation);
     const std::string* failure = find_value(failures_, std::pair(id, gateway));
-    const std::string blocker =
+    std::string blocker =
         failure != nullptr ? *failure : describe_lane_blocker(context_.state, record, targets);
+    if (blocker.empty() && context_.operation.view().request().dry_run()) {
+      blocker = describe_missing_client(context_.state, record, gateway, targets);
+    }
     if (!blocker.empty()) {
       blockers_.push_back(format_blocker(record, blocker));
       continue;

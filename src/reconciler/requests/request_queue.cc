@@ -143,7 +143,7 @@ void RequestQueue::add_request(RequestId id, ApiRequest request, const RequestOr
                    .final_deadline = now + kMaxTimeoutCount * options_.request_timeout,
                    .barrier = committer_.request_barrier()};
   if (const auto* apply = std::get_if<ApplySliceRequest>(&requests_[id].body);
-      apply != nullptr && !apply->dry_run && !apply->allows_packet_loss) {
+      apply != nullptr && !apply->allows_packet_loss) {
     requests_[id].link_closer.emplace(options_, now);
   }
 }
@@ -276,6 +276,10 @@ void RequestQueue::handle_result(RequestId id, TransactionOutcome outcome) {
 absl::Status RequestQueue::prepare_update(RequestId id, const Step& step, Request& request) {
   const proto::SliceSpec& spec = std::get<ApplySliceRequest>(request.body).spec;
   Step move_step = committer_.create_step(step.now, step.unix_time_s);
+  if (is_dry_run(request.body)) {
+    const absl::Status status = ExcludedGatewayMover().start_move(move_step, spec, options_);
+    return status.ok() ? check_closing_links(step, spec.name()) : status;
+  }
   if (absl::Status status = request.gateway_mover.start_move(move_step, spec, options_);
       !status.ok()) {
     return status;

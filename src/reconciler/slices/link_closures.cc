@@ -348,6 +348,18 @@ bool is_same_message(const OutgoingMessage& first, const OutgoingMessage& second
 
 }  // namespace
 
+absl::Status check_closing_links(const Step& step, const std::string& slice_name) {
+  const auto* write = find_value(step.writes, make_key(kSlicePrefix, slice_name));
+  if (write == nullptr) {
+    return absl::OkStatus();
+  }
+  const proto::SliceRecord* stored = step.store.find_slice(slice_name);
+  const absl::Status status = check_unconfirmed_links(step, stored, (*write)->slice());
+  return status.ok() && stored != nullptr
+             ? check_closing_lanes(step.state, *stored, (*write)->slice())
+             : status;
+}
+
 LinkCloser::LinkCloser(const ReconcilerOptions& options, Time request_time)
     : options_(&options),
       first_deadline_(request_time + kLinkClosureTimeout),
@@ -357,20 +369,13 @@ absl::Status LinkCloser::close_links(const Step& step, const std::string& slice_
                                      std::vector<OutgoingMessage>& messages) {
   const auto* write = find_value(step.writes, make_key(kSlicePrefix, slice_name));
   const proto::SliceRecord* stored = step.store.find_slice(slice_name);
-  if (write == nullptr) {
-    return absl::OkStatus();
-  }
-  if (absl::Status status = check_unconfirmed_links(step, stored, (*write)->slice());
-      !status.ok() || stored == nullptr) {
+  if (absl::Status status = check_closing_links(step, slice_name);
+      !status.ok() || write == nullptr || stored == nullptr) {
     return status;
   }
   // Another update has committed, so this one may end other links.
   if (std::exchange(slice_generation_, stored->generation()) != stored->generation()) {
     restart_drain(messages);
-  }
-  if (absl::Status status = check_closing_lanes(step.state, *stored, (*write)->slice());
-      !status.ok()) {
-    return status;
   }
   std::vector<ClosingEnd> ends = list_closing_ends(step, *stored, (*write)->slice());
   for (ClosingEnd& end : ends) {

@@ -41,6 +41,10 @@ class LinkCloser {
   Time next_send_time_ = Time::min();
 };
 
+// Refuses a `step` that ends a link which no drain can empty. Returns kAborted while that is
+// unknown.
+absl::Status check_closing_links(const Step& step, const std::string& slice_name);
+
 // Raises the slice's drain_fence if an endpoint waits for that. No earlier drain can then commit,
 // so the next update of each endpoint tells it whether its link stays.
 void fence_overdue_drains(Step& step, const proto::SliceRecord& slice);

@@ -53,6 +53,39 @@ std::string get_preferred_site(const Step& step, const proto::SliceRecord& slice
   return step.state.get_identity(record->attachment().update().spec().gateway()).site();
 }
 
+// The first attachment of a slice that is created during an evacuation has its home in the
+// evacuated site. The replicas beside it, on the switches `names`, must return there with it.
+void assign_home_in_evacuated_site(const Step& step, const proto::SliceRecord& slice,
+                                   std::vector<std::string> names, proto::VSwitchRecord& record) {
+  if (slice.attachment_ids().empty()) {
+    return;
+  }
+  const ClusterState& state = step.state;
+  const RecordPointer attachment =
+      find_written_record(step, make_key(kAttachmentPrefix, slice.attachment_ids(0)));
+  const std::string& site = state.get_identity(attachment->attachment().home_gateway()).site();
+  std::map<std::string, std::vector<std::string>> switches_by_machine;
+  for (const std::string& name : step.store.get_indexes().switches_by_site.get_values(site)) {
+    switches_by_machine[state.get_identity(name).machine()].push_back(name);
+  }
+  if (list_evacuation_targets(step.store, site).empty() || switches_by_machine.empty()) {
+    return;
+  }
+  const std::string primary_site = state.get_identity(names.front()).site();
+  // The ID spreads the vswitches over the site.
+  const uint64_t offset = record.placement().vswitch_id();
+  for (size_t index = 0; index < std::min(names.size(), switches_by_machine.size()); ++index) {
+    const std::vector<std::string>& candidates =
+        std::next(switches_by_machine.begin(),
+                  static_cast<ptrdiff_t>((offset + index) % switches_by_machine.size()))
+            ->second;
+    if (state.get_identity(names[index]).site() == primary_site) {
+      names[index] = candidates[offset / switches_by_machine.size() % candidates.size()];
+    }
+  }
+  record.mutable_home_switches()->Assign(names.begin(), names.end());
+}
+
 }  // namespace
 
 absl::Status add_field_path(const absl::Status& status, const std::string& path) {
@@ -102,6 +135,9 @@ absl::Status create_shard(Step& step, ReplicaSelector& selector, const proto::Sl
   placement.set_generation(1);
   placement.set_state_loss_count(slice.spec().remote_replica() ? 0 : state_loss_count);
   *placement.mutable_current() = allocate_replica_set(step.state, record, *names, {});
+  if (spec.site().empty() && spec.initial_switch().empty()) {
+    assign_home_in_evacuated_site(step, slice, *names, record);
+  }
   return absl::OkStatus();
 }
 
