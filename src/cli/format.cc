@@ -72,4 +72,13 @@ std::string format_copy_progress(const proto::MoveView& move) {
   return format_count(move.entries_copied()) + "/" + format_count(move.entries_total());
 }
 
+std::string format_load(const std::string& text, bool is_incomplete) {
+  return is_incomplete ? "unknown" : text;
+}
+
+std::string format_backup_count(size_t backup_count, size_t remote_replica_count) {
+  return remote_replica_count == 0 ? std::to_string(backup_count)
+                                   : fmt::format("{}+{}", backup_count, remote_replica_count);
+}
+
 }  // namespace zinnia::cli

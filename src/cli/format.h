@@ -29,4 +29,9 @@ std::string format_counters(const google::protobuf::Map<std::string, uint64_t>& 
 std::string format_move_duration(const proto::MoveView& move);
 std::string format_copy_progress(const proto::MoveView& move);
 
+// Returns `text`, or "unknown" for a view with is_load_incomplete.
+std::string format_load(const std::string& text, bool is_incomplete);
+// Such as "2", or "2+1" with one remote replica.
+std::string format_backup_count(size_t backup_count, size_t remote_replica_count);
+
 }  // namespace zinnia::cli

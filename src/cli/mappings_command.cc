@@ -111,8 +111,11 @@ absl::Status update_shard_readers(const MappingsOptions& options, std::vector<Lo
       const auto former = shard_readers.empty()
                               ? readers.begin()
                               : std::ranges::find(readers, shard->id(), &LogReader::shard_id);
-      LogReader& reader =
-          shard_readers.emplace_back(former != readers.end() ? *former : LogReader());
+      // Every record of a shard that appears after the first read is new.
+      LogReader& reader = shard_readers.emplace_back(
+          former != readers.end()
+              ? *former
+              : LogReader{.next_sequence = std::min<uint64_t>(readers.front().next_sequence, 1)});
       reader.vswitch = shard->name();
       reader.prefix = shard->name() + " ";
       reader.shard_id = shard->id();

@@ -48,6 +48,7 @@ absl::StatusOr<proto::TopOutput> read_loads(const TopOptions& options, ApiClient
       row.set_memory_bytes(view.memory_bytes());
       row.set_primary_count(view.primaries_size());
       row.set_backup_count(view.backups_size());
+      row.set_remote_replica_count(view.remote_replicas_size());
     }
   }
   for (const proto::SliceView& slice : slices->slices()) {
@@ -59,6 +60,7 @@ absl::StatusOr<proto::TopOutput> read_loads(const TopOptions& options, ApiClient
       row.set_packets_per_s(view.packets_per_s());
       row.set_flow_count(view.flow_count());
       row.set_state_bytes(view.state_bytes());
+      row.set_is_load_incomplete(view.is_load_incomplete());
     };
     for (const proto::VSwitchView& view : slice.vswitches()) {
       add_row(view);
@@ -84,15 +86,17 @@ void print_loads(const proto::TopOutput& output, Console& console) {
                     format_count(row.packets_per_s()),
                     format_count(static_cast<double>(row.flow_count())),
                     format_bytes(row.memory_bytes()), std::to_string(row.primary_count()),
-                    std::to_string(row.backup_count())});
+                    format_backup_count(row.backup_count(), row.remote_replica_count())});
   }
   console.print_table(rows);
   console.print_line("");
   rows = {{"VSWITCH", "PRIMARY", "HEALTH", "PACKETS/S", "FLOWS", "STATE"}};
   for (const proto::TopOutput::VSwitch& row : output.vswitches()) {
-    rows.push_back({row.name(), row.primary(), row.health(), format_count(row.packets_per_s()),
-                    format_count(static_cast<double>(row.flow_count())),
-                    format_bytes(row.state_bytes())});
+    rows.push_back(
+        {row.name(), row.primary(), row.health(),
+         format_load(format_count(row.packets_per_s()), row.is_load_incomplete()),
+         format_load(format_count(static_cast<double>(row.flow_count())), row.is_load_incomplete()),
+         format_load(format_bytes(row.state_bytes()), row.is_load_incomplete())});
   }
   console.print_table(rows);
 }

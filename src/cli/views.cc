@@ -171,15 +171,17 @@ std::vector<Row> build_rows(const Views<proto::SliceView>& slices) {
   for (const proto::SliceView& slice : slices) {
     std::set<std::string> primaries;
     uint64_t flow_count = 0;
+    bool is_incomplete = false;
     for (const proto::VSwitchView* shard : list_shard_views(slice)) {
+      is_incomplete |= shard->is_load_incomplete();
       primaries.insert(shard->primary());
       flow_count += shard->flow_count();
     }
     rows.push_back({slice.name(), format_enum(slice.health()), to_string(slice.vswitches_size()),
                     primaries.size() > 3 ? fmt::format("{} switches", primaries.size())
                                          : absl::StrJoin(primaries, ","),
-                    format_count(flow_count), format_count(slice.packets_per_s()),
-                    to_string(slice.generation())});
+                    format_load(format_count(flow_count), is_incomplete),
+                    format_count(slice.packets_per_s()), to_string(slice.generation())});
   }
   return rows;
 }
@@ -190,9 +192,10 @@ std::vector<Row> build_rows(const Views<proto::SwitchView>& switches) {
   for (const proto::SwitchView& view : switches) {
     rows.push_back({view.name(), format_connection(view), view.site(), view.machine(),
                     format_bool(view.gateway()), to_string(view.primaries_size()),
-                    to_string(view.backups_size()), format_count(view.flow_count()),
-                    format_count(view.packets_per_s()), format_cpu(view),
-                    format_bytes(view.memory_bytes()), view.version(), view.rack()});
+                    format_backup_count(view.backups_size(), view.remote_replicas_size()),
+                    format_count(view.flow_count()), format_count(view.packets_per_s()),
+                    format_cpu(view), format_bytes(view.memory_bytes()), view.version(),
+                    view.rack()});
   }
   if (std::ranges::all_of(switches, &std::string::empty, &proto::SwitchView::rack)) {
     std::ranges::for_each(rows, [](Row& row) { row.pop_back(); });
@@ -243,8 +246,10 @@ void print_slice_details(const proto::DescribeSliceOutput& description, Console&
              (view.has_remote_replica()
                   ? fmt::format(" (remote: {})", view.remote_replica().switch_name())
                   : ""),
-         view.shards().empty() ? to_string(view.epoch()) : "", to_string(view.flow_count()),
-         format_bytes(view.state_bytes()), format_count(view.packets_per_s()),
+         view.shards().empty() ? to_string(view.epoch()) : "",
+         format_load(to_string(view.flow_count()), view.is_load_incomplete()),
+         format_load(format_bytes(view.state_bytes()), view.is_load_incomplete()),
+         format_load(format_count(view.packets_per_s()), view.is_load_incomplete()),
          view.active_move_id() == 0 ? "" : to_string(view.active_move_id()), view.detail()});
   }
   console.print_section("Vswitches", vswitches);

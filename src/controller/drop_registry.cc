@@ -61,13 +61,13 @@ void DropRegistry::record_endpoint(const SwitchProcess& sender,
                                    const proto::EndpointStatistics& endpoint) {
   Holder& holder = slices_[endpoint.slice_id()][sender];
   // A periodic report may have been taken before a query reply that it follows.
-  Traffic& traffic = holder.traffic_by_endpoint[endpoint.endpoint_id()];
-  traffic = {std::max(traffic.packets_in, endpoint.packets_in()),
-             std::max(traffic.bytes_in, endpoint.bytes_in()),
-             std::max(traffic.packets_out, endpoint.packets_out()),
-             std::max(traffic.bytes_out, endpoint.bytes_out())};
+  Counters& counters = holder.counters[{endpoint.endpoint_id(), endpoint.counter_generation()}];
+  counters.packets_in = std::max(counters.packets_in, endpoint.packets_in());
+  counters.bytes_in = std::max(counters.bytes_in, endpoint.bytes_in());
+  counters.packets_out = std::max(counters.packets_out, endpoint.packets_out());
+  counters.bytes_out = std::max(counters.bytes_out, endpoint.bytes_out());
   for (const auto& counter : endpoint.drops()) {
-    uint64_t& recorded = holder.drops[{endpoint.endpoint_id(), counter.first}];
+    uint64_t& recorded = counters.drops[counter.first];
     recorded = std::max(recorded, counter.second);
   }
 }
@@ -86,21 +86,23 @@ void DropRegistry::add_totals(SliceId slice_id,
                               google::protobuf::Map<std::string, uint64_t>& totals) const {
   if (const auto slice = slices_.find(slice_id); slice != slices_.end()) {
     for (const auto& [process, holder] : slice->second) {
-      for (const auto& [key, count] : holder.drops) {
-        totals[key.second] += count;
+      for (const auto& [key, counters] : holder.counters) {
+        for (const auto& [reason, count] : counters.drops) {
+          totals[reason] += count;
+        }
       }
     }
   }
 }
 
-bool DropRegistry::are_totals_complete(SliceId slice_id,
-                                       const std::set<SwitchProcess>& current_holders) const {
+bool DropRegistry::are_totals_complete(SliceId slice_id, const ReportedEndpoints& reported) const {
   const auto slice = slices_.find(slice_id);
   return slice != slices_.end() && !snapshot_slice_ids_.contains(slice_id) &&
          std::ranges::all_of(slice->second, [&](const auto& entry) {
-           return current_holders.contains(entry.first) ||
-                  std::ranges::all_of(entry.second.is_removed_by_endpoint,
-                                      [](const auto& endpoint) { return endpoint.second; });
+           return std::ranges::all_of(
+               entry.second.is_removed_by_endpoint, [&](const auto& endpoint) {
+                 return endpoint.second || reported.contains({entry.first, endpoint.first});
+               });
          });
 }
 
@@ -112,17 +114,16 @@ void DropRegistry::add_former_counters(SliceId slice_id, EndpointId id,
     return;
   }
   for (const auto& [process, holder] : slice->second) {
-    if (excluded.contains(process) || !holder.traffic_by_endpoint.contains(id)) {
-      continue;
-    }
-    const Traffic& traffic = holder.traffic_by_endpoint.at(id);
-    totals.set_packets_in(totals.packets_in() + traffic.packets_in);
-    totals.set_bytes_in(totals.bytes_in() + traffic.bytes_in);
-    totals.set_packets_out(totals.packets_out() + traffic.packets_out);
-    totals.set_bytes_out(totals.bytes_out() + traffic.bytes_out);
-    for (const auto& [key, count] : holder.drops) {
-      if (key.first == id) {
-        (*totals.mutable_drops())[key.second] += count;
+    for (const auto& [key, counters] : holder.counters) {
+      if (key.first != id || excluded.contains(process)) {
+        continue;
+      }
+      totals.set_packets_in(totals.packets_in() + counters.packets_in);
+      totals.set_bytes_in(totals.bytes_in() + counters.bytes_in);
+      totals.set_packets_out(totals.packets_out() + counters.packets_out);
+      totals.set_bytes_out(totals.bytes_out() + counters.bytes_out);
+      for (const auto& [reason, count] : counters.drops) {
+        (*totals.mutable_drops())[reason] += count;
       }
     }
   }

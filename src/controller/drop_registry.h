@@ -26,6 +26,8 @@ struct SwitchProcess {
 // that a slice's totals do not fall when a former primary or lane is powered off.
 class DropRegistry {
  public:
+  using ReportedEndpoints = std::set<std::pair<SwitchProcess, EndpointId>>;
+
   // These two take what a StoreFeed delivers. A snapshot does not tell which processes have held
   // its slices before.
   void add_snapshot_entries(std::span<const StateEvent> entries);
@@ -40,8 +42,8 @@ class DropRegistry {
   std::vector<SwitchProcess> get_holders(SliceId slice_id) const;
 
   void add_totals(SliceId slice_id, google::protobuf::Map<std::string, uint64_t>& totals) const;
-  // Whether the totals lack no drop, given that `current_holders` have just sent their counters.
-  bool are_totals_complete(SliceId slice_id, const std::set<SwitchProcess>& current_holders) const;
+  // Whether the totals lack no drop, given that the counters of `reported` have just arrived.
+  bool are_totals_complete(SliceId slice_id, const ReportedEndpoints& reported) const;
 
   // Adds the packet, byte and drop counts of the endpoint `id` at all processes but `excluded`.
   void add_former_counters(SliceId slice_id, EndpointId id, const std::set<SwitchProcess>& excluded,
@@ -50,10 +52,8 @@ class DropRegistry {
   void remove_slices_if(const std::function<bool(SliceId)>& predicate);
 
  private:
-  // By endpoint and reason, because a switch forgets the counters of a deleted endpoint.
-  using Drops = std::map<std::pair<EndpointId, std::string>, uint64_t>;
-
-  struct Traffic {
+  struct Counters {
+    std::map<std::string, uint64_t> drops;
     uint64_t packets_in = 0;
     uint64_t bytes_in = 0;
     uint64_t packets_out = 0;
@@ -61,8 +61,9 @@ class DropRegistry {
   };
 
   struct Holder {
-    Drops drops;
-    std::map<EndpointId, Traffic> traffic_by_endpoint;
+    // By endpoint and counter generation, because a switch forgets the counters of a former
+    // endpoint.
+    std::map<std::pair<EndpointId, uint64_t>, Counters> counters;
     // Whether the process has removed each endpoint, and so sent its final counters.
     std::map<EndpointId, bool> is_removed_by_endpoint;
   };

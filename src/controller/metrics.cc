@@ -120,7 +120,8 @@ void add_switch(const proto::SwitchView& view, FamilySet& set) {
   set.add_sample("switch_schedulable", "Zero if the switch is cordoned or on standby.", labels,
                  !view.cordoned() && !view.standby());
   for (const auto& [role, count] :
-       {std::pair("primary", view.primaries_size()), std::pair("backup", view.backups_size())}) {
+       {std::pair("primary", view.primaries_size()), std::pair("backup", view.backups_size()),
+        std::pair("remote", view.remote_replicas_size())}) {
     set.add_sample("switch_replicas", "Replicas placed on the switch.",
                    append_label(labels, "role", role), count);
   }

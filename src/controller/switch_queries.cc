@@ -18,12 +18,14 @@ namespace {
 using QueryResult = absl::StatusOr<proto::QueryReply>;
 using Locations = std::vector<EndpointLocation>;
 
-// An API cursor holds the shard's index in the slice above the switch's own cursor. Slots are
-// the same on every replica, so a scan continues across a move.
+// An API cursor holds the shard's index among the scanned ones above the switch's own cursor. Slots
+// are the same on every replica, so a scan continues across a move.
 constexpr int kSwitchCursorBits = 48;
 constexpr uint64_t kSwitchCursorMask = (uint64_t{1} << kSwitchCursorBits) - 1;
 // The bits above the index hold compute_map_tag().
 constexpr int kMapTagShift = kSwitchCursorBits + 6;
+// No tag is zero.
+constexpr uint64_t kMaxMapTag = UINT64_MAX >> kMapTagShift;
 
 // Bounds the work of one query on the switch's packet thread.
 constexpr uint32_t kMaxFlowsPerQuery = 1000;
@@ -41,15 +43,16 @@ void fill_endpoint(const EndpointLocation& location, const proto::LoadReport& re
   }
 }
 
-// Returns the range of indexes in `locations` that the request selects.
-absl::StatusOr<std::pair<size_t, size_t>> select_vswitches(const Locations& locations,
-                                                           const FlowPageRequest& request) {
-  const auto is_selected = [&](const EndpointLocation& location) {
-    return location.is_vswitch && selects_shard(request.vswitch_name, location.name);
-  };
-  if (const size_t count = std::ranges::count_if(locations, is_selected); count != 0) {
-    const size_t index = std::ranges::find_if(locations, is_selected) - locations.begin();
-    return std::pair(index, index + count);
+// Returns the shards that the request selects.
+absl::StatusOr<Locations> select_vswitches(const Locations& locations,
+                                           const FlowPageRequest& request) {
+  Locations selected;
+  std::ranges::copy_if(
+      locations, std::back_inserter(selected), [&](const EndpointLocation& location) {
+        return location.is_vswitch && selects_shard(request.vswitch_name, location.name);
+      });
+  if (!selected.empty()) {
+    return selected;
   }
   std::vector<std::string> names;
   for (size_t index = 0; index < locations.size() && locations[index].is_vswitch; ++index) {
@@ -157,9 +160,13 @@ absl::StatusOr<proto::SliceStatistics> collect_statistics(EventLoop& loop, Contr
   std::map<std::string, proto::LoadReport> reports;
   std::set<std::string> unreachable_names;
   std::set<SwitchProcess> current_holders;
+  DropRegistry::ReportedEndpoints reported_ids;
   for (size_t index = 0; index < holders.size(); ++index) {
     if (QueryResult reply = replies[index].get(); reply.ok()) {
       current_holders.insert(holders[index]);
+      for (const proto::EndpointStatistics& endpoint : reply->statistics().endpoints()) {
+        reported_ids.emplace(holders[index], endpoint.endpoint_id());
+      }
       reports[holders[index].name] = std::move(*reply->mutable_statistics());
     } else {
       unreachable_names.insert(holders[index].name);
@@ -185,7 +192,7 @@ absl::StatusOr<proto::SliceStatistics> collect_statistics(EventLoop& loop, Contr
     }
     server.get_drop_registry().add_totals(slice_id, *result.mutable_drops());
     result.set_drops_incomplete(
-        !server.get_drop_registry().are_totals_complete(slice_id, current_holders));
+        !server.get_drop_registry().are_totals_complete(slice_id, reported_ids));
     return result;
   });
 }
@@ -201,13 +208,17 @@ bool has_outdated_location(const proto::SliceStatistics& statistics) {
   });
 }
 
-// Changes when flows pass between the shards of `locations`. Zero without shards.
-uint64_t compute_map_tag(std::span<const EndpointLocation> locations) {
+// Changes when flows pass between the shards of `locations`, or an update changes its vswitches.
+uint64_t compute_map_tag(const Locations& locations) {
   uint64_t sum = 0;
+  std::string vswitch_ids;
   for (const EndpointLocation& location : locations) {
-    sum += location.shards.steering_version();
+    sum += location.steering_version;
+    if (locations.size() == 1 || !is_shard_name(location.name) || location.name.ends_with(":0")) {
+      vswitch_ids += fmt::format("{} ", location.endpoint_id);
+    }
   }
-  return sum << kMapTagShift;
+  return (1 + (sum + std::hash<std::string>()(vswitch_ids)) % kMaxMapTag) << kMapTagShift;
 }
 
 // Whether the shard of `reply` may have had other buckets than `map` gives it.
@@ -219,26 +230,25 @@ bool is_in_cut_over(const proto::EndpointGroup& map, const proto::QueryReply& re
 // Returns kAborted during a cut-over.
 absl::StatusOr<proto::FlowList> read_flow_page(EventLoop& loop, Controller& controller,
                                                const FlowPageRequest& request) {
-  const absl::StatusOr<Locations> locations =
-      locate_endpoints(loop, controller, request.slice_name);
+  absl::StatusOr<Locations> locations = locate_endpoints(loop, controller, request.slice_name);
+  locations = locations.ok() ? select_vswitches(*locations, request) : locations.status();
   if (!locations.ok()) {
     return locations.status();
   }
-  const auto range = select_vswitches(*locations, request);
-  if (!range.ok()) {
-    return range.status();
-  }
-  const auto [first_index, end_index] = *range;
-  const uint64_t map_tag =
-      compute_map_tag(std::span(*locations).subspan(first_index, end_index - first_index));
-  if (request.cursor != 0 && (request.cursor ^ map_tag) >> kMapTagShift != 0 && map_tag != 0) {
+  // The remaining ones change only together with the tag.
+  std::erase_if(*locations, [&](const EndpointLocation& location) {
+    return !location.has_buckets && !is_shard_name(request.vswitch_name);
+  });
+  const size_t end_index = locations->size();
+  const uint64_t map_tag = compute_map_tag(*locations);
+  if (request.cursor >> kMapTagShift != 0 && (request.cursor ^ map_tag) >> kMapTagShift != 0) {
     return absl::FailedPreconditionError(
-        "a split or merge has moved flows since the scan began; start it again without a cursor");
+        "a split or merge has moved flows since the scan began, the vswitches have changed, or the "
+        "cursor is another scan's; start it again without a cursor");
   }
-  size_t index =
-      request.cursor == 0 ? first_index : (request.cursor ^ map_tag) >> kSwitchCursorBits;
+  size_t index = request.cursor == 0 ? 0 : (request.cursor ^ map_tag) >> kSwitchCursorBits;
   uint64_t switch_cursor = request.cursor & kSwitchCursorMask;
-  if (request.cursor != 0 && (index < first_index || index >= end_index)) {
+  if (index >= end_index) {
     return absl::InvalidArgumentError(
         fmt::format("cursor {} does not belong to this scan", request.cursor));
   }
@@ -257,11 +267,9 @@ absl::StatusOr<proto::FlowList> read_flow_page(EventLoop& loop, Controller& cont
     if (!reply.ok()) {
       return reply.status();
     }
-    const auto first_shard =
-        std::find_if(locations->begin() + static_cast<ptrdiff_t>(first_index), locations->end(),
-                     [&](const EndpointLocation& other) {
-                       return strip_shard_index(other.name) == strip_shard_index(location.name);
-                     });
+    const auto first_shard = std::ranges::find_if(*locations, [&](const EndpointLocation& other) {
+      return strip_shard_index(other.name) == strip_shard_index(location.name);
+    });
     if (!is_shard_name(request.vswitch_name) && is_in_cut_over(first_shard->shards, *reply)) {
       return absl::AbortedError("a split or merge is moving flows; try again, or name one shard");
     }
@@ -399,21 +407,21 @@ absl::StatusOr<proto::MappingLogPage> query_mapping_log(EventLoop& loop, Control
                                                         const FlowPageRequest& request,
                                                         const std::string& function_name) {
   const auto locations = locate_endpoints(loop, controller, request.slice_name);
-  const auto range = locations.ok() ? select_vswitches(*locations, request) : locations.status();
-  if (!range.ok()) {
-    return range.status();
+  const auto shards = locations.ok() ? select_vswitches(*locations, request) : locations.status();
+  if (!shards.ok()) {
+    return shards.status();
   }
-  const EndpointLocation& location = (*locations)[range->first];
+  const EndpointLocation& location = shards->front();
   std::set<std::string_view> vswitch_names;
-  for (size_t index = range->first; index < range->second; ++index) {
-    vswitch_names.insert(strip_shard_index((*locations)[index].name));
+  for (const EndpointLocation& shard : *shards) {
+    vswitch_names.insert(strip_shard_index(shard.name));
   }
   if (vswitch_names.size() != 1) {
     return absl::InvalidArgumentError(
         fmt::format("slice '{}' has {} vswitches: name the one with the NAT", request.slice_name,
                     vswitch_names.size()));
   }
-  if (range->second - range->first != 1) {
+  if (shards->size() != 1) {
     return absl::FailedPreconditionError(
         fmt::format("each shard of vswitch '{}' has its own log: name one, such as {}",
                     *vswitch_names.begin(), location.name));

@@ -12,18 +12,18 @@ interface SwitchView {
   gateway: boolean; connected: boolean; cordoned: boolean; standby: boolean;
   capacity?: { flows: string; packets_per_s: string; memory_bytes: string };
   flow_count: string; packets_per_s: number; cpu_utilization: number; memory_bytes: string;
-  primaries: string[]; backups: string[];
+  primaries: string[]; backups: string[]; remote_replicas?: string[];
 }
 
 interface VSwitchView {
   name: string; primary: string; backups: string[]; health: string; detail: string;
   remote_replica?: { switch_name: string };
-  flow_count: string; packets_per_s: number; shards?: VSwitchView[];
+  flow_count: string; packets_per_s: number; is_load_incomplete: boolean; shards?: VSwitchView[];
 }
 
 interface SliceView {
   name: string; health: string; packets_per_s: number; vswitches: VSwitchView[];
-  attachments: { name: string; gateway: string; standbys: string[]; lanes: { gateway: string }[]; health: string; detail: string }[];
+  attachments: { name: string; gateway: string; standbys: string[]; lanes: { gateway: string; state: string }[]; health: string; detail: string }[];
   spec?: { description: string; links: { from: string; to: string }[] };
 }
 

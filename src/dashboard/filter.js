@@ -10,7 +10,8 @@ export function listShards(vswitch) {
 
 /** @param {SliceView} slice */
 function listSwitchNames(slice) {
-  return [...slice.vswitches.flatMap(listShards).flatMap((view) => [view.primary, ...view.backups]),
+  return [...slice.vswitches.flatMap(listShards).flatMap((view) =>
+    [view.primary, ...view.backups, view.remote_replica?.switch_name]),
     ...slice.attachments.flatMap((view) => [view.gateway, ...view.standbys, ...view.lanes.map((lane) => lane.gateway)])];
 }
 
@@ -43,6 +44,6 @@ export function createPredicates(filterText, switches, slices) {
       selectsSwitch(view.request.drain?.of ?? view.request.cordon ?? view.request.uncordon),
     /** @param {MoveView} view */
     matchesMove: (view) => matchesText(view.slice) ||
-      includesSwitch([view.source, view.target, ...view.backups, ...view.former_backups]),
+      includesSwitch([...view.source.split(","), ...view.target.split(","), ...view.backups, ...view.former_backups]),
   };
 }

@@ -26,10 +26,10 @@ const MARGIN = 10;
 /** @param {SliceView} slice @returns {GraphNode[]} */
 function listNodes(slice) {
   return [
-    ...slice.attachments.map((view) => ({
-      name: view.name, host: view.gateway,
-      state: formatEnum(view.health), radius: NODE_HEIGHT / 2, x: 0, y: 0,
-    })),
+    ...slice.attachments.flatMap((view) => view.lanes.length === 0
+      ? [{ name: view.name, host: view.gateway, state: view.health }]
+      : view.lanes.map((lane) => ({ name: `${view.name}:${lane.gateway}`, host: lane.gateway, state: lane.state })),
+    ).map((node) => ({ ...node, state: formatEnum(node.state), radius: NODE_HEIGHT / 2, x: 0, y: 0 })),
     ...slice.vswitches.flatMap(listShards).map((view) => ({
       name: view.name, host: view.primary,
       state: formatEnum(view.health), radius: 4, x: 0, y: 0,

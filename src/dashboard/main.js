@@ -77,14 +77,14 @@ async function loadSelectedSlice() {
 }
 
 /**
- * Moves and operations have tables of their own.
+ * Moves, splits, merges and operations have tables of their own.
  * @param {{events: ClusterEvent[], next_cursor: string, incomplete: boolean, gap_indexes: number[]}} reply
  */
 function storeEvents(reply) {
   const gap = { time_s: 0, type: "", message: "Events may be missing here: this controller does not hold them." };
   const events = reply.events
     .flatMap((event, index) => reply.gap_indexes.includes(index) ? [event, gap] : [event])
-    .filter((event) => !/^(Move|Operation)/.test(event.type));
+    .filter((event) => !/^(Move|Split|Merge|Operation)/.test(event.type));
   if (reply.incomplete) {
     events.unshift(gap);
   }
@@ -172,7 +172,7 @@ function renderPage() {
   const banner = renderBanner();
   document.body.classList.toggle("outdated", banner.length > 0);
   updateSection("banner", banner);
-  updateSection("summary", state.summary ? tables.renderSummary(state.summary) : []);
+  updateSection("summary", state.summary ? tables.renderSummary(state.summary, banner.length > 0) : []);
   updateSection("problems", renderProblems());
   updateTable("slices",
     tables.renderSlices(state.slices.filter(predicates.matchesSlice), getSelectedName(), state.sortColumns.slices));

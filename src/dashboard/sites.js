@@ -39,6 +39,7 @@ const LOAD_COLUMNS = {
   "Packets/s": [(view) => view.packets_per_s, formatCount],
   Primaries: [(view) => view.primaries.length, String],
   Backups: [(view) => view.backups.length, String],
+  Remote: [(view) => view.remote_replicas?.length ?? 0, String],
 };
 
 /** @param {SwitchView[]} switches @param {string} sortColumn A key of LOAD_COLUMNS. */

@@ -16,8 +16,8 @@ const SLICE_SORT_VALUES = {
   "Packets/s": (slice) => slice.packets_per_s,
 };
 
-/** @param {ClusterStatus} status */
-export function renderSummary(status) {
+/** @param {ClusterStatus} status @param {boolean} isOutdated */
+export function renderSummary(status, isOutdated) {
   const reachableCount = status.controllers.filter((replica) => replica.reachable).length;
   return [
     [`${reachableCount}/${status.controllers.length}`, "controllers"],
@@ -25,6 +25,7 @@ export function renderSummary(status) {
     [`${status.slice_count}`, "slices"],
     [`${status.protected_vswitch_count}/${status.vswitch_count}`, "vswitches protected"],
     [`${status.active_move_count}`, "active moves"],
+    ...isOutdated ? [["Outdated", "counts"]] : [],
     [TIME_ZONE, "time zone"],
   ].map(([value, label]) => createElement("span", {}, createElement("b", {}, value), ` ${label}`));
 }
@@ -41,7 +42,7 @@ export function renderSlices(slices, selectedName, sortColumn) {
     }, slice.name),
     createState(slice.health),
     `${slice.vswitches.length}`,
-    formatCount(SLICE_SORT_VALUES.Flows(slice)),
+    slice.vswitches.some((view) => view.is_load_incomplete) ? "unknown" : formatCount(SLICE_SORT_VALUES.Flows(slice)),
     formatCount(slice.packets_per_s),
   ]));
 }
@@ -53,7 +54,8 @@ export function renderReplicas(vswitches) {
     views.map((view) => [view.name, createState(view.health), view.primary,
       view.backups.join(", ") +
         (view.remote_replica ? ` (remote: ${view.remote_replica.switch_name})` : ""),
-      formatCount(view.flow_count), formatCount(view.packets_per_s), view.detail]));
+      ...[view.flow_count, view.packets_per_s].map((count) => view.is_load_incomplete ? "unknown" : formatCount(count)),
+      view.detail]));
 }
 
 /** @param {string[]} items @param {number} limit */
@@ -126,7 +128,7 @@ function formatChange(view) {
   }
   // An earlier move may change the source and the backups before this one starts.
   if (view.started_at_s === 0) {
-    return `primary \u2192 ${view.target}`;
+    return `primary \u2192 ${view.target}${view.backups.length > 0 ? `; backups \u2192 ${view.backups.join(", ")}` : ""}`;
   }
   const primary = view.source !== view.target && `primary ${view.source} \u2192 ${view.target}`;
   /** @param {string[]} names @param {string[]} excluded */

@@ -6,6 +6,7 @@ proto::EndpointStatistics EndpointRegistry::CounterRecord::build_statistics(Endp
   proto::EndpointStatistics statistics;
   statistics.set_endpoint_id(id);
   statistics.set_slice_id(slice_id);
+  statistics.set_counter_generation(generation);
   statistics.set_packets_in(counters.packets_in);
   statistics.set_bytes_in(counters.bytes_in);
   statistics.set_packets_out(counters.packets_out);
@@ -88,7 +89,8 @@ HostedSlice* EndpointRegistry::open_slice(SliceId id, EndpointId endpoint_id,
 EndpointCounters& EndpointRegistry::register_endpoint(EndpointId id, SliceId slice_id) {
   std::erase(former_ids_, id);
   slices_by_endpoint_[id] = find_slice(slice_id);
-  return records_.try_emplace(id, CounterRecord{slice_id}).first->second.counters;
+  return records_.try_emplace(id, CounterRecord{slice_id, counter_generation_})
+      .first->second.counters;
 }
 
 void EndpointRegistry::remove_endpoint(EndpointId id, bool is_deleted) {
@@ -113,6 +115,7 @@ void EndpointRegistry::remove_endpoint(EndpointId id, bool is_deleted) {
   } else if (former_ids_.size() > kMaxFormerEndpoints) {
     records_.erase(former_ids_.front());
     former_ids_.pop_front();
+    ++counter_generation_;
   }
 }
 

@@ -18,6 +18,8 @@ class EndpointRegistry {
     proto::EndpointStatistics build_statistics(EndpointId id) const;
 
     SliceId slice_id = 0;
+    // EndpointStatistics.counter_generation.
+    uint64_t generation = 0;
     EndpointCounters counters;
     // Of an attachment. They remain readable after it has left this gateway.
     std::unique_ptr<PacketCaptures> captures;
@@ -67,6 +69,8 @@ class EndpointRegistry {
   // Never forgotten, so that a late update cannot recreate an endpoint. Never iterated.
   absl::flat_hash_map<EndpointId, uint64_t> versions_;
   std::map<EndpointId, CounterRecord> records_;
+  // Of new records. It exceeds that of every record that was evicted.
+  uint64_t counter_generation_ = 0;
   // The keys of `records_` that are not hosted, oldest first.
   std::deque<EndpointId> former_ids_;
   absl::flat_hash_map<SliceId, std::unique_ptr<HostedSlice>> slices_;

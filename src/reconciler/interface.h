@@ -161,6 +161,10 @@ struct EndpointLocation {
   std::optional<ConnectionId> connection;
   // Of the first shard of a vswitch. The others follow it.
   proto::EndpointGroup shards;
+  // Also of the first shard. Changes when flows pass between the shards, or `sharding` is removed.
+  uint64_t steering_version = 0;
+  // False for a shard that a split has just created, or that a merge has emptied.
+  bool has_buckets = true;
   // The rest is set for an attachment only. Its gateway has reported to this replica recently.
   bool is_reachable = false;
   // The linked vswitch, if its primary suspects the gateway and no other replica reaches that.

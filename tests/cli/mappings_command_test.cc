@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "cli/cli_fixture.h"
 
 namespace zinnia::cli {
@@ -29,6 +31,29 @@ TEST_F(CliTest, MappingsReadsEachShard) {
   }
   EXPECT_EQ(run_cli("mappings acme/edge"), kExitSuccess) << error_output_;
   EXPECT_THAT(output_, testing::MatchesRegex("edge:0 7 .*\nedge:1 7 .*"));
+}
+
+// OPS-529
+TEST_F(CliTest, AFollowerReportsTheMissedRecordsOfANewShard) {
+  const auto format_route = [](const std::string& suffix, int cursor) {
+    return fmt::format("GET /v1/slices/acme/mappings?vswitch=edge{}&function=&limit=1000&cursor={}",
+                       suffix, cursor);
+  };
+  const std::string empty_page = R"({"log_id":1,"oldest_sequence":1,"end_sequence":1})";
+  server_.add_reply(format_route("", 0), empty_page);
+  server_.add_reply(format_route("", 1), R"({"error":"each shard has its own log"})", 409);
+  server_.add_reply("GET /v1/slices/acme", R"({"vswitches":[{"name":"edge",
+      "shards":[{"name":"edge:0","id":"1"},{"name":"edge:1","id":"2"}]}]})");
+  server_.add_reply("GET /v1/slices/acme", R"({"error":"no such slice"})", 404);
+  server_.add_reply(format_route("%3A0", 1), empty_page);
+  for (const int cursor : {0, 1}) {
+    server_.add_reply(
+        format_route("%3A1", cursor),
+        R"({"log_id":2,"oldest_sequence":7,"end_sequence":8,"records":[{"sequence":7}]})");
+  }
+  ASSERT_NE(run_cli("mappings acme/edge --follow"), kExitSuccess);
+  ASSERT_THAT(output_, testing::StartsWith("edge:1 7 "));
+  EXPECT_THAT(error_output_, testing::HasSubstr("Records 1 to 6 were overwritten"));
 }
 
 }  // namespace

@@ -53,6 +53,31 @@ TEST(DropRegistry, KeepsTheCountsOfADeletedEndpoint) {
   EXPECT_EQ(get_policy_drops(registry, 1), 105);
 }
 
+// OPS-524
+TEST(DropRegistry, SumsTheGenerationsOfAnEndpointsCounters) {
+  DropRegistry registry;
+  registry.record_counters({"s1", "first"}, create_report(1, {1000}));
+  proto::LoadReport report = create_report(1, {600});
+  report.mutable_endpoints(0)->set_counter_generation(1);
+  registry.record_counters({"s1", "first"}, report);
+  EXPECT_EQ(get_policy_drops(registry, 1), 1600);
+}
+
+// OPS-524
+TEST(DropRegistry, TotalsAreIncompleteWithoutTheFinalCountersOfADeletedEndpoint) {
+  const SwitchProcess process{"s1", "first"};
+  proto::SwitchMessage message;
+  for (const EndpointId id : {1, 2}) {
+    proto::VSwitchStatus& status = *message.add_vswitches();
+    status.set_slice_id(1);
+    status.set_vswitch_id(id);
+  }
+  DropRegistry registry;
+  registry.record_message(process, message);
+  EXPECT_TRUE(registry.are_totals_complete(1, {{process, 1}, {process, 2}}));
+  EXPECT_FALSE(registry.are_totals_complete(1, {{process, 1}}));
+}
+
 // OPS-95
 TEST(DropRegistry, TotalsNeedTheCurrentOrFinalCountersOfEveryMember) {
   const SwitchProcess process{"s1", "first"};
@@ -65,7 +90,7 @@ TEST(DropRegistry, TotalsNeedTheCurrentOrFinalCountersOfEveryMember) {
   DropRegistry registry;
   registry.handle_changes({{{.record = record}}});
   EXPECT_FALSE(registry.are_totals_complete(1, {}));
-  EXPECT_TRUE(registry.are_totals_complete(1, {process}));
+  EXPECT_TRUE(registry.are_totals_complete(1, {{process, 0}}));
   for (const bool is_removed : {false, true}) {
     proto::SwitchMessage message;
     message.add_vswitches()->set_slice_id(1);

@@ -130,6 +130,64 @@ def test_shows_a_sharded_vswitch_and_each_shard(browser, cluster, create_slice):
     wait_until(lambda: count_elements(browser, "#sites .primary") == 3, "three marked primaries")
 
 
+def replace_slice_view(browser, tenant, edit_view):
+    view = tenant.get_view()
+    edit_view(view)
+    replace_reply(browser, tenant.path, view)
+    replace_reply(browser, "slices", {"slices": [view]})
+
+
+def test_each_lane_is_drawn_on_its_gateway(browser, cluster, create_slice):
+    """OPS-541."""
+    replace_slice_view(browser, create_slice(), lambda view: view["attachments"][0].update(lanes=[
+        {"gateway": "gw1", "state": "STATE_FAILED"}, {"gateway": "gw2", "state": "STATE_ACTIVE"}]))
+    open_dashboard(browser, cluster)
+    wait_until(lambda: count_elements(browser, "#slice .node") != 0, "the graph")
+    titles = browser.execute_script(
+        "return [...document.querySelectorAll('#slice title')].map(node => node.textContent)")
+    assert titles[:2] == ["lan:gw1 on gw1: failed", "lan:gw2 on gw2: active"]
+
+
+def test_an_incomplete_flow_count_is_unknown(browser, cluster, create_slice):
+    """OPS-540."""
+    replace_slice_view(browser, create_slice(), lambda view: view["vswitches"][0].update(
+        flow_count="777", is_load_incomplete=True))
+    open_dashboard(browser, cluster)
+    wait_for_text(browser, "slice", "edge")
+    for element_id in ("slice", "slices"):
+        assert "unknown" in get_text(browser, element_id)
+        assert "777" not in get_text(browser, element_id)
+
+
+def test_the_filter_finds_remote_replicas_and_the_targets_of_lanes(browser, cluster, create_slice):
+    """OPS-541."""
+    tenant = create_slice()
+    tenant.move_vswitch()
+    name = find_idle_switch(cluster)["name"]
+    replace_slice_view(browser, tenant, lambda view: view["vswitches"][0].update(
+        remote_replica={"switch_name": name}))
+    move = {**cluster.call_api("GET", "moves")["moves"][-1], "is_attachment": True, "source": "gw1",
+            "target": f"gw2,{name}", "backups": [], "former_backups": []}
+    replace_reply(browser, "moves", {"moves": [move]})
+    open_dashboard(browser, cluster)
+    wait_for_text(browser, "moves", "gateway gw1")
+    browser.find_element(By.ID, "filter").send_keys(name)
+    assert tenant.spec["name"] in get_text(browser, "slices")
+    assert "gateway gw1" in get_text(browser, "moves")
+
+
+def test_the_steps_of_splits_displace_no_event(browser, cluster):
+    """OPS-542."""
+    steps = [{"type": kind, "message": "step", "time_s": 2}
+             for kind in ("SplitCopying", "MergeCommitted") * 60]
+    replace_reply(browser, "events", {
+        "events": [{"type": "Failover", "message": "before the steps", "time_s": 1}, *steps],
+        "next_cursor": "0-1", "incomplete": False, "gap_indexes": []})
+    open_dashboard(browser, cluster)
+    wait_for_text(browser, "events", "step")
+    assert "before the steps" in get_text(browser, "events")
+
+
 def test_markup_in_a_description_stays_text(browser, cluster, create_slice):
     create_slice({"meter": {}}, description=MARKUP)
     open_dashboard(browser, cluster)

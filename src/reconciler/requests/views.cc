@@ -185,6 +185,21 @@ proto::VSwitchView build_shard_view(const ClusterState& state, const proto::Slic
   return view;
 }
 
+// Whether the last two load reports of each connected member of shard `id` follow the version
+// `map`.
+bool has_load_of_map(const ClusterState& state, EndpointId id, const proto::EndpointGroup& map) {
+  const proto::VSwitchRecord* shard = state.store.find_vswitch(id);
+  return shard != nullptr &&
+         std::ranges::all_of(
+             shard->placement().current().members(), [&](const proto::Member& member) {
+               const Session* session = state.observations.find_session(member.incarnation());
+               const EndpointLoad* load =
+                   session != nullptr ? find_value(session->loads, id) : nullptr;
+               return !state.is_reachable(member) || load == nullptr ||
+                      load->former_shard_map_version >= map.version();
+             });
+}
+
 proto::VSwitchView build_sharded_view(const ClusterState& state, const proto::SliceRecord& slice,
                                       const proto::SliceRecord::VSwitch& entry,
                                       const Step* planned) {
@@ -216,6 +231,14 @@ proto::VSwitchView build_sharded_view(const ClusterState& state, const proto::Sl
   const proto::MoveRecord* move = state.store.find_move(slice.resharding_move_id());
   if (move != nullptr && move->vswitch_id() == entry.id()) {
     view.set_active_move_id(move->view().id());
+    view.set_is_load_incomplete(true);
+  } else if (entry.resharded_at_s() != 0) {
+    view.set_is_load_incomplete(!std::ranges::all_of(list_shard_ids(entry), [&](EndpointId id) {
+      return has_load_of_map(state, id, entry.shards());
+    }));
+  }
+  for (proto::VSwitchView& shard : *view.mutable_shards()) {
+    shard.set_is_load_incomplete(view.is_load_incomplete());
   }
   if (std::string change = describe_pending_sharding(state.store, slice, entry);
       !change.empty() && view.health() == proto::HEALTH_PROTECTED) {
@@ -477,6 +500,7 @@ proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hell
   view.set_gateway(identity.gateway());
   *view.mutable_capacity() = identity.capacity();
   view.set_cordoned(is_cordoned(state.store, remove_stop_cordon(identity)));
+  view.set_is_machine_cordoned(is_machine_cordoned(state.store, identity.machine()));
   view.set_standby(is_on_standby(state.store, identity));
   const Session* session = state.observations.find_session(identity.incarnation());
   // A restart in place changes the version without a new registration.
@@ -486,6 +510,7 @@ proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hell
   if (session != nullptr && session->reachable) {
     const Resources total = sum_usage(*session);
     view.set_connected(true);
+    view.set_execution_id(session->identity.execution_id());
     view.set_flow_count(total.flows);
     view.set_packets_per_s(static_cast<double>(total.packets_per_s));
     view.set_cpu_utilization(session->cpu_utilization);
@@ -513,6 +538,9 @@ proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hell
 
 proto::MoveView build_move_view(const ClusterState& state, const proto::MoveRecord& move) {
   proto::MoveView view = move.view();
+  if (view.state() == proto::MoveView::STATE_QUEUED && view.backups().empty()) {
+    *view.mutable_backups() = move.backups();
+  }
   if (view.reason().empty() && (move.rollback() || view.operation_id() == 0)) {
     view.set_reason(move.rollback() ? "rollback" : "automatic repair");
   }
@@ -586,9 +614,15 @@ std::vector<EndpointLocation> list_endpoint_locations(const ClusterState& state,
     const Placement& placement = state.store.find_vswitch(id)->placement();
     locations.push_back(
         build_location(get_shard_name(slice, id), id, true, state.get_acting_primary(placement)));
-    if (const auto& entry = get_vswitch_entry(slice, id); entry.id() == id) {
+    const auto& entry = get_vswitch_entry(slice, id);
+    if (entry.id() == id) {
       locations.back().shards = entry.shards();
+      locations.back().steering_version =
+          std::max(entry.shards().steering_version(), entry.former_shards().version());
     }
+    locations.back().has_buckets =
+        !entry.has_shards() ||
+        count_buckets(entry.shards().bucket_owners(), get_member_index(entry.shards(), id)) != 0;
   }
   for (const EndpointId id : slice.attachment_ids()) {
     const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);

@@ -6,6 +6,16 @@
 namespace zinnia::reconciler {
 namespace {
 
+uint64_t get_shard_map_version(const Session& session, EndpointId id) {
+  uint64_t version = 0;
+  if (const proto::VSwitchStatus* status = find_value(session.vswitches, id)) {
+    for (const proto::ReplicaStatus& replica : status->replicas()) {
+      version = std::max(version, replica.shard_map_version());
+    }
+  }
+  return version;
+}
+
 // Reports that queued during a stall follow each other closely, and would measure the burst.
 constexpr uint64_t kMinLoadIntervalNs = 500'000'000;
 constexpr double kCpuAverageWeight = 0.4;
@@ -60,7 +70,9 @@ bool record_load(Session& session, const proto::LoadReport& report) {
         .entries_copied = endpoint.entries_copied(),
         .is_primary = has_primary_role,
         .has_complete_rate = has_primary_role && previous != nullptr && previous->is_primary,
-        .copy_age = Duration(endpoint.copy_age_ns())};
+        .copy_age = Duration(endpoint.copy_age_ns()),
+        .shard_map_version = get_shard_map_version(session, endpoint.endpoint_id()),
+        .former_shard_map_version = previous != nullptr ? previous->shard_map_version : 0};
   }
   session.peer_addresses.clear();
   for (const auto& entry : report.peer_rtts_ns()) {

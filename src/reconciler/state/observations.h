@@ -23,6 +23,9 @@ struct EndpointLoad {
   bool has_complete_rate = false;
   // Of a remote replica.
   Duration copy_age{};
+  // ReplicaStatus.shard_map_version at this report, and at the previous one.
+  uint64_t shard_map_version = 0;
+  uint64_t former_shard_map_version = 0;
 };
 
 // What one switch process has told this replica. It outlives the process's connections.
