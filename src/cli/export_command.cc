@@ -52,8 +52,12 @@ absl::Status write_slice_file(const proto::SliceSpec& slice, const std::filesyst
   std::error_code error;
   if (std::filesystem::exists(path, error) && !std::filesystem::is_empty(path, error)) {
     const auto documents = read_slice_files({path.string()});
-    if (!documents.ok() || documents->size() != 1 ||
-        documents->front().spec.name() != slice.name()) {
+    if (!documents.ok()) {
+      return absl::FailedPreconditionError(fmt::format("cannot replace {}: {}; move or delete it",
+                                                       path.string(),
+                                                       std::string(documents.status().message())));
+    }
+    if (documents->size() != 1 || documents->front().spec.name() != slice.name()) {
       return absl::FailedPreconditionError(
           fmt::format("cannot replace {}: it does not define only slice \"{}\"; move or delete it",
                       path.string(), slice.name()));

@@ -190,18 +190,18 @@ absl::StatusOr<std::string> read_yaml_file(const std::string& path) {
     file.open(path, std::ios::binary);
   }
   std::istream& stream = path == "-" ? std::cin : file;
-  std::string text(kMaxYamlBytes + 1, '\0');
-  stream.read(text.data(), std::ssize(text));
+  std::string text;
+  for (std::array<char, 65536> buffer{}; stream && text.size() <= kMaxYamlBytes;) {
+    text.append(buffer.data(), stream.read(buffer.data(), buffer.size()).gcount());
+  }
   if (stream.bad() || (stream.fail() && !stream.eof())) {
     return absl::InvalidArgumentError(
         fmt::format("{}: cannot read the file: {}", path, std::strerror(errno)));
   }
-  text.resize(stream.gcount());
   if (text.size() > kMaxYamlBytes) {
     return absl::InvalidArgumentError(
         fmt::format("{}: the file exceeds the limit of {} bytes", path, kMaxYamlBytes));
   }
-  text.shrink_to_fit();
   return text;
 }
 

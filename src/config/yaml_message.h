@@ -21,9 +21,9 @@
 namespace zinnia {
 
 inline constexpr int kFileFormatVersion = 1;
-inline constexpr size_t kMaxYamlBytes = 4 << 20;
+inline constexpr size_t kMaxYamlBytes = 32 << 20;
 // Limits of one file after alias expansion.
-inline constexpr size_t kMaxYamlNodeCount = 1'000'000;
+inline constexpr size_t kMaxYamlNodeCount = 2'000'000;
 inline constexpr size_t kMaxYamlExpandedBytes = 32 << 20;
 inline constexpr int kMaxYamlDepth = 64;
 
