@@ -1,5 +1,7 @@
 // `upgrade status` and `upgrade finalize`.
-#include <fmt/core.h>
+#include <fmt/format.h>
+
+#include <algorithm>
 
 #include "cli/commands.h"
 #include "cli/format.h"
@@ -47,15 +49,50 @@ absl::Status explain_error(const absl::Status& status) {
              : status;
 }
 
+// A controller of an earlier release takes its own highest level for the target.
+absl::StatusOr<proto::UpgradeStatus> correct_target(absl::StatusOr<proto::UpgradeStatus> status) {
+  if (!status.ok()) {
+    return explain_error(status.status());
+  }
+  const uint32_t answered_level = status->target_level();
+  for (const auto* processes : {&status->controllers(), &status->switches()}) {
+    for (const proto::UpgradeStatus::Process& process : *processes) {
+      status->set_target_level(std::max(status->target_level(), process.max_level()));
+    }
+  }
+  if (status->target_level() != answered_level) {
+    status->add_blockers(fmt::format(
+        "the controller that answered supports feature levels up to {}; upgrade every controller",
+        answered_level));
+  }
+  return status;
+}
+
+absl::Status check_blockers(const proto::UpgradeStatus& status) {
+  return status.blockers().empty()
+             ? absl::OkStatus()
+             : absl::FailedPreconditionError(fmt::format("cannot activate feature level {}: {}",
+                                                         status.target_level(),
+                                                         fmt::join(status.blockers(), "; ")));
+}
+
 absl::Status run_status(ApiClient& client, Console& console) {
-  return explain_error(console.print_reply(client.get_upgrade_status(), print_status));
+  return console.print_reply(correct_target(client.get_upgrade_status()), print_status);
 }
 
 absl::Status run_finalize(ApiClient& client, Console& console) {
-  return explain_error(
-      console.print_reply(client.finalize_upgrade(), [](const auto& status, Console& output) {
-        output.print_line(fmt::format("feature level {} is active", status.active_level()));
-      }));
+  // Such a controller would irreversibly activate its own level.
+  const absl::StatusOr<proto::UpgradeStatus> answer = client.get_upgrade_status();
+  absl::StatusOr<proto::UpgradeStatus> status = correct_target(answer);
+  if (status.ok() && status->target_level() == answer->target_level()) {
+    status = correct_target(client.finalize_upgrade());
+  }
+  if (absl::Status error = status.ok() ? check_blockers(*status) : status.status(); !error.ok()) {
+    return error;
+  }
+  return console.print_reply(status, [](const auto& reply, Console& output) {
+    output.print_line(fmt::format("feature level {} is active", reply.active_level()));
+  });
 }
 
 }  // namespace

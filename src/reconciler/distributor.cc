@@ -370,6 +370,7 @@ void Distributor::handle_meta_change(const RecordChange& change) {
           indexes.attachments_by_gateway.get_values(session.identity.name());
       outbox->vswitches.insert_values(vswitch_ids);
       outbox->attachments.insert_values(attachment_ids);
+      outbox->is_level_due = session.identity.gateway();
     }
   }
 }
@@ -604,7 +605,7 @@ void Distributor::build_messages(std::vector<OutgoingMessage>& messages) {
         message.vswitches_size() + message.attachments_size() + message.forwarding_size() != 0 ||
         !message.predecessor().empty();
     add_registration(store, identity, has_content, outbox.sent_registration, message);
-    if (has_content || message.has_registration()) {
+    if (std::exchange(outbox.is_level_due, false) || has_content || message.has_registration()) {
       message.set_feature_level(store.get_feature_level());
       messages.push_back({connection, std::move(message)});
     }

@@ -38,6 +38,8 @@ class Distributor {
     bool blocked = false;
     // Whether to tell the process which other one is registered under its name, if any.
     bool is_predecessor_due = false;
+    // The feature level has changed. A gateway without attachments needs it for a restart in place.
+    bool is_level_due = false;
     proto::Registration sent_registration;
     PassQueue<EndpointId> vswitches;
     PassQueue<EndpointId> attachments;

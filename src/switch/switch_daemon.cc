@@ -1,5 +1,6 @@
 #include "switch/switch_daemon.h"
 
+#include <absl/random/random.h>
 #include <fmt/format.h>
 #include <malloc.h>
 #include <spdlog/spdlog.h>
@@ -55,6 +56,7 @@ proto::Hello build_hello(const SwitchOptions& options, const NodeOptions& node_o
                          Address listen_address) {
   proto::Hello hello;
   hello.set_version(ZINNIA_VERSION);
+  hello.set_execution_id(absl::Uniform<uint64_t>(absl::BitGen()) | 1);
   hello.set_reads_refresh_sections(true);
   hello.set_name(options.name);
   hello.set_site(options.site);

@@ -117,6 +117,16 @@ def test_restarts_lose_no_frame_while_the_vswitch_moves(cluster, create_slice):
     assert tenant.get_statistics()["drops"] == {}
 
 
+def test_a_restart_changes_the_execution_id(cluster):
+    """OPS-512."""
+    def get_execution_id():
+        return cluster.call_api("GET", "switches/gw1").get("execution_id")
+
+    former_id = wait_until(get_execution_id, "an execution ID")
+    cluster.gateways[0].restart_in_place()
+    wait_until(lambda: get_execution_id() not in (None, former_id), "another execution ID")
+
+
 def test_a_restart_needs_no_controller_and_runs_the_installed_program(cluster, create_slice):
     tenant = create_slice(METER)
     gateway = cluster.gateways[0]

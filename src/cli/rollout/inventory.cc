@@ -71,7 +71,10 @@ absl::StatusOr<std::vector<Machine>> Inventory::select_machines(
   }
   absl::Status status;
   for (const std::string& name : options.machines) {
-    status.Update(check_name("--machine", name, names));
+    // An excluded machine may have been deleted since the rollout began.
+    if (std::ranges::count(options.excluded_machines, name) == 0) {
+      status.Update(check_name("--machine", name, names));
+    }
   }
   for (const std::string& site : options.sites) {
     status.Update(check_name("--site", site, sites));

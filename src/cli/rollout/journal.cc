@@ -126,7 +126,7 @@ absl::Status RolloutJournal::read_records() {
 }
 
 void RolloutJournal::apply_record(const Record& record) {
-  if (record.type == kCordoned) {
+  if (record.type == kCordoned || record.type == kUncordoned) {
     return;
   }
   if (int process_id = 0;
@@ -169,10 +169,11 @@ bool RolloutJournal::is_done(const std::string& machine) const {
   return done_machines_.contains(machine) && !has_claim(machine);
 }
 
-bool RolloutJournal::was_cordoned(const std::string& machine, const std::string& name) const {
+bool RolloutJournal::has_cordon_record(const std::string& machine, const std::string& type,
+                                       const std::string& subject) const {
   return std::ranges::any_of(records_, [&](const auto& entry) {
     const Record& record = entry.second;
-    return record.type == kCordoned && record.subject == name &&
+    return record.type == type && record.subject == subject &&
            std::ranges::any_of(claims_, [&](const Claim& claim) {
              return claim.machine == machine && claim.run_id == record.run_id;
            });

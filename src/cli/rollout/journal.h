@@ -27,6 +27,8 @@ class RolloutJournal {
   static constexpr char kDone[] = "done";
   // A switch that was cordoned before the run claimed its machine.
   static constexpr char kCordoned[] = "cordoned";
+  // A machine that had no cordon of its own before the run claimed it, although its switches had.
+  static constexpr char kUncordoned[] = "uncordoned";
   // Without a subject. A later run of the same plan starts with the first machine.
   static constexpr char kReset[] = "reset";
 
@@ -56,8 +58,9 @@ class RolloutJournal {
   bool has_claim(const std::string& machine) const;
   // Whether the last rollout of `machine` was an unfinished one with this plan.
   bool is_done(const std::string& machine) const;
-  // Whether switch `name` was cordoned before the claims of its `machine`.
-  bool was_cordoned(const std::string& machine, const std::string& name) const;
+  // Whether a run with a claim of `machine` has written this record of the earlier cordons.
+  bool has_cordon_record(const std::string& machine, const std::string& type,
+                         const std::string& subject) const;
 
  private:
   struct Record {

@@ -15,6 +15,13 @@ using Operation = proto::OperationView;
 // A drain tries each target of an attachment once, so an unrelated failover can fail it.
 constexpr uint32_t kMaxDrainAttempts = 3;
 
+// A controller up to release 0.3.0 reports no execution ID.
+bool has_other_execution(const proto::SwitchView& view, const proto::SwitchView& former) {
+  return view.version() != former.version() ||
+         (view.has_execution_id() && former.has_execution_id() &&
+          view.execution_id() != former.execution_id());
+}
+
 }  // namespace
 
 std::optional<proto::OperationRequest> RolloutContext::make_drain_request(
@@ -29,10 +36,19 @@ std::optional<proto::OperationRequest> RolloutContext::make_drain_request(
   return request;
 }
 
-MachineJob::MachineJob(RolloutContext& context, Machine machine, NameSet cordoned_switches)
+absl::StatusOr<Operation> RolloutContext::start_drain(proto::OperationRequest request) const {
+  absl::StatusOr<Operation> operation = client.start_operation(request);
+  if (!absl::IsInvalidArgument(operation.status()) || !request.drain().allow_unverified()) {
+    return operation;
+  }
+  request.mutable_drain()->clear_allow_unverified();
+  return client.start_operation(request);
+}
+
+MachineJob::MachineJob(RolloutContext& context, Machine machine, EarlierCordons cordons)
     : context_(context),
       machine_(std::move(machine)),
-      cordoned_switches_(std::move(cordoned_switches)),
+      cordons_(std::move(cordons)),
       drain_request_(context.make_drain_request(machine_)),
       start_time_(read_clock()),
       former_placements_(context.placements) {
@@ -74,7 +90,7 @@ absl::Status MachineJob::run_step() {
 
 absl::Status MachineJob::drain_machine() {
   if (drain_id_ == 0 && drain_request_.has_value()) {
-    const absl::StatusOr<Operation> operation = context_.client.start_operation(*drain_request_);
+    const absl::StatusOr<Operation> operation = context_.start_drain(*drain_request_);
     if (!operation.ok()) {
       return operation.status();
     }
@@ -139,7 +155,7 @@ absl::Status MachineJob::start_command() {
   former_restart_counts_ = context_.monitor.get_restart_counts();
   for (const proto::SwitchView& view : context_.switches.switches()) {
     if (machine_.has_switch(view.name())) {
-      former_versions_[view.name()] = view.version();
+      former_switches_[view.name()] = view;
     }
   }
   command_.release_process();
@@ -169,23 +185,29 @@ absl::Status MachineJob::wait_for_processes() {
       // A restart in place raises no event.
       check_process("switch " + name, view.connected(),
                     counts.switches[name] != former_restart_counts_.switches[name] ||
-                        view.version() != former_versions_[name] || !drain_request_.has_value());
+                        has_other_execution(view, former_switches_[name]));
     }
   }
   return status;
 }
 
 absl::Status MachineJob::uncordon_machine() {
-  if (cordoned_switches_.size() == machine_.switches.size() + machine_.gateways.size()) {
+  if (cordons_.includes_machine) {
     context_.console.print_note(machine_.name + ": stays cordoned, as before the rollout");
     return absl::OkStatus();
   }
   proto::OperationRequest request;
   request.mutable_uncordon()->set_machine(machine_.name);
+  request.set_keeps_switch_cordons(!cordons_.switches.empty());
   absl::Status status = context_.client.start_operation(request).status();
-  for (const std::string& name : cordoned_switches_) {
-    request.mutable_cordon()->set_name(name);
-    status.Update(context_.client.start_operation(request).status());
+  // A controller up to release 0.3.0, as in a rollback, can only lift all cordons of the machine.
+  if (absl::IsInvalidArgument(status) && request.keeps_switch_cordons()) {
+    request.clear_keeps_switch_cordons();
+    status = context_.client.start_operation(request).status();
+    for (const std::string& name : cordons_.switches) {
+      request.mutable_cordon()->set_name(name);
+      status.Update(context_.client.start_operation(request).status());
+    }
   }
   // The drain of an interrupted run may still be running.
   return absl::IsFailedPrecondition(status) ? absl::UnavailableError(status.message()) : status;
@@ -194,7 +216,7 @@ absl::Status MachineJob::uncordon_machine() {
 absl::Status MachineJob::wait_for_protection() {
   NameSet returning_gateways = machine_.gateways;
   std::erase_if(returning_gateways,
-                [&](const std::string& name) { return cordoned_switches_.contains(name); });
+                [&](const std::string& name) { return cordons_.switches.contains(name); });
   const absl::Status status =
       check_protection(context_.placements, former_placements_, returning_gateways);
   return status.ok() ? context_.journal.write_record(RolloutJournal::kDone, machine_.name) : status;

@@ -11,6 +11,8 @@ namespace zinnia::cli {
 struct RolloutContext {
   // Returns nullopt for a machine that needs no drain.
   std::optional<proto::OperationRequest> make_drain_request(const Machine& machine) const;
+  // Omits `allow_unverified` if the controller refuses it, as one of release 0.2.1 does.
+  absl::StatusOr<proto::OperationView> start_drain(proto::OperationRequest request) const;
 
   const RolloutOptions& options;
   ApiClient& client;
@@ -23,11 +25,17 @@ struct RolloutContext {
   EndpointPlacements placements{};
 };
 
+// The cordons that a machine had before its rollout, and that stay.
+struct EarlierCordons {
+  NameSet switches{};
+  // The machine had one of its own, or that is unknown.
+  bool includes_machine = false;
+};
+
 // The rollout of one claimed machine.
 class MachineJob {
  public:
-  // `cordoned_switches` stay cordoned.
-  MachineJob(RolloutContext& context, Machine machine, NameSet cordoned_switches);
+  MachineJob(RolloutContext& context, Machine machine, EarlierCordons cordons);
 
   // Does not block. Returns UNAVAILABLE with what the job waits for. Any other result is final.
   absl::Status run_step();
@@ -50,7 +58,7 @@ class MachineJob {
 
   RolloutContext& context_;
   const Machine machine_;
-  const NameSet cordoned_switches_;
+  const EarlierCordons cordons_;
   const std::optional<proto::OperationRequest> drain_request_;
   const Time start_time_;
   size_t phase_index_ = 0;
@@ -63,7 +71,7 @@ class MachineJob {
   EndpointPlacements former_placements_;
   // From before the command.
   ProcessMonitor::RestartCounts former_restart_counts_;
-  std::map<std::string, std::string> former_versions_;
+  std::map<std::string, proto::SwitchView> former_switches_;
   ShellCommand command_;
 };
 

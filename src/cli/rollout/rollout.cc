@@ -142,7 +142,8 @@ class Rollout {
     }
     pending_machines_ = *std::move(machines);
     for (const std::string& name : options_.excluded_machines) {
-      if (!inventory.has_machine(name) && !journal_.has_claim(name)) {
+      if (!inventory.has_machine(name) && !journal_.has_claim(name) &&
+          std::ranges::count(options_.machines, name) == 0) {
         return absl::NotFoundError(fmt::format("--exclude: unknown machine \"{}\"", name));
       }
       std::erase_if(pending_machines_,
@@ -260,7 +261,7 @@ class Rollout {
       return status;
     }
     request->set_dry_run(true);
-    const absl::StatusOr<proto::OperationView> plan = context_.client.start_operation(*request);
+    const absl::StatusOr<proto::OperationView> plan = context_.start_drain(*request);
     if (!plan.ok()) {
       return plan.status();
     }
@@ -270,6 +271,35 @@ class Rollout {
                : absl::FailedPreconditionError("its drain would fail: " + plan->blockers(0));
   }
 
+  // The cordons of a claimed machine include a rollout's, so the journal has the earlier ones.
+  absl::Status record_cordons(const Machine& machine, const proto::SwitchList& switches,
+                              EarlierCordons& cordons) {
+    const auto is_earlier = [&](bool is_present, const char* type, const std::string& subject) {
+      return journal_.has_claim(machine.name)
+                 ? journal_.has_cordon_record(machine.name, type, subject)
+                 : is_present;
+    };
+    absl::Status status;
+    bool lacks_machine_cordon = false;
+    for (const proto::SwitchView& view : switches.switches()) {
+      if (machine.has_switch(view.name()) && view.cordoned() &&
+          is_earlier(true, RolloutJournal::kCordoned, view.name())) {
+        cordons.switches.insert(view.name());
+        status.Update(journal_.write_record(RolloutJournal::kCordoned, view.name()));
+        lacks_machine_cordon = view.has_is_machine_cordoned() && !view.is_machine_cordoned();
+      }
+    }
+    if (!cordons.switches.empty() &&
+        cordons.switches.size() == machine.switches.size() + machine.gateways.size()) {
+      cordons.includes_machine =
+          !is_earlier(lacks_machine_cordon, RolloutJournal::kUncordoned, machine.name);
+      if (!cordons.includes_machine) {
+        status.Update(journal_.write_record(RolloutJournal::kUncordoned, machine.name));
+      }
+    }
+    return status;
+  }
+
   absl::Status start_job(const Machine& machine) {
     // A cordon is the operator's if the journal has no claim both before and after it is read.
     const absl::StatusOr<proto::SwitchList> switches = context_.client.list_switches();
@@ -277,14 +307,8 @@ class Rollout {
       return switches.status();
     }
     absl::Status status = journal_.read_records();
-    NameSet cordoned_switches;
-    for (const proto::SwitchView& view : switches->switches()) {
-      if (status.ok() && machine.has_switch(view.name()) && view.cordoned() &&
-          (!journal_.has_claim(machine.name) || journal_.was_cordoned(machine.name, view.name()))) {
-        cordoned_switches.insert(view.name());
-        status = journal_.write_record(RolloutJournal::kCordoned, view.name());
-      }
-    }
+    EarlierCordons cordons;
+    status = status.ok() ? record_cordons(machine, *switches, cordons) : status;
     if (!status.ok() || journal_.is_done(machine.name)) {
       return status.ok() ? absl::UnavailableError("another run has just finished it") : status;
     }
@@ -303,7 +327,7 @@ class Rollout {
       std::this_thread::sleep_for(absl::Uniform(absl::BitGen(), 0.0, 1.0) * kMaxPollInterval);
       return status;
     }
-    jobs_.emplace_back(context_, machine, std::move(cordoned_switches));
+    jobs_.emplace_back(context_, machine, std::move(cordons));
     return absl::OkStatus();
   }
 
