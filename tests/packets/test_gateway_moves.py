@@ -92,6 +92,7 @@ def create_mobile_slice(cluster):
     for client in tenant.clients:
         client.close_socket()
     cluster.call_api("DELETE", "slices/mobile")
+    cluster.call_api("POST", "slices/mobile/release", {"force": True})
 
 
 def test_a_client_changes_gateways_without_loss(tenant):
