@@ -180,6 +180,9 @@ def test_the_source_continues_if_the_client_answers_too_late(tenant):
 
 
 def test_a_dry_run_lists_moves_and_blockers(tenant):
+    tenant.connect_client("lan-gw2")
+    wait_until(lambda: run_cli(tenant.cluster, "drain", "gw1", "--dry-run").returncode == 0,
+               "the report of the client")
     plan = json.loads(run_cli(tenant.cluster, "drain", "gw1", "--dry-run", "-o", "json").stdout)
     assert [(move["vswitch"], move["target"]) for move in plan["moves"]] == [("lan", "gw2")]
     assert plan["safe_to_stop"] == ["gw1"]

@@ -40,11 +40,11 @@ def count_elements(browser, selector):
 
 
 def replace_reply(browser, path, reply):
-    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": f"""
+    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": f"""{{
         const body = JSON.stringify({json.dumps(reply)});
         const original = fetch;
         window.fetch = async (url) =>
-            url.startsWith("v1/{path}?") ? new Response(body) : original(url);"""})
+            url.startsWith("v1/{path}?") ? new Response(body) : original(url); }}"""})
 
 
 def replace_switch_list(browser, switches):
