@@ -14,6 +14,21 @@ constexpr uint64_t kMaxPrintedMismatchCount = 3;
 
 }  // namespace
 
+bool MeterCheck::compare_flow(const proto::Flow& flow, const traffic::FlowTotals& sent) {
+  ++checked;
+  if (flow.packets() == sent.packets && flow.bytes() == sent.bytes) {
+    return true;
+  }
+  ++mismatched;
+  if (flow.packets() > sent.packets || flow.bytes() > sent.bytes) {
+    ++overcounted;
+  } else if (sent.packets - flow.packets() > sent.undelivered_packets ||
+             sent.undelivered_packets == 0) {
+    ++undercounted;
+  }
+  return false;
+}
+
 absl::StatusOr<MeterCheck> check_meters(Lab& lab, const proto::SliceSpec& slice,
                                         traffic::Engine& engine, uint32_t tenant_id,
                                         uint64_t min_flow_count) {
@@ -46,13 +61,10 @@ absl::StatusOr<MeterCheck> check_meters(Lab& lab, const proto::SliceSpec& slice,
         }
         const traffic::FlowTotals& expected = *totals[index];
         ++meter->second;
-        ++check.checked;
-        if (traffic::FlowTotals{flow.packets(), flow.bytes()} != expected &&
-            ++check.mismatched <= kMaxPrintedMismatchCount) {
+        if (!check.compare_flow(flow, expected) && check.mismatched <= kMaxPrintedMismatchCount) {
           print_progress("{} packets and {} bytes were sent, but the meter has {}",
                          expected.packets, expected.bytes, flow.ShortDebugString());
         }
-        check.overcounted += flow.packets() > expected.packets || flow.bytes() > expected.bytes;
       }
     } while (page.next_cursor() != 0);
     for (const auto& [name, flow_count] : flow_counts_by_meter) {

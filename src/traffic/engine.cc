@@ -422,7 +422,9 @@ std::vector<std::optional<FlowTotals>> Engine::get_flow_totals(
     for (size_t index = 0; index < tuples.size(); ++index) {
       if (const std::optional<FlowTotals> sent = peer.get_flow_totals(tuples[index])) {
         const FlowTotals other = totals[index].value_or(FlowTotals{});
-        totals[index] = {other.packets + sent->packets, other.bytes + sent->bytes};
+        totals[index] = {
+            other.packets + sent->packets, other.bytes + sent->bytes,
+            (other.undelivered_packets + sent->undelivered_packets) % kFlowCountModulus};
       }
     }
   });

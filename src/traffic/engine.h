@@ -63,9 +63,14 @@ struct Progress {
   bool operator==(const Progress&) const = default;
 };
 
+// A flow has room only for the low bits of its count of received packets.
+inline constexpr uint64_t kFlowCountModulus = 4096;
+
 struct FlowTotals {
   uint64_t packets = 0;
   uint64_t bytes = 0;
+  // Of `packets`, modulo kFlowCountModulus.
+  uint64_t undelivered_packets = 0;
 
   bool operator==(const FlowTotals&) const = default;
 };

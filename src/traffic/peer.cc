@@ -280,6 +280,7 @@ void Peer::receive_packet(FrameStatus status, const Packet& packet, uint32_t flo
     receiver_.set_probes_delivered(receiver_.probes_delivered() + 1);
     if (state != nullptr) {
       state->has_received_probe = true;
+      ++state->received_packets;
       verify_mapping(packet, *state);
     }
   }
@@ -350,6 +351,7 @@ void Peer::receive_sequenced(const Packet& packet, uint32_t flow, size_t socket_
     handle_packet(packet, *state, now);
   }
   state->has_received = true;
+  ++state->received_packets;
 }
 
 void Peer::receive_tcp_segment(const Packet& packet, FlowState& state, Time now) {
@@ -421,7 +423,8 @@ std::optional<FlowTotals> Peer::get_flow_totals(const Tuple& tuple) {
   if (state == nullptr) {
     return std::nullopt;
   }
-  return FlowTotals{state->sent_packets, state->sent_bytes};
+  return FlowTotals{state->sent_packets, state->sent_bytes,
+                    (uint64_t{state->sent_packets} - state->received_packets) % kFlowCountModulus};
 }
 
 }  // namespace zinnia::traffic

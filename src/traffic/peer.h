@@ -28,14 +28,16 @@ struct alignas(32) FlowState {
   uint32_t tcp_send_limit = 0;
   uint32_t tcp_receive_next = 0;
   uint32_t sent_packets = 0;
-  uint64_t sent_bytes : 48 = 0;
-  FlowPhase phase : 8 = FlowPhase::kUnused;
+  uint64_t sent_bytes : 39 = 0;
+  // Modulo kFlowCountModulus.
+  uint64_t received_packets : 12 = 0;
   // The server has received the opening packet.
   bool is_accepted : 1 = false;
   bool has_received : 1 = false;
   bool has_sent_scaled_window : 1 = false;
   bool has_changed_mapping : 1 = false;
   bool has_received_probe : 1 = false;
+  FlowPhase phase : 8 = FlowPhase::kUnused;
 };
 static_assert(sizeof(FlowState) == 32);
 
