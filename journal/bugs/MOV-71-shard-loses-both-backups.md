@@ -18,10 +18,31 @@ That argument is by reading; the model of the protocol does not cover it.
 
 **Cost.** None was measured in normal operation. The versions are omitted there, because each change of a status causes a report.
 
-**Not covered.** If a group changes after the survivor's last commit, as with a step of a running transfer or a lane's restart, the proof is refused as before.
-
 **Tests.** `ShardWitness.*`, `LaneWitness.*`, `Shards.AShardThatLosesBothBackupsResumesAfterOneCopy` and `ShardsTest.NeighborsProve*`. The two changes of the lanes have no test of their own.
 
 **A regression of the fix,** found by a model tester of it. A gateway whose lane had long been evicted was awaited as a witness without a limit, so the
 restart of both backups stopped the slice until that gateway returned. Such a gateway now refutes the proof, and the recovery reports a loss of state as
 before. `LaneWitness.AnEvictedLaneDoesNotBlockTheRecovery` failed before that.
+
+## During a split or merge (fixed)
+
+**Cause.** A step of the map after the survivor's last commit refused the proof. Such a step could rest on the report of a later view that the store never recorded, or remove the only witness of that view.
+
+**Fix.** A transfer advances only by the reports of views that the store has recorded, and a merge removes its source only when every view that the source has accepted is recorded.
+The store already refutes a survivor below its own view, so from feature level 4 on the last recorded primary may lag behind a map. The argument is by reading; no model covers it.
+
+**Cost.** After a failover, a transfer waits for one more transaction.
+
+**Tests.** `TransferWitness.ThePrimaryContinuesAfterBothBackupsRestartInAnyPhase` raised `StateLost` at 14 of its 30 moments before, for the source, the target and a neighbor.
+`TransferWitness.APrimaryThatTheBackupsHaveReplacedIsNotTakenAsComplete` checks the other direction. No test isolates the wait for a recorded view.
+
+## What remains, and why
+
+| Case | Reason |
+|---|---|
+| A lane's gateway is down, or has restarted since the last commit. | Without controllers, the backups may elect a primary and serve only that gateway, as P3 requires. If all three then lose their memory, the remaining processes are in the same state as without that election. The recovery keeps the primary's tables, but must report a possible loss. |
+| A sibling is unavailable. The recovery waits for it, where release 0.3.0 raised `StateLost` once the backups had restarted. | A later view may have sent packets only to that sibling, and the sibling's link offsets would then be ahead of the survivor's. Any other neighbor is awaited likewise, and `zinnia recover` ends the wait. |
+| The list of lanes has changed since the last commit. | The store does not record whether a lane came and went meanwhile. |
+
+Considered and not built: a new primary admits no lane and uses no sibling link until the store or an already admitted lane has its view. Lanes without a session and siblings would then need no answer.
+But a primary that reaches none of the admitted lanes would wait for a controller, which breaks P3.

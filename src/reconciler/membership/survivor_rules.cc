@@ -15,6 +15,8 @@ using Action = RecoveryDecision::Action;
 
 // From this level on, a lane applies the fence to assignments and reports their views.
 constexpr FeatureLevel kLaneWitnessLevel = 4;
+// From this level on, every controller advances a shard map only by the reports of recorded views.
+constexpr FeatureLevel kRecordedTransferLevel = 4;
 
 // Whether a later commit than this log's last record needs a later view.
 bool holds_whole_view(const ReplicaStatus& status) {
@@ -316,26 +318,45 @@ class NeighborProof {
             }));
   }
 
+  // Whether the steps of a shard map after `committed_version` can hide no view above that of
+  // `survivor`. Each rests on reports of recorded views, and a merge removes its source only when
+  // the views that the source has accepted are recorded. See transfer_reports.h.
+  static bool are_later_steps_recorded(const FencedReplicas& replicas,
+                                       const ReplicaStatus& survivor, uint64_t committed_version) {
+    const ClusterState& state = replicas.state;
+    return state.get_feature_level() >= kRecordedTransferLevel && survivor.is_log_author() &&
+           get_log_view(survivor) >= get_recorded_view(replicas.placement) &&
+           state.store.is_lossless_since(committed_version);
+  }
+
   // Whether the store's neighbors, siblings and lanes are all that a view above that of `survivor`
   // can have served. Such a view starts from the survivor's committed configuration and groups.
   static bool knows_all_witnesses(const FencedReplicas& replicas, const ReplicaStatus& survivor) {
     const StoreCache& store = replicas.state.store;
     const proto::SliceRecord& slice = store.get_slice_of(replicas.record);
     const proto::VSwitchConfig& config = store.get_config(replicas.record);
+    const auto follows_recorded_steps = [&](const proto::LinkStatus* link) {
+      return are_later_steps_recorded(replicas, survivor, link->committed_peer_version());
+    };
     const auto knows_group = [&](const proto::Port& port) {
       const proto::AttachmentRecord* attachment = store.find_attachment(port.peer_id());
       const proto::EndpointGroup& group =
           attachment != nullptr ? attachment->update().lanes() : get_group(slice, port.peer_id());
-      return group.members().empty()
-                 ? !group.is_lane_group()
-                 : has_committed_version(replicas, survivor, group.members(0).endpoint_id(),
-                                         group.version());
+      if (group.members().empty()) {
+        return !group.is_lane_group();
+      }
+      const EndpointId first_id = group.members(0).endpoint_id();
+      return has_committed_version(replicas, survivor, first_id, group.version()) ||
+             (attachment == nullptr &&
+              std::ranges::any_of(list_links(survivor, first_id), follows_recorded_steps));
     };
     const uint64_t map_version = get_group(slice, replicas.placement.vswitch_id()).version();
+    const bool knows_siblings =
+        survivor.shard_map_version() == map_version
+            ? map_version == 0 || is_latest_version(store, map_version)
+            : are_later_steps_recorded(replicas, survivor, survivor.shard_map_version());
     return survivor.committed_config_version() == config.version() &&
-           is_latest_version(store, config.version()) &&
-           survivor.shard_map_version() == map_version &&
-           (map_version == 0 || is_latest_version(store, map_version)) &&
+           is_latest_version(store, config.version()) && knows_siblings &&
            std::ranges::all_of(config.ports(), knows_group);
   }
 
@@ -508,6 +529,12 @@ RecoveryDecision decide_recovery(const ClusterState& state, const proto::VSwitch
     }
   }
   return forced_decision.has_value() ? *forced_decision : decide_from_replicas(replicas);
+}
+
+View get_recorded_view(const Placement& placement) {
+  return placement.survivor_id() != 0
+             ? View{placement.fence_epoch(), 1}
+             : View{placement.current().epoch(), placement.current().term()};
 }
 
 Majority assess_majority(const ClusterState& state, const proto::VSwitchRecord& vswitch) {

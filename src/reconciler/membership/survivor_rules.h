@@ -29,6 +29,9 @@ struct RecoveryDecision {
 RecoveryDecision decide_recovery(const ClusterState& state, const proto::VSwitchRecord& vswitch,
                                  Evidence evidence);
 
+// The latest view in the store. No proof by the neighbors can discard it.
+View get_recorded_view(const proto::Placement& placement);
+
 enum class Majority {
   // A primary reports one, or some neighbor has heard of a later view than any reachable member.
   kPresent,

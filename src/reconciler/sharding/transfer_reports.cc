@@ -6,6 +6,7 @@
 
 #include "base/narrow_path.h"
 #include "reconciler/membership/health.h"
+#include "reconciler/membership/survivor_rules.h"
 #include "reconciler/sharding/bucket_plan.h"
 #include "reconciler/state/endpoint_groups.h"
 
@@ -13,6 +14,15 @@ namespace zinnia::reconciler {
 namespace {
 
 using proto::BucketTransfer;
+
+// Empty until the store has the view of the primary.
+const proto::ReplicaStatus& get_recorded_status(const ClusterState& state,
+                                                const proto::Placement& placement) {
+  const proto::ReplicaStatus& status = state.get_primary_status(placement);
+  return get_log_view(status) <= get_recorded_view(placement)
+             ? status
+             : proto::ReplicaStatus::default_instance();
+}
 
 std::string describe_awaited_vswitch(const ClusterState& state,
                                      const proto::VSwitchRecord& vswitch) {
@@ -39,8 +49,8 @@ std::string describe_lagging_gateway(const ClusterState& state,
   const proto::AttachmentUpdate& update = attachment.update();
   for (const proto::Member& gateway : list_active_gateways(attachment)) {
     const bool is_evicted =
-        update.has_lanes() &&
-        is_lane_evicted(state.get_primary_status(source), get_lane(update, gateway).endpoint_id());
+        update.has_lanes() && is_lane_evicted(get_recorded_status(state, source),
+                                              get_lane(update, gateway).endpoint_id());
     const proto::LinkStatus& link =
         get_link_status(state.get_attachment_status(attachment, gateway), source.vswitch_id());
     if (!is_evicted && link.shard_map_version() < version) {
@@ -54,7 +64,7 @@ std::string describe_lagging_gateway(const ClusterState& state,
 std::string describe_unprepared_end(const ClusterState& state, const proto::VSwitchRecord& source,
                                     const proto::VSwitchRecord& target) {
   for (const proto::VSwitchRecord* shard : {&source, &target}) {
-    if (state.get_primary_status(shard->placement()).committed_config_version() !=
+    if (get_recorded_status(state, shard->placement()).committed_config_version() !=
             state.store.get_config(*shard).version() ||
         (shard == &target && diagnose_vswitch(state, target).health != proto::HEALTH_PROTECTED)) {
       return describe_awaited_vswitch(state, *shard);
@@ -80,9 +90,9 @@ std::string describe_missing_proof(const ClusterState& state, const proto::Endpo
     return describe_awaited_vswitch(state, target);
   }
   uint64_t address = target_status.unproven_address();
-  for (const proto::LinkStatus& link : state.get_primary_status(source.placement()).links()) {
+  for (const proto::LinkStatus& link : get_recorded_status(state, source.placement()).links()) {
     if (link.peer_generation() != 0 && state.store.find_vswitch(link.peer_id()) == nullptr &&
-        is_lane_evicted(state.get_primary_status(target.placement()), link.peer_id())) {
+        is_lane_evicted(get_recorded_status(state, target.placement()), link.peer_id())) {
       address = link.peer_address();
     }
   }
@@ -95,6 +105,19 @@ std::string describe_missing_proof(const ClusterState& state, const proto::Endpo
              ? fmt::format("waiting for the proof that the paths of {} carry the traffic",
                            switch_name)
              : "";
+}
+
+// A shard without buckets is removed next, and may be the only witness of a peer's view.
+std::string describe_unrecorded_peer(const ClusterState& state,
+                                     const proto::VSwitchRecord& source) {
+  for (const proto::LinkStatus& link : get_recorded_status(state, source.placement()).links()) {
+    const proto::VSwitchRecord* peer = state.store.find_vswitch(link.peer_id());
+    if (peer != nullptr &&
+        View{link.accepted_epoch(), link.accepted_term()} > get_recorded_view(peer->placement())) {
+      return describe_awaited_vswitch(state, *peer);
+    }
+  }
+  return "";
 }
 
 // `peer_id` is a vswitch, an attachment or a lane.
@@ -118,7 +141,8 @@ const proto::VSwitchRecord& get_shard(const StoreCache& store, const proto::Endp
 const proto::BucketTransferStatus& get_transfer_status(const ClusterState& state,
                                                        const proto::EndpointGroup& map,
                                                        const proto::Placement& placement) {
-  const proto::BucketTransferStatus& status = state.get_primary_status(placement).bucket_transfer();
+  const proto::BucketTransferStatus& status =
+      get_recorded_status(state, placement).bucket_transfer();
   return status.id() == map.transfer().id() ? status
                                             : proto::BucketTransferStatus::default_instance();
 }
@@ -127,7 +151,7 @@ std::string describe_lagging_owner(const ClusterState& state, const proto::Endpo
   for (const proto::EndpointGroup::Member& member : map.members()) {
     const proto::VSwitchRecord& shard = get_shard(state.store, map, member.index());
     if (count_buckets(map.bucket_owners(), member.index()) != 0 &&
-        state.get_primary_status(shard.placement()).shard_map_version() < map.version()) {
+        get_recorded_status(state, shard.placement()).shard_map_version() < map.version()) {
       return describe_awaited_vswitch(state, shard);
     }
   }
@@ -137,14 +161,14 @@ std::string describe_lagging_owner(const ClusterState& state, const proto::Endpo
 std::string describe_lagging_endpoint(const ClusterState& state, const proto::EndpointGroup& map) {
   for (const proto::EndpointGroup::Member& member : map.members()) {
     const proto::VSwitchRecord& shard = get_shard(state.store, map, member.index());
-    if (state.get_primary_status(shard.placement()).shard_map_version() < map.version()) {
+    if (get_recorded_status(state, shard.placement()).shard_map_version() < map.version()) {
       return describe_awaited_vswitch(state, shard);
     }
   }
   const proto::VSwitchRecord& source = get_shard(state.store, map, map.transfer().source_index());
   for (const EndpointId id : list_peer_ids(state.store, source)) {
     if (const proto::VSwitchRecord* sender = state.store.find_vswitch(id)) {
-      if (get_followed_map_version(state.get_primary_status(sender->placement()),
+      if (get_followed_map_version(get_recorded_status(state, sender->placement()),
                                    source.placement().vswitch_id()) < map.version()) {
         return describe_awaited_vswitch(state, *sender);
       }
@@ -186,7 +210,9 @@ std::string describe_transfer_blocker(const ClusterState& state, const proto::En
       return describe_awaited_vswitch(state, *shard);
     }
   }
-  return "";
+  return count_buckets(map.bucket_owners(), map.transfer().source_index()) == 0
+             ? describe_unrecorded_peer(state, source)
+             : "";
 }
 
 }  // namespace zinnia::reconciler

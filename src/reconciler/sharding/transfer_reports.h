@@ -1,6 +1,9 @@
 #pragma once
 
 // What the switches report of a bucket transfer. See journal/bucket-transfers.md.
+//
+// A primary's report counts only once the store has its view. A recovery can therefore continue
+// from the last recorded primary, whichever steps of the map that one has missed.
 
 #include "reconciler/state/cluster_state.h"
 

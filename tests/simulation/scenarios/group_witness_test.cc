@@ -15,16 +15,20 @@ ScenarioOptions create_options() {
       .profile = {.has_parallel_routes = true}};
 }
 
+void separate_replica_sets(Scenario& scenario) {
+  for (const int index : {0, 1, 2}) {
+    const size_t first = 3 * static_cast<size_t>(index);
+    scenario.request_move({first + 2, first + 1, first}, index);
+    ASSERT_TRUE(scenario.wait_for_move());
+    scenario.run_for(100ms);
+  }
+}
+
 // The parameter is the index of the view that loses its backups.
 class ShardWitness : public ::testing::TestWithParam<int> {
  protected:
   void SetUp() override {
-    for (const int index : {0, 1, 2}) {
-      const size_t first = 3 * static_cast<size_t>(index);
-      scenario.request_move({first + 2, first + 1, first}, index);
-      ASSERT_TRUE(scenario.wait_for_move());
-      scenario.run_for(100ms);
-    }
+    separate_replica_sets(scenario);
     members = scenario.cluster.views.list_members(scenario.get_vswitch_view(GetParam()));
     scenario.start_traffic(2ms);
     scenario.run_for(100ms);
@@ -50,6 +54,65 @@ TEST_P(ShardWitness, APrimaryThatTheBackupsHaveReplacedIsNotTakenAsComplete) {
   scenario.run_for(8s);
   EXPECT_NE(scenario.get_vswitch_view(GetParam()).state_lost_at_s(), 0);
   scenario.expect_no_violation();
+}
+
+// A merge of v0:1 into v0:0. The parameter is the index of the view that loses its backups.
+class TransferWitness : public ::testing::TestWithParam<int> {
+ protected:
+  // Returns the members of that view.
+  static Switches start_merge(Scenario& scenario) {
+    scenario.submit_move(build_resharding(scenario.get_slice_view(), "v0", 2));
+    EXPECT_TRUE(scenario.wait_for_move());
+    scenario.run_for(100ms);
+    separate_replica_sets(scenario);
+    scenario.start_traffic(5ms);
+    scenario.submit_move(build_resharding(scenario.get_slice_view(), "v0", 1));
+    return scenario.cluster.views.list_members(scenario.get_vswitch_view(GetParam()));
+  }
+
+  static ScenarioOptions create_elastic_options() {
+    ScenarioOptions options = create_options();
+    options.edit_spec = [](proto::SliceSpec& spec) {
+      allow_resharding(*spec.mutable_vswitches(0));
+    };
+    return options;
+  }
+
+  static bool has_lost_state(const Scenario& scenario) {
+    return std::ranges::any_of(scenario.get_slice_view().vswitches(),
+                               [](const auto& view) { return view.state_lost_at_s() != 0; });
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Views, TransferWitness, ::testing::Values(0, 1, 2));
+
+TEST_P(TransferWitness, ThePrimaryContinuesAfterBothBackupsRestartInAnyPhase) {
+  for (Duration delay = 0ms; delay < 80ms; delay += 8ms) {
+    SCOPED_TRACE(delay / 1ms);
+    Scenario scenario(create_elastic_options());
+    const Switches members = start_merge(scenario);
+    scenario.run_for(delay);
+    scenario.crash_processes({members[1], members[2]}, 1500ms);
+    scenario.run_for(3s);
+    EXPECT_FALSE(has_lost_state(scenario));
+    scenario.expect_no_loss(1s);
+  }
+}
+
+// The controllers never hear the backups, which may serve a step of the merge before they restart.
+TEST_P(TransferWitness, APrimaryThatTheBackupsHaveReplacedIsNotTakenAsComplete) {
+  for (Duration delay = 0ms; delay < 20ms; delay += 4ms) {
+    SCOPED_TRACE(delay / 1ms);
+    Scenario scenario(create_elastic_options());
+    const Switches members = start_merge(scenario);
+    scenario.run_for(delay);
+    scenario.cut_paths({members[1], members[2]}, scenario.cluster.list_controllers(), 550ms);
+    scenario.isolate_processes({members[0]}, 550ms);
+    scenario.run_for(500ms);
+    scenario.crash_processes({members[1], members[2]}, 200ms);
+    scenario.run_for(3s);
+    EXPECT_TRUE(has_lost_state(scenario));
+    scenario.expect_no_violation();
+  }
 }
 
 // The parameter selects VXLAN lanes.
