@@ -8,6 +8,17 @@
 
 **Fix.** A neighbor logs the outputs that pin the input of a retiring shard literally, as it does for a closing link, and frees the input. **Cost:** those outputs pass through its log once.
 
-**Not covered.** After its cut-over, a merge still waits for an unavailable shard, neighbor or gateway, and a consolidation waits for that merge.
-
 **Test.** `TransferEnd.AMergeEndsWhileItsOutputsWaitBehindTheNextVSwitch`
+
+## An unavailable endpoint after the cut-over (fixed)
+
+**Cause.** A consolidation waited for all its moves, and the move of a merge for the removal of its source. That shard must stay until every sender has changed its route, because a cut-off gateway may hold packets for it.
+
+**Fix.** If the merge of a consolidation makes no step for 30 s after its cut-over or its abort, its move ends as aborted, and names the endpoint. The consolidation continues, or its cancellation ends.
+The map becomes stable without a move when the endpoint returns, as after a restore. A merge that an operator requested still waits, since nothing else depends on it.
+
+Reporting the move as committed was rejected: the vswitch still has its former number of shards.
+
+**Cost.** Such a consolidation takes 30 s longer. If it empties a switch next to the missing sender, it also waits up to 90 s for that, as before.
+
+**Test.** `BlockedMergeTest.ConsolidationEndsWhileASenderMissesTheCutOver`, with and without a cancellation. It replaces an expected failure that required the source's removal during the outage.

@@ -68,6 +68,35 @@ TEST_F(ScalingTest, ConsolidationMergesUntilTheFixedCostsOfShardsAreGone) {
   EXPECT_THAT(read_map().members(), SizeIs(1));
 }
 
+// The parameter selects a cancellation.
+class BlockedMergeTest : public ScalingTest, public ::testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Cancellation, BlockedMergeTest, ::testing::Bool());
+
+TEST_P(BlockedMergeTest, ConsolidationEndsWhileASenderMissesTheCutOver) {
+  create_slice(make_scaling_spec(2));
+  run_load(1.2, 30s);
+  run_load(0.1, 20s);
+  set_switch_flags(&FakeSwitch::cuts_over, false);
+  const uint64_t id = start_operation(parse_request("consolidate {}"));
+  ASSERT_TRUE(wait_for_transfer_phase(proto::BucketTransfer::PHASE_ARMED));
+  switches["gw1"].applies_forwarding = false;
+  set_switch_flags(&FakeSwitch::cuts_over, true);
+  ASSERT_TRUE(wait_for_transfer_phase(proto::BucketTransfer::PHASE_REDIRECTING));
+  if (GetParam()) {
+    ASSERT_EQ(send_request(CancelRequest{id}).status, absl::OkStatus());
+  }
+  run_load(0.1, 150s);
+  const OperationView operation = *get_core().get_operation(id);
+  EXPECT_NE(operation.state(), OperationView::STATE_RUNNING) << operation.detail();
+  EXPECT_THAT(operation.moves(0).detail(),
+              HasSubstr("timeout after 30 s of waiting for attachment lan at gateway gw1"));
+  // The shard still forwards the packets of that gateway.
+  EXPECT_THAT(read_map().members(), SizeIs(2));
+  switches["gw1"].applies_forwarding = true;
+  run_load(0.1, 5s);
+  EXPECT_THAT(read_map().members(), SizeIs(1));
+}
+
 // One shard then takes 40% of its thread, and two take 55% together.
 TEST_F(ScalingTest, MergeExpectsThePacketCostOfABusyShard) {
   create_slice(make_scaling_spec(2));

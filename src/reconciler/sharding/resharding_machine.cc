@@ -29,8 +29,8 @@ constexpr Duration kPhaseTimeout = 10s;
 constexpr uint64_t kProgressStepBytes = 1 << 20;
 constexpr const char* kCancellationReason = "cancelled by request";
 
-// One evaluation of a vswitch that has a resharding or an unstable map. After a restore it may have
-// no move, and then only returns to a stable map.
+// One evaluation of a vswitch that has a resharding or an unstable map. After a restore or a
+// consolidation's timeout it may have no move, and then only returns to a stable map.
 class ReshardingStep {
  public:
   ReshardingStep(Step& step, const proto::SliceRecord& slice, int index,
@@ -45,6 +45,14 @@ class ReshardingStep {
   void advance_resharding() {
     // A report triggers an evaluation, but its loss does not.
     step_.schedule_retry(kMemberFailureTimeout);
+    advance_map();
+    if (!step_.has_writes() && move_ != nullptr) {
+      release_consolidation();
+    }
+  }
+
+ private:
+  void advance_map() {
     if (map_.has_transfer()) {
       advance_transfer();
       return;
@@ -61,7 +69,38 @@ class ReshardingStep {
     }
   }
 
- private:
+  // A decided transfer waits for its endpoints without a limit, and a consolidation must not. Its
+  // move ends, and the map later becomes stable without one.
+  void release_consolidation() {
+    const BucketTransfer& transfer = map_.transfer();
+    const auto* operation = step_.store.find_operation(move_->view().operation_id());
+    if (operation == nullptr || !operation->view().request().has_consolidate() ||
+        (map_.has_transfer() && transfer.phase() < BucketTransfer::PHASE_ABORTING)) {
+      return;
+    }
+    record_progress(0);
+    if (!step_.state.has_partial_view &&
+        step_.has_elapsed(timers_.progressed_at, kCopyProgressTimeout)) {
+      record_resharding_end(step_, slice_, index_, false);
+      finish_uncommitted_move(
+          describe_timeout(kCopyProgressTimeout, map_.has_transfer()
+                                                     ? describe_transfer_blocker(step_.state, map_)
+                                                     : describe_lagging_owner(step_.state, map_)),
+          map_.members_size());
+    }
+  }
+
+  void record_progress(uint64_t progress) {
+    if (const std::pair phase(slice_.resharding_move_id(), map_.version());
+        phase != timers_.phase || progress > timers_.copied_bytes) {
+      timers_ = {phase, progress, step_.now};
+    }
+  }
+
+  static std::string describe_timeout(Duration timeout, const std::string& blocker) {
+    return fmt::format("timeout after {} s of {}", timeout / 1s, blocker);
+  }
+
   proto::EndpointGroup& edit_map() { return edit_shard_map(step_, slice_, index_); }
 
   proto::MoveRecord& edit_move() {
@@ -142,20 +181,15 @@ class ReshardingStep {
   void advance_undecided_transfer(const proto::BucketTransferStatus& source,
                                   const std::string& blocker) {
     // The end of the copy and a narrow path each start another timeout.
-    const uint64_t progress =
-        source.is_ready() ? UINT64_MAX - (source.has_narrow_path() ? 0 : 1) : source.bytes_copied();
-    if (const std::pair phase(slice_.resharding_move_id(), map_.version());
-        phase != timers_.phase || progress > timers_.copied_bytes) {
-      timers_ = {phase, progress, step_.now};
-    }
+    record_progress(source.is_ready() ? UINT64_MAX - (source.has_narrow_path() ? 0 : 1)
+                                      : source.bytes_copied());
     if (!get_abort_reason().empty()) {
       abort_transfer(get_abort_reason());
     } else if (blocker.empty()) {
       enter_next_phase(source);
     } else if (!step_.state.has_partial_view &&
                step_.has_elapsed(timers_.progressed_at, get_phase_timeout(source))) {
-      abort_transfer(
-          fmt::format("timeout after {} s of {}", get_phase_timeout(source) / 1s, blocker));
+      abort_transfer(describe_timeout(get_phase_timeout(source), blocker));
     }
   }
 
@@ -228,7 +262,11 @@ class ReshardingStep {
       set_final_state(step_, view.id(), MoveView::STATE_COMMITTED, "");
       return;
     }
-    const std::string reason = get_abort_reason();
+    finish_uncommitted_move(get_abort_reason(), shard_count);
+  }
+
+  void finish_uncommitted_move(const std::string& reason, int shard_count) {
+    const MoveView& view = move_->view();
     set_final_state(
         step_, view.id(),
         reason == kCancellationReason ? MoveView::STATE_CANCELLED : MoveView::STATE_ABORTED,

@@ -146,7 +146,7 @@ absl::Status check_no_resharding(const StoreCache& store, const proto::SliceReco
   for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
     if (!is_shard_map_stable(entry.shards())) {
       return absl::AbortedError(
-          fmt::format("vswitch {}/{} is ending a split or merge that the store has lost; try again",
+          fmt::format("vswitch {}/{} is still ending an interrupted split or merge; try again",
                       slice.spec().name(), entry.config().name()));
     }
   }
