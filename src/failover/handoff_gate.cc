@@ -43,7 +43,10 @@ std::vector<Address> HandoffGate::list_required_neighbors(const proto::Placement
 
 Time HandoffGate::check_paths(const proto::Placement& placement, const TrafficMeter& traffic,
                               Time now) {
-  std::vector<Address> addresses = list_required_neighbors(placement, now);
+  // A resumption only restores a former backup, and traffic is stopped until then.
+  const bool is_resumption = pending_.epoch() == placement.resumption_set().epoch();
+  std::vector<Address> addresses =
+      is_resumption ? std::vector<Address>() : list_required_neighbors(placement, now);
   for (const proto::Member& member : pending_.members()) {
     addresses.push_back({member.address()});
   }

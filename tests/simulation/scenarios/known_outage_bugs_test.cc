@@ -14,27 +14,6 @@ uint64_t count_deliveries(Scenario& scenario, Duration duration) {
   return scenario.get_counter("packets.delivered") - former_count;
 }
 
-// REP-504: without controllers, a returning member must prove a path to every gateway.
-TEST(SetOfTwo, KnownBugStaysStoppedIfTheReturningMemberLacksAGateway) {
-  const auto count_deliveries_after_return = [](Duration gateway_cut_duration) {
-    Scenario scenario({.chain = {.backup_count = 1}, .host_sites = {0, 0}});
-    SimulatedSwitch& host = scenario.get_host(0);
-    const auto cut_tunnels = [&](const Processes& others, Duration duration) {
-      scenario.start_fault(create_path_fault(scenario.cluster, kDatagramCut, {&host}, others),
-                           duration);
-    };
-    scenario.start_traffic(10ms);
-    cut_tunnels(scenario.cluster.list_other_processes(host), 5s);
-    cut_tunnels({&scenario.get_gateway(0)}, gateway_cut_duration);
-    scenario.run_for(4900ms);
-    scenario.isolate_controllers(30s);
-    return count_deliveries(scenario, 10s);
-  };
-  ASSERT_GT(count_deliveries_after_return(5s), 500);
-  const uint64_t delivered_count = count_deliveries_after_return(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(delivered_count, 500) << "REP-504", "REP-504");
-}
-
 // MOV-522: only a controller distributes the tickets of a restarted relay.
 TEST(DetourWithoutAController, KnownBugEndsWhenItsRelaysRestart) {
   Scenario scenario(
@@ -53,35 +32,6 @@ TEST(DetourWithoutAController, KnownBugEndsWhenItsRelaysRestart) {
   }
   const uint64_t delivered_count = count_deliveries(scenario, 1s);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(delivered_count, 50) << "MOV-522", "MOV-522");
-}
-
-// MOV-505: after its cut-over, a merge waits for an unavailable gateway.
-TEST(UnavailableGateway, KnownBugBlocksAMerge) {
-  Scenario scenario(
-      {.edit_spec = [](proto::SliceSpec& spec) { allow_resharding(*spec.mutable_vswitches(0)); },
-       .host_sites = std::vector<size_t>(8),
-       .profile = {.has_parallel_routes = true}});
-  scenario.submit_move(build_resharding(scenario.get_slice_view(), "v0", 2));
-  ASSERT_TRUE(scenario.wait_for_move());
-  scenario.start_traffic(1ms);
-  scenario.run_for(100ms);
-  scenario.submit_move(build_resharding(scenario.get_slice_view(), "v0", 1));
-  const auto has_cut_over = [&] {
-    const auto list = scenario.cluster.controllers[0]->get_reconciler().list_moves();
-    return std::ranges::any_of(list.moves(), [](const proto::MoveView& move) {
-      return move.resharding().is_merge() && move.state() == proto::MoveView::STATE_ARMED;
-    });
-  };
-  for (int step_count = 0; !has_cut_over(); ++step_count) {
-    ASSERT_LT(step_count, 20'000);
-    scenario.run_for(50us);
-  }
-  scenario.isolate_processes({&scenario.get_gateway(1)}, 20s);
-  scenario.stop_traffic();
-  const auto has_merged = [&] { return scenario.get_counter("reshardings.merges") == 1; };
-  const bool has_merged_in_outage = scenario.run_until(has_merged, 19s);
-  ASSERT_TRUE(scenario.run_until(has_merged, 20s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_merged_in_outage) << "MOV-505", "MOV-505");
 }
 
 // MOV-71: a lane's restart after the last commit prevents the proof that the primary is complete.

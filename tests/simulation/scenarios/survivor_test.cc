@@ -391,6 +391,24 @@ TEST(Survivor, SetOfTwoResumesWheneverTheControllersAreLost) {
   EXPECT_EQ(count_stopped_runs(1, {1}), 0);
 }
 
+TEST(Survivor, SetOfTwoResumesWithoutControllersIfTheReturningMemberLacksAGateway) {
+  Scenario scenario({.chain = {.backup_count = 1}, .host_sites = {0, 0}});
+  SimulatedSwitch& host = scenario.get_host(0);
+  const auto cut_tunnels = [&](const Processes& others, Duration duration) {
+    scenario.start_fault(create_path_fault(scenario.cluster, kDatagramCut, {&host}, others),
+                         duration);
+  };
+  scenario.start_traffic(10ms);
+  cut_tunnels(scenario.cluster.list_other_processes(host), 5s);
+  cut_tunnels({&scenario.get_gateway(0)}, 30s);
+  scenario.run_for(4900ms);
+  scenario.isolate_controllers(30s);
+  const uint64_t former_count = scenario.get_counter("packets.delivered");
+  scenario.run_for(10s);
+  EXPECT_GT(scenario.get_counter("packets.delivered") - former_count, 500);
+  scenario.expect_no_loss(6s);
+}
+
 TEST(SurvivorKnownBug, SetOfThreeResumesWheneverTheControllersAreLost) {
   const int stopped_count = count_stopped_runs(2, {1, 2});
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stopped_count, 0) << "MOV-11", "MOV-11");
