@@ -11,5 +11,10 @@ A switch that has relayed within 20 s drains on SIGTERM. With that alone, each s
 
 **Tests.** `DetourTest.ReceiverFollowsItsPeerBackFromAFailedRelay` takes 2.0 s without the fix, and expects 20 ms. For SIGTERM, the project tests only that a relay records its use; the finder's script tests the drain.
 
-**A side effect,** found by a model tester of the fix and not traced. SIGTERM of a relay, 1 s after the direct path has healed, made a healthy primary fail over in
+**A side effect (fixed),** found by a model tester of the fix. SIGTERM of a relay, 1 s after the direct path has healed, made a healthy primary fail over in
 25 of 27 rounds. No packet was lost.
+
+Each end probes a withdrawn relay until it leaves it. The end that had left first took those probes for its peer's change of route, and followed it back to the relay.
+That the relay's drain ended meanwhile, so that it exited under that tunnel, is inferred. An end now follows its peer to a relay that is none of its own candidates only while its own route has failed or is degraded.
+
+`DetourTest.EndThatHasLeftAWithdrawnRelayDoesNotFollowItsPeerThere` fails without that.

@@ -149,6 +149,27 @@ TEST_F(DetourTest, ReceiverFollowsItsPeerBackFromAFailedRelay) {
   EXPECT_LT(wait_for_return(), 20ms);
 }
 
+// Each end probes a withdrawn relay until it leaves, which must not draw the other end back.
+TEST_F(DetourTest, EndThatHasLeftAWithdrawnRelayDoesNotFollowItsPeerThere) {
+  start_traffic();
+  for (Duration delay = 300ms; delay < 400ms; delay += 20ms) {
+    send_tickets({2});
+    set_loss(0, 1, 1);
+    network_.run_for(2s);
+    ASSERT_EQ(get_route(0), 2);
+    set_loss(0, 1, 0);
+    network_.run_for(800ms + delay);
+    send_tickets({});
+    ASSERT_LT(
+        network_.run_until([&] { return get_route(0) == kDirect || get_route(1) == kDirect; }, 2s),
+        2s);
+    const size_t first_end = get_route(0) == kDirect ? 0 : 1;
+    EXPECT_GE(network_.run_until([&] { return get_route(first_end) != kDirect; }, 1s), 1s)
+        << "withdrawn after " << delay / 1ms << " ms";
+    wait_for_return();
+  }
+}
+
 TEST_F(DetourTest, ProbesBackOffIfAllRoutesShareTheLoss) {
   start_traffic();
   for (const size_t other : {1, 2, 3}) {

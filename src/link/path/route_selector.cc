@@ -169,11 +169,13 @@ bool RouteSelector::is_better_route(const Route& route, Time sent_at) {
                                 (tunnel_.path.is_degraded() && route.score >= kRequiredScore));
 }
 
-// If both ends have searched at once, each keeps its own relay.
+// If both ends have searched at once, each keeps its own relay. The peer also probes a withdrawn
+// relay until it has left it, which must not end a working route.
 void RouteSelector::handle_relayed_datagram(Address relay, Time now) {
   last_relayed_time_ = now;
   Route* route = find_route(relay);
   if (route != nullptr && route->request_time > change_time_ &&
+      (route->is_candidate || prober_.has_timed_out() || tunnel_.path.is_degraded()) &&
       get_current_route().request_time < route->request_time - kMaxUsableRtt) {
     select_route(*route, now);
   }
