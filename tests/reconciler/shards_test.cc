@@ -46,6 +46,7 @@ TEST_F(ShardsTest, ViewHasTheSumsAndNamesTheWorstShard) {
   set_flow_counts(10);
   EXPECT_EQ(read_vswitch().flow_count(), 40U);
   EXPECT_EQ(read_vswitch().primary(), "");
+  switches["gw1"].suspects.insert(read_shard(2).primary());
   disconnect_switch(read_shard(2).primary());
   ASSERT_TRUE(wait_for_health(proto::HEALTH_UNAVAILABLE));
   EXPECT_THAT(read_vswitch().detail(), HasSubstr("shard v0:2: "));

@@ -62,6 +62,18 @@ Diagnosis diagnose_missing_primary(const ClusterState& state, const Placement& p
     }
   }
   const proto::Member& primary = state.get_acting_primary(placement);
+  // A backup without a usable primary would be a candidate.
+  const auto follows_primary = [&](const proto::Member& member) {
+    return &member != &primary && state.is_responsive(member) &&
+           state.get_replica_status(placement, member).role() ==
+               proto::ReplicaStatus::ROLE_FOLLOWER;
+  };
+  if (state.get_liveness(primary) == Liveness::kDisconnected &&
+      std::ranges::any_of(placement.current().members(), follows_primary)) {
+    return {proto::HEALTH_DEGRADED,
+            fmt::format("primary {} is not connected, but a backup still follows it",
+                        primary.switch_name())};
+  }
   if (!state.is_reachable(primary) && !names.empty()) {
     return {proto::HEALTH_UNAVAILABLE, fmt::format("primary {} is not connected; waiting for {}",
                                                    primary.switch_name(), fmt::join(names, ", "))};
