@@ -1,9 +1,10 @@
-// Open bugs of the functions after a split. Each test passes only while its bug shows.
+// The functions after a split. A KnownBug test passes only while its bug shows.
 
 #include <fmt/format.h>
 #include <gtest/gtest-spi.h>
 
 #include "function/forwarding_fixture.h"
+#include "packet/reply.h"
 
 namespace zinnia {
 namespace {
@@ -13,8 +14,7 @@ proto::VSwitchConfig parse_config(const std::string& text) {
                                              text);
 }
 
-// FN-602: a meter's entry for ICMP other than echoes stays in the source, and is created again.
-TEST(SplitMeter, KnownBugListsAnIcmpFlowTwice) {
+TEST(SplitMeter, ListsAnIcmpFlowOnce) {
   constexpr int kHostCount = 32;
   constexpr uint8_t kIcmpRouterSolicitation = 10;
   TestVSwitch vswitch{2};
@@ -33,7 +33,23 @@ TEST(SplitMeter, KnownBugListsAnIcmpFlowTwice) {
   vswitch.pipeline.start_transfer(0, 1, ~BucketSet() << 128);
   vswitch.pipeline.finish_transfer();
   send_packets();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(vswitch.read_flows().size(), kHostCount) << "FN-602", "FN-602");
+  EXPECT_EQ(vswitch.read_flows().size(), kHostCount);
+}
+
+// FN-602: a router's errors are counted in the shard of each flow that they quote.
+TEST(SplitMeter, KnownBugListsTheErrorsOfARouterOnceForEachShard) {
+  TestVSwitch vswitch{2};
+  ASSERT_EQ(vswitch.configure("functions {id: 1 meter {}}"), absl::OkStatus());
+  const ByteVector router = {198, 51, 100, 1};
+  for (int index = 1; index <= 32; ++index) {
+    ByteVector request = build_frame({.destination = fmt::format("192.0.2.{}", index)});
+    PacketView view;
+    ASSERT_EQ(view.parse_frame(request), ParseResult::kOk);
+    ASSERT_EQ(
+        vswitch.send_frame(kOutside, make_icmp_error(view, IcmpError::kHostUnreachable, router)),
+        "forwarded");
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(vswitch.read_flows().size(), 1) << "FN-602", "FN-602");
 }
 
 TEST(SplitTarget, ANewPrimaryCountsTheFlowsOfTheSource) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 
 #include "function/common/flow_key.h"
 #include "function/common/flow_limiter.h"
@@ -32,6 +33,7 @@ class FlowTable {
     static constexpr Side get_side() { return kSide; }
     bool has_entry() const { return static_cast<bool>(entry_); }
     const Value& get_value() const { return entry_->value; }
+    const FlowKey<kAddressSize>& get_key() const { return batch_.get_key(index_); }
     Slot get_slot() const { return entry_.slot; }
     Tick get_deadline() const { return entry_->deadline; }
 
@@ -85,21 +87,23 @@ class FlowTable {
   }
 
   // Calls `visit(packet, lookup)` for each packet of `kVersions` in `batch`, in order within each
-  // flow, and returns their number.
-  template <IpVersions kVersions = IpVersions::kBoth, typename Visitor>
-  size_t visit_flows(PacketBatch& batch, Visitor visit) {
+  // flow, and returns their number. The lookup is that of `select_key(key)`.
+  template <IpVersions kVersions = IpVersions::kBoth, typename Visitor,
+            typename KeySelector = std::identity>
+  size_t visit_flows(PacketBatch& batch, Visitor visit, KeySelector select_key = {}) {
     batch_ = &batch;
     size_t total_count = 0;
     batch.visit_chunks(kMaxProbeCount, [&](std::span<Packet> packets) {
       const Side side = batch.get_side();
       size_t count = 0;
       if constexpr (kVersions == IpVersions::kBoth) {
-        count = side == Side::kInside ? visit_family<4, Side::kInside>(packets, visit)
-                                      : visit_family<4, Side::kOutside>(packets, visit);
+        count = side == Side::kInside ? visit_family<4, Side::kInside>(packets, visit, select_key)
+                                      : visit_family<4, Side::kOutside>(packets, visit, select_key);
       }
       if (count < packets.size()) {
-        count += side == Side::kInside ? visit_family<16, Side::kInside>(packets, visit)
-                                       : visit_family<16, Side::kOutside>(packets, visit);
+        count += side == Side::kInside
+                     ? visit_family<16, Side::kInside>(packets, visit, select_key)
+                     : visit_family<16, Side::kOutside>(packets, visit, select_key);
       }
       total_count += count;
     });
@@ -137,8 +141,9 @@ class FlowTable {
   }
 
   // Returns the number of packets visited.
-  template <size_t kAddressSize, Side kSide, typename Visitor>
-  [[gnu::noinline, gnu::flatten]] size_t visit_family(std::span<Packet> packets, Visitor visit) {
+  template <size_t kAddressSize, Side kSide, typename Visitor, typename KeySelector>
+  [[gnu::noinline, gnu::flatten]] size_t visit_family(std::span<Packet> packets, Visitor visit,
+                                                      KeySelector select_key) {
     constexpr auto kFamily = kAddressSize == 4 ? NetworkProtocol::kIpv4 : NetworkProtocol::kIpv6;
     BatchLookup lookups(get_table<kAddressSize>());
     std::array<Packet*, kMaxProbeCount> members;
@@ -146,7 +151,7 @@ class FlowTable {
       packet.view.visit_specialized([&](const PacketView& view) {
         if (view.get_network_protocol() == kFamily) {
           members[lookups.get_count()] = &packet;
-          lookups.add_key(make_flow_key<kAddressSize>(view, kSide));
+          lookups.add_key(select_key(make_flow_key<kAddressSize>(view, kSide)));
         }
       });
     }

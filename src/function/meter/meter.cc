@@ -1,6 +1,7 @@
 #include "function/meter/meter.h"
 
 #include "function/common/settings.h"
+#include "function/sharding/shard.h"
 
 namespace zinnia {
 namespace {
@@ -8,8 +9,12 @@ namespace {
 constexpr size_t kFlowsPerResidueStep = 1024;
 // Marks a cursor in the IPv6 table. No slot has this bit.
 constexpr Slot kIpv6CursorFlag = Slot{1} << 31;
+// An earlier level keeps all entries that may count ICMP errors in their shard.
+constexpr FeatureLevel kIcmpTransferLevel = 4;
+// In FlowKey::transport: the entry counts ICMP errors outside the shard of its addresses.
+constexpr uint64_t kOtherShardFlag = uint64_t{1} << 42;
 
-// An ICMP error is steered by the packet that it quotes, so every shard may count the same key.
+// An ICMP error is steered by the packet that it quotes, so every shard may count the same flow.
 template <size_t kAddressSize>
 bool may_count_icmp_errors(const FlowKey<kAddressSize>& key) {
   return key.get_protocol() == (kAddressSize == 4 ? kProtocolIcmp : kProtocolIcmpv6) &&
@@ -23,33 +28,58 @@ void Meter::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfi
   flows_.get_limiter().set_limits(config.limits(), config.has_shard());
 }
 
+template <size_t kAddressSize>
+FlowKey<kAddressSize> Meter::select_key(FlowKey<kAddressSize> key) const {
+  if (may_count_icmp_errors(key) && shard_ != nullptr &&
+      store_.get_feature_level() >= kIcmpTransferLevel) [[unlikely]] {
+    const EntryScope scope = EntrySteering(shard_->get_steering(), {})
+                                 .get_pair_scope(key.addresses[0], key.addresses[1]);
+    key.transport = (key.transport & ~kOtherShardFlag) |
+                    (shard_->owns_bucket(scope.bucket) ? 0 : kOtherShardFlag);
+  }
+  return key;
+}
+
+template <size_t kAddressSize>
+bool Meter::may_follow_bucket(const FlowKey<kAddressSize>& key) const {
+  return may_count_icmp_errors(key) && (key.transport & kOtherShardFlag) == 0 &&
+         store_.get_feature_level() >= kIcmpTransferLevel;
+}
+
+template <size_t kAddressSize>
+bool Meter::has_shard_scope(const uint8_t* entry) {
+  const auto flow = load<TableEntry<FlowKey<kAddressSize>, Counters>>(entry);
+  return may_count_icmp_errors(flow.key) && flow.value.follows_bucket == 0;
+}
+
 void Meter::process_batch(PacketBatch& batch) {
   const Tick deadline = get_tick(batch.get_clock() + idle_timeout_) + 1;
-  flows_.visit_flows(batch, [&](Packet& packet, auto& lookup) {
+  const auto count_packet = [&](Packet& packet, auto& lookup) {
     const bool is_new = !lookup.has_entry();
     Counters counters = is_new ? Counters{.originator = batch.get_side()} : lookup.get_value();
     counters.packet_count += 1;
     counters.byte_count += packet.view.get_frame().size();
+    counters.follows_bucket = may_follow_bucket(lookup.get_key()) ? 1 : 0;
     if (!lookup.write_entry(counters, deadline)) {
       batch.drop_packet(packet, flows_.get_refusal_reason());
     } else if (is_new) {
       ++created_flow_count_;
     }
-  });
+  };
+  flows_.visit_flows(batch, count_packet, [this](const auto& key) { return select_key(key); });
 }
 
 EntryScope Meter::get_entry_scope(uint8_t table_index, const uint8_t* entry,
                                   const EntrySteering& steering) const {
-  const bool has_shard_scope = table_index == 0 ? may_count_icmp_errors(load<FlowKey<4>>(entry))
-                                                : may_count_icmp_errors(load<FlowKey<16>>(entry));
-  return has_shard_scope ? kShardScope : get_flow_scope(table_index, entry, steering);
+  const bool stays = table_index == 0 ? has_shard_scope<4>(entry) : has_shard_scope<16>(entry);
+  return stays ? kShardScope : get_flow_scope(table_index, entry, steering);
 }
 
 template <size_t kAddressSize>
 Slot Meter::take_icmp_flows(Slot cursor, ResidueSink emit) {
   return flows_.get_table<kAddressSize>().erase_entries_if(
       cursor, kFlowsPerResidueStep, [&](const auto& entry) {
-        const bool is_residue = may_count_icmp_errors(entry.key);
+        const bool is_residue = has_shard_scope<kAddressSize>(view_object(entry).data());
         if (is_residue) {
           emit(view_object(entry));
         }
@@ -72,6 +102,8 @@ void Meter::add_icmp_flow(Bytes record, const ImportTime& time) {
   }
   auto [key, counters, deadline] = load<Entry>(record.data());
   deadline = time.shift_deadline(deadline);
+  key = select_key(key);
+  counters.follows_bucket = may_follow_bucket(key) ? 1 : 0;
   auto& table = flows_.get_table<kAddressSize>();
   const auto own = table.find_stored_entry(key);
   if (own) {

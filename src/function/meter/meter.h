@@ -8,7 +8,7 @@ namespace zinnia {
 // Counts the packets and bytes of each IP flow exactly. It drops a packet that it cannot count.
 class Meter final : public Function {
  public:
-  Meter(StateStore& store, uint64_t id) : flows_(store, {id, 0}) {}
+  Meter(StateStore& store, uint64_t id) : store_(store), flows_(store, {id, 0}) {}
 
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   bool edits_frames() const override { return false; }
@@ -18,6 +18,7 @@ class Meter final : public Function {
                                            const uint8_t* /*entry*/) const override {
     return 0;
   }
+  void use_shard(Shard* shard) override { shard_ = shard; }
   void share_values(SharedValues& values, Time clock) override {
     flows_.get_limiter().share_limits(values, flows_.get_flow_count(), clock);
   }
@@ -34,8 +35,18 @@ class Meter final : public Function {
     uint64_t packet_count = 0;
     uint64_t byte_count = 0;
     Side originator = Side::kInside;
-    std::array<uint8_t, 3> reserved{};
+    // For an entry that may count ICMP errors: it transfers with the bucket of its addresses.
+    uint8_t follows_bucket = 0;
+    std::array<uint8_t, 2> reserved{};
   };
+
+  // Gives an ICMP error a key of this shard if another has the bucket of its addresses.
+  template <size_t kAddressSize>
+  FlowKey<kAddressSize> select_key(FlowKey<kAddressSize> key) const;
+  template <size_t kAddressSize>
+  bool may_follow_bucket(const FlowKey<kAddressSize>& key) const;
+  template <size_t kAddressSize>
+  static bool has_shard_scope(const uint8_t* entry);
 
   template <size_t kAddressSize>
   Slot take_icmp_flows(Slot cursor, ResidueSink emit);
@@ -43,6 +54,8 @@ class Meter final : public Function {
   template <size_t kAddressSize>
   void add_icmp_flow(Bytes record, const ImportTime& time);
 
+  const StateStore& store_;
+  const Shard* shard_ = nullptr;
   FlowTable<Counters> flows_;
   Duration idle_timeout_{};
   // Counts this replica's time as primary only.
