@@ -31,6 +31,9 @@ uint64_t Pipeline::read_flows(uint64_t cursor, size_t limit, Time clock,
       tables_by_number[get_table_number(table->get_id())].emplace_back(&stage, table);
     }
   }
+  // Outdated tables can hold the entries of buckets that have left since.
+  const bool has_lost_state =
+      store_.get_state_loss_count() != 0 || store_.get_state_loss_age(clock) != kNever;
   // A page lists its flows in the order of the functions.
   std::multimap<const Stage*, proto::Flow> page;
   uint64_t next_cursor = 0;
@@ -54,6 +57,7 @@ uint64_t Pipeline::read_flows(uint64_t cursor, size_t limit, Time clock,
         const Tick deadline = table->get_extended_deadline(entry);
         proto::Flow flow;
         if (slot < end && deadline > get_tick(clock) && !table->is_foreign(entry) &&
+            !(has_lost_state && copier_.is_entry_foreign(table->get_id(), entry)) &&
             stage->function->describe_entry(table->get_id().index, entry, flow)) {
           flow.set_function(stage->name);
           flow.set_expires_in_s(

@@ -79,6 +79,18 @@ TEST_F(TransferredStateTest, CopiesCountTowardNoLimitAndAreNotListed) {
   }
 }
 
+TEST_F(TransferredStateTest, ARecoveredShardListsNoFlowsOfItsFormerBuckets) {
+  add_sharding("functions {id: 1 meter {}}");
+  for (int index = 0; index < kHostCount; ++index) {
+    forward_packet(kInside, make_request(index));
+  }
+  const ByteVector outdated_entries = vswitch.take_changes();
+  transfer_buckets(0, 1, kAllBuckets << 128);
+  ASSERT_TRUE(vswitch.store.apply_changes(outdated_entries));
+  vswitch.store.set_state_loss(Time{}, 1);
+  EXPECT_THAT(vswitch.read_flows(), SizeIs(kHostCount));
+}
+
 TEST_F(TransferredStateTest, TheLastReportOfTheSourceDoesNotCountTheTransferredFlowsAgain) {
   HeapPageAllocator allocator;
   std::array stores{StateStore(allocator), StateStore(allocator)};

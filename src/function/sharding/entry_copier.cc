@@ -104,9 +104,12 @@ void EntryCopier::set_transferring(bool is_transferring) {
     store_.set_foreign_filter(nullptr);
     return;
   }
-  store_.set_foreign_filter([this](TableId table, const uint8_t* entry) {
-    return is_foreign(get_table_scopes(table).get_scope(entry));
-  });
+  store_.set_foreign_filter(
+      [this](TableId table, const uint8_t* entry) { return is_entry_foreign(table, entry); });
+}
+
+bool EntryCopier::is_entry_foreign(TableId table, const uint8_t* entry) const {
+  return shard_ != nullptr && is_foreign(get_table_scopes(table).get_scope(entry));
 }
 
 EntryCopier::TableScopes EntryCopier::get_table_scopes(TableId table) const {

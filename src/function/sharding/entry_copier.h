@@ -50,7 +50,9 @@ class EntryCopier {
                  const Shard* shard);
   // While it is set, expiry and the functions' scans skip the entries of other shards' buckets.
   void set_transferring(bool is_transferring);
-  // Excludes those entries from the tables' counts, after a change of the buckets' owners.
+  // Whether `entry` is in a bucket of another shard, also outside a transfer.
+  bool is_entry_foreign(TableId table, const uint8_t* entry) const;
+  // Excludes such entries from the tables' counts, after a change of the buckets' owners.
   void publish_counts() const { counts_.publish_counts(is_transferring_ ? shard_ : nullptr); }
 
   // For a follower, which may have published counts as a primary, and whose tables may be
