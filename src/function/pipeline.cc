@@ -23,8 +23,10 @@ constexpr size_t kHotFunctionBytes = 768;
 constexpr size_t kMaxFragmentBytesOfFullBatch = size_t{1} << 20;
 constexpr size_t kReassemblyBatchSize = 16;
 
-// Overdue entries are checked again after this fraction of their wait for the watermark.
-constexpr int kExpiryPollDivisor = 16;
+// Overdue entries are checked again after this fraction of their wait for the watermark. In a mesh,
+// the watermark can lag by one check for each of 66 passages. With a divisor below that number, the
+// lag would grow faster than the wait.
+constexpr int kExpiryPollDivisor = 256;
 constexpr Duration kMinExpiryPollInterval = 20ms;
 constexpr Duration kMaxExpiryPollInterval = 1s;
 

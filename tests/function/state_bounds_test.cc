@@ -30,6 +30,24 @@ TEST(ExpiryBoundTest, NatAndLoadBalancerEntriesExpireOnTime) {
   }
 }
 
+TEST(ExpiryBoundTest, AnEntryExpiresSoonIfTheWatermarkLagsByOneCheckForEachPassageOfAMesh) {
+  constexpr size_t kPassageCount = 66;
+  TestVSwitch vswitch{.shard_count = 1};
+  ASSERT_EQ(vswitch.configure("functions {id: 1 meter {idle_timeout_s: 2}}"), absl::OkStatus());
+  ASSERT_EQ(vswitch.send_packet(kInside, {}), "forwarded");
+  // The watermark stands still at first, as it does while a neighbor fails over.
+  std::deque<Time> check_times(kPassageCount, Time{});
+  BatchTime time(10s);
+  while (vswitch.store.get_entry_count() != 0) {
+    time.watermark = check_times.front();
+    check_times.pop_front();
+    check_times.push_back(time.clock);
+    vswitch.pipeline.run_timers(time);
+    ASSERT_LT(time.clock, 15s);
+    time.clock = vswitch.pipeline.get_next_timer(time);
+  }
+}
+
 class MappingLogBoundTest : public testing::Test {
  protected:
   void set_memory_limit(uint64_t memory_bytes) {

@@ -1,0 +1,12 @@
+# FN-530: an idle mesh of routers keeps expired entries for a minute
+
+**Found by** a model tester of stress. Entries with a timeout of 2 s stayed for 3 s with 8 routers, 7 s with 12 and 60 s with 16.
+
+**Cause (inferred).** In a mesh, the watermark needs up to 66 passages, and may gain only one with each check of the overdue entries. The interval of the checks was 1/16 of the wait.
+The watermark's lag then grew faster than the wait, until the interval reached its maximum of 1 s.
+
+**Fix.** The interval is 1/256 of the wait.
+
+**Cost.** Behind a silent neighbor, the checks slow to one a second after 256 s instead of 16 s. Each link still gets at most ten queries a second.
+
+**Test.** `ExpiryBoundTest.AnEntryExpiresSoonIfTheWatermarkLagsByOneCheckForEachPassageOfAMesh` fails without the fix.
