@@ -18,7 +18,7 @@ attempt. A successor could also not tell which deadlines were already shifted.
 
 **Fix.** No entry is rewritten. The primary records the raise in a table: its time, the latest deadline that the former timeout can have produced, and the difference. An entry whose stored deadline has passed
 is checked against the raises of its own timeout before a lookup or the sweep expires it. The record names the configuration's version, so a successor writes it only if it is missing.
-A bucket transfer copies the extended deadline. The tables need feature level 4.
+A bucket transfer copies the extended deadline, and its target subtracts its own extension; the first version added that too, which `ShardEquivalenceTest` showed. The tables need feature level 4.
 
 Pausing a function's expiry for the difference was rejected on paper: raising a firewall's TCP timeout by a day would keep its UDP entries open for a day.
 

@@ -22,6 +22,19 @@ const uint8_t* get_entry(const RawTable& table, Slot slot) {
   return table.get_storage().slots.get_entry(slot);
 }
 
+// The deadline of `entry` includes the source's extension, so the target's must not add to it.
+void import_deadline(const RawTable& table, uint8_t* entry, const ImportTime& time) {
+  uint8_t* field = entry + table.get_entry_size() - sizeof(Tick);
+  const Tick deadline = time.shift_deadline(table.get_deadline(entry));
+  store(field, deadline);
+  if (const Tick extension = table.get_extended_deadline(entry) - deadline; extension != 0) {
+    store(field, deadline - std::min(deadline, extension));
+    if (table.get_extended_deadline(entry) < deadline) {
+      store(field, deadline);
+    }
+  }
+}
+
 template <typename Appender>
 void append_copy_record(TableId table, CopiedEntryHeader::Kind kind, ByteVector& output,
                         Appender append_body) {
@@ -411,7 +424,7 @@ bool EntryCopier::apply_entry(RawTable& table, const TableScopes& scopes, Bytes 
   if (former_slot != kNoSlot) {
     owner.release_entry(id.index, get_entry(table, former_slot));
   }
-  store(entry + size - sizeof(Tick), time.shift_deadline(table.get_deadline(entry)));
+  import_deadline(table, entry, time);
   if (owner.import_entry(id.index, entry, body.subspan(size), time) && !table.write_entry(entry)) {
     return false;
   }
