@@ -85,10 +85,11 @@ struct TestVSwitch {
   }
 
   uint32_t shard_count = get_default_shard_count();
+  bool has_transfers = has_random_transfers();
   HeapPageAllocator allocator;
   StateStore store{allocator};
   DropCounters drops;
-  mutable PipelineGroup pipeline{store, drops, shard_count, has_random_transfers()};
+  mutable PipelineGroup pipeline{store, drops, shard_count, has_transfers};
   Time clock = 0s;
 };
 

@@ -63,7 +63,9 @@ class PipelineGroup {
     buckets &= get_buckets(source);
     if (target != 0 && get_buckets(target).none()) {
       get_store(target).drop_all_tables();
+      pipelines_[target].install_config(std::make_shared<CompiledConfig>());
       pipelines_[target].recreate_functions(drops_);
+      ZINNIA_CHECK(configure_shard(target).ok());
       exchange_values(true);
     }
     const auto make_end = [&](uint32_t index) {
@@ -217,10 +219,18 @@ class PipelineGroup {
   }
 
  private:
+  absl::Status configure_shard(uint32_t index) {
+    proto::VSwitchConfig shard_config = config_;
+    specialize_config(shard_config, 1, group_, index);
+    absl::Status status = pipelines_[index].apply_config(shard_config);
+    pipelines_[index].set_bucket_owners(group_.bucket_owners());
+    return status;
+  }
+
   absl::Status configure_shards(proto::VSwitchConfig config) {
-    config_ = config;
+    config_ = std::move(config);
     link_ids_.clear();
-    for (proto::Port& port : *config.mutable_ports()) {
+    for (proto::Port& port : *config_.mutable_ports()) {
       port.set_link_id(port.link_id() != 0 ? port.link_id()
                                            : std::hash<std::string>()(port.name()) >> 8);
       link_ids_.push_back(port.link_id());
@@ -230,10 +240,7 @@ class PipelineGroup {
     }
     absl::Status status;
     for (uint32_t index = 0; index < pipelines_.size(); ++index) {
-      proto::VSwitchConfig shard_config = config;
-      specialize_config(shard_config, 1, group_, index);
-      status.Update(pipelines_[index].apply_config(shard_config));
-      pipelines_[index].set_bucket_owners(group_.bucket_owners());
+      status.Update(configure_shard(index));
     }
     return status;
   }
@@ -328,9 +335,10 @@ class PipelineGroup {
     }
   }
 
-  // In the second round, each shard reads the reports of the first.
+  // In each round, each shard reads the reports of the one before. After a cut-over, the target's
+  // report follows from the source's.
   void exchange_values(bool is_complete = false) {
-    for (size_t step = 0; step < 2 * pipelines_.size(); ++step) {
+    for (size_t step = 0; step < 3 * pipelines_.size(); ++step) {
       const uint32_t sender = step % pipelines_.size();
       ByteVector report =
           pipelines_[sender].share_values(clock_ + get_clock_offset(sender), is_complete);
