@@ -22,6 +22,19 @@ const uint8_t* get_entry(const RawTable& table, Slot slot) {
   return table.get_storage().slots.get_entry(slot);
 }
 
+// The deadline of `entry` includes the source's extension, so the target's must not add to it.
+void import_deadline(const RawTable& table, uint8_t* entry, const ImportTime& time) {
+  uint8_t* field = entry + table.get_entry_size() - sizeof(Tick);
+  const Tick deadline = time.shift_deadline(table.get_deadline(entry));
+  store(field, deadline);
+  if (const Tick extension = table.get_extended_deadline(entry) - deadline; extension != 0) {
+    store(field, deadline - std::min(deadline, extension));
+    if (table.get_extended_deadline(entry) < deadline) {
+      store(field, deadline);
+    }
+  }
+}
+
 template <typename Appender>
 void append_copy_record(TableId table, CopiedEntryHeader::Kind kind, ByteVector& output,
                         Appender append_body) {
@@ -104,9 +117,12 @@ void EntryCopier::set_transferring(bool is_transferring) {
     store_.set_foreign_filter(nullptr);
     return;
   }
-  store_.set_foreign_filter([this](TableId table, const uint8_t* entry) {
-    return is_foreign(get_table_scopes(table).get_scope(entry));
-  });
+  store_.set_foreign_filter(
+      [this](TableId table, const uint8_t* entry) { return is_entry_foreign(table, entry); });
+}
+
+bool EntryCopier::is_entry_foreign(TableId table, const uint8_t* entry) const {
+  return shard_ != nullptr && is_foreign(get_table_scopes(table).get_scope(entry));
 }
 
 EntryCopier::TableScopes EntryCopier::get_table_scopes(TableId table) const {
@@ -408,7 +424,7 @@ bool EntryCopier::apply_entry(RawTable& table, const TableScopes& scopes, Bytes 
   if (former_slot != kNoSlot) {
     owner.release_entry(id.index, get_entry(table, former_slot));
   }
-  store(entry + size - sizeof(Tick), time.shift_deadline(table.get_deadline(entry)));
+  import_deadline(table, entry, time);
   if (owner.import_entry(id.index, entry, body.subspan(size), time) && !table.write_entry(entry)) {
     return false;
   }
