@@ -48,14 +48,75 @@ bool has_unknown_epoch(const ClusterState& state, const Placement& placement) {
   });
 }
 
-// A later set arises from a handoff, which a majority stores, or from a fence, which is raised only
-// if no majority works. Two members that work together would have reported either.
+// A majority stores each handoff, so one of two members would report it. They can miss a recovery.
 bool is_set_unchanged(const ClusterState& state, const Placement& placement,
                       const proto::ReplicaSet& set) {
   return 2 <= std::ranges::count_if(set.members(), [&](const proto::Member& member) {
            return state.is_reachable(member) &&
                   state.get_replica_status(placement, member).replica_id() != 0;
          });
+}
+
+// Whether a chain of reported links leads from a connected gateway to vswitch `id`. A neighbor may
+// have been cut off and replaced too, so the chain passes only through sets that are still in use.
+bool is_linked_to_gateway(const ClusterState& state, const proto::SliceRecord& slice,
+                          EndpointId id) {
+  std::map<EndpointId, Epoch> linked_epochs;
+  std::vector<EndpointId> queue;
+  const auto add_link = [&](const proto::LinkStatus& link) {
+    if (link.peer_epoch() != 0) {
+      const auto [entry, is_new] = linked_epochs.emplace(link.peer_id(), 0);
+      entry->second = std::max(entry->second, link.peer_epoch());
+      if (is_new) {
+        queue.push_back(link.peer_id());
+      }
+    }
+  };
+  for (const EndpointId attachment_id : slice.attachment_ids()) {
+    for (const auto& [gateway, status] :
+         list_attachment_reports(state, slice.id(), attachment_id)) {
+      if (state.is_reachable(gateway)) {
+        add_link(status->link());
+        std::ranges::for_each(status->shard_links(), add_link);
+      }
+    }
+  }
+  for (size_t index = 0; index < queue.size() && !linked_epochs.contains(id); ++index) {
+    Placement unknown;
+    unknown.set_slice_id(slice.id());
+    unknown.set_vswitch_id(queue[index]);
+    const proto::VSwitchRecord* stored = state.store.find_vswitch(queue[index]);
+    const Placement& newest =
+        find_newest_placement(state, stored != nullptr ? stored->placement() : unknown);
+    if (linked_epochs.at(queue[index]) <= get_latest_epoch(newest)) {
+      for (const proto::Member* member : list_replicas(newest)) {
+        std::ranges::for_each(state.get_replica_status(newest, *member).links(), add_link);
+      }
+    }
+  }
+  return linked_epochs.contains(id);
+}
+
+bool are_gateways_reachable(const ClusterState& state, const proto::SliceRecord& slice) {
+  return std::ranges::all_of(slice.spec().attachments(), [&](const auto& attachment) {
+    return std::ranges::all_of(
+        list_allowed_gateways(state.store, attachment),
+        [&](const std::string& name) { return state.is_reachable(state.make_member(name)); });
+  });
+}
+
+// A recovery replaces members that are cut off, and those go on reporting their set. Only the
+// neighbors and the later set know of it. A gateway may have been cut off with the former members,
+// so the other gateways get time to connect.
+bool may_have_missed_recovery(const ClusterState& state, const proto::VSwitchRecord& vswitch,
+                              bool has_timed_out) {
+  if (state.store.is_lossless_since(vswitch.placement().version()) ||
+      (has_timed_out && state.totals.get_unreachable_hosts().empty())) {
+    return false;
+  }
+  const proto::SliceRecord& slice = state.store.get_slice_of(vswitch);
+  return !(has_timed_out || are_gateways_reachable(state, slice)) ||
+         !is_linked_to_gateway(state, slice, vswitch.placement().vswitch_id());
 }
 
 // Starts with the members of `set`, which are the likeliest to hold the state.
@@ -138,7 +199,8 @@ bool can_adopt_placement(const Step& step, const proto::VSwitchRecord& vswitch) 
       get_latest_epoch(newest)) {
     return false;
   }
-  if (is_reported_by_majority(state, newest)) {
+  if (is_reported_by_majority(state, newest) &&
+      !may_have_missed_recovery(state, vswitch, has_timed_out)) {
     return true;
   }
   if (!has_timed_out) {

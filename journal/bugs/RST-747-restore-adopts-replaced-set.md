@@ -1,0 +1,18 @@
+# RST-747: a restore adopted replicas that a recovery had replaced (fixed, with a remainder)
+
+**Found by** a model tester of restores. Two or three members were cut off, and the vswitch recovered without them. After a restore they connected 0.1 s before the others.
+Their set was adopted, the working backups were deleted, and 0 of 200 flows passed, for good and without `StateLost`.
+
+**Cause.** Two members' reports confirmed a placement at once, on the assumption that they would know of any fence. Members that were cut off do not. A neighbor's later epoch prevented the adoption, but nothing waited for a neighbor.
+
+**Fix.** If the store may have lost writes, a majority's placement also needs a chain of reported links from a connected gateway, or, after 3 s, the connection of every registered switch that can hold a replica.
+In the first 3 s, all gateways of the slice must be connected too, since one may have been cut off with the members.
+
+The report of any neighbor would not do: the vswitches of a slice usually share a site, so replaced sets would attest each other.
+
+**Cost.** A vswitch stays unconfirmed if no gateway reports its slice and some switch is down. `zinnia recover SLICE --accept-state-loss` ends that. With a gateway down, the confirmation takes 3 s.
+
+**Remains (inferred).** After a *forced* recovery, a gateway that was cut off with the members still attests their set if the other gateways and the later set stay disconnected for over 3 s.
+The controller cannot tell that from the loss of the other site. Requiring every gateway would leave each slice with a standby in a lost site unconfirmed. An automatic recovery needs every neighbor, so any gateway knows of it.
+
+**Tests.** Two tests of `ReplacedSetTest` fail without the fix, and two bound the delay. The tester's script holds in both variants, and with a delay of 6 s.

@@ -1,0 +1,112 @@
+// Members that a recovery has replaced still report their set to a restored store.
+
+#include "reconciler/sites_fixture.h"
+
+namespace zinnia::testing {
+namespace {
+
+using Names = std::vector<std::string>;
+
+// Slice acme has three vswitches in site "west", and its gateways in site "east".
+class ReplacedSetTest : public SitesTest {
+ protected:
+  ReplacedSetTest() {
+    start_site("west");
+    run_for(3s);
+    proto::SliceSpec spec = make_spec(3);
+    for (proto::VSwitchSpec& vswitch : *spec.mutable_vswitches()) {
+      vswitch.set_initial_switch("west1");
+      vswitch.set_initial_backups(0, "west2");
+      vswitch.set_initial_backups(1, "west3");
+    }
+    create_slice(spec);
+    run_for(1s);
+    backup = store;
+  }
+
+  void recover_without_west() {
+    for (const std::string& name : kWestNames) {
+      disconnect_switch(name);
+      lose_switch(name);
+    }
+    run_for(5s);
+    proto::RecoverRequest request;
+    request.set_slice("acme");
+    request.set_accept_state_loss(true);
+    ASSERT_EQ(send_request(request).status, absl::OkStatus());
+    run_for(15s);
+    for (int index = 0; index < 3; ++index) {
+      ASSERT_THAT(read_members(index), ::testing::Each(StartsWith("s")));
+    }
+  }
+  // Only `connected_names` connect to the restored controllers.
+  void restore_store(const Names& connected_names) {
+    for (auto& [name, fake] : switches) {
+      fake.returns_keys = true;
+      disconnect_switch(name);
+    }
+    store = backup;
+    store.generation = 1'800'000'000;
+    store.lossless_rebuild_count = 0;
+    for (size_t index = 0; index < replicas.size(); ++index) {
+      start_replica(index);
+    }
+    for (const std::string& name : kWestNames) {
+      resume_switch(name);
+    }
+    connect_switches(connected_names);
+  }
+  void connect_switches(const Names& names) {
+    for (const std::string& name : names) {
+      connect_switch(name);
+    }
+  }
+  int count_confirmed_vswitches() const {
+    int count = 0;
+    for (int index = 0; index < 3; ++index) {
+      count += read_placement(index).version() >> 32 == store.generation ? 1 : 0;
+    }
+    return count;
+  }
+
+  const Names kWestNames{"west1", "west2", "west3"};
+  FakeStore backup;
+};
+
+TEST_F(ReplacedSetTest, IsNotAdoptedWhileOnlyItsMembersAndReplacedNeighborsAreConnected) {
+  recover_without_west();
+  const Names members = read_members(1);
+  restore_store(kWestNames);
+  run_for(10s);
+  EXPECT_EQ(count_confirmed_vswitches(), 0);
+  connect_switches({"gw1", "gw2"});
+  run_for(5s);
+  EXPECT_EQ(count_confirmed_vswitches(), 0);
+  connect_switches({"s1", "s2", "s3", "s4", "s5"});
+  run_for(1s);
+  EXPECT_EQ(count_confirmed_vswitches(), 3);
+  EXPECT_EQ(read_members(1), members);
+}
+
+TEST_F(ReplacedSetTest, IsNotAdoptedEarlyOnTheReportOfAGatewayThatMissedTheRecovery) {
+  disconnect_switch("gw1");
+  recover_without_west();
+  restore_store({"west1", "west2", "west3", "gw1"});
+  run_for(2s);
+  EXPECT_EQ(count_confirmed_vswitches(), 0);
+}
+
+TEST_F(ReplacedSetTest, SetsInUseAreAdoptedAtOnceWithoutOtherSwitches) {
+  restore_store({"west1", "west2", "west3", "gw1", "gw2"});
+  run_for(1s);
+  EXPECT_EQ(count_confirmed_vswitches(), 3);
+}
+
+TEST_F(ReplacedSetTest, SetsInUseAreAdoptedWithOneGateway) {
+  restore_store({"west1", "west2", "west3", "gw1"});
+  run_for(4s);
+  EXPECT_EQ(count_confirmed_vswitches(), 3);
+}
+
+}  // namespace
+}  // namespace zinnia::testing
