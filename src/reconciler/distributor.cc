@@ -5,6 +5,7 @@
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/fleet/site_traffic.h"
+#include "reconciler/fleet/upgrade.h"
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/shards.h"
 #include "reconciler/slices/slice_adoption.h"
@@ -604,7 +605,9 @@ void Distributor::build_messages(std::vector<OutgoingMessage>& messages) {
     const bool has_content =
         message.vswitches_size() + message.attachments_size() + message.forwarding_size() != 0 ||
         !message.predecessor().empty();
-    add_registration(store, identity, has_content, outbox.sent_registration, message);
+    if (!retains_foreign_level(store, session)) {
+      add_registration(store, identity, has_content, outbox.sent_registration, message);
+    }
     if (std::exchange(outbox.is_level_due, false) || has_content || message.has_registration()) {
       message.set_feature_level(store.get_feature_level());
       messages.push_back({connection, std::move(message)});

@@ -151,5 +151,22 @@ TEST_F(FeatureLevelTest, AnOutdatedHelloDoesNotRaiseTheLevelOnceItsSwitchHasAnEn
   EXPECT_EQ(get_active_level(), 2);
 }
 
+// An empty store has raised s1, and has placed a vswitch there.
+TEST_F(FeatureLevelTest, ASwitchWithAnEndpointOfAnotherStoreDoesNotRaiseTheLevelAfterARestore) {
+  const FakeStore backup = store;
+  create_slice();
+  proto::Hello& hello = switches["s1"].hello;
+  hello.set_protocol_version(kMaxFeatureLevel);
+  hello.mutable_registration()->set_store_id(77);
+  hello.mutable_registration()->set_version(1);
+  restore_store(backup, 1'800'000'000);
+  EXPECT_EQ(get_active_level(), 2);
+  reconnect_switch("s1");
+  EXPECT_EQ(get_active_level(), 2);
+  ASSERT_EQ(finalize_upgrade(), "");
+  reconnect_switch("s1");
+  EXPECT_NE(hello.registration().store_id(), 77);
+}
+
 }  // namespace
 }  // namespace zinnia::testing

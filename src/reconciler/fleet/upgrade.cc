@@ -11,14 +11,17 @@ namespace {
 
 constexpr size_t kMaxBlockersInError = 3;
 
+bool has_foreign_registration(const StoreCache& store, const proto::Hello& hello) {
+  return hello.registration().version() != 0 &&
+         hello.registration().store_id() != store.get_meta().slice_id_offset();
+}
+
 // A process that was idle at its Hello may have got that level from another store, and has
 // followed this store's since.
 bool belongs_to_store(const ClusterState& state, const Session& session) {
-  if (!session.had_endpoints_at_hello) {
-    return session.identity.registration().version() != 0 &&
-           session.identity.registration().store_id() == state.store.get_meta().slice_id_offset();
-  }
-  return !is_from_other_store(state, session);
+  return !has_foreign_registration(state.store, session.identity) &&
+         (session.had_endpoints_at_hello ? !is_from_other_store(state, session)
+                                         : session.identity.registration().version() != 0);
 }
 
 // The latest Hello of the process in `stored`. Null unless it is connected.
@@ -151,6 +154,11 @@ absl::Status finalize_upgrade(Step& step, const std::vector<std::string>& contro
   step.raise_feature_level(kMaxFeatureLevel);
   step.events.push_back(fmt::format("feature level {} is active", kMaxFeatureLevel));
   return absl::OkStatus();
+}
+
+bool retains_foreign_level(const StoreCache& store, const Session& session) {
+  return session.had_endpoints_at_hello && has_foreign_registration(store, session.identity) &&
+         session.identity.protocol_version() > store.get_feature_level();
 }
 
 bool adopt_feature_level(Step& step, const std::string& name) {

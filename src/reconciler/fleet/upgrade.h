@@ -30,4 +30,8 @@ absl::Status finalize_upgrade(Step& step, const std::vector<std::string>& contro
 // Returns whether it did.
 bool adopt_feature_level(Step& step, const std::string& name);
 
+// Whether the process has a higher level from another store, which its endpoints make it keep. With
+// this store's registration, its next Hello would prove that level.
+bool retains_foreign_level(const StoreCache& store, const Session& session);
+
 }  // namespace zinnia::reconciler

@@ -1,0 +1,13 @@
+# RST-748: a restore finalized a mixed cluster if an empty store had placed a slice (fixed)
+
+**Found by** a model tester of restores. The controllers ran once with an empty store, which placed a slice on upgraded switches. After the restore, level 4 was active, and every switch of 0.3.0 was refused.
+
+**Cause.** A `Hello` with endpoints proved its level if the backup had its process. Only an idle switch's registration was compared with the store's ID.
+
+**Fix.** A `Hello` with another store's registration proves no level. Such a switch cannot lower its level while it has endpoints, so it keeps that registration until it is empty or the level is active. Its next `Hello` would otherwise raise the level.
+
+**Cost.** None.
+
+**Remains (inferred).** That switch still writes the higher level, and the planner may give it a replica whose peers cannot read that. The manual says to delete the slice or to cordon the switch.
+
+**Test.** `FeatureLevelTest.ASwitchWithAnEndpointOfAnotherStoreDoesNotRaiseTheLevelAfterARestore` fails without the fix. The tester's script holds.
