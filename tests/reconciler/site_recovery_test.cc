@@ -11,7 +11,7 @@ class SiteRecoveryTest : public SitesTest {
     start_site("west");
     start_site("north");
     run_for(3s);
-    proto::SliceSpec spec = make_movable_spec({"gw1"}, "west");
+    backup_without_slice = store;
     create_slice(spec);
     backup = store;
     expect_success("move { slice: 'acme' to: 'north1' backups: 'north2' backups: 'north3' }");
@@ -33,18 +33,23 @@ class SiteRecoveryTest : public SitesTest {
     }
     run_for(5s);
   }
-  std::vector<std::string> recover_site(const std::string& site) {
+  ApiResponse send_recovery(const std::string& site) {
     proto::RecoverRequest request;
     request.set_site(site);
     request.set_accept_state_loss(true);
-    const ApiResponse response = send_request(request);
+    return send_request(request);
+  }
+  std::vector<std::string> recover_site(const std::string& site) {
+    const ApiResponse response = send_recovery(site);
     EXPECT_EQ(response.status, absl::OkStatus());
     const auto* reply = std::get_if<proto::RecoverSiteReply>(&response.body);
     return reply != nullptr ? std::vector(reply->vswitches().begin(), reply->vswitches().end())
                             : std::vector<std::string>();
   }
 
+  proto::SliceSpec spec = make_movable_spec({"gw1"}, "west");
   FakeStore backup;
+  FakeStore backup_without_slice;
 };
 
 TEST_F(SiteRecoveryTest, OmitsAVSwitchThatLeftTheSiteAfterTheBackup) {
@@ -55,6 +60,42 @@ TEST_F(SiteRecoveryTest, OmitsAVSwitchThatLeftTheSiteAfterTheBackup) {
 TEST_F(SiteRecoveryTest, IncludesAVSwitchThatEnteredTheSiteAfterTheBackup) {
   restore_without_sites({"north"});
   EXPECT_THAT(recover_site("north"), ElementsAre("acme/v0"));
+}
+
+TEST_F(SiteRecoveryTest, NamesASliceThatTheBackupLacks) {
+  spec.set_remote_replica(true);
+  ASSERT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
+  run_for(2s);
+  backup = backup_without_slice;
+  restore_without_sites({"north"});
+  EXPECT_THAT(send_recovery("north").status.ToString(), HasSubstr("acme may wait for that site"));
+  ASSERT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
+  EXPECT_THAT(recover_site("north"), ElementsAre("acme/v0"));
+  EXPECT_THAT(recover_site("north"), IsEmpty());
+}
+
+TEST_F(SiteRecoveryTest, NamesASliceThatOnlyItsGatewayReports) {
+  backup = backup_without_slice;
+  restore_without_sites({"north", "west"});
+  EXPECT_THAT(send_recovery("north").status.ToString(), HasSubstr("acme may wait for that site"));
+  EXPECT_THAT(recover_site("west"), IsEmpty());
+}
+
+TEST_F(SiteRecoveryTest, OmitsAWorkingSliceThatTheBackupLacks) {
+  backup = backup_without_slice;
+  restore_without_sites({"west"});
+  EXPECT_THAT(recover_site("west"), IsEmpty());
+}
+
+TEST_F(SiteRecoveryTest, NamesASliceOnSwitchesThatTheBackupLacks) {
+  for (const char* name : {"west4", "west5", "west6"}) {
+    start_switch(name, "west");
+  }
+  run_for(3s);
+  expect_success("move { slice: 'acme' to: 'west4' backups: 'west5' backups: 'west6' }");
+  restore_without_sites({"west"});
+  EXPECT_THAT(send_recovery("west").status.ToString(),
+              AllOf(HasSubstr("acme may wait for that site"), HasSubstr("zinnia recover SLICE")));
 }
 
 }  // namespace

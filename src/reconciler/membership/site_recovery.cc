@@ -1,9 +1,12 @@
 #include "reconciler/membership/site_recovery.h"
 
+#include <fmt/format.h>
+
 #include "reconciler/fleet/name_checks.h"
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/recovery.h"
 #include "reconciler/membership/site_check.h"
+#include "reconciler/slices/deletions.h"
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/timeouts.h"
@@ -38,24 +41,98 @@ absl::Status check_switch_lost(Step& step, const std::string& site, const proto:
              : absl::UnavailableError("this controller may lack the reports of some switches");
 }
 
-// After a restore, the switches' placements and the neighbors' links outrank the stored placement.
-bool may_wait_for_site(const ClusterState& state, const proto::VSwitchRecord& vswitch,
-                       const std::string& site) {
-  const proto::Placement* placement = &vswitch.placement();
-  if (!is_confirmed(state.store, *placement)) {
-    placement = &find_newest_placement(state, *placement);
-    const proto::LinkStatus& link =
-        find_latest_link(state, state.store.get_slice_of(vswitch), placement->vswitch_id());
-    if (link.peer_epoch() > placement->current().epoch()) {
-      return state.get_identity(state.describe_address(link.peer_address())).site() == site;
+enum class Dependence { kNone, kUnknown, kWaiting };
+
+// A switch that joined after the backup has no known site until it connects.
+Dependence get_dependence(const ClusterState& state, const std::string& switch_name,
+                          const std::string& site) {
+  if (state.store.find_switch(switch_name) == nullptr) {
+    return Dependence::kUnknown;
+  }
+  return state.get_identity(switch_name).site() == site ? Dependence::kWaiting : Dependence::kNone;
+}
+
+Dependence get_dependence(const ClusterState& state, const proto::Placement& placement,
+                          const std::string& site) {
+  Dependence dependence = Dependence::kNone;
+  for (const proto::Member* member : list_replicas(placement)) {
+    dependence = std::max(dependence, get_dependence(state, member->switch_name(), site));
+  }
+  return dependence;
+}
+
+// After a restore, the switches' placements and a neighbor's `link` outrank the `stored` placement.
+Dependence get_reported_dependence(const ClusterState& state, const proto::Placement& stored,
+                                   const proto::LinkStatus& link, const std::string& site) {
+  const proto::Placement& newest = find_newest_placement(state, stored);
+  if (link.peer_epoch() > newest.current().epoch()) {
+    return get_dependence(state, state.describe_address(link.peer_address()), site);
+  }
+  return is_reported_by_majority(state, newest) ? Dependence::kNone
+                                                : get_dependence(state, newest, site);
+}
+
+Dependence get_dependence(const ClusterState& state, const proto::VSwitchRecord& vswitch,
+                          const std::string& site) {
+  const proto::Placement& placement = vswitch.placement();
+  if (is_confirmed(state.store, placement)) {
+    return get_dependence(state, placement, site) == Dependence::kWaiting ? Dependence::kWaiting
+                                                                          : Dependence::kNone;
+  }
+  return get_reported_dependence(
+      state, placement,
+      find_latest_link(state, state.store.get_slice_of(vswitch), placement.vswitch_id()), site);
+}
+
+// Returns the slices with a vswitch that the store lacks, and that may wait for `site`.
+std::set<std::string> list_unrecorded_slices(const ClusterState& state, const std::string& site) {
+  const StoreCache& store = state.store;
+  std::set<std::string> names;
+  const auto check_vswitch = [&](const std::string& slice_name, SliceId slice_id, EndpointId id,
+                                 const proto::LinkStatus& link) {
+    if (id == 0 || store.is_current(id) || store.find_vswitch(id) != nullptr ||
+        is_deleted(store, slice_id, id)) {
+      return;
     }
-    if (is_reported_by_majority(state, *placement)) {
-      return false;
+    proto::Placement unknown;
+    unknown.set_slice_id(slice_id);
+    unknown.set_vswitch_id(id);
+    if (get_reported_dependence(state, unknown, link, site) != Dependence::kNone) {
+      names.insert(slice_name);
+    }
+  };
+  for (const auto& [incarnation, session] : state.observations.get_sessions()) {
+    if (!session.reachable) {
+      continue;
+    }
+    for (const auto& [id, placement] : session.placements) {
+      if (session.vswitches.contains(id)) {
+        check_vswitch(placement.outline().slice_name(), placement.slice_id(), id, {});
+      }
+    }
+    for (const auto& [id, status] : session.attachments) {
+      check_vswitch(status.slice_name(), status.slice_id(), status.link().peer_id(), status.link());
+      for (const proto::LinkStatus& link : status.shard_links()) {
+        check_vswitch(status.slice_name(), status.slice_id(), link.peer_id(), link);
+      }
     }
   }
-  return std::ranges::any_of(list_replicas(*placement), [&](const proto::Member* member) {
-    return state.get_identity(member->switch_name()).site() == site;
-  });
+  return names;
+}
+
+absl::Status check_skipped_slices(const std::set<std::string>& names, std::string_view cause) {
+  constexpr size_t kMaxListedSlices = 8;
+  if (names.empty()) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      fmt::format("{}{} may wait for that site, but {}",
+                  fmt::join(names.begin(),
+                            std::ranges::next(names.begin(), kMaxListedSlices, names.end()), ", "),
+                  names.size() > kMaxListedSlices
+                      ? fmt::format(" and {} more slices", names.size() - kMaxListedSlices)
+                      : "",
+                  cause));
 }
 
 }  // namespace
@@ -89,6 +166,7 @@ absl::StatusOr<proto::RecoverSiteReply> recover_site(Step& step,
   proto::RecoverSiteReply reply;
   // A slice that cannot recover must not hold up the others.
   absl::Status refusal;
+  std::set<std::string> unlocated_names;
   for (const EndpointId id : ids) {
     const proto::VSwitchRecord* vswitch = step.store.find_vswitch(id);
     const proto::Placement& placement = vswitch->placement();
@@ -97,8 +175,14 @@ absl::StatusOr<proto::RecoverSiteReply> recover_site(Step& step,
         placement.survivor_id() != 0 && step.state.is_reachable(get_primary(placement.current()));
     if (reply.vswitches_size() == kMaxVSwitchesPerRequest || has_survivor ||
         is_state_loss_accepted(step.store, *vswitch) ||
-        !is_waiting_for_replica(step.state, placement) ||
-        !may_wait_for_site(step.state, *vswitch, request.site())) {
+        !is_waiting_for_replica(step.state, placement)) {
+      continue;
+    }
+    if (const Dependence dependence = get_dependence(step.state, *vswitch, request.site());
+        dependence != Dependence::kWaiting) {
+      if (dependence == Dependence::kUnknown) {
+        unlocated_names.insert(vswitch->slice_name());
+      }
       continue;
     }
     proto::RecoverRequest slice_request = request;
@@ -112,7 +196,18 @@ absl::StatusOr<proto::RecoverSiteReply> recover_site(Step& step,
     }
     refusal.Update(status);
   }
-  if (reply.vswitches().empty() && !refusal.ok()) {
+  // The client repeats the request until it recovers nothing.
+  if (!reply.vswitches().empty()) {
+    return reply;
+  }
+  refusal.Update(check_skipped_slices(
+      list_unrecorded_slices(step.state, request.site()),
+      "the restored store lacks the vswitches; apply each slice, and repeat the command"));
+  refusal.Update(check_skipped_slices(
+      unlocated_names,
+      "the restored store lacks the switches of the missing replicas; if those are lost, run "
+      "`zinnia recover SLICE --accept-state-loss`"));
+  if (!refusal.ok()) {
     return refusal;
   }
   return reply;
