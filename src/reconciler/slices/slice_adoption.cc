@@ -182,6 +182,8 @@ void merge_reports(const ReportedSlice& reported, RunningSlice& running) {
   std::set<EndpointId> vswitch_ids;
   for (const auto& [generation, placement] : placements_by_generation) {
     merge_outline(*placement, slice);
+    // Only the reported shard maps show whether the backup's split or merge still runs.
+    slice.clear_resharding_move_id();
     const auto& listed_ids = placement->outline().vswitch_ids();
     vswitch_ids = {listed_ids.begin(), listed_ids.end()};
   }
