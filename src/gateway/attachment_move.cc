@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/narrow_path.h"
+#include "base/refusals.h"
 
 namespace zinnia {
 namespace {
@@ -198,7 +199,7 @@ Time AttachmentMove::wait_for_drain(const Source& source, Time now) {
   }
   if (!is_floating_ && now >= stage_start_ + kPortDrainTimeout) {
     const std::string blocker = describe_blocker(source);
-    refuse_move(blocker.empty() ? "the stream client has not answered the stop record" : blocker);
+    refuse_move(blocker.empty() ? kUnansweredStopRefusal : blocker);
     return now;
   }
   if (port_mode_ != PortMode::kDraining && (is_floating_ || !source.has_unwritten_frames)) {

@@ -102,6 +102,20 @@ def test_a_gateway_hands_over_its_attachment(group):
     assert group.get_resource("slices/acme")["attachments"][0]["takeover_count"] == "0"
 
 
+def test_a_gateway_repeats_the_move_for_a_client_that_is_behind(group):
+    clients = begin_gateway_stop(group)
+    # The start record of the aborted move, and the stop record of the next.
+    assert len(clients.source.receive_frame()) == 12
+    assert clients.source.receive_frame() == b""
+    clients.wan.send_packets(PACKET / "waits")
+    clients.source.send_packets(b"", PACKET / "last", b"")
+    assert len(clients.target.receive_frame()) == 12
+    assert group.switches.pop("gw1").wait(TIMEOUT_S) == 0
+    clients.target.expect_packets(PACKET / "waits")
+    clients.wan.expect_packets(PACKET / "last")
+    assert "without a complete drain" not in group.read_log("switches")
+
+
 def test_a_gateway_waits_for_the_move_of_another_operation(group):
     clients = begin_gateway_stop(group, "drain", "gw1", "--no-wait")
     with pytest.raises(subprocess.TimeoutExpired):

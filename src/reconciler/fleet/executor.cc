@@ -82,6 +82,11 @@ class OperationStep {
  private:
   uint64_t get_id() const { return operation_.view().id(); }
 
+  // The exit of a stopping switch, after --stop-timeout-s at the latest, cancels its drain.
+  bool is_replan_limit_reached() const {
+    return operation_.replan_count() >= kMaxReplanCount && !is_stop_drain(request_);
+  }
+
   proto::OperationRecord& edit_operation() {
     proto::ExecutorRecord::Cursor cursor;
     cursor.set_operation_id(get_id());
@@ -120,8 +125,7 @@ class OperationStep {
     const bool is_outdated = timers_.attachment_moved_at != Time::min() &&
                              timers_.planned_at < timers_.attachment_moved_at + kReplanDelay &&
                              step_.has_elapsed(timers_.attachment_moved_at, kReplanDelay);
-    if (operation_.replan_count() >= kMaxReplanCount ||
-        !step_.has_elapsed(timers_.idle_since, kReplanDelay) ||
+    if (is_replan_limit_reached() || !step_.has_elapsed(timers_.idle_since, kReplanDelay) ||
         !(is_outdated || step_.has_elapsed(timers_.planned_at, kReplanInterval))) {
       return false;
     }
@@ -210,7 +214,7 @@ class OperationStep {
     std::vector<std::string> blockers = timers_.planner_blockers;
     if (is_complete) {
       blockers.assign(operation_.view().blockers().begin(), operation_.view().blockers().end());
-    } else if (operation_.replan_count() >= kMaxReplanCount) {
+    } else if (is_replan_limit_reached()) {
       blockers.push_back(fmt::format("moves still fail after {} plans", kMaxReplanCount + 1));
     }
     const char* success = request_.has_spread() ? "the load is spread" : "no hotspot is left";
@@ -281,7 +285,7 @@ class OperationStep {
   }
 
   void restore_reserve() {
-    if (!replan_operation() && operation_.replan_count() >= kMaxReplanCount) {
+    if (!replan_operation() && is_replan_limit_reached()) {
       finish_operation(OperationView::STATE_FAILED,
                        "a switch that was to stay in service has failed or is cordoned");
     }
@@ -334,9 +338,9 @@ class OperationStep {
       (is_empty ? empty_switches : blocked_switches).push_back(name);
       has_attachments |= !is_empty && step_.state.get_identity(name).gateway();
     }
-    const bool is_permanent = has_replicas ? !timers_.planner_blockers.empty() ||
-                                                 operation_.replan_count() >= kMaxReplanCount
-                                           : has_attachments;
+    const bool is_permanent = has_replicas
+                                  ? !timers_.planner_blockers.empty() || is_replan_limit_reached()
+                                  : has_attachments;
     const Duration unplaceable_timeout =
         is_stop_drain(request_) ? kStopUnplaceableTimeout : kUnplaceableTimeout;
     const bool is_unplaceable =

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 
+#include "base/refusals.h"
 #include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/attachments/lanes.h"
+#include "reconciler/fleet/switch_stop.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "spec/attachment_spec.h"
 
@@ -62,7 +64,12 @@ void SliceSnapshot::collect_failures() {
   for (const uint64_t id : store.list_move_ids(context_.operation)) {
     const proto::MoveRecord& move = *store.find_move(id);
     const proto::AttachmentRecord* attachment = store.find_attachment(move.attachment_id());
-    if (attachment != nullptr && move.view().state() == proto::MoveView::STATE_ABORTED) {
+    // A slow client does not rule out the target, and nobody repeats the drain of a stopping
+    // switch.
+    const bool is_retried = is_stop_drain(context_.operation.view().request()) &&
+                            move.view().detail() == kUnansweredStopRefusal;
+    if (attachment != nullptr && move.view().state() == proto::MoveView::STATE_ABORTED &&
+        !is_retried) {
       const bool is_lane = attachment->update().has_lanes();
       failures_[{move.attachment_id(), is_lane ? move.view().source() : move.view().target()}] =
           move.view().detail();
