@@ -1,6 +1,7 @@
 #include "shard/steering.h"
 
 #include <algorithm>
+#include <set>
 
 #include "packet/address_hash.h"
 
@@ -17,8 +18,21 @@ bool is_steering_valid(const proto::Steering& settings) {
   return settings.modulus() != 0 && proto::Steering::Key_IsValid(settings.key());
 }
 
-bool add_steering_exceptions(const SteeringRanges& exceptions, proto::Steering& settings) {
+bool add_steering_exceptions(const SteeringRanges& exceptions, proto::Steering& settings,
+                             bool may_replace) {
   proto::Steering result = settings;
+  if (may_replace) {
+    std::set<uint32_t> addresses;
+    for (const proto::Steering::Range& exception : exceptions) {
+      addresses.insert(exception.first());
+    }
+    result.clear_ranges();
+    for (const proto::Steering::Range& range : settings.ranges()) {
+      if (range.first() != range.last() || !addresses.contains(range.first())) {
+        *result.add_ranges() = range;
+      }
+    }
+  }
   result.mutable_ranges()->MergeFrom(exceptions);
   std::sort(result.mutable_ranges()->pointer_begin(), result.mutable_ranges()->pointer_end(),
             [](const auto* left, const auto* right) { return left->first() < right->first(); });

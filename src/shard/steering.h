@@ -28,8 +28,10 @@ bool is_steering_valid(const proto::Steering& settings);
 using SteeringRanges = google::protobuf::RepeatedPtrField<proto::Steering::Range>;
 
 // Returns false, and changes nothing, if one of `exceptions` has a range already, or if `settings`
-// would have more than kMaxSteeringExceptionCount.
-bool add_steering_exceptions(const SteeringRanges& exceptions, proto::Steering& settings);
+// would have more than kMaxSteeringExceptionCount. With `may_replace`, an exception replaces a
+// range of its address alone.
+bool add_steering_exceptions(const SteeringRanges& exceptions, proto::Steering& settings,
+                             bool may_replace = false);
 
 // Maps packets to buckets. The two directions of a flow, its fragments and the ICMP errors that
 // quote it have the same bucket. Frames that are not IP have bucket 0.

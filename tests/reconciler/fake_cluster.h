@@ -45,6 +45,8 @@ struct FakeSwitch {
   bool copies_buckets = true;
   bool cuts_over = true;
   std::string transfer_refusal;
+  // A transfer needs a steering exception unless one subscriber is in each of these buckets.
+  std::vector<uint8_t> subscriber_pool_buckets;
   // As the target and as the source of an attachment's move.
   bool accepts_attachments = false;
   bool refuses_attachment_moves = false;

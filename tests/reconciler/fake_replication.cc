@@ -5,6 +5,7 @@
 
 #include "reconciler/fake_cluster.h"
 #include "reconciler/state/cluster_state.h"
+#include "shard/steering.h"
 
 namespace zinnia::testing {
 namespace {
@@ -128,6 +129,18 @@ class ReplicaStep {
     const BucketTransfer::Phase phase = map.transfer().phase();
     if (phase == BucketTransfer::PHASE_COPYING) {
       transfer.set_refusal(host_.transfer_refusal);
+      transfer.clear_steering_exceptions();
+      for (const uint8_t bucket : host_.subscriber_pool_buckets) {
+        constexpr uint32_t kSubscriber = 0x0a000001;
+        if (Steering(map.steering()).get_address_bucket(kSubscriber) != bucket) {
+          transfer.set_refusal("a subscriber uses the pool address of another bucket");
+          transfer.clear_steering_exceptions();
+          proto::Steering::Range& range = *transfer.add_steering_exceptions();
+          range.set_first(kSubscriber);
+          range.set_last(kSubscriber);
+          range.set_first_bucket(bucket);
+        }
+      }
       transfer.set_is_ready(host_.copies_buckets && transfer.refusal().empty());
       transfer.set_entries_copied(map.transfer().buckets().size());
     }

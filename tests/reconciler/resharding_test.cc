@@ -132,6 +132,20 @@ TEST_F(ReshardingTest, RefusalAndTimeoutFailTheOperation) {
   EXPECT_THAT(read_map().members(), SizeIs(1));
 }
 
+TEST_F(ReshardingTest, ASplitReplacesTheSteeringExceptionOfAFailedOne) {
+  create_slice(make_elastic_spec());
+  const auto split_with_pool_buckets = [&](const std::vector<uint8_t>& buckets) {
+    for (auto& [name, fake] : switches) {
+      fake.subscriber_pool_buckets = buckets;
+    }
+    return wait_for_operation(start_resharding("split", 2)).state();
+  };
+  ASSERT_EQ(split_with_pool_buckets({1, 200}), OperationView::STATE_FAILED);
+  ASSERT_THAT(read_map().steering().ranges(), SizeIs(1));
+  const uint8_t remaining_bucket = read_map().steering().ranges(0).first_bucket() == 1 ? 200 : 1;
+  EXPECT_EQ(split_with_pool_buckets({remaining_bucket}), OperationView::STATE_SUCCEEDED);
+}
+
 TEST_F(ReshardingTest, OnlyAnUpdateOfLinksWaits) {
   proto::SliceSpec spec = make_elastic_spec();
   create_slice(spec);

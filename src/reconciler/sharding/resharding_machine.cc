@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "function/sharding/steering_derivation.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/sharding/bucket_plan.h"
 #include "reconciler/sharding/map_adoption.h"
@@ -93,7 +94,9 @@ class ReshardingStep {
   void record_progress(uint64_t progress) {
     if (const std::pair phase(slice_.resharding_move_id(), map_.version());
         phase != timers_.phase || progress > timers_.copied_bytes) {
-      timers_ = {phase, progress, step_.now};
+      timers_.phase = phase;
+      timers_.copied_bytes = progress;
+      timers_.progressed_at = step_.now;
     }
   }
 
@@ -166,10 +169,22 @@ class ReshardingStep {
   // The source owns both the former and the new bucket of each subscriber, so no packet changes its
   // shard. Returns true if the transfer should be repeated.
   bool adopt_steering_exceptions(const SteeringRanges& exceptions) {
-    if (exceptions.empty() ||
-        !add_steering_exceptions(exceptions, *edit_map().mutable_steering())) {
+    if (exceptions.empty()) {
       return false;
     }
+    if (const std::pair transfer(slice_.resharding_move_id(), map_.transfer().buckets());
+        std::exchange(timers_.repeated_transfer, transfer) != transfer) {
+      timers_.first_attempt_id = map_.transfer().id();
+    }
+    // An exception from an earlier split may be obsolete. One from an earlier attempt is needed, so
+    // its subscriber has addresses on both sides.
+    proto::Steering steering = map_.steering();
+    if (!add_steering_exceptions(exceptions, steering,
+                                 timers_.first_attempt_id == map_.transfer().id()) ||
+        check_steering(slice_.vswitches(index_).config().functions(), steering)) {
+      return false;
+    }
+    *edit_map().mutable_steering() = std::move(steering);
     edit_map().set_steering_version(edit_map().version());
     proto::VSwitchConfig& config =
         *edit_slice(step_, slice_).mutable_vswitches(index_)->mutable_config();

@@ -14,6 +14,10 @@ struct ReshardingTimers {
   std::pair<uint64_t, uint64_t> phase;
   uint64_t copied_bytes = 0;
   Time progressed_at = kNever;
+  // The move's ID and the buckets of the last transfer that needed steering exceptions, and the ID
+  // of its first attempt.
+  std::pair<uint64_t, std::string> repeated_transfer;
+  uint64_t first_attempt_id = 0;
 };
 
 // Takes the next step for the shards of `slice`, if there is one.
