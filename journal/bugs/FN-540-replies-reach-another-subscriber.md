@@ -13,8 +13,13 @@ The ranges omit the recovery ports, which closes most of what [FN-320](FN-320-em
 **What failed.** The first version searched the other ports from the candidate in the full range. `NatTest.EveryPortIsAllocatedOnceInAnUnpredictableOrder` showed that those ports became predictable.
 Reserving recovery ports for every NAT was rejected on paper: it has none from the sixth loss on. So was a longer timeout for rewritten flows: the balancer knows neither the NAT's timeout nor, after a loss, its flows.
 
+**Repeated losses.** Two losses within one period returned to the first range. The controller now counts such repeats in the high bits of `state_loss_count`, and so does the first loss after an unknown count. UDP and ICMP then take the recovery ports,
+as with `remote_replica`. TCP does not: with its period of 126 minutes, a few losses in an afternoon would leave it no port. `EmptyRestartTest.RepliesFromBeforeRepeatedLossesReachNobody` shows the ports.
+
+Keeping every mapping in its range would close the rest, but halves every NAT's capacity for good. Recording an overflow first needs a commit in the controller before such a mapping. Neither was built.
+
 **What remains (inferred).** A lost mapping can be reused if it was outside its generation's range: the range was full, release 0.3.0 or a NAT with `remote_replica` created it, or it came from an outdated survivor or a shard with another count.
-So can one after two losses within one period, or after a restore has made the count unknown. [FN-604](FN-604-balancer-drops-direct-replies.md)'s holds cover a removed backend, and a subscriber who opens a flow from the replaced port, unless a loss of state has taken them.
+So can a TCP mapping after two losses within its period, by a connection to the same remote endpoint. [FN-604](FN-604-balancer-drops-direct-replies.md)'s holds cover a removed backend, and a subscriber who opens a flow from the replaced port, unless a loss of state has taken them.
 
 **Cost.** For the recovery period, a NAT has 28,224 ports per address instead of 64,512. A port has 1.2 bits less entropy. One client address has 8,192 ports for conflicts with one UDP backend.
 

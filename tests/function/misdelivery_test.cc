@@ -1,6 +1,7 @@
 // A reply reaches the subscriber who sent the request, or nobody.
 #include <fmt/format.h>
 
+#include "base/state_loss_count.h"
 #include "function/forwarding_fixture.h"
 
 namespace zinnia {
@@ -169,6 +170,23 @@ TEST(EmptyRestartTest, RepliesToLostMappingsReachNobody) {
     EXPECT_EQ(requests.size(), 400);
     EXPECT_EQ(count_delivered_replies(vswitch, lost_requests), 0);
     lost_requests = std::move(requests);
+  }
+}
+
+TEST(EmptyRestartTest, RepliesFromBeforeRepeatedLossesReachNobody) {
+  std::vector<ByteVector> lost_requests;
+  for (uint32_t loss_count = 0; loss_count < 6; ++loss_count) {
+    TestVSwitch vswitch{.shard_count = 1};
+    vswitch.store.set_state_loss(
+        Time{}, StateLossCount{loss_count, std::max(loss_count, 1U) - 1}.encode_count());
+    ASSERT_EQ(vswitch.configure(std::string(kSmallNat)), absl::OkStatus());
+    const std::vector<ByteVector> requests =
+        send_requests(vswitch, static_cast<int>(loss_count) * 400, 400);
+    EXPECT_EQ(requests.size(), (std::array{400, 400, 112, 14, 2, 0}[loss_count]));
+    EXPECT_EQ(count_delivered_replies(vswitch, lost_requests), 0);
+    lost_requests.insert(lost_requests.end(), requests.begin(), requests.end());
+    vswitch.advance_clock(430s);
+    EXPECT_EQ(send_requests(vswitch, 0, 1024).size(), 1024);
   }
 }
 

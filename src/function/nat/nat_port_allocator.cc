@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/state_loss_count.h"
 #include "function/nat/sharded_pool.h"
 #include "state/batch_lookup.h"
 
@@ -55,8 +56,19 @@ uint32_t NatPortAllocator::count_addresses(uint32_t subscriber) const {
              : settings_.pool.get_address_count();
 }
 
+uint32_t NatPortAllocator::get_repeat_count(uint8_t protocol) const {
+  // A TCP session admits only the segments of its own remote endpoint, and its period lasts hours.
+  return protocol != kProtocolTcp && settings_.alternating_port_count != 0 &&
+                 state_loss_age_ < settings_.get_recovery_period(protocol)
+             ? StateLossCount::decode_count(store_.get_state_loss_count()).repeat_count
+             : 0;
+}
+
 std::optional<PortRange> NatPortAllocator::get_usable_ports(uint8_t protocol) const {
-  const uint32_t loss_count = store_.get_state_loss_count();
+  if (const uint32_t repeat_count = get_repeat_count(protocol)) {
+    return settings_.get_ports_beyond_alternating(repeat_count);
+  }
+  const uint32_t loss_count = StateLossCount::decode_count(store_.get_state_loss_count()).total;
   if (loss_count == 0 || state_loss_age_ >= settings_.get_recovery_period(protocol)) {
     return settings_.get_allocatable_ports(0);
   }
@@ -67,7 +79,7 @@ std::optional<PortRange> NatPortAllocator::get_usable_ports(uint8_t protocol) co
 std::optional<PortRange> NatPortAllocator::get_preferred_ports(uint8_t protocol) const {
   const std::optional<PortRange> ports =
       settings_.get_alternating_ports(store_.get_state_loss_count());
-  return ports ? ports : get_usable_ports(protocol);
+  return ports && get_repeat_count(protocol) == 0 ? ports : get_usable_ports(protocol);
 }
 
 NatEndpoint NatPortAllocator::get_candidate(const Request& request, uint32_t address_offset) const {

@@ -44,6 +44,8 @@ class NatPortAllocator {
     uint32_t used_count;
   };
 
+  // Zero unless the lost mappings of `protocol` can be in both alternating ranges.
+  uint32_t get_repeat_count(uint8_t protocol) const;
   // After a state loss, any other free port may have an unknown mapping.
   std::optional<PortRange> get_usable_ports(uint8_t protocol) const;
   // Those of them to allocate first.

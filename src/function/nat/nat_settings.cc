@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "function/common/settings.h"
 #include "packet/reply.h"
@@ -177,6 +178,21 @@ std::optional<FunctionError> parse_exemption(const proto::NatExemption& spec,
   return std::nullopt;
 }
 
+// See NatSettings::get_allocatable_ports().
+std::optional<PortRange> select_ports(PortRange ports, uint32_t reserved_count,
+                                      uint32_t loss_count) {
+  uint32_t first = ports.first;
+  for (uint32_t index = 0; index < loss_count; ++index) {
+    if (reserved_count == 0) {
+      return std::nullopt;
+    }
+    first = ports.last - reserved_count + 1;
+    reserved_count /= 8;
+  }
+  return PortRange{static_cast<uint16_t>(first),
+                   static_cast<uint16_t>(ports.last - reserved_count)};
+}
+
 }  // namespace
 
 bool AddressPool::add_range(uint32_t first, uint32_t last) {
@@ -252,17 +268,11 @@ std::optional<PortRange> NatSettings::get_allocatable_ports(uint32_t loss_count)
   if (recovery_port_count == 0) {
     return ports;
   }
-  uint32_t first = ports.first;
-  uint32_t reserved_count = recovery_port_count;
-  for (uint32_t index = 0; index < loss_count; ++index) {
-    if (reserved_count == 0) {
-      return std::nullopt;
-    }
-    first = ports.last - reserved_count + 1;
-    reserved_count /= 8;
-  }
-  return PortRange{static_cast<uint16_t>(first),
-                   static_cast<uint16_t>(ports.last - reserved_count)};
+  return select_ports(ports, recovery_port_count, loss_count);
+}
+
+std::optional<PortRange> NatSettings::get_ports_beyond_alternating(uint32_t loss_count) const {
+  return select_ports(ports, unreserved_port_count, loss_count);
 }
 
 std::optional<PortRange> NatSettings::get_alternating_ports(uint32_t loss_count) const {
@@ -278,7 +288,7 @@ void NatSettings::use_alternating_ports() {
   // The ranges omit the recovery ports, so that those are free if the slice gets a remote replica.
   if (recovery_port_count != 0) {
     alternating_port_count = (ports.last - ports.first + 1 - recovery_port_count) / 2;
-    recovery_port_count = 0;
+    unreserved_port_count = std::exchange(recovery_port_count, 0);
   }
 }
 

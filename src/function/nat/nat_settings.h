@@ -107,6 +107,8 @@ struct NatSettings {
   // The ports to allocate first after `loss_count` state losses in all. Consecutive counts have
   // disjoint ranges. Returns nothing if `alternating_port_count` is zero.
   std::optional<PortRange> get_alternating_ports(uint32_t loss_count) const;
+  // What get_allocatable_ports() would return with a remote replica, for `loss_count` above 0.
+  std::optional<PortRange> get_ports_beyond_alternating(uint32_t loss_count) const;
   // For a vswitch without a remote replica, which reserves no ports.
   void use_alternating_ports();
   // For the filter of IPv6 flows.
@@ -122,6 +124,8 @@ struct NatSettings {
   uint32_t recovery_port_count = 0;
   // The size of each of the two ranges of get_alternating_ports(), at the start of `ports`.
   uint32_t alternating_port_count = 0;
+  // The recovery ports behind those ranges, which are not reserved.
+  uint32_t unreserved_port_count = 0;
   proto::NatSpec::Filtering filtering = proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT;
   uint32_t ports_per_subscriber = ~uint32_t{0};
   uint32_t sessions_per_subscriber = ~uint32_t{0};

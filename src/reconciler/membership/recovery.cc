@@ -12,6 +12,7 @@
 #include "reconciler/membership/adoption.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/membership/remote_replicas.h"
+#include "reconciler/membership/state_loss_counts.h"
 #include "reconciler/membership/survivor_rules.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/timeouts.h"
@@ -438,7 +439,8 @@ void restart_with_state_loss(const VSwitchStep& vswitch, const proto::Member* su
   vswitch.edit_record().set_lost_copy_age_s(copy_age / 1.0s);
   vswitch.edit_placement().set_generation(
       vswitch.state.store.get_next_link_generation(vswitch.placement.generation()));
-  vswitch.edit_placement().set_state_loss_count(vswitch.placement.state_loss_count() + 1);
+  vswitch.edit_placement().set_state_loss_count(
+      compute_next_state_loss_count(vswitch.step, vswitch.record));
   if (!may_have_flows(vswitch)) {
     vswitch.log_event("the shard has no bucket, and starts again without its former replicas");
     return;

@@ -5,6 +5,7 @@
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/site_selection.h"
 #include "reconciler/membership/move_machine.h"
+#include "reconciler/membership/state_loss_counts.h"
 #include "reconciler/state/endpoint_groups.h"
 
 namespace zinnia::reconciler {
@@ -114,8 +115,9 @@ absl::Status create_shard(Step& step, ReplicaSelector& selector, const proto::Sl
     if (const auto sibling = find_written_record(step, make_key(kVSwitchPrefix, sibling_id))) {
       request.sibling_primaries.push_back(
           get_primary(sibling->vswitch().placement().current()).switch_name());
-      state_loss_count =
-          std::max(state_loss_count, sibling->vswitch().placement().state_loss_count());
+      state_loss_count = std::max(state_loss_count,
+                                  compute_inherited_state_loss_count(
+                                      step, slice.vswitches(index).config(), sibling->vswitch()));
     }
   }
   request.site = get_preferred_site(step, slice, request.sibling_primaries);

@@ -178,8 +178,12 @@ TEST(RemoteReplica, WithoutItEmptyRestartsAlternateBetweenTwoPortRanges) {
   EXPECT_THAT(list_new_ports(scenario), Each(Le(29'247)));
   restart_all_hosts(scenario);
   EXPECT_THAT(list_new_ports(scenario), Each(AllOf(Ge(29'248), Le(57'471))));
+  scenario.run_for(80s);
   restart_all_hosts(scenario);
   EXPECT_THAT(list_new_ports(scenario), Each(Le(29'247)));
+  // Both ranges now have mappings that were lost within the period.
+  restart_all_hosts(scenario);
+  EXPECT_THAT(list_new_ports(scenario), Each(AllOf(Ge(57'472), Le(64'527))));
 }
 
 TEST(RemoteReplica, ALateRecoveryKeepsSessionsWhoseTimeoutEndedDuringTheOutage) {
