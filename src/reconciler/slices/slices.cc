@@ -25,6 +25,7 @@
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/slices/vswitch_creation.h"
 #include "reconciler/state/endpoint_groups.h"
+#include "spec/attachment_spec.h"
 #include "spec/shard_names.h"
 #include "spec/slice_defaults.h"
 
@@ -140,6 +141,26 @@ absl::Status check_vswitch_sites(const StoreCache& store, const proto::SliceSpec
   return absl::OkStatus();
 }
 
+// Ports, claims and reservations are compared as text, so a VXLAN address that differs from the
+// stored one only by a default keeps the stored text.
+proto::SliceSpec keep_address_text(proto::SliceSpec spec, const proto::SliceSpec& stored) {
+  for (proto::AttachmentSpec& attachment : *spec.mutable_attachments()) {
+    const auto former =
+        std::ranges::find(stored.attachments(), attachment.name(), &proto::AttachmentSpec::name);
+    if (former == stored.attachments().end()) {
+      continue;
+    }
+    const auto config = parse_vxlan_config(attachment.vxlan());
+    const auto former_config = parse_vxlan_config(former->vxlan());
+    if (config.ok() && former_config.ok() && config->local == former_config->local &&
+        config->remote == former_config->remote) {
+      attachment.mutable_vxlan()->set_listen(former->vxlan().listen());
+      attachment.mutable_vxlan()->set_remote(former->vxlan().remote());
+    }
+  }
+  return spec;
+}
+
 // Creates, adopts or updates the records of the vswitch at `index` in `slice`.
 absl::Status write_shards(Step& step, ReplicaSelector& selector, const RunningSlice& running,
                           const proto::SliceRecord& slice, int index) {
@@ -176,9 +197,11 @@ absl::StatusOr<const proto::SliceRecord*> get_slice_record(const StoreCache& sto
   return absl::NotFoundError(fmt::format("unknown slice \"{}\"", name));
 }
 
-absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::SliceSpec& spec,
+absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::SliceSpec& request,
                                                        const ReconcilerOptions& options) {
-  const proto::SliceRecord* existing = step.store.find_slice(spec.name());
+  const proto::SliceRecord* existing = step.store.find_slice(request.name());
+  const proto::SliceSpec spec =
+      existing != nullptr ? keep_address_text(request, existing->spec()) : request;
   const absl::StatusOr<RunningSlice> running = find_running_slice(step, spec.name());
   if (!running.ok()) {
     return running.status();

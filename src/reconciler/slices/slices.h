@@ -4,8 +4,8 @@
 
 namespace zinnia::reconciler {
 
-// `spec` is valid and has defaults applied. An error names the field path where there is one.
-absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::SliceSpec& spec,
+// `request` is valid and has defaults applied. An error names the field path where there is one.
+absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::SliceSpec& request,
                                                        const ReconcilerOptions& options);
 absl::Status delete_slice(Step& step, const std::string& name);
 
