@@ -20,12 +20,12 @@ CODEL_INTERVAL_S = 0.1
 AF42 = 36
 
 
-def build_record(dscp=0):
-    words = [0x4500 | dscp << 2, FRAME_SIZE - 14, 0, 0x4000, 0x40fd, 0, 0x0a00, 1, 0x0a00, 2]
+def build_record(dscp=0, size=FRAME_SIZE):
+    words = [0x4500 | dscp << 2, size - 14, 0, 0x4000, 0x40fd, 0, 0x0a00, 1, 0x0a00, 2]
     # The IPv4 header's checksum.
     words[5] = -sum(words) % 0xffff
     frame = bytes.fromhex("020000000001 020000000002 0800") + struct.pack("!10H", *words)
-    return FRAME_SIZE.to_bytes(4, "big") + frame.ljust(FRAME_SIZE, b"\0")
+    return size.to_bytes(4, "big") + frame.ljust(size, b"\0")
 
 
 class EgressWindowTest(NamespaceTest):
@@ -63,15 +63,16 @@ class EgressWindowTest(NamespaceTest):
             class add dev {device} parent 1: classid 1:1 htb rate {RATE_BYTES_PER_S}bps quantum 1514
             qdisc add dev {device} parent 1:1 {leaf}""")
 
-    def connect_tenant(self, vni):
+    def connect_tenant(self, vni, subnet=None):
         """Returns a stream client whose first frame has reached the remote endpoint."""
         name = f"tenant{self.remote.index}-{vni}"
+        subnet = subnet or self.subnet
         self.cluster.apply_slice({
             "name": name,
             "attachments": [
                 {"name": "lan", "gateway": "gw1", "stream": {"listen": f"unix:/run/{name}"}},
                 {"name": "wan", "gateway": "gw2", "vxlan": {
-                    "vni": vni, "remote": f"{self.subnet}.2", "listen": f"{self.subnet}.1"}}],
+                    "vni": vni, "remote": f"{subnet}.2", "listen": f"{subnet}.1"}}],
             "vswitches": [{"name": "edge", "functions": [{"meter": {}}]}],
             "links": [{"from": "lan", "to": "edge.inside"}, {"from": "edge.outside", "to": "wan"}]})
         client = self.enterContext(socket.socket(socket.AF_UNIX))
@@ -80,9 +81,10 @@ class EgressWindowTest(NamespaceTest):
         lab.wait_until(lambda: self.received_counts[vni], f"first frame of VNI {vni}")
         return client
 
-    def send_backlogs(self, device, tenant_count, frame_count):
+    def send_backlogs(self, device, tenant_count, frame_count, subnets=None):
         """Returns samples of the bytes in the qdisc, after checking that no frame was lost."""
-        for client in [self.connect_tenant(vni) for vni in range(1, tenant_count + 1)]:
+        for client in [self.connect_tenant(vni, subnets and subnets[vni - 1])
+                       for vni in range(1, tenant_count + 1)]:
             client.sendall(build_record() * frame_count)
         backlog_sizes = []
 
@@ -103,6 +105,31 @@ class EgressWindowTest(NamespaceTest):
         lab.run_command(f"ip link set {self.port} master {self.bridge}".split())
         self.shape_device(self.bridge, "pfifo limit 100000")
         self.send_backlogs(self.bridge, 16, 500)
+
+    def test_the_interfaces_of_one_device_share_its_window(self):
+        self.shape_device(self.port, "pfifo limit 100000")
+        subnets = [f"172.{17 + number}.{self.remote.index}" for number in range(4)]
+        for number, subnet in enumerate(subnets):
+            lab.run_command(["ip", "-batch", "-"], f"""
+                link add {self.port}-{number} link {self.port} up type macvlan
+                address add {subnet}.1/24 dev {self.port}-{number}""")
+            self.remote.configure_network(f"address add {subnet}.2/24 dev underlay")
+        self.assertLess(statistics.median(self.send_backlogs(self.port, 4, 1200, subnets)),
+                        RATE_BYTES_PER_S * CODEL_INTERVAL_S / 2)
+
+    def test_small_frames_get_an_equal_share_of_the_bytes(self):
+        self.shape_device(self.port, "pfifo limit 100000")
+        *bulk_clients, client = (self.connect_tenant(vni) for vni in range(1, 8))
+        # Unequal sizes form no aggregate. With their headers, these have 360 bytes.
+        client.sendall((build_record(size=100) + build_record(size=160)) * 4000)
+        for bulk_client in bulk_clients:
+            bulk_client.sendall(build_record() * 500)
+        lab.wait_until(lambda: self.received_counts[3] > 50, "first frames")
+        former_counts = self.received_counts.copy()
+        lab.wait_until(lambda: self.received_counts[3] > 350, "further frames")
+        counts = self.received_counts - former_counts
+        self.assertGreater(counts[7] * 180, 0.7 * counts[3] * (FRAME_SIZE + 50))
+        lab.wait_until(lambda: self.received_counts.total() == 7 + 3000 + 8000, "all frames")
 
     def test_a_dscp_gives_no_priority_in_the_machine(self):
         self.shape_device(self.port, "pfifo_fast")

@@ -11,25 +11,31 @@ namespace zinnia {
 namespace {
 
 constexpr uint64_t kFrameSize = 1500;
-constexpr uint64_t kKernelSize = 2304;
+constexpr int kQuantum = 1514;
 constexpr Duration kStep = 10us;
 
 struct Tenant {
   struct Class* traffic_class = nullptr;
   size_t backlog_count = 0;
-  size_t queued_count = 0;
+  // Of its frames in the qdisc.
+  std::deque<Time> enqueue_times;
+  // As for a flow of fq_codel.
+  bool is_listed = false;
+  int deficit = 0;
   size_t delivered_count = 0;
   size_t dropped_count = 0;
   Time poll_time = kNever;
   // CoDel's first_above_time, which an empty queue does not reset.
   Time drop_time = kNever;
-  EgressWindow::Sender sender{[this] { return queued_count * kKernelSize; }};
+  EgressWindow::Sender sender{[this] { return enqueue_times.size() * kFrameSize; }};
 };
 
 struct Class {
   double mbit_per_s = 0;
-  // With `has_codel`, the tenants are served in turn.
-  std::deque<std::pair<Tenant*, Time>> queue;
+  size_t frame_count = 0;
+  // Without CoDel, `new_flows` has an entry for each frame.
+  std::deque<Tenant*> new_flows;
+  std::deque<Tenant*> old_flows;
   Time idle_time{};
 };
 
@@ -48,7 +54,7 @@ class EgressWindowTest : public testing::Test {
         run_sender(tenant);
       }
       for (Class& traffic_class : classes_) {
-        while (!traffic_class.queue.empty() && traffic_class.idle_time <= now_) {
+        while (traffic_class.frame_count > 0 && traffic_class.idle_time <= now_) {
           dequeue_frame(traffic_class);
         }
       }
@@ -81,26 +87,46 @@ class EgressWindowTest : public testing::Test {
         tenant.poll_time = now_ + window_.get_poll_interval() + lateness_;
         return;
       }
-      tenant.traffic_class->queue.emplace_back(&tenant, now_);
-      ++tenant.queued_count;
-      window_.record_send(tenant.sender, kKernelSize, now_);
+      tenant.enqueue_times.push_back(now_);
+      ++tenant.traffic_class->frame_count;
+      if (!has_codel_ || !std::exchange(tenant.is_listed, true)) {
+        tenant.deficit = kQuantum;
+        tenant.traffic_class->new_flows.push_back(&tenant);
+      }
+      window_.record_send(tenant.sender, kFrameSize, now_);
+    }
+  }
+
+  // The scheduler of RFC 8290.
+  static Tenant* select_flow(Class& traffic_class) {
+    while (true) {
+      const bool is_new = !traffic_class.new_flows.empty();
+      std::deque<Tenant*>& flows = is_new ? traffic_class.new_flows : traffic_class.old_flows;
+      Tenant* const tenant = flows.front();
+      if (tenant->deficit > 0 && !tenant->enqueue_times.empty()) {
+        tenant->deficit -= int{kFrameSize};
+        return tenant;
+      }
+      flows.pop_front();
+      tenant->is_listed = tenant->deficit <= 0 || (is_new && !traffic_class.old_flows.empty());
+      tenant->deficit += tenant->deficit <= 0 ? kQuantum : 0;
+      if (tenant->is_listed) {
+        traffic_class.old_flows.push_back(tenant);
+      }
     }
   }
 
   void dequeue_frame(Class& traffic_class) {
-    auto& queue = traffic_class.queue;
-    Tenant* const tenant = queue.front().first;
-    const Time arrival_time = queue.front().second;
-    queue.pop_front();
-    --tenant->queued_count;
+    Tenant* const tenant =
+        has_codel_ ? select_flow(traffic_class) : traffic_class.new_flows.front();
+    const Duration delay = now_ - tenant->enqueue_times.front();
+    tenant->enqueue_times.pop_front();
+    --traffic_class.frame_count;
     if (has_codel_) {
-      const auto frames = std::exchange(queue, {});
-      for (const bool is_own : {false, true}) {
-        std::ranges::copy_if(frames, std::back_inserter(queue),
-                             [&](const auto& frame) { return (frame.first == tenant) == is_own; });
-      }
-      const bool is_late = now_ >= arrival_time + 5ms && queue.size() > 1;
+      const bool is_late = delay >= 5ms && traffic_class.frame_count > 1;
       tenant->drop_time = is_late ? std::min(tenant->drop_time, now_ + 100ms) : kNever;
+    } else {
+      traffic_class.new_flows.pop_front();
     }
     if (now_ >= tenant->drop_time) {
       ++tenant->dropped_count;
@@ -141,6 +167,25 @@ TEST_P(CodelTest, BacklogsLoseNoFrameAndShareTheRate) {
   }
 }
 
+TEST_P(CodelTest, RepeatedStallsLoseNoFrame) {
+  const auto [mbit_per_s, tenant_count] = GetParam();
+  set_codel(true);
+  Class& shared_class = add_class(mbit_per_s);
+  for (size_t index = 0; index < tenant_count; ++index) {
+    add_tenant(shared_class);
+  }
+  const auto frame_count = static_cast<size_t>(mbit_per_s * 25 / static_cast<double>(tenant_count));
+  for (int stall = 0; stall < 3; ++stall) {
+    for (Tenant& tenant : tenants_) {
+      tenant.backlog_count += frame_count;
+    }
+    run_for(700ms);
+  }
+  for (const Tenant& tenant : tenants_) {
+    EXPECT_EQ(tenant.delivered_count, 3 * frame_count);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Rates, CodelTest,
                          testing::Values(Backlogs{2, 1}, Backlogs{2, 4}, Backlogs{10, 1},
                                          Backlogs{10, 4}, Backlogs{10, 16}, Backlogs{100, 4},
@@ -169,9 +214,11 @@ TEST_P(ClassTest, FullClassesDoNotSlowAnother) {
     run_for(7ms);
   }
   run_for(2s);
+  // Behind CoDel, a class that is too fast to be overtaken twice takes turns with the others.
+  const double min_share = has_codel && slow_mbit_per_s > 1 ? 0.7 : 0.85;
   for (const Tenant& tenant : tenants_) {
     EXPECT_EQ(tenant.dropped_count, 0);
-    EXPECT_GT(compute_mbit_per_s(tenant, 2s), 0.85 * tenant.traffic_class->mbit_per_s);
+    EXPECT_GT(compute_mbit_per_s(tenant, 2s), min_share * tenant.traffic_class->mbit_per_s);
   }
 }
 

@@ -1,6 +1,6 @@
 #include "switch/port/arrival_filter.h"
 
-#include "switch/port/netlink.h"
+#include "switch/port/link_stack.h"
 
 namespace zinnia {
 namespace {
@@ -32,15 +32,11 @@ bool is_reverse_path(nl_sock* netlink, uint32_t source_ip, uint32_t listen_ip,
 bool may_carry_tap_frames(nl_sock* netlink, int interface_index) {
   while (auto link =
              query_kernel<ifinfomsg>(netlink, RTM_GETLINK, {{.ifi_index = interface_index}})) {
-    const ByteVector name = parse_attributes(link->attributes[IFLA_LINKINFO])[IFLA_INFO_KIND];
-    const std::string kind(name.begin(), std::ranges::find(name, 0));
-    const int lower_index = link->get_integer(IFLA_LINK);
-    if (lower_index == 0 || lower_index == interface_index || kind == "veth" || kind == "netkit" ||
-        link->attributes.contains(IFLA_LINK_NETNSID)) {
+    interface_index = get_lower_index(*link);
+    if (interface_index == 0) {
+      const std::string kind = get_link_kind(*link);
       return kind == "tun" || kind == "bridge" || kind == "openvswitch";
     }
-    // Such as a VLAN's.
-    interface_index = lower_index;
   }
   return true;
 }

@@ -5,12 +5,13 @@
 #include <algorithm>
 #include <array>
 
+#include "switch/port/link_stack.h"
 #include "switch/port/route_lookup.h"
 
 namespace zinnia {
 namespace {
 
-constexpr uint64_t kMinSize = 24 * 1024;
+constexpr uint64_t kMinSize = 16 * 1024;
 constexpr uint64_t kMaxSize = 8 << 20;
 // An unused window returns to its initial size, because the interface's rate may have changed.
 constexpr Duration kSizeLifetime = 5s;
@@ -20,21 +21,25 @@ constexpr Duration kPollIntervalPerSender = 25us;
 // CoDel drops a flow's datagram if it and the earlier ones of 100 ms have waited longer (RFC 8289).
 // Linux does not restart that interval when the flow's queue is empty, so a pause does not help.
 constexpr Duration kCodelTarget = 5ms;
+constexpr Duration kCodelInterval = 100ms;
 // A window that takes longer to drain is halved.
 constexpr Duration kMaxDrainTime = 30ms;
 constexpr Duration kMaxCodelDrainTime = 4ms;
-// About the kernel's memory for a datagram of 1,500 bytes.
-constexpr uint64_t kDatagramSize = 2304;
+// A first poll can then show that twice the window would drain in time.
+constexpr Duration kMaxCodelPollInterval = 1900us;
+constexpr uint64_t kDatagramSize = 1500;
 // CoDel drops nothing that has at most one full-sized datagram behind it.
 constexpr uint64_t kMinCodelSize = 2 * kDatagramSize;
 // After a decrease, a late poll proves no spare capacity for this long.
 constexpr Duration kCodelHoldTime = 500ms;
 constexpr Duration kQdiscCheckInterval = 5s;
+constexpr Duration kRouteLifetime = 2s;
+constexpr Duration kPendingRouteLifetime = 5ms;
 constexpr Duration kShareLifetime = 100ms;
 // A shaper passes an aggregate at once and then pauses, which would look like a standing queue.
 constexpr uint64_t kMinSendsPerWindow = 16;
 
-// Blocks. An interface without a qdisc, such as a VLAN or a bridge, may use any other's.
+// Blocks. An interface without a qdisc, such as a bridge, may use any other's.
 bool may_have_codel(int interface_index) {
   constexpr auto kKinds =
       std::to_array<std::string_view>({"cake", "codel", "fq_codel", "fq_pie", "pie"});
@@ -73,12 +78,18 @@ void EgressWindow::remove_sender(Sender& sender) {
   }
 }
 
+void EgressWindow::measure_sender(Sender& sender, Time now) {
+  // A measurement is less exact than the sum of the sends, which must decide between contenders.
+  const uint64_t size = sender.read_queue_size();
+  set_queue_size(sender, size == 0 || now >= sender.contention_end ? size : sender.queue_size);
+}
+
 void EgressWindow::measure_senders(Time now) {
   unmeasured_size_ = 0;
   std::erase_if(senders_, [&](Sender* sender) {
     // A waiting sender measures its queue itself.
     if (sender->wait_start == kNever) {
-      set_queue_size(*sender, sender->read_queue_size());
+      measure_sender(*sender, now);
       sender->is_listed = sender->queue_size > 0 || now < sender->contention_end;
     }
     return !sender->is_listed;
@@ -106,38 +117,44 @@ uint64_t EgressWindow::compute_unused_size(const Sender& sender, Time now) const
 
 uint64_t EgressWindow::compute_limit(const Sender& sender, Time now) const {
   // The others may have filled the window while they had larger shares.
-  return std::min(
-      {sender.max_share, compute_share(sender, now),
-       std::max(compute_unused_size(sender, now), size_ / (4 * (1 + senders_.size())))});
+  const uint64_t limit =
+      std::min({sender.max_share, compute_share(sender, now),
+                std::max(compute_unused_size(sender, now), size_ / (4 * (1 + senders_.size())))});
+  // A sender of large datagrams always gets one, so the others get as many bytes.
+  return std::max(limit, kDatagramSize) - std::min(sender.excess_size, kDatagramSize - 1);
 }
 
 bool EgressWindow::has_turn(const Sender& sender, Time now) const {
   const uint64_t earlier_count = std::ranges::count_if(
       senders_, [&](const Sender* other) { return other->blocked_time < sender.blocked_time; });
   return !has_codel_ || sender.is_in_slower_class() ||
-         compute_unused_size(sender, now) >= (earlier_count + 1) * kDatagramSize;
+         compute_unused_size(sender, now) > earlier_count * kDatagramSize;
 }
 
-void EgressWindow::reset_outdated_sizes(Sender& sender, Time now) {
-  if (const bool has_codel = reported_codel_; std::exchange(has_codel_, has_codel) != has_codel) {
+// The sender's class may be too slow for the share that the others' rate allows.
+uint64_t EgressWindow::get_initial_share() const { return has_codel_ ? kMinCodelSize : kMaxSize; }
+
+void EgressWindow::set_codel(bool has_codel) {
+  if (std::exchange(has_codel_, has_codel) != has_codel) {
     size_ = kInitialSize;
-    for (Sender* other : senders_) {
-      other->max_share = has_codel ? kMinCodelSize : kMaxSize;
+    for (Sender* sender : senders_) {
+      sender->max_share = get_initial_share();
     }
-  }
-  if (now - kSizeLifetime > use_time_) {
-    size_ = has_codel_ ? std::min(size_, kInitialSize) : kInitialSize;
-  }
-  // The sender's class may be too slow for the share that the others' rate allows.
-  if (sender.max_share == 0) {
-    sender.max_share = has_codel_ ? kMinCodelSize : kMaxSize;
   }
 }
 
 uint64_t EgressWindow::get_allowance(Sender& sender, uint64_t size, Time now) {
   // A sender whose waiting frames were dropped continues before its wait has ended.
   sender.wait_start = kNever;
-  reset_outdated_sizes(sender, now);
+  if (now - kSizeLifetime > use_time_) {
+    size_ = has_codel_ ? std::min(size_, kInitialSize) : kInitialSize;
+  }
+  // The last datagrams of a backlog may have been late, and then the next late ones are dropped.
+  if (has_codel_ && now - kCodelInterval > use_time_ && shrink_time_ != Time::min()) {
+    size_ = std::max(size_ / 2, kMinCodelSize);
+    shrink_time_ = Time::min();
+  }
+  sender.max_share = sender.max_share != 0 ? sender.max_share : get_initial_share();
   const bool has_share = now < sender.contention_end;
   size = has_share ? std::clamp<uint64_t>(size_ / kMinSendsPerWindow, 1, size) : size;
   uint64_t limit = compute_limit(sender, now);
@@ -149,13 +166,14 @@ uint64_t EgressWindow::get_allowance(Sender& sender, uint64_t size, Time now) {
     if (unmeasured_size_ >= size_ / 2) {
       measure_senders(now);
     } else {
-      set_queue_size(sender, sender.read_queue_size());
+      measure_sender(sender, now);
     }
     use_time_ = queue_size_ >= kInitialSize ? now : use_time_;
     limit = compute_limit(sender, now);
   }
   sender.has_small_sends = has_share;
   sender.is_limited = sender.queue_size > 0 && sender.queue_size >= limit;
+  sender.excess_size = sender.is_limited ? sender.queue_size - limit : sender.excess_size;
   sender.blocked_time = is_blocked() ? std::min(sender.blocked_time, now) : kNever;
   return sender.is_limited || is_queue_standing() || sender.blocked_time != kNever
              ? 0
@@ -178,7 +196,7 @@ void EgressWindow::start_wait(Sender& sender, uint64_t queue_size, Time now) {
 
 Duration EgressWindow::get_poll_interval() const {
   return std::clamp(kPollIntervalPerSender * std::ssize(senders_), kMinPollInterval,
-                    has_codel_ ? kMaxCodelDrainTime * 3 / 4 : kCodelTarget);
+                    has_codel_ ? kMaxCodelPollInterval : kCodelTarget);
 }
 
 bool EgressWindow::poll_wait(Sender& sender, uint64_t queue_size, Time now) {
@@ -215,6 +233,7 @@ bool EgressWindow::poll_wait(Sender& sender, uint64_t queue_size, Time now) {
     if (sender.is_limited) {
       adapt_size(sender, now);
     }
+    sender.previous_wait_start = sender.wait_start;
     sender.was_overtaken = std::exchange(sender.is_overtaken, false);
   }
   sender.wait_start = kNever;
@@ -222,10 +241,11 @@ bool EgressWindow::poll_wait(Sender& sender, uint64_t queue_size, Time now) {
   return true;
 }
 
+// A fair queue lets each new flow overtake once.
 void EgressWindow::mark_overtaken_senders(const Sender& drained) {
   for (Sender* other : senders_) {
     if (!other->is_overtaken && other->queue_size > 0 &&
-        std::max(other->wait_start, other->departure_time) < drained.wait_start) {
+        std::max(other->wait_start, other->departure_time) < drained.previous_wait_start) {
       other->is_overtaken = other->read_queue_size() >= other->queue_size;
     }
   }
@@ -313,19 +333,41 @@ void EgressWindow::adapt_size(Sender& sender, Time now) {
 
 EgressWindows::EgressWindows() : netlink_(open_netlink()) {}
 
-std::shared_ptr<EgressWindow> EgressWindows::find_window(Address remote, uint32_t local_ip,
-                                                         EventLoop& worker) {
-  std::erase_if(windows_, [](const auto& entry) { return entry.second.window.use_count() == 1; });
-  const auto route = query_route(netlink_.get(), remote, local_ip);
-  const int interface_index = route ? route->get_integer(RTA_OIF) : 0;
-  Entry& entry = windows_[interface_index];
-  if (const Time now = read_clock(); now >= entry.next_check_time) {
-    entry.next_check_time = now + kQdiscCheckInterval;
-    worker.post_task([window = entry.window, interface_index] {
-      window->set_codel(may_have_codel(interface_index));
-    });
+EgressWindows::Queue EgressWindows::find_queue(int interface_index) {
+  const NetlinkPointer<nl_sock> netlink = open_netlink();
+  while (auto link = query_kernel<ifinfomsg>(netlink.get(), RTM_GETLINK,
+                                             {{.ifi_index = interface_index}})) {
+    const int lower_index = get_lower_index(*link);
+    if (lower_index == 0 ||
+        !std::ranges::equal(link->attributes[IFLA_QDISC], std::to_array("noqueue"))) {
+      break;
+    }
+    interface_index = lower_index;
   }
-  return entry.window;
+  return {interface_index, may_have_codel(interface_index)};
+}
+
+EgressWindows::Result EgressWindows::find_window(Address remote, uint32_t local_ip,
+                                                 EventLoop& worker) {
+  const Time now = read_clock();
+  std::erase_if(windows_, [](const auto& entry) { return entry.second.use_count() == 1; });
+  const auto route = query_route(netlink_.get(), remote, local_ip);
+  const int route_index = route ? route->get_integer(RTA_OIF) : 0;
+  const std::shared_ptr<Interface>& interface =
+      interfaces_.try_emplace(route_index, std::make_shared<Interface>()).first->second;
+  if (now >= interface->next_check_time && route_index != 0) {
+    interface->next_check_time = now + kQdiscCheckInterval;
+    worker.post_task([interface, route_index] { interface->queue = find_queue(route_index); });
+  }
+  const Queue queue = interface->queue;
+  const bool is_pending = queue.interface_index == 0 && route_index != 0;
+  // Until the result, the window of a missing route serves.
+  std::shared_ptr<EgressWindow>& window = windows_[queue.interface_index];
+  if (window == nullptr) {
+    window = std::make_shared<EgressWindow>();
+  }
+  window->set_codel(queue.has_codel);
+  return {window, now + (is_pending ? kPendingRouteLifetime : kRouteLifetime)};
 }
 
 }  // namespace zinnia

@@ -14,7 +14,7 @@ struct nl_sock;
 
 namespace zinnia {
 
-// Limits the kernel's memory for the VXLAN datagrams that wait at one interface, and divides that
+// Limits the bytes on the wire of the VXLAN datagrams that wait at one interface, and divides that
 // limit evenly among the senders that reach it. A sender with its share in the kernel waits until
 // that has left. A sender that later datagrams overtake is in a slower class of the qdisc, so it
 // neither occupies nor shrinks the window. See ISO-508, ISO-723 and GW-533 in journal/bugs.
@@ -24,7 +24,7 @@ class EgressWindow {
   struct Sender {
     bool is_in_slower_class() const { return is_overtaken || was_overtaken; }
 
-    // Measures the kernel's memory for its datagrams.
+    // Measures its datagrams in the kernel.
     std::function<uint64_t()> read_queue_size;
     // The last measurement, plus an estimate for later sends.
     uint64_t queue_size = 0;
@@ -35,6 +35,8 @@ class EgressWindow {
     Time contention_end = Time::min();
     // Its share has prevented its last send.
     bool is_limited = false;
+    // By how much it has then exceeded that share. Its next one is that much smaller.
+    uint64_t excess_size = 0;
     // Its sends since the last wait had the size limit of a sender with a share.
     bool has_small_sends = false;
     // Of its wait: the start, and the first departure of its own and of any sender's datagrams.
@@ -47,10 +49,12 @@ class EgressWindow {
     size_t poll_count = 0;
     // Of all senders, at the start of the wait.
     uint64_t total_queue_size = 0;
+    // Of its last finished wait for datagrams of its own.
+    Time previous_wait_start = Time::min();
     // When a poll last found that a datagram of its own had left.
     Time departure_time = Time::min();
-    // Another sender has waited and drained while no datagram of this one left, during its present
-    // and during its previous wait.
+    // Another sender has waited and drained twice while no datagram of this one left, during its
+    // present and during its previous wait.
     bool is_overtaken = false;
     bool was_overtaken = false;
     // Caps its share. Zero until its first send.
@@ -59,8 +63,8 @@ class EgressWindow {
     Time blocked_time = kNever;
   };
 
-  // Whether a qdisc on the way drops datagrams by their delay. Thread-safe.
-  void set_codel(bool has_codel) { reported_codel_ = has_codel; }
+  // Whether a qdisc on the way drops datagrams by their delay.
+  void set_codel(bool has_codel);
 
   // Returns how many of `size` bytes the sender may pass to the kernel in one send. Unless that is
   // zero, it may always send one datagram.
@@ -77,11 +81,11 @@ class EgressWindow {
   Time get_progress_time() const { return progress_time_; }
 
  private:
-  static constexpr uint64_t kInitialSize = 64 * 1024;
+  static constexpr uint64_t kInitialSize = 48 * 1024;
 
-  // Follows a change of the qdiscs, and a long time without a wait.
-  void reset_outdated_sizes(Sender& sender, Time now);
+  uint64_t get_initial_share() const;
   void set_queue_size(Sender& sender, uint64_t size);
+  void measure_sender(Sender& sender, Time now);
   // Forgets the senders that have neither datagrams nor a share.
   void measure_senders(Time now);
   uint64_t compute_share(const Sender& sender, Time now) const;
@@ -98,7 +102,6 @@ class EgressWindow {
   void adapt_size(Sender& sender, Time now);
 
   // True until the qdiscs are known.
-  std::atomic<bool> reported_codel_ = true;
   bool has_codel_ = true;
   uint64_t size_ = kInitialSize;
   std::vector<Sender*> senders_;
@@ -120,19 +123,34 @@ class EgressWindows {
  public:
   EgressWindows();
 
-  // That of the interface through which datagrams from `local_ip` reach `remote`. `worker` reads
-  // its qdiscs.
-  std::shared_ptr<EgressWindow> find_window(Address remote, uint32_t local_ip, EventLoop& worker);
+  struct Result {
+    std::shared_ptr<EgressWindow> window;
+    // The lookup must be repeated then.
+    Time expiry;
+  };
+
+  // Returns the window of the interface whose queue the datagrams from `local_ip` to `remote`
+  // enter. `worker` reads the interfaces and their qdiscs, because that can block.
+  Result find_window(Address remote, uint32_t local_ip, EventLoop& worker);
 
  private:
-  struct Entry {
-    std::shared_ptr<EgressWindow> window = std::make_shared<EgressWindow>();
+  // The first with a qdisc among an interface and those below it, or else the lowest.
+  struct alignas(uint64_t) Queue {
+    int interface_index = 0;
+    bool has_codel = true;
+  };
+  struct Interface {
+    // Its index is zero until the worker's first result.
+    std::atomic<Queue> queue{Queue()};
     Time next_check_time = Time::min();
   };
 
+  static Queue find_queue(int interface_index);
+
   std::shared_ptr<nl_sock> netlink_;
-  // By interface index, which is zero without a route.
-  std::map<int, Entry> windows_;
+  // Both by interface index, which is zero without a route.
+  std::map<int, std::shared_ptr<Interface>> interfaces_;
+  std::map<int, std::shared_ptr<EgressWindow>> windows_;
 };
 
 }  // namespace zinnia

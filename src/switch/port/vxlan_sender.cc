@@ -1,5 +1,6 @@
 #include "switch/port/vxlan_sender.h"
 
+#include <linux/if_ether.h>
 #include <sys/timerfd.h>
 
 #include "attachment/records.h"
@@ -9,8 +10,7 @@ namespace {
 
 // About what the kernel charges for a send beyond its size.
 constexpr size_t kDatagramOverhead = 768;
-// The route to the remote endpoint is looked up again after this time.
-constexpr Duration kRouteLifetime = 2s;
+constexpr uint64_t kRecentSendCount = 16;
 // A neighbor that is down, or a frame that the device always refuses, must not block the link.
 constexpr Duration kProgressTimeout = 300ms;
 constexpr Duration kWaitBackoff = 10s;
@@ -27,6 +27,8 @@ constexpr Duration kMaxPollInterval = 20ms;
 Bytes get_record(Bytes frame) {
   return {frame.data() - kRecordHeaderSize, kRecordHeaderSize + frame.size()};
 }
+
+size_t get_wire_size(Bytes frame) { return ETH_HLEN + kVxlanOverhead + frame.size(); }
 
 }  // namespace
 
@@ -104,14 +106,15 @@ uint64_t VxlanSender::measure_queue_size() {
     busy_sockets_[index] = size > 0;
     total_size += size;
   }
-  return total_size;
+  // A small datagram takes several times its size in memory, which must not lower its share.
+  return (total_size * recent_wire_size_ + recent_memory_size_ - 1) / recent_memory_size_;
 }
 
 void VxlanSender::update_window() {
-  if (const Time now = read_clock(); now >= window_expiry_) {
-    window_expiry_ = now + kRouteLifetime;
-    auto window = context_.egress_windows.find_window(remote_, sockets_[0].get_address().get_ip(),
-                                                      context_.get_setup_thread());
+  if (read_clock() >= window_expiry_) {
+    auto [window, expiry] = context_.egress_windows.find_window(
+        remote_, sockets_[0].get_address().get_ip(), context_.get_setup_thread());
+    window_expiry_ = expiry;
     if (window != window_) {
       std::exchange(window_, std::move(window))->remove_sender(window_sender_);
     }
@@ -170,7 +173,7 @@ size_t VxlanSender::count_allowed_frames(std::span<const Bytes> frames, bool may
   if (is_resolving_ || !may_wait) {
     return is_resolving_ ? 0 : frames.size();
   }
-  const size_t datagram_size = kVxlanHeaderSize + frames.front().size();
+  const size_t datagram_size = get_wire_size(frames.front());
   const uint64_t allowance =
       window_->get_allowance(window_sender_, frames.size() * datagram_size, read_clock());
   return (allowance + datagram_size - 1) / datagram_size;
@@ -200,11 +203,15 @@ int VxlanSender::send_datagrams(std::span<const Bytes> frames, OuterFields field
   }
   is_resolving_ = !has_passed && socket.read_send_queue_size() > 0;
   busy_sockets_.set(fields.get_source_port_index());
+  const uint64_t wire_size = frames.size() * get_wire_size(frames.front());
+  recent_wire_size_ += wire_size - recent_wire_size_ / kRecentSendCount;
+  recent_memory_size_ +=
+      datagrams.size() + kDatagramOverhead - recent_memory_size_ / kRecentSendCount;
   // Datagrams in a neighbor queue do not wait at the interface.
   if (is_resolving_) {
     window_->remove_sender(window_sender_);
   } else {
-    window_->record_send(window_sender_, datagrams.size() + kDatagramOverhead, read_clock());
+    window_->record_send(window_sender_, wire_size, read_clock());
   }
   max_frame_size_ = std::max(max_frame_size_, frames.front().size());
   poll_count_ = 0;

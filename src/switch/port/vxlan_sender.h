@@ -58,7 +58,8 @@ class VxlanSender {
   void update_window();
   // How many of `frames` the next send may have.
   size_t count_allowed_frames(std::span<const Bytes> frames, bool may_wait);
-  // Like read_queue_size(), but skips the sockets that have been empty since their last send.
+  // Like read_queue_size(), but skips the sockets that have been empty since their last send, and
+  // estimates the bytes on the wire.
   uint64_t measure_queue_size();
   bool is_next_hop_down() const { return is_resolving_ && read_clock() < next_wait_time_; }
   // After the kernel has sent or dropped the datagrams in its neighbor queue.
@@ -84,6 +85,10 @@ class VxlanSender {
   Time window_expiry_ = Time::min();
   // One bit for each socket that may have datagrams in the kernel.
   std::bitset<kVxlanSourcePortCount> busy_sockets_;
+  // Of the recent sends, with exponentially falling weights: their bytes on the wire, and about the
+  // kernel's memory for them.
+  uint64_t recent_wire_size_ = 1;
+  uint64_t recent_memory_size_ = 1;
   // The last send may be in the neighbor queue.
   bool is_resolving_ = false;
   // Since the last datagram was sent.
