@@ -15,6 +15,10 @@ No defect counts by itself: a remote endpoint that is down would stop all lanes.
 
 **Test.** `test_the_egress_leaves_a_gateway_without_its_uplink_and_returns` in `namespaces.anycast_path`.
 
-**Still open with a default route,** as a model tester of the fix showed. If the gateway has one through a management network, about half of the egress is lost, uncounted,
-when BGP notices the failure only by its hold timer, or after a restart in place. `LanePathProbe::handle_result` adopts the management interface while
-the session seems alive, and `interface_index_` is not saved (both from reading).
+**Second fix,** after a model tester of the first. With a default route through a management network, about half of the egress was lost, uncounted,
+when BGP noticed the failure only by its hold timer, or after a restart in place: the probe adopted the management interface while the session seemed alive.
+The gateway now remembers the interfaces that have had the local address of a BGP session, also across a restart in place. A route to a router on any other interface is a defect, which ends the lane
+after 1.5 s if another lane lacks it. The test is `test_a_default_route_does_not_replace_the_uplink_while_its_session_lasts`.
+
+That costs 1.5 s at a lane's start where BGP runs over another interface than the frames, and such a gateway carries no lane beside one whose BGP does not.
+A session from a loopback address names no interface, so there the first rule remains alone.

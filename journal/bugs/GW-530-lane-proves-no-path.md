@@ -11,8 +11,11 @@ A draining gateway keeps its route if 12 outer source ports have reached it sinc
 
 **Cost.** With ECMP, the last 12 ports reach the same of two gateways in one case of 4,096, and such a drain waits for another flow. An underlay that hashes no ports, which the manual excludes, cannot drain the gateway that it prefers while 12 ports use it.
 
-**What remains.** With fewer than 12 ports since the route was refused, nothing shows it, and the drain commits. A filter or a small MTU beyond the gateway's machine is not found either.
+**What remains.** With fewer than 12 ports since the route was refused, nothing shows it, and the drain commits. A filter or a small MTU beyond the gateway's first router is not found either.
 A floating address's pings do not help: all replies have one hash, so they prove one gateway. Replies with varying ports, such as TCP resets, would. That was not built.
+
+**Second fix.** A lane also needs its routers to return a full-sized datagram to its VXLAN port, if another lane's do. [GW-752](GW-752-router-filter-passes-the-proofs.md) describes that probe, and [GW-751](GW-751-only-the-first-next-hop-is-probed.md) that of all next hops.
+Behind a router that returns nothing, a gateway repeats it every 2 s, and a lane's start waits up to 0.8 s for the others' reports. A filter that drops the probe at one gateway alone keeps its lane from starting.
 
 **Tests.** The joining and the draining gateway in `namespaces.anycast_path`.
 

@@ -24,13 +24,27 @@ std::string_view find_defect(const PathReport& own, const PathReport& other) {
   if (own.is_unreachable()) {
     return "it has no route to vxlan.remote, or the next hop does not answer";
   }
+  if (own.bypasses_uplinks() && !other.bypasses_uplinks()) {
+    return "it has no route to vxlan.remote through an interface with a BGP session";
+  }
   if (own.is_filtered() && !other.is_filtered()) {
     return "its firewall drops VXLAN packets to or from vxlan.remote";
   }
   if (own.missing_mtu() > other.missing_mtu()) {
     return "the MTU of its interface towards vxlan.remote is below vxlan.mtu plus 50 bytes";
   }
+  if (own.has_hairpin_reply() && own.hairpin_reply() < other.hairpin_reply()) {
+    return own.hairpin_reply() == static_cast<uint32_t>(EchoReply::kNone)
+               ? "its router returns no datagram to its VXLAN port; check the filters on that link"
+               : "its router returns no full-sized datagram; check the MTU of that link";
+  }
   return own.awaits_bgp_session() && !other.awaits_bgp_session() ? "it has no BGP session" : "";
+}
+
+PathReport build_flawless_report() {
+  PathReport report;
+  report.set_hairpin_reply(static_cast<uint32_t>(EchoReply::kFullSize));
+  return report;
 }
 
 }  // namespace
@@ -41,6 +55,12 @@ void LanePath::set_port_state(const PortState& port) {
   report_.set_is_filtered(port.lane_path.is_filtered);
   report_.set_missing_mtu(port.required_mtu - std::min(port.underlay_mtu, port.required_mtu));
   report_.set_awaits_bgp_session(port.lane_path.awaits_bgp_session);
+  report_.set_bypasses_uplinks(port.lane_path.bypasses_uplinks);
+  if (const std::optional<EchoReply> reply = port.lane_path.hairpin_reply) {
+    report_.set_hairpin_reply(static_cast<uint32_t>(*reply));
+  } else {
+    report_.clear_hairpin_reply();
+  }
 }
 
 void LanePath::set_tunnel(const proto::LanePresence::Tunnel& tunnel) {
@@ -59,7 +79,7 @@ void LanePath::handle_tunnel(const proto::LanePresence::Tunnel& tunnel) {
                           list_values(latest_tunnel_) != list_values(tunnel_));
 }
 
-bool LanePath::can_send() const { return reaches_tenant(report_); }
+bool LanePath::can_send() const { return reaches_tenant(report_) && !report_.bypasses_uplinks(); }
 
 void LanePath::cancel_wait() {
   wait_start_ = kNever;
@@ -72,8 +92,8 @@ bool LanePath::may_begin_session(const Presences& presences, size_t peer_count, 
   }
   blocker_ = {};
   wait_start_ = std::min(wait_start_, now);
-  bool may_have_better_lane = presences.size() < peer_count &&
-                              !find_defect(report_, PathReport::default_instance()).empty();
+  bool may_have_better_lane =
+      presences.size() < peer_count && !find_defect(report_, build_flawless_report()).empty();
   for (const proto::LanePresence& presence : std::views::values(presences)) {
     const std::string_view defect = find_defect(report_, presence.path());
     may_have_better_lane |= !defect.empty();
@@ -91,10 +111,11 @@ bool LanePath::may_begin_session(const Presences& presences, size_t peer_count, 
 
 bool LanePath::must_end_session(const Presences& presences) const {
   // A lane of release 0.3.0 reports no path.
-  return !can_send() &&
-         std::ranges::any_of(std::views::values(presences), [](const proto::LanePresence& other) {
-           return other.lease_mask() != 0 && other.has_path() && reaches_tenant(other.path());
-         });
+  const auto can_replace = [this](const proto::LanePresence& other) {
+    return other.lease_mask() != 0 && other.has_path() && reaches_tenant(other.path()) &&
+           (!reaches_tenant(report_) || !other.path().bypasses_uplinks());
+  };
+  return !can_send() && std::ranges::any_of(std::views::values(presences), can_replace);
 }
 
 }  // namespace zinnia

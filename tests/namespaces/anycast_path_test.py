@@ -60,6 +60,20 @@ class AnycastPathTest(anycast_test_base.AnycastTest):
             self.wait_for_flows()
         self.assertEqual(self.flows[0].find_inversions(), {})
 
+    def test_a_default_route_does_not_replace_the_uplink_while_its_session_lasts(self):
+        gateway = self.gateways["gw1"]
+        gateway.configure_network("""
+            route add default via 172.30.0.1
+            route delete 172.16.0.0/12""")
+        for _ in range(2):
+            self.wait_for_next_hops("gw2")
+            lab.wait_until(lambda: "no route" in self.read_lanes("routed")["gw1"]["detail"],
+                           "report of gw1")
+            self.wait_for_flows()
+            lab.restart_gateway(self.processes["gw1"].pid, self.directory / "gw1.log")
+            time.sleep(OBSERVATION_TIME_S)
+        self.assertEqual(self.read_lanes("routed")["gw1"]["state"], "STATE_FAILED")
+
     def test_a_gateway_joins_only_once_its_mtu_and_its_firewall_pass_the_frames(self):
         gateway = self.gateways["gw2"]
         self.cluster.run_cli("drain", "gw2")
@@ -70,6 +84,19 @@ class AnycastPathTest(anycast_test_base.AnycastTest):
         self.add_filter("gw2", "input", "udp dport 4789")
         self.check_lane_is_refused("firewall")
         gateway.run_command("nft flush ruleset")
+        self.wait_for_next_hops("gw1", "gw2")
+        self.check_flows_are_intact()
+
+    def test_a_gateway_joins_only_once_its_router_passes_the_frames(self):
+        port = f"veth{self.gateways['gw2'].index}"
+        self.cluster.run_cli("drain", "gw2")
+        self.add_router_filter(self.gateways["gw2"])
+        self.check_lane_is_refused("router returns no datagram")
+        self.cluster.run_cli("drain", "gw2")
+        self.router.run_command("nft flush ruleset")
+        self.router.configure_network(f"link set {port} mtu 1400")
+        self.check_lane_is_refused("router returns no full-sized datagram")
+        self.router.configure_network(f"link set {port} mtu 1500")
         self.wait_for_next_hops("gw1", "gw2")
         self.check_flows_are_intact()
 

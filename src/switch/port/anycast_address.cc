@@ -65,6 +65,7 @@ AnycastAddress::AnycastAddress(uint32_t ip_address, AttachmentContext& context, 
     status_ = absl::OkStatus();
     bgp_session_ =
         inherited->saved.had_bgp_session() ? BgpSession::kEstablished : BgpSession::kNeverSeen;
+    uplinks_ = {inherited->saved.uplink_indexes().begin(), inherited->saved.uplink_indexes().end()};
   }
   probe_bgp_session();
 }
@@ -133,15 +134,16 @@ void AnycastAddress::probe_bgp_session() {
   const itimerspec disarmed{};
   timerfd_settime(probe_timer_.get_value(), 0, &disarmed, nullptr);
   context_.get_probe_thread().post_task([&tasks = context_.tasks, handle = std::weak_ptr(handle_)] {
-    tasks.post_task([handle, has_session = has_bgp_session()] {
+    tasks.post_task([handle, has_session = has_bgp_session(), uplinks = list_bgp_interfaces()] {
       if (const auto address = handle.lock()) {
-        (*address)->handle_bgp_probe(has_session);
+        (*address)->handle_bgp_probe(has_session, uplinks);
       }
     });
   });
 }
 
-void AnycastAddress::handle_bgp_probe(bool has_session) {
+void AnycastAddress::handle_bgp_probe(bool has_session, const std::set<int>& uplinks) {
+  uplinks_.insert(uplinks.begin(), uplinks.end());
   const itimerspec setting{.it_value = {.tv_nsec = kAddressRefreshInterval.count()}};
   timerfd_settime(probe_timer_.get_value(), 0, &setting, nullptr);
   if (has_session != (bgp_session_ == BgpSession::kEstablished)) {
@@ -169,6 +171,7 @@ void AnycastAddress::add_state(PortState& state) const {
 void AnycastAddress::save_state(proto::SavedPort& saved, DescriptorList& descriptors) const {
   saved.set_anycast_device(descriptors.add_descriptor(context_.anycast_device));
   saved.set_had_bgp_session(bgp_session_ != BgpSession::kNeverSeen);
+  saved.mutable_uplink_indexes()->Assign(uplinks_.begin(), uplinks_.end());
 }
 
 }  // namespace zinnia

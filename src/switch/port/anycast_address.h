@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <set>
 
 #include "spec/attachment_spec.h"
 #include "switch/port/attachment.h"
@@ -38,6 +39,9 @@ class AnycastAddress {
   // OK from when the address is first local.
   const absl::Status& get_status() const { return status_; }
   bool has_lost_bgp_session() const { return bgp_session_ == BgpSession::kLost; }
+  // The indexes of the interfaces that have had a BGP session since the gateway has had the
+  // address.
+  const std::set<int>& get_uplinks() const { return uplinks_; }
   void add_state(PortState& state) const;
   void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const;
 
@@ -52,7 +56,7 @@ class AnycastAddress {
   void request_mode(Mode mode);
   void handle_result(const absl::Status& result);
   void probe_bgp_session();
-  void handle_bgp_probe(bool has_session);
+  void handle_bgp_probe(bool has_session, const std::set<int>& uplinks);
 
   uint32_t ip_address_;
   AttachmentContext& context_;
@@ -61,6 +65,7 @@ class AnycastAddress {
   // The last request of an open address has failed.
   bool has_request_error_ = false;
   BgpSession bgp_session_ = BgpSession::kNeverSeen;
+  std::set<int> uplinks_;
   Poller::Handler timer_handler_{[this](uint32_t /*events*/) { probe_bgp_session(); }};
   FileDescriptor probe_timer_;
   std::shared_ptr<RequestSlot> request_slot_ = std::make_shared<RequestSlot>();

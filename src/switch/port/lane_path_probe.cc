@@ -2,6 +2,7 @@
 
 #include "base/gateway_timeouts.h"
 #include "switch/port/echo_probe.h"
+#include "switch/port/hairpin_probe.h"
 #include "switch/port/ingress_probe.h"
 
 namespace zinnia {
@@ -9,26 +10,34 @@ namespace {
 
 // The firewall counts as a filter once this many probes have not passed it.
 constexpr int kMaxFirewallProbeCount = 3;
+// Behind a router that returns no datagram, the probes never end.
+constexpr Duration kHairpinProbeInterval = 2s;
 
 }  // namespace
 
-void LanePathProbe::start_probe(bool has_lost_bgp_session, Duration min_interval) {
+void LanePathProbe::start_probe(size_t full_size, Duration min_interval) {
   if (read_clock() - min_interval < end_time_) {
     return;
   }
   end_time_ = kNever;
   context_.get_probe_thread().post_task(
-      [config = config_, has_lost_bgp_session, passes_egress = passes_egress_,
-       passes_ingress = passes_ingress_, &tasks = context_.tasks, handle = std::weak_ptr(handle_)] {
+      [config = config_, has_lost_bgp_session = address_.has_lost_bgp_session(),
+       passes_egress = passes_egress_, passes_ingress = passes_ingress_, full_size,
+       hairpin_reply = hairpin_reply_, &tasks = context_.tasks, handle = std::weak_ptr(handle_)] {
         const Time now = read_clock();
         // Without the session's keepalives, nothing else would verify the neighbor entry in time.
         const Time min_proof_time = has_lost_bgp_session ? now - kUnderlayTimeout : Time::min();
-        const Result result{
+        Result result{
             .start_time = now,
             .has_lost_bgp_session = has_lost_bgp_session,
             .next_hop = probe_next_hop(config.remote, config.local.get_ip(), min_proof_time),
             .passes_egress = passes_egress || !is_egress_filtered(config.local, config.remote),
             .has_sent_ingress_probe = !passes_ingress && send_ingress_probe(config)};
+        result.hairpin_reply =
+            hairpin_reply == EchoReply::kFullSize
+                ? hairpin_reply
+                : probe_hairpins(result.next_hop, config.remote, config.local.get_port(), full_size,
+                                 kHairpinProbeInterval);
         tasks.post_task([handle, result] {
           if (const auto probe = handle.lock()) {
             (*probe)->handle_result(result);
@@ -46,9 +55,17 @@ void LanePathProbe::handle_result(const Result& result) {
     interface_index_ = interface_index;
   }
   // When the uplink fails, a default route, as that of a management network, replaces its routes.
-  const bool is_reachable =
-      next_hop.proof_time.has_value() && interface_index == interface_index_;
+  const bool is_reachable = next_hop.proof_time.has_value() && interface_index == interface_index_;
   failure_time_ = is_reachable ? kNever : std::min(failure_time_, start_time_);
+  // The session outlasts the uplink by its hold time, so the rule above may have adopted that
+  // route.
+  const std::set<int>& uplinks = address_.get_uplinks();
+  const auto avoids_uplinks = [&](const NextHop& hop) {
+    return hop.is_router && !uplinks.empty() && !uplinks.contains(hop.interface_index);
+  };
+  bypass_time_ = !next_hop.hops.empty() && std::ranges::all_of(next_hop.hops, avoids_uplinks)
+                     ? std::min(bypass_time_, start_time_)
+                     : kNever;
   // A probe without a route tests no firewall.
   if (interface_index != 0) {
     passes_egress_ = result.passes_egress;
@@ -56,6 +73,7 @@ void LanePathProbe::handle_result(const Result& result) {
     firewall_probe_count_ = std::min(firewall_probe_count_ + 1, kMaxFirewallProbeCount);
   }
   mtu_ = next_hop.mtu;
+  hairpin_reply_ = result.hairpin_reply;
   on_result_();
 }
 
@@ -70,7 +88,11 @@ void LanePathProbe::add_state(PortState& state) const {
   LanePathState& path = state.lane_path;
   path.is_unreachable = has_failed && start_time_ >= failure_time_ + kUnderlayTimeout;
   path.is_filtered = !passes_firewall && firewall_probe_count_ == kMaxFirewallProbeCount;
-  path.is_pending = !path.is_unreachable && (has_failed || (!passes_firewall && !path.is_filtered));
+  path.bypasses_uplinks = bypass_time_ != kNever && start_time_ >= bypass_time_ + kUnderlayTimeout;
+  path.is_pending =
+      !path.is_unreachable && (has_failed || (!passes_firewall && !path.is_filtered) ||
+                               (bypass_time_ != kNever && !path.bypasses_uplinks));
+  path.hairpin_reply = hairpin_reply_;
   state.underlay_mtu = mtu_;
 }
 

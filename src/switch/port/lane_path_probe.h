@@ -1,7 +1,7 @@
 #pragma once
 
 #include "spec/attachment_spec.h"
-#include "switch/port/attachment.h"
+#include "switch/port/anycast_address.h"
 #include "switch/port/next_hop.h"
 
 namespace zinnia {
@@ -10,15 +10,16 @@ namespace zinnia {
 // no echo request, because the reply to an anycast address may reach any gateway.
 class LanePathProbe {
  public:
-  // `on_result` follows each probe.
-  LanePathProbe(const VxlanConfig& config, AttachmentContext& context,
-                std::function<void()> on_result)
-      : config_(config), context_(context), on_result_(std::move(on_result)) {}
+  // `on_result` follows each probe. `address` must outlive the object.
+  LanePathProbe(const VxlanConfig& config, const AnycastAddress& address,
+                AttachmentContext& context, std::function<void()> on_result)
+      : config_(config), address_(address), context_(context), on_result_(std::move(on_result)) {}
   LanePathProbe(const LanePathProbe&) = delete;
   LanePathProbe& operator=(const LanePathProbe&) = delete;
 
   // Starts a probe, unless one runs or has ended within `min_interval`. The address must be local.
-  void start_probe(bool has_lost_bgp_session, Duration min_interval);
+  // `full_size` is that of the outer IP packet for `vxlan.mtu`.
+  void start_probe(size_t full_size, Duration min_interval);
   // A datagram of send_ingress_probe() has arrived.
   void finish_ingress_probe();
   void add_state(PortState& state) const;
@@ -30,11 +31,13 @@ class LanePathProbe {
     NextHopState next_hop;
     bool passes_egress = false;
     bool has_sent_ingress_probe = false;
+    std::optional<EchoReply> hairpin_reply;
   };
 
   void handle_result(const Result& result);
 
   const VxlanConfig config_;
+  const AnycastAddress& address_;
   AttachmentContext& context_;
   std::function<void()> on_result_;
   // kNever while a probe runs.
@@ -42,6 +45,8 @@ class LanePathProbe {
   // Of the last probe, and of the first in a series that has found no next hop.
   Time start_time_ = Time::min();
   Time failure_time_ = kNever;
+  // The same for a route that bypasses AnycastAddress::get_uplinks().
+  Time bypass_time_ = kNever;
   // Of the last route that had no lost BGP session.
   int interface_index_ = 0;
   uint32_t mtu_ = 0;
@@ -49,6 +54,8 @@ class LanePathProbe {
   bool passes_egress_ = false;
   bool passes_ingress_ = false;
   int firewall_probe_count_ = 0;
+  // The routers are tested until they have returned a full-sized datagram.
+  std::optional<EchoReply> hairpin_reply_ = EchoReply::kNone;
   // Expires with this object.
   std::shared_ptr<LanePathProbe*> handle_ = std::make_shared<LanePathProbe*>(this);
 };

@@ -123,7 +123,8 @@ class VxlanAttachment final : public AttachmentPort {
                                 inherited != nullptr ? &inherited->saved : nullptr);
     }
     if (config.is_anycast) {
-      path_probe_.emplace(config, context, [this] { report_state_change(); });
+      path_probe_.emplace(config, *socket_->get_anycast_address(), context,
+                          [this] { report_state_change(); });
       if (inherited == nullptr && socket_->get_anycast_address()->get_status().ok()) {
         probe_lane_path();
       }
@@ -309,8 +310,7 @@ class VxlanAttachment final : public AttachmentPort {
     return floating_address_.has_value() || path_probe_.has_value();
   }
   void probe_lane_path() {
-    path_probe_->start_probe(socket_->get_anycast_address()->has_lost_bgp_session(),
-                             socket_->get_path_probe_interval());
+    path_probe_->start_probe(get_full_packet_size(), socket_->get_path_probe_interval());
   }
   void report_unread_ingress() const { handlers_.on_unread_ingress(); }
   void report_state_change() const { handlers_.on_egress_resumed(); }
