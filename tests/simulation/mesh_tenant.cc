@@ -82,9 +82,11 @@ void MeshTenant::handle_egress(EndpointId attachment_id, Bytes frame) {
     return;
   }
   const size_t lost_count = tag.sequence - expected_sequence;
-  if (had_double_fault_ || crashed_gateways_.contains(slice_.gateways[tag.side]) ||
-      crashed_gateways_.contains(slice_.gateways[*destination])) {
+  if (had_double_fault_ || flow.fault_window_end.has_value()) {
     environment_.counters["packets.lost_in_fault_window"] += lost_count;
+    if (tag.sequence >= flow.fault_window_end) {
+      flow.fault_window_end.reset();
+    }
   } else if (lost_count > 0) {
     environment_.counters["packets.lost_outside_fault_window"] += lost_count;
     report_packet("P2.packet_loss");
@@ -100,7 +102,25 @@ void MeshTenant::handle_egress(EndpointId attachment_id, Bytes frame) {
 void MeshTenant::handle_crash(const SimulatedSwitch& crashing) {
   had_double_fault_ |= protection_.has_double_fault();
   if (crashing.is_gateway()) {
-    crashed_gateways_.insert(&crashing);
+    extend_fault_windows(&crashing);
+  }
+}
+
+void MeshTenant::handle_tick() {
+  if (std::exchange(had_double_fault_, protection_.has_double_fault())) {
+    extend_fault_windows(nullptr);
+  }
+}
+
+void MeshTenant::extend_fault_windows(const SimulatedSwitch* gateway) {
+  for (size_t source = 0; source < slice_.gateways.size(); ++source) {
+    for (size_t destination = 0; destination < slice_.gateways.size(); ++destination) {
+      if (gateway == nullptr || gateway == slice_.gateways[source] ||
+          gateway == slice_.gateways[destination]) {
+        Flow& flow = flows_[{source, destination}];
+        flow.fault_window_end = flow.sent_count;
+      }
+    }
   }
 }
 

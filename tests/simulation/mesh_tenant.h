@@ -17,6 +17,8 @@ class MeshTenant : public Observer {
     uint32_t delivered_count = 0;
     // The sizes of the packets after the last delivered one.
     std::deque<size_t> pending_sizes;
+    // Set by a fault. Packets may be lost until one with at least this sequence number arrives.
+    std::optional<uint32_t> fault_window_end;
   };
 
   MeshTenant(Cluster& cluster, const Slice& slice);
@@ -40,6 +42,10 @@ class MeshTenant : public Observer {
   void handle_egress(EndpointId attachment_id, Bytes frame) override;
   void handle_crash(const SimulatedSwitch& crashing) override;
   void handle_state_loss(const Slice& slice, int vswitch_index) override;
+  void handle_tick() override;
+
+  // For the flows from and to `gateway`, or for all flows if it is null.
+  void extend_fault_windows(const SimulatedSwitch* gateway);
 
   Environment& environment_;
   const Slice& slice_;
@@ -49,8 +55,7 @@ class MeshTenant : public Observer {
   // By source: when its packets so far would have been sent at the contracted rate.
   std::vector<Time> conforming_times_;
   uint64_t pending_byte_count_ = 0;
-  // From then on, the flows of a crashed gateway may lose packets, and after a double fault all.
-  std::set<const SimulatedSwitch*> crashed_gateways_;
+  // Since the last tick.
   bool had_double_fault_ = false;
 };
 

@@ -1,5 +1,6 @@
 // The checkers can fail, and excuse no more than the promises do.
 
+#include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace zinnia::simulation {
@@ -56,6 +57,24 @@ TEST(Checkers, EndAGatewaysFaultWindowAtTheNextDelivery) {
   EXPECT_THAT(scenario.environment.get_violations(), ::testing::IsEmpty());
   EXPECT_GT(scenario.get_counter("packets.lost_in_fault_window"), 0);
   forge_gap(scenario);
+  EXPECT_THAT(scenario.environment.get_violations(), Contains(Key("P2.packet_loss")));
+}
+
+TEST(Checkers, EndAGatewaysFaultWindowAtTheNextDeliveryThroughARouter) {
+  Scenario scenario({.edit_spec = [](proto::SliceSpec& spec) { set_mesh_topology(spec, {}); }});
+  MeshTenant& tenant = scenario.mesh_tenants[0];
+  scenario.crash_processes({tenant.get_slice().gateways[1]}, 100ms);
+  tenant.start_flow(0, 1, kMinFrameSize, 10ms, 5s);
+  scenario.run_for(6s);
+  EXPECT_THAT(scenario.environment.get_violations(), ::testing::IsEmpty());
+  tenant.send_packet(0, 1, kMinFrameSize);
+  tenant.send_packet(0, 1, kMinFrameSize);
+  ByteVector record;
+  append_frame_record({}, {.sequence = tenant.get_flow(0, 1).sent_count - 1}, kMinFrameSize,
+                      record);
+  scenario.cluster.notify_observers(&Observer::handle_egress,
+                                    tenant.get_slice().get_attachment_id(1),
+                                    Bytes(record).subspan(kRecordHeaderSize));
   EXPECT_THAT(scenario.environment.get_violations(), Contains(Key("P2.packet_loss")));
 }
 
