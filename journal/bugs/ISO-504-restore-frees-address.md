@@ -19,10 +19,15 @@ A slice with an unknown address is exempt from the last refusal, or two such sli
 - Every unconfirmed attachment was exempt from both refusals, so an outdated slice could take any address.
 - Only a VXLAN address within its site could leave a dead gateway. `apply` advised deleting that gateway, which is refused while it is in use.
 
-Requiring an acknowledgement for every new address after a restore was rejected. The operator would have to confirm what nobody can list.
+**A slice that was created and deleted after the backup, whose gateway has restarted too.** Nothing knows its address, because gateways keep no state on disk. An acknowledgement
+was first rejected, since the operator would confirm what no process can list. But the operator knows which tenants were deleted, as they know which files to apply again.
+A gateway whose stored process is replaced, restarted in place or deleted without a report, or whose record the backup lacks, now gets a reservation for the name `_unknown`. It excludes every new
+address in that gateway's scope until `zinnia release _unknown`. Reusing the reservations needed no new record, request or list.
 
-**What remains.** If a slice was created and deleted after the backup, and its gateway has restarted too, nothing knows the address. Gateways keep no state on disk, and a restart in place does not carry the list.
+Sending each gateway its reservations, so that they survive its restart, was not built: it still loses them in a restart while the store is down.
 
-**Cost.** A restore can reserve an address again that was released before the backup, because the gateway does not learn of releases. A `Hello` grows by up to 4,096 statuses.
+**What remains** (inferred). A gateway that was added after the backup, and has stopped or restarted while the store was down, looks like a new one or is unknown. A gateway also remembers only 4,096 addresses.
 
-**Tests.** Six tests of `ForgottenClaimsTest` fail without the fix, for each kind of address. Another has the deletion, which needs the new field.
+**Cost.** After a restore, the first new address usually needs one `zinnia release _unknown` if any gateway has restarted since the backup. A restart in place writes the gateway's record. A restore can reserve an address again that was released before the backup, because the gateway does not learn of releases. A `Hello` grows by up to 4,096 statuses.
+
+**Tests.** Six tests of `ForgottenClaimsTest` fail without the fix, for each kind of address. Another has the deletion, which needs the new field. Three more, whose names end in `NeedsARelease`, fail without `_unknown`.

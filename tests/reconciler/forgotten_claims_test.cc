@@ -113,6 +113,39 @@ TEST_P(ForgottenClaimsTest, ASliceThatWasCreatedAndDeletedAfterTheBackupLeavesAR
   EXPECT_EQ(apply_next_tenant(), "OK");
 }
 
+TEST_P(ForgottenClaimsTest, AGatewayThatHasRestartedSinceALostDeletionNeedsARelease) {
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  run_for(1s);
+  start_switch("gw3");
+  run_for(1s);
+  restore_backup();
+  EXPECT_THAT(apply_next_tenant(), HasSubstr("`zinnia release _unknown`"));
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
+  start_switch("gw3");
+  run_for(1s);
+  EXPECT_EQ(apply_next_tenant(), "OK");
+}
+
+TEST_P(ForgottenClaimsTest, AGatewayThatHasRestartedInPlaceSinceALostDeletionNeedsARelease) {
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  run_for(1s);
+  switches["gw3"].hello.set_execution_id(2);
+  restore_backup();
+  EXPECT_THAT(apply_next_tenant(), HasSubstr("`zinnia release _unknown`"));
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
+  run_for(1s);
+  EXPECT_EQ(apply_next_tenant(), "OK");
+}
+
+TEST_P(ForgottenClaimsTest, AGatewayThatIsDeletedWithoutAReportNeedsARelease) {
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  run_for(1s);
+  disconnect_switch("gw3");
+  restore_backup();
+  ASSERT_EQ(run_operation("delete_switch: 'gw3'").state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_THAT(apply_next_tenant(), HasSubstr("`zinnia release _unknown`"));
+}
+
 TEST_P(ForgottenClaimsTest, AGatewayThatRestartsBeforeARestoreBlocksNewAddresses) {
   set_replicas_running(false);
   start_switch("gw3");
@@ -120,6 +153,7 @@ TEST_P(ForgottenClaimsTest, AGatewayThatRestartsBeforeARestoreBlocksNewAddresses
   EXPECT_THAT(apply_next_tenant(), HasSubstr("slice acme"));
   ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", GetParam()), absl::OkStatus());
   run_for(2s);
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
   EXPECT_EQ(apply_slice("beta", "gateway: 'gw4'", kOtherSocket), absl::OkStatus());
 }
 

@@ -225,6 +225,7 @@ TEST_F(OutdatedStoreTest, SlicesThatSwappedSocketsAfterTheBackupAreApplied) {
   start_switch("gw1");
   restore_store(backup);
   EXPECT_THAT(apply_spec(acme).ToString(), HasSubstr("attachment beta/"));
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
   swap_sockets();
   EXPECT_EQ(list_sockets(), sockets);
 }
@@ -246,6 +247,7 @@ TEST_F(OutdatedStoreTest, SliceDeletedAfterTheBackupOpensNoSocket) {
   restart_switch("gw1");
   restore_store(backup);
   EXPECT_THAT(list_sockets(), IsEmpty());
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
   recreate_slice();
 }
 

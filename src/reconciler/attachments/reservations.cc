@@ -150,6 +150,9 @@ std::vector<Entry> find_candidate_entries(const ClusterState& state,
 }
 
 std::string describe_address(const proto::AttachmentSpec& spec) {
+  if (spec.kind_case() == proto::AttachmentSpec::KIND_NOT_SET) {
+    return "any address since the backup";
+  }
   if (spec.has_tap()) {
     return "TAP device " + spec.tap().name();
   }
@@ -427,6 +430,30 @@ void reserve_former_scope(Step& step, const proto::Hello& successor) {
     }
   }
   write_entries(step, key, entries);
+}
+
+void reserve_unknown_addresses(Step& step, const proto::Hello& gateway) {
+  if (const proto::SwitchRecord* record = step.store.find_switch(gateway.name())) {
+    const Session* session = step.state.observations.find_session(gateway.incarnation());
+    if (step.store.is_lossless_since(record->registration_version()) ||
+        is_switch_confirmed(step.store, *record) ||
+        (session != nullptr && !session->identity.name().empty() &&
+         session->identity.execution_id() == gateway.execution_id())) {
+      return;
+    }
+  }
+  if (gateway.gateway() && step.state.get_feature_level() >= kReservationLevel) {
+    // One record for each gateway keeps the registrations of different ones from conflicting.
+    const std::string key =
+        fmt::format("{}{}/{}", kReservationPrefix, kUnknownSliceName, gateway.name());
+    Entries entries = read_entries(step.store, key);
+    Entry entry;
+    entry.set_slice_name(kUnknownSliceName);
+    *entry.mutable_gateway() = extract_scope_fields(gateway, entry.spec());
+    entry.set_reserved_at_s(step.unix_time_s);
+    merge_entry(entries, entry);
+    write_entries(step, key, entries);
+  }
 }
 
 void reserve_reported_addresses(Step& step, const std::string& gateway) {

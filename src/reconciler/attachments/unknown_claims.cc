@@ -50,18 +50,37 @@ std::set<std::string> list_slices_with_unknown_attachment(const ClusterState& st
   return names;
 }
 
-// A gateway that has not reported since the loss, and whose claims could exclude one at `names`.
+// Whether a claim at `gateway` could exclude that of `spec` at one of `names`.
+bool shares_scope(const ClusterState& state, const proto::AttachmentSpec& spec,
+                  const std::vector<std::string>& names, const proto::Hello& gateway) {
+  return spec.has_vxlan() || std::ranges::any_of(names, [&](const std::string& name) {
+           return find_common_scope(state.get_identity(name), gateway) > ClaimScope::kSite;
+         });
+}
+
+// A gateway in that scope that has not reported since the loss.
 std::string find_silent_gateway(const ClusterState& state, const proto::AttachmentSpec& spec,
                                 const std::vector<std::string>& names) {
   for (const std::string& gateway : list_gateways(state.store)) {
-    const auto shares_scope = [&](const std::string& name) {
-      return spec.has_vxlan() || find_common_scope(state.get_identity(name),
-                                                   state.get_identity(gateway)) > ClaimScope::kSite;
-    };
     if (!is_switch_confirmed(state.store, *state.store.find_switch(gateway)) &&
         !state.is_reachable(state.make_member(gateway)) &&
-        std::ranges::any_of(names, shares_scope)) {
+        shares_scope(state, spec, names, state.get_identity(gateway))) {
       return gateway;
+    }
+  }
+  return "";
+}
+
+// A gateway in that scope that has a reservation for kUnknownSliceName.
+std::string find_gateway_with_unknown_addresses(const ClusterState& state,
+                                                const proto::AttachmentSpec& spec,
+                                                const std::vector<std::string>& names) {
+  for (const std::string& key :
+       state.store.get_indexes().reservations_by_slice.get_values(kUnknownSliceName)) {
+    for (const auto& entry : state.store.find_record(key)->reservation().entries()) {
+      if (shares_scope(state, spec, names, entry.gateway())) {
+        return entry.gateway().name();
+      }
     }
   }
   return "";
@@ -92,10 +111,19 @@ absl::Status check_unknown_claims(const ClusterState& state, const proto::SliceR
   }
   // Only its own `apply` can state such an address, and two such slices must not block each other.
   if (const std::set<std::string> slices = list_slices_with_unknown_attachment(state);
-      !slices.empty() && !slices.contains(slice.spec().name())) {
-    causes.push_back(fmt::format(
-        "slice {} runs with an attachment whose address is unknown: apply or delete it first",
-        *slices.begin()));
+      !slices.contains(slice.spec().name())) {
+    if (!slices.empty()) {
+      causes.push_back(fmt::format(
+          "slice {} runs with an attachment whose address is unknown: apply or delete it first",
+          *slices.begin()));
+    }
+    if (const std::string gateway = find_gateway_with_unknown_addresses(state, spec, names);
+        !gateway.empty()) {
+      causes.push_back(fmt::format(
+          "no process of gateway {} knows the addresses that slices have given up since the "
+          "backup: once their tenants can no longer send to them, run `zinnia release {}`",
+          gateway, kUnknownSliceName));
+    }
   }
   return causes.empty()
              ? absl::OkStatus()

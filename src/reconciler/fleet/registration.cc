@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "base/refusals.h"
 #include "reconciler/attachments/claim_releases.h"
+#include "reconciler/attachments/held_claim.h"
 #include "reconciler/attachments/reservations.h"
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_policy.h"
@@ -98,6 +99,20 @@ void update_registration_version(Step& step, const std::string& name) {
     assign_registration_version(
         step.store, session->identity,
         *step.edit_record(make_key(kSwitchPrefix, name)).mutable_switch_record());
+  }
+}
+
+// It makes a gateway forget its former attachments.
+void record_restart_in_place(Step& step, const std::string& name) {
+  const proto::Hello& stored = step.state.get_identity(name);
+  const uint64_t execution_id = get_latest_identity(step.state, name).execution_id();
+  if (!step.has_writes() && execution_id != stored.execution_id() &&
+      step.state.is_reachable(step.state.make_member(name))) {
+    reserve_unknown_addresses(step, stored);
+    step.edit_record(make_key(kSwitchPrefix, name))
+        .mutable_switch_record()
+        ->mutable_identity()
+        ->set_execution_id(execution_id);
   }
 }
 
@@ -243,6 +258,10 @@ void register_switch(Step& step, const std::string& name) {
       continue;
     }
     reserve_former_scope(step, session.identity);
+    if (!registered.empty() || has_lost_registration(step.store, session.identity)) {
+      reserve_unknown_addresses(
+          step, registered.empty() ? session.identity : step.state.get_identity(name));
+    }
     proto::SwitchRecord& record =
         *step.edit_record(make_key(kSwitchPrefix, name)).mutable_switch_record();
     auto& former = *record.mutable_former_incarnations();
@@ -261,6 +280,7 @@ void register_switch(Step& step, const std::string& name) {
   }
   update_registration_version(step, name);
   record_program_change(step, name);
+  record_restart_in_place(step, name);
   confirm_switch(step, name);
 }
 
@@ -331,6 +351,7 @@ absl::Status delete_switch(Step& step, const std::string& name) {
       step.store.find_switch(name)->former_incarnations());
   trim_incarnations(*meta.mutable_deleted_former_incarnations(), kDeletedIncarnationLimit);
   reserve_gateway_addresses(step, *step.store.find_switch(name));
+  reserve_unknown_addresses(step, step.state.get_identity(name));
   begin_gateway_quarantine(step, *step.store.find_switch(name));
   erase_switch_policy(step, name);
   step.erase_record(make_key(kSwitchPrefix, name));
