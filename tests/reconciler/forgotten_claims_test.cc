@@ -52,7 +52,85 @@ TEST_P(ForgottenClaimsTest, AGatewayThatChangesItsMachineLeavesAReservation) {
   EXPECT_THAT(apply_next_tenant(), HasSubstr("acme"));
 }
 
-using RelocationTest = ClaimsFixture;
+class RelocationTest : public ClaimsFixture {
+ protected:
+  // The controller's answer to a new process of `gateway` on `machine`.
+  std::string check_successor(const std::string& gateway, const std::string& machine,
+                              uint64_t network_namespace = 0, uint64_t cookie = 0) {
+    proto::Hello hello = switches[gateway].hello;
+    hello.set_incarnation(std::string(16, 'x'));
+    hello.clear_registration();
+    hello.set_machine(machine);
+    hello.set_network_namespace(network_namespace);
+    hello.set_network_namespace_cookie(cookie);
+    return get_core().check_hello(hello).ToString();
+  }
+  void start_container(const std::string& gateway, uint64_t network_namespace, uint64_t cookie) {
+    proto::Hello& hello = start_switch(gateway).hello;
+    hello.set_machine("shared");
+    hello.set_network_namespace(network_namespace);
+    hello.set_network_namespace_cookie(cookie);
+    run_for(1s);
+  }
+};
+
+TEST_F(RelocationTest, AGatewayCannotStartWhereAnotherSliceHoldsItsSocket) {
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kTcpSocket), absl::OkStatus());
+  ASSERT_EQ(apply_slice("beta", "gateway: 'gw4'", kTcpSocket), absl::OkStatus());
+  EXPECT_EQ(check_successor("gw4", "other"), "OK");
+  EXPECT_THAT(check_successor("gw4", "machine-gw3"), HasSubstr("acme/lan"));
+}
+
+TEST_F(RelocationTest, OnlyOneOfTwoGatewaysWithTheSameSocketRegistersOnOneMachine) {
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kTcpSocket), absl::OkStatus());
+  ASSERT_EQ(apply_slice("beta", "gateway: 'gw4'", kTcpSocket), absl::OkStatus());
+  start_switch("gw3").hello.set_machine("shared");
+  start_switch("gw4").hello.set_machine("shared");
+  run_for(2s);
+  EXPECT_EQ(switches["gw3"].attachments.size() + switches["gw4"].attachments.size(), 1U);
+}
+
+TEST_F(RelocationTest, ADrainedGatewayCannotStartWhereItsSocketIsReserved) {
+  start_switch("gw5");
+  run_for(1s);
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kTcpSocket), absl::OkStatus());
+  ASSERT_EQ(apply_slice("beta", "gateways: ['gw5', 'gw4']", kTcpSocket), absl::OkStatus());
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  run_operation("cordon { name: 'gw4' }");
+  run_for(2s);
+  EXPECT_THAT(check_successor("gw4", "machine-gw3"), HasSubstr("reserved for slice acme"));
+}
+
+TEST_F(RelocationTest, AContainerMayReuseTheInodeNumberOfAFormerNamespace) {
+  start_container("gw3", 1, 101);
+  start_container("gw4", 2, 102);
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kTcpSocket), absl::OkStatus());
+  ASSERT_EQ(apply_slice("beta", "gateway: 'gw4'", kTcpSocket), absl::OkStatus());
+  start_container("gw3", 3, 103);
+  EXPECT_THAT(check_successor("gw4", "shared", 1, 101), HasSubstr("reserved for slice acme"));
+  EXPECT_EQ(check_successor("gw4", "shared", 1, 104), "OK");
+  // Both containers restart with their machine.
+  disconnect_switch("gw3");
+  EXPECT_EQ(check_successor("gw4", "shared", 3, 105), "OK");
+}
+
+TEST_F(RelocationTest, ASocketOfADisconnectedGatewayIsTakenInNoNamespaceOfItsMachine) {
+  start_container("gw3", 1, 101);
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kTcpSocket), absl::OkStatus());
+  disconnect_switch("gw3");
+  start_container("gw4", 2, 102);
+  EXPECT_THAT(apply_slice("beta", "gateway: 'gw4'", kTcpSocket).ToString(),
+              AllOf(HasSubstr("acme/lan"), HasSubstr("gw3 is not connected")));
+  connect_switch("gw3");
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  run_for(1s);
+  disconnect_switch("gw3");
+  EXPECT_THAT(apply_slice("beta", "gateway: 'gw4'", kTcpSocket).ToString(),
+              HasSubstr("reserved for slice acme"));
+  connect_switch("gw3");
+  run_for(1s);
+  EXPECT_EQ(apply_slice("beta", "gateway: 'gw4'", kTcpSocket), absl::OkStatus());
+}
 
 TEST_F(RelocationTest, AGatewayCannotStartWhereItsSocketIsReservedForAnotherSlice) {
   ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kTcpSocket), absl::OkStatus());

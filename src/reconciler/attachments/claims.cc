@@ -5,7 +5,6 @@
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/claim_releases.h"
 #include "reconciler/attachments/gateways.h"
-#include "reconciler/attachments/held_claim.h"
 #include "reconciler/slices/deletions.h"
 #include "spec/attachment_spec.h"
 
@@ -208,8 +207,14 @@ absl::Status check_claims(const ClusterState& state, const proto::SliceRecord& s
       return status;
     }
   }
-  const std::vector<HeldClaim> requested_claims =
-      build_requested_claims(state, spec, slice.id(), gateways);
+  return check_held_claims(state, slice, spec,
+                           build_requested_claims(state, spec, slice.id(), gateways), min_scope);
+}
+
+absl::Status check_held_claims(const ClusterState& state, const proto::SliceRecord& slice,
+                               const proto::AttachmentSpec& spec,
+                               const std::vector<HeldClaim>& requested_claims,
+                               ClaimScope min_scope) {
   if (requested_claims.empty()) {
     return absl::OkStatus();
   }
@@ -236,7 +241,7 @@ absl::Status check_claims(const ClusterState& state, const proto::SliceRecord& s
         continue;
       }
       const std::optional<std::string> conflict =
-          held.slice_id != slice.id() ? describe_conflict(requested, held) : std::nullopt;
+          held.slice_id != slice.id() ? describe_conflict(state, requested, held) : std::nullopt;
       if (conflict && !held.is_release_pending) {
         return absl::FailedPreconditionError(*conflict);
       }

@@ -4,6 +4,7 @@
 // gateway that its specification permits, in service or not. claim_releases.h and reservations.h
 // describe what follows when it gives one up.
 
+#include "reconciler/attachments/held_claim.h"
 #include "reconciler/state/step.h"
 #include "reconciler/state/turn_budget.h"
 #include "spec/attachment_spec.h"
@@ -17,6 +18,12 @@ absl::Status check_claims(const ClusterState& state, const proto::SliceRecord& s
                           const proto::AttachmentSpec& spec,
                           const std::vector<std::string>& gateways,
                           ClaimScope min_scope = ClaimScope::kCluster);
+
+// The same for `requested_claims` of `spec`, against the claims of other slices only.
+absl::Status check_held_claims(const ClusterState& state, const proto::SliceRecord& slice,
+                               const proto::AttachmentSpec& spec,
+                               const std::vector<HeldClaim>& requested_claims,
+                               ClaimScope min_scope = ClaimScope::kCluster);
 
 // Whether the store already gives the VXLAN address of `spec` to an attachment of `slice` in
 // `site`. Slices of different sites may have been stored with the same address, and then each keeps

@@ -61,9 +61,15 @@ absl::Status check_attachment(const ClusterState& state, const proto::SliceRecor
       stored != nullptr && is_confirmed(store, *stored) && stored->unconfirmed_gateways().empty()
           ? subtract_claims(store, spec, stored->update().spec())
           : names);
+  const std::vector<std::string> new_names =
+      list_new_claims(state, slice, slice.attachment_ids(index), spec);
+  if (status.ok() && !spec.has_vxlan()) {
+    status = check_held_claims(
+        state, slice, spec,
+        build_requested_claims(state, spec, slice.id(), new_names, /*is_new=*/true));
+  }
   // A reservation outlasts the wait for a gateway.
-  if (absl::Status reservation = check_reservations(
-          state, slice, spec, list_new_claims(state, slice, slice.attachment_ids(index), spec));
+  if (absl::Status reservation = check_reservations(state, slice, spec, new_names);
       !reservation.ok() && !absl::IsFailedPrecondition(status)) {
     status = std::move(reservation);
   }
@@ -257,7 +263,8 @@ void follow_gateway_restart(Step& step, const proto::AttachmentRecord& attachmen
 bool may_open_address(const ClusterState& state, const proto::SliceRecord& slice,
                       const proto::AttachmentSpec& spec, const proto::Hello& standby) {
   const bool is_in_active_site = standby.site() == state.get_identity(spec.gateway()).site();
-  // The `apply` has checked the reservations at named gateways, and those of the whole cluster.
+  // The `apply` and check_relocation() have checked the reservations at named gateways, and those of
+  // the whole cluster.
   return check_claims(state, slice, spec, {standby.name()},
                       is_in_active_site ? ClaimScope::kMachine : ClaimScope::kSite)
              .ok() &&

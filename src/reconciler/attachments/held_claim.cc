@@ -87,9 +87,13 @@ ClaimScope find_common_scope(const proto::Hello& first, const proto::Hello& seco
   if (first.machine() != second.machine()) {
     return ClaimScope::kSite;
   }
-  const bool are_namespaces_distinct = first.network_namespace() != second.network_namespace() &&
-                                       first.network_namespace() != 0 &&
-                                       second.network_namespace() != 0;
+  // Zero is unknown.
+  const auto differ = [](uint64_t left, uint64_t right) {
+    return left != right && left != 0 && right != 0;
+  };
+  const bool are_namespaces_distinct =
+      differ(first.network_namespace(), second.network_namespace()) ||
+      differ(first.network_namespace_cookie(), second.network_namespace_cookie());
   return are_namespaces_distinct ? ClaimScope::kMachine : ClaimScope::kNetworkNamespace;
 }
 
@@ -124,6 +128,30 @@ std::optional<std::string> describe_conflict(const HeldClaim& requested, const H
     }
   }
   return description;
+}
+
+std::optional<std::string> describe_conflict(const ClusterState& state, const HeldClaim& requested,
+                                             HeldClaim held) {
+  const auto describe_new_conflict = [&] {
+    return requested.former_claim != nullptr && describe_conflict(*requested.former_claim, held)
+               ? std::nullopt
+               : describe_conflict(requested, held);
+  };
+  std::optional<std::string> conflict = describe_new_conflict();
+  if (conflict || !requested.is_new || held.claim.vxlan ||
+      find_common_scope(*requested.gateway, *held.gateway) != ClaimScope::kMachine ||
+      state.is_reachable(state.make_member(held.gateway->name()))) {
+    return conflict;
+  }
+  proto::Hello any_namespace = *held.gateway;
+  any_namespace.clear_network_namespace();
+  any_namespace.clear_network_namespace_cookie();
+  held.gateway = &any_namespace;
+  if ((conflict = describe_new_conflict())) {
+    *conflict += fmt::format("; gateway {} is not connected, so its network namespace is unknown",
+                             any_namespace.name());
+  }
+  return conflict;
 }
 
 bool is_superseded(const ClusterState& state, const proto::AttachmentRecord& attachment) {
@@ -171,6 +199,7 @@ proto::Hello extract_scope_fields(const proto::Hello& gateway, const proto::Atta
   fields.set_site(gateway.site());
   fields.set_machine(gateway.machine());
   fields.set_network_namespace(gateway.network_namespace());
+  fields.set_network_namespace_cookie(gateway.network_namespace_cookie());
   if (const auto held = build_claim(spec, gateway, 0, ""); held && held->claim.stream) {
     fields.set_working_directory(gateway.working_directory());
     if (const auto* mount = find_mount(held->claim.stream->unix_path, gateway)) {
@@ -182,11 +211,11 @@ proto::Hello extract_scope_fields(const proto::Hello& gateway, const proto::Atta
 
 std::vector<HeldClaim> build_requested_claims(const ClusterState& state,
                                               const proto::AttachmentSpec& spec, SliceId slice_id,
-                                              const std::vector<std::string>& gateways) {
+                                              const std::vector<std::string>& gateways, bool is_new) {
   std::vector<HeldClaim> claims;
   for (const std::string& name : gateways) {
     if (auto claim = build_claim(spec, get_latest_identity(state, name), slice_id, "")) {
-      claims.push_back(*std::move(claim));
+      claims.emplace_back(*std::move(claim)).is_new = is_new;
     }
   }
   return claims;

@@ -20,6 +20,11 @@ struct HeldClaim {
   bool is_unrecorded = false;
   // The file that a socket's path names, as MAJOR:MINOR/PATH. Empty if it is unknown.
   std::string socket_file;
+  // Of a requested claim: the attachment does not have the address in this scope yet.
+  bool is_new = false;
+  // Of a requested claim of a gateway's new process: that of its former process. A conflict that
+  // both have is no effect of the relocation.
+  const HeldClaim* former_claim = nullptr;
 };
 
 // Returns the fields of `spec` that determine its claim at `gateway`.
@@ -42,7 +47,8 @@ std::optional<HeldClaim> build_claim(const proto::AttachmentSpec& spec, const pr
                                      SliceId slice_id, const std::string& full_name);
 std::vector<HeldClaim> build_requested_claims(const ClusterState& state,
                                               const proto::AttachmentSpec& spec, SliceId slice_id,
-                                              const std::vector<std::string>& gateways);
+                                              const std::vector<std::string>& gateways,
+                                              bool is_new = false);
 // The index keys of the claims that may conflict with one of `requested_claims`.
 std::set<std::string> collect_lookup_keys(const ClusterState& state,
                                           const std::vector<HeldClaim>& requested_claims);
@@ -50,6 +56,10 @@ std::set<std::string> collect_lookup_keys(const ClusterState& state,
 ClaimScope find_common_scope(const proto::Hello& first, const proto::Hello& second);
 // Returns "PATH: CAUSE" if `held` excludes `requested`.
 std::optional<std::string> describe_conflict(const HeldClaim& requested, const HeldClaim& held);
+// The same, with `is_new` and `former_claim` of `requested`. The network namespace of a disconnected
+// gateway may have been created again, so a new address conflicts in every one of its machine.
+std::optional<std::string> describe_conflict(const ClusterState& state, const HeldClaim& requested,
+                                             HeldClaim held);
 // Whether an error message of check_claims() names a quarantine, which ends by itself.
 bool names_quarantine(std::string_view message);
 

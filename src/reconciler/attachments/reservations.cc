@@ -29,9 +29,10 @@ constexpr size_t kMaxRecordsPerTransaction = 256;
 
 std::string make_entry_key(const Entry& entry) {
   const proto::Hello& gateway = entry.gateway();
-  return fmt::format("{} {} {} {} {} {}", entry.slice_name(), entry.spec().SerializeAsString(),
+  return fmt::format("{} {} {} {} {} {} {}", entry.slice_name(), entry.spec().SerializeAsString(),
                      gateway.name(), gateway.site(), gateway.machine(),
-                     entry.spec().has_vxlan() ? 0 : gateway.network_namespace());
+                     entry.spec().has_vxlan() ? 0 : gateway.network_namespace(),
+                     entry.spec().has_vxlan() ? 0 : gateway.network_namespace_cookie());
 }
 
 void merge_entry(Entries& entries, const Entry& entry) {
@@ -165,7 +166,7 @@ std::string describe_address(const proto::AttachmentSpec& spec) {
 }
 
 // The path of the field of `requested` that `entry` excludes if `gateway` is its scope.
-std::optional<std::string> find_reserved_field(const HeldClaim& requested, const Entry& entry,
+std::optional<std::string> find_reserved_field(const ClusterState& state, const HeldClaim& requested, const Entry& entry,
                                                const proto::Hello& gateway, ClaimScope min_scope) {
   std::optional<HeldClaim> held = build_claim(entry.spec(), gateway, entry.slice_id(), "");
   if (!held || find_common_scope(*requested.gateway, gateway) < min_scope) {
@@ -177,7 +178,7 @@ std::optional<std::string> find_reserved_field(const HeldClaim& requested, const
         Address::from_parts(vxlan->floating_interface.empty() ? 0 : vxlan->local.get_ip(), 0);
     vxlan->is_anycast = false;
   }
-  const std::optional<std::string> conflict = describe_conflict(requested, *held);
+  const std::optional<std::string> conflict = describe_conflict(state, requested, *std::move(held));
   return conflict ? std::optional(conflict->substr(0, conflict->find(':'))) : std::nullopt;
 }
 
@@ -251,7 +252,7 @@ absl::Status check_reserved_claims(const ClusterState& state, const proto::Slice
         former.set_machine(requested.gateway->machine());
       }
       for (const proto::Hello* gateway : {&std::as_const(former), &latest}) {
-        if (const auto path = find_reserved_field(requested, entry, *gateway, min_scope)) {
+        if (const auto path = find_reserved_field(state, requested, entry, *gateway, min_scope)) {
           return absl::FailedPreconditionError(fmt::format(
               "{0}: {1} is reserved for {5}slice {2}, because attachment {2}/{3} had "
               "it at gateway {4}; once that tenant can no longer send to it{6}, run "
@@ -272,29 +273,44 @@ absl::Status check_reservations(const ClusterState& state, const proto::SliceRec
                                 const proto::AttachmentSpec& spec,
                                 const std::vector<std::string>& gateways) {
   return check_reserved_claims(state, slice, spec,
-                               build_requested_claims(state, spec, slice.id(), gateways));
+      build_requested_claims(state, spec, slice.id(), gateways, /*is_new=*/true));
 }
 
 absl::Status check_relocation(const ClusterState& state, const proto::Hello& successor) {
   const std::string& name = successor.name();
-  const proto::Hello& former = state.get_identity(name);
-  if (!successor.gateway() || successor.incarnation() == former.incarnation() ||
+  const proto::Hello& former = get_latest_identity(state, name);
+  // A lost write has admitted a process with a lost registration, and the stored claims are older.
+  if (!successor.gateway() || former.name().empty() ||
+      successor.incarnation() == former.incarnation() ||
+      has_lost_registration(state.store, successor) ||
       (proves_exit(successor, former) && successor.site() == former.site() &&
        successor.working_directory() == former.working_directory())) {
     return absl::OkStatus();
   }
-  for (const EndpointId id : state.store.get_indexes().attachments_by_gateway.get_values(name)) {
-    const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
-    const proto::AttachmentSpec& spec = attachment.update().spec();
-    const proto::SliceRecord* slice = state.store.find_slice(attachment.slice_name());
-    const std::optional<HeldClaim> claim =
-        build_claim(spec, successor, attachment.update().slice_id(), "");
-    if (slice == nullptr || !claim.has_value()) {
+  for (const proto::StoreRecord* record : state.store.list_records(kAttachmentPrefix)) {
+    const proto::AttachmentRecord& attachment = record->attachment();
+    const proto::AttachmentUpdate& update = attachment.update();
+    const proto::AttachmentSpec& spec = update.spec();
+    // may_open_address() checks a gateway of the attachment's site when it becomes a member.
+    if (std::ranges::count(update.members(), name, &proto::Member::switch_name) == 0 &&
+        !(spec.site().empty() && is_gateway_allowed(spec, successor))) {
       continue;
     }
-    // A conflict that the former process had too is no effect of the relocation.
-    if (const absl::Status status = check_reserved_claims(state, *slice, spec, {*claim});
-        !status.ok() && check_reservations(state, *slice, spec, {name}).ok()) {
+    const proto::SliceRecord* slice = state.store.find_slice(attachment.slice_name());
+    const std::optional<HeldClaim> former_claim = build_claim(spec, former, update.slice_id(), "");
+    std::optional<HeldClaim> claim = build_claim(spec, successor, update.slice_id(), "");
+    if (slice == nullptr || !claim.has_value() || !former_claim.has_value()) {
+      continue;
+    }
+    claim->is_new = true;
+    claim->former_claim = &*former_claim;
+    absl::Status status = check_reserved_claims(state, *slice, spec, {*claim});
+    // The scope of a VNI is the cluster, and a shared listen address carries no tenant's frames to
+    // another.
+    if (status.ok() && !spec.has_vxlan()) {
+      status = check_held_claims(state, *slice, spec, {*claim});
+    }
+    if (!status.ok()) {
       return absl::FailedPreconditionError(
           fmt::format("gateway {} cannot serve attachment {}/{} on machine {}: {}", name,
                       attachment.slice_name(), spec.name(), successor.machine(),
@@ -412,6 +428,7 @@ void reserve_former_scope(Step& step, const proto::Hello& successor) {
     if (scope_count >= kMaxFormerScopeCount) {
       entry.mutable_gateway()->clear_machine();
       entry.mutable_gateway()->clear_network_namespace();
+      entry.mutable_gateway()->clear_network_namespace_cookie();
     }
     if (may_be_paused ? !spec.has_vxlan() || scope_count == 0
                       : changes_path || (changes_site && !spec.site().empty())) {

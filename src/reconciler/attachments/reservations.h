@@ -21,7 +21,7 @@ absl::Status check_reservations(const ClusterState& state, const proto::SliceRec
                                 const std::vector<std::string>& gateways);
 
 // Refuses a new process of a gateway if its machine, network namespace or working directory would
-// give one of its attachments an address that is reserved for another slice.
+// give one of its attachments an address that another slice holds or has reserved.
 absl::Status check_relocation(const ClusterState& state, const proto::Hello& successor);
 
 // The gateways at which `spec` gives attachment `id` of `slice` an address that it has neither in

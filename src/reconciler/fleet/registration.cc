@@ -45,17 +45,6 @@ bool is_replaced(const StoreCache& store, const proto::SwitchRecord& record,
           std::ranges::count(meta.deleted_former_incarnations(), incarnation) != 0);
 }
 
-// Whether the process of `hello` was registered by a write that the store has lost.
-bool has_lost_registration(const StoreCache& store, const proto::Hello& hello) {
-  const proto::Registration& registration = hello.registration();
-  const proto::SwitchRecord* record = store.find_switch(hello.name());
-  return registration.store_id() == store.get_meta().slice_id_offset() &&
-         !store.is_lossless_since(registration.version()) &&
-         registration.version() > (record != nullptr
-                                       ? record->registration_version()
-                                       : store.get_meta().deleted_registration_version());
-}
-
 void assign_registration_version(const StoreCache& store, const proto::Hello& hello,
                                  proto::SwitchRecord& record) {
   // A controller of release 0.2.0 deletes a switch without recording its version.
@@ -154,6 +143,16 @@ proto::Registration make_registration(const StoreCache& store, const proto::Swit
 bool is_registered_before(const proto::Registration& first, const proto::Registration& second) {
   return first.store_id() == second.store_id() && first.version() != 0 &&
          first.version() < second.version();
+}
+
+bool has_lost_registration(const StoreCache& store, const proto::Hello& hello) {
+  const proto::Registration& registration = hello.registration();
+  const proto::SwitchRecord* record = store.find_switch(hello.name());
+  return registration.store_id() == store.get_meta().slice_id_offset() &&
+         !store.is_lossless_since(registration.version()) &&
+         registration.version() > (record != nullptr
+                                       ? record->registration_version()
+                                       : store.get_meta().deleted_registration_version());
 }
 
 bool has_seen_unknown_writes(const StoreCache& store, const proto::Hello& hello) {
@@ -256,6 +255,20 @@ void register_switch(Step& step, const std::string& name) {
          has_reachable_successor(step.state, session.identity))) {
       step.schedule_retry(kMemberFailureTimeout);
       continue;
+    }
+    // Another gateway may have registered in the same scope since this one's Hello, or be about to.
+    if (!check_relocation(step.state, session.identity).ok()) {
+      step.schedule_retry(kMemberFailureTimeout);
+      continue;
+    }
+    if (const proto::Hello& former = step.state.get_identity(name);
+        former.gateway() &&
+        (former.machine() != session.identity.machine() ||
+         former.network_namespace() != session.identity.network_namespace())) {
+      for (const std::string& other :
+           step.store.get_indexes().gateways_by_site.get_values(session.identity.site())) {
+        step.require_unchanged(make_key(kSwitchPrefix, other));
+      }
     }
     reserve_former_scope(step, session.identity);
     if (!registered.empty() || has_lost_registration(step.store, session.identity)) {

@@ -13,6 +13,9 @@ proto::Registration make_registration(const StoreCache& store, const proto::Swit
 // Whether the process with `first` is known to have got a name before the one with `second`.
 bool is_registered_before(const proto::Registration& first, const proto::Registration& second);
 
+// Whether the process of `hello` was registered by a write that the store has lost.
+bool has_lost_registration(const StoreCache& store, const proto::Hello& hello);
+
 // Whether the process has seen writes that `store` lacks, although no restore or lossy rebuild has
 // followed them. Either every disk of a rebuild was old, or `store` lags.
 bool has_seen_unknown_writes(const StoreCache& store, const proto::Hello& hello);
