@@ -84,6 +84,21 @@ TEST_F(RelayTicketsTest, CandidatesFollowRestartsAndCordons) {
   EXPECT_EQ(switches.at("w1").message_count, message_count);
 }
 
+TEST_F(RelayTicketsTest, RestoreSendsNoKeyOfARelayThatHasRestartedSinceTheBackup) {
+  const FakeStore backup = store;
+  start_relay("m1", "metro");
+  switches.at("m1").hello.mutable_registration();
+  run_for(2s);
+  const auto tickets = read_tickets("w1", "gw1");
+  store = backup;
+  store.generation = 1'800'000'000;
+  store.lossless_rebuild_count = 0;
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    start_replica(index);
+  }
+  EXPECT_FALSE(run_until([&] { return read_tickets("w1", "gw1") != tickets; }, 4s));
+}
+
 // The tunnel between w1 and gw1 takes a detour through m1.
 class RelayDrainTest : public RelayTicketsTest {
  public:

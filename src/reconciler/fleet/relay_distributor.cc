@@ -6,6 +6,7 @@
 
 #include "base/sort_by_key.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/registration.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -178,7 +179,8 @@ void RelayDistributor::add_tickets(Time now, std::vector<OutgoingMessage>& messa
     std::erase_if(sent_digests_, [&](const auto& entry) {
       return state_.observations.find_connection(entry.first) == nullptr;
     });
-    if (update_sites()) {
+    // After a restore, the keys of a relay's former process would replace the working ones.
+    if (!are_lost_registrations_pending(Step(state_, now, 0, 0)) && update_sites()) {
       for (const auto& entry : sent_digests_) {
         outdated_connections_.insert_value(entry.first);
       }
