@@ -27,7 +27,8 @@ VxlanLane::VxlanLane(SliceContext& slice, const AttachmentLinks& links,
       peers_(slice, id_,
              {std::bind_front(&VxlanLane::open_channel, this),
               std::bind_front(&VxlanLane::handle_item, this),
-              [this](Time now) { claims_->release_idle_ports(now); }}),
+              [this](Time now) { claims_->release_idle_ports(now); },
+              std::bind_front(&LanePath::handle_tunnel, &path_)}),
       tenant_state_(id_, port, links, peers_) {
   claim_handlers_.has_read_ingress = [this](Time time) {
     return port_.host.has_read_ingress(port_.attachment_id, time);
@@ -52,6 +53,16 @@ void VxlanLane::set_group(const proto::EndpointGroup& group) {
       std::ranges::find(group.members(), id_, &proto::EndpointGroup::Member::endpoint_id)
           ->may_announce();
   peers_.set_group(group);
+}
+
+void VxlanLane::set_config(const VxlanConfig& config, uint64_t version) {
+  tenant_state_.set_mtu(config.mtu);
+  proto::LanePresence::Tunnel tunnel;
+  tunnel.set_version(version);
+  tunnel.set_vni(config.vni);
+  tunnel.set_local_address(config.local.value);
+  tunnel.set_remote_address(config.remote.value);
+  path_.set_tunnel(tunnel);
 }
 
 void VxlanLane::follow_links() {
@@ -259,11 +270,17 @@ PortClaims::Rank VxlanLane::get_rank(Time now) const {
                                                                  : Claim::RANK_STEADY;
 }
 
+void VxlanLane::update_claims(Time now) {
+  const PortClaims::Rank rank = get_rank(now);
+  claims_->set_rank(rank);
+  claims_->set_route_change_pending(rank != Claim::RANK_STEADY || !peers_.do_all_keep_routes());
+}
+
 bool VxlanLane::accept_ingress(Time now) {
   route_->record_ingress(now);
   if (is_started()) {
     enforce_leases(now);
-    claims_->set_rank(get_rank(now));
+    update_claims(now);
   }
   return is_started() && !route_->may_be_inherited(now);
 }
@@ -271,7 +288,7 @@ bool VxlanLane::accept_ingress(Time now) {
 void VxlanLane::handle_message(const proto::GatewayMessage& message, Time now) {
   if (is_serving()) {
     enforce_leases(now);
-    claims_->set_rank(get_rank(now));
+    update_claims(now);
   }
   peers_.handle_message(message, now);
 }
@@ -292,6 +309,14 @@ void VxlanLane::handle_item(EndpointId lane_id, const proto::LaneItem& item, Tim
   }
 }
 
+// The route serves all tenants, so an unavailable shard of one must not keep it. The lane still
+// delivers that shard's frames, in order, if the shard returns.
+bool VxlanLane::is_used_by_a_shard(Time now) const {
+  return std::ranges::any_of(std::views::iota(size_t{0}, shards_.size()), [&](size_t index) {
+    return now < link_states_[index].lease_expiry && !has_ended_egress(shards_[index]);
+  });
+}
+
 RouteVote VxlanLane::build_vote(Time now) const {
   RouteVote vote{.attachment_id = port_.attachment_id,
                  .is_port_open = port_.is_open,
@@ -309,7 +334,9 @@ RouteVote VxlanLane::build_vote(Time now) const {
   } else if (knows_peers && std::ranges::none_of(std::views::values(vote.presences),
                                                  &proto::LanePresence::is_announced)) {
     vote.intent = RouteVote::Intent::kReturn;
-  } else if (is_serving() && (!has_substitute || (is_draining_ && !has_ended_egress()))) {
+  } else if (is_serving() &&
+             (!has_substitute || (is_draining_ && is_used_by_a_shard(now)) ||
+              (route_->is_announced(now) && !peers_.is_withdrawal_acknowledged(now)))) {
     vote.intent = RouteVote::Intent::kKeep;
   }
   return vote;
@@ -320,7 +347,7 @@ void VxlanLane::open_claims(uint32_t epoch, Time now) {
   epoch_start_ = now;
   claims_ = std::make_unique<PortClaims>(id_, links_, peers_, port_.drops, claim_handlers_);
   claims_->set_transfer(has_transfer_);
-  claims_->set_rank(get_rank(now));
+  update_claims(now);
   claims_->introduce_session(now);
   arrival_end_ = kNever;
 }
@@ -387,8 +414,8 @@ Time VxlanLane::advance_drain(bool has_held_ingress, Time now) {
 }
 
 Time VxlanLane::advance_state(bool has_held_ingress, Time now) {
-  if (is_serving() && (!port_.is_open || (path_.get_report().is_unreachable() &&
-                                          path_.must_end_session(peers_.list_presences(now))))) {
+  if (is_serving() && (!port_.is_open ||
+                       (!path_.can_send() && path_.must_end_session(peers_.list_presences(now))))) {
     close_session(Status::STATE_CLOSING);
   }
   switch (state_) {
@@ -425,6 +452,7 @@ Time VxlanLane::send_segments(Time now) {
   presence.set_route_state(route_->get_state(now));
   presence.set_converged_change_ns(route_->get_converged_change(now).count());
   *presence.mutable_path() = path_.get_report();
+  *presence.mutable_tunnel() = path_.get_tunnel();
   presence.set_has_session(is_serving());
   presence.set_ingress_silence_ms(route_->get_ingress_silence_ms(now));
   presence.set_newest_attachment_id(route_->get_newest_attachment_id());
@@ -441,8 +469,9 @@ Time VxlanLane::run_session(bool has_held_ingress, Time now) {
         change != Time{} && std::exchange(converged_change_, change) != change) {
       claims_->release_idle_ports(now);
     }
+    update_claims(now);
     deadline = claims_->run(has_held_ingress, now);
-    claims_->set_rank(get_rank(now));
+    update_claims(now);
     for (size_t index = 0; index < links_.size(); ++index) {
       deadline = std::min(deadline, advance_marker(index, now));
     }

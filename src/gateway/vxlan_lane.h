@@ -6,6 +6,7 @@
 #include "gateway/lane_path.h"
 #include "gateway/port_claims.h"
 #include "gateway/shared_tenant_state.h"
+#include "spec/attachment_spec.h"
 
 namespace zinnia {
 
@@ -28,6 +29,8 @@ class VxlanLane final : public Lane {
 
   // Precedes any other call.
   void set_route(std::shared_ptr<AnycastRoute> route);
+  // `version` is that of the AttachmentUpdate.
+  void set_config(const VxlanConfig& config, uint64_t version);
   // Whether the shards are transferring buckets. follow_links() must follow.
   void set_transfer(bool has_transfer) { has_transfer_ = has_transfer; }
   void set_port_state(const PortState& port);
@@ -99,6 +102,9 @@ class VxlanLane final : public Lane {
   }
   uint32_t get_lease_mask(Time now) const;
   PortClaims::Rank get_rank(Time now) const;
+  // Passes the state of the routes to `claims_`.
+  void update_claims(Time now);
+  bool is_used_by_a_shard(Time now) const;
   RouteVote build_vote(Time now) const;
   void open_channel(EndpointId lane_id, Time now);
   void handle_item(EndpointId lane_id, const proto::LaneItem& item, Time now);

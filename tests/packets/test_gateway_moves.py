@@ -92,6 +92,7 @@ def create_mobile_slice(cluster):
     for client in tenant.clients:
         client.close_socket()
     cluster.call_api("DELETE", "slices/mobile")
+    cluster.call_api("POST", "slices/mobile/release", {"force": True})
 
 
 def test_a_client_changes_gateways_without_loss(tenant):
@@ -112,6 +113,18 @@ def test_a_client_changes_gateways_without_loss(tenant):
     tenant.cluster.call_api("PUT", "slices/mobile", {**tenant.spec, "limits": {"flows": 5000}})
     assert tenant.get_lan()["gateway"] == "gw2"
     tenant.expect_traffic(target)
+
+
+def test_a_dry_run_needs_a_client_at_the_target(tenant):
+    """OPS-521."""
+    def run_dry_move():
+        return run_cli(tenant.cluster, "move", "mobile/lan", "--to", "gw2", "--dry-run")
+
+    cause = "the stream client is not connected to gateway gw2"
+    wait_until(lambda: cause in run_dry_move().stdout, "the refusal of the dry run")
+    assert cause in run_cli(tenant.cluster, "drain", "gw1", "--dry-run").stdout
+    tenant.connect_client("lan-gw2")
+    wait_until(lambda: run_dry_move().returncode == 0, "the success of the dry run")
 
 
 def test_a_move_keeps_every_neighbor_and_the_frames_that_wait_for_one(tenant):
