@@ -16,3 +16,5 @@ and unregistered, and its log names the cause only at its next connection.
 
 **Tests.** `RelocationTest.AGatewayCannotStartWhereAnotherSliceHoldsItsSocket`, `ADrainedGatewayCannotStartWhereItsSocketIsReserved` and
 `OnlyOneOfTwoGatewaysWithTheSameSocketRegistersOnOneMachine` fail without the fix.
+
+**Rerun.** The tester's scripts hold on real processes: `delete` and `swap` of ISO-720, and ISO-725.

@@ -15,3 +15,5 @@ two gateways in one namespace would seem to be in different ones.
 **What remains** (inferred). Before Linux 5.14, and for reservations from release 0.3.0, there is no cookie, and a reused number still refuses a gateway until the release.
 
 **Tests.** `RelocationTest.AContainerMayReuseTheInodeNumberOfAFormerNamespace` and `ASocketOfADisconnectedGatewayIsTakenInNoNamespaceOfItsMachine` fail without the fix.
+
+**Rerun.** The tester's scripts hold on real processes, in both cases of ISO-722.

@@ -9,3 +9,4 @@
 **Cost.** For at least 1.5 s after a controller loads a store that was ever restored, a new tunnel gets no candidates from it.
 
 **Test.** `RelayTicketsTest.RestoreSendsNoKeyOfARelayThatHasRestartedSinceTheBackup` fails without the fix.
+The tester's script now holds, with no delay.

@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include <csignal>
+#include <fstream>
 #include <optional>
 #include <thread>
 
@@ -36,6 +37,23 @@ constexpr Duration kOrphanedOutputPollInterval = 50ms;
 constexpr FeatureLevel kStopDrainLevel = 3;
 // How long after a restart in place a drain waits for the first connection to a controller.
 constexpr Duration kReconnectTimeout = 2s;
+
+// See Hello.network_namespace_cookie. The kernel's cookies start again at each boot.
+uint64_t read_namespace_cookie(uint64_t inode_number) {
+  // The initial namespace has the first cookie, and from Linux 6.18 on a fixed inode number.
+  constexpr uint64_t kInitialCookie = 1;
+  constexpr uint64_t kInitialInodeNumber = 0xeffffff9;
+  const FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  uint64_t cookie = 0;
+  socklen_t size = sizeof(cookie);
+  if (getsockopt(descriptor.get_value(), SOL_SOCKET, SO_NETNS_COOKIE, &cookie, &size) != 0 ||
+      cookie == kInitialCookie || inode_number == kInitialInodeNumber) {
+    return 0;
+  }
+  uint32_t boot_id_prefix = 0;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> std::hex >> boot_id_prefix;
+  return cookie + (uint64_t{boot_id_prefix} << 32);
+}
 
 void convert_to_unix_time(proto::CapturePage& page) {
   const Duration offset = read_unix_time() - read_clock();
@@ -71,6 +89,7 @@ proto::Hello build_hello(const SwitchOptions& options, const NodeOptions& node_o
   struct stat network_namespace{};
   stat("/proc/self/ns/net", &network_namespace);
   hello.set_network_namespace(network_namespace.st_ino);
+  hello.set_network_namespace_cookie(read_namespace_cookie(network_namespace.st_ino));
   hello.mutable_capacity()->set_flows(options.capacity_flows);
   hello.mutable_capacity()->set_packets_per_s(options.capacity_packets_per_s);
   hello.mutable_capacity()->set_memory_bytes(options.capacity_memory_bytes);

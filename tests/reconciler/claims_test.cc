@@ -225,6 +225,15 @@ TEST_P(ClaimsTest, StatusNamesStoredSlicesThatConflict) {
   expect_accepted("beta", "gateway: 'gw3'", kSocket);
   const auto names_both = Contains(AllOf(HasSubstr("acme/lan"), HasSubstr("beta/lan")));
   EXPECT_THAT(get_core().get_cluster_status().problems(), Not(names_both));
+  // Release 0.3.0 has registered gw3 on the machine of gw1.
+  const std::string key = fmt::format("{}switches/gw3", kStateKeyPrefix);
+  proto::StoreRecord record;
+  ASSERT_TRUE(record.ParseFromString(store.entries.at(key).value.value_or("")));
+  record.mutable_switch_record()->mutable_identity()->set_machine("machine-gw1");
+  store.commit_transaction({.writes = {{key, record.SerializeAsString()}}});
+  run_for(1s);
+  disconnect_switch("gw3");
+  restart_replicas();
   start_on_machine("gw3", "machine-gw1");
   EXPECT_THAT(get_core().get_cluster_status().problems(), names_both);
   expect_accepted("beta", "gateway: 'gw3' addresses: '10.0.0.1/24'", kSocket);

@@ -263,8 +263,8 @@ void follow_gateway_restart(Step& step, const proto::AttachmentRecord& attachmen
 bool may_open_address(const ClusterState& state, const proto::SliceRecord& slice,
                       const proto::AttachmentSpec& spec, const proto::Hello& standby) {
   const bool is_in_active_site = standby.site() == state.get_identity(spec.gateway()).site();
-  // The `apply` and check_relocation() have checked the reservations at named gateways, and those of
-  // the whole cluster.
+  // The `apply` and check_relocation() have checked the reservations at named gateways, and those
+  // of the whole cluster.
   return check_claims(state, slice, spec, {standby.name()},
                       is_in_active_site ? ClaimScope::kMachine : ClaimScope::kSite)
              .ok() &&

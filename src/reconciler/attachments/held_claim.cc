@@ -147,7 +147,8 @@ std::optional<std::string> describe_conflict(const ClusterState& state, const He
   any_namespace.clear_network_namespace();
   any_namespace.clear_network_namespace_cookie();
   held.gateway = &any_namespace;
-  if ((conflict = describe_new_conflict())) {
+  conflict = describe_new_conflict();
+  if (conflict) {
     *conflict += fmt::format("; gateway {} is not connected, so its network namespace is unknown",
                              any_namespace.name());
   }
@@ -211,7 +212,8 @@ proto::Hello extract_scope_fields(const proto::Hello& gateway, const proto::Atta
 
 std::vector<HeldClaim> build_requested_claims(const ClusterState& state,
                                               const proto::AttachmentSpec& spec, SliceId slice_id,
-                                              const std::vector<std::string>& gateways, bool is_new) {
+                                              const std::vector<std::string>& gateways,
+                                              bool is_new) {
   std::vector<HeldClaim> claims;
   for (const std::string& name : gateways) {
     if (auto claim = build_claim(spec, get_latest_identity(state, name), slice_id, "")) {

@@ -56,8 +56,9 @@ std::set<std::string> collect_lookup_keys(const ClusterState& state,
 ClaimScope find_common_scope(const proto::Hello& first, const proto::Hello& second);
 // Returns "PATH: CAUSE" if `held` excludes `requested`.
 std::optional<std::string> describe_conflict(const HeldClaim& requested, const HeldClaim& held);
-// The same, with `is_new` and `former_claim` of `requested`. The network namespace of a disconnected
-// gateway may have been created again, so a new address conflicts in every one of its machine.
+// The same, with `is_new` and `former_claim` of `requested`. The network namespace of a
+// disconnected gateway may have been created again, so a new address conflicts in every one of its
+// machine.
 std::optional<std::string> describe_conflict(const ClusterState& state, const HeldClaim& requested,
                                              HeldClaim held);
 // Whether an error message of check_claims() names a quarantine, which ends by itself.

@@ -166,7 +166,8 @@ std::string describe_address(const proto::AttachmentSpec& spec) {
 }
 
 // The path of the field of `requested` that `entry` excludes if `gateway` is its scope.
-std::optional<std::string> find_reserved_field(const ClusterState& state, const HeldClaim& requested, const Entry& entry,
+std::optional<std::string> find_reserved_field(const ClusterState& state,
+                                               const HeldClaim& requested, const Entry& entry,
                                                const proto::Hello& gateway, ClaimScope min_scope) {
   std::optional<HeldClaim> held = build_claim(entry.spec(), gateway, entry.slice_id(), "");
   if (!held || find_common_scope(*requested.gateway, gateway) < min_scope) {
@@ -272,7 +273,8 @@ absl::Status check_reserved_claims(const ClusterState& state, const proto::Slice
 absl::Status check_reservations(const ClusterState& state, const proto::SliceRecord& slice,
                                 const proto::AttachmentSpec& spec,
                                 const std::vector<std::string>& gateways) {
-  return check_reserved_claims(state, slice, spec,
+  return check_reserved_claims(
+      state, slice, spec,
       build_requested_claims(state, spec, slice.id(), gateways, /*is_new=*/true));
 }
 

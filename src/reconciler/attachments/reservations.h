@@ -39,9 +39,9 @@ void reserve_gateway_addresses(Step& step, const proto::SwitchRecord& gateway);
 // Before the registration of `successor`. Reserves the addresses that its predecessor leaves behind
 // in another scope, or may still serve.
 void reserve_former_scope(Step& step, const proto::Hello& successor);
-// For a step that replaces, deletes or records a restart in place of the stored process `gateway`, or
-// registers one whose record the store has lost. Reserves for kUnknownSliceName unless that process
-// has reported the addresses that lost writes gave to it.
+// For a step that replaces, deletes or records a restart in place of the stored process `gateway`,
+// or registers one whose record the store has lost. Reserves for kUnknownSliceName unless that
+// process has reported the addresses that lost writes gave to it.
 void reserve_unknown_addresses(Step& step, const proto::Hello& gateway);
 // After a loss of writes: reserves the addresses that a process of `gateway` has or had, and that
 // the store lacks. Its reports end with the process.

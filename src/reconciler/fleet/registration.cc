@@ -262,9 +262,8 @@ void register_switch(Step& step, const std::string& name) {
       continue;
     }
     if (const proto::Hello& former = step.state.get_identity(name);
-        former.gateway() &&
-        (former.machine() != session.identity.machine() ||
-         former.network_namespace() != session.identity.network_namespace())) {
+        former.gateway() && (former.machine() != session.identity.machine() ||
+                             former.network_namespace() != session.identity.network_namespace())) {
       for (const std::string& other :
            step.store.get_indexes().gateways_by_site.get_values(session.identity.site())) {
         step.require_unchanged(make_key(kSwitchPrefix, other));

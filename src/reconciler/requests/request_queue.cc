@@ -42,7 +42,8 @@ absl::Status normalize_request(ApiRequest& body, const ReconcilerOptions& option
     }
     apply_defaults(apply->spec);
   } else if (const auto* release = std::get_if<proto::ReleaseRequest>(&body)) {
-    return validate_name(release->slice());
+    return release->slice() == kUnknownSliceName ? absl::OkStatus()
+                                                 : validate_name(release->slice());
   } else if (const auto* recovery = std::get_if<proto::RecoverRequest>(&body)) {
     if (recovery->has_site() && !(recovery->slice().empty() && recovery->vswitch().empty())) {
       return absl::InvalidArgumentError("site excludes slice and vswitch");
