@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "base/refusals.h"
 #include "reconciler/attachments/claim_releases.h"
+#include "reconciler/attachments/held_claim.h"
 #include "reconciler/attachments/reservations.h"
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_policy.h"
@@ -42,17 +43,6 @@ bool is_replaced(const StoreCache& store, const proto::SwitchRecord& record,
           std::ranges::count(record.former_incarnations(), incarnation) != 0 ||
           std::ranges::count(meta.deleted_incarnations(), incarnation) != 0 ||
           std::ranges::count(meta.deleted_former_incarnations(), incarnation) != 0);
-}
-
-// Whether the process of `hello` was registered by a write that the store has lost.
-bool has_lost_registration(const StoreCache& store, const proto::Hello& hello) {
-  const proto::Registration& registration = hello.registration();
-  const proto::SwitchRecord* record = store.find_switch(hello.name());
-  return registration.store_id() == store.get_meta().slice_id_offset() &&
-         !store.is_lossless_since(registration.version()) &&
-         registration.version() > (record != nullptr
-                                       ? record->registration_version()
-                                       : store.get_meta().deleted_registration_version());
 }
 
 void assign_registration_version(const StoreCache& store, const proto::Hello& hello,
@@ -101,6 +91,20 @@ void update_registration_version(Step& step, const std::string& name) {
   }
 }
 
+// It makes a gateway forget its former attachments.
+void record_restart_in_place(Step& step, const std::string& name) {
+  const proto::Hello& stored = step.state.get_identity(name);
+  const uint64_t execution_id = get_latest_identity(step.state, name).execution_id();
+  if (!step.has_writes() && execution_id != stored.execution_id() &&
+      step.state.is_reachable(step.state.make_member(name))) {
+    reserve_unknown_addresses(step, stored);
+    step.edit_record(make_key(kSwitchPrefix, name))
+        .mutable_switch_record()
+        ->mutable_identity()
+        ->set_execution_id(execution_id);
+  }
+}
+
 void confirm_switch(Step& step, const std::string& name) {
   const StoreCache& store = step.store;
   const proto::SwitchRecord* record = store.find_switch(name);
@@ -139,6 +143,16 @@ proto::Registration make_registration(const StoreCache& store, const proto::Swit
 bool is_registered_before(const proto::Registration& first, const proto::Registration& second) {
   return first.store_id() == second.store_id() && first.version() != 0 &&
          first.version() < second.version();
+}
+
+bool has_lost_registration(const StoreCache& store, const proto::Hello& hello) {
+  const proto::Registration& registration = hello.registration();
+  const proto::SwitchRecord* record = store.find_switch(hello.name());
+  return registration.store_id() == store.get_meta().slice_id_offset() &&
+         !store.is_lossless_since(registration.version()) &&
+         registration.version() > (record != nullptr
+                                       ? record->registration_version()
+                                       : store.get_meta().deleted_registration_version());
 }
 
 bool has_seen_unknown_writes(const StoreCache& store, const proto::Hello& hello) {
@@ -242,7 +256,24 @@ void register_switch(Step& step, const std::string& name) {
       step.schedule_retry(kMemberFailureTimeout);
       continue;
     }
+    // Another gateway may have registered in the same scope since this one's Hello, or be about to.
+    if (!check_relocation(step.state, session.identity).ok()) {
+      step.schedule_retry(kMemberFailureTimeout);
+      continue;
+    }
+    if (const proto::Hello& former = step.state.get_identity(name);
+        former.gateway() && (former.machine() != session.identity.machine() ||
+                             former.network_namespace() != session.identity.network_namespace())) {
+      for (const std::string& other :
+           step.store.get_indexes().gateways_by_site.get_values(session.identity.site())) {
+        step.require_unchanged(make_key(kSwitchPrefix, other));
+      }
+    }
     reserve_former_scope(step, session.identity);
+    if (!registered.empty() || has_lost_registration(step.store, session.identity)) {
+      reserve_unknown_addresses(
+          step, registered.empty() ? session.identity : step.state.get_identity(name));
+    }
     proto::SwitchRecord& record =
         *step.edit_record(make_key(kSwitchPrefix, name)).mutable_switch_record();
     auto& former = *record.mutable_former_incarnations();
@@ -261,6 +292,7 @@ void register_switch(Step& step, const std::string& name) {
   }
   update_registration_version(step, name);
   record_program_change(step, name);
+  record_restart_in_place(step, name);
   confirm_switch(step, name);
 }
 
@@ -331,6 +363,7 @@ absl::Status delete_switch(Step& step, const std::string& name) {
       step.store.find_switch(name)->former_incarnations());
   trim_incarnations(*meta.mutable_deleted_former_incarnations(), kDeletedIncarnationLimit);
   reserve_gateway_addresses(step, *step.store.find_switch(name));
+  reserve_unknown_addresses(step, step.state.get_identity(name));
   begin_gateway_quarantine(step, *step.store.find_switch(name));
   erase_switch_policy(step, name);
   step.erase_record(make_key(kSwitchPrefix, name));
