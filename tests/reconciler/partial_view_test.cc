@@ -198,6 +198,23 @@ TEST_P(PartialViewTest, ConnectedStandbyThatMissedAnUpdateIsOutdated) {
   EXPECT_THAT(list_outdated_standbys_after_apply(), ::testing::ElementsAre("gw2"));
 }
 
+// J16
+TEST_P(PartialViewTest, RestartedStandbyIsOutdatedBeforeTheStoreNamesItsProcess) {
+  create_slice(make_movable_spec());
+  for (FakeReplica& replica : replicas) {
+    replica.reaches_store = false;
+  }
+  const auto get_view = [&] {
+    run_for(1s);
+    return replicas[GetParam()].core->get_slice("beta")->attachments(0);
+  };
+  disconnect_switch("gw2");
+  EXPECT_THAT(get_view().outdated_standbys(), ::testing::IsEmpty());
+  start_switch("gw2");
+  EXPECT_THAT(get_view().outdated_standbys(), ::testing::ElementsAre("gw2"));
+  EXPECT_THAT(get_view().unconfirmed_standbys(), ::testing::IsEmpty());
+}
+
 TEST_P(PartialViewTest, DisconnectedStandbyThatMissedAnUpdateIsUnconfirmed) {
   switches["gw2"].is_running = false;
   ASSERT_THAT(list_outdated_standbys_after_apply(), ::testing::ElementsAre("gw2"));

@@ -102,6 +102,31 @@ RecordPointer find_planned_record(const ClusterState& state, const Step* planned
   return write != nullptr ? *write : state.store.find_record(key);
 }
 
+// The gateways whose connected process is to become a standby, and is not yet among the members.
+std::vector<std::string> list_joining_standbys(const ClusterState& state,
+                                               const proto::AttachmentRecord& attachment) {
+  const proto::AttachmentUpdate& update = attachment.update();
+  std::vector<std::string> names;
+  for (const std::string& name : list_allowed_gateways(state.store, update.spec())) {
+    const auto member = std::ranges::find(update.members(), name, &proto::Member::switch_name);
+    if (name == update.spec().gateway() || !is_gateway_confirmed(attachment, name) ||
+        (member != update.members().end() && state.is_reachable(*member))) {
+      continue;
+    }
+    const auto is_joining = [&](const IncarnationId& incarnation) {
+      const Session& session = *state.observations.find_session(incarnation);
+      return session.reachable && session.identity.gateway() &&
+             is_in_service(state.store, session.identity) &&
+             may_open_address(state, *state.store.find_slice(attachment.slice_name()),
+                              update.spec(), session.identity);
+    };
+    if (std::ranges::any_of(state.observations.get_incarnations(name), is_joining)) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
 proto::AttachmentView build_attachment_view(const ClusterState& state, EndpointId id,
                                             const std::string& slice_name,
                                             const proto::AttachmentSpec& spec,
@@ -141,9 +166,12 @@ proto::AttachmentView build_attachment_view(const ClusterState& state, EndpointI
     for (std::string& name : list_ready_standbys(state, *attachment)) {
       view.add_standbys(std::move(name));
     }
+    const std::vector<std::string> joining_names = list_joining_standbys(state, *attachment);
+    view.mutable_outdated_standbys()->Assign(joining_names.begin(), joining_names.end());
     for (const proto::Member& member : attachment->update().members()) {
       const proto::AttachmentStatus& status = state.get_attachment_status(*attachment, member);
       if (member.switch_name() != view.gateway() &&
+          std::ranges::count(joining_names, member.switch_name()) == 0 &&
           status.version() < attachment->update().version()) {
         *(state.is_reachable(member) ? view.add_outdated_standbys()
                                      : view.add_unconfirmed_standbys()) = member.switch_name();
