@@ -81,18 +81,6 @@ bool merge_outer_ecn(const PacketView& view, uint8_t outer_ecn) {
   return true;
 }
 
-// `view` is an IP packet.
-uint32_t hash_flow(const PacketView& view) {
-  uint32_t hash = hash_addresses(view);
-  constexpr uint8_t kDontFragment = 0x40;
-  if (view.has_ports() && view.get_protocol() == kProtocolTcp &&
-      (view.get_network_protocol() == NetworkProtocol::kIpv6 ||
-       (view.get_network_header()[6] & kDontFragment) != 0)) {
-    hash = extend_hash(hash, view.get_transport_bytes().data());
-  }
-  return hash;
-}
-
 // The same in both directions. `view` has ports.
 uint32_t hash_connection(const PacketView& view, bool is_from_peer) {
   const Bytes source(view.get_source_address(), view.get_address_size());
@@ -190,7 +178,7 @@ OuterFields VxlanCodec::inspect_frame(Bytes frame, std::optional<uint8_t> fixed_
   learn_path_mtu(view);
   const uint8_t inner = get_traffic_class(view);
   const uint8_t dscp = fixed_dscp.value_or(inner >> 2 < kMinNetworkControlDscp ? inner >> 2 : 0);
-  return {hash_flow(view), static_cast<uint8_t>(dscp << 2 | (inner & kEcnMask))};
+  return {hash_addresses(view), static_cast<uint8_t>(dscp << 2 | (inner & kEcnMask))};
 }
 
 void VxlanCodec::append_datagram(Bytes frame, ByteVector& datagrams) const {

@@ -36,8 +36,7 @@ inline constexpr size_t kVxlanSourcePortCount = 8;
 struct OuterFields {
   size_t get_source_port_index() const { return uint64_t{flow_hash} * kVxlanSourcePortCount >> 32; }
 
-  // The same for all frames of a flow, its fragments included. Ports therefore count only for TCP
-  // segments that cannot be fragmented.
+  // Of the two IP addresses, because any flow may have fragments, which lack the ports.
   uint32_t flow_hash = 0;
   uint8_t traffic_class = 0;
 };

@@ -98,21 +98,23 @@ class VxlanAttachmentTest : public testing::Test {
   std::unique_ptr<AttachmentPort> attachment_;
 };
 
-TEST_F(VxlanAttachmentTest, ConnectionsUseAllSourcePortsAndEachStaysInOrderOnOne) {
+TEST_F(VxlanAttachmentTest, HostPairsUseAllSourcePortsAndEachStaysInOrderOnOne) {
   for (FrameSpec spec : {FrameSpec{.protocol = kProtocolTcp, .fragment_field = kDontFragment},
                          FrameSpec{kProtocolTcp, "fd00::1", "fd00::2"}}) {
     std::map<uint16_t, Frames> expected;
-    std::map<uint16_t, uint16_t> source_ports;
+    std::map<std::string, uint16_t> source_ports;
     Frames frames;
-    for (spec.source_port = 1000; spec.source_port < 1064; ++spec.source_port) {
+    const std::string prefix = spec.source == "fd00::1" ? "fd00::" : "10.0.0.";
+    for (int host = 1; host <= 64; ++host) {
+      spec.source = prefix + std::to_string(host);
       const auto received = send_frames({build_frame(spec)});
       ASSERT_THAT(received, SizeIs(1));
-      source_ports[spec.source_port] = received.begin()->first;
+      source_ports[spec.source] = received.begin()->first;
     }
     for (const size_t payload_size : {10, 90, 3}) {
       spec.payload_size = payload_size;
-      for (const auto& [inner_port, outer_port] : source_ports) {
-        spec.source_port = inner_port;
+      for (const auto& [source, outer_port] : source_ports) {
+        spec.source = source;
         frames.push_back(expected[outer_port].emplace_back(build_frame(spec)));
       }
     }
@@ -151,7 +153,7 @@ TEST_F(VxlanAttachmentTest, FragmentsUseTheSourcePortOfTheirFlow) {
     FrameSpec spec{host % 2 == 0 ? kProtocolUdp : kProtocolTcp, "10.0.0." + std::to_string(host)};
     spec.payload_size = spec.protocol == kProtocolUdp ? 16 : 4;
     Frames frames;
-    for (const uint16_t fragment_field : {0, 0x2000, 3}) {
+    for (const uint16_t fragment_field : {0, int{kDontFragment}, 0x2000, 3}) {
       spec.fragment_field = fragment_field;
       frames.push_back(build_frame(spec));
     }
