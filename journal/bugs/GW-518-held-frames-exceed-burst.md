@@ -8,8 +8,13 @@
 
 **Fix.** For 10 s after a new lane map, every stream lane keeps the tokens that overflow its bucket. `credit_pause` was rejected: it adds the whole rate, so a client could double its contract by reconnecting. A takeover credits the time since the replaced gateway's last datagram, up to 10 s, instead of a fixed 1.5 s.
 
-**Open:** the held frames get no arrival interval, so a `policer` function still drops them. The new lane does not know when the wait ends, and 10 s of delayed watermarks would delay every expiry.
+**The `policer` function** still dropped the held frames, because they had no arrival interval. In those 10 s, a read of 32 KiB or more now counts as the backlog of a pause that began with the lane change.
+An interval for every frame was rejected on paper: it would delay each expiry by 10 s after every lane change, and after the slice's creation.
 
-**Cost.** After a lane change, a burst can be up to 10 s of the unused rate. The mean rate is unchanged.
+That fixed an addition, but a drain to one lane still lost 6,135 frames. With two links left, the policer no longer kept a history of its unused rate. It now does so whenever a port has lanes.
 
-**Test.** `LaneRateTest.RateThatIsUnusedAfterALaneChangeAdmitsHeldFrames`. The takeover's credit has no test in the project.
+**What remains (inferred).** Held frames of under 32 KiB still count as one burst at a `policer`, which matters if its burst is smaller.
+
+**Cost.** After a lane change, a burst can be up to 10 s of the unused rate. The mean rate is unchanged. While a lane reads such backlogs, for up to 20 s, expiry and failing health checks wait, and `queue_delay_ms` exempts the frames, as after a gateway's pause.
+
+**Test.** `LaneRateTest.RateThatIsUnusedAfterALaneChangeAdmitsHeldFrames` and `ABacklogAfterALaneChangeMayHaveArrivedSinceThatChange`. The history behind a last lane was tested only on real processes. The takeover's credit has no test in the project.

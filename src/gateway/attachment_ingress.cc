@@ -17,8 +17,11 @@ constexpr size_t kMinBacklogReadSize = 32 * 1024;
 void Attachment::handle_ingress(Bytes records, Time now) {
   task_.wake();
   last_ingress_time_ = now;
-  backlog_.start_read(get_pause_begin(now), now);
-  if (records.size() >= kMinBacklogReadSize) {
+  const bool is_backlog = records.size() >= kMinBacklogReadSize;
+  // After a lane change, the client may have held these frames since it began.
+  backlog_.start_read(
+      std::min(get_pause_begin(now), is_backlog ? policer_.get_retention_start(now) : now), now);
+  if (is_backlog) {
     backlog_.report_unread_input();
   }
   if (lane_ == nullptr) {

@@ -43,6 +43,8 @@ class IngressPolicer {
   std::optional<IngressUsage> collect_usage(const IngressUsage& usage);
   // For kMaxLaneChangeDuration, the tokens that no lane uses accumulate beyond the burst.
   void retain_unused_tokens(Time now);
+  // Returns `now` outside that period.
+  Time get_retention_start(Time now) const { return now < retention_end_ ? retention_start_ : now; }
   // Takes the tokens for what another lane of the attachment has admitted.
   void charge_usage(const IngressUsage& usage, Time now);
 

@@ -153,8 +153,9 @@ BatchTime ArrivalTracker::build_batch_time(std::span<const BatchTime::Run> runs,
   const ReplicaState& state = log_.get_state();
   BatchTime time(state.get_clock(now), state.get_clock(oldest_arrival), runs);
   // The same for all ports, because a policer's limit assumes one entry count for every bucket.
-  time.may_be_merged =
-      links_.size() > 2 || !std::ranges::all_of(links_, &LinkPort::is_peer_gateway);
+  // The last lane of an attachment can get the held frames of a drained one.
+  time.may_be_merged = links_.size() > 2 || !state.get_metadata().lane_maps.empty() ||
+                       !std::ranges::all_of(links_, &LinkPort::is_peer_gateway);
   time.expiry_clock = state.get_clock(std::max(oldest_arrival, min_expiry_time_));
   time.watermark = time.expiry_clock;
   if (context_.slice.local.writes_time_records()) {

@@ -449,6 +449,34 @@ TEST_F(LaneRateTest, DebtIsAtMostOneBurstForEachOtherLane) {
 }
 
 // GW-518. The other lane uses 40% of the rate, and the client holds the remaining frames for 3 s.
+TEST_F(LaneRateTest, ABacklogAfterALaneChangeMayHaveArrivedSinceThatChange) {
+  const auto get_arrival_range = [&] {
+    const TimeInterval arrival =
+        shards[2].get_link().get_receiver().get_times().get_record().value_or(TimeRecord{}).arrival;
+    return arrival.latest - arrival.earliest;
+  };
+  const auto send_backlog = [&] {
+    ByteVector records;
+    const ByteVector frame = create_frame(2);
+    while (records.size() < 40'000) {
+      append_object(records, __builtin_bswap32(frame.size()));
+      append_bytes(records, frame);
+    }
+    attachment->handle_ingress(records, network.now);
+    run_network();
+  };
+  assign_lane(0, 2, LaneMap::STATE_ACTIVE);
+  network.run_for(3s);
+  send_burst(1);
+  EXPECT_LT(get_arrival_range(), 2ms);
+  network.run_for(10ms);
+  send_backlog();
+  EXPECT_GE(get_arrival_range(), 3s);
+  network.run_for(11s);
+  send_backlog();
+  EXPECT_LT(get_arrival_range(), 2ms);
+}
+
 TEST_F(LaneRateTest, RateThatIsUnusedAfterALaneChangeAdmitsHeldFrames) {
   set_packet_rate(1000);
   assign_lane(0, 2, LaneMap::STATE_ACTIVE);
