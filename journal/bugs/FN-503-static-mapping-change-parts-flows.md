@@ -8,7 +8,8 @@
 
 **Fix.** `apply` refuses an update that gives a static mapping a host of another bucket while a firewall or meter follows the NAT and the vswitch has several shards. With one shard the update keeps every entry.
 
-**What remains (inferred).** An update that adds or removes a static mapping changes the shard of its outside endpoint too. The NAT ends those sessions, as documented, but a later meter can list such a flow twice until it expires.
+**What remains.** An update that adds or removes a static mapping changes the shard of its outside endpoint too. The NAT ends those sessions, as documented, but a later meter can list such a flow twice until it expires, with the right sum.
+`SplitMeter.KnownBugListsAFlowTwiceAfterAStaticMappingIsAdded` shows it. Refusing those updates would refuse every new port forwarding, and hiding the former entry would lose its count. No transfer of single entries was built.
 
 **Cost.** That update needs a merge first.
 

@@ -52,6 +52,29 @@ TEST(SplitMeter, KnownBugListsTheErrorsOfARouterOnceForEachShard) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(vswitch.read_flows().size(), 1) << "FN-602", "FN-602");
 }
 
+// FN-503: a new static mapping moves the packets of its outside endpoint away from their entries.
+TEST(SplitMeter, KnownBugListsAFlowTwiceAfterAStaticMappingIsAdded) {
+  TestVSwitch vswitch{4};
+  std::string mappings;
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_EQ(vswitch.configure("functions {id: 1 nat {pool: '203.0.113.0/30' " + mappings +
+                                "}} functions {id: 2 name: 'meter' meter {}}"),
+              absl::OkStatus());
+    for (uint16_t port = 1; port <= 16; ++port) {
+      process_frame(
+          vswitch, kOutside,
+          build_frame(
+              {.source = "192.0.2.1", .destination = "203.0.113.1", .destination_port = port}));
+      mappings += fmt::format(
+          "static_mappings {{protocol: 'udp' inside: '10.0.0.{0}:80' outside: '203.0.113.1:{0}'}}",
+          port);
+    }
+  }
+  const auto flow_count = std::ranges::count(vswitch.read_flows(), "meter", &proto::Flow::function);
+  ASSERT_GE(flow_count, 16);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flow_count, 16) << "FN-503", "FN-503");
+}
+
 TEST(SplitTarget, ANewPrimaryCountsTheFlowsOfTheSource) {
   HeapPageAllocator allocator;
   std::array stores{StateStore(allocator), StateStore(allocator)};
