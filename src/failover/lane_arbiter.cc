@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/gateway_timeouts.h"
+#include "function/common/mix_hash.h"
 
 namespace zinnia {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration kMinOutageDuration = 50ms;
 // Within this time, another shard that suspects a stream lane has evicted it, and the client has
 // closed its connection.
 constexpr Duration kShardPrecedenceDelay = 1s;
+// The padding of a proof delays the other traffic of a narrow path.
+constexpr Duration kProofRetryInterval = 1s;
 constexpr FeatureLevel kLeaseExtensionLevel = 4;
 constexpr Duration kLeaseExtensionStep = 100ms;
 
@@ -326,6 +329,61 @@ Time LaneArbiter::update_drain_times(EndpointId port_id, Time now) {
   return latest == Time::min() ? kNever : latest;
 }
 
+PathDemands LaneArbiter::list_demands(EndpointId port_id, const Member& member, Time now) {
+  const LaneMap& map = log_.get_state().get_metadata().lane_maps.at(port_id);
+  const auto is_active = [&](const Member& lane) {
+    return get_lane_entry(map, lane.endpoint_id()).state() == LaneMap::STATE_ACTIVE;
+  };
+  const bool is_new = get_lane_entry(map, member.endpoint_id()).session() == 0 &&
+                      get_lane(member.endpoint_id(), now).session != 0;
+  const Address gateway{member.address()};
+  PathDemands demands;
+  // A lossy path would fail any proof.
+  if (member.is_draining() || (!is_new && !is_active(member)) ||
+      get_path_state(context_.slice, gateway) != PathState::kReachable) {
+    return demands;
+  }
+  const auto& members = get_group(port_id).members();
+  const uint64_t share_count =
+      (is_new ? 1 : 0) + std::ranges::count_if(members, [&](const Member& other) {
+        return is_active(other) && !other.is_draining();
+      });
+  for (const Member& other : members) {
+    if (is_active(other) && (is_new || other.is_draining()) && is_lane_working(map, other, now)) {
+      const LinkRateMeter& traffic = get_lane(other.endpoint_id(), now).traffic;
+      const Address local = context_.slice.local.address;
+      demands[{gateway, local}] += traffic.get_input_bytes_per_s() / share_count;
+      demands[{local, gateway}] += traffic.get_output_bytes_per_s() / share_count;
+    }
+  }
+  return demands;
+}
+
+Time LaneArbiter::prove_capacity(EndpointId port_id, const Member& member, Time drain_time,
+                                 Time now) {
+  const PathDemands demands = list_demands(port_id, member, now);
+  Lane& lane = get_lane(member.endpoint_id(), now);
+  if (std::exchange(lane.proof_drain_time, drain_time) != drain_time || demands.empty()) {
+    lane.capacity_check.reset();
+    lane.narrow_path.reset();
+    lane.next_proof_time = now;
+  }
+  if (demands.empty()) {
+    return kNever;
+  }
+  if (lane.capacity_check != nullptr && lane.capacity_check->get_narrow_path().has_value()) {
+    lane.narrow_path = std::exchange(lane.capacity_check, nullptr)->get_narrow_path();
+    lane.next_proof_time = now + kProofRetryInterval;
+  }
+  if (lane.capacity_check == nullptr) {
+    // The prover adds up the demands with different IDs, as those of two shards on one switch.
+    lane.capacity_check = std::make_unique<CapacityCheck>(
+        context_.slice, mix_hash(member.endpoint_id(), context_.id), &context_.control_task);
+  }
+  return now < lane.next_proof_time ? lane.next_proof_time
+                                    : lane.capacity_check->ask_switches(demands, now);
+}
+
 Time LaneArbiter::log_decisions(Primary& primary, EndpointId port_id, Time now) {
   PeerMonitor& monitor = context_.slice.local.monitor;
   const Time drain_time = update_drain_times(port_id, now);
@@ -335,10 +393,12 @@ Time LaneArbiter::log_decisions(Primary& primary, EndpointId port_id, Time now) 
   const proto::EndpointGroup* shards = log_.get_state().get_metadata().find_shards();
   LaneDecisions decisions;
   for (const Member& member : get_group(port_id).members()) {
+    deadline = std::min(deadline, prove_capacity(port_id, member, drain_time, now));
     const Lane& lane = get_lane(member.endpoint_id(), now);
+    const bool has_capacity = lane.capacity_check == nullptr || lane.capacity_check->is_proven();
     // After a one-way cut, each new session would lose its flows' packets until its eviction. A
     // lane may also have missed the closure of a drained link, or a bucket transfer.
-    const bool may_admit =
+    const bool may_admit = has_capacity &&
         get_path_state(context_.slice, Address{member.address()}) <= PathState::kDegraded &&
         (shards == nullptr || lane.shard_map_version >= shards->steering_version()) &&
         !primary.is_input_stopped(member.endpoint_id());
@@ -347,11 +407,12 @@ Time LaneArbiter::log_decisions(Primary& primary, EndpointId port_id, Time now) 
                                            lane.confirmed_version, lane.group_version};
     decision.is_suspected = lane.suspected_since != kNever;
     const Address gateway{member.address()};
-    decision.has_answered = monitor.get_proof_time(gateway) >= drain_time;
-    if (drain_time != kNever && !decision.has_answered && !member.is_draining() &&
+    const bool has_answered = monitor.get_proof_time(gateway) >= drain_time;
+    decision.may_gain_flows = has_answered && has_capacity;
+    if (drain_time != kNever && !has_answered && !member.is_draining() &&
         get_path_state(context_.slice, gateway) != PathState::kUnreachable) {
       monitor.request_proof(gateway, drain_time);
-      deadline = now + kMinRetryInterval;
+      deadline = std::min(deadline, now + kMinRetryInterval);
     }
     decision.lease_extension_ms = update_lease_extension(port_id, member, now);
     has_new_extension |= decision.lease_extension_ms.has_value();
@@ -466,6 +527,13 @@ void LaneArbiter::send_assignment(EndpointId port_id, const Member& member, Sess
     *assignment.mutable_lease() = lease;
     *assignment.mutable_lanes() = map.lanes();
   }
+  for (const Member& other : get_group(port_id).members()) {
+    if (const auto lane = lanes_.find(other.endpoint_id());
+        lane != lanes_.end() && lane->second.narrow_path.has_value() &&
+        (member.is_draining() || (lane->first == member.endpoint_id() && entry.session() == 0))) {
+      *assignment.mutable_narrow_path() = *lane->second.narrow_path;
+    }
+  }
   const Address gateway{member.address()};
   context_.slice.send_redirect(gateway, context_.id);
   send_gateway_message(context_.slice, member.endpoint_id(), {member.endpoint_id(), gateway},
@@ -535,6 +603,11 @@ Time LaneArbiter::run(Primary& primary, Time now) {
   };
   std::erase_if(announcements_, is_removed);
   std::erase_if(polls_, is_removed);
+  for (const auto& port : primary.get_ports()) {
+    if (const auto lane = lanes_.find(port->get_end().peer_id); lane != lanes_.end()) {
+      lane->second.traffic.add_sample(*port, now);
+    }
+  }
   authority_.append_needed_record(primary, now);
   // Each checkpoint replaces the maps.
   const auto keys = std::views::keys(metadata.lane_maps);

@@ -6,6 +6,7 @@
 #include "failover/lease_authority.h"
 #include "failover/members.h"
 #include "link/gateway_message.h"
+#include "link/path/capacity_check.h"
 #include "replication/primary.h"
 
 namespace zinnia {
@@ -65,6 +66,14 @@ class LaneArbiter {
     uint32_t startable_session = 0;
     // Since when it is draining and still has its flows.
     Time drain_time = kNever;
+    LinkRateMeter traffic;
+    // Present while it is about to gain flows: by the drain of `proof_drain_time`, or with kNever
+    // by its first admission.
+    std::unique_ptr<CapacityCheck> capacity_check;
+    Time proof_drain_time = kNever;
+    // The result of the last proof, if that has failed, and when the next one begins.
+    std::optional<proto::ReplicaStatus::NarrowPath> narrow_path;
+    Time next_proof_time = Time::min();
   };
 
   // What all lanes of a port were last sent.
@@ -107,6 +116,12 @@ class LaneArbiter {
   Time update_suspicions(Primary& primary, EndpointId port_id, Time now);
   // Returns the start of the latest drain whose lane still has its flows, or kNever.
   Time update_drain_times(EndpointId port_id, Time now);
+  // What a planned change would add to the paths of `member`. It is empty if the lane replaces
+  // only failed ones, because a repair must not wait.
+  PathDemands list_demands(EndpointId port_id, const proto::EndpointGroup::Member& member, Time now);
+  // Updates Lane::capacity_check. `drain_time` is the result of update_drain_times().
+  Time prove_capacity(EndpointId port_id, const proto::EndpointGroup::Member& member,
+                      Time drain_time, Time now);
   Time log_decisions(Primary& primary, EndpointId port_id, Time now);
   Time run_poll(Primary& primary, EndpointId port_id, Time now);
   void send_assignment(EndpointId port_id, const proto::EndpointGroup::Member& member,

@@ -1,5 +1,6 @@
 #include "gateway/lane.h"
 
+#include "base/narrow_path.h"
 #include "zinnia/restart.pb.h"
 
 namespace zinnia {
@@ -97,9 +98,12 @@ void Lane::handle_assignment(const Assignment& assignment, Time now) {
   const bool was_admitted = shard.is_admitted();
   shard.state = assignment.session() == session_ ? assignment.state() : LaneMap::STATE_EVICTED;
   shard.has_evicted_session = assignment.session() >= session_ && !shard.is_admitted();
+  has_status_change_ |= shard.narrow_path.has_value() != assignment.has_narrow_path();
+  shard.narrow_path =
+      assignment.has_narrow_path() ? std::optional(assignment.narrow_path()) : std::nullopt;
   shard.needs_report = assignment.confirmed_version() < shard.confirmed_version;
-  if (!was_admitted && shards_.size() > 1 && std::ranges::all_of(shards_, &Shard::is_admitted)) {
-    // The former reports have had `lacks_admission`.
+  if (!was_admitted && shard.is_admitted()) {
+    // The lane needs a lease at once, and its former reports have had `lacks_admission`.
     std::ranges::for_each(shards_, schedule_report);
   }
   if (assignment.poll_time_ns() != 0) {
@@ -218,6 +222,20 @@ void Lane::add_status(proto::AttachmentStatus& status) const {
   lane.set_session(session_);
   lane.set_is_drained(is_draining_ && get_generation() == 0);
   *lane.mutable_group() = group_;
+  const auto describe_end = [&](uint64_t address) -> std::string_view {
+    if (std::ranges::count(group_.members(), address, &proto::EndpointGroup::Member::address) == 0) {
+      return "the vswitch";
+    }
+    return address == slice_.local.address.value ? "this gateway" : "another gateway";
+  };
+  for (const Shard& shard : shards_) {
+    if (const auto& path = shard.narrow_path; path.has_value() && status.error().empty()) {
+      status.set_error(describe_narrow_path(describe_end(path->from_address()),
+                                            describe_end(path->to_address()),
+                                            path->measured_bytes_per_s(),
+                                            path->required_bytes_per_s()));
+    }
+  }
 }
 
 bool Lane::save_state(proto::SavedLane& saved) const {

@@ -97,6 +97,7 @@ class Lane {
     bool has_evicted_session = false;
     uint32_t released_version = 0;
     int64_t poll_time_ns = 0;
+    std::optional<proto::ReplicaStatus::NarrowPath> narrow_path;
     // Of the last MapMarker.
     uint32_t marker_version = 0;
     uint32_t wait_version = 0;

@@ -44,7 +44,7 @@ void postpone_drains(const LaneMap& former, const LaneDecisions& decisions, Lane
   };
   if (std::ranges::none_of(map.lanes(), [&](const LaneMap::Lane& lane) {
         return is_active(lane) &&
-               (is_suspected(lane) || !get_decision(decisions, lane.lane_id()).has_answered);
+               (is_suspected(lane) || !get_decision(decisions, lane.lane_id()).may_gain_flows);
       })) {
     return;
   }

@@ -25,8 +25,8 @@ struct LaneDecision {
   bool needs_marker = false;
   // Its eviction may follow, so its own drain waits for no other lane.
   bool is_suspected = false;
-  // It has answered since the latest drain began, which may therefore give it further flows.
-  bool has_answered = false;
+  // Since the latest drain began, it has answered and has proved the capacity of its paths.
+  bool may_gain_flows = false;
   // Replaces LaneMap.Lane.lease_extension_ms, which starts no new version.
   std::optional<uint32_t> lease_extension_ms;
 };

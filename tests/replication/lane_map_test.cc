@@ -35,7 +35,7 @@ class LaneMapTest : public testing::Test {
 
   void advance_map(LaneDecisions decisions = {}) {
     for (EndpointId id = 1; id <= kLaneCount; ++id) {
-      decisions[id].has_answered = id != silent_lane_id;
+      decisions[id].may_gain_flows = id != silent_lane_id;
     }
     const LaneMapChange change = advance_lane_map(map, group, decisions);
     map = change.map;

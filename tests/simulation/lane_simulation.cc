@@ -69,9 +69,13 @@ Profile build_profile(const LaneOptions& options) {
   size_t machine = 0;
   const auto allocate_machine = [&] { return ProcessLocation{0, machine++}; };
   std::ranges::generate(profile.switch_locations, allocate_machine);
-  for (ProcessLocation& location :
-       std::span(profile.switch_locations).last(options.distant_host_count)) {
-    location.site = 1;
+  const std::span locations(profile.switch_locations);
+  for (const std::span distant_locations :
+       {locations.first(options.gateway_count).last(options.distant_gateway_count),
+        locations.last(options.distant_host_count)}) {
+    for (ProcessLocation& location : distant_locations) {
+      location.site = 1;
+    }
   }
   std::ranges::generate(profile.controller_locations, allocate_machine);
   profile.slice_specs = {build_slice_spec(options)};

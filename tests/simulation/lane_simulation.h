@@ -15,8 +15,9 @@ struct LaneOptions {
   // Between a client and a gateway.
   Duration max_client_delay = 2ms;
   size_t host_count = 5;
-  // The last hosts are in a second site, Profile::wan_delay away.
+  // The last hosts and gateways are in a second site, Profile::wan_delay away.
   size_t distant_host_count = 0;
+  size_t distant_gateway_count = 0;
   // Present for VXLAN lanes, to which the next three apply.
   std::optional<AnycastOptions> anycast;
   // That a flow without a packet in flight is replaced by one of another host and source port.

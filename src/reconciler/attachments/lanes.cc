@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "base/narrow_path.h"
 #include "base/sort_by_key.h"
 #include "link/link_group.h"
 #include "reconciler/attachments/attachment_moves.h"
@@ -233,7 +234,11 @@ std::string describe_undrained_lane(const ClusterState& state,
     return fmt::format("gateway {} is not connected, and the vswitch may still use its lane",
                        gateway.switch_name());
   }
-  const proto::LaneStatus& lane = state.get_attachment_status(attachment, gateway).lane();
+  const proto::AttachmentStatus& status = state.get_attachment_status(attachment, gateway);
+  if (is_narrow_path_description(status.error())) {
+    return status.error();
+  }
+  const proto::LaneStatus& lane = status.lane();
   if (attachment.update().spec().has_vxlan()) {
     return lane.is_announced()
                ? "no other gateway announces the anycast address, or the routers use no other route"
