@@ -96,17 +96,24 @@ bool AnycastRoute::is_route_ignored(const Presence& presence, Time now) const {
   return recent_ports_.back().ingress_time > now - presence.ingress_silence_ms() * 1ms;
 }
 
-// A claim orders only one change of a flow's lane, so the underlay must follow each change first.
-bool AnycastRoute::has_turn(std::span<const RouteVote> votes, Time now) const {
+bool AnycastRoute::is_preceded(std::span<const RouteVote> votes, bool includes_converged) const {
   const auto goes_first = [&](const auto& entry) {
     const auto& [gateway, presence] = entry;
-    return presence.route_state() == Presence::ROUTE_STATE_CHANGING ||
+    return (presence.route_state() == Presence::ROUTE_STATE_CHANGING &&
+            (includes_converged || presence.converged_change_ns() == 0)) ||
            (presence.route_state() == Presence::ROUTE_STATE_WAITING && gateway < gateway_);
   };
+  return std::ranges::any_of(votes, [&](const RouteVote& vote) {
+    return std::ranges::any_of(vote.presences, goes_first);
+  });
+}
+
+// A claim orders only one change of a flow's lane, so the underlay must follow each change first.
+// Before a withdrawal, the claims with a higher rank need time to end.
+bool AnycastRoute::has_turn(std::span<const RouteVote> votes, Time now) const {
   return now - kNoticeTime >= waiting_since_ &&
-         std::ranges::none_of(votes, [&](const RouteVote& vote) {
-           return std::ranges::any_of(vote.presences, goes_first);
-         });
+         (expiry_ == Time::min() || now - kNoticeTime / 2 >= leaving_since_) &&
+         !is_preceded(votes, /*includes_converged=*/true);
 }
 
 Time AnycastRoute::get_silence_time() const {
@@ -149,6 +156,10 @@ Time AnycastRoute::run(Time now) {
   const bool is_withdrawn = expiry_ == Time::min();
   const bool has_planned_change = is_withdrawn ? is_justified_ : intent_ == Intent::kWithdraw;
   waiting_since_ = has_planned_change ? std::min(waiting_since_, now) : kNever;
+  const bool is_next_to_leave = has_planned_change && !is_withdrawn &&
+                                now >= change_time_ + kRouteConvergenceTime &&
+                                !is_preceded(votes, /*includes_converged=*/false);
+  leaving_since_ = is_next_to_leave ? std::min(leaving_since_, now) : kNever;
   // Packets are being lost, so this change waits for no other gateway.
   const bool has_urgent_change = is_withdrawn
                                      ? intent_ == Intent::kReturn && !has_other_announcer &&

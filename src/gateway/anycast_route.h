@@ -63,6 +63,11 @@ class AnycastRoute {
   bool is_announced(Time now) const { return now < expiry_; }
   // It is announced, and no withdrawal is intended.
   bool is_kept(Time now) const { return is_announced(now) && is_justified_; }
+  // The underlay may be moving flows away, or does so next. A gateway that awaits its turn to
+  // withdraw may still gain flows.
+  bool is_leaving(Time now) const {
+    return !is_announced(now) || inferior_since_ != kNever || leaving_since_ != kNever;
+  }
   Time get_change_time() const { return change_time_; }
   // See LanePresence.
   proto::LanePresence::RouteState get_state(Time now) const;
@@ -90,6 +95,9 @@ class AnycastRoute {
     Time ingress_time = Time::min();
   };
 
+  // Whether the change of another gateway goes first. One that the underlay has followed counts
+  // only with `includes_converged`.
+  bool is_preceded(std::span<const RouteVote> votes, bool includes_converged) const;
   bool has_turn(std::span<const RouteVote> votes, Time now) const;
   void set_announced(EndpointId attachment_id, bool is_announced, Time now);
   Time run(Time now);
@@ -104,6 +112,8 @@ class AnycastRoute {
   bool is_justified_ = false;
   // Since when a planned change waits for its turn.
   Time waiting_since_ = kNever;
+  // Since when that change is a withdrawal, and the next one that the underlay follows.
+  Time leaving_since_ = kNever;
   // Time::min() while the route is withdrawn.
   Time expiry_ = Time::min();
   Time change_time_ = Time::min();

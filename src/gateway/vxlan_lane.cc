@@ -263,17 +263,20 @@ void VxlanLane::extend_report(size_t index, Report& report, Time now) const {
 }
 
 PortClaims::Rank VxlanLane::get_rank(Time now) const {
-  if (!route_->is_kept(now)) {
+  if (route_->is_leaving(now)) {
     return Claim::RANK_LEAVING;
   }
   return now < route_->get_change_time() + kRouteConvergenceTime ? Claim::RANK_JOINING
                                                                  : Claim::RANK_STEADY;
 }
 
+bool VxlanLane::keeps_route(Time now) const {
+  return route_->is_kept(now) && get_rank(now) == Claim::RANK_STEADY;
+}
+
 void VxlanLane::update_claims(Time now) {
-  const PortClaims::Rank rank = get_rank(now);
-  claims_->set_rank(rank);
-  claims_->set_route_change_pending(rank != Claim::RANK_STEADY || !peers_.do_all_keep_routes());
+  claims_->set_rank(get_rank(now));
+  claims_->set_route_change_pending(!keeps_route(now) || !peers_.do_all_keep_routes());
 }
 
 bool VxlanLane::accept_ingress(Time now) {
@@ -447,7 +450,7 @@ Time VxlanLane::send_segments(Time now) {
   }
   proto::LanePresence presence;
   presence.set_lease_mask(is_started() ? get_lease_mask(now) : 0);
-  presence.set_keeps_route(get_rank(now) == Claim::RANK_STEADY && !has_underlay_error_);
+  presence.set_keeps_route(keeps_route(now) && !has_underlay_error_);
   presence.set_is_announced(is_announced_ && !has_underlay_error_);
   presence.set_route_state(route_->get_state(now));
   presence.set_converged_change_ns(route_->get_converged_change(now).count());

@@ -102,6 +102,8 @@ class VxlanLane final : public Lane {
   }
   uint32_t get_lease_mask(Time now) const;
   PortClaims::Rank get_rank(Time now) const;
+  // See LanePresence.
+  bool keeps_route(Time now) const;
   // Passes the state of the routes to `claims_`.
   void update_claims(Time now);
   bool is_used_by_a_shard(Time now) const;
