@@ -398,7 +398,8 @@ Time LaneArbiter::log_decisions(Primary& primary, EndpointId port_id, Time now) 
     const bool has_capacity = lane.capacity_check == nullptr || lane.capacity_check->is_proven();
     // After a one-way cut, each new session would lose its flows' packets until its eviction. A
     // lane may also have missed the closure of a drained link, or a bucket transfer.
-    const bool may_admit = has_capacity &&
+    const bool may_admit =
+        has_capacity &&
         get_path_state(context_.slice, Address{member.address()}) <= PathState::kDegraded &&
         (shards == nullptr || lane.shard_map_version >= shards->steering_version()) &&
         !primary.is_input_stopped(member.endpoint_id());

@@ -118,7 +118,8 @@ class LaneArbiter {
   Time update_drain_times(EndpointId port_id, Time now);
   // What a planned change would add to the paths of `member`. It is empty if the lane replaces
   // only failed ones, because a repair must not wait.
-  PathDemands list_demands(EndpointId port_id, const proto::EndpointGroup::Member& member, Time now);
+  PathDemands list_demands(EndpointId port_id, const proto::EndpointGroup::Member& member,
+                           Time now);
   // Updates Lane::capacity_check. `drain_time` is the result of update_drain_times().
   Time prove_capacity(EndpointId port_id, const proto::EndpointGroup::Member& member,
                       Time drain_time, Time now);

@@ -223,17 +223,17 @@ void Lane::add_status(proto::AttachmentStatus& status) const {
   lane.set_is_drained(is_draining_ && get_generation() == 0);
   *lane.mutable_group() = group_;
   const auto describe_end = [&](uint64_t address) -> std::string_view {
-    if (std::ranges::count(group_.members(), address, &proto::EndpointGroup::Member::address) == 0) {
+    if (std::ranges::count(group_.members(), address, &proto::EndpointGroup::Member::address) ==
+        0) {
       return "the vswitch";
     }
     return address == slice_.local.address.value ? "this gateway" : "another gateway";
   };
   for (const Shard& shard : shards_) {
     if (const auto& path = shard.narrow_path; path.has_value() && status.error().empty()) {
-      status.set_error(describe_narrow_path(describe_end(path->from_address()),
-                                            describe_end(path->to_address()),
-                                            path->measured_bytes_per_s(),
-                                            path->required_bytes_per_s()));
+      status.set_error(
+          describe_narrow_path(describe_end(path->from_address()), describe_end(path->to_address()),
+                               path->measured_bytes_per_s(), path->required_bytes_per_s()));
     }
   }
 }
