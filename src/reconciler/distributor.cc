@@ -169,7 +169,7 @@ void add_registration(const StoreCache& store, const proto::Hello& recipient, bo
   const proto::SwitchRecord* record = store.find_switch(recipient.name());
   if (!recipient.has_registration() || record == nullptr ||
       record->identity().incarnation() != recipient.incarnation() ||
-      !store.is_current(store.get_meta().first_id())) {
+      !store.is_current(store.get_meta().first_id()) || has_unadopted_cordon(store, recipient)) {
     return;
   }
   proto::Registration registration = make_registration(store, *record);
@@ -386,6 +386,11 @@ void Distributor::handle_record_change(const RecordChange& change) {
     handle_slice_change(change);
   } else if (change.key == kMetaKey) {
     handle_meta_change(change);
+  } else if (change.key == kFleetKey) {
+    // A process's registration says whether it is cordoned.
+    for (const auto& [incarnation, session] : state_.observations.get_sessions()) {
+      open_outbox(incarnation);
+    }
   } else if (change.key.starts_with(kKnownSlicePrefix)) {
     is_endpoint_check_due_ = true;
   }

@@ -169,6 +169,27 @@ TEST_F(LostRegistrationTest, ProcessThatGetsAPlacementBeforeItsRegistrationIsNot
   EXPECT_EQ(get_registered_site(), "late");
 }
 
+TEST_F(LostRegistrationTest, RestoreKeepsALaterCordonUntilAnOperatorEndsIt) {
+  start_switch("s4").hello.mutable_registration();
+  run_for(1s);
+  backup = store;
+  start_switch("s6").hello.mutable_registration();
+  run_for(1s);
+  run_operation("cordon { name: 's4' }");
+  run_operation("cordon { machine: 'machine-s6' }");
+  run_for(1s);
+  restore_backup();
+  run_for(5s);
+  EXPECT_TRUE(get_core().get_switch("s4")->cordoned());
+  EXPECT_TRUE(get_core().get_switch("s6")->cordoned());
+  EXPECT_FALSE(get_core().get_switch("s3")->cordoned());
+  run_operation("uncordon { name: 's4' }");
+  run_operation("uncordon { machine: 'machine-s6' }");
+  run_for(5s);
+  EXPECT_FALSE(get_core().get_switch("s4")->cordoned());
+  EXPECT_FALSE(get_core().get_switch("s6")->cordoned());
+}
+
 TEST_F(LostRegistrationTest, ProcessOfAnotherStoreIsNotOrderedByItsRegistration) {
   start_process("former");
   start_process("replacement");

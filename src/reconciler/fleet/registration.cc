@@ -91,6 +91,32 @@ void update_registration_version(Step& step, const std::string& name) {
   }
 }
 
+void adopt_lost_cordon(Step& step, const std::string& name) {
+  const Session* session =
+      step.state.observations.find_session(step.state.get_identity(name).incarnation());
+  if (step.has_writes() || session == nullptr ||
+      !has_unadopted_cordon(step.store, session->identity)) {
+    return;
+  }
+  // The Hello stays the same after an operator has ended the cordon.
+  step.edit_record(make_key(kSwitchPrefix, name))
+      .mutable_switch_record()
+      ->mutable_identity()
+      ->mutable_registration()
+      ->set_first_id(step.store.get_successor(0));
+  if (is_cordoned(step.store, step.state.get_identity(name))) {
+    return;
+  }
+  if (session->identity.registration().is_cordoned_by_consolidation()) {
+    cordon_standby_switches(step, {&name, 1});
+  } else {
+    proto::SwitchSelector selector;
+    selector.set_name(name);
+    cordon_switches(step, selector).IgnoreError();
+  }
+  step.events.push_back(fmt::format("switch {} was cordoned after the backup, and stays so", name));
+}
+
 // It makes a gateway forget its former attachments.
 void record_restart_in_place(Step& step, const std::string& name) {
   const proto::Hello& stored = step.state.get_identity(name);
@@ -137,7 +163,24 @@ proto::Registration make_registration(const StoreCache& store, const proto::Swit
   registration.set_version(record.registration_version());
   registration.set_first_id(store.get_meta().first_id());
   registration.set_first_generation(store.get_first_generation());
+  const proto::Hello& identity = record.identity();
+  // The cordon of a stopping process must not outlast it.
+  registration.set_is_cordoned(!identity.is_stopping() && is_cordoned(store, identity));
+  registration.set_is_cordoned_by_consolidation(
+      is_cordoned_by_consolidation(store, identity.name()));
   return registration;
+}
+
+bool has_unadopted_cordon(const StoreCache& store, const proto::Hello& hello) {
+  const proto::Registration& registration = hello.registration();
+  if (!registration.is_cordoned() ||
+      registration.store_id() != store.get_meta().slice_id_offset() ||
+      store.is_lossless_since(registration.first_id())) {
+    return false;
+  }
+  const proto::SwitchRecord* record = store.find_switch(hello.name());
+  return record != nullptr &&
+         !store.is_lossless_since(record->identity().registration().first_id());
 }
 
 bool is_registered_before(const proto::Registration& first, const proto::Registration& second) {
@@ -290,6 +333,7 @@ void register_switch(Step& step, const std::string& name) {
                                       format_address({session.identity.address()})));
     break;
   }
+  adopt_lost_cordon(step, name);
   update_registration_version(step, name);
   record_program_change(step, name);
   record_restart_in_place(step, name);
