@@ -59,6 +59,10 @@ void add_drain_command(CommandTable& commands) {
       ->allow_extra_args(false)
       ->type_name("SITE,...");
   add_drain_options(drain, *request);
+  drain.add_flag_callback(
+      "--allow-packet-loss", [request] { request->set_allow_packet_loss(true); },
+      "Take the attachments and lanes of a gateway that no controller reaches, such as a revoked "
+      "one, and lose the packets inside it");
   add_operation_options(drain, *options);
 }
 

@@ -81,6 +81,7 @@ std::string format_request(const proto::OperationRequest& request) {
            fmt::to_string(fmt::join(request.drain().to_sites(), ",")) +
            (request.drain().allow_degraded() ? " --allow-degraded" : "") +
            (request.drain().allow_overload() ? " --allow-overload" : "") +
+           (request.drain().allow_packet_loss() ? " --allow-packet-loss" : "") +
            (request.drain().allow_unverified() ? " --allow-unverified" : "");
   }
   if (request.has_rebalance() || request.has_consolidate() || request.has_spread()) {

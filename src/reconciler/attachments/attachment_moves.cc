@@ -12,6 +12,7 @@
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/state/relocation.h"
+#include "reconciler/timeouts.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {
@@ -238,6 +239,25 @@ absl::Status start_requested_move(Step& step, const proto::AttachmentRecord& att
   return absl::OkStatus();
 }
 
+bool is_gateway_abandoned(Step& step, const proto::Member& gateway) {
+  const ClusterState& state = step.state;
+  if (state.is_reachable(gateway)) {
+    return false;
+  }
+  // The start of a drain causes no evaluation of an attachment that already has a move.
+  step.schedule_retry(kMemberFailureTimeout);
+  const auto abandons_gateway = [&](uint64_t id) {
+    const proto::OperationRecord& operation = *step.store.find_operation(id);
+    return operation.view().request().drain().allow_packet_loss() &&
+           !operation.cancel_requested() &&
+           std::ranges::binary_search(operation.vacated_switches(), gateway.switch_name());
+  };
+  return std::ranges::any_of(step.store.get_indexes().running_planned_operation_ids,
+                             abandons_gateway) &&
+         step.has_elapsed(state.get_unreachable_since(gateway), kSilenceTimeout) &&
+         !state.is_reachable_only_elsewhere({&gateway});
+}
+
 void advance_attachment_move(Step& step, const proto::AttachmentRecord& attachment) {
   const proto::AttachmentUpdate& update = attachment.update();
   const proto::AttachmentMove& request = update.move();
@@ -285,6 +305,21 @@ void advance_attachment_move(Step& step, const proto::AttachmentRecord& attachme
         ->mutable_move()
         ->set_is_cancelled(true);
     step.edit_move(request.id()).mutable_view()->set_state(MoveView::STATE_ABORTING);
+  }
+  if (step.has_writes() || !is_gateway_abandoned(step, make_gateway_member(attachment))) {
+    return;
+  }
+  std::vector<std::string> standbys;
+  for (const proto::Member& member : update.members()) {
+    if (step.state.is_reachable(member) &&
+        describe_blocker(step.state, attachment, member.switch_name()).empty()) {
+      standbys.push_back(member.switch_name());
+    }
+  }
+  // The new epoch then ends the move, as after any takeover.
+  if (const std::string& target = move->view().target(); !standbys.empty()) {
+    force_takeover(step, attachment,
+                   std::ranges::count(standbys, target) != 0 ? target : standbys.front());
   }
 }
 

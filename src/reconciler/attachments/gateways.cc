@@ -415,6 +415,15 @@ void supersede_takeovers(Step& step, const proto::VSwitchRecord& vswitch) {
   }
 }
 
+void force_takeover(Step& step, const proto::AttachmentRecord& attachment,
+                    const std::string& standby) {
+  step.require_unchanged(kFleetKey);
+  record_takeover(step, attachment, standby, attachment.update().spec().gateway());
+  proto::AttachmentRecord& edited = step.edit_attachment(attachment.update().attachment_id());
+  edited.mutable_update()->mutable_spec()->set_gateway(standby);
+  bind_attachment(step, *step.store.find_slice(attachment.slice_name()), edited);
+}
+
 std::vector<std::string> list_gateways(const StoreCache& store) {
   std::vector<std::string> gateways;
   for (const auto& [site, names] : store.get_indexes().gateways_by_site.get_entries()) {

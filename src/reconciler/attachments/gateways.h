@@ -30,6 +30,10 @@ void reconcile_attachment(Step& step, const proto::AttachmentRecord& attachment)
 // movable attachment of `vswitch` an epoch above those that the abandoned replicas can order.
 void supersede_takeovers(Step& step, const proto::VSwitchRecord& vswitch);
 
+// Starts a new link at `standby`. The packets inside the active gateway are lost.
+void force_takeover(Step& step, const proto::AttachmentRecord& attachment,
+                    const std::string& standby);
+
 // Every registered gateway.
 std::vector<std::string> list_gateways(const StoreCache& store);
 

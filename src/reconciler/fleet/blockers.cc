@@ -147,7 +147,11 @@ void add_known_blockers(const ClusterState& state, const std::string& name,
   }
   add_rollback_blockers(state.store, name, blockers);
   for (const EndpointId id : indexes.attachments_by_gateway.get_values(name)) {
-    blockers.push_back(describe_gateway_use(*state.store.find_attachment(id), name));
+    const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
+    blockers.push_back(describe_gateway_use(attachment, name));
+    if (attachment.update().members_size() > 1 && !state.is_reachable(process)) {
+      blockers.back() += "; it is not connected, so only `drain --allow-packet-loss` ends that";
+    }
   }
   if (state.get_identity(name).gateway()) {
     add_unrecorded_attachment_blockers(state, process, blockers);

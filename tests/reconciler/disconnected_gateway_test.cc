@@ -1,0 +1,54 @@
+// A gateway that keeps running without a controller, as after the revocation of its certificate.
+
+#include "reconciler/claims_fixture.h"
+
+namespace zinnia::testing {
+namespace {
+
+// The parameter is the port of attachment acme/lan.
+class DisconnectedGatewayTest : public ClaimsFixture,
+                                public ::testing::WithParamInterface<const char*> {
+ protected:
+  DisconnectedGatewayTest() {
+    EXPECT_EQ(apply_slice("acme", "gateways: ['gw3', 'gw4']", GetParam()), absl::OkStatus());
+    run_for(1s);
+    disconnect_switch("gw3");
+    // A fake target would not wait for the source's handoff.
+    switches["gw4"].accepts_attachments = false;
+  }
+
+  uint64_t start_drain(bool allows_packet_loss) {
+    proto::OperationRequest request;
+    request.mutable_drain()->mutable_of()->set_name("gw3");
+    request.mutable_drain()->set_allow_packet_loss(allows_packet_loss);
+    return start_operation(request);
+  }
+  bool is_serving() {
+    const proto::AttachmentView view = get_core().get_slice("acme")->attachments(0);
+    return view.gateway() == "gw3" ||
+           std::ranges::count(view.lanes(), "gw3", &proto::LaneView::gateway) != 0;
+  }
+};
+
+TEST_P(DisconnectedGatewayTest, OnlyADrainThatAllowsPacketLossTakesItsAttachment) {
+  start_drain(/*allows_packet_loss=*/false);
+  run_for(15s);
+  ASSERT_TRUE(is_serving());
+  const OperationView drain = wait_for_operation(start_drain(/*allows_packet_loss=*/true));
+  EXPECT_EQ(drain.state(), OperationView::STATE_SUCCEEDED) << drain.DebugString();
+  EXPECT_FALSE(is_serving());
+  ASSERT_EQ(send_request(RotateKeyRequest{"acme"}).status, absl::OkStatus());
+  run_for(5s);
+  EXPECT_THAT(read_slice().keys().keys(), SizeIs(1));
+}
+
+TEST_P(DisconnectedGatewayTest, ABriefDisconnectionLosesNoPacket) {
+  start_drain(/*allows_packet_loss=*/true);
+  run_for(2s);
+  EXPECT_TRUE(is_serving());
+}
+
+INSTANTIATE_TEST_SUITE_P(Ports, DisconnectedGatewayTest, ::testing::Values(kSocket));
+
+}  // namespace
+}  // namespace zinnia::testing
