@@ -98,5 +98,34 @@ TEST_F(SiteRecoveryTest, NamesASliceOnSwitchesThatTheBackupLacks) {
               AllOf(HasSubstr("acme may wait for that site"), HasSubstr("zinnia recover SLICE")));
 }
 
+// OPS-749
+class RestoredReturnTest : public SiteRecoveryTest, public ::testing::WithParamInterface<bool> {
+ protected:
+  void restore_and_apply() {
+    backup = GetParam() ? backup_without_slice : backup;
+    restore_without_sites({});
+    ASSERT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
+    run_for(5s);
+  }
+};
+
+TEST_P(RestoredReturnTest, AnEvacuatedVSwitchReturnsToItsSite) {
+  expect_success("move { slice: 'acme' to: 'west1' backups: 'west2' backups: 'west3' }");
+  expect_success("drain { of { site: 'west' } to_sites: 'north' }");
+  restore_and_apply();
+  EXPECT_THAT(list_problems(), ::testing::Contains(HasSubstr("returns once its site west")));
+  expect_success("uncordon { site: 'west' }");
+  expect_success("rebalance {}");
+  EXPECT_THAT(read_members().front(), StartsWith("west"));
+}
+
+TEST_P(RestoredReturnTest, ARequestedMoveOutOfTheSiteStays) {
+  restore_and_apply();
+  expect_success("rebalance {}");
+  EXPECT_EQ(read_members().front(), "north1");
+}
+
+INSTANTIATE_TEST_SUITE_P(LacksSlice, RestoredReturnTest, ::testing::Bool());
+
 }  // namespace
 }  // namespace zinnia::testing

@@ -298,6 +298,9 @@ void adopt_placement(const VSwitchStep& vswitch) {
   vswitch.edit_record().clear_previous_set();
   vswitch.edit_record().clear_move_ids();
   vswitch.edit_record().clear_home_switches();
+  if (newest.outline().has_displaced_from_site()) {
+    vswitch.edit_record().set_displaced_from_site(newest.outline().displaced_from_site());
+  }
   for (const uint64_t id : vswitch.record.move_ids()) {
     set_final_state(vswitch.step, id, proto::MoveView::STATE_ABORTED,
                     "the store was restored to a time before the end of the move");

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "reconciler/attachments/gateways.h"
+#include "reconciler/fleet/home_switches.h"
 #include "reconciler/membership/adoption.h"
 #include "reconciler/sharding/map_adoption.h"
 #include "reconciler/slices/deletions.h"
@@ -273,6 +274,8 @@ proto::VSwitchMetadata make_outline(const StoreCache& store, const proto::VSwitc
   proto::VSwitchMetadata outline;
   outline.set_slice_name(vswitch.slice_name());
   outline.set_slice_generation(slice.generation());
+  outline.set_displaced_from_site(
+      is_displaced_from_site(store, vswitch) ? vswitch.displaced_from_site() : "");
   for (const VSwitchEntry& entry : slice.vswitches()) {
     outline.add_vswitch_ids(entry.id());
   }
@@ -387,6 +390,7 @@ void adopt_vswitch(Step& step, const proto::Placement& reported) {
   record.set_slice_name(reported.outline().slice_name());
   *record.mutable_placement() = reported;
   record.mutable_placement()->clear_outline();
+  record.set_displaced_from_site(reported.outline().displaced_from_site());
   // See has_unrecorded_state_loss().
   if (reported.generation() > 1) {
     record.set_state_lost_at_s(step.unix_time_s);
