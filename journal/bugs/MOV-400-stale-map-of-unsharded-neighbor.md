@@ -39,6 +39,7 @@ Model testers later showed it on real processes without a fault, at a gateway an
 
 **Cost.** One more group in the entry of such a vswitch.
 
-**Not covered (inferred).** A store that is restored from before the removal has no `former_shards`, so a switch that missed the last map keeps its outdated one.
+**After a restore (inferred, and not reproduced).** A store from before the removal has no `former_shards`, so a switch that missed the last map kept its outdated one.
+An entry without a group now erases a map of several shards if its placement version is later, and no earlier entry brings that map back.
 
-**Test.** `ReshardingTest.AVSwitchWithoutShardingRemainsAGroupOfOne`
+**Tests.** `ReshardingTest.AVSwitchWithoutShardingRemainsAGroupOfOne` and `ForwardingTable.ALaterEntryWithoutAGroupErasesAnOutdatedShardMapForGood`
