@@ -1,6 +1,5 @@
 // Streams that share a path or a link, in virtual time.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ranges>
@@ -182,12 +181,10 @@ TEST_F(SharedPathTest, StallsDoNotStarveACopy) {
 }
 
 // As towards a virtual machine that gets under half of its CPU time. The link needs 0.12 s.
-TEST_F(SharedPathTest, LargeDriftStarvesACopy) {
+TEST_F(SharedPathTest, LargeDriftDoesNotStarveACopy) {
   const double duration_s =
       measure_noisy_copy(2ms, 30'000'000, {.max_drift = 20ms, .drift_interval = 20ms});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration_s, 15) << "MOV-350", "MOV-350");
-  // The copy is slow, but must not stop.
-  EXPECT_GT(streams.front().get_delivered_bytes(), 3'000'000U);
+  EXPECT_LT(duration_s, 15);
 }
 
 TEST_F(SharedPathTest, ReorderingDoesNotStarveACopy) {

@@ -27,6 +27,8 @@ constexpr double kSlowBytesPerSecond = 6e6;
 // After it has been that slow for this long in total, this replaces both limits of the noise.
 constexpr Duration kStarvationTimeout = 3s;
 constexpr Duration kMaxStarvationNoise = 8ms;
+// After twice that time, this limits the decreases of the RTT that no queue can explain.
+constexpr Duration kMaxStarvationDrift = 32ms;
 // On a shorter path, noise comes from busy hosts, which a faster copy would load further.
 constexpr Duration kMinWanRtt = 1ms;
 // A longer round separates two copies.
@@ -60,6 +62,9 @@ void QueueEstimator::add_sample(Duration rtt, Time now) {
   // Otherwise a queue's delay decreases by less than the elapsed time.
   drained_rtt_ = std::max(filtered_rtt, drained_rtt_ - elapsed);
   raise_noise(drained_rtt_ - filtered_rtt);
+  if (slow_duration_ >= 2 * kStarvationTimeout) {
+    noise_ = std::max(noise_, std::min(drained_rtt_ - filtered_rtt, kMaxStarvationDrift));
+  }
 }
 
 void QueueEstimator::raise_noise(Duration noise) {
