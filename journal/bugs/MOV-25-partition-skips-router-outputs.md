@@ -80,3 +80,10 @@ MOV-4's other symptoms do not return: repairs and the other ports continue.
 
 Routers now log literally at level 2 too ([MOV-35](MOV-35-site-diversity-seeds.md)). They keep that level's skips for the edits of an earlier release or of an overload, and with them the remainder above.
 A review agreed, because waiting there would bring back MOV-4. `OverloadedRouterAtLevel2.KnownBugSkipsThePacketsOfAGatewayThatReturns` is its expected failure.
+
+## Level 2 after a primary of 0.3.0 or later (fixed)
+
+The skip is needed only for a predecessor that always logs edits. Such a release omits the feature level in its checkpoints, so a successor now skips only after one of those, and otherwise waits as at level 3, at the same cost.
+`OverloadedRouterAtLevel2.WaitsForThePacketsOfAGatewayThatReturns` is the former expected failure. It was not run on real processes.
+
+The successor of a primary of 0.2 keeps the remainder above: waiting there would bring back MOV-4 for every router that has not been upgraded yet.

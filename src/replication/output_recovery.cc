@@ -14,12 +14,13 @@ constexpr uint64_t kMaxRedeliverySize = uint64_t{4} << 20;
 
 OutputRecovery::OutputRecovery(const VSwitchContext& context, ReplicaLog& log, const LinkSet& links,
                                OutputRedelivery& redelivery, std::vector<Address> holders,
-                               Time start_time, Time rebuild_time)
+                               Time start_time, Time rebuild_time, bool has_legacy_edits)
     : context_(context),
       log_(log),
       links_(links),
       redelivery_(redelivery),
       holders_(std::move(holders)),
+      has_legacy_edits_(has_legacy_edits),
       prefix_(log.get_history().get_inherited_prefix()),
       start_time_(start_time),
       rebuild_time_(rebuild_time),
@@ -263,7 +264,7 @@ bool OutputRecovery::awaits_gateway(const LinkStreamId& stream) const {
 
 bool OutputRecovery::is_blocking_other_ports(size_t index, const Output& output) const {
   const LinkSender& sender = links_[index]->get_sender();
-  if (!uses_redelivery() || links_.get_port_count() <= 2 ||
+  if (!has_legacy_edits_ || !uses_redelivery() || links_.get_port_count() <= 2 ||
       sender.get_cursor() <= output.inherited_end) {
     return false;
   }

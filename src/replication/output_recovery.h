@@ -25,7 +25,7 @@ class OutputRecovery {
   // delivery of a holder postpones.
   OutputRecovery(const VSwitchContext& context, ReplicaLog& log, const LinkSet& links,
                  OutputRedelivery& redelivery, std::vector<Address> holders, Time start_time,
-                 Time rebuild_time);
+                 Time rebuild_time, bool has_legacy_edits);
 
   // Every hole is filled, freed by its receiver, or abandoned.
   bool is_finished() const;
@@ -112,6 +112,8 @@ class OutputRecovery {
   const LinkSet& links_;
   OutputRedelivery& redelivery_;
   std::vector<Address> holders_;
+  // See ReplicaState::Metadata::has_legacy_writer. Only such edits are skipped for other ports.
+  const bool has_legacy_edits_;
   LogPrefix prefix_;
   Time start_time_;
   // kNever once the edits are collected.

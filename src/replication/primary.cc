@@ -95,6 +95,7 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
   view_ = {replica_set.epoch(), replica_set.term()};
   const bool was_primary = !links_.empty();
   const proto::Handoff* handoff = log_.get_final_handoff();
+  const bool has_legacy_edits = log_.get_state().get_metadata().has_legacy_writer;
   const Time inherited_arrival = processor_.get_arrivals().find_inherited_arrival(now);
   if (!was_primary && log_.get_state().get_config().ports_size() > 2) {
     redelivery_.load_edits();
@@ -156,8 +157,9 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
       rebuild_delay = std::max(rebuild_delay, compute_holder_timeout(context_.slice, holder));
     }
   }
-  recovery_ = std::make_unique<OutputRecovery>(
-      context_, log_, links_, redelivery_, std::move(holders), now + delay, now + rebuild_delay);
+  recovery_ =
+      std::make_unique<OutputRecovery>(context_, log_, links_, redelivery_, std::move(holders),
+                                       now + delay, now + rebuild_delay, has_legacy_edits);
 }
 
 proto::Checkpoint Primary::build_checkpoint() const {
@@ -185,7 +187,11 @@ void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
   const View confirmation_view = logged_view.epoch != 0 ? logged_view : view_;
   checkpoint.set_confirmation_epoch(confirmation_view.epoch);
   checkpoint.set_confirmation_term(confirmation_view.term);
-  checkpoint.set_feature_level(context_.slice.local.outbox.get_feature_level());
+  // Releases before 0.3.0 omit the level.
+  if (const FeatureLevel level = context_.slice.local.outbox.get_feature_level();
+      level > kMinFeatureLevel || context_.slice.local.logs_router_literals) {
+    checkpoint.set_feature_level(level);
+  }
   *checkpoint.mutable_link_stops() = context_.link_closures.list_stops();
   const ForwardingTable& forwarding = context_.slice.forwarding;
   const proto::VSwitchConfig& next_config = config != nullptr ? *config : state.get_config();

@@ -241,6 +241,7 @@ bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
   store_->set_state_loss(metadata_.state_loss_clock, metadata_.state_loss_count);
   metadata_.confirmation_view = {checkpoint.confirmation_epoch(), checkpoint.confirmation_term()};
   metadata_.feature_level = level;
+  metadata_.has_legacy_writer = checkpoint.feature_level() == 0;
   store_->set_feature_level(level);
   // The record proves that the level is active, so a successor continues in it without a
   // controller.

@@ -88,6 +88,8 @@ class ReplicaState {
     uint32_t generation = 0;
     uint32_t last_link_serial = 0;
     FeatureLevel feature_level = kMinFeatureLevel;
+    // The writer is of a release before 0.3.0, whose routers always log edits.
+    bool has_legacy_writer = false;
     Epoch refused_epoch = 0;
     Time state_loss_clock{};
     uint32_t state_loss_count = 0;

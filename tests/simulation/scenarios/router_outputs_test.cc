@@ -1,7 +1,5 @@
 // A router's packets neither wait for a silent gateway, nor are lost to a timer.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -172,11 +170,11 @@ class OverloadedRouterAtLevel2 : public OverloadedRouter {
   OverloadedRouterAtLevel2() : OverloadedRouter(2) {}
 };
 
-TEST_F(OverloadedRouterAtLevel2, KnownBugSkipsThePacketsOfAGatewayThatReturns) {
+TEST_F(OverloadedRouterAtLevel2, WaitsForThePacketsOfAGatewayThatReturns) {
   isolate_site_after(700ms);
   tenant.start_flow(1, 2, 9000, 10ms, 4s);
   scenario.finish_run();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scenario.count_lost_packets(), 0) << "MOV-25", "MOV-25");
+  EXPECT_EQ(scenario.count_lost_packets(), 0);
 }
 
 TEST(RouterOutputs, DoNotFillALongAndNarrowPathToTheBackups) {
