@@ -30,10 +30,14 @@ class RttEstimator {
   Duration get_ack_margin() const;
   // Whether the round trip is long enough for an overflowing queue to explain a loss.
   bool has_queue() const;
+  // The same, unless the delay is jitter: single round trips keep falling far below the mean.
+  bool has_standing_queue() const { return has_queue() && jitter_score_ < kMinJitterScore; }
   // How long after its transmission an overtaken datagram counts as lost.
   Duration get_loss_delay() const;
 
  private:
+  static constexpr double kMinJitterScore = 1.5;
+
   // Returns true if every sample for a while was far longer than the minimum.
   bool detect_longer_route(Duration rtt, Time now);
 
@@ -47,6 +51,8 @@ class RttEstimator {
   Duration variation_{};
   Duration latest_{};
   Time reordering_time_ = Time::min();
+  // A decaying count of the samples that fell abruptly to under half of the mean delay.
+  double jitter_score_ = 0;
 };
 
 }  // namespace zinnia

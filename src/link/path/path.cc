@@ -76,7 +76,7 @@ void Path::record_arrival(const DatagramHeader& header, const Incarnation& sende
   const int32_t missing_count = advance > 0 ? advance - 1 : -1;
   next_ack_.missing_count += missing_count;
   receive_loss_.add_datagrams(missing_count + 1, missing_count, rtt_.get_minimum(), now,
-                              rtt_.has_queue());
+                              rtt_.has_standing_queue());
   if (missing_count > 0) {
     end_clean_period(now);
   }
@@ -146,7 +146,7 @@ void Path::handle_ack(const DatagramHeader& header, const Incarnation& sender, T
                    .arrived_share = std::max(0.0, 1 - 1.0 * lost_count / count)},
                   now);
   send_loss_.add_datagrams(count, rtt_.get_latest() > kMaxUsableRtt ? int64_t{count} : lost_count,
-                           rtt_.get_minimum(), now, rtt_.has_queue());
+                           rtt_.get_minimum(), now, rtt_.has_standing_queue());
   interactive_control_.add_datagrams(count, lost_count, now);
   if (lost_count < 0) {
     rtt_.handle_reordering(now);
