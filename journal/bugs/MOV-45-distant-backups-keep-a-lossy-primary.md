@@ -1,4 +1,4 @@
-# MOV-45: distant backups need about 40 round trips to replace a primary with 50% of loss (open)
+# MOV-45: distant backups need about 40 round trips to replace a primary with 50% of loss (partly fixed)
 
 **Found by** `zinnia-simulator --routers --site-diversity`, seed 9693 of d220e8f.
 
@@ -10,6 +10,11 @@ This is inferred for the seed, whose times match it.
 **Attempt.** Backups that measure their paths all the time replaced the primary of the test after 1,568 ms instead of 2,349 ms. That was not kept: it probes every idle set, and a longer round trip would exceed 2 s again.
 Shorter intervals were not tried, because they would count the loss that congestion control ends by itself. See [MOV-13](MOV-13-overload-feeds-itself.md) for the needless elections.
 
-**Left to try.** Starting the measurement at the first lossy interval.
+**Fix.** With a round trip of 20 ms or more, a backup measures its paths from the first interval with over 35% of loss without a queue, so the measurement overlaps the verdict.
+Doing so on shorter paths too caused earlier elections on a saturated link, and `Router.PacketsThatUseOneLinkOfARingAreNotSentToBackups` lost 281 packets.
 
-**Test.** `DistantBackupsKnownBug.ReplaceALossyPrimaryWithinTwoSeconds` is expected to fail, with 60 ms of round trip.
+**What remains.** The verdict itself still takes about 20 round trips, so by calculation the stall exceeds 2 s from about 80 ms on.
+
+**Cost.** A burst of loss on a long path causes probes between the members for up to a few seconds. It was not run on real processes.
+
+**Test.** `LossyPrimaryOfDistantBackups.IsReplacedWithinTwoSeconds`, with 60 ms of round trip, is the former expected failure.

@@ -7,6 +7,10 @@ using enum Vote::Kind;
 
 // A new primary that saturates its path to a member degrades it within this time.
 constexpr Duration kTransferLossWindow = 2s;
+// A measurement takes 16 round trips, so on a longer path it must overlap the verdict on the
+// primary. On a shorter one, it would only shorten the time in which congestion control ends a
+// loss.
+constexpr Duration kMinEarlyMeasurementRtt = 20ms;
 // The measured loss ratios of two paths across one lossy link differ by less.
 constexpr double kMinLossRatioDifference = 0.25;
 
@@ -238,15 +242,24 @@ void Election::vote_for_successor(ReplicaId successor_id, Time now) {
 
 Time Election::measure_other_paths(Time now) {
   const proto::Member* primary = find_primary();
-  if (primary == nullptr || get_path_state(context_.slice, *primary) != PathState::kDegraded) {
+  if (primary == nullptr) {
     return kNever;
   }
-  get_ballot().degraded_at = std::min(get_ballot().degraded_at, now);
-  for (const proto::Member& member : get_members()) {
-    context_.slice.local.monitor.measure_loss(Address{member.address()}, now);
+  PeerMonitor& monitor = context_.slice.local.monitor;
+  const bool is_degraded = get_path_state(context_.slice, *primary) == PathState::kDegraded;
+  const Address address{primary->address()};
+  if (!is_degraded && !(monitor.is_random_loss_suspected(address) &&
+                        context_.slice.estimate_rtt(address) >= kMinEarlyMeasurementRtt)) {
+    return kNever;
   }
-  for (const Address neighbor : list_neighbor_addresses(context_.slice, log_.get_state())) {
-    context_.slice.local.monitor.measure_loss(neighbor, now);
+  for (const proto::Member& member : get_members()) {
+    monitor.measure_loss(Address{member.address()}, now);
+  }
+  if (is_degraded) {
+    get_ballot().degraded_at = std::min(get_ballot().degraded_at, now);
+    for (const Address neighbor : list_neighbor_addresses(context_.slice, log_.get_state())) {
+      monitor.measure_loss(neighbor, now);
+    }
   }
   return now + kSuccessorTimeout;
 }

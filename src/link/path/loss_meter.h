@@ -42,6 +42,8 @@ class LossMeter {
   bool is_lossy() const { return is_lossy_; }
   // Since when the path has more loss than congestion could explain, or kNever.
   Time get_random_loss_start() const { return random_loss_start_; }
+  // Whether a recent interval has had such loss. That precedes the verdict by several intervals.
+  bool is_random_loss_suspected() const { return random_loss_score_ > 0; }
   // The moving average of the loss ratio, once is_lossy() has held for kMeanIntervalCount samples.
   std::optional<double> get_mean_ratio() const {
     return lossy_interval_count_ == kMeanIntervalCount ? std::optional(mean_ratio_) : std::nullopt;

@@ -118,6 +118,9 @@ class Path {
   Time get_random_loss_start() const {
     return std::min(send_loss_.get_random_loss_start(), receive_loss_.get_random_loss_start());
   }
+  bool is_random_loss_suspected() const {
+    return send_loss_.is_random_loss_suspected() || receive_loss_.is_random_loss_suspected();
+  }
   // Of the lossier direction.
   std::optional<double> get_mean_loss_ratio() const {
     return std::max(send_loss_.get_mean_ratio(), receive_loss_.get_mean_ratio());

@@ -16,6 +16,7 @@ struct PeerMonitor::Peer {
     bool has_low_loss = false;
     bool may_be_congested = false;
     Time random_loss_start = kNever;
+    bool is_random_loss_suspected = false;
 
     bool operator==(const Status&) const = default;
   };
@@ -173,6 +174,11 @@ Time PeerMonitor::get_random_loss_start(Address address) const {
   return peer != nullptr ? peer->status.random_loss_start : kNever;
 }
 
+bool PeerMonitor::is_random_loss_suspected(Address address) const {
+  const Peer* peer = find_peer(address);
+  return peer != nullptr && peer->status.is_random_loss_suspected;
+}
+
 std::optional<double> PeerMonitor::get_mean_loss_ratio(Address address) const {
   const Peer* peer = find_peer(address);
   return peer != nullptr ? peer->tunnel.path.get_mean_loss_ratio() : std::nullopt;
@@ -319,9 +325,14 @@ Time PeerMonitor::run_prober(Peer& peer, Time now) {
 }
 
 void PeerMonitor::publish_state(Peer& peer) {
-  const Peer::Status status{peer.prober.get_state(), peer.tunnel.path.get_incarnation(),
-                            peer.prober.has_low_loss(), peer.prober.may_be_congested(),
-                            peer.tunnel.path.get_random_loss_start()};
+  const PathState state = peer.prober.get_state();
+  const Peer::Status status{
+      state,
+      peer.tunnel.path.get_incarnation(),
+      peer.prober.has_low_loss(),
+      peer.prober.may_be_congested(),
+      peer.tunnel.path.get_random_loss_start(),
+      state == PathState::kReachable && peer.tunnel.path.is_random_loss_suspected()};
   if (status == peer.status) {
     return;
   }

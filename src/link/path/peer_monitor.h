@@ -64,6 +64,8 @@ class PeerMonitor {
   bool has_low_loss(Address address) const;
   // Since when the path is kDegraded by loss that no congestion explains, or kNever.
   Time get_random_loss_start(Address address) const;
+  // Whether a path that is still kReachable has begun to lose that much. A change wakes listeners.
+  bool is_random_loss_suspected(Address address) const;
   // Absent until a kDegraded path has enough samples. A change wakes no listener.
   std::optional<double> get_mean_loss_ratio(Address address) const;
 

@@ -1,7 +1,5 @@
 // Changes of the primary must work at every round trip up to kMaxUsableRtt.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/scenario.h"
 
 namespace zinnia::simulation {
@@ -55,8 +53,7 @@ INSTANTIATE_TEST_SUITE_P(RoundTrips, DistantBackups,
                          ::testing::Values(std::tuple{220, 1}, std::tuple{300, 2},
                                            std::tuple{380, 1}, std::tuple{380, 2}));
 
-// The backups first detect the primary's loss and then measure their own path, both in intervals of
-// four round trips.
+// The backups judge the primary's loss and their own path in intervals of four round trips.
 Duration measure_lossy_primary_replacement(uint64_t seed) {
   Scenario scenario({.seed = seed,
                      .edit_spec = [](proto::SliceSpec& spec) { spec.set_site_diversity(true); },
@@ -76,12 +73,12 @@ Duration measure_lossy_primary_replacement(uint64_t seed) {
   return delay;
 }
 
-TEST(DistantBackupsKnownBug, ReplaceALossyPrimaryWithinTwoSeconds) {
+TEST(LossyPrimaryOfDistantBackups, IsReplacedWithinTwoSeconds) {
   Duration delay{};
   for (uint64_t seed = 1; seed <= 3; ++seed) {
     delay = std::max(delay, measure_lossy_primary_replacement(seed));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay / 1ms, 2000) << "MOV-45", "MOV-45");
+  EXPECT_LT(delay / 1ms, 2000);
 }
 
 }  // namespace
