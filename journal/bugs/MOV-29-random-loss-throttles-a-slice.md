@@ -114,3 +114,25 @@ The change was not run on real processes, whose losses come in bursts.
 Loss beside stalls of 80 ms is unchanged.
 
 **Tests.** `VeryLossyBackupOfABusySlice.CostsNoPacket` has three seeds that lost 1,362 to 3,087 packets. `HeavyLoss.KnownBugOf90PercentAtTheOnlyBackupCostsPackets` is the expected failure.
+
+## Replacing the only backup when commits stall
+
+**Causes.** There were two more.
+
+- The queue got its reserve only when the repair started, 0.9 s into the loss, but overflowed after 0.6 s.
+- A repair needs several commits through the lossy backup: for the copy, for the literals and for the handoff. At 90% of loss they took up to 4 s.
+
+**Fix.** The primary reports a move from the first interval with over 35% of loss without a queue. While the backup is lossy and a commit has been 300 ms late, it reports that it lacks a majority,
+so the controller recovers the set with a tentative copy, which needs no commit. A survivor does not pace its literals by a lossy member while another learner works.
+
+| Variant, with 90% of loss | Seeds of 20 that lost packets | Worst delay, s |
+|---|---|---|
+| Only the earlier reserve | 3, with up to 14,630 | 4.2 |
+| With the recovery | 13, with up to 30,219 | 6.2 |
+| Also without the lossy member's pace (chosen) | 0 | 1.7 |
+
+Before, three of the first six seeds lost 221 to 901 packets. At 80%, the chosen variant lost none in 20 seeds.
+
+**Cost.** The median worst delay at 90% rose from about 0.6 to 1.05 s, because a survivor forwards nothing. Such a vswitch is `unavailable` during its stalls, also without a spare machine.
+
+**Test.** `HeavyLoss.Of90PercentAtTheOnlyBackupCostsNoPacket`, the former expected failure. Loss beside long stalls of the host remains open.

@@ -26,6 +26,6 @@ no link; `--allow-unverified` moves there. Links that several pairs of sites sha
 **Cost.** A small slice now sends the padding of the total, at most about 2.5 MiB on each new path between sites. Each update of such a move visits the vswitches of both sites. Moves within a site cost nothing.
 
 **MOV-70.** The test first also required a delay of at most 500 ms. While the second move waits 2 s for its abort, the link is congested, and the first slice's packets wait up to 1.4 s.
-The padding was under 8 kB per round, so the log of the three learners is the inferred cause. That limit is now an expected failure.
+The padding was under 8 kB per round, so the log of the three learners is the inferred cause. [Its own page](MOV-70-learners-congest-a-narrow-link.md) has the fix.
 
 **Tests.** `SlicesOnASharedLink.*`. The first was the expected failure.

@@ -30,6 +30,10 @@ class HandoffGate {
     return missing_paths_;
   }
   const CapacityCheck& get_capacity_check() const { return capacity_check_; }
+  // Whether the learners' log may be too much for a new path: it is narrow, or not yet measured.
+  bool may_congest_paths() const {
+    return is_armed_ ? capacity_check_.get_narrow_path().has_value() : lacks_capacity();
+  }
 
   // See GatewayArbiter::is_deciding().
   void set_takeover_pending(bool is_pending) { is_takeover_pending_ = is_pending; }

@@ -14,6 +14,9 @@ constexpr Duration kMaxEarlyRelayRtt = 1ms;
 // Loss that is detected this soon after a handoff began before it.
 constexpr Duration kLossDetectionTime = 2s;
 constexpr int kLossDetectionRttCount = 64;
+// A commit that is this late has stalled. That verdict must outlast the start of a recovery.
+constexpr Duration kCommitStallTimeout = 300ms;
+constexpr Duration kCommitStallLifetime = 2s;
 // An idle log gets a record at this interval, so that a remote replica knows the age of its copy.
 constexpr Duration kHeartbeatInterval = 250ms;
 // Each change of the status causes a report.
@@ -389,6 +392,7 @@ Time PrimaryTerm::run(Time now) {
   if (!is_sole_member_ || log_.get_bytes().get_size() > kMaxLogTail / 2) {
     shipper_->trim_log();
   }
+  shipper_->set_distant_learners_held(gate_ != nullptr && gate_->may_congest_paths());
   const Time log_deadline = shipper_->transmit(now);
   const Time link_deadline = primary_->transmit(now);
   if (had_unprotected_outputs_ != primary_->has_unprotected_outputs()) {
@@ -406,6 +410,7 @@ Time PrimaryTerm::run_control(Time now) {
   apply_instructions(now);
   context_.task.wake();
   log_gateway_inputs(now);
+  const Time backup_deadline = check_only_backup(now);
   const Time drain_deadline = drain_closing_links(now);
   OutputRecovery* recovery = primary_->get_recovery();
   if (recovery != nullptr) {
@@ -417,7 +422,8 @@ Time PrimaryTerm::run_control(Time now) {
   }
   traffic_.add_samples(*primary_, *shipper_, desired_.placement, now);
   return std::min(
-      {config_deadline_, drain_deadline, append_heartbeat(now), transfer_proof_.run(traffic_, now),
+      {config_deadline_, drain_deadline, backup_deadline, append_heartbeat(now),
+       transfer_proof_.run(traffic_, now),
        gate_ != nullptr ? gate_->check_paths(desired_.placement, traffic_, now) : kNever,
        resumption_gate_ != nullptr
            ? resumption_gate_->check_paths(desired_.placement, traffic_, now)
@@ -447,6 +453,26 @@ bool PrimaryTerm::is_lossy_backup(const proto::Member& member) const {
          loss_start >
              start_time_ + std::max(kLossDetectionTime,
                                     kLossDetectionRttCount * context_.slice.estimate_rtt(address));
+}
+
+Time PrimaryTerm::check_only_backup(Time now) {
+  const Members& members = log_.get_state().get_replica_set().members();
+  if (members.size() != 2) {
+    return kNever;
+  }
+  const Address address{members[1].address()};
+  const bool is_lossy = is_lossy_backup(members[1]);
+  // Commits are late from the start of the loss, long before a repair reports its move.
+  if (is_lossy || context_.slice.local.monitor.is_random_loss_suspected(address)) {
+    context_.slice.moves.report_move();
+  }
+  if (is_lossy && log_.get_uncommitted_since() <
+                      now - kCommitStallTimeout - 2 * context_.slice.estimate_rtt(address)) {
+    stall_expiry_ = now + kCommitStallLifetime;
+  } else if (!is_lossy || now >= stall_expiry_) {
+    stall_expiry_ = kNever;
+  }
+  return is_lossy ? now + kMaxRetryInterval : kNever;
 }
 
 void PrimaryTerm::add_status(proto::ReplicaStatus& status) const {

@@ -37,6 +37,10 @@ class PrimaryTerm {
            transfer_.get_successor_id() == 0;
   }
 
+  // Whether the only backup is so lossy that commits stall. Its replacement then needs a recovery,
+  // because a repair would wait for several commits.
+  bool is_backup_stalled() const { return stall_expiry_ != kNever; }
+
   const View& get_view() const { return header_.view; }
   Primary& get_primary() const { return *primary_; }
   LogShipper& get_shipper() const { return *shipper_; }
@@ -65,6 +69,8 @@ class PrimaryTerm {
   void log_gateway_inputs(Time now);
   Time drain_closing_links(Time now);
   bool is_lossy_backup(const proto::Member& member) const;
+  // Returns the next deadline.
+  Time check_only_backup(Time now);
   Time advance_bucket_transfer(Time now);
   bool takes_input(Time now) const;
   void run_handoff_gate(HandoffGate* gate, Time now);
@@ -87,6 +93,8 @@ class PrimaryTerm {
   // When a configuration that waits for the followers is applied regardless, or kNever.
   Time config_deadline_ = kNever;
   Time heartbeat_time_{};
+  // When is_backup_stalled() ends, unless another commit is late.
+  Time stall_expiry_ = kNever;
   // Where and when the log of the latest learners began.
   uint64_t learner_position_ = 0;
   Time learner_time_{};

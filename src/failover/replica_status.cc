@@ -11,6 +11,9 @@ constexpr size_t kMaxReportedTermCount = 32;
 
 bool Replica::lacks_majority() const {
   const Members& members = log_.get_state().get_replica_set().members();
+  if (term_ != nullptr && term_->is_backup_stalled()) {
+    return true;
+  }
   return is_member() && members.size() > 1 &&
          std::ranges::all_of(members, [&](const proto::Member& member) {
            return member.replica_id() == id_ ||

@@ -14,6 +14,7 @@ constexpr Duration kSharedDeferredSendInterval = 8ms;
 constexpr Duration kSharedCommitMargin = 2ms;
 // No commit waits for a learner, and a long path may be narrow.
 constexpr Duration kLearnerSendInterval = 8ms;
+constexpr Duration kMinDistantRtt = 1ms;
 // The log may get this fraction of a window ahead of a voter's path. Every packet waits behind it.
 constexpr uint64_t kUnsentLogDivisor = 4;
 // A narrow link drops most of an untested window, and needs seconds to repair it. The uncommitted
@@ -88,7 +89,7 @@ void LogShipper::announce_view(ReplicaId replica_id) {
 
 void LogShipper::pass_on_handoff() {
   view_ = log_.get_view();
-  is_hedging_ = false;
+  is_hedging_ = are_learners_held_ = false;
   for (const proto::Member& member : log_.get_state().get_replica_set().members()) {
     if (member.replica_id() != replica_id_ && !has_follower(member.replica_id())) {
       add_follower(member, log_.get_position(), {});
@@ -165,7 +166,10 @@ Time LogShipper::advance_limit(Follower& follower, Time now) {
   // A learner may not exist yet. The retransmissions to all learners of a drain would fill a link.
   const bool is_unconfirmed =
       follower.start.learner_position != LogStart::kNone && follower.session == 0;
-  if (end <= follower.limit || is_unconfirmed) {
+  const bool is_held =
+      are_learners_held_ && !is_voter && !follower.is_remote &&
+      context_.slice.estimate_first_contact_rtt(follower.address) >= kMinDistantRtt;
+  if (end <= follower.limit || is_unconfirmed || is_held) {
     return kNever;
   }
   const Duration voter_interval = get_hedging_delays(context_.slice.local).send_interval;
@@ -346,11 +350,16 @@ bool LogShipper::has_voter_over_capacity() const {
 uint64_t LogShipper::get_slowest_position() const {
   uint64_t position = log_.get_commit_position();
   // No probe reveals that a learner which has never answered is dead, as a fenced member may be.
-  const bool has_working_learner = std::ranges::any_of(followers_, [](const auto& follower) {
-    return !follower->is_voter() && !follower->is_remote && follower->session != 0;
+  // One that is lossy would delay its own replacement.
+  const auto is_working = [&](const auto& follower) {
+    return follower->session != 0 &&
+           context_.slice.local.monitor.get_random_loss_start(follower->address) == kNever;
+  };
+  const bool has_working_learner = std::ranges::any_of(followers_, [&](const auto& follower) {
+    return !follower->is_voter() && !follower->is_remote && is_working(follower);
   });
   for (const auto& follower : followers_) {
-    const bool is_absent = has_working_learner && !follower->is_voter() && follower->session == 0;
+    const bool is_absent = has_working_learner && !follower->is_voter() && !is_working(follower);
     if (follower->is_answering() && !is_absent && !follower->is_remote) {
       position = std::min(position, follower->progress.position);
     }

@@ -50,6 +50,9 @@ class LogShipper {
   // Makes learners apply uncommitted records too. See Placement.tentative_term.
   void set_tentative(bool is_tentative) { is_tentative_ = is_tentative; }
 
+  // Sends no further records to the learners behind a long path, which other slices may share.
+  void set_distant_learners_held(bool is_held) { are_learners_held_ = is_held; }
+
   void handle_ack(const LogAckHeader& header, const Ack& ack, Time now);
 
   // Sends the log and returns the next deadline.
@@ -132,6 +135,7 @@ class LogShipper {
   uint64_t commit_position_ = 0;
   bool is_hedging_ = false;
   bool is_tentative_ = false;
+  bool are_learners_held_ = false;
   // The voter that last advanced commit_position_, or zero.
   ReplicaId fastest_voter_id_ = 0;
   // The commit is late if it has not reached timed_position_ at commit_deadline_.

@@ -37,6 +37,10 @@ constexpr Duration kMaxLoadDelay = 750us;
 // The pause after a failed round is its duration, or kMinPause, times the count of failures.
 constexpr Duration kMinPause = 2ms;
 constexpr Duration kMaxPause = 200ms;
+// On a narrow path, the padding takes this share of the required rate, but pauses at most this
+// long.
+constexpr double kNarrowPaddingShare = 1.0 / 32;
+constexpr Duration kMaxNarrowPause = 1s;
 
 // How much later than an answer is due a request is repeated.
 constexpr Duration kMaxRequestDelay = 20ms;
@@ -259,6 +263,14 @@ void CapacityProver::judge_round(const Round& round, const CapacityReport& repor
     ++attempt_.failure_count;
     attempt_.next_send_time += std::min(
         attempt_.failure_count * std::max(load_duration + train_duration, kMinPause), kMaxPause);
+    // While a train has been fast enough, the failures may be noise, and need prompt retries.
+    if (attempt_.failure_count >= kNarrowFailureCount && attempt_.max_train_bytes_per_s > 0 &&
+        attempt_.max_train_bytes_per_s < required) {
+      const auto pause = std::chrono::duration_cast<Duration>(
+          1.0s * (round.load_bytes + round.train_bytes) / (kNarrowPaddingShare * required));
+      attempt_.next_send_time =
+          std::max(attempt_.next_send_time, now + std::min(pause, kMaxNarrowPause));
+    }
     attempt_.measured_bytes_per_s = report.train_bytes > 0 && train_rate < required
                                         ? train_rate
                                         : std::min(load_rate, required);

@@ -1,7 +1,5 @@
 // A move commits only if its new paths carry the slice's present traffic.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/scenario.h"
 
 namespace zinnia::simulation {
@@ -140,8 +138,7 @@ TEST_F(SlicesOnASharedLink, TheSecondMoveAbortsIfBothExceedIt) {
   move_first_slice(7);
   scenario.submit_move(make_move_request(scenario, 1));
   EXPECT_THAT(wait_for_abort(scenario), HasSubstr(" carries about "));
-  // A violation or a loss would be a second failure. The delay is the known issue MOV-70.
-  EXPECT_NONFATAL_FAILURE(scenario.expect_no_loss(500ms), "worst_delay");
+  scenario.expect_no_loss(500ms);
 }
 
 // Together they would use 90% of the link.

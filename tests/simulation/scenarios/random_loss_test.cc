@@ -169,10 +169,8 @@ TEST_P(VeryLossyBackupOfABusySlice, CostsNoPacket) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, VeryLossyBackupOfABusySlice, ::testing::Values(1, 2, 5));
 
-TEST(HeavyLoss, KnownBugOf90PercentAtTheOnlyBackupCostsPackets) {
-  const std::unique_ptr<Scenario> scenario = run_lossy_backup(0.9, 130us, 1);
-  scenario->expect_no_violation();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scenario->count_lost_packets(), 0) << "MOV-29", "MOV-29");
+TEST(HeavyLoss, Of90PercentAtTheOnlyBackupCostsNoPacket) {
+  run_lossy_backup(0.9, 130us, 1)->expect_no_loss(10s);
 }
 
 // The parameter is the seed.
@@ -188,6 +186,21 @@ TEST_P(TwoWayLossToTheOnlyBackup, ReplacesItWithoutAStall) {
                                          scenario.list_hosts({1}), PathDirection::kBoth),
                        10s);
   scenario.run_for(10s);
+  EXPECT_NE(scenario.get_vswitch_view().backups(0), scenario.get_host(1).name);
+  scenario.expect_no_loss(2s);
+}
+
+// The jitter keeps the smoothed round trip far above its minimum, as a queue would.
+TEST_P(TwoWayLossToTheOnlyBackup, WithJitterReplacesItToo) {
+  Scenario scenario({.seed = GetParam(),
+                     .chain = {.backup_count = 1},
+                     .profile = {.jitter = 4ms, .burst_loss_probability = 0.7}});
+  scenario.start_traffic(300us, 1400);
+  scenario.run_for(2s);
+  scenario.start_fault(create_path_fault(scenario.cluster, kLossBurst, scenario.list_hosts({0}),
+                                         scenario.list_hosts({1}), PathDirection::kBoth),
+                       4s);
+  scenario.run_for(4s);
   EXPECT_NE(scenario.get_vswitch_view().backups(0), scenario.get_host(1).name);
   scenario.expect_no_loss(2s);
 }
