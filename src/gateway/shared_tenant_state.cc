@@ -224,11 +224,18 @@ void SharedTenantState::handle_item(EndpointId lane_id, const proto::LaneItem& i
     }
   } else if (proto::SavedAttachment saved; saved.ParseFromString(item.learned_state())) {
     merge_path_mtus(saved);
-    if (is_joining && port_.interface.has_value()) {
-      port_.interface->get_neighbors().restore_state(saved, now);
-    } else if (port_.interface.has_value()) {
-      port_.interface->get_neighbors().correct_bindings(saved, now);
+    if (!port_.interface.has_value()) {
+      return;
     }
+    NeighborCache& neighbors = port_.interface->get_neighbors();
+    if (is_joining) {
+      // A former session or another lane may have left newer bindings.
+      proto::SavedAttachment former;
+      neighbors.save_state(former, true);
+      neighbors.restore_state(saved, now);
+      neighbors.correct_bindings(former, now);
+    }
+    neighbors.correct_bindings(saved, now);
   }
 }
 
