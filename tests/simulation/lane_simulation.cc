@@ -31,7 +31,9 @@ proto::SliceSpec build_slice_spec(const LaneOptions& options) {
       attachment.mutable_vxlan()->set_remote("172.16.1.1");
       attachment.mutable_vxlan()->set_vni(spec.attachments_size());
       attachment.mutable_vxlan()->set_mtu(kMaxFrameSize);
-      attachment.set_queue_delay_ms(options.queue_delay_ms);
+      if (options.queue_delay_ms.has_value()) {
+        attachment.set_queue_delay_ms(*options.queue_delay_ms);
+      }
     } else {
       attachment.mutable_stream()->set_listen("unix:/run/" + name);
     }

@@ -24,7 +24,8 @@ struct LaneOptions {
   double new_flow_probability = 0;
   // If present, `lan` is routed, and its hosts answer ARP requests within this time.
   std::optional<Duration> max_arp_delay;
-  uint32_t queue_delay_ms = 0;
+  // Absent for the default, which is the managed queue.
+  std::optional<uint32_t> queue_delay_ms;
   // The simulation fills in the locations and the slice.
   Profile profile;
 };

@@ -67,7 +67,6 @@ TEST_P(VxlanLanes, DrainsAndAdditionsKeepEstablishedFlows) {
 
 TEST_P(VxlanLanes, DrainsAndAdditionsKeepNewFlows) {
   options.new_flow_probability = 1;
-  options.queue_delay_ms = 5;
   expect_lossless_drains(30);
 }
 
