@@ -142,7 +142,8 @@ void GatewayArbiter::handle_suspicion(const proto::GatewayMessage& message, Time
     context_.control_task.wake();
   }
   suspicion.report_time = now;
-  if (!has_majority() || get_path_state(context_.slice, suspect) != PathState::kUnreachable) {
+  if (!has_majority() || get_path_state(context_.slice, suspect) != PathState::kUnreachable ||
+      now < context_.slice.restart_notices.get_end(suspect)) {
     suspicion.start_time = now;
     context_.slice.local.monitor.check_liveness(suspect);
   } else if (now >= suspicion.start_time + get_lease_time(suspect) + kDisputedTakeoverDelay) {
@@ -288,6 +289,10 @@ Time GatewayArbiter::run_search(Primary& primary, const LinkEnd& end, Time now) 
   }
   if (search.log_position != 0) {
     return send_takeover(id, search, now);
+  }
+  if (!search.is_vacant) {
+    search.start_time =
+        std::max(search.start_time, std::min(now, slice.restart_notices.get_end(location.address)));
   }
   // A recovery without this replica asks only the gateways of the logged version of the attachment.
   const bool knows_gateways =

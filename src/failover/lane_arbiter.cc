@@ -298,6 +298,8 @@ Time LaneArbiter::update_suspicions(Primary& primary, EndpointId port_id, Time n
       deadline = std::min(deadline, lane.report_time + kMaxAttachmentSilence);
     } else if (is_suspected) {
       lane.suspected_since = may_evict() ? lane.suspected_since : now;
+      const Time restart_end = context_.slice.restart_notices.get_end(Address{member.address()});
+      lane.suspected_since = std::max(lane.suspected_since, std::min(now, restart_end));
       const Duration precedence_delay = lane.uses_leases ? 0s : compute_precedence_delay(now);
       const Time eviction_time =
           std::max(lane.suspected_since + precedence_delay +

@@ -231,7 +231,9 @@ void Attachment::handle_link_message(const LinkMessage& message, Time now) {
 }
 
 void Attachment::handle_gateway_message(const proto::GatewayMessage& message, Time now) {
-  if (role_ != nullptr) {
+  if (message.has_restart_notice_reply()) {
+    restart_announcement_.handle_reply(message);
+  } else if (role_ != nullptr) {
     role_->handle_message(message, now);
     task_.wake();
   } else if (lane_ != nullptr && message.has_lane_assignment()) {
@@ -293,6 +295,7 @@ Time Attachment::run(Time now) {
   const Time lane_deadline = lane_ != nullptr ? run_lane(now) : kNever;
   const Time drain_deadline = drain_ != nullptr ? run_drain(now) : kNever;
   measure_move_pause(now);
+  restart_announcement_.send_due_notice(slice_, links_, now);
   const uint64_t keys_version = slice_.cipher.get_keys_version();
   is_report_due_ |= std::exchange(reported_keys_version_, keys_version) != keys_version;
   if (std::exchange(is_report_due_, false)) {

@@ -9,6 +9,7 @@
 #include "gateway/ingress_queue.h"
 #include "gateway/packet_captures.h"
 #include "gateway/port_host.h"
+#include "gateway/restart_announcement.h"
 #include "link/link_closures.h"
 
 namespace zinnia {
@@ -69,6 +70,8 @@ class Attachment {
 
   void list_hot_members(WorkingSet& set) const;
 
+  // See Node.
+  bool announce_restart(Time now);
   // For a restart in place. save_state() returns false during a move or a change of the link.
   // restore_state() follows apply_update() with the saved update.
   bool save_state(proto::SavedAttachment& saved);
@@ -247,6 +250,7 @@ class Attachment {
   std::optional<Time> neighbor_wait_end_;
   bool were_neighbors_half_full_ = false;
   PeerMonitor::Watch watch_;
+  RestartAnnouncement restart_announcement_;
   bool has_peer_change_ = false;
   bool has_kernel_port_ = false;
   bool needs_close_ = false;

@@ -66,6 +66,15 @@ void Attachment::restore_tenant_state(const proto::SavedAttachment& saved, Time 
   }
 }
 
+bool Attachment::announce_restart(Time now) {
+  // Nothing replaces the gateway of a fixed attachment.
+  if (role_ == nullptr && lane_ == nullptr) {
+    return true;
+  }
+  task_.wake();
+  return restart_announcement_.request_pause(slice_, links_, now);
+}
+
 bool Attachment::save_state(proto::SavedAttachment& saved) {
   flush_scheduled_ingress();
   if (has_peer_change_ || is_ingress_held() || (role_ != nullptr && role_->is_moving()) ||
@@ -124,6 +133,9 @@ void Attachment::restore_state(const proto::SavedAttachment& saved, Time now) {
   restore_tenant_state(saved, now);
   // The pause lasts until the first poll, however long the rest of the state takes to load.
   slice_.local.pauses.record_poll(now - kMaxTakeoverWait, Time::min());
+  if (role_ != nullptr || lane_ != nullptr) {
+    restart_announcement_.end_pause();
+  }
   needs_close_ = saved.has_port();
 }
 

@@ -50,6 +50,7 @@ class EndpointRegistry {
   const ServedAddresses& get_served_addresses() const { return served_addresses_; }
 
   // See Node.
+  bool announce_restart(Time now) const;
   absl::Status save_state(proto::SavedGateway& saved) const;
   void restore_state(const proto::SavedGateway& saved, Time now);
 

@@ -1,5 +1,6 @@
 #include "node/hosted_slice.h"
 
+#include "link/gateway_message.h"
 #include "link/path/capacity_check.h"
 
 namespace zinnia {
@@ -146,7 +147,16 @@ bool HostedSlice::handle_gateway_message(Bytes body, Time now) {
     return true;
   }
   context_.forwarding.apply_entry(message.location());
-  if (Attachment* attachment = find_link_attachment(message.to_endpoint())) {
+  if (message.has_restart_notice()) {
+    // A backup needs it too, because it may become the primary during the pause.
+    const proto::GatewayMessage::Lease& notice = message.restart_notice();
+    context_.restart_notices.handle_notice(
+        Address{message.origin()}, Time{notice.requested_at_ns()}, notice.duration_us() * 1us, now);
+    proto::GatewayMessage reply;
+    *reply.mutable_restart_notice_reply() = notice;
+    const EndpointId id = message.location().endpoint_id();
+    send_gateway_message(context_, id, get_reply_route(message, id), reply);
+  } else if (Attachment* attachment = find_link_attachment(message.to_endpoint())) {
     attachment->handle_gateway_message(message, now);
   } else if (HostedVSwitch* vswitch = find_vswitch(message.to_endpoint())) {
     vswitch->handle_gateway_message(message, now);

@@ -395,6 +395,10 @@ EndpointId Node::extend_load_report(EndpointId first_id, proto::LoadReport& repo
   return implementation_->extend_load_report(0, first_id, kEndpointsPerReportStep, report);
 }
 
+bool Node::announce_restart(Time now) {
+  return implementation_->get_endpoints().announce_restart(now);
+}
+
 absl::Status Node::save_state(proto::SavedGateway& saved) const {
   implementation_->get_outbox().save_state(saved);
   implementation_->get_monitor().save_state(saved);

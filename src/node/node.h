@@ -122,6 +122,9 @@ class Node {
   const HostedVSwitch* find_vswitch(EndpointId id) const;
   const Attachment* find_attachment(EndpointId id) const;
 
+  // Asks the vswitches not to replace this gateway during the pause of a restart in place. Repeat
+  // it, with polls in between, until it returns true, and then call save_state() at once.
+  bool announce_restart(Time now);
   // For a gateway's restart in place, under the same incarnation and a new session secret.
   // save_state() follows a poll, and fails while an attachment is moving. restore_state() is the
   // first call on the new object. At most one of the two objects may send afterwards.

@@ -15,6 +15,16 @@ constexpr std::array kSavedTotals{
 
 }  // namespace
 
+bool EndpointRegistry::announce_restart(Time now) const {
+  bool may_pause = true;
+  for (const auto& [id, record] : records_) {
+    if (Attachment* attachment = find_attachment(id)) {
+      may_pause &= attachment->announce_restart(now);
+    }
+  }
+  return may_pause;
+}
+
 absl::Status EndpointRegistry::save_state(proto::SavedGateway& saved) const {
   saved.mutable_versions()->insert(versions_.begin(), versions_.end());
   for (const auto& [id, record] : records_) {

@@ -361,7 +361,10 @@ size_t PacketLoop::estimate_backlog_bytes() const {
   return (page_count - std::min(page_count, 2 * attachments_.size())) * kPageSize;
 }
 
-absl::Status PacketLoop::save_state(proto::SavedGateway& saved, DescriptorList& descriptors) const {
+absl::Status PacketLoop::save_state(proto::SavedGateway& saved, DescriptorList& descriptors) {
+  if (!node_.announce_restart(read_clock())) {
+    return absl::UnavailableError("a vswitch has not answered the notice of the restart");
+  }
   if (!closed_ports_.is_empty()) {
     return absl::UnavailableError("the output of a closed VXLAN port has not left the machine");
   }

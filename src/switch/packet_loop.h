@@ -59,7 +59,7 @@ class PacketLoop final : private Host {
 
   // For a restart in place, while run() is not running. See Node.
   size_t estimate_backlog_bytes() const;
-  absl::Status save_state(proto::SavedGateway& saved, DescriptorList& descriptors) const;
+  absl::Status save_state(proto::SavedGateway& saved, DescriptorList& descriptors);
   absl::Status restore_state(const proto::SavedGateway& saved,
                              std::vector<FileDescriptor>& descriptors);
   // See AttachmentPort.

@@ -172,6 +172,24 @@ TEST_F(GatewayFaultTest, AFloatingAddressIsRenewedAfterARestartInPlaceWithoutAMa
   EXPECT_EQ(count_renewals(kAddressLifetime), 0);
 }
 
+// GW-761
+TEST_F(GatewayFaultTest, OnlyAPauseAfterTheEndOfARestartInPlaceCausesATakeover) {
+  EXPECT_FALSE(fabric.announce_restart());
+  fabric.run_for(100ms);
+  ASSERT_TRUE(fabric.announce_restart());
+  const auto has_taken_over = [&] { return fabric.get_gateway(kFloatingId) != 0; };
+  fabric.is_paused[0] = true;
+  fabric.run_for(1500ms);
+  EXPECT_FALSE(has_taken_over());
+  fabric.restart_gateway();
+  fabric.is_paused[0] = false;
+  fabric.run_for(100ms);
+  EXPECT_FALSE(has_taken_over());
+  fabric.is_paused[0] = true;
+  fabric.run_for(900ms);
+  EXPECT_TRUE(has_taken_over());
+}
+
 TEST_F(GatewayFaultTest, ATakeoverKeepsThePathMtuOfEachPeerAndLimitsNoOther) {
   for (uint32_t index = 0; index < 1024; ++index) {
     fabric.path_mtus[0][index] = 20000 + index;

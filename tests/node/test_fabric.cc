@@ -608,6 +608,11 @@ void TestFabric::relocate_attachment(EndpointId id, size_t node, uint32_t genera
   publish_placement();
 }
 
+bool TestFabric::announce_restart() {
+  machines_[0]->deadline = now_;
+  return machines_[0]->node.announce_restart(now_);
+}
+
 void TestFabric::restart_gateway() {
   machines_[0]->node.poll(now_);
   proto::SavedGateway saved;

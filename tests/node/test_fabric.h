@@ -82,6 +82,8 @@ class TestFabric {
   void set_gateway(EndpointId id, size_t node) { gateway_nodes_[id] = node; }
   // Replaces node 0 by a new process of the same incarnation, which no controller informs.
   void restart_gateway();
+  // See Node.
+  bool announce_restart();
   void inject_control_message(size_t node, const proto::ControllerMessage& message);
   void inject_datagram(size_t node, ByteVector datagram);
   void inject_records(Bytes records, EndpointId id = kIngressId);

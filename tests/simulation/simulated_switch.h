@@ -32,6 +32,8 @@ class SimulatedSwitch : public Process, private Host {
 
   // Runs in an action posted to this gateway. Returns false if the node refuses it.
   bool restart_in_place();
+  // Likewise. See Node.
+  bool announce_restart() { return node_->announce_restart(read_clock()); }
 
   // Resets the connection at both ends.
   void close_connection(size_t controller_index);

@@ -279,6 +279,25 @@ TEST_F(LaneArbitration, DrainMovesNoFlowToALaneThatHasJustFailed) {
   expect_max_delay(25, 650ms);
 }
 
+// GW-761. The new program does not respond, and the gateway continues unchanged.
+TEST_F(LaneArbitration, PauseOfARestartInPlaceCausesNoEviction) {
+  gateway.post_action([&] { EXPECT_FALSE(gateway.announce_restart()); });
+  environment.run_for(100ms);
+  gateway.post_action([&] { EXPECT_TRUE(gateway.announce_restart()); });
+  environment.run_for(1ms);
+  inject_fault(cluster, create_pause(gateway), 1500ms);
+  environment.run_for(2s);
+  scenario.expect_no_violation();
+}
+
+TEST_F(LaneArbitration, CrashInARestartInPlaceEndsInAnEviction) {
+  gateway.post_action([&] { gateway.announce_restart(); });
+  environment.run_for(1ms);
+  disturb_gateway(create_crash(cluster, {&gateway}), 4s);
+  environment.run_for(3500ms);
+  expect_max_delay(25, RestartNotices::kMaxDuration + 450ms);
+}
+
 // GW-531. The handoff keeps the primary and its links, and commits after the paths have healed.
 TEST_F(LaneArbitration, HandoffDuringAPollLeavesNoLaneSuspended) {
   SimulatedSwitch& primary = scenario.get_primary();

@@ -123,23 +123,18 @@ TEST_P(VxlanLanes, IdleFlowReturnsInOrderToAGatewayThatMissesTheNotice) {
   }
 }
 
-// GW-760. Gateway 0 is to be drained too, while the router moves the flows of gateway 1 to it.
+// GW-760. Gateway 1 awaits its turn, while the router moves the flows of gateway 0 to it.
 TEST_P(VxlanLanes, NewFlowsMoveInOrderToAGatewayThatAwaitsItsOwnDrain) {
-  options.new_flow_probability = 1;
-  options.anycast = {.max_skew = 100us, .max_machine_delay = 20ms, .max_convergence_time = 800ms};
-  for (uint64_t seed = 1; seed <= 4; ++seed) {
-    LaneScenario scenario(options, seed);
-    scenario.environment.run_for(1500ms);
-    scenario.start_traffic(500us);
-    bool has_withdrawn = false;
-    scenario.underlay->route_observer = [&] { has_withdrawn = true; };
-    scenario.drain_gateway(1);
-    ASSERT_TRUE(scenario.run_until([&] { return has_withdrawn; }));
-    scenario.drain_gateway(0);
-    scenario.environment.run_for(1s);
-    scenario.cancel_last_operation();
-    scenario.expect_no_violation();
-  }
+  options.anycast->max_convergence_time = {};
+  LaneScenario scenario(options);
+  scenario.environment.run_for(1500ms);
+  scenario.underlay->route_observer = [&] { scenario.send_packet_per_flow(); };
+  scenario.drain_gateway(0);
+  scenario.environment.run_for(100ms);
+  scenario.drain_gateway(1);
+  ASSERT_TRUE(scenario.wait_for_lanes({1, 2}));
+  scenario.underlay->route_observer = [] {};
+  scenario.expect_no_violation();
 }
 
 TEST_P(VxlanLanes, GatewaysChangeTheirRoutesInTurn) {
@@ -354,6 +349,19 @@ TEST_P(VxlanLanes, LaneIsEvictedAndReadmittedWithoutControllers) {
   EXPECT_THAT(scenario.list_used_lanes(), ElementsAre(0, 2));
   scenario.environment.run_for(2s);
   EXPECT_THAT(scenario.list_used_lanes(), ElementsAre(0, 1, 2));
+  scenario.expect_no_violation();
+}
+
+// GW-761
+TEST_P(VxlanLanes, LongPauseOfARestartInPlaceLosesNothing) {
+  LaneScenario scenario(options);
+  scenario.start_traffic(1ms);
+  SimulatedSwitch& gateway = scenario.get_gateway(1);
+  gateway.post_action([&] { gateway.announce_restart(); });
+  scenario.environment.run_for(100ms);
+  inject_fault(scenario.cluster, create_pause(gateway), 1200ms);
+  gateway.post_action([&] { EXPECT_TRUE(gateway.restart_in_place()); });
+  scenario.environment.run_for(2s);
   scenario.expect_no_violation();
 }
 
