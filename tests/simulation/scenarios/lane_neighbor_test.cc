@@ -57,9 +57,13 @@ TEST_F(LaneNeighbors, ARestartInPlaceLosesNoChangeOfAMacAddress) {
 
 // GW-727
 TEST_F(LaneNeighbors, AnEvictionLosesNoChangeOfAMacAddress) {
-  scenario.inject_lane_fault(create_pause(gateway), 3s);
-  ASSERT_TRUE(scenario.wait_for_lanes({1}));
+  scenario.inject_lane_fault(
+      create_path_fault(cluster, kCut, {&gateway}, cluster.list_other_processes(gateway)), 2s);
+  scenario.environment.run_for(1500ms);
   announce_new_mac_addresses();
+  scenario.environment.run_for(450ms);
+  // Gateway 0 ends its session before the former channel can repeat the bindings.
+  inject_fault(cluster, create_pause(scenario.get_gateway(1)), 300ms);
   ASSERT_TRUE(scenario.wait_for_lanes({0, 1}));
   expect_new_mac_addresses();
 }
