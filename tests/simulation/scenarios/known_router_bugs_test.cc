@@ -48,13 +48,11 @@ bool is_mtu_before_vswitch_valid(uint32_t mtu) {
   return validate_slice(spec).ok();
 }
 
-// FN-603: a router splits a datagram into more fragments than the next vswitch accepts.
-TEST(SmallRouterMtu, KnownBugLosesALargeDatagram) {
-  ASSERT_TRUE(is_mtu_before_vswitch_valid(576));
-  ASSERT_TRUE(is_datagram_forwarded(576));
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_TRUE(!is_mtu_before_vswitch_valid(296) || is_datagram_forwarded(296)) << "FN-603",
-      "FN-603");
+TEST(SmallRouterMtu, TheNextVSwitchForwardsALargeDatagram) {
+  for (const uint32_t mtu : {576, 296}) {
+    EXPECT_TRUE(is_mtu_before_vswitch_valid(mtu));
+    EXPECT_TRUE(is_datagram_forwarded(mtu)) << "mtu " << mtu;
+  }
 }
 
 // MOV-514: an end that loses its controllers during a link drain waits longer than its queue lasts.
