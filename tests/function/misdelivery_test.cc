@@ -40,11 +40,11 @@ size_t count_delivered_replies(TestVSwitch& vswitch, const std::vector<ByteVecto
   });
 }
 
-std::string make_balancer(std::string_view backend_address) {
+std::string make_balancer(std::string_view backend_address, int udp_s = 2) {
   return fmt::format(
-      "functions {{id: 2 load_balancer {{backend_port: 'outside' timeouts {{udp_s: 2}} services {{"
+      "functions {{id: 2 load_balancer {{backend_port: 'outside' timeouts {{udp_s: {}}} services {{"
       "protocol: 'udp' address: '192.0.2.1' port: 80 backends {{address: '{}'}}}}}}}}",
-      backend_address);
+      udp_s, backend_address);
 }
 
 class ConflictingPortTest : public testing::Test {
@@ -143,12 +143,31 @@ TEST_F(DirectFlowTest, ConflictsBeyondTheLimitOfHoldsAreProtectedToo) {
   EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
 }
 
-TEST_F(DirectFlowTest, WithoutItsHoldsABalancerDropsRepliesToAllConflictPorts) {
-  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
-  const std::vector<ByteVector> requests = {build_frame(direct_request)};
+TEST_F(DirectFlowTest, PortsThatAnEarlierLevelReplacedAreHeldAfterTheUpgrade) {
   vswitch.store.set_feature_level(3);
+  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
+  const std::vector<ByteVector> requests = send_conflicting_requests(1);
+  vswitch.advance_clock(4s);
   EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
   vswitch.store.set_feature_level(4);
+  vswitch.advance_clock(3600s);
+  EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
+  vswitch.advance_clock(70s);
+  vswitch.pipeline.recreate_functions(vswitch.drops);
+  EXPECT_EQ(count_delivered_replies(vswitch, requests), 1);
+}
+
+TEST_F(DirectFlowTest, ARaisedTimeoutExtendsAHold) {
+  ASSERT_EQ(vswitch.configure("version: 1 " + make_balancer("192.0.2.2")), absl::OkStatus());
+  const std::vector<ByteVector> requests = send_conflicting_requests(1);
+  ASSERT_EQ(vswitch.configure("version: 2 " + make_balancer("192.0.2.2", 7200)), absl::OkStatus());
+  vswitch.advance_clock(7200s + 3500s);
+  EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
+}
+
+TEST_F(DirectFlowTest, AfterALossOfStateRepliesToAllConflictPortsAreDropped) {
+  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
+  const std::vector<ByteVector> requests = {build_frame(direct_request)};
   vswitch.store.set_state_loss(Time{}, 1);
   vswitch.advance_clock(3600s);
   EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);

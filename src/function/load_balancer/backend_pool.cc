@@ -33,7 +33,8 @@ void set_drain_timeout(BackendRecord& record, const ServiceSettings& service) {
 }  // namespace
 
 BackendPool::BackendPool(StateStore& store, uint64_t function_id)
-    : function_id_(function_id),
+    : store_(store),
+      function_id_(function_id),
       records_(store, {function_id, kBalancerBackends}),
       flow_counts_(store, {function_id, kBalancerFlowCounts}) {}
 
@@ -104,8 +105,9 @@ void BackendPool::update_records(Time clock) {
       configured_ids.push_back(backend.id);
       Records::Reference record = find_record(backend.id, now);
       if (!record) {
-        record =
-            records_.insert_entry(backend.id, records_.compute_hash(backend.id), {}, kNoDeadline);
+        BackendRecord created;
+        created.has_port_holds = store_.get_feature_level() >= kPortHoldLevel ? 1 : 0;
+        record = records_.write_entry({}, backend.id, created, kNoDeadline);
       }
       BackendRecord value = record->value;
       value.service_id = service.settings.id;
@@ -144,6 +146,18 @@ void BackendPool::update_records(Time clock) {
     update_ended_flows(service.settings, now);
   }
   next_check_ = clock;
+}
+
+bool BackendPool::mark_port_holds() {
+  const std::vector<uint64_t> ids =
+      find_records([](const auto& value) { return value.has_port_holds == 0; });
+  for (const uint64_t id : ids) {
+    const Records::Reference record = records_.find_stored_entry(id);
+    BackendRecord value = record->value;
+    value.has_port_holds = 1;
+    write_record(record, value);
+  }
+  return !ids.empty();
 }
 
 void BackendPool::set_ended_flows(Records::Reference record, bool is_down, Tick now) {

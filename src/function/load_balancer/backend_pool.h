@@ -64,7 +64,8 @@ struct BackendRecord {
   uint8_t is_awaiting_reply : 1 = 0;
   // A bucket transfer may have brought flows of the backend.
   uint8_t has_imported_flows : 1 = 0;
-  uint8_t reserved : 1 = 0;
+  // The ports that were replaced since the creation of this record are held.
+  uint8_t has_port_holds : 1 = 0;
   uint8_t padding = 0;
 };
 
@@ -117,6 +118,9 @@ class BackendPool {
       update_records(clock);
     }
   }
+
+  // Sets has_port_holds in all records. Returns false if that changes none.
+  bool mark_port_holds();
 
   // Returns the service with this address and protocol, or null.
   const Service* find_service(const SocketAddress& address, uint8_t protocol) const;
@@ -206,6 +210,7 @@ class BackendPool {
   // Whether another shard needs the checks of a removed backend.
   bool has_sibling_flows(const Records::Entry& entry) const;
 
+  const StateStore& store_;
   uint64_t function_id_;
   Shard* shard_ = nullptr;
   Records records_;

@@ -90,6 +90,8 @@ class BalancedFlows {
   // Adds `change` to the flow count of the entry's backend, if the entry is part of that.
   void count_entry(const uint8_t* bytes, int change);
 
+  // For unknown flows that end by `flow_end`.
+  void hold_conflict_ports(Time flow_end) { write_port_hold(Key{}, flow_end); }
   EntryScope get_hold_scope(const uint8_t* bytes, const EntrySteering& steering) const;
   // Returns false if this shard's hold with the same key ends later.
   bool import_hold(const uint8_t* bytes) const;
@@ -162,8 +164,8 @@ class BalancedFlows {
   using Entry = typename Flows::Entry;
   using Reference = typename Flows::Reference;
   using Lookups = BatchLookup<Key, Value>;
-  // By the key of the backend's replies. The value is unused. Key{} stands for the holds for which
-  // the table had no room.
+  // By the key of the backend's replies. The value is unused. Key{} stands for the holds that the
+  // table lacks.
   using PortHolds = Table<Key, uint32_t>;
 
   static Key make_key(const PacketView& view, Side side);
@@ -215,6 +217,7 @@ class BalancedFlows {
 
   // Holds the client's port in the flow of `entry`, if allocate_partner() has replaced it.
   void hold_replaced_port(const Entry& entry);
+  void write_port_hold(const Key& key, Time flow_end);
   bool has_port_hold(const Key& key) const;
   // True if `key`, which has no flow, may be that of a reply to a replaced port.
   bool may_reply_to_replaced_port(const Key& key) const;

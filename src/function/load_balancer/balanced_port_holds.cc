@@ -4,11 +4,8 @@
 namespace zinnia {
 namespace {
 
-constexpr FeatureLevel kPortHoldLevel = 4;
 // For each IP version.
 constexpr size_t kMaxPortHoldCount = 65536;
-// A hold lasts up to this much longer than necessary, so that few refreshes of a flow write it.
-constexpr Duration kPortHoldSlack = 60s;
 
 }  // namespace
 
@@ -25,9 +22,13 @@ void BalancedFlows<kAddressSize>::hold_replaced_port(const Entry& entry) {
   }
   const bool has_room =
       port_holds_.get_entry_count() < kMaxPortHoldCount || port_holds_.find_stored_entry(reply_key);
-  const Key key = has_room ? reply_key : Key{};
+  write_port_hold(has_room ? reply_key : Key{}, get_tick_time(entry.deadline));
+}
+
+template <size_t kAddressSize>
+void BalancedFlows<kAddressSize>::write_port_hold(const Key& key, Time flow_end) {
   const auto hold = port_holds_.find_stored_entry(key);
-  const Time end = get_tick_time(entry.deadline) + kReplacedPortHold;
+  const Time end = flow_end + kReplacedPortHold;
   if (!hold || hold->deadline <= get_tick(end)) {
     port_holds_.write_entry(hold, key, 0, get_tick(end + kPortHoldSlack));
   }
@@ -39,7 +40,7 @@ bool BalancedFlows<kAddressSize>::has_port_hold(const Key& key) const {
     return false;
   }
   const auto hold = port_holds_.find_stored_entry(key);
-  return hold && hold->deadline > context_.expiry_tick;
+  return hold && port_holds_.get_extended_deadline(*hold.entry) > context_.expiry_tick;
 }
 
 template <size_t kAddressSize>
@@ -62,6 +63,8 @@ bool BalancedFlows<kAddressSize>::may_reply_to_replaced_port(const Key& key) con
 
 template void BalancedFlows<4>::hold_replaced_port(const Entry&);
 template void BalancedFlows<16>::hold_replaced_port(const Entry&);
+template void BalancedFlows<4>::write_port_hold(const Key&, Time);
+template void BalancedFlows<16>::write_port_hold(const Key&, Time);
 template bool BalancedFlows<4>::has_port_hold(const Key&) const;
 template bool BalancedFlows<16>::has_port_hold(const Key&) const;
 template bool BalancedFlows<4>::may_reply_to_replaced_port(const Key&) const;

@@ -25,8 +25,17 @@ void LoadBalancer::configure(const proto::FunctionSpec& spec, const proto::VSwit
   context_.pool.set_backend_side(context_.backend_side);
 }
 
+std::vector<Duration> LoadBalancer::list_timeouts() const {
+  std::vector timeouts(context_.timeouts.begin(), context_.timeouts.end());
+  timeouts.push_back(context_.timeouts[BalancerContext::kUdp] + kReplacedPortHold + kPortHoldSlack);
+  return timeouts;
+}
+
 std::optional<size_t> LoadBalancer::find_timeout_index(uint8_t table_index,
                                                        const uint8_t* entry) const {
+  if (table_index == kBalancerIpv4PortHolds || table_index == kBalancerIpv6PortHolds) {
+    return BalancerContext::kTimeoutKindCount;
+  }
   if (table_index == kBalancerIpv4Flows) {
     return BalancedFlows<4>::get_timeout_index(entry);
   }
@@ -41,7 +50,18 @@ void LoadBalancer::share_values(SharedValues& values, Time clock) {
   context_.pool.share_backends(clock);
 }
 
+void LoadBalancer::check_port_holds(Time clock) {
+  has_checked_port_holds_ = true;
+  if (context_.pool.mark_port_holds()) {
+    ipv4_flows_.hold_conflict_ports(clock + context_.timeouts[BalancerContext::kUdp]);
+    ipv6_flows_.hold_conflict_ports(clock + context_.timeouts[BalancerContext::kUdp]);
+  }
+}
+
 void LoadBalancer::process_batch(PacketBatch& batch) {
+  if (must_check_port_holds()) [[unlikely]] {
+    check_port_holds(batch.get_clock());
+  }
   context_.pool.synchronize_records(batch.get_clock());
   context_.set_clock(batch.get_time());
   batch.visit_chunks(kMaxProbeCount, [&](std::span<Packet> packets) {
@@ -53,9 +73,13 @@ void LoadBalancer::process_batch(PacketBatch& batch) {
 }
 
 void LoadBalancer::run_timer(PacketBatch& batch) {
+  const bool checks_port_holds = must_check_port_holds();
+  if (checks_port_holds) {
+    check_port_holds(batch.get_clock());
+  }
   if (context_.pool.get_next_timer() <= batch.get_clock()) {
     context_.pool.run_timer(batch);
-  } else {
+  } else if (!checks_port_holds) {
     run_sweep_step(batch);
   }
 }
@@ -78,6 +102,9 @@ void LoadBalancer::run_sweep_step(PacketBatch& batch) {
 }
 
 Time LoadBalancer::get_next_timer() const {
+  if (must_check_port_holds()) {
+    return Time::zero();
+  }
   const bool is_sweeping =
       !swept_backends_.empty() || !context_.pool.get_backends_to_sweep().empty();
   return std::min(context_.pool.get_next_timer(), is_sweeping ? next_sweep_step_ : kNever);

@@ -14,7 +14,8 @@ namespace zinnia {
 class LoadBalancer final : public Function {
  public:
   LoadBalancer(StateStore& store, uint64_t id)
-      : context_(store, id),
+      : store_(store),
+        context_(store, id),
         ipv4_flows_(context_, store, {id, kBalancerIpv4Flows}, {id, kBalancerIpv4PortHolds}),
         ipv6_flows_(context_, store, {id, kBalancerIpv6Flows}, {id, kBalancerIpv6PortHolds}) {}
 
@@ -26,9 +27,7 @@ class LoadBalancer final : public Function {
     context_.pool.use_shard(shard);
     context_.identifications.use_shard(shard);
   }
-  std::vector<Duration> list_timeouts() const override {
-    return {context_.timeouts.begin(), context_.timeouts.end()};
-  }
+  std::vector<Duration> list_timeouts() const override;
   std::optional<size_t> find_timeout_index(uint8_t table_index,
                                            const uint8_t* entry) const override;
   void share_values(SharedValues& values, Time clock) override;
@@ -54,8 +53,16 @@ class LoadBalancer final : public Function {
   void read_statistics(proto::FunctionStatistics& statistics) const override;
 
  private:
+  bool must_check_port_holds() const {
+    return !has_checked_port_holds_ && store_.get_feature_level() >= kPortHoldLevel;
+  }
+  // Holds all ports that an earlier feature level may have replaced.
+  void check_port_holds(Time clock);
   void run_sweep_step(PacketBatch& batch);
 
+  const StateStore& store_;
+  // A successor checks the records again.
+  bool has_checked_port_holds_ = false;
   BalancerContext context_;
   BalancedFlows<4> ipv4_flows_;
   BalancedFlows<16> ipv6_flows_;
