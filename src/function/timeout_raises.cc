@@ -26,7 +26,7 @@ void TimeoutRaises::configure(std::span<const std::pair<uint64_t, Function*>> fu
   std::map<uint64_t, FunctionTimeouts> updated;
   for (const auto& [id, function] : functions) {
     FunctionTimeouts& timeouts = updated[id] = timeouts_[id];
-    if (!is_raise_unrecorded(timeouts)) {
+    if (!is_change_unrecorded(timeouts)) {
       timeouts.former = timeouts.current;
       timeouts.former_version = config_version_;
     }
@@ -39,33 +39,28 @@ void TimeoutRaises::configure(std::span<const std::pair<uint64_t, Function*>> fu
   timeouts_ = std::move(updated);
   config_version_ = config_version;
   has_unrecorded_raises_ = std::ranges::any_of(
-      timeouts_, [&](const auto& entry) { return is_raise_unrecorded(entry.second); });
+      timeouts_, [&](const auto& entry) { return is_change_unrecorded(entry.second); });
 }
 
-bool TimeoutRaises::is_raise_unrecorded(const FunctionTimeouts& timeouts) const {
+bool TimeoutRaises::is_change_unrecorded(const FunctionTimeouts& timeouts) const {
   const auto recorded = recorded_version_.find_stored_entry(0);
   // The version falls when an update is undone.
   return timeouts.former_version < config_version_ &&
          (!recorded || recorded->value.config_version <= timeouts.former_version) &&
-         timeouts.former.size() == timeouts.current.size() &&
-         !std::ranges::equal(timeouts.former, timeouts.current, std::greater_equal());
+         timeouts.former.size() == timeouts.current.size() && timeouts.former != timeouts.current;
 }
 
 void TimeoutRaises::write_raises(Time clock) {
   has_unrecorded_raises_ = false;
   bool has_recorded = false;
   for (const auto& [id, timeouts] : timeouts_) {
-    if (!is_raise_unrecorded(timeouts)) {
+    if (!is_change_unrecorded(timeouts)) {
       continue;
     }
     has_recorded = true;
     for (size_t index = 0; index < timeouts.current.size(); ++index) {
-      const Duration former = timeouts.former[index];
-      if (timeouts.current[index] > former) {
-        // A bucket transfer can have added one tick.
-        append_raise({id, index},
-                     {get_tick(clock), DeadlineRange(clock, former).get_latest() + 1,
-                      get_tick(timeouts.current[index] - former) + 1, get_tick(former)});
+      if (timeouts.current[index] != timeouts.former[index]) {
+        write_change({id, index}, timeouts.former[index], timeouts.current[index], clock);
       }
     }
   }
@@ -75,12 +70,40 @@ void TimeoutRaises::write_raises(Time clock) {
   }
 }
 
-void TimeoutRaises::append_raise(const std::array<uint64_t, 2>& key, const Raise& raise) {
+void TimeoutRaises::write_change(const std::array<uint64_t, 2>& key, Duration former,
+                                 Duration current, Time clock) {
   const auto entry = raise_lists_.find_stored_entry(key);
   RaiseList list = entry ? entry->value : RaiseList{};
+  // A bucket transfer can have added one tick.
+  const Tick last_deadline = DeadlineRange(clock, former).get_latest() + 1;
+  Tick extension = 0;
+  if (current < former) {
+    list.longer_timeout = list.longer_deadline > get_tick(clock)
+                              ? std::min(list.longer_timeout, get_tick(former))
+                              : get_tick(former);
+    list.longer_deadline = std::max(list.longer_deadline, last_deadline);
+  } else {
+    // First, so that the other raise does not apply to its results.
+    if (list.longer_deadline > last_deadline && get_tick(current) > list.longer_timeout) {
+      const Raise raise{last_deadline, list.longer_deadline,
+                        get_tick(current) - list.longer_timeout + 1, list.longer_timeout};
+      append_raise(raise, list);
+      list.longer_timeout = get_tick(current);
+      list.longer_deadline += raise.extension;
+    }
+    extension = get_tick(current - former) + 1;
+    append_raise({get_tick(clock), last_deadline, extension, get_tick(former)}, list);
+  }
+  raise_lists_.write_entry(
+      entry, key, list,
+      std::max({entry ? entry->deadline : 0, last_deadline + extension, list.longer_deadline}));
+}
+
+void TimeoutRaises::append_raise(const Raise& raise, RaiseList& list) {
   if (list.count >= kMaxRaiseCount) {
     const Raise& next = list.raises[1];
     Raise& oldest = list.raises[0];
+    oldest.start = std::min(oldest.start, next.start);
     oldest.last_deadline = std::max(oldest.last_deadline, next.last_deadline);
     oldest.extension += next.extension;
     oldest.former_timeout = std::min(oldest.former_timeout, next.former_timeout);
@@ -88,10 +111,6 @@ void TimeoutRaises::append_raise(const std::array<uint64_t, 2>& key, const Raise
     list.count = kMaxRaiseCount - 1;
   }
   list.raises[list.count++] = raise;
-  // An earlier raise's result is extended further only if this raise covers it.
-  raise_lists_.write_entry(
-      entry, key, list,
-      std::max(entry ? entry->deadline : 0, raise.last_deadline + raise.extension));
 }
 
 Tick TimeoutRaises::extend_deadline(TableId table, const uint8_t* entry, Tick deadline) const {

@@ -42,6 +42,9 @@ class TimeoutRaises {
     Tick former_timeout = 0;
   };
   struct RaiseList {
+    // Entries from before a reduction have at least this timeout, and at most this deadline.
+    Tick longer_timeout = 0;
+    Tick longer_deadline = 0;
     uint32_t count = 0;
     // The oldest first.
     std::array<Raise, kMaxRaiseCount> raises;
@@ -53,14 +56,16 @@ class TimeoutRaises {
   struct FunctionTimeouts {
     const Function* function = nullptr;
     std::vector<Duration> current;
-    // The timeouts before any raise that is not recorded yet, and their configuration.
+    // The timeouts before any change that is not recorded yet, and their configuration.
     std::vector<Duration> former;
     uint64_t former_version = 0;
   };
 
-  bool is_raise_unrecorded(const FunctionTimeouts& timeouts) const;
+  bool is_change_unrecorded(const FunctionTimeouts& timeouts) const;
   void write_raises(Time clock);
-  void append_raise(const std::array<uint64_t, 2>& key, const Raise& raise);
+  void write_change(const std::array<uint64_t, 2>& key, Duration former, Duration current,
+                    Time clock);
+  static void append_raise(const Raise& raise, RaiseList& list);
   // See ExpiryTimes::extend_deadline.
   Tick extend_deadline(TableId table, const uint8_t* entry, Tick deadline) const;
 

@@ -78,6 +78,20 @@ TEST_P(RaisedTimeoutTest, EntriesAfterARevertedRaiseHaveTheFormerTimeout) {
   EXPECT_EQ(count_flows_at(7s), 0);
 }
 
+TEST_P(RaisedTimeoutTest, ARaiseExtendsEntriesFromBeforeAReduction) {
+  set_timeout(20);
+  send_request(1);
+  set_timeout(4);
+  vswitch.advance_clock(1s);
+  send_request(2);
+  for (const int timeout_s : {8, 100}) {
+    set_timeout(timeout_s);
+    vswitch.advance_clock(1s);
+  }
+  EXPECT_EQ(count_flows_at(100s), 2);
+  EXPECT_EQ(count_flows_at(103s), 0);
+}
+
 TEST_P(RaisedTimeoutTest, ASuccessorExtendsAnEntryExactlyOnce) {
   for (const bool has_received_record : {false, true}) {
     std::array replicas = {TestVSwitch{.shard_count = 1}, TestVSwitch{.shard_count = 1}};
