@@ -5,11 +5,11 @@
 
 **Cause.** `Meter::get_entry_scope` gives these entries `kShardScope`, so they stay in the source while their packets go to the target.
 
-**Fix.** From feature level 4 on, such an entry transfers with the bucket of its addresses. An error that arrives in another shard, because it quotes a flow of that shard, gets a key with a flag, which stays there.
-No transfer therefore meets an entry with its own key. A merge adds the flagged entries to the others.
+**Fix.** From feature level 4 on, the shard that has the bucket of such an entry's addresses marks its key, and a marked entry transfers with that bucket. An error that arrives in another shard, because it quotes a flow of that shard,
+has an unmarked entry, which stays there. See [FN-801 and FN-803](FN-801-merge-repeats-or-loses-icmp-counts.md) for the first version.
 
 **What remains.** The errors of one router to one host are listed once for each shard whose flows they quote, with the right sum. Adding them up needs all pages of a scan.
 
 **Cost.** A comparison of the protocol for each packet, not measured.
 
-**Test.** `SplitMeter.ListsAnIcmpFlowOnce`, the former expected failure. `SplitMeter.KnownBugListsTheErrorsOfARouterOnceForEachShard` shows the remainder.
+**Test.** `SplitMeter.ListsAnIcmpFlowOnce`, the former expected failure. `RouterErrorsTest.KnownBugEachShardListsThem` shows the remainder.

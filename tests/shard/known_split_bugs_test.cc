@@ -36,20 +36,57 @@ TEST(SplitMeter, ListsAnIcmpFlowOnce) {
   EXPECT_EQ(vswitch.read_flows().size(), kHostCount);
 }
 
-// FN-602: a router's errors are counted in the shard of each flow that they quote.
-TEST(SplitMeter, KnownBugListsTheErrorsOfARouterOnceForEachShard) {
-  TestVSwitch vswitch{2};
-  ASSERT_EQ(vswitch.configure("functions {id: 1 meter {}}"), absl::OkStatus());
-  const ByteVector router = {198, 51, 100, 1};
-  for (int index = 1; index <= 32; ++index) {
-    ByteVector request = build_frame({.destination = fmt::format("192.0.2.{}", index)});
-    PacketView view;
-    ASSERT_EQ(view.parse_frame(request), ParseResult::kOk);
-    ASSERT_EQ(
-        vswitch.send_frame(kOutside, make_icmp_error(view, IcmpError::kHostUnreachable, router)),
-        "forwarded");
+class RouterErrorsTest : public testing::Test {
+ protected:
+  static constexpr int kRouterCount = 16;
+  static constexpr int kErrorCount = 16;
+
+  void SetUp() override {
+    ASSERT_EQ(vswitch.configure("functions {id: 1 meter {}}"), absl::OkStatus());
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(vswitch.read_flows().size(), 1) << "FN-602", "FN-602");
+  // Each router's errors quote flows of both shards.
+  void send_errors() {
+    for (int index = 0; index < kRouterCount * kErrorCount; ++index) {
+      ByteVector request =
+          build_frame({.destination = fmt::format("192.0.2.{}", 1 + index % kErrorCount)});
+      PacketView view;
+      ASSERT_EQ(view.parse_frame(request), ParseResult::kOk);
+      const ByteVector router = {198, 51, 100, static_cast<uint8_t>(1 + index / kErrorCount)};
+      ASSERT_EQ(
+          vswitch.send_frame(kOutside, make_icmp_error(view, IcmpError::kHostUnreachable, router)),
+          "forwarded");
+    }
+  }
+  std::vector<uint64_t> list_packet_counts() const {
+    std::vector<uint64_t> counts;
+    for (const proto::Flow& flow : vswitch.read_flows()) {
+      counts.push_back(flow.packets());
+    }
+    return counts;
+  }
+
+  TestVSwitch vswitch{2};
+};
+
+// FN-602: a router's errors are counted in the shard of each flow that they quote.
+TEST_F(RouterErrorsTest, KnownBugEachShardListsThem) {
+  send_errors();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(vswitch.read_flows().size(), kRouterCount) << "FN-602",
+                          "FN-602");
+}
+
+TEST_F(RouterErrorsTest, AMergeAddsTheirCountsAlsoAfterAnUpgrade) {
+  for (const FeatureLevel level : {3, 4}) {
+    vswitch.pipeline.get_store(0).set_feature_level(level);
+    vswitch.pipeline.get_store(1).set_feature_level(level);
+    send_errors();
+  }
+  vswitch.pipeline.start_transfer(1, 0, ~BucketSet());
+  vswitch.pipeline.finish_transfer();
+  EXPECT_EQ(list_packet_counts(), std::vector<uint64_t>(kRouterCount, uint64_t{2} * kErrorCount));
+  send_errors();
+  EXPECT_EQ(list_packet_counts(), std::vector<uint64_t>(kRouterCount, uint64_t{3} * kErrorCount));
+  EXPECT_EQ(vswitch.store.get_flow_count(), kRouterCount);
 }
 
 // FN-503: a new static mapping moves the packets of its outside endpoint away from their entries.

@@ -77,6 +77,11 @@ class FlowTable {
     }
   }
 
+  template <size_t kAddressSize>
+  const auto& get_table() const {
+    return const_cast<FlowTable*>(this)->get_table<kAddressSize>();
+  }
+
   FlowLimiter& get_limiter() { return limiter_; }
   // The function's flows in other tables, which count against the same limit.
   void set_other_flow_count(size_t count) { other_flow_count_ = count; }

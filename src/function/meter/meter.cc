@@ -11,14 +11,31 @@ constexpr size_t kFlowsPerResidueStep = 1024;
 constexpr Slot kIpv6CursorFlag = Slot{1} << 31;
 // An earlier level keeps all entries that may count ICMP errors in their shard.
 constexpr FeatureLevel kIcmpTransferLevel = 4;
-// In FlowKey::transport: the entry counts ICMP errors outside the shard of its addresses.
-constexpr uint64_t kOtherShardFlag = uint64_t{1} << 42;
+// In FlowKey::transport: the entry may count ICMP errors, but transfers with the bucket of its
+// addresses. An unmarked one stays in its shard, so no transfer meets an entry with its own key.
+constexpr uint64_t kFollowsBucketMark = uint64_t{1} << 42;
 
 // An ICMP error is steered by the packet that it quotes, so every shard may count the same flow.
 template <size_t kAddressSize>
 bool may_count_icmp_errors(const FlowKey<kAddressSize>& key) {
   return key.get_protocol() == (kAddressSize == 4 ? kProtocolIcmp : kProtocolIcmpv6) &&
          !key.is_icmp_query();
+}
+
+template <size_t kAddressSize>
+bool is_marked(const FlowKey<kAddressSize>& key) {
+  return (key.transport & kFollowsBucketMark) != 0;
+}
+
+template <size_t kAddressSize>
+FlowKey<kAddressSize> toggle_mark(const FlowKey<kAddressSize>& key) {
+  return {key.addresses, key.transport ^ kFollowsBucketMark};
+}
+
+template <size_t kAddressSize>
+bool has_shard_scope(const uint8_t* entry) {
+  const auto key = load<FlowKey<kAddressSize>>(entry);
+  return may_count_icmp_errors(key) && !is_marked(key);
 }
 
 }  // namespace
@@ -30,26 +47,45 @@ void Meter::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfi
 
 template <size_t kAddressSize>
 FlowKey<kAddressSize> Meter::select_key(FlowKey<kAddressSize> key) const {
-  if (may_count_icmp_errors(key) && shard_ != nullptr &&
-      store_.get_feature_level() >= kIcmpTransferLevel) [[unlikely]] {
-    const EntryScope scope = EntrySteering(shard_->get_steering(), {})
-                                 .get_pair_scope(key.addresses[0], key.addresses[1]);
-    key.transport = (key.transport & ~kOtherShardFlag) |
-                    (shard_->owns_bucket(scope.bucket) ? 0 : kOtherShardFlag);
+  if (may_count_icmp_errors(key) && store_.get_feature_level() >= kIcmpTransferLevel) [[unlikely]] {
+    const bool has_bucket =
+        shard_ == nullptr ||
+        shard_->owns_bucket(EntrySteering(shard_->get_steering(), {})
+                                .get_pair_scope(key.addresses[0], key.addresses[1])
+                                .bucket);
+    key.transport |= has_bucket ? kFollowsBucketMark : 0;
   }
   return key;
 }
 
 template <size_t kAddressSize>
-bool Meter::may_follow_bucket(const FlowKey<kAddressSize>& key) const {
-  return may_count_icmp_errors(key) && (key.transport & kOtherShardFlag) == 0 &&
-         store_.get_feature_level() >= kIcmpTransferLevel;
+[[gnu::noinline]] bool Meter::merge_unmarked_entry(const FlowKey<kAddressSize>& key,
+                                                   Counters counters, Tick deadline, Tick now) {
+  auto& table = flows_.get_table<kAddressSize>();
+  const auto unmarked =
+      table.find_entry(toggle_mark(key), table.compute_hash(toggle_mark(key)), now);
+  if (!unmarked) {
+    return false;
+  }
+  counters.add_counts(unmarked->value);
+  counters.originator = unmarked->value.originator;
+  table.erase_entry(unmarked);
+  table.write_entry(table.find_stored_entry(key), key, counters, deadline);
+  return true;
 }
 
 template <size_t kAddressSize>
-bool Meter::has_shard_scope(const uint8_t* entry) {
-  const auto flow = load<TableEntry<FlowKey<kAddressSize>, Counters>>(entry);
-  return may_count_icmp_errors(flow.key) && flow.value.follows_bucket == 0;
+bool Meter::add_other_entry(const uint8_t* entry, Counters& counters) const {
+  const auto own = load<TableEntry<FlowKey<kAddressSize>, Counters>>(entry);
+  if (!is_marked(select_key(own.key))) {
+    return true;
+  }
+  const auto other = flows_.get_table<kAddressSize>().find_stored_entry(toggle_mark(own.key));
+  if (!other) {
+    return true;
+  }
+  counters.add_counts(other->value);
+  return other->deadline == own.deadline ? is_marked(own.key) : other->deadline < own.deadline;
 }
 
 void Meter::process_batch(PacketBatch& batch) {
@@ -59,7 +95,11 @@ void Meter::process_batch(PacketBatch& batch) {
     Counters counters = is_new ? Counters{.originator = batch.get_side()} : lookup.get_value();
     counters.packet_count += 1;
     counters.byte_count += packet.view.get_frame().size();
-    counters.follows_bucket = may_follow_bucket(lookup.get_key()) ? 1 : 0;
+    if (is_marked(lookup.get_key()) && merge_unmarked_entry(lookup.get_key(), counters, deadline,
+                                                            get_tick(batch.get_expiry_clock())))
+        [[unlikely]] {
+      return;
+    }
     if (!lookup.write_entry(counters, deadline)) {
       batch.drop_packet(packet, flows_.get_refusal_reason());
     } else if (is_new) {
@@ -103,12 +143,10 @@ void Meter::add_icmp_flow(Bytes record, const ImportTime& time) {
   auto [key, counters, deadline] = load<Entry>(record.data());
   deadline = time.shift_deadline(deadline);
   key = select_key(key);
-  counters.follows_bucket = may_follow_bucket(key) ? 1 : 0;
   auto& table = flows_.get_table<kAddressSize>();
   const auto own = table.find_stored_entry(key);
   if (own) {
-    counters.packet_count += own->value.packet_count;
-    counters.byte_count += own->value.byte_count;
+    counters.add_counts(own->value);
     deadline = std::max(deadline, own->deadline);
   }
   table.write_entry(own, key, counters, deadline);
@@ -120,10 +158,12 @@ void Meter::add_residue(Bytes record, const ImportTime& time) {
 }
 
 bool Meter::describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const {
-  const Counters counters = FlowTable<Counters>::describe_entry(table_index, entry, flow);
+  Counters counters = FlowTable<Counters>::describe_entry(table_index, entry, flow);
+  const bool is_listed =
+      table_index == 0 ? add_other_entry<4>(entry, counters) : add_other_entry<16>(entry, counters);
   flow.set_packets(counters.packet_count);
   flow.set_bytes(counters.byte_count);
-  return true;
+  return is_listed;
 }
 
 void Meter::read_statistics(proto::FunctionStatistics& statistics) const {

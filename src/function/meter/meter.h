@@ -35,18 +35,25 @@ class Meter final : public Function {
     uint64_t packet_count = 0;
     uint64_t byte_count = 0;
     Side originator = Side::kInside;
-    // For an entry that may count ICMP errors: it transfers with the bucket of its addresses.
-    uint8_t follows_bucket = 0;
-    std::array<uint8_t, 2> reserved{};
+    std::array<uint8_t, 3> reserved{};
+
+    void add_counts(const Counters& other) {
+      packet_count += other.packet_count;
+      byte_count += other.byte_count;
+    }
   };
 
-  // Gives an ICMP error a key of this shard if another has the bucket of its addresses.
+  // Marks a key that may count ICMP errors, if this shard has the bucket of its addresses.
   template <size_t kAddressSize>
   FlowKey<kAddressSize> select_key(FlowKey<kAddressSize> key) const;
+  // If the marked `key` also has an unmarked entry, replaces both with one that has `counters` and
+  // that entry's counts, and returns true.
   template <size_t kAddressSize>
-  bool may_follow_bucket(const FlowKey<kAddressSize>& key) const;
+  bool merge_unmarked_entry(const FlowKey<kAddressSize>& key, Counters counters, Tick deadline,
+                            Tick now);
+  // Adds the counts of the flow's other entry in this shard. Returns false if that one lists both.
   template <size_t kAddressSize>
-  static bool has_shard_scope(const uint8_t* entry);
+  bool add_other_entry(const uint8_t* entry, Counters& counters) const;
 
   template <size_t kAddressSize>
   Slot take_icmp_flows(Slot cursor, ResidueSink emit);
