@@ -177,7 +177,7 @@ Reassembler::Fit Reassembler::add_extent(PartialDatagram& datagram, const Fragme
   }
   const size_t end = header.offset + size;
   const bool has_free_extent = datagram.fragment_count < kMaxExtentCount;
-  Extent* preceding = nullptr;
+  Extent* adjacent = nullptr;
   for (Extent& extent : std::span(datagram.extents)
                             .first(has_free_extent ? datagram.fragment_count : kMaxExtentCount)) {
     if (extent.offset == header.offset && extent.size == size) {
@@ -187,10 +187,10 @@ Reassembler::Fit Reassembler::add_extent(PartialDatagram& datagram, const Fragme
     if (extent_end > header.offset && (extent.offset < end || !header.has_more_fragments)) {
       return Fit::kConflict;
     }
-    preceding = extent_end == header.offset ? &extent : preceding;
+    adjacent = extent_end == header.offset || extent.offset == end ? &extent : adjacent;
   }
   if ((datagram.total_size != 0 && end > datagram.total_size) ||
-      (!has_free_extent && preceding == nullptr)) {
+      (!has_free_extent && adjacent == nullptr)) {
     return Fit::kConflict;
   }
   if (!header.has_more_fragments) {
@@ -201,7 +201,8 @@ Reassembler::Fit Reassembler::add_extent(PartialDatagram& datagram, const Fragme
     datagram.extents[datagram.fragment_count] = {static_cast<uint16_t>(header.offset),
                                                  static_cast<uint16_t>(size)};
   } else {
-    preceding->size += size;
+    adjacent->offset = std::min<size_t>(adjacent->offset, header.offset);
+    adjacent->size += size;
   }
   ++datagram.fragment_count;
   return Fit::kFits;

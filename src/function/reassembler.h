@@ -18,7 +18,7 @@ class Reassembler final : public TableOwner {
  public:
   // No function has this ID.
   static constexpr uint64_t kTableOwnerId = ~uint64_t{0};
-  // This many fragments may arrive in any order. Each further one must follow an earlier one.
+  // This many fragments may arrive in any order. Each further one must adjoin an earlier one.
   static constexpr size_t kMaxExtentCount = 128;
   // What a router's port with the smallest MTU makes of the largest datagram.
   static constexpr size_t kMaxFragmentCount = 1365;

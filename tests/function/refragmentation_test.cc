@@ -49,6 +49,23 @@ TEST(RefragmentationTest, TheNextVSwitchAcceptsTheFragmentsOfEveryMtu) {
   }
 }
 
+// A link drain returns the waiting fragments to their gateway, which sends them in this order.
+TEST(RefragmentationTest, ManyFragmentsMayArriveInReverseOrderBeforeTheLastOne) {
+  ByteVector datagram = build_frame({.payload_size = 20'000});
+  PacketView view;
+  ASSERT_EQ(view.parse_frame(datagram), ParseResult::kOk);
+  std::vector<ByteVector> fragments;
+  split_datagram(view, 68, 7, fragments);
+  std::reverse(fragments.begin(), fragments.end() - 1);
+  TestVSwitch vswitch;
+  ASSERT_EQ(vswitch.configure("functions {id: 1 meter {}}"), absl::OkStatus());
+  size_t output_count = 0;
+  for (const ByteVector& fragment : fragments) {
+    output_count += process_frame(vswitch, kInside, fragment).size();
+  }
+  EXPECT_EQ(output_count, fragments.size());
+}
+
 TEST(RefragmentationTest, AGapOrAnOverlapAfter128FragmentsDiscardsTheDatagram) {
   ByteVector datagram = build_frame({.payload_size = 9000});
   PacketView view;
