@@ -22,6 +22,6 @@ A bucket transfer copies the extended deadline, and its target subtracts its own
 
 Pausing a function's expiry for the difference was rejected on paper: raising a firewall's TCP timeout by a day would keep its UDP entries open for a day.
 
-**Cost.** One indirect call for each entry that expires, not measured. A backend's `flow_count` omits an extended flow from its former deadline until its next packet. Affinities are not extended.
+**Cost.** One indirect call for each entry that expires, not measured. A backend's `flow_count` omits an extended flow from its former deadline until its next packet.
 
 **Test.** `RaisedTimeoutTest.*` covers the four functions, and replaces the expected failure.

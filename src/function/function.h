@@ -1,8 +1,9 @@
 #pragma once
 
 #include <any>
+#include <map>
 #include <optional>
-#include <vector>
+#include <span>
 
 #include "function/packet_batch.h"
 #include "function/sharding/table_owner.h"
@@ -12,6 +13,18 @@ namespace zinnia {
 
 class Shard;
 class SharedValues;
+
+// By an ID that is the same in every configuration.
+using IdleTimeouts = std::map<uint64_t, Duration>;
+
+// Each timeout's ID is its index.
+inline IdleTimeouts index_timeouts(std::span<const Duration> timeouts) {
+  IdleTimeouts result;
+  for (const Duration timeout : timeouts) {
+    result.emplace(result.size(), timeout);
+  }
+  return result;
+}
 
 // A network function. Everything that can affect a later packet lives in its Tables, which it opens
 // in its constructor under its own ID; the members of the object are not replicated.
@@ -39,11 +52,11 @@ class Function : public TableOwner {
   virtual void run_timer(PacketBatch& /*batch*/) {}
   virtual Time get_next_timer() const { return kNever; }
 
-  // The configured idle timeouts, whose order and number never change. If one rises, so does the
-  // lifetime of each entry for which find_timeout_index() returns its index.
-  virtual std::vector<Duration> list_timeouts() const { return {}; }
-  virtual std::optional<size_t> find_timeout_index(uint8_t /*table_index*/,
-                                                   const uint8_t* /*entry*/) const {
+  // The configured idle timeouts. If one rises, so does the lifetime of each entry for which
+  // find_timeout_id() returns its ID.
+  virtual IdleTimeouts list_timeouts() const { return {}; }
+  virtual std::optional<uint64_t> find_timeout_id(uint8_t /*table_index*/,
+                                                  const uint8_t* /*entry*/) const {
     return std::nullopt;
   }
 

@@ -47,7 +47,7 @@ bool TimeoutRaises::is_change_unrecorded(const FunctionTimeouts& timeouts) const
   // The version falls when an update is undone.
   return timeouts.former_version < config_version_ &&
          (!recorded || recorded->value.config_version <= timeouts.former_version) &&
-         timeouts.former.size() == timeouts.current.size() && timeouts.former != timeouts.current;
+         !timeouts.former.empty() && timeouts.former != timeouts.current;
 }
 
 void TimeoutRaises::write_raises(Time clock) {
@@ -58,9 +58,10 @@ void TimeoutRaises::write_raises(Time clock) {
       continue;
     }
     has_recorded = true;
-    for (size_t index = 0; index < timeouts.current.size(); ++index) {
-      if (timeouts.current[index] != timeouts.former[index]) {
-        write_change({id, index}, timeouts.former[index], timeouts.current[index], clock);
+    for (const auto& [timeout_id, current] : timeouts.current) {
+      if (const auto former = timeouts.former.find(timeout_id);
+          former != timeouts.former.end() && former->second != current) {
+        write_change({id, timeout_id}, former->second, current, clock);
       }
     }
   }
@@ -118,16 +119,16 @@ Tick TimeoutRaises::extend_deadline(TableId table, const uint8_t* entry, Tick de
   if (timeouts == timeouts_.end()) {
     return deadline;
   }
-  const std::optional<size_t> index =
-      timeouts->second.function->find_timeout_index(table.index, entry);
-  if (!index) {
+  const std::optional<uint64_t> timeout_id =
+      timeouts->second.function->find_timeout_id(table.index, entry);
+  if (!timeout_id || !timeouts->second.current.contains(*timeout_id)) {
     return deadline;
   }
-  if (const auto list = raise_lists_.find_stored_entry({table.function_id, *index})) {
+  if (const auto list = raise_lists_.find_stored_entry({table.function_id, *timeout_id})) {
     for (const Raise& raise :
          std::span(list->value.raises).first(std::min<size_t>(list->value.count, kMaxRaiseCount))) {
       // After a return to the former timeout, new entries have such deadlines too.
-      if (get_tick(timeouts->second.current.at(*index)) > raise.former_timeout &&
+      if (get_tick(timeouts->second.current.at(*timeout_id)) > raise.former_timeout &&
           deadline > raise.start && deadline <= raise.last_deadline) {
         deadline += raise.extension;
       }

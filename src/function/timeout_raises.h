@@ -4,7 +4,6 @@
 #include <map>
 #include <span>
 #include <utility>
-#include <vector>
 
 #include "state/table.h"
 
@@ -55,9 +54,9 @@ class TimeoutRaises {
   };
   struct FunctionTimeouts {
     const Function* function = nullptr;
-    std::vector<Duration> current;
+    std::map<uint64_t, Duration> current;
     // The timeouts before any change that is not recorded yet, and their configuration.
-    std::vector<Duration> former;
+    std::map<uint64_t, Duration> former;
     uint64_t former_version = 0;
   };
 
@@ -71,7 +70,7 @@ class TimeoutRaises {
 
   const StateStore& store_;
   bool has_unrecorded_raises_ = false;
-  // By function ID and index into Function::list_timeouts().
+  // By function ID and the ID in Function::list_timeouts().
   Table<std::array<uint64_t, 2>, RaiseList> raise_lists_;
   // Its only entry keeps a successor from recording the same raises again.
   Table<uint64_t, RecordedVersion> recorded_version_;

@@ -126,6 +126,29 @@ INSTANTIATE_TEST_SUITE_P(
                     "'192.0.2.2'}}}}}}"),
     [](const auto& test) { return test.param.substr(0, test.param.find(' ')); });
 
+TEST(RaisedTimeoutScopeTest, AnIdleAffinityIsExtended) {
+  TestVSwitch vswitch;
+  const auto list_backends = [&](int affinity_timeout_s, uint16_t source_port) {
+    EXPECT_EQ(vswitch.configure(
+                  fmt::format("version: {0} functions {{id: 1 load_balancer {{backend_port: "
+                              "'outside' services {{protocol: 'udp' address: '192.0.2.1' port: 80 "
+                              "backends {{address: '192.0.2.2'}} backends {{address: '192.0.2.3'}} "
+                              "affinity_timeout_s: {0}}}}}}}",
+                              affinity_timeout_s)),
+              absl::OkStatus());
+    vswitch.advance_clock(8s);
+    std::vector<int> hosts;
+    for (int index = 1; index <= 32; ++index) {
+      const FrameSpec request{.source = fmt::format("10.0.0.{}", index),
+                              .source_port = source_port};
+      hosts.push_back(process_frame(vswitch, kInside, build_frame(request)).at(0).second[33]);
+    }
+    return hosts;
+  };
+  const std::vector<int> hosts = list_backends(4, 1);
+  EXPECT_EQ(list_backends(600, 2), hosts);
+}
+
 TEST(RaisedTimeoutScopeTest, EntriesOfOtherTimeoutsExpireOnTime) {
   TestVSwitch vswitch;
   const auto configure_firewall = [&](int tcp_opening_s) {

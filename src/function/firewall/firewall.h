@@ -22,12 +22,9 @@ class Firewall final : public Function {
   Time get_next_timer() const override {
     return rule_counters_.is_current() ? kNever : next_counter_update_;
   }
-  std::vector<Duration> list_timeouts() const override {
-    const auto timeouts = filter_.list_timeouts();
-    return {timeouts.begin(), timeouts.end()};
-  }
-  std::optional<size_t> find_timeout_index(uint8_t table_index,
-                                           const uint8_t* entry) const override {
+  IdleTimeouts list_timeouts() const override { return index_timeouts(filter_.list_timeouts()); }
+  std::optional<uint64_t> find_timeout_id(uint8_t table_index,
+                                          const uint8_t* entry) const override {
     return ConnectionFilter::find_timeout_index(table_index, entry);
   }
   void share_values(SharedValues& values, Time clock) override {

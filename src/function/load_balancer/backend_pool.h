@@ -93,6 +93,7 @@ class BackendPool {
 
   // `compiled` outlives its use.
   void set_services(const CompiledServices& compiled);
+  std::span<const Service> get_services() const { return services_; }
   void set_backend_side(Side side) { backend_side_ = side; }
   // Of the shards of a vswitch, the owner of a service address's bucket receives the replies to its
   // health checks. It alone sends them, and the others copy its results.

@@ -22,6 +22,7 @@ class ClientAffinity {
   void record_backend(const ServiceSettings& service, Bytes client, uint64_t backend_id,
                       bool is_hairpin, Time clock);
 
+  static uint64_t get_service_id(const uint8_t* entry) { return load<Key>(entry).service_id; }
   static EntryScope get_entry_scope(const uint8_t* entry, const BackendPool& pool,
                                     const EntrySteering& steering);
 

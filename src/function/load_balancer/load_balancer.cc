@@ -25,14 +25,24 @@ void LoadBalancer::configure(const proto::FunctionSpec& spec, const proto::VSwit
   context_.pool.set_backend_side(context_.backend_side);
 }
 
-std::vector<Duration> LoadBalancer::list_timeouts() const {
-  std::vector timeouts(context_.timeouts.begin(), context_.timeouts.end());
-  timeouts.push_back(context_.timeouts[BalancerContext::kUdp] + kReplacedPortHold + kPortHoldSlack);
+IdleTimeouts LoadBalancer::list_timeouts() const {
+  IdleTimeouts timeouts = index_timeouts(context_.timeouts);
+  timeouts[BalancerContext::kTimeoutKindCount] =
+      context_.timeouts[BalancerContext::kUdp] + kReplacedPortHold + kPortHoldSlack;
+  // A service's ID is a hash, and so differs from those.
+  for (const BackendPool::Service& service : context_.pool.get_services()) {
+    if (service.settings.affinity_timeout != Duration::zero()) {
+      timeouts[service.settings.id] = service.settings.affinity_timeout;
+    }
+  }
   return timeouts;
 }
 
-std::optional<size_t> LoadBalancer::find_timeout_index(uint8_t table_index,
-                                                       const uint8_t* entry) const {
+std::optional<uint64_t> LoadBalancer::find_timeout_id(uint8_t table_index,
+                                                      const uint8_t* entry) const {
+  if (table_index == kBalancerAffinities) {
+    return ClientAffinity::get_service_id(entry);
+  }
   if (table_index == kBalancerIpv4PortHolds || table_index == kBalancerIpv6PortHolds) {
     return BalancerContext::kTimeoutKindCount;
   }

@@ -27,9 +27,8 @@ class LoadBalancer final : public Function {
     context_.pool.use_shard(shard);
     context_.identifications.use_shard(shard);
   }
-  std::vector<Duration> list_timeouts() const override;
-  std::optional<size_t> find_timeout_index(uint8_t table_index,
-                                           const uint8_t* entry) const override;
+  IdleTimeouts list_timeouts() const override;
+  std::optional<uint64_t> find_timeout_id(uint8_t table_index, const uint8_t* entry) const override;
   void share_values(SharedValues& values, Time clock) override;
   EntryScope get_entry_scope(uint8_t table_index, const uint8_t* entry,
                              const EntrySteering& steering) const override;

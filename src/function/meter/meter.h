@@ -13,9 +13,9 @@ class Meter final : public Function {
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   bool edits_frames() const override { return false; }
   void process_batch(PacketBatch& batch) override;
-  std::vector<Duration> list_timeouts() const override { return {idle_timeout_}; }
-  std::optional<size_t> find_timeout_index(uint8_t /*table_index*/,
-                                           const uint8_t* /*entry*/) const override {
+  IdleTimeouts list_timeouts() const override { return {{0, idle_timeout_}}; }
+  std::optional<uint64_t> find_timeout_id(uint8_t /*table_index*/,
+                                          const uint8_t* /*entry*/) const override {
     return 0;
   }
   void use_shard(Shard* shard) override { shard_ = shard; }

@@ -107,15 +107,15 @@ void Nat::configure(const proto::FunctionSpec& /*spec*/, const proto::VSwitchCon
   });
 }
 
-std::vector<Duration> Nat::list_timeouts() const {
+IdleTimeouts Nat::list_timeouts() const {
   std::vector timeouts = {settings_.tcp_opening_timeout, settings_.tcp_established_timeout,
                           settings_.tcp_closing_timeout, settings_.udp_timeout,
                           settings_.icmp_timeout,        settings_.port_hold};
   std::ranges::copy(ipv6_filter_.list_timeouts(), std::back_inserter(timeouts));
-  return timeouts;
+  return index_timeouts(timeouts);
 }
 
-std::optional<size_t> Nat::find_timeout_index(uint8_t table_index, const uint8_t* entry) const {
+std::optional<uint64_t> Nat::find_timeout_id(uint8_t table_index, const uint8_t* entry) const {
   if (table_index == kNatInsideSessions || table_index == kNatOutsideSessions) {
     const auto session = load<NatSessions::Entry>(entry);
     const uint8_t protocol = session.key.local.get_protocol();

@@ -27,9 +27,8 @@ class Nat final : public Function {
     shard_ = shard;
     mappings_.use_shard(shard);
   }
-  std::vector<Duration> list_timeouts() const override;
-  std::optional<size_t> find_timeout_index(uint8_t table_index,
-                                           const uint8_t* entry) const override;
+  IdleTimeouts list_timeouts() const override;
+  std::optional<uint64_t> find_timeout_id(uint8_t table_index, const uint8_t* entry) const override;
   void share_values(SharedValues& values, Time clock) override;
   bool has_bucket_addresses() const override { return !settings_.static_mappings.is_empty(); }
   // The sessions of a static mapping are in the bucket of its inside host.
