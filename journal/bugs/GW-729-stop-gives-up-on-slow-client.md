@@ -10,6 +10,6 @@ Extending the move while the client makes progress was rejected without a trial:
 
 **Cost.** A client that never answers delays the exit for `--stop-timeout-s`. So do moves of replicas that keep failing.
 
-**Remains.** The drain of a lane still ends after one timeout of 10 s; the tester saw no loss from that in 6 runs. `zinnia drain` still fails with the cause, and the gateway keeps running.
+**Remains.** `zinnia drain` still fails with the cause, and the gateway keeps running. [GW-735](GW-735-stop-gives-up-on-lane.md) is the same mistake for lanes.
 
 **Test.** `test_a_gateway_repeats_the_move_for_a_client_that_is_behind` fails without the fix. With the tester's script, the gateway exited after 35 s, and 0 of 31,912 frames were lost.

@@ -92,6 +92,38 @@ TEST_F(LanesTest, DrainKeepsALaneThatDoesNotEmpty) {
   EXPECT_THAT(list_lanes(), ElementsAre("gw1", "gw3", "gw4"));
 }
 
+// A gateway that has got SIGTERM, and whose lane does not drain.
+class StoppingLaneTest : public LanesTest {
+ protected:
+  void stop_gateway() {
+    switches["gw3"].drains_lanes = false;
+    disconnect_switch("gw3");
+    switches["gw3"].hello.set_is_stopping(true);
+    connect_switch("gw3");
+    run_for(25s);
+  }
+  OperationView::State get_drain_state() {
+    return get_core().list_operations().operations(0).state();
+  }
+};
+
+// GW-735
+TEST_F(StoppingLaneTest, RepeatsTheDrainAfterATimeout) {
+  stop_gateway();
+  EXPECT_EQ(get_drain_state(), OperationView::STATE_RUNNING);
+  switches["gw3"].drains_lanes = true;
+  run_for(2s);
+  EXPECT_EQ(get_drain_state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_THAT(list_lanes(), ElementsAre("gw1", "gw4"));
+}
+
+TEST_F(StoppingLaneTest, FailsIfNoOtherLaneHasTheClient) {
+  switches["gw1"].lane_state = proto::LaneStatus::STATE_IDLE;
+  switches["gw4"].lane_state = proto::LaneStatus::STATE_IDLE;
+  stop_gateway();
+  EXPECT_EQ(get_drain_state(), OperationView::STATE_FAILED);
+}
+
 TEST_F(LanesTest, CancellationKeepsTheLane) {
   switches["gw3"].drains_lanes = false;
   const uint64_t id = start_operation(parse_request(format_drain("gw3")));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/narrow_path.h"
 #include "base/refusals.h"
 #include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/attachments/gateways.h"
@@ -159,9 +160,14 @@ void SliceSnapshot::add_lane_drains(const proto::AttachmentRecord& record) {
     }
     const std::vector<std::string> targets = list_lane_targets(record, context_.operation);
     const std::string* failure = find_value(failures_, std::pair(id, gateway));
-    std::string blocker =
-        failure != nullptr ? *failure : describe_lane_blocker(context_.state, record, targets);
-    if (blocker.empty() && context_.operation.view().request().dry_run()) {
+    const proto::OperationRequest& request = context_.operation.view().request();
+    // A timeout does not show that the lane cannot drain, and a stopping gateway would exit.
+    const bool is_retried =
+        failure != nullptr && is_stop_drain(request) && !is_narrow_path_description(*failure);
+    std::string blocker = failure != nullptr && !is_retried
+                              ? *failure
+                              : describe_lane_blocker(context_.state, record, targets);
+    if (blocker.empty() && (request.dry_run() || is_retried)) {
       blocker = describe_missing_client(context_.state, record, gateway, targets);
     }
     if (!blocker.empty()) {
