@@ -10,6 +10,7 @@
 
 **Cost.** A loss that was acknowledged after the backup is listed again, and the NAT's settings are locked for a whole period from the restore.
 
-**Remains.** The `apply` that adopts a slice which the backup lacks has no former specification to compare, so it can remove recovery ports (inferred from the source).
+The `apply` that adopts a slice which the backup lacks at first skipped the check, for want of a stored vswitch, and could remove recovery ports. It now compares the
+[outline's settings](RST-740-restore-compares-outdated-nat.md). An outline from a controller of 0.3.0 has none, and is still not checked.
 
-**Tests.** `RestoredRecoveryTest.ReportsStateLossAfterTheBackup`, `ReportsStateLossOfSliceThatTheBackupLacks` and `RefusesRemovalOfRecoveryPortsInTheApplyThatAdopts`
+**Tests.** `RestoredRecoveryTest.ReportsStateLossAfterTheBackup`, `ReportsStateLossOfSliceThatTheBackupLacks`, `RefusesRemovalOfRecoveryPortsInTheApplyThatAdopts` and `RefusesRemovalOfRecoveryPortsFromSliceThatTheBackupLacks`

@@ -108,6 +108,14 @@ TEST_F(RestoredRecoveryTest, ReportsStateLossOfSliceThatTheBackupLacks) {
   EXPECT_THAT(apply_spec(), HasSubstr("needs its recovery ports"));
 }
 
+TEST_F(RestoredRecoveryTest, RefusesRemovalOfRecoveryPortsFromSliceThatTheBackupLacks) {
+  restart_switches({"s1", "s2", "s3"});
+  restore_store(backup_without_slice);
+  run_for(5s);
+  spec.clear_remote_replica();
+  EXPECT_THAT(apply_spec(), HasSubstr("the NAT of acme/v0 needs its recovery ports"));
+}
+
 TEST_F(RestoredRecoveryTest, RefusesRemovalOfRecoveryPortsInTheApplyThatAdopts) {
   restart_switches({"s1", "s2", "s3"});
   spec.mutable_limits()->set_bits_per_s(123'000'000);

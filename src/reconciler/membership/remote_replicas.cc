@@ -138,10 +138,10 @@ std::optional<PortRange> get_recovery_ports(const NatSettings& nat, bool has_rem
 // Refuses a `spec` under which NAT `function` could allocate the port of a mapping that a recovery
 // has lost, or that the remote replica lacks.
 absl::Status check_nat_update(const Step& step, const proto::VSwitchRecord& vswitch,
-                              const proto::FunctionSpec& function, const proto::SliceSpec& spec,
-                              bool had_remote_replica) {
-  const proto::NatSpec* nat =
-      find_nat(spec, step.store.get_config(vswitch).name(), function.name());
+                              const proto::VSwitchConfig& config,
+                              const proto::FunctionSpec& function, const proto::SliceSpec& spec) {
+  const proto::NatSpec* nat = find_nat(spec, config.name(), function.name());
+  const bool had_remote_replica = config.has_remote_replica();
   NatSettings current;
   NatSettings updated;
   if (!function.has_nat() || nat == nullptr || parse_nat_settings(function.nat(), current) ||
@@ -152,7 +152,7 @@ absl::Status check_nat_update(const Step& step, const proto::VSwitchRecord& vswi
   const std::optional<PortRange> ports = get_recovery_ports(current, had_remote_replica);
   const bool changes_ports = get_recovery_ports(updated, spec.remote_replica()) != ports;
   const std::string subject =
-      fmt::format("the NAT of {} {}", step.store.get_full_name(vswitch),
+      fmt::format("the NAT of {}/{} {}", spec.name(), config.name(),
                   ports ? fmt::format("needs its recovery ports {}-{}", ports->first, ports->last)
                         : "cannot get recovery ports");
   const double lost_at_s =
@@ -203,16 +203,18 @@ absl::Status check_nat_updates(const Step& step, const proto::SliceSpec& spec,
                                const proto::SliceRecord& previous) {
   absl::Status status;
   for (const EndpointId id : list_shard_ids(previous)) {
-    // The store lacks the vswitches of a slice that is being adopted.
-    const proto::VSwitchRecord* vswitch = step.store.find_vswitch(id);
-    if (vswitch == nullptr) {
-      continue;
-    }
+    // The store lacks the vswitches of a slice that is being adopted. Compared with their first
+    // placement, the reported one shows any loss of state.
+    proto::VSwitchRecord first_record;
+    first_record.mutable_placement()->set_slice_id(previous.id());
+    first_record.mutable_placement()->set_vswitch_id(id);
+    first_record.mutable_placement()->set_generation(1);
+    const proto::VSwitchRecord* stored = step.store.find_vswitch(id);
+    const proto::VSwitchRecord* vswitch = stored != nullptr ? stored : &first_record;
     const proto::VSwitchConfig& config = get_running_config(step.store, previous, *vswitch);
     for (const proto::FunctionSpec& function : config.functions()) {
       if (config.has_remote_replica() || spec.remote_replica()) {
-        status.Update(
-            check_nat_update(step, *vswitch, function, spec, config.has_remote_replica()));
+        status.Update(check_nat_update(step, *vswitch, config, function, spec));
       }
     }
   }
