@@ -9,8 +9,9 @@
 A first version also started a repair whenever an elected primary shared a rack with one backup. It began before the former primary counted as failed, kept that dead member, and aborted.
 It is not needed either: a former primary that lives gets its role back, and a dead one causes a repair.
 
-**What remains.** A recovery from a survivor keeps every fenced member that returns, because traffic waits for it. A rebalance corrects such a set.
+A recovery from a survivor still kept every fenced member that returned, with the same result. It now resumes without a member of the survivor's rack if one of another rack
+has returned too, and the next repair chooses the second backup. That costs one copy, during which the vswitch has one backup. This case was shown only with fake switches.
 
 **Cost.** With two racks, the repair after a failover copies to two learners instead of one.
 
-**Test.** `RacksTest.WithTwoRacksThePrimaryIsAloneAfterAFailover` fails without the fix.
+**Tests.** `RacksTest.WithTwoRacksThePrimaryIsAloneAfterAFailover` and `WithTwoRacksThePrimaryIsAloneAfterARecovery` fail without the fix.

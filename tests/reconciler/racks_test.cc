@@ -84,6 +84,34 @@ TEST_F(RacksTest, WithTwoRacksThePrimaryIsAloneAfterAFailover) {
   EXPECT_THAT(list_set_racks(), Each(::testing::AnyOf("abb", "baa")));
 }
 
+TEST_F(RacksTest, WithTwoRacksThePrimaryIsAloneAfterARecovery) {
+  start_racks("ab");
+  proto::SliceSpec spec = make_movable_spec({"gw1"}, "core");
+  spec.mutable_vswitches(0)->set_initial_switch("a1");
+  spec.mutable_vswitches(0)->add_initial_backups("b1");
+  spec.mutable_vswitches(0)->add_initial_backups("b2");
+  create_slice(spec);
+  // The paths heal after a backup has become the survivor, and before it has a new backup.
+  for (auto& [name, fake] : switches) {
+    fake.finishes_copies = false;
+    if (name != "a1") {
+      cut_path("a1", name);
+    }
+  }
+  cut_path("b1", "b2");
+  ASSERT_TRUE(run_until([&] { return read_placement().survivor_id() != 0; }));
+  ASSERT_NE(read_members().front(), "a1");
+  for (auto& [name, fake] : switches) {
+    fake.suspects.clear();
+  }
+  ASSERT_TRUE(run_until([&] { return read_placement().survivor_id() == 0; }));
+  for (auto& [name, fake] : switches) {
+    fake.finishes_copies = true;
+  }
+  run_for(10s);
+  EXPECT_THAT(list_set_racks(), Each(::testing::AnyOf("abb", "baa")));
+}
+
 TEST_F(RacksTest, ARackDrainCordonsLaterSwitchesAndItsReplicasReturn) {
   start_racks("abc");
   create_core_slice();

@@ -30,6 +30,17 @@ bool is_in_rack_of(const ClusterState& state, const std::string& switch_name,
          is_in_site_of(state, switch_name, member);
 }
 
+// For a survivor, which needs only one of the fenced members `names` to resume. The next repair
+// then chooses its second backup, outside its rack if possible.
+void prefer_other_racks(const VSwitchStep& vswitch, std::vector<std::string>& names) {
+  const auto shares_rack = [&](const std::string& name) {
+    return is_in_rack_of(vswitch.state, name, get_primary(vswitch.placement.current()));
+  };
+  if (!std::ranges::all_of(names, shares_rack)) {
+    std::erase_if(names, shares_rack);
+  }
+}
+
 RepairNeed classify_backups(const VSwitchStep& vswitch) {
   const ClusterState& state = vswitch.state;
   const proto::Placement& placement = vswitch.placement;
@@ -81,7 +92,8 @@ std::vector<std::string> select_repair_replicas(const VSwitchStep& vswitch, cons
   // has failed before hold up another. The next repair adds the second.
   const bool is_stopped = need.is_tentative || is_recovering(vswitch.placement);
   if (is_stopped || (kept_backups.empty() && vswitch.record.has_copy_failures())) {
-    request.backup_count = std::max<size_t>(kept_backups.size(), 1);
+    prefer_other_racks(vswitch, request.required_backups);
+    request.backup_count = std::max<size_t>(request.required_backups.size(), 1);
   } else {
     // The loss of the primary's rack with one backup could lose commits. The placement keeps such a
     // backup only if no other rack has room.
@@ -210,16 +222,18 @@ void resume_with_fenced_members(const VSwitchStep& vswitch, const proto::MoveRec
   const ClusterState& state = vswitch.state;
   const proto::ReplicaSet& current = vswitch.placement.current();
   const uint32_t backup_count = state.store.get_slice_of(vswitch.record).spec().backups();
-  std::vector<std::string> names{get_primary(current).switch_name()};
+  std::vector<std::string> names;
   for (const std::string& name : classify_backups(vswitch).kept_backups) {
     const proto::Member& member = *find_member(current, state.get_identity(name).incarnation());
     // A replica cannot undo what it has committed in a discarded view.
     const View view = get_log_view(state.get_replica_status(vswitch.placement, member));
-    if (names.size() <= backup_count && !is_discarded(vswitch.record, view)) {
+    if (names.size() < backup_count && !is_discarded(vswitch.record, view)) {
       names.push_back(name);
     }
   }
-  if (names.size() > 1) {
+  if (!names.empty()) {
+    prefer_other_racks(vswitch, names);
+    names.insert(names.begin(), get_primary(current).switch_name());
     vswitch.drop_pending_set();
     start_move(vswitch, vswitch.step.edit_move(move.view().id()), names);
   }
