@@ -7,7 +7,7 @@ import namespace_lab as lab
 
 FLOW_COUNT = 64
 FIRST_PORT = 20000
-# Argument: the receiver's address.
+# Arguments: the receiver's address, and the seconds between datagrams.
 SENDER = f"""
 import socket, sys, time
 senders = [socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in range({FLOW_COUNT})]
@@ -16,7 +16,7 @@ for flow, sender in enumerate(senders):
 for number in range(50_000):
     for flow, sender in enumerate(senders):
         sender.sendto(b"%d %d" % (flow, number), (sys.argv[1], 9000))
-        time.sleep(0.0003)
+        time.sleep(float(sys.argv[2]))
 """
 # Option 33 is SO_RCVBUFFORCE.
 RECEIVER = """
@@ -32,14 +32,15 @@ while True:
 
 
 class NumberedFlows:
-    def __init__(self, test, name, client, server, server_address):
+    def __init__(self, test, name, client, server, server_address, interval_s=0.0003):
         self.log_path = test.directory / f"{name}-flows.log"
         self.hosts = (client, server)
         client.configure_network("\n".join(f"address add 10.0.0.{128 + flow}/24 dev eth0"
                                            for flow in range(FLOW_COUNT)))
         test.start_process(server, f"{name}-flows", sys.executable, "-c", RECEIVER)
         server.wait_for_listener(9000)
-        test.start_process(client, f"{name}-sender", sys.executable, "-c", SENDER, server_address)
+        test.start_process(client, f"{name}-sender", sys.executable, "-c", SENDER, server_address,
+                           str(interval_s))
 
     def read_numbers(self):
         """Returns the received numbers of each flow."""

@@ -33,8 +33,8 @@ struct ReplyPrefix {
 
 constexpr ssize_t kMinReplySize = offsetof(ReplyPrefix, payload) + sizeof(EchoPayload);
 
-// Accepts the first fragment of a reply to an EchoProbe that another machine has sent to this one's
-// link-layer address.
+// Accepts the first fragment of a reply to an EchoProbe, or a UDP datagram to kTraceroutePort, that
+// another machine has sent to this one's link-layer address.
 std::vector<sock_filter> build_filter(const std::set<int>& excluded_interfaces) {
   std::vector<sock_filter> instructions;
   const auto load_field = [&](uint16_t size, uint32_t offset) {
@@ -46,7 +46,10 @@ std::vector<sock_filter> build_filter(const std::set<int>& excluded_interfaces) 
     instructions.push_back(BPF_STMT(BPF_RET | BPF_K, size));
   };
   load_field(BPF_B, offsetof(iphdr, protocol));
-  return_if(BPF_JEQ, IPPROTO_ICMP, false, 0);
+  instructions.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_ICMP, 5, 0));
+  return_if(BPF_JEQ, IPPROTO_UDP, false, 0);
+  load_field(BPF_H, offsetof(TracerouteProbe, udp) + offsetof(udphdr, dest));
+  return_if(BPF_JEQ, kTraceroutePort, false, 0);
   load_field(BPF_H, SKF_AD_OFF + SKF_AD_HATYPE);
   return_if(BPF_JEQ, ARPHRD_LOOPBACK, true, 0);
   load_field(BPF_B, SKF_AD_OFF + SKF_AD_PKTTYPE);
@@ -57,6 +60,8 @@ std::vector<sock_filter> build_filter(const std::set<int>& excluded_interfaces) 
   for (const int interface_index : excluded_interfaces) {
     return_if(BPF_JEQ, interface_index, true, 0);
   }
+  load_field(BPF_B, offsetof(iphdr, protocol));
+  return_if(BPF_JEQ, IPPROTO_UDP, true, sizeof(ReplyPrefix));
   constexpr uint32_t kTypeOffset = offsetof(ReplyPrefix, icmp) + offsetof(icmphdr, type);
   constexpr uint32_t kPortOffset =
       offsetof(ReplyPrefix, payload) + offsetof(TracerouteProbe, udp) + offsetof(udphdr, dest);
@@ -187,6 +192,13 @@ void EchoReplyMonitor::read_replies() {
     if (exclude_interface(link.sll_ifindex)) {
       // The interface's packets may have filled the buffer.
       max_count = kMaxBufferedCount;
+    } else if (reply.ip.protocol == IPPROTO_UDP) {
+      static_assert(sizeof(udphdr) == sizeof(icmphdr));
+      if (const auto entry = return_counts_.find(load<uint64_t>(reply.payload.data()));
+          entry != return_counts_.end()) {
+        ++(reply.ip.daddr == reply.ip.saddr ? entry->second->own_count
+                                            : entry->second->floating_count);
+      }
     } else if (reply.icmp.type != ICMP_ECHOREPLY) {
       record_first_hop_reply(reply.ip, load<TracerouteProbe>(reply.payload.data()),
                              link.sll_ifindex);

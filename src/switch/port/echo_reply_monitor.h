@@ -50,6 +50,12 @@ class EchoReplyMonitor {
     uint64_t move_id = 0;
   };
 
+  // Of the datagrams to kTraceroutePort that a router has returned, by their destination.
+  struct ReturnCounts {
+    size_t floating_count = 0;
+    size_t own_count = 0;
+  };
+
   // The kernel filters every IPv4 packet for each instance, so the packet thread shares one while
   // it needs any. The probe thread destroys it, because that waits for an RCU grace period.
   static std::shared_ptr<EchoReplyMonitor> get_instance(AttachmentContext& context);
@@ -57,7 +63,11 @@ class EchoReplyMonitor {
   // Until remove_flow(), read_replies() adds the flow's later replies to `state`.
   void add_flow(const Flow& flow, TracerouteNonce nonce, EchoState& state);
   void remove_flow(const Flow& flow) { flows_.erase(flow); }
+  // The same for the datagrams of a SplitRouteProbe whose payload is `token`.
+  void add_token(uint64_t token, ReturnCounts& counts) { return_counts_[token] = &counts; }
+  void remove_token(uint64_t token) { return_counts_.erase(token); }
   void read_replies();
+  const FileDescriptor& get_socket() const { return socket_; }
 
  private:
   struct FlowState {
@@ -78,6 +88,7 @@ class EchoReplyMonitor {
   ArrivalFilter& arrival_filter_;
   FileDescriptor socket_;
   std::map<Flow, FlowState> flows_;
+  std::map<uint64_t, ReturnCounts*> return_counts_;
   // A tenant could fill the socket's buffer through them.
   std::set<int> excluded_interfaces_;
   Time exclusion_expiry_ = kNever;

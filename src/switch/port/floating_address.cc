@@ -249,6 +249,13 @@ void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
     monitor_.clear_fault();
   }
   close_idle_move_probe();
+  if (mode != PortMode::kDraining) {
+    split_probe_.reset();
+  } else if (is_monitored(mode_) && !uses_arp_ && move_probe_ != nullptr &&
+             hairpin_probe_.reply > EchoReply::kNone) {
+    split_probe_.emplace(hairpin_probe_.paths, config_.local.get_ip(), context_,
+                         handlers_.on_egress_resumed);
+  }
   // A router advertises a route before it has installed it. If the target's route won at once, the
   // next router would forward packets to one that still returns them.
   if (mode != mode_) {
@@ -307,13 +314,14 @@ void FloatingAddress::probe_routers() {
   }
   hairpin_probe_.next_send_time = kNever;
   context_.get_probe_thread().post_task(wrap_task([config = config_] {
+    const NextHopState next_hop = probe_next_hop(config.remote, config.local.get_ip(), Time::min());
     // The pings test the MTU.
     const std::optional<EchoReply> reply =
-        probe_hairpins(probe_next_hop(config.remote, config.local.get_ip(), Time::min()),
-                       config.remote, config.local.get_port(), 0, kEchoRequestInterval);
-    return [reply](FloatingAddress& address) {
+        probe_hairpins(next_hop, config.remote, config.local.get_port(), 0, kEchoRequestInterval);
+    return [reply, paths = list_hairpin_paths(next_hop, config.remote)](FloatingAddress& address) {
       address.hairpin_probe_ = {
-          true, reply, reply == EchoReply::kNone ? read_clock() + kEchoRequestInterval : kNever};
+          true, reply, paths,
+          reply == EchoReply::kNone ? read_clock() + kEchoRequestInterval : kNever};
     };
   }));
 }

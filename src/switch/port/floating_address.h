@@ -7,6 +7,7 @@
 #include "switch/port/attachment.h"
 #include "switch/port/echo_probe.h"
 #include "switch/port/remote_queue_flush.h"
+#include "switch/port/split_route_probe.h"
 
 namespace zinnia {
 
@@ -55,7 +56,9 @@ class FloatingAddress {
 
   const absl::Status& get_status() const { return status_; }
   PortMode get_mode() const { return mode_; }
-  bool is_settled() const { return applied_serial_ >= change_serial_; }
+  bool is_settled() const {
+    return applied_serial_ >= change_serial_ && (!split_probe_ || split_probe_->is_finished());
+  }
   bool uses_arp() const { return uses_arp_; }
   const UnderlayMonitor& get_monitor() const { return monitor_; }
   // See PortState::path_proof_time.
@@ -102,6 +105,7 @@ class FloatingAddress {
   struct HairpinProbe {
     bool has_result = false;
     std::optional<EchoReply> reply;
+    std::vector<HairpinPath> paths;
     Time next_send_time = Time::min();
   };
   using Completion = std::function<void(FloatingAddress&)>;
@@ -140,6 +144,8 @@ class FloatingAddress {
   std::unique_ptr<EchoProbe> move_probe_;
   IngressProbe ingress_probe_;
   HairpinProbe hairpin_probe_;
+  // In kDraining, at the source of a move in a routed underlay.
+  std::optional<SplitRouteProbe> split_probe_;
   Time announcement_end_{};
   Time expiry_ = Time::min();
   uint64_t request_serial_ = 0;

@@ -9,9 +9,7 @@
 #include <array>
 
 #include "base/clock.h"
-#include "packet/checksum.h"
 #include "switch/poller.h"
-#include "switch/port/netlink.h"
 
 namespace zinnia {
 namespace {
@@ -31,40 +29,16 @@ struct Headers {
 struct Request {
   auto operator<=>(const Request&) const = default;
 
-  int interface_index = 0;
-  ByteVector link_address;
-  // In network order.
-  uint32_t own_ip = 0;
+  HairpinPath path;
   uint16_t port = 0;
   size_t full_size = 0;
 };
-
-ByteVector build_packet(const Request& request, size_t size) {
-  Headers headers{};
-  headers.ip.version = IPVERSION;
-  headers.ip.ihl = sizeof(iphdr) / sizeof(uint32_t);
-  headers.ip.tot_len = htons(size);
-  headers.ip.frag_off = htons(IP_DF);
-  headers.ip.ttl = IPDEFTTL;
-  headers.ip.protocol = IPPROTO_UDP;
-  headers.ip.saddr = headers.ip.daddr = request.own_ip;
-  headers.udp.source = htons(kSourcePort);
-  headers.udp.dest = htons(request.port);
-  headers.udp.len = htons(size - sizeof(iphdr));
-  ByteVector packet;
-  append_object(packet, headers);
-  packet.resize(size, 0);
-  Checksum checksum;
-  checksum.add_bytes(Bytes(packet).first(sizeof(iphdr)));
-  store(&packet[offsetof(iphdr, check)], checksum.get_result());
-  return packet;
-}
 
 // The socket receives the headers of the packets from `own_ip` that are for this machine.
 FileDescriptor open_socket(uint32_t own_ip) {
   auto instructions = std::to_array<sock_filter>(
       {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(iphdr, saddr)),
-       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohl(own_ip), 0, 3),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, own_ip, 0, 3),
        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(Headers, udp)),
        BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, uint32_t{kSourcePort} << 16, 0, 1),
        BPF_STMT(BPF_RET | BPF_K, sizeof(Headers)), BPF_STMT(BPF_RET | BPF_K, 0)});
@@ -79,20 +53,15 @@ FileDescriptor open_socket(uint32_t own_ip) {
 }
 
 std::optional<EchoReply> run_request(const Request& request) {
-  const FileDescriptor descriptor = open_socket(request.own_ip);
+  const FileDescriptor descriptor = open_socket(request.path.own_ip);
   if (!descriptor.is_open()) {
     return std::nullopt;
   }
-  sockaddr_ll router{.sll_family = AF_PACKET,
-                     .sll_protocol = htons(ETH_P_IP),
-                     .sll_ifindex = request.interface_index,
-                     .sll_halen = ETH_ALEN};
-  std::ranges::copy(request.link_address, router.sll_addr);
   for (int copy = 0; copy < kCopyCount; ++copy) {
     for (const size_t size : {request.full_size, kSmallSize}) {
-      const ByteVector packet = build_packet(request, size);
-      sendto(descriptor.get_value(), packet.data(), size, 0,
-             reinterpret_cast<const sockaddr*>(&router), sizeof(router));
+      request.path.send_datagram(descriptor, kSourcePort,
+                                 Address::from_parts(request.path.own_ip, request.port),
+                                 ByteVector(size - sizeof(Headers), 0));
     }
   }
   EchoReply reply = EchoReply::kNone;
@@ -103,8 +72,8 @@ std::optional<EchoReply> run_request(const Request& request) {
     late_count += timeout == Duration{} ? 1 : 0;
     wait_until_readable(descriptor, timeout);
     if (Headers headers{}; read(descriptor.get_value(), &headers, sizeof(headers)) > 0 &&
-                           headers.ip.daddr == request.own_ip && headers.ip.ttl < IPDEFTTL &&
-                           headers.udp.dest == htons(request.port)) {
+                           headers.ip.daddr == htonl(request.path.own_ip) &&
+                           headers.ip.ttl < IPDEFTTL && headers.udp.dest == htons(request.port)) {
       reply =
           ntohs(headers.ip.tot_len) == request.full_size ? EchoReply::kFullSize : EchoReply::kSmall;
     }
@@ -123,14 +92,6 @@ std::optional<EchoReply> get_cached_reply(const Request& request, Duration max_a
   return results[request].second;
 }
 
-// In network order. Zero if the machine has none.
-uint32_t find_source_address(Address remote, int interface_index) {
-  NetlinkAttributes selectors;
-  append_object(selectors[RTA_OIF], interface_index);
-  const auto route = find_route(open_netlink().get(), remote.get_ip(), 0, 0, std::move(selectors));
-  return route.has_value() ? route->get_integer(RTA_PREFSRC) : 0;
-}
-
 }  // namespace
 
 std::optional<EchoReply> probe_hairpins(const NextHopState& next_hop, Address remote, uint16_t port,
@@ -139,13 +100,9 @@ std::optional<EchoReply> probe_hairpins(const NextHopState& next_hop, Address re
     return EchoReply::kNone;
   }
   std::optional<EchoReply> least_reply;
-  for (const NextHop& hop : next_hop.hops) {
-    const uint32_t own_ip = hop.is_router && hop.link_address.size() == ETH_ALEN
-                                ? find_source_address(remote, hop.interface_index)
-                                : 0;
-    const Request request{hop.interface_index, hop.link_address, own_ip, port,
-                          std::max(std::min<size_t>(full_size, hop.mtu), kSmallSize)};
-    if (const auto reply = own_ip != 0 ? get_cached_reply(request, max_age) : std::nullopt) {
+  for (const HairpinPath& path : list_hairpin_paths(next_hop, remote)) {
+    const Request request{path, port, std::max(std::min<size_t>(full_size, path.mtu), kSmallSize)};
+    if (const auto reply = get_cached_reply(request, max_age)) {
       least_reply = std::min(least_reply.value_or(*reply), *reply);
     }
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "attachment/echo_state.h"
-#include "switch/port/next_hop.h"
+#include "switch/port/hairpin_path.h"
 
 namespace zinnia {
 
