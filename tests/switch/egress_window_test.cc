@@ -19,6 +19,8 @@ struct Tenant {
   size_t backlog_count = 0;
   // Of its frames in the qdisc.
   std::deque<Time> enqueue_times;
+  // Of those in the device.
+  std::deque<Time> completion_times;
   // As for a flow of fq_codel.
   bool is_listed = false;
   int deficit = 0;
@@ -27,11 +29,13 @@ struct Tenant {
   Time poll_time = kNever;
   // CoDel's first_above_time, which an empty queue does not reset.
   Time drop_time = kNever;
-  EgressWindow::Sender sender{[this] { return enqueue_times.size() * kFrameSize; }};
+  EgressWindow::Sender sender{
+      [this] { return (enqueue_times.size() + completion_times.size()) * kFrameSize; }};
 };
 
 struct Class {
   double mbit_per_s = 0;
+  Duration device_delay{};
   size_t frame_count = 0;
   // Without CoDel, `new_flows` has an entry for each frame.
   std::deque<Tenant*> new_flows;
@@ -71,6 +75,9 @@ class EgressWindowTest : public testing::Test {
  private:
   // As VxlanSender does.
   void run_sender(Tenant& tenant) {
+    while (!tenant.completion_times.empty() && tenant.completion_times.front() <= now_) {
+      tenant.completion_times.pop_front();
+    }
     if (tenant.poll_time != kNever) {
       if (now_ < tenant.poll_time) {
         return;
@@ -133,6 +140,7 @@ class EgressWindowTest : public testing::Test {
       return;
     }
     ++tenant->delivered_count;
+    tenant->completion_times.push_back(now_ + traffic_class.device_delay);
     // The class has a burst of one frame.
     const auto duration =
         std::chrono::duration_cast<Duration>(1us * (kFrameSize * 8 / traffic_class.mbit_per_s));
@@ -186,6 +194,23 @@ TEST_P(CodelTest, RepeatedStallsLoseNoFrame) {
   }
 }
 
+TEST_F(EgressWindowTest, SimultaneousSingleFramesAreNotDropped) {
+  set_codel(true);
+  Class& shared_class = add_class(10);
+  for (int index = 0; index < 16; ++index) {
+    add_tenant(shared_class);
+  }
+  for (int burst = 0; burst < 50; ++burst) {
+    for (Tenant& tenant : tenants_) {
+      ++tenant.backlog_count;
+    }
+    run_for(40ms);
+  }
+  for (const Tenant& tenant : tenants_) {
+    EXPECT_EQ(tenant.delivered_count, 50);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Rates, CodelTest,
                          testing::Values(Backlogs{2, 1}, Backlogs{2, 4}, Backlogs{10, 1},
                                          Backlogs{10, 4}, Backlogs{10, 16}, Backlogs{100, 4},
@@ -201,6 +226,27 @@ TEST_F(EgressWindowTest, LatePollsDoNotStarveAFastInterfaceWithCodel) {
   EXPECT_EQ(tenant.dropped_count, 0);
   EXPECT_GT(compute_mbit_per_s(tenant, 1s), 500);
 }
+
+class DeviceDelayTest : public EgressWindowTest,
+                        public testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(DeviceDelayTest, TheWindowCoversTheDevicesQueue) {
+  const auto [delay_ms, tenant_count] = GetParam();
+  set_codel(true);
+  Class& shared_class = add_class(100);
+  shared_class.device_delay = delay_ms * 1ms;
+  for (int index = 0; index < tenant_count; ++index) {
+    add_tenant(shared_class).backlog_count = SIZE_MAX;
+  }
+  run_for(2s);
+  for (const Tenant& tenant : tenants_) {
+    EXPECT_GT(compute_mbit_per_s(tenant, 2s), 15.0 / tenant_count);
+    EXPECT_EQ(tenant.dropped_count, 0);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, DeviceDelayTest,
+                         testing::Combine(testing::Values(1, 3, 10), testing::Values(1, 4)));
 
 class ClassTest : public EgressWindowTest,
                   public testing::WithParamInterface<std::tuple<bool, double, double>> {};

@@ -27,9 +27,6 @@ constexpr Duration kMaxDrainTime = 30ms;
 constexpr Duration kMaxCodelDrainTime = 4ms;
 // A first poll can then show that twice the window would drain in time.
 constexpr Duration kMaxCodelPollInterval = 1900us;
-constexpr uint64_t kDatagramSize = 1500;
-// CoDel drops nothing that has at most one full-sized datagram behind it.
-constexpr uint64_t kMinCodelSize = 2 * kDatagramSize;
 // After a decrease, a late poll proves no spare capacity for this long.
 constexpr Duration kCodelHoldTime = 500ms;
 constexpr Duration kQdiscCheckInterval = 5s;
@@ -136,7 +133,7 @@ uint64_t EgressWindow::get_initial_share() const { return has_codel_ ? kMinCodel
 
 void EgressWindow::set_codel(bool has_codel) {
   if (std::exchange(has_codel_, has_codel) != has_codel) {
-    size_ = kInitialSize;
+    size_ = has_codel ? kMinCodelSize : kInitialSize;
     for (Sender* sender : senders_) {
       sender->max_share = get_initial_share();
     }
@@ -163,7 +160,7 @@ uint64_t EgressWindow::get_allowance(Sender& sender, uint64_t size, Time now) {
   const auto is_blocked = [&] { return sender.queue_size == 0 && !has_turn(sender, now); };
   if (sender.queue_size + size > limit || is_queue_standing() || unmeasured_size_ >= size_ ||
       is_blocked()) {
-    if (unmeasured_size_ >= size_ / 2) {
+    if (unmeasured_size_ >= size_ / 2 || !has_turn(sender, now)) {
       measure_senders(now);
     } else {
       measure_sender(sender, now);
@@ -192,6 +189,7 @@ void EgressWindow::start_wait(Sender& sender, uint64_t queue_size, Time now) {
   sender.own_departure_time = sender.first_departure_time = kNever;
   sender.poll_count = 0;
   sender.total_queue_size = queue_size_;
+  sender.min_departure_delay = {};
 }
 
 Duration EgressWindow::get_poll_interval() const {
@@ -216,6 +214,9 @@ bool EgressWindow::poll_wait(Sender& sender, uint64_t queue_size, Time now) {
   set_queue_size(sender, queue_size);
   if (queue_size > 0) {
     sender.busy_time = now;
+    if (sender.own_departure_time == kNever) {
+      sender.min_departure_delay = now - sender.wait_start;
+    }
     return false;
   }
   if (sender.blocked_time != kNever) {
@@ -230,6 +231,10 @@ bool EgressWindow::poll_wait(Sender& sender, uint64_t queue_size, Time now) {
     }
   } else {
     mark_overtaken_senders(sender);
+    if (sender.min_departure_delay <= device_delay_ || now - kSizeLifetime > device_delay_time_) {
+      device_delay_ = sender.min_departure_delay;
+      device_delay_time_ = now;
+    }
     if (sender.is_limited) {
       adapt_size(sender, now);
     }
@@ -276,27 +281,22 @@ double EgressWindow::compute_growth(const Sender& sender, Time now) {
   if (sender.is_in_slower_class()) {
     return sender.busy_time > sender.wait_start + max_time ? 0.5 : 1;
   }
+  if (has_codel_) {
+    if (now < sender.wait_start + device_delay_ + short_time &&
+        now - kCodelHoldTime >= shrink_time_) {
+      return 2;
+    }
+    return sender.busy_time > sender.wait_start + device_delay_ + max_time ? 0.5 : 1;
+  }
   // Each wait is behind a standing queue of other programs, whatever the window's size.
   const Duration delay =
       sender.has_small_sends ? sender.first_departure_time - sender.wait_start : Duration{};
   const Duration standing_delay = std::min(delay, std::exchange(queue_delay_, delay));
-  const Duration min_drain_time = sender.busy_time - sender.first_departure_time;
-  const Duration max_drain_time = now - sender.first_departure_time;
-  if (!has_codel_) {
-    adaptation_time_ = now;
-    if (max_drain_time < 2 * standing_delay) {
-      return 2;
-    }
-    return min_drain_time > max_time + 4 * standing_delay ? 0.5 : 1;
-  }
-  if (standing_delay <= kCodelTarget) {
-    return sender.busy_time > sender.wait_start + max_time ? 0.5 : 1;
-  }
-  // The transmission of one datagram must not pass for such a queue.
-  if (max_drain_time < standing_delay / 2) {
+  adaptation_time_ = now;
+  if (now - sender.first_departure_time < 2 * standing_delay) {
     return 2;
   }
-  return min_drain_time > standing_delay ? 0.5 : 1;
+  return sender.busy_time - sender.first_departure_time > max_time + 4 * standing_delay ? 0.5 : 1;
 }
 
 void EgressWindow::adapt_size(Sender& sender, Time now) {

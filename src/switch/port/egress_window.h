@@ -49,6 +49,8 @@ class EgressWindow {
     size_t poll_count = 0;
     // Of all senders, at the start of the wait.
     uint64_t total_queue_size = 0;
+    // No datagram of its own has left sooner after that start.
+    Duration min_departure_delay{};
     // Of its last finished wait for datagrams of its own.
     Time previous_wait_start = Time::min();
     // When a poll last found that a datagram of its own had left.
@@ -82,6 +84,10 @@ class EgressWindow {
 
  private:
   static constexpr uint64_t kInitialSize = 48 * 1024;
+  static constexpr uint64_t kDatagramSize = 1500;
+  // CoDel drops nothing that has at most one full-sized datagram behind it. It is also the initial
+  // size, because senders of single datagrams never wait, and so would not shrink the window.
+  static constexpr uint64_t kMinCodelSize = 2 * kDatagramSize;
 
   uint64_t get_initial_share() const;
   void set_queue_size(Sender& sender, uint64_t size);
@@ -103,10 +109,13 @@ class EgressWindow {
 
   // True until the qdiscs are known.
   bool has_codel_ = true;
-  uint64_t size_ = kInitialSize;
+  uint64_t size_ = kMinCodelSize;
   std::vector<Sender*> senders_;
   // The sum of their `queue_size`.
   uint64_t queue_size_ = 0;
+  // The least recent `min_departure_delay`, and its time. CoDel does not see a device's own queue.
+  Duration device_delay_{};
+  Time device_delay_time_ = Time::min();
   // Sent since measure_senders().
   uint64_t unmeasured_size_ = 0;
   // When the queue last exceeded kInitialSize or made a sender wait.
