@@ -145,6 +145,15 @@ class TenantPathTest(TenantPathBase):
         self.gateways["gw1"].run_command("sysctl net.ipv4.conf.underlay.arp_ignore=3")
         lab.wait_until(lambda: self.get_lan()["gateway"] == "gw2", "takeover")
 
+    def test_known_bug_gw_530_a_move_commits_behind_a_filter_of_the_segment(self):
+        self.create_slice(self.floating_port)
+        lab.run_command(["nft", "add table bridge filter; add chain bridge filter forward "
+                         "{ type filter hook forward priority 0; "
+                         f"oifname veth{self.standby.index} udp dport 4789 drop; }}"])
+        self.addCleanup(lab.run_command, "nft delete table bridge filter".split())
+        with self.assertRaises(AssertionError, msg="GW-530 no longer shows"):
+            self.check_move_fails("gw2")
+
     def test_a_move_removes_no_other_address_with_the_same_loopback_peer(self):
         self.create_slice(self.floating_port)
         lab.wait_until(lambda: self.has_address("gw1", "172.16.0.100"), "floating address")
