@@ -11,6 +11,7 @@
 #include "reconciler/attachments/gateway_groups.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/membership/adoption.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/endpoint_groups.h"
@@ -313,6 +314,15 @@ void start_or_stop_drains(Step& step, const proto::AttachmentRecord& attachment)
   }
 }
 
+// Until a stored shard has a primary, nothing shows which lanes it has admitted. One without a
+// majority gets a primary only after the `apply` that adopts its outdated slice.
+bool awaits_primary(const ClusterState& state, EndpointId shard_id) {
+  const proto::VSwitchRecord* shard = state.store.find_vswitch(shard_id);
+  return shard != nullptr &&
+         (!is_slice_outdated(state, state.store.get_slice_of(*shard)) ||
+          is_reported_by_majority(state, find_newest_placement(state, shard->placement())));
+}
+
 }  // namespace
 
 absl::Status check_lanes(const ClusterState& state, SliceId slice_id, EndpointId id,
@@ -380,8 +390,7 @@ bool may_have_unreported_lane(const ClusterState& state, const proto::SliceRecor
            !state.is_reachable(state.make_member(state.describe_address(link.peer_address())));
   };
   return std::ranges::any_of(shard_ids, [&](EndpointId id) {
-    // Until a stored shard has a primary, nothing shows which lanes it has admitted.
-    bool lacks_primary = state.store.find_vswitch(id) != nullptr;
+    bool lacks_primary = awaits_primary(state, id);
     for (const IncarnationId& incarnation : state.observations.get_reporting_switches(id)) {
       const Session& session = *state.observations.find_session(incarnation);
       const proto::VSwitchStatus* status = find_value(session.vswitches, id);
