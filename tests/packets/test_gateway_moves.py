@@ -127,6 +127,25 @@ def test_a_dry_run_needs_a_client_at_the_target(tenant):
     wait_until(lambda: run_dry_move().returncode == 0, "the success of the dry run")
 
 
+def test_the_check_of_an_excluded_gateway_needs_a_client_at_the_target(tenant):
+    """OPS-805."""
+    lan, wan = tenant.spec["attachments"]
+    spec = {**tenant.spec, "attachments": [{
+        "name": "lan", "gateway": "gw2",
+        "stream": {"listen": lan["stream"]["listen"].format(gateway="gw2")}}, wan]}
+
+    def get_refusal():
+        try:
+            tenant.cluster.call_api("POST", "slices/mobile/check", spec)
+        except RuntimeError as error:
+            return str(error)
+        return ""
+
+    assert "client is not connected to gateway gw2" in wait_until(get_refusal, "a refusal")
+    tenant.connect_client("lan-gw2")
+    wait_until(lambda: not get_refusal(), "the success of the check")
+
+
 def test_a_move_keeps_every_neighbor_and_the_frames_that_wait_for_one(tenant):
     def build_arp(operation, host):
         return ARP(op=operation, psrc=f"10.0.0.{host}", pdst="10.0.0.1", hwsrc=ETHERNET.src)

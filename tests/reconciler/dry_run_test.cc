@@ -30,6 +30,7 @@ class RemoteReplicaDryRunTest : public SitesTest {
 TEST_F(RemoteReplicaDryRunTest, ADrainNeedsATargetForTheRemoteReplica) {
   create_remote_replica(1);
   EXPECT_THAT(run_dry(drain_).blockers(), ElementsAre(HasSubstr("can take its remote replica")));
+  EXPECT_THAT(run_dry("drain { of { site: 'west' } }").blockers(), Not(IsEmpty()));
   const Time start_time = now;
   const OperationView drain = run_operation(drain_);
   EXPECT_EQ(drain.state(), OperationView::STATE_FAILED);

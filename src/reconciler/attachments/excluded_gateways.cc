@@ -7,6 +7,7 @@
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/attachments/gateways.h"
+#include "reconciler/fleet/candidates.h"
 #include "reconciler/requests/operations.h"
 #include "spec/attachment_spec.h"
 
@@ -88,6 +89,30 @@ absl::Status ExcludedGatewayMover::start_move(Step& step, const proto::SliceSpec
     const absl::Status status = create_operation(step, request).status();
     return absl::IsFailedPrecondition(status) ? refuse_update(std::string(status.message()))
                                               : status;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status check_excluded_gateways(const ClusterState& state, const proto::SliceSpec& spec) {
+  for (const proto::AttachmentSpec& attachment_spec : spec.attachments()) {
+    proto::MoveRequest request;
+    request.set_slice(spec.name());
+    request.set_vswitch(attachment_spec.name());
+    const proto::AttachmentRecord* attachment = find_moved_attachment(state.store, request);
+    if (attachment == nullptr) {
+      continue;
+    }
+    std::vector<std::string> blockers;
+    for (const std::string& name : list_move_targets(state, *attachment, attachment_spec)) {
+      const std::string blocker = describe_blocker(state, *attachment, name);
+      blockers.push_back(!blocker.empty() ? blocker
+                                          : describe_missing_client(
+                                                state, *attachment,
+                                                attachment->update().spec().gateway(), {&name, 1}));
+    }
+    if (!blockers.empty() && std::ranges::count(blockers, "") == 0) {
+      return defer_refusal(state, refuse_update(blockers.front()));
+    }
   }
   return absl::OkStatus();
 }

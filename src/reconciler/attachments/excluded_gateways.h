@@ -22,4 +22,7 @@ class ExcludedGatewayMover {
   std::map<std::pair<std::string, std::string>, std::string> failures_;
 };
 
+// For a dry run: refuses `spec` if an attachment would have to move, and has no usable target.
+absl::Status check_excluded_gateways(const ClusterState& state, const proto::SliceSpec& spec);
+
 }  // namespace zinnia::reconciler

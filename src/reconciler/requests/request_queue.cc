@@ -276,11 +276,11 @@ void RequestQueue::handle_result(RequestId id, TransactionOutcome outcome) {
 
 absl::Status RequestQueue::prepare_update(RequestId id, const Step& step, Request& request) {
   const proto::SliceSpec& spec = std::get<ApplySliceRequest>(request.body).spec;
-  Step move_step = committer_.create_step(step.now, step.unix_time_s);
   if (is_dry_run(request.body)) {
-    const absl::Status status = ExcludedGatewayMover().start_move(move_step, spec, options_);
+    const absl::Status status = check_excluded_gateways(state_, spec);
     return status.ok() ? check_closing_links(step, spec.name()) : status;
   }
+  Step move_step = committer_.create_step(step.now, step.unix_time_s);
   if (absl::Status status = request.gateway_mover.start_move(move_step, spec, options_);
       !status.ok()) {
     return status;
