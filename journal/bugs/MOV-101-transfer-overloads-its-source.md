@@ -59,10 +59,21 @@ The simulator's processes take no time, so the open part has no expected-failure
 A model tester of suspected losses split a NAT at 80% of its rate, and 35,000 to 495,000 packets were dropped as `queue_full`. A transfer reported a move only around its cut-over, so the queues lacked a move's reserve during the copy and the erasure.
 
 Both ends now report a move in every turn of those stages. While a queue of the slice has nearly filled its reserve, which also postpones a handoff, a turn with 125 us or more in the functions scans and erases nothing.
-The cost is a longer transfer, and up to four times the queue's memory and delay. The copy of changed entries does not yield, so a source that it alone saturates can still overflow the queue.
+The cost is a longer transfer, and up to four times the queue's memory and delay.
 
 Tests: `TransferReserve.TheIngressQueueHasItsReserveDuringTheCopy`, which lost 1,597 packets before, and `TransferPacer.AFullQueueLeavesTheTransferOnlyShortTurns`.
 
 **A cost of the reserve,** found by a model tester of it. With a throttled copy and a standing backlog of 2.5 to 4 queue limits, the ingress queue counts as nearly full,
 and seven moves of that shard in a row aborted. Nothing was lost, where the former programs dropped that backlog. That `HandoffGate::is_postponed` holds the handoff is
 inferred. A throttled copy would not need the reserve.
+
+## An abort instead of an overflow
+
+**Cause.** The copy of changed entries cannot yield. If it alone saturated a shard, the transfer made no progress while the queue filled its reserve, and then overflowed.
+
+**Fix.** An end aborts the transfer once all its turns have left input unread for 1.5 s beside a nearly full queue. It does so only if it kept up with its input earlier in the transfer:
+a shard that was overloaded before loses packets anyway, and only the split relieves it. A target aborts only before it has the whole scan, because the source may later have cut over.
+
+**Cost.** A shard within a few percent of its capacity may not be splittable until its load changes. The delays and durations above are unchanged.
+
+**Tests.** `TransferPacer.AQueueThatStaysFullAbortsATransferThatHasSaturatedItsShard` and `TransferPacer.NoAbortIfYieldingSufficesOrTheTransferIsNotTheCause` test the rule alone. The simulator cannot saturate a thread.

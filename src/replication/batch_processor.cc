@@ -63,7 +63,8 @@ Time BatchProcessor::process_turn(Time now) {
   Time deadline = settlement_deadline;
   if (transfer_ != nullptr) [[unlikely]] {
     if (const Bytes record = transfer_->finish_turn(
-            mark, context_.slice.local.guard->get_guarded_time() - guarded_time, now);
+            mark, context_.slice.local.guard->get_guarded_time() - guarded_time, has_more_input,
+            now);
         !record.empty()) {
       queue_transfer_record(record, {now, now});
     }

@@ -22,6 +22,9 @@ constexpr const char* kPairedSubscribersRefusal =
     "over 4096 subscribers use a pool address of another bucket, or one uses those of two buckets, "
     "because the NAT's pool changed before it had `sharding`; try again when their mappings have "
     "ended";
+constexpr const char* kOverloadRefusal =
+    "the copy overloads a shard, and a queue of the slice would overflow; try again at a lower "
+    "load";
 
 }  // namespace
 
@@ -135,6 +138,8 @@ TransferStage TransferAgent::select_source_stage() {
       refusal_ = "the target has lost its state";
     } else if (is_copy_stage(stage) && get_sender().count_uncommitted_bytes() > kMaxCopyBacklog) {
       refusal_ = "the target does not keep up with the changes of the entries";
+    } else if (is_copy_stage(stage) && pacer_.causes_overload()) {
+      refusal_ = kOverloadRefusal;
     } else if (!list_steering_exceptions().empty()) {
       refusal_ = kPairedSubscribersRefusal;
     }
@@ -165,6 +170,10 @@ TransferStage TransferAgent::select_target_stage() {
   const TransferStage stage = get_stage();
   if (is_link_reset() && is_paused()) {
     return State::STAGE_FINISHED;
+  }
+  // In a later stage, the source may already have cut over.
+  if (stage == State::STAGE_COPYING && pacer_.causes_overload()) {
+    refusal_ = kOverloadRefusal;
   }
   if ((stage == State::STAGE_IDLE || is_copy_stage(stage)) &&
       (is_link_reset() || !refusal_.empty())) {
@@ -333,7 +342,8 @@ void TransferAgent::scan_entries(uint64_t step_count, Time now) {
   }
 }
 
-Bytes TransferAgent::finish_turn(UndoLog::Mark mark, Duration function_time, Time now) {
+Bytes TransferAgent::finish_turn(UndoLog::Mark mark, Duration function_time, bool has_more_input,
+                                 Time now) {
   ReplicaState& state = log_.get_state();
   EntryCopier& copier = state.get_pipeline().get_copier();
   record_.resize(sizeof(SiblingEntriesHeader));
@@ -346,12 +356,13 @@ Bytes TransferAgent::finish_turn(UndoLog::Mark mark, Duration function_time, Tim
   }
   has_erased_ = is_erasing();
   pacer_.record_commit(get_sender().get_peer_committed(), now);
+  const bool has_full_queue = context_.slice.moves.has_full_queue(now);
+  pacer_.record_turn(has_more_input, has_full_queue, now);
   // Both ends spend the time of their packets on the transfer.
   if (is_copy_stage(get_stage()) || has_erased_) {
     context_.slice.moves.report_move();
   }
-  const uint64_t step_count =
-      TransferPacer::count_steps(function_time, context_.slice.moves.has_full_queue(now));
+  const uint64_t step_count = TransferPacer::count_steps(function_time, has_full_queue);
   if (is_source() && get_stage() == State::STAGE_IDLE) {
     copier.reset_scan();
     is_cursor_at_end_ = true;

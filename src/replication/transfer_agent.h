@@ -59,8 +59,8 @@ class TransferAgent {
   bool accept_entries(Bytes record, Time send_clock, Time now);
   // Does a bounded part of the scan or the erasure. `mark` precedes the turn's changes. Returns a
   // record for the other end, which may be empty. The turn has spent `function_time` in the
-  // functions.
-  Bytes finish_turn(UndoLog::Mark mark, Duration function_time, Time now);
+  // functions, and with `has_more_input` its whole budget.
+  Bytes finish_turn(UndoLog::Mark mark, Duration function_time, bool has_more_input, Time now);
   // When finish_turn() has more to do without any message.
   Time get_turn_deadline() const;
 

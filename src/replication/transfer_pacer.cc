@@ -18,6 +18,9 @@ constexpr uint64_t kMaxWindow = uint64_t{1} << 20;
 // The window grows with the commit delay, so that distant replicas allow this rate. It takes under
 // a tenth of the target's time, so a target that causes the delay itself is not overloaded.
 constexpr uint64_t kMinBytesPerMicrosecond = 32;
+// The notice of a full queue outlasts it by 1 s. The rest of the reserve takes an overload of up to
+// half of the contracted rate for this long.
+constexpr Duration kOverloadTimeout = 1500ms;
 
 }  // namespace
 
@@ -26,6 +29,12 @@ uint64_t TransferPacer::count_steps(Duration function_time, bool has_full_queue)
     return 0;
   }
   return std::min<uint64_t>(1 + function_time / kFunctionTimePerStep, kMaxStepCount);
+}
+
+void TransferPacer::record_turn(bool is_saturated, bool has_full_queue, Time now) {
+  has_kept_up_ |= !is_saturated;
+  overload_start_ = is_saturated && has_full_queue ? std::min(overload_start_, now) : kNever;
+  causes_overload_ = has_kept_up_ && overload_start_ <= now - kOverloadTimeout;
 }
 
 uint64_t TransferPacer::count_room() const {

@@ -18,6 +18,12 @@ class TransferPacer {
   // `has_full_queue`, with which a long turn has no step.
   static uint64_t count_steps(Duration function_time, bool has_full_queue = false);
 
+  // `is_saturated` is whether the turn has left input unread for lack of time.
+  void record_turn(bool is_saturated, bool has_full_queue, Time now);
+  // Whether a queue stays full although the scan yields, at an end that kept up with its input
+  // earlier in the transfer. One that never did is overloaded anyway, and needs the split.
+  bool causes_overload() const { return causes_overload_; }
+
   // The bytes that the scan may send before the target commits earlier ones.
   uint64_t count_room() const;
   // The scan has queued `byte_count` bytes, which end at `link_offset`.
@@ -39,6 +45,10 @@ class TransferPacer {
   std::deque<ScanRecord> records_;
   // From the queuing of the last committed record to its acknowledgement.
   Duration commit_delay_{};
+  bool has_kept_up_ = false;
+  bool causes_overload_ = false;
+  // Since when every turn has been saturated beside a full queue.
+  Time overload_start_ = kNever;
 };
 
 }  // namespace zinnia

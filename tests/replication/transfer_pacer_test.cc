@@ -62,6 +62,29 @@ TEST(TransferPacer, AFullQueueLeavesTheTransferOnlyShortTurns) {
   EXPECT_EQ(TransferPacer::count_steps(0ms, /*has_full_queue=*/true), 1);
 }
 
+// Returns when the pacer asks for an abort, if the queue is full from 1 s until `full_end`.
+std::optional<Time> find_overload_time(Time saturation_start, Time full_end) {
+  TransferPacer pacer;
+  for (Time now{}; now < 10s; now += 1ms) {
+    pacer.record_turn(now >= saturation_start, now >= 1s && now < full_end, now);
+    if (pacer.causes_overload()) {
+      return now;
+    }
+  }
+  return std::nullopt;
+}
+
+TEST(TransferPacer, AQueueThatStaysFullAbortsATransferThatHasSaturatedItsShard) {
+  EXPECT_EQ(find_overload_time(500ms, kNever), 2500ms);
+}
+
+TEST(TransferPacer, NoAbortIfYieldingSufficesOrTheTransferIsNotTheCause) {
+  // The notice outlasts the full queue by 1 s.
+  EXPECT_EQ(find_overload_time(500ms, 2200ms), std::nullopt);
+  EXPECT_EQ(find_overload_time(0s, kNever), std::nullopt);
+  EXPECT_EQ(find_overload_time(kNever, kNever), std::nullopt);
+}
+
 TEST(TransferPacer, APreemptedTurnHasFewSteps) { EXPECT_LE(TransferPacer::count_steps(1s), 10); }
 
 TEST(TransferPacer, DistantReplicasDoNotSlowTheScanInProportion) {
