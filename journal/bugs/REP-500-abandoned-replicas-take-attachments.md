@@ -16,4 +16,7 @@ The simulator took every new epoch for a takeover; it now expects one at the act
 
 **Remains.** During the partition, a tenant that reaches both sides alternates between their gateways, since the isolated one hears of no later epoch. A stream client that connected to the returning gateway at the heal lost 8 packets in one run, against 33 to 95 before, probably for that reason. An attachment that is still unconfirmed after a restore gets no new epoch, because its record cannot be written.
 
-**Test.** `AbandonedReplicas.TakeNoAttachmentFromTheRecoveredVSwitch`
+No fix of the first remainder was built. The isolated site gets the same messages as one that nobody has recovered, and that one must keep serving. Only the tenant's side sees both gateways,
+and a stream client must accept a lower start record on a newer connection, because a recreated slice has one.
+
+**Tests.** `AbandonedReplicas.TakeNoAttachmentFromTheRecoveredVSwitch`, and the expected failure `AbandonedFloatingAddress.KnownBugStaysActiveWhileItsSiteIsIsolated`

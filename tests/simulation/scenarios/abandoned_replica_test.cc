@@ -1,5 +1,7 @@
 // A site returns with the replicas that a forced recovery has abandoned.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace zinnia::simulation {
@@ -46,6 +48,29 @@ TEST_P(AbandonedReplicas, TakeNoAttachmentFromTheRecoveredVSwitch) {
   const uint64_t delivered_count = scenario.get_counter("packets.delivered");
   scenario.run_for(1s);
   EXPECT_GT(scenario.get_counter("packets.delivered"), delivered_count + 150);
+}
+
+// REP-500: a tenant that reaches both sides of the partition has two active gateways.
+TEST(AbandonedFloatingAddress, KnownBugStaysActiveWhileItsSiteIsIsolated) {
+  Scenario scenario({.chain = {.mobility = Mobility::kFloating},
+                     .host_sites = {0, 0, 0, 1, 1, 1},
+                     .gateway_sites = {1, 0},
+                     .controller_site = 1});
+  SimulatedSwitch& isolated_gateway = *scenario.cluster.switches[1];
+  Processes site = scenario.list_hosts({0, 1, 2});
+  site.push_back(&isolated_gateway);
+  scenario.isolate_processes(site, kIsolationDuration);
+  scenario.run_for(6s);
+  proto::RecoverRequest request;
+  request.set_slice("slice0");
+  request.set_accept_state_loss(true);
+  scenario.cluster.controllers[0]->submit_request(
+      request, [](const ApiResponse& response) { EXPECT_EQ(response.status, absl::OkStatus()); });
+  scenario.run_for(10s);
+  const EndpointId id = scenario.get_slice_view().attachments(0).id();
+  ASSERT_EQ(scenario.cluster.switches[0]->get_port_mode(id), PortMode::kActive);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_NE(isolated_gateway.get_port_mode(id), PortMode::kActive) << "REP-500", "REP-500");
 }
 
 INSTANTIATE_TEST_SUITE_P(Ports, AbandonedReplicas,
