@@ -18,6 +18,9 @@ A prober of 0.3.0 ignores the request, so the check is only as good as before un
 
 **Test.** `Detour.SiteThatOnlyLacksTheControllersIsNotRecovered` raises `StateLost` without the fix.
 
-**Still open after a restore,** as a model tester of the fix showed. If the site's processes have restarted since the backup, the stored relay secrets are stale,
-no switch answers the probes, and all 132 mappings of a working site were lost. Refusing every site with unconfirmed records would also refuse the recovery of
-a site that was lost with the store, so the probe needs a form without those secrets.
+**It first failed after a restore,** as a model tester of the fix showed. If the site's processes had restarted since the backup, the stored relay secrets were stale,
+no switch answered the probes, and all 132 mappings of a working site were lost. Refusing every site with unconfirmed records would also refuse the recovery of
+a site that was lost with the store. A probe without a secret would make every switch a reflector. The secret now [outlasts a restart](MOV-522-relay-restart-ends-detour.md) instead.
+On real processes, the command then refused a site whose six processes had all restarted since the backup, and before the fix it recovered that site.
+
+**What remains** (inferred). No probe is answered if the backup is from release 0.3.0 and the site has restarted since, or if each of its switches has another private key or address.

@@ -37,8 +37,9 @@ Outbox::Outbox(const Options& options, PageAllocator& allocator, Sink sink,
       sink_(std::move(sink)),
       deferring_sink_(std::move(deferring_sink)),
       key_exchange_(derive_secret(options.session_secret, options.incarnation)),
+      // A switch keeps this prefix across restarts, and so its relay tickets stay valid.
       relay_secret_(read_relay_key(derive_secret(
-          derive_secret(options.session_secret, view_string("relay")), options.incarnation))) {}
+          Bytes(options.session_secret).first(sizeof(RelayKey)), view_object(address_.value)))) {}
 
 Outbox::~Outbox() {
   for (Tunnel* tunnel : active_tunnels_) {

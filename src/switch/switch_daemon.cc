@@ -11,10 +11,12 @@
 #include <csignal>
 #include <fstream>
 #include <optional>
+#include <sstream>
 #include <thread>
 
 #include "base/clock.h"
 #include "link/cpu_contention.h"
+#include "relay_key/relay_key.h"
 #include "switch/config_compiler.h"
 #include "switch/controller_session.h"
 #include "switch/gateway_restart.h"
@@ -53,6 +55,20 @@ uint64_t read_namespace_cookie(uint64_t inode_number) {
   uint32_t boot_id_prefix = 0;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> std::hex >> boot_id_prefix;
   return cookie + (uint64_t{boot_id_prefix} << 32);
+}
+
+// Replaces the prefix of `session_secret` from which the relay secret derives by one that outlasts
+// a restart. The session's key still depends on the random rest. Without TLS, anyone can get the
+// relay keys from a controller.
+void set_persistent_prefix(const TlsIdentityPointer& tls, Secret& session_secret) {
+  std::ostringstream contents;
+  contents << std::ifstream(tls != nullptr ? tls->get_directory() / kPrivateKeyFile
+                                           : "/etc/machine-id")
+                  .rdbuf();
+  if (!contents.view().empty()) {
+    const Secret secret = derive_secret(view_string(contents.view()), view_string("relay"));
+    std::ranges::copy(Bytes(secret).first(sizeof(RelayKey)), session_secret.begin());
+  }
 }
 
 void convert_to_unix_time(proto::CapturePage& page) {
@@ -545,6 +561,7 @@ absl::Status run_switch(const SwitchOptions& options) {
       getentropy(node_options.session_secret.data(), node_options.session_secret.size()) != 0) {
     return make_errno_status("getentropy");
   }
+  set_persistent_prefix(*tls, node_options.session_secret);
   Incarnation& incarnation = node_options.incarnation;
   std::ranges::copy(bind_incarnation({incarnation.begin(), incarnation.end()}, options.name),
                     incarnation.begin());

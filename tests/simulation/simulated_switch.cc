@@ -2,6 +2,7 @@
 
 #include "gateway/attachment.h"
 #include "node/hosted_vswitch.h"
+#include "relay_key/relay_key.h"
 #include "simulation/cluster.h"
 #include "simulation/tenant_frame.h"
 #include "spec/attachment_spec.h"
@@ -49,6 +50,8 @@ void SimulatedSwitch::create_node() {
   options.logs_router_literals = environment_.profile.logs_router_literals;
   std::ranges::copy(environment_.random.draw_bytes(options.session_secret.size()),
                     options.session_secret.begin());
+  // As in zinnia-switch, the relay secret outlasts a restart.
+  std::fill_n(options.session_secret.begin(), sizeof(RelayKey), static_cast<uint8_t>(index));
   if (!is_restarting_) {
     incarnation_ = environment_.random.draw_bytes(options.incarnation.size());
   }

@@ -14,8 +14,8 @@ uint64_t count_deliveries(Scenario& scenario, Duration duration) {
   return scenario.get_counter("packets.delivered") - former_count;
 }
 
-// MOV-522: only a controller distributes the tickets of a restarted relay.
-TEST(DetourWithoutAController, KnownBugEndsWhenItsRelaysRestart) {
+// No controller can give gateway 1 new tickets.
+TEST(DetourWithoutAController, OutlastsTheRestartsOfItsRelays) {
   Scenario scenario(
       {.host_sites = {0, 0, 0, 2, 2}, .gateway_sites = {0, 1}, .profile = {.wan_delay = 10ms}});
   scenario.start_traffic(10ms);
@@ -30,8 +30,7 @@ TEST(DetourWithoutAController, KnownBugEndsWhenItsRelaysRestart) {
     scenario.crash_processes(scenario.list_hosts({index}), 100ms);
     scenario.run_for(7s);
   }
-  const uint64_t delivered_count = count_deliveries(scenario, 1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(delivered_count, 50) << "MOV-522", "MOV-522");
+  EXPECT_GT(count_deliveries(scenario, 1s), 50);
 }
 
 // MOV-71: a lane's restart after the last commit prevents the proof that the primary is complete.
