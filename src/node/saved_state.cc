@@ -31,6 +31,7 @@ absl::Status EndpointRegistry::save_state(proto::SavedGateway& saved) const {
     proto::SavedGateway::Counters& counters = *saved.add_counters();
     counters.set_endpoint_id(id);
     counters.set_slice_id(record.slice_id);
+    counters.set_generation(record.generation);
     for (const auto total : kSavedTotals) {
       counters.add_totals(record.counters.*total);
     }
@@ -49,6 +50,8 @@ void EndpointRegistry::restore_state(const proto::SavedGateway& saved, Time now)
   for (const proto::SavedGateway::Counters& counters : saved.counters()) {
     CounterRecord& record = records_[counters.endpoint_id()];
     record.slice_id = counters.slice_id();
+    record.generation = counters.generation();
+    counter_generation_ = std::max(counter_generation_, record.generation + 1);
     former_ids_.push_back(counters.endpoint_id());
     for (int index = 0; index < std::min<int>(counters.totals_size(), kSavedTotals.size());
          ++index) {

@@ -80,7 +80,9 @@ TEST_F(EndpointRegistryTest, KeepsTheCountersOfTheLatestFormerEndpointsOnly) {
   registry.apply_update(create_update(2, 1));
   EXPECT_EQ(registry.find_attachment(2), nullptr);
   // OPS-524: counters that restart at zero have another generation.
-  registry.apply_update(create_update(2, 3));
+  proto::AttachmentUpdate update = create_update(2, 1);
+  update.set_version(3);
+  registry.apply_update(update);
   EXPECT_EQ(registry.get_counter_records().at(1).build_statistics(1).counter_generation(), 0);
   EXPECT_GT(registry.get_counter_records().at(2).build_statistics(2).counter_generation(), 0);
 }
