@@ -77,3 +77,6 @@ a shard that was overloaded before loses packets anyway, and only the split reli
 **Cost.** A shard within a few percent of its capacity may not be splittable until its load changes. The delays and durations above are unchanged.
 
 **Tests.** `TransferPacer.AQueueThatStaysFullAbortsATransferThatHasSaturatedItsShard` and `TransferPacer.NoAbortIfYieldingSufficesOrTheTransferIsNotTheCause` test the rule alone. The simulator cannot saturate a thread.
+
+**Still open: the cost of the reserve.** An attempt withheld the reserve from a transfer whose end has idle time beside a full queue. In the simulator, the move then committed in time,
+but 307 to 2,475 packets were dropped that the reserve had kept. That is worse than an aborted move, so it was rejected.

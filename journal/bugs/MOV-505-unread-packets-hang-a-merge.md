@@ -10,7 +10,7 @@
 
 **Test.** `TransferEnd.AMergeEndsWhileItsOutputsWaitBehindTheNextVSwitch`
 
-## An unavailable endpoint after the cut-over (fixed)
+## An unavailable endpoint after the cut-over (fixed for consolidations)
 
 **Cause.** A consolidation waited for all its moves, and the move of a merge for the removal of its source. That shard must stay until every sender has changed its route, because a cut-off gateway may hold packets for it.
 
@@ -21,4 +21,6 @@ Reporting the move as committed was rejected: the vswitch still has its former n
 
 **Cost.** Such a consolidation takes 30 s longer. If it empties a switch next to the missing sender, it also waits up to 90 s for that, as before.
 
-**Test.** `BlockedMergeTest.ConsolidationEndsWhileASenderMissesTheCutOver`, with and without a cancellation. It replaces an expected failure that required the source's removal during the outage.
+**Test.** `BlockedMergeTest.ConsolidationEndsWhileASenderMissesTheCutOver`, with and without a cancellation.
+
+**Open.** An operator's merge still waits for the endpoint. `UnavailableGateway.KnownBugBlocksAMerge` is the expected failure.

@@ -11,3 +11,10 @@
 **Cost.** A crashed primary of an idle vswitch is `degraded` until its backups have probed it, which takes up to 2.4 s.
 
 **Test.** `DisconnectedPrimaryTest.IsDegradedWhileItsBackupsFollowIt`, the former expected failure. `ShardsTest.ViewHasTheSumsAndNamesTheWorstShard` had relied on the wrong health, and now adds a suspicion.
+
+## The drain (open)
+
+Only a primary with a controller can replace a lost member, so the set stays degraded and the drain waits.
+
+A possible fix, which is untested: the path check also asks whether a member has a controller, and a primary without one hands over to that member while the set needs a repair.
+It needs a feature level, and the state of the control sessions in the data plane.

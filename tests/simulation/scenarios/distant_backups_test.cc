@@ -1,5 +1,7 @@
 // Changes of the primary must work at every round trip up to kMaxUsableRtt.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace zinnia::simulation {
@@ -54,11 +56,11 @@ INSTANTIATE_TEST_SUITE_P(RoundTrips, DistantBackups,
                                            std::tuple{380, 1}, std::tuple{380, 2}));
 
 // The backups judge the primary's loss and their own path in intervals of four round trips.
-Duration measure_lossy_primary_replacement(uint64_t seed) {
+Duration measure_lossy_primary_replacement(uint64_t seed, Duration wan_delay = 30ms) {
   Scenario scenario({.seed = seed,
                      .edit_spec = [](proto::SliceSpec& spec) { spec.set_site_diversity(true); },
                      .host_sites = {0, 1, 2},
-                     .profile = {.wan_delay = 30ms, .burst_loss_probability = 0.5}});
+                     .profile = {.wan_delay = wan_delay, .burst_loss_probability = 0.5}});
   scenario.start_traffic(2ms);
   scenario.run_for(1s);
   SimulatedSwitch& primary = scenario.get_host(0);
@@ -79,6 +81,11 @@ TEST(LossyPrimaryOfDistantBackups, IsReplacedWithinTwoSeconds) {
     delay = std::max(delay, measure_lossy_primary_replacement(seed));
   }
   EXPECT_LT(delay / 1ms, 2000);
+}
+
+TEST(LossyPrimaryOfDistantBackups, KnownBugIsReplacedLateAtARoundTripOf120Milliseconds) {
+  const Duration delay = measure_lossy_primary_replacement(1, 60ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay / 1ms, 2000) << "MOV-45", "MOV-45");
 }
 
 }  // namespace

@@ -33,6 +33,35 @@ TEST(DetourWithoutAController, OutlastsTheRestartsOfItsRelays) {
   EXPECT_GT(count_deliveries(scenario, 1s), 50);
 }
 
+// MOV-505: after its cut-over, a merge that an operator has requested waits for an unavailable gateway.
+TEST(UnavailableGateway, KnownBugBlocksAMerge) {
+  Scenario scenario(
+      {.edit_spec = [](proto::SliceSpec& spec) { allow_resharding(*spec.mutable_vswitches(0)); },
+       .host_sites = std::vector<size_t>(8),
+       .profile = {.has_parallel_routes = true}});
+  scenario.submit_move(build_resharding(scenario.get_slice_view(), "v0", 2));
+  ASSERT_TRUE(scenario.wait_for_move());
+  scenario.start_traffic(1ms);
+  scenario.run_for(100ms);
+  scenario.submit_move(build_resharding(scenario.get_slice_view(), "v0", 1));
+  const auto has_cut_over = [&] {
+    const auto list = scenario.cluster.controllers[0]->get_reconciler().list_moves();
+    return std::ranges::any_of(list.moves(), [](const proto::MoveView& move) {
+      return move.resharding().is_merge() && move.state() == proto::MoveView::STATE_ARMED;
+    });
+  };
+  for (int step_count = 0; !has_cut_over(); ++step_count) {
+    ASSERT_LT(step_count, 20'000);
+    scenario.run_for(50us);
+  }
+  scenario.isolate_processes({&scenario.get_gateway(1)}, 20s);
+  scenario.stop_traffic();
+  const auto has_merged = [&] { return scenario.get_counter("reshardings.merges") == 1; };
+  const bool has_merged_in_outage = scenario.run_until(has_merged, 19s);
+  ASSERT_TRUE(scenario.run_until(has_merged, 20s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_merged_in_outage) << "MOV-505", "MOV-505");
+}
+
 // MOV-71: a lane's restart after the last commit prevents the proof that the primary is complete.
 TEST(RestartOfBothBackupsAndALane, KnownBugRaisesStateLost) {
   LaneScenario scenario({});

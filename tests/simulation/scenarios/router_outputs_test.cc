@@ -1,5 +1,7 @@
 // A router's packets neither wait for a silent gateway, nor are lost to a timer.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -175,6 +177,22 @@ TEST_F(OverloadedRouterAtLevel2, WaitsForThePacketsOfAGatewayThatReturns) {
   tenant.start_flow(1, 2, 9000, 10ms, 4s);
   scenario.finish_run();
   EXPECT_EQ(scenario.count_lost_packets(), 0);
+}
+
+// MOV-25: the primary logs as release 0.2 does.
+TEST(SuccessorOfALegacyRouter, KnownBugSkipsThePacketsOfAGatewayThatReturns) {
+  ScenarioOptions options = create_options(/*has_egress_vswitch=*/false, 2);
+  options.profile.logs_router_literals = false;
+  Scenario scenario(options);
+  MeshTenant& tenant = scenario.mesh_tenants[0];
+  overload_router(scenario);
+  tenant.start_flow(0, 0, 200, 3ms, 700ms);
+  tenant.start_flow(0, 2, 500, 2ms, 700ms);
+  scenario.run_for(700ms);
+  isolate_site(scenario, 15s);
+  tenant.start_flow(1, 2, 9000, 10ms, 4s);
+  scenario.finish_run();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scenario.count_lost_packets(), 0) << "MOV-25", "MOV-25");
 }
 
 TEST(RouterOutputs, DoNotFillALongAndNarrowPathToTheBackups) {
