@@ -6,11 +6,13 @@
 
 **Cause.** Loss counts against a backup only without a queue. Jitter keeps the smoothed round trip above its minimum, which `RttEstimator::has_queue()` took for one.
 
-**Fix.** A queue that causes loss stays full, whereas under jitter single round trips keep falling to under half of the mean delay. The loss meters assume no queue while such dips recur.
+**Fix.** A queue that causes loss stays full, whereas under jitter single round trips keep falling to under half of the mean delay. The loss meters assume no queue while such dips recur within 20 ms of a reordering.
 
 **Tried.** Discounting four times the round trip's variation on a path that reorders or whose threads stall, as congestion control does. The variation is also large while a queue builds,
 and a primary behind a saturated link then missed a transfer in `InheritedPins.KeepTheInputForASuccessor`.
 
-**Cost.** None was measured. A queue that often empties and overflows can make congestion look like random loss.
+Dips without the reordering: a short queue often empties and overflows, and the median of primary changes in 24 seeds of `SaturatedLink.ChangesFewPrimaries` rose from 2 to 6.
+
+**Limit.** Jitter that does not reorder still counts as a queue.
 
 **Test.** `TwoWayLossToTheOnlyBackup.WithJitterReplacesItToo` fails in all three seeds without the fix.

@@ -9,6 +9,7 @@ constexpr Duration kMinimumWindow = 10s;
 // More than congestion control keeps in a queue.
 constexpr Duration kMaxStandingQueue = 16ms;
 constexpr Duration kMinQueueingDelay = 2ms;
+constexpr Duration kMaxReorderingAge = 20ms;
 constexpr double kJitterDecay = 1 - 1.0 / 64;
 constexpr Duration kRouteChangeDuration = 500ms;
 constexpr int kRouteChangeSampleCount = 8;
@@ -47,9 +48,10 @@ void RttEstimator::add_sample(Duration rtt, Duration ack_delay, Time now) {
   }
   minimums_.front() = std::min(minimums_.front(), rtt);
   const Duration former = std::exchange(latest_, std::max(rtt - ack_delay, get_minimum()));
-  // A queue that drains causes one such sample, and none while it stays full.
-  const bool is_dip =
-      has_queue() && former >= smoothed_ && latest_ < (smoothed_ + get_minimum()) / 2;
+  // A short queue that often drains causes such samples too, but does not reorder datagrams.
+  const bool is_dip = has_queue() && former >= smoothed_ &&
+                      latest_ < (smoothed_ + get_minimum()) / 2 &&
+                      reordering_time_ > now - kMaxReorderingAge;
   jitter_score_ = jitter_score_ * kJitterDecay + (is_dip ? 1 : 0);
   const Duration sample = limit_sample(latest_, smoothed_);
   variation_ += (std::chrono::abs(smoothed_ - sample) - variation_) / 4;
