@@ -19,3 +19,5 @@ The blockers of a drain without the option name it.
 
 **Tests.** `DisconnectedGatewayTest.OnlyADrainThatAllowsPacketLossTakesItsAttachment` fails without the fix. On real processes, tests/security/test_revoked_gateway.py revokes a stream
 attachment's gateway, drains it and rotates the key.
+`AnycastFaultTest.test_a_gateway_without_a_controller_is_drained_with_packet_loss` fails without the removal of lanes. With it, the gateway withdrew the anycast address,
+no flow was reordered, and only flows of that gateway lost datagrams.

@@ -84,6 +84,22 @@ class AnycastFaultTest(anycast_test_base.AnycastTest):
         self.check_fault(lambda: lab.run_command([*command, "nomaster"]),
                          lambda: lab.run_command([*command, "master", "fabric"]))
 
+    def test_a_gateway_without_a_controller_is_drained_with_packet_loss(self):
+        rule = f"to 172.30.0.{10 + self.gateways['gw1'].index} ipproto tcp blackhole".split()
+
+        def drain_disconnected_gateway():
+            lab.run_command(["ip", "rule", "add", *rule])
+            self.gateways["gw1"].run_command("ip rule add ipproto tcp dport 7481 blackhole")
+            lab.wait_until(lambda: self.cluster.count_connected_switches() == 5, "disconnection")
+            self.cluster.run_cli("drain", "gw1", "--allow-packet-loss")
+
+        def return_gateway():
+            lab.run_command(["ip", "rule", "delete", *rule])
+            self.gateways["gw1"].run_command("ip rule delete ipproto tcp dport 7481 blackhole")
+            self.cluster.run_cli("uncordon", "gw1")
+
+        self.check_fault(drain_disconnected_gateway, return_gateway)
+
     def test_a_paused_gateway_without_a_controller(self):
         self.processes["c1"].kill()
         self.test_a_paused_gateway()

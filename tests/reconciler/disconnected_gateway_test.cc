@@ -48,7 +48,9 @@ TEST_P(DisconnectedGatewayTest, ABriefDisconnectionLosesNoPacket) {
   EXPECT_TRUE(is_serving());
 }
 
-INSTANTIATE_TEST_SUITE_P(Ports, DisconnectedGatewayTest, ::testing::Values(kSocket));
+INSTANTIATE_TEST_SUITE_P(
+    Ports, DisconnectedGatewayTest,
+    ::testing::Values(kSocket, R"(all_active: true stream { listen: "unix:/run/shared" })"));
 
 }  // namespace
 }  // namespace zinnia::testing

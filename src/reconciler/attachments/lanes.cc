@@ -268,8 +268,11 @@ bool advance_lane_move(Step& step, const proto::AttachmentRecord& attachment, co
                  ? operation->cancel_requested()
                  : is_gateway_allowed(update.spec(), step.state.get_identity(move.source()))) {
     keep_lane(MoveView::STATE_CANCELLED, "");
-  } else if (update.members_size() > 1 && is_lane_drained(step.state, attachment, *gateway)) {
-    proto::AttachmentRecord& edited = finish_move(MoveView::STATE_COMMITTED, "");
+  } else if (const bool is_drained = is_lane_drained(step.state, attachment, *gateway);
+             update.members_size() > 1 && (is_drained || is_gateway_abandoned(step, *gateway))) {
+    proto::AttachmentRecord& edited = finish_move(
+        MoveView::STATE_COMMITTED,
+        is_drained ? "" : "the gateway is not connected, and its lane's packets are lost");
     remove_lane(step.store, gateway->incarnation(), *edited.mutable_update());
     set_recorded_gateway(edited);
   } else if (operation != nullptr && step.has_elapsed(start_time, kLaneDrainTimeout)) {
