@@ -344,7 +344,8 @@ class LanePartition : public ::testing::Test {
                                                           .anycast = anycast});
     separate_shards(*scenario);
     scenario->start_traffic(1ms);
-    scenario->environment.run_for(1300ms);
+    // A gateway keeps its route from 1 s after its announcement on.
+    scenario->environment.run_for(anycast.has_value() ? 1300ms : 300ms);
   }
 
   Processes list_hosts(size_t side) const {
@@ -360,7 +361,7 @@ class LanePartition : public ::testing::Test {
   void cut_paths(const Processes& side, const Processes& others,
                  PathDirection direction = PathDirection::kBoth) const {
     scenario->inject_lane_fault(create_path_fault(scenario->cluster, kCut, side, others, direction),
-                                6s);
+                                5s);
   }
 
   void expect_flows_of_one_shard() const {
@@ -389,6 +390,8 @@ TEST_F(LanePartition, SessionThatCannotStartJustifiesNoEviction) {
   cut_paths(list_switches(0), list_hosts(1));
   scenario->environment.run_for(1800ms);
   cut_paths(list_switches(0), {&scenario->get_gateway(1)});
+  // Extends the first cut to the end of the second.
+  cut_paths(list_switches(0), list_hosts(1));
   expect_flows_of_one_shard();
 }
 
