@@ -17,8 +17,9 @@ import time
 import urllib.error
 import urllib.request
 
-from scapy.layers.inet6 import ICMPv6MLReport, ICMPv6MRD_Advertisement, ICMPv6ND_NA
+from scapy.layers.inet6 import ICMPv6MLReport, ICMPv6ND_NA
 from scapy.layers.l2 import ARP, Ether
+from scapy.utils6 import in6_getnsma
 
 TIMEOUT_S = 60
 # Explicit addresses keep Scapy from resolving any on the host's network.
@@ -57,8 +58,12 @@ def get_announced_address(frame):
     return None
 
 
-def is_group_report(frame):
-    return any(layer in Ether(frame) for layer in (ICMPv6MLReport, ICMPv6MRD_Advertisement))
+def is_group_report(frame, addresses):
+    """Whether it is an MLD report for the solicited-node group of one of `addresses`."""
+    packet = Ether(frame)
+    return ICMPv6MLReport in packet and socket.inet_pton(socket.AF_INET6, packet.mladdr) in (
+        in6_getnsma(socket.inet_pton(socket.AF_INET6, address))
+        for address in addresses if ":" in address)
 
 
 class Attachment:
@@ -83,7 +88,7 @@ class Attachment:
         """Skips only the gateway's announcements of its addresses and groups, sent by a timer."""
         frame = self.receive_any_frame()
         while self.gateway_addresses and (get_announced_address(frame) in self.gateway_addresses
-                                          or is_group_report(frame)):
+                                          or is_group_report(frame, self.gateway_addresses)):
             frame = self.receive_any_frame()
         return frame
 
