@@ -1,6 +1,6 @@
 # GW-533: `fq_codel` drops an egress backlog
 
-**Found by** a model tester of the fabric's edge, on Debian's kernel under QEMU. Changed, and still open.
+**Found by** a model tester of the fabric's edge, on Debian's kernel under QEMU. Partly fixed by the second attempt.
 
 **Symptom.** After four stalls of 0.8 s at 10 Mbit/s, four tenants had lost 436 to 787 of 9,270 frames, and no slice counted them.
 
@@ -20,4 +20,26 @@ The attachment that ended a round starts the next alone, because `fq_codel` rese
 
 The remaining drops were not traced. At 10 Mbit/s one frame of each of four flows already takes CoDel's target of 5 ms, and a starved emulator also delays the shaper. The next step is a run on an idle machine.
 
-**Test.** `test_backlogs_leave_a_queue_that_codel_tolerates` in `namespaces.egress_window` checks the queue's length. The test kernel has no `fq_codel`, so no test shows the remaining drops.
+## Second attempt
+
+**Cause** (from the kernel's source as we recall it, not traced). Linux does not restart CoDel's interval when a flow's queue is empty. Only a timely packet of that flow does, or one with at most one packet behind it. Letting the queue empty between rounds therefore
+protects nothing, and the rounds caused [ISO-723](ISO-723-slow-class-limits-other-tenants.md).
+
+**Fix.** The setup thread reads the interface's qdiscs. Behind one that drops by delay, the window drains in 4 ms, and can shrink to two datagrams. Attachments then take turns instead of always having one datagram in the kernel,
+and each starts with two datagrams, because its class may be slow. Other interfaces keep the window of 30 ms.
+
+**Result.** QEMU's option `-icount` gives the guest a virtual clock, so the host's load no longer matters. One run each, on Linux 6.1.170:
+
+| Case | Drops before | After |
+|---|---|---|
+| The tester's, with four tenants | 8 of 9,236 | 0 of 9,235 |
+| The same load from 16 tenants | 349 of 9,232 | 8 of 9,232 |
+
+Earlier builds dropped 217, 50 and 73 frames with 16 tenants. A model with the scheduler of `fq_codel` showed why: a new flow overtakes an old one, which passed for a slower class, and simultaneous single frames never waited, so never shrank the window.
+On the real clock, at a load average of 100 and with the first build, the qdisc dropped 1 frame, and the gateway fell behind by 1,979 of 9,308, as the earlier versions did.
+
+**Cost.** A thread that is late by milliseconds cannot fill an interface that is the bottleneck. In the model, 200 attachments with backlogs each got over 70% of their share of 1 Gbit/s. The throughput of a real network card was not measured.
+
+**What remains.** The 8 drops were not traced, and the model does not show them. Traffic of other programs, or a shaper that stalls, can delay a datagram beyond the target. Only `machine_qdisc` counts such a drop.
+
+**Test.** `CodelTest.BacklogsLoseNoFrameAndShareTheRate` and the other tests of `egress_window_test.cc` have a model of the qdisc. In its first version the former code dropped frames in three of ten cases, though not with the tester's numbers. The test kernel has no `fq_codel`, so no test shows the remaining drops.
