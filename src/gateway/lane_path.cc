@@ -13,6 +13,11 @@ bool reaches_tenant(const PathReport& path) {
   return !path.is_unreachable() && !path.is_outdated();
 }
 
+// Without a BGP session a gateway knows no uplink to bypass.
+bool uses_uplink(const PathReport& path) {
+  return !path.bypasses_uplinks() && !path.awaits_bgp_session();
+}
+
 // Returns a defect of `own` that `other` lacks, or an empty string.
 std::string_view find_defect(const PathReport& own, const PathReport& other) {
   if (!reaches_tenant(other)) {
@@ -24,7 +29,7 @@ std::string_view find_defect(const PathReport& own, const PathReport& other) {
   if (own.is_unreachable()) {
     return "it has no route to vxlan.remote, or the next hop does not answer";
   }
-  if (own.bypasses_uplinks() && !other.bypasses_uplinks()) {
+  if (own.bypasses_uplinks() && uses_uplink(other)) {
     return "it has no route to vxlan.remote through an interface with a BGP session";
   }
   if (own.is_filtered() && !other.is_filtered()) {
@@ -110,10 +115,10 @@ bool LanePath::may_begin_session(const Presences& presences, size_t peer_count, 
 }
 
 bool LanePath::must_end_session(const Presences& presences) const {
-  // A lane of release 0.3.0 reports no path.
+  // A lane of release 0.3.0 reports no path, and neither does one whose probes are pending.
   const auto can_replace = [this](const proto::LanePresence& other) {
     return other.lease_mask() != 0 && other.has_path() && reaches_tenant(other.path()) &&
-           (!reaches_tenant(report_) || !other.path().bypasses_uplinks());
+           (!reaches_tenant(report_) || uses_uplink(other.path()));
   };
   return !can_send() && std::ranges::any_of(std::views::values(presences), can_replace);
 }

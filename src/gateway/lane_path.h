@@ -33,6 +33,8 @@ class LanePath {
   std::string_view get_blocker() const { return blocker_; }
 
   bool can_send() const;
+  // See LanePathState.
+  bool is_pending() const { return is_pending_; }
   // The end of a session loses packets, so only a lane that can send none ends it.
   bool must_end_session(const Presences& presences) const;
 

@@ -454,7 +454,10 @@ Time VxlanLane::send_segments(Time now) {
   presence.set_is_announced(is_announced_ && !has_underlay_error_);
   presence.set_route_state(route_->get_state(now));
   presence.set_converged_change_ns(route_->get_converged_change(now).count());
-  *presence.mutable_path() = path_.get_report();
+  // An unfinished probe must not pass for a path that can replace another lane's.
+  if (!path_.is_pending()) {
+    *presence.mutable_path() = path_.get_report();
+  }
   *presence.mutable_tunnel() = path_.get_tunnel();
   presence.set_has_session(is_serving());
   presence.set_ingress_silence_ms(route_->get_ingress_silence_ms(now));

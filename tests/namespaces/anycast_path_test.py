@@ -113,6 +113,33 @@ class AnycastPathTest(anycast_test_base.AnycastTest):
             self.cluster.run_cli("drain", "gw1")
         self.check_flows_are_intact()
 
+    def test_a_restart_in_place_ends_no_lane_with_the_same_defect(self):
+        for gateway in self.gateways.values():
+            gateway.configure_network("route delete 172.16.0.0/12")
+        time.sleep(OBSERVATION_TIME_S)
+        self.start_process(self.gateways["gw2"], "monitor", "ip monitor address dev zinnia-anycast")
+        lab.restart_gateway(self.processes["gw1"].pid, self.directory / "gw1.log")
+        time.sleep(OBSERVATION_TIME_S)
+        self.assertNotIn("Deleted", (self.directory / "monitor.log").read_text())
+
+    def test_a_gateway_returns_after_changes_that_keep_its_path(self):
+        gateway = self.gateways["gw2"]
+        self.cluster.run_cli("drain", "gw2")
+        # Drops the probes of all gateways, and no frame.
+        self.router.run_command(
+            "nft", "add table ip filter; add chain ip filter forward { type filter hook forward "
+            f"priority 0; udp dport 4789 ip saddr != {anycast_test_base.ANYCAST_ADDRESS} "
+            f"ip daddr != {anycast_test_base.ANYCAST_ADDRESS} drop; }}")
+        gateway.configure_network(f"""
+            link add bridge0 up type bridge
+            link set underlay master bridge0
+            address add {self.get_underlay_address(gateway)}/24 dev bridge0
+            address flush dev underlay
+            route replace 172.16.0.0/12 via 172.16.{gateway.index}.1 dev bridge0""")
+        time.sleep(OBSERVATION_TIME_S)
+        self.cluster.run_cli("uncordon", "gw2")
+        lab.wait_until(lambda: self.read_lanes("routed")["gw2"]["state"] == "STATE_ACTIVE", "lane")
+
     def test_a_killed_gateway_loses_its_route_before_its_tap_devices(self):
         spec = self.copy_slice("local", 0)
         spec["attachments"] = [{"name": name, "gateway": "gw1", "tap": {"name": f"tap-{name}"}}

@@ -64,15 +64,19 @@ std::string format_local_address(const sockaddr* address) {
 bool has_bgp_session() { return !read_local_addresses().empty(); }
 
 std::set<int> list_bgp_interfaces() {
-  // getifaddrs() dumps all links, so it follows only a change of the connections.
+  // getifaddrs() dumps all links, so its result is kept, but for less than kUnderlayTimeout.
+  constexpr Duration kInterfaceLifetime = 500ms;
+  thread_local Time expiry = Time::min();
   thread_local LocalAddresses examined_addresses;
   thread_local std::set<int> indexes;
   const LocalAddresses& addresses = read_local_addresses();
   ifaddrs* entries = nullptr;
-  if (addresses == examined_addresses || getifaddrs(&entries) != 0) {
+  if ((addresses == examined_addresses && (addresses.empty() || read_clock() < expiry)) ||
+      getifaddrs(&entries) != 0) {
     return indexes;
   }
   examined_addresses = addresses;
+  expiry = read_clock() + kInterfaceLifetime;
   indexes.clear();
   for (const ifaddrs* entry = entries; entry != nullptr; entry = entry->ifa_next) {
     if (entry->ifa_addr != nullptr && (entry->ifa_flags & (IFF_LOOPBACK | IFF_NOARP)) == 0 &&

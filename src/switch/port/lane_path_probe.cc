@@ -10,7 +10,7 @@ namespace {
 
 // The firewall counts as a filter once this many probes have not passed it.
 constexpr int kMaxFirewallProbeCount = 3;
-// Behind a router that returns no datagram, the probes never end.
+// A running lane repeats the probe too, because the others compare their results with its own.
 constexpr Duration kHairpinProbeInterval = 2s;
 
 }  // namespace
@@ -23,7 +23,7 @@ void LanePathProbe::start_probe(size_t full_size, Duration min_interval) {
   context_.get_probe_thread().post_task(
       [config = config_, has_lost_bgp_session = address_.has_lost_bgp_session(),
        passes_egress = passes_egress_, passes_ingress = passes_ingress_, full_size,
-       hairpin_reply = hairpin_reply_, &tasks = context_.tasks, handle = std::weak_ptr(handle_)] {
+       creation_time = creation_time_, &tasks = context_.tasks, handle = std::weak_ptr(handle_)] {
         const Time now = read_clock();
         // Without the session's keepalives, nothing else would verify the neighbor entry in time.
         const Time min_proof_time = has_lost_bgp_session ? now - kUnderlayTimeout : Time::min();
@@ -34,10 +34,8 @@ void LanePathProbe::start_probe(size_t full_size, Duration min_interval) {
             .passes_egress = passes_egress || !is_egress_filtered(config.local, config.remote),
             .has_sent_ingress_probe = !passes_ingress && send_ingress_probe(config)};
         result.hairpin_reply =
-            hairpin_reply == EchoReply::kFullSize
-                ? hairpin_reply
-                : probe_hairpins(result.next_hop, config.remote, config.local.get_port(), full_size,
-                                 kHairpinProbeInterval);
+            probe_hairpins(result.next_hop, config.remote, config.local.get_port(), full_size,
+                           std::min(kHairpinProbeInterval, read_clock() - creation_time));
         tasks.post_task([handle, result] {
           if (const auto probe = handle.lock()) {
             (*probe)->handle_result(result);

@@ -40,6 +40,8 @@ class LanePathProbe {
   const AnycastAddress& address_;
   AttachmentContext& context_;
   std::function<void()> on_result_;
+  // An earlier result of another lane may precede the maintenance of this gateway.
+  const Time creation_time_ = read_clock();
   // kNever while a probe runs.
   Time end_time_ = Time::min();
   // Of the last probe, and of the first in a series that has found no next hop.
@@ -54,7 +56,6 @@ class LanePathProbe {
   bool passes_egress_ = false;
   bool passes_ingress_ = false;
   int firewall_probe_count_ = 0;
-  // The routers are tested until they have returned a full-sized datagram.
   std::optional<EchoReply> hairpin_reply_ = EchoReply::kNone;
   // Expires with this object.
   std::shared_ptr<LanePathProbe*> handle_ = std::make_shared<LanePathProbe*>(this);
