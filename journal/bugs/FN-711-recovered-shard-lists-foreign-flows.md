@@ -8,6 +8,8 @@
 
 **What remains.** The entries count as flows, also toward `limits.flows`, until they expire. Erasing them needs proof that the recovered shard's bucket owners are current.
 
+**What failed.** The simulator's `ShardChecker` uses the same scan, so the fix hid foreign entries from it, and the mutant `keep_entries_after_state_loss` survived. The checker now scans without that filter.
+
 **Cost.** A scan of a recovered shard computes each entry's bucket.
 
 **Test.** `TransferredStateTest.ARecoveredShardListsNoFlowsOfItsFormerBuckets` fails without the fix.

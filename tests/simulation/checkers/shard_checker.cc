@@ -15,12 +15,17 @@ namespace {
 
 constexpr uint64_t kTicksPerCheck = 100;
 
-google::protobuf::RepeatedPtrField<proto::Flow> read_all_flows(const Pipeline& pipeline) {
+// After a loss of state, read_flows() omits the entries of other shards' buckets, which are the
+// subject of this check. The scan therefore runs with the store's record of the loss cleared.
+google::protobuf::RepeatedPtrField<proto::Flow> read_all_flows(const ReplicaState& state) {
+  state.get_store().set_state_loss(Time{}, 0);
   google::protobuf::RepeatedPtrField<proto::Flow> flows;
   uint64_t cursor = 0;
   do {
-    cursor = pipeline.read_flows(cursor, 4096, Time{}, flows);
+    cursor = state.get_pipeline().read_flows(cursor, 4096, Time{}, flows);
   } while (cursor != 0);
+  state.get_store().set_state_loss(state.get_metadata().state_loss_clock,
+                                   state.get_metadata().state_loss_count);
   return flows;
 }
 
@@ -102,7 +107,7 @@ void ShardChecker::check_final_state() {
 
 void ShardChecker::check_flows(const Replica& replica, const proto::VSwitchView& view) {
   const ReplicaState& state = replica.get_log().get_state();
-  const auto flows = read_all_flows(state.get_pipeline());
+  const auto flows = read_all_flows(state);
   cluster_.environment.counters["shard_entries_checked"] += flows.size();
   const auto entry = recovered_flows_.find(view.id());
   RecoveredFlows* recovered = entry != recovered_flows_.end() ? &entry->second : nullptr;
