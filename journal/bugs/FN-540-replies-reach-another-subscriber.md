@@ -16,6 +16,11 @@ Reserving recovery ports for every NAT was rejected on paper: it has none from t
 **Repeated losses.** Two losses within one period returned to the first range. The controller now counts such repeats in the high bits of `state_loss_count`, and so does the first loss after an unknown count. UDP and ICMP then take the recovery ports,
 as with `remote_replica`. TCP does not: with its period of 126 minutes, a few losses in an afternoon would leave it no port. `EmptyRestartTest.RepliesFromBeforeRepeatedLossesReachNobody` shows the ports.
 
+The first version allowed only the recovery ports after every repeat: an eighth as many each time, and finally none. That was a regression. Seven `SeededSample` tests failed, for example with seeds 8, 10 and 40, which have 9 to 31 losses of state:
+the NAT refused new flows, and would have until a whole period had passed without a loss. Now only the first repeat is limited to the recovery ports. A later one prefers its eighth, and then takes the alternating range.
+A finite set of ports cannot give each of an unbounded number of losses its own range, so the choice there is between reuse and an outage. `EmptyRestartTest.RepeatedLossesNeverLeaveTheNatWithoutPorts` shows the capacity,
+and `EmptyRestartTest.KnownBugRepliesReachOtherSubscribersOnceTheRecoveryPortsAreFull` the reuse.
+
 Keeping every mapping in its range would close the rest, but halves every NAT's capacity for good. Recording an overflow first needs a commit in the controller before such a mapping. Neither was built.
 
 **What remains (inferred).** A lost mapping can be reused if it was outside its generation's range: the range was full, release 0.3.0 or a NAT with `remote_replica` created it, or it came from an outdated survivor or a shard with another count.

@@ -65,8 +65,10 @@ uint32_t NatPortAllocator::get_repeat_count(uint8_t protocol) const {
 }
 
 std::optional<PortRange> NatPortAllocator::get_usable_ports(uint8_t protocol) const {
-  if (const uint32_t repeat_count = get_repeat_count(protocol)) {
-    return settings_.get_ports_beyond_alternating(repeat_count);
+  // Each later range of recovery ports is an eighth of the previous one, and only preferred: as a
+  // limit, it would leave no port for as long as the losses repeat.
+  if (get_repeat_count(protocol) == 1) {
+    return settings_.get_ports_beyond_alternating(1);
   }
   const uint32_t loss_count = StateLossCount::decode_count(store_.get_state_loss_count()).total;
   if (loss_count == 0 || state_loss_age_ >= settings_.get_recovery_period(protocol)) {
@@ -77,9 +79,11 @@ std::optional<PortRange> NatPortAllocator::get_usable_ports(uint8_t protocol) co
 }
 
 std::optional<PortRange> NatPortAllocator::get_preferred_ports(uint8_t protocol) const {
+  const uint32_t repeat_count = get_repeat_count(protocol);
   const std::optional<PortRange> ports =
-      settings_.get_alternating_ports(store_.get_state_loss_count());
-  return ports && get_repeat_count(protocol) == 0 ? ports : get_usable_ports(protocol);
+      repeat_count != 0 ? settings_.get_ports_beyond_alternating(repeat_count)
+                        : settings_.get_alternating_ports(store_.get_state_loss_count());
+  return ports ? ports : get_usable_ports(protocol);
 }
 
 NatEndpoint NatPortAllocator::get_candidate(const Request& request, uint32_t address_offset) const {
@@ -121,7 +125,9 @@ void NatPortAllocator::prefetch_blocks(std::span<const NatEndpoint> candidates) 
 }
 
 uint16_t NatPortAllocator::draw_other_port(PortRange ports, PortRange excluded_ports) {
-  const uint32_t excluded_count = excluded_ports.last - excluded_ports.first + 1;
+  // `excluded_ports` is either part of `ports` or above it.
+  const uint32_t excluded_count =
+      excluded_ports.first > ports.last ? 0 : excluded_ports.last - excluded_ports.first + 1;
   const uint32_t port = ports.first + draw_below(ports.last - ports.first + 1 - excluded_count,
                                                  view_object(++draw_count_));
   return port < excluded_ports.first ? port : port + excluded_count;

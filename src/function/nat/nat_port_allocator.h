@@ -48,7 +48,7 @@ class NatPortAllocator {
   uint32_t get_repeat_count(uint8_t protocol) const;
   // After a state loss, any other free port may have an unknown mapping.
   std::optional<PortRange> get_usable_ports(uint8_t protocol) const;
-  // Those of them to allocate first.
+  // The ports to allocate first: part of the usable ones, or recovery ports above them.
   std::optional<PortRange> get_preferred_ports(uint8_t protocol) const;
   // A random one of `ports` that is not in `excluded_ports`, which are some of them.
   uint16_t draw_other_port(PortRange ports, PortRange excluded_ports);
