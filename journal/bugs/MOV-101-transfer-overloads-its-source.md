@@ -80,3 +80,5 @@ a shard that was overloaded before loses packets anyway, and only the split reli
 
 **Still open: the cost of the reserve.** An attempt withheld the reserve from a transfer whose end has idle time beside a full queue. In the simulator, the move then committed in time,
 but 307 to 2,475 packets were dropped that the reserve had kept. That is worse than an aborted move, so it was rejected.
+
+With the abort, one split on real processes at 80% of a NAT's rate committed in 6.6 s without a drop. At 90%, the load alone caused drops, so no real run has shown the abort.

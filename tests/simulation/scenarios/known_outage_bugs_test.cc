@@ -33,7 +33,8 @@ TEST(DetourWithoutAController, OutlastsTheRestartsOfItsRelays) {
   EXPECT_GT(count_deliveries(scenario, 1s), 50);
 }
 
-// MOV-505: after its cut-over, a merge that an operator has requested waits for an unavailable gateway.
+// MOV-505: after its cut-over, a merge that an operator has requested waits for an unavailable
+// gateway.
 TEST(UnavailableGateway, KnownBugBlocksAMerge) {
   Scenario scenario(
       {.edit_spec = [](proto::SliceSpec& spec) { allow_resharding(*spec.mutable_vswitches(0)); },
