@@ -16,6 +16,7 @@
 #include "base/feature_level.h"
 #include "link/wire.h"
 #include "switch/restart_request.h"
+#include "switch/saved_times.h"
 #include "transport/cpu_affinity.h"
 
 namespace zinnia {
@@ -44,23 +45,6 @@ void change_sigterm_mask(int how) {
 }
 
 Duration read_suspended_time() { return read_clock() - read_posix_clock(CLOCK_MONOTONIC); }
-
-// The format has its times on CLOCK_MONOTONIC. Converts them to a clock that is `offset` ahead.
-void shift_saved_times(proto::SavedGateway& saved, Duration offset) {
-  const auto shift_link = [&](proto::SavedLink& link) {
-    link.set_stream_clock_offset_ns(link.stream_clock_offset_ns() - offset.count());
-  };
-  for (proto::SavedAttachment& attachment : *saved.mutable_attachments()) {
-    std::ranges::for_each(*attachment.mutable_shard_links(), shift_link);
-    if (attachment.has_link()) {
-      shift_link(*attachment.mutable_link());
-    }
-    if (attachment.has_announcement()) {
-      auto& announcement = *attachment.mutable_announcement();
-      announcement.set_first_arrival_ns(announcement.first_arrival_ns() + offset.count());
-    }
-  }
-}
 
 // The pending signals of the thread that executes a program are preserved.
 void send_to_main_thread(int signal) { tgkill(getpid(), getpid(), signal); }
