@@ -2,6 +2,7 @@
 
 #include "switch/port/egress_window.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -260,11 +261,18 @@ TEST_P(ClassTest, FullClassesDoNotSlowAnother) {
     run_for(7ms);
   }
   run_for(2s);
-  // Behind CoDel, a class that is too fast to be overtaken twice takes turns with the others.
-  const double min_share = has_codel && slow_mbit_per_s > 1 ? 0.7 : 0.85;
+  double min_share = 1;
   for (const Tenant& tenant : tenants_) {
     EXPECT_EQ(tenant.dropped_count, 0);
-    EXPECT_GT(compute_mbit_per_s(tenant, 2s), min_share * tenant.traffic_class->mbit_per_s);
+    min_share =
+        std::min(min_share, compute_mbit_per_s(tenant, 2s) / tenant.traffic_class->mbit_per_s);
+  }
+  if (has_codel && fast_mbit_per_s == 10 && slow_mbit_per_s == 2) {
+    // GW-533: behind CoDel, a class that is too fast to be overtaken twice waits for the others.
+    EXPECT_NONFATAL_FAILURE(EXPECT_GT(min_share, 0.85) << "GW-533", "GW-533");
+    EXPECT_GT(min_share, 0.7);
+  } else {
+    EXPECT_GT(min_share, 0.85);
   }
 }
 
