@@ -335,13 +335,22 @@ std::vector<ByteVector> make_time_seeds() {
 }
 
 constexpr int kFirstGatewayKind = proto::GatewayMessage::kQuery;
-constexpr int kGatewayKindCount = proto::GatewayMessage::kStandbyUpdate - kFirstGatewayKind + 1;
 // lane_target.cc and vxlan_lane_target.cc cover these.
 constexpr int kLaneKindCount = 4;
 
-// Runs a move of both attachments, one whose target is lost, a takeover, and an outage of the
-// vswitch. A step's control byte selects a message as in MessageEditor, by its kind. Its bytes are
-// appended, and so replace fields.
+// Numbers the other kinds from zero.
+constexpr int get_kind_index(int field_number) {
+  return field_number < proto::GatewayMessage::kRestartNotice
+             ? field_number - kFirstGatewayKind
+             : field_number - proto::GatewayMessage::kRestartNotice +
+                   proto::GatewayMessage::kStandbyUpdate - kFirstGatewayKind + 1;
+}
+
+constexpr int kGatewayKindCount = get_kind_index(proto::GatewayMessage::kRestartNoticeReply) + 1;
+
+// Runs a move of both attachments, one whose target is lost, a takeover, an outage of the
+// vswitch, and the notice of a restart in place. A step's control byte selects a message as in
+// MessageEditor, by its kind. Its bytes are appended, and so replace fields.
 void run_gateway_input(Bytes input) {
   constexpr size_t kStandby = TestFabric::kNodeCount - 1;
   const std::vector<Step> steps = parse_steps(input);
@@ -356,7 +365,7 @@ void run_gateway_input(Bytes input) {
         return;
       }
       fabric.is_paused[0] |= is_announcement_fatal && message.query().should_announce();
-      const int kind = message.kind_case() - kFirstGatewayKind;
+      const int kind = get_kind_index(message.kind_case());
       const int control = message_counts[kind]++ * kGatewayKindCount + kind;
       if (const auto step = std::ranges::find(steps, control, &Step::control);
           step != steps.end()) {
@@ -368,7 +377,7 @@ void run_gateway_input(Bytes input) {
   };
   const auto run_until_sent = [&](int kind) {
     const auto count_sent = [&] {
-      const auto entry = message_counts.find(kind - kFirstGatewayKind);
+      const auto entry = message_counts.find(get_kind_index(kind));
       return entry == message_counts.end() ? 0 : entry->second;
     };
     fabric.run_until([&, former_count = count_sent()] { return count_sent() > former_count; }, 2s);
@@ -394,6 +403,9 @@ void run_gateway_input(Bytes input) {
     fabric.is_paused[node] = true;
   }
   run_until_sent(proto::GatewayMessage::kStandbyLeaseReply);
+  fabric.is_paused = {};
+  fabric.announce_restart();
+  fabric.run_for(20ms);
   check_invariant(
       !input.empty() ||
           std::ssize(message_counts) ==
@@ -427,11 +439,15 @@ std::vector<std::string> list_extreme_fields(const google::protobuf::FieldDescri
 std::vector<ByteVector> make_gateway_seeds() {
   std::vector<ByteVector> seeds(1);
   const google::protobuf::Descriptor& descriptor = *proto::GatewayMessage::descriptor();
-  for (int index = 0; index < descriptor.field_count() - kLaneKindCount; ++index) {
+  for (int index = 0; index < descriptor.field_count(); ++index) {
     const int number = descriptor.field(index)->number();
+    if (number >= proto::GatewayMessage::kLaneReport &&
+        number < proto::GatewayMessage::kRestartNotice) {
+      continue;
+    }
     for (const std::string& encoding : list_extreme_fields(*descriptor.field(index))) {
-      const size_t kind = number >= kFirstGatewayKind ? number - kFirstGatewayKind
-                                                      : seeds.size() % kGatewayKindCount;
+      const size_t kind =
+          number >= kFirstGatewayKind ? get_kind_index(number) : seeds.size() % kGatewayKindCount;
       ByteVector& seed = seeds.emplace_back();
       for (const size_t message_index : {0, 1, 2, 3, 4, 5}) {
         append_step(seed, message_index * kGatewayKindCount + kind, view_string(encoding));
