@@ -25,3 +25,4 @@ Pausing a function's expiry for the difference was rejected on paper: raising a 
 **Cost.** One indirect call for each entry that expires, not measured. A backend's `flow_count` omits an extended flow from its former deadline until its next packet.
 
 **Test.** `RaisedTimeoutTest.*` covers the four functions, and replaces the expected failure.
+Two tests in `test_nat_requirements.py` relied on the bug: they raised a timeout so that only a refresh would change the deadline. They now lower it, with the same packets and assertions.

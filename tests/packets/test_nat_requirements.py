@@ -108,9 +108,9 @@ def test_only_outbound_packets_refresh_a_mapping(create_slice, layer, timeout_s)
     open_session(tenant, layer)
     check_timer(tenant, start_time, "mapped", timeout_s)
 
-    # With a longer timeout, any refresh shows in the deadline.
+    # A lowered timeout applies from the next refresh on, so any refresh shows in the deadline.
     tenant.spec["vswitches"][0]["functions"] = [
-        {"nat": {**ONE_PORT, "timeouts": {"udp_s": 3000, "icmp_s": 3000}}}]
+        {"nat": {**ONE_PORT, "timeouts": {"udp_s": 30, "icmp_s": 30}}}]
     tenant.apply_spec()
     header = ICMP(type=3, code=3)
     tenant.wan.send_packets(
@@ -126,7 +126,7 @@ def test_only_outbound_packets_refresh_a_mapping(create_slice, layer, timeout_s)
     check_timer(tenant, start_time, "mapped", timeout_s)
     start_time = time.monotonic()
     open_session(tenant, layer)
-    check_timer(tenant, start_time, "mapped", 3000)
+    check_timer(tenant, start_time, "mapped", 30)
 
 
 def test_a_simultaneous_open_passes_through_all_tcp_timers(create_slice):
@@ -153,7 +153,7 @@ def test_only_an_rst_of_the_connection_starts_the_closing_timer(create_slice):
     pass_outbound_segment(tenant, "R")
     check_timer(tenant, start_time, "closing", 240)
     tenant.spec["vswitches"][0]["functions"] = [
-        {"nat": {**ONE_PORT, "timeouts": {"tcp_closing_s": 3000}}}]
+        {"nat": {**ONE_PORT, "timeouts": {"tcp_closing_s": 30}}}]
     tenant.apply_spec()
     pass_outbound_segment(tenant, "R")
     check_timer(tenant, start_time, "closing", 240)
