@@ -26,6 +26,8 @@ address in that gateway's scope until `zinnia release _unknown`. Reusing the res
 
 Sending each gateway its reservations, so that they survive its restart, was not built: it still loses them in a restart while the store is down.
 
+ISO-820, ISO-821, ISO-822 and ISO-824 have since narrowed the exemptions and widened `_unknown`.
+
 **What remains** (inferred). A gateway that was added after the backup, and has stopped or restarted while the store was down, looks like a new one or is unknown. A gateway also remembers only 4,096 addresses.
 
 **Cost.** After a restore, the first new address usually needs one `zinnia release _unknown` if any gateway has restarted since the backup. A restart in place writes the gateway's record. A restore can reserve an address again that was released before the backup, because the gateway does not learn of releases. A `Hello` grows by up to 4,096 statuses.

@@ -1,5 +1,7 @@
 // No new process, machine, namespace or restore frees an address without a release.
 
+#include <gtest/gtest-spi.h>
+
 #include "reconciler/claims_fixture.h"
 
 namespace zinnia::testing {
@@ -215,6 +217,28 @@ TEST_P(ForgottenClaimsTest, AGatewayThatHasRestartedInPlaceSinceALostDeletionNee
   EXPECT_EQ(apply_next_tenant(), "OK");
 }
 
+class Level3ClaimsTest : public ClaimsFixture {
+ protected:
+  Level3ClaimsTest() : ClaimsFixture(3) {}
+};
+
+TEST_F(Level3ClaimsTest, AGatewayThatReportsNoFormerAttachmentsNeedsOneRelease) {
+  start_switch("gw3").hello.set_max_feature_level(3);
+  run_for(1s);
+  const FakeStore backup = store;
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kSocket), absl::OkStatus());
+  run_for(1s);
+  // The report of acme keeps gw3 unconfirmed.
+  store = backup;
+  store.generation = 1'800'000'000;
+  restart_replicas();
+  EXPECT_THAT(apply_slice("beta", "gateway: 'gw3'", kOtherSocket).ToString(),
+              HasSubstr("`zinnia release _unknown`"));
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
+  restart_replicas();
+  EXPECT_EQ(apply_slice("beta", "gateway: 'gw3'", kOtherSocket), absl::OkStatus());
+}
+
 TEST_P(ForgottenClaimsTest, AGatewayThatIsDeletedWithoutAReportNeedsARelease) {
   ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
   run_for(1s);
@@ -229,9 +253,13 @@ TEST_P(ForgottenClaimsTest, AGatewayThatRestartsBeforeARestoreBlocksNewAddresses
   start_switch("gw3");
   restore_backup();
   EXPECT_THAT(apply_next_tenant(), HasSubstr("slice acme"));
+  // No report shows that this address is acme's, and not that of a deleted slice.
+  EXPECT_THAT(apply_slice("acme", "gateway: 'gw3'", GetParam()).ToString(),
+              HasSubstr("`zinnia release _unknown`"));
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
+  EXPECT_THAT(apply_next_tenant(), HasSubstr("slice acme"));
   ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", GetParam()), absl::OkStatus());
   run_for(2s);
-  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
   EXPECT_EQ(apply_slice("beta", "gateway: 'gw4'", kOtherSocket), absl::OkStatus());
 }
 
@@ -276,6 +304,39 @@ TEST_P(ForgottenClaimsTest, ASliceLeavesADeadGatewayWithItsAddressAfterARestore)
       Not(HasSubstr("the store was restored")));
 }
 
+TEST_P(ForgottenClaimsTest, AStoredAddressIsNewAtAGatewayWithUnknownAddresses) {
+  start_switch("gw5").hello.set_site("other");
+  run_for(1s);
+  backup = store;
+  disconnect_switch("gw5");
+  restore_backup();
+  proto::SliceSpec spec = get_core().get_slice("acme")->spec();
+  spec.mutable_attachments(0)->set_gateway("gw5");
+  const auto apply_update = [&] {
+    return send_request(ApplySliceRequest{.spec = spec, .allows_packet_loss = true})
+        .status.ToString();
+  };
+  if (!spec.attachments(0).has_vxlan()) {
+    EXPECT_THAT(apply_update(), HasSubstr("gateway gw5 has not reported"));
+  }
+  start_switch("gw5").hello.set_site("other");
+  run_for(2s);
+  EXPECT_THAT(apply_update(), HasSubstr("`zinnia release _unknown`"));
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
+  EXPECT_THAT(apply_update(), Not(HasSubstr("the store was restored")));
+}
+
+TEST_P(ForgottenClaimsTest, UnknownAddressesMayBeOnAnyMachine) {
+  start_switch("gw5");
+  run_for(1s);
+  backup = store;
+  // A lost write may have registered gw5 on the machine of gw4 before this process.
+  start_switch("gw5");
+  restore_backup();
+  EXPECT_THAT(apply_slice("beta", "gateway: 'gw4'", kOtherSocket).ToString(),
+              HasSubstr("`zinnia release _unknown`"));
+}
+
 TEST_P(ForgottenClaimsTest, AnOutdatedSliceTakesNoNewAddressBesideASilentGateway) {
   backup = store;
   ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kOtherSocket), absl::OkStatus());
@@ -288,6 +349,23 @@ TEST_P(ForgottenClaimsTest, AnOutdatedSliceTakesNoNewAddressBesideASilentGateway
   EXPECT_THAT(
       send_request(ApplySliceRequest{.spec = spec, .allows_packet_loss = true}).status.ToString(),
       HasSubstr("gateway gw3 has not reported"));
+}
+
+// ISO-824: the store knows only the former machine of a gateway that has not reported.
+TEST_F(RelocationTest, KnownBugASilentGatewayBlocksNoSocketOnItsLaterMachine) {
+  const FakeStore backup = store;
+  start_switch("gw3").hello.set_machine("machine-gw4");
+  run_for(1s);
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kTcpSocket), absl::OkStatus());
+  run_for(1s);
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  run_for(1s);
+  disconnect_switch("gw3");
+  store = backup;
+  store.generation = 1'800'000'000;
+  restart_replicas();
+  const absl::Status status = apply_slice("beta", "gateway: 'gw4'", kTcpSocket);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
 }
 
 INSTANTIATE_TEST_SUITE_P(Ports, ForgottenClaimsTest,

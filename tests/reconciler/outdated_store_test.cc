@@ -237,6 +237,8 @@ TEST_F(OutdatedStoreTest, GatewayThatRestartsAfterTheRestoreGetsNoFormerSocket) 
   start_switch("gw1");
   start_switch("gw2");
   restore_store(backup);
+  EXPECT_THAT(apply_spec(acme).ToString(), HasSubstr("`zinnia release _unknown`"));
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
   EXPECT_THAT(list_sockets(), IsEmpty());
   EXPECT_EQ(apply_spec(acme), absl::OkStatus());
   EXPECT_EQ(list_sockets(), sockets);
@@ -465,6 +467,20 @@ TEST_F(OutdatedStoreTest, OneLateProcessThatOutlivesARebuildOpensTheAddresses) {
   EXPECT_THAT(list_sockets(), IsEmpty());
   set_connected({"s5"}, true);
   EXPECT_EQ(list_sockets(), sockets);
+}
+
+TEST_F(OutdatedStoreTest, GatewayThatRestartsInPlaceDoesNotVerifyARebuild) {
+  restart_switch("gw3");
+  for (const char* name : {"gw1", "gw2", "s1", "s2", "s3", "s4", "s5"}) {
+    start_switch(name);
+  }
+  switches["gw3"].hello.set_execution_id(2);
+  switches["gw3"].hello.clear_registration();
+  rebuild_store();
+  EXPECT_THAT(list_sockets(), IsEmpty());
+  // The store now has that execution ID, and the Hello has a registration.
+  restart_controllers();
+  EXPECT_THAT(list_sockets(), IsEmpty());
 }
 
 TEST_F(OutdatedStoreTest, SwitchWithoutEndpointsDetectsARebuildThatLacksADeletion) {

@@ -55,6 +55,8 @@ bool is_rebuild_unverified(const ClusterState& state, const proto::AttachmentRec
     }
     if (const Session* session = state.observations.find_session(incarnation);
         session != nullptr && session->reachable &&
+        session->identity.execution_id() ==
+            state.get_identity(session->identity.name()).execution_id() &&
         !has_seen_unknown_writes(state.store, session->identity)) {
       return false;
     }

@@ -8,6 +8,7 @@
 #include "reconciler/attachments/claims.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/attachments/held_claim.h"
+#include "reconciler/attachments/unknown_claims.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/slice_reports.h"
@@ -457,6 +458,7 @@ void reserve_unknown_addresses(Step& step, const proto::Hello& gateway) {
     if (step.store.is_lossless_since(record->registration_version()) ||
         is_switch_confirmed(step.store, *record) ||
         (session != nullptr && !session->identity.name().empty() &&
+         reports_former_attachments(session->identity) &&
          session->identity.execution_id() == gateway.execution_id())) {
       return;
     }

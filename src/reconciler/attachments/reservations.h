@@ -11,7 +11,7 @@ namespace zinnia::reconciler {
 
 inline constexpr FeatureLevel kReservationLevel = 3;
 // Stands for the slices whose creation and deletion the store may have lost, and is no valid slice
-// name. Its entries have no `spec`, and exclude every new address in the scope of their gateway.
+// name. Its entries have no `spec`, and exclude every new address.
 inline constexpr const char* kUnknownSliceName = "_unknown";
 
 // Fails with "PATH: CAUSE" if the address of `spec`, an attachment of `slice`, is reserved for
@@ -40,8 +40,9 @@ void reserve_gateway_addresses(Step& step, const proto::SwitchRecord& gateway);
 // in another scope, or may still serve.
 void reserve_former_scope(Step& step, const proto::Hello& successor);
 // For a step that replaces, deletes or records a restart in place of the stored process `gateway`,
-// or registers one whose record the store has lost. Reserves for kUnknownSliceName unless that
-// process has reported the addresses that lost writes gave to it.
+// registers one whose record the store has lost, or finds one that reports no former attachments.
+// Reserves for kUnknownSliceName unless that process has reported the addresses that lost writes
+// gave to it.
 void reserve_unknown_addresses(Step& step, const proto::Hello& gateway);
 // After a loss of writes: reserves the addresses that a process of `gateway` has or had, and that
 // the store lacks. Its reports end with the process.

@@ -8,6 +8,7 @@
 #include "reconciler/attachments/held_claim.h"
 #include "reconciler/attachments/reservations.h"
 #include "reconciler/fleet/registration.h"
+#include "reconciler/fleet/upgrade.h"
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/slice_reports.h"
 
@@ -58,42 +59,45 @@ bool shares_scope(const ClusterState& state, const proto::AttachmentSpec& spec,
          });
 }
 
-// A gateway in that scope that has not reported since the loss.
+// A gateway in that scope that has not reported since the loss. `kept` is the stored spec, if
+// `spec` keeps its address. The gateways in its scope are exempt, or no slice could leave a dead
+// gateway, which cannot be deleted while it is in use.
 std::string find_silent_gateway(const ClusterState& state, const proto::AttachmentSpec& spec,
-                                const std::vector<std::string>& names) {
+                                const std::vector<std::string>& names,
+                                const proto::AttachmentSpec* kept) {
+  const auto is_exempt = [&](const std::string& gateway) {
+    return kept != nullptr && (spec.has_vxlan() || std::ranges::count(names, gateway) == 0) &&
+           shares_scope(state, spec, list_allowed_gateways(state.store, *kept),
+                        state.get_identity(gateway));
+  };
   for (const std::string& gateway : list_gateways(state.store)) {
     if (!is_switch_confirmed(state.store, *state.store.find_switch(gateway)) &&
         !state.is_reachable(state.make_member(gateway)) &&
-        shares_scope(state, spec, names, state.get_identity(gateway))) {
+        shares_scope(state, spec, names, state.get_identity(gateway)) && !is_exempt(gateway)) {
       return gateway;
     }
   }
   return "";
 }
 
-// A gateway in that scope that has a reservation for kUnknownSliceName.
-std::string find_gateway_with_unknown_addresses(const ClusterState& state,
-                                                const proto::AttachmentSpec& spec,
-                                                const std::vector<std::string>& names) {
-  for (const std::string& key :
-       state.store.get_indexes().reservations_by_slice.get_values(kUnknownSliceName)) {
-    for (const auto& entry : state.store.find_record(key)->reservation().entries()) {
-      if (shares_scope(state, spec, names, entry.gateway())) {
-        return entry.gateway().name();
-      }
-    }
-  }
-  return "";
+// A gateway that has a reservation for kUnknownSliceName. That has no scope, because lost writes
+// may have registered the gateway on any machine.
+std::string find_gateway_with_unknown_addresses(const StoreCache& store) {
+  const auto& keys = store.get_indexes().reservations_by_slice.get_values(kUnknownSliceName);
+  return keys.empty() ? ""
+                      : store.find_record(*keys.begin())->reservation().entries(0).gateway().name();
 }
 
 }  // namespace
 
+bool reports_former_attachments(const proto::Hello& gateway) {
+  constexpr FeatureLevel kFormerAttachmentsLevel = 4;
+  return get_max_feature_level(gateway) >= kFormerAttachmentsLevel;
+}
+
 absl::Status check_unknown_claims(const ClusterState& state, const proto::SliceRecord& slice,
                                   EndpointId id, const proto::AttachmentSpec& spec) {
-  const proto::AttachmentRecord* stored = state.store.find_attachment(id);
-  // Otherwise no slice could leave a dead gateway, which cannot be deleted while it is in use.
-  if (state.store.is_lossless_since(0) || state.get_feature_level() < kReservationLevel ||
-      (stored != nullptr && keeps_address(stored->update().spec(), spec))) {
+  if (state.store.is_lossless_since(0) || state.get_feature_level() < kReservationLevel) {
     return absl::OkStatus();
   }
   std::vector<std::string> names = list_new_claims(state, slice, id, spec);
@@ -103,27 +107,30 @@ absl::Status check_unknown_claims(const ClusterState& state, const proto::SliceR
   if (names.empty()) {
     return absl::OkStatus();
   }
+  const proto::AttachmentRecord* stored = state.store.find_attachment(id);
+  const proto::AttachmentSpec* kept =
+      stored != nullptr && keeps_address(stored->update().spec(), spec) ? &stored->update().spec()
+                                                                        : nullptr;
   std::vector<std::string> causes;
-  if (const std::string gateway = find_silent_gateway(state, spec, names); !gateway.empty()) {
+  if (const std::string gateway = find_silent_gateway(state, spec, names, kept); !gateway.empty()) {
     causes.push_back(fmt::format(
         "gateway {0} has not reported its addresses: connect it, or run `zinnia delete switch {0}`",
         gateway));
   }
   // Only its own `apply` can state such an address, and two such slices must not block each other.
   if (const std::set<std::string> slices = list_slices_with_unknown_attachment(state);
-      !slices.contains(slice.spec().name())) {
-    if (!slices.empty()) {
-      causes.push_back(fmt::format(
-          "slice {} runs with an attachment whose address is unknown: apply or delete it first",
-          *slices.begin()));
-    }
-    if (const std::string gateway = find_gateway_with_unknown_addresses(state, spec, names);
-        !gateway.empty()) {
-      causes.push_back(fmt::format(
-          "no process of gateway {} knows the addresses that slices have given up since the "
-          "backup: once their tenants can no longer send to them, run `zinnia release {}`",
-          gateway, kUnknownSliceName));
-    }
+      kept == nullptr && !slices.empty() && !slices.contains(slice.spec().name())) {
+    causes.push_back(fmt::format(
+        "slice {} runs with an attachment whose address is unknown: apply or delete it first",
+        *slices.begin()));
+  }
+  // The release is always possible, so no attachment needs an exemption.
+  if (const std::string gateway = find_gateway_with_unknown_addresses(state.store);
+      !gateway.empty()) {
+    causes.push_back(fmt::format(
+        "no process of gateway {} knows the addresses that slices have given up since the "
+        "backup: once their tenants can no longer send to them, run `zinnia release {}`",
+        gateway, kUnknownSliceName));
   }
   return causes.empty()
              ? absl::OkStatus()

@@ -149,9 +149,14 @@ def restore_store(audit: Audit, _host: str) -> None:
         shutil.rmtree(cluster.directory / name / "store")
         cluster.start_process(name, "--store-restore", backup_path)
     cluster.wait_for_connections()
+
+    def apply_slice(name: str, spec: dict) -> bool:
+        # No slice was deleted since the backup, so no tenant has to be detached.
+        cluster.api.call_any("POST", "/slices/_unknown/release")
+        return cluster.api.call_any("PUT", f"/slices/{name}", spec)[0] < 300
+
     for name, spec in audit.specs.items():
-        wait_until(lambda: cluster.api.call_any("PUT", f"/slices/{name}", spec)[0] < 300,
-                   f"accepted apply of {name} after the restore")
+        wait_until(lambda: apply_slice(name, spec), f"accepted apply of {name} after the restore")
 
 
 def restore_store_and_crash_host(audit: Audit, host: str) -> None:
