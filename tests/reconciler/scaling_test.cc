@@ -87,7 +87,9 @@ TEST_P(BlockedMergeTest, ConsolidationEndsWhileASenderMissesTheCutOver) {
   }
   run_load(0.1, 150s);
   const OperationView operation = *get_core().get_operation(id);
-  EXPECT_NE(operation.state(), OperationView::STATE_RUNNING) << operation.detail();
+  EXPECT_EQ(operation.state(),
+            GetParam() ? OperationView::STATE_CANCELLED : OperationView::STATE_SUCCEEDED)
+      << operation.detail();
   EXPECT_THAT(operation.moves(0).detail(),
               HasSubstr("timeout after 30 s of waiting for attachment lan at gateway gw1"));
   // The shard still forwards the packets of that gateway.
