@@ -96,6 +96,39 @@ TEST_F(ReplacedSetTest, IsNotAdoptedEarlyOnTheReportOfAGatewayThatMissedTheRecov
   EXPECT_EQ(count_confirmed_vswitches(), 0);
 }
 
+// The parameter is the number of former members that have kept running.
+class UnregisteredSetTest : public ReplacedSetTest, public ::testing::WithParamInterface<int> {};
+
+TEST_P(UnregisteredSetTest, ReplacedSetIsNotAdoptedWithoutAGateway) {
+  const Names later_names{"s1", "s2", "s3", "s4", "s5"};
+  for (const std::string& name : later_names) {
+    disconnect_switch(name);
+    ASSERT_EQ(run_operation("delete_switch: '" + name + "'").state(),
+              proto::OperationView::STATE_SUCCEEDED);
+  }
+  backup = store;
+  for (const std::string& name : later_names) {
+    start_switch(name);
+  }
+  run_for(3s);
+  recover_without_west();
+  const Names members = read_members(1);
+  restore_store(kWestNames);
+  for (int index = GetParam(); index < 3; ++index) {
+    start_switch(kWestNames[index], "west");
+  }
+  run_for(10s);
+  EXPECT_EQ(count_confirmed_vswitches(), 0);
+  EXPECT_THAT(get_core().get_slice("acme")->DebugString(),
+              ::testing::HasSubstr("waiting for a gateway"));
+  connect_switches({"gw1", "gw2", "s1", "s2", "s3", "s4", "s5"});
+  run_for(5s);
+  EXPECT_EQ(count_confirmed_vswitches(), 3);
+  EXPECT_EQ(read_members(1), members);
+}
+
+INSTANTIATE_TEST_SUITE_P(Members, UnregisteredSetTest, ::testing::Values(1, 3));
+
 TEST_F(ReplacedSetTest, SetsInUseAreAdoptedAtOnceWithoutOtherSwitches) {
   restore_store({"west1", "west2", "west3", "gw1", "gw2"});
   run_for(1s);

@@ -105,16 +105,23 @@ bool are_gateways_reachable(const ClusterState& state, const proto::SliceRecord&
   });
 }
 
+// The store does not know the switches that joined after the backup, and only a gateway can tell of
+// a set on those.
+bool are_hosts_and_gateway_connected(const ClusterState& state, const proto::SliceRecord& slice) {
+  return state.totals.get_unreachable_hosts().empty() &&
+         (has_reported_attachment(state, slice) || are_gateways_reachable(state, slice));
+}
+
 // A recovery replaces members that are cut off, and those go on reporting their set. Only the
 // neighbors and the later set know of it. A gateway may have been cut off with the former members,
 // so the other gateways get time to connect.
 bool may_have_missed_recovery(const ClusterState& state, const proto::VSwitchRecord& vswitch,
                               bool has_timed_out) {
+  const proto::SliceRecord& slice = state.store.get_slice_of(vswitch);
   if (state.store.is_lossless_since(vswitch.placement().version()) ||
-      (has_timed_out && state.totals.get_unreachable_hosts().empty())) {
+      (has_timed_out && are_hosts_and_gateway_connected(state, slice))) {
     return false;
   }
-  const proto::SliceRecord& slice = state.store.get_slice_of(vswitch);
   return !(has_timed_out || are_gateways_reachable(state, slice)) ||
          !is_linked_to_gateway(state, slice, vswitch.placement().vswitch_id());
 }
@@ -225,7 +232,7 @@ bool can_adopt_placement(const Step& step, const proto::VSwitchRecord& vswitch) 
                              [&](const proto::Member* member) {
                                return state.store.find_switch(member->switch_name()) != nullptr;
                              }) &&
-         state.totals.get_unreachable_hosts().empty();
+         are_hosts_and_gateway_connected(state, state.store.get_slice_of(vswitch));
 }
 
 bool is_empty_fabric_recorded(const StoreCache& store) {
@@ -327,7 +334,7 @@ std::string describe_adoption(const ClusterState& state, const proto::VSwitchRec
   }
   std::vector<std::string> names = list_first_unreachable_hosts(
       state, find_newest_placement(state, vswitch.placement()).current());
-  if (names.empty()) {
+  if (names.empty() && are_hosts_and_gateway_connected(state, state.store.get_slice_of(vswitch))) {
     return fmt::format(
         "the store was rebuilt or restored; waiting for the switches' reports. If the slice was "
         "deleted after the backup, delete it again; if its switches are lost, run `zinnia recover "
@@ -336,6 +343,9 @@ std::string describe_adoption(const ClusterState& state, const proto::VSwitchRec
   }
   for (std::string& name : names) {
     name = state.describe_switch(name);
+  }
+  if (names.empty()) {
+    names.emplace_back("a gateway that holds an attachment of the slice");
   }
   return fmt::format(
       "the store was rebuilt or restored; waiting for {}, or for `zinnia recover {} "
