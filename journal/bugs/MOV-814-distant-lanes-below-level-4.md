@@ -4,4 +4,6 @@
 
 **Cause.** The longer lease needs level 4, and nothing replaces it below.
 
-**Proposed fix.** Below level 4, abort a move that would need an extension of the lease. It was not attempted, and has no test.
+**Proposed fix.** Below level 4, abort a move that would need an extension of the lease. It was not attempted.
+
+**Test.** `DistantVSwitchAtLevel3.KnownBugAMoveStopsTheSlice` is the expected failure.

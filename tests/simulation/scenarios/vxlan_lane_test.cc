@@ -1,4 +1,6 @@
 // VXLAN lanes behind a router with ECMP, with the controllers and the vswitches.
+#include <gtest/gtest-spi.h>
+
 #include "attachment/records.h"
 #include "base/lane_timeouts.h"
 #include "failover/replica.h"
@@ -406,6 +408,24 @@ class DistantVSwitch : public ::testing::Test {
                          .profile = {.wan_delay = 90ms}}};
   Environment& environment = scenario.environment;
 };
+
+// MOV-814: the longer lease needs feature level 4, and the move does not abort below it.
+TEST(DistantVSwitchAtLevel3, KnownBugAMoveStopsTheSlice) {
+  LaneScenario scenario{{.host_count = 6,
+                         .distant_host_count = 3,
+                         .anycast = AnycastOptions{},
+                         .profile = {.initial_feature_level = 3, .wan_delay = 90ms}}};
+  ASSERT_TRUE(scenario.move_shard(0, {0, 1, 2}));
+  scenario.start_traffic(2ms);
+  std::ignore = scenario.move_shard(0, {3, 1, 2});
+  scenario.environment.run_for(2s);
+  const Time start = scenario.environment.get_time();
+  scenario.environment.run_for(4s);
+  const double delay_ms = scenario.find_worst_delay_ms([&](const Packet& packet) {
+    return packet.send_time >= start && packet.send_time < start + 2s;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay_ms, 1000) << "MOV-814", "MOV-814");
+}
 
 TEST_F(DistantVSwitch, KeepsTheLeasesOfItsLanes) {
   scenario.start_traffic(2ms);
