@@ -1,7 +1,5 @@
 #include "function/timeout_raises.h"
 
-#include <algorithm>
-
 #include "function/function.h"
 #include "function/reassembler.h"
 
@@ -14,10 +12,11 @@ constexpr FeatureLevel kTimeoutRaiseLevel = 4;
 
 TimeoutRaises::TimeoutRaises(StateStore& store)
     : store_(store),
-      raise_lists_(store, {Reassembler::kTableOwnerId, kFirstAuxiliaryTableIndex + 4}),
+      timeout_lists_(store, {Reassembler::kTableOwnerId, kFirstAuxiliaryTableIndex + 4}),
       recorded_version_(store, {Reassembler::kTableOwnerId, kFirstAuxiliaryTableIndex + 5}) {
   store.set_deadline_extender([this](TableId table, const uint8_t* entry, Tick deadline) {
-    return raise_lists_.get_entry_count() == 0 ? deadline : extend_deadline(table, entry, deadline);
+    return timeout_lists_.get_entry_count() == 0 ? deadline
+                                                 : extend_deadline(table, entry, deadline);
   });
 }
 
@@ -73,45 +72,42 @@ void TimeoutRaises::write_raises(Time clock) {
 
 void TimeoutRaises::write_change(const std::array<uint64_t, 2>& key, Duration former,
                                  Duration current, Time clock) {
-  const auto entry = raise_lists_.find_stored_entry(key);
-  RaiseList list = entry ? entry->value : RaiseList{};
+  const auto entry = timeout_lists_.find_stored_entry(key);
+  const TimeoutList stored = entry ? entry->value : TimeoutList{};
+  const Tick now = get_tick(clock);
   // A bucket transfer can have added one tick.
-  const Tick last_deadline = DeadlineRange(clock, former).get_latest() + 1;
-  Tick extension = 0;
-  if (current < former) {
-    list.longer_timeout = list.longer_deadline > get_tick(clock)
-                              ? std::min(list.longer_timeout, get_tick(former))
-                              : get_tick(former);
-    list.longer_deadline = std::max(list.longer_deadline, last_deadline);
-  } else {
-    // First, so that the other raise does not apply to its results.
-    if (list.longer_deadline > last_deadline && get_tick(current) > list.longer_timeout) {
-      const Raise raise{last_deadline, list.longer_deadline,
-                        get_tick(current) - list.longer_timeout + 1, list.longer_timeout};
-      append_raise(raise, list);
-      list.longer_timeout = get_tick(current);
-      list.longer_deadline += raise.extension;
+  std::vector<FormerTimeout> timeouts = {
+      {get_tick(former), now, DeadlineRange(clock, former).get_latest() + 1}};
+  for (FormerTimeout timeout : stored.get_timeouts()) {
+    // Entries that have expired stay expired.
+    timeout.start = std::max(timeout.start, now - std::min(now, timeout.get_extension(former)));
+    if (timeout.start < timeout.last_deadline) {
+      timeouts.push_back(timeout);
     }
-    extension = get_tick(current - former) + 1;
-    append_raise({get_tick(clock), last_deadline, extension, get_tick(former)}, list);
   }
-  raise_lists_.write_entry(
-      entry, key, list,
-      std::max({entry ? entry->deadline : 0, last_deadline + extension, list.longer_deadline}));
+  if (timeouts.size() > kMaxFormerTimeoutCount) {
+    merge_closest_timeouts(timeouts);
+  }
+  TimeoutList list{.count = static_cast<uint32_t>(timeouts.size()), .timeouts = {}};
+  std::ranges::copy(timeouts, list.timeouts.begin());
+  Tick deadline = 0;
+  for (const FormerTimeout& timeout : timeouts) {
+    deadline = std::max(deadline, timeout.last_deadline + timeout.get_extension(current));
+  }
+  timeout_lists_.write_entry(entry, key, list, deadline);
 }
 
-void TimeoutRaises::append_raise(const Raise& raise, RaiseList& list) {
-  if (list.count >= kMaxRaiseCount) {
-    const Raise& next = list.raises[1];
-    Raise& oldest = list.raises[0];
-    oldest.start = std::min(oldest.start, next.start);
-    oldest.last_deadline = std::max(oldest.last_deadline, next.last_deadline);
-    oldest.extension += next.extension;
-    oldest.former_timeout = std::min(oldest.former_timeout, next.former_timeout);
-    std::shift_left(list.raises.begin() + 1, list.raises.end(), 1);
-    list.count = kMaxRaiseCount - 1;
+void TimeoutRaises::merge_closest_timeouts(std::vector<FormerTimeout>& timeouts) {
+  std::ranges::stable_sort(timeouts, {}, &FormerTimeout::length);
+  auto shorter = timeouts.begin();
+  for (auto other = timeouts.begin(); other + 1 != timeouts.end(); ++other) {
+    if (other[1].length - other[0].length < shorter[1].length - shorter[0].length) {
+      shorter = other;
+    }
   }
-  list.raises[list.count++] = raise;
+  shorter->start = std::min(shorter->start, shorter[1].start);
+  shorter->last_deadline = std::max(shorter->last_deadline, shorter[1].last_deadline);
+  timeouts.erase(shorter + 1);
 }
 
 Tick TimeoutRaises::extend_deadline(TableId table, const uint8_t* entry, Tick deadline) const {
@@ -124,17 +120,16 @@ Tick TimeoutRaises::extend_deadline(TableId table, const uint8_t* entry, Tick de
   if (!timeout_id || !timeouts->second.current.contains(*timeout_id)) {
     return deadline;
   }
-  if (const auto list = raise_lists_.find_stored_entry({table.function_id, *timeout_id})) {
-    for (const Raise& raise :
-         std::span(list->value.raises).first(std::min<size_t>(list->value.count, kMaxRaiseCount))) {
-      // After a return to the former timeout, new entries have such deadlines too.
-      if (get_tick(timeouts->second.current.at(*timeout_id)) > raise.former_timeout &&
-          deadline > raise.start && deadline <= raise.last_deadline) {
-        deadline += raise.extension;
+  Tick extension = 0;
+  if (const auto list = timeout_lists_.find_stored_entry({table.function_id, *timeout_id})) {
+    for (const FormerTimeout& former : list->value.get_timeouts()) {
+      if (deadline > former.start && deadline <= former.last_deadline) {
+        extension =
+            std::max(extension, former.get_extension(timeouts->second.current.at(*timeout_id)));
       }
     }
   }
-  return deadline;
+  return deadline + extension;
 }
 
 }  // namespace zinnia

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "state/table.h"
 
@@ -12,8 +14,8 @@ namespace zinnia {
 class Function;
 
 // Applies a raised idle timeout to the entries that were written before, without rewriting them.
-// The primary records each raise in a table. A deadline that the former timeout can have produced
-// then counts as later by the difference.
+// The primary records each former timeout in a table. A deadline that a shorter one than the
+// current can have produced counts as later by the difference, and by the largest of several.
 class TimeoutRaises {
  public:
   explicit TimeoutRaises(StateStore& store);
@@ -30,23 +32,26 @@ class TimeoutRaises {
   bool has_unrecorded_raises() const { return has_unrecorded_raises_; }
 
  private:
-  // Further ones of the same timeout are merged, which only delays an expiry.
-  static constexpr size_t kMaxRaiseCount = 4;
+  // Further ones are merged, which only delays an expiry.
+  static constexpr size_t kMaxFormerTimeoutCount = 8;
 
-  struct Raise {
-    // It extends the deadlines above `start` and up to `last_deadline`.
+  struct FormerTimeout {
+    Tick length = 0;
+    // Its entries that have not expired have deadlines above `start` and up to `last_deadline`.
     Tick start = 0;
     Tick last_deadline = 0;
-    Tick extension = 0;
-    Tick former_timeout = 0;
+
+    Tick get_extension(Duration timeout) const {
+      return get_tick(timeout) > length ? get_tick(timeout) - length + 1 : 0;
+    }
   };
-  struct RaiseList {
-    // Entries from before a reduction have at least this timeout, and at most this deadline.
-    Tick longer_timeout = 0;
-    Tick longer_deadline = 0;
+  struct TimeoutList {
     uint32_t count = 0;
-    // The oldest first.
-    std::array<Raise, kMaxRaiseCount> raises;
+    std::array<FormerTimeout, kMaxFormerTimeoutCount> timeouts;
+
+    std::span<const FormerTimeout> get_timeouts() const {
+      return std::span(timeouts).first(std::min<size_t>(count, timeouts.size()));
+    }
   };
   struct [[gnu::packed]] RecordedVersion {
     uint64_t config_version;
@@ -64,14 +69,14 @@ class TimeoutRaises {
   void write_raises(Time clock);
   void write_change(const std::array<uint64_t, 2>& key, Duration former, Duration current,
                     Time clock);
-  static void append_raise(const Raise& raise, RaiseList& list);
+  static void merge_closest_timeouts(std::vector<FormerTimeout>& timeouts);
   // See ExpiryTimes::extend_deadline.
   Tick extend_deadline(TableId table, const uint8_t* entry, Tick deadline) const;
 
   const StateStore& store_;
   bool has_unrecorded_raises_ = false;
   // By function ID and the ID in Function::list_timeouts().
-  Table<std::array<uint64_t, 2>, RaiseList> raise_lists_;
+  Table<std::array<uint64_t, 2>, TimeoutList> timeout_lists_;
   // Its only entry keeps a successor from recording the same raises again.
   Table<uint64_t, RecordedVersion> recorded_version_;
   uint64_t config_version_ = 0;

@@ -92,6 +92,40 @@ TEST_P(RaisedTimeoutTest, ARaiseExtendsEntriesFromBeforeAReduction) {
   EXPECT_EQ(count_flows_at(103s), 0);
 }
 
+// FN-840
+TEST_P(RaisedTimeoutTest, EntriesAfterTwoReductionsAndARaiseHaveTheCurrentTimeout) {
+  for (const int timeout_s : {600, 3, 2, 8}) {
+    set_timeout(timeout_s);
+    vswitch.advance_clock(1s);
+  }
+  send_request(1);
+  EXPECT_EQ(count_flows_at(12s), 1);
+  EXPECT_EQ(count_flows_at(13s), 0);
+}
+
+// FN-844
+TEST_P(RaisedTimeoutTest, AnEarlierRaiseDoesNotApplyToEntriesFromAfterAReduction) {
+  for (const int timeout_s : {20, 24, 3}) {
+    set_timeout(timeout_s);
+    vswitch.advance_clock(1s);
+  }
+  send_request(1);
+  set_timeout(25);
+  EXPECT_EQ(count_flows_at(28s), 1);
+  EXPECT_EQ(count_flows_at(29s), 0);
+}
+
+TEST_P(RaisedTimeoutTest, NoEntryExpiresEarlyAfterManyChanges) {
+  for (uint16_t index = 0; index < 20; ++index) {
+    set_timeout(index % 2 == 0 ? 30 + index : 100 + (10 * index));
+    send_request(index + 1);
+    vswitch.advance_clock(1s);
+  }
+  set_timeout(600);
+  EXPECT_EQ(count_flows_at(600s), 20);
+  EXPECT_EQ(count_flows_at(900s), 0);
+}
+
 TEST_P(RaisedTimeoutTest, ASuccessorExtendsAnEntryExactlyOnce) {
   for (const bool has_received_record : {false, true}) {
     std::array replicas = {TestVSwitch{.shard_count = 1}, TestVSwitch{.shard_count = 1}};
