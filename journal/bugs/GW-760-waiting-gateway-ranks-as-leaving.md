@@ -10,4 +10,4 @@
 
 **Cost.** None was measured.
 
-**Test.** `VxlanLanes.NewFlowsMoveInOrderToAGatewayThatAwaitsItsOwnDrain`. No run on real processes has shown the bug.
+**Test.** `VxlanLanes.NewFlowsMoveInOrderToAGatewayThatAwaitsItsOwnDrain`, and `NewFlowsStayInOrderWhileTheRouterConvergesAndASecondDrainWaits` with a slow router. No run on real processes has shown the bug.

@@ -139,6 +139,25 @@ TEST_P(VxlanLanes, NewFlowsMoveInOrderToAGatewayThatAwaitsItsOwnDrain) {
   scenario.expect_no_violation();
 }
 
+// GW-760. Gateway 0 is to be drained too, while the router moves the flows of gateway 1 to it.
+TEST_P(VxlanLanes, NewFlowsStayInOrderWhileTheRouterConvergesAndASecondDrainWaits) {
+  options.new_flow_probability = 1;
+  options.anycast = {.max_skew = 100us, .max_machine_delay = 20ms, .max_convergence_time = 800ms};
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    LaneScenario scenario(options, seed);
+    scenario.environment.run_for(1500ms);
+    scenario.start_traffic(500us);
+    bool has_withdrawn = false;
+    scenario.underlay->route_observer = [&] { has_withdrawn = true; };
+    scenario.drain_gateway(1);
+    ASSERT_TRUE(scenario.run_until([&] { return has_withdrawn; }));
+    scenario.drain_gateway(0);
+    scenario.environment.run_for(1s);
+    scenario.cancel_last_operation();
+    scenario.expect_no_violation();
+  }
+}
+
 TEST_P(VxlanLanes, GatewaysChangeTheirRoutesInTurn) {
   options.gateway_count = 4;
   options.anycast->max_convergence_time = {};
