@@ -1,5 +1,7 @@
 // A gateway that keeps running without a controller, as after the revocation of its certificate.
 
+#include <gtest/gtest-spi.h>
+
 #include "reconciler/claims_fixture.h"
 
 namespace zinnia::testing {
@@ -40,6 +42,25 @@ TEST_P(DisconnectedGatewayTest, OnlyADrainThatAllowsPacketLossTakesItsAttachment
   ASSERT_EQ(send_request(RotateKeyRequest{"acme"}).status, absl::OkStatus());
   run_for(5s);
   EXPECT_THAT(read_slice().keys().keys(), SizeIs(1));
+}
+
+// OPS-843
+TEST_P(DisconnectedGatewayTest, ADrainFailsWhileThePrimaryHasNoControllerEither) {
+  const proto::VSwitchView vswitch = get_core().get_slice("acme")->vswitches(0);
+  // Connected backups would replace the primary.
+  disconnect_switch(vswitch.primary());
+  for (const std::string& name : vswitch.backups()) {
+    disconnect_switch(name);
+  }
+  const OperationView drain = wait_for_operation(start_drain(/*allows_packet_loss=*/true));
+  EXPECT_EQ(drain.state(), OperationView::STATE_FAILED) << drain.DebugString();
+}
+
+// OPS-842
+TEST_P(DisconnectedGatewayTest, KnownBugADryRunApprovesADrainThatWouldFail) {
+  run_for(15s);
+  const OperationView plan = run_dry("drain { of { name: 'gw3' } }");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(plan.blockers(), Not(IsEmpty())), "plan.blockers()");
 }
 
 TEST_P(DisconnectedGatewayTest, ABriefDisconnectionLosesNoPacket) {

@@ -228,6 +228,17 @@ bool is_lane_drained(const ClusterState& state, const proto::AttachmentRecord& a
                                attachment.update(), gateway);
 }
 
+// A primary without a controller would not learn of a lane's removal.
+bool are_peer_primaries_reachable(const ClusterState& state,
+                                  const proto::AttachmentRecord& attachment) {
+  const proto::SliceRecord& slice = *state.store.find_slice(attachment.slice_name());
+  return std::ranges::all_of(
+      list_member_ids(slice, attachment.update().port().peer_id()), [&](EndpointId id) {
+        const proto::VSwitchRecord* shard = state.store.find_vswitch(id);
+        return shard != nullptr && state.is_reachable(state.get_acting_primary(shard->placement()));
+      });
+}
+
 std::string describe_undrained_lane(const ClusterState& state,
                                     const proto::AttachmentRecord& attachment,
                                     const proto::Member& gateway) {
@@ -275,7 +286,9 @@ bool advance_lane_move(Step& step, const proto::AttachmentRecord& attachment, co
                  : is_gateway_allowed(update.spec(), step.state.get_identity(move.source()))) {
     keep_lane(MoveView::STATE_CANCELLED, "");
   } else if (const bool is_drained = is_lane_drained(step.state, attachment, *gateway);
-             update.members_size() > 1 && (is_drained || is_gateway_abandoned(step, *gateway))) {
+             update.members_size() > 1 &&
+             (is_drained || (is_gateway_abandoned(step, *gateway) &&
+                             are_peer_primaries_reachable(step.state, attachment)))) {
     proto::AttachmentRecord& edited = finish_move(
         MoveView::STATE_COMMITTED,
         is_drained ? "" : "the gateway is not connected, and its lane's packets are lost");
