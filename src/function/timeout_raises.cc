@@ -98,7 +98,7 @@ void TimeoutRaises::write_change(const std::array<uint64_t, 2>& key, Duration fo
 }
 
 void TimeoutRaises::merge_closest_timeouts(std::vector<FormerTimeout>& timeouts) {
-  std::ranges::stable_sort(timeouts, {}, &FormerTimeout::length);
+  std::ranges::sort(timeouts, {}, &FormerTimeout::length);
   auto shorter = timeouts.begin();
   for (auto other = timeouts.begin(); other + 1 != timeouts.end(); ++other) {
     if (other[1].length - other[0].length < shorter[1].length - shorter[0].length) {
