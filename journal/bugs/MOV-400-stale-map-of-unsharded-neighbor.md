@@ -39,7 +39,9 @@ Model testers later showed it on real processes without a fault, at a gateway an
 
 **Cost.** One more group in the entry of such a vswitch.
 
-**After a restore (inferred, and not reproduced).** A store from before the removal has no `former_shards`, so a switch that missed the last map kept its outdated one.
-An entry without a group now erases a map of several shards if its placement version is later, and no earlier entry brings that map back.
+**Not covered (inferred).** A store that is restored from before the removal has no `former_shards`, so a switch that missed the last map keeps its outdated one.
 
-**Tests.** `ReshardingTest.AVSwitchWithoutShardingRemainsAGroupOfOne` and `ForwardingTable.ALaterEntryWithoutAGroupErasesAnOutdatedShardMapForGood`
+**Failed attempt.** An entry without a group erased a map of several shards if its placement version was later. The fuzz target `transfers` then failed, because its fabric sends a map and a placement in separate entries.
+A missing group is no evidence that the shards are gone, and the remainder was never reproduced, so the change was reverted.
+
+**Test.** `ReshardingTest.AVSwitchWithoutShardingRemainsAGroupOfOne`

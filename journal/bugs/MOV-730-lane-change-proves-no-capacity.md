@@ -7,7 +7,7 @@
 **Cause.** Only the moves of vswitches, buckets and attachments with standbys asked for a capacity proof.
 
 **Fix.** Each shard proves an equal share of the flows that would move, in both directions, before it first admits a lane and before a drain gives a lane further flows.
-A VXLAN gateway withdraws only after its egress has moved, and announces only after its admission, so that covers the ingress too. A failed proof is repeated each second, and the lane reports its rates.
+A VXLAN gateway withdraws only after its egress has moved, and announces only after its admission, so that covers the ingress of one slice too, [but not of several](MOV-831-slices-prove-a-new-gateway-alone.md). A failed proof is repeated each second, and the lane reports its rates.
 
 Two first versions were wrong. A new lane's reports had backed off during the proof, so its first lease came up to 50 ms after its admission; it now reports at once.
 And a refused lane sent padding without a pause, for as long as it waited.

@@ -53,22 +53,12 @@ void ForwardingTable::apply_entry(const proto::ForwardingEntry& entry) {
   if (entry.spec_version() > get_spec_revision(entry.endpoint_id()).version) {
     memberships_[entry.endpoint_id()].spec_revision = {entry.spec_version(), entry.spec_digest()};
   }
-  const uint64_t known_version = get_fence(entry.endpoint_id()).version;
-  const proto::EndpointGroup& known_group = get_group(entry.endpoint_id());
-  // An earlier entry must not bring back a map that a later one has erased.
-  const bool is_erased_map = entry.group().has_steering() && known_group.version() == 0 &&
-                             entry.version() != 0 && entry.version() < known_version;
-  if (entry.group().version() > known_group.version() && is_group_valid(entry.group()) &&
-      !is_erased_map) {
+  if (entry.group().version() > get_group(entry.endpoint_id()).version() &&
+      is_group_valid(entry.group())) {
     groups_[entry.endpoint_id()] = entry.group();
     listener_(entry.endpoint_id());
-  } else if (entry.version() > known_version && !entry.has_group() && known_group.has_steering() &&
-             known_group.members_size() > 1) {
-    // The vswitch has no `sharding` any more, and a restored store may lack its last map.
-    groups_.erase(entry.endpoint_id());
-    listener_(entry.endpoint_id());
   }
-  if (entry.version() <= known_version) {
+  if (entry.version() <= get_fence(entry.endpoint_id()).version) {
     return;
   }
   Membership& membership = memberships_[entry.endpoint_id()];
