@@ -77,6 +77,9 @@ TEST_F(SendFenceTest, TheExpiryOfAnEarlierDeadlineCostsNoDatagram) {
 }
 
 TEST_F(SendFenceTest, ASuspensionOfTheMachineCountsTowardsTheDeadline) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "the thread sanitizer starts a thread, so setns() refuses a time namespace";
+#endif
   const auto run_child = [this] {
     const Time deadline = read_clock() + 1h;
     simulate_suspension(2h);
