@@ -6,9 +6,12 @@
 
 **Cause.** The record was a list of raises that applied one after another. An early raise could lift a deadline out of the range of the raise that it needed, and one pair of values stood for all reductions.
 
-**Fix.** The record lists the former timeouts, each with the range of its live deadlines. A deadline gets the current timeout minus the shortest that can have produced it. Nothing compounds.
+**Fix.** The record lists the former timeouts, each with the time of its end. A deadline gets the current timeout minus the former, but at most that of a packet at that end. The latest result applies, so nothing compounds.
+A bucket transfer stores the earliest deadline that its target extends to the source's.
+
+**Failed attempt.** A former timeout first covered only the deadlines that it could have produced. With random transfers, 15 of 20 entries then ended early: a split's target has no record of the longer timeout from before a reduction.
 
 **Cost.** A reduction takes back earlier raises from idle entries at once. The record has 100 bytes instead of 76. Its format belongs to feature level 4, which no release has used.
 
 **Test.** `RaisedTimeoutTest.EntriesAfterTwoReductionsAndARaiseHaveTheCurrentTimeout` and `AnEarlierRaiseDoesNotApplyToEntriesFromAfterAReduction` fail without the fix.
-`NoEntryExpiresEarlyAfterManyChanges` covers the merging of values, and passed before the fix too.
+`NoEntryExpiresEarlyAfterManyChanges` covers the merging of values and transfers. Unsharded, it passed before the fix too.

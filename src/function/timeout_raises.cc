@@ -75,13 +75,11 @@ void TimeoutRaises::write_change(const std::array<uint64_t, 2>& key, Duration fo
   const auto entry = timeout_lists_.find_stored_entry(key);
   const TimeoutList stored = entry ? entry->value : TimeoutList{};
   const Tick now = get_tick(clock);
-  // A bucket transfer can have added one tick.
-  std::vector<FormerTimeout> timeouts = {
-      {get_tick(former), now, DeadlineRange(clock, former).get_latest() + 1}};
+  std::vector<FormerTimeout> timeouts = {{.length = get_tick(former), .start = now, .end = now}};
   for (FormerTimeout timeout : stored.get_timeouts()) {
     // Entries that have expired stay expired.
     timeout.start = std::max(timeout.start, now - std::min(now, timeout.get_extension(former)));
-    if (timeout.start < timeout.last_deadline) {
+    if (now <= timeout.get_last_deadline(std::max(former, get_tick_time(timeout.length)))) {
       timeouts.push_back(timeout);
     }
   }
@@ -92,7 +90,8 @@ void TimeoutRaises::write_change(const std::array<uint64_t, 2>& key, Duration fo
   std::ranges::copy(timeouts, list.timeouts.begin());
   Tick deadline = 0;
   for (const FormerTimeout& timeout : timeouts) {
-    deadline = std::max(deadline, timeout.last_deadline + timeout.get_extension(current));
+    deadline = std::max(
+        deadline, timeout.get_last_deadline(std::max(current, get_tick_time(timeout.length))));
   }
   timeout_lists_.write_entry(entry, key, list, deadline);
 }
@@ -106,7 +105,7 @@ void TimeoutRaises::merge_closest_timeouts(std::vector<FormerTimeout>& timeouts)
     }
   }
   shorter->start = std::min(shorter->start, shorter[1].start);
-  shorter->last_deadline = std::max(shorter->last_deadline, shorter[1].last_deadline);
+  shorter->end = std::max(shorter->end, shorter[1].end);
   timeouts.erase(shorter + 1);
 }
 
@@ -120,16 +119,17 @@ Tick TimeoutRaises::extend_deadline(TableId table, const uint8_t* entry, Tick de
   if (!timeout_id || !timeouts->second.current.contains(*timeout_id)) {
     return deadline;
   }
-  Tick extension = 0;
+  const Duration current = timeouts->second.current.at(*timeout_id);
+  Tick extended = deadline;
   if (const auto list = timeout_lists_.find_stored_entry({table.function_id, *timeout_id})) {
     for (const FormerTimeout& former : list->value.get_timeouts()) {
-      if (deadline > former.start && deadline <= former.last_deadline) {
-        extension =
-            std::max(extension, former.get_extension(timeouts->second.current.at(*timeout_id)));
+      if (deadline > former.start) {
+        extended = std::max(extended, std::min(deadline + former.get_extension(current),
+                                               former.get_last_deadline(current)));
       }
     }
   }
-  return deadline + extension;
+  return extended;
 }
 
 }  // namespace zinnia

@@ -14,8 +14,9 @@ namespace zinnia {
 class Function;
 
 // Applies a raised idle timeout to the entries that were written before, without rewriting them.
-// The primary records each former timeout in a table. A deadline that a shorter one than the
-// current can have produced counts as later by the difference, and by the largest of several.
+// The primary records each former timeout in a table. A deadline then counts as later by the
+// difference, but at most as that of a packet at the end of the former timeout. Of several, the
+// latest result applies, so an entry needs no record of the timeout that it was written with.
 class TimeoutRaises {
  public:
   explicit TimeoutRaises(StateStore& store);
@@ -37,10 +38,13 @@ class TimeoutRaises {
 
   struct FormerTimeout {
     Tick length = 0;
-    // Its entries that have not expired have deadlines above `start` and up to `last_deadline`.
+    // Its entries that have not expired have deadlines above this.
     Tick start = 0;
-    Tick last_deadline = 0;
+    // When it was replaced.
+    Tick end = 0;
 
+    // Of an entry whose last packet came before `end`. Both terms are rounded down.
+    Tick get_last_deadline(Duration timeout) const { return end + get_tick(timeout) + 2; }
     Tick get_extension(Duration timeout) const {
       return get_tick(timeout) > length ? get_tick(timeout) - length + 1 : 0;
     }

@@ -118,8 +118,9 @@ TEST_P(RaisedTimeoutTest, AnEarlierRaiseDoesNotApplyToEntriesFromAfterAReduction
 TEST_P(RaisedTimeoutTest, NoEntryExpiresEarlyAfterManyChanges) {
   for (uint16_t index = 0; index < 20; ++index) {
     set_timeout(index % 2 == 0 ? 30 + index : 100 + (10 * index));
-    send_request(index + 1);
+    // A primary runs its timers, which record the change, before it copies entries.
     vswitch.advance_clock(1s);
+    send_request(index + 1);
   }
   set_timeout(600);
   EXPECT_EQ(count_flows_at(600s), 20);

@@ -27,11 +27,13 @@ void import_deadline(const RawTable& table, uint8_t* entry, const ImportTime& ti
   uint8_t* field = entry + table.get_entry_size() - sizeof(Tick);
   const Tick deadline = time.shift_deadline(table.get_deadline(entry));
   store(field, deadline);
-  if (const Tick extension = table.get_extended_deadline(entry) - deadline; extension != 0) {
-    store(field, deadline - std::min(deadline, extension));
-    if (table.get_extended_deadline(entry) < deadline) {
-      store(field, deadline);
-    }
+  if (table.get_extended_deadline(entry) != deadline) {
+    const auto is_too_early = [&](Tick stored) {
+      store(field, stored);
+      return table.get_extended_deadline(entry) < deadline;
+    };
+    const auto candidates = std::views::iota(Tick{0}, deadline + 1);
+    store(field, *std::ranges::partition_point(candidates, is_too_early));
   }
 }
 
