@@ -44,7 +44,10 @@ void add_reservation_commands(CommandTable& commands, CLI::App& get_group) {
                            {bind_options(run_release, request)});
   release.add_option("slice", *request->mutable_slice(), "A deleted or updated slice")
       ->required()
-      ->check(make_name_validator());
+      ->check([](const std::string& name) {
+        // The controller reserves the addresses that a restore has lost under that name.
+        return name == "_unknown" ? std::string() : make_name_validator()(name);
+      });
   release.add_flag_callback(
       "--force", [request] { request->set_force(true); },
       "Proceed past a deleted gateway, whose machine must be off or have rebooted");

@@ -67,6 +67,15 @@ TEST_F(CliTest, RepeatedDrainFailsIfItsSwitchIsNoLongerSafeToStop) {
   EXPECT_NE(run_cli("drain s1 --idempotency-key job"), kExitSuccess);
 }
 
+// OPS-853
+TEST_F(CliTest, ReleaseAcceptsTheNameOfUnknownSlices) {
+  server_.add_reply("POST /v1/slices/_unknown/release", R"({"released_count": 1})");
+  EXPECT_EQ(run_cli("release _unknown"), kExitSuccess) << error_output_;
+  EXPECT_EQ(output_, "slice/_unknown released 1 reservation\n");
+  EXPECT_NE(run_cli("release _other"), kExitSuccess);
+  EXPECT_THAT(error_output_, ::testing::HasSubstr("invalid name"));
+}
+
 TEST_F(CliTest, DrainWaitsForTheEndOfAnOutdatedReport) {
   server_.add_reply(kStart, make_drain("RUNNING"));
   server_.add_reply(kPoll, make_drain("SUCCEEDED", R"("switch s1 has not yet released a/b")"));

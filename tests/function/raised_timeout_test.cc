@@ -123,7 +123,7 @@ TEST_P(RaisedTimeoutTest, NoEntryExpiresEarlyAfterManyChanges) {
     send_request(index + 1);
   }
   set_timeout(600);
-  EXPECT_EQ(count_flows_at(600s), 20);
+  EXPECT_EQ(count_flows_at(601s), 20);
   EXPECT_EQ(count_flows_at(900s), 0);
 }
 
