@@ -7,6 +7,6 @@
 **Cause.** The lane's removal committed in the store, which only a connected primary reads.
 
 **Fix.** The removal waits until every neighboring primary is reachable. Otherwise the drain fails after 10 s, and says that the vswitch may still use the lane.
-A primary that disconnects between the commit and its delivery keeps the lane until it reconnects. So does one that lost its controller 1 or 2 s before the drain, as a model tester showed (OPS-854, open): the drain should wait for its report.
+A primary that disconnects between the commit and its delivery keeps the lane until it reconnects. The drain therefore [waits for its report](OPS-854-drain-trusts-a-silent-primary.md).
 
 **Test.** `DisconnectedGatewayTest.ADrainFailsWhileThePrimaryHasNoControllerEither` fails for lanes without the fix.

@@ -54,6 +54,29 @@ TEST_P(DisconnectedGatewayTest, ADrainFailsWhileThePrimaryHasNoControllerEither)
   }
   const OperationView drain = wait_for_operation(start_drain(/*allows_packet_loss=*/true));
   EXPECT_EQ(drain.state(), OperationView::STATE_FAILED) << drain.DebugString();
+  EXPECT_THAT(drain.blockers(), Not(Contains(HasSubstr("--allow-packet-loss"))));
+}
+
+// OPS-854. The replicas count as reachable for kSilenceTimeout, and get no message.
+TEST_P(DisconnectedGatewayTest, ADrainWaitsForTheReportOfAPrimaryThatHasJustLostItsController) {
+  run_for(5s);
+  const auto set_replicas_connected = [&, names = read_members()](bool is_connected) {
+    for (const std::string& name : names) {
+      switches[name].is_running = is_connected;
+    }
+  };
+  set_replicas_connected(false);
+  run_for(1s);
+  const auto run_drain = [&] {
+    return wait_for_operation(start_drain(/*allows_packet_loss=*/true));
+  };
+  EXPECT_THAT(run_drain().safe_to_stop(), IsEmpty());
+  restart_replicas();
+  run_for(5s);
+  EXPECT_THAT(run_drain().safe_to_stop(), IsEmpty());
+  set_replicas_connected(true);
+  run_for(5s);
+  EXPECT_THAT(run_drain().safe_to_stop(), ElementsAre("gw3"));
 }
 
 // OPS-842

@@ -194,8 +194,9 @@ void FakeSwitch::add_shard_links(
     const proto::EndpointGroup& group = entry->group();
     for (int index = group.is_lane_group() ? 0 : 1; index < group.members_size(); ++index) {
       links.Add(make_link_status(group.members(index).endpoint_id()));
-      if (group.is_lane_group() && !has_evicted_lanes) {
-        links.rbegin()->set_peer_generation(1);
+      if (group.is_lane_group()) {
+        links.rbegin()->set_peer_address(group.members(index).address());
+        links.rbegin()->set_peer_generation(has_evicted_lanes ? 0 : 1);
       }
     }
   }

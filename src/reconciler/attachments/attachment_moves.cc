@@ -239,6 +239,15 @@ absl::Status start_requested_move(Step& step, const proto::AttachmentRecord& att
   return absl::OkStatus();
 }
 
+bool is_packet_loss_allowed(const StoreCache& store, const std::string& gateway) {
+  return std::ranges::any_of(store.get_indexes().running_planned_operation_ids, [&](uint64_t id) {
+    const proto::OperationRecord& operation = *store.find_operation(id);
+    return operation.view().request().drain().allow_packet_loss() &&
+           !operation.cancel_requested() &&
+           std::ranges::binary_search(operation.vacated_switches(), gateway);
+  });
+}
+
 bool is_gateway_abandoned(Step& step, const proto::Member& gateway) {
   const ClusterState& state = step.state;
   if (state.is_reachable(gateway)) {
@@ -246,14 +255,7 @@ bool is_gateway_abandoned(Step& step, const proto::Member& gateway) {
   }
   // The start of a drain causes no evaluation of an attachment that already has a move.
   step.schedule_retry(kMemberFailureTimeout);
-  const auto abandons_gateway = [&](uint64_t id) {
-    const proto::OperationRecord& operation = *step.store.find_operation(id);
-    return operation.view().request().drain().allow_packet_loss() &&
-           !operation.cancel_requested() &&
-           std::ranges::binary_search(operation.vacated_switches(), gateway.switch_name());
-  };
-  return std::ranges::any_of(step.store.get_indexes().running_planned_operation_ids,
-                             abandons_gateway) &&
+  return is_packet_loss_allowed(step.store, gateway.switch_name()) &&
          step.has_elapsed(state.get_unreachable_since(gateway), kSilenceTimeout) &&
          !state.is_reachable_only_elsewhere({&gateway});
 }

@@ -20,8 +20,10 @@ const proto::AttachmentRecord* find_moved_attachment(const StoreCache& store,
 absl::Status start_requested_move(Step& step, const proto::AttachmentRecord& attachment,
                                   proto::OperationRecord& operation);
 
-// Whether a drain with `allow_packet_loss` is emptying `gateway`, and no controller has reached
-// that process for kSilenceTimeout. It may keep serving, but learns of no move.
+// Whether a running drain with `allow_packet_loss` is emptying `gateway`.
+bool is_packet_loss_allowed(const StoreCache& store, const std::string& gateway);
+// The same, and no controller has reached that process for kSilenceTimeout. It may keep serving,
+// but learns of no move.
 bool is_gateway_abandoned(Step& step, const proto::Member& gateway);
 
 // Starts a move that the active gateway requests, passes on a cancellation, or records the outcome.

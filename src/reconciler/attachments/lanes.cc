@@ -424,6 +424,27 @@ bool may_have_unreported_lane(const ClusterState& state, const proto::SliceRecor
   });
 }
 
+bool may_use_removed_lane(const ClusterState& state, const proto::AttachmentRecord& attachment,
+                          const proto::Member& gateway) {
+  const proto::AttachmentUpdate& update = attachment.update();
+  const proto::SliceRecord* slice = state.store.find_slice(attachment.slice_name());
+  const auto may_have_link = [&](EndpointId id) {
+    const proto::VSwitchRecord* shard = state.store.find_vswitch(id);
+    if (shard == nullptr) {
+      return false;
+    }
+    const proto::Placement& placement = shard->placement();
+    const auto& links =
+        state.get_replica_status(placement, state.get_acting_primary(placement)).links();
+    return links.empty()
+               ? is_gateway_allowed(update.spec(), state.get_identity(gateway.switch_name()))
+               : std::ranges::count(links, gateway.address(), &proto::LinkStatus::peer_address) !=
+                     0;
+  };
+  return slice != nullptr &&
+         std::ranges::any_of(list_member_ids(*slice, update.port().peer_id()), may_have_link);
+}
+
 void adopt_lanes(const ClusterState& state, const proto::AttachmentStatus& status,
                  proto::AttachmentRecord& attachment) {
   proto::AttachmentUpdate& update = *attachment.mutable_update();

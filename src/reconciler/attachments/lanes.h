@@ -24,6 +24,11 @@ absl::Status write_lanes(Step& step, const proto::SliceRecord& slice,
 // An adoption would remove that lane, so it waits for the report or for the lane's eviction.
 bool may_have_unreported_lane(const ClusterState& state, const proto::SliceRecord& slice);
 
+// For a `gateway` that has no lane in the record. Whether a neighboring primary has last reported a
+// link to it, or has reported no links while the specification allows that gateway.
+bool may_use_removed_lane(const ClusterState& state, const proto::AttachmentRecord& attachment,
+                          const proto::Member& gateway);
+
 // Takes the lanes that a gateway reports, if the store has lost them.
 void adopt_lanes(const ClusterState& state, const proto::AttachmentStatus& status,
                  proto::AttachmentRecord& attachment);

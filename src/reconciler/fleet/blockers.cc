@@ -7,6 +7,7 @@
 
 #include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/attachments/gateways.h"
+#include "reconciler/attachments/lanes.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/slices/slice_adoption.h"
@@ -108,6 +109,26 @@ void add_unrecorded_attachment_blockers(const ClusterState& state, const proto::
   }
 }
 
+// A disconnected gateway serves a removed lane until each neighboring primary has dropped its link.
+void add_removed_lane_blockers(const ClusterState& state, const std::string& name,
+                               std::vector<std::string>& blockers) {
+  const proto::Member process = state.make_member(name);
+  if (!state.get_identity(name).gateway() || state.is_reachable(process)) {
+    return;
+  }
+  const StoreIndexes& indexes = state.store.get_indexes();
+  for (const EndpointId id : indexes.movable_attachment_ids) {
+    const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
+    if (attachment.update().has_lanes() &&
+        !indexes.attachments_by_gateway.get_values(name).contains(id) &&
+        may_use_removed_lane(state, attachment, process)) {
+      blockers.push_back(fmt::format(
+          "gateway {} is not connected, and the vswitch may still use its lane of attachment {}",
+          name, get_full_name(attachment)));
+    }
+  }
+}
+
 // A relay keeps no state, so only the ends of a tunnel report its use.
 void add_detour_blocker(const ClusterState& state, const std::string& name,
                         std::vector<std::string>& blockers) {
@@ -149,7 +170,8 @@ void add_known_blockers(const ClusterState& state, const std::string& name,
   for (const EndpointId id : indexes.attachments_by_gateway.get_values(name)) {
     const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
     blockers.push_back(describe_gateway_use(attachment, name));
-    if (attachment.update().members_size() > 1 && !state.is_reachable(process)) {
+    if (attachment.update().members_size() > 1 && !state.is_reachable(process) &&
+        !is_packet_loss_allowed(state.store, name)) {
       blockers.back() += "; it is not connected, so only `drain --allow-packet-loss` ends that";
     }
   }
@@ -173,6 +195,7 @@ void add_known_blockers(const ClusterState& state, const std::string& name,
 void add_blockers(const ClusterState& state, const std::string& name,
                   std::vector<std::string>& blockers) {
   add_known_blockers(state, name, blockers);
+  add_removed_lane_blockers(state, name, blockers);
   add_unreported_blocker(state, name, blockers);
   add_detour_blocker(state, name, blockers);
 }
