@@ -1,9 +1,13 @@
-# OPS-842: a dry run approves the drain of a disconnected gateway (open)
+# OPS-842: a dry run approved the drain of a disconnected gateway
 
 **Found by** a model tester of SEC-600's fix.
 
-**Symptom.** `drain --dry-run` exits with 0 for a gateway that serves without a controller. The real drain fails for lanes, and had not ended after 100 s for a movable attachment.
+**Symptom.** `drain --dry-run` exited with 0 for a gateway that serves without a controller. The real drain failed for lanes, and had not ended after 100 s for a movable attachment.
 
-**Cause** (inferred). The plan checks the targets of attachments' moves, but not that the source is reachable or that packet loss is allowed.
+**Cause.** The plan checked the targets of attachments' moves, but not their source.
 
-**State.** No fix was tried. `DisconnectedGatewayTest.KnownBugADryRunApprovesADrainThatWouldFail` is the expected failure.
+**Fix.** A dry run has a blocker for each attachment or lane of a disconnected gateway, unless the vswitch has evicted that lane, or packet loss is allowed and the neighboring primaries are connected. A real drain still gives the gateway time to connect.
+
+**Cost.** A dry run fails during a gateway's brief disconnection.
+
+**Test.** `DisconnectedGatewayTest.ADryRunRefusesADrainThatWouldFail`, which was the expected failure.

@@ -1,7 +1,5 @@
 // A gateway that keeps running without a controller, as after the revocation of its certificate.
 
-#include <gtest/gtest-spi.h>
-
 #include "reconciler/claims_fixture.h"
 
 namespace zinnia::testing {
@@ -80,10 +78,18 @@ TEST_P(DisconnectedGatewayTest, ADrainWaitsForTheReportOfAPrimaryThatHasJustLost
 }
 
 // OPS-842
-TEST_P(DisconnectedGatewayTest, KnownBugADryRunApprovesADrainThatWouldFail) {
+TEST_P(DisconnectedGatewayTest, ADryRunRefusesADrainThatWouldFail) {
   run_for(15s);
   const OperationView plan = run_dry("drain { of { name: 'gw3' } }");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(plan.blockers(), Not(IsEmpty())), "plan.blockers()");
+  EXPECT_THAT(plan.blockers(), ElementsAre(HasSubstr("--allow-packet-loss")));
+  EXPECT_THAT(plan.safe_to_stop(), IsEmpty());
+  const std::string forced_drain = "drain { of { name: 'gw3' } allow_packet_loss: true }";
+  EXPECT_THAT(run_dry(forced_drain).safe_to_stop(), ElementsAre("gw3"));
+  for (const std::string& name : read_members()) {
+    disconnect_switch(name);
+  }
+  run_for(5s);
+  EXPECT_THAT(run_dry(forced_drain).blockers(), ElementsAre(HasSubstr("primary")));
 }
 
 TEST_P(DisconnectedGatewayTest, ABriefDisconnectionLosesNoPacket) {

@@ -151,6 +151,8 @@ TEST_F(LanesTest, DisconnectedLaneIsRemovedOnlyAfterItsEviction) {
   EXPECT_THAT(run_operation(format_drain("gw1")).blockers(),
               Contains(HasSubstr("the vswitch may still use its lane")));
   switches["s1"].has_evicted_lanes = true;
+  run_for(1s);
+  EXPECT_THAT(run_dry(format_drain("gw1")).safe_to_stop(), ElementsAre("gw1"));
   EXPECT_THAT(run_operation(format_drain("gw1")).safe_to_stop(), ElementsAre("gw1"));
   apply_gateways("gateways: ['gw3', 'gw4']");
   EXPECT_EQ(run_operation("delete_switch: 'gw1'").state(), OperationView::STATE_SUCCEEDED);

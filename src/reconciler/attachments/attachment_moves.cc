@@ -140,6 +140,34 @@ std::string describe_missing_client(const ClusterState& state,
              : "";
 }
 
+bool are_peer_primaries_reachable(const ClusterState& state,
+                                  const proto::AttachmentRecord& attachment) {
+  const proto::SliceRecord& slice = *state.store.find_slice(attachment.slice_name());
+  return std::ranges::all_of(
+      list_member_ids(slice, attachment.update().port().peer_id()), [&](EndpointId id) {
+        const proto::VSwitchRecord* shard = state.store.find_vswitch(id);
+        return shard != nullptr && state.is_reachable(state.get_acting_primary(shard->placement()));
+      });
+}
+
+std::string describe_disconnected_source(const ClusterState& state,
+                                         const proto::AttachmentRecord& attachment,
+                                         const std::string& source, bool allows_packet_loss) {
+  const proto::AttachmentUpdate& update = attachment.update();
+  const auto gateway = std::ranges::find(update.members(), source, &proto::Member::switch_name);
+  if (gateway == update.members().end() || state.is_reachable(state.make_member(source)) ||
+      (update.has_lanes() && is_lane_drained(state, attachment, *gateway))) {
+    return "";
+  }
+  if (!are_peer_primaries_reachable(state, attachment)) {
+    return fmt::format("neither gateway {} nor the primary of its vswitch is connected", source);
+  }
+  return allows_packet_loss
+             ? ""
+             : fmt::format("gateway {} is not connected, so its drain needs --allow-packet-loss",
+                           source);
+}
+
 std::vector<std::string> list_lane_targets(const proto::AttachmentRecord& attachment,
                                            const proto::OperationRecord& operation) {
   std::vector<std::string> targets = list_remaining_gateways(attachment.update());

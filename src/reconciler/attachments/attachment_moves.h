@@ -48,6 +48,16 @@ bool start_planned_move(Step& step, const proto::AttachmentRecord& attachment,
 std::string describe_gateway_use(const proto::AttachmentRecord& attachment,
                                  const std::string& gateway);
 
+// A primary without a controller would not learn of a lane's removal or of a forced takeover.
+bool are_peer_primaries_reachable(const ClusterState& state,
+                                  const proto::AttachmentRecord& attachment);
+
+// Empty if `source` is connected, or if a drain can take the attachment or its lane from it
+// nevertheless. For a dry run: a real drain gives the gateway time to connect.
+std::string describe_disconnected_source(const ClusterState& state,
+                                         const proto::AttachmentRecord& attachment,
+                                         const std::string& source, bool allows_packet_loss);
+
 // Empty unless `source` has reported a stream client, and each of `targets` has reported none. For
 // a dry run: a real move asks the gateways, and gives the client time to connect.
 std::string describe_missing_client(const ClusterState& state,

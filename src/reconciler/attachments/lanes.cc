@@ -216,29 +216,6 @@ void apply_lane_changes(Step& step, const LaneChanges& changes,
   set_recorded_gateway(attachment);
 }
 
-// The gateway's own report, or without one, the vswitch's eviction of the lane.
-bool is_lane_drained(const ClusterState& state, const proto::AttachmentRecord& attachment,
-                     const proto::Member& gateway) {
-  const proto::AttachmentStatus& status = state.get_attachment_status(attachment, gateway);
-  if (state.is_reachable(gateway) && status.has_lane()) {
-    return status.version() >= attachment.update().version() && status.lane().is_drained();
-  }
-  return !state.is_reachable_only_elsewhere({&gateway}) &&
-         is_evicted_everywhere(state, *state.store.find_slice(attachment.slice_name()),
-                               attachment.update(), gateway);
-}
-
-// A primary without a controller would not learn of a lane's removal.
-bool are_peer_primaries_reachable(const ClusterState& state,
-                                  const proto::AttachmentRecord& attachment) {
-  const proto::SliceRecord& slice = *state.store.find_slice(attachment.slice_name());
-  return std::ranges::all_of(
-      list_member_ids(slice, attachment.update().port().peer_id()), [&](EndpointId id) {
-        const proto::VSwitchRecord* shard = state.store.find_vswitch(id);
-        return shard != nullptr && state.is_reachable(state.get_acting_primary(shard->placement()));
-      });
-}
-
 std::string describe_undrained_lane(const ClusterState& state,
                                     const proto::AttachmentRecord& attachment,
                                     const proto::Member& gateway) {
@@ -340,6 +317,17 @@ bool awaits_primary(const ClusterState& state, EndpointId shard_id) {
 }
 
 }  // namespace
+
+bool is_lane_drained(const ClusterState& state, const proto::AttachmentRecord& attachment,
+                     const proto::Member& gateway) {
+  const proto::AttachmentStatus& status = state.get_attachment_status(attachment, gateway);
+  if (state.is_reachable(gateway) && status.has_lane()) {
+    return status.version() >= attachment.update().version() && status.lane().is_drained();
+  }
+  return !state.is_reachable_only_elsewhere({&gateway}) &&
+         is_evicted_everywhere(state, *state.store.find_slice(attachment.slice_name()),
+                               attachment.update(), gateway);
+}
 
 absl::Status check_lanes(const ClusterState& state, SliceId slice_id, EndpointId id,
                          const proto::AttachmentSpec& spec) {

@@ -24,6 +24,10 @@ absl::Status write_lanes(Step& step, const proto::SliceRecord& slice,
 // An adoption would remove that lane, so it waits for the report or for the lane's eviction.
 bool may_have_unreported_lane(const ClusterState& state, const proto::SliceRecord& slice);
 
+// By the gateway's own report, or without one, by the vswitch's eviction of the lane.
+bool is_lane_drained(const ClusterState& state, const proto::AttachmentRecord& attachment,
+                     const proto::Member& gateway);
+
 // For a `gateway` that has no lane in the record. Whether a neighboring primary has last reported a
 // link to it, or has reported no links while the specification allows that gateway.
 bool may_use_removed_lane(const ClusterState& state, const proto::AttachmentRecord& attachment,

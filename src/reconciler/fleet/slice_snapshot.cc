@@ -125,6 +125,15 @@ void SliceSnapshot::add_attachment(const RecordPointer& record, double unix_time
 std::vector<planner::Index> SliceSnapshot::list_targets(const proto::AttachmentRecord& record) {
   const ClusterState& state = context_.state;
   const proto::AttachmentUpdate& update = record.update();
+  if (const proto::OperationRequest& request = context_.operation.view().request();
+      request.dry_run() && request.has_drain()) {
+    if (const std::string blocker = describe_disconnected_source(
+            state, record, update.spec().gateway(), request.drain().allow_packet_loss());
+        !blocker.empty()) {
+      blockers_.push_back(format_blocker(record, blocker));
+      return {};
+    }
+  }
   std::vector<planner::Index> targets;
   std::vector<std::string> blockers;
   for (const std::string& name : list_allowed_gateways(state.store, update.spec())) {
@@ -167,6 +176,10 @@ void SliceSnapshot::add_lane_drains(const proto::AttachmentRecord& record) {
     std::string blocker = failure != nullptr && !is_retried
                               ? *failure
                               : describe_lane_blocker(context_.state, record, targets);
+    if (blocker.empty() && request.dry_run()) {
+      blocker = describe_disconnected_source(context_.state, record, gateway,
+                                             request.drain().allow_packet_loss());
+    }
     if (blocker.empty() && (request.dry_run() || is_retried)) {
       blocker = describe_missing_client(context_.state, record, gateway, targets);
     }
