@@ -8,6 +8,19 @@
 
 **Fix.** `apply` keeps the stored text if the parsed addresses are equal, so none of them sees a change, and neither does a gateway of an earlier release.
 
-**Cost.** An export shows the former text. Two spellings of a Unix socket's path still reopen its port (inferred), because only the gateway can resolve them.
+**Cost.** An export shows the former text.
 
 **Test.** `DefaultAddressTest`. The tester's script with a floating address loses nothing.
+
+## Unix sockets
+
+**Symptom.** An update from an absolute path to the relative one of the same file disconnected the client, and lost its frames.
+
+**Fix.** `apply` keeps the stored text of a path that differs only by `.`, `..` or repeated slashes. For any other path the gateway keeps its port if that path names the open socket's file,
+as through the working directory, `/var/run` or a bind mount. `diff` cannot resolve those, so it answers `unknown` if only the directory changes.
+
+**Rejected, and not built.** Keeping the stored text for those too: they name one file only while the gateway keeps its working directory and mounts, and an operator may change the spelling for just that reason.
+
+**Cost.** The former spelling is listed as reserved until `zinnia release`. A gateway of release 0.3.0 still reopens its port for such a path.
+
+**Tests.** `test_another_spelling_of_a_socket_path_keeps_the_client`, `DefaultAddressTest.AnotherNotationOfASocketPathChangesNothing` and `DiffTest.AnotherDirectoryOfAUnixSocketMayNameTheSameFile` fail without the fix.

@@ -9,7 +9,7 @@ namespace zinnia {
 namespace {
 
 // The part of `spec` that identifies the port. A change of the rest must not reopen it.
-std::string serialize_port(proto::AttachmentSpec spec) {
+std::string serialize_port(proto::AttachmentSpec spec, bool omits_socket_path) {
   spec.clear_name();
   spec.clear_addresses();
   spec.clear_next_hops();
@@ -24,6 +24,9 @@ std::string serialize_port(proto::AttachmentSpec spec) {
   spec.clear_gateways();
   if (spec.has_stream()) {
     spec.mutable_stream()->clear_peers();
+    if (omits_socket_path) {
+      spec.mutable_stream()->clear_listen();
+    }
   } else if (spec.has_vxlan()) {
     spec.mutable_vxlan()->clear_mtu();
   }
@@ -77,7 +80,9 @@ void Attachment::apply_update(const proto::AttachmentUpdate& update) {
   last_update_.set_drain_fence(drain_fence);
   is_report_due_ |= std::exchange(version_, update.version()) != update.version();
   if (update.spec().SerializeAsString() != spec_.SerializeAsString()) {
-    if (serialize_port(update.spec()) != serialize_port(spec_)) {
+    const std::string& listen = update.spec().stream().listen();
+    const bool is_alias = listen != spec_.stream().listen() && host_.is_socket_alias(id_, listen);
+    if (serialize_port(update.spec(), is_alias) != serialize_port(spec_, is_alias)) {
       close_port();
     }
     spec_ = update.spec();

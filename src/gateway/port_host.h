@@ -113,6 +113,10 @@ class PortHost {
   virtual absl::Status open_attachment(EndpointId id, const proto::AttachmentSpec& spec) = 0;
   // Applies `stream.peers` and `vxlan.mtu` if the port is open.
   virtual void update_attachment(EndpointId /*id*/, const proto::AttachmentSpec& /*spec*/) {}
+  // Whether `listen`, a value of `stream.listen`, names the Unix socket of the open port.
+  virtual bool is_socket_alias(EndpointId /*id*/, const std::string& /*listen*/) const {
+    return false;
+  }
   virtual void close_attachment(EndpointId id) = 0;
 
   // Only for the open port of a movable attachment, which starts in kStandby. `view` is the latest

@@ -435,6 +435,11 @@ void PacketLoop::update_attachment(EndpointId id, const proto::AttachmentSpec& s
   }
 }
 
+bool PacketLoop::is_socket_alias(EndpointId id, const std::string& listen) const {
+  const auto entry = attachments_.find(id);
+  return entry != attachments_.end() && entry->second->is_socket_alias(listen);
+}
+
 void PacketLoop::close_port(EndpointId id) {
   if (auto entry = attachments_.extract(id)) {
     closed_ports_.add_sockets(id, entry.mapped()->take_send_sockets());

@@ -88,6 +88,7 @@ class PacketLoop final : private Host {
   bool defer_datagrams(const PlaintextDatagrams& datagrams) override;
   absl::Status open_attachment(EndpointId id, const proto::AttachmentSpec& spec) override;
   void update_attachment(EndpointId id, const proto::AttachmentSpec& spec) override;
+  bool is_socket_alias(EndpointId id, const std::string& listen) const override;
   void close_attachment(EndpointId id) override;
   void set_port_mode(EndpointId id, PortMode mode, const View& view) override;
   void set_anycast_route(EndpointId id, bool is_announced) override;

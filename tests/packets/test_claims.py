@@ -4,7 +4,8 @@ import os
 
 import pytest
 
-from harness import wait_until
+from harness import ETHERNET, Attachment, wait_until
+from test_slice_directories import run_cli
 
 
 def build_spec(name, lan_path, wan_path):
@@ -32,6 +33,25 @@ def test_a_relative_path_is_refused_until_the_absolute_one_is_released(cluster):
     assert cluster.call_api("PUT", "slices/blue", blue)["outcome"] == "OUTCOME_CREATED"
     events = cluster.call_api("GET", "events")["events"]
     assert ("ReservationEnded", "red") in [(event["type"], event["slice"]) for event in events]
+
+
+def test_another_spelling_of_a_socket_path_keeps_the_client(cluster):
+    lan_path, wan_path = cluster.directory / "respelled-lan", cluster.directory / "respelled-wan"
+
+    def apply_slice(path):
+        cluster.call_api("PUT", "slices/respelled", build_spec("respelled", path, wan_path))
+        run_cli(cluster, "wait", "slices", "respelled")
+
+    apply_slice(lan_path)
+    lan, wan = Attachment(lan_path), Attachment(wan_path)
+    working_directory = os.readlink(f"/proc/{cluster.find_process('gw1')[0]}/cwd")
+    for path in (lan_path, "./" + os.path.relpath(lan_path, working_directory), lan_path):
+        apply_slice(path)
+        lan.send_packets(ETHERNET / bytes(50))
+        wan.expect_packets(ETHERNET / bytes(50))
+    apply_slice(cluster.directory / "respelled-other")
+    assert lan.socket.recv(1) == b""
+    assert not lan_path.exists()
 
 
 def test_a_gateway_refuses_a_socket_path_with_a_symbolic_link(cluster):

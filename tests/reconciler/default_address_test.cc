@@ -18,5 +18,14 @@ TEST_F(DefaultAddressTest, AnExplicitDefaultOfAVxlanAddressChangesNothing) {
   EXPECT_EQ(read_slice().spec().attachments(0).vxlan().remote(), "172.16.0.2:4790");
 }
 
+TEST_F(DefaultAddressTest, AnotherNotationOfASocketPathChangesNothing) {
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw1'", kSocket), absl::OkStatus());
+  ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  const uint64_t generation = read_slice().generation();
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw1'", "stream { listen: 'unix:/run/.//shared' }"),
+            absl::OkStatus());
+  EXPECT_EQ(read_slice().generation(), generation);
+}
+
 }  // namespace
 }  // namespace zinnia::testing

@@ -141,8 +141,8 @@ absl::Status check_vswitch_sites(const StoreCache& store, const proto::SliceSpec
   return absl::OkStatus();
 }
 
-// Ports, claims and reservations are compared as text, so a VXLAN address that differs from the
-// stored one only by a default keeps the stored text.
+// Ports, claims and reservations are compared as text, so an address that differs from the stored
+// one only by a default, or by the notation of a path, keeps the stored text.
 proto::SliceSpec keep_address_text(proto::SliceSpec spec, const proto::SliceSpec& stored) {
   for (proto::AttachmentSpec& attachment : *spec.mutable_attachments()) {
     const auto former =
@@ -156,6 +156,11 @@ proto::SliceSpec keep_address_text(proto::SliceSpec spec, const proto::SliceSpec
         config->remote == former_config->remote) {
       attachment.mutable_vxlan()->set_listen(former->vxlan().listen());
       attachment.mutable_vxlan()->set_remote(former->vxlan().remote());
+    }
+    const auto address = parse_listen_address(attachment.stream().listen());
+    const auto former_address = parse_listen_address(former->stream().listen());
+    if (address.ok() && former_address.ok() && *address == *former_address) {
+      attachment.mutable_stream()->set_listen(former->stream().listen());
     }
   }
   return spec;

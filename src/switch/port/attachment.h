@@ -56,6 +56,8 @@ class AttachmentPort {
 
   // See Host::update_attachment().
   virtual void update_spec(const proto::AttachmentSpec& /*spec*/) {}
+  // See Host::is_socket_alias().
+  virtual bool is_socket_alias(const std::string& /*listen*/) const { return false; }
   // See Host::set_port_mode(). `decision_time` is when the node checked its authority.
   virtual void set_mode(PortMode /*mode*/, const View& /*view*/, Time /*decision_time*/) {}
   // See Host::probe_tenant_path().

@@ -98,6 +98,10 @@ class StreamAttachment final : public AttachmentPort {
     }
   }
 
+  bool is_socket_alias(const std::string& listen) const override {
+    return listener_->is_socket_alias(listen);
+  }
+
   PortState get_state() const override {
     return {
         .client_serial = client_.is_open() ? client_serial_ : 0,

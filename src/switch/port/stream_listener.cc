@@ -120,6 +120,16 @@ StreamListener::~StreamListener() {
   }
 }
 
+bool StreamListener::is_socket_alias(const std::string& listen) const {
+  const std::string path = parse_listen_address(listen).value_or(ListenAddress{}).unix_path;
+  struct stat own_file{};
+  struct stat file{};
+  // With a hard link, the socket would stay reachable under the path that it gives up.
+  return lstat(path_.c_str(), &own_file) == 0 && own_file.st_ino == inode_ &&
+         lstat(path.c_str(), &file) == 0 && file.st_dev == own_file.st_dev &&
+         file.st_ino == inode_ && file.st_nlink == 1 && !find_real_path(path).has_value();
+}
+
 absl::Status StreamListener::bind_unix_socket(const std::string& path) {
   // The controller has not checked whether the real path is another slice's socket.
   if (const std::optional<std::string> real_path = find_real_path(path)) {

@@ -36,6 +36,8 @@ class StreamListener {
   FileDescriptor accept_client(const FileDescriptor& current_client);
   // Returns false if the peers of `spec` exclude `current_client`.
   bool update_peers(const proto::StreamAttachment& spec, const FileDescriptor& current_client);
+  // Whether open_listener() would create this Unix socket's file for `listen`.
+  bool is_socket_alias(const std::string& listen) const;
 
   // See PortState::path_proof_time. A TCP client acknowledges a keepalive every second.
   std::optional<Time> read_proof_time(const FileDescriptor& client) const;
