@@ -12,6 +12,6 @@ The gateway no longer reopens a port for a change of the name. The adoption afte
 **Rejected, and not built.** Passing the descriptor from the deleted attachment to the new one: the gateway may get the two updates in different messages.
 
 **Cost.** A gateway of release 0.3.0 still deletes the device, and a model tester found that `diff` then denied the loss (GW-813). Below feature level 4 the rename is therefore refused.
-If two TAP attachments swap their names, `diff` wrongly announces a loss.
+[GW-813](GW-813-diff-compares-attachments-by-name.md) has the later fix of `diff`.
 
 **Tests.** `RenamedAttachmentTest`, `RenameAtLevel3Test`, and `test_a_renamed_attachment_keeps_its_device` in `namespaces.tap_reuse`.

@@ -3,8 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <filesystem>
+#include <map>
 #include <set>
 
+#include "cli/flow_paths.h"
 #include "cli/spec_changes.h"
 #include "function/nat/nat_settings.h"
 #include "function/settings_memory.h"
@@ -21,6 +24,12 @@ void add_reason(Diff::Effect* effect, Diff::Loss loss, const std::string& subjec
                 std::string_view reason) {
   effect->set_loss(std::max(effect->loss(), loss));
   effect->add_reasons(fmt::format("{}: {}", subject, reason));
+}
+
+// Only the gateway can resolve the directories of two paths. The arguments are quoted.
+bool may_name_one_socket(const std::string& first, const std::string& second) {
+  return first.starts_with("\"unix:") && second.starts_with("\"unix:") &&
+         std::filesystem::path(first).filename() == std::filesystem::path(second).filename();
 }
 
 void add_field_effects(const SpecChange& change, Diff::Slice& diff) {
@@ -59,6 +68,11 @@ void add_field_effects(const SpecChange& change, Diff::Slice& diff) {
                       "a dependent mode drops inbound UDP and ICMP until the next outbound packet");
   } else if (field == "StreamAttachment.peers") {
     add_packet_reason(Diff::LOSS_UNKNOWN, "the client is disconnected if it is now excluded");
+  } else if (field == "StreamAttachment.listen" &&
+             may_name_one_socket(change.old_value, change.new_value)) {
+    add_packet_reason(Diff::LOSS_UNKNOWN,
+                      "traffic stops until the tenant uses the new port, unless both paths name "
+                      "one file");
   } else if (is_any_of({"StreamAttachment", "TapAttachment", "VxlanAttachment",
                         "AttachmentSpec.stream", "AttachmentSpec.tap", "AttachmentSpec.vxlan"})) {
     add_packet_reason(Diff::LOSS_YES, "traffic stops until the tenant uses the new port");
@@ -75,7 +89,7 @@ std::set<std::vector<std::string>> list_stateful_pipelines(const proto::SliceSpe
   for (const proto::VSwitchSpec& vswitch : spec.vswitches()) {
     std::vector<std::string> names;
     for (const proto::FunctionSpec& function : vswitch.functions()) {
-      if (function.has_firewall() || function.has_nat() || function.has_load_balancer()) {
+      if (is_stateful_function(function)) {
         names.push_back(fmt::format("{}/{}/{}", vswitch.name(), function.name(),
                                     static_cast<int>(function.kind_case())));
       }
@@ -109,14 +123,43 @@ void add_log_effects(const proto::SliceSpec& current, const proto::SliceSpec& pl
   }
 }
 
+// A renamed TAP attachment keeps its ID, its port and its link. Returns `current` with the names
+// that its attachments have in `planned`.
+proto::SliceView rename_attachments(proto::SliceView current, const proto::SliceView& planned) {
+  std::map<std::string, std::string> new_names;
+  for (const proto::AttachmentView& view : current.attachments()) {
+    const auto next =
+        std::ranges::find(planned.attachments(), view.id(), &proto::AttachmentView::id);
+    if (view.id() != 0 && next != planned.attachments().end() && next->name() != view.name()) {
+      new_names[view.name()] = next->name();
+      // The former holder of that name is removed, unless it is renamed too.
+      new_names.try_emplace(next->name(), "former " + next->name());
+    }
+  }
+  const auto rename_attachment = [&](std::string* name) {
+    if (const auto entry = new_names.find(*name); entry != new_names.end()) {
+      *name = entry->second;
+    }
+  };
+  for (proto::AttachmentView& view : *current.mutable_attachments()) {
+    rename_attachment(view.mutable_name());
+  }
+  for (proto::AttachmentSpec& spec : *current.mutable_spec()->mutable_attachments()) {
+    rename_attachment(spec.mutable_name());
+  }
+  for (proto::LinkSpec& link : *current.mutable_spec()->mutable_links()) {
+    rename_attachment(link.mutable_from());
+    rename_attachment(link.mutable_to());
+  }
+  return current;
+}
+
 void add_attachment_effects(const proto::SliceView& current, const proto::SliceView& planned,
                             Diff::Effect* packets) {
   for (const proto::AttachmentView& view : current.attachments()) {
     const std::string path = fmt::format("attachments[{}]", view.name());
-    // A renamed TAP attachment keeps its ID and its port.
-    const auto next = std::ranges::find_if(planned.attachments(), [&](const auto& other) {
-      return other.name() == view.name() || (view.id() != 0 && other.id() == view.id());
-    });
+    const auto next =
+        std::ranges::find(planned.attachments(), view.name(), &proto::AttachmentView::name);
     if (next == planned.attachments().end()) {
       add_reason(packets, Diff::LOSS_YES, path,
                  "the gateway closes the port and drops the frames that it holds");
@@ -178,15 +221,19 @@ Diff::Slice build_slice_diff(const proto::SliceView& current, const proto::Apply
     output.set_path(change.path);
     output.set_old_value(change.old_value);
     output.set_new_value(change.new_value);
+  }
+  const proto::SliceView renamed = rename_attachments(current, plan.slice());
+  for (const SpecChange& change : list_spec_changes(renamed.spec(), spec)) {
     add_field_effects(change, diff);
   }
   if (plan.outcome() == proto::ApplyReply::OUTCOME_CREATED) {
     return diff;
   }
   add_log_effects(current.spec(), spec, diff.mutable_state());
-  add_attachment_effects(current, plan.slice(), diff.mutable_packets());
-  add_link_effects(current, spec, feature_level, diff.mutable_packets());
-  if (list_stateful_pipelines(current.spec()) != list_stateful_pipelines(spec)) {
+  add_attachment_effects(renamed, plan.slice(), diff.mutable_packets());
+  add_link_effects(renamed, spec, feature_level, diff.mutable_packets());
+  if (list_stateful_pipelines(current.spec()) != list_stateful_pipelines(spec) ||
+      changes_flow_paths(renamed.spec(), spec)) {
     add_reason(diff.mutable_packets(), Diff::LOSS_UNKNOWN, "vswitches",
                "adding, removing or reordering a firewall, NAT or load balancer may break "
                "established connections");
