@@ -6,5 +6,15 @@
 dropped it. A dropped frame now leaves the credit unchanged. `FlowQueues.CreditThePriorityClassOnlyForDeliveredFrames` measured 85% before
 the fix, and the original case now measures 75.0%.
 
-**Open.** The DSCP of a flow's oldest frame decides its class for as long as it has a backlog. With shards, each has a queue of its own,
-so priority traffic that goes to one shard waits for seconds.
+**Fixed: the oldest frame decided a flow's class** for as long as the flow had a backlog. One EF frame gave a bulk flow three quarters of the rate, and one frame without EF left a priority flow a fair share.
+A flow now changes its class, with all its waiting frames, when over two thirds of them belong to the other. Three tests of `FlowClass` fail without that.
+
+| Rule | Objection |
+|---|---|
+| The class of the first waiting frame | Not built. Alternating DSCPs would move the whole backlog for each frame. |
+| Priority while all frames have it | Not built. One unmarked frame would put a marked flow behind the bulk flows. |
+| Priority while any frame has it | Not built. A bulk flow with a few marked frames would get no drop as a signal. |
+
+**Cost.** One more lookup for each frame that enters or leaves a busy queue. A change of class follows a third of the flow's backlog in other operations, which amortizes it.
+
+**Open.** With shards, each has a queue of its own, so priority traffic that goes to one shard can wait for seconds.

@@ -62,7 +62,7 @@ void FlowQueues::adopt_frame(Frame frame) {
   std::vector<Frame> older_frames;
   if (assignment == assignments_.end() && key == key.get_unknown_key()) {
     older_frames = remove_host_frames(key);
-    assignments_[key] = {&select_queue(frame)};
+    assignments_[key] = {&select_queue(key, frame.priority)};
   } else if (assignment != assignments_.end() &&
              assignment->second.priority == Priority::kControl &&
              frame.priority == Priority::kNone) {
@@ -74,14 +74,36 @@ void FlowQueues::adopt_frame(Frame frame) {
     append_frame(std::move(older));
   }
   append_frame(std::move(frame));
+  update_class(key);
 }
 
-FlowQueues::Flow& FlowQueues::select_queue(const Frame& frame) {
-  const std::span<Flow> queues = frame.priority == Priority::kNone
+void FlowQueues::update_class(FlowQueueKey key) {
+  const auto entry = assignments_.find(key);
+  if (entry == assignments_.end()) {
+    return;
+  }
+  const Assignment& assignment = entry->second;
+  const bool has_dscp_class = assignment.priority == Priority::kDscp;
+  const size_t other_count = has_dscp_class ? assignment.frame_count - assignment.dscp_frame_count
+                                            : assignment.dscp_frame_count;
+  if (3 * other_count <= 2 * assignment.frame_count ||
+      assignments_.contains(key.get_unknown_key())) {
+    return;
+  }
+  const Priority priority = has_dscp_class ? Priority::kNone : Priority::kDscp;
+  std::vector<Frame> frames = remove_flows(key, key);
+  assignments_[key] = {&select_queue(key, priority), 0, priority};
+  for (Frame& frame : frames) {
+    append_frame(std::move(frame));
+  }
+}
+
+FlowQueues::Flow& FlowQueues::select_queue(FlowQueueKey key, Priority priority) {
+  const std::span<Flow> queues = priority == Priority::kNone
                                      ? std::span(flows_).first(kOrdinaryFlowCount)
                                      : std::span(flows_).subspan(kOrdinaryFlowCount);
   const size_t first_index =
-      scale_hash(frame.key.flow_hash ^ frame.key.host_hash, queues.size() - kQueueChoiceCount + 1);
+      scale_hash(key.flow_hash ^ key.host_hash, queues.size() - kQueueChoiceCount + 1);
   return *std::ranges::min_element(queues.subspan(first_index, kQueueChoiceCount), {},
                                    &Flow::byte_count);
 }
@@ -93,9 +115,10 @@ void FlowQueues::append_frame(Frame frame) {
     const auto unknown = assignments_.find(frame.key.get_unknown_key());
     assignment = unknown != assignments_.end()
                      ? Assignment{unknown->second.flow}
-                     : Assignment{&select_queue(frame), 0, frame.priority};
+                     : Assignment{&select_queue(frame.key, frame.priority), 0, frame.priority};
   }
   ++assignment.frame_count;
+  assignment.dscp_frame_count += frame.priority == Priority::kDscp ? 1 : 0;
   Flow& flow = *assignment.flow;
   // find_earliest_arrival() reads only the first frame of each queue.
   for (auto other = flow.frames.rbegin();
@@ -152,7 +175,9 @@ FlowQueues::Frame FlowQueues::remove_frame(Flow& flow, std::list<Frame>::iterato
   byte_count_ -= frame.bytes.size();
   priority_byte_count_ -= has_priority(flow) ? frame.bytes.size() : 0;
   --frame_count_;
-  if (const auto assignment = assignments_.find(frame.key); --assignment->second.frame_count == 0) {
+  const auto assignment = assignments_.find(frame.key);
+  assignment->second.dscp_frame_count -= frame.priority == Priority::kDscp ? 1 : 0;
+  if (--assignment->second.frame_count == 0) {
     assignments_.erase(assignment);
   }
   return frame;
@@ -227,6 +252,7 @@ std::optional<FlowQueues::Frame> FlowQueues::take_frame(Duration target_delay, b
     excess_control_bytes_ -=
         std::min(excess_control_bytes_, frame.bytes.size() / (kControlShareDivisor - 1));
   }
+  update_class(frame.key);
   return frame;
 }
 

@@ -71,6 +71,8 @@ class FlowQueues {
     Flow* flow = nullptr;
     size_t frame_count = 0;
     Priority priority = Priority::kNone;
+    // Of the frames with Priority::kDscp.
+    size_t dscp_frame_count = 0;
   };
 
   static constexpr size_t kOrdinaryFlowCount = 1024;
@@ -78,8 +80,11 @@ class FlowQueues {
 
   Priority select_priority(Bytes bytes);
   bool has_priority(const Flow& flow) const { return &flow >= &flows_[kOrdinaryFlowCount]; }
-  Flow& select_queue(const Frame& frame);
+  Flow& select_queue(FlowQueueKey key, Priority priority);
   void append_frame(Frame frame);
+  // Moves the flow of `key` to the other class if over two thirds of its frames belong there. That
+  // margin amortizes the cost of the move.
+  void update_class(FlowQueueKey key);
   // Removes the frames of the keys from `first` to `last`, and returns them in their order.
   std::vector<Frame> remove_flows(FlowQueueKey first, FlowQueueKey last);
   std::vector<Frame> remove_host_frames(FlowQueueKey key);
