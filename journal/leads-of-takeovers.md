@@ -12,5 +12,5 @@ Model testers noted these in release 0.2.0.
 | A restart in place forgets a standby's `accepted_view_`. | It does. From the source: a movable attachment refutes a survivor's proof whatever it reports, so no proof depends on that view. Its absence can only make the controller doubt a majority. |
 | Moves of a vswitch that is no neighbor of the ingress lengthen its backlog. | Fixed as [MOV-5](bugs/MOV-5-moves-drop-backlog.md) |
 | A rebalance lasts as long as other requests keep displacing attachments. | From the source, it does: `plan_attachment_moves` returns whatever is displaced now. No promise bounds its duration, and a cancellation ends it. |
-| A takeover behind a blocked client lost about 12,200 packets, of which `link_reset` counted about 225. | The gateway had written them to the client's Unix socket. In one run that lost 12,262, `FIONREAD` showed 12,250 frames there after the kill. The client read 217 of those and then followed the start record, and `link_reset` was 220. The other 9 were presumably the rest of a partial write in the killed process. [gateways.md](../docs/gateways.md#takeovers) now says how they are counted. |
+| A takeover behind a blocked client lost about 12,200 packets, of which `link_reset` counted about 225. | The gateway had written them to the client's Unix socket. In one run that lost 12,262, `FIONREAD` showed 12,250 frames there after the kill. The client read 217 of those and then followed the start record, and `link_reset` was 220. The other 9 were presumably the rest of a partial write in the killed process. Fixed as [GW-860](bugs/GW-860-client-discards-delivered-frames.md). |
 | A relayed move waits while the far gateway is paused. | It breaks no promise. Only the source then has the backlog, so the move must not commit. In one run it committed when the pause of 22 s ended, and none of 6,003 packets was lost. |

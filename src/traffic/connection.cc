@@ -5,6 +5,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/un.h>
 #include <unistd.h>
 
@@ -147,7 +148,28 @@ void Connection::handle_lane_record(size_t socket_index, const LaneRecord& recor
   }
 }
 
-void Connection::handle_start_record(Socket& socket, Bytes view, size_t frame_count) {
+void Connection::read_remaining_frames(const Socket& socket, ByteVector& buffer,
+                                       std::vector<Bytes>& frames) {
+  const StreamBuffer& input = socket.input;
+  buffer.assign(input.bytes.get() + input.offset, input.bytes.get() + input.size);
+  int queued_size = 0;
+  ioctl(socket.descriptor, FIONREAD, &queued_size);
+  const size_t read_size = buffer.size();
+  buffer.resize(read_size + queued_size);
+  const ssize_t received = recv(socket.descriptor, buffer.data() + read_size, queued_size, 0);
+  buffer.resize(read_size + std::max<ssize_t>(received, 0));
+  for (Bytes records = buffer; records.size() >= kRecordHeaderSize;) {
+    const size_t size = load_be32(records.data());
+    // Frames behind a start or a stop record may be newer than the next connection's.
+    if (size < kMinPacketSize || size > records.size() - kRecordHeaderSize) {
+      return;
+    }
+    frames.push_back(records.subspan(kRecordHeaderSize, size));
+    records = records.subspan(kRecordHeaderSize + size);
+  }
+}
+
+void Connection::handle_start_record(Socket& socket, Bytes view, std::vector<Bytes>& frames) {
   is_movable_ = true;
   // The gateway repeats it on a new connection unless it is deposed. The numbers start again when
   // the slice is recreated, or when all who knew them have crashed.
@@ -158,14 +180,15 @@ void Connection::handle_start_record(Socket& socket, Bytes view, size_t frame_co
   for (Socket& other : sockets_) {
     other.predates_view = other.descriptor >= 0;
   }
-  if (const auto epoch = load<uint64_t>(view_.data());
-      epoch != 0 && epoch != load<uint64_t>(view.data())) {
-    takeover_index_ = frame_count;
-  }
-  std::ranges::copy(view, view_.begin());
   if (active_ != nullptr && active_ != &socket) {
+    read_remaining_frames(*active_, socket.predecessor_input, frames);
     close_socket(*active_, ECONNABORTED);
   }
+  if (const auto epoch = load<uint64_t>(view_.data());
+      epoch != 0 && epoch != load<uint64_t>(view.data())) {
+    takeover_index_ = frames.size();
+  }
+  std::ranges::copy(view, view_.begin());
   active_ = &socket;
 }
 
@@ -201,8 +224,12 @@ void Connection::handle_writable(size_t socket_index) {
 
 size_t Connection::send_bytes(Socket& socket, Bytes bytes) {
   const ssize_t written = send(socket.descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  if (written < 0 && errno != EAGAIN) {
+  if (written < 0 && errno != EAGAIN && lanes_ != nullptr) {
     close_socket(socket, errno);
+  } else if (written < 0 && errno != EAGAIN) {
+    // The socket may hold unread frames. The end of its input closes it.
+    shutdown(socket.descriptor, SHUT_RDWR);
+    socket.is_blocked = true;
   } else if (written < std::ssize(bytes)) {
     watch_socket(socket, EPOLL_CTL_MOD, true);
   }
@@ -321,7 +348,7 @@ void Connection::parse_input(size_t socket_index, std::vector<Bytes>& frames) {
       const std::optional<LaneRecord> record = parse_lane_record(body);
       record.has_value() ? handle_lane_record(socket_index, *record) : frames.push_back(body);
     } else if (size == view_.size()) {
-      handle_start_record(socket, body, frames.size());
+      handle_start_record(socket, body, frames);
     } else if (size == 0 && is_movable_) {
       handle_stop_record(socket);
     } else if (&socket == active_) {

@@ -98,6 +98,8 @@ class Connection {
     StreamBuffer input;
     // The rest of a partly written frame, and answers to stop records.
     ByteVector final_output;
+    // What the formerly active socket held when this one's start record arrived.
+    ByteVector predecessor_input;
   };
 
   void open_socket(Socket& socket, Time now);
@@ -107,7 +109,10 @@ class Connection {
   size_t send_bytes(Socket& socket, Bytes bytes);
   void send_queue(Socket& socket, FrameQueue& queue);
   void handle_lane_record(size_t socket_index, const LaneRecord& record);
-  void handle_start_record(Socket& socket, Bytes view, size_t frame_count);
+  // Copies the input that has reached `socket` to `buffer`, and appends its frames to `frames`.
+  static void read_remaining_frames(const Socket& socket, ByteVector& buffer,
+                                    std::vector<Bytes>& frames);
+  void handle_start_record(Socket& socket, Bytes view, std::vector<Bytes>& frames);
   void handle_stop_record(Socket& socket);
 
   int epoll_descriptor_;

@@ -50,6 +50,28 @@ class ConnectionTest : public ::testing::Test {
     client_->receive_frames(index, frames_);
   }
 
+  // Frame N consists of bytes with the value N.
+  void send_frames(size_t index, uint8_t first_number, uint8_t frame_count) {
+    for (uint8_t number = first_number; number < first_number + frame_count; ++number) {
+      ByteVector record{0, 0, 0, kFrameSize};
+      record.resize(kRecordHeaderSize + kFrameSize, number);
+      EXPECT_EQ(write(gateways_[index], record.data(), record.size()), std::ssize(record));
+    }
+  }
+
+  std::vector<int> list_frame_numbers() const {
+    std::vector<int> numbers;
+    std::ranges::transform(frames_, std::back_inserter(numbers), &Bytes::back);
+    return numbers;
+  }
+
+  // The client notices it with a write.
+  void kill_gateway(size_t index) {
+    close(std::exchange(gateways_[index], -1));
+    std::fill_n(client_->append_frame(kFrameSize, 0), kFrameSize, 0);
+    client_->flush_output(now_);
+  }
+
   bool has_active_gateway() const { return client_->is_connected(); }
   bool has_client_closed(size_t index) const {
     uint8_t byte = 0;
@@ -57,6 +79,8 @@ class ConnectionTest : public ::testing::Test {
   }
 
  private:
+  static constexpr uint8_t kFrameSize = 60;
+
   void accept_client(size_t index) {
     now_ += 1s;
     client_->flush_output(now_);
@@ -82,6 +106,22 @@ TEST_F(ConnectionTest, FollowsALowerStartRecordOnlyOnANewerConnection) {
   restart_gateway(1);
   send_start_record(1, 2);
   EXPECT_TRUE(has_active_gateway());
+}
+
+TEST_F(ConnectionTest, ReadsTheFramesOfADeposedGatewayBeforeItFollowsTheNext) {
+  send_start_record(0, 1);
+  send_frames(0, 1, 3);
+  send_start_record(1, 2);
+  EXPECT_EQ(list_frame_numbers(), (std::vector{1, 2, 3}));
+  EXPECT_TRUE(has_client_closed(0));
+}
+
+TEST_F(ConnectionTest, KeepsTheUnreadFramesOfAGatewayAfterAWriteHasFailed) {
+  send_start_record(0, 1);
+  send_frames(0, 1, 3);
+  kill_gateway(0);
+  send_start_record(1, 2);
+  EXPECT_EQ(list_frame_numbers(), (std::vector{1, 2, 3}));
 }
 
 TEST(ConnectionKeepaliveTest, AnIdleConnectionOfAMovableAttachmentSendsProbes) {
