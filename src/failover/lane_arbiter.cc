@@ -19,7 +19,6 @@ constexpr Duration kMinOutageDuration = 50ms;
 constexpr Duration kShardPrecedenceDelay = 1s;
 // The padding of a proof delays the other traffic of a narrow path.
 constexpr Duration kProofRetryInterval = 1s;
-constexpr FeatureLevel kLeaseExtensionLevel = 4;
 constexpr Duration kLeaseExtensionStep = 100ms;
 
 // A lease must last for the round trip of its request, and for the age of the record that proves

@@ -1,6 +1,4 @@
 // VXLAN lanes behind a router with ECMP, with the controllers and the vswitches.
-#include <gtest/gtest-spi.h>
-
 #include "attachment/records.h"
 #include "base/lane_timeouts.h"
 #include "failover/replica.h"
@@ -428,8 +426,8 @@ class DistantVSwitch : public ::testing::Test {
   Environment& environment = scenario.environment;
 };
 
-// MOV-814: the longer lease needs feature level 4, and the move does not abort below it.
-TEST(DistantVSwitchAtLevel3, KnownBugAMoveStopsTheSlice) {
+// MOV-814: the longer lease needs feature level 4.
+TEST(DistantVSwitchAtLevel3, AMoveDoesNotStopTheSlice) {
   LaneScenario scenario{{.host_count = 6,
                          .distant_host_count = 3,
                          .anycast = AnycastOptions{},
@@ -443,7 +441,20 @@ TEST(DistantVSwitchAtLevel3, KnownBugAMoveStopsTheSlice) {
   const double delay_ms = scenario.find_worst_delay_ms([&](const Packet& packet) {
     return packet.send_time >= start && packet.send_time < start + 2s;
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay_ms, 1000) << "MOV-814", "MOV-814");
+  EXPECT_LE(delay_ms, 1000);
+  EXPECT_THAT(scenario.get_last_operation().ShortDebugString(),
+              ::testing::HasSubstr("zinnia upgrade finalize"));
+}
+
+TEST(DistantVSwitchAtLevel3, AMoveWithinTheReachOfALeaseCommits) {
+  LaneScenario scenario{{.host_count = 6,
+                         .distant_host_count = 3,
+                         .anycast = AnycastOptions{},
+                         .profile = {.initial_feature_level = 3, .wan_delay = 60ms}}};
+  scenario.start_traffic(2ms);
+  EXPECT_TRUE(scenario.move_shard(0, {3, 4, 5}));
+  scenario.environment.run_for(2s);
+  scenario.expect_no_violation();
 }
 
 TEST_F(DistantVSwitch, KeepsTheLeasesOfItsLanes) {
