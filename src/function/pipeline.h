@@ -130,7 +130,7 @@ class Pipeline {
   size_t fragment_factor_ = 1;
   std::unique_ptr<Shard> shard_;
   TimeoutRaises timeout_raises_{store_};
-  EntryCopier copier_{store_};
+  EntryCopier copier_{store_, timeout_raises_};
 };
 
 }  // namespace zinnia

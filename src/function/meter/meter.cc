@@ -121,7 +121,10 @@ Slot Meter::take_icmp_flows(Slot cursor, ResidueSink emit) {
       cursor, kFlowsPerResidueStep, [&](const auto& entry) {
         const bool is_residue = has_shard_scope<kAddressSize>(view_object(entry).data());
         if (is_residue) {
-          emit(view_object(entry));
+          // The target may have no record of a raised timeout.
+          auto residue = entry;
+          residue.deadline = flows_.get_table<kAddressSize>().get_extended_deadline(entry);
+          emit(view_object(residue));
         }
         return is_residue;
       });

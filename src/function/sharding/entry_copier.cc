@@ -6,6 +6,7 @@
 
 #include "function/function.h"
 #include "function/reassembler.h"
+#include "function/timeout_raises.h"
 
 namespace zinnia {
 namespace {
@@ -20,21 +21,6 @@ constexpr size_t kErasureBatchSize = 64;
 
 const uint8_t* get_entry(const RawTable& table, Slot slot) {
   return table.get_storage().slots.get_entry(slot);
-}
-
-// The deadline of `entry` includes the source's extension, so the target's must not add to it.
-void import_deadline(const RawTable& table, uint8_t* entry, const ImportTime& time) {
-  uint8_t* field = entry + table.get_entry_size() - sizeof(Tick);
-  const Tick deadline = time.shift_deadline(table.get_deadline(entry));
-  store(field, deadline);
-  if (table.get_extended_deadline(entry) != deadline) {
-    const auto is_too_early = [&](Tick stored) {
-      store(field, stored);
-      return table.get_extended_deadline(entry) < deadline;
-    };
-    const auto candidates = std::views::iota(Tick{0}, deadline + 1);
-    store(field, *std::ranges::partition_point(candidates, is_too_early));
-  }
 }
 
 template <typename Appender>
@@ -172,10 +158,15 @@ EntryScope EntryCopier::copy_entry(const BucketSet& buckets, const RawTable& tab
     has_new_exception_ = true;
   }
   if (scope.is_in(buckets) || scope.bucket == kCommonScope.bucket) {
-    append_copy_record(table.get_id(), Kind::kEntry, output, [&] {
+    const Tick extended_deadline = table.get_extended_deadline(entry);
+    const bool is_extended = extended_deadline != table.get_deadline(entry);
+    const Kind kind = is_extended ? Kind::kExtendedEntry : Kind::kEntry;
+    append_copy_record(table.get_id(), kind, output, [&] {
       append_bytes(output, Bytes(entry, table.get_entry_size()));
-      store(&output[output.size() - sizeof(Tick)], table.get_extended_deadline(entry));
       scopes.owner->append_entry_context(scopes.table_index, entry, output);
+      if (is_extended) {
+        append_object(output, extended_deadline);
+      }
     });
   }
   return scope;
@@ -379,6 +370,7 @@ size_t EntryCopier::prefetch_records(Bytes records) const {
 }
 
 bool EntryCopier::apply_entries(Bytes records, const ImportTime& time) {
+  timeout_raises_.record_raises(time.clock);
   // Those of an earlier transfer.
   counts_.erase_counts(shard_);
   bool is_valid = true;
@@ -398,9 +390,13 @@ bool EntryCopier::apply_entries(Bytes records, const ImportTime& time) {
       is_valid = false;
     } else if (header.kind == Kind::kDeletion && body.size() == table->get_key_size()) {
       apply_deletion(*table, scopes, body.data());
+    } else if (header.kind == Kind::kExtendedEntry) {
+      is_valid = body.size() >= table->get_entry_size() + sizeof(Tick) &&
+                 apply_entry(*table, scopes, body.first(body.size() - sizeof(Tick)),
+                             load<Tick>(body.last(sizeof(Tick)).data()), time);
     } else {
       is_valid = header.kind == Kind::kEntry && body.size() >= table->get_entry_size() &&
-                 apply_entry(*table, scopes, body, time);
+                 apply_entry(*table, scopes, body, table->get_deadline(body.data()), time);
     }
   }
   write_counts();
@@ -412,7 +408,7 @@ bool EntryCopier::apply_entries(Bytes records, const ImportTime& time) {
 }
 
 bool EntryCopier::apply_entry(RawTable& table, const TableScopes& scopes, Bytes body,
-                              const ImportTime& time) {
+                              Tick extended_deadline, const ImportTime& time) {
   const TableId id = table.get_id();
   const size_t size = table.get_entry_size();
   imported_entry_.assign(body.data(), body.data() + size);
@@ -426,7 +422,10 @@ bool EntryCopier::apply_entry(RawTable& table, const TableScopes& scopes, Bytes 
   if (former_slot != kNoSlot) {
     owner.release_entry(id.index, get_entry(table, former_slot));
   }
-  import_deadline(table, entry, time);
+  store(entry + size - sizeof(Tick),
+        timeout_raises_.select_imported_deadline(
+            id, entry, time.shift_deadline(table.get_deadline(entry)),
+            time.shift_deadline(extended_deadline), get_tick(time.clock)));
   if (owner.import_entry(id.index, entry, body.subspan(size), time) && !table.write_entry(entry)) {
     return false;
   }

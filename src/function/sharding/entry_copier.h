@@ -11,6 +11,7 @@
 namespace zinnia {
 
 class Function;
+class TimeoutRaises;
 
 // Precedes each record of an EntryCopier.
 struct [[gnu::packed]] CopiedEntryHeader {
@@ -21,6 +22,8 @@ struct [[gnu::packed]] CopiedEntryHeader {
     kDeletion,
     // A record of TableOwner::take_residue().
     kResidue,
+    // The body of kEntry, and then the entry's extended deadline. Only feature level 4 has one.
+    kExtendedEntry,
   };
 
   uint64_t function_id;
@@ -43,7 +46,8 @@ class EntryCopier {
     uint64_t selected_count = 0;
   };
 
-  explicit EntryCopier(StateStore& store) : store_(store), counts_(store) {}
+  EntryCopier(StateStore& store, TimeoutRaises& timeout_raises)
+      : store_(store), timeout_raises_(timeout_raises), counts_(store) {}
 
   // `functions` are in pipeline order, with their IDs. `shard` is null in a whole vswitch.
   void configure(std::vector<std::pair<uint64_t, Function*>> functions, TableOwner& reassembler,
@@ -115,7 +119,8 @@ class EntryCopier {
   // `former` is the slot's entry before the first write, or null if it was free.
   void copy_change(const BucketSet& buckets, const RawTable& table, const TableScopes& scopes,
                    Slot slot, const uint8_t* former, const Cursor* first_scan, ByteVector& output);
-  bool apply_entry(RawTable& table, const TableScopes& scopes, Bytes body, const ImportTime& time);
+  bool apply_entry(RawTable& table, const TableScopes& scopes, Bytes body, Tick extended_deadline,
+                   const ImportTime& time);
   // Erases nothing unless `key` is that of an entry of another shard's bucket.
   void apply_deletion(RawTable& table, const TableScopes& scopes, const uint8_t* key);
   // Prefetches for the first records, which have one table. Returns their number.
@@ -125,6 +130,7 @@ class EntryCopier {
   void write_counts();
 
   StateStore& store_;
+  TimeoutRaises& timeout_raises_;
   TransitCounts counts_;
   std::map<TableId, std::pair<Bucket, int>> count_changes_;
   std::vector<std::pair<uint64_t, Function*>> functions_;
