@@ -60,6 +60,9 @@ LaneArbiter::Lane& LaneArbiter::get_lane(EndpointId id, Time now) {
     // A former primary may have granted the logged extension.
     for (const LaneMap& map : std::views::values(log_.get_state().get_metadata().lane_maps)) {
       entry->second.fencing_time += get_lease_extension(map, id);
+      if (is_admitted(get_lane_entry(map, id))) {
+        entry->second.measurement_end = kNever;
+      }
     }
   }
   return entry->second;
@@ -98,7 +101,8 @@ bool LaneArbiter::record_report(EndpointId port_id, EndpointId lane_id,
   Lane& lane = get_lane(lane_id, now);
   const bool was_silent = now - std::exchange(lane.report_time, now) >= kMaxAttachmentSilence;
   const std::tuple former(lane.session, lane.confirmed_version, lane.ended_session,
-                          lane.group_version);
+                          lane.group_version, lane.has_failed_proof);
+  lane.has_failed_proof = report.has_failed_proof();
   if (report.session() > lane.session) {
     lane.session = report.session();
     lane.confirmed_version = 0;
@@ -137,7 +141,7 @@ bool LaneArbiter::record_report(EndpointId port_id, EndpointId lane_id,
   }
   return was_silent || has_new_request || has_new_shard_map ||
          former != std::tuple(lane.session, lane.confirmed_version, lane.ended_session,
-                              lane.group_version);
+                              lane.group_version, lane.has_failed_proof);
 }
 
 void LaneArbiter::handle_report(const proto::GatewayMessage& message, Time now) {
@@ -330,6 +334,13 @@ Time LaneArbiter::update_drain_times(EndpointId port_id, Time now) {
   return latest == Time::min() ? kNever : latest;
 }
 
+bool LaneArbiter::is_traffic_measured(EndpointId port_id, Time now) const {
+  return std::ranges::all_of(get_group(port_id).members(), [&](const Member& member) {
+    const auto lane = lanes_.find(member.endpoint_id());
+    return lane != lanes_.end() && now >= lane->second.measurement_end;
+  });
+}
+
 PathDemands LaneArbiter::list_demands(EndpointId port_id, const Member& member, Time now) {
   const LaneMap& map = log_.get_state().get_metadata().lane_maps.at(port_id);
   const auto is_active = [&](const Member& lane) {
@@ -381,8 +392,17 @@ Time LaneArbiter::prove_capacity(EndpointId port_id, const Member& member, Time 
     lane.capacity_check = std::make_unique<CapacityCheck>(
         context_.slice, mix_hash(member.endpoint_id(), context_.id), &context_.control_task);
   }
-  return now < lane.next_proof_time ? lane.next_proof_time
-                                    : lane.capacity_check->ask_switches(demands, now);
+  if (!is_traffic_measured(port_id, now)) {
+    return now + kContactProbeInterval;
+  }
+  if (now < lane.next_proof_time) {
+    return lane.next_proof_time;
+  }
+  const Time deadline = lane.capacity_check->ask_switches(demands, now);
+  if (lane.capacity_check->is_proven()) {
+    lane.narrow_path.reset();
+  }
+  return deadline;
 }
 
 Time LaneArbiter::log_decisions(Primary& primary, EndpointId port_id, Time now) {
@@ -397,10 +417,14 @@ Time LaneArbiter::log_decisions(Primary& primary, EndpointId port_id, Time now) 
     deadline = std::min(deadline, prove_capacity(port_id, member, drain_time, now));
     const Lane& lane = get_lane(member.endpoint_id(), now);
     const bool has_capacity = lane.capacity_check == nullptr || lane.capacity_check->is_proven();
+    const bool is_refused =
+        lane.has_failed_proof &&
+        get_lane_entry(log_.get_state().get_metadata().lane_maps.at(port_id), member.endpoint_id())
+                .session() == 0;
     // After a one-way cut, each new session would lose its flows' packets until its eviction. A
     // lane may also have missed the closure of a drained link, or a bucket transfer.
     const bool may_admit =
-        has_capacity &&
+        has_capacity && !is_refused &&
         get_path_state(context_.slice, Address{member.address()}) <= PathState::kDegraded &&
         (shards == nullptr || lane.shard_map_version >= shards->steering_version()) &&
         !primary.is_input_stopped(member.endpoint_id());
@@ -608,6 +632,7 @@ Time LaneArbiter::run(Primary& primary, Time now) {
   for (const auto& port : primary.get_ports()) {
     if (const auto lane = lanes_.find(port->get_end().peer_id); lane != lanes_.end()) {
       lane->second.traffic.add_sample(*port, now);
+      lane->second.measurement_end = std::min(lane->second.measurement_end, now + kTrafficInterval);
     }
   }
   authority_.append_needed_record(primary, now);

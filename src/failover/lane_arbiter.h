@@ -67,6 +67,11 @@ class LaneArbiter {
     // Since when it is draining and still has its flows.
     Time drain_time = kNever;
     LinkRateMeter traffic;
+    // When `traffic` covers a whole kTrafficInterval, or all packets of a lane that this term has
+    // admitted. kNever until the first sample of a lane that an earlier term has admitted.
+    Time measurement_end = Time::min();
+    // See LaneReport. A new shard has no traffic, so its own proof would pass.
+    bool has_failed_proof = false;
     // Present while it is about to gain flows: by the drain of `proof_drain_time`, or with kNever
     // by its first admission.
     std::unique_ptr<CapacityCheck> capacity_check;
@@ -116,6 +121,8 @@ class LaneArbiter {
   Time update_suspicions(Primary& primary, EndpointId port_id, Time now);
   // Returns the start of the latest drain whose lane still has its flows, or kNever.
   Time update_drain_times(EndpointId port_id, Time now);
+  // Whether the meters of the port's lanes show their present traffic.
+  bool is_traffic_measured(EndpointId port_id, Time now) const;
   // What a planned change would add to the paths of `member`. It is empty if the lane replaces
   // only failed ones, because a repair must not wait.
   PathDemands list_demands(EndpointId port_id, const proto::EndpointGroup::Member& member,

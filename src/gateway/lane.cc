@@ -174,6 +174,10 @@ void Lane::send_report(size_t index, Time now) const {
   report.set_lacks_admission(std::ranges::any_of(shards_, [&](const Shard& other) {
     return &other != &shards_[index] && !other.is_admitted();
   }));
+  report.set_has_failed_proof(std::ranges::none_of(shards_, &Shard::is_admitted) &&
+                              std::ranges::any_of(shards_, [&](const Shard& other) {
+                                return &other != &shards_[index] && other.narrow_path.has_value();
+                              }));
   extend_report(index, report, now);
   if (shards_[index].retry.get_attempt_count() > 1) {
     send_to_members(slice_, id_, end.peer_id, message);

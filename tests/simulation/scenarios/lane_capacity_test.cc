@@ -1,5 +1,6 @@
 // MOV-730: the addition and the drain of a lane prove the capacity of the paths that gain flows.
 #include "simulation/scenarios/lane_scenario.h"
+#include "simulation/slice_specs.h"
 
 namespace zinnia::simulation {
 namespace {
@@ -18,6 +19,32 @@ class LaneCapacity : public ::testing::TestWithParam<bool> {
             .distant_gateway_count = 1,
             .anycast = GetParam() ? std::optional(AnycastOptions{}) : std::nullopt,
             .profile = {.wan_bytes_per_s = bytes_per_s}};
+  }
+
+  // `replace_primary` runs while gateway 1 fails its proof.
+  static void expect_lane_stays_refused(const std::function<void(LaneScenario&)>& replace_primary) {
+    LaneOptions options = create_options(400'000);
+    options.profile.has_transfers = true;
+    LaneScenario scenario(options);
+    scenario.drain_gateway(1);
+    ASSERT_TRUE(scenario.run_until([&] { return scenario.is_safe_to_stop(1); }));
+    scenario.start_traffic(kPacketInterval);
+    scenario.environment.run_for(2s);
+    scenario.uncordon_gateway(1);
+    scenario.environment.run_for(3s);
+    const Time start = scenario.environment.get_time();
+    replace_primary(scenario);
+    scenario.environment.run_for(4s);
+    EXPECT_EQ(
+        std::ranges::count_if(scenario.packets,
+                              [&](const LaneScenario::Packet& packet) {
+                                return packet.send_time >= start &&
+                                       (packet.ingress_lane == 1U || packet.egress_lane == 1U);
+                              }),
+        0);
+    scenario.start_traffic(5ms);
+    EXPECT_TRUE(scenario.wait_for_lanes({0, 1}));
+    scenario.expect_no_violation();
   }
 };
 
@@ -49,6 +76,29 @@ TEST_P(LaneCapacity, LaneBehindANarrowPathJoinsOnlyAtALowerLoad) {
   EXPECT_TRUE(scenario.wait_for_lanes({0, 1}));
   scenario.expect_no_violation();
   EXPECT_LE(scenario.find_worst_delay_ms(), 250);
+}
+
+// MOV-830
+TEST_P(LaneCapacity, AMoveAdmitsNoRefusedLane) {
+  expect_lane_stays_refused([](LaneScenario& scenario) {
+    const bool is_first = &scenario.get_primary() == &scenario.get_host(0);
+    EXPECT_TRUE(scenario.move_shard(0, {is_first ? 1U : 0U, 2, 3}));
+  });
+}
+
+TEST_P(LaneCapacity, AFailoverAdmitsNoRefusedLane) {
+  expect_lane_stays_refused([](LaneScenario& scenario) {
+    inject_fault(scenario.cluster, create_crash(scenario.cluster, {&scenario.get_primary()}), 1s);
+  });
+}
+
+TEST_P(LaneCapacity, ASplitAdmitsNoRefusedLane) {
+  expect_lane_stays_refused([](LaneScenario& scenario) {
+    scenario.submit_operation(build_resharding(scenario.get_slice_view(), "v0", 2));
+    EXPECT_TRUE(scenario.run_until([&] {
+      return scenario.get_last_operation().state() == proto::OperationView::STATE_SUCCEEDED;
+    }));
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(UsesVxlan, LaneCapacity, ::testing::Bool());
