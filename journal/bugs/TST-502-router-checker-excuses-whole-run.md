@@ -8,4 +8,4 @@
 
 **Test.** `Checkers.EndAGatewaysFaultWindowAtTheNextDeliveryThroughARouter` forges a loss after the window.
 
-**Remaining.** These runs check no meter. `StateLost` is accepted after any two crashes of a set, and the lab and the feature audit excuse all lanes for one lane's fault.
+**Remaining.** `StateLost` is accepted after any two crashes of a set, and the lab and the feature audit excuse all lanes for one lane's fault.

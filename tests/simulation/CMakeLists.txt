@@ -59,7 +59,12 @@ add_test(NAME simulation.SameSeedGivesTheSameRun
            first=$("$0" --seeds 8 --keep-going | grep '^digest')
            traced=$("$0" --seeds 8 --keep-going --trace | grep '^digest')
            other=$("$0" --seeds 8 --keep-going --seed 2 | grep '^digest')
-           [ "$first" = "$traced" ] && [ "$first" != "$other" ]
+           [ "$first" = "$traced" ]
+           [ "$first" != "$other" ]
+           # These seeds restart gateways in place.
+           run_lanes() { "$0" --vxlan-lanes --moves 20 --seeds 30 --jobs 4 | grep '^digest'; }
+           first=$(run_lanes)
+           [ "$first" = "$(run_lanes)" ]
          ]] $<TARGET_FILE:zinnia-simulator>)
 set_tests_properties(simulation.SameSeedGivesTheSameRun PROPERTIES LABELS unit TIMEOUT 900)
 

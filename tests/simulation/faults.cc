@@ -25,14 +25,17 @@ Fault create_crash(const Cluster& cluster, Processes processes, bool is_silent) 
               step > 0 ? process->crash_process(is_silent) : process->start_process();
             }
           },
-          std::ranges::any_of(processes, [&](const Process* process) {
-            return process->index >= cluster.switches.size();
-          })};
+          std::ranges::any_of(
+              processes,
+              [&](const Process* process) { return process->index >= cluster.switches.size(); }),
+          processes};
 }
 
 Fault create_pause(Process& process) {
   return {"pause of " + process.name,
-          [&process](int step) { step > 0 ? process.pause_process() : process.resume_process(); }};
+          [&process](int step) { step > 0 ? process.pause_process() : process.resume_process(); },
+          true,
+          {&process}};
 }
 
 Fault create_blocked_egress(SimulatedSwitch& gateway) {
@@ -64,6 +67,15 @@ Fault create_path_fault(Cluster& cluster, PathEffect effect, const Processes& si
       }
     }
   }
+  const auto is_gateway = [&](const Process* process) {
+    return process->index < cluster.environment.profile.gateway_count;
+  };
+  Processes targets;
+  for (const auto& [near, far] : {std::tie(side, others), std::tie(others, side)}) {
+    if (!std::ranges::all_of(far, is_gateway)) {
+      std::ranges::copy_if(near, std::back_inserter(targets), is_gateway);
+    }
+  }
   constexpr std::array kArrows = {"->", "<-", "<->"};
   return {fmt::format("{} [{}] {} [{}]", effect.name, format_names(side),
                       kArrows[static_cast<size_t>(direction)], format_names(others)),
@@ -71,7 +83,8 @@ Fault create_path_fault(Cluster& cluster, PathEffect effect, const Processes& si
             for (int* count : counts) {
               *count += step;
             }
-          }};
+          },
+          true, targets};
 }
 
 }  // namespace zinnia::simulation

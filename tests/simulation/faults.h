@@ -12,6 +12,8 @@ struct Fault {
   std::function<void(int step)> toggle;
   // False if the controllers can still replace a lost replica in the usual time.
   bool delays_repairs = true;
+  // The processes that stop, or the gateways that lose a path to a host or a controller.
+  Processes targets;
 };
 
 enum class PathDirection { kOutbound, kInbound, kBoth };

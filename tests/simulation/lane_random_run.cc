@@ -31,6 +31,9 @@ class LaneRun : public LaneSimulation {
     }
     are_faults_stopped_ = true;
     finish_run();
+    if (environment.get_violations().empty()) {
+      check_flow_meters();
+    }
   }
 
  private:
@@ -95,12 +98,15 @@ class LaneRun : public LaneSimulation {
                                    }),
                                    draw_direction());
         }
-        return {"reset of a connection to " + gateway.name, [this, index](int step) {
+        return {"reset of a connection to " + gateway.name,
+                [this, index](int step) {
                   LaneClient& client = clients[random_.draw_index(2)];
                   if (step > 0) {
                     client.close_connection(index, random_.draw_boolean(0.5));
                   }
-                }};
+                },
+                true,
+                {&gateway}};
     }
   }
 

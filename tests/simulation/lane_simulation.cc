@@ -3,6 +3,7 @@
 #include "attachment/neighbor_message.h"
 #include "attachment/records.h"
 #include "packet/address_hash.h"
+#include "simulation/checkers/meter_totals.h"
 #include "simulation/slice_specs.h"
 #include "simulation/tenant_frame.h"
 #include "spec/shard_names.h"
@@ -64,6 +65,10 @@ proto::SliceSpec build_slice_spec(const LaneOptions& options) {
   return spec;
 }
 
+FlowTuple build_flow_tuple(uint32_t host_index) {
+  return {0x0a000001 + host_index, 0xc0000201, 1000, 80};
+}
+
 Profile build_profile(const LaneOptions& options) {
   Profile profile = options.profile;
   profile.gateway_count = options.gateway_count;
@@ -87,7 +92,10 @@ Profile build_profile(const LaneOptions& options) {
 }  // namespace
 
 LaneSimulation::LaneSimulation(const RunOptions& run_options, const LaneOptions& options)
-    : environment(run_options, build_profile(options)), options_(options) {
+    : environment(run_options, build_profile(options)),
+      options_(options),
+      fault_windows_(cluster, kEvictionSettlingTime +
+                                  (options.anycast.has_value() ? kRouteSettlingTime : 0s)) {
   if (options.anycast.has_value()) {
     underlay = std::make_unique<AnycastUnderlay>(
         cluster, *options.anycast, std::bind_front(&LaneSimulation::receive_frame, this));
@@ -143,12 +151,17 @@ void LaneSimulation::send_packet(uint32_t flow_index) {
     ++flow_generations_[flow_index];
   }
   const uint32_t host_index = flow_index + kFlowCount * flow_generations_[flow_index];
-  const FlowTuple tuple{0x0a000001 + host_index, 0xc0000201, 1000, 80};
+  const FlowTuple tuple = build_flow_tuple(host_index);
   ByteVector record;
   append_frame_record(
       side == 0 ? tuple : tuple.get_reverse(), {0, side, static_cast<uint32_t>(packets.size())},
       environment.random.draw_option({kMinFrameSize, kMinFrameSize, kMaxFrameSize}), record);
-  packets.push_back({flow_index, environment.get_time()});
+  packets.push_back(
+      {.flow_index = flow_index, .send_time = environment.get_time(), .host_index = host_index});
+  std::vector<size_t> used_lanes;
+  std::ranges::set_intersection(list_used_lanes(0), list_used_lanes(1),
+                                std::back_inserter(used_lanes));
+  fault_windows_.record_used_lanes(used_lanes);
   sent_ends_[flow_index] = packets.size();
   if (underlay != nullptr) {
     store(&record[kRecordHeaderSize], kGatewayMac);
@@ -229,6 +242,11 @@ void LaneSimulation::submit_operation(proto::OperationRequest request) {
   environment.write_trace("request: {}", request.ShortDebugString());
   request.set_idempotency_key(std::to_string(++request_count_));
   operation_id_ = 0;
+  for (size_t index = 0; index < options_.gateway_count; ++index) {
+    if (request.drain().of().name() == format_switch_name(index)) {
+      fault_windows_.end_lane_use(index, environment.get_time());
+    }
+  }
   environment.random.draw_element(cluster.controllers)
       ->submit_request(request,
                        [this, request_count = request_count_](const ApiResponse& response) {
@@ -271,43 +289,42 @@ bool LaneSimulation::is_safe_to_stop(size_t gateway_index) const {
 }
 
 void LaneSimulation::inject_lane_fault(Fault fault, Duration duration) {
+  const Processes targets = fault.targets;
   inject_fault(cluster, std::move(fault), duration);
-  last_fault_time_ = environment.get_time();
-  if (fault_windows_.empty() || fault_windows_.back().latest != kNever) {
-    fault_windows_.push_back({environment.get_time(), kNever});
-    close_fault_window();
-  }
-}
-
-void LaneSimulation::close_fault_window() {
-  const Time now = environment.get_time();
-  last_fault_time_ = cluster.active_fault_count > 0 ? now : last_fault_time_;
-  if (now >=
-      last_fault_time_ + kEvictionSettlingTime + (underlay != nullptr ? kRouteSettlingTime : 0s)) {
-    fault_windows_.back().latest = now;
-  } else {
-    environment.schedule_action(kTickInterval, [this] { close_fault_window(); });
-  }
+  fault_windows_.open_windows(targets);
 }
 
 void LaneSimulation::check_losses() {
-  // By flow: a lost packet was in flight until a later one arrived.
-  std::array<Time, kFlowCount> next_delivery_times{};
-  for (size_t sequence = packets.size(); sequence-- > 0;) {
-    const Packet& packet = packets[sequence];
-    Time& next_delivery_time = next_delivery_times[packet.flow_index];
-    if (packet.delivery_time != kNever) {
-      next_delivery_time = packet.delivery_time;
-    } else if (std::ranges::any_of(fault_windows_, [&](const TimeInterval& window) {
-                 return packet.send_time <= window.latest && window.earliest <= next_delivery_time;
-               })) {
-      ++environment.counters["packets.lost_in_fault_window"];
-    } else {
-      environment.report_violation(
-          "P2.loss", "packet {} of flow {}, sent at {} us, is lost without a fault of a lane",
-          sequence, packet.flow_index, packet.send_time / 1us);
+  std::array<std::vector<const Packet*>, kFlowCount> flows;
+  for (const Packet& packet : packets) {
+    flows[packet.flow_index].push_back(&packet);
+  }
+  for (const std::vector<const Packet*>& flow : flows) {
+    for (size_t index = 0; index < flow.size(); ++index) {
+      const Packet& packet = *flow[index];
+      if (packet.delivery_time != kNever) {
+        continue;
+      }
+      if (fault_windows_.is_loss_excused(flow, index)) {
+        ++environment.counters["packets.lost_in_fault_window"];
+      } else {
+        environment.report_violation(
+            "P2.loss", "packet {} of flow {}, sent at {} us, is lost without a fault of its lanes",
+            &packet - packets.data(), packet.flow_index, packet.send_time / 1us);
+      }
     }
   }
+}
+
+void LaneSimulation::check_flow_meters() {
+  FlowBounds bounds;
+  for (const Packet& packet : packets) {
+    PacketCountBounds& flow = get_flow_bounds(bounds, build_flow_tuple(packet.host_index));
+    ++flow.sent_count;
+    flow.delivered_count += packet.delivery_time != kNever ? 1 : 0;
+  }
+  check_meters(cluster, cluster.slices[0], "meter", bounds,
+               [](std::string_view, const FlowBounds::key_type&) { return true; });
 }
 
 bool LaneSimulation::wait_for_convergence() {
@@ -334,8 +351,7 @@ bool LaneSimulation::wait_for_convergence() {
 void LaneSimulation::finish_run() {
   ++traffic_version_;
   const auto is_quiescent = [&] {
-    return cluster.active_fault_count == 0 &&
-           (fault_windows_.empty() || fault_windows_.back().latest != kNever) &&
+    return cluster.active_fault_count == 0 && !fault_windows_.has_open_window() &&
            std::ranges::count(
                cluster.controllers[0]->get_reconciler().list_operations().operations(),
                proto::OperationView::STATE_RUNNING, &proto::OperationView::state) == 0;

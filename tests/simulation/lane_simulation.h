@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/time_interval.h"
 #include "simulation/anycast_underlay.h"
+#include "simulation/checkers/lane_fault_windows.h"
 #include "simulation/checkers/replica_checker.h"
 #include "simulation/faults.h"
 #include "simulation/lane_client.h"
@@ -37,14 +37,7 @@ class LaneSimulation {
  public:
   static constexpr uint32_t kFlowCount = 64;
 
-  struct Packet {
-    uint32_t flow_index = 0;
-    Time send_time{};
-    Time delivery_time = kNever;
-    // Gateway indexes.
-    std::optional<size_t> ingress_lane;
-    std::optional<size_t> egress_lane;
-  };
+  using Packet = LanePacket;
 
   // Returns once all lanes have started.
   LaneSimulation(const RunOptions& run_options, const LaneOptions& options);
@@ -76,12 +69,14 @@ class LaneSimulation {
   proto::OperationView get_last_operation() const;
   bool is_safe_to_stop(size_t gateway_index) const;
 
-  // For a fault that may end a session. Only packets in flight until shortly after its end, and
-  // after that of each fault which overlaps it, may be lost.
+  // For a fault that may end a session. Only packets of its lane may be lost, which are in flight
+  // until shortly after its end, and after that of each fault which overlaps it.
   void inject_lane_fault(Fault fault, Duration duration);
 
   // Lets the faults end, uncordons all gateways, and checks that every lane and flow works.
   void finish_run();
+  // After finish_run(), if the slice has kept its state and its meters.
+  void check_flow_meters();
 
   Environment environment;
   Cluster cluster{environment};
@@ -97,7 +92,6 @@ class LaneSimulation {
   void schedule_packet(uint64_t traffic_version, Duration interval);
   void receive_frame(EndpointId attachment_id, Bytes frame, size_t gateway_index);
   void check_delivery(size_t side, Bytes frame, size_t gateway_index);
-  void close_fault_window();
   void check_losses();
   bool wait_for_convergence();
 
@@ -113,8 +107,7 @@ class LaneSimulation {
   std::array<uint32_t, kFlowCount> delivered_ends_{};
   // By flow: how often it has been replaced.
   std::array<uint32_t, kFlowCount> flow_generations_{};
-  std::vector<TimeInterval> fault_windows_;
-  Time last_fault_time_{};
+  LaneFaultWindows fault_windows_;
 };
 
 }  // namespace zinnia::simulation

@@ -1,5 +1,6 @@
 #include "simulation/mesh_tenant.h"
 
+#include "simulation/checkers/meter_totals.h"
 #include "simulation/tenant.h"
 
 namespace zinnia::simulation {
@@ -9,12 +10,17 @@ uint32_t compute_host_address(size_t attachment_index) {
   return static_cast<uint32_t>(0x0a000001 + (attachment_index << 16));
 }
 
+FlowTuple build_flow_tuple(size_t source, size_t destination) {
+  return {compute_host_address(source), compute_host_address(destination), 2000, 80};
+}
+
 }  // namespace
 
 size_t read_mesh_destination(Bytes frame) { return (read_tuple(frame).destination >> 16) & 0xff; }
 
 MeshTenant::MeshTenant(Cluster& cluster, const Slice& slice)
-    : environment_(cluster.environment),
+    : cluster_(cluster),
+      environment_(cluster.environment),
       slice_(slice),
       protection_(cluster, slice),
       conforming_times_(slice.gateways.size()) {
@@ -32,7 +38,7 @@ void MeshTenant::send_packet(size_t source, size_t destination, size_t size) {
   Flow& flow = flows_[{source, destination}];
   ByteVector record;
   append_frame_record(
-      {compute_host_address(source), compute_host_address(destination), 2000, 80},
+      build_flow_tuple(source, destination),
       {static_cast<uint16_t>(slice_.index), static_cast<uint16_t>(source), flow.sent_count++}, size,
       record);
   gateway.send_ingress(attachment_id, record);
@@ -125,10 +131,27 @@ void MeshTenant::extend_fault_windows(const SimulatedSwitch* gateway) {
 }
 
 void MeshTenant::handle_state_loss(const Slice& slice, int vswitch_index) {
+  has_lost_state_ |= &slice == &slice_;
   if (&slice == &slice_ && !protection_.has_double_fault(vswitch_index)) {
     environment_.report_violation("P1.state_lost", "{}/{} raised StateLost without a double fault",
                                   slice.spec.name(), slice.list_shard_names()[vswitch_index]);
   }
+}
+
+void MeshTenant::check_final_state() {
+  FlowBounds bounds;
+  for (const auto& [ends, flow] : flows_) {
+    // A packet that returns to its own attachment passes each meter twice.
+    const uint64_t pass_count = ends.first == ends.second ? 2 : 1;
+    get_flow_bounds(bounds, build_flow_tuple(ends.first, ends.second)) = {
+        has_lost_state_ ? 0 : pass_count * flow.delivered_count, pass_count * flow.sent_count};
+  }
+  // The first router's meters lie on its port to the first attachment.
+  const std::string first_host = format_address(Address::from_parts(compute_host_address(0), 2000));
+  check_meters(cluster_, slice_, "lasting", bounds,
+               [&](std::string_view vswitch_name, const FlowBounds::key_type& key) {
+                 return vswitch_name == "v0" && key.first == first_host;
+               });
 }
 
 }  // namespace zinnia::simulation

@@ -43,10 +43,12 @@ class MeshTenant : public Observer {
   void handle_crash(const SimulatedSwitch& crashing) override;
   void handle_state_loss(const Slice& slice, int vswitch_index) override;
   void handle_tick() override;
+  void check_final_state() override;
 
   // For the flows from and to `gateway`, or for all flows if it is null.
   void extend_fault_windows(const SimulatedSwitch* gateway);
 
+  Cluster& cluster_;
   Environment& environment_;
   const Slice& slice_;
   ProtectionTracker protection_;
@@ -57,6 +59,7 @@ class MeshTenant : public Observer {
   uint64_t pending_byte_count_ = 0;
   // Since the last tick.
   bool had_double_fault_ = false;
+  bool has_lost_state_ = false;
 };
 
 }  // namespace zinnia::simulation

@@ -65,6 +65,10 @@ bool SimulatedSwitch::restart_in_place() {
   if (!node_->save_state(saved).ok()) {
     return false;
   }
+  // These come from hash tables, whose seed differs in each process, and determine the order of
+  // probes.
+  std::ranges::sort(*saved.mutable_paths(), {}, &proto::SavedPath::address);
+  std::ranges::sort(*saved.mutable_relay_tickets(), {}, &proto::RelayTickets::peer_address);
   environment_.write_trace("{} restarts in place", name);
   ++environment_.counters["restarts_in_place"];
   is_restarting_ = true;

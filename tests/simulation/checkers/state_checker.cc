@@ -1,5 +1,6 @@
 #include "simulation/checkers/state_checker.h"
 
+#include "simulation/checkers/meter_totals.h"
 #include "simulation/slice_specs.h"
 #include "spec/shard_names.h"
 
@@ -61,19 +62,10 @@ std::vector<StateChecker::MeterBounds> StateChecker::compute_meter_bounds() cons
 }
 
 void StateChecker::add_meter_totals(const proto::VSwitchView& vswitch, FlowTotals& totals) const {
-  proto::Query query;
-  query.mutable_flows()->set_vswitch_id(vswitch.id());
-  query.mutable_flows()->set_limit(256);
-  do {
-    const proto::QueryReply reply = cluster_.get_switch(vswitch.primary()).answer_query(query);
-    for (const proto::Flow& flow : reply.flows()) {
-      if (flow.function() == kExactMeterName) {
-        MeterTotals& total = totals[fmt::format("{}:{}", flow.source(), flow.source_port())];
-        total = {total.packet_count + flow.packets(), total.byte_count + flow.bytes()};
-      }
-    }
-    query.mutable_flows()->set_cursor(reply.next_cursor());
-  } while (query.flows().cursor() != 0);
+  for (const proto::Flow& flow : list_function_flows(cluster_, vswitch, kExactMeterName)) {
+    MeterTotals& total = totals[fmt::format("{}:{}", flow.source(), flow.source_port())];
+    total = {total.packet_count + flow.packets(), total.byte_count + flow.bytes()};
+  }
 }
 
 void StateChecker::check_final_state() {
