@@ -1,12 +1,22 @@
-# FN-841: a removed backend's late replies pass the hold of the whole range (open)
+# FN-841: a removed backend's late replies pass the hold of the whole range (partly fixed)
 
 **Found by** a model tester of FN-800's fix.
 
 **Symptom.** A load balancer behind a NAT replaced ports at feature level 3. After `upgrade finalize`, an update removed the backend. In two runs, 204 and 207 of 3,000 late replies reached another subscriber.
-None did if the finalization came first, or if the backend stayed.
+None did if the finalization came first, or if the backend stayed. Unit tests show the same after a loss of state, and beyond 65,536 holds.
 
-**Cause.** The hold of the whole range applies only to senders that `may_reply_to_replaced_port` knows as backends, and a removed backend's record ends with its last flow.
+**Cause.** The hold of the whole range applied only to configured backends.
 
-**Rejected on paper.** Holding the range for every sender would drop other hosts' ordinary datagrams to those ports for over an hour.
+**Fix.** A table of feature level 4 keeps a removed UDP backend's address until `udp_s` plus an hour after its drain, and each transfer copies it. The hold applies to those addresses too.
 
-**State.** No fix was built, and it has no test. Keeping a removed backend's record for the time of the hold is the next thing to try.
+| Rejected on paper | Reason |
+|---|---|
+| Hold the range for every sender. | It drops other hosts' ordinary replies to those ports for over an hour. |
+| Keep the backend's own record. | It would be checked and listed for an hour, and a primary of 0.3.0 erases it. |
+
+**What remains.** The table lacks a backend whose removal a loss of state has taken, or whose record ended below feature level 4. Only the controller could supply those, through a new field of the configuration.
+That was not built.
+
+**Cost.** 32 bytes for each removed backend, of at most 65,536. FN-604's drops also apply to such a backend.
+
+**Test.** `DirectFlowTest.TheHoldOfAllPorts*` fail without the fix. `DirectFlowTest.KnownBugABackendFromBeforeAnEmptyRestartPassesTheHold` shows the remainder.

@@ -176,6 +176,62 @@ TEST_F(DirectFlowTest, AfterALossOfStateRepliesToAllConflictPortsAreDropped) {
   EXPECT_EQ(count_delivered_replies(vswitch, requests), 1);
 }
 
+// FN-841
+TEST_F(DirectFlowTest, TheHoldOfAllPortsAfterTheUpgradeCoversARemovedBackend) {
+  vswitch.store.set_feature_level(3);
+  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
+  const std::vector<ByteVector> requests = send_conflicting_requests(1);
+  vswitch.store.set_feature_level(4);
+  vswitch.advance_clock(4s);
+  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.3")), absl::OkStatus());
+  vswitch.advance_clock(3590s);
+  vswitch.pipeline.recreate_functions(vswitch.drops);
+  EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
+  vswitch.advance_clock(80s);
+  EXPECT_EQ(count_delivered_replies(vswitch, requests), 1);
+}
+
+TEST_F(DirectFlowTest, TheHoldOfAllPortsAfterALossOfStateCoversARemovedBackend) {
+  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
+  vswitch.store.set_state_loss(Time{}, 1);
+  vswitch.advance_clock(1s);
+  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.3")), absl::OkStatus());
+  vswitch.advance_clock(3590s);
+  EXPECT_EQ(count_delivered_replies(vswitch, {build_frame(direct_request)}), 0);
+  const FrameSpec other_request{.destination = "192.0.2.4", .source_port = 30000};
+  EXPECT_EQ(count_delivered_replies(vswitch, {build_frame(other_request)}), 1);
+}
+
+TEST_F(DirectFlowTest, TheHoldOfAllPortsBeyondTheLimitCoversARemovedBackendInANewShard) {
+  TestVSwitch shards{.shard_count = 2, .has_transfers = false};
+  ASSERT_EQ(shards.configure(make_balancer("192.0.2.2")), absl::OkStatus());
+  shards.pipeline.start_transfer(1, 0, ~BucketSet());
+  shards.pipeline.finish_transfer();
+  std::vector<ByteVector> requests;
+  for (const uint16_t source_port : {1000, 1001, 1002}) {
+    send_requests(shards, 1, 33'000, {.destination = "192.0.2.2", .source_port = source_port});
+    requests = send_requests(shards, 1, 33'000, {.source_port = source_port});
+  }
+  ASSERT_EQ(shards.configure(make_balancer("192.0.2.3")), absl::OkStatus());
+  shards.advance_clock(400s);
+  shards.pipeline.start_transfer(0, 1, BucketSet(0xaaaaaaaaaaaaaaaa));
+  shards.pipeline.finish_transfer();
+  EXPECT_EQ(count_delivered_replies(shards, requests), 0);
+}
+
+// FN-841: an empty restart knows only the configured backends.
+TEST_F(DirectFlowTest, KnownBugABackendFromBeforeAnEmptyRestartPassesTheHold) {
+  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
+  const std::vector<ByteVector> requests = send_conflicting_requests(1);
+  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.3")), absl::OkStatus());
+  vswitch.advance_clock(1s);
+  TestVSwitch restarted{.shard_count = 1};
+  restarted.store.set_state_loss(Time{}, 1);
+  ASSERT_EQ(restarted.configure(make_balancer("192.0.2.3")), absl::OkStatus());
+  const size_t reply_count = count_delivered_replies(restarted, requests);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_count, 0) << "FN-841", "FN-841");
+}
+
 constexpr std::string_view kSmallNat =
     "functions {id: 1 nat {pool: '203.0.113.1' ports: '1024-2047'}}";
 

@@ -36,7 +36,8 @@ BackendPool::BackendPool(StateStore& store, uint64_t function_id)
     : store_(store),
       function_id_(function_id),
       records_(store, {function_id, kBalancerBackends}),
-      flow_counts_(store, {function_id, kBalancerFlowCounts}) {}
+      flow_counts_(store, {function_id, kBalancerFlowCounts}),
+      former_backends_(store, {function_id, kBalancerFormerBackends}) {}
 
 BackendPool::CompiledServices BackendPool::compile_services(const proto::LoadBalancerSpec& spec) {
   std::vector<ServiceSettings> services;
@@ -134,11 +135,17 @@ void BackendPool::update_records(Time clock) {
       const Records::Reference record = find_record(id, now);
       BackendRecord value = record->value;
       value.is_removed = 1;
-      if (const ServiceSettings* service = find_settings(value)) {
+      const ServiceSettings* service = find_settings(value);
+      if (service != nullptr) {
         set_drain_timeout(value, *service);
       }
       start_drain(value);
       write_record(record, value);
+      if ((service == nullptr || service->protocol == kProtocolUdp) &&
+          store_.get_feature_level() >= kPortHoldLevel) {
+        former_backends_.record_backend(
+            value.address, get_tick_time(std::max(now, value.drain_deadline)) + udp_timeout_);
+      }
     }
   }
   // The timer then updates has_ended_flows, but a batch may come first.
@@ -157,6 +164,8 @@ bool BackendPool::mark_port_holds() {
     value.has_port_holds = 1;
     write_record(record, value);
   }
+  // An earlier feature level has recorded no former backends.
+  needs_synchronization_ |= !ids.empty();
   return !ids.empty();
 }
 

@@ -6,6 +6,7 @@
 
 #include <vector>
 
+#include "function/load_balancer/former_backends.h"
 #include "function/load_balancer/load_balancer_settings.h"
 #include "function/load_balancer/maglev_table.h"
 #include "function/packet_batch.h"
@@ -26,6 +27,7 @@ enum BalancerTable : uint8_t {
   kBalancerMacAddresses,
   kBalancerIpv4PortHolds,
   kBalancerIpv6PortHolds,
+  kBalancerFormerBackends,
 };
 
 // The values are part of the state format.
@@ -95,6 +97,8 @@ class BackendPool {
   void set_services(const CompiledServices& compiled);
   std::span<const Service> get_services() const { return services_; }
   void set_backend_side(Side side) { backend_side_ = side; }
+  void set_udp_timeout(Duration timeout) { udp_timeout_ = timeout; }
+  FormerBackends& get_former_backends() { return former_backends_; }
   // Of the shards of a vswitch, the owner of a service address's bucket receives the replies to its
   // health checks. It alone sends them, and the others copy its results.
   void use_shard(Shard* shard) { shard_ = shard; }
@@ -219,6 +223,8 @@ class BackendPool {
   std::span<const Service> services_;
   const decltype(CompiledServices::backend_endpoints)* backend_endpoints_ = nullptr;
   Side backend_side_ = Side::kInside;
+  Duration udp_timeout_{};
+  FormerBackends former_backends_;
 
   // The remaining members are derived from the configuration and the records. On a replica that
   // becomes primary again, old values only make the timer run early.

@@ -55,10 +55,12 @@ bool BalancedFlows<kAddressSize>::may_reply_to_replaced_port(const Key& key) con
           context_.timeouts[BalancerContext::kUdp] + kReplacedPortHold;
   const bool may_lack_holds =
       may_have_lost_holds || store_.get_feature_level() < kPortHoldLevel || has_port_hold(Key{});
+  const SocketAddress sender(key.source, key.get_source_port());
   return has_port_hold(key) ||
          (may_lack_holds && key.get_destination_port() >= kUdpConflictPorts.first &&
           key.get_destination_port() <= kUdpConflictPorts.last &&
-          context_.pool.is_backend_endpoint({key.source, key.get_source_port()}, kProtocolUdp));
+          (context_.pool.is_backend_endpoint(sender, kProtocolUdp) ||
+           context_.pool.get_former_backends().contains_backend(sender, context_.expiry_tick)));
 }
 
 template void BalancedFlows<4>::hold_replaced_port(const Entry&);

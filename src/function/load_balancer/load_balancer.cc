@@ -23,6 +23,7 @@ void LoadBalancer::configure(const proto::FunctionSpec& spec, const proto::VSwit
                        get_timeout(timeouts.tcp_established_s(), 900s),
                        get_timeout(timeouts.tcp_closing_s(), 120s), get_udp_timeout(settings)};
   context_.pool.set_backend_side(context_.backend_side);
+  context_.pool.set_udp_timeout(context_.timeouts[BalancerContext::kUdp]);
 }
 
 IdleTimeouts LoadBalancer::list_timeouts() const {

@@ -68,6 +68,7 @@ EntryScope LoadBalancer::get_entry_scope(uint8_t table_index, const uint8_t* ent
     case kBalancerIdentifications:
       return context_.identifications.get_entry_scope(entry);
     case kBalancerBackends:
+    case kBalancerFormerBackends:
     case TcpTracker::kTableIndex:
       return kCommonScope;
     default:
@@ -94,6 +95,9 @@ bool LoadBalancer::import_entry(uint8_t table_index, uint8_t* entry, Bytes conte
     ipv6_flows_.import_entry(entry, context, time);
   } else if (table_index == kBalancerBackends) {
     context_.pool.import_record(load<BackendPool::Records::Entry>(entry), context, time);
+    return false;
+  } else if (table_index == kBalancerFormerBackends) {
+    context_.pool.get_former_backends().import_entry(entry);
     return false;
   } else if (table_index == kBalancerIpv4PortHolds) {
     return ipv4_flows_.import_hold(entry);
