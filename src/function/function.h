@@ -39,6 +39,11 @@ class Function : public TableOwner {
   // returns.
   virtual void use_compiled(const std::any& /*compiled*/) {}
 
+  // If an update removes this function and adds one of its kind, as a rename does, every replica
+  // passes the result of the first to the second, before its configure(). Neither writes entries.
+  virtual std::any save_for_successor() const { return {}; }
+  virtual void inherit_from_predecessor(const std::any& /*saved*/) {}
+
   // A function may return false only if it changes no byte of a packet that it receives.
   virtual bool edits_frames() const { return true; }
   // A function may return true only if it calls PacketBatch::report_edit() for each change of a

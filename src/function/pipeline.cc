@@ -90,8 +90,13 @@ void Pipeline::install_config(ConfigPointer compiled) {
       stage.function = std::move(match->function);
     }
   }
+  std::vector<std::pair<proto::FunctionSpec::KindCase, std::any>> predecessors;
   for (const Stage& stage : previous) {
     if (stage.function != nullptr) {
+      // An undone update has already replaced the tables of an ID that has changed its kind.
+      if (std::ranges::find(stages_, stage.id, &Stage::id) == stages_.end()) {
+        predecessors.emplace_back(stage.kind, stage.function->save_for_successor());
+      }
       store_.drop_tables(stage.id);
     }
   }
@@ -108,6 +113,11 @@ void Pipeline::install_config(ConfigPointer compiled) {
     if (function == nullptr) {
       store_.register_function(stages_[index].id);
       function = create_function(config.functions(index), store_);
+      for (const auto& [kind, saved] : predecessors) {
+        if (kind == stages_[index].kind) {
+          function->inherit_from_predecessor(saved);
+        }
+      }
     }
     function->use_shard(shard);
     function->use_compiled(*compiled->functions[index]);

@@ -41,11 +41,12 @@ size_t count_delivered_replies(TestVSwitch& vswitch, const std::vector<ByteVecto
   });
 }
 
-std::string make_balancer(std::string_view backend_address, int udp_s = 2) {
+std::string make_balancer(std::string_view backend_address, int udp_s = 2, int id = 2) {
   return fmt::format(
-      "functions {{id: 2 load_balancer {{backend_port: 'outside' timeouts {{udp_s: {}}} services {{"
+      "functions {{id: {} load_balancer {{backend_port: 'outside' timeouts {{udp_s: {}}} services "
+      "{{"
       "protocol: 'udp' address: '192.0.2.1' port: 80 backends {{address: '{}'}}}}}}}}",
-      udp_s, backend_address);
+      id, udp_s, backend_address);
 }
 
 class ConflictingPortTest : public testing::Test {
@@ -91,6 +92,18 @@ TEST_F(ConflictingPortTest, LateRepliesDoNotReachTheNewFlowsOfThePortsOwners) {
       send_requests(vswitch, kSubscriberCount, kSubscriberCount, {.destination = "192.0.2.2"});
   EXPECT_EQ(count_delivered_replies(vswitch, new_requests), kSubscriberCount);
   EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
+}
+
+// A renamed function has another ID.
+TEST_F(ConflictingPortTest, LateRepliesReachNobodyAfterTheBalancerIsRenamed) {
+  for (const auto& [id, backend] :
+       {std::pair(3, "192.0.2.2"), {4, "192.0.2.3"}, {5, "192.0.2.3"}}) {
+    ASSERT_EQ(vswitch.configure("functions {id: 1 nat {pool: '203.0.113.1'}} " +
+                                make_balancer(backend, 2, id)),
+              absl::OkStatus());
+    EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
+    vswitch.advance_clock(4s);
+  }
 }
 
 class DirectFlowTest : public testing::Test {
@@ -173,6 +186,20 @@ TEST_F(DirectFlowTest, AfterALossOfStateRepliesToAllConflictPortsAreDropped) {
   vswitch.advance_clock(3600s);
   EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
   vswitch.advance_clock(3s);
+  EXPECT_EQ(count_delivered_replies(vswitch, requests), 1);
+}
+
+TEST_F(DirectFlowTest, ARenamedBalancerHoldsAllPortsOnlyWhileItsPredecessorWouldHoldOne) {
+  const std::vector<ByteVector> requests = {build_frame(direct_request)};
+  for (const int id : {2, 3}) {
+    ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2", 2, id)), absl::OkStatus());
+    EXPECT_EQ(count_delivered_replies(vswitch, requests), 1);
+  }
+  send_conflicting_requests(1);
+  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2", 2, 4)), absl::OkStatus());
+  vswitch.advance_clock(3600s);
+  EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
+  vswitch.advance_clock(130s);
   EXPECT_EQ(count_delivered_replies(vswitch, requests), 1);
 }
 

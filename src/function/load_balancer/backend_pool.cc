@@ -155,6 +155,18 @@ void BackendPool::update_records(Time clock) {
   next_check_ = clock;
 }
 
+std::vector<SocketAddress> BackendPool::list_udp_backends() const {
+  std::vector<SocketAddress> backends = former_backends_.list_backends();
+  for (const Service& service : services_) {
+    for (const BackendSettings& backend : service.settings.backends) {
+      if (service.settings.protocol == kProtocolUdp) {
+        backends.push_back(backend.address);
+      }
+    }
+  }
+  return backends;
+}
+
 bool BackendPool::mark_port_holds() {
   const std::vector<uint64_t> ids =
       find_records([](const auto& value) { return value.has_port_holds == 0; });

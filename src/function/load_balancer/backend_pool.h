@@ -124,6 +124,9 @@ class BackendPool {
     }
   }
 
+  bool has_records() const { return records_.get_entry_count() != 0; }
+  // The configured and the former ones.
+  std::vector<SocketAddress> list_udp_backends() const;
   // Sets has_port_holds in all records. Returns false if that changes none.
   bool mark_port_holds();
 

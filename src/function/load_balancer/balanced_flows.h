@@ -90,6 +90,7 @@ class BalancedFlows {
   // Adds `change` to the flow count of the entry's backend, if the entry is part of that.
   void count_entry(const uint8_t* bytes, int change);
 
+  bool has_port_holds() const { return port_holds_.get_entry_count() != 0; }
   // For unknown flows that end by `flow_end`.
   void hold_conflict_ports(Time flow_end) { write_port_hold(Key{}, flow_end); }
   EntryScope get_hold_scope(const uint8_t* bytes, const EntrySteering& steering) const;

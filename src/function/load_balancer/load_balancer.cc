@@ -61,11 +61,36 @@ void LoadBalancer::share_values(SharedValues& values, Time clock) {
   context_.pool.share_backends(clock);
 }
 
+std::any LoadBalancer::save_for_successor() const {
+  return Predecessor{ipv4_flows_.has_port_holds() || ipv6_flows_.has_port_holds(),
+                     context_.timeouts[BalancerContext::kUdp], context_.pool.list_udp_backends()};
+}
+
+void LoadBalancer::inherit_from_predecessor(const std::any& saved) {
+  predecessors_.push_back(std::any_cast<const Predecessor&>(saved));
+}
+
 void LoadBalancer::check_port_holds(Time clock) {
   has_checked_port_holds_ = true;
+  const auto hold_conflict_ports = [&](Duration udp_timeout) {
+    ipv4_flows_.hold_conflict_ports(clock + udp_timeout);
+    ipv6_flows_.hold_conflict_ports(clock + udp_timeout);
+  };
   if (context_.pool.mark_port_holds()) {
-    ipv4_flows_.hold_conflict_ports(clock + context_.timeouts[BalancerContext::kUdp]);
-    ipv6_flows_.hold_conflict_ports(clock + context_.timeouts[BalancerContext::kUdp]);
+    hold_conflict_ports(context_.timeouts[BalancerContext::kUdp]);
+  }
+  const std::vector<Predecessor> predecessors = std::exchange(predecessors_, {});
+  // A former primary has done the rest, if it has created the records.
+  if (context_.pool.has_records()) {
+    return;
+  }
+  for (const Predecessor& predecessor : predecessors) {
+    if (predecessor.has_port_holds) {
+      hold_conflict_ports(predecessor.udp_timeout);
+    }
+    for (const SocketAddress& backend : predecessor.backends) {
+      context_.pool.get_former_backends().record_backend(backend, clock + predecessor.udp_timeout);
+    }
   }
 }
 

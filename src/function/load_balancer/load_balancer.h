@@ -27,6 +27,8 @@ class LoadBalancer final : public Function {
     context_.pool.use_shard(shard);
     context_.identifications.use_shard(shard);
   }
+  std::any save_for_successor() const override;
+  void inherit_from_predecessor(const std::any& saved) override;
   IdleTimeouts list_timeouts() const override;
   std::optional<uint64_t> find_timeout_id(uint8_t table_index, const uint8_t* entry) const override;
   void share_values(SharedValues& values, Time clock) override;
@@ -52,10 +54,18 @@ class LoadBalancer final : public Function {
   void read_statistics(proto::FunctionStatistics& statistics) const override;
 
  private:
+  // A load balancer that the update which added this one has removed.
+  struct Predecessor {
+    bool has_port_holds;
+    Duration udp_timeout;
+    // The UDP backends, also the former ones.
+    std::vector<SocketAddress> backends;
+  };
+
   bool must_check_port_holds() const {
     return !has_checked_port_holds_ && store_.get_feature_level() >= kPortHoldLevel;
   }
-  // Holds all ports that an earlier feature level may have replaced.
+  // Holds all ports that an earlier feature level or a predecessor may have replaced.
   void check_port_holds(Time clock);
   void run_sweep_step(PacketBatch& batch);
 
@@ -71,6 +81,8 @@ class LoadBalancer final : public Function {
   std::vector<uint64_t> swept_backends_;
   std::array<Slot, 2> sweep_cursors_{};
   Time next_sweep_step_{};
+  // Until check_port_holds().
+  std::vector<Predecessor> predecessors_;
 };
 
 }  // namespace zinnia
