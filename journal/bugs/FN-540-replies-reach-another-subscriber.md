@@ -23,6 +23,12 @@ and `EmptyRestartTest.KnownBugRepliesReachOtherSubscribersOnceTheRecoveryPortsAr
 
 Keeping every mapping in its range would close the rest, but halves every NAT's capacity for good. Recording an overflow first needs a commit in the controller before such a mapping. Neither was built.
 
+**Long-lived mappings.** A model tester's lead was right: a mapping on a recovery port can outlast its period, and two further losses within one period returned to those ports. A first repeat now prefers one half of them,
+by bit 1 of the number of losses, and still takes the other half when that is full. `EmptyRestartTest.ALongLivedMappingOnARecoveryPortIsNotReusedAfterTwoFurtherLosses` fails without that. A port then has one bit less entropy.
+
+**A renamed NAT** starts empty without a loss of state, so it allocates from its predecessor's range. Selecting another range in the function would disagree with the controller's count after the next empty restart,
+so the controller must count the rename. That was not built. `EmptyRestartTest.KnownBugARenamedNatReusesThePortsOfItsPredecessor` shows it.
+
 **What remains (inferred).** A lost mapping can be reused if it was outside its generation's range: the range was full, release 0.3.0 or a NAT with `remote_replica` created it, or it came from an outdated survivor or a shard with another count.
 So can a TCP mapping after two losses within its period, by a connection to the same remote endpoint. [FN-604](FN-604-balancer-drops-direct-replies.md)'s holds cover a removed backend, and a subscriber who opens a flow from the replaced port, unless a loss of state has taken them.
 

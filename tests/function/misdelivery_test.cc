@@ -310,6 +310,33 @@ TEST(EmptyRestartTest, KnownBugRepliesReachOtherSubscribersOnceTheRecoveryPortsA
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_count, 0) << "FN-540", "FN-540");
 }
 
+// The mappings of the first restart stay in use until a loss, which another follows at once.
+TEST(EmptyRestartTest, ALongLivedMappingOnARecoveryPortIsNotReusedAfterTwoFurtherLosses) {
+  std::vector<ByteVector> lost_requests;
+  for (uint32_t loss_count = 2; loss_count < 10; loss_count += 2) {
+    TestVSwitch vswitch{.shard_count = 1};
+    vswitch.store.set_state_loss(Time{}, StateLossCount{loss_count, 1}.encode_count());
+    ASSERT_EQ(vswitch.configure(std::string(kSmallNat)), absl::OkStatus());
+    std::vector<ByteVector> requests =
+        send_requests(vswitch, static_cast<int>(loss_count) * 56, 56);
+    EXPECT_EQ(requests.size(), 56);
+    EXPECT_EQ(count_delivered_replies(vswitch, lost_requests), 0);
+    lost_requests = std::move(requests);
+  }
+}
+
+// FN-540: a renamed function has another ID, and its vswitch counts no loss of state.
+TEST(EmptyRestartTest, KnownBugARenamedNatReusesThePortsOfItsPredecessor) {
+  TestVSwitch vswitch{.shard_count = 1};
+  ASSERT_EQ(vswitch.configure(std::string(kSmallNat)), absl::OkStatus());
+  const std::vector<ByteVector> lost_requests = send_requests(vswitch, 0, 200);
+  ASSERT_EQ(vswitch.configure("functions {id: 2 nat {pool: '203.0.113.1' ports: '1024-2047'}}"),
+            absl::OkStatus());
+  send_requests(vswitch, 200, 200);
+  const size_t reply_count = count_delivered_replies(vswitch, lost_requests);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_count, 0) << "FN-540", "FN-540");
+}
+
 TEST(EmptyRestartTest, RepeatedLossesNeverLeaveTheNatWithoutPorts) {
   for (uint32_t loss_count = 0; loss_count < 10; ++loss_count) {
     TestVSwitch vswitch{.shard_count = 1};

@@ -80,9 +80,17 @@ std::optional<PortRange> NatPortAllocator::get_usable_ports(uint8_t protocol) co
 
 std::optional<PortRange> NatPortAllocator::get_preferred_ports(uint8_t protocol) const {
   const uint32_t repeat_count = get_repeat_count(protocol);
-  const std::optional<PortRange> ports =
+  std::optional<PortRange> ports =
       repeat_count != 0 ? settings_.get_ports_beyond_alternating(repeat_count)
                         : settings_.get_alternating_ports(store_.get_state_loss_count());
+  // The generation before the last two losses may have had these ports too, and kept its mappings
+  // beyond its period. It preferred the other half.
+  if (repeat_count == 1 && ports && ports->first != ports->last) {
+    const auto middle = static_cast<uint16_t>((ports->first + ports->last) / 2);
+    const uint32_t loss_count = StateLossCount::decode_count(store_.get_state_loss_count()).total;
+    ports = loss_count / 2 % 2 == 0 ? PortRange{ports->first, middle}
+                                    : PortRange{static_cast<uint16_t>(middle + 1), ports->last};
+  }
   return ports ? ports : get_usable_ports(protocol);
 }
 
