@@ -28,8 +28,14 @@ Sending each gateway its reservations, so that they survive its restart, was not
 
 ISO-820, ISO-821, ISO-822 and ISO-824 have since narrowed the exemptions and widened `_unknown`.
 
-**What remains** (inferred). A gateway that was added after the backup, and has stopped or restarted while the store was down, looks like a new one or is unknown. A gateway also remembers only 4,096 addresses.
+**A gateway that the backup lacks, and that has stopped or restarted,** looks like a new one or is unknown. A test with fake switches showed that the next tenant got its address without a refusal.
+So no set of reports proves that every address is known, and the conditions are gone: every possible loss of writes reserves `_unknown`. The meta record has the generation of the last release,
+so the reservation needs no write, and a late gateway cannot bring it back. That also covers a gateway that has forgotten its 4,097th address, and the remainders of ISO-820 and ISO-824.
 
-**Cost.** After a restore, the first new address usually needs one `zinnia release _unknown` if any gateway has restarted since the backup. A restart in place writes the gateway's record. A restore can reserve an address again that was released before the backup, because the gateway does not learn of releases. A `Hello` grows by up to 4,096 statuses.
+Telling every process of each new gateway was rejected, unbuilt. It fails if the surviving processes were disconnected at that time.
+
+**Cost.** After each restore or lossy rebuild, the first new address needs one `zinnia release _unknown`. So does a cluster that an earlier release has restored. A restart in place writes the gateway's record.
+A restore can reserve an address again that was released before the backup, because the gateway does not learn of releases. A `Hello` grows by up to 4,096 statuses.
 
 **Tests.** Six tests of `ForgottenClaimsTest` fail without the fix, for each kind of address. Another has the deletion, which needs the new field. Three more, whose names end in `NeedsARelease`, fail without `_unknown`.
+`UnknownAddressesTest` fails with the conditional reservation. The tests that give a slice a new address after a restore now release `_unknown` first, and keep their assertions.

@@ -12,7 +12,8 @@ two gateways in one namespace would seem to be in different ones.
 
 **Cost.** While a container's gateway is down, its addresses cannot be given anew in the machine's other containers. Existing attachments are unaffected.
 
-**What remains** (inferred). Before Linux 5.14, and for reservations from release 0.3.0, there is no cookie, and a reused number still refuses a gateway until the release.
+**What remains.** Before Linux 5.14, and for reservations from release 0.3.0, there is no cookie, and a reused number still refuses a gateway until the release.
+The two Hellos are then those of a gateway that has entered the living namespace of a paused process, which must be refused. Expected failure: `RelocationTest.KnownBugAReusedInodeNumberWithoutACookieRefusesAContainer`.
 
 **Tests.** `RelocationTest.AContainerMayReuseTheInodeNumberOfAFormerNamespace` and `ASocketOfADisconnectedGatewayIsTakenInNoNamespaceOfItsMachine` fail without the fix.
 

@@ -7,8 +7,9 @@
 **Fix.** `_unknown` applies to it, because that release is always possible. A gateway that has not reported blocks it too, unless the attachment's stored address is already in that gateway's scope.
 For a socket or TAP name, the new gateway itself is never exempt.
 
-**What remains** (inferred). A VXLAN address may change its site while a gateway has not reported, or no slice could leave a lost site. A socket path with `{gateway}` may likewise move within the machine of such a gateway.
+A VXLAN address could still change its site while a gateway had not reported, and a socket path with `{gateway}` could move within that gateway's machine.
+[Every restore now reserves `_unknown`](ISO-504-restore-frees-address.md), which covers both.
 
-**Cost.** Such an update may need `zinnia release _unknown`.
+**Cost.** Such an update needs `zinnia release _unknown`.
 
-**Test.** `ForgottenClaimsTest.AStoredAddressIsNewAtAGatewayWithUnknownAddresses`.
+**Tests.** `ForgottenClaimsTest.AStoredAddressIsNewAtAGatewayWithUnknownAddresses` and `UnknownAddressesTest.AStoredAddressIsNewInAnotherSite`.

@@ -10,3 +10,5 @@ of the loss. Reserving at the confirmation would be too late, because that waits
 **Cost.** After a restore with gateways of 0.3.0, the first new address needs `zinnia release _unknown`.
 
 **Test.** `Level3ClaimsTest.AGatewayThatReportsNoFormerAttachmentsNeedsOneRelease`.
+
+[Every restore now reserves `_unknown`](ISO-504-restore-frees-address.md), which has replaced this rule.

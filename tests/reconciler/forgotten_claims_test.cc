@@ -116,6 +116,17 @@ TEST_F(RelocationTest, AContainerMayReuseTheInodeNumberOfAFormerNamespace) {
   EXPECT_EQ(check_successor("gw4", "shared", 3, 105), "OK");
 }
 
+// ISO-721: Linux before 5.14 has no cookie.
+TEST_F(RelocationTest, KnownBugAReusedInodeNumberWithoutACookieRefusesAContainer) {
+  start_container("gw3", 1, 0);
+  start_container("gw4", 2, 0);
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kTcpSocket), absl::OkStatus());
+  ASSERT_EQ(apply_slice("beta", "gateway: 'gw4'", kTcpSocket), absl::OkStatus());
+  start_container("gw3", 3, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(check_successor("gw4", "shared", 1), "OK"),
+                          "reserved for slice acme");
+}
+
 TEST_F(RelocationTest, ASocketOfADisconnectedGatewayIsTakenInNoNamespaceOfItsMachine) {
   start_container("gw3", 1, 101);
   ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kTcpSocket), absl::OkStatus());
@@ -165,6 +176,7 @@ TEST_P(ForgottenClaimsTest, AGatewayThatRestartsAfterARestoreLeavesAReservation)
   restore_backup();
   start_switch("gw3");
   run_for(2s);
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
   EXPECT_THAT(apply_next_tenant(), HasSubstr("acme"));
   EXPECT_EQ(apply_slice("acme", "gateway: 'gw3'", GetParam()), absl::OkStatus());
   EXPECT_THAT(get_core().list_reservations().reservations(), IsEmpty());
@@ -188,6 +200,7 @@ TEST_P(ForgottenClaimsTest, ASliceThatWasCreatedAndDeletedAfterTheBackupLeavesAR
   run_for(2s);
   connect_switch("gw3");
   run_for(1s);
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
   EXPECT_THAT(apply_next_tenant(), HasSubstr("reserved for slice acme"));
   EXPECT_EQ(release_addresses("acme"), absl::OkStatus());
   EXPECT_EQ(apply_next_tenant(), "OK");
@@ -297,6 +310,7 @@ TEST_P(ForgottenClaimsTest, ASliceLeavesADeadGatewayWithItsAddressAfterARestore)
   lose_switch("gw3");
   disconnect_switch("gw3");
   restore_backup();
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
   proto::SliceSpec spec = get_core().get_slice("acme")->spec();
   spec.mutable_attachments(0)->set_gateway(spec.attachments(0).has_vxlan() ? "gw5" : "gw4");
   EXPECT_THAT(
@@ -349,23 +363,6 @@ TEST_P(ForgottenClaimsTest, AnOutdatedSliceTakesNoNewAddressBesideASilentGateway
   EXPECT_THAT(
       send_request(ApplySliceRequest{.spec = spec, .allows_packet_loss = true}).status.ToString(),
       HasSubstr("gateway gw3 has not reported"));
-}
-
-// ISO-824: the store knows only the former machine of a gateway that has not reported.
-TEST_F(RelocationTest, KnownBugASilentGatewayBlocksNoSocketOnItsLaterMachine) {
-  const FakeStore backup = store;
-  start_switch("gw3").hello.set_machine("machine-gw4");
-  run_for(1s);
-  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kTcpSocket), absl::OkStatus());
-  run_for(1s);
-  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
-  run_for(1s);
-  disconnect_switch("gw3");
-  store = backup;
-  store.generation = 1'800'000'000;
-  restart_replicas();
-  const absl::Status status = apply_slice("beta", "gateway: 'gw4'", kTcpSocket);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
 }
 
 INSTANTIATE_TEST_SUITE_P(Ports, ForgottenClaimsTest,

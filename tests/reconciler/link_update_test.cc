@@ -51,6 +51,7 @@ TEST_F(LinkUpdateTest, IsRefusedUntilTheRunningSliceIsAppliedAfterARestore) {
 
 TEST_F(LinkUpdateTest, ChangeOfAGatewayIsRefusedAfterARestore) {
   restore_outdated_store();
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
   proto::SliceSpec spec = make_spec();
   spec.mutable_attachments(1)->set_gateway("gw1");
   EXPECT_THAT(apply_spec(spec), HasSubstr("the update ends the link of attachment wan"));

@@ -228,6 +228,7 @@ TEST_F(ManySlicesTest, ApplyRefusesGrowthBeyondTheLimits) {
   replica_options.max_endpoint_count = 8;
   rebuild_store();
   run_for(2s);
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
   EXPECT_THAT(send_request(ApplySliceRequest{make_next_spec()}).status.ToString(),
               HasSubstr("RESOURCE_EXHAUSTED: with slice slice4, the cluster would exceed its limit "
                         "of 8 vswitches and attachments"));
@@ -239,6 +240,7 @@ TEST_F(ManySlicesTest, ApplyRefusesGrowthBeyondTheLimits) {
   replica_options.max_spec_bytes = 100;
   rebuild_store();
   run_for(2s);
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
   EXPECT_THAT(send_request(ApplySliceRequest{make_spec(2, "slice3")}).status.ToString(),
               HasSubstr("its limit of 100 bytes of slice specifications"));
 }

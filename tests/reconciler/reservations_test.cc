@@ -29,6 +29,7 @@ class ReservationsTest : public ClaimsFixture {
     store = backup;
     store.generation = 1'800'000'000;
     restart_replicas();
+    ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
   }
   void expect_reserved(const std::string& gateways, const std::string& port) {
     EXPECT_THAT(apply_slice("beta", gateways, port).ToString(),

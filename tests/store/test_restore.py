@@ -347,6 +347,7 @@ def test_rebuild_from_three_old_disks_deletes_no_later_slice(fabric, case):
     if case == "restored_store":
         fabric.restart_with_empty_disks("--store-restore", fabric.write_backup())
         read_generation(fabric)
+        fabric.run_command("release", "_unknown")
     fabric.stop_controllers(*NAMES)
     for name in NAMES:
         subprocess.run(["cp", "-a", "--sparse=always", fabric.directory / name / "store",

@@ -152,9 +152,6 @@ std::vector<Entry> find_candidate_entries(const ClusterState& state,
 }
 
 std::string describe_address(const proto::AttachmentSpec& spec) {
-  if (spec.kind_case() == proto::AttachmentSpec::KIND_NOT_SET) {
-    return "any address since the backup";
-  }
   if (spec.has_tap()) {
     return "TAP device " + spec.tap().name();
   }
@@ -452,31 +449,6 @@ void reserve_former_scope(Step& step, const proto::Hello& successor) {
   write_entries(step, key, entries);
 }
 
-void reserve_unknown_addresses(Step& step, const proto::Hello& gateway) {
-  if (const proto::SwitchRecord* record = step.store.find_switch(gateway.name())) {
-    const Session* session = step.state.observations.find_session(gateway.incarnation());
-    if (step.store.is_lossless_since(record->registration_version()) ||
-        is_switch_confirmed(step.store, *record) ||
-        (session != nullptr && !session->identity.name().empty() &&
-         reports_former_attachments(session->identity) &&
-         session->identity.execution_id() == gateway.execution_id())) {
-      return;
-    }
-  }
-  if (gateway.gateway() && step.state.get_feature_level() >= kReservationLevel) {
-    // One record for each gateway keeps the registrations of different ones from conflicting.
-    const std::string key =
-        fmt::format("{}{}/{}", kReservationPrefix, kUnknownSliceName, gateway.name());
-    Entries entries = read_entries(step.store, key);
-    Entry entry;
-    entry.set_slice_name(kUnknownSliceName);
-    *entry.mutable_gateway() = extract_scope_fields(gateway, entry.spec());
-    entry.set_reserved_at_s(step.unix_time_s);
-    merge_entry(entries, entry);
-    write_entries(step, key, entries);
-  }
-}
-
 void reserve_reported_addresses(Step& step, const std::string& gateway) {
   const proto::SwitchRecord* record = step.store.find_switch(gateway);
   std::map<std::string, Entries> entries_by_key;
@@ -523,6 +495,9 @@ void reserve_reported_addresses(Step& step, const std::string& gateway) {
 
 absl::StatusOr<uint32_t> release_reservations(Step& step, const proto::ReleaseRequest& request) {
   const std::string& name = request.slice();
+  if (name == kUnknownSliceName) {
+    return release_unknown_addresses(step);
+  }
   // An outdated slice keeps its own reservations, but its `apply` may need those of a former one.
   const proto::SliceRecord* slice = step.store.find_slice(name);
   const bool is_outdated = slice != nullptr && is_slice_outdated(step.state, *slice);
@@ -593,6 +568,11 @@ ViewBuilder<proto::ReservationList> scan_reservations(const ClusterState& state)
     }
     const Index<std::string, std::string> unconfirmed = index_unconfirmed_gateways(state);
     proto::ReservationList list;
+    if (are_unknown_addresses_reserved(state)) {
+      proto::ReservationView& view = *list.add_reservations();
+      view.set_slice(kUnknownSliceName);
+      view.set_address("any address since the backup");
+    }
     for (auto& [key, view] : *views) {
       if (unconfirmed.get_values(view.slice()).contains(view.gateway())) {
         view.set_blocker("the gateway has not confirmed");

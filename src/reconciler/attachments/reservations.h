@@ -11,7 +11,7 @@ namespace zinnia::reconciler {
 
 inline constexpr FeatureLevel kReservationLevel = 3;
 // Stands for the slices whose creation and deletion the store may have lost, and is no valid slice
-// name. Its entries have no `spec`, and exclude every new address.
+// name. See are_unknown_addresses_reserved().
 inline constexpr const char* kUnknownSliceName = "_unknown";
 
 // Fails with "PATH: CAUSE" if the address of `spec`, an attachment of `slice`, is reserved for
@@ -21,7 +21,7 @@ absl::Status check_reservations(const ClusterState& state, const proto::SliceRec
                                 const std::vector<std::string>& gateways);
 
 // Refuses a new process of a gateway if its machine, network namespace or working directory would
-// give one of its attachments an address that another slice holds or has reserved.
+// give one of its attachments an address that another slice holds, has reserved or may have had.
 absl::Status check_relocation(const ClusterState& state, const proto::Hello& successor);
 
 // The gateways at which `spec` gives attachment `id` of `slice` an address that it has neither in
@@ -39,11 +39,6 @@ void reserve_gateway_addresses(Step& step, const proto::SwitchRecord& gateway);
 // Before the registration of `successor`. Reserves the addresses that its predecessor leaves behind
 // in another scope, or may still serve.
 void reserve_former_scope(Step& step, const proto::Hello& successor);
-// For a step that replaces, deletes or records a restart in place of the stored process `gateway`,
-// registers one whose record the store has lost, or finds one that reports no former attachments.
-// Reserves for kUnknownSliceName unless that process has reported the addresses that lost writes
-// gave to it.
-void reserve_unknown_addresses(Step& step, const proto::Hello& gateway);
 // After a loss of writes: reserves the addresses that a process of `gateway` has or had, and that
 // the store lacks. Its reports end with the process.
 void reserve_reported_addresses(Step& step, const std::string& gateway);

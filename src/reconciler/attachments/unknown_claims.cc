@@ -8,7 +8,6 @@
 #include "reconciler/attachments/held_claim.h"
 #include "reconciler/attachments/reservations.h"
 #include "reconciler/fleet/registration.h"
-#include "reconciler/fleet/upgrade.h"
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/slice_reports.h"
 
@@ -80,19 +79,40 @@ std::string find_silent_gateway(const ClusterState& state, const proto::Attachme
   return "";
 }
 
-// A gateway that has a reservation for kUnknownSliceName. That has no scope, because lost writes
-// may have registered the gateway on any machine.
-std::string find_gateway_with_unknown_addresses(const StoreCache& store) {
-  const auto& keys = store.get_indexes().reservations_by_slice.get_values(kUnknownSliceName);
-  return keys.empty() ? ""
-                      : store.find_record(*keys.begin())->reservation().entries(0).gateway().name();
+std::string describe_unknown_addresses() {
+  return fmt::format(
+      "the store lacks the addresses that slices have given up since the backup: once their "
+      "tenants can no longer send to them, run `zinnia release {}`",
+      kUnknownSliceName);
+}
+
+absl::Status refuse_address(const proto::AttachmentSpec& spec,
+                            const std::vector<std::string>& causes) {
+  return absl::FailedPreconditionError(
+      fmt::format("{}: the store was restored, and another slice may have this address; {}",
+                  spec.has_vxlan() ? "vxlan"
+                  : spec.has_tap() ? "tap"
+                                   : "stream",
+                  fmt::join(causes, "; ")));
 }
 
 }  // namespace
 
-bool reports_former_attachments(const proto::Hello& gateway) {
-  constexpr FeatureLevel kFormerAttachmentsLevel = 4;
-  return get_max_feature_level(gateway) >= kFormerAttachmentsLevel;
+bool are_unknown_addresses_reserved(const ClusterState& state) {
+  const uint64_t generation = state.store.get_meta().unknown_addresses_released_generation();
+  return state.get_feature_level() >= kReservationLevel &&
+         !state.store.is_lossless_since(generation << 32);
+}
+
+uint32_t release_unknown_addresses(Step& step) {
+  if (!are_unknown_addresses_reserved(step.state)) {
+    return 0;
+  }
+  step.edit_record(kMetaKey).mutable_meta()->set_unknown_addresses_released_generation(
+      step.store.get_generation());
+  step.events.push_back(
+      fmt::format("slice {} releases any address since the backup", kUnknownSliceName));
+  return 1;
 }
 
 absl::Status check_unknown_claims(const ClusterState& state, const proto::SliceRecord& slice,
@@ -125,21 +145,10 @@ absl::Status check_unknown_claims(const ClusterState& state, const proto::SliceR
         *slices.begin()));
   }
   // The release is always possible, so no attachment needs an exemption.
-  if (const std::string gateway = find_gateway_with_unknown_addresses(state.store);
-      !gateway.empty()) {
-    causes.push_back(fmt::format(
-        "no process of gateway {} knows the addresses that slices have given up since the "
-        "backup: once their tenants can no longer send to them, run `zinnia release {}`",
-        gateway, kUnknownSliceName));
+  if (are_unknown_addresses_reserved(state)) {
+    causes.push_back(describe_unknown_addresses());
   }
-  return causes.empty()
-             ? absl::OkStatus()
-             : absl::FailedPreconditionError(fmt::format(
-                   "{}: the store was restored, and another slice may have this address; {}",
-                   spec.has_vxlan() ? "vxlan"
-                   : spec.has_tap() ? "tap"
-                                    : "stream",
-                   fmt::join(causes, "; ")));
+  return causes.empty() ? absl::OkStatus() : refuse_address(spec, causes);
 }
 
 }  // namespace zinnia::reconciler

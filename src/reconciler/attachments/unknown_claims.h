@@ -3,12 +3,16 @@
 // A store that has lost writes lacks the claims of later slices and updates. Only the gateway
 // processes that served them know their addresses.
 
-#include "reconciler/state/cluster_state.h"
+#include "reconciler/state/step.h"
 
 namespace zinnia::reconciler {
 
-// Whether the program of `gateway` fills SwitchMessage.former_attachments. Release 0.3.0 does not.
-bool reports_former_attachments(const proto::Hello& gateway);
+// True from a possible loss of writes until `zinnia release _unknown`. No set of reports can
+// replace that: the lost writes may have added a gateway that has stopped or restarted since.
+bool are_unknown_addresses_reserved(const ClusterState& state);
+
+// Returns the number of reservations that it ends.
+uint32_t release_unknown_addresses(Step& step);
 
 // Fails with "PATH: CAUSE" if `spec`, the attachment `id` of `slice`, has a new address that one of
 // those claims may exclude, and no gateway has reported that claim.

@@ -9,7 +9,6 @@
 #include "reconciler/attachments/claim_releases.h"
 #include "reconciler/attachments/held_claim.h"
 #include "reconciler/attachments/reservations.h"
-#include "reconciler/attachments/unknown_claims.h"
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/name_checks.h"
@@ -118,13 +117,12 @@ void adopt_lost_cordon(Step& step, const std::string& name) {
   step.events.push_back(fmt::format("switch {} was cordoned after the backup, and stays so", name));
 }
 
-// It makes a gateway forget its former attachments, and the last revision that it has received.
+// It makes a gateway forget the last revision that it has received.
 void record_restart_in_place(Step& step, const std::string& name) {
   const proto::Hello& stored = step.state.get_identity(name);
   const uint64_t execution_id = get_latest_identity(step.state, name).execution_id();
   if (!step.has_writes() && execution_id != stored.execution_id() &&
       step.state.is_reachable(step.state.make_member(name))) {
-    reserve_unknown_addresses(step, stored);
     proto::SwitchRecord& record =
         *step.edit_record(make_key(kSwitchPrefix, name)).mutable_switch_record();
     record.mutable_identity()->set_execution_id(execution_id);
@@ -135,26 +133,6 @@ void record_restart_in_place(Step& step, const std::string& name) {
       assign_registration_version(step.store, get_latest_identity(step.state, name), record);
     }
   }
-}
-
-// For a gateway that does not report its former attachments. The stored `first_generation` limits
-// this to once for each loss of writes, so that a release lasts.
-void reserve_unreported_addresses(Step& step, const std::string& name) {
-  const proto::SwitchRecord* record = step.store.find_switch(name);
-  if (step.has_writes() || record == nullptr || !record->identity().gateway() ||
-      is_switch_confirmed(step.store, *record) ||
-      step.state.get_feature_level() < kReservationLevel ||
-      !step.state.is_reachable(step.state.make_member(name)) ||
-      reports_former_attachments(get_latest_identity(step.state, name)) ||
-      record->identity().registration().first_generation() == step.store.get_first_generation()) {
-    return;
-  }
-  reserve_unknown_addresses(step, record->identity());
-  step.edit_record(make_key(kSwitchPrefix, name))
-      .mutable_switch_record()
-      ->mutable_identity()
-      ->mutable_registration()
-      ->set_first_generation(step.store.get_first_generation());
 }
 
 void confirm_switch(Step& step, const std::string& name) {
@@ -339,10 +317,6 @@ void register_switch(Step& step, const std::string& name) {
       }
     }
     reserve_former_scope(step, session.identity);
-    if (!registered.empty() || has_lost_registration(step.store, session.identity)) {
-      reserve_unknown_addresses(
-          step, registered.empty() ? session.identity : step.state.get_identity(name));
-    }
     proto::SwitchRecord& record =
         *step.edit_record(make_key(kSwitchPrefix, name)).mutable_switch_record();
     auto& former = *record.mutable_former_incarnations();
@@ -363,7 +337,6 @@ void register_switch(Step& step, const std::string& name) {
   update_registration_version(step, name);
   record_program_change(step, name);
   record_restart_in_place(step, name);
-  reserve_unreported_addresses(step, name);
   confirm_switch(step, name);
 }
 
@@ -434,7 +407,6 @@ absl::Status delete_switch(Step& step, const std::string& name) {
       step.store.find_switch(name)->former_incarnations());
   trim_incarnations(*meta.mutable_deleted_former_incarnations(), kDeletedIncarnationLimit);
   reserve_gateway_addresses(step, *step.store.find_switch(name));
-  reserve_unknown_addresses(step, step.state.get_identity(name));
   begin_gateway_quarantine(step, *step.store.find_switch(name));
   erase_switch_policy(step, name);
   step.erase_record(make_key(kSwitchPrefix, name));

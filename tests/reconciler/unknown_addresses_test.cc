@@ -1,0 +1,105 @@
+// After a restore, no attachment gets a new address before `zinnia release _unknown`.
+
+#include "reconciler/claims_fixture.h"
+
+namespace zinnia::testing {
+namespace {
+
+constexpr const char* kTcpSocket = "stream { listen: '127.0.0.1:7000' }";
+constexpr const char* kTap = "tap { name: 'tap0' }";
+constexpr const char* kReleaseAdvice = "`zinnia release _unknown`";
+
+// The parameter is the port of attachment lan.
+class UnknownAddressesTest : public ClaimsFixture,
+                             public ::testing::WithParamInterface<const char*> {
+ protected:
+  void restore_store(const FakeStore& backup) {
+    for (auto& [name, fake] : switches) {
+      fake.returns_keys = true;
+    }
+    const uint32_t generation = std::max(store.generation + 1, 1'800'000'000U);
+    store = backup;
+    store.generation = generation;
+    restart_replicas();
+  }
+  void create_and_delete_slice(const std::string& gateway) {
+    ASSERT_EQ(apply_slice("acme", "gateway: '" + gateway + "'", GetParam()), absl::OkStatus());
+    run_for(1s);
+    ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+    run_for(1s);
+  }
+  std::string apply_next_tenant(const std::string& gateway) {
+    return apply_slice("beta", "gateway: '" + gateway + "'", GetParam()).ToString();
+  }
+  std::string move_attachment(const std::string& gateway) {
+    proto::SliceSpec spec = get_core().get_slice("beta")->spec();
+    spec.mutable_attachments(0)->set_gateway(gateway);
+    return send_request(ApplySliceRequest{.spec = spec, .allows_packet_loss = true})
+        .status.ToString();
+  }
+  // The Hello of a new process of `gateway`.
+  proto::Hello make_successor(const std::string& gateway) {
+    proto::Hello hello = switches[gateway].hello;
+    hello.set_incarnation(std::string(16, 'x'));
+    hello.clear_registration();
+    return hello;
+  }
+};
+
+// ISO-504
+TEST_P(UnknownAddressesTest, AGatewayThatTheBackupLacksMayHaveHadAnyAddress) {
+  const FakeStore backup = store;
+  start_switch("gw5");
+  run_for(1s);
+  create_and_delete_slice("gw5");
+  set_replicas_running(false);
+  start_switch("gw5");
+  restore_store(backup);
+  EXPECT_THAT(apply_next_tenant("gw5"), HasSubstr(kReleaseAdvice));
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
+  EXPECT_EQ(apply_next_tenant("gw5"), "OK");
+}
+
+// ISO-824
+TEST_P(UnknownAddressesTest, ASilentGatewayMayHaveChangedItsMachine) {
+  const FakeStore backup = store;
+  start_switch("gw3").hello.set_machine("machine-gw4");
+  run_for(1s);
+  create_and_delete_slice("gw3");
+  disconnect_switch("gw3");
+  restore_store(backup);
+  EXPECT_THAT(apply_next_tenant("gw4"), HasSubstr(kReleaseAdvice));
+}
+
+// ISO-820
+TEST_P(UnknownAddressesTest, AStoredAddressIsNewInAnotherSite) {
+  start_switch("gw5", "west");
+  run_for(1s);
+  ASSERT_EQ(apply_next_tenant("gw4"), "OK");
+  run_for(1s);
+  disconnect_switch("gw3");
+  restore_store(FakeStore(store));
+  EXPECT_THAT(move_attachment("gw5"), HasSubstr(kReleaseAdvice));
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
+  EXPECT_EQ(move_attachment("gw5"), "OK");
+}
+
+TEST_P(UnknownAddressesTest, AReleaseOutlastsARebuildButNoRestore) {
+  restore_store(FakeStore(store));
+  ASSERT_EQ(get_core().list_reservations().reservations_size(), 1);
+  EXPECT_EQ(get_core().list_reservations().reservations(0).slice(), "_unknown");
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
+  ++store.generation;
+  store.lossless_rebuild_count = 1;
+  restart_replicas();
+  EXPECT_THAT(get_core().list_reservations().reservations(), IsEmpty());
+  store.lossless_rebuild_count = 0;
+  restore_store(FakeStore(store));
+  EXPECT_THAT(apply_next_tenant("gw3"), HasSubstr(kReleaseAdvice));
+}
+
+INSTANTIATE_TEST_SUITE_P(Ports, UnknownAddressesTest,
+                         ::testing::Values(kSocket, kTcpSocket, kTap, kVni));
+
+}  // namespace
+}  // namespace zinnia::testing
