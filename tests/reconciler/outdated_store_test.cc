@@ -131,6 +131,7 @@ class OutdatedStoreTest : public FakeCluster {
     set_connected(names, true);
   }
   void replace_machine(const std::string& name) {
+    ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
     start_switch(name).hello.set_machine("replacement");
     run_for(5s);
   }

@@ -98,6 +98,37 @@ TEST_P(UnknownAddressesTest, AReleaseOutlastsARebuildButNoRestore) {
   EXPECT_THAT(apply_next_tenant("gw3"), HasSubstr(kReleaseAdvice));
 }
 
+// ISO-860
+TEST_P(UnknownAddressesTest, AGatewayTakesNoStoredAddressToAnotherScope) {
+  ASSERT_EQ(apply_next_tenant("gw4"), "OK");
+  run_for(1s);
+  restore_store(FakeStore(store));
+  ASSERT_EQ(apply_next_tenant("gw4"), "OK");
+  proto::Hello hello = make_successor("gw4");
+  hello.set_address(777);
+  EXPECT_EQ(get_core().check_hello(hello), absl::OkStatus());
+  hello.set_machine("machine-gw3");
+  if (GetParam() == std::string(kVni)) {
+    EXPECT_EQ(get_core().check_hello(hello), absl::OkStatus());
+    hello.set_site("west");
+  }
+  EXPECT_THAT(get_core().check_hello(hello).ToString(), HasSubstr(kReleaseAdvice));
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
+  EXPECT_EQ(get_core().check_hello(hello), absl::OkStatus());
+}
+
+TEST_P(UnknownAddressesTest, ANewNetworkNamespaceIsAnotherScopeOfTcpSocketsAndTapNames) {
+  start_switch("gw4").hello.set_network_namespace(1);
+  run_for(1s);
+  ASSERT_EQ(apply_next_tenant("gw4"), "OK");
+  run_for(1s);
+  restore_store(FakeStore(store));
+  proto::Hello hello = make_successor("gw4");
+  hello.set_network_namespace(2);
+  const std::string port = GetParam();
+  EXPECT_EQ(get_core().check_hello(hello).ok(), port == kSocket || port == kVni);
+}
+
 INSTANTIATE_TEST_SUITE_P(Ports, UnknownAddressesTest,
                          ::testing::Values(kSocket, kTcpSocket, kTap, kVni));
 

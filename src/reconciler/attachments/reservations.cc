@@ -310,6 +310,7 @@ absl::Status check_relocation(const ClusterState& state, const proto::Hello& suc
     if (status.ok() && !spec.has_vxlan()) {
       status = check_held_claims(state, *slice, spec, {*claim});
     }
+    status.Update(check_relocated_claim(state, *slice, spec, *claim));
     if (!status.ok()) {
       return absl::FailedPreconditionError(
           fmt::format("gateway {} cannot serve attachment {}/{} on machine {}: {}", name,

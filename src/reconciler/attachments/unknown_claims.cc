@@ -5,7 +5,6 @@
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/claims.h"
 #include "reconciler/attachments/gateways.h"
-#include "reconciler/attachments/held_claim.h"
 #include "reconciler/attachments/reservations.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/slices/deletions.h"
@@ -149,6 +148,21 @@ absl::Status check_unknown_claims(const ClusterState& state, const proto::SliceR
     causes.push_back(describe_unknown_addresses());
   }
   return causes.empty() ? absl::OkStatus() : refuse_address(spec, causes);
+}
+
+absl::Status check_relocated_claim(const ClusterState& state, const proto::SliceRecord& slice,
+                                   const proto::AttachmentSpec& spec, const HeldClaim& claim) {
+  if (!are_unknown_addresses_reserved(state) || !is_gateway_allowed(spec, *claim.gateway)) {
+    return absl::OkStatus();
+  }
+  proto::Hello former_scope = extract_scope_fields(*claim.former_claim->gateway, spec);
+  former_scope.clear_name();
+  const bool is_same_address =
+      spec.has_vxlan() ? has_stored_address(state.store, slice, spec, claim.gateway->site())
+                       : find_conflict(claim.claim, claim.former_claim->claim, claim.owner,
+                                       find_common_scope(*claim.gateway, former_scope))
+                             .has_value();
+  return is_same_address ? absl::OkStatus() : refuse_address(spec, {describe_unknown_addresses()});
 }
 
 }  // namespace zinnia::reconciler

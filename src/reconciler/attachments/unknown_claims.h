@@ -3,6 +3,7 @@
 // A store that has lost writes lacks the claims of later slices and updates. Only the gateway
 // processes that served them know their addresses.
 
+#include "reconciler/attachments/held_claim.h"
 #include "reconciler/state/step.h"
 
 namespace zinnia::reconciler {
@@ -18,5 +19,10 @@ uint32_t release_unknown_addresses(Step& step);
 // those claims may exclude, and no gateway has reported that claim.
 absl::Status check_unknown_claims(const ClusterState& state, const proto::SliceRecord& slice,
                                   EndpointId id, const proto::AttachmentSpec& spec);
+
+// Fails likewise if `claim`, which a gateway's new process has for `spec`, is another address than
+// its `former_claim`, and the unknown addresses are reserved.
+absl::Status check_relocated_claim(const ClusterState& state, const proto::SliceRecord& slice,
+                                   const proto::AttachmentSpec& spec, const HeldClaim& claim);
 
 }  // namespace zinnia::reconciler
