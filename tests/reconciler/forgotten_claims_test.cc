@@ -116,6 +116,32 @@ TEST_F(RelocationTest, AContainerMayReuseTheInodeNumberOfAFormerNamespace) {
   EXPECT_EQ(check_successor("gw4", "shared", 3, 105), "OK");
 }
 
+// ISO-861: release 0.3.0 reports no cookie.
+TEST_F(RelocationTest, AReusedInodeNumberExemptsNoGatewayFromAReservation) {
+  start_container("gw3", 1, 0);
+  start_container("gw4", 2, 0);
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kTcpSocket), absl::OkStatus());
+  ASSERT_EQ(apply_slice("beta", "gateway: 'gw4'", kTcpSocket), absl::OkStatus());
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  run_for(1s);
+  // The new namespace of gw3 gets the inode number of the former one of gw4.
+  disconnect_switch("gw4");
+  start_container("gw3", 2, 0);
+  switches["gw4"].hello.set_address(777);
+  EXPECT_EQ(check_successor("gw4", "shared", 3), "OK");
+  EXPECT_THAT(check_successor("gw4", "shared", 2), HasSubstr("reserved for slice acme"));
+}
+
+TEST_F(RelocationTest, ANewCookieIsARelocationDespiteTheSameInodeNumberAndTunnelAddress) {
+  start_container("gw3", 1, 101);
+  start_container("gw4", 2, 102);
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kTcpSocket), absl::OkStatus());
+  ASSERT_EQ(apply_slice("beta", "gateway: 'gw4'", kTcpSocket), absl::OkStatus());
+  disconnect_switch("gw4");
+  start_container("gw3", 2, 103);
+  EXPECT_THAT(check_successor("gw4", "shared", 2, 103), HasSubstr("acme/lan"));
+}
+
 // ISO-721: Linux before 5.14 has no cookie.
 TEST_F(RelocationTest, KnownBugAReusedInodeNumberWithoutACookieRefusesAContainer) {
   start_container("gw3", 1, 0);

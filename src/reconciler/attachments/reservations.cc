@@ -227,6 +227,16 @@ bool is_claim_unrecorded(const StoreCache& store, const proto::AttachmentStatus&
               : !is_deleted(store, status.slice_id(), status.attachment_id()));
 }
 
+// Whether the former process of `requested` may only seem to share the network namespace of
+// `latest`, which has got its inode number after `entry` was written.
+bool may_have_reused_inode(const HeldClaim& requested, const Entry& entry,
+                           const proto::Hello& latest) {
+  return requested.former_claim != nullptr &&
+         requested.former_claim->gateway->network_namespace_cookie() == 0 &&
+         latest.network_namespace() != entry.gateway().network_namespace() &&
+         find_common_scope(*requested.gateway, latest) == ClaimScope::kNetworkNamespace;
+}
+
 absl::Status check_reserved_claims(const ClusterState& state, const proto::SliceRecord& slice,
                                    const proto::AttachmentSpec& spec,
                                    const std::vector<HeldClaim>& requested_claims) {
@@ -240,7 +250,7 @@ absl::Status check_reserved_claims(const ClusterState& state, const proto::Slice
     const bool has_same_name = entry.slice_name() == slice.spec().name();
     // A restart of the gateway may have changed its network namespace and its mounts.
     const proto::Hello& latest = get_latest_identity(state, entry.gateway().name());
-    for (const HeldClaim& requested : requested_claims) {
+    for (HeldClaim requested : requested_claims) {
       const ClaimScope min_scope =
           has_stored_address(state.store, slice, spec, requested.gateway->site())
               ? ClaimScope::kSite
@@ -251,6 +261,9 @@ absl::Status check_reserved_claims(const ClusterState& state, const proto::Slice
         former.set_machine(requested.gateway->machine());
       }
       for (const proto::Hello* gateway : {&std::as_const(former), &latest}) {
+        if (gateway == &latest && may_have_reused_inode(requested, entry, latest)) {
+          requested.former_claim = nullptr;
+        }
         if (const auto path = find_reserved_field(state, requested, entry, *gateway, min_scope)) {
           return absl::FailedPreconditionError(fmt::format(
               "{0}: {1} is reserved for {5}slice {2}, because attachment {2}/{3} had "
@@ -284,6 +297,7 @@ absl::Status check_relocation(const ClusterState& state, const proto::Hello& suc
       successor.incarnation() == former.incarnation() ||
       has_lost_registration(state.store, successor) ||
       (proves_exit(successor, former) && successor.site() == former.site() &&
+       successor.network_namespace_cookie() == former.network_namespace_cookie() &&
        successor.working_directory() == former.working_directory())) {
     return absl::OkStatus();
   }
