@@ -55,8 +55,10 @@ endpoints, so now every connected process gets the revision at which any attachm
 **Cost.** After a stop of all controllers, switches and gateways, including a cold upgrade, no port opens until an operator applies its slice. A deletion,
 or an update that gives an address up, sends one small message from each controller to each switch.
 
-**What remains.** A process that was disconnected from the deletion until the rollback counts as evidence, although it has none. This is inferred. RST-823 is the same for a
-restart in place.
+**What remains.** A process that was disconnected from the deletion until the rollback counts as evidence, although it has none. RST-823 was the same for a
+restart in place. The disks and all messages are those of a history in which the controllers stopped when that process lost them, and the gateways restarted meanwhile.
+Only the first rejected option tells them apart, and with it a restart of the controllers would need an operator.
+Expected failure: `OutdatedStoreTest.KnownBugProcessThatMissedADeletionVerifiesARebuild`.
 
 **Tests.** `OutdatedStoreTest.OnlyAnOperatorOpensAddressesAfterARebuildThatNoProcessOutlives`, `OneLateProcessThatOutlivesARebuildOpensTheAddresses` and
 `SwitchWithoutEndpointsDetectsARebuildThatLacksADeletion` fail without the fix. On real processes,

@@ -7,8 +7,9 @@
 **Fix.** A process counts only with its stored execution ID. The write that records a new ID also gives it a registration version of the current generation, so it does not count afterwards either.
 Passing the revision through the restart was not built.
 
-**What remains** (inferred). Release 0.3.0 has no execution ID. A gateway that is still unconfirmed after an earlier restore keeps its version, and counts again once its ID is recorded.
+Two kinds of gateway still counted, as tests with fake switches showed. Release 0.3.0 has no execution ID, and a gateway that is unconfirmed after an earlier restore keeps its version.
+A gateway now counts only if it has an execution ID and was confirmed before the rebuild.
 
 **Cost.** If no other process has outlived the rebuild, the slices that this gateway does not report need an `apply`.
 
-**Test.** `OutdatedStoreTest.GatewayThatRestartsInPlaceDoesNotVerifyARebuild`.
+**Tests.** The three tests of `OutdatedStoreTest` and `Level3OutdatedStoreTest` whose names end in `DoesNotVerifyARebuild`.

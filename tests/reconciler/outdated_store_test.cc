@@ -1,5 +1,7 @@
 // What the switches run outranks a store that was restored, rebuilt or lost.
 
+#include <gtest/gtest-spi.h>
+
 #include "reconciler/fake_cluster.h"
 
 namespace zinnia::testing {
@@ -482,6 +484,48 @@ TEST_F(OutdatedStoreTest, GatewayThatRestartsInPlaceDoesNotVerifyARebuild) {
   // The store now has that execution ID, and the Hello has a registration.
   restart_controllers();
   EXPECT_THAT(list_sockets(), IsEmpty());
+}
+
+class Level3OutdatedStoreTest : public OutdatedStoreTest {
+ protected:
+  Level3OutdatedStoreTest() : OutdatedStoreTest(3) {}
+};
+
+// Release 0.3.0 has no execution ID.
+TEST_F(Level3OutdatedStoreTest, GatewayThatHidesARestartInPlaceDoesNotVerifyARebuild) {
+  start_switch("gw3").hello.set_max_feature_level(3);
+  run_for(1s);
+  for (const char* name : {"gw1", "gw2", "s1", "s2", "s3", "s4", "s5"}) {
+    start_switch(name);
+  }
+  rebuild_store();
+  EXPECT_THAT(list_sockets(), IsEmpty());
+}
+
+TEST_F(OutdatedStoreTest, UnconfirmedGatewayThatRestartsInPlaceDoesNotVerifyARebuild) {
+  restart_switch("gw3");
+  set_connected({"gw3"}, false);
+  restore_store(FakeStore(store));
+  for (const char* name : {"gw1", "gw2", "s1", "s2", "s3", "s4", "s5"}) {
+    start_switch(name);
+  }
+  switches["gw3"].hello.set_execution_id(2);
+  connect_switch("gw3");
+  rebuild_store();
+  EXPECT_THAT(list_sockets(), IsEmpty());
+}
+
+// RST-15: the store and all messages are those of a history without the deletion.
+TEST_F(OutdatedStoreTest, KnownBugProcessThatMissedADeletionVerifiesARebuild) {
+  set_connected({"s5"}, false);
+  delete_slice();
+  for (const char* name : {"gw1", "gw2", "s1", "s2", "s3", "s4"}) {
+    start_switch(name);
+  }
+  connect_switch("s5");
+  store = backup;
+  rebuild_store();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_sockets(), IsEmpty()), "is empty");
 }
 
 TEST_F(OutdatedStoreTest, SwitchWithoutEndpointsDetectsARebuildThatLacksADeletion) {

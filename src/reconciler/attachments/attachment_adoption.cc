@@ -7,6 +7,7 @@
 #include "reconciler/attachments/lanes.h"
 #include "reconciler/attachments/takeovers.h"
 #include "reconciler/fleet/registration.h"
+#include "reconciler/fleet/upgrade.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/timeouts.h"
@@ -42,6 +43,19 @@ bool may_have_lost_writes(const StoreCache& store, const proto::AttachmentRecord
          std::ranges::any_of(store.find_slice(attachment.slice_name())->vswitches(), is_restored);
 }
 
+// Whether the registered process of `hello` may have restarted in place since store `generation`,
+// and so lost its last revision. record_restart_in_place() leaves no trace of that in the record of
+// an unconfirmed gateway.
+bool may_have_restarted_in_place(const StoreCache& store, const proto::Hello& hello,
+                                 uint64_t generation) {
+  constexpr FeatureLevel kExecutionIdLevel = 4;
+  const proto::SwitchRecord* record = store.find_switch(hello.name());
+  return record == nullptr || hello.execution_id() != record->identity().execution_id() ||
+         (hello.gateway() &&
+          (get_max_feature_level(hello) < kExecutionIdLevel ||
+           !is_switch_confirmed(store, *record) || record->confirmed_generation() > generation));
+}
+
 // Only a process that has outlived a rebuild can show that all its disks were old, and may lack the
 // attachment's deletion. See has_seen_unknown_writes().
 bool is_rebuild_unverified(const ClusterState& state, const proto::AttachmentRecord& attachment) {
@@ -55,8 +69,7 @@ bool is_rebuild_unverified(const ClusterState& state, const proto::AttachmentRec
     }
     if (const Session* session = state.observations.find_session(incarnation);
         session != nullptr && session->reachable &&
-        session->identity.execution_id() ==
-            state.get_identity(session->identity.name()).execution_id() &&
+        !may_have_restarted_in_place(state.store, session->identity, version >> 32) &&
         !has_seen_unknown_writes(state.store, session->identity)) {
       return false;
     }
