@@ -1,6 +1,7 @@
 // `recover --site` after a restore selects by where each vswitch runs.
 
 #include "reconciler/sites_fixture.h"
+#include "relay_key/relay_key.h"
 
 namespace zinnia::testing {
 namespace {
@@ -45,6 +46,16 @@ class SiteRecoveryTest : public SitesTest {
     const auto* reply = std::get_if<proto::RecoverSiteReply>(&response.body);
     return reply != nullptr ? std::vector(reply->vswitches().begin(), reply->vswitches().end())
                             : std::vector<std::string>();
+  }
+  // Whether a switch has received a ticket for a probe that a relay with `relay_secret` answers.
+  bool has_probe_ticket(const std::string& relay_secret) const {
+    return std::ranges::any_of(switches, [&](const auto& entry) {
+      const Address address{entry.second.hello.address()};
+      const RelayKey key =
+          derive_relay_key(read_relay_key(view_string(relay_secret)), address, address);
+      return entry.second.received_bytes.find(std::string(key.begin(), key.end())) !=
+             std::string::npos;
+    });
   }
 
   proto::SliceSpec spec = make_movable_spec({"gw1"}, "west");
@@ -96,6 +107,24 @@ TEST_F(SiteRecoveryTest, NamesASliceOnSwitchesThatTheBackupLacks) {
   restore_without_sites({"west"});
   EXPECT_THAT(send_recovery("west").status.ToString(),
               AllOf(HasSubstr("acme may wait for that site"), HasSubstr("zinnia recover SLICE")));
+}
+
+// REP-860
+TEST_F(SiteRecoveryTest, ProbesAGatewayWithTheRelaySecretOfItsRestartInPlace) {
+  proto::Hello& hello = start_switch("gw-north", "north").hello;
+  hello.set_relay_secret(std::string(sizeof(RelayKey), 'a'));
+  run_for(1s);
+  hello.set_relay_secret(std::string(sizeof(RelayKey), 'b'));
+  disconnect_switch("gw-north");
+  connect_switch("gw-north");
+  run_for(1s);
+  for (const char* name : {"north1", "north2", "north3", "gw-north"}) {
+    disconnect_switch(name);
+  }
+  run_for(5s);
+  records_messages = true;
+  send_recovery("north");
+  EXPECT_TRUE(has_probe_ticket(hello.relay_secret()));
 }
 
 // OPS-749

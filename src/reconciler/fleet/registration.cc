@@ -135,6 +135,18 @@ void record_restart_in_place(Step& step, const std::string& name) {
   }
 }
 
+// A restart in place from or to release 0.3.0 changes it without a new registration.
+void record_relay_secret(Step& step, const std::string& name) {
+  const std::string& secret = get_latest_identity(step.state, name).relay_secret();
+  if (!step.has_writes() && secret != step.state.get_identity(name).relay_secret() &&
+      step.state.is_reachable(step.state.make_member(name))) {
+    step.edit_record(make_key(kSwitchPrefix, name))
+        .mutable_switch_record()
+        ->mutable_identity()
+        ->set_relay_secret(secret);
+  }
+}
+
 void confirm_switch(Step& step, const std::string& name) {
   const StoreCache& store = step.store;
   const proto::SwitchRecord* record = store.find_switch(name);
@@ -337,6 +349,7 @@ void register_switch(Step& step, const std::string& name) {
   update_registration_version(step, name);
   record_program_change(step, name);
   record_restart_in_place(step, name);
+  record_relay_secret(step, name);
   confirm_switch(step, name);
 }
 
