@@ -12,7 +12,24 @@ The report of any neighbor would not do: the vswitches of a slice usually share 
 
 **Cost.** A vswitch stays unconfirmed if no gateway reports its slice and some switch is down. `zinnia recover SLICE --accept-state-loss` ends that. With a gateway down, the confirmation takes 3 s.
 
-**Remains (inferred).** After a *forced* recovery, a gateway that was cut off with the members still attests their set if the other gateways and the later set stay disconnected for over 3 s.
+**The adoption cannot always be right.** After a *forced* recovery, a gateway that was cut off with the members still attests their set if the other gateways and the later set stay disconnected for over 3 s.
 The controller cannot tell that from the loss of the other site. Requiring every gateway would leave each slice with a standby in a lost site unconfirmed. An automatic recovery needs every neighbor, so any gateway knows of it.
 
 **Tests.** Two tests of `ReplacedSetTest` fail without the fix, and two bound the delay. The tester's script holds in both variants, and with a delay of 6 s.
+
+## Second fix: the adoption is reversible
+
+A test with fake switches showed that case, and one on real processes that of RST-825, in which all gateways have restarted. The later set was deleted when it connected.
+
+**Fix.** A lost placement with a higher generation and epoch proves that the adopted set was abandoned. While a switch reports one, no switch is told to free its replica.
+Once two of its members report it, it replaces the record, with `StateLost`. The neighbors already follow its higher epoch.
+
+One member's report is not enough, because that placement may be outdated too. Suspending the abandoned set's moves meanwhile was rejected: if the later set never returns, nothing would end that.
+
+**Cost.** The flows that the abandoned set has admitted since the restore are lost. A single member of the later set keeps its replica until the vswitch next moves.
+
+**What remains.** A move, a repair or a fence gives the abandoned set an epoch of the restored store, which outranks the later set's at every neighbor. Members that were only paused
+had the recovery's fence in their sockets, and so were fenced again at the adoption.
+
+**Tests.** `AdoptedReplacedSetTest.YieldsToTheLaterSetOnceThatConnects` and `test_adopted_abandoned_replicas_yield_to_the_set_that_replaced_them` fail without the fix.
+Expected failure: `KnownBugPrevailsIfItMovesBeforeTheLaterSetConnects`.

@@ -8,6 +8,6 @@
 
 **Cost.** A vswitch stays unconfirmed while no gateway reports its slice and one of its gateways is down. `zinnia recover SLICE --accept-state-loss` ends that.
 
-**What remains** (inferred). If all gateways of the slice have restarted, and the later set stays disconnected for over 3 s, nothing shows it. RST-747's remainder is unchanged.
+If all gateways of the slice have restarted, and the later set stays disconnected for over 3 s, nothing shows it. That adoption is now [reversible](RST-747-restore-adopts-replaced-set.md#second-fix-the-adoption-is-reversible).
 
 **Test.** `UnregisteredSetTest.ReplacedSetIsNotAdoptedWithoutAGateway`, for each rule.

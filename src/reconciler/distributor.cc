@@ -6,6 +6,7 @@
 #include "reconciler/fleet/registration.h"
 #include "reconciler/fleet/site_traffic.h"
 #include "reconciler/fleet/upgrade.h"
+#include "reconciler/membership/adoption.h"
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/shards.h"
 #include "reconciler/slices/slice_adoption.h"
@@ -224,7 +225,8 @@ void Distributor::handle_vswitch_change(const RecordChange& change) {
   const proto::Placement& after = get_or_empty(change.after).vswitch().placement();
   std::set<IncarnationId> recipients;
   // A switch may hold the vswitch under a placement that the store has lost.
-  if (change.before && !is_confirmed(state_.store, before)) {
+  if (change.before && (!is_confirmed(state_.store, before) ||
+                        !state_.store.is_lossless_since(before.current().epoch()))) {
     recipients = state_.observations.get_reporting_switches(before.vswitch_id());
   }
   for (const proto::Placement* placement : {&before, &after}) {
@@ -520,12 +522,14 @@ void Distributor::add_vswitch_update(const proto::VSwitchRecord& vswitch,
                                      const IncarnationId& incarnation, Outbox& outbox,
                                      proto::ControllerMessage& message) const {
   const proto::Placement& placement = vswitch.placement();
-  if (!is_confirmed(state_.store, placement)) {
+  const proto::Member* member = find_named_member(placement, incarnation);
+  // The members of a later set would free their replicas.
+  if (!is_confirmed(state_.store, placement) ||
+      (member == nullptr && find_lost_recovery(state_, placement) != nullptr)) {
     return;
   }
   proto::VSwitchUpdate& update = *message.add_vswitches();
   *update.mutable_placement() = placement;
-  const proto::Member* member = find_named_member(placement, incarnation);
   if (member == nullptr) {
     outbox.sent_configs.erase(placement.vswitch_id());
     return;

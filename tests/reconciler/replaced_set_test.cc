@@ -1,5 +1,7 @@
 // Members that a recovery has replaced still report their set to a restored store.
 
+#include <gtest/gtest-spi.h>
+
 #include "reconciler/sites_fixture.h"
 
 namespace zinnia::testing {
@@ -94,6 +96,45 @@ TEST_F(ReplacedSetTest, IsNotAdoptedEarlyOnTheReportOfAGatewayThatMissedTheRecov
   restore_store({"west1", "west2", "west3", "gw1"});
   run_for(2s);
   EXPECT_EQ(count_confirmed_vswitches(), 0);
+}
+
+// Only gw1, which was cut off with the replaced sets, connects in time.
+class AdoptedReplacedSetTest : public ReplacedSetTest {
+ protected:
+  AdoptedReplacedSetTest() {
+    disconnect_switch("gw1");
+    recover_without_west();
+    later_placement = read_placement(1);
+    later_members = read_members(1);
+    restore_store({"west1", "west2", "west3", "gw1"});
+    run_for(10s);
+  }
+
+  proto::Placement later_placement;
+  Names later_members;
+};
+
+TEST_F(AdoptedReplacedSetTest, YieldsToTheLaterSetOnceThatConnects) {
+  connect_switches({"gw2", later_members[0]});
+  run_for(5s);
+  EXPECT_TRUE(switches[later_members[0]].statuses.contains(later_placement.vswitch_id()));
+  connect_switches({later_members[1], later_members[2]});
+  run_for(5s);
+  EXPECT_EQ(read_members(1), later_members);
+  EXPECT_EQ(read_placement(1).current().epoch(), later_placement.current().epoch());
+  EXPECT_EQ(read_placement(1).generation(), later_placement.generation());
+  EXPECT_NE(get_core().get_slice("acme")->vswitches(1).state_lost_at_s(), 0);
+  EXPECT_THAT(switches["west1"].statuses, IsEmpty());
+  EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+}
+
+// RST-747: the move's epoch outranks that of the later set.
+TEST_F(AdoptedReplacedSetTest, KnownBugPrevailsIfItMovesBeforeTheLaterSetConnects) {
+  expect_success("move { slice: 'acme' vswitch: 'v1' to: 'west2' }");
+  connect_switches({"gw2", "s1", "s2", "s3", "s4", "s5"});
+  run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(read_placement(1).generation(), later_placement.generation()),
+                          "generation");
 }
 
 // The parameter is the number of former members that have kept running.

@@ -249,6 +249,58 @@ def test_late_gateway_of_a_lost_store_serves_only_its_former_tenant(fabric):
             receiver.expect_packets(*packets[tenant])
 
 
+def test_adopted_abandoned_replicas_yield_to_the_set_that_replaced_them(fabric):
+    def signal_switches(names, signal_number):
+        for name in names:
+            fabric.switches[name].send_signal(signal_number)
+
+    def read_vswitch():
+        return fabric.get_resource("slices/beta")["vswitches"][0]
+
+    abandoned_names, later_names = ["s1", "s2", "s3"], ["s5", "s6", "s7"]
+    fabric.run_command("delete", "slice", "acme")
+    fabric.stop_switches("s4")
+    fabric.wait_for_switches(fabric.switches)
+    fabric.run_command("delete", "switch", "s4")
+    spec = build_spec("beta", "port2", [
+        {"firewall": {"rules": [{"action": "allow", "from": "inside"}],
+                      "timeouts": {"udp_s": 900}}}])
+    fabric.apply_slice(spec)
+    backup = fabric.write_backup()
+    fabric.start_switches(*later_names)
+    fabric.wait_for_switches(fabric.switches)
+    try:
+        # A connection would queue the recovery's fence for the paused switches.
+        fabric.stop_controllers(*NAMES)
+        signal_switches(abandoned_names, signal.SIGSTOP)
+        fabric.start_controllers(*NAMES)
+        fabric.wait_for_voters()
+        fabric.wait_for_switches(later_names + ["gw1", "gw2"])
+        fabric.run_command("recover", "beta", "--accept-state-loss")
+        fabric.wait_for_health("beta")
+        wan, lan = map(fabric.connect_client, ("beta-wan", "port2"))
+        lan.send_packets(PACKET)
+        wan.expect_packets(PACKET)
+        signal_switches(later_names, signal.SIGSTOP)
+        # Only the later set, whose switches the backup lacks, now knows of the recovery.
+        fabric.stop_controllers(*NAMES)
+        fabric.stop_switches("gw1", "gw2")
+        fabric.start_switches("gw1", "gw2")
+        fabric.restart_with_empty_disks("--store-restore", backup)
+        signal_switches(abandoned_names, signal.SIGCONT)
+        wait_until(lambda: "restored" not in read_vswitch().get("detail", ""), "the adoption")
+        assert read_vswitch()["primary"] in abandoned_names
+        fabric.run_command("apply", "-f", "-", input_text=json.dumps(spec))
+    finally:
+        signal_switches(fabric.switches, signal.SIGCONT)
+    wait_until(lambda: read_vswitch()["primary"] in later_names, "the adoption of the later set")
+    fabric.wait_for_health("beta")
+    wan, lan = map(fabric.connect_client, ("beta-wan", "port2"))
+    reply = IP(src="192.0.2.1", dst="10.0.0.1") / UDP(sport=6000, dport=5000)
+    wan.send_packets(reply)
+    lan.expect_packets(reply)
+
+
 def test_new_store_repeats_no_id_of_a_lost_one(fabric):
     ids = list_ids(fabric.get_resource("slices/acme"))
     fabric.stop_switches(*SWITCH_NAMES)

@@ -160,6 +160,51 @@ absl::Status make_unconfirmed_error(const ClusterState& state, const std::string
              : absl::UnavailableError(fmt::format("{}: {}", endpoint, cause));
 }
 
+// A member that started after the backup would look restarted until it is registered.
+bool has_unregistered_member(const ClusterState& state, const Placement& placement) {
+  return std::ranges::any_of(list_named_members(placement), [&](const proto::Member* member) {
+    return state.is_reachable(*member) && state.is_gone(*member);
+  });
+}
+
+void replace_placement(const VSwitchStep& vswitch, const Placement& newest,
+                       uint32_t state_loss_count) {
+  Placement& edited = vswitch.edit_placement();
+  const uint64_t version = edited.version();
+  edited = newest;
+  edited.set_version(version);
+  edited.set_state_loss_count(state_loss_count);
+  edited.clear_outline();
+  if (newest.generation() > vswitch.placement.generation()) {
+    vswitch.edit_record().set_state_lost_at_s(vswitch.step.unix_time_s);
+    vswitch.edit_record().clear_lost_copy_age_s();
+  }
+  vswitch.edit_record().clear_superseded_set();
+  vswitch.edit_record().clear_previous_set();
+  vswitch.edit_record().clear_move_ids();
+  vswitch.edit_record().clear_home_switches();
+  if (newest.outline().has_displaced_from_site()) {
+    vswitch.edit_record().set_displaced_from_site(newest.outline().displaced_from_site());
+  }
+  for (const uint64_t id : vswitch.record.move_ids()) {
+    set_final_state(vswitch.step, id, proto::MoveView::STATE_ABORTED,
+                    "the store was restored to a time before the end of the move");
+  }
+  // The store has no record of the change in progress, which may have advanced further.
+  if (newest.has_pending()) {
+    edited.set_phase(Placement::PHASE_ABORTING);
+    edited.clear_tentative_term();
+  }
+  if (newest.survivor_id() != 0) {
+    vswitch.edit_record().mutable_superseded_set()->set_epoch(newest.current().epoch());
+  } else if (is_fenced(newest)) {
+    fence_replicas(vswitch, "the store was restored to a time before the end of a recovery");
+  }
+  vswitch.log_event(fmt::format("adopted epoch {} with primary {} from the switches",
+                                newest.current().epoch(),
+                                get_primary(newest.current()).switch_name()));
+}
+
 }  // namespace
 
 bool is_reported_by_majority(const ClusterState& state, const Placement& placement) {
@@ -191,11 +236,7 @@ bool can_adopt_placement(const Step& step, const proto::VSwitchRecord& vswitch) 
   const ClusterState& state = step.state;
   const Placement& newest = find_newest_placement(state, vswitch.placement());
   const MemberList replicas = list_replicas(newest);
-  // A member that started after the backup would look restarted until it is registered.
-  if (is_superseded(state, newest) ||
-      std::ranges::any_of(list_named_members(newest), [&](const proto::Member* member) {
-        return state.is_reachable(*member) && state.is_gone(*member);
-      })) {
+  if (is_superseded(state, newest) || has_unregistered_member(state, newest)) {
     return false;
   }
   const bool has_timed_out = step.now >= state.generation_loaded_at + kReconnectTimeout;
@@ -292,39 +333,47 @@ void adopt_placement(const VSwitchStep& vswitch) {
   if (&newest == &vswitch.placement && vswitch.record.last_epoch() != 0) {
     return;
   }
-  const uint64_t version = edited.version();
-  edited = newest;
-  edited.set_version(version);
-  edited.set_state_loss_count(state_loss_count);
-  edited.clear_outline();
-  if (has_unrecorded_state_loss(vswitch.state, vswitch.placement)) {
-    vswitch.edit_record().set_state_lost_at_s(vswitch.step.unix_time_s);
-    vswitch.edit_record().clear_lost_copy_age_s();
+  replace_placement(vswitch, newest, state_loss_count);
+}
+
+const Placement* find_lost_recovery(const ClusterState& state, const Placement& stored) {
+  const Epoch stored_epoch = get_latest_epoch(stored);
+  if (state.store.is_lossless_since(stored_epoch)) {
+    return nullptr;
   }
-  vswitch.edit_record().clear_superseded_set();
-  vswitch.edit_record().clear_previous_set();
-  vswitch.edit_record().clear_move_ids();
-  vswitch.edit_record().clear_home_switches();
-  if (newest.outline().has_displaced_from_site()) {
-    vswitch.edit_record().set_displaced_from_site(newest.outline().displaced_from_site());
+  const Placement* newest = nullptr;
+  for (const IncarnationId& incarnation :
+       state.observations.get_reporting_switches(stored.vswitch_id())) {
+    const Session& session = *state.observations.find_session(incarnation);
+    const Placement* reported = find_value(session.placements, stored.vswitch_id());
+    if (reported != nullptr && session.vswitches.contains(stored.vswitch_id()) &&
+        reported->slice_id() == stored.slice_id() &&
+        !state.store.is_lossless_since(reported->version()) &&
+        reported->generation() > stored.generation() &&
+        get_latest_epoch(*reported) > stored_epoch &&
+        (newest == nullptr || reported->version() > newest->version())) {
+      newest = reported;
+    }
   }
-  for (const uint64_t id : vswitch.record.move_ids()) {
-    set_final_state(vswitch.step, id, proto::MoveView::STATE_ABORTED,
-                    "the store was restored to a time before the end of the move");
+  return newest;
+}
+
+void adopt_lost_recovery(const VSwitchStep& vswitch) {
+  const ClusterState& state = vswitch.state;
+  const Placement* later = find_lost_recovery(state, vswitch.placement);
+  if (later == nullptr) {
+    return;
   }
-  // The store has no record of the change in progress, which may have advanced further.
-  if (newest.has_pending()) {
-    edited.set_phase(Placement::PHASE_ABORTING);
-    edited.clear_tentative_term();
+  const proto::SliceRecord& slice = state.store.get_slice_of(vswitch.record);
+  if (!is_reported_by_majority(state, *later) || has_unregistered_member(state, *later) ||
+      find_latest_link(state, slice, later->vswitch_id()).peer_epoch() > get_latest_epoch(*later) ||
+      is_slice_outdated(state, slice) ||
+      needs_map_adoption(state, get_vswitch_entry(slice, later->vswitch_id()))) {
+    vswitch.step.schedule_retry(kMemberFailureTimeout);
+    return;
   }
-  if (newest.survivor_id() != 0) {
-    vswitch.edit_record().mutable_superseded_set()->set_epoch(newest.current().epoch());
-  } else if (is_fenced(newest)) {
-    fence_replicas(vswitch, "the store was restored to a time before the end of a recovery");
-  }
-  vswitch.log_event(fmt::format("adopted epoch {} with primary {} from the switches",
-                                newest.current().epoch(),
-                                get_primary(newest.current()).switch_name()));
+  vswitch.edit_record().clear_state_loss_accepted();
+  replace_placement(vswitch, *later, later->state_loss_count());
 }
 
 std::string describe_adoption(const ClusterState& state, const proto::VSwitchRecord& vswitch) {

@@ -33,6 +33,14 @@ bool can_adopt_placement(const Step& step, const proto::VSwitchRecord& vswitch);
 // slice stays unconfirmed, because the store has neither its configuration nor its neighbors.
 void adopt_placement(const VSwitchStep& vswitch);
 
+// If `stored` was adopted although a lost write had replaced its set with a loss of state: the
+// newest reported placement since that recovery. Null once `stored` has an epoch that outranks it.
+const proto::Placement* find_lost_recovery(const ClusterState& state,
+                                           const proto::Placement& stored);
+
+// Records that placement once a majority reports it. The neighbors ignore the earlier set.
+void adopt_lost_recovery(const VSwitchStep& vswitch);
+
 // Records that the store is the only source of the slices, once every switch has connected, none
 // holds anything of an earlier store generation, and every unconfirmed replica's has restarted.
 void record_empty_fabric(Step& step);

@@ -104,8 +104,8 @@ void reconcile_vswitch(const VSwitchStep& vswitch) {
   }
   // In order of precedence: what the replicas have decided is recorded before anything else.
   for (const auto apply_rule :
-       {record_handoff, record_election, advance_recovery, drop_needless_copy, preempt_move,
-        remove_failed_backup, advance_move, stop_queued_moves, remove_retired_members,
+       {adopt_lost_recovery, record_handoff, record_election, advance_recovery, drop_needless_copy,
+        preempt_move, remove_failed_backup, advance_move, stop_queued_moves, remove_retired_members,
         clear_copy_failures, maintain_remote_replica}) {
     apply_rule(vswitch);
     if (vswitch.step.has_writes()) {
