@@ -35,6 +35,8 @@ void Attachment::resume_egress() {
 
 void Attachment::reopen_port() {
   is_open_ = false;
+  // The host may replace the port, which then never reports that it has room.
+  is_egress_blocked_ = false;
   next_open_time_ = Time::min();
   task_.wake();
 }

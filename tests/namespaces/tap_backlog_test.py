@@ -79,6 +79,16 @@ class TapBacklogTest(NamespaceTest):
         lab.wait_until(lambda: self.count_written_frames("stopped") > FRAME_COUNT, "all frames")
         self.assertLess(time.monotonic() - start_time, MAX_BLOCKING_TIME_S)
 
+    def test_output_continues_after_a_deletion_of_the_device_during_a_wait(self):
+        client = self.connect_slice("deleted", "2mbit")
+        self.send_frames(client, FRAME_COUNT)
+        lab.wait_until(lambda: self.read_qdisc("deleted")["qlen"] > 50, "backlog")
+        lab.run_command("ip link delete deleted".split())
+        lab.wait_until(lambda: " deleted: " in lab.run_command(["ip", "link"]), "new device")
+        lab.run_command("ip link set deleted up".split())
+        lab.wait_until(lambda: self.send_frames(client, 1) or self.count_written_frames("deleted"),
+                       "frame at the new device")
+
     def test_known_bug_gw_600_a_routed_backlog_overflows_the_next_queue(self):
         client = self.connect_slice("routed", "2mbit")
         lab.run_command(["ip", "-batch", "-"], """

@@ -220,6 +220,8 @@ class TapAttachment final : public AttachmentPort {
           context_.poller.unwatch_descriptor(*device_->descriptor);
           is_watched_ = is_opening_ = false;
           status_ = absl::UnavailableError(fmt::format("TAP device {} was deleted", name_));
+          // The writes fail, which counts the waiting output as dropped.
+          writer_->resume_output();
           handlers_.on_status_changed();
         }
         is_drained = true;
