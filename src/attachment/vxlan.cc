@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "attachment/offload.h"
 #include "attachment/records.h"
@@ -16,6 +17,9 @@ namespace {
 
 constexpr uint8_t kVniFlag = 0x08;
 constexpr size_t kMinPathMtu = 296;
+// The packet sizes for a peer whose MSS option is unknown (RFC 9293, section 3.7.1).
+constexpr size_t kDefaultIpv4PathMtu = 576;
+constexpr size_t kDefaultIpv6PathMtu = 1280;
 constexpr uint8_t kTcpMssOption = 2;
 constexpr uint8_t kTcpMd5Option = 19;
 constexpr uint8_t kTcpAuthenticationOption = 29;
@@ -116,6 +120,20 @@ std::optional<VxlanPacket> take_vxlan_packet(MutableBytes& aggregate, size_t seg
 
 VxlanCodec::VxlanCodec(uint32_t vni, uint16_t mtu) : vni_(vni), mtu_(mtu) { path_mtus_.fill(mtu); }
 
+void VxlanCodec::set_mtu(uint16_t mtu) {
+  const uint16_t former_mtu = std::exchange(mtu_, mtu);
+  const auto update_limit = [&](uint16_t& limit) {
+    limit = limit == former_mtu ? mtu : std::min(limit, mtu);
+  };
+  update_limit(path_mtu_limit_);
+  for (size_t index = 0; index < kPeerCount; ++index) {
+    path_mtus_[index] = std::min(path_mtus_[index], mtu);
+    update_limit(path_mtus_[kPeerCount + index]);
+  }
+  min_learned_mtu_ = std::min(min_learned_mtu_, mtu);
+  state_version_ += mtu > former_mtu ? 1 : 0;
+}
+
 void VxlanCodec::save_state(proto::SavedAttachment& saved) const {
   for (uint32_t index = 0; index < path_mtus_.size(); ++index) {
     if (path_mtus_[index] < mtu_) {
@@ -125,6 +143,7 @@ void VxlanCodec::save_state(proto::SavedAttachment& saved) const {
 }
 
 void VxlanCodec::restore_state(const proto::SavedAttachment& saved) {
+  has_restored_state_ = true;
   path_mtu_limit_ = mtu_;
   lower_path_mtu(path_mtu_limit_, saved.min_path_mtu() != 0 ? saved.min_path_mtu() : mtu_);
   for (const auto& [index, mtu] : saved.path_mtus()) {
@@ -192,13 +211,24 @@ size_t VxlanCodec::get_peer_index(Bytes address) {
   return hash.get_result() * 40503U / 64 % kPeerCount;
 }
 
-size_t VxlanCodec::find_segment_mtu(const PacketView& view) {
+VxlanCodec::Connection& VxlanCodec::find_connection_slot(uint32_t hash) {
   connections_.resize(kConnectionCount);
+  return connections_[scale_hash(hash, kConnectionCount)];
+}
+
+size_t VxlanCodec::find_segment_mtu(const PacketView& view) {
   const size_t index = get_peer_index({view.get_destination_address(), view.get_address_size()});
+  const size_t default_mtu =
+      view.get_address_size() == 4 ? kDefaultIpv4PathMtu : kDefaultIpv6PathMtu;
+  // An unused slot shows that the connection's SYN has not passed, as after a crash.
+  if (!has_restored_state_ && view.get_frame().size() > default_mtu &&
+      find_connection_slot(hash_connection(view, /*is_from_peer=*/false)).mtu == 0) {
+    lower_entry(path_mtus_[index], default_mtu);
+  }
   uint16_t mtu = path_mtus_[index];
   if (const uint16_t icmp_mtu = path_mtus_[kPeerCount + index]; mtu < icmp_mtu) {
     const uint32_t hash = hash_connection(view, /*is_from_peer=*/false);
-    const Connection& connection = connections_[scale_hash(hash, kConnectionCount)];
+    const Connection& connection = find_connection_slot(hash);
     mtu = connection.hash == hash ? std::clamp(connection.mtu, mtu, icmp_mtu) : mtu;
   }
   return std::min(path_mtu_limit_, mtu);
@@ -214,10 +244,8 @@ void VxlanCodec::learn_path_mtu(const PacketView& view) {
     if (const size_t mss = find_mss_option(view); mss > 0) {
       const auto mtu = static_cast<uint16_t>(std::min<size_t>(ip_header_size + 20 + mss, mtu_));
       lower_entry(path_mtus_[get_peer_index({view.get_source_address(), address_size})], mtu);
-      if (!connections_.empty()) {
-        const uint32_t hash = hash_connection(view, /*is_from_peer=*/true);
-        connections_[scale_hash(hash, kConnectionCount)] = {hash, mtu};
-      }
+      const uint32_t hash = hash_connection(view, /*is_from_peer=*/true);
+      find_connection_slot(hash) = {hash, mtu};
     }
   } else if (view.is_icmp() && transport.size() >= 8 + ip_header_size &&
              load_be16(transport.data()) == (is_ipv4 ? 0x0304 : 0x0200)) {

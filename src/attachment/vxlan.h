@@ -50,6 +50,10 @@ class VxlanCodec {
  public:
   VxlanCodec(uint32_t vni, uint16_t mtu);
 
+  // An MSS option at or above the former MTU has left no entry, so that MTU still limits every
+  // connection but those that begin later.
+  void set_mtu(uint16_t mtu);
+
   // Appends the frames of `packet`, or returns why it is dropped.
   std::optional<proto::DropReason> append_frames(const VxlanPacket& packet, ByteVector& records);
 
@@ -79,6 +83,7 @@ class VxlanCodec {
   static size_t get_peer_index(Bytes address);
   // For the tenant's TCP segment `view`.
   size_t find_segment_mtu(const PacketView& view);
+  Connection& find_connection_slot(uint32_t hash);
   void learn_path_mtu(const PacketView& view);
   void lower_entry(uint16_t& entry, size_t mtu);
 
@@ -91,8 +96,10 @@ class VxlanCodec {
   // segments that are too small merely cost throughput.
   std::array<uint16_t, 2 * kPeerCount> path_mtus_{};
   // By their hash, those whose SYN has last passed. The MSS options of other connections do not
-  // apply to them. Empty until the remote endpoint leaves a segmentation to this codec.
+  // apply to them. Empty until the first use.
   std::vector<Connection> connections_;
+  // restore_state() has provided the entries for the SYNs that passed another codec.
+  bool has_restored_state_ = false;
   uint16_t min_learned_mtu_ = mtu_;
   uint32_t state_version_ = 0;
 };

@@ -24,14 +24,6 @@ proto::LaneItem build_item(const proto::SavedAttachment& saved) {
 
 }  // namespace
 
-void SharedTenantState::set_mtu(uint16_t mtu) {
-  if (std::exchange(mtu_, mtu) != mtu) {
-    proto::SavedAttachment saved;
-    std::exchange(codec_, VxlanCodec(0, mtu)).save_state(saved);
-    codec_.restore_state(saved);
-  }
-}
-
 void SharedTenantState::restore_port_state() {
   proto::SavedAttachment saved;
   codec_.save_state(saved);

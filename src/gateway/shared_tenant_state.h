@@ -27,7 +27,7 @@ class SharedTenantState {
                     LanePeers& peers)
       : id_(lane_id), port_(port), links_(links), peers_(peers) {}
 
-  void set_mtu(uint16_t mtu);
+  void set_mtu(uint16_t mtu) { codec_.set_mtu(mtu); }
   // Gives a port that has just opened what the lanes have learned.
   void restore_port_state();
   void merge_path_mtus(const proto::SavedAttachment& saved);
@@ -64,9 +64,8 @@ class SharedTenantState {
   const LanePort port_;
   const AttachmentLinks& links_;
   LanePeers& peers_;
-  uint16_t mtu_ = UINT16_MAX;
   // It learns what the port's codec will, but before the port has written the frame.
-  VxlanCodec codec_{0, mtu_};
+  VxlanCodec codec_{0, UINT16_MAX};
   // The entries of `codec_` that the other lanes have been sent.
   std::map<uint32_t, uint32_t> shared_path_mtus_;
   std::array<ByteVector, kMaxGroupSize> parked_records_;

@@ -12,22 +12,31 @@ namespace {
 
 constexpr size_t kTcpOffset = 34;
 
-// The peer of `connection` announces `mss`. Returns how many frames a segment of that size becomes.
-size_t count_segment_frames(VxlanCodec& codec, FrameSpec connection, uint16_t mss) {
+// The peer of `connection` announces `mss`.
+void pass_syn(VxlanCodec& codec, FrameSpec connection, uint16_t mss) {
   connection.payload_size = 4;
   ByteVector syn = build_frame(connection.make_reply(kTcpSyn | kTcpAck));
   syn[kTcpOffset + 12] = 0x60;
   store_be32(&syn[kTcpOffset + 20], 0x02040000 | mss);
   codec.inspect_frame(syn);
+}
 
-  connection.payload_size = mss;
+// Returns how many frames a segment with `size` bytes of payload becomes.
+size_t split_segment(VxlanCodec& codec, FrameSpec connection, uint16_t size) {
+  connection.payload_size = size;
   ByteVector frame = build_frame(connection.set_flags(kTcpAck));
   const uint16_t partial_checksum =
-      ~compute_reference_checksum(Bytes(frame).first(kTcpOffset).last(8), kProtocolTcp + 20 + mss);
+      ~compute_reference_checksum(Bytes(frame).first(kTcpOffset).last(8), kProtocolTcp + 20 + size);
   store_be16(&frame[kTcpOffset + kTcpChecksumOffset], partial_checksum);
   ByteVector records;
   EXPECT_EQ(codec.append_frames({.vni = 1, .frame = frame}, records), std::nullopt);
   return split_records(records).size();
+}
+
+// The peer of `connection` announces `mss`. Returns how many frames a segment of that size becomes.
+size_t count_segment_frames(VxlanCodec& codec, const FrameSpec& connection, uint16_t mss) {
+  pass_syn(codec, connection, mss);
+  return split_segment(codec, connection, mss);
 }
 
 TEST(LearnedMss, AppliesOnlyToItsConnection) {
@@ -54,6 +63,43 @@ TEST(LearnedMss, AnIcmpErrorAtAnotherGatewayStillLimitsAConnection) {
   other.save_state(learned);
   codec.restore_state(learned);
   EXPECT_EQ(count_segment_frames(codec, {.protocol = kProtocolTcp, .source_port = 3}, 1400), 2);
+}
+
+TEST(LearnedMss, ARaisedMtuAppliesOnlyToLaterConnections) {
+  const FrameSpec established{.protocol = kProtocolTcp, .source_port = 1};
+  VxlanCodec codec(1, 1450);
+  pass_syn(codec, established, 1410);
+  codec.set_mtu(8950);
+  EXPECT_EQ(split_segment(codec, established, 6 * 1410), 6);
+  EXPECT_EQ(count_segment_frames(codec, {.protocol = kProtocolTcp, .source_port = 2}, 8910), 1);
+
+  proto::SavedAttachment learned;
+  codec.save_state(learned);
+  VxlanCodec successor(1, 8950);
+  successor.restore_state(learned);
+  EXPECT_EQ(split_segment(successor, established, 6 * 1410), 6);
+}
+
+TEST(LearnedMss, ALoweredMtuAppliesToEveryConnection) {
+  const FrameSpec established{.protocol = kProtocolTcp};
+  VxlanCodec codec(1, 8950);
+  pass_syn(codec, established, 8910);
+  codec.set_mtu(1450);
+  EXPECT_EQ(split_segment(codec, established, 6 * 1410), 6);
+}
+
+TEST(LearnedMss, AConnectionThatIsOlderThanThePortGetsTheDefaultMss) {
+  VxlanCodec codec(1, 8950);
+  // A later connection to the same peer proves nothing about it.
+  ASSERT_EQ(count_segment_frames(codec, {.protocol = kProtocolTcp, .source_port = 2}, 8910), 1);
+  EXPECT_EQ(split_segment(codec, {.protocol = kProtocolTcp, .source_port = 1}, 6 * 536), 6);
+  EXPECT_EQ(count_segment_frames(codec, {.protocol = kProtocolTcp, .source_port = 3}, 8910), 1);
+}
+
+TEST(LearnedMss, AConnectionOfAnotherGatewayKeepsItsSize) {
+  VxlanCodec codec(1, 1450);
+  codec.restore_state({});
+  EXPECT_EQ(split_segment(codec, {.protocol = kProtocolTcp}, 1410), 1);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "attachment/frames.h"
 #include "attachment/tcp_coalescer.h"
 #include "attachment/vxlan.h"
+#include "zinnia/restart.pb.h"
 
 namespace zinnia {
 namespace {
@@ -202,6 +203,8 @@ TEST_P(OffloadTest, MergingLosesNoHeaderBitAndRepairsNoChecksum) {
 }
 
 TEST_P(OffloadTest, VxlanInputWithUnfinishedOffloadsIsSegmented) {
+  // The connection's SYN has passed another gateway.
+  codec.restore_state({});
   EXPECT_EQ(read_vxlan_aggregate(encapsulate_frame(oversized), 0),
             make_segments(kProtocolTcp, {1000, 1000, 501}));
   EXPECT_EQ(read_vxlan_aggregate(

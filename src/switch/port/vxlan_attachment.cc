@@ -153,13 +153,8 @@ class VxlanAttachment final : public AttachmentPort {
 
   void update_spec(const proto::AttachmentSpec& spec) override {
     // The controller has validated the specification.
-    const uint16_t mtu = parse_vxlan_config(spec.vxlan()).value_or(config_).mtu;
-    if (std::exchange(config_.mtu, mtu) != mtu) {
-      proto::SavedAttachment learned;
-      codec_.save_state(learned);
-      codec_ = VxlanCodec(config_.vni, mtu);
-      codec_.restore_state(learned);
-    }
+    config_.mtu = parse_vxlan_config(spec.vxlan()).value_or(config_).mtu;
+    codec_.set_mtu(config_.mtu);
   }
   void set_mode(PortMode mode, const View& /*view*/, Time decision_time) override {
     if (floating_address_) {
