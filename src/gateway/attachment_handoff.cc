@@ -218,10 +218,14 @@ Time AttachmentRole::run_move(Time now) {
   if (has_route_trial() && port.underlay_error.empty()) {
     move_->cancel_move();
   }
+  const bool may_share_route = stage == AttachmentMove::Stage::kAnnouncing &&
+                               move_->get_target_state().has_held_ingress() &&
+                               !attachment_.host_.has_route_left(id_);
   Time deadline =
       move_->run({.port = port,
                   .has_unwritten_frames = interface.has_value() && !interface->get_output().empty(),
                   .has_path_proof = has_path_proof(port, move_->get_request().id()),
+                  .may_share_route = may_share_route,
                   .path = build_source_path(port),
                   .primary = get_primary(),
                   .traffic = traffic_},

@@ -168,7 +168,7 @@ void AttachmentMove::wait_for_route(const Source& source, Time now) {
     enter_stage(Stage::kRetracting, now);
     port_mode_ = PortMode::kActive;
     retry_ = {};
-  } else if (route_ == kAtTarget) {
+  } else if (route_ == kAtTarget && !source.may_share_route) {
     enter_stage(Stage::kDraining, now);
   }
 }

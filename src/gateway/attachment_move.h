@@ -36,6 +36,8 @@ class AttachmentMove {
     bool has_unwritten_frames = false;
     // The tenant's side has answered the source since the move began.
     bool has_path_proof = false;
+    // A frame has reached the target, but PortHost::has_route_left() is false.
+    bool may_share_route = false;
     SourcePath path;
     // Relays the messages if the target does not answer.
     Address primary;

@@ -129,6 +129,9 @@ class PortHost {
   // Pings the remote endpoint of a floating address while the calls continue. Returns the replies
   // of the sender's move that have reached this gateway.
   virtual EchoState ping_remote(EndpointId /*id*/, EchoSender /*sender*/) { return {}; }
+  // For the source of a floating address's move, once a frame has reached the target. False while
+  // the routers may still send other flows here. Node::resume_egress() follows a change.
+  virtual bool has_route_left(EndpointId /*id*/) { return true; }
 
   // These four are for the open port of a VXLAN lane. The route belongs to the port's address, so
   // the latest call for any port of that address applies. An announcement expires unless the call

@@ -498,6 +498,11 @@ EchoState PacketLoop::ping_remote(EndpointId id, EchoSender sender) {
   return entry != attachments_.end() ? entry->second->ping_remote(sender) : EchoState{};
 }
 
+bool PacketLoop::has_route_left(EndpointId id) {
+  const auto entry = attachments_.find(id);
+  return entry == attachments_.end() || entry->second->has_route_left();
+}
+
 VxlanCodec* PacketLoop::find_codec(EndpointId id) const {
   const auto entry = attachments_.find(id);
   return entry == attachments_.end() ? nullptr : entry->second->get_codec();

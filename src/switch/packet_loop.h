@@ -99,6 +99,7 @@ class PacketLoop final : private Host {
   PortState get_port_state(EndpointId id) const override;
   void probe_tenant_path(EndpointId id, Time min_proof_time) override;
   EchoState ping_remote(EndpointId id, EchoSender sender) override;
+  bool has_route_left(EndpointId id) override;
   void save_learned_state(EndpointId id, proto::SavedAttachment& saved) const override;
   void restore_learned_state(EndpointId id, const proto::SavedAttachment& saved) override;
   uint32_t get_min_path_mtu(EndpointId id) const override;

@@ -1,21 +1,56 @@
 """A floating address moves behind a router that spreads it over both gateways by ECMP."""
 
+import floating_leaf_spine_test
 import floating_route_test
 import namespace_lab as lab
 from namespace_test_base import run_tests
 from numbered_flows import NumberedFlows
 
 
-class MultipathMoveTest(floating_route_test.BgpTest):
-    def test_moves_lose_nothing(self):
+class MultipathMoveTest(floating_leaf_spine_test.LeafSpineBase):
+    def start_multipath_router(self, neighbors):
         self.router.run_command("sysctl net.ipv4.fib_multipath_hash_policy=3 "
                                 "net.ipv4.fib_multipath_hash_fields=0x37")
+        self.start_frr(self.router, floating_route_test.ROUTER_CONFIG.format(
+            *map(self.get_underlay_address, neighbors), number=65000)
+            + " bgp bestpath as-path multipath-relax\n")
+
+    def connect_gateways(self):
         for host in self.gateways.values():
             self.connect_underlay(host)
             self.start_gateway_frr(host, floating_route_test.GATEWAY_CONFIG)
-        self.start_frr(self.router, floating_route_test.ROUTER_CONFIG.format(
-            *map(self.get_underlay_address, self.gateways.values()), number=65000)
-            + " bgp bestpath as-path multipath-relax\n")
+        self.start_multipath_router(self.gateways.values())
+
+    def connect_leaves(self):
+        self.start_multipath_router([
+            self.connect_through_leaf(gateway, floating_route_test.GATEWAY_CONFIG)
+            for gateway in self.gateways.values()])
+
+    def filter_probes(self):
+        self.router.run_command(
+            "nft", "add table ip filter; add chain ip filter forward { type filter hook forward "
+            "priority 0; tcp dport 4789 drop; }")
+
+    def test_moves_lose_nothing_behind_a_leaf(self):
+        self.connect_gateways()
+        self.check_moves()
+
+    def test_moves_lose_nothing_with_a_silent_endpoint(self):
+        self.connect_gateways()
+        self.filter_probes()
+        self.check_moves()
+
+    def test_moves_lose_nothing_behind_a_spine(self):
+        self.connect_leaves()
+        self.check_moves()
+
+    def test_known_bug_gw_515_ecmp_at_a_later_router_is_not_found_without_resets(self):
+        self.connect_leaves()
+        self.filter_probes()
+        with self.assertRaises(AssertionError, msg="GW-515 no longer shows"):
+            self.check_moves()
+
+    def check_moves(self):
         self.start_cluster()
         client, server, _ = self.create_path("acme", "vxlan", [{"meter": {}}])
         client.run_command("sh -c", "until ping -c 1 -W 1 192.0.2.11; do :; done")

@@ -65,6 +65,7 @@ class AttachmentPort {
   // See Host::ping_remote().
   virtual EchoState ping_remote(EchoSender /*sender*/) { return {}; }
   // See the methods of PortHost with these names.
+  virtual bool has_route_left() { return true; }
   virtual void set_anycast_route(bool /*is_announced*/) {}
   virtual bool has_read_ingress(Time /*time*/) { return true; }
   virtual void set_egress_deadline(Time /*deadline*/) {}

@@ -241,9 +241,11 @@ std::function<void()> FloatingAddress::wrap_task(std::function<Completion()> tas
 }
 
 void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
+  decision_time_ = decision_time;
   flush_.handle_mode(mode, uses_arp_, decision_time);
   if (!is_monitored(mode)) {
     monitor_probe_.reset();
+    remote_route_probe_.reset();
   }
   if (mode == PortMode::kStandby) {
     monitor_.clear_fault();
@@ -292,6 +294,9 @@ EchoState FloatingAddress::ping_remote(EchoSender sender, size_t full_size) {
     move_probe_ = std::make_unique<EchoProbe>(config_, sender, context_);
     ingress_probe_ = {};
     hairpin_probe_ = {};
+    if (!sender.is_target && !uses_arp_) {
+      remote_route_probe_.emplace(config_, context_.poller, handlers_.on_egress_resumed);
+    }
   }
   probe_ingress();
   probe_routers();
@@ -306,6 +311,19 @@ EchoState FloatingAddress::ping_remote(EchoSender sender, size_t full_size) {
   const EchoReply pending_reply = sender.is_target ? EchoReply::kNone : EchoReply::kFullSize;
   state.hairpin_reply = hairpin_probe_.has_result ? hairpin_probe_.reply : pending_reply;
   return state;
+}
+
+bool FloatingAddress::has_route_left() {
+  if (!remote_route_probe_.has_value() || mode_ != PortMode::kActiveWithoutAnnouncement) {
+    return true;
+  }
+  remote_route_probe_->start_probe();
+  // The target's routers have installed its route, so the metric can form no loop.
+  if (remote_route_probe_->is_split() && is_metric_pending()) {
+    metric_time_ = Time::min();
+    set_mode(mode_, decision_time_);
+  }
+  return !remote_route_probe_.has_value() || remote_route_probe_->is_finished();
 }
 
 void FloatingAddress::probe_routers() {
@@ -362,6 +380,7 @@ void FloatingAddress::probe_ingress() {
 void FloatingAddress::close_idle_move_probe() {
   if (move_probe_ != nullptr && read_clock() >= move_probe_->get_poll_time() + kAddressLifetime) {
     move_probe_.reset();
+    remote_route_probe_.reset();
   }
 }
 

@@ -7,6 +7,7 @@
 #include "switch/port/attachment.h"
 #include "switch/port/echo_probe.h"
 #include "switch/port/remote_queue_flush.h"
+#include "switch/port/remote_route_probe.h"
 #include "switch/port/split_route_probe.h"
 
 namespace zinnia {
@@ -50,6 +51,8 @@ class FloatingAddress {
   // See Host::ping_remote() and EchoProbe::poll_remote(). The result's `is_egress_filtered` also
   // covers the input rules, which send_ingress_probe() tests.
   EchoState ping_remote(EchoSender sender, size_t full_size);
+  // See PortHost::has_route_left().
+  bool has_route_left();
   void record_ingress() { observation_.has_ingress = true; }
   void finish_ingress_probe() { ingress_probe_.is_finished = true; }
   void record_filtered_egress() { observation_.has_filtered_egress = true; }
@@ -138,12 +141,16 @@ class FloatingAddress {
   // Of the address on the floating interface, and when it rises in kActiveWithoutAnnouncement.
   uint32_t metric_ = 0;
   Time metric_time_{};
+  // Of the latest set_mode().
+  Time decision_time_{};
   RemoteQueueFlush flush_{proto::SavedPort::Flush()};
   // While `monitor_` needs echo requests, and during a move.
   std::optional<EchoProbe> monitor_probe_;
   std::unique_ptr<EchoProbe> move_probe_;
   IngressProbe ingress_probe_;
   HairpinProbe hairpin_probe_;
+  // Until kDraining, at the source of a move in a routed underlay.
+  std::optional<RemoteRouteProbe> remote_route_probe_;
   // In kDraining, at the source of a move in a routed underlay.
   std::optional<SplitRouteProbe> split_probe_;
   Time announcement_end_{};

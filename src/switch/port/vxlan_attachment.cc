@@ -173,6 +173,9 @@ class VxlanAttachment final : public AttachmentPort {
     return floating_address_ ? floating_address_->ping_remote(sender, get_full_packet_size())
                              : EchoState{};
   }
+  bool has_route_left() override {
+    return !floating_address_ || floating_address_->has_route_left();
+  }
   void set_anycast_route(bool is_announced) override {
     socket_->get_anycast_address()->set_route(is_announced);
   }
