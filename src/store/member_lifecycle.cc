@@ -248,11 +248,13 @@ class MemberLifecycle {
     return create_cluster(context_, export_.entries, start_stall_timeout_);
   }
 
+  size_t count_voters() {
+    return std::ranges::count(context_.list_members(), false, &EtcdMember::is_learner);
+  }
+
   // Clients stay out until their writes reach as many disks as in a complete cluster.
   bool open_to_clients() {
-    const size_t voter_count =
-        std::ranges::count(context_.list_members(), false, &EtcdMember::is_learner);
-    if (voter_count < report_.cluster.required_voter_count) {
+    if (count_voters() < report_.cluster.required_voter_count) {
       return false;
     }
     // MemberExclusion also closes a store whose generation a client has raised.
@@ -283,7 +285,9 @@ class MemberLifecycle {
         withdraw_force_token();
         const std::vector<Entry> entries = decode_entries(*read);
         const bool is_open = find_entry(entries, kGenerationKey) != nullptr || open_to_clients();
-        if (is_open) {
+        // Until then, the failure of the creator's etcd may cause the next rebuild.
+        if (is_open && report_.creation_count != 0 &&
+            count_voters() == context_.get_options().cluster.size()) {
           report_.creation_count = 0;
         }
         if (needs_generation_copy(entries)) {

@@ -90,7 +90,7 @@ struct MemberReport {
   bool was_opened = true;
   // The running member's last comparison met a wrong checksum.
   bool has_checksum_mismatch = false;
-  // The creations that the member has started since it last voted in an open cluster. For a waiting
+  // The creations that the member has started since it last voted with all replicas. For a waiting
   // member, all have failed. kUnknownCreationCount if its release does not report them.
   int creation_count = 0;
   Defragmentation defragmentation = Defragmentation::kNone;

@@ -84,6 +84,26 @@ def test_another_replica_replaces_a_creator_whose_etcd_cannot_start(group):
     assert "etcd exited" in group.read_log("c1")
 
 
+@pytest.mark.parametrize("log_text", ["isLearner", "zinnia-store/generation"])
+def test_another_replica_replaces_a_creator_whose_etcd_fails_after_every_start(group, log_text):
+    # The wrapper's process becomes etcd, and is killed once its write-ahead log has `log_text`.
+    # No third member joins the cluster of that creator in time.
+    start_with_prologue(group, f"""
+        directory=${{2#*=}}
+        if [[ $* == *{CREATOR_FLAG}* ]]; then
+          echo "${{1#*=}}" >{group.directory}/creator
+          [[ $1 == --name=c1 ]] && while kill -0 $$; do
+            head -qc 1M "$directory"/member/wal/*.wal | grep -qa {log_text} && break
+            sleep 0.05
+          done 2>/dev/null && sleep 0.5 && kill -9 $$ &
+        elif [[ $* == *--initial-cluster=*,*,* && $(<{group.directory}/creator) == c1 ]]; then
+          sleep 2; exit 1
+        fi""", "--name")
+    expect_rebuild(group)
+    wait_until(lambda: (group.directory / "creator").read_text() != "c1\n", "another creator")
+    assert group.read_values("test/a") == ["1"] * 3
+
+
 def test_majority_rebuilds_beside_a_replica_whose_etcd_hangs(group):
     start_with_prologue(group, "[[ $1 == --name=c3 ]] && exec sleep 600", "--name")
     expect_rebuild_without(group, "c3")
