@@ -23,4 +23,6 @@ no switch answered the probes, and all 132 mappings of a working site were lost.
 a site that was lost with the store. A probe without a secret would make every switch a reflector. The secret now [outlasts a restart](MOV-522-relay-restart-ends-detour.md) instead.
 On real processes, the command then refused a site whose six processes had all restarted since the backup, and before the fix it recovered that site.
 
-**What remains** (inferred). No probe is answered if the backup is from release 0.3.0 and the site has restarted since, or if each of its switches has another private key or address.
+**What remains.** No probe is answered if the backup is from release 0.3.0 and the site has restarted since, or if each of its switches has another private key or address.
+The controllers then get the same messages as from a site that was lost with the store, whose recovery they must allow. A probe secret that the store assigns, and that outlasts a key's rotation,
+would cover a new key but no new address. It was not built. Expected failure: `SiteRecoveryTest.KnownBugRecoversASiteThatCannotAnswerItsProbes`.

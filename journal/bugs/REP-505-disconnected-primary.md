@@ -18,3 +18,7 @@ Only a primary with a controller can replace a lost member, so the set stays deg
 
 A possible fix, which is untested: the path check also asks whether a member has a controller, and a primary without one hands over to that member while the set needs a repair.
 It needs a feature level, and the state of the control sessions in the data plane.
+
+The controller cannot use the drain's recovery instead. The primary may have committed records with the restarted backup alone, and no report shows that the other backup has caught up with them.
+
+**Test.** The expected failure `SurvivorKnownBug.DrainDeposesADisconnectedPrimaryAfterABackupsRestart`.

@@ -16,3 +16,4 @@ Sending the whole list of cordons to every switch would also cover stopped ones.
 `--to-sites` of a later evacuation is lost.
 
 **Test.** `LostRegistrationTest.RestoreKeepsALaterCordonUntilAnOperatorEndsIt` fails without the fix. The same case holds on real processes.
+The expected failure `KnownBugRestoreDropsTheCordonOfAStoppedSwitch` shows the remainder. No fix of it was built.

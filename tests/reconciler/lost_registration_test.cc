@@ -190,6 +190,23 @@ TEST_F(LostRegistrationTest, RestoreKeepsALaterCordonUntilAnOperatorEndsIt) {
   EXPECT_FALSE(get_core().get_switch("s6")->cordoned());
 }
 
+// RST-700: only the switch's own process returns its cordon.
+TEST_F(LostRegistrationTest, KnownBugRestoreDropsTheCordonOfAStoppedSwitch) {
+  for (const char* name : {"s3", "s4", "gw1"}) {
+    start_switch(name).hello.mutable_registration();
+  }
+  run_for(1s);
+  backup = store;
+  run_operation("cordon { name: 's4' }");
+  run_for(1s);
+  disconnect_switch("s4");
+  restore_backup();
+  run_for(5s);
+  start_switch("s4").hello.mutable_registration();
+  run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_core().get_switch("s4")->cordoned()), "cordoned");
+}
+
 TEST_F(LostRegistrationTest, ProcessOfAnotherStoreIsNotOrderedByItsRegistration) {
   start_process("former");
   start_process("replacement");

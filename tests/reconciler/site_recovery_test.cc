@@ -1,5 +1,7 @@
 // `recover --site` after a restore selects by where each vswitch runs.
 
+#include <gtest/gtest-spi.h>
+
 #include "reconciler/sites_fixture.h"
 #include "relay_key/relay_key.h"
 
@@ -125,6 +127,27 @@ TEST_F(SiteRecoveryTest, ProbesAGatewayWithTheRelaySecretOfItsRestartInPlace) {
   records_messages = true;
   send_recovery("north");
   EXPECT_TRUE(has_probe_ticket(hello.relay_secret()));
+}
+
+// REP-503: the backup has only the secrets of the former private keys.
+TEST_F(SiteRecoveryTest, KnownBugRecoversASiteThatCannotAnswerItsProbes) {
+  const auto restart_site = [&](char secret_byte) {
+    for (const char* name : {"north1", "north2", "north3", "gw-north"}) {
+      start_switch(name, "north")
+          .hello.set_relay_secret(std::string(sizeof(RelayKey), secret_byte));
+      run_for(5s);
+    }
+    expect_success("move { slice: 'acme' to: 'north1' backups: 'north2' backups: 'north3' }");
+  };
+  restart_site('a');
+  backup = store;
+  restart_site('b');
+  restore_without_sites({"north"});
+  records_messages = true;
+  const bool is_refused = !send_recovery("north").status.ok();
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(is_refused || has_probe_ticket(switches["north1"].hello.relay_secret())),
+      "is_refused");
 }
 
 // OPS-749

@@ -8,6 +8,7 @@ import subprocess
 import pytest
 
 from controller_group import NAMES, ControllerGroup
+from known_bugs import check_promise, mark_known_bug
 
 
 def install_older_etcd(directory):
@@ -41,6 +42,25 @@ def test_older_etcd_votes_after_a_rebuild(tmp_path, is_disk_empty):
         group.wait_for_voters()
         for key, value in values.items():
             assert group.read_values(key) == [value] * len(NAMES)
+
+
+@mark_known_bug("RST-57", depends_on_race=True)
+def test_last_older_etcd_joins_after_every_restart(tmp_path):
+    install_older_etcd(tmp_path / "bin")
+    environment = {**os.environ, "PATH": f"{tmp_path / 'bin'}:{os.environ['PATH']}"}
+    with ControllerGroup(tmp_path) as group:
+        for name in NAMES:
+            group.start_controller(name, environment=environment)
+        group.wait_for_voters()
+        for name in ("c1", "c2"):
+            group.stop_controllers(name)
+            group.start_controllers(name)
+            group.wait_for_voters()
+        for _ in range(20):
+            group.stop_controllers("c3")
+            group.start_controller("c3", environment=environment)
+            group.wait_for_log("voting in generation", "incompatible with")
+            check_promise("incompatible with" not in group.read_log("c3"), "c3 cannot join")
 
 
 def test_refused_older_etcd_names_the_cause(tmp_path):

@@ -363,6 +363,23 @@ TEST(Survivor, DrainDeposesAPrimaryThatNoControllerReaches) {
   }
 }
 
+// REP-505: nothing proves that the remaining backup has every commit.
+TEST(SurvivorKnownBug, DrainDeposesADisconnectedPrimaryAfterABackupsRestart) {
+  Scenario scenario({.chain = {.backup_count = 2}});
+  scenario.start_traffic(5ms);
+  scenario.cut_paths(scenario.list_hosts({0}), scenario.cluster.list_controllers(), 40s);
+  const std::string name = scenario.get_host(0).name;
+  scenario.run_for(6s);
+  scenario.start_fault(create_crash(scenario.cluster, {&scenario.get_host(2)}), 1s);
+  scenario.run_for(6s);
+  ASSERT_EQ(scenario.get_vswitch_view().primary(), name);
+  proto::OperationRequest request;
+  request.mutable_drain()->mutable_of()->set_name(name);
+  start_operation(scenario, request);
+  scenario.run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(scenario.get_vswitch_view().primary(), name), "primary()");
+}
+
 // Pauses some members for 1 s, and cuts the controllers off at each millisecond around the steps of
 // the recovery. Returns the number of runs in which the traffic stays stopped after the pause.
 int count_stopped_runs(uint32_t backup_count, const std::vector<size_t>& paused_indexes) {
