@@ -36,6 +36,8 @@ class NatPortAllocator {
   // Starts loading the bitmaps of at most kMaxProbeCount `candidates`.
   void prefetch_blocks(std::span<const NatEndpoint> candidates);
   void free_port(NatEndpoint outside);
+  // After a state loss, any other free port may have an unknown mapping.
+  std::optional<PortRange> get_usable_ports(uint8_t protocol) const;
 
  private:
   // A block without used ports has no entry.
@@ -46,8 +48,6 @@ class NatPortAllocator {
 
   // Zero unless the lost mappings of `protocol` can be in both alternating ranges.
   uint32_t get_repeat_count(uint8_t protocol) const;
-  // After a state loss, any other free port may have an unknown mapping.
-  std::optional<PortRange> get_usable_ports(uint8_t protocol) const;
   // The ports to allocate first: part of the usable ones, or recovery ports above them.
   std::optional<PortRange> get_preferred_ports(uint8_t protocol) const;
   // A random one of `ports` that is not in `excluded_ports`, which are some of them.
