@@ -86,7 +86,7 @@ void add_rollout_command(CommandTable& commands) {
                    "restart them in place");
   command.add_flag(
       "--allow-quorum-loss", options->allows_quorum_loss,
-      "Include a machine without which the store has no majority, as with one controller");
+      "Include a machine without which the controllers have no majority, as with one controller");
   add_drain_options(command, options->drain);
 }
 

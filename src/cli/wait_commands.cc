@@ -135,14 +135,20 @@ absl::StatusOr<Conditions> list_pending_controllers(ControllerHistory& history,
   }
   history.reachable_since = std::min(
       read_clock(), history.store_leader == former.store_leader ? former.reachable_since : kNever);
-  if (request_time - history.reachable_since >= kLeaseExpiryTime) {
+  // Until then, `reachable` may describe a former process.
+  const bool is_confirmed = request_time - history.reachable_since >= kLeaseExpiryTime;
+  if (is_confirmed && !status->has_external_store()) {
     return pending;
   }
-  // Until then, `reachable` may describe a former process.
   ProcessMonitor monitor(client.get_options());
   monitor.poll_endpoints();
+  if (status->has_external_store()) {
+    for (const std::string& address : monitor.get_silent_endpoints()) {
+      pending.push_back(fmt::format("no controller with a quorum answers at {}", address));
+    }
+  }
   for (const proto::ClusterStatus::Controller& controller : status->controllers()) {
-    if (controller.name() != status->controller() &&
+    if (!is_confirmed && controller.name() != status->controller() &&
         !monitor.get_serving_controllers().contains(controller.name())) {
       pending.push_back(
           fmt::format("controller/{} has not confirmed that it votes", controller.name()));

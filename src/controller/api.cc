@@ -411,6 +411,7 @@ proto::ClusterStatus Api::build_status() {
   // The controllers' own problems come first, because they put the others in doubt.
   std::ranges::rotate(*status.mutable_problems(),
                       status.mutable_problems()->begin() + other_problem_count);
+  status.set_has_external_store(options_.cluster_names.empty());
   status.set_incarnation(incarnation_);
   status.set_uptime_s((read_clock() - start_time_) / 1.0s);
   return status;

@@ -98,6 +98,24 @@ TEST_F(RolloutTest, OmitsAllowUnverifiedForAControllerThatRefusesIt) {
   EXPECT_EQ(count_requests("allow_unverified"), 1);
 }
 
+// OPS-940
+TEST(InventoryTest, AcceptsAStoppedControllerOfAnExternalStoreForEachSilentEndpoint) {
+  RolloutOptions options;
+  options.controller_machines = {"c1=m1", "c2=m2", "c3=m3"};
+  proto::ClusterStatus status;
+  status.add_controllers()->set_name("c2");
+  status.add_controllers()->set_name("c3");
+  EXPECT_TRUE(absl::IsNotFound(Inventory::build_inventory(options, status, {}, 1).status()));
+  status.set_has_external_store(true);
+  EXPECT_TRUE(absl::IsNotFound(Inventory::build_inventory(options, status, {}, 0).status()));
+  const absl::StatusOr<Inventory> inventory = Inventory::build_inventory(options, status, {}, 1);
+  ASSERT_EQ(inventory.status(), absl::OkStatus());
+  EXPECT_EQ(inventory->check_store_majority(inventory->get_machine("m1"), {"c2", "c3"}),
+            absl::OkStatus());
+  EXPECT_TRUE(absl::IsUnavailable(
+      inventory->check_store_majority(inventory->get_machine("m2"), {"c2", "c3"})));
+}
+
 // OPS-514
 TEST_F(RolloutTest, ResumesWithoutADeletedMachine) {
   server_.add_reply(kPost, kSucceeded);

@@ -24,6 +24,23 @@ TEST_F(CliTest, WaitTimeoutNamesTheUnmetConditions) {
   EXPECT_EQ(run_cli("wait controllers"), kExitSuccess);
 }
 
+// OPS-940: the status of an external store omits a stopped controller.
+TEST_F(CliTest, WaitForAllControllersOfAnExternalStoreNeedsEveryEndpoint) {
+  server_.add_reply("GET /v1/status", R"({"controller":"c2","quorum":true,"has_external_store":true,
+      "controllers":[{"name":"c2","reachable":true}]})");
+  server_.add_reply("GET /v1/events?cursor=&limit=1&wait_s=0.000", "{}");
+  EXPECT_EQ(run_cli("wait controllers --all --timeout 1ms"), kExitSuccess) << error_output_;
+  const MockApiServer stopped_server;
+  std::ostringstream output;
+  Console console(output, output, false);
+  EXPECT_EQ(run_program({"--insecure", "--endpoints",
+                         server_.get_endpoint() + "," + stopped_server.get_endpoint(), "wait",
+                         "controllers", "--all", "--timeout", "1ms"},
+                        "1.2.3", console),
+            kExitTimeout);
+  EXPECT_THAT(output.str(), EndsWith("answers at " + stopped_server.get_endpoint() + "\n"));
+}
+
 TEST_F(CliTest, WaitForAnOperationOutlastsAnOutageAndReportsTheResult) {
   server_.add_reply("GET /v1/operations/1", R"({"error":"no quorum"})", 503);
   server_.add_reply("GET /v1/operations/1", R"({"id":"1","state":"STATE_RUNNING"})");

@@ -21,7 +21,8 @@ absl::Status check_name(std::string_view option, const std::string& name, const 
 
 absl::StatusOr<Inventory> Inventory::build_inventory(const RolloutOptions& options,
                                                      const proto::ClusterStatus& status,
-                                                     const proto::SwitchList& switches) {
+                                                     const proto::SwitchList& switches,
+                                                     size_t silent_endpoint_count) {
   Inventory inventory;
   for (const proto::SwitchView& view : switches.switches()) {
     Machine& machine = inventory.add_machine(view.machine());
@@ -38,6 +39,10 @@ absl::StatusOr<Inventory> Inventory::build_inventory(const RolloutOptions& optio
   }
   for (const std::string& text : options.controller_machines) {
     const std::pair<std::string, std::string> names = absl::StrSplit(text, absl::MaxSplits('=', 1));
+    if (status.has_external_store() && silent_endpoint_count > 0 &&
+        inventory.controllers_.insert(names.first).second) {
+      --silent_endpoint_count;
+    }
     if (absl::Status error =
             check_name("--controller-machines", names.first, inventory.controllers_);
         !error.ok()) {

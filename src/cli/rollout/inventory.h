@@ -30,10 +30,12 @@ struct Machine {
 class Inventory {
  public:
   // A controller is on the machine that options.controller_machines names, or else on one with its
-  // own name. Its machine counts as unknown if no switch confirms the latter.
+  // own name. Its machine counts as unknown if no switch confirms the latter. With an external
+  // store, `status` omits stopped controllers, so the option may name one for each silent endpoint.
   static absl::StatusOr<Inventory> build_inventory(const RolloutOptions& options,
                                                    const proto::ClusterStatus& status,
-                                                   const proto::SwitchList& switches);
+                                                   const proto::SwitchList& switches,
+                                                   size_t silent_endpoint_count);
 
   // Sorted by name, and with the excluded ones.
   absl::StatusOr<std::vector<Machine>> select_machines(const RolloutOptions& options) const;

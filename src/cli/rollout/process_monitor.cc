@@ -94,9 +94,12 @@ void ProcessMonitor::poll_endpoints() {
     answers.push_back(std::async(std::launch::async, query_endpoint, std::ref(endpoint)));
   }
   serving_controllers_.clear();
+  silent_endpoints_.clear();
   for (size_t index = 0; index < answers.size(); ++index) {
     if (const absl::StatusOr<Answer> answer = answers[index].get(); answer.ok()) {
       record_answer(*answer, endpoints_[index]);
+    } else {
+      silent_endpoints_.insert(endpoints_[index].client.get_options().endpoints.front());
     }
   }
 }

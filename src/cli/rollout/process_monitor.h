@@ -30,6 +30,8 @@ class ProcessMonitor {
 
   // Those that have answered the last poll with a quorum, and so vote in the store.
   const std::set<std::string>& get_serving_controllers() const { return serving_controllers_; }
+  // The addresses of the other endpoints.
+  const std::set<std::string>& get_silent_endpoints() const { return silent_endpoints_; }
   RestartCounts get_restart_counts() const;
   // Whether the process that last answered as controller `name` started after `former` was read.
   bool has_controller_restarted(const std::string& name, const RestartCounts& former) const;
@@ -59,6 +61,7 @@ class ProcessMonitor {
 
   std::deque<Endpoint> endpoints_;
   std::set<std::string> serving_controllers_;
+  std::set<std::string> silent_endpoints_;
   std::map<std::string, ControllerProcess> controller_processes_;
   RestartCounts restart_counts_;
   // The switch and the cursor of each counted event, which every endpoint repeats.

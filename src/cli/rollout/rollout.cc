@@ -42,8 +42,8 @@ class Rollout {
     if (!status.ok()) {
       return status;
     }
-    absl::StatusOr<Inventory> inventory =
-        Inventory::build_inventory(options_, *cluster, context_.switches);
+    absl::StatusOr<Inventory> inventory = Inventory::build_inventory(
+        options_, *cluster, context_.switches, context_.monitor.get_silent_endpoints().size());
     if (!inventory.ok()) {
       return inventory.status();
     }
@@ -151,10 +151,10 @@ class Rollout {
     }
     for (const Machine& machine : pending_machines_) {
       if (inventory.is_needed_for_quorum(machine) && !options_.allows_quorum_loss) {
-        return absl::FailedPreconditionError(
-            fmt::format("the store has no majority without machine {0}; pass --exclude {0} or "
-                        "--allow-quorum-loss",
-                        machine.name));
+        return absl::FailedPreconditionError(fmt::format(
+            "the controllers have no majority without machine {0}; pass --exclude {0} or "
+            "--allow-quorum-loss",
+            machine.name));
       }
       const bool is_abandoned =
           std::ranges::any_of(journal_.get_claims(), [&](const RolloutJournal::Claim& claim) {
