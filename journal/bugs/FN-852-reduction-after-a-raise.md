@@ -22,6 +22,8 @@ A transfer sends the stored and the extended deadline. Its target lowers the sto
 would keep a firewall open for a timeout that was never in force for that flow. The manual lists this case.
 
 **What failed.** The model test found three ways in which an expired entry returned: a raise in the very tick of a record's end, and two kinds of transfer before the sweep had deleted it.
+The first version also lowered only deadlines that had passed. An entry that went to a new shard and back then counted from the raise, which `ShardEquivalenceTest` showed. The target now also lowers one that is
+clearly from before the raise. That can end an entry before the timeout of its last packet only after a reduction, a raise that the target records over 1 s late, a split, a merge and a further reduction, all within the lowered timeout.
 
 **Cost.** An extended entry has 4 bytes more in a transfer, in a kind of record that only feature level 4 sends. A list holds 32 raises in 644 bytes.
 

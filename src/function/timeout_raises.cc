@@ -9,6 +9,8 @@ namespace zinnia {
 namespace {
 
 constexpr FeatureLevel kTimeoutRaiseLevel = 4;
+// About 1 s: how much later than its sibling a shard usually records a raise, at most.
+constexpr Tick kRaiseSkew = 15;
 
 }  // namespace
 
@@ -166,9 +168,12 @@ Tick TimeoutRaises::select_imported_deadline(TableId table, const uint8_t* entry
   for (const FormerTimeout& former : timeouts) {
     const Tick unextended = std::max(
         former.start + 1, extended_deadline - std::min(extended_deadline, former.get_extension()));
-    // Otherwise, a later change of the timeout could end the entry too early.
+    // A new shard stores extended deadlines. Lowering any other, such as one that counts from the
+    // raise, could let a later change of the timeout end the entry too early.
+    const bool precedes_raise =
+        unextended <= now || extended_deadline + kRaiseSkew < former.get_last_deadline();
     const bool may_lower_deadline =
-        extended_deadline <= now || (unextended <= now && former.limit == kNoDeadline);
+        extended_deadline <= now || (precedes_raise && former.limit == kNoDeadline);
     for (const Tick candidate : {may_lower_deadline ? unextended : std::max(deadline, unextended),
                                  std::max(deadline, former.limit + 1)}) {
       if (const Tick end = extend_deadline(timeouts, candidate);
