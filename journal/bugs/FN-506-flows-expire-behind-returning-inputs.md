@@ -11,8 +11,10 @@ because a sibling of 0.3.0 reports no partial watermarks and would close a cycle
 
 **What failed.** The first tests dropped only datagrams of a whole packet's size between two switches, and the packets arrived anyway.
 
-**What remains (inferred).** A packet that returns three times before it reaches the entry is not covered.
+**What remains.** A packet that returns three times can lose its entry, if it waits beyond the timeout, then between the first two returns, and again before the third. A single wait is covered wherever it is:
+the first two versions of the test had one, and lost nothing. With `kReturnPassageCount` at 4 the test passes, but that only moves the bound. Without a bound, two neighbors wait for each other's watermark and nothing expires,
+and two routers can return a packet 255 times. The constant stays, since each further passage adds a watermark to each report and a round to each expiry.
 
 **Cost.** More watermark queries while entries await expiry. A cut-off shard keeps overdue entries in the neighbors too.
 
-**Test.** Both tests of `WaitingFlowTest` fail without the fix.
+**Test.** Both tests of `WaitingFlowTest` fail without the fix. `ReturningFlowTest.KnownBugAFlowExpiresInTheWaitsAroundThreeReturns` shows the remainder.

@@ -1,5 +1,6 @@
 // A flow's entry survives while its packets wait at a neighbor.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "function/pipeline_fixture.h"
 #include "function/router/router_settings.h"
@@ -155,6 +156,68 @@ TEST_F(WaitingFlowTest, AFlowSurvivesWhileItsReplyWaitsBetweenTwoShards) {
   }
   delay_large_packets(5);
   EXPECT_EQ(delivered_count, kHostCount);
+}
+
+// Two load balancers pass the packets between two inside hosts back and forth.
+class ReturningFlowTest : public WaitingFlowTest {
+ protected:
+  // Returns the number of delivered replies, which wait before and between 1 or 3 returns.
+  size_t count_delayed_replies(int return_count) {
+    const auto make_service = [](int host, std::string_view backend) {
+      return fmt::format(
+          "services {{protocol: 'udp' address: '192.0.2.{}' port: 80 backends {{address: '{}'}}}} ",
+          host, backend);
+    };
+    message.Clear();
+    add_attachment(kLanId, kFirewallId);
+    add_attachment(kWanId + 1, kWanId);
+    add_vswitch(kFirewallId, 1, make_config(kFirewallId, R"(firewall {
+        rules {action: ACTION_ALLOW from: 'inside'} rules {action: ACTION_ALLOW protocol: 'udp'
+        destination: '10.0.0.2'} timeouts {udp_s: 1 udp_stream_s: 1}})"));
+    add_vswitch(kNeighborId, 3,
+                make_config(kNeighborId, "load_balancer {backend_port: 'outside' " +
+                                             make_service(2, "192.0.2.3") + "}"));
+    add_vswitch(
+        kWanId, 5,
+        make_config(kWanId, "load_balancer {" +
+                                make_service(1, return_count == 1 ? "10.0.0.2" : "192.0.2.2") +
+                                make_service(3, "10.0.0.2") + "}"));
+    publish_slice();
+    ByteVector request;
+    const auto count_large_frame =
+        std::exchange(fabric.egress_observer,
+                      [&](EndpointId, Bytes frame) { request.assign(frame.begin(), frame.end()); });
+    fabric.inject_frame(build_frame({}), kLanId);
+    fabric.run_for(50ms);
+    fabric.egress_observer = count_large_frame;
+    fabric.inject_frame(build_frame({.source = "10.0.0.2",
+                                     .destination = fmt::format("192.0.2.{}", request.at(29)),
+                                     .source_port = 80,
+                                     .destination_port = load_be16(&request.at(34)),
+                                     .payload_size = kLargePayloadSize}),
+                        kLanId);
+    // The primaries at the ends of each link on which the reply waits.
+    for (const auto& link : {std::pair<size_t, size_t>(1, 3), {5, 3}, {3, 5}}) {
+      EXPECT_EQ(delivered_count, 0);
+      fabric.filter = [link](size_t from, size_t to, Bytes datagram) {
+        return from - link.first >= 2 || to - link.second >= 2 || datagram.size() < 400;
+      };
+      fabric.run_for(3s);
+    }
+    fabric.filter = nullptr;
+    fabric.run_for(3s);
+    return delivered_count;
+  }
+};
+
+TEST_F(ReturningFlowTest, AFlowSurvivesTheWaitsAroundOneReturn) {
+  EXPECT_EQ(count_delayed_replies(1), 1);
+}
+
+// FN-506: the watermarks cover two returns.
+TEST_F(ReturningFlowTest, KnownBugAFlowExpiresInTheWaitsAroundThreeReturns) {
+  const size_t reply_count = count_delayed_replies(3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_count, 1) << "FN-506", "FN-506");
 }
 
 }  // namespace
