@@ -28,6 +28,10 @@ one from the same endpoint on VLAN 20, and a reply on VLAN 20. FN-46 requires th
 | Drop the later VLAN's packets, unless a TCP sequence number proves that the host is the same. | A host whose VLAN changes loses UDP for up to `udp_s`, which is worse than FN-46. |
 | Let the mapping follow the later VLAN, and drop the former one's packets. | The first host's replies can still reach the second. It also cuts off hosts whose replies return on their own VLAN, and a route that changes back. |
 
+Dropping the later VLAN's conflicting packet would not keep replies from the wrong host either. Let one host ask on VLAN 10, and the outside return the reply on VLAN 20. It reaches that address on VLAN 20 although
+no second host has sent anything, so there is no conflicting packet. Only dropping that reply helps, and `NatVlanTest.AReplyMayArriveOnAnotherVlan` requires that it passes, as the manual has since 0.2.0.
+No default satisfies both, since the two networks send identical frames.
+
 **Cost.** One predictable branch for each packet, not measured.
 
 **Test.** `SeparateVlansTest.*`, which cannot configure its NAT without the fix. `NatVlanTest.KnownBugEqualEndpointsOfTwoVlansShareAMappingByDefault` remains an expected failure.
