@@ -151,6 +151,7 @@ void Pipeline::recreate_functions(DropCounters& drops) {
 
 void Pipeline::set_bucket_owners(std::string_view owners) {
   if (shard_->set_bucket_owners(owners)) {
+    copier_.handle_cut_over();
     for (const Stage& stage : stages_) {
       stage.function->handle_cut_over();
     }
@@ -209,6 +210,7 @@ std::span<const FrameEdit> Pipeline::get_reported_edits() const {
 
 std::span<const Pipeline::Output> Pipeline::run_timers(const BatchTime& time) {
   timeout_raises_.record_raises(time.clock);
+  copier_.erase_outdated_entries(time.clock);
   store_.expire_entries(time.clock, time.watermark);
   return chain_->run_timers(time);
 }
@@ -230,7 +232,7 @@ Time Pipeline::get_next_timer(const BatchTime& time) const {
     next = std::max(next, time.clock + std::min(lag, interval));
     next = std::min(next, store_.get_next_expiry(time.watermark));
   }
-  next = std::min(next, chain_->get_reassembler().get_next_expiry());
+  next = std::min({next, chain_->get_reassembler().get_next_expiry(), copier_.get_next_erasure()});
   for (const Stage& stage : stages_) {
     next = std::min(next, stage.function->get_next_timer());
   }

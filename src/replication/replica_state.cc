@@ -232,6 +232,9 @@ bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
   update_bucket_owners();
   metadata_.replica_set = std::move(*checkpoint.mutable_replica_set());
   metadata_.link_stops = std::move(*checkpoint.mutable_link_stops());
+  if (metadata_.generation != 0 && metadata_.generation < checkpoint.generation()) {
+    pipeline_.get_copier().mark_outdated();
+  }
   metadata_.generation = checkpoint.generation();
   metadata_.last_link_serial = checkpoint.last_link_serial();
   metadata_.refused_epoch = checkpoint.refused_epoch();

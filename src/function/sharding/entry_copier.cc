@@ -18,6 +18,8 @@ constexpr TableId kExceptionFlagId = {0, UINT8_MAX};
 constexpr size_t kScanPrefetchDistance = 1024;
 // The cache misses of this many erasures overlap.
 constexpr size_t kErasureBatchSize = 64;
+constexpr size_t kOutdatedEntriesPerStep = 256;
+constexpr Duration kOutdatedStepInterval = 250us;
 
 const uint8_t* get_entry(const RawTable& table, Slot slot) {
   return table.get_storage().slots.get_entry(slot);
@@ -94,6 +96,8 @@ void EntryCopier::configure(std::vector<std::pair<uint64_t, Function*>> function
   set_transferring(is_transferring_ && shard != nullptr);
   if (shard == nullptr) {
     publish_counts();
+    is_outdated_ = false;
+    outdated_cursor_.reset();
   }
 }
 
@@ -320,6 +324,46 @@ bool EntryCopier::erase_entries(const BucketSet& buckets, Cursor& cursor, size_t
   }
   publish_counts();
   return table == nullptr;
+}
+
+void EntryCopier::mark_outdated() {
+  if (shard_ != nullptr) {
+    is_outdated_ = true;
+    outdated_cursor_ = Cursor{};
+  }
+}
+
+void EntryCopier::handle_cut_over() {
+  if (is_outdated_ && (!is_transferring_ || outdated_cursor_.has_value())) {
+    outdated_cursor_ = Cursor{};
+  }
+}
+
+void EntryCopier::erase_outdated_entries(Time clock) {
+  if (get_next_erasure() > clock) {
+    return;
+  }
+  next_erasure_ = clock + kOutdatedStepInterval;
+  std::vector<Slot> slots;
+  RawTable* table = scan_entries(
+      *outdated_cursor_, kOutdatedEntriesPerStep,
+      [&](const RawTable&, const TableScopes& scopes, Slot slot, const uint8_t* entry) {
+        // No bucket has an owner while the shard map is unknown.
+        if (const EntryScope scope = scopes.get_scope(entry);
+            is_foreign(scope) && shard_->get_owner(scope.bucket) < kMaxShardCount) {
+          slots.push_back(slot);
+        }
+      });
+  if (table == nullptr) {
+    outdated_cursor_.reset();
+    return;
+  }
+  const TableScopes scopes = get_table_scopes(table->get_id());
+  for (const Slot slot : slots) {
+    const uint8_t* entry = get_entry(*table, slot);
+    scopes.owner->release_entry(scopes.table_index, entry);
+    table->erase_slot(slot, table->get_hasher().compute_hash(entry, table->get_key_size()));
+  }
 }
 
 void EntryCopier::apply_deletion(RawTable& table, const TableScopes& scopes, const uint8_t* key) {

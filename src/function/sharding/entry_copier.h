@@ -85,6 +85,16 @@ class EntryCopier {
   // true when none is left.
   bool take_residue(ByteVector& output);
 
+  // After a loss of state: the tables can have entries of buckets that have left this shard since.
+  void mark_outdated();
+  // This shard's buckets have changed, which a recovered shard may learn without a transfer.
+  void handle_cut_over();
+  // Erases a bounded number of those entries, like erase_entries(). It waits for a transfer's end.
+  void erase_outdated_entries(Time clock);
+  Time get_next_erasure() const {
+    return outdated_cursor_.has_value() && !is_transferring_ ? next_erasure_ : kNever;
+  }
+
   // Writes the output of another shard. Returns false, possibly after some writes, if it is
   // malformed or a table is full.
   bool apply_entries(Bytes records, const ImportTime& time);
@@ -144,6 +154,10 @@ class EntryCopier {
   size_t residue_index_ = 0;
   Slot residue_cursor_ = 0;
   ByteVector imported_entry_;
+  // The scan of erase_outdated_entries().
+  bool is_outdated_ = false;
+  std::optional<Cursor> outdated_cursor_;
+  Time next_erasure_{};
 };
 
 }  // namespace zinnia

@@ -51,5 +51,32 @@ TEST_P(TransferStateLoss, LeavesNoOtherForeignFlowsThanThoseOfAnOutdatedLog) {
   EXPECT_GT(state_loss_count, 0);
 }
 
+// FN-711
+TEST(OutdatedShardLog, LosesTheEntriesOfItsFormerBuckets) {
+  uint64_t state_loss_count = 0;
+  for (Duration delay = 143ms; delay < 350ms; delay += 15ms) {
+    SCOPED_TRACE(fmt::format("the crash is {} ms after the request", delay / 1ms));
+    Scenario scenario(
+        {.edit_spec = [](proto::SliceSpec& spec) { allow_resharding(*spec.mutable_vswitches(0)); },
+         .host_sites = std::vector<size_t>(12),
+         .profile = {.has_parallel_routes = true, .has_transfers = true}});
+    request_shards(scenario, 2);
+    ASSERT_TRUE(scenario.wait_for_move());
+    scenario.run_for(100ms);
+    const Switches members = scenario.cluster.views.list_members(scenario.get_vswitch_view(0));
+    scenario.isolate_processes({members.back()}, delay);
+    request_shards(scenario, 4);
+    scenario.run_for(delay);
+    scenario.crash_processes({members.begin(), members.end() - 1}, 100ms);
+    scenario.run_for(1500ms);
+    const uint64_t former_count = scenario.get_counter("shard_entries_of_outdated_logs");
+    scenario.run_for(500ms);
+    EXPECT_EQ(scenario.get_counter("shard_entries_of_outdated_logs"), former_count);
+    scenario.expect_no_violation();
+    state_loss_count += scenario.get_counter("state_losses.after_double_fault");
+  }
+  EXPECT_GT(state_loss_count, 0);
+}
+
 }  // namespace
 }  // namespace zinnia::simulation
