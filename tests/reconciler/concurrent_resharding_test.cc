@@ -65,6 +65,11 @@ TEST_F(ConcurrentReshardingTest, AnUpdateKeepsTheBackoffOfAutomaticSplits) {
   ASSERT_EQ(apply_spec(spec), "");
   run_for(5s);
   EXPECT_EQ(count_operations(), 3);
+  // MOV-961
+  spec.mutable_vswitches(0)->mutable_sharding()->set_min_shards(2);
+  ASSERT_EQ(apply_spec(spec), "");
+  run_for(1s);
+  EXPECT_EQ(count_operations(), 4);
 }
 
 }  // namespace

@@ -154,7 +154,14 @@ CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
     const VSwitchEntry& previous_entry = find_vswitch_entry(previous, vswitch.name());
     entry.set_id(keep_or_allocate(previous_entry.id()));
     entry.set_resharded_at_s(previous_entry.resharded_at_s());
-    entry.set_failed_resharding_count(previous_entry.failed_resharding_count());
+    // The failures under other limits say nothing about the split or merge that these require.
+    if (std::ranges::any_of(previous.spec().vswitches(), [&](const proto::VSwitchSpec& former) {
+          return former.name() == vswitch.name() &&
+                 former.sharding().min_shards() == vswitch.sharding().min_shards() &&
+                 former.sharding().max_shards() == vswitch.sharding().max_shards();
+        })) {
+      entry.set_failed_resharding_count(previous_entry.failed_resharding_count());
+    }
     if (previous_entry.has_shards()) {
       *entry.mutable_shards() = previous_entry.shards();
     } else if (vswitch.has_sharding()) {
