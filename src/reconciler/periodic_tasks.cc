@@ -193,9 +193,9 @@ void run_periodic_tasks(Step& step, PeriodicTimers& timers, bool is_elected) {
       step.has_elapsed(timers.started_at, kSilenceTimeout)) {
     const proto::PlannerSettings settings = get_settings(step.store);
     start_automatic_spread(step, timers);
+    start_daily_operations(step, settings);
+    repeat_missed_spreads(step);
     if (running_ids.empty()) {
-      start_daily_operations(step, settings);
-      repeat_missed_spreads(step);
       start_periodic_rebalance(step, settings, timers);
       if (settings.auto_return()) {
         start_automatic_return(step, timers);

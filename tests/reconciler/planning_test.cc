@@ -175,6 +175,24 @@ TEST_F(PlanningTest, AStuckMoveBlocksOnlyTheSpreadOfItsOwnSite) {
   EXPECT_THAT(view.standby_switches(), ::testing::Each(::testing::StartsWith("s")));
 }
 
+// OPS-942
+TEST_F(PlanningTest, AStuckOperationDelaysNoScheduleOfAnotherSite) {
+  create_spread_slice(8, 8, 0);
+  start_site("west");
+  start_site("north");
+  set_copies_finish(false);
+  start_operation(parse_request("consolidate { site: 'east' }"));
+  run_operation(
+      "configure { consolidate_at: '00:02' site_schedules { site: 'west' consolidate_at: '00:01' } "
+      "site_schedules { site: 'east' consolidate_at: '12:00' } }");
+  run_for(70s);
+  EXPECT_TRUE(get_core().get_switch("west1")->standby());
+  EXPECT_FALSE(get_core().get_switch("north1")->standby());
+  run_for(60s);
+  EXPECT_TRUE(get_core().get_switch("north1")->standby());
+  EXPECT_GT(count_moves(proto::MoveView::STATE_COPYING), 0);
+}
+
 TEST_F(PlanningTest, TheDryRunOfADrainExpectsTheRecoveryOfADisconnectedPrimary) {
   create_slice();
   disconnect_switch("s1");

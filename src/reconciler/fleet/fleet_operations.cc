@@ -69,7 +69,8 @@ void exclude_site(Step& step, const proto::OperationRecord& operation, const std
 
 // Two operations that optimize the same switches would undo each other's moves. One on all sites
 // may be stuck elsewhere, so it gives up a site in which it has no move left to a spread.
-absl::Status claim_sites(Step& step, const OperationRequest& request) {
+absl::Status claim_sites(Step& step, const proto::OperationRecord& operation) {
+  const OperationRequest& request = operation.view().request();
   const std::string& site = get_site_scope(request);
   const auto check_name = request.has_consolidate() ? check_host_site_name : check_site_name;
   if (absl::Status status = site.empty() ? absl::OkStatus() : check_name(step.store, site);
@@ -81,7 +82,8 @@ absl::Status claim_sites(Step& step, const OperationRequest& request) {
     const std::string& other_site = get_site_scope(other.view().request());
     if (request.dry_run() || other.view().request().has_drain() ||
         (!site.empty() && !other_site.empty() && site != other_site) ||
-        std::ranges::count(other.excluded_sites(), site) != 0) {
+        std::ranges::count(other.excluded_sites(), site) != 0 ||
+        std::ranges::count(operation.excluded_sites(), other_site) != 0) {
       continue;
     }
     if (!request.has_spread() || site.empty() || !other_site.empty() ||
@@ -140,7 +142,7 @@ absl::Status start_planned_operation(Step& step, proto::OperationRecord& operati
     for (const std::string& name : *names) {
       add_unreported_blocker(step.state, name, blockers);
     }
-  } else if (absl::Status status = claim_sites(step, request); !status.ok()) {
+  } else if (absl::Status status = claim_sites(step, operation); !status.ok()) {
     return status;
   }
   if (request.consolidate().cordon()) {

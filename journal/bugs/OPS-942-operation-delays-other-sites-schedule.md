@@ -1,0 +1,11 @@
+# OPS-942: an operation in one site held up every other site's schedule
+
+**Found by** a model tester of the operator's tools. During a long drain in one site, another site's `consolidate_at` passed without a run, although `zinnia consolidate --site` succeeded.
+
+**Cause.** `run_periodic_tasks` started scheduled runs only while no planned operation ran anywhere. `claim_sites` also let an operation of one site refuse the cluster's run, which excludes that site if it has its own time.
+
+**Fix.** A scheduled run starts whenever the same request by hand would, and conflicts only with operations in its own sites.
+
+**Cost.** A scheduled consolidation can now run beside a drain, whose moves get free slots first.
+
+**Test.** `PlanningTest.AStuckOperationDelaysNoScheduleOfAnotherSite`.
