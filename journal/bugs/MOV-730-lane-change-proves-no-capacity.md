@@ -14,6 +14,8 @@ And a refused lane sent padding without a pause, for as long as it waited.
 
 **Cost.** A drain or an addition with over 1 Mbit/s takes the time of a proof. A failing proof delayed the packets of a simulated path of 17 Mbit/s by up to 163 ms. `apply --wait` does not end while a new lane is refused, and prints the rates.
 
-**Not covered.** Flows that hash unevenly, a lossy path, and the ingress of a group's other slices when one slice removes a gateway: their lanes do not drain.
+**Not covered.** Flows that hash unevenly, and a lossy path.
 
-**Tests.** `LaneCapacity.*`.
+**Second fix.** When one slice removed a gateway, the ingress of the group's other slices moved without a proof, because their lanes do not drain. The gateway now [proves the sum](MOV-831-slices-prove-a-new-gateway-alone.md) before it withdraws.
+
+**Tests.** `LaneCapacity.*`, and `RouteCapacity.AGatewayWithdrawsOnlyIfTheOthersCarryTheIngressOfAllAttachments` for the second fix.

@@ -16,6 +16,8 @@ inline constexpr Duration kLaneFencingTime = kGatewayLeaseTime + kMaxGatewayStal
 // its primary plus twice that to the nearest backup must stay under kMaxUnextendedLeaseDelay.
 inline constexpr FeatureLevel kLeaseExtensionLevel = 4;
 inline constexpr Duration kMaxUnextendedLeaseDelay = 150ms;
+// After a failed capacity proof, whose padding delays the other traffic of a narrow path.
+inline constexpr Duration kProofRetryInterval = 1s;
 
 static_assert(kLaneLeaseTime + kMaxUnderlaySkew < kLaneFencingTime);
 

@@ -17,8 +17,6 @@ constexpr Duration kMinOutageDuration = 50ms;
 // Within this time, another shard that suspects a stream lane has evicted it, and the client has
 // closed its connection.
 constexpr Duration kShardPrecedenceDelay = 1s;
-// The padding of a proof delays the other traffic of a narrow path.
-constexpr Duration kProofRetryInterval = 1s;
 constexpr Duration kLeaseExtensionStep = 100ms;
 
 // A lease must last for the round trip of its request, and for the age of the record that proves
@@ -516,6 +514,19 @@ Time LaneArbiter::run_poll(Primary& primary, EndpointId port_id, Time now) {
   return poll.retry.get_deadline();
 }
 
+void LaneArbiter::add_ingress_rates(EndpointId port_id, EndpointId lane_id,
+                                    proto::GatewayMessage::LaneAssignment& assignment) const {
+  if (!is_traffic_measured(port_id, sample_time_)) {
+    return;
+  }
+  uint64_t total_bytes_per_s = 0;
+  for (const Member& member : get_group(port_id).members()) {
+    total_bytes_per_s += lanes_.at(member.endpoint_id()).traffic.get_input_bytes_per_s();
+  }
+  assignment.set_total_ingress_bytes_per_s(total_bytes_per_s);
+  assignment.set_lane_ingress_bytes_per_s(lanes_.at(lane_id).traffic.get_input_bytes_per_s());
+}
+
 void LaneArbiter::send_assignment(EndpointId port_id, const Member& member, Sessions lost_sessions,
                                   const Lease& lease) const {
   if (must_stay_silent_()) {
@@ -552,6 +563,7 @@ void LaneArbiter::send_assignment(EndpointId port_id, const Member& member, Sess
     assignment.clear_evicted_sessions();
     *assignment.mutable_lease() = lease;
     *assignment.mutable_lanes() = map.lanes();
+    add_ingress_rates(port_id, member.endpoint_id(), assignment);
   }
   for (const Member& other : get_group(port_id).members()) {
     if (const auto lane = lanes_.find(other.endpoint_id());
@@ -629,6 +641,7 @@ Time LaneArbiter::run(Primary& primary, Time now) {
   };
   std::erase_if(announcements_, is_removed);
   std::erase_if(polls_, is_removed);
+  sample_time_ = now;
   for (const auto& port : primary.get_ports()) {
     if (const auto lane = lanes_.find(port->get_end().peer_id); lane != lanes_.end()) {
       lane->second.traffic.add_sample(*port, now);

@@ -132,6 +132,8 @@ class LaneArbiter {
                       Time drain_time, Time now);
   Time log_decisions(Primary& primary, EndpointId port_id, Time now);
   Time run_poll(Primary& primary, EndpointId port_id, Time now);
+  void add_ingress_rates(EndpointId port_id, EndpointId lane_id,
+                         proto::GatewayMessage::LaneAssignment& assignment) const;
   void send_assignment(EndpointId port_id, const proto::EndpointGroup::Member& member,
                        Sessions lost_sessions = {}, const Lease& lease = {}) const;
   Time send_assignments(EndpointId port_id, Time now);
@@ -147,6 +149,8 @@ class LaneArbiter {
   // When held input stops waiting for unanswered polls. kNever until they start.
   Time hold_end_ = kNever;
   Time last_pause_begin_ = Time::min();
+  // Of the lanes' meters.
+  Time sample_time_ = Time::min();
 };
 
 }  // namespace zinnia

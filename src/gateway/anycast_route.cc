@@ -37,6 +37,23 @@ bool has_more_leases(std::span<const RouteVote> votes, Address gateway) {
   return has_further_lease;
 }
 
+// A change that follows a fault waits for no proof. Nor does the withdrawal of a gateway whose
+// lanes all drain, because their shards have proved the capacity.
+std::vector<IngressDemand> list_demands(std::span<const RouteVote> votes, bool is_withdrawn) {
+  const auto stays_in_service = [](const RouteVote& vote) {
+    return !vote.is_draining && vote.lease_mask != 0;
+  };
+  std::vector<IngressDemand> demands;
+  if (is_withdrawn ? std::ranges::any_of(votes, &RouteVote::is_new)
+                   : std::ranges::any_of(votes, &RouteVote::is_draining) &&
+                         std::ranges::any_of(votes, stays_in_service)) {
+    for (const RouteVote& vote : votes) {
+      demands.insert(demands.end(), vote.demands.begin(), vote.demands.end());
+    }
+  }
+  return demands;
+}
+
 }  // namespace
 
 bool is_gateway_inferior(std::span<const RouteVote> votes) {
@@ -154,7 +171,13 @@ Time AnycastRoute::run(Time now) {
   inferior_since_ = is_gateway_inferior(votes) ? std::min(inferior_since_, now) : kNever;
   is_justified_ = intent_ == Intent::kAnnounce && inferior_since_ == kNever;
   const bool is_withdrawn = expiry_ == Time::min();
-  const bool has_planned_change = is_withdrawn ? is_justified_ : intent_ == Intent::kWithdraw;
+  const bool intends_change = is_withdrawn ? is_justified_ : intent_ == Intent::kWithdraw;
+  const bool has_capacity =
+      proof_.prove_demands(intends_change && has_other_announcer ? list_demands(votes, is_withdrawn)
+                                                                 : std::vector<IngressDemand>(),
+                           now);
+  // A change that has failed its proof must not take the turn of another gateway.
+  const bool has_planned_change = intends_change && !proof_.get_narrow_path().has_value();
   waiting_since_ = has_planned_change ? std::min(waiting_since_, now) : kNever;
   const bool is_next_to_leave = has_planned_change && !is_withdrawn &&
                                 now >= change_time_ + kRouteConvergenceTime &&
@@ -166,7 +189,7 @@ Time AnycastRoute::run(Time now) {
                                            inferior_since_ == kNever && has_announced_
                                      : now - kWithdrawalDelay >= inferior_since_;
   const bool must_change = get_state(now) != Presence::ROUTE_STATE_CHANGING &&
-                           (has_urgent_change || has_turn(votes, now));
+                           (has_urgent_change || (has_capacity && has_turn(votes, now)));
   if (open_attachment_id != 0) {
     set_announced(open_attachment_id,
                   is_withdrawn ? must_change : is_announced(now) && !must_change, now);

@@ -8,6 +8,7 @@
 
 #include "base/address.h"
 #include "gateway/port_host.h"
+#include "gateway/route_proof.h"
 #include "link/scheduler.h"
 #include "zinnia/lane.pb.h"
 
@@ -35,6 +36,12 @@ struct RouteVote {
   uint32_t lease_mask = 0;
   // By gateway, of the other lanes whose heartbeats arrive.
   std::map<Address, proto::LanePresence> presences;
+  // The gateway has not announced since this lane's creation.
+  bool is_new = false;
+  // It also still has its session.
+  bool is_draining = false;
+  // What the announcement or the withdrawal that the lane votes for would move.
+  std::vector<IngressDemand> demands;
 };
 
 // Whether the gateway reaches no switch, or another gateway that keeps its route holds a strict
@@ -55,7 +62,10 @@ class AnycastRoute {
         task_(scheduler, Priority::kForeground, [this](Time now) { return run(now); }) {}
 
   void add_lane(EndpointId attachment_id, Voter voter);
-  void remove_lane(EndpointId attachment_id) { voters_.erase(attachment_id); }
+  void remove_lane(EndpointId attachment_id, EndpointId lane_id) {
+    voters_.erase(attachment_id);
+    proof_.remove_lane(lane_id);
+  }
   // For a restart in place.
   void restore_state(bool is_announced, Time change_time, Time now);
 
@@ -74,6 +84,9 @@ class AnycastRoute {
   Time get_converged_change(Time now) const;
   uint32_t get_ingress_silence_ms(Time now) const;
   EndpointId get_newest_attachment_id() const { return newest_attachment_id_; }
+
+  // The path whose failed capacity proof prevents a planned change.
+  const RouteProof::NarrowPath& get_narrow_path() const { return proof_.get_narrow_path(); }
 
   // Frames may arrive by a dead predecessor's route, whose changes the other lanes do not hear of.
   bool may_be_inherited(Time now) const { return now < inheritance_end_; }
@@ -122,6 +135,7 @@ class AnycastRoute {
   // Distinct, and the latest first.
   std::array<SourcePort, kRecentPortCount> recent_ports_;
   EndpointId newest_attachment_id_ = 0;
+  RouteProof proof_;
   Task task_;
 };
 

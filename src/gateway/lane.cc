@@ -226,6 +226,13 @@ void Lane::add_status(proto::AttachmentStatus& status) const {
   lane.set_session(session_);
   lane.set_is_drained(is_draining_ && get_generation() == 0);
   *lane.mutable_group() = group_;
+  for (const Shard& shard : shards_) {
+    add_narrow_path(shard.narrow_path, status);
+  }
+}
+
+void Lane::add_narrow_path(const std::optional<proto::ReplicaStatus::NarrowPath>& path,
+                           proto::AttachmentStatus& status) const {
   const auto describe_end = [&](uint64_t address) -> std::string_view {
     if (std::ranges::count(group_.members(), address, &proto::EndpointGroup::Member::address) ==
         0) {
@@ -233,12 +240,10 @@ void Lane::add_status(proto::AttachmentStatus& status) const {
     }
     return address == slice_.local.address.value ? "this gateway" : "another gateway";
   };
-  for (const Shard& shard : shards_) {
-    if (const auto& path = shard.narrow_path; path.has_value() && status.error().empty()) {
-      status.set_error(
-          describe_narrow_path(describe_end(path->from_address()), describe_end(path->to_address()),
-                               path->measured_bytes_per_s(), path->required_bytes_per_s()));
-    }
+  if (path.has_value() && status.error().empty()) {
+    status.set_error(
+        describe_narrow_path(describe_end(path->from_address()), describe_end(path->to_address()),
+                             path->measured_bytes_per_s(), path->required_bytes_per_s()));
   }
 }
 

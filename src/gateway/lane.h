@@ -130,6 +130,9 @@ class Lane {
   bool has_ended_egress() const;
   static void schedule_report(Shard& shard);
   Time send_due_reports(Time now);
+  // Describes `path`, if present, as the error of `status`, unless that has one.
+  void add_narrow_path(const std::optional<proto::ReplicaStatus::NarrowPath>& path,
+                       proto::AttachmentStatus& status) const;
 
   SliceContext& slice_;
   const AttachmentLinks& links_;

@@ -39,7 +39,7 @@ VxlanLane::~VxlanLane() { set_route(nullptr); }
 
 void VxlanLane::set_route(std::shared_ptr<AnycastRoute> route) {
   if (route_ != nullptr) {
-    route_->remove_lane(port_.attachment_id);
+    route_->remove_lane(port_.attachment_id, id_);
   }
   route_ = std::move(route);
   if (route_ != nullptr) {
@@ -224,6 +224,10 @@ bool VxlanLane::accept_assignment(size_t index, const Assignment& assignment, Ti
       update_egress_deadline();
     }
   }
+  if (assignment.has_total_ingress_bytes_per_s()) {
+    link.lane_ingress_bytes_per_s = assignment.lane_ingress_bytes_per_s();
+    link.total_ingress_bytes_per_s = assignment.total_ingress_bytes_per_s();
+  }
   if (assignment.map_version() >= std::max(shards_[index].map_version, link.map_version + 1)) {
     link.map_version = assignment.map_version();
     peers_.set_lane_map(index, assignment.lanes());
@@ -320,12 +324,48 @@ bool VxlanLane::is_used_by_a_shard(Time now) const {
   });
 }
 
+std::vector<IngressDemand> VxlanLane::list_demands(const LanePath::Presences& presences,
+                                                   Time now) const {
+  const auto announcer_count = static_cast<uint64_t>(
+      std::ranges::count_if(std::views::values(presences), &proto::LanePresence::is_announced));
+  std::vector<IngressDemand> demands;
+  for (size_t index = 0; index < link_states_.size(); ++index) {
+    const LinkState& link = link_states_[index];
+    const Address primary = slice_.forwarding.get_location(links_[index].get_end().peer_id).address;
+    const bool has_lease = now < link.lease_expiry;
+    if (!route_->is_announced(now)) {
+      demands.push_back(
+          {&slice_,
+           id_,
+           {slice_.local.address, primary},
+           link.total_ingress_bytes_per_s / (announcer_count + 1),
+           has_lease && slice_.local.monitor.get_state(primary) != PathState::kDegraded});
+      continue;
+    }
+    const uint64_t other_bytes_per_s =
+        link.total_ingress_bytes_per_s - link.lane_ingress_bytes_per_s;
+    for (const auto& [gateway, presence] : presences) {
+      if (presence.is_announced()) {
+        demands.push_back({&slice_,
+                           id_,
+                           {gateway, primary},
+                           link.lane_ingress_bytes_per_s / announcer_count,
+                           has_lease && (presence.lease_mask() >> index & 1) != 0,
+                           other_bytes_per_s / announcer_count});
+      }
+    }
+  }
+  return demands;
+}
+
 RouteVote VxlanLane::build_vote(Time now) const {
   RouteVote vote{.attachment_id = port_.attachment_id,
                  .is_port_open = port_.is_open,
                  .has_other_lanes = !peers_.is_empty(),
                  .lease_mask = is_started() ? get_lease_mask(now) : 0,
-                 .presences = peers_.list_presences(now)};
+                 .presences = peers_.list_presences(now),
+                 .is_new = is_new_,
+                 .is_draining = is_draining_ && is_serving()};
   const bool has_substitute = std::ranges::any_of(
       std::views::values(vote.presences), [&](const proto::LanePresence& other) {
         return other.keeps_route() && !route_->is_route_ignored(other, now);
@@ -341,6 +381,10 @@ RouteVote VxlanLane::build_vote(Time now) const {
              (!has_substitute || (is_draining_ && is_used_by_a_shard(now)) ||
               (route_->is_announced(now) && !peers_.is_withdrawal_acknowledged(now)))) {
     vote.intent = RouteVote::Intent::kKeep;
+  }
+  if (vote.intent ==
+      (route_->is_announced(now) ? RouteVote::Intent::kWithdraw : RouteVote::Intent::kAnnounce)) {
+    vote.demands = list_demands(vote.presences, now);
   }
   return vote;
 }
@@ -469,6 +513,9 @@ Time VxlanLane::run_session(bool has_held_ingress, Time now) {
   const uint32_t generation = get_generation();
   const bool is_announced = route_->is_announced(now);
   has_status_change_ |= std::exchange(is_announced_, is_announced) != is_announced;
+  is_new_ &= !is_announced;
+  const bool has_narrow_path = route_->get_narrow_path().has_value();
+  has_status_change_ |= std::exchange(has_narrow_route_path_, has_narrow_path) != has_narrow_path;
   Time deadline = kNever;
   if (is_serving() && port_.is_open) {
     if (const Time change = route_->get_converged_change(now);
@@ -499,6 +546,7 @@ void VxlanLane::set_port_state(const PortState& port) {
 
 void VxlanLane::add_status(proto::AttachmentStatus& status) const {
   Lane::add_status(status);
+  add_narrow_path(route_->get_narrow_path(), status);
   status.mutable_lane()->set_is_announced(is_announced_);
   status.mutable_lane()->set_lacks_bgp_session(lacks_bgp_session_);
 }

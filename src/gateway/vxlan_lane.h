@@ -87,6 +87,9 @@ class VxlanLane final : public Lane {
     Time arrival_end;
     // Until then, a report may answer a poll.
     Time poll_end = Time::min();
+    // The latest of a LaneAssignment.
+    uint64_t lane_ingress_bytes_per_s = 0;
+    uint64_t total_ingress_bytes_per_s = 0;
   };
 
   void reset_link_state(size_t index) override;
@@ -107,6 +110,9 @@ class VxlanLane final : public Lane {
   // Passes the state of the routes to `claims_`.
   void update_claims(Time now);
   bool is_used_by_a_shard(Time now) const;
+  // For a change of the route. A withdrawal moves this lane's ingress to the gateways of
+  // `presences` that announce, and an announcement takes an equal share from them.
+  std::vector<IngressDemand> list_demands(const LanePath::Presences& presences, Time now) const;
   RouteVote build_vote(Time now) const;
   void open_channel(EndpointId lane_id, Time now);
   void handle_item(EndpointId lane_id, const proto::LaneItem& item, Time now);
@@ -138,6 +144,9 @@ class VxlanLane final : public Lane {
   // See LaneStatus.
   bool is_announced_ = false;
   bool lacks_bgp_session_ = false;
+  // See RouteVote.
+  bool is_new_ = true;
+  bool has_narrow_route_path_ = false;
   // By link.
   std::vector<LinkState> link_states_;
   LanePath path_;
