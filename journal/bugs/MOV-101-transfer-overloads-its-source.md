@@ -82,3 +82,14 @@ a shard that was overloaded before loses packets anyway, and only the split reli
 but 307 to 2,475 packets were dropped that the reserve had kept. That is worse than an aborted move, so it was rejected.
 
 With the abort, one split on real processes at 80% of a NAT's rate committed in 6.6 s without a drop. At 90%, the load alone caused drops, so no real run has shown the abort.
+
+## A copy used up the extension of a full queue (fixed)
+
+**Cause.** The inference above was right. A full queue gets an extension for further moves, and postpones them once their measured cost has used half of it. That cost is the highest drain rate since the last two
+seconds without a move, less the actual rate. A copy reported a move in every turn, so the rate never fell, every variation counted as a pause, and the cost grew until the transfer ended.
+
+**Fix.** A copy or an erasure keeps the reserve, but neither starts the extension nor counts against it. A move notice carries the lifetime of the last pause separately. Release 0.3.0 ignores that field, and its own notices count as pauses.
+
+**Cost.** Two bytes in each notice. Without a move, a queue beside a copy holds four times its limit, as the manual says. It could hold five before.
+
+**Test.** `QueueReserve.PermitsAMoveBesideABacklogDuringTheCopyOfASplit` fails without the fix. It was not run on real processes.

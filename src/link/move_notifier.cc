@@ -21,6 +21,11 @@ MoveNotifier::MoveNotifier(SliceContext& slice)
 void MoveNotifier::start_period() { period_count_ += std::exchange(is_move_recent_, true) ? 0 : 1; }
 
 void MoveNotifier::report_move() {
+  report_copy();
+  is_pause_recent_ = has_local_pause_ = true;
+}
+
+void MoveNotifier::report_copy() {
   start_period();
   has_local_move_ = true;
   task_.wake();
@@ -31,7 +36,8 @@ void MoveNotifier::report_full_queue(Time now) {
   task_.wake();
 }
 
-void MoveNotifier::handle_notice(const MoveNotice& notice, Address sender, Time now) {
+void MoveNotifier::handle_notice(const MoveNotice& notice, std::optional<PauseNotice> pause,
+                                 Address sender, Time now) {
   const auto compute_expiry = [&](uint16_t lifetime_ms) {
     return now + std::min<Duration>(lifetime_ms * 1ms, kNoticeLifetime) -
            slice_.estimate_rtt(sender) / 2 - kLifetimePerHop;
@@ -39,6 +45,12 @@ void MoveNotifier::handle_notice(const MoveNotice& notice, Address sender, Time 
   if (const Time expiry = compute_expiry(notice.move_lifetime_ms); expiry > now) {
     start_period();
     extend_expiry(move_expiry_, expiry);
+  }
+  const uint16_t pause_lifetime_ms =
+      std::min(notice.move_lifetime_ms, pause.value_or(PauseNotice{UINT16_MAX}).lifetime_ms);
+  if (const Time expiry = compute_expiry(pause_lifetime_ms); expiry > now) {
+    is_pause_recent_ = true;
+    extend_expiry(pause_expiry_, expiry);
   }
   if (const Time expiry = compute_expiry(notice.full_queue_lifetime_ms); expiry > now) {
     extend_expiry(full_queue_expiry_, expiry);
@@ -65,7 +77,8 @@ void MoveNotifier::send_notices(Time now) const {
     if (peer.view.epoch != 0 && notified_addresses.insert(peer.address).second) {
       const MessageWriter writer = slice_.get_writer(peer.address);
       if (slice_.local.outbox.get_feature_level() >= 3) {
-        writer.send_message(MessageType::kMoveNotice, view_object(notice));
+        writer.send_message(MessageType::kMoveNotice, view_object(notice),
+                            view_object(PauseNotice{compute_lifetime_ms(pause_expiry_)}));
       } else {
         writer.send_message(MessageType::kRedirect, view_object(Redirect{}), view_object(notice));
       }
@@ -77,7 +90,11 @@ Time MoveNotifier::run(Time now) {
   if (std::exchange(has_local_move_, false)) {
     extend_expiry(move_expiry_, now + kNoticeLifetime);
   }
+  if (std::exchange(has_local_pause_, false)) {
+    extend_expiry(pause_expiry_, now + kNoticeLifetime);
+  }
   is_move_recent_ = now < move_expiry_;
+  is_pause_recent_ = now < pause_expiry_;
   if (!is_move_recent_ && !has_full_queue(now)) {
     return kNever;
   }

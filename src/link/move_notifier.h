@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "link/scheduler.h"
 #include "link/wire.h"
 
@@ -23,10 +25,16 @@ class MoveNotifier {
 
   // An endpoint is moving, or has just moved, failed over or restarted in place.
   void report_move();
+  // A bucket transfer is copying or erasing. It counts as a move, but pauses nothing.
+  void report_copy();
   void report_full_queue(Time now);
-  void handle_notice(const MoveNotice& notice, Address sender, Time now);
+  // Without `pause`, the whole lifetime of the move counts as that of a pause.
+  void handle_notice(const MoveNotice& notice, std::optional<PauseNotice> pause, Address sender,
+                     Time now);
 
   bool is_move_recent() const { return is_move_recent_; }
+  // The same without report_copy().
+  bool is_pause_recent() const { return is_pause_recent_; }
   // Counts the periods in which is_move_recent() has held.
   uint32_t get_period_count() const { return period_count_; }
   bool has_full_queue(Time now) const { return now < full_queue_expiry_; }
@@ -40,10 +48,13 @@ class MoveNotifier {
   SliceContext& slice_;
   std::vector<const LinkEnd*> ends_;
   bool is_move_recent_ = false;
-  // report_move() was called since the last run().
+  bool is_pause_recent_ = false;
+  // Reported since the last run().
   bool has_local_move_ = false;
+  bool has_local_pause_ = false;
   uint32_t period_count_ = 0;
   Time move_expiry_ = Time::min();
+  Time pause_expiry_ = Time::min();
   Time full_queue_expiry_ = Time::min();
   Time next_send_time_ = Time::min();
   Task task_;

@@ -42,7 +42,7 @@ bool QueueReserve::update_queue_size(uint64_t queue_size, uint64_t limit, Time n
   } else if (queue_size <= limit) {
     calibration_size_ = 0;
   } else if (calibration_size_ != 0) {
-    meter_.update_cost(last_retained_.begin, notifier_.is_move_recent(), now);
+    meter_.update_cost(last_retained_.begin, notifier_.is_pause_recent(), now);
   }
   if (!is_full_) {
     // The reserve itself covers every byte of the queue.
@@ -60,7 +60,7 @@ bool QueueReserve::update_queue_size(uint64_t queue_size, uint64_t limit, Time n
   if (meter_.is_calibrating(now) || meter_.get_cost() > max_cost) {
     return true;
   }
-  is_extended_ |= notifier_.is_move_recent();
+  is_extended_ |= notifier_.is_pause_recent();
   return false;
 }
 

@@ -13,7 +13,8 @@ namespace zinnia {
 // later hops, so it is measured as the peak of the retained bytes in an interval.
 //
 // A burst during one move can fill the reserve as well as many moves can. Moves that start at a
-// full queue therefore get an *extension*, against which only their measured cost counts.
+// full queue therefore get an *extension*, against which only their measured cost counts. The
+// copy of a bucket transfer gets none and has no such cost, because it can last for minutes.
 class QueueReserve {
  public:
   // The maximum without the extension, as a multiple of the queue's limit.

@@ -116,7 +116,7 @@ enum class MessageType : uint16_t {
   kQuarantine,       // Quarantine
   kGateway,          // proto::GatewayMessage
   // From feature level 3 on. A receiver skips a type that it does not know.
-  kMoveNotice = 20,  // MoveNotice
+  kMoveNotice = 20,  // MoveNotice, and from release 0.3.1 on PauseNotice
 
   kWatermarkQuery = 28,   // EncodedLinkHeader, WatermarkQuery
   kWatermarkReport = 29,  // EncodedLinkHeader, WatermarkReport
@@ -279,6 +279,12 @@ struct Redirect {
 struct MoveNotice {
   uint16_t move_lifetime_ms;
   uint16_t full_queue_lifetime_ms;
+};
+
+// The part of MoveNotice::move_lifetime_ms that is not due to a bucket transfer's copy alone.
+// Release 0.3.0 ignores it.
+struct PauseNotice {
+  uint16_t lifetime_ms;
 };
 
 // The primary of `endpoint_id` in `view` does not answer the endpoint in `origin`.

@@ -66,7 +66,7 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
     case MessageType::kRedirect:
       context_.forwarding.apply_redirect(reader.read_object<Redirect>());
       if (reader.get_remaining().size() >= sizeof(MoveNotice)) {
-        context_.moves.handle_notice(reader.read_object<MoveNotice>(), sender, now);
+        context_.moves.handle_notice(reader.read_object<MoveNotice>(), std::nullopt, sender, now);
       }
       if (reader.get_remaining().size() >= sizeof(SkipReport)) {
         const auto report = reader.read_object<SkipReport>();
@@ -75,9 +75,14 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
         }
       }
       return !reader.has_failed();
-    case MessageType::kMoveNotice:
-      context_.moves.handle_notice(reader.read_object<MoveNotice>(), sender, now);
+    case MessageType::kMoveNotice: {
+      const auto notice = reader.read_object<MoveNotice>();
+      const bool has_pause = reader.get_remaining().size() >= sizeof(PauseNotice);
+      context_.moves.handle_notice(
+          notice, has_pause ? std::optional(reader.read_object<PauseNotice>()) : std::nullopt,
+          sender, now);
       return !reader.has_failed();
+    }
     case MessageType::kQuarantine: {
       const auto [stream, range] = reader.read_object<Quarantine>();
       context_.quarantines[stream] = range;

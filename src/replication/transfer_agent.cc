@@ -360,7 +360,7 @@ Bytes TransferAgent::finish_turn(UndoLog::Mark mark, Duration function_time, boo
   pacer_.record_turn(has_more_input, has_full_queue, now);
   // Both ends spend the time of their packets on the transfer.
   if (is_copy_stage(get_stage()) || has_erased_) {
-    context_.slice.moves.report_move();
+    context_.slice.moves.report_copy();
   }
   const uint64_t step_count = TransferPacer::count_steps(function_time, has_full_queue);
   if (is_source() && get_stage() == State::STAGE_IDLE) {

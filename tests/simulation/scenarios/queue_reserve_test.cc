@@ -1,6 +1,7 @@
 // A queue keeps during moves what it would have kept without them.
 
 #include "simulation/scenarios/scenario.h"
+#include "spec/shard_names.h"
 
 namespace zinnia::simulation {
 namespace {
@@ -127,6 +128,40 @@ TEST_F(LastingBacklog, ExtendsAFullReserveForAMove) {
   scenario.run_for(4s);
   EXPECT_GT(get_peak_queue_size(scenario), 4 * kQueueLimit + kMaxFrameSize);
   scenario.expect_no_loss(10s);
+}
+
+// MOV-101: the copy of a split pauses nothing, so it must not use up the extension.
+TEST(QueueReserve, PermitsAMoveBesideABacklogDuringTheCopyOfASplit) {
+  Scenario scenario(
+      {.edit_spec = [](proto::SliceSpec& spec) { allow_resharding(*spec.mutable_vswitches(0)); },
+       .host_sites = std::vector<size_t>(8),
+       .gateway_sites = {1, 0},
+       .profile = {.has_parallel_routes = true,
+                   .wan_delay = 40ms,
+                   .wan_bytes_per_s = 2'500'000,
+                   .max_flow_count = 5000}});
+  scenario.start_traffic(200us, kMinFrameSize);
+  scenario.run_for(3s);
+  scenario.stop_traffic();
+  proto::OperationRequest request = build_resharding(scenario.get_slice_view(), "v0", 2);
+  request.set_copy_bytes_per_s(500);
+  scenario.submit_move(request);
+  scenario.run_for(1s);
+  for (int index = 0; index < 4; ++index) {
+    keep_packets_outstanding(scenario, kMaxPacketCount * 3 / 4, 27s);
+  }
+  scenario.run_for(5s);
+  // The backlog drains more slowly from now on.
+  scenario.environment.profile.wan_bytes_per_s = 2'000'000;
+  scenario.run_for(15s);
+  ASSERT_EQ(scenario.get_counter("transfers.committed"), 0);
+  scenario.request_move({1, 2, 3});
+  const auto has_moved = [&] {
+    return list_shard_views(scenario.get_slice_view())[0]->primary() == scenario.get_host(1).name;
+  };
+  EXPECT_TRUE(scenario.run_until(has_moved, 5s));
+  EXPECT_EQ(scenario.get_counter("transfers.committed"), 0);
+  EXPECT_EQ(scenario.count_lost_packets(), 0);
 }
 
 void expect_postponed_attachment_move(uint64_t seed) {
