@@ -20,6 +20,6 @@ Slowing the padding after any narrow verdict failed `ProvesAWidePathDespiteLossA
 
 **Cost.** A planned move between sites starts its copy after its proof instead of beside it: 60 ms later at a round trip of 20 ms. A link that is 80% full still delays packets by about 0.4 s.
 
-**Seen beside it.** In two of eight seeds, before and after, the second move committed if it was requested 1.8 s after all traffic had begun, and in none 3 s later. That the first slice's reported rate was still outdated is inferred.
+**Seen beside it.** In two of eight seeds, before and after, the second move committed if it was requested 1.8 s after all traffic had begun, and in none 3 s later. [MOV-870](MOV-870-moved-slice-has-outdated-rates.md) has the cause and the fix.
 
 **Test.** `SlicesOnASharedLink.TheSecondMoveAbortsIfBothExceedIt`, the former expected failure.

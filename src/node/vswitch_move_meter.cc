@@ -19,6 +19,7 @@ void VSwitchMoveMeter::start_meter(const proto::Placement& placement, const Repl
   source_view_ =
       replica.get_term() != nullptr ? std::optional(replica.get_log().get_view()) : std::nullopt;
   has_appended_handoff_ = false;
+  statistics_.Clear();
   is_target_ = replica.get_id() == placement.pending().planned_primary_id();
   meter_ = source_view_.has_value() || is_target_
                ? std::make_unique<MoveMeter>(placement.vswitch_id(), last_pending_epoch_, counters)
@@ -30,7 +31,10 @@ bool VSwitchMoveMeter::follow_move(const proto::Placement& placement, const Repl
   const Epoch epoch = meter_->get_move_key();
   const View view = replica.get_log().get_view();
   if (view.epoch < epoch) {
-    has_appended_handoff_ |= replica.get_log().get_undecided_handoff() != nullptr;
+    if (replica.get_log().get_undecided_handoff() != nullptr &&
+        !std::exchange(has_appended_handoff_, true) && replica.get_term() != nullptr) {
+      replica.get_term()->get_traffic().add_statistics(statistics_);
+    }
     return view != source_view_.value_or(view);
   }
   if (source_view_.has_value() && !has_appended_handoff_) {
@@ -47,6 +51,9 @@ bool VSwitchMoveMeter::follow_move(const proto::Placement& placement, const Repl
     }
   }
   meter_->add_report(report);
+  if (statistics_.has_traffic()) {
+    *report.mutable_move_reports()->rbegin()->mutable_traffic() = statistics_.traffic();
+  }
   return true;
 }
 

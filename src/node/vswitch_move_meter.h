@@ -26,6 +26,8 @@ class VSwitchMoveMeter {
   std::optional<View> source_view_;
   bool has_appended_handoff_ = false;
   bool is_target_ = false;
+  // Has only the source's `traffic`, as of its handoff.
+  proto::EndpointStatistics statistics_;
 };
 
 }  // namespace zinnia

@@ -213,6 +213,11 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
       }
     }
   }
+  for (const proto::MoveReport& report : message.move_reports()) {
+    if (report.has_traffic() && session.vswitches.contains(report.endpoint_id())) {
+      traffic_[report.endpoint_id()] = report.traffic();
+    }
+  }
   for (const proto::VSwitchStatus& status : message.vswitches()) {
     record_status(session, session.vswitches, status.vswitch_id(), status);
     reporting_by_endpoint_.update(

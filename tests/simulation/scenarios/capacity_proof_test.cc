@@ -141,6 +141,25 @@ TEST_F(SlicesOnASharedLink, TheSecondMoveAbortsIfBothExceedIt) {
   scenario.expect_no_loss(500ms);
 }
 
+// The first slice's last load report before its move may show little of its traffic.
+TEST(SlicesOnASharedLinkWithNewTraffic, TheSecondMoveAbortsIfBothExceedIt) {
+  for (const Duration traffic_age : {600ms, 900ms, 1500ms}) {
+    for (uint64_t seed = 1; seed <= 8; ++seed) {
+      SCOPED_TRACE(fmt::format("traffic_age {} ms, seed {}", traffic_age / 1ms, seed));
+      ScenarioOptions options = create_options();
+      options.seed = seed;
+      options.slice_count = 2;
+      Scenario scenario(options);
+      schedule_two_way_traffic(scenario, 7);
+      scenario.run_for(traffic_age);
+      scenario.submit_move(make_move_request(scenario, 0));
+      ASSERT_TRUE(scenario.wait_for_move());
+      scenario.submit_move(make_move_request(scenario, 1));
+      EXPECT_FALSE(scenario.wait_for_move());
+    }
+  }
+}
+
 // Together they would use 90% of the link.
 TEST_F(SlicesOnASharedLink, TheSecondMoveAbortsWithoutAMargin) {
   move_first_slice(4);
