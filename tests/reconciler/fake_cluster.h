@@ -60,6 +60,8 @@ struct FakeSwitch {
   std::map<std::string, std::string> relays_by_peer;
   // Switches to which it cannot prove a path.
   std::set<std::string> missing_paths;
+  // The vswitches whose moves to it fail their capacity proof.
+  std::set<uint64_t> narrow_vswitch_ids;
   // Entries reported for each replica.
   uint64_t flow_count = 0;
   // The CPU load of each primary, which then has `primary_packets_per_s`. A backup takes a quarter.

@@ -224,6 +224,7 @@ class ReplicaStep {
       release_outputs();
     }
     status_.clear_missing_paths();
+    status_.clear_narrow_path();
     if ((has_commit || placement_.survivor_id() != 0) &&
         view.first < placement_.pending().epoch()) {
       decide_move();
@@ -251,6 +252,13 @@ class ReplicaStep {
       status_.set_refused_epoch(pending.epoch());
     }
     if (placement_.phase() != Placement::PHASE_ARMED || !host_.appends_handoff) {
+      return;
+    }
+    const proto::Member& target = get_primary(pending);
+    if (placement_.needs_capacity_proof() &&
+        switches_.at(target.switch_name()).narrow_vswitch_ids.contains(placement_.vswitch_id())) {
+      status_.mutable_narrow_path()->set_from_address(host_.hello.address());
+      status_.mutable_narrow_path()->set_to_address(target.address());
       return;
     }
     for (const proto::Member& member : pending.members()) {

@@ -8,6 +8,7 @@
 #include "reconciler/attachments/takeovers.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/fleet/return_rollback.h"
 #include "reconciler/membership/move_machine.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/endpoint_groups.h"
@@ -321,6 +322,7 @@ void advance_attachment_move(Step& step, const proto::AttachmentRecord& attachme
         !status.is_fetching()) {
       // A displaced attachment keeps its home when the planner moves it by choice.
       if (operation != nullptr && !operation->view().request().has_drain() &&
+          move->view().reason() != kReturnRollbackReason &&
           (!is_planned(*operation) || move->view().source() == attachment.home_gateway())) {
         step.edit_attachment(update.attachment_id()).set_home_gateway(update.spec().gateway());
       }

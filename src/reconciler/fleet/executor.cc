@@ -9,6 +9,7 @@
 #include "reconciler/fleet/fleet_operations.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/placement_problems.h"
+#include "reconciler/fleet/return_rollback.h"
 #include "reconciler/fleet/switch_stop.h"
 #include "reconciler/requests/dispatch.h"
 #include "reconciler/sharding/scaling.h"
@@ -31,8 +32,8 @@ constexpr Duration kStopUnplaceableTimeout = 300ms;
 // A drain fails if a switch keeps a retiring replica for this long.
 constexpr Duration kVacateTimeout = 90s;
 constexpr uint32_t kMaxReplanCount = 10;
-// Of MoveView.reason, for a vswitch or an attachment that goes back to its home.
-constexpr std::string_view kReturnReasonPrefix = "returns ";
+// The plans beyond that limit, which only move parts of slices back.
+constexpr uint32_t kMaxFinalRollbackCount = 3;
 
 // A lower value gets the free slots first.
 int get_priority(const proto::OperationRequest& request) {
@@ -133,6 +134,7 @@ class OperationStep {
     if (step_.awaits_plan) {
       return true;
     }
+    remove_reverted_returns(step_.store, operation_, plan);
     const bool cannot_start = request_.has_drain() && !is_stop_drain(request_) &&
                               !plan.blockers.empty() &&
                               step_.store.list_move_ids(operation_).empty();
@@ -148,6 +150,21 @@ class OperationStep {
     if (!request_.has_drain()) {
       edited.mutable_view()->mutable_warnings()->Assign(plan.warnings.begin(), plan.warnings.end());
     }
+    install_plan(step_, edited, std::move(plan));
+    return true;
+  }
+
+  // Returns whether there is a new plan.
+  bool roll_back_returns(bool is_final) {
+    if (operation_.replan_count() >= kMaxReplanCount + kMaxFinalRollbackCount) {
+      return false;
+    }
+    OperationPlan plan = plan_return_rollbacks(step_.state, operation_, is_final);
+    if (plan.moves.empty()) {
+      return false;
+    }
+    proto::OperationRecord& edited = edit_operation();
+    edited.set_replan_count(operation_.replan_count() + 1);
     install_plan(step_, edited, std::move(plan));
     return true;
   }
@@ -207,8 +224,11 @@ class OperationStep {
             }) &&
         !may_have_missed_returns();
     // The load reports must first show the effect of the moves that committed.
-    if (!is_complete &&
-        (!step_.has_elapsed(timers_.idle_since, kSilenceTimeout) || replan_operation())) {
+    if (!is_complete && (!step_.has_elapsed(timers_.idle_since, kSilenceTimeout) ||
+                         roll_back_returns(/*is_final=*/false) || replan_operation())) {
+      return;
+    }
+    if (roll_back_returns(/*is_final=*/true)) {
       return;
     }
     std::vector<std::string> blockers = timers_.planner_blockers;

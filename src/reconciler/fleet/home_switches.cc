@@ -97,7 +97,9 @@ void update_home_switches(const StoreCache& store, const proto::MoveRecord& move
   const bool was_outside = is_outside_site(store, before.front(), site);
   const bool is_outside = is_outside_site(store, after.front(), site);
   const proto::OperationRecord* operation = store.find_operation(move.view().operation_id());
-  if (operation == nullptr || operation->view().request().has_drain()) {
+  // The rollback of a return displaces the vswitch again.
+  if (operation == nullptr || operation->view().request().has_drain() ||
+      (move.rollback() && is_planned(*operation))) {
     record_displacement(store, placement, after.front(), record);
     if (home[0].empty() && was_outside && !is_outside) {
       home.Clear();

@@ -1,0 +1,96 @@
+// MOV-340: a slice does not stay in two sites because a part of it fails its capacity proof.
+
+#include <gtest/gtest-spi.h>
+
+#include "reconciler/sites_fixture.h"
+
+namespace zinnia::testing {
+namespace {
+
+constexpr const char* kEvacuation = "drain { of { site: 'core' } to_sites: 'metro' }";
+
+// The parameter is the number of switches in "core". With more, each plan finds another target.
+class PartialReturnTest : public SitesTest, public ::testing::WithParamInterface<int> {
+ protected:
+  PartialReturnTest() {
+    start_site("core", GetParam());
+    start_site("metro");
+    set_rtt("core", "metro", 12);
+    for (const char* name : {"acme", "other"}) {
+      create_slice(make_movable_spec({"gw-core", "gw-metro"}, "core", 2, name));
+    }
+  }
+
+  void fail_proofs(const std::string& site, int vswitch_index) {
+    for (auto& [name, fake] : switches) {
+      if (name.starts_with(site)) {
+        fake.narrow_vswitch_ids = {get_core().get_slice("acme")->vswitches(vswitch_index).id()};
+      }
+    }
+  }
+
+  // Of every replica and attachment.
+  std::set<std::string> list_sites(const std::string& slice_name = "acme") {
+    std::vector<std::string> names = read_gateways(slice_name);
+    const proto::SliceView slice = *get_core().get_slice(slice_name);
+    for (const proto::VSwitchView& vswitch : slice.vswitches()) {
+      names.push_back(vswitch.primary());
+      names.insert(names.end(), vswitch.backups().begin(), vswitch.backups().end());
+    }
+    std::set<std::string> sites;
+    for (const std::string& name : names) {
+      sites.insert(switches[name].hello.site());
+    }
+    return sites;
+  }
+
+  OperationView run_long_operation(const std::string& text) {
+    const uint64_t id = start_operation(parse_request(text));
+    EXPECT_TRUE(run_until(
+        [&] { return get_core().get_operation(id)->state() != OperationView::STATE_RUNNING; },
+        120s));
+    return *get_core().get_operation(id);
+  }
+
+  void prepare_failing_return() {
+    expect_success(kEvacuation);
+    expect_success("uncordon { site: 'core' }");
+    fail_proofs("core", 0);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(SwitchCounts, PartialReturnTest, ::testing::Values(3, 40));
+
+TEST_P(PartialReturnTest, TheReturnedPartMovesBackAndKeepsItsHome) {
+  const std::string home = read_members(1).front();
+  prepare_failing_return();
+  const Time start_time = now;
+  const OperationView view = run_long_operation("rebalance {}");
+  EXPECT_EQ(view.state(), OperationView::STATE_FAILED);
+  EXPECT_THAT(view.blockers(), Contains(HasSubstr("the return of acme/v0 aborted: the path")));
+  EXPECT_LT(now - start_time, 25s);
+  EXPECT_THAT(list_sites(), ElementsAre("metro"));
+  EXPECT_THAT(list_sites("other"), ElementsAre("core"));
+
+  for (auto& [name, fake] : switches) {
+    fake.narrow_vswitch_ids.clear();
+  }
+  run_for(180s);
+  EXPECT_THAT(list_sites(), ElementsAre("core"));
+  EXPECT_EQ(read_members(1).front(), home);
+}
+
+TEST_P(PartialReturnTest, NothingMovesBackToACordonedSwitch) {
+  prepare_failing_return();
+  expect_success("cordon { site: 'metro' }");
+  EXPECT_EQ(run_long_operation("rebalance {}").state(), OperationView::STATE_FAILED);
+  EXPECT_THAT(read_members(1), Each(StartsWith("core")));
+}
+
+TEST_P(PartialReturnTest, KnownBugAFailedDrainLeavesASliceInTwoSites) {
+  fail_proofs("metro", 0);
+  ASSERT_EQ(run_long_operation(kEvacuation).state(), OperationView::STATE_FAILED);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_sites(), SizeIs(1)) << "MOV-340", "MOV-340");
+}
+
+}  // namespace
+}  // namespace zinnia::testing
