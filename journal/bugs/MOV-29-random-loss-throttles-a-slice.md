@@ -136,3 +136,29 @@ Before, three of the first six seeds lost 221 to 901 packets. At 80%, the chosen
 **Cost.** The median worst delay at 90% rose from about 0.6 to 1.05 s, because a survivor forwards nothing. Such a vswitch is `unavailable` during its stalls, also without a spare machine.
 
 **Test.** `HeavyLoss.Of90PercentAtTheOnlyBackupCostsNoPacket`, the former expected failure. Loss beside long stalls of the host remains open.
+
+## Loss beside long stalls of a host
+
+**Causes.** A trace of the window showed two.
+
+- The stalls raised every round trip above its target, so the window was reduced as for a queue, to under half of what was in flight.
+- It then never grew. Growth, and the probe for random loss, need a stream that waits for the path. A saturated host has so much pacing credit that a stream reached its own limit of one window first.
+
+**Fix.** If the measured stalls of both switches exceed the target delay of 8 ms, the target round trip includes them, up to four times the round trip's variation. On a saturated host, a window that is half in use counts as blocking.
+
+Simulated seeds that lost packets, with 15% of loss and stalls of up to 80 ms:
+
+| Variant | Both switches stall | The receiver | The sender |
+|---|---|---|---|
+| Before | 16 of 16 | 13 of 16 | 14 of 16 |
+| Only the target | 7 of 8 | | |
+| Only the growth | 5 of 8 | | |
+| Both, with the sender's scheduling delay for the stalls | 0 of 16 | 13 of 16 | 3 of 16 |
+| Both, with the stalls less 8 ms | 1 of 32 | 5 of 32 | 1 of 32 |
+| Both (chosen) | 0 of 32 | 3 of 32 | 2 of 32 |
+
+The remaining seeds lost 28 to 2,328 packets, against up to 11,795 before, and were not traced. Counting lost datagrams instead of retransmitted bytes, and restoring a larger window after the probe, moved those losses to other seeds.
+
+**Cost.** While a switch stalls for over 8 ms, its paths can keep that much more queue on a narrow link. It was not run on real processes.
+
+**Tests.** `LossWithLongHostStalls.DropsNoPacket` is the former expected failure, with two more seeds. `LossWithStallsOfOneHost.KnownBugCostsPackets` has the remainder.

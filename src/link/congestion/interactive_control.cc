@@ -56,7 +56,11 @@ void InteractiveControl::handle_delivery(const Delivery& delivery, Time now) {
   const bool is_same_batch = std::exchange(round_.last_delivery_time, now) == now;
   round_.batch_bytes = (is_same_batch ? round_.batch_bytes : 0) + byte_count;
   round_.max_batch_bytes = std::max(round_.max_batch_bytes, round_.batch_bytes);
-  round_.was_blocked |= delivery.was_blocked;
+  // A saturated host has so much pacing credit that a stream reaches its own limit of one window
+  // without waiting for the path.
+  const bool was_blocked =
+      delivery.was_blocked || (delivery.was_limited && get_scheduling_delay() > Duration{});
+  round_.was_blocked |= was_blocked;
   round_.delivered_bytes += byte_count;
   round_.was_limited |= delivery.was_limited;
   if (!delivery.rtt.has_value()) {
@@ -65,9 +69,8 @@ void InteractiveControl::handle_delivery(const Delivery& delivery, Time now) {
   const Duration rtt = std::max(*delivery.rtt, Duration{1});
   raised_base_rtt_ = std::min(raised_base_rtt_, rtt);
   round_.min_rtt = std::min(round_.min_rtt, rtt);
-  if (delivery.was_blocked) {
-    const double growth =
-        std::clamp(kGrowthGain * (get_base_rtt() + get_target_delay() - rtt) / rtt, 0.0, 1.0);
+  if (was_blocked) {
+    const double growth = std::clamp(kGrowthGain * (get_target_rtt() - rtt) / rtt, 0.0, 1.0);
     set_window(static_cast<double>(window_) + growth * static_cast<double>(byte_count));
   }
   if (now - round_.start_time >= std::max(rtt, kMinRoundDuration)) {
@@ -116,7 +119,7 @@ void InteractiveControl::finish_round(Time now) {
   if (!round.was_limited && round.delivered_bytes < kMinWindow / 2) {
     raised_base_rtt_ = round.min_rtt;
   }
-  const Duration target_rtt = get_base_rtt() + get_target_delay();
+  const Duration target_rtt = get_target_rtt();
   const double target_window = delivered_bytes / (1 - random_loss_.get_ratio()) *
                                    (1.0 * target_rtt / (now - round.start_time)) +
                                static_cast<double>(round.max_batch_bytes);
@@ -150,7 +153,8 @@ void InteractiveControl::finish_round(Time now) {
 }
 
 void InteractiveControl::reduce_for_loss(const Round& round, double target_window) {
-  const bool has_queue = get_rtt().get_smoothed() > get_base_rtt() + kTargetDelay / 4;
+  const bool has_queue =
+      get_rtt().get_smoothed() > get_base_rtt() + kTargetDelay / 4 + estimate_stall_delay();
   const auto window = static_cast<double>(window_);
   const double min_window = has_queue ? 0 : std::min(window, loss_floor_);
   // An unvalidated window may be many times too large for a narrow link, so it drops at once.
@@ -166,6 +170,15 @@ Duration InteractiveControl::get_target_delay() const {
   // A queue that is shorter than the target overflows, so the target falls as loss rises.
   return std::chrono::duration_cast<Duration>(target *
                                               std::max(0.0, 1 - loss_ratio_ / kMaxLossRatio));
+}
+
+Duration InteractiveControl::estimate_stall_delay() const {
+  const Duration stall = random_loss_.get_host_stall();
+  return stall > kTargetDelay ? std::min(stall, 4 * get_rtt().get_variation()) : Duration{};
+}
+
+Duration InteractiveControl::get_target_rtt() const {
+  return get_base_rtt() + get_target_delay() + estimate_stall_delay();
 }
 
 // The time over which one window is sent.

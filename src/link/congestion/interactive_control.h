@@ -83,6 +83,9 @@ class InteractiveControl final : public CongestionControl {
   void finish_round(Time now);
   Duration get_base_rtt() const { return std::max(get_rtt().get_minimum(), raised_base_rtt_); }
   Duration get_target_delay() const;
+  // The part of the RTT that stalls of either switch explain. Zero if the target delay absorbs it.
+  Duration estimate_stall_delay() const;
+  Duration get_target_rtt() const;
   Duration get_pacing_period() const;
   void reduce_for_loss(const Round& round, double target_window);
   void set_window(double byte_count);

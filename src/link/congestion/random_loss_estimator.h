@@ -26,6 +26,7 @@ class RandomLossEstimator {
   void add_datagrams(int64_t total_count, int64_t lost_count, Time now);
   // `stall` is the sum of the longest recent stalls of both switches' threads. See StallMeter.
   void set_host_stall(Duration stall) { host_stall_ = stall; }
+  Duration get_host_stall() const { return host_stall_; }
   void cancel_probe() { probe_bytes_per_s_.reset(); }
 
   // The rate that the sender must not exceed, during a probe.

@@ -75,12 +75,35 @@ INSTANTIATE_TEST_SUITE_P(Seeds, LossWithHostStalls, ::testing::Range<uint64_t>(1
 
 using LossWithLongHostStalls = LossWithHostStalls;
 
-TEST_P(LossWithLongHostStalls, KnownBugCostsPackets) {
+TEST_P(LossWithLongHostStalls, DropsNoPacket) {
   run_loss(0.15, 80ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scenario.count_lost_packets(), 0) << "MOV-29", "MOV-29");
+  EXPECT_EQ(scenario.count_lost_packets(), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, LossWithLongHostStalls, ::testing::Values(1));
+INSTANTIATE_TEST_SUITE_P(Seeds, LossWithLongHostStalls, ::testing::Range<uint64_t>(1, 4));
+
+// Only the receiver stalls. About one seed in ten loses packets.
+TEST(LossWithStallsOfOneHost, KnownBugCostsPackets) {
+  uint64_t lost_count = 0;
+  for (uint64_t seed = 1; seed <= 100 && lost_count == 0; ++seed) {
+    Scenario scenario(
+        {.seed = seed,
+         .chain = {.bits_per_s = 100'000'000},
+         .gateway_sites = {0, 1},
+         .profile = {.wan_delay = 20ms, .jitter = 0us, .burst_loss_probability = 0.15}});
+    scenario.start_traffic(200us, 1400);
+    scenario.environment.schedule_action(2s, [&] { start_loss(scenario, 0, 5s); });
+    for (const Time end = scenario.environment.get_time() + 7s;
+         scenario.environment.get_time() < end;) {
+      const Duration stall = scenario.environment.random.draw_duration(80ms);
+      scenario.start_fault(create_pause(scenario.get_gateway(1)), stall);
+      scenario.run_for(stall + 500us);
+    }
+    scenario.expect_no_violation();
+    lost_count = scenario.count_lost_packets();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0) << "MOV-29", "MOV-29");
+}
 
 TEST(HeavyLoss, MovesThePrimaryInEachOfSeveralBursts) {
   Scenario scenario({.host_sites = {0, 0, 0}, .profile = {.burst_loss_probability = 0.7}});
