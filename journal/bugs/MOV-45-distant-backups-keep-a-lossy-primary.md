@@ -18,3 +18,19 @@ Doing so on shorter paths too caused earlier elections on a saturated link, and 
 **Cost.** A burst of loss on a long path causes probes between the members for up to a few seconds. It was not run on real processes.
 
 **Test.** `LossyPrimaryOfDistantBackups.IsReplacedWithinTwoSeconds`, with 60 ms of round trip, is the former expected failure.
+
+## Shorter intervals on long paths
+
+**Fix.** Without a standing queue, an interval lasts at most 240 ms, or one round trip if that is longer. Paths of up to 60 ms, and loss behind a queue, are judged as before.
+
+| Round trip, ms | Replacement before, s, in six seeds | After |
+|---|---|---|
+| 120 | 2.6 to 3.3 | 1.7 to 1.9 |
+| 200 | 3.9 to 5.4 | 2.0 to 3.0 |
+| 300 | 7.6 to over 8 | 2.6 to 5.1 |
+
+**Cost.** A shorter burst counts as lasting loss. At 300 ms, 0.8 s with 80% of loss replaced the primary in one of six seeds, and in none before. Overloading a link of 20 Mbit/s with a queue of 2 or 50 ms caused no election, before or after.
+
+**What remains.** The verdict and the election take about ten round trips.
+
+**Tests.** `IsReplacedWithinTwoSecondsAtARoundTripOf120Milliseconds` is the former expected failure. `KnownBugIsReplacedLateAtARoundTripOf300Milliseconds` has the remainder. It was not run on real processes.
