@@ -36,13 +36,24 @@ The store already refutes a survivor below its own view, so from feature level 4
 **Tests.** `TransferWitness.ThePrimaryContinuesAfterBothBackupsRestartInAnyPhase` raised `StateLost` at 14 of its 30 moments before, for the source, the target and a neighbor.
 `TransferWitness.APrimaryThatTheBackupsHaveReplacedIsNotTakenAsComplete` checks the other direction. No test isolates the wait for a recorded view.
 
+## A lane that was added, or began to drain (fixed)
+
+**Cause.** Any change of the list of lanes refused the proof, because the store did not record whether a lane had come and gone meanwhile.
+
+**Fix.** It records the version of the last removal. If the survivor has committed that version and the store has lost no write since, every lane that a later view can have served is still a witness.
+
+**Cost.** One field in each attachment's record.
+
+**Tests.** `LaneWitness.ThePrimaryContinuesAlthoughALaneWasAddedAfterItsLastCommit` and `...AlthoughADrainBeganAfterItsLastCommit` raised `StateLost` and lost packets without the fix, for both kinds of lanes.
+`APrimaryThatHasMissedTheRemovalOfALaneIsNotTakenAsComplete` checks the other direction. It was not run on real processes.
+
 ## What remains, and why
 
 | Case | Reason |
 |---|---|
 | A lane's gateway is down, or has restarted since the last commit. | Without controllers, the backups may elect a primary and serve only that gateway, as P3 requires. If all three then lose their memory, the remaining processes are in the same state as without that election. The recovery keeps the primary's tables, but must report a possible loss. |
 | A sibling is unavailable. The recovery waits for it, where release 0.3.0 raised `StateLost` once the backups had restarted. | A later view may have sent packets only to that sibling, and the sibling's link offsets would then be ahead of the survivor's. Any other neighbor is awaited likewise, and `zinnia recover` ends the wait. |
-| The list of lanes has changed since the last commit. | The store does not record whether a lane came and went meanwhile. |
+| A lane has been removed since the last commit. | A later view may have served only that lane, and its gateway no longer reports the views that it has accepted. |
 
 Considered and not built: a new primary admits no lane and uses no sibling link until the store or an already admitted lane has its view. Lanes without a session and siblings would then need no answer.
 But a primary that reaches none of the admitted lanes would wait for a controller, which breaks P3.

@@ -88,12 +88,14 @@ void add_lane(Step& step, const std::string& gateway, proto::AttachmentRecord& a
 }
 
 void remove_lane(const StoreCache& store, const IncarnationId& incarnation,
-                 proto::AttachmentUpdate& update) {
+                 proto::AttachmentRecord& attachment) {
+  proto::AttachmentUpdate& update = *attachment.mutable_update();
   auto& lanes = *update.mutable_lanes()->mutable_members();
   lanes.erase(std::ranges::find(lanes, incarnation, &Lane::incarnation));
   update.mutable_members()->erase(
       std::ranges::find(update.members(), incarnation, &proto::Member::incarnation));
   raise_version(store, *update.mutable_lanes());
+  attachment.set_lane_removal_version(update.lanes().version());
 }
 
 void set_draining(const StoreCache& store, const std::string& gateway, bool is_draining,
@@ -208,7 +210,7 @@ LaneChanges plan_lane_changes(Step& step, const proto::SliceRecord& slice,
 void apply_lane_changes(Step& step, const LaneChanges& changes,
                         proto::AttachmentRecord& attachment) {
   for (const IncarnationId& incarnation : changes.removed_incarnations) {
-    remove_lane(step.store, incarnation, *attachment.mutable_update());
+    remove_lane(step.store, incarnation, attachment);
   }
   for (const std::string& name : changes.added_gateways) {
     add_lane(step, name, attachment);
@@ -269,7 +271,7 @@ bool advance_lane_move(Step& step, const proto::AttachmentRecord& attachment, co
     proto::AttachmentRecord& edited = finish_move(
         MoveView::STATE_COMMITTED,
         is_drained ? "" : "the gateway is not connected, and its lane's packets are lost");
-    remove_lane(step.store, gateway->incarnation(), *edited.mutable_update());
+    remove_lane(step.store, gateway->incarnation(), edited);
     set_recorded_gateway(edited);
   } else if (operation != nullptr && step.has_elapsed(start_time, kLaneDrainTimeout)) {
     keep_lane(MoveView::STATE_ABORTED, describe_undrained_lane(step.state, attachment, *gateway));

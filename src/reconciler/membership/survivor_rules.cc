@@ -329,6 +329,19 @@ class NeighborProof {
            state.store.is_lossless_since(committed_version);
   }
 
+  // Whether the store still lists every lane that has existed since the last commit of `survivor`.
+  static bool has_kept_all_lanes(const FencedReplicas& replicas, const ReplicaStatus& survivor,
+                                 const proto::AttachmentRecord& attachment) {
+    const auto follows_last_removal = [&](const proto::LinkStatus* link) {
+      const uint64_t version = link->committed_peer_version();
+      return version != 0 && version >= attachment.lane_removal_version() &&
+             replicas.state.store.is_lossless_since(version);
+    };
+    return std::ranges::any_of(attachment.update().lanes().members(), [&](const auto& lane) {
+      return std::ranges::any_of(list_links(survivor, lane.endpoint_id()), follows_last_removal);
+    });
+  }
+
   // Whether the store's neighbors, siblings and lanes are all that a view above that of `survivor`
   // can have served. Such a view starts from the survivor's committed configuration and groups.
   static bool knows_all_witnesses(const FencedReplicas& replicas, const ReplicaStatus& survivor) {
@@ -347,8 +360,9 @@ class NeighborProof {
       }
       const EndpointId first_id = group.members(0).endpoint_id();
       return has_committed_version(replicas, survivor, first_id, group.version()) ||
-             (attachment == nullptr &&
-              std::ranges::any_of(list_links(survivor, first_id), follows_recorded_steps));
+             (attachment != nullptr
+                  ? has_kept_all_lanes(replicas, survivor, *attachment)
+                  : std::ranges::any_of(list_links(survivor, first_id), follows_recorded_steps));
     };
     const uint64_t map_version = get_group(slice, replicas.placement.vswitch_id()).version();
     const bool knows_siblings =

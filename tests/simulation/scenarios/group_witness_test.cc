@@ -146,6 +146,34 @@ TEST_P(LaneWitness, ThePrimaryContinuesAfterBothBackupsRestart) {
   EXPECT_LE(scenario.find_worst_delay_ms(), 1000);
 }
 
+TEST_P(LaneWitness, ThePrimaryContinuesAlthoughALaneWasAddedAfterItsLastCommit) {
+  scenario.drain_gateway(2);
+  ASSERT_TRUE(scenario.run_until([&] { return scenario.is_safe_to_stop(2); }));
+  scenario.environment.run_for(1s);
+  restart_backups(2s);
+  scenario.uncordon_gateway(2);
+  scenario.environment.run_for(6s);
+  EXPECT_EQ(get_view().state_lost_at_s(), 0);
+  scenario.expect_no_violation();
+}
+
+TEST_P(LaneWitness, ThePrimaryContinuesAlthoughADrainBeganAfterItsLastCommit) {
+  restart_backups(2s);
+  scenario.drain_gateway(2);
+  scenario.environment.run_for(6s);
+  EXPECT_EQ(get_view().state_lost_at_s(), 0);
+  scenario.expect_no_violation();
+}
+
+// The removed lane's gateway is no longer asked which views it has accepted.
+TEST_P(LaneWitness, APrimaryThatHasMissedTheRemovalOfALaneIsNotTakenAsComplete) {
+  Cluster& cluster = scenario.cluster;
+  scenario.inject_lane_fault(create_crash(cluster, {&scenario.get_gateway(2)}), 200ms);
+  restart_backups(2s);
+  scenario.environment.run_for(8s);
+  EXPECT_NE(get_view().state_lost_at_s(), 0);
+}
+
 TEST_P(LaneWitness, AnEvictedLaneDoesNotBlockTheRecovery) {
   scenario.inject_lane_fault(create_crash(scenario.cluster, {&scenario.get_gateway(1)}), 20s);
   scenario.environment.run_for(5s);
