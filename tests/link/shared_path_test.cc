@@ -1,5 +1,6 @@
 // Streams that share a path or a link, in virtual time.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ranges>
@@ -185,6 +186,27 @@ TEST_F(SharedPathTest, LargeDriftDoesNotStarveACopy) {
   const double duration_s =
       measure_noisy_copy(2ms, 30'000'000, {.max_drift = 20ms, .drift_interval = 20ms});
   EXPECT_LT(duration_s, 15);
+}
+
+TEST_F(SharedPathTest, KnownBugALargerDriftStarvesACopy) {
+  const double duration_s =
+      measure_noisy_copy(2ms, 30'000'000, {.max_drift = 100ms, .drift_interval = 20ms});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration_s, 20) << "MOV-350", "MOV-350");
+}
+
+// MOV-871: the packets of another path need half of the link.
+TEST_F(SharedPathTest, CopyThatToleratesALargeDriftStillYieldsToPackets) {
+  for (const Noise& new_noise :
+       {Noise{.max_drift = 20ms, .drift_interval = 20ms}, Noise{.max_stall = 40ms}}) {
+    create_link(2ms, 20e6, 2);
+    add_stream(TrafficClass::kSnapshot, 1);
+    TestStream& tenant = add_thin_stream();
+    tenant.start_traffic(800us);
+    noise = new_noise;
+    transfer_bytes(1, 50'000'000);
+    noise.reset();
+    EXPECT_LT(tenant.max_delay_ms, 300) << "max_stall " << new_noise.max_stall / 1ms << " ms";
+  }
 }
 
 TEST_F(SharedPathTest, ReorderingDoesNotStarveACopy) {

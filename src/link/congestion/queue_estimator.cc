@@ -29,6 +29,10 @@ constexpr Duration kStarvationTimeout = 3s;
 constexpr Duration kMaxStarvationNoise = 8ms;
 // After twice that time, this limits the decreases of the RTT that no queue can explain.
 constexpr Duration kMaxStarvationDrift = 32ms;
+// A drift is short-lived, so a queue shows in the least RTT of this interval, if that has risen by
+// more than kMaxFloorIncrease since the copy yielded to every delay.
+constexpr Duration kFloorInterval = 250ms;
+constexpr Duration kMaxFloorIncrease = 4ms;
 // On a shorter path, noise comes from busy hosts, which a faster copy would load further.
 constexpr Duration kMinWanRtt = 1ms;
 // A longer round separates two copies.
@@ -62,9 +66,28 @@ void QueueEstimator::add_sample(Duration rtt, Time now) {
   // Otherwise a queue's delay decreases by less than the elapsed time.
   drained_rtt_ = std::max(filtered_rtt, drained_rtt_ - elapsed);
   raise_noise(drained_rtt_ - filtered_rtt);
+  check_standing_queue(rtt, now);
   if (slow_duration_ >= 2 * kStarvationTimeout) {
     noise_ = std::max(noise_, std::min(drained_rtt_ - filtered_rtt, kMaxStarvationDrift));
   }
+}
+
+void QueueEstimator::check_standing_queue(Duration rtt, Time now) {
+  floor_rtt_ = std::min(floor_rtt_, rtt);
+  if (slow_duration_ == Duration{}) {
+    max_floor_rtt_ = {};
+  } else if (now < floor_interval_end_) {
+    return;
+  } else if (slow_duration_ < kStarvationTimeout) {
+    max_floor_rtt_ = std::max(max_floor_rtt_, floor_rtt_);
+  } else if (slow_duration_ >= 2 * kStarvationTimeout &&
+             floor_rtt_ > max_floor_rtt_ + kMaxFloorIncrease) {
+    slow_duration_ = kStarvationTimeout;
+    noise_ = std::min(noise_, kMaxStarvationNoise);
+    raised_base_rtt_ = {};
+  }
+  floor_rtt_ = Duration::max();
+  floor_interval_end_ = now + kFloorInterval;
 }
 
 void QueueEstimator::raise_noise(Duration noise) {

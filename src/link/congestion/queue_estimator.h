@@ -26,6 +26,8 @@ class QueueEstimator {
 
  private:
   void raise_noise(Duration noise);
+  // Ends the tolerance of a large drift while it conceals a standing queue.
+  void check_standing_queue(Duration rtt, Time now);
   void update_base_rtt(double bytes_per_s);
 
   const RttEstimator& rtt_;
@@ -51,6 +53,11 @@ class QueueEstimator {
   // The consecutive late rounds, and their least queueing delay.
   int late_round_count_ = 0;
   Duration min_late_delay_{};
+
+  // The least sample until `floor_interval_end_`, and the highest such before the copy starved.
+  Duration floor_rtt_ = Duration::max();
+  Duration max_floor_rtt_{};
+  Time floor_interval_end_ = Time::min();
 
   Duration raised_base_rtt_{};
   // The rounds of the current period, and their least sample.
