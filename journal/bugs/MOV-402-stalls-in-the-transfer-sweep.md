@@ -2,7 +2,7 @@
 
     zinnia-simulator --seed N --moves 100 --transfers --trace --keep-going
 
-Seeds 912 and 1256 ran to their ends with `--keep-going`, and 638 fails only the final check. None violates a check of loss, order or state. There is no test but the seeds.
+Seeds 912 and 1256 ran to their ends with `--keep-going`, and 638 fails only the final check. None violates a check of loss, order or state.
 
 ## Seed 638: a split never finishes (fixed)
 
@@ -49,3 +49,10 @@ At the end of the run s2 is at 54.2 of 68.5 million and gains about 0.9 million 
 Inference: the move waits for s2, and could finish about 16 s later. That was not observed.
 
 **Proposed fix, not built.** Replace the log of a backup that lags by more than the shard's state (0.9 MB here) with a new copy.
+
+## Scripted versions
+
+Neither seed fails any longer, but their runs have changed since, so that shows no fix.
+
+- Seed 1256: `KnownBug.PauseOfThePrimaryBesideALaggingBackupStallsTraffic` stalls in the way that is inferred above, and is the expected failure. MOV-12 has the two attempts at such a backup.
+- Seed 912: a burst of 60% of loss began 0 to 100 ms after a move's request, with 8% of other loss, a distant backup and light traffic. The primary was replaced within 0.5 s in all 14 runs, so a move alone does not explain that stall.

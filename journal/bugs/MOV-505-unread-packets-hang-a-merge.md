@@ -24,3 +24,6 @@ Reporting the move as committed was rejected: the vswitch still has its former n
 **Test.** `BlockedMergeTest.ConsolidationEndsWhileASenderMissesTheCutOver`, with and without a cancellation.
 
 **Open.** An operator's merge still waits for the endpoint. `UnavailableGateway.KnownBugBlocksAMerge` is the expected failure.
+
+Two ways to end that wait were considered, and neither was built. Reporting the move as committed is wrong while the vswitch has its former shards, and reporting it as aborted is wrong because the merge later takes effect.
+Removing the source needs the target to take over its link from the missing sender, with that link's offsets, because only they show which of the sender's retained packets have been processed.

@@ -23,6 +23,23 @@ TEST(KnownBug, LossOfTheNearBackupStallsTraffic) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay / 1ms, 2000) << "MOV-12", "MOV-12");
 }
 
+// The near backup takes over, and commits nothing until the distant one has caught up.
+TEST(KnownBug, PauseOfThePrimaryBesideALaggingBackupStallsTraffic) {
+  Scenario scenario({.host_sites = {0, 0, 1},
+                     .is_first_host_on_gateway_machine = true,
+                     .profile = {.wan_delay = 5ms, .wan_bytes_per_s = 500'000}});
+  scenario.start_traffic(500us, 1400);
+  scenario.run_for(1s);
+  scenario.start_traffic(20ms);
+  scenario.start_fault(create_pause(scenario.get_host(0)), 3300ms);
+  scenario.run_for(1s);
+  scenario.stop_traffic();
+  scenario.finish_run();
+  ASSERT_EQ(scenario.count_lost_packets(), 0);
+  const Duration delay = scenario.tenants[0].delivery.get_worst_delay();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay / 1ms, 2000) << "MOV-402", "MOV-402");
+}
+
 // As on saturated CPUs, the members stall in turn. None of them fails.
 TEST(KnownBug, SchedulingStallsCauseElections) {
   Scenario scenario({.host_sites = {0, 0, 0}});
