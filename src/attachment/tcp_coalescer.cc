@@ -10,6 +10,11 @@ namespace {
 
 constexpr size_t kMaxMergedFrameSize = 65535;
 constexpr size_t kMaxMergedFrameCount = 64;
+// Linux raises a smaller segment size to this one.
+constexpr size_t kMinMergedPayloadSize = 8;
+// Linux knows no such VLAN tag, and drops an aggregate that it cannot split.
+constexpr uint16_t kLegacyVlanType = 0x9100;
+constexpr size_t kEtherTypeOffset = 12;
 
 // Succeeds for a TCP segment with payload, no padding, no IP options and no flag but ACK and PSH.
 bool parse_data_segment(Bytes frame, PacketView& view) {
@@ -60,7 +65,9 @@ TcpCoalescer::Packet TcpCoalescer::take_packet(Bytes& records) {
   headers_.assign(sizeof(VirtioHeader), 0);
   pieces_ = {headers_, frame};
   PacketView first;
-  if (records.empty() || !parse_data_segment(frame, first)) {
+  if (records.empty() || !parse_data_segment(frame, first) ||
+      load_be16(&frame[kEtherTypeOffset]) == kLegacyVlanType ||
+      frame.size() - get_payload_offset(first) < kMinMergedPayloadSize) {
     return {pieces_, 1};
   }
   const size_t payload_offset = get_payload_offset(first);

@@ -183,6 +183,19 @@ TEST_P(OffloadTest, ConsecutiveSegmentsAreMerged) {
   EXPECT_EQ(coalesce_frames(make_segments(kProtocolTcp, std::vector<size_t>(50, 1400))).size(), 2);
 }
 
+TEST_P(OffloadTest, OnlyWhatLinuxSplitsAgainIsMerged) {
+  for (const uint16_t tag_type : {0x8100, 0x88a8, 0x9100}) {
+    Frames frames = make_segments(kProtocolTcp, {1000, 1000});
+    for (ByteVector& frame : frames) {
+      frame.insert(frame.begin() + 12, 4, 0);
+      store_be16(&frame[12], tag_type);
+    }
+    EXPECT_EQ(coalesce_frames(frames).size(), tag_type == 0x9100 ? 2 : 1) << tag_type;
+  }
+  EXPECT_EQ(coalesce_frames(make_segments(kProtocolTcp, {7, 7})).size(), 2);
+  EXPECT_EQ(coalesce_frames(make_segments(kProtocolTcp, {8, 7})).size(), 1);
+}
+
 TEST_P(OffloadTest, MergingLosesNoHeaderBitAndRepairsNoChecksum) {
   for (const bool has_valid_checksum : {false, true}) {
     for (size_t index = 0; index < 3; ++index) {
