@@ -35,13 +35,30 @@ void IngressPolicer::set_limits(const proto::SliceLimits& limits) {
                              .priority_bucket = TokenBucket(rate, burst),
                              .burst = burst};
   };
-  // The former limits have admitted it.
-  unshared_usage_ = {};
-  has_unread_input_ = false;
-  packets_ = create_limit(static_cast<double>(limits.packets_per_s()), kMinBurstPackets,
-                          kMaxExcessControlFrames);
-  bytes_ = create_limit(static_cast<double>(limits.bits_per_s()) / 8,
-                        kMinBurstPackets * kMaxPacketSize, kMaxExcessControlBytes);
+  const auto update_limit = [](Limit& limit, Limit next, uint64_t& unshared_usage) {
+    if (next.tokens_per_s == limit.tokens_per_s) {
+      return;
+    }
+    // The former limit has admitted it.
+    unshared_usage = 0;
+    // The frames that these tokens are for have arrived under the former limit.
+    if (next.bucket.has_value()) {
+      next.credit = limit.credit;
+      next.priority_credit = limit.priority_credit;
+      next.unshared_credit = limit.unshared_credit;
+      next.backlog_credit = limit.backlog_credit;
+      next.retained_tokens = limit.retained_tokens;
+    }
+    limit = next;
+  };
+  update_limit(packets_,
+               create_limit(static_cast<double>(limits.packets_per_s()), kMinBurstPackets,
+                            kMaxExcessControlFrames),
+               unshared_usage_.packet_count);
+  update_limit(bytes_,
+               create_limit(static_cast<double>(limits.bits_per_s()) / 8,
+                            kMinBurstPackets * kMaxPacketSize, kMaxExcessControlBytes),
+               unshared_usage_.byte_count);
 }
 
 void IngressPolicer::credit_pause(IngressPause pause) {

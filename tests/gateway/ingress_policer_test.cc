@@ -82,5 +82,46 @@ TEST_F(IngressPolicerTest, AFloodAboveTheBitRateEarnsNoPackets) {
   EXPECT_EQ(read_batch(3500, false), 400);
 }
 
+// The parameter is the new `packets_per_s`.
+class UpdatedPolicerTest : public IngressPolicerTest, public testing::WithParamInterface<int> {
+ protected:
+  void update_limits() {
+    proto::SliceLimits limits;
+    limits.set_packets_per_s(GetParam());
+    limits.set_flows(12345);
+    policer_.set_limits(limits);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Rates, UpdatedPolicerTest, testing::Values(500, 1000, 2000));
+
+TEST_P(UpdatedPolicerTest, AdmitsTheBacklogOfAPause) {
+  policer_.credit_pause({now_, now_ + 3s});
+  now_ += 3s;
+  ASSERT_EQ(read_batch(100, true), 100);
+  update_limits();
+  EXPECT_EQ(read_batch(2900, false), 2900);
+}
+
+TEST_P(UpdatedPolicerTest, AdmitsTheBacklogOfASlowGateway) {
+  read_batches(10, true);
+  update_limits();
+  EXPECT_EQ(read_batch(3500, false), 3500);
+}
+
+TEST_P(UpdatedPolicerTest, AdmitsWhatAClientHasHeldForALaneChange) {
+  policer_.set_lane_count(2);
+  policer_.retain_unused_tokens(now_);
+  read_batches(0, false);
+  update_limits();
+  EXPECT_EQ(read_batch(4000, false), 4000);
+}
+
+TEST_P(UpdatedPolicerTest, GivesAnIdleTenantOnlyTheNewBurst) {
+  read_batches(10, false);
+  update_limits();
+  EXPECT_EQ(read_batch(3500, false), GetParam() * 4 / 10);
+}
+
 }  // namespace
 }  // namespace zinnia
