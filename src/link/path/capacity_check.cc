@@ -72,14 +72,16 @@ uint64_t CapacityCheck::sum_shared_traffic(const PathEnds& path, const PathDeman
   if (traffic == nullptr) {
     return 0;
   }
-  // Competing senders do not fill a link: one was congested at 80% of its rate.
-  uint64_t sum = traffic->planned_bytes_per_s() * 3 / 2;
+  uint64_t sum = 0;
   for (const auto& [other_path, bytes_per_s] : demands) {
     const proto::SiteTraffic* other = find_site_traffic(other_path);
     sum += other != nullptr && other->site_pair_index() == traffic->site_pair_index() ? bytes_per_s
                                                                                       : 0;
   }
-  return sum;
+  // Competing senders do not fill a link: one was congested at 80% of its rate, and another at 86%
+  // by the paths of one slice. No rate includes the headers or the acknowledgements.
+  const uint64_t planned = traffic->planned_bytes_per_s();
+  return std::max(planned * 3 / 2 + sum, (planned + sum) * 6 / 5);
 }
 
 Time CapacityCheck::ask_switches(const PathDemands& demands, Time now) {
