@@ -34,3 +34,5 @@ The new program had set no port mode, and so never asked the standbys. It now do
 
 **Tests.** `GatewayFaultTest.AFloatingAddressIsRenewedWhileItsVSwitchHasNoMajorityOrNoPrimary`. The two tests after it check that a
 cut-off gateway still renews nothing. `KnownBugAFloatingAddressExpiresWithoutAMajorityAndOneStandby` is an expected failure.
+
+**No refusal helps,** because no request is involved. Refusing attachments with a standby that can fail would refuse them all.

@@ -27,3 +27,12 @@ Not tried: the second attempt with an acknowledgement elicited every 200 ms.
 
 **Tests.** `test_the_tenant_replaces_a_connection_that_died_with_a_closed_window` is an expected failure only without both.
 `test_a_live_client_with_a_closed_window_is_not_replaced` fails with the first attempt, and `test_the_gateway_probes_a_closed_window` with the second.
+
+**Why the rest stays.** A successor may replace only a client that has failed to answer, and without both features the gateway cannot make the kernel ask.
+
+| Further option | Objection |
+|---|---|
+| `TCP_USER_TIMEOUT` shortens the next probe's interval. | Not built. It also ends a live connection when it expires, so each pause of the gateway would lose a slow client. |
+| A second connection to the client's address | Not built. A live client behind a firewall or a NAT is as silent as a dead one. |
+
+Refusing TCP attachments on such a gateway would stop working slices for a delay that loses no frame of a live client.

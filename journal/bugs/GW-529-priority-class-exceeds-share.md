@@ -17,4 +17,13 @@ A flow now changes its class, with all its waiting frames, when over two thirds 
 
 **Cost.** One more lookup for each frame that enters or leaves a busy queue. A change of class follows a third of the flow's backlog in other operations, which amortizes it.
 
-**Open.** With shards, each has a queue of its own, so priority traffic that goes to one shard can wait for seconds.
+## Open: shards
+
+A shared egress serves the shards' links in turn, so each of N shards gets 1/N of it, and its priority class three quarters of that. A priority flow above this share waits for seconds, although the slice has room for it.
+
+| Option | Objection |
+|---|---|
+| While one queue's priority frames wait, the other queues hold back their ordinary frames. | Not built. The gateway sees the same backpressure if that shard alone is slow or has failed. Its fault would then cut every other shard to a quarter of its rate. |
+| The later hops serve a link by its priority frames. | Not built. A link is one FIFO stream with promised offsets, so each hop would need a class for each link, which is a new format. |
+
+Neither is impossible, and no frame is lost or reordered meanwhile. `ShardedOverload.KnownBugPriorityGetsOnlyTheShareOfItsShard` is the expected failure, with one shard as its control.

@@ -22,3 +22,11 @@ Behind a router that returns nothing, a gateway repeats it every 2 s, and a lane
 **A regression of the fix,** found by a model tester of it. A restart in place lost the time of the last frame, so the gateway reported a long silence. Another
 gateway then took its route for unused, aborted its own drain, and lost 79 datagrams on SIGTERM. The silence now starts at the restart:
 `AnycastRoute.ARestartInPlaceProvesNoEarlierSilence`.
+
+## Why the rest has no proof
+
+Only a datagram from `vxlan.remote` to the VXLAN port shows that every filter on its way passes it. A VXLAN endpoint answers no request with one, and the tenant's own frames follow the route, so the first that can test
+the target's path is one that the filter drops. A gateway's own datagram returns at the first router, and on a shared segment at none.
+A refusal would have to cover every underlay with a second router or a bridge, so it would refuse nearly every move.
+
+A lane's MTU beyond its first router is no such case: full-sized pings from the machine's own address could show it where the remote endpoint answers them. That was not built.

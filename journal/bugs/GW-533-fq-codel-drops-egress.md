@@ -43,3 +43,6 @@ On the real clock, at a load average of 100 and with the first build, the qdisc 
 **What remains.** The 8 drops were not traced, and the model does not show them. Traffic of other programs, or a shaper that stalls, can delay a datagram beyond the target. Only `machine_qdisc` counts such a drop.
 
 **Test.** `CodelTest.BacklogsLoseNoFrameAndShareTheRate` and the other tests of `egress_window_test.cc` have a model of the qdisc. In its first version the former code dropped frames in three of ten cases, though not with the tester's numbers. The test kernel has no `fq_codel`, so no test shows the remaining drops.
+
+**Why neither a fix nor a refusal is left.** CoDel drops at the dequeue, after the send has succeeded, and reports that to no socket. The gateway can bound only its own part of the queue, not the delay that other programs or a stalled shaper add.
+Linux's default qdisc is `fq_codel` on most distributions, so a refusal would stop most gateways. The slower class has an expected failure in `egress_window_test.cc`.

@@ -24,3 +24,15 @@ Only pacing could help there. It was not built: a gateway's egress has no arriva
 **Cost.** An overloaded port of a bridge now delays the attachment's packets for its other ports, where it used to drop only its own. A stopped port stalls them for up to 400 ms in every 10 s. The effect on throughput was not measured.
 
 **Tests.** `TapBacklogTest.test_backlog_does_not_overflow_the_next_queue` (1,325 drops without the fix) and `test_stopped_port_does_not_block_the_attachment`. The expected failure is `test_known_bug_gw_600_a_routed_backlog_overflows_the_next_queue`.
+
+## Why a routed hop has no fix
+
+No further code was built. These are the ways in which the gateway could learn the next queue's state, or do without it:
+
+| Way | Why it fails |
+|---|---|
+| The send buffer, or a transmit timestamp | Both need the packet's socket, from which the kernel detaches it before routing. |
+| Reading the next qdisc by netlink | The manual advises moving the device to the tenant's namespace, which the gateway cannot enter without `CAP_SYS_ADMIN`. In its own, the next device depends on each packet's route, and waiting for any full qdisc lets one tenant stop all others. |
+| Pacing by the frames' original spacing | At the original rate the backlog never drains, so each pause adds its delay for good. At k times that rate, it overflows the queue of any tenant that uses over 1/k of its link. |
+
+A refusal fails too: routing is configured after the port has opened, outside the gateway's view, and loses nothing with a sufficient queue.

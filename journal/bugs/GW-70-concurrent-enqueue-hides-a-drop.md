@@ -36,3 +36,7 @@ root qdiscs in its network namespace, which bound those losses. It costs one dum
 
 At first that test counted the competitor's drops towards the tenant's frames, so its last assertion could hardly fail. It now subtracts the competitor's datagrams, requires that the counter
 equals the qdisc's, and adds 20 frames that the qdisc always refuses. The gateway's repetitions count as drops too, so the counter remains an upper bound.
+
+**No refusal is possible either.** The qdisc and the other senders can change at any time, and the gateway learns of the drop only from a counter that includes their packets. Refusing every locked qdisc would refuse Linux's default, `fq_codel`.
+
+**Expected failure.** `test_known_bug_gw_70_a_concurrent_enqueue_hides_a_drop_from_the_slice` sends frames that the qdisc always refuses, and requires the slice to count each. It skips itself only if a plain socket sees no hidden drop in 3 s, as on an earlier kernel.

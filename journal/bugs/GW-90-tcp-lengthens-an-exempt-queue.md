@@ -7,3 +7,7 @@
 No fix was built.
 
 **Test.** `IngressQueueTest.KnownBugBulkFlowsLengthenTheirQueueAfterAPause`
+
+**Why no fix is possible.** A sender without ECN reacts only to a loss, or to its receiver's window. Any drop while a move's backlog waits may hit a frame that would have been delivered without the move,
+which breaks the promise of a lossless move. Rewriting the window changes the tenant's packets, fails for signed TCP and QUIC, and needs the reverse direction at the same lane.
+The delay is the price of that promise, and ends when the excess has lasted for twice the backlog. Nothing is left to refuse, since a failover is not requested.

@@ -63,6 +63,19 @@ while time.monotonic() < deadline and not signal.sigpending():
     sent_count += 1
 print(sent_count)
 """
+# Sends datagrams of 1,400 bytes to the address in its argument for up to 3 s. Prints 1 once a send
+# has succeeded, or else 0. Option 11 is IP_RECVERR, with which a qdisc's drop fails the send.
+HIDDEN_DROP_PROBE = """
+import contextlib, socket, sys, time
+sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+sender.setsockopt(socket.IPPROTO_IP, 11, 1)
+deadline = time.monotonic() + 3
+sent_size = 0
+while not sent_size and time.monotonic() < deadline:
+    with contextlib.suppress(OSError):
+        sent_size = sender.sendto(bytes(1400), (sys.argv[1], 9000))
+print(int(sent_size > 0))
+"""
 # Sends numbered datagrams to the address in its first argument, in bursts of 10, for as many
 # seconds as the second says.
 PACED_SENDER = """
@@ -281,6 +294,24 @@ class VxlanBacklogTest(NamespaceTest):
         tenant_drop_count = read_exported_count() - former_count - competitor_count
         lab.wait_until(lambda: self.log_path.read_text().count("\n") + tenant_drop_count
                        >= DATAGRAM_COUNT + OVERSIZED_COUNT, "delivery or count of each frame")
+
+    def test_known_bug_gw_70_a_concurrent_enqueue_hides_a_drop_from_the_slice(self):
+        other_cpus = os.sched_getaffinity(0) - set(self.host_cpus) or self.host_cpus
+        self.start_receiver("hidden")
+        self.disable_neighbor_discovery()
+        lab.run_command(f"tc qdisc add dev veth{self.server.index} root "
+                        "tbf rate 20mbit burst 1300 limit 20k".split())
+        os.sched_setaffinity(self.start_competitor(OVERSIZED_SENDER).pid, other_cpus)
+        if not int(lab.run_command([
+                "taskset", "-c", str(self.host_cpus[0]), sys.executable, "-c", HIDDEN_DROP_PROBE,
+                f"172.16.{self.server.index}.2"])):
+            self.skipTest("this kernel has reported every drop to a plain socket")
+        # The qdisc refuses each of these frames, so the slice must count them all.
+        with self.assertRaises(AssertionError, msg="GW-70 no longer shows"):
+            for round_count in range(1, 11):
+                self.send_datagrams(OVERSIZED_COUNT, 1300)
+                time.sleep(REPORT_DELAY_S)
+                self.assertEqual(self.read_refused_count("hidden"), round_count * OVERSIZED_COUNT)
 
 
 if __name__ == "__main__":

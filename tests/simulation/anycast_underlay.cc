@@ -35,11 +35,12 @@ std::optional<size_t> AnycastUnderlay::send_frame(EndpointId attachment_id, uint
   if (next_hops_.empty()) {
     return std::nullopt;
   }
+  const uint16_t hashed_port = record.size() > options_.max_unfragmented_size ? 0 : source_port;
   const size_t index =
       options_.is_resilient
           ? std::ranges::max(next_hops_, {},
-                             [&](size_t hop) { return mix_hash(hop + 1, source_port); })
-          : list_next_hops()[mix_hash(1, source_port) % next_hops_.size()];
+                             [&](size_t hop) { return mix_hash(hop + 1, hashed_port); })
+          : list_next_hops()[mix_hash(1, hashed_port) % next_hops_.size()];
   ByteVector records;
   append_source_port_record(records, source_port);
   append_bytes(records, record);

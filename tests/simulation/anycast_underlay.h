@@ -14,6 +14,8 @@ struct AnycastOptions {
   Duration max_convergence_time = 100ms;
   // Otherwise a change of the routes also moves flows between the remaining gateways.
   bool is_resilient = true;
+  // A larger record reaches the router as fragments, which it hashes without the ports.
+  size_t max_unfragmented_size = SIZE_MAX;
 };
 
 // A router that spreads the datagrams for one anycast address over the gateways that announce it,

@@ -1,5 +1,7 @@
 // Splits and merges of a slice whose tenant offers more than its egress carries.
 
+#include <gtest/gtest-spi.h>
+
 #include "packet/traffic_class.h"
 #include "simulation/scenarios/scenario.h"
 #include "simulation/tenant_frame.h"
@@ -33,6 +35,8 @@ class FloodingTenant : public Observer {
   }
 
   // Of the priority frames.
+  size_t frame_size = kMinFrameSize;
+  uint32_t flow_count = kFlowCount;
   std::vector<Time> send_times;
   size_t received_count = 0;
   Duration max_delay{};
@@ -40,11 +44,12 @@ class FloodingTenant : public Observer {
   size_t inversion_count = 0;
 
  private:
-  static void append_frame(bool has_priority, uint32_t sequence, ByteVector& records) {
+  void append_frame(bool has_priority, uint32_t sequence, ByteVector& records) const {
     const uint16_t port = has_priority ? 5060 : 7000;
-    const size_t size = has_priority ? kMinFrameSize : kBulkFrameSize;
-    append_frame_record({0x0a000001 + sequence % kFlowCount, 0xc0000201, port, port},
-                        {0, 0, sequence}, size, records);
+    const size_t size = has_priority ? frame_size : kBulkFrameSize;
+    const uint32_t subscriber_index = sequence % (has_priority ? flow_count : kFlowCount);
+    append_frame_record({0x0a000001 + subscriber_index, 0xc0000201, port, port}, {0, 0, sequence},
+                        size, records);
     PacketView view;
     ASSERT_EQ(view.parse_frame(MutableBytes(records).last(size)), ParseResult::kOk);
     set_traffic_class(view, has_priority ? kExpeditedForwarding : 0);
@@ -52,7 +57,7 @@ class FloodingTenant : public Observer {
 
   void handle_egress(EndpointId, Bytes frame) override {
     const uint32_t sequence = read_tag(frame).sequence;
-    const bool has_priority = frame.size() == kMinFrameSize;
+    const bool has_priority = frame.size() == frame_size;
     uint32_t& next = next_sequences_[sequence % kFlowCount + (has_priority ? kFlowCount : 0)];
     inversion_count += sequence < std::exchange(next, sequence + 1) ? 1 : 0;
     if (has_priority) {
@@ -97,6 +102,36 @@ TEST(TransferOverload, PriorityFramesPassAFloodDuringSplitsAndMerges) {
   scenario.run_for(20s);
   EXPECT_EQ(tenant.received_count, tenant.send_times.size());
   EXPECT_EQ(tenant.inversion_count, 0);
+}
+
+// One priority flow offers 43% of the egress's rate. Returns its worst delay after 10 s.
+int64_t measure_priority_delay_ms(uint32_t shard_count) {
+  const auto edit_spec = [&](proto::SliceSpec& spec) {
+    spec.mutable_attachments(0)->set_queue_delay_ms(5);
+    spec.mutable_vswitches(0)->clear_functions();
+    add_function(*spec.mutable_vswitches(0), "meter {}");
+    allow_resharding(*spec.mutable_vswitches(0));
+    spec.mutable_vswitches(0)->mutable_sharding()->set_min_shards(shard_count);
+  };
+  ScenarioOptions options{.edit_spec = edit_spec, .host_sites = std::vector<size_t>(8)};
+  options.chain.bits_per_s = 1'000'000'000;
+  options.profile.slow_reader_bytes_per_s = 3'000'000;
+  Scenario scenario(options);
+  scenario.run_for(50ms);
+  scenario.start_fault(create_slow_reader(scenario.get_gateway(1)), 100s);
+  FloodingTenant tenant(scenario.cluster);
+  tenant.frame_size = 1300;
+  tenant.flow_count = 1;
+  tenant.send_frames(10s);
+  tenant.max_delay = {};
+  tenant.send_frames(1s);
+  return tenant.max_delay / 1ms;
+}
+
+TEST(ShardedOverload, KnownBugPriorityGetsOnlyTheShareOfItsShard) {
+  ASSERT_LT(measure_priority_delay_ms(1), 500);
+  const int64_t delay_ms = measure_priority_delay_ms(4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay_ms, 500) << "GW-529", "GW-529");
 }
 
 }  // namespace
