@@ -39,6 +39,7 @@ class AnycastAddress {
   // OK from when the address is first local.
   const absl::Status& get_status() const { return status_; }
   bool has_lost_bgp_session() const { return bgp_session_ == BgpSession::kLost; }
+  bool awaits_bgp_session() const { return bgp_session_ == BgpSession::kNeverSeen; }
   // The indexes of the interfaces that have had a BGP session since the gateway has had the
   // address.
   const std::set<int>& get_uplinks() const { return uplinks_; }

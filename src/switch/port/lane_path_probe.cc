@@ -31,6 +31,7 @@ void LanePathProbe::start_probe(size_t full_size, Duration min_interval) {
             .start_time = now,
             .has_lost_bgp_session = has_lost_bgp_session,
             .next_hop = probe_next_hop(config.remote, config.local.get_ip(), min_proof_time),
+            .skips_firewall = passes_egress || passes_ingress,
             .passes_egress = passes_egress || !is_egress_filtered(config.local, config.remote),
             .has_sent_ingress_probe = !passes_ingress && send_ingress_probe(config)};
         result.hairpin_reply =
@@ -42,6 +43,11 @@ void LanePathProbe::start_probe(size_t full_size, Duration min_interval) {
           }
         });
       });
+}
+
+LanePathProbe::Conditions LanePathProbe::get_conditions() const {
+  return {failure_time_ == kNever, bypass_time_ != kNever, address_.awaits_bgp_session(), mtu_,
+          hairpin_reply_};
 }
 
 void LanePathProbe::handle_result(const Result& result) {
@@ -72,6 +78,11 @@ void LanePathProbe::handle_result(const Result& result) {
   }
   mtu_ = next_hop.mtu;
   hairpin_reply_ = result.hairpin_reply;
+  if (std::exchange(firewall_conditions_, get_conditions()) != get_conditions() &&
+      result.skips_firewall) {
+    passes_egress_ = passes_ingress_ = false;
+    firewall_probe_count_ = 0;
+  }
   on_result_();
 }
 
@@ -81,11 +92,13 @@ void LanePathProbe::finish_ingress_probe() {
 }
 
 void LanePathProbe::add_state(PortState& state) const {
-  const bool passes_firewall = passes_egress_ && passes_ingress_;
+  const bool passes_firewall =
+      passes_egress_ && passes_ingress_ && firewall_conditions_ == get_conditions();
   const bool has_failed = failure_time_ != kNever;
   LanePathState& path = state.lane_path;
   path.is_unreachable = has_failed && start_time_ >= failure_time_ + kUnderlayTimeout;
-  path.is_filtered = !passes_firewall && firewall_probe_count_ == kMaxFirewallProbeCount;
+  path.is_filtered =
+      !(passes_egress_ && passes_ingress_) && firewall_probe_count_ == kMaxFirewallProbeCount;
   path.bypasses_uplinks = bypass_time_ != kNever && start_time_ >= bypass_time_ + kUnderlayTimeout;
   path.is_pending =
       !path.is_unreachable && (has_failed || (!passes_firewall && !path.is_filtered) ||

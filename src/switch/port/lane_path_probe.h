@@ -29,11 +29,25 @@ class LanePathProbe {
     Time start_time;
     bool has_lost_bgp_session = false;
     NextHopState next_hop;
+    // An earlier probe has passed the firewall in one direction, which this one has not tested.
+    bool skips_firewall = false;
     bool passes_egress = false;
     bool has_sent_ingress_probe = false;
     std::optional<EchoReply> hairpin_reply;
   };
 
+  // The findings other than the firewall's, whose change may let a waiting lane start.
+  struct Conditions {
+    bool operator==(const Conditions&) const = default;
+
+    bool is_reachable = false;
+    bool bypasses_uplinks = false;
+    bool awaits_bgp_session = false;
+    uint32_t mtu = 0;
+    std::optional<EchoReply> hairpin_reply;
+  };
+
+  Conditions get_conditions() const;
   void handle_result(const Result& result);
 
   const VxlanConfig config_;
@@ -52,7 +66,9 @@ class LanePathProbe {
   // Of the last route that had no lost BGP session.
   int interface_index_ = 0;
   uint32_t mtu_ = 0;
-  // The firewall is tested until it has passed a datagram in each direction.
+  // The firewall is tested until it has passed a datagram in each direction, and again after each
+  // change of the conditions.
+  Conditions firewall_conditions_;
   bool passes_egress_ = false;
   bool passes_ingress_ = false;
   int firewall_probe_count_ = 0;
