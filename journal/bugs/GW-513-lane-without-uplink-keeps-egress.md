@@ -21,4 +21,8 @@ The gateway now remembers the interfaces that have had the local address of a BG
 after 1.5 s if another lane lacks it. The test is `test_a_default_route_does_not_replace_the_uplink_while_its_session_lasts`.
 
 That costs 1.5 s at a lane's start where BGP runs over another interface than the frames, and such a gateway carries no lane beside one whose BGP does not.
-A session from a loopback address names no interface, so there the first rule remains alone.
+
+**Third fix.** A session from a loopback address named no interface, so only the first rule applied. Its uplinks are now the interfaces of the route to its peer, unless that is a default route, which may be the management network's.
+`test_a_default_route_does_not_replace_the_uplink_of_a_loopback_session` fails without it.
+
+**What remains (inferred).** A session from a loopback address over IPv6, or to a peer that only a default route reaches, names no uplink. Remembering the first default route was rejected: it would end the lane of a gateway that fails over to a second uplink.

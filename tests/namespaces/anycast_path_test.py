@@ -12,6 +12,7 @@ from namespace_test_base import run_tests
 
 # More than the time in which a gateway that starts a lane announces its address.
 OBSERVATION_TIME_S = 3
+LOOPBACK_ADDRESS = "10.254.0.1"
 
 
 class AnycastPathTest(anycast_test_base.AnycastTest):
@@ -34,6 +35,10 @@ class AnycastPathTest(anycast_test_base.AnycastTest):
         self.gateways[gateway_name].run_command(
             "nft", f"add table ip filter; add chain ip filter {hook} "
             f"{{ type filter hook {hook} priority 0; {condition} drop; }}")
+
+    def configure_bgp(self, host, *commands):
+        host.run_command(f"vtysh --vty_socket {self.directory}/{host.name}-frr", *(
+            word for command in ("configure", "router bgp", *commands) for word in ("-c", command)))
 
     def check_lane_is_refused(self, cause):
         self.cluster.run_cli("uncordon", "gw2")
@@ -73,6 +78,41 @@ class AnycastPathTest(anycast_test_base.AnycastTest):
             lab.restart_gateway(self.processes["gw1"].pid, self.directory / "gw1.log")
             time.sleep(OBSERVATION_TIME_S)
         self.assertEqual(self.read_lanes("routed")["gw1"]["state"], "STATE_FAILED")
+
+    def test_a_default_route_does_not_replace_the_uplink_of_a_loopback_session(self):
+        """GW-513"""
+        gateway = self.gateways["gw1"]
+        underlay_address = self.get_underlay_address(gateway)
+        self.cluster.run_cli("drain", "gw1")
+        gateway.configure_network(f"address add {LOOPBACK_ADDRESS}/32 dev lo")
+        self.router.configure_network(f"route add {LOOPBACK_ADDRESS} via {underlay_address}")
+        self.configure_bgp(self.router, f"no neighbor {underlay_address}", *(
+            f"neighbor {LOOPBACK_ADDRESS} {setting}"
+            for setting in ("remote-as external", "disable-connected-check", "timers connect 1")))
+        self.configure_bgp(self.router, "address-family ipv4 unicast",
+                           f"neighbor {LOOPBACK_ADDRESS} route-map uplink in", "exit", "exit",
+                           "route-map uplink permit 10", f"set ip next-hop {underlay_address}")
+        self.configure_bgp(gateway,
+                           f"neighbor 172.16.{gateway.index}.1 update-source {LOOPBACK_ADDRESS}")
+        lab.wait_until(lambda: LOOPBACK_ADDRESS in gateway.run_command("ss -tn state established"),
+                       "BGP session")
+        self.cluster.run_cli("uncordon", "gw1")
+        self.wait_for_next_hops("gw1", "gw2")
+        gateway.configure_network("""
+            route add default via 172.30.0.1
+            route delete 172.16.0.0/12""")
+        self.wait_for_next_hops("gw2")
+        self.wait_for_flows()
+
+    def test_a_waiting_lane_tests_its_firewall_again(self):
+        gateway = self.gateways["gw2"]
+        self.cluster.run_cli("drain", "gw2")
+        gateway.configure_network("link set underlay mtu 1400")
+        self.check_lane_is_refused("MTU")
+        self.add_filter("gw2", "input", "udp dport 4789 ip daddr "
+                        + anycast_test_base.ANYCAST_ADDRESS)
+        gateway.configure_network("link set underlay mtu 1500")
+        self.check_lane_is_refused("firewall")
 
     def test_a_gateway_joins_only_once_its_mtu_and_its_firewall_pass_the_frames(self):
         gateway = self.gateways["gw2"]
