@@ -77,7 +77,8 @@ absl::StatusOr<MoveFilter> parse_move_filter(const HttpRequest& request) {
   if (!slice.ok()) {
     return slice.status();
   }
-  MoveFilter filter{*std::move(slice)};
+  MoveFilter filter{.slice = *std::move(slice),
+                    .omits_former_slices = request.principal.role == Role::kTenant};
   for (const auto& [name, time_s] :
        {std::pair("since_s", &filter.since_s), std::pair("until_s", &filter.until_s)}) {
     if (const std::string text = get_parameter(request, name);
@@ -96,12 +97,11 @@ absl::StatusOr<MoveFilter> parse_move_filter(const HttpRequest& request) {
 absl::StatusOr<proto::MoveView> get_visible_move(const Reconciler& reconciler,
                                                  const HttpRequest& request) {
   const absl::StatusOr<uint64_t> id = parse_integer("the move ID", request.path_parameter);
-  absl::StatusOr<proto::MoveView> move = id.ok() ? reconciler.get_move(*id) : id.status();
-  if (move.ok() && request.principal.role == Role::kTenant &&
-      move->slice() != request.principal.name) {
-    return absl::NotFoundError(fmt::format("unknown move {}", *id));
-  }
-  return move;
+  const MoveFilter filter =
+      request.principal.role == Role::kTenant
+          ? MoveFilter{.slice = request.principal.name, .omits_former_slices = true}
+          : MoveFilter{};
+  return id.ok() ? reconciler.get_move(*id, filter) : id.status();
 }
 
 }  // namespace

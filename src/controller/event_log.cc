@@ -226,6 +226,7 @@ void EventLog::add_snapshot_entries(std::span<const StateEvent> entries) {
     next_store_id_ = 0;
     identities_by_key_.clear();
     vswitch_names_.clear();
+    slice_ids_.clear();
   }
   // A slice's key sorts before those of its vswitches.
   for (const StateEvent& entry : entries) {
@@ -264,7 +265,9 @@ void EventLog::append_events(std::vector<proto::ClusterEvent> events) {
     event.set_time_s(read_unix_time() / 1.0s);
     last_positions_[""] = position_;
     last_positions_[event.slice()] = position_;
-    events_.push_back({position_, std::move(event)});
+    const auto slice_id = slice_ids_.find(event.slice());
+    events_.push_back(
+        {position_, std::move(event), false, slice_id != slice_ids_.end() ? slice_id->second : 0});
   }
   for (; events_.size() > kMaxEventCount; events_.pop_front()) {
     const std::string& slice = events_.front().event.slice();
@@ -282,9 +285,11 @@ bool EventLog::has_events_after(EventCursor cursor, const std::string& slice) co
 }
 
 proto::EventList EventLog::read_events(std::optional<EventCursor> cursor, size_t limit,
-                                       const std::string& slice) const {
+                                       const std::string& slice, bool omits_former_slices) const {
+  const auto slice_id = omits_former_slices ? slice_ids_.find(slice) : slice_ids_.end();
   const auto is_selected = [&](const Entry& entry) {
-    return slice.empty() || entry.event.slice() == slice;
+    return (slice.empty() || entry.event.slice() == slice) &&
+           (slice_id == slice_ids_.end() || entry.slice_id == slice_id->second);
   };
   const bool starts_at_first_event = cursor == EventCursor();
   // The position of another store's cursor precedes all events of this one.
@@ -340,6 +345,7 @@ std::vector<proto::ClusterEvent> EventLog::update_record(const StateEvent& chang
       event.set_type("SliceDeleted");
       event.set_slice(name.substr(reconciler::kSlicePrefix.size()));
       event.set_message(fmt::format("slice {} no longer exists", event.slice()));
+      slice_ids_.erase(event.slice());
     }
     return events;
   }
@@ -356,6 +362,9 @@ std::vector<proto::ClusterEvent> EventLog::update_record(const StateEvent& chang
   // The large records of the planner have no slash in their keys, and imply no event.
   if (name.find('/') == std::string::npos) {
     return events;
+  }
+  if (record.has_slice()) {
+    slice_ids_[record.slice().spec().name()] = record.slice().id();
   }
   for (const EndpointId id : reconciler::list_shard_ids(record.slice())) {
     vswitch_names_[reconciler::make_key(reconciler::kVSwitchPrefix, id)] =

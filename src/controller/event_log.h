@@ -48,9 +48,11 @@ class EventLog {
   // In both functions, a nonempty `slice` selects only the events of that slice.
   bool has_events_after(EventCursor cursor, const std::string& slice) const;
   // Returns the first `limit` events after `cursor`, or without one the last `limit`. The result
-  // is longer if the limit falls inside a transaction that it has begun.
+  // is longer if the limit falls inside a transaction that it has begun. `omits_former_slices`
+  // omits the events of deleted slices that had the name of the present one.
   proto::EventList read_events(std::optional<EventCursor> cursor, size_t limit,
-                               const std::string& slice = "") const;
+                               const std::string& slice = "",
+                               bool omits_former_slices = false) const;
 
  private:
   struct Entry {
@@ -58,6 +60,8 @@ class EventLog {
     proto::ClusterEvent event;
     // A reload has skipped changes between this event and the next.
     bool precedes_gap = false;
+    // Of the slice that had the event's slice name then, or zero.
+    uint64_t slice_id = 0;
   };
 
   // Adds `events` at `position_`.
@@ -69,6 +73,8 @@ class EventLog {
   absl::flat_hash_map<std::string, std::vector<std::string>> identities_by_key_;
   // By the key of the vswitch's record, which does not hold the name.
   absl::flat_hash_map<std::string, std::string> vswitch_names_;
+  // By name, for the slices that exist.
+  absl::flat_hash_map<std::string, uint64_t> slice_ids_;
   std::deque<Entry> events_;
   // Of the last of `events_` with each slice name, and under the empty name of the last of all.
   absl::flat_hash_map<std::string, EventCursor> last_positions_;

@@ -86,14 +86,15 @@ Api::Reply Api::get_events(const HttpRequest& request) {
   }
   const EventLog& log = controller_.get_event_log();
   const size_t count = *limit == 0 ? kDefaultEventLimit : *limit;
+  const bool is_tenant = request.principal.role == Role::kTenant;
   const auto wait_for_events = [&](const auto& callback) {
     controller_.wait_until(
         [&log, cursor, slice] { return !cursor || log.has_events_after(*cursor, *slice); },
         *timeout,
-        [&log, cursor, count, slice, callback] {
-          callback(log.read_events(cursor, count, *slice));
+        [&log, cursor, count, slice, is_tenant, callback] {
+          callback(log.read_events(cursor, count, *slice, is_tenant));
         },
-        request.principal.role == Role::kTenant);
+        is_tenant);
   };
   return create_reply(start_on_loop<proto::EventList>(loop_, wait_for_events).get());
 }

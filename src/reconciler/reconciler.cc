@@ -102,6 +102,16 @@ struct StagedSnapshot {
   std::string error{};
 };
 
+bool is_move_selected(const StoreCache& store, const proto::MoveRecord& move,
+                      const MoveFilter& filter) {
+  const proto::SliceRecord* slice =
+      filter.omits_former_slices ? store.find_slice(filter.slice) : nullptr;
+  return (filter.slice.empty() || move.view().slice() == filter.slice) &&
+         (slice == nullptr || move.created_at_s() >= slice->created_at_s()) &&
+         move.created_at_s() <= filter.until_s &&
+         (!is_finished(move) || move.view().finished_at_s() >= filter.since_s);
+}
+
 }  // namespace
 
 struct Reconciler::Components {
@@ -596,15 +606,14 @@ ViewBuilder<proto::MoveList> Reconciler::scan_moves(size_t limit, const MoveFilt
       [&state](auto& list, const proto::MoveRecord& move) {
         *list.add_moves() = build_move_view(state, move);
       },
-      [filter](const proto::MoveRecord& move) {
-        return (filter.slice.empty() || move.view().slice() == filter.slice) &&
-               move.created_at_s() <= filter.until_s &&
-               (!is_finished(move) || move.view().finished_at_s() >= filter.since_s);
+      [&state, filter](const proto::MoveRecord& move) {
+        return is_move_selected(state.store, move, filter);
       });
 }
 
-absl::StatusOr<proto::MoveView> Reconciler::get_move(uint64_t id) const {
-  if (const proto::MoveRecord* move = components_->state.store.find_move(id)) {
+absl::StatusOr<proto::MoveView> Reconciler::get_move(uint64_t id, const MoveFilter& filter) const {
+  if (const proto::MoveRecord* move = components_->state.store.find_move(id);
+      move != nullptr && is_move_selected(components_->state.store, *move, filter)) {
     return build_move_view(components_->state, *move);
   }
   return absl::NotFoundError(fmt::format("unknown move {}", id));

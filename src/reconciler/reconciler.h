@@ -19,6 +19,8 @@ struct MoveFilter {
   std::string slice;
   double since_s = 0;
   double until_s = std::numeric_limits<double>::max();
+  // Omits the moves of deleted slices that had the name `slice`.
+  bool omits_former_slices = false;
 };
 
 // All decision logic of one controller replica. It performs no I/O and is not thread-safe.
@@ -103,7 +105,7 @@ class Reconciler {
   bool is_operation_running(uint64_t id) const;
   proto::PlannerSettings get_settings() const;
   proto::MoveList list_moves(size_t limit = 0) const { return complete_view(scan_moves(limit)); }
-  absl::StatusOr<proto::MoveView> get_move(uint64_t id) const;
+  absl::StatusOr<proto::MoveView> get_move(uint64_t id, const MoveFilter& filter = {}) const;
   // The slice's vswitches, then its attachments.
   absl::StatusOr<std::vector<EndpointLocation>> locate_endpoints(
       const std::string& slice_name) const;

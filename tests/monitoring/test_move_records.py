@@ -134,3 +134,25 @@ def test_a_tenant_reads_only_its_own_moves_and_events(cluster, create_slice):
     own.move_vswitch()
     events = get_resource(f"events?cursor={page['next_cursor']}&wait_s=10")["events"]
     assert {event["slice"] for event in events} == {name}
+
+
+def test_a_tenant_reads_nothing_of_a_deleted_slice_with_its_name(cluster, create_slice):
+    """SEC-948"""
+    reused = create_slice({"meter": {}})
+    reused.move_vswitch()
+    name = reused.spec["name"]
+    (former_move,) = list_moves(cluster, "--slice", name)
+    reused.delete_slice()
+    cluster.call_api("POST", f"slices/{name}/release", {})
+    reused.attachments.clear()
+    reused.apply_spec()
+    reused.move_vswitch()
+    context = cluster.create_ssl_context(cluster.issue_certificate("tenant", name))
+    (move,) = cluster.call_api("GET", "moves", ssl_context=context)["moves"]
+    assert move["id"] != former_move["id"]
+    with pytest.raises(RuntimeError, match="(?s)404.*unknown move"):
+        cluster.call_api("GET", f"moves/{former_move['id']}", ssl_context=context)
+    events = cluster.call_api("GET", "events", ssl_context=context)["events"]
+    assert events[0]["type"] == "SliceCreated"
+    assert {event["move_id"] for event in events} == {"0", move["id"]}
+    assert len(list_moves(cluster, "--slice", name)) == 2

@@ -145,6 +145,7 @@ CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
   slice.set_id(previous.id() != 0 ? previous.id()
                                   : step.allocate_id() + step.store.get_meta().slice_id_offset());
   slice.set_generation(previous.generation() + 1);
+  slice.set_created_at_s(previous.id() != 0 ? previous.created_at_s() : step.unix_time_s);
   *slice.mutable_spec() = spec;
   *slice.mutable_keys() = previous.keys();
   slice.set_is_rotation_queued(previous.is_rotation_queued());
