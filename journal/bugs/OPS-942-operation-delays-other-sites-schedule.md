@@ -4,8 +4,8 @@
 
 **Cause.** `run_periodic_tasks` started scheduled runs only while no planned operation ran anywhere. `claim_sites` also let an operation of one site refuse the cluster's run, which excludes that site if it has its own time.
 
-**Fix.** A scheduled run starts whenever the same request by hand would, and conflicts only with operations in its own sites.
+**Fix.** A scheduled run waits only for operations in its own sites.
 
-**Cost.** A scheduled consolidation can now run beside a drain, whose moves get free slots first.
+**Cost.** None. The first fix ignored drains and the order of runs, and caused OPS-1022 and OPS-1023.
 
 **Test.** `PlanningTest.AStuckOperationDelaysNoScheduleOfAnotherSite`.

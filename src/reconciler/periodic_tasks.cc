@@ -47,13 +47,34 @@ void start_operation(Step& step, const proto::OperationRequest& request,
   }
 }
 
-// `site` is empty for the cluster's schedule.
-void start_daily_operation(Step& step, bool is_spread, const std::string& time_of_day,
+// The plan of a consolidation or a spread is final, and leaves out the vswitches that are moving.
+// `site` is empty for all sites but `excluded_sites`.
+bool has_running_drain(const ClusterState& state, const std::string& site,
+                       std::span<const std::string> excluded_sites = {}) {
+  const auto is_in_scope = [&](const std::string& switch_name) {
+    const std::string& switch_site = state.get_identity(switch_name).site();
+    return site.empty() ? std::ranges::count(excluded_sites, switch_site) == 0
+                        : switch_site == site;
+  };
+  return std::ranges::any_of(
+      state.store.get_indexes().running_planned_operation_ids, [&](uint64_t id) {
+        const proto::OperationRecord& operation = *state.store.find_operation(id);
+        return operation.view().request().has_drain() &&
+               (std::ranges::any_of(operation.vacated_switches(), is_in_scope) ||
+                std::ranges::any_of(operation.plan(), [&](const proto::PlannedMove& move) {
+                  return std::ranges::any_of(move.switches(), is_in_scope);
+                }));
+      });
+}
+
+// `site` is empty for the cluster's schedule. Returns whether the run is due, and has no record
+// yet.
+bool start_daily_operation(Step& step, bool is_spread, const std::string& time_of_day,
                            const std::string& site, std::span<const std::string> excluded_sites) {
   const std::optional<int> time_of_day_s = parse_time_of_day(time_of_day);
   const int64_t elapsed_s = static_cast<int64_t>(step.unix_time_s) - time_of_day_s.value_or(0);
   if (!time_of_day_s || elapsed_s < 0 || elapsed_s % kSecondsPerDay >= kMaxScheduleDelayS) {
-    return;
+    return false;
   }
   const std::string day_key =
       fmt::format("scheduled-{}-{}{}", is_spread ? "spread" : "consolidation",
@@ -63,7 +84,10 @@ void start_daily_operation(Step& step, bool is_spread, const std::string& time_o
   if (std::ranges::any_of(runs, [&](const proto::StoreRecord* run) {
         return run->operation().created_at_s() >= static_cast<double>(due_at_s);
       })) {
-    return;
+    return false;
+  }
+  if (has_running_drain(step.state, site, excluded_sites)) {
+    return true;
   }
   // Controllers of the previous release know only `day_key`, so the day's first run uses it.
   proto::OperationRequest request;
@@ -75,20 +99,34 @@ void start_daily_operation(Step& step, bool is_spread, const std::string& time_o
     request.mutable_consolidate()->set_site(site);
   }
   start_operation(step, request, excluded_sites);
+  return true;
 }
 
 void start_daily_operations(Step& step, const proto::PlannerSettings& settings) {
+  // A spread follows the due consolidation of its sites. The cluster's has the empty name.
+  std::set<std::string> due_sites;
   for (const bool is_spread : {false, true}) {
     std::vector<std::string> excluded_sites;
+    const auto start_run = [&](const std::string& time_of_day, const std::string& site,
+                               std::span<const std::string> other_sites) {
+      if (start_daily_operation(step, is_spread, time_of_day, site, other_sites) && !is_spread) {
+        due_sites.insert(site);
+      }
+    };
     for (const proto::PlannerSettings::SiteSchedule& entry : settings.site_schedules()) {
       if (const auto time_of_day = find_site_time(settings, entry.site(), is_spread)) {
-        start_daily_operation(step, is_spread, *time_of_day, entry.site(), {});
+        if (!due_sites.contains(find_site_time(settings, entry.site(), false) ? entry.site()
+                                                                              : "")) {
+          start_run(*time_of_day, entry.site(), {});
+        }
         excluded_sites.push_back(entry.site());
       }
     }
-    start_daily_operation(step, is_spread,
-                          is_spread ? settings.spread_at() : settings.consolidate_at(), "",
-                          excluded_sites);
+    if (!is_spread || std::ranges::all_of(due_sites, [&](const std::string& site) {
+          return std::ranges::count(excluded_sites, site) != 0;
+        })) {
+      start_run(is_spread ? settings.spread_at() : settings.consolidate_at(), "", excluded_sites);
+    }
   }
 }
 
@@ -104,6 +142,7 @@ void repeat_missed_spreads(Step& step) {
   for (const proto::FleetRecord::Standby& entry : step.store.get_fleet().standby()) {
     const proto::Hello& identity = state.get_identity(entry.switch_name());
     if (entry.has_missed_spread() && !is_cordoned(step.store, identity) &&
+        !has_running_drain(state, identity.site()) &&
         state.get_liveness(state.make_member(identity.name())) == Liveness::kAlive) {
       start_operation(step, make_spread_request(step, identity.site()));
     }

@@ -193,6 +193,39 @@ TEST_F(PlanningTest, AStuckOperationDelaysNoScheduleOfAnotherSite) {
   EXPECT_GT(count_moves(proto::MoveView::STATE_COPYING), 0);
 }
 
+// OPS-1022
+TEST_F(PlanningTest, AScheduledConsolidationWaitsOnlyForADrainInItsSites) {
+  create_spread_slice(8, 8, 0);
+  start_site("west");
+  set_copies_finish(false);
+  const uint64_t id = start_operation(parse_request("drain { of { name: 's1' } }"));
+  run_operation(
+      "configure { consolidate_at: '00:01' site_schedules { site: 'west' consolidate_at: '00:01' } "
+      "}");
+  run_for(70s);
+  EXPECT_TRUE(get_core().get_switch("west1")->standby());
+  ASSERT_EQ(get_core().get_operation(id)->state(), OperationView::STATE_RUNNING);
+  EXPECT_THAT(get_core().list_operations().operations(), SizeIs(3));
+  set_copies_finish(true);
+  run_for(20s);
+  EXPECT_THAT(get_core().list_operations().operations(), SizeIs(4));
+}
+
+// OPS-1023
+TEST_F(PlanningTest, AScheduledSpreadFollowsADelayedConsolidationOfItsSite) {
+  create_spread_slice(8, 8, 0);
+  start_site("west");
+  set_copies_finish(false);
+  start_operation(parse_request("consolidate { site: 'east' }"));
+  run_operation(
+      "configure { consolidate_at: '00:01' site_schedules { site: 'west' spread_at: '00:02' } }");
+  run_for(130s);
+  set_copies_finish(true);
+  run_for(20s);
+  EXPECT_THAT(get_core().list_operations().operations(), SizeIs(4));
+  EXPECT_FALSE(get_core().get_switch("west1")->standby());
+}
+
 TEST_F(PlanningTest, TheDryRunOfADrainExpectsTheRecoveryOfADisconnectedPrimary) {
   create_slice();
   disconnect_switch("s1");
