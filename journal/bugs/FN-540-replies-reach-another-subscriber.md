@@ -29,7 +29,7 @@ by bit 1 of the number of losses, and still takes the other half when that is fu
 **A renamed NAT** starts empty without a loss of state, so it allocates from its predecessor's range. Selecting another range in the function would disagree with the controller's count after the next empty restart,
 so the controller must count the rename. That was not built. `EmptyRestartTest.KnownBugARenamedNatReusesThePortsOfItsPredecessor` shows it.
 
-**What remains (inferred).** A lost mapping can be reused if it was outside its generation's range: the range was full, release 0.3.0 or a NAT with `remote_replica` created it, or it came from an outdated survivor or a shard with another count.
+**What remains (inferred).** A lost mapping can be reused if it was outside its generation's range: the range was full, release 0.3.0 or a NAT with `remote_replica` created it, or it came from an outdated survivor. [FN-943 to FN-947](FN-943-loss-counts-in-shards-and-upgrades.md) cover shards and upgrades.
 So can a TCP mapping after two losses within its period, by a connection to the same remote endpoint. [FN-604](FN-604-balancer-drops-direct-replies.md)'s holds cover a removed backend, and a subscriber who opens a flow from the replaced port, unless a loss of state has taken them.
 
 **Cost.** For the recovery period, a NAT has 28,224 ports per address instead of 64,512. A port has 1.2 bits less entropy. One client address has 8,192 ports for conflicts with one UDP backend.

@@ -1,5 +1,6 @@
 #include "failover/primary_term.h"
 
+#include "base/state_loss_count.h"
 #include "shard/map_compatibility.h"
 
 namespace zinnia {
@@ -32,6 +33,17 @@ bool is_desired_config_superseded(const VSwitchContext& context) {
 bool is_retiring_shard(const PeerGroups& groups, EndpointId id) {
   return std::ranges::any_of(
       groups, [&](const auto& entry) { return get_retiring_shard_id(entry.second) == id; });
+}
+
+// The controller derives a NAT's next port range from the placement's count. Release 0.3.0 does not
+// log that, and a survivor only estimates it.
+bool lacks_state_loss_count(const ReplicaState::Metadata& metadata,
+                            const proto::Placement& placement) {
+  const uint32_t total = StateLossCount::decode_count(placement.state_loss_count()).total;
+  return !metadata.config->spec.has_remote_replica() &&
+         metadata.generation == placement.generation() && total != 0 &&
+         total != kUnknownStateLossCount &&
+         total != StateLossCount::decode_count(metadata.state_loss_count).total;
 }
 
 }  // namespace
@@ -223,6 +235,10 @@ void PrimaryTerm::update_config(Time now) {
       return;
     }
     primary_->apply_config(*context_.configs.back(), now, desired_.placement.state_loss_count());
+  } else if (logged_version != 0 && is_committed && log_.get_undecided_handoff() == nullptr &&
+             lacks_state_loss_count(log_.get_state().get_metadata(), desired_.placement)) {
+    primary_->apply_config(*log_.get_state().get_metadata().config, now,
+                           desired_.placement.state_loss_count());
   }
   config_deadline_ = kNever;
 }

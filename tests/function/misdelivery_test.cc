@@ -246,6 +246,21 @@ TEST_F(DirectFlowTest, TheHoldOfAllPortsBeyondTheLimitCoversARemovedBackendInANe
   EXPECT_EQ(count_delivered_replies(shards, requests), 0);
 }
 
+// FN-945
+TEST_F(DirectFlowTest, TheHoldOfAllPortsAfterALossOfStateFollowsItsBuckets) {
+  TestVSwitch shards{.shard_count = 2, .has_transfers = false};
+  ASSERT_EQ(shards.configure(make_balancer("192.0.2.2")), absl::OkStatus());
+  shards.store.set_state_loss(Time{}, 1);
+  shards.advance_clock(1s);
+  shards.pipeline.start_transfer(0, 1, ~BucketSet());
+  shards.pipeline.finish_transfer();
+  const std::vector<ByteVector> requests = {build_frame(direct_request)};
+  shards.advance_clock(3599s);
+  EXPECT_EQ(count_delivered_replies(shards, requests), 0);
+  shards.advance_clock(3s);
+  EXPECT_EQ(count_delivered_replies(shards, requests), 1);
+}
+
 // FN-841: an empty restart knows only the configured backends.
 TEST_F(DirectFlowTest, KnownBugABackendFromBeforeAnEmptyRestartPassesTheHold) {
   ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
@@ -354,6 +369,17 @@ TEST(EmptyRestartTest, AllPortsAreAvailableAfterTheRecoveryPeriod) {
   EXPECT_EQ(send_requests(vswitch, 0, 1024).size(), 448);
   vswitch.advance_clock(430s);
   EXPECT_EQ(send_requests(vswitch, 0, 1024).size(), 1024);
+}
+
+// FN-947
+TEST(EmptyRestartTest, ANewShardHasAllPortsIfThePeriodHasEnded) {
+  TestVSwitch vswitch{.shard_count = 1};
+  vswitch.store.set_state_loss(
+      Time{}, StateLossCount{.total = 1, .has_udp_period_ended = true}.encode_count());
+  ASSERT_EQ(vswitch.configure(std::string(kSmallNat)), absl::OkStatus());
+  EXPECT_EQ(send_requests(vswitch, 0, 1024).size(), 1024);
+  EXPECT_EQ(send_requests(vswitch, 0, 1024, {.protocol = kProtocolTcp, .flags = kTcpSyn}).size(),
+            448);
 }
 
 TEST(RenumberedNatTest, ASubscriberGetsAnAddressOfItsShardAfterASplit) {

@@ -58,6 +58,9 @@ struct BalancerContext {
   uint64_t ended_flow_count = 0;
 };
 
+// How long before `clock` a loss of state may have taken holds of ports, or kNever.
+Duration get_lost_holds_age(const StateStore& store, Time clock);
+
 // The flows of one IP version. A flow has one entry per direction, with equal state and deadline,
 // so that a packet needs one lookup. Each entry holds the key of the other, and a packet is
 // translated to the reverse of that key.

@@ -1,4 +1,5 @@
 // The holds of the client ports that BalancedFlows has replaced.
+#include "base/state_loss_count.h"
 #include "function/load_balancer/balanced_flows.h"
 
 namespace zinnia {
@@ -8,6 +9,14 @@ namespace {
 constexpr size_t kMaxPortHoldCount = 65536;
 
 }  // namespace
+
+Duration get_lost_holds_age(const StateStore& store, Time clock) {
+  const auto count = StateLossCount::decode_count(store.get_state_loss_count());
+  // The clock starts at an empty restart. A new shard gets the hold of all ports by its transfer.
+  return count.total != 0 && !count.has_period_ended
+             ? std::min(store.get_state_loss_age(clock), clock)
+             : kNever;
+}
 
 template <size_t kAddressSize>
 void BalancedFlows<kAddressSize>::hold_replaced_port(const Entry& entry) {
@@ -48,11 +57,8 @@ bool BalancedFlows<kAddressSize>::may_reply_to_replaced_port(const Key& key) con
   if (key.get_side() != context_.backend_side || key.get_protocol() != kProtocolUdp) {
     return false;
   }
-  // The clock starts at an empty restart.
-  const bool may_have_lost_holds =
-      store_.get_state_loss_count() != 0 &&
-      std::min(store_.get_state_loss_age(context_.clock), context_.clock) <
-          context_.timeouts[BalancerContext::kUdp] + kReplacedPortHold;
+  const bool may_have_lost_holds = get_lost_holds_age(store_, context_.clock) <
+                                   context_.timeouts[BalancerContext::kUdp] + kReplacedPortHold;
   const bool may_lack_holds =
       may_have_lost_holds || store_.get_feature_level() < kPortHoldLevel || has_port_hold(Key{});
   const SocketAddress sender(key.source, key.get_source_port());

@@ -72,12 +72,18 @@ void LoadBalancer::inherit_from_predecessor(const std::any& saved) {
 
 void LoadBalancer::check_port_holds(Time clock) {
   has_checked_port_holds_ = true;
-  const auto hold_conflict_ports = [&](Duration udp_timeout) {
-    ipv4_flows_.hold_conflict_ports(clock + udp_timeout);
-    ipv6_flows_.hold_conflict_ports(clock + udp_timeout);
+  const auto hold_conflict_ports = [&](Duration flow_lifetime) {
+    ipv4_flows_.hold_conflict_ports(clock + flow_lifetime);
+    ipv6_flows_.hold_conflict_ports(clock + flow_lifetime);
   };
   if (context_.pool.mark_port_holds()) {
     hold_conflict_ports(context_.timeouts[BalancerContext::kUdp]);
+  }
+  // The count of losses stays in this shard, whereas a transfer copies the hold.
+  const Duration udp_timeout = context_.timeouts[BalancerContext::kUdp];
+  if (const Duration age = get_lost_holds_age(store_, clock);
+      age < udp_timeout + kReplacedPortHold) {
+    hold_conflict_ports(udp_timeout - age - kPortHoldSlack);
   }
   const std::vector<Predecessor> predecessors = std::exchange(predecessors_, {});
   // A former primary has done the rest, if it has created the records.

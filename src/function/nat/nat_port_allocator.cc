@@ -56,10 +56,17 @@ uint32_t NatPortAllocator::count_addresses(uint32_t subscriber) const {
              : settings_.pool.get_address_count();
 }
 
+bool NatPortAllocator::is_in_recovery_period(uint8_t protocol) const {
+  const auto count = StateLossCount::decode_count(store_.get_state_loss_count());
+  return count.total != 0 &&
+         !(protocol == kProtocolTcp ? count.has_period_ended : count.has_udp_period_ended) &&
+         state_loss_age_ < settings_.get_recovery_period(protocol);
+}
+
 uint32_t NatPortAllocator::get_repeat_count(uint8_t protocol) const {
   // A TCP session admits only the segments of its own remote endpoint, and its period lasts hours.
   return protocol != kProtocolTcp && settings_.alternating_port_count != 0 &&
-                 state_loss_age_ < settings_.get_recovery_period(protocol)
+                 is_in_recovery_period(protocol)
              ? StateLossCount::decode_count(store_.get_state_loss_count()).repeat_count
              : 0;
 }
@@ -71,7 +78,7 @@ std::optional<PortRange> NatPortAllocator::get_usable_ports(uint8_t protocol) co
     return settings_.get_ports_beyond_alternating(1);
   }
   const uint32_t loss_count = StateLossCount::decode_count(store_.get_state_loss_count()).total;
-  if (loss_count == 0 || state_loss_age_ >= settings_.get_recovery_period(protocol)) {
+  if (!is_in_recovery_period(protocol)) {
     return settings_.get_allocatable_ports(0);
   }
   const std::optional<PortRange> ports = settings_.get_alternating_ports(loss_count);

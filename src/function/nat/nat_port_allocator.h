@@ -46,6 +46,7 @@ class NatPortAllocator {
     uint32_t used_count;
   };
 
+  bool is_in_recovery_period(uint8_t protocol) const;
   // Zero unless the lost mappings of `protocol` can be in both alternating ranges.
   uint32_t get_repeat_count(uint8_t protocol) const;
   // The ports to allocate first: part of the usable ones, or recovery ports above them.

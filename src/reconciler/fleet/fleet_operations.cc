@@ -176,7 +176,7 @@ absl::Status start_planned_operation(Step& step, proto::OperationRecord& operati
   set_blockers(view, blockers);
   install_plan(step, operation, std::move(plan));
   estimate_cost(step.state, operation);
-  operation.set_is_merging(!list_planned_merges(step.state, operation).empty());
+  operation.set_is_merging(!list_planned_merges(step, operation).empty());
   if (request.dry_run() && blockers.empty()) {
     set_emptied_switches(step.state,
                          {operation.vacated_switches().begin(), operation.vacated_switches().end()},

@@ -4,13 +4,10 @@
 // such a record would raise its version above theirs and roll them back, so each record is first
 // confirmed against the switches' reports.
 
+#include "base/state_loss_count.h"
 #include "reconciler/membership/vswitch_step.h"
 
 namespace zinnia::reconciler {
-
-// Placement.state_loss_count if the store's lost writes may include state losses. It leaves a NAT
-// no recovery ports after an empty restart.
-inline constexpr uint32_t kUnknownStateLossCount = 1 << 16;
 
 // Whether two members of each set that may commit in `placement` report it, and no later epoch.
 bool is_reported_by_majority(const ClusterState& state, const proto::Placement& placement);

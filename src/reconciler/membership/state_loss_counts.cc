@@ -1,43 +1,152 @@
 #include "reconciler/membership/state_loss_counts.h"
 
+#include <fmt/format.h>
+
 #include "base/state_loss_count.h"
 #include "function/nat/nat_settings.h"
-#include "reconciler/membership/adoption.h"
+#include "reconciler/state/endpoint_groups.h"
 
 namespace zinnia::reconciler {
 namespace {
 
-// Whether the UDP or ICMP recovery period of a NAT in `config` lasts since the last loss of state.
-bool is_in_recovery_period(const Step& step, const proto::VSwitchConfig& config,
-                           const proto::VSwitchRecord& vswitch) {
+constexpr std::array kUdpProtocols = {kProtocolUdp, kProtocolIcmp};
+
+// The longest recovery period of `protocols` in the NATs of `config` that have recovery ports.
+double get_recovery_period_s(const proto::VSwitchConfig& config,
+                             std::span<const uint8_t> protocols) {
+  Duration period{};
+  for (const proto::FunctionSpec& function : config.functions()) {
+    NatSettings nat;
+    if (function.has_nat() && !parse_nat_settings(function.nat(), nat) &&
+        nat.recovery_port_count != 0) {
+      for (const uint8_t protocol : protocols) {
+        period = std::max(period, nat.get_recovery_period(protocol));
+      }
+    }
+  }
+  return period / 1.0s;
+}
+
+// How long that period still lasts since the last loss of state of `vswitch`, or zero.
+double get_remaining_period_s(const Step& step, const proto::VSwitchConfig& config,
+                              const proto::VSwitchRecord& vswitch,
+                              std::span<const uint8_t> protocols) {
   const double lost_at_s =
       std::max(vswitch.state_lost_at_s(), vswitch.acknowledged_state_lost_at_s());
-  return lost_at_s != 0 && std::ranges::any_of(config.functions(), [&](const auto& function) {
-           NatSettings nat;
-           return function.has_nat() && !parse_nat_settings(function.nat(), nat) &&
-                  step.unix_time_s - lost_at_s < std::max(nat.get_recovery_period(kProtocolUdp),
-                                                          nat.get_recovery_period(kProtocolIcmp)) /
-                                                     1.0s;
-         });
+  const double period_s = lost_at_s != 0 ? get_recovery_period_s(config, protocols) : 0;
+  return period_s != 0 ? std::max(lost_at_s + period_s - step.unix_time_s, 0.0) : 0;
+}
+
+StateLossCount get_count(const proto::VSwitchRecord& vswitch) {
+  return StateLossCount::decode_count(vswitch.placement().state_loss_count());
+}
+
+// By shard index. A shard that the store lacks is null.
+std::vector<const proto::VSwitchRecord*> list_stored_shards(
+    const Step& step, const proto::SliceRecord::VSwitch& entry) {
+  std::vector<const proto::VSwitchRecord*> shards;
+  for (const EndpointId id : list_shard_ids(entry)) {
+    shards.push_back(step.store.find_vswitch(id));
+  }
+  return shards;
 }
 
 }  // namespace
 
 uint32_t compute_next_state_loss_count(const Step& step, const proto::VSwitchRecord& vswitch) {
   const proto::VSwitchConfig& config = step.store.get_config(vswitch);
-  const auto former = StateLossCount::decode_count(vswitch.placement().state_loss_count());
+  const StateLossCount former = get_count(vswitch);
+  StateLossCount next{.total = former.total + 1};
+  if (config.has_remote_replica()) {
+    return next.encode_count();
+  }
   // With an unknown count, the lost mappings can be in both alternating ranges.
-  const bool is_repeated =
-      !config.has_remote_replica() &&
-      (former.total == kUnknownStateLossCount || is_in_recovery_period(step, config, vswitch));
-  return StateLossCount{former.total + 1, is_repeated ? former.repeat_count + 1 : 0}.encode_count();
+  if (former.total == kUnknownStateLossCount ||
+      get_remaining_period_s(step, config, vswitch, kUdpProtocols) != 0) {
+    next.repeat_count = former.repeat_count + 1;
+  } else if (former.has_mixed_ranges) {
+    next.repeat_count = 1;
+  }
+  return next.encode_count();
 }
 
-uint32_t compute_inherited_state_loss_count(const Step& step, const proto::VSwitchConfig& config,
-                                            const proto::VSwitchRecord& sibling) {
-  const uint32_t count = sibling.placement().state_loss_count();
-  return is_in_recovery_period(step, config, sibling) ? count
-                                                      : StateLossCount::decode_count(count).total;
+uint32_t compute_inherited_state_loss_count(const Step& step,
+                                            const proto::SliceRecord::VSwitch& entry) {
+  StateLossCount inherited;
+  // The sibling whose period ends last, or else that with the highest count.
+  std::pair<double, uint32_t> max_rank{};
+  for (const proto::VSwitchRecord* sibling : list_stored_shards(step, entry)) {
+    if (sibling == nullptr) {
+      continue;
+    }
+    const StateLossCount count = get_count(*sibling);
+    const double remaining_s =
+        get_remaining_period_s(step, entry.config(), *sibling, kNatProtocols);
+    if (const std::pair rank(remaining_s, count.total); count.total != 0 && rank > max_rank) {
+      max_rank = rank;
+      const bool has_udp_period_ended =
+          get_remaining_period_s(step, entry.config(), *sibling, kUdpProtocols) == 0;
+      inherited = {.total = count.total,
+                   .repeat_count = has_udp_period_ended ? 0 : count.repeat_count,
+                   .has_udp_period_ended = has_udp_period_ended,
+                   .has_period_ended = remaining_s == 0};
+    }
+  }
+  return inherited.encode_count();
+}
+
+absl::Status check_transfer_after_loss(const Step& step, const proto::SliceRecord::VSwitch& entry,
+                                       uint32_t source_index, uint32_t target_index) {
+  const std::vector<const proto::VSwitchRecord*> shards = list_stored_shards(step, entry);
+  if (source_index >= shards.size() || shards[source_index] == nullptr) {
+    return absl::OkStatus();
+  }
+  const StateLossCount source = get_count(*shards[source_index]);
+  const StateLossCount target =
+      target_index < shards.size() && shards[target_index] != nullptr
+          ? get_count(*shards[target_index])
+          : StateLossCount::decode_count(compute_inherited_state_loss_count(step, entry));
+  for (size_t index = 0; index < shards.size(); ++index) {
+    // The source may have the buckets, and so the count, of a sibling that has lost its state.
+    if (shards[index] == nullptr || get_count(*shards[index]).total != source.total) {
+      continue;
+    }
+    const auto get_remaining_s = [&](std::span<const uint8_t> protocols) {
+      return get_remaining_period_s(step, entry.config(), *shards[index], protocols);
+    };
+    const double remaining_s = target.total != source.total ? get_remaining_s(kNatProtocols)
+                               : target.repeat_count < source.repeat_count
+                                   ? get_remaining_s(kUdpProtocols)
+                                   : 0;
+    if (remaining_s != 0) {
+      return absl::FailedPreconditionError(fmt::format(
+          "shard {} has lost its state, and its NAT avoids the ports of the lost mappings for "
+          "{:.0f} s more, which shard {} would not; to risk their reuse, first apply "
+          "recovery_ports: 0",
+          index, std::ceil(remaining_s), target_index));
+    }
+  }
+  return absl::OkStatus();
+}
+
+void record_transferred_ranges(Step& step, const proto::SliceRecord::VSwitch& entry,
+                               uint32_t source_index, uint32_t target_index) {
+  const std::vector<const proto::VSwitchRecord*> shards = list_stored_shards(step, entry);
+  const proto::VSwitchRecord& source = *shards[source_index];
+  const proto::VSwitchRecord& target = *shards[target_index];
+  StateLossCount count = get_count(target);
+  // The record of the target tells whether its next loss is within the period.
+  const auto is_in_period = [&](const proto::VSwitchRecord& shard) {
+    return get_remaining_period_s(step, entry.config(), shard, kUdpProtocols) != 0;
+  };
+  if (!count.has_mixed_ranges && get_recovery_period_s(entry.config(), kNatProtocols) != 0 &&
+      (get_count(source).has_mixed_ranges || get_count(source).total % 2 != count.total % 2 ||
+       (is_in_period(source) && !is_in_period(target)))) {
+    count.has_mixed_ranges = true;
+    step.edit_vswitch(target.placement().vswitch_id())
+        .mutable_placement()
+        ->set_state_loss_count(count.encode_count());
+  }
 }
 
 }  // namespace zinnia::reconciler

@@ -8,8 +8,16 @@ namespace zinnia::reconciler {
 
 // The count of `vswitch` after a loss of state in `step`.
 uint32_t compute_next_state_loss_count(const Step& step, const proto::VSwitchRecord& vswitch);
-// The count with which a new shard avoids the ports that `sibling` avoids.
-uint32_t compute_inherited_state_loss_count(const Step& step, const proto::VSwitchConfig& config,
-                                            const proto::VSwitchRecord& sibling);
+// The count with which a new shard of `entry` avoids the ports that its siblings avoid.
+uint32_t compute_inherited_state_loss_count(const Step& step,
+                                            const proto::SliceRecord::VSwitch& entry);
+
+// Refuses a transfer of buckets after which their NAT could allocate the ports of lost mappings.
+// The target may be a new shard that `entry` still lacks.
+absl::Status check_transfer_after_loss(const Step& step, const proto::SliceRecord::VSwitch& entry,
+                                       uint32_t source_index, uint32_t target_index);
+// Precedes that transfer. Sets StateLossCount::has_mixed_ranges of the target if necessary.
+void record_transferred_ranges(Step& step, const proto::SliceRecord::VSwitch& entry,
+                               uint32_t source_index, uint32_t target_index);
 
 }  // namespace zinnia::reconciler

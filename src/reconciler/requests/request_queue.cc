@@ -109,7 +109,7 @@ proto::OperationView build_planned_view(const Step& planned, const std::string& 
     move.clear_id();
     move.clear_operation_id();
   }
-  for (proto::MoveView& merge : list_planned_merges(planned.state, operation)) {
+  for (proto::MoveView& merge : list_planned_merges(planned, operation)) {
     *view.add_moves() = std::move(merge);
   }
   add_planned_moves(planned.state, operation, view);

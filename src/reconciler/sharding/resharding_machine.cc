@@ -6,6 +6,7 @@
 
 #include "function/sharding/steering_derivation.h"
 #include "reconciler/membership/move_machine.h"
+#include "reconciler/membership/state_loss_counts.h"
 #include "reconciler/sharding/bucket_plan.h"
 #include "reconciler/sharding/map_adoption.h"
 #include "reconciler/sharding/scaling.h"
@@ -125,6 +126,15 @@ class ReshardingStep {
   }
 
   void start_transfer(const PlannedTransfer& planned) {
+    const proto::SliceRecord::VSwitch& entry = slice_.vswitches(index_);
+    // A shard may have lost its state since the start.
+    if (const absl::Status status =
+            check_transfer_after_loss(step_, entry, planned.source, planned.target);
+        !status.ok()) {
+      record_abort(std::string(status.message()));
+      return;
+    }
+    record_transferred_ranges(step_, entry, planned.source, planned.target);
     proto::EndpointGroup& map = edit_map();
     BucketTransfer& transfer = *map.mutable_transfer();
     transfer.set_id(map.version());

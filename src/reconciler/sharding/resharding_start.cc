@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "reconciler/membership/state_loss_counts.h"
 #include "reconciler/sharding/bucket_plan.h"
 #include "reconciler/sharding/shard_maps.h"
 #include "reconciler/sharding/transfer_reports.h"
@@ -180,18 +181,25 @@ proto::MoveView plan_resharding(const ClusterState& state, const proto::SliceRec
   return view;
 }
 
-absl::Status check_resharding(const ClusterState& state, const proto::SliceRecord& slice,
+absl::Status check_resharding(const Step& step, const proto::SliceRecord& slice,
                               const proto::SliceRecord::VSwitch& entry, uint32_t shard_count) {
+  const ClusterState& state = step.state;
   absl::Status status = check_slice_confirmed(state, slice);
   status.Update(check_no_resharding(state.store, slice));
   status.Update(check_transfer_allowed(slice.spec(), entry, shard_count));
+  if (status.ok()) {
+    for (const PlannedTransfer& planned :
+         plan_transfers(entry.shards().bucket_owners(), shard_count)) {
+      status.Update(check_transfer_after_loss(step, entry, planned.source, planned.target));
+    }
+  }
   return status.ok() ? check_target_capacity(state, entry.shards(), shard_count) : status;
 }
 
 absl::StatusOr<proto::MoveRecord*> start_resharding(Step& step, const proto::SliceRecord& slice,
                                                     int index, uint32_t shard_count,
                                                     const proto::OperationView& operation) {
-  absl::Status status = check_resharding(step.state, slice, slice.vswitches(index), shard_count);
+  absl::Status status = check_resharding(step, slice, slice.vswitches(index), shard_count);
   if (status.ok()) {
     status = add_shards(step, slice, index, shard_count);
   }

@@ -18,7 +18,7 @@ proto::MoveView plan_resharding(const ClusterState& state, const proto::SliceRec
 
 // Whether the vswitch `entry` of `slice` can start to get `shard_count` shards, except for the
 // placement of new ones.
-absl::Status check_resharding(const ClusterState& state, const proto::SliceRecord& slice,
+absl::Status check_resharding(const Step& step, const proto::SliceRecord& slice,
                               const proto::SliceRecord::VSwitch& entry, uint32_t shard_count);
 
 // Places the missing shards of the vswitch at `index` in `slice`, and returns the new move.

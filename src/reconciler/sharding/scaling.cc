@@ -203,8 +203,8 @@ struct DueMerge {
 
 // A merge lowers the fixed costs, which may allow another. An operation merges a vswitch again
 // while that commits and leaves fewer shards than before.
-std::vector<DueMerge> list_due_merges(const ClusterState& state,
-                                      const proto::OperationRecord& operation) {
+std::vector<DueMerge> list_due_merges(const Step& step, const proto::OperationRecord& operation) {
+  const ClusterState& state = step.state;
   if (!operation.view().request().has_consolidate() || operation.cancel_requested()) {
     return {};
   }
@@ -237,7 +237,7 @@ std::vector<DueMerge> list_due_merges(const ClusterState& state,
       const uint32_t* limit = find_value(count_limits, entry.id());
       if (std::cmp_less(count, entry.shards().members_size()) &&
           (limit == nullptr || count < *limit) &&
-          check_resharding(state, slice, entry, count).ok()) {
+          check_resharding(step, slice, entry, count).ok()) {
         merges.push_back({&slice, index, count});
       }
     }
@@ -298,11 +298,11 @@ std::string describe_pending_sharding(const StoreCache& store, const proto::Slic
           : "a merge into " + format_shard_count(std::max(sharding.max_shards(), 1U)));
 }
 
-std::vector<proto::MoveView> list_planned_merges(const ClusterState& state,
+std::vector<proto::MoveView> list_planned_merges(const Step& step,
                                                  const proto::OperationRecord& operation) {
   std::vector<proto::MoveView> views;
-  for (const auto& [slice, index, shard_count] : list_due_merges(state, operation)) {
-    views.push_back(plan_resharding(state, *slice, slice->vswitches(index), shard_count));
+  for (const auto& [slice, index, shard_count] : list_due_merges(step, operation)) {
+    views.push_back(plan_resharding(step.state, *slice, slice->vswitches(index), shard_count));
     views.back().set_reason(kMergeReason);
   }
   return views;
@@ -315,7 +315,7 @@ bool dispatch_merges(Step& step, const proto::OperationRecord& operation) {
       std::min<size_t>(kMaxConcurrentMerges, get_settings(step.store).max_concurrent_moves())) {
     return true;
   }
-  const std::vector<DueMerge> merges = list_due_merges(step.state, operation);
+  const std::vector<DueMerge> merges = list_due_merges(step, operation);
   if (merges.empty()) {
     return active_count != 0;
   }

@@ -24,7 +24,7 @@ std::string describe_pending_sharding(const StoreCache& store, const proto::Slic
                                       const proto::SliceRecord::VSwitch& entry);
 
 // The merges that the consolidation `operation` has yet to start. Empty for any other operation.
-std::vector<proto::MoveView> list_planned_merges(const ClusterState& state,
+std::vector<proto::MoveView> list_planned_merges(const Step& step,
                                                  const proto::OperationRecord& operation);
 // Starts one of them, if the limits allow it. Returns false once all have ended.
 bool dispatch_merges(Step& step, const proto::OperationRecord& operation);

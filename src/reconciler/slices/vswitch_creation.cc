@@ -109,15 +109,10 @@ absl::Status create_shard(Step& step, ReplicaSelector& selector, const proto::Sl
     request.primary = spec.initial_switch();
     request.required_backups = {spec.initial_backups().begin(), spec.initial_backups().end()};
   }
-  // Without a remote replica, it selects a NAT's ports. A new shard must avoid the same ones.
-  uint32_t state_loss_count = 0;
   for (const EndpointId sibling_id : list_shard_ids(slice.vswitches(index))) {
     if (const auto sibling = find_written_record(step, make_key(kVSwitchPrefix, sibling_id))) {
       request.sibling_primaries.push_back(
           get_primary(sibling->vswitch().placement().current()).switch_name());
-      state_loss_count = std::max(state_loss_count,
-                                  compute_inherited_state_loss_count(
-                                      step, slice.vswitches(index).config(), sibling->vswitch()));
     }
   }
   request.site = get_preferred_site(step, slice, request.sibling_primaries);
@@ -135,7 +130,11 @@ absl::Status create_shard(Step& step, ReplicaSelector& selector, const proto::Sl
   placement.set_slice_id(slice.id());
   placement.set_vswitch_id(id);
   placement.set_generation(1);
-  placement.set_state_loss_count(slice.spec().remote_replica() ? 0 : state_loss_count);
+  // Without a remote replica, it selects a NAT's ports. A new shard must avoid the same ones.
+  if (!slice.spec().remote_replica()) {
+    placement.set_state_loss_count(
+        compute_inherited_state_loss_count(step, slice.vswitches(index)));
+  }
   *placement.mutable_current() = allocate_replica_set(step.state, record, *names, {});
   if (spec.site().empty() && spec.initial_switch().empty()) {
     assign_home_in_evacuated_site(step, slice, *names, record);

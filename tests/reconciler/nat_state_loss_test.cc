@@ -1,0 +1,148 @@
+// The counts that select a NAT's ports stay right through splits, merges and updates.
+#include "base/state_loss_count.h"
+#include "reconciler/resharding_fixture.h"
+
+namespace zinnia::testing {
+namespace {
+
+// The recovery period is 21 s for UDP and ICMP, and 61 s for TCP.
+class NatStateLossTest : public ReshardingTest {
+ protected:
+  NatStateLossTest() {
+    start_switch("s6");
+    run_for(3s);
+    spec.set_backups(1);
+    for (proto::VSwitchSpec& vswitch : *spec.mutable_vswitches()) {
+      vswitch.mutable_initial_backups()->RemoveLast();
+    }
+    proto::NatSpec& nat = get_nat(spec);
+    nat.add_pool("203.0.113.0/24");
+    nat.set_ports("1536-2559");
+    auto& timeouts = *nat.mutable_timeouts();
+    timeouts.set_udp_s(20);
+    timeouts.set_icmp_s(20);
+    timeouts.set_tcp_opening_s(60);
+    timeouts.set_tcp_established_s(60);
+    timeouts.set_tcp_closing_s(60);
+    timeouts.set_port_hold_s(1);
+    create_slice(spec);
+  }
+
+  static proto::NatSpec& get_nat(proto::SliceSpec& slice) {
+    return *slice.mutable_vswitches(0)->mutable_functions(0)->mutable_nat();
+  }
+
+  // Each of the first three shards gets two switches of its own.
+  void separate_shards() {
+    for (int index = 0; index < read_map().members_size(); ++index) {
+      const OperationView operation = wait_for_operation(start_operation(parse_request(
+          fmt::format("move {{ slice: 'acme' vswitch: '{}' to: 's{}' backups: 's{}' }}",
+                      read_shard(index).name(), (2 * index) + 1, (2 * index) + 2))));
+      ASSERT_EQ(operation.state(), OperationView::STATE_SUCCEEDED) << operation.detail();
+    }
+    run_for(2s);
+  }
+
+  void lose_state(int index) {
+    separate_shards();
+    const proto::VSwitchView shard = read_shard(index);
+    start_switch(shard.primary());
+    start_switch(shard.backups(0));
+    ASSERT_TRUE(
+        run_until([&] { return read_shard(index).state_lost_at_s() != shard.state_lost_at_s(); }));
+    run_for(3s);
+  }
+
+  StateLossCount read_count(int index) {
+    const proto::VSwitchView shard = read_shard(index);
+    return StateLossCount::decode_count(
+        switches.at(shard.primary()).placements.at(shard.id()).state_loss_count());
+  }
+
+  proto::SliceSpec spec = make_elastic_spec();
+};
+
+// FN-947
+TEST_F(NatStateLossTest, ANewShardStartsNoPeriodThatHasEnded) {
+  lose_state(0);
+  run_resharding("split", 2);
+  EXPECT_FALSE(read_count(1).has_udp_period_ended);
+  run_for(21s);
+  run_resharding("split", 3);
+  EXPECT_TRUE(read_count(2).has_udp_period_ended);
+  EXPECT_FALSE(read_count(2).has_period_ended);
+  run_resharding("merge", 2);
+  run_for(40s);
+  run_resharding("split", 3);
+  EXPECT_TRUE(read_count(2).has_period_ended);
+  lose_state(2);
+  EXPECT_EQ(read_count(2).total, 2U);
+  EXPECT_FALSE(read_count(2).has_udp_period_ended || read_count(2).has_period_ended);
+}
+
+// FN-945
+TEST_F(NatStateLossTest, AMergeWaitsForTheRecoveryPeriodOfItsSource) {
+  run_resharding("split", 2);
+  lose_state(1);
+  const auto request_merge = [&] {
+    return send_request(parse_request("merge { slice: 'acme' shards: 1 }")).status.ToString();
+  };
+  EXPECT_THAT(request_merge(), HasSubstr("shard 1 has lost its state"));
+  run_resharding("split", 3);
+  EXPECT_EQ(read_count(2).total, 1U);
+  EXPECT_THAT(request_merge(), HasSubstr("shard 1 has lost its state"));
+  run_for(61s);
+  run_resharding("merge", 1);
+}
+
+TEST_F(NatStateLossTest, AConsolidationSkipsThatMerge) {
+  run_resharding("split", 2);
+  spec.mutable_vswitches(0)->mutable_sharding()->set_automatic(true);
+  lose_state(1);
+  ASSERT_EQ(apply_spec(spec), "");
+  EXPECT_EQ(wait_for_operation(start_operation(parse_request("consolidate {}"))).state(),
+            OperationView::STATE_SUCCEEDED);
+  EXPECT_THAT(read_map().members(), SizeIs(2));
+}
+
+// FN-944
+TEST_F(NatStateLossTest, ALossCountsAsRepeatedAfterAMergeOfBothRanges) {
+  run_resharding("split", 2);
+  lose_state(1);
+  run_for(61s);
+  run_resharding("merge", 1);
+  lose_state(0);
+  EXPECT_EQ(read_count(0).repeat_count, 1U);
+  run_for(61s);
+  lose_state(0);
+  EXPECT_EQ(read_count(0).repeat_count, 0U);
+}
+
+TEST_F(NatStateLossTest, ALossCountsAsRepeatedAfterASplitOfBothRanges) {
+  run_resharding("split", 2);
+  lose_state(1);
+  run_for(61s);
+  run_resharding("split", 3);
+  lose_state(2);
+  EXPECT_EQ(read_count(2).repeat_count, 1U);
+}
+
+// FN-946
+TEST_F(NatStateLossTest, AnUpdateCannotSelectOtherRangesDuringThePeriod) {
+  lose_state(0);
+  std::array changed = {spec, spec, spec};
+  get_nat(changed[0]).set_ports("1024-2559");
+  get_nat(changed[1]).set_recovery_ports(512);
+  get_nat(changed[2]).mutable_timeouts()->set_udp_s(5);
+  for (const proto::SliceSpec& update : changed) {
+    EXPECT_THAT(apply_spec(update), HasSubstr("after its loss of state"));
+  }
+  get_nat(spec).add_pool("198.51.100.0/24");
+  EXPECT_EQ(apply_spec(spec), "");
+  run_for(61s);
+  get_nat(spec).set_ports("1024-2559");
+  EXPECT_EQ(apply_spec(spec), "");
+}
+
+}  // namespace
+}  // namespace zinnia::testing
