@@ -6,8 +6,9 @@
 
 **Fix.** A `Hello` with another store's registration proves no level. Such a switch cannot lower its level while it has endpoints, so it keeps that registration until it is empty or the level is active. Its next `Hello` would otherwise raise the level.
 
-**Cost.** None.
+**That switch still writes the higher level,** and a test with fake switches showed that it got further replicas, whose peers may not read that. It now gets no new replica or address
+until it has been empty, which lowers its level, or the level is active.
 
-**Remains (inferred).** That switch still writes the higher level, and the planner may give it a replica whose peers cannot read that. The manual says to delete the slice or to cordon the switch.
+**Cost.** Such a switch adds no capacity meanwhile. The endpoints that it already has keep the higher level.
 
-**Test.** `FeatureLevelTest.ASwitchWithAnEndpointOfAnotherStoreDoesNotRaiseTheLevelAfterARestore` fails without the fix. The tester's script holds.
+**Test.** `FeatureLevelTest.ASwitchWithAnEndpointOfAnotherStoreDoesNotRaiseTheLevelAfterARestore` fails without the fix, and so does `ASwitchThatWritesTheLevelOfAnotherStoreGetsNoReplicaUntilItIsEmpty`. The tester's script holds.

@@ -168,5 +168,45 @@ TEST_F(FeatureLevelTest, ASwitchWithAnEndpointOfAnotherStoreDoesNotRaiseTheLevel
   EXPECT_NE(hello.registration().store_id(), 77);
 }
 
+// RST-748
+TEST_F(FeatureLevelTest, ASwitchThatWritesTheLevelOfAnotherStoreGetsNoReplicaUntilItIsEmpty) {
+  create_slice();
+  proto::Hello& hello = switches["s1"].hello;
+  hello.set_protocol_version(kMaxFeatureLevel);
+  hello.mutable_registration()->set_store_id(77);
+  hello.mutable_registration()->set_version(1);
+  reconnect_switch("s1");
+  const auto apply_slice = [&](const proto::SliceSpec& spec) {
+    return send_request(ApplySliceRequest{spec}).status.ToString();
+  };
+  EXPECT_THAT(apply_slice(make_spec(1, "beta")), HasSubstr("writes feature level 4"));
+  proto::SliceSpec spec = make_spec(5, "gamma");
+  for (proto::VSwitchSpec& vswitch : *spec.mutable_vswitches()) {
+    vswitch.clear_initial_switch();
+    vswitch.clear_initial_backups();
+  }
+  ASSERT_EQ(apply_slice(spec), "OK");
+  run_for(1s);
+  EXPECT_EQ(switches["s1"].statuses.size(), 1U);
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  run_for(1s);
+  EXPECT_EQ(apply_slice(make_spec(1, "delta")), "OK");
+  run_for(1s);
+  EXPECT_EQ(apply_slice(make_spec(1, "epsilon")), "OK");
+  EXPECT_EQ(get_active_level(), 2);
+}
+
+TEST_F(FeatureLevelTest, AGatewayThatWritesTheLevelOfAnotherStoreGetsNoNewAttachment) {
+  create_slice();
+  proto::Hello& hello = switches["gw1"].hello;
+  hello.set_protocol_version(kMaxFeatureLevel);
+  hello.mutable_registration()->set_store_id(77);
+  hello.mutable_registration()->set_version(1);
+  reconnect_switch("gw1");
+  EXPECT_EQ(send_request(ApplySliceRequest{make_spec()}).status, absl::OkStatus());
+  EXPECT_THAT(send_request(ApplySliceRequest{make_spec(1, "beta")}).status.ToString(),
+              HasSubstr("gw1 writes feature level 4"));
+}
+
 }  // namespace
 }  // namespace zinnia::testing

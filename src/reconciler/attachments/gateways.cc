@@ -15,6 +15,7 @@
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/name_checks.h"
+#include "reconciler/fleet/upgrade.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/timeouts.h"
@@ -63,6 +64,11 @@ absl::Status check_attachment(const ClusterState& state, const proto::SliceRecor
           : names);
   const std::vector<std::string> new_names =
       list_new_claims(state, slice, slice.attachment_ids(index), spec);
+  for (const std::string& name : new_names) {
+    if (const absl::Status level = check_written_level(state, name); !level.ok()) {
+      return {level.code(), fmt::format("{}: {}", path, std::string(level.message()))};
+    }
+  }
   if (status.ok() && !spec.has_vxlan()) {
     status = check_held_claims(
         state, slice, spec,

@@ -8,6 +8,7 @@
 #include "reconciler/fleet/copy_failures.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/name_checks.h"
+#include "reconciler/fleet/upgrade.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -27,7 +28,7 @@ absl::Status check_in_service(const ClusterState& state, const std::string& name
   const proto::Hello& identity = state.get_identity(name);
   return (allows_standby ? !is_cordoned(state.store, identity)
                          : is_in_service(state.store, identity))
-             ? absl::OkStatus()
+             ? check_written_level(state, name)
              : absl::FailedPreconditionError(
                    fmt::format("switch {} is {}; `zinnia uncordon` returns it to service", name,
                                is_cordoned(state.store, identity) ? "cordoned" : "on standby"));
@@ -120,7 +121,8 @@ bool ReplicaSelector::is_selectable(const proto::VSwitchRecord& vswitch,
     return !state_.is_lagging(placement, *member) &&
            !state_.is_path_broken(get_primary(placement.current()), *member);
   }
-  if (is_cordoned(state_.store, state_.get_identity(name))) {
+  if (is_cordoned(state_.store, state_.get_identity(name)) ||
+      !check_written_level(state_, name).ok()) {
     return false;
   }
   // A restarted switch lacks the keys to answer probes that are meant for its predecessor. Those

@@ -15,6 +15,7 @@
 #include "reconciler/fleet/home_switches.h"
 #include "reconciler/fleet/remote_replica_planning.h"
 #include "reconciler/fleet/slice_snapshot.h"
+#include "reconciler/fleet/upgrade.h"
 #include "reconciler/membership/recovery.h"
 #include "reconciler/sharding/scaling.h"
 #include "reconciler/state/endpoint_groups.h"
@@ -287,7 +288,8 @@ class FleetSnapshot {
          .capacity = convert_capacity(get_capacity(identity)),
          .is_available = state_.get_liveness(process) == Liveness::kAlive,
          .is_cordoned = identity.gateway() || is_withheld || is_excluded_site(identity.site()) ||
-                        is_cordoned(state_.store, identity),
+                        is_cordoned(state_.store, identity) ||
+                        !check_written_level(state_, identity.name()).ok(),
          .is_standby = is_standby,
          .was_vacated = was_vacated(state_.store, identity.name())});
   }

@@ -161,6 +161,17 @@ bool retains_foreign_level(const StoreCache& store, const Session& session) {
          session.identity.protocol_version() > store.get_feature_level();
 }
 
+absl::Status check_written_level(const ClusterState& state, const std::string& name) {
+  const Session* session = state.observations.find_session(state.get_identity(name).incarnation());
+  if (session == nullptr || !retains_foreign_level(state.store, *session)) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      fmt::format("switch {} writes feature level {} of another store until it is empty; "
+                  "delete that store's slices and drain it, or run `zinnia upgrade finalize`",
+                  name, session->identity.protocol_version()));
+}
+
 bool adopt_feature_level(Step& step, const std::string& name) {
   for (const IncarnationId& incarnation : step.state.observations.get_incarnations(name)) {
     const Session& session = *step.state.observations.find_session(incarnation);

@@ -34,4 +34,7 @@ bool adopt_feature_level(Step& step, const std::string& name);
 // this store's registration, its next Hello would prove that level.
 bool retains_foreign_level(const StoreCache& store, const Session& session);
 
+// Fails while switch `name` retains that level. The peers of a further endpoint might not read it.
+absl::Status check_written_level(const ClusterState& state, const std::string& name);
+
 }  // namespace zinnia::reconciler

@@ -248,6 +248,9 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
           status.removed() && status.version() == 0 ? kDeletedVersion : status.version();
     }
   }
+  if (session.vswitches.empty() && session.attachments.empty()) {
+    session.had_endpoints_at_hello = false;
+  }
 }
 
 // Divides the switch's CPU load among its replicas in proportion to their packets.

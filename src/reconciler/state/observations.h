@@ -34,7 +34,8 @@ struct Session {
   proto::Hello identity;
   // As listed in the last Hello.
   std::map<EndpointId, proto::Placement> placements;
-  // The message with the last Hello reported a vswitch or an attachment.
+  // The message with the last Hello reported a vswitch or an attachment, and the process has not
+  // been empty since.
   bool had_endpoints_at_hello = false;
   google::protobuf::RepeatedPtrField<proto::AttachmentStatus> former_attachments;
   std::map<SliceId, proto::SliceKeys> slice_keys;
