@@ -39,9 +39,11 @@ Model testers later showed it on real processes without a fault, at a gateway an
 
 **Cost.** One more group in the entry of such a vswitch.
 
-**Not covered (inferred).** A store that is restored from before the removal has no `former_shards`, so a switch that missed the last map keeps its outdated one.
+**After a restore** from before the removal, the store had no `former_shards`. A test with fake switches showed that the entry then had no group again.
 
 **Failed attempt.** An entry without a group erased a map of several shards if its placement version was later. The fuzz target `transfers` then failed, because its fabric sends a map and a placement in separate entries.
-A missing group is no evidence that the shards are gone, and the remainder was never reproduced, so the change was reverted.
+A missing group is no evidence that the shards are gone, so the change was reverted.
 
-**Test.** `ReshardingTest.AVSwitchWithoutShardingRemainsAGroupOfOne`
+**Second fix.** The vswitch's outline, which its switches return, carries `former_shards`, and the adopting `apply` takes it. The forwarding table is unchanged.
+
+**Tests.** `ReshardingTest.AVSwitchWithoutShardingRemainsAGroupOfOne` and `RestoredSplitTest.KeepsTheLastMapOfAVSwitchWhoseShardingWasRemoved`

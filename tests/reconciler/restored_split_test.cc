@@ -25,5 +25,26 @@ TEST_F(RestoredSplitTest, DoesNotBlockTheAdoptionOfASliceWithARemoteReplica) {
   EXPECT_NE(wait_for_operation(operation_id).state(), OperationView::STATE_RUNNING);
 }
 
+// MOV-400
+TEST_F(RestoredSplitTest, KeepsTheLastMapOfAVSwitchWhoseShardingWasRemoved) {
+  create_slice(make_elastic_spec(2));
+  const FakeStore backup = store;
+  const uint64_t former_version = read_map().version();
+  const proto::SliceSpec spec = make_sharded_spec({0, 0});
+  ASSERT_EQ(apply_spec(spec), "");
+  ASSERT_TRUE(run_until([&] { return !read_slice().vswitches(0).has_shards(); }));
+  run_for(1s);
+  restore_store(backup);
+  ASSERT_EQ(apply_spec(spec), "");
+  start_switch("s6");
+  run_for(3s);
+  wait_for_operation(
+      start_operation(parse_request("move { slice: 'acme' vswitch: 'v1' to: 's6' }")));
+  const proto::EndpointGroup& group =
+      switches["s6"].forwarding.at(read_slice().vswitches(0).id()).group();
+  EXPECT_GT(group.version(), former_version);
+  EXPECT_THAT(group.members(), SizeIs(1));
+}
+
 }  // namespace
 }  // namespace zinnia::testing

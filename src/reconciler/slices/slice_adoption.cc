@@ -146,6 +146,9 @@ void merge_outline(const proto::Placement& reported, proto::SliceRecord& slice) 
       entry.shards().version() < outline.shards().version()) {
     *entry.mutable_shards() = outline.shards();
   }
+  if (entry.former_shards().version() < outline.former_shards().version()) {
+    *entry.mutable_former_shards() = outline.former_shards();
+  }
   if (entry.config().version() < config.version()) {
     if (!outline.has_shards()) {
       entry.clear_shards();
@@ -283,6 +286,8 @@ proto::VSwitchMetadata make_outline(const StoreCache& store, const proto::VSwitc
   if (const VSwitchEntry& entry = get_vswitch_entry(slice, vswitch.placement().vswitch_id());
       entry.has_shards()) {
     *outline.mutable_shards() = entry.shards();
+  } else if (entry.has_former_shards()) {
+    *outline.mutable_former_shards() = entry.former_shards();
   }
   outline.mutable_config()->set_name(config.name());
   outline.mutable_config()->set_version(config.version());
