@@ -8,8 +8,8 @@
 
 Treating every adopted primary outside its `site` as displaced would have needed no new field, but would undo a requested move (RST-25).
 
-**Cost.** One optional field, which earlier programs pass on or ignore.
+The homes of attachments, and of vswitches without a `site`, were still lost. The outline now has the home switches too, and each gateway returns the attachment's home gateway.
 
-**Remains.** The homes of attachments, and of vswitches without a `site`, are still lost, so these stay where they run.
+**Cost.** Three more fields, which earlier programs pass on or ignore. A gateway of release 0.3.0 returns no home, so its attachment stays where it runs.
 
-**Test.** `RestoredReturnTest.AnEvacuatedVSwitchReturnsToItsSite` fails without the fix. `ARequestedMoveOutOfTheSiteStays` covers the other case. The tester's script holds.
+**Tests.** `RestoredReturnTest.AnEvacuatedVSwitchReturnsToItsSite` and `AttachmentsAndAVSwitchWithoutASiteReturn` fail without the fix. `ARequestedMoveOutOfTheSiteStays` covers the other case. The tester's script holds.

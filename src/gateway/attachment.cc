@@ -317,6 +317,7 @@ proto::AttachmentStatus Attachment::build_status() const {
   status.set_version(version_);
   status.set_slice_name(last_update_.slice_name());
   status.set_slice_generation(last_update_.slice_generation());
+  status.set_home_gateway(last_update_.home_gateway());
   *status.mutable_spec() = spec_;
   if (is_active()) {
     links_.add_status(status);

@@ -136,6 +136,7 @@ void add_attachment_update(const ClusterState& state, const proto::AttachmentRec
   if (is_named && slice != nullptr) {
     update.set_slice_name(attachment.slice_name());
     update.set_slice_generation(slice->generation());
+    update.set_home_gateway(attachment.home_gateway());
     update.set_drain_fence(slice->drain_fence());
     if (is_movable(update.spec())) {
       update.set_spec_digest(compute_spec_digest(update));

@@ -226,6 +226,7 @@ proto::SwitchMessage FakeCluster::build_report(const FakeSwitch& fake) const {
     status.set_version(update.version());
     status.set_slice_name(update.slice_name());
     status.set_slice_generation(update.slice_generation());
+    status.set_home_gateway(update.home_gateway());
     *status.mutable_spec() = update.spec();
     status.set_epoch(update.epoch());
     status.set_term(update.term());

@@ -171,6 +171,24 @@ TEST_P(RestoredReturnTest, AnEvacuatedVSwitchReturnsToItsSite) {
   EXPECT_THAT(read_members().front(), StartsWith("west"));
 }
 
+TEST_P(RestoredReturnTest, AttachmentsAndAVSwitchWithoutASiteReturn) {
+  spec = make_movable_spec({"gw-west", "gw-north"});
+  ASSERT_EQ(send_request(ApplySliceRequest{.spec = spec, .allows_packet_loss = true}).status,
+            absl::OkStatus());
+  run_for(2s);
+  expect_success("move { slice: 'acme' to: 'west1' backups: 'west2' backups: 'west3' }");
+  ASSERT_THAT(read_gateways(), ElementsAre("gw-west", "gw-west"));
+  backup = store;
+  expect_success("drain { of { site: 'west' } to_sites: 'north' }");
+  restore_and_apply();
+  ASSERT_THAT(read_gateways(), ElementsAre("gw-north", "gw-north"));
+  expect_success("uncordon { site: 'west' }");
+  run_for(2s);
+  expect_success("rebalance {}");
+  EXPECT_EQ(read_members().front(), "west1");
+  EXPECT_THAT(read_gateways(), ElementsAre("gw-west", "gw-west"));
+}
+
 TEST_P(RestoredReturnTest, ARequestedMoveOutOfTheSiteStays) {
   restore_and_apply();
   expect_success("rebalance {}");

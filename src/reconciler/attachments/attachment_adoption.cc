@@ -159,15 +159,20 @@ proto::AttachmentRecord& adopt_attachment(Step& step, const proto::SliceRecord& 
   proto::AttachmentRecord& attachment = step.edit_attachment(id);
   proto::AttachmentUpdate& update = *attachment.mutable_update();
   update.set_attachment_id(id);
-  bool has_lost_writes = false;
+  uint64_t latest_version = stored_version;
+  std::string home_gateway;
   for (const auto& [gateway, status] : list_attachment_reports(step.state, slice.id(), id)) {
-    has_lost_writes |= status->version() > stored_version;
+    if (status->version() > latest_version) {
+      latest_version = status->version();
+      home_gateway = status->home_gateway();
+    }
     status->has_lane() ? adopt_lanes(step.state, *status, attachment)
                        : add_member(step.store, gateway, update);
     if (is_later(*status, update)) {
       set_active_gateway(attachment, gateway, *status);
     }
   }
+  const bool has_lost_writes = latest_version > stored_version;
   if (update.has_lanes()) {
     // The vswitch may have a later group than every gateway that has reported.
     update.mutable_lanes()->set_version(step.store.get_successor(update.lanes().version()));
@@ -187,7 +192,7 @@ proto::AttachmentRecord& adopt_attachment(Step& step, const proto::SliceRecord& 
   if (has_lost_writes) {
     // The recorded gateway may have left its view, and must not start it again.
     update.set_is_observed(true);
-    attachment.set_home_gateway(update.spec().gateway());
+    attachment.set_home_gateway(home_gateway.empty() ? update.spec().gateway() : home_gateway);
     if (update.has_move()) {
       set_final_state(step, update.move().id(), proto::MoveView::STATE_ABORTED,
                       "the store was restored to a time before the end of the move");

@@ -182,7 +182,9 @@ void replace_placement(const VSwitchStep& vswitch, const Placement& newest,
   vswitch.edit_record().clear_superseded_set();
   vswitch.edit_record().clear_previous_set();
   vswitch.edit_record().clear_move_ids();
-  vswitch.edit_record().clear_home_switches();
+  if (&newest != &vswitch.placement) {
+    *vswitch.edit_record().mutable_home_switches() = newest.outline().home_switches();
+  }
   if (newest.outline().has_displaced_from_site()) {
     vswitch.edit_record().set_displaced_from_site(newest.outline().displaced_from_site());
   }

@@ -279,6 +279,7 @@ proto::VSwitchMetadata make_outline(const StoreCache& store, const proto::VSwitc
   outline.set_slice_generation(slice.generation());
   outline.set_displaced_from_site(
       is_displaced_from_site(store, vswitch) ? vswitch.displaced_from_site() : "");
+  *outline.mutable_home_switches() = vswitch.home_switches();
   for (const VSwitchEntry& entry : slice.vswitches()) {
     outline.add_vswitch_ids(entry.id());
   }
@@ -396,6 +397,7 @@ void adopt_vswitch(Step& step, const proto::Placement& reported) {
   *record.mutable_placement() = reported;
   record.mutable_placement()->clear_outline();
   record.set_displaced_from_site(reported.outline().displaced_from_site());
+  *record.mutable_home_switches() = reported.outline().home_switches();
   // See has_unrecorded_state_loss().
   if (reported.generation() > 1) {
     record.set_state_lost_at_s(step.unix_time_s);
