@@ -44,12 +44,24 @@ void Attachment::hold_ingress(Bytes frame) {
 
 bool Attachment::recall_fragments() {
   // The link of a lane ends only without a client.
-  if (std::exchange(drain_->has_recalled, true) || lane_ != nullptr) {
+  drain_->has_recalled |= lane_ != nullptr;
+  // Otherwise the remaining fragments arrive at another gateway.
+  const auto needs_recall = [&](const auto& link) {
+    return drain_->closures.keeps_gateway(link->get_end());
+  };
+  // The answer would wait behind that egress, and the held frames with it, even after a
+  // cancellation.
+  const auto has_unread_egress = [&](const auto& link) {
+    LinkReceiver& receiver = link->get_receiver();
+    receiver.consume_control_records();
+    return needs_recall(link) && receiver.count_unread_bytes() != 0;
+  };
+  if (drain_->has_recalled || std::ranges::any_of(links_, has_unread_egress)) {
     return false;
   }
+  drain_->has_recalled = true;
   for (const auto& link : links_) {
-    // Otherwise the remaining fragments arrive at another gateway.
-    if (drain_->closures.keeps_gateway(link->get_end())) {
+    if (needs_recall(link)) {
       queue_recall_marker(link->get_sender(), {.kind = RecallMarker::Kind::kRequest});
       drain_->recall_streams.push_back(link->get_end().get_input_id());
     }
@@ -142,13 +154,13 @@ Time Attachment::run_drain(Time now) {
         peek_link(*link, 1, slice_.local.batch, now);
       }
     }
-    // A handoff passes on only the frames in the link.
+    // A handoff passes on only the frames in the link, and waits until the held ones are there.
     const bool is_moving = role_ != nullptr && role_->is_moving();
     if (must_stop_ingress() && !is_moving) {
       drain_->hold_start_time = std::min(drain_->hold_start_time, get_earliest_arrival(now));
       slice_.moves.report_move();
       deadline = recall_fragments() ? now : deadline;
-    } else if (is_moving || !is_recall_pending()) {
+    } else if (!is_recall_pending()) {
       drain_->has_recalled = false;
       drain_->recall_streams.clear();
       if (!drain_->held_batches.empty()) {

@@ -1,5 +1,6 @@
 // A fixed attachment whose peer has three shards.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "gateway/test_gateway.h"
 #include "link/fragment_recall.h"
@@ -155,6 +156,75 @@ TEST_F(ShardLinksTest, RecalledFragmentsPrecedeTheHeldFramesOfACancelledDrain) {
     run_network();
   }
   EXPECT_THAT(shards[0].ingress, ElementsAre(fragment, create_frame(0, 2), create_frame(0, 3)));
+}
+
+// MOV-924: the answer to a recall follows the link's egress.
+class CancelledDrainTest : public ShardLinksTest {
+ protected:
+  void set_input_stopped(bool stops_input) {
+    proto::LinkClosure closure;
+    closure.set_link_id(update.port().link_id());
+    closure.set_drain_id(1);
+    closure.set_stops_input(stops_input);
+    attachment->handle_link_closure(closure, network.now);
+    run_network();
+  }
+
+  void block_egress_behind_a_frame() {
+    set_egress_blocked(true);
+    for (int index = 0; index < 2; ++index) {
+      shards[0].send_record(create_frame(0));
+      run_network();
+    }
+  }
+
+  void end_recall() {
+    shards[0].send_record(view_object(RecallMarker{.kind = RecallMarker::Kind::kEnd}));
+    run_network();
+  }
+};
+
+TEST_F(CancelledDrainTest, ReleasesTheFramesOfAClientThatDoesNotRead) {
+  block_egress_behind_a_frame();
+  set_input_stopped(true);
+  send_frame(create_frame(0, 2));
+  set_input_stopped(false);
+  EXPECT_THAT(shards[0].ingress, ElementsAre(create_frame(0, 2)));
+}
+
+TEST_F(CancelledDrainTest, ARecallFollowsOnceTheClientHasRead) {
+  block_egress_behind_a_frame();
+  set_input_stopped(true);
+  EXPECT_THAT(attachment->build_status().link_drains(), testing::IsEmpty());
+  send_frame(create_frame(0, 2));
+  set_egress_blocked(false);
+  run_network();
+  set_input_stopped(false);
+  EXPECT_THAT(shards[0].ingress, ElementsAre());
+  end_recall();
+  EXPECT_THAT(shards[0].ingress, ElementsAre(create_frame(0, 2)));
+}
+
+TEST_F(CancelledDrainTest, KnownBugAClientThatStopsReadingDuringTheRecallStaysHeld) {
+  set_input_stopped(true);
+  block_egress_behind_a_frame();
+  end_recall();
+  send_frame(create_frame(0, 2));
+  set_input_stopped(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shards[0].ingress.size(), 1) << "MOV-924", "MOV-924");
+}
+
+TEST_F(CancelledDrainTest, AMoveReleasesNoFrameBeforeTheRecallHasEnded) {
+  set_input_stopped(true);
+  send_frame(create_frame(0, 2));
+  set_input_stopped(false);
+  update.mutable_spec()->set_site("edge");
+  update.mutable_move()->set_id(7);
+  publish_update();
+  run_network();
+  EXPECT_THAT(shards[0].ingress, ElementsAre());
+  end_recall();
+  EXPECT_THAT(shards[0].ingress, ElementsAre(create_frame(0, 2)));
 }
 
 }  // namespace
