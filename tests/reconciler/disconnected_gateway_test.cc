@@ -69,6 +69,9 @@ TEST_P(DisconnectedGatewayTest, ADrainWaitsForTheReportOfAPrimaryThatHasJustLost
     return wait_for_operation(start_drain(/*allows_packet_loss=*/true));
   };
   EXPECT_THAT(run_drain().safe_to_stop(), IsEmpty());
+  if (!get_core().get_slice("acme")->attachments(0).lanes().empty()) {
+    EXPECT_THAT(run_dry("drain { of { name: 'gw3' } }").safe_to_stop(), IsEmpty());
+  }
   restart_replicas();
   run_for(5s);
   EXPECT_THAT(run_drain().safe_to_stop(), IsEmpty());

@@ -159,6 +159,20 @@ TEST_F(LanesTest, DisconnectedLaneIsRemovedOnlyAfterItsEviction) {
   EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
 }
 
+// OPS-1002
+TEST_F(LanesTest, TheLaneOfASuccessorAtTheSameAddressBlocksNoDrain) {
+  disconnect_switch("gw1");
+  switches["s1"].has_evicted_lanes = true;
+  apply_gateways("gateways: ['gw3', 'gw4']");
+  switches["s1"].has_evicted_lanes = false;
+  switches["gw5"].hello.set_address(switches["gw1"].hello.address());
+  start_switch("gw5");
+  run_for(1s);
+  apply_gateways("gateways: ['gw3', 'gw4', 'gw5']");
+  ASSERT_THAT(list_lanes(), ElementsAre("gw3", "gw4", "gw5"));
+  EXPECT_THAT(run_operation(format_drain("gw1")).safe_to_stop(), ElementsAre("gw1"));
+}
+
 TEST_F(LanesTest, ExcludedLaneDrainsBeforeItReleasesItsAddress) {
   switches["gw1"].drains_lanes = false;
   apply_gateways("gateways: ['gw3', 'gw4']");

@@ -418,6 +418,21 @@ bool may_use_removed_lane(const ClusterState& state, const proto::AttachmentReco
                           const proto::Member& gateway) {
   const proto::AttachmentUpdate& update = attachment.update();
   const proto::SliceRecord* slice = state.store.find_slice(attachment.slice_name());
+  if (slice == nullptr) {
+    return false;
+  }
+  // Another process may have taken the gateway's address.
+  std::vector<EndpointId> known_ids = list_endpoint_ids(*slice);
+  for (const EndpointId id : slice->attachment_ids()) {
+    if (const proto::AttachmentRecord* other = state.store.find_attachment(id)) {
+      std::ranges::transform(other->update().lanes().members(), std::back_inserter(known_ids),
+                             &Lane::endpoint_id);
+    }
+  }
+  const auto is_removed_lane = [&](const proto::LinkStatus& link) {
+    return link.peer_address() == gateway.address() &&
+           std::ranges::count(known_ids, link.peer_id()) == 0;
+  };
   const auto may_have_link = [&](EndpointId id) {
     const proto::VSwitchRecord* shard = state.store.find_vswitch(id);
     if (shard == nullptr) {
@@ -428,11 +443,9 @@ bool may_use_removed_lane(const ClusterState& state, const proto::AttachmentReco
         state.get_replica_status(placement, state.get_acting_primary(placement)).links();
     return links.empty()
                ? is_gateway_allowed(update.spec(), state.get_identity(gateway.switch_name()))
-               : std::ranges::count(links, gateway.address(), &proto::LinkStatus::peer_address) !=
-                     0;
+               : std::ranges::any_of(links, is_removed_lane);
   };
-  return slice != nullptr &&
-         std::ranges::any_of(list_member_ids(*slice, update.port().peer_id()), may_have_link);
+  return std::ranges::any_of(list_member_ids(*slice, update.port().peer_id()), may_have_link);
 }
 
 void adopt_lanes(const ClusterState& state, const proto::AttachmentStatus& status,

@@ -163,6 +163,21 @@ std::vector<planner::Index> SliceSnapshot::list_targets(const proto::AttachmentR
 
 void SliceSnapshot::add_lane_drains(const proto::AttachmentRecord& record) {
   const EndpointId id = record.update().attachment_id();
+  if (const proto::OperationRequest& request = context_.operation.view().request();
+      request.dry_run() && request.has_drain()) {
+    for (const std::string& name : context_.operation.vacated_switches()) {
+      const ClusterState& state = context_.state;
+      const proto::Member process = state.make_member(name);
+      if (state.get_identity(name).gateway() && !state.is_reachable(process) &&
+          !state.store.get_indexes().attachments_by_gateway.get_values(name).contains(id) &&
+          may_use_removed_lane(state, record, process)) {
+        blockers_.push_back(format_blocker(
+            record,
+            fmt::format("gateway {} is not connected, and the vswitch may still use its lane",
+                        name)));
+      }
+    }
+  }
   for (const std::string& gateway : list_remaining_gateways(record.update())) {
     if (!is_vacated(gateway)) {
       continue;
