@@ -9,3 +9,8 @@
 **Cost.** None.
 
 **Test.** The tests of tests/web/test_dashboard.py that name OPS-541 and OPS-542.
+
+**Second fix.** No event recorded the loss of a lane, because `AttachmentMonitor` looked only at the whole attachment. It now raises `LaneDown` and `LaneReady`. The test is `AttachmentMonitorTest.*`.
+
+**The counts of 0 packets** were not reproduced as an error. They cover only the drained lane during its drain, which takes milliseconds for a stream, while the slice's drops cover at least 1 s after it.
+`test_a_drain_counts_the_frames_that_enter_its_lane_meanwhile` prolongs a drain, and gets the exact count without any change. The 27 drops of `link_reset` were not traced; that scenario restarts the drained gateway within that second.

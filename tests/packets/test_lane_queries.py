@@ -5,6 +5,7 @@ import json
 
 from scapy.utils import rdpcap
 
+from harness import wait_until
 from test_gateway_moves import run_cli
 from test_lanes import FLOW_COUNT, FRAMES, TRAILER, create_tenant  # noqa: F401
 
@@ -36,6 +37,35 @@ def test_the_sum_includes_former_lanes(tenant):
     tenant.run_operation(uncordon={"name": "gw1"})
     tenant.expect_both_lanes()
     check_counters()
+
+
+def test_a_drain_counts_the_frames_that_enter_its_lane_meanwhile(tenant):
+    """OPS-541. The drain cannot end before the client reads again."""
+    def read_lane_count():
+        endpoints = tenant.cluster.call_api("GET", "slices/lanes/statistics")["endpoints"]
+        return sum(int(lane["statistics"]["packets_in"]) for entry in endpoints
+                   for lane in entry["shards"] if lane["name"] == "lan:gw1")
+
+    def is_draining():
+        view = tenant.cluster.call_api("GET", "slices/lanes")["attachments"][0]
+        return (view["lanes"][0]["state"], view["health"]) == ("STATE_DRAINING", "HEALTH_PROTECTED")
+
+    def find_traffic():
+        moves = tenant.cluster.call_api("GET", path)["moves"]
+        return next((move.get("traffic") for move in moves if move["vswitch"] == "lan"), None)
+
+    former_count = read_lane_count()
+    operation = tenant.cluster.call_api("POST", "operations", {"drain": {"of": {"name": "gw1"}}})
+    path = f"operations/{operation['id']}"
+    wait_until(is_draining, "the gateway's update")
+    connection = tenant.clients["lan"].connections["gw1"]
+    connection.queue_body(FRAMES[0] + TRAILER.pack(0, tenant.sent_count))
+    connection.exchange_bytes()
+    wait_until(lambda: read_lane_count() == former_count + 1, "the frame")
+    tenant.run_until(find_traffic, sends_frames=False)
+    traffic = find_traffic()
+    assert (int(traffic["packets_entered"]), int(traffic["packets_dropped"])) == (1, 0)
+    tenant.run_operation(uncordon={"name": "gw1"})
 
 
 def test_a_capture_has_the_frames_of_every_lane(tenant, tmp_path):
