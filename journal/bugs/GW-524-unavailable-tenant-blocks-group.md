@@ -15,3 +15,7 @@ A restarted gateway still does not announce while it cannot start a lane that ru
 **Cost.** A drain that aborts for an unavailable vswitch has withdrawn the route, and the gateway announces again only after `zinnia uncordon`.
 
 **Test.** `VxlanLanes.DrainedGatewayWithdrawsDuringAnOutageOfTheVSwitch`.
+
+**The announcement (open).** Two designs were examined, and neither was built. Exempting an unavailable vswitch in the controller turns a delay for the other tenants, who keep their remaining gateways, into a loss for that one.
+Holding its frames in the joining lane is lossless only until another route changes: the other lanes do not ask a lane that no shard has admitted, so later frames would overtake the held ones.
+`NewVxlanLane.KnownBugAnUnavailableVSwitchPreventsTheAnnouncement` is the expected failure, and `unavailable_tenant_blocks_group.py` still fails for that reason.

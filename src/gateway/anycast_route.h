@@ -85,6 +85,11 @@ class AnycastRoute {
   uint32_t get_ingress_silence_ms(Time now) const;
   EndpointId get_newest_attachment_id() const { return newest_attachment_id_; }
 
+  // It may announce, and does not because of is_gateway_inferior().
+  bool is_withheld(Time now) const {
+    return !is_announced(now) && intent_ == RouteVote::Intent::kAnnounce &&
+           inferior_since_ != kNever;
+  }
   // The path whose failed capacity proof prevents a planned change.
   const RouteProof::NarrowPath& get_narrow_path() const { return proof_.get_narrow_path(); }
 

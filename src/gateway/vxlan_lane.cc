@@ -49,6 +49,7 @@ void VxlanLane::set_route(std::shared_ptr<AnycastRoute> route) {
 
 void VxlanLane::set_group(const proto::EndpointGroup& group) {
   Lane::set_group(group);
+  has_left_shards_ &= is_draining_;
   may_announce_ =
       std::ranges::find(group.members(), id_, &proto::EndpointGroup::Member::endpoint_id)
           ->may_announce();
@@ -68,6 +69,9 @@ void VxlanLane::set_config(const VxlanConfig& config, uint64_t version) {
 void VxlanLane::follow_links() {
   peers_.set_shard_count(links_.size());
   Lane::follow_links();
+  if (links_.size() < link_states_.size()) {
+    removed_lease_end_ = slice_.local.outbox.get_time() + LanePeers::kPresenceTimeout;
+  }
   link_states_.resize(links_.size());
   if (claims_ != nullptr) {
     claims_->set_transfer(has_transfer_);
@@ -366,6 +370,11 @@ RouteVote VxlanLane::build_vote(Time now) const {
                  .presences = peers_.list_presences(now),
                  .is_new = is_new_,
                  .is_draining = is_draining_ && is_serving()};
+  if (now < removed_lease_end_) {
+    for (proto::LanePresence& other : std::views::values(vote.presences)) {
+      other.set_lease_mask(other.lease_mask() & ((uint64_t{1} << link_states_.size()) - 1));
+    }
+  }
   const bool has_substitute = std::ranges::any_of(
       std::views::values(vote.presences), [&](const proto::LanePresence& other) {
         return other.keeps_route() && !route_->is_route_ignored(other, now);
@@ -378,7 +387,7 @@ RouteVote VxlanLane::build_vote(Time now) const {
                                                  &proto::LanePresence::is_announced)) {
     vote.intent = RouteVote::Intent::kReturn;
   } else if (is_serving() &&
-             (!has_substitute || (is_draining_ && is_used_by_a_shard(now)) ||
+             (!has_substitute || (is_draining_ && !has_left_shards_ && is_used_by_a_shard(now)) ||
               (route_->is_announced(now) && !peers_.is_withdrawal_acknowledged(now)))) {
     vote.intent = RouteVote::Intent::kKeep;
   }
@@ -441,6 +450,8 @@ Time VxlanLane::advance_start(Time now) {
 }
 
 Time VxlanLane::advance_drain(bool has_held_ingress, Time now) {
+  // Each later shard would restart the wait of the whole group for its withdrawal.
+  has_left_shards_ |= is_draining_ && has_ended_egress();
   const Time silence_time =
       is_draining_ && has_ended_egress() ? route_->get_silence_time() : kNever;
   const Status::State state =
@@ -514,6 +525,8 @@ Time VxlanLane::run_session(bool has_held_ingress, Time now) {
   const bool is_announced = route_->is_announced(now);
   has_status_change_ |= std::exchange(is_announced_, is_announced) != is_announced;
   is_new_ &= !is_announced;
+  const bool is_withheld = is_started() && may_announce_ && route_->is_withheld(now);
+  has_status_change_ |= std::exchange(is_route_withheld_, is_withheld) != is_withheld;
   const bool has_narrow_path = route_->get_narrow_path().has_value();
   has_status_change_ |= std::exchange(has_narrow_route_path_, has_narrow_path) != has_narrow_path;
   Time deadline = kNever;
@@ -547,6 +560,11 @@ void VxlanLane::set_port_state(const PortState& port) {
 void VxlanLane::add_status(proto::AttachmentStatus& status) const {
   Lane::add_status(status);
   add_narrow_path(route_->get_narrow_path(), status);
+  if (is_route_withheld_ && status.error().empty()) {
+    status.set_error(
+        "it has withdrawn the anycast address, because it reaches fewer vswitches than another "
+        "gateway");
+  }
   status.mutable_lane()->set_is_announced(is_announced_);
   status.mutable_lane()->set_lacks_bgp_session(lacks_bgp_session_);
 }

@@ -144,13 +144,19 @@ class VxlanLane final : public Lane {
   // See LaneStatus.
   bool is_announced_ = false;
   bool lacks_bgp_session_ = false;
+  // In the present drain, all shards have once ended their egress.
+  bool has_left_shards_ = false;
   // See RouteVote.
   bool is_new_ = true;
+  // As last reported.
   bool has_narrow_route_path_ = false;
+  bool is_route_withheld_ = false;
   // By link.
   std::vector<LinkState> link_states_;
   LanePath path_;
   LanePeers peers_;
+  // Until then, another lane's presence may have the lease of a shard that a merge has removed.
+  Time removed_lease_end_ = Time::min();
   // When the channels to the other lanes were opened.
   Time epoch_start_{};
   SharedTenantState tenant_state_;

@@ -14,6 +14,9 @@ namespace {
 
 using proto::LaneView;
 
+// A gateway that supports it reports a withdrawal after a fault as the attachment's error.
+constexpr FeatureLevel kWithdrawalErrorLevel = 4;
+
 LaneView::State convert_state(proto::LaneStatus::State state) {
   switch (state) {
     case proto::LaneStatus::STATE_STARTED:
@@ -44,6 +47,10 @@ void set_anycast_state(const ClusterState& state, const proto::AttachmentRecord&
     set_state(LaneView::STATE_FAILED, "has no BGP session");
   } else if (is_started && status.lane().is_announced()) {
     view.set_state(LaneView::STATE_ACTIVE);
+  } else if (is_started && get_lane(update, gateway).may_announce() &&
+             state.observations.find_session(gateway.incarnation())->identity.max_feature_level() >=
+                 kWithdrawalErrorLevel) {
+    view.set_state(LaneView::STATE_STARTING);
   } else if (get_lane(update, gateway).may_announce() && status.version() >= update.version()) {
     set_state(LaneView::STATE_FAILED, is_started ? "has withdrawn the anycast address, because it "
                                                    "reaches fewer vswitches than another gateway"

@@ -1,9 +1,12 @@
 // VXLAN lanes behind a router with ECMP, with the controllers and the vswitches.
+#include <gtest/gtest-spi.h>
+
 #include "attachment/records.h"
 #include "base/lane_timeouts.h"
 #include "failover/replica.h"
 #include "packet/frame_builder.h"
 #include "simulation/scenarios/lane_scenario.h"
+#include "simulation/slice_specs.h"
 
 namespace zinnia::simulation {
 namespace {
@@ -402,6 +405,86 @@ TEST_P(VxlanLanes, RestartsInPlaceLoseNothing) {
 
 INSTANTIATE_TEST_SUITE_P(Shards, VxlanLanes, ::testing::Values(1, 3),
                          ::testing::PrintToStringParamName());
+
+// GW-763
+TEST(NewVxlanLane, IsStartingUntilItAnnounces) {
+  LaneScenario scenario({.anycast = AnycastOptions{}});
+  scenario.drain_gateway(1);
+  ASSERT_TRUE(scenario.run_until([&] { return scenario.is_safe_to_stop(1); }));
+  inject_fault(scenario.cluster, create_crash(scenario.cluster, {&scenario.get_gateway(1)}), 20ms);
+  scenario.environment.run_for(1s);
+  scenario.uncordon_gateway(1);
+  std::set<proto::Health> healths;
+  EXPECT_TRUE(scenario.run_until([&] {
+    healths.insert(scenario.get_slice_view().health());
+    return scenario.list_used_lanes().size() == 3;
+  }));
+  EXPECT_THAT(healths, ::testing::Not(::testing::Contains(proto::HEALTH_DEGRADED)));
+}
+
+TEST(NewVxlanLane, AGatewayThatReachesFewerVSwitchesIsReportedAsWithdrawn) {
+  LaneScenario scenario({.shard_counts = {1, 1}, .host_count = 6, .anycast = AnycastOptions{}});
+  ASSERT_TRUE(scenario.move_shard(0, {0, 1, 2}));
+  ASSERT_TRUE(scenario.move_shard(1, {3, 4, 5}));
+  scenario.inject_lane_fault(
+      create_path_fault(scenario.cluster, kCut, {&scenario.get_gateway(1)},
+                        {&scenario.get_host(3), &scenario.get_host(4), &scenario.get_host(5)}),
+      10s);
+  scenario.environment.run_for(5s);
+  const proto::LaneView& lane = scenario.get_slice_view().attachments(0).lanes(1);
+  EXPECT_EQ(lane.state(), proto::LaneView::STATE_FAILED);
+  EXPECT_THAT(lane.detail(), ::testing::HasSubstr("has withdrawn the anycast address"));
+}
+
+// GW-524. `lan` and `wan` stand for two tenants, and the vswitch next to `wan` is unavailable.
+TEST(NewVxlanLane, KnownBugAnUnavailableVSwitchPreventsTheAnnouncement) {
+  LaneScenario scenario({.shard_counts = {1, 1}, .host_count = 6, .anycast = AnycastOptions{}});
+  ASSERT_TRUE(scenario.move_shard(0, {0, 1, 2}));
+  ASSERT_TRUE(scenario.move_shard(1, {3, 4, 5}));
+  scenario.drain_gateway(1);
+  ASSERT_TRUE(scenario.run_until([&] { return scenario.is_safe_to_stop(1); }));
+  for (const size_t index : {3, 4}) {
+    inject_fault(scenario.cluster, create_pause(scenario.get_host(index)), 20s);
+  }
+  scenario.environment.run_for(5s);
+  scenario.uncordon_gateway(1);
+  scenario.environment.run_for(8s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(scenario.list_used_lanes(), ElementsAre(0, 1, 2)) << "GW-524",
+                          "GW-524");
+}
+
+// GW-735. The parameter is the seed.
+class DrainBesideSplits : public ::testing::TestWithParam<uint64_t> {
+ protected:
+  // A request during an unfinished split or merge is refused.
+  void request_reshardings() {
+    const proto::SliceView& view = scenario.get_slice_view();
+    scenario.cluster.controllers[0]->submit_request(
+        build_resharding(view, "v0", list_shard_views(view).size() == 1 ? 2 : 1),
+        [](const ApiResponse&) {});
+    scenario.environment.schedule_action(20ms, [this] {
+      if (is_resharding) {
+        request_reshardings();
+      }
+    });
+  }
+
+  LaneScenario scenario{{.anycast = AnycastOptions{}, .profile = {.has_transfers = true}},
+                        GetParam()};
+  bool is_resharding = true;
+};
+
+TEST_P(DrainBesideSplits, FinishesInItsUsualTime) {
+  scenario.start_traffic(1ms);
+  request_reshardings();
+  scenario.environment.run_for(2s);
+  scenario.drain_gateway(1);
+  EXPECT_TRUE(scenario.run_until([&] { return scenario.is_safe_to_stop(1); }, 3s));
+  is_resharding = false;
+  scenario.expect_no_violation();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DrainBesideSplits, ::testing::Range<uint64_t>(1, 5));
 
 // MOV-600. Hosts 3 to 5 have a round trip of 180 ms to all other switches.
 class DistantVSwitch : public ::testing::Test {
