@@ -13,7 +13,8 @@ An interval for every frame was rejected on paper: it would delay each expiry by
 
 That fixed an addition, but a drain to one lane still lost 6,135 frames. With two links left, the policer no longer kept a history of its unused rate. It now does so whenever a port has lanes.
 
-**What remains (inferred).** Held frames of under 32 KiB still count as one burst at a `policer`, which matters if its burst is smaller.
+**What remains.** Held frames of under 32 KiB still count as one burst at a `policer`, which matters if its burst is smaller. `LanePolicer.KnownBugFewHeldFramesExceedASmallBurst` shows it with a burst of 10 packets.
+The receiving lane cannot tell such frames from any small batch, so a lower threshold has the cost of the rejected design. A fix needs the client, or the lane that got the flush record, to say how long the frames were held.
 
 **Cost.** After a lane change, a burst can be up to 10 s of the unused rate. The mean rate is unchanged. While a lane reads such backlogs, for up to 20 s, expiry and failing health checks wait, and `queue_delay_ms` exempts the frames, as after a gateway's pause.
 

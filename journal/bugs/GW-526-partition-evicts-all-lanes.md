@@ -15,6 +15,8 @@ Starting a session with some shards' admission was rejected: a shard that has no
 
 **Cost.** A silently lost stream lane is evicted 1 s later for each unavailable lower shard, unless the client reports it. With shards, each new session sends one more report. A VXLAN lane hears of its eviction up to 50 ms later.
 
-**What remains,** by reasoning: two evictions within one round trip of the client, or a partition that heals for a moment and returns. A lane that has left cannot start again until every shard admits it.
+**What remains** is two evictions within one round trip of the client. `LanePartition.KnownBugTwoEvictionsWithinARoundTripStopAllFlows` shows it with a client up to 200 ms away, if the second shard's cut starts 925 to 975 ms after the first.
+The shards cannot reach each other, so any rule by time has such a window. Closing it needs a session that starts without the other side's shard, or an eviction that waits for the client, and the first was rejected above. The second would let a client that stops reading block every eviction.
+A partition that heals for 1 to 150 ms and returns did not show it in 28 simulated cases, of which `InterruptedLanePartition.*` keeps 12. A lane that has left cannot start again until every shard admits it.
 
 **Test.** `LanePartition.*` and `LanesTest.AttachmentWhoseSessionsAllAwaitAdmissionIsNotProtected`.

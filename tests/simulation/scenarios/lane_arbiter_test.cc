@@ -1,5 +1,7 @@
 // When a vswitch evicts and admits lanes, and what a lost lane costs the others.
 
+#include <gtest/gtest-spi.h>
+
 #include "failover/replica.h"
 #include "simulation/scenarios/lane_scenario.h"
 
@@ -336,10 +338,10 @@ TEST_F(LaneArbitration, HandoffDuringAPollLeavesNoLaneSuspended) {
 // GW-526. Each side of the partition has one shard and one lane of each attachment.
 class LanePartition : public ::testing::Test {
  protected:
-  void create_scenario(std::optional<AnycastOptions> anycast) {
+  void create_scenario(std::optional<AnycastOptions> anycast, Duration max_client_delay = 500us) {
     scenario = std::make_unique<LaneScenario>(LaneOptions{.gateway_count = 2,
                                                           .shard_counts = {2},
-                                                          .max_client_delay = 500us,
+                                                          .max_client_delay = max_client_delay,
                                                           .host_count = 6,
                                                           .anycast = anycast});
     separate_shards(*scenario);
@@ -364,13 +366,17 @@ class LanePartition : public ::testing::Test {
                                 5s);
   }
 
-  void expect_flows_of_one_shard() const {
+  // Of the packets that are sent in the fourth second from now.
+  ptrdiff_t count_later_deliveries() const {
     scenario->environment.run_for(3s);
     const auto first_index = std::ssize(scenario->packets);
     scenario->environment.run_for(1s);
-    EXPECT_GT(std::count_if(scenario->packets.begin() + first_index, scenario->packets.end(),
-                            [](const auto& packet) { return packet.delivery_time != kNever; }),
-              200);
+    return std::count_if(scenario->packets.begin() + first_index, scenario->packets.end(),
+                         [](const auto& packet) { return packet.delivery_time != kNever; });
+  }
+
+  void expect_flows_of_one_shard() const {
+    EXPECT_GT(count_later_deliveries(), 200);
     EXPECT_NE(scenario->get_slice_view().health(), proto::HEALTH_PROTECTED);
     scenario->expect_no_violation();
   }
@@ -393,6 +399,51 @@ TEST_F(LanePartition, SessionThatCannotStartJustifiesNoEviction) {
   // Extends the first cut to the end of the second.
   cut_paths(list_switches(0), list_hosts(1));
   expect_flows_of_one_shard();
+}
+
+// GW-526. The second cut starts about as much later as shard 1 delays its eviction.
+TEST_F(LanePartition, KnownBugTwoEvictionsWithinARoundTripStopAllFlows) {
+  ptrdiff_t min_delivered_count = PTRDIFF_MAX;
+  for (Duration delay = 875ms; delay <= 1025ms; delay += 25ms) {
+    ASSERT_NO_FATAL_FAILURE(create_scenario(std::nullopt, 200ms));
+    cut_paths(list_switches(0), list_hosts(1));
+    scenario->environment.run_for(delay);
+    cut_paths(list_switches(0), list_switches(1));
+    min_delivered_count = std::min(min_delivered_count, count_later_deliveries());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(min_delivered_count, 200) << "GW-526", "GW-526");
+}
+
+// The parameters are the lengths of the first partition and of its interruption, in ms.
+class InterruptedLanePartition : public LanePartition,
+                                 public ::testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(InterruptedLanePartition, FlowsOfOneShardContinue) {
+  const auto [cut_ms, interruption_ms] = GetParam();
+  ASSERT_NO_FATAL_FAILURE(create_scenario(std::nullopt));
+  scenario->inject_lane_fault(
+      create_path_fault(scenario->cluster, kCut, list_switches(0), list_switches(1)), cut_ms * 1ms);
+  scenario->environment.run_for((cut_ms + interruption_ms) * 1ms);
+  cut_paths(list_switches(0), list_switches(1));
+  expect_flows_of_one_shard();
+}
+
+INSTANTIATE_TEST_SUITE_P(Durations, InterruptedLanePartition,
+                         ::testing::Combine(::testing::Values(400, 600, 1400, 2000),
+                                            ::testing::Values(3, 20, 80)));
+
+// GW-762. The gateways reach each other, and each reaches only one shard.
+TEST_F(LanePartition, KnownBugCrossedCutsLoseTheFlowsOfVxlanLanes) {
+  ASSERT_NO_FATAL_FAILURE(create_scenario(AnycastOptions{}));
+  for (const size_t side : {0, 1}) {
+    cut_paths({&scenario->get_gateway(side)}, list_hosts(1 - side));
+  }
+  const Time start = scenario->environment.get_time() + 3s;
+  scenario->environment.run_for(4900ms);
+  const double delay_ms = scenario->find_worst_delay_ms([&](const LaneScenario::Packet& packet) {
+    return packet.send_time >= start && packet.send_time < start + 500ms;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay_ms, 1000) << "GW-762", "GW-762");
 }
 
 // Each lane still receives the messages of the shard that evicts it.

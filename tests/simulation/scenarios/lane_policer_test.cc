@@ -1,4 +1,6 @@
 // A policer whose input comes from several lanes, and waits for its vswitch.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/lane_scenario.h"
 #include "simulation/slice_specs.h"
 
@@ -83,6 +85,35 @@ TEST_P(LanePolicer, StalledGatewaysDropNoConformingPacket) {
 TEST_P(LanePolicer, BurstOfStalledSenderIsDropped) {
   sender_stall = 780ms;
   EXPECT_THAT(pause_move_and_pause(), ::testing::AllOf(::testing::Gt(0), ::testing::Le(273 - 149)));
+}
+
+// GW-518. The client holds about 35 frames until the draining lane echoes its flush record.
+TEST_P(LanePolicer, KnownBugFewHeldFramesExceedASmallBurst) {
+  proto::SliceSpec spec = scenario.cluster.slices[0].spec;
+  add_function(*spec.mutable_vswitches(0),
+               "policer { from_inside { packets_per_s: 450 burst_packets: 10 } }");
+  scenario.cluster.controllers[0]->submit_request(
+      ApplySliceRequest{spec},
+      [](const ApiResponse& response) { EXPECT_EQ(response.status, absl::OkStatus()); });
+  scenario.environment.run_for(2s);
+  const auto earlier_count = std::ssize(scenario.packets);
+  // The echo may precede a pause.
+  for (int count = 0; count < 10; ++count) {
+    scenario.drain_gateway(1);
+    ASSERT_TRUE(scenario.run_until([&] { return scenario.list_used_lanes().size() == 1; }));
+    inject_fault(scenario.cluster, create_pause(scenario.get_gateway(1)), 200ms);
+    scenario.environment.run_for(1s);
+    scenario.uncordon_gateway(1);
+    ASSERT_TRUE(scenario.wait_for_lanes({0, 1}));
+    scenario.environment.run_for(1s);
+  }
+  is_sending = false;
+  scenario.environment.run_for(1s);
+  const auto is_lost = [](const auto& packet) { return packet.delivery_time == kNever; };
+  EXPECT_TRUE(
+      std::none_of(scenario.packets.begin(), scenario.packets.begin() + earlier_count, is_lost));
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(std::ranges::count_if(scenario.packets, is_lost), 0) << "GW-518", "GW-518");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LanePolicer, ::testing::Range<uint64_t>(1, 9));
