@@ -198,6 +198,10 @@ std::vector<ByteVector> Pipeline::take_fragments(uint32_t port, Slot& cursor) {
   return chain_->get_reassembler().take_fragments(port, cursor);
 }
 
+void Pipeline::abandon_datagrams(uint32_t port, Time clock) {
+  chain_->get_reassembler().abandon_datagrams(port, clock);
+}
+
 size_t Pipeline::count_partial_datagrams() const {
   return chain_->get_reassembler().count_datagrams();
 }

@@ -83,6 +83,8 @@ class Pipeline {
 
   // See Reassembler::take_fragments().
   std::vector<ByteVector> take_fragments(uint32_t port, Slot& cursor);
+  // See Reassembler::abandon_datagrams().
+  void abandon_datagrams(uint32_t port, Time clock);
   size_t count_partial_datagrams() const;
 
   // False if process_frames() leaves every frame as it was.

@@ -135,6 +135,11 @@ std::optional<Reassembler::Datagram> Reassembler::add_fragment(const PacketView&
     drops_.count_drop(proto::DROP_REASON_FRAGMENT_TIMEOUT, take_frames(key).size());
     entry = {};
   }
+  if (const auto min_expiry = min_expiries_.find(get_port_id(port));
+      entry && min_expiry != min_expiries_.end() && entry->value.expiry < min_expiry->second) {
+    drops_.count_drop(proto::DROP_REASON_LINK_RESET, take_frames(key).size());
+    entry = {};
+  }
   PartialDatagram datagram = entry ? entry->value
                                    : PartialDatagram{.expiry = get_tick(time.clock + kTimeout) + 1,
                                                      .serial_number = ++datagram_count_};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 
 #include "base/drop_counters.h"
@@ -45,6 +46,12 @@ class Reassembler final : public TableOwner {
   // Discards a bounded number of datagrams that are older than kTimeout.
   void expire_datagrams(Time clock, Time watermark);
   Time get_next_expiry() const { return datagrams_.get_entry_count() == 0 ? kNever : next_scan_; }
+
+  // No datagram of `port` from before `clock` may complete. Each is dropped with its next fragment,
+  // or at its timeout.
+  void abandon_datagrams(uint32_t port, Time clock) {
+    min_expiries_[get_port_id(port)] = get_tick(clock + kTimeout) + 1;
+  }
 
   // Removes and returns the fragments from `port` of a bounded number of datagrams. Advances
   // `cursor`, which is 0 at first and kNoSlot at the end.
@@ -140,6 +147,8 @@ class Reassembler final : public TableOwner {
   // For each port, a number that an update of other ports does not change.
   std::vector<uint32_t> port_ids_;
   std::vector<uint32_t> former_port_ids_;
+  // By port ID: the earliest expiry of a datagram that is not abandoned.
+  std::map<uint32_t, Tick> min_expiries_;
   std::optional<uint32_t> inside_port_;
   uint32_t datagram_count_ = 0;
   Slot eviction_cursor_ = 0;

@@ -392,7 +392,25 @@ void Primary::apply_config(const CompiledConfig& config, Time now, uint32_t stat
                                        : state_loss_count != 0) {
     checkpoint.set_state_loss_count(state_loss_count);
   }
+  // A vswitch sends only whole datagrams. One that waits at such a port is from an earlier link,
+  // and the next link may recall the rest of it, behind the later packets of its flow.
+  std::vector<uint32_t> abandoned_ports;
+  const auto& ports = config.spec.ports();
+  for (size_t index = 0; index < links_.size(); ++index) {
+    if (links_.is_sibling_link(index) || links_[index]->is_peer_gateway()) {
+      continue;
+    }
+    const proto::Port& former =
+        log_.get_state().get_config().ports(static_cast<int>(links_.get_port(index)));
+    const auto port = std::ranges::find(ports, former.name(), &proto::Port::name);
+    if (port != ports.end() && port->peer_id() != former.peer_id()) {
+      abandoned_ports.push_back(port - ports.begin());
+    }
+  }
   append_checkpoint(std::move(checkpoint), now, &config.spec);
+  for (const uint32_t port : abandoned_ports) {
+    log_.get_state().get_pipeline().abandon_datagrams(port, log_.get_state().get_clock(now));
+  }
 }
 
 void Primary::start_learner_log(Time now) {

@@ -63,3 +63,20 @@ def test_an_update_without_a_drain_counts_the_datagrams_of_a_removed_vswitch(cre
     PartialDatagrams(tenant)
     apply_chain(tenant, "b", query="?allow_packet_loss=true")
     wait_until(lambda: tenant.get_drop_count("link_reset") >= 2 * DATAGRAM_COUNT, "the drops")
+
+
+def test_a_later_update_completes_no_datagram_that_a_lossy_one_has_divided(create_slice):
+    """MOV-900."""
+    tenant = create_slice(**make_chain("b"))
+    datagrams = PartialDatagrams(tenant)
+    apply_chain(tenant, "ab", query="?allow_packet_loss=true")
+    wait_until(lambda: len({view["health"] for view in tenant.get_view()["vswitches"]}) == 1,
+               "the new vswitch")
+    tenant.wait_until_protected()
+    for fragments, whole in zip(datagrams.datagrams, datagrams.whole_packets):
+        tenant.lan.send_packets(fragments[1], whole)
+        tenant.wan.expect_packets(whole)
+    apply_chain(tenant, "b")
+    tenant.lan.send_packets(datagrams.whole_packets[0])
+    tenant.wan.expect_packets(datagrams.whole_packets[0])
+    wait_until(lambda: tenant.get_drop_count("link_reset") >= 2 * DATAGRAM_COUNT, "the drops")
