@@ -1,6 +1,7 @@
 // `mappings`.
 #include <fmt/core.h>
 
+#include <map>
 #include <optional>
 
 #include "cli/commands.h"
@@ -55,9 +56,62 @@ struct LogReader {
   uint64_t shard_id = 0;
 };
 
+// Finds the records that a shard overwrote between its reader's last page and a merge.
+class MergeGapFinder {
+ public:
+  // `page` is the latest of `reader`, which has advanced beyond it.
+  void record_position(const LogReader& reader, const proto::MappingLogPage& page) {
+    if (!reader.prefix.empty()) {
+      Position& position = positions_[reader.vswitch.substr(reader.vswitch.rfind(':') + 1)];
+      position.next_sequence = reader.next_sequence;
+      position.is_checked = false;
+      if (!page.records().empty()) {
+        position.last_time_s = page.records().rbegin()->time_s();
+      }
+    }
+  }
+  // The merges in the first read preceded the command.
+  void finish_first_read() { is_following_ = true; }
+
+  void report_gaps(const proto::MappingLogPage& page, Console& console) {
+    for (const proto::MappingRecord& record : page.records()) {
+      const bool follows_merged_record =
+          std::exchange(was_merged_record_, record.former_sequence() != 0);
+      if (record.former_sequence() == 0) {
+        continue;
+      }
+      Position& position = positions_[std::to_string(record.former_shard_index())];
+      // An older record is from an earlier shard with that index.
+      if (record.time_s() < position.last_time_s - 1 || std::exchange(position.is_checked, true) ||
+          !is_following_ || record.former_sequence() <= position.next_sequence) {
+        continue;
+      }
+      // The preceding records may have filled the gap, if the shard had them from another merge.
+      console.print_note(fmt::format(
+          "Records {} to {} of shard {} {} overwritten before they were read.",
+          position.next_sequence, record.former_sequence() - 1, record.former_shard_index(),
+          follows_merged_record ? "may have been" : "were"));
+    }
+  }
+
+ private:
+  struct Position {
+    uint64_t next_sequence = 1;
+    double last_time_s = 0;
+    // Only a shard's first merged record can follow a gap.
+    bool is_checked = false;
+  };
+
+  // By shard index.
+  std::map<std::string, Position> positions_;
+  bool is_following_ = false;
+  bool was_merged_record_ = false;
+};
+
 // Prints up to the end that the log had at the first request, so that a busy NAT cannot prolong it.
 absl::Status print_new_records(const MappingsOptions& options, LogReader& reader,
-                               uint64_t& missed_count, ApiClient& client, Console& console) {
+                               uint64_t& missed_count, MergeGapFinder& gap_finder,
+                               ApiClient& client, Console& console) {
   for (std::optional<uint64_t> end_sequence;
        !end_sequence || reader.next_sequence < *end_sequence;) {
     const auto page = client.read_mapping_log(options.slice, reader.vswitch, options.function,
@@ -83,6 +137,7 @@ absl::Status print_new_records(const MappingsOptions& options, LogReader& reader
                          fmt::format("Records {} to {} were overwritten before they were read.",
                                      reader.next_sequence, page->oldest_sequence() - 1));
     }
+    gap_finder.report_gaps(*page, console);
     print_records(*page, reader.prefix, console);
     if (reader.log_id == 0 && page->log_id() != 0) {
       reader.log_id = page->log_id();
@@ -92,6 +147,7 @@ absl::Status print_new_records(const MappingsOptions& options, LogReader& reader
     }
     reader.next_sequence =
         std::max(reader.next_sequence, page->oldest_sequence()) + page->records_size();
+    gap_finder.record_position(reader, *page);
     end_sequence = end_sequence.value_or(page->end_sequence());
   }
   return console.flush_output();
@@ -133,10 +189,11 @@ absl::Status update_shard_readers(const MappingsOptions& options, std::vector<Lo
 
 // The controller refuses a vswitch with several shards, which then get one reader each.
 absl::Status print_logs(const MappingsOptions& options, std::vector<LogReader>& readers,
-                        uint64_t& missed_count, ApiClient& client, Console& console) {
+                        uint64_t& missed_count, MergeGapFinder& gap_finder, ApiClient& client,
+                        Console& console) {
   if (readers.front().prefix.empty()) {
     absl::Status status =
-        print_new_records(options, readers.front(), missed_count, client, console);
+        print_new_records(options, readers.front(), missed_count, gap_finder, client, console);
     if (!absl::IsFailedPrecondition(status) || options.log_id != 0) {
       return status;
     }
@@ -147,7 +204,8 @@ absl::Status print_logs(const MappingsOptions& options, std::vector<LogReader>& 
   }
   // The other logs would be overwritten while one shard is unavailable.
   for (LogReader& reader : readers) {
-    absl::Status status = print_new_records(options, reader, missed_count, client, console);
+    absl::Status status =
+        print_new_records(options, reader, missed_count, gap_finder, client, console);
     if (absl::IsNotFound(status) && !reader.vswitch.ends_with(":0")) {
       status = absl::UnavailableError(fmt::format("a merge has removed shard {}", reader.vswitch));
     }
@@ -170,8 +228,13 @@ absl::Status run_mappings(const MappingsOptions& options, ApiClient& client, Con
                                   .next_sequence = options.first_sequence,
                                   .log_id = options.log_id}};
   uint64_t missed_count = 0;
+  MergeGapFinder gap_finder;
   const auto check_done = [&]() -> absl::StatusOr<bool> {
-    const absl::Status status = print_logs(options, readers, missed_count, client, console);
+    const absl::Status status =
+        print_logs(options, readers, missed_count, gap_finder, client, console);
+    if (status.ok()) {
+      gap_finder.finish_first_read();
+    }
     return status.ok() ? absl::StatusOr<bool>(false) : status;
   };
   const absl::Status status =
