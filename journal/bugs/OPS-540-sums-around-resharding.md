@@ -6,6 +6,7 @@
 
 **Fix.** The view has `is_load_incomplete` during the operation, and until every member has sent two reports with the final map. The command and the dashboard then show `unknown`.
 
-**Cost.** No figures are shown for that time. The Prometheus series and the table of functions remain each shard's own present count.
+**Cost.** No figures are shown for that time. The tables of functions and backends show `unknown` too, and `zinnia_function_flows` is absent, which restarts the 5 minutes of its alert.
 
 **Test.** `test_the_flow_count_is_exact_or_incomplete_around_a_split_and_a_merge`, which read 910 of 600 flows before the fix, and `test_an_incomplete_flow_count_is_unknown`.
+`test_the_flow_counts_of_functions_are_exact_or_absent_around_a_split` covers the table and the metric.

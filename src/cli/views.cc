@@ -102,7 +102,8 @@ void print_delay_changes(const proto::OperationView& operation, Console& console
   }
 }
 
-void print_statistics(const proto::SliceStatistics& statistics, Console& console) {
+void print_statistics(const proto::SliceStatistics& statistics, const proto::SliceView& slice,
+                      Console& console) {
   std::vector<Row> traffic{
       {"NAME", "SWITCH", "PACKETS-IN", "PACKETS-OUT", "BYTES-IN", "BYTES-OUT", "DROPS"}};
   std::vector<Row> functions{{"VSWITCH", "FUNCTION", "FLOWS", "COUNTERS"}};
@@ -120,14 +121,19 @@ void print_statistics(const proto::SliceStatistics& statistics, Console& console
     traffic.push_back({endpoint.name(), endpoint.switch_name(), to_string(counters.packets_in()),
                        to_string(counters.packets_out()), format_bytes(counters.bytes_in()),
                        format_bytes(counters.bytes_out()), format_counters(counters.drops())});
+    // Shards answer at different moments, which may be on either side of a transfer.
+    const bool is_incomplete = std::ranges::any_of(slice.vswitches(), [&](const auto& view) {
+      return view.is_load_incomplete() && view.name() == strip_shard_index(endpoint.name());
+    });
     for (const proto::FunctionStatistics& function : counters.functions()) {
-      functions.push_back({endpoint.name(), function.name(), to_string(function.flow_count()),
+      functions.push_back({endpoint.name(), function.name(),
+                           format_load(to_string(function.flow_count()), is_incomplete),
                            format_counters(function.counters())});
       for (const proto::BackendStatistics& backend : function.backends()) {
         backends.push_back({endpoint.name(), backend.service(), backend.address(),
                             backend.health() + (backend.draining() ? ", draining" : ""),
-                            to_string(backend.flow_count()), to_string(backend.packets()),
-                            format_bytes(backend.bytes())});
+                            format_load(to_string(backend.flow_count()), is_incomplete),
+                            to_string(backend.packets()), format_bytes(backend.bytes())});
       }
     }
   }
@@ -270,7 +276,7 @@ void print_slice_details(const proto::DescribeSliceOutput& description, Console&
   console.print_section("Attachments", attachments);
   console.print_section("Lanes", lanes);
   if (description.has_statistics()) {
-    print_statistics(description.statistics(), console);
+    print_statistics(description.statistics(), slice, console);
   }
   console.print_text("\nSpecification:\n");
   console.print_text(format_yaml_message(slice.spec()), "  ");

@@ -173,9 +173,13 @@ void add_traffic(const Labels& labels, const proto::EndpointStatistics* recorded
   }
 }
 
-void add_function(const Labels& labels, const proto::FunctionStatistics& function, FamilySet& set) {
-  set.add_sample("function_flows", "Flows in the function's tables.", labels,
-                 function.flow_count());
+void add_function(const Labels& labels, const proto::FunctionStatistics& function,
+                  bool is_load_incomplete, FamilySet& set) {
+  // The shards' last reports may be from either side of a transfer, so their sum would be wrong.
+  if (!is_load_incomplete) {
+    set.add_sample("function_flows", "Flows in the function's tables.", labels,
+                   function.flow_count());
+  }
   const auto& counters = function.counters();
   if (counters.contains("pool_ports") && counters.contains("mappings") &&
       counters.contains("held_ports")) {
@@ -225,7 +229,8 @@ void add_vswitch(const Labels& labels, const proto::VSwitchView& view, const Sna
                    "Log bytes that the slowest backup has not acknowledged.", labels,
                    statistics->replication_lag_bytes());
     for (const proto::FunctionStatistics& function : statistics->functions()) {
-      add_function(append_label(labels, "function", function.name()), function, set);
+      add_function(append_label(labels, "function", function.name()), function,
+                   view.is_load_incomplete(), set);
     }
   }
 }

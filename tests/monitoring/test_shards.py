@@ -140,3 +140,24 @@ def test_trace_follows_a_hairpinned_packet_to_another_shard(cluster, create_slic
     (delivery,) = trace["deliveries"]
     tenant.lan.send_packets(packet)
     tenant.lan.expect_packets(base64.b64decode(delivery["frame"]))
+
+
+def test_the_flow_counts_of_functions_are_exact_or_absent_around_a_split(cluster, create_slice):
+    """OPS-540."""
+    sharding = {"min_shards": 1, "max_shards": 2, "automatic": False}
+    tenant = create_slice(vswitches=[{**make_vswitch("edge", FIREWALL), "sharding": sharding}])
+    name = tenant.spec["name"]
+    send_requests(tenant, HOSTS)
+    pattern = rf'function_flows{{slice="{name}",[^}}]*}}'
+    wait_until(lambda: sum_metric(cluster, pattern) == len(HOSTS), "all flows")
+
+    def read_counts():
+        description = run_zinnia(cluster, "describe", "slice", name)
+        return re.findall(r" edge:0 +firewall +(\S+)", description), sum_metric(cluster, pattern)
+
+    operation = cluster.call_api("POST", "operations", {
+        "split": {"slice": name, "vswitch": "edge", "shards": 2}, "copy_bytes_per_s": 100})
+    assert read_counts() == (["unknown"], 0)
+    cluster.call_api("GET", f"operations/{operation['id']}?wait_s=50")
+    assert wait_until(lambda: sum_metric(cluster, pattern), "the metric") == len(HOSTS)
+    assert 0 < int(read_counts()[0][0]) < len(HOSTS)
