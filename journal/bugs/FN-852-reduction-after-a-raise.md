@@ -29,3 +29,4 @@ clearly from before the raise. That can end an entry before the timeout of its l
 
 **Test.** `TimeoutModelTest.*` has the three cases, and compares seeded random updates, packets, splits and merges with a model of the manual. All but the test of 40 raises fail without the fix.
 Each function also passed 1,500 unsharded and 700 sharded seeds once.
+`test_idle_flows_keep_a_reverted_raise_in_a_new_shard` repeats FN-851 on real processes, and fails without the fix.

@@ -152,6 +152,29 @@ TEST_F(TransferredStateTest, WaitingFragmentsCompleteOrTimeOutOnce) {
   EXPECT_EQ(vswitch.drops.get_count(proto::DROP_REASON_FRAGMENT_TIMEOUT), kHostCount / 2);
 }
 
+// FN-862
+TEST_F(TransferredStateTest, ManyTransfersShortenNoReassemblyTimeout) {
+  add_sharding("functions {id: 1 meter {}}");
+  std::vector<std::vector<ByteVector>> datagrams(kHostCount);
+  for (int index = 0; index < kHostCount; ++index) {
+    FrameSpec spec = make_request(index);
+    spec.payload_size = 2000;
+    ByteVector frame = build_frame(spec);
+    split_datagram(parse_view(frame), 1500, 0, datagrams[index]);
+    EXPECT_THAT(process_frame(vswitch, kInside, datagrams[index][0]), IsEmpty());
+  }
+  for (int round = 0; round < 6; ++round) {
+    transfer_buckets(0, 1 + (round % 2), kAllBuckets << 64);
+    vswitch.advance_clock(2499ms);
+    transfer_buckets(1 + (round % 2), 0);
+  }
+  for (int index = 0; index < kHostCount; ++index) {
+    vswitch.advance_clock(index == kHostCount / 2 ? 100ms : 0ms);
+    EXPECT_THAT(process_frame(vswitch, kInside, datagrams[index][1]),
+                SizeIs(index < kHostCount / 2 ? 2 : 0));
+  }
+}
+
 TEST_F(TransferredStateTest, AnAddressRepeatsNoIdentification) {
   add_sharding("functions {id: 1 nat {pool: '203.0.113.0/30'}}");
   std::set<uint16_t> identifications;
