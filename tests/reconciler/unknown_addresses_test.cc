@@ -1,5 +1,6 @@
 // After a restore, no attachment gets a new address before `zinnia release _unknown`.
 
+#include "base/quarantine_time.h"
 #include "reconciler/claims_fixture.h"
 
 namespace zinnia::testing {
@@ -114,6 +115,7 @@ TEST_P(UnknownAddressesTest, AGatewayTakesNoStoredAddressToAnotherScope) {
   }
   EXPECT_THAT(get_core().check_hello(hello).ToString(), HasSubstr(kReleaseAdvice));
   ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
+  run_for(kVniQuarantineTime + 1s);
   EXPECT_EQ(get_core().check_hello(hello), absl::OkStatus());
 }
 
@@ -127,6 +129,17 @@ TEST_P(UnknownAddressesTest, ANewNetworkNamespaceIsAnotherScopeOfTcpSocketsAndTa
   hello.set_network_namespace(2);
   const std::string port = GetParam();
   EXPECT_EQ(get_core().check_hello(hello).ok(), port == kSocket || port == kVni);
+}
+
+using UnknownScopeTest = UnknownAddressesTest;
+
+// ISO-1020
+TEST_P(UnknownAddressesTest, ANewVniWaitsForTheQuarantineAfterTheRelease) {
+  restore_store(FakeStore(store));
+  const Time release_time = now;
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
+  EXPECT_EQ(apply_next_tenant("gw3"), "OK");
+  EXPECT_EQ(now - release_time >= kVniQuarantineTime, GetParam() == std::string(kVni));
 }
 
 INSTANTIATE_TEST_SUITE_P(Ports, UnknownAddressesTest,

@@ -10,9 +10,6 @@
 namespace zinnia::reconciler {
 namespace {
 
-constexpr const char* kQuarantineSuffix =
-    "; that attachment has released it, but the remote endpoint may still hold its packets";
-
 std::string append_slash(const std::string& directory) {
   return directory.ends_with('/') ? directory : directory + '/';
 }

@@ -7,6 +7,10 @@
 
 namespace zinnia::reconciler {
 
+// Ends the error message of a wait for a quarantine.
+inline constexpr const char* kQuarantineSuffix =
+    "; that attachment has released it, but the remote endpoint may still hold its packets";
+
 struct HeldClaim {
   AttachmentClaim claim;
   const proto::Hello* gateway = nullptr;

@@ -85,6 +85,19 @@ std::string describe_unknown_addresses() {
       kUnknownSliceName);
 }
 
+// Makes a new VXLAN address wait for the quarantine that release_unknown_addresses() starts.
+absl::Status check_quarantine(const StoreCache& store, const proto::AttachmentSpec& spec) {
+  const auto is_unknown = [](const proto::SwitchRecord& record) {
+    return record.identity().name() == kUnknownSliceName;
+  };
+  return spec.has_vxlan() &&
+                 std::ranges::any_of(store.get_meta().quarantined_gateways(), is_unknown)
+             ? absl::AbortedError(fmt::format(
+                   "vxlan: an attachment that the store has lost may have had this address{}",
+                   kQuarantineSuffix))
+             : absl::OkStatus();
+}
+
 absl::Status refuse_address(const proto::AttachmentSpec& spec,
                             const std::vector<std::string>& causes) {
   return absl::FailedPreconditionError(
@@ -107,8 +120,12 @@ uint32_t release_unknown_addresses(Step& step) {
   if (!are_unknown_addresses_reserved(step.state)) {
     return 0;
   }
-  step.edit_record(kMetaKey).mutable_meta()->set_unknown_addresses_released_generation(
-      step.store.get_generation());
+  proto::MetaRecord& meta = *step.edit_record(kMetaKey).mutable_meta();
+  meta.set_unknown_addresses_released_generation(step.store.get_generation());
+  proto::SwitchRecord& quarantine = *meta.add_quarantined_gateways();
+  quarantine.mutable_identity()->set_name(kUnknownSliceName);
+  // Gives each release its own timer.
+  quarantine.set_confirmed_generation(step.store.get_generation());
   step.events.push_back(
       fmt::format("slice {} releases any address since the backup", kUnknownSliceName));
   return 1;
@@ -147,12 +164,12 @@ absl::Status check_unknown_claims(const ClusterState& state, const proto::SliceR
   if (are_unknown_addresses_reserved(state)) {
     causes.push_back(describe_unknown_addresses());
   }
-  return causes.empty() ? absl::OkStatus() : refuse_address(spec, causes);
+  return causes.empty() ? check_quarantine(state.store, spec) : refuse_address(spec, causes);
 }
 
 absl::Status check_relocated_claim(const ClusterState& state, const proto::SliceRecord& slice,
                                    const proto::AttachmentSpec& spec, const HeldClaim& claim) {
-  if (!are_unknown_addresses_reserved(state) || !is_gateway_allowed(spec, *claim.gateway)) {
+  if (!is_gateway_allowed(spec, *claim.gateway)) {
     return absl::OkStatus();
   }
   proto::Hello former_scope = extract_scope_fields(*claim.former_claim->gateway, spec);
@@ -162,7 +179,12 @@ absl::Status check_relocated_claim(const ClusterState& state, const proto::Slice
                        : find_conflict(claim.claim, claim.former_claim->claim, claim.owner,
                                        find_common_scope(*claim.gateway, former_scope))
                              .has_value();
-  return is_same_address ? absl::OkStatus() : refuse_address(spec, {describe_unknown_addresses()});
+  if (is_same_address) {
+    return absl::OkStatus();
+  }
+  return are_unknown_addresses_reserved(state)
+             ? refuse_address(spec, {describe_unknown_addresses()})
+             : check_quarantine(state.store, spec);
 }
 
 }  // namespace zinnia::reconciler
