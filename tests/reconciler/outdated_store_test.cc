@@ -182,6 +182,7 @@ class OutdatedStoreTest : public FakeCluster {
     EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
     EXPECT_EQ(list_configs(), configs);
     EXPECT_EQ(list_links(), links);
+    ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
     EXPECT_THAT(get_core().get_cluster_status().problems(), IsEmpty());
   }
 
@@ -204,6 +205,7 @@ TEST_F(OutdatedStoreTest, FormerSocketStaysWithItsNewTenant) {
   EXPECT_EQ(apply_spec(beta), absl::OkStatus());
   EXPECT_EQ(apply_spec(acme), absl::OkStatus());
   EXPECT_EQ(list_sockets(), sockets);
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
   EXPECT_THAT(get_core().get_cluster_status().problems(), IsEmpty());
 }
 
@@ -316,6 +318,7 @@ TEST_F(OutdatedStoreTest, GatewayThatRegistersAfterARestoreOpensNoUnconfirmedAdd
     start_switch(name);
   }
   restore_store(backup);
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
   restart_switch("gw3");
   run_for(10s);
   // A fake standby keeps only the keys of its update.
@@ -336,6 +339,7 @@ TEST_F(OutdatedStoreTest, NewGatewayOpensNoAddressIfAllOthersMissedTheDeletion) 
   ASSERT_EQ(send_request(ApplySliceRequest{.spec = spec, .is_by_tenant = true}).status,
             absl::OkStatus());
   rebuild_store();
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
   start_switch("gw4", "west");
   run_for(10s);
   EXPECT_EQ(switches["gw4"].keys.size(), 0);

@@ -142,6 +142,44 @@ TEST_P(UnknownAddressesTest, ANewVniWaitsForTheQuarantineAfterTheRelease) {
   EXPECT_EQ(now - release_time >= kVniQuarantineTime, GetParam() == std::string(kVni));
 }
 
+// ISO-1021
+TEST_F(UnknownScopeTest, AGatewayThatJoinsASiteOpensNoSocket) {
+  start_switch("gw5", "west");
+  run_for(1s);
+  ASSERT_EQ(apply_slice("beta", "site: 'west'", kTcpSocket), absl::OkStatus());
+  run_for(1s);
+  restore_store(FakeStore(store));
+  ASSERT_EQ(apply_slice("beta", "site: 'west'", kTcpSocket), absl::OkStatus());
+  start_switch("gw6", "west");
+  run_for(3s);
+  // A fake standby keeps only the keys of its update.
+  EXPECT_TRUE(switches["gw6"].keys.empty());
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
+  run_for(3s);
+  EXPECT_FALSE(switches["gw6"].keys.empty());
+}
+
+// ISO-1026
+TEST_P(UnknownAddressesTest, ALostRelocationGivesNoStoredSocketOrTapName) {
+  ASSERT_EQ(apply_next_tenant("gw4"), "OK");
+  run_for(1s);
+  const FakeStore backup = store;
+  ASSERT_EQ(apply_slice("beta", "gateway: 'gw4'", kOtherSocket), absl::OkStatus());
+  run_for(1s);
+  proto::Hello& hello = start_switch("gw4").hello;
+  hello.set_machine("other");
+  hello.mutable_registration();
+  run_for(2s);
+  restore_store(backup);
+  if (GetParam() != std::string(kVni)) {
+    EXPECT_THAT(apply_next_tenant("gw4"), HasSubstr(kReleaseAdvice));
+  }
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(apply_slice("beta", "gateway: 'gw4'", kOtherSocket), absl::OkStatus());
+    run_for(2s);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Ports, UnknownAddressesTest,
                          ::testing::Values(kSocket, kTcpSocket, kTap, kVni));
 

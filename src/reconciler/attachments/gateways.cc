@@ -275,7 +275,8 @@ bool may_open_address(const ClusterState& state, const proto::SliceRecord& slice
                       is_in_active_site ? ClaimScope::kMachine : ClaimScope::kSite)
              .ok() &&
          (spec.site().empty() || spec.has_vxlan() || standby.name() == spec.gateway() ||
-          check_reservations(state, slice, spec, {standby.name()}).ok());
+          (check_reservations(state, slice, spec, {standby.name()}).ok() &&
+           !has_unknown_scope(state, slice.id(), spec, standby.name())));
 }
 
 bool is_later(const proto::AttachmentStatus& status, const proto::AttachmentUpdate& update) {

@@ -131,6 +131,20 @@ uint32_t release_unknown_addresses(Step& step) {
   return 1;
 }
 
+bool has_unknown_scope(const ClusterState& state, SliceId slice_id,
+                       const proto::AttachmentSpec& spec, const std::string& gateway) {
+  const proto::SwitchRecord* record = state.store.find_switch(gateway);
+  if (spec.has_vxlan() || record == nullptr || !are_unknown_addresses_reserved(state) ||
+      !state.store.is_lossless_since(uint64_t{record->scope_generation()} << 32)) {
+    return false;
+  }
+  const Session* session = state.observations.find_session(record->identity().incarnation());
+  return session == nullptr || std::ranges::none_of(session->attachments, [&](const auto& entry) {
+           return entry.second.slice_id() == slice_id &&
+                  have_same_claim(entry.second.spec(), spec, gateway);
+         });
+}
+
 absl::Status check_unknown_claims(const ClusterState& state, const proto::SliceRecord& slice,
                                   EndpointId id, const proto::AttachmentSpec& spec) {
   if (state.store.is_lossless_since(0) || state.get_feature_level() < kReservationLevel) {
@@ -141,7 +155,12 @@ absl::Status check_unknown_claims(const ClusterState& state, const proto::SliceR
     return has_stored_address(state.store, slice, spec, state.get_identity(name).site());
   });
   if (names.empty()) {
-    return absl::OkStatus();
+    return std::ranges::any_of(list_allowed_gateways(state.store, spec),
+                               [&](const std::string& name) {
+                                 return has_unknown_scope(state, slice.id(), spec, name);
+                               })
+               ? refuse_address(spec, {describe_unknown_addresses()})
+               : absl::OkStatus();
   }
   const proto::AttachmentRecord* stored = state.store.find_attachment(id);
   const proto::AttachmentSpec* kept =

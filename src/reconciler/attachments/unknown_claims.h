@@ -15,6 +15,12 @@ bool are_unknown_addresses_reserved(const ClusterState& state);
 // Returns the number of reservations that it ends.
 uint32_t release_unknown_addresses(Step& step);
 
+// Whether the unknown addresses are reserved, and the socket or TAP name of `spec` is new at
+// `gateway` although the stored slice allows it there: the gateway was added or relocated since the
+// backup, and does not serve that address.
+bool has_unknown_scope(const ClusterState& state, SliceId slice_id,
+                       const proto::AttachmentSpec& spec, const std::string& gateway);
+
 // Fails with "PATH: CAUSE" if `spec`, the attachment `id` of `slice`, has a new address that one of
 // those claims may exclude, and no gateway has reported that claim.
 absl::Status check_unknown_claims(const ClusterState& state, const proto::SliceRecord& slice,

@@ -74,6 +74,16 @@ bool can_register(const ClusterState& state, const Session& session) {
          (registered.empty() || session.predecessors.contains(registered));
 }
 
+// Whether each socket and TAP name is the same address for both processes of a gateway.
+bool has_same_scope(const proto::Hello& former, const proto::Hello& successor) {
+  return former.gateway() && former.site() == successor.site() &&
+         former.machine() == successor.machine() &&
+         former.network_namespace() == successor.network_namespace() &&
+         (former.network_namespace_cookie() == successor.network_namespace_cookie() ||
+          former.network_namespace_cookie() == 0) &&
+         former.working_directory() == successor.working_directory();
+}
+
 // A controller of release 0.2.0 registers a process without a version. A lost write may have
 // registered the same process again.
 void update_registration_version(Step& step, const std::string& name) {
@@ -331,6 +341,9 @@ void register_switch(Step& step, const std::string& name) {
     reserve_former_scope(step, session.identity);
     proto::SwitchRecord& record =
         *step.edit_record(make_key(kSwitchPrefix, name)).mutable_switch_record();
+    if (session.identity.gateway() && !has_same_scope(record.identity(), session.identity)) {
+      record.set_scope_generation(step.store.get_generation());
+    }
     auto& former = *record.mutable_former_incarnations();
     if (!registered.empty()) {
       *former.Add() = registered;
