@@ -142,6 +142,47 @@ TEST_F(RelocationTest, ANewCookieIsARelocationDespiteTheSameInodeNumberAndTunnel
   EXPECT_THAT(check_successor("gw4", "shared", 2, 103), HasSubstr("acme/lan"));
 }
 
+// Gateways gw3 and gw4 share a machine, and have their own volumes at /run.
+class VolumeTest : public ClaimsFixture {
+ protected:
+  VolumeTest() {
+    start_with_volume("gw3", "8:1/a");
+    start_with_volume("gw4", "8:1/b");
+  }
+  void start_with_volume(const std::string& gateway, const std::string& source) {
+    proto::Hello& hello = start_switch(gateway).hello;
+    hello.set_machine("shared");
+    proto::MountTable::Mount& mount = *hello.mutable_mount_table()->add_mounts();
+    mount.set_mount_point("/run");
+    mount.set_source(source);
+    run_for(1s);
+  }
+};
+
+// ISO-1025
+TEST_F(VolumeTest, AGatewayCannotStartWithAVolumeInWhichItsSocketIsReserved) {
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", "stream { listen: 'unix:/run/x/lan' }"),
+            absl::OkStatus());
+  ASSERT_EQ(apply_slice("beta", "gateway: 'gw4'", "stream { listen: 'unix:/run/lan' }"),
+            absl::OkStatus());
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  run_for(1s);
+  start_with_volume("gw4", "8:1/c");
+  EXPECT_EQ(switches["gw4"].refusal, "");
+  start_with_volume("gw4", "8:1/a/x");
+  EXPECT_THAT(switches["gw4"].refusal, HasSubstr("reserved for slice acme"));
+}
+
+TEST_F(VolumeTest, KnownBugAFormerVolumeKeepsNoReservation) {
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", "stream { listen: 'unix:/run/x/lan' }"),
+            absl::OkStatus());
+  start_with_volume("gw3", "8:1/c");
+  start_with_volume("gw4", "8:1/a/x");
+  const absl::Status status =
+      apply_slice("beta", "gateway: 'gw4'", "stream { listen: 'unix:/run/lan' }");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
+}
+
 // ISO-721: Linux before 5.14 has no cookie.
 TEST_F(RelocationTest, KnownBugAReusedInodeNumberWithoutACookieRefusesAContainer) {
   start_container("gw3", 1, 0);

@@ -180,6 +180,27 @@ TEST_P(UnknownAddressesTest, ALostRelocationGivesNoStoredSocketOrTapName) {
   }
 }
 
+// ISO-1025
+TEST_F(UnknownScopeTest, AnotherBindMountIsAnotherSocket) {
+  const auto mount_volume = [](proto::Hello& hello, const std::string& source) {
+    hello.clear_mount_table();
+    proto::MountTable::Mount& mount = *hello.mutable_mount_table()->add_mounts();
+    mount.set_mount_point("/run");
+    mount.set_source(source);
+  };
+  mount_volume(start_switch("gw4").hello, "0:25/b");
+  run_for(1s);
+  ASSERT_EQ(apply_slice("beta", "gateway: 'gw4'", kSocket), absl::OkStatus());
+  run_for(1s);
+  restore_store(FakeStore(store));
+  proto::Hello hello = make_successor("gw4");
+  mount_volume(hello, "0:25/a");
+  EXPECT_THAT(get_core().check_hello(hello).ToString(), HasSubstr(kReleaseAdvice));
+  // A reboot may change the device number.
+  mount_volume(hello, "0:26/b");
+  EXPECT_EQ(get_core().check_hello(hello), absl::OkStatus());
+}
+
 INSTANTIATE_TEST_SUITE_P(Ports, UnknownAddressesTest,
                          ::testing::Values(kSocket, kTcpSocket, kTap, kVni));
 

@@ -298,7 +298,8 @@ absl::Status check_relocation(const ClusterState& state, const proto::Hello& suc
       has_lost_registration(state.store, successor) ||
       (proves_exit(successor, former) && successor.site() == former.site() &&
        successor.network_namespace_cookie() == former.network_namespace_cookie() &&
-       successor.working_directory() == former.working_directory())) {
+       successor.working_directory() == former.working_directory() &&
+       successor.mount_table().SerializeAsString() == former.mount_table().SerializeAsString())) {
     return absl::OkStatus();
   }
   for (const proto::StoreRecord* record : state.store.list_records(kAttachmentPrefix)) {

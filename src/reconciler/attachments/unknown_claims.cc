@@ -85,6 +85,14 @@ std::string describe_unknown_addresses() {
       kUnknownSliceName);
 }
 
+// For two values of HeldClaim::socket_file. A reboot may change the device number.
+bool may_be_same_file(std::string_view first, std::string_view second) {
+  const auto strip_device = [](std::string_view file) {
+    return file.substr(std::min(file.find('/'), file.size()));
+  };
+  return first.empty() || second.empty() || strip_device(first) == strip_device(second);
+}
+
 // Makes a new VXLAN address wait for the quarantine that release_unknown_addresses() starts.
 absl::Status check_quarantine(const StoreCache& store, const proto::AttachmentSpec& spec) {
   const auto is_unknown = [](const proto::SwitchRecord& record) {
@@ -198,7 +206,7 @@ absl::Status check_relocated_claim(const ClusterState& state, const proto::Slice
                        : find_conflict(claim.claim, claim.former_claim->claim, claim.owner,
                                        find_common_scope(*claim.gateway, former_scope))
                              .has_value();
-  if (is_same_address) {
+  if (is_same_address && may_be_same_file(claim.socket_file, claim.former_claim->socket_file)) {
     return absl::OkStatus();
   }
   return are_unknown_addresses_reserved(state)
