@@ -80,6 +80,7 @@ TEST_F(ManySlicesTest, RestartOfAllControllersTakesBoundedTurnsAndFewTransaction
       max_update_count = std::max(max_update_count, message.attachments_size());
     }
   }
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
   EXPECT_THAT(get_core().get_cluster_status().problems(), IsEmpty());
   EXPECT_EQ(get_core().get_cluster_status().protected_vswitch_count(), slice_count);
   EXPECT_LE(max_transaction_count, 40);

@@ -291,6 +291,7 @@ TEST_P(ReshardingRestoreTest, RestoreKeepsTheOwnersThatTheSwitchesUse) {
     EXPECT_EQ(map.members(index).endpoint_id(), running.members(index).endpoint_id());
   }
   EXPECT_EQ(count_running_vswitches(), map.members_size() + 1U);
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
   EXPECT_THAT(get_core().get_cluster_status().problems(), IsEmpty());
   set_switch_flags(&FakeSwitch::cuts_over, true);
   run_resharding("split", 4);

@@ -43,6 +43,7 @@ class RestoreTest : public FakeCluster {
     drain.mutable_drain()->mutable_of()->set_name(switch_name);
     EXPECT_THAT(wait_for_operation(start_operation(drain)).safe_to_stop(),
                 ElementsAre(switch_name));
+    ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
     EXPECT_THAT(get_core().get_cluster_status().problems(), ElementsAre());
   }
   // Applies `spec`, restores the backup and applies it again, which must keep every ID.

@@ -201,6 +201,15 @@ TEST_F(UnknownScopeTest, AnotherBindMountIsAnotherSocket) {
   EXPECT_EQ(get_core().check_hello(hello), absl::OkStatus());
 }
 
+// OPS-1024
+TEST_F(UnknownScopeTest, TheStatusNamesTheReservation) {
+  restore_store(FakeStore(store));
+  EXPECT_THAT(get_core().get_cluster_status().problems(),
+              ::testing::Contains(HasSubstr(kReleaseAdvice)));
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
+  EXPECT_THAT(get_core().get_cluster_status().problems(), IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Ports, UnknownAddressesTest,
                          ::testing::Values(kSocket, kTcpSocket, kTap, kVni));
 

@@ -265,6 +265,15 @@ def test_a_dry_run_changes_nothing_and_names_each_blocker(group):
     assert group.get_resource("operations")["operations"] == group.list_started_machines() == []
 
 
+def test_no_gateway_is_stopped_before_the_release_of_the_unknown_addresses(group):
+    group.run_command("delete", "slice", "acme")
+    group.restart_with_empty_disks("--store-restore", group.write_backup())
+    group.wait_for_switches(group.switches)
+    Rollout(group, "--machine=gw1", "--dry-run").expect_exit(4, "zinnia release _unknown")
+    group.run_command("release", "_unknown")
+    Rollout(group, "--machine=gw1", "--dry-run").expect_exit()
+
+
 def test_a_gateway_with_a_fixed_attachment_restarts_in_place(group):
     command = f"{PROGRAMS}/zinnia-switch --restart {group.switches['gw1'].pid}"
     assert Rollout(group, "--machine=gw1", "--gateways-in-place",

@@ -260,6 +260,17 @@ class Rollout {
     if (!status.ok() || !request.has_value()) {
       return status;
     }
+    // Controllers of release 0.2.1 have no reservations.
+    if (const proto::ReservationList list =
+            machine.gateways.empty()
+                ? proto::ReservationList()
+                : context_.client.list_reservations().value_or(proto::ReservationList());
+        std::ranges::count(list.reservations(), "_unknown", &proto::ReservationView::slice) != 0) {
+      return absl::FailedPreconditionError(
+          "the store was restored, so its gateways may be refused after their restart; once no "
+          "former tenant can send to an address that it has given up since the backup, run `zinnia "
+          "release _unknown`");
+    }
     request->set_dry_run(true);
     const absl::StatusOr<proto::OperationView> plan = context_.start_drain(*request);
     if (!plan.ok()) {

@@ -78,13 +78,6 @@ std::string find_silent_gateway(const ClusterState& state, const proto::Attachme
   return "";
 }
 
-std::string describe_unknown_addresses() {
-  return fmt::format(
-      "the store lacks the addresses that slices have given up since the backup: once their "
-      "tenants can no longer send to them, run `zinnia release {}`",
-      kUnknownSliceName);
-}
-
 // For two values of HeldClaim::socket_file. A reboot may change the device number.
 bool may_be_same_file(std::string_view first, std::string_view second) {
   const auto strip_device = [](std::string_view file) {
@@ -122,6 +115,13 @@ bool are_unknown_addresses_reserved(const ClusterState& state) {
   const uint64_t generation = state.store.get_meta().unknown_addresses_released_generation();
   return state.get_feature_level() >= kReservationLevel &&
          !state.store.is_lossless_since(generation << 32);
+}
+
+std::string describe_unknown_addresses() {
+  return fmt::format(
+      "the store lacks the addresses that slices have given up since the backup: once their "
+      "tenants can no longer send to them, run `zinnia release {}`",
+      kUnknownSliceName);
 }
 
 uint32_t release_unknown_addresses(Step& step) {

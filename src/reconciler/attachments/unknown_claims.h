@@ -11,6 +11,7 @@ namespace zinnia::reconciler {
 // True from a possible loss of writes until `zinnia release _unknown`. No set of reports can
 // replace that: the lost writes may have added a gateway that has stopped or restarted since.
 bool are_unknown_addresses_reserved(const ClusterState& state);
+std::string describe_unknown_addresses();
 
 // Returns the number of reservations that it ends.
 uint32_t release_unknown_addresses(Step& step);

@@ -10,6 +10,7 @@
 #include "reconciler/attachments/claims.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/attachments/lane_views.h"
+#include "reconciler/attachments/unknown_claims.h"
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/detours.h"
 #include "reconciler/fleet/fleet_policy.h"
@@ -360,6 +361,10 @@ class StatusScan {
     }
     // A lost switch is the cause of many other problems, so truncation must not remove it.
     add_switch_status(state_, status_);
+    if (are_unknown_addresses_reserved(state_)) {
+      status_.add_problems("new addresses and relocated gateways are refused, because " +
+                           describe_unknown_addresses());
+    }
     add_detours(state_, status_);
     size_t problem_count = status_.problems_size();
     std::vector<std::string> conflicts = claims_.list_conflicts();
