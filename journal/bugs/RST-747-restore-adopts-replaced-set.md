@@ -33,3 +33,5 @@ had the recovery's fence in their sockets, and so were fenced again at the adopt
 
 **Tests.** `AdoptedReplacedSetTest.YieldsToTheLaterSetOnceThatConnects` and `test_adopted_abandoned_replicas_yield_to_the_set_that_replaced_them` fail without the fix.
 Expected failure: `KnownBugPrevailsIfItMovesBeforeTheLaterSetConnects`.
+
+A model tester of this fix reported, as a lead, that flows were lost in a case with a split. It is untraced.
