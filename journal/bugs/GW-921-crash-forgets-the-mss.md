@@ -13,4 +13,4 @@ Later connections keep their own.
 An MSS below the default is not found.
 
 **Test.** `LearnedMss.AConnectionThatIsOlderThanThePortGetsTheDefaultMss`. The tester's script now loses nothing.
-`OffloadTest.VxlanInputWithUnfinishedOffloadsIsSegmented` sent a segment without any SYN, and now first restores an empty state. Its assertions are unchanged.
+`OffloadTest.VxlanInputWithUnfinishedOffloadsIsSegmented` sent a segment without any SYN, and now first passes one with a large MSS. Its assertions are unchanged.

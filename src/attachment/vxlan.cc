@@ -142,8 +142,26 @@ void VxlanCodec::save_state(proto::SavedAttachment& saved) const {
   }
 }
 
+void VxlanCodec::save_used_slots(proto::SavedPort& saved) const {
+  if (has_restored_state_) {
+    return;
+  }
+  ByteVector slots(connections_.size() / 8);
+  for (size_t index = 0; index < connections_.size(); ++index) {
+    slots[index / 8] |= (connections_[index].mtu != 0 ? 1 : 0) << index % 8;
+  }
+  saved.mutable_used_connection_slots()->assign(slots.begin(), slots.end());
+}
+
 void VxlanCodec::restore_state(const proto::SavedAttachment& saved) {
-  has_restored_state_ = true;
+  has_restored_state_ = !saved.port().has_used_connection_slots();
+  const std::string& slots = saved.port().used_connection_slots();
+  for (size_t index = 0; index < std::min(8 * slots.size(), kConnectionCount); ++index) {
+    if ((static_cast<uint8_t>(slots[index / 8]) >> index % 8 & 1) != 0) {
+      connections_.resize(kConnectionCount);
+      connections_[index] = {.mtu = kMinPathMtu};
+    }
+  }
   path_mtu_limit_ = mtu_;
   lower_path_mtu(path_mtu_limit_, saved.min_path_mtu() != 0 ? saved.min_path_mtu() : mtu_);
   for (const auto& [index, mtu] : saved.path_mtus()) {
@@ -176,7 +194,9 @@ std::optional<proto::DropReason> VxlanCodec::append_frames(const VxlanPacket& pa
     return std::nullopt;
   }
   size_t segment_size = packet.udp_segment_size > 0 ? packet.udp_segment_size : UINT16_MAX;
-  if (view.get_protocol() == kProtocolTcp && !is_signed(view)) {
+  // No sender aggregates a SYN, which may have data and precedes the peer's MSS option.
+  if (view.get_protocol() == kProtocolTcp && (view.get_tcp_flags() & kTcpSyn) == 0 &&
+      !is_signed(view)) {
     const size_t mtu = find_segment_mtu(view);
     const size_t header_size =
         packet.frame.data() + get_payload_offset(view) - view.get_network_header();

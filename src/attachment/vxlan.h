@@ -9,6 +9,9 @@
 #include "zinnia/function.pb.h"
 
 namespace zinnia {
+namespace proto {
+class SavedPort;
+}  // namespace proto
 
 inline constexpr size_t kVxlanHeaderSize = 8;
 // The outer IPv4, UDP and VXLAN headers.
@@ -64,6 +67,9 @@ class VxlanCodec {
 
   // For a restart in place, a move or a takeover.
   void save_state(proto::SavedAttachment& saved) const;
+  // For a restart in place, whose restore_state() then still recognizes the connections that are
+  // older than the port.
+  void save_used_slots(proto::SavedPort& saved) const;
   void restore_state(const proto::SavedAttachment& saved);
   // The least size that applies to any peer, or zero if that is the configured MTU.
   uint32_t get_min_path_mtu() const;

@@ -96,6 +96,19 @@ TEST(LearnedMss, AConnectionThatIsOlderThanThePortGetsTheDefaultMss) {
   EXPECT_EQ(count_segment_frames(codec, {.protocol = kProtocolTcp, .source_port = 3}, 8910), 1);
 }
 
+TEST(LearnedMss, ARestartInPlaceStillRecognizesAConnectionThatIsOlderThanThePort) {
+  const FrameSpec known{.protocol = kProtocolTcp, .source_port = 2};
+  VxlanCodec predecessor(1, 8950);
+  pass_syn(predecessor, known, 8910);
+  proto::SavedAttachment saved;
+  predecessor.save_state(saved);
+  predecessor.save_used_slots(*saved.mutable_port());
+  VxlanCodec codec(1, 8950);
+  codec.restore_state(saved);
+  EXPECT_EQ(split_segment(codec, known, 8910), 1);
+  EXPECT_EQ(split_segment(codec, {.protocol = kProtocolTcp, .source_port = 1}, 6 * 536), 6);
+}
+
 TEST(LearnedMss, AConnectionOfAnotherGatewayKeepsItsSize) {
   VxlanCodec codec(1, 1450);
   codec.restore_state({});

@@ -5,7 +5,6 @@
 #include "attachment/frames.h"
 #include "attachment/tcp_coalescer.h"
 #include "attachment/vxlan.h"
-#include "zinnia/restart.pb.h"
 
 namespace zinnia {
 namespace {
@@ -216,8 +215,10 @@ TEST_P(OffloadTest, MergingLosesNoHeaderBitAndRepairsNoChecksum) {
 }
 
 TEST_P(OffloadTest, VxlanInputWithUnfinishedOffloadsIsSegmented) {
-  // The connection's SYN has passed another gateway.
-  codec.restore_state({});
+  ByteVector syn = build_frame(make_spec(kProtocolTcp, 8).make_reply(kTcpSyn));
+  syn[get_transport_start() + 12] = 0x70;
+  std::ranges::copy(ByteVector{1, 1, 4, 2, 2, 4, 1460 >> 8, 1460 & 0xff}, syn.end() - 8);
+  write_vxlan_frames({syn});
   EXPECT_EQ(read_vxlan_aggregate(encapsulate_frame(oversized), 0),
             make_segments(kProtocolTcp, {1000, 1000, 501}));
   EXPECT_EQ(read_vxlan_aggregate(
@@ -271,6 +272,13 @@ TEST_P(OffloadTest, SegmentsFollowTheMssOptionAndTooBigErrors) {
   write_vxlan_frames({error});
   EXPECT_EQ(read_vxlan_aggregate(encapsulate_frame(oversized), 0),
             make_segments(kProtocolTcp, {840, 840, 821}));
+}
+
+TEST_P(OffloadTest, ASynWithDataIsNotSplit) {
+  const FrameSpec syn = make_spec(kProtocolTcp, 1300, kTcpSyn);
+  EXPECT_THAT(read_vxlan_aggregate(encapsulate_frame(make_partial_frame(syn)), 0),
+              ElementsAre(build_frame(syn)));
+  EXPECT_EQ(codec.get_min_path_mtu(), 0);
 }
 
 TEST_P(OffloadTest, ASignedSegmentIsNotSplit) {

@@ -254,6 +254,7 @@ class VxlanAttachment final : public AttachmentPort {
       socket_->get_queues().save_sockets(get_key(), saved, descriptors);
       const Bytes output = sender_.get_unsent_records();
       saved.mutable_output()->assign(output.begin(), output.end());
+      codec_.save_used_slots(saved);
       if (config_.is_anycast) {
         socket_->get_anycast_address()->save_state(saved, descriptors);
       } else if (floating_address_) {
