@@ -24,3 +24,6 @@ as through the working directory, `/var/run` or a bind mount. `diff` cannot reso
 **Cost.** The former spelling is listed as reserved until `zinnia release`. A gateway of release 0.3.0 still reopens its port for such a path.
 
 **Tests.** `test_another_spelling_of_a_socket_path_keeps_the_client`, `DefaultAddressTest.AnotherNotationOfASocketPathChangesNothing` and `DiffTest.AnotherDirectoryOfAUnixSocketMayNameTheSameFile` fail without the fix.
+
+**GW-1004.** A model tester of that fix found that the listener kept its first path. Once that path's mount had ended, the next alias reopened the port. The listener now follows each alias:
+`test_a_socket_stays_open_after_the_mount_of_its_former_path_has_ended` in `namespaces.bind_mount`.

@@ -1,6 +1,7 @@
 """Two socket paths that name one file through a bind mount are one address."""
 
 import json
+import socket
 
 import namespace_lab as lab
 import tenant_path_test
@@ -30,6 +31,18 @@ class BindMountTest(tenant_path_test.TenantPathBase):
         """Its mounts are private to the namespace of the running gateway."""
         lab.run_command(["nsenter", "--mount", "--target", str(self.processes["gw1"].pid),
                          "sh", "-ec", f"cd /run; {script}"])
+
+    def test_a_socket_stays_open_after_the_mount_of_its_former_path_has_ended(self):
+        self.run_in_gateway("mkdir kept mounted other; mount -n --bind kept mounted; "
+                            "mount -n --bind kept other")
+        self.apply_slice("red", "/run/mounted/lan", "--wait")
+        client = self.enterContext(socket.socket(socket.AF_UNIX))
+        client.connect(f"/proc/{self.processes['gw1'].pid}/root/run/kept/lan")
+        self.apply_slice("red", "/run/kept/lan", "--wait")
+        self.run_in_gateway("umount -n -l mounted")
+        self.apply_slice("red", "/run/other/lan", "--wait")
+        with self.assertRaises(BlockingIOError):
+            client.recv(1, socket.MSG_DONTWAIT)
 
     def test_a_hidden_bind_mount_joins_no_paths(self):
         self.run_in_gateway("""

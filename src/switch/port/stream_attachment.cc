@@ -92,6 +92,7 @@ class StreamAttachment final : public AttachmentPort {
   void set_socket_options() override { StreamListener::reset_probe_interval(client_); }
 
   void update_spec(const proto::AttachmentSpec& spec) override {
+    listener_->update_path(spec.stream().listen());
     if (!listener_->update_peers(spec.stream(), client_)) {
       // The poller reports the end of the connection. No handler may run here.
       shutdown(client_.get_value(), SHUT_RDWR);

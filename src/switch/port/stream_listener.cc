@@ -130,6 +130,13 @@ bool StreamListener::is_socket_alias(const std::string& listen) const {
          file.st_ino == inode_ && file.st_nlink == 1 && !find_real_path(path).has_value();
 }
 
+void StreamListener::update_path(const std::string& listen) {
+  std::string path = parse_listen_address(listen).value_or(ListenAddress{}).unix_path;
+  if (path != path_ && is_socket_alias(listen)) {
+    path_ = std::move(path);
+  }
+}
+
 absl::Status StreamListener::bind_unix_socket(const std::string& path) {
   // The controller has not checked whether the real path is another slice's socket.
   if (const std::optional<std::string> real_path = find_real_path(path)) {

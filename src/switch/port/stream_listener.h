@@ -38,6 +38,8 @@ class StreamListener {
   bool update_peers(const proto::StreamAttachment& spec, const FileDescriptor& current_client);
   // Whether open_listener() would create this Unix socket's file for `listen`.
   bool is_socket_alias(const std::string& listen) const;
+  // Follows an update to such an alias, because the former path may cease to exist.
+  void update_path(const std::string& listen);
 
   // See PortState::path_proof_time. A TCP client acknowledges a keepalive every second.
   std::optional<Time> read_proof_time(const FileDescriptor& client) const;
