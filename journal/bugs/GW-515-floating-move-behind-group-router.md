@@ -35,3 +35,6 @@ A round now lasts twice the round trip of one connection at the start of the mov
 A refusal would end every move to such an endpoint in underlays without ECMP too, and comes too late once the target holds a frame.
 
 **Tests.** `namespaces.floating_multipath_spine` fails without the fix. `namespaces.floating_multipath_known_bug` is the expected failure.
+
+**A regression (GW-1001),** found by a model tester of that fix. With ECMP at the next hop and a route-map without the prepend, each move held its frames for 1.15 s instead of 0.14 s.
+The source now withdraws as soon as the next hop itself shows the split: `namespaces.floating_multipath_ignored_metric`.

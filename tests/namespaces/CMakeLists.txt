@@ -16,7 +16,7 @@ foreach(name real_traffic resharding gateway_restart rollout systemd_unit attach
                 anycast_path egress_window underlay_isolation)
   add_namespace_test(${name} ${name})
 endforeach()
-foreach(case leaf silent_endpoint spine known_bug)
+foreach(case leaf silent_endpoint spine ignored_metric known_bug)
   add_namespace_test(floating_multipath_${case} floating_multipath -k ${case})
 endforeach()
 add_namespace_test(rollout_from_0_3 rollout RolloutTest.test_upgrade_and_plain_stops)

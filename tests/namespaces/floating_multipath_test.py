@@ -1,5 +1,7 @@
 """A floating address moves behind a router that spreads it over both gateways by ECMP."""
 
+import re
+
 import floating_leaf_spine_test
 import floating_route_test
 import namespace_lab as lab
@@ -15,10 +17,10 @@ class MultipathMoveTest(floating_leaf_spine_test.LeafSpineBase):
             *map(self.get_underlay_address, neighbors), number=65000)
             + " bgp bestpath as-path multipath-relax\n")
 
-    def connect_gateways(self):
+    def connect_gateways(self, config=floating_route_test.GATEWAY_CONFIG):
         for host in self.gateways.values():
             self.connect_underlay(host)
-            self.start_gateway_frr(host, floating_route_test.GATEWAY_CONFIG)
+            self.start_gateway_frr(host, config)
         self.start_multipath_router(self.gateways.values())
 
     def connect_leaves(self):
@@ -47,10 +49,27 @@ class MultipathMoveTest(floating_leaf_spine_test.LeafSpineBase):
     def test_known_bug_gw_515_ecmp_at_a_later_router_is_not_found_without_resets(self):
         self.connect_leaves()
         self.filter_probes()
+        flows = self.run_moves()
+        self.assertEqual(flows.find_inversions(), {})
         with self.assertRaises(AssertionError, msg="GW-515 no longer shows"):
-            self.check_moves()
+            self.assertEqual(flows.find_gaps(), {})
+
+    def test_a_move_does_not_wait_for_an_ignored_metric(self):
+        self.connect_gateways(floating_route_test.CONFIG_WITHOUT_PREPEND)
+        self.router.run_command(
+            "nft", "add table ip probes; add chain ip probes forward { type filter hook forward "
+            "priority 0; tcp dport 4789 counter; }")
+        self.check_moves()
+        # A probe that runs until its deadline sends 800 SYNs, in each of the four moves.
+        rules = self.router.run_command("nft list table ip probes")
+        self.assertLess(int(re.search(r"packets (\d+)", rules)[1]), 1000)
 
     def check_moves(self):
+        flows = self.run_moves()
+        self.assertEqual(flows.find_gaps(), {})
+        self.assertEqual(flows.find_inversions(), {})
+
+    def run_moves(self):
         self.start_cluster()
         client, server, _ = self.create_path("acme", "vxlan", [{"meter": {}}])
         client.run_command("sh -c", "until ping -c 1 -W 1 192.0.2.11; do :; done")
@@ -62,8 +81,7 @@ class MultipathMoveTest(floating_leaf_spine_test.LeafSpineBase):
                            ["standbys"] == [target], "standby")
             self.cluster.run_cli("move", "acme/lan", "--to", target)
         flows.wait_for_progress()
-        self.assertEqual(flows.find_gaps(), {})
-        self.assertEqual(flows.find_inversions(), {})
+        return flows
 
 
 if __name__ == "__main__":

@@ -246,6 +246,7 @@ void FloatingAddress::set_mode(PortMode mode, Time decision_time) {
   if (!is_monitored(mode)) {
     monitor_probe_.reset();
     remote_route_probe_.reset();
+    next_hop_probe_.reset();
   }
   if (mode == PortMode::kStandby) {
     monitor_.clear_fault();
@@ -294,6 +295,7 @@ EchoState FloatingAddress::ping_remote(EchoSender sender, size_t full_size) {
     move_probe_ = std::make_unique<EchoProbe>(config_, sender, context_);
     ingress_probe_ = {};
     hairpin_probe_ = {};
+    next_hop_probe_.reset();
     if (!sender.is_target && !uses_arp_) {
       remote_route_probe_.emplace(config_, context_.poller, handlers_.on_egress_resumed);
     }
@@ -323,7 +325,17 @@ bool FloatingAddress::has_route_left() {
     metric_time_ = Time::min();
     set_mode(mode_, decision_time_);
   }
-  return !remote_route_probe_.has_value() || remote_route_probe_->is_finished();
+  if (!remote_route_probe_.has_value() || remote_route_probe_->is_finished()) {
+    return true;
+  }
+  if (remote_route_probe_->is_split() && !next_hop_probe_.has_value() &&
+      hairpin_probe_.reply > EchoReply::kNone) {
+    next_hop_probe_.emplace(hairpin_probe_.paths, config_.local.get_ip(), context_,
+                            handlers_.on_egress_resumed);
+  }
+  // A next hop that splits the route has the target's, so the withdrawal need not wait for a metric
+  // that its route-map may ignore.
+  return next_hop_probe_.has_value() && next_hop_probe_->is_split();
 }
 
 void FloatingAddress::probe_routers() {
@@ -381,6 +393,7 @@ void FloatingAddress::close_idle_move_probe() {
   if (move_probe_ != nullptr && read_clock() >= move_probe_->get_poll_time() + kAddressLifetime) {
     move_probe_.reset();
     remote_route_probe_.reset();
+    next_hop_probe_.reset();
   }
 }
 

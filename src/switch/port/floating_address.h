@@ -151,6 +151,8 @@ class FloatingAddress {
   HairpinProbe hairpin_probe_;
   // Until kDraining, at the source of a move in a routed underlay.
   std::optional<RemoteRouteProbe> remote_route_probe_;
+  // Beside that probe, once it has found a split.
+  std::optional<SplitRouteProbe> next_hop_probe_;
   // In kDraining, at the source of a move in a routed underlay.
   std::optional<SplitRouteProbe> split_probe_;
   Time announcement_end_{};

@@ -18,6 +18,7 @@ class SplitRouteProbe {
   SplitRouteProbe& operator=(const SplitRouteProbe&) = delete;
   ~SplitRouteProbe() { finish_probe(); }
 
+  bool is_split() const { return is_split_; }
   bool is_finished() const { return monitor_ == nullptr; }
 
  private:
