@@ -20,8 +20,12 @@ using Diff = proto::DiffOutput;
 
 constexpr uint32_t kLinkDrainLevel = 3;
 
-void add_reason(Diff::Effect* effect, Diff::Loss loss, const std::string& subject,
+// Distinguishes a removed attachment from a renamed one that takes its name. No name contains it.
+constexpr char kRemovalMark = '\n';
+
+void add_reason(Diff::Effect* effect, Diff::Loss loss, std::string subject,
                 std::string_view reason) {
+  std::erase(subject, kRemovalMark);
   effect->set_loss(std::max(effect->loss(), loss));
   effect->add_reasons(fmt::format("{}: {}", subject, reason));
 }
@@ -133,7 +137,7 @@ proto::SliceView rename_attachments(proto::SliceView current, const proto::Slice
     if (view.id() != 0 && next != planned.attachments().end() && next->name() != view.name()) {
       new_names[view.name()] = next->name();
       // The former holder of that name is removed, unless it is renamed too.
-      new_names.try_emplace(next->name(), "former " + next->name());
+      new_names.try_emplace(next->name(), kRemovalMark + next->name());
     }
   }
   const auto rename_attachment = [&](std::string* name) {

@@ -112,6 +112,16 @@ TEST(DiffTest, TapAttachmentsThatExchangeTheirNamesLoseNothing) {
   EXPECT_EQ(predict_packet_loss(current, build_spec("wan", "lan", "c")), Diff::LOSS_YES);
 }
 
+TEST(DiffTest, ARemovedAttachmentWhoseNameIsTakenIsListedUnderThatName) {
+  proto::ApplyReply plan;
+  plan.set_outcome(proto::ApplyReply::OUTCOME_UPDATED);
+  *plan.mutable_slice() = build_view("attachments: [{name: wan, tap: {name: a}}]", 2);
+  const proto::SliceView current =
+      build_view("attachments: [{name: lan, tap: {name: a}}, {name: wan, tap: {name: b}}]", 1);
+  EXPECT_THAT(build_slice_diff(current, plan, 4).packets().reasons(),
+              ElementsAre(testing::StartsWith("attachments[wan]: the gateway closes")));
+}
+
 TEST(DiffTest, ARenamedTapAttachmentHasTheEffectsOfItsOtherChanges) {
   EXPECT_EQ(predict_packet_loss("attachments: [{name: lan, tap: {name: a}, mtu: 1500}]",
                                 "attachments: [{name: home, tap: {name: a}, mtu: 1400}]"),
