@@ -67,7 +67,7 @@ const proto::SiteTraffic* CapacityCheck::find_site_traffic(const PathEnds& path)
   return entry == entries->second.end() ? nullptr : &*entry;
 }
 
-uint64_t CapacityCheck::sum_shared_traffic(const PathEnds& path, const PathDemands& demands) const {
+uint64_t CapacityCheck::sum_shared_traffic(const PathEnds& path, const PathDemands& demands) {
   const proto::SiteTraffic* traffic = find_site_traffic(path);
   if (traffic == nullptr) {
     return 0;
@@ -81,7 +81,10 @@ uint64_t CapacityCheck::sum_shared_traffic(const PathEnds& path, const PathDeman
   // Competing senders do not fill a link: one was congested at 80% of its rate, and another at 86%
   // by the paths of one slice. No rate includes the headers or the acknowledgements.
   const uint64_t planned = traffic->planned_bytes_per_s();
-  return std::max(planned * 3 / 2 + sum, (planned + sum) * 6 / 5);
+  Margin& margin = margins_[path];
+  margin.bytes_per_s =
+      std::min((planned + sum) * 6 / 5, static_cast<uint64_t>(CapacityProver::kMaxBytesPerS));
+  return std::max(planned * 3 / 2 + sum, margin.needs_proof ? margin.bytes_per_s : 0);
 }
 
 Time CapacityCheck::ask_switches(const PathDemands& demands, Time now) {
@@ -137,6 +140,12 @@ void CapacityCheck::handle_reply(const CapacityQuery& query, const CapacityVerdi
       static_cast<double>(verdict.train_bytes_per_s) * kMaxTrainError <
           static_cast<double>(site_traffic->present_bytes_per_s())) {
     unshared_paths_.insert(entry->first);
+  } else if (Margin& margin = margins_[entry->first];
+             site_traffic != nullptr && verdict.state == kProven &&
+             verdict.measured_bytes_per_s != 0 &&
+             std::max(verdict.measured_bytes_per_s, query.shared_bytes_per_s) <
+                 margin.bytes_per_s) {
+    margin.needs_proof = true;
   } else if (entry->second.state != kProven && entry->second.state != verdict.state) {
     // The first rates are kept, because each change of the status causes a report.
     entry->second = verdict;

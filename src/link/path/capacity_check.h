@@ -57,7 +57,8 @@ class CapacityCheck {
  private:
   // Null unless a proof of `path` can show whether that traffic fits.
   const proto::SiteTraffic* find_site_traffic(const PathEnds& path) const;
-  uint64_t sum_shared_traffic(const PathEnds& path, const PathDemands& demands) const;
+  // Returns the `shared_bytes_per_s` of the next query, and updates `margins_`.
+  uint64_t sum_shared_traffic(const PathEnds& path, const PathDemands& demands);
 
   SliceContext& slice_;
   EndpointId endpoint_id_;
@@ -65,6 +66,13 @@ class CapacityCheck {
   std::map<PathEnds, CapacityVerdict> verdicts_;
   // Their bottleneck is too slow to be the one that carries the traffic between their sites.
   std::set<PathEnds> unshared_paths_;
+  // A proof usually covers the margin too, so only one that does not causes further padding.
+  struct Margin {
+    // The traffic between the path's sites, with the margin.
+    uint64_t bytes_per_s = 0;
+    bool needs_proof = false;
+  };
+  std::map<PathEnds, Margin> margins_;
   bool is_proven_ = false;
   std::optional<proto::ReplicaStatus::NarrowPath> narrow_path_;
   Time next_query_time_ = Time::min();

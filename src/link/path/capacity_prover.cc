@@ -94,7 +94,10 @@ CapacityVerdict CapacityProver::add_demand(const CapacityQuery& query, Time now)
       demand.bytes_per_s - std::exchange(demands_[query.endpoint_id], demand).bytes_per_s;
   next_expiry_ = std::min(next_expiry_, demand.expiry);
   if (is_proven(demand.shared_bytes_per_s, now)) {
-    return {CapacityVerdict::State::kProven};
+    // The source compares the proven rate with its margin.
+    const bool has_proof = now < proof_expiry_;
+    return {CapacityVerdict::State::kProven, 0,
+            static_cast<uint64_t>(has_proof ? proven_bytes_per_s_ : 0)};
   }
   const double required = get_required_bytes_per_s(demand.shared_bytes_per_s);
   if (attempt_.failure_count < kNarrowFailureCount) {
@@ -248,7 +251,10 @@ void CapacityProver::judge_round(const Round& round, const CapacityReport& repor
       round_rate >= required && 2 * mean_train_rate >= required) {
     attempt_.score += kSuccessScore;
     if (attempt_.score >= kProofScore) {
-      record_proof(std::min(round_rate, kProofMargin * required), now);
+      // `round_rate` omits the load's own duration, and so can exceed the bottleneck's rate.
+      record_proof(
+          std::clamp(std::min(round_rate, mean_train_rate), required, kProofMargin * required),
+          now);
     }
   } else if (has_arrived && (!is_delayed || (!shows_bottleneck && round_rate >= 2 * required))) {
     // The required rate varies, and must not cost a further round.
