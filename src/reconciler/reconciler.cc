@@ -23,6 +23,7 @@
 #include "reconciler/scheduler.h"
 #include "reconciler/slices/key_rotation.h"
 #include "reconciler/slices/orphaned_drains.h"
+#include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slices.h"
 #include "reconciler/state/connection_exchange.h"
 #include "reconciler/state/record_format.h"
@@ -102,14 +103,18 @@ struct StagedSnapshot {
   std::string error{};
 };
 
-bool is_move_selected(const StoreCache& store, const proto::MoveRecord& move,
-                      const MoveFilter& filter) {
-  const proto::SliceRecord* slice =
-      filter.omits_former_slices ? store.find_slice(filter.slice) : nullptr;
-  return (filter.slice.empty() || move.view().slice() == filter.slice) &&
-         (slice == nullptr || move.created_at_s() >= slice->created_at_s()) &&
-         move.created_at_s() <= filter.until_s &&
-         (!is_finished(move) || move.view().finished_at_s() >= filter.since_s);
+auto make_move_predicate(const ClusterState& state, const MoveFilter& filter) {
+  double min_creation_time_s = 0;
+  if (const proto::SliceRecord* slice =
+          filter.omits_former_slices ? state.store.find_slice(filter.slice) : nullptr) {
+    min_creation_time_s = is_slice_recreated(state, *slice) ? std::numeric_limits<double>::max()
+                                                            : slice->created_at_s();
+  }
+  return [=](const proto::MoveRecord& move) {
+    return (filter.slice.empty() || move.view().slice() == filter.slice) &&
+           move.created_at_s() >= min_creation_time_s && move.created_at_s() <= filter.until_s &&
+           (!is_finished(move) || move.view().finished_at_s() >= filter.since_s);
+  };
 }
 
 }  // namespace
@@ -606,14 +611,12 @@ ViewBuilder<proto::MoveList> Reconciler::scan_moves(size_t limit, const MoveFilt
       [&state](auto& list, const proto::MoveRecord& move) {
         *list.add_moves() = build_move_view(state, move);
       },
-      [&state, filter](const proto::MoveRecord& move) {
-        return is_move_selected(state.store, move, filter);
-      });
+      make_move_predicate(state, filter));
 }
 
 absl::StatusOr<proto::MoveView> Reconciler::get_move(uint64_t id, const MoveFilter& filter) const {
   if (const proto::MoveRecord* move = components_->state.store.find_move(id);
-      move != nullptr && is_move_selected(components_->state.store, *move, filter)) {
+      move != nullptr && make_move_predicate(components_->state, filter)(*move)) {
     return build_move_view(components_->state, *move);
   }
   return absl::NotFoundError(fmt::format("unknown move {}", id));

@@ -337,6 +337,7 @@ absl::StatusOr<RunningSlice> find_running_slice(const Step& step, const std::str
       reported.erase(slice.id());
       slice.Clear();
       slice.set_id(reported.rbegin()->first);
+      slice.set_created_at_s(step.unix_time_s);
     }
   }
   merge_reports(reported[slice.id()], running);
