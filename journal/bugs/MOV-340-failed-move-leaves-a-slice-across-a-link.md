@@ -10,7 +10,7 @@ The return's detail was "some hotspots cannot be relieved". It is now "some move
 ## Returns (fixed at feature level 4)
 
 Returns are the only moves between sites of a rebalance or a spread. Such an operation now moves the returned vswitches and attachments of a slice back, once another part has failed its proof
-twice with no commit in between, or for the last time. It does so only if fewer of the slice's links then cross between sites. The vswitches' moves prove no capacity, like any rollback, and every endpoint keeps its home.
+twice with no commit in between, or for the last time. It does so only if fewer of the slice's links then cross between sites. These moves prove their capacity, and every endpoint keeps its home.
 The operation returns nothing more of that slice, fails, and names the aborted move. The next automatic return tries again.
 
 | Option | Why not |

@@ -45,7 +45,10 @@ class PartialReturnTest : public SitesTest, public ::testing::WithParamInterface
   }
 
   OperationView run_long_operation(const std::string& text) {
-    const uint64_t id = start_operation(parse_request(text));
+    return wait_for_long_operation(start_operation(parse_request(text)));
+  }
+
+  OperationView wait_for_long_operation(uint64_t id) {
     EXPECT_TRUE(run_until(
         [&] { return get_core().get_operation(id)->state() != OperationView::STATE_RUNNING; },
         120s));
@@ -84,6 +87,35 @@ TEST_P(PartialReturnTest, NothingMovesBackToACordonedSwitch) {
   expect_success("cordon { site: 'metro' }");
   EXPECT_EQ(run_long_operation("rebalance {}").state(), OperationView::STATE_FAILED);
   EXPECT_THAT(read_members(1), Each(StartsWith("core")));
+}
+
+// MOV-1040: its traffic may have changed since its return.
+TEST_P(PartialReturnTest, APartThatFailsItsOwnProofDoesNotMoveBack) {
+  prepare_failing_return();
+  fail_proofs("metro", 1);
+  EXPECT_EQ(run_long_operation("rebalance {}").state(), OperationView::STATE_FAILED);
+  EXPECT_THAT(read_members(1), Each(StartsWith("core")));
+}
+
+TEST_P(PartialReturnTest, NoVSwitchMovesBackWithoutItsAttachment) {
+  prepare_failing_return();
+  const uint64_t id = start_operation(parse_request("rebalance {}"));
+  ASSERT_TRUE(run_until([&] { return read_gateways().back() == "gw-core"; }));
+  run_for(500ms);
+  disconnect_switch("gw-metro");
+  EXPECT_EQ(wait_for_long_operation(id).state(), OperationView::STATE_FAILED);
+  EXPECT_THAT(read_members(1), Each(StartsWith("core")));
+}
+
+// MOV-1041
+TEST_P(PartialReturnTest, ALaterRequestedMoveIsNotUndone) {
+  prepare_failing_return();
+  const uint64_t id = start_operation(parse_request("rebalance {}"));
+  ASSERT_TRUE(run_until([&] { return read_gateways().back() == "gw-core"; }));
+  const std::string target = read_members(1).back();
+  expect_success(fmt::format("move {{ slice: 'acme' vswitch: 'v1' to: '{}' }}", target));
+  EXPECT_EQ(wait_for_long_operation(id).state(), OperationView::STATE_FAILED);
+  EXPECT_EQ(read_members(1).front(), target);
 }
 
 TEST_P(PartialReturnTest, KnownBugAFailedDrainLeavesASliceInTwoSites) {

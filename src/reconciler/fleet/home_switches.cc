@@ -1,5 +1,7 @@
 #include "reconciler/fleet/home_switches.h"
 
+#include "reconciler/fleet/return_rollback.h"
+
 namespace zinnia::reconciler {
 namespace {
 
@@ -99,7 +101,7 @@ void update_home_switches(const StoreCache& store, const proto::MoveRecord& move
   const proto::OperationRecord* operation = store.find_operation(move.view().operation_id());
   // The rollback of a return displaces the vswitch again.
   if (operation == nullptr || operation->view().request().has_drain() ||
-      (move.rollback() && is_planned(*operation))) {
+      move.view().reason() == kReturnRollbackReason) {
     record_displacement(store, placement, after.front(), record);
     if (home[0].empty() && was_outside && !is_outside) {
       home.Clear();

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/narrow_path.h"
+#include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/fleet/candidates.h"
-#include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/state/endpoint_groups.h"
 
 namespace zinnia::reconciler {
@@ -37,6 +37,16 @@ std::string find_endpoint_site(const ClusterState& state, EndpointId id) {
   return attachment != nullptr ? get_site(state, attachment->update().spec().gateway()) : "";
 }
 
+// Whether the endpoint of the committed `move` exists, and no later move has placed it.
+bool is_latest_move(const StoreCache& store, const proto::MoveRecord& move) {
+  if (const proto::VSwitchRecord* vswitch = store.find_vswitch(move.vswitch_id())) {
+    return vswitch->placement().current().epoch() == move.move_key() && vswitch->move_ids().empty();
+  }
+  const proto::AttachmentRecord* attachment = store.find_attachment(move.attachment_id());
+  return attachment != nullptr && !attachment->update().has_move() &&
+         attachment->update().spec().gateway() == move.view().target();
+}
+
 std::map<std::string, SliceReturns> collect_returns(const ClusterState& state,
                                                     const proto::OperationRecord& operation) {
   std::map<std::string, SliceReturns> returns_by_slice;
@@ -54,7 +64,9 @@ std::map<std::string, SliceReturns> collect_returns(const ClusterState& state,
         *count = 0;
       }
       returns_by_slice[view.slice()].failure_counts.erase(id);
-      returns_by_slice[view.slice()].committed_moves[id] = &view;
+      if (is_latest_move(state.store, move)) {
+        returns_by_slice[view.slice()].committed_moves[id] = &view;
+      }
     } else if (is_narrow_path_description(view.detail())) {
       ++*raised_counts.emplace_back(&returns_by_slice[view.slice()].failure_counts[id]);
     }
@@ -97,13 +109,13 @@ std::vector<std::string> select_former_switches(const ClusterState& state,
 
 void add_rollbacks(const ClusterState& state, const proto::SliceRecord& slice,
                    MovesByEndpoint moves, OperationPlan& plan) {
-  // A request may have moved the endpoint since, or cordoned its former switch.
+  // The former switch may have failed or been cordoned since.
   std::erase_if(moves, [&](const auto& entry) {
     const auto& [id, move] = entry;
     const proto::VSwitchRecord* vswitch = state.store.find_vswitch(id);
-    return find_endpoint_site(state, id) != get_site(state, move->target()) ||
-           (vswitch != nullptr ? select_former_switches(state, *vswitch, *move).empty()
-                               : !is_in_service(state.store, state.get_identity(move->source())));
+    return vswitch != nullptr
+               ? select_former_switches(state, *vswitch, *move).empty()
+               : !describe_blocker(state, *state.store.find_attachment(id), move->source()).empty();
   });
   if (count_site_crossings(state, slice, moves) >= count_site_crossings(state, slice, {})) {
     return;

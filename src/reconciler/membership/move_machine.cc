@@ -476,8 +476,7 @@ void finish_move(const VSwitchStep& vswitch, const proto::MoveRecord& move, Move
                   estimate_move_time_s(vswitch, move));
   auto& ids = *vswitch.edit_record().mutable_move_ids();
   ids.erase(std::find(ids.begin(), ids.end(), move.view().id()));
-  // A vswitch whose return is not rolled back is at its home.
-  if (move.rollback() && move.view().reason().empty() && state != MoveView::STATE_COMMITTED) {
+  if (move.rollback() && state != MoveView::STATE_COMMITTED) {
     restore_home_switches(vswitch.state.store, move, vswitch.edit_record());
   }
 }

@@ -9,7 +9,6 @@
 #include "reconciler/attachments/lanes.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
-#include "reconciler/fleet/return_rollback.h"
 #include "reconciler/membership/move_machine.h"
 
 namespace zinnia::reconciler {
@@ -192,7 +191,6 @@ class Dispatcher {
     }
     proto::MoveRecord& move = enqueue_move(step_, *vswitch, operation_.view().id(), names.front());
     move.mutable_view()->set_reason(planned.reason());
-    move.set_rollback(planned.reason() == kReturnRollbackReason);
     move.set_copy_bytes_per_s(cost.copy_bytes_per_s);
     VSwitchTimers timers;
     const VSwitchStep vswitch_step(step_, *vswitch, timers);
