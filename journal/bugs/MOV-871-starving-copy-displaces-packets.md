@@ -20,6 +20,8 @@ The packets' worst delay in ms over 40 s, in one run each:
 
 The first variant starves a copy on a fast link with a drift of 40 ms again: it copied 2.4 MB in 40 s, instead of 100 MB in 10 s.
 
-**Cost.** On that narrow link, the copy gets 14 instead of 46 MB in 40 s. It was not run on real processes.
+**Cost.** On that narrow link, the copy gets 14 instead of 46 MB in 40 s.
+A model tester of this fix found a further cost on real processes (MOV-1042). Without a rate limit, but with stalls of up to 40 ms, a copy of 28 MB took 25 to 40 s instead of 20 to 24 s. By inference, stalls alone sometimes raise the least round trip that far.
+That cost is kept. With intervals of 500 ms, which chance exceeds less often, the packets on the narrow link waited up to 2.8 s in other variants of the rule.
 
 **Test.** `SharedPathTest.CopyThatToleratesALargeDriftStillYieldsToPackets` delays packets by 3,512 and 694 ms without the fix.
