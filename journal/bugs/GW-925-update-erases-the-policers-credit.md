@@ -4,8 +4,11 @@
 
 **Cause.** Any change of `limits` replaced both token buckets, with the credits of pauses, of a slow gateway and of a lane change.
 
-**Fix.** An unchanged rate keeps its bucket. A changed one keeps those credits, which are for frames that arrived under the former rate.
+**Fix.** An unchanged rate keeps its bucket. A changed one keeps those credits, scaled down with a lowered rate.
 
-**Cost.** A tenant whose rate is lowered can exceed it by such a credit until that expires. An update of other limits no longer refills the burst.
+**Cost.** A tenant whose rate is lowered can exceed it once by such a credit. An update of other limits no longer refills the burst.
 
 **Test.** Nine cases of `UpdatedPolicerTest` fail without the fix. The tester's script lost none of 194,698 packets.
+
+**A regression (GW-1060),** found by a model tester of the fix. The first version kept the credits unscaled. A flood below a high limit earns the credit of a slow gateway without a bound, and so sent 150 times its lowered limit.
+That credit is now at most 10 s of a lowered rate: `IngressPolicerTest.ALoweredRateStopsAFloodThatWasBelowTheFormerOne`.

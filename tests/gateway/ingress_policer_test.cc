@@ -91,6 +91,12 @@ class UpdatedPolicerTest : public IngressPolicerTest, public testing::WithParamI
     limits.set_flows(12345);
     policer_.set_limits(limits);
   }
+
+  // `frame_count` conforms to the former rate. A lowered one admits its share.
+  void expect_admitted_backlog(size_t frame_count) {
+    frame_count = frame_count * std::min(GetParam(), 1000) / 1000;
+    EXPECT_EQ(read_batch(frame_count, false), frame_count);
+  }
 };
 
 INSTANTIATE_TEST_SUITE_P(Rates, UpdatedPolicerTest, testing::Values(500, 1000, 2000));
@@ -100,13 +106,13 @@ TEST_P(UpdatedPolicerTest, AdmitsTheBacklogOfAPause) {
   now_ += 3s;
   ASSERT_EQ(read_batch(100, true), 100);
   update_limits();
-  EXPECT_EQ(read_batch(2900, false), 2900);
+  expect_admitted_backlog(2900);
 }
 
 TEST_P(UpdatedPolicerTest, AdmitsTheBacklogOfASlowGateway) {
   read_batches(10, true);
   update_limits();
-  EXPECT_EQ(read_batch(3500, false), 3500);
+  expect_admitted_backlog(3500);
 }
 
 TEST_P(UpdatedPolicerTest, AdmitsWhatAClientHasHeldForALaneChange) {
@@ -114,7 +120,20 @@ TEST_P(UpdatedPolicerTest, AdmitsWhatAClientHasHeldForALaneChange) {
   policer_.retain_unused_tokens(now_);
   read_batches(0, false);
   update_limits();
-  EXPECT_EQ(read_batch(4000, false), 4000);
+  expect_admitted_backlog(4000);
+}
+
+TEST_F(IngressPolicerTest, ALoweredRateStopsAFloodThatWasBelowTheFormerOne) {
+  proto::SliceLimits limits;
+  limits.set_packets_per_s(1'000'000);
+  policer_.set_limits(limits);
+  for (int count = 0; count < 10; ++count) {
+    read_batches(5000, true);
+  }
+  limits.set_packets_per_s(1000);
+  policer_.set_limits(limits);
+  read_batches(5000, true);
+  EXPECT_NEAR(read_batches(5000, true), 5000, 1);
 }
 
 TEST_P(UpdatedPolicerTest, GivesAnIdleTenantOnlyTheNewBurst) {
