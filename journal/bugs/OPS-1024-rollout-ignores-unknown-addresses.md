@@ -11,3 +11,4 @@ in a new network namespace was refused. Only that gateway's log had the cause.
 
 **Tests.** `UnknownScopeTest.TheStatusNamesTheReservation` and `test_no_gateway_is_stopped_before_the_release_of_the_unknown_addresses` fail without the fix.
 The tests that require an empty list of problems after a restore now release `_unknown` first.
+The tester's script never releases `_unknown`, so its rollout now gets this refusal, and the script still exits with 1.
