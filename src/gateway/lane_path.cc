@@ -100,7 +100,10 @@ bool LanePath::may_begin_session(const Presences& presences, size_t peer_count, 
   bool may_have_better_lane =
       presences.size() < peer_count && !find_defect(report_, build_flawless_report()).empty();
   for (const proto::LanePresence& presence : std::views::values(presences)) {
-    const std::string_view defect = find_defect(report_, presence.path());
+    // A running lane reports no path while its probes are pending, and may then prove the better.
+    const bool is_unknown = presence.has_session() && !presence.has_path();
+    const std::string_view defect =
+        find_defect(report_, is_unknown ? build_flawless_report() : presence.path());
     may_have_better_lane |= !defect.empty();
     if (!defect.empty() && presence.has_session()) {
       blocker_ = defect;
