@@ -22,7 +22,6 @@ after 1.5 s if another lane lacks it. The test is `test_a_default_route_does_not
 
 That costs 1.5 s at a lane's start where BGP runs over another interface than the frames, and such a gateway carries no lane beside one whose BGP does not.
 
-**Third fix.** A session from a loopback address named no interface, so only the first rule applied. Its uplinks are now the interfaces of the route to its peer, unless that is a default route, which may be the management network's.
-`test_a_default_route_does_not_replace_the_uplink_of_a_loopback_session` fails without it.
-
-**What remains (inferred).** A session from a loopback address over IPv6, or to a peer that only a default route reaches, names no uplink. Remembering the first default route was rejected: it would end the lane of a gateway that fails over to a second uplink.
+**What remains.** A session from a loopback address names no interface, so only the first rule applies. `test_known_bug_a_default_route_replaces_the_uplink_of_a_loopback_session` is the expected failure.
+Taking the interfaces of the route to that session's peer fixed it, but caused [GW-1062](GW-1062-collector-session-names-an-uplink.md), which was worse, and is undone.
+The next thing to try is to use them only if no direct session has ever named an uplink, which a restart in place must then remember.

@@ -79,7 +79,7 @@ class AnycastPathTest(anycast_test_base.AnycastTest):
             time.sleep(OBSERVATION_TIME_S)
         self.assertEqual(self.read_lanes("routed")["gw1"]["state"], "STATE_FAILED")
 
-    def test_a_default_route_does_not_replace_the_uplink_of_a_loopback_session(self):
+    def test_known_bug_a_default_route_replaces_the_uplink_of_a_loopback_session(self):
         """GW-513"""
         gateway = self.gateways["gw1"]
         underlay_address = self.get_underlay_address(gateway)
@@ -101,8 +101,20 @@ class AnycastPathTest(anycast_test_base.AnycastTest):
         gateway.configure_network("""
             route add default via 172.30.0.1
             route delete 172.16.0.0/12""")
-        self.wait_for_next_hops("gw2")
-        self.wait_for_flows()
+        time.sleep(2 * OBSERVATION_TIME_S)
+        lane_state = self.read_lanes("routed")["gw1"]["state"]
+        with self.assertRaises(AssertionError, msg="GW-513 seems to be fixed"):
+            self.assertEqual(lane_state, "STATE_FAILED")
+
+    def test_a_refused_lane_waits_while_a_running_one_tests_its_firewall_again(self):
+        """GW-1061"""
+        self.cluster.run_cli("drain", "gw2")
+        self.add_router_filter(self.gateways["gw2"])
+        self.check_lane_is_refused("router returns no datagram")
+        self.gateways["gw1"].configure_network("link set underlay mtu 9000")
+        time.sleep(OBSERVATION_TIME_S)
+        self.assertEqual(self.read_lanes("routed")["gw2"]["state"], "STATE_FAILED")
+        self.check_flows_are_intact()
 
     def test_a_waiting_lane_tests_its_firewall_again(self):
         gateway = self.gateways["gw2"]

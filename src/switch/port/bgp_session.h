@@ -8,9 +8,8 @@ namespace zinnia {
 // The result is at most 100 ms old. Blocks.
 bool has_bgp_session();
 
-// The indexes of the interfaces that have the local addresses of those connections. For an IPv4
-// address of a loopback or dummy interface, those of the route to the peer, unless that is a
-// default route. Blocks.
+// The indexes of the interfaces that have the local addresses of those connections, except for
+// loopback and dummy interfaces. Blocks.
 std::set<int> list_bgp_interfaces();
 
 }  // namespace zinnia
