@@ -514,17 +514,35 @@ Time LaneArbiter::run_poll(Primary& primary, EndpointId port_id, Time now) {
   return poll.retry.get_deadline();
 }
 
-void LaneArbiter::add_ingress_rates(EndpointId port_id, EndpointId lane_id,
+void LaneArbiter::record_peak_ingress(EndpointId port_id, Time now) {
+  for (const Member& member : get_group(port_id).members()) {
+    uint64_t& peak = peak_ingress_bytes_per_s_[port_id][Address{member.address()}];
+    peak = std::max(peak, get_lane(member.endpoint_id(), now).traffic.get_input_bytes_per_s());
+  }
+}
+
+void LaneArbiter::add_ingress_rates(EndpointId port_id, const Member& member,
                                     proto::GatewayMessage::LaneAssignment& assignment) const {
   if (!is_traffic_measured(port_id, sample_time_)) {
     return;
   }
+  const auto& members = get_group(port_id).members();
   uint64_t total_bytes_per_s = 0;
-  for (const Member& member : get_group(port_id).members()) {
-    total_bytes_per_s += lanes_.at(member.endpoint_id()).traffic.get_input_bytes_per_s();
+  for (const Member& other : members) {
+    total_bytes_per_s += lanes_.at(other.endpoint_id()).traffic.get_input_bytes_per_s();
   }
-  assignment.set_total_ingress_bytes_per_s(total_bytes_per_s);
-  assignment.set_lane_ingress_bytes_per_s(lanes_.at(lane_id).traffic.get_input_bytes_per_s());
+  const uint64_t lane_bytes_per_s = lanes_.at(member.endpoint_id()).traffic.get_input_bytes_per_s();
+  const uint64_t share_bytes_per_s = total_bytes_per_s / members.size();
+  // A gateway that has carried about its share returns without a demand, as after a restart. ECMP
+  // spreads flows unevenly, and a lane without a route still sends a few records.
+  const auto peaks = peak_ingress_bytes_per_s_.find(port_id);
+  const Address gateway{member.address()};
+  const bool is_returning = peaks != peak_ingress_bytes_per_s_.end() &&
+                            peaks->second.contains(gateway) &&
+                            2 * peaks->second.at(gateway) >= share_bytes_per_s &&
+                            8 * lane_bytes_per_s < share_bytes_per_s;
+  assignment.set_total_ingress_bytes_per_s(is_returning ? lane_bytes_per_s : total_bytes_per_s);
+  assignment.set_lane_ingress_bytes_per_s(lane_bytes_per_s);
 }
 
 void LaneArbiter::send_assignment(EndpointId port_id, const Member& member, Sessions lost_sessions,
@@ -563,7 +581,7 @@ void LaneArbiter::send_assignment(EndpointId port_id, const Member& member, Sess
     assignment.clear_evicted_sessions();
     *assignment.mutable_lease() = lease;
     *assignment.mutable_lanes() = map.lanes();
-    add_ingress_rates(port_id, member.endpoint_id(), assignment);
+    add_ingress_rates(port_id, member, assignment);
   }
   for (const Member& other : get_group(port_id).members()) {
     if (const auto lane = lanes_.find(other.endpoint_id());
@@ -641,6 +659,7 @@ Time LaneArbiter::run(Primary& primary, Time now) {
   };
   std::erase_if(announcements_, is_removed);
   std::erase_if(polls_, is_removed);
+  std::erase_if(peak_ingress_bytes_per_s_, is_removed);
   sample_time_ = now;
   for (const auto& port : primary.get_ports()) {
     if (const auto lane = lanes_.find(port->get_end().peer_id); lane != lanes_.end()) {
@@ -662,6 +681,7 @@ Time LaneArbiter::run(Primary& primary, Time now) {
   }
   Time deadline = kNever;
   for (const EndpointId port_id : port_ids) {
+    record_peak_ingress(port_id, now);
     deadline = std::min(deadline, update_suspicions(primary, port_id, now));
     deadline = std::min({deadline, log_decisions(primary, port_id, now),
                          run_poll(primary, port_id, now), send_assignments(port_id, now)});

@@ -132,7 +132,8 @@ class LaneArbiter {
                       Time drain_time, Time now);
   Time log_decisions(Primary& primary, EndpointId port_id, Time now);
   Time run_poll(Primary& primary, EndpointId port_id, Time now);
-  void add_ingress_rates(EndpointId port_id, EndpointId lane_id,
+  void record_peak_ingress(EndpointId port_id, Time now);
+  void add_ingress_rates(EndpointId port_id, const proto::EndpointGroup::Member& member,
                          proto::GatewayMessage::LaneAssignment& assignment) const;
   void send_assignment(EndpointId port_id, const proto::EndpointGroup::Member& member,
                        Sessions lost_sessions = {}, const Lease& lease = {}) const;
@@ -146,6 +147,8 @@ class LaneArbiter {
   // By port.
   std::map<EndpointId, Announcement> announcements_;
   std::map<EndpointId, Poll> polls_;
+  // By gateway: the highest rate that any of its lanes has delivered in this term.
+  std::map<EndpointId, std::map<Address, uint64_t>> peak_ingress_bytes_per_s_;
   // When held input stops waiting for unanswered polls. kNever until they start.
   Time hold_end_ = kNever;
   Time last_pause_begin_ = Time::min();

@@ -1,4 +1,6 @@
 // A gateway's planned announcement or withdrawal moves the ingress of all attachments of its group.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/lane_scenario.h"
 #include "simulation/slice_specs.h"
 #include "simulation/tenant_frame.h"
@@ -14,10 +16,14 @@ using ::testing::HasSubstr;
 class RouteCapacity : public ::testing::Test {
  protected:
   static constexpr uint16_t kDiscardPort = 9;
-  static constexpr Duration kBulkInterval = 1ms;
   static constexpr size_t kBulkFrameSize = 1200;
 
-  RouteCapacity() {
+  explicit RouteCapacity(const LaneOptions& options = {.gateway_count = 2,
+                                                       .shard_counts = {1, 1},
+                                                       .distant_gateway_count = 1,
+                                                       .anycast = AnycastOptions{},
+                                                       .profile = {.wan_bytes_per_s = 1'000'000}})
+      : scenario(options) {
     for (proto::VSwitchSpec& vswitch : *spec.mutable_vswitches()) {
       add_function(vswitch, R"(firewall {
         rules { action: ACTION_DROP protocol: "udp" destination_ports: "9" }
@@ -45,11 +51,14 @@ class RouteCapacity : public ::testing::Test {
   void send_bulk_frames() {
     for (const size_t side : bulk_sides) {
       ByteVector record;
-      append_frame_record({0x0a000001, 0xc0000201, 1000, kDiscardPort}, {}, kBulkFrameSize, record);
+      const auto host_ip =
+          static_cast<uint32_t>(0x0a010000 + scenario.environment.random.draw_index(256));
+      append_frame_record({host_ip, host_ip + 0x10000, 1000, kDiscardPort}, {}, kBulkFrameSize,
+                          record);
       scenario.underlay->send_frame(scenario.cluster.slices[0].get_attachment_id(side),
                                     1000 + scenario.environment.random.draw_index(1000), record);
     }
-    scenario.environment.schedule_action(kBulkInterval, [this] { send_bulk_frames(); });
+    scenario.environment.schedule_action(bulk_interval, [this] { send_bulk_frames(); });
   }
 
   void expect_refusal() {
@@ -61,13 +70,10 @@ class RouteCapacity : public ::testing::Test {
               250);
   }
 
-  LaneScenario scenario{{.gateway_count = 2,
-                         .shard_counts = {1, 1},
-                         .distant_gateway_count = 1,
-                         .anycast = AnycastOptions{},
-                         .profile = {.wan_bytes_per_s = 1'000'000}}};
+  LaneScenario scenario;
   proto::SliceSpec spec = scenario.cluster.slices[0].spec;
   std::vector<size_t> bulk_sides;
+  Duration bulk_interval = 1ms;
 };
 
 // MOV-831
@@ -99,6 +105,42 @@ TEST_F(RouteCapacity, AGatewayWithdrawsOnlyIfTheOthersCarryTheIngressOfAllAttach
   EXPECT_TRUE(scenario.wait_for_lanes({1}));
   apply_gateways(0, {0, 1});
   scenario.expect_no_violation();
+}
+
+// MOV-1063. Gateway 1 could carry the whole bulk traffic of either attachment, and not of both.
+TEST_F(RouteCapacity, KnownBugADrainProvesEachAttachmentAlone) {
+  bulk_interval = 1700us;
+  bulk_sides = {0, 1};
+  scenario.environment.run_for(2s);
+  scenario.drain_gateway(0);
+  scenario.environment.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(scenario.list_used_lanes(), ElementsAre(0, 1)) << "MOV-1063",
+                          "MOV-1063");
+}
+
+// The link of each of eight primaries carries its own ingress, and not a gateway's share of all.
+class NarrowPrimaries : public RouteCapacity {
+ protected:
+  NarrowPrimaries()
+      : RouteCapacity({.gateway_count = 2,
+                       .shard_counts = {4, 4},
+                       .host_count = 24,
+                       .anycast = AnycastOptions{},
+                       .profile = {.lan_bytes_per_s = 1'000'000}}) {
+    for (size_t index = 8; index-- > 0;) {
+      EXPECT_TRUE(scenario.move_shard(index, {3 * index, 3 * index + 1, 3 * index + 2}));
+    }
+    bulk_interval = 600us;
+    bulk_sides = {0, 1};
+    scenario.environment.run_for(3s);
+  }
+};
+
+// MOV-1064
+TEST_F(NarrowPrimaries, AGatewayAnnouncesAgainAfterACrash) {
+  scenario.inject_lane_fault(create_crash(scenario.cluster, {&scenario.get_gateway(1)}), 4s);
+  ASSERT_TRUE(scenario.wait_for_lanes({0}));
+  EXPECT_TRUE(scenario.wait_for_lanes({0, 1}));
 }
 
 }  // namespace
