@@ -30,6 +30,8 @@ class LaneRun : public LaneSimulation {
       }
     }
     are_faults_stopped_ = true;
+    // Starts a fault that the last request has scheduled, so that finish_run() waits for it.
+    environment.run_for(0ms);
     finish_run();
     if (environment.get_violations().empty()) {
       check_flow_meters();
