@@ -23,3 +23,14 @@ Slowing the padding after any narrow verdict failed `ProvesAWidePathDespiteLossA
 **Seen beside it.** In two of eight seeds, before and after, the second move committed if it was requested 1.8 s after all traffic had begun, and in none 3 s later. [MOV-870](MOV-870-moved-slice-has-outdated-rates.md) has the cause and the fix.
 
 **Test.** `SlicesOnASharedLink.TheSecondMoveAbortsIfBothExceedIt`, the former expected failure.
+
+## Padding beside a path that is known to be narrow
+
+That test failed in CI with 507 ms, after [MOV-861](MOV-861-proof-has-no-margin-for-its-own-paths.md) had shifted its timing. All paths of the second move kept sending padding, although one narrow path already ruled the move out.
+A move now stops the proofs of the paths after the first narrow one, which is the one that it reports. In nine seeds, the first slice's worst delay fell from 388 to 588 ms to 288 to 385 ms.
+
+Stopping all other proofs gave 331 to 394 ms, but the error then named whichever path had failed first.
+
+**Cost.** After a wrong verdict, the stopped proofs start again.
+
+**Test.** `SlicesOnASharedLinkWithANarrowPath.TheAbortingMoveDelaysPacketsByUnderHalfASecond` has the two seeds that exceeded 500 ms.

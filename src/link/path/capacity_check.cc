@@ -93,6 +93,10 @@ Time CapacityCheck::ask_switches(const PathDemands& demands, Time now) {
   if (slice_.local.outbox.get_feature_level() < kCapacityProofLevel) {
     return kNever;
   }
+  // The first narrow path is reported. The padding of later ones would only load a shared link.
+  const auto first_narrow = std::ranges::find_if(demands, [&](const auto& demand) {
+    return demand.second != 0 && verdicts_[demand.first].state == kNarrow;
+  });
   for (const auto& [path, bytes_per_s] : demands) {
     const auto [from, to] = path;
     const CapacityVerdict& verdict = verdicts_[path];
@@ -106,7 +110,7 @@ Time CapacityCheck::ask_switches(const PathDemands& demands, Time now) {
       narrow_path_->set_required_bytes_per_s(verdict.required_bytes_per_s);
       narrow_path_->set_measured_bytes_per_s(verdict.measured_bytes_per_s);
     }
-    if (now >= next_query_time_) {
+    if (now >= next_query_time_ && (first_narrow == demands.end() || path <= first_narrow->first)) {
       // The gateways of an attachment need not reach each other.
       const bool needs_relay = from != slice_.local.address &&
                                slice_.local.monitor.get_state(from) > PathState::kDegraded;

@@ -160,6 +160,22 @@ TEST(SlicesOnASharedLinkWithNewTraffic, TheSecondMoveAbortsIfBothExceedIt) {
   }
 }
 
+// MOV-70: the padding of all its paths crosses the link of the first slice.
+TEST(SlicesOnASharedLinkWithANarrowPath, TheAbortingMoveDelaysPacketsByUnderHalfASecond) {
+  for (const uint64_t seed : {6, 9}) {
+    ScenarioOptions options = create_options();
+    options.seed = seed;
+    options.slice_count = 2;
+    Scenario scenario(options);
+    start_two_way_traffic(scenario, 7);
+    scenario.submit_move(make_move_request(scenario, 0));
+    ASSERT_TRUE(scenario.wait_for_move());
+    scenario.submit_move(make_move_request(scenario, 1));
+    scenario.run_for(5s);
+    EXPECT_LT(scenario.tenants[0].delivery.get_worst_delay() / 1ms, 500) << "seed " << seed;
+  }
+}
+
 // Together they would use 90% of the link.
 TEST_F(SlicesOnASharedLink, TheSecondMoveAbortsWithoutAMargin) {
   move_first_slice(4);
