@@ -1,3 +1,5 @@
+#include "base/state_loss_count.h"
+
 #include <gtest/gtest.h>
 
 #include "failover/replica.h"
@@ -17,6 +19,24 @@ TEST(StateLossCountTest, APrimaryLogsThePlacementsCountWithoutAnUpdate) {
   for (const size_t node : {1, 2, 3}) {
     EXPECT_EQ(fabric.get_replica(node).get_log().get_state().get_metadata().state_loss_count, 1U);
   }
+}
+
+// FN-1080: the flags of an inherited count describe only the losses before the shard's creation.
+TEST(StateLossCountTest, ARecoveryClearsTheFlagsOfEndedPeriods) {
+  TestFabric fabric;
+  fabric.run_for(100ms);
+  const StateLossCount inherited{
+      .total = 1, .has_udp_period_ended = true, .has_period_ended = true};
+  fabric.placement.set_state_loss_count(inherited.encode_count());
+  fabric.publish_placement();
+  fabric.run_for(100ms);
+  fabric.placement.set_state_loss_count(2);
+  fabric.placement.set_generation(2);
+  ASSERT_TRUE(fabric.name_survivor(2));
+  fabric.run_for(100ms);
+  const auto& metadata = fabric.get_replica(2).get_log().get_state().get_metadata();
+  ASSERT_EQ(metadata.generation, 2U);
+  EXPECT_EQ(metadata.state_loss_count, 2U);
 }
 
 }  // namespace
