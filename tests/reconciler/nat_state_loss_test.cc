@@ -95,6 +95,40 @@ TEST_F(NatStateLossTest, AMergeWaitsForTheRecoveryPeriodOfItsSource) {
   run_resharding("merge", 1);
 }
 
+// FN-1081
+TEST_F(NatStateLossTest, AMergeWaitsIfThePeriodOfItsTargetEndsEarlier) {
+  run_resharding("split", 2);
+  lose_state(0);
+  run_for(21s);
+  lose_state(1);
+  ASSERT_EQ(read_count(0).total, read_count(1).total);
+  EXPECT_THAT(send_request(parse_request("merge { slice: 'acme' shards: 1 }")).status.ToString(),
+              HasSubstr("shard 1 has lost its state"));
+  run_resharding("split", 3);
+  run_for(61s);
+  run_resharding("merge", 1);
+}
+
+TEST_F(NatStateLossTest, AMergeProceedsIfThePeriodOfItsTargetEndsLater) {
+  run_resharding("split", 2);
+  lose_state(1);
+  lose_state(0);
+  run_resharding("merge", 1);
+}
+
+// FN-1084
+TEST_F(NatStateLossTest, AMergeOfANewShardWaitsAfterItsSiblingsSecondLoss) {
+  run_resharding("split", 2);
+  lose_state(1);
+  run_resharding("split", 3);
+  lose_state(1);
+  ASSERT_EQ(read_count(1).repeat_count, 1U);
+  EXPECT_THAT(send_request(parse_request("merge { slice: 'acme' shards: 2 }")).status.ToString(),
+              HasSubstr("shard 1 has lost its state"));
+  run_for(61s);
+  run_resharding("merge", 2);
+}
+
 TEST_F(NatStateLossTest, AConsolidationSkipsThatMerge) {
   run_resharding("split", 2);
   spec.mutable_vswitches(0)->mutable_sharding()->set_automatic(true);

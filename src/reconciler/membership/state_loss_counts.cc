@@ -27,12 +27,16 @@ double get_recovery_period_s(const proto::VSwitchConfig& config,
   return period / 1.0s;
 }
 
-// How long that period still lasts since the last loss of state of `vswitch`, or zero.
+// The Unix time of the last loss of state of `vswitch`. Zero if it has only inherited its count.
+double get_loss_time_s(const proto::VSwitchRecord& vswitch) {
+  return std::max(vswitch.state_lost_at_s(), vswitch.acknowledged_state_lost_at_s());
+}
+
+// How long the recovery period still lasts since the last loss of state of `vswitch`, or zero.
 double get_remaining_period_s(const Step& step, const proto::VSwitchConfig& config,
                               const proto::VSwitchRecord& vswitch,
                               std::span<const uint8_t> protocols) {
-  const double lost_at_s =
-      std::max(vswitch.state_lost_at_s(), vswitch.acknowledged_state_lost_at_s());
+  const double lost_at_s = get_loss_time_s(vswitch);
   const double period_s = lost_at_s != 0 ? get_recovery_period_s(config, protocols) : 0;
   return period_s != 0 ? std::max(lost_at_s + period_s - step.unix_time_s, 0.0) : 0;
 }
@@ -102,22 +106,46 @@ absl::Status check_transfer_after_loss(const Step& step, const proto::SliceRecor
     return absl::OkStatus();
   }
   const StateLossCount source = get_count(*shards[source_index]);
+  const bool is_source_count_inherited = get_loss_time_s(*shards[source_index]) == 0;
+  const proto::VSwitchRecord* target_record =
+      target_index < shards.size() ? shards[target_index] : nullptr;
   const StateLossCount target =
-      target_index < shards.size() && shards[target_index] != nullptr
-          ? get_count(*shards[target_index])
+      target_record != nullptr
+          ? get_count(*target_record)
           : StateLossCount::decode_count(compute_inherited_state_loss_count(step, entry));
+  // Whether the period of shard `index` ends after that of the target.
+  const auto outlasts_target = [&](size_t index, bool has_inherited_period_ended) {
+    if (target_record != nullptr && get_loss_time_s(*target_record) != 0) {
+      return get_loss_time_s(*shards[index]) > get_loss_time_s(*target_record);
+    }
+    // The target's period began at its creation, before any loss of a shard with a higher index.
+    return has_inherited_period_ended || index > target_index;
+  };
   for (size_t index = 0; index < shards.size(); ++index) {
-    // The source may have the buckets, and so the count, of a sibling that has lost its state.
-    if (shards[index] == nullptr || get_count(*shards[index]).total != source.total) {
+    if (shards[index] == nullptr) {
       continue;
     }
     const auto get_remaining_s = [&](std::span<const uint8_t> protocols) {
       return get_remaining_period_s(step, entry.config(), *shards[index], protocols);
     };
-    const double remaining_s = target.total != source.total ? get_remaining_s(kNatProtocols)
-                               : target.repeat_count < source.repeat_count
-                                   ? get_remaining_s(kUdpProtocols)
-                                   : 0;
+    // The source may have the buckets, and so the count, of a sibling that has lost its state.
+    const StateLossCount count = get_count(*shards[index]);
+    const bool is_origin =
+        index == source_index || (is_source_count_inherited && !source.has_period_ended);
+    double remaining_s = 0;
+    if (count.total == source.total) {
+      if (target.total != source.total ||
+          (is_origin && outlasts_target(index, target.has_period_ended))) {
+        remaining_s = get_remaining_s(kNatProtocols);
+      } else if (target.repeat_count < source.repeat_count ||
+                 (is_origin && outlasts_target(index, target.has_udp_period_ended))) {
+        remaining_s = get_remaining_s(kUdpProtocols);
+      }
+    } else if (is_origin && source.total != 0 && !source.has_udp_period_ended &&
+               count.total > source.total && count.total - source.total <= count.repeat_count) {
+      // Repeated losses have overwritten the time of the inherited one, which was earlier.
+      remaining_s = get_remaining_s(kUdpProtocols);
+    }
     if (remaining_s != 0) {
       return absl::FailedPreconditionError(fmt::format(
           "shard {} has lost its state, and its NAT avoids the ports of the lost mappings for "
