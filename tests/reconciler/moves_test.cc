@@ -115,6 +115,44 @@ TEST_F(MoveTest, MoveBetweenSitesCopiesAcrossOnce) {
   EXPECT_THAT(copies, ElementsAre("s2>w2", "w2>w1", "w2>w3"));
 }
 
+// Starts a move to s4 whose snapshot source is s2. The copy completes only from another source.
+class SnapshotSourceTest : public MoveTest {
+ protected:
+  SnapshotSourceTest() {
+    create_slice();
+    switches["s4"].finishes_copies = false;
+  }
+  void start_copy() {
+    operation_id = start_operation(make_move("s4"));
+    ASSERT_TRUE(wait_for_phase(Placement::PHASE_COPYING));
+    ASSERT_EQ(read_source(), "s2");
+  }
+  std::string read_source() const {
+    const Placement placement = read_placement();
+    return placement.learners().empty() ? ""
+                                        : placement.learners(0).snapshot_source().switch_name();
+  }
+
+  uint64_t operation_id = 0;
+};
+
+TEST_F(SnapshotSourceTest, IsReplacedIfItLosesItsControllersBeforeThePlacement) {
+  switches["s2"].is_running = false;
+  start_copy();
+  ASSERT_TRUE(run_until([&] { return read_source() == "s3"; }, 5s));
+  switches["s4"].finishes_copies = true;
+  EXPECT_EQ(wait_for_operation(operation_id).state(), OperationView::STATE_SUCCEEDED);
+}
+
+TEST_F(SnapshotSourceTest, IsKeptIfItLosesItsControllersAfterThePlacement) {
+  start_copy();
+  run_for(100ms);
+  const uint64_t epoch = read_placement().pending().epoch();
+  disconnect_switch("s2");
+  run_for(10s);
+  EXPECT_EQ(read_placement().pending().epoch(), epoch);
+}
+
 TEST_F(MoveTest, IsRefusedBeforeAnyCopy) {
   start_switch("small", "east", 999);
   switches["s1"].flow_count = 1000;

@@ -42,6 +42,22 @@ const char* find_failure_cause(const VSwitchStep& vswitch, const proto::Member& 
   return nullptr;
 }
 
+// A backup serves a snapshot only once it has the placement that names the learner. No other source
+// can stand in for a primary that lacks the placement.
+bool may_lack_placement(const VSwitchStep& vswitch, const proto::Member& source) {
+  const ClusterState& state = vswitch.state;
+  const proto::Placement& placement = vswitch.placement;
+  if (is_learner(placement, source) ||
+      source.replica_id() == state.get_acting_primary(placement).replica_id() ||
+      state.is_reachable(source) ||
+      state.get_switch_status(placement, source).placement_version() >= placement.version()) {
+    return false;
+  }
+  // Another controller replica's loss of the switch triggers no evaluation.
+  vswitch.step.schedule_retry(kMemberFailureTimeout);
+  return !state.is_reachable_only_elsewhere({&source});
+}
+
 // Of two pending members, the next attempt can do without a backup, and best without a new one.
 const proto::Member& choose_failed_end(const proto::Placement& placement, const proto::Member& near,
                                        uint64_t far_address) {
@@ -155,14 +171,22 @@ std::optional<MemberFailure> find_member_failure(const VSwitchStep& vswitch) {
   for (const proto::Member& member : placement.pending().members()) {
     members.push_back(&member);
   }
+  MemberList sources;
   for (const proto::Learner& learner : placement.learners()) {
     if (!vswitch.state.has_complete_replica(placement, learner.member())) {
-      members.push_back(&learner.snapshot_source());
+      sources.push_back(&learner.snapshot_source());
     }
   }
+  members.insert(members.end(), sources.begin(), sources.end());
   for (const proto::Member* member : members) {
     if (const char* cause = find_failure_cause(vswitch, *member)) {
       return MemberFailure{member, fmt::format("switch {} {}", member->switch_name(), cause)};
+    }
+  }
+  for (const proto::Member* source : sources) {
+    if (may_lack_placement(vswitch, *source)) {
+      return MemberFailure{source,
+                           fmt::format("switch {} is not connected", source->switch_name())};
     }
   }
   if (std::optional<MemberFailure> distant = find_distant_target(vswitch)) {
