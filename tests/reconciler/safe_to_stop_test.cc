@@ -1,6 +1,6 @@
 // A finished drain speaks for the switches that its target has now.
 
-#include "reconciler/fleet_fixture.h"
+#include "reconciler/claims_fixture.h"
 
 namespace zinnia::testing {
 namespace {
@@ -36,6 +36,41 @@ TEST_F(SafeToStopTest, ADeletedSwitchIsNotBackInService) {
   run_operation("delete_switch: 's4'");
   EXPECT_EQ(get_core().get_operation(id)->detail(), "switch s4 is no longer registered");
 }
+
+// The parameter has the attachment's fields, with {} in place of the gateway's name.
+class DrainedGatewayTest : public ClaimsFixture, public ::testing::WithParamInterface<const char*> {
+ protected:
+  absl::Status apply_gateway(const std::string& slice_name, const std::string& gateway) {
+    absl::Status status =
+        apply_slice(slice_name, fmt::format(fmt::runtime(GetParam()), gateway),
+                    fmt::format("stream {{ listen: 'unix:/run/{}' }}", slice_name));
+    run_for(1s);
+    return status;
+  }
+};
+
+TEST_P(DrainedGatewayTest, GetsNoAttachmentUntilItsUncordon) {
+  ASSERT_EQ(apply_gateway("acme", "gw1"), absl::OkStatus());
+  const uint64_t id = run_operation("drain { of { name: 'gw3' } }").id();
+  for (const char* slice_name : {"acme", "other"}) {
+    EXPECT_THAT(apply_gateway(slice_name, "gw3").ToString(), HasSubstr("gw3 is cordoned"));
+  }
+  EXPECT_THAT(get_core().get_operation(id)->safe_to_stop(), ElementsAre("gw3"));
+  run_operation("uncordon { name: 'gw3' }");
+  for (const char* slice_name : {"acme", "other"}) {
+    EXPECT_EQ(apply_gateway(slice_name, "gw3"), absl::OkStatus());
+  }
+}
+
+TEST_P(DrainedGatewayTest, ACordonedGatewayThatStillServesGetsAttachments) {
+  ASSERT_EQ(apply_gateway("acme", "gw3"), absl::OkStatus());
+  run_operation("cordon { name: 'gw3' }");
+  EXPECT_EQ(apply_gateway("other", "gw3"), absl::OkStatus());
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, DrainedGatewayTest,
+                         ::testing::Values("gateway: '{}'", "gateways: ['{}']",
+                                           "gateways: ['{}'] all_active: true"));
 
 TEST_F(SafeToStopTest, AStandbySwitchIsSafeToStopOnlyWithACordon) {
   create_slice();

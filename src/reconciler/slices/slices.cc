@@ -9,6 +9,7 @@
 #include "function/settings_memory.h"
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/claim_releases.h"
+#include "reconciler/attachments/drained_gateways.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/attachments/reservations.h"
 #include "reconciler/fleet/candidates.h"
@@ -283,6 +284,9 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
     if (absl::Status status = write_attachment(step, compiled, index); !status.ok()) {
       return status;
     }
+  }
+  if (absl::Status status = check_drained_gateways(step, slice); !status.ok()) {
+    return status;
   }
   ReplicaSelector selector(step.state);
   for (int index = 0; index < spec.vswitches_size(); ++index) {
