@@ -68,6 +68,22 @@ Diagnosis diagnose_missing_primary(const ClusterState& state, const Placement& p
            state.get_replica_status(placement, member).role() ==
                proto::ReplicaStatus::ROLE_FOLLOWER;
   };
+  // The winner of an election may be unable to report it.
+  const View known_view = std::max(get_recorded_view(placement),
+                                   get_log_view(state.get_replica_status(placement, primary)));
+  const auto follows_successor = [&](const proto::Member& member) {
+    return follows_primary(member) &&
+           get_log_view(state.get_replica_status(placement, member)) > known_view;
+  };
+  for (const proto::Member& member : placement.current().members()) {
+    if (&member != &primary && state.get_liveness(member) == Liveness::kDisconnected &&
+        std::ranges::any_of(placement.current().members(), follows_successor)) {
+      return {
+          proto::HEALTH_DEGRADED,
+          fmt::format("{} has replaced primary {} and is not connected, but a backup follows it",
+                      member.switch_name(), primary.switch_name())};
+    }
+  }
   if (state.get_liveness(primary) == Liveness::kDisconnected &&
       std::ranges::any_of(placement.current().members(), follows_primary)) {
     return {proto::HEALTH_DEGRADED,
