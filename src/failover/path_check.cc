@@ -96,8 +96,12 @@ void CheckResponder::handle_request(const ReplicaHeader& header, ByteReader read
                                                  body);
 }
 
-Time CheckResponder::run(Time now) {
-  if (now >= expiry_) {
+Time CheckResponder::run(Epoch log_epoch, Time now) {
+  // A switch that a drain has emptied since then cannot answer, and a suspicion would keep it out
+  // of the next plan.
+  const bool is_outdated =
+      !series_times_.empty() && series_times_.rbegin()->first.first.epoch < log_epoch;
+  if (now >= expiry_ || is_outdated) {
     expiry_ = kNever;
     series_times_.clear();
     watches_.set_addresses({});

@@ -47,8 +47,9 @@ class CheckResponder {
   // `reader` is behind the ReplicaHeader.
   void handle_request(const ReplicaHeader& header, ByteReader reader, Address sender, Time now);
 
-  // Stops probing when the questions have ended. Returns the next deadline.
-  Time run(Time now);
+  // Stops probing when the questions have ended, or are all of an epoch before `log_epoch`. Returns
+  // the next deadline.
+  Time run(Epoch log_epoch, Time now);
 
  private:
   const VSwitchContext& context_;

@@ -286,7 +286,7 @@ Time Replica::run_control(Time now) {
   update_watches();
   role_ = decide_role(now);
   follower_.set_status_awaited(is_status_awaited());
-  const Time deadline = responder_.run(now);
+  const Time deadline = responder_.run(log_.get_view().epoch, now);
   if (term_ != nullptr) {
     if (now >= announcement_deadline_) {
       announce_location(now);

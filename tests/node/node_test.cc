@@ -347,6 +347,25 @@ TEST(Node, GatewaySuspectsAPausedPrimaryAndItsReturnAddsNothing) {
   EXPECT_EQ(finish_traffic(fabric, {1, 2, 3}), 0);
 }
 
+// A suspicion would keep the emptied switch, which has no key to answer with, out of the next plan.
+TEST(Node, NoMemberSuspectsAFormerNeighborThatItHasCheckedForAMove) {
+  TestFabric fabric;
+  fabric.run_for(200ms);
+  ASSERT_TRUE(fabric.move_vswitch({4, 2, 3}));
+  fabric.is_paused[0] = true;
+  fabric.packets_per_interval = 0;
+  for (const EndpointId id : {TestFabric::kIngressId, TestFabric::kEgressId}) {
+    fabric.relocate_attachment(id, 6, 2);
+  }
+  fabric.run_for(200ms);
+  const auto has_suspicion = [&] {
+    return std::ranges::any_of(std::array<size_t, 3>{2, 3, 4}, [&](size_t node) {
+      return !fabric.get_suspicions(node).addresses().empty();
+    });
+  };
+  EXPECT_FALSE(fabric.run_until(has_suspicion, 3s));
+}
+
 // Time is virtual. Without slow start after the outage, the backlog takes 35 round trips.
 TEST(Node, DrainsTheBacklogOfALongPartitionInFewRoundTrips) {
   TestFabric fabric;
