@@ -248,6 +248,9 @@ class Attachment {
   // While it is present, egress waits in the link for room in the neighbor cache: after a takeover,
   // and while the requests are behind a stream client's backlog.
   std::optional<Time> neighbor_wait_end_;
+  // `counters_.bytes_out` just after the request for the first waiting frame, while any frame
+  // waits.
+  std::optional<uint64_t> neighbor_request_offset_;
   bool were_neighbors_half_full_ = false;
   PeerMonitor::Watch watch_;
   RestartAnnouncement restart_announcement_;

@@ -136,11 +136,19 @@ void Attachment::check_port_backlog(Time now) {
   }
 }
 
-// The wait costs little while the client has other frames to read.
+// The wait costs little while the client has many other frames to read, or has yet to read the
+// request.
 bool Attachment::must_wait_for_neighbors(Time now) {
+  if (!interface_.has_value() || !interface_->get_neighbors().has_waiting_frames()) {
+    neighbor_request_offset_.reset();
+  } else if (!neighbor_request_offset_.has_value()) {
+    neighbor_request_offset_ = counters_.bytes_out;
+  }
   const bool are_half_full = interface_.has_value() && interface_->get_neighbors().is_half_full();
   if (!std::exchange(were_neighbors_half_full_, are_half_full) && are_half_full &&
-      get_port_state().backlog_size > kEgressBytesPerTurn) {
+      get_port_state().backlog_size >
+          std::min<uint64_t>(kEgressBytesPerTurn,
+                             counters_.bytes_out - neighbor_request_offset_.value_or(0))) {
     neighbor_wait_end_ = now + kNeighborWaitTimeout;
   }
   return are_half_full && neighbor_wait_end_.has_value();

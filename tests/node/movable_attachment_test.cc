@@ -382,6 +382,43 @@ TEST_F(MovableAttachmentTest, FramesForANewNeighborWaitWhileItsRequestIsBehindAB
   EXPECT_EQ(count_lost_packets(), 0);
 }
 
+TEST_F(MovableAttachmentTest, FramesForANewNeighborWaitWhileAnIdleClientHasNotReadItsRequest) {
+  bool is_client_paused = false;
+  size_t backlog_size = 0;
+  fabric.egress_observer = [&, count_frame = fabric.egress_observer](EndpointId id, Bytes frame) {
+    backlog_size += is_client_paused && id == kStreamId ? frame.size() : 0;
+    count_frame(id, frame);
+  };
+  fabric.edit_port_state = [&](size_t /*node*/, EndpointId id, PortMode /*mode*/,
+                               PortState& state) {
+    state.backlog_size = id == kStreamId ? backlog_size : 0;
+  };
+  fabric.packet_interval = 3ms;
+  fabric.packet_size = 1400;
+  start_attachments();
+  is_client_paused = true;
+  fabric.packets_per_interval = 1;
+  fabric.run_for(5s);
+  is_client_paused = false;
+  backlog_size = 0;
+  fabric.run_for(10ms);
+  send_arp_reply();
+  EXPECT_EQ(count_lost_packets(), 0);
+}
+
+TEST_F(MovableAttachmentTest, ASilentNeighborDelaysNoFrameOfAClientWithASmallBacklog) {
+  fabric.edit_port_state = [](size_t /*node*/, EndpointId /*id*/, PortMode /*mode*/,
+                              PortState& state) { state.backlog_size = 16 << 10; };
+  start_attachments();
+  start_traffic();
+  const ByteVector frame = build_frame({.destination = "192.0.2.9", .payload_size = 1300});
+  for (int round = 0; round < 100; ++round) {
+    fabric.inject_records(join_records(Frames(10, frame)));
+    fabric.run_for(1ms);
+  }
+  EXPECT_EQ(count_lost_packets(), 0);
+}
+
 class PausedIngressTest : public MovableAttachmentTest {
  protected:
   static constexpr size_t kPacketsPerS = 1000;
