@@ -22,6 +22,8 @@ class RoutedInterface {
 
   // Keeps the neighbors and the queued frames.
   void set_config(RoutingConfig config) { config_ = std::move(config); }
+  // An interface without addresses only holds the output that its port has not accepted yet.
+  bool has_addresses() const { return !config_.addresses.empty(); }
 
   // `handler` gets each message whose sender is passed to NeighborCache::learn_address().
   using BindingHandler = std::function<void(const NeighborMessage&, bool may_create)>;

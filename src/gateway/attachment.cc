@@ -199,18 +199,25 @@ std::optional<RangeSource> Attachment::find_outputs(const LinkStreamId& stream) 
 void Attachment::update_routing() {
   // The controller has validated the specification.
   RoutingConfig config = parse_routing_config(spec_, id_).value_or(RoutingConfig{});
-  if (config.addresses.empty() || !is_active()) {
-    interface_.reset();
-  } else if (!interface_.has_value()) {
-    interface_.emplace(std::move(config), counters_.drops);
-    if (vxlan_lane_ != nullptr) {
-      interface_->set_binding_handler(
-          std::bind_front(&SharedTenantState::share_binding, &vxlan_lane_->get_tenant_state()));
-    }
-  } else {
-    interface_->set_config(std::move(config));
+  if (config.addresses.empty() && interface_.has_value()) {
+    interface_->get_neighbors().drop_waiting_frames();
   }
-  if (is_open_ && interface_.has_value()) {
+  // The link no longer has the routed output, so the interface stays until that is written.
+  const bool has_output = interface_.has_value() && !interface_->get_output().empty();
+  if ((config.addresses.empty() && !has_output) || !is_active()) {
+    interface_.reset();
+    return;
+  }
+  if (interface_.has_value()) {
+    interface_->set_config(std::move(config));
+  } else {
+    interface_.emplace(std::move(config), counters_.drops);
+  }
+  if (vxlan_lane_ != nullptr) {
+    interface_->set_binding_handler(
+        std::bind_front(&SharedTenantState::share_binding, &vxlan_lane_->get_tenant_state()));
+  }
+  if (is_open_) {
     interface_->announce_addresses();
   }
 }

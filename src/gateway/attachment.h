@@ -127,7 +127,8 @@ class Attachment {
   void admit_lane_frames(Bytes records, Time now);
   // Returns whether the tenant's `frame` enters the link.
   bool filter_ingress(Bytes frame, Time now) {
-    return !interface_.has_value() || interface_->filter_ingress(frame, now);
+    return !interface_.has_value() || !interface_->has_addresses() ||
+           interface_->filter_ingress(frame, now);
   }
   // Queues the tenant's `frame`, or counts it as `queue_full`.
   void offer_ingress(Bytes frame, Time now);
@@ -229,7 +230,7 @@ class Attachment {
   std::unique_ptr<Drain> drain_;
   std::unique_ptr<MoveMeter> move_meter_;
   Time last_ingress_time_ = Time::min();
-  // Empty if the attachment is bridged, and on a standby.
+  // Empty on a standby, and if the attachment is bridged and has no routed output left.
   std::optional<RoutedInterface> interface_;
   IngressPolicer policer_;
   IngressBacklog backlog_;

@@ -161,6 +161,9 @@ bool Attachment::write_pending_output(Time now) {
       return false;
     }
     interface_->get_output() = {};
+    if (!interface_->has_addresses()) {
+      interface_.reset();
+    }
   }
   if (stream_lane_ != nullptr && !stream_lane_->get_output().empty()) {
     if (!is_open_ ||

@@ -60,6 +60,9 @@ void Attachment::restore_tenant_state(const proto::SavedAttachment& saved, Time 
   for (const auto& link : links_) {
     link->get_sender().get_reserve().inherit_extension_use(saved.reserve_extension_use());
   }
+  if (!interface_.has_value() && !saved.routed_output().empty()) {
+    interface_.emplace(RoutingConfig{}, counters_.drops);
+  }
   if (interface_.has_value()) {
     append_bytes(interface_->get_output(), get_whole_frames(view_string(saved.routed_output())));
     interface_->get_neighbors().restore_state(saved, now);

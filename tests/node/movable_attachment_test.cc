@@ -419,6 +419,49 @@ TEST_F(MovableAttachmentTest, ASilentNeighborDelaysNoFrameOfAClientWithASmallBac
   EXPECT_EQ(count_lost_packets(), 0);
 }
 
+// The update removes `addresses` while the port blocks a routed batch.
+class RemovedAddressesTest : public MovableAttachmentTest {
+ protected:
+  RemovedAddressesTest() {
+    start_attachments();
+    start_traffic();
+    fabric.blocked_attachments.insert(kStreamId);
+    fabric.run_for(10ms);
+    fabric.edit_attachment = [](proto::AttachmentUpdate& update) {
+      update.mutable_spec()->clear_addresses();
+    };
+    start_attachments();
+  }
+
+  void unblock_port() {
+    fabric.blocked_attachments.clear();
+    fabric.resume_egress(kStreamId);
+  }
+};
+
+TEST_F(RemovedAddressesTest, BlockedOutputIsWrittenInOrder) {
+  unblock_port();
+  EXPECT_EQ(count_lost_packets(), 0);
+  // The gateway's ARP frames have no packet number.
+  EXPECT_TRUE(std::ranges::is_sorted(std::span(fabric.delivered).last(1100)));
+}
+
+TEST_F(RemovedAddressesTest, BlockedOutputSurvivesARestartInPlace) {
+  fabric.restart_gateway();
+  unblock_port();
+  EXPECT_EQ(count_lost_packets(), 0);
+}
+
+TEST_F(RemovedAddressesTest, IngressIsBridgedWhileOutputIsBlocked) {
+  size_t bridged_count = 0;
+  fabric.egress_observer = [&](EndpointId id, Bytes /*frame*/) {
+    bridged_count += id == kFloatingId ? 1 : 0;
+  };
+  fabric.inject_records(join_records({build_frame({})}), kStreamId);
+  fabric.run_for(100ms);
+  EXPECT_EQ(bridged_count, 1);
+}
+
 class PausedIngressTest : public MovableAttachmentTest {
  protected:
   static constexpr size_t kPacketsPerS = 1000;
