@@ -1,4 +1,6 @@
 // The counts that select a NAT's ports stay right through splits, merges and updates.
+#include <gtest/gtest-spi.h>
+
 #include "base/state_loss_count.h"
 #include "reconciler/resharding_fixture.h"
 
@@ -45,6 +47,10 @@ class NatStateLossTest : public ReshardingTest {
 
   void lose_state(int index) {
     separate_shards();
+    restart_replicas(index);
+  }
+
+  void restart_replicas(int index) {
     const proto::VSwitchView shard = read_shard(index);
     start_switch(shard.primary());
     start_switch(shard.backups(0));
@@ -116,6 +122,18 @@ TEST_F(NatStateLossTest, AMergeProceedsIfThePeriodOfItsTargetEndsLater) {
   run_resharding("merge", 1);
 }
 
+TEST_F(NatStateLossTest, ASplitAbortsIfASourceLosesItsStateAfterTheTargetsCreation) {
+  run_resharding("split", 2);
+  lose_state(1);
+  set_switch_flags(&FakeSwitch::copies_buckets, false);
+  const uint64_t id = start_resharding("split", 3);
+  ASSERT_TRUE(wait_for_transfer_phase(proto::BucketTransfer::PHASE_COPYING));
+  restart_replicas(0);
+  ASSERT_EQ(read_count(0).total, read_count(2).total);
+  set_switch_flags(&FakeSwitch::copies_buckets, true);
+  EXPECT_THAT(wait_for_operation(id).detail(), HasSubstr("shard 0 has lost its state"));
+}
+
 // FN-1084
 TEST_F(NatStateLossTest, AMergeOfANewShardWaitsAfterItsSiblingsSecondLoss) {
   run_resharding("split", 2);
@@ -127,6 +145,17 @@ TEST_F(NatStateLossTest, AMergeOfANewShardWaitsAfterItsSiblingsSecondLoss) {
               HasSubstr("shard 1 has lost its state"));
   run_for(61s);
   run_resharding("merge", 2);
+}
+
+TEST_F(NatStateLossTest, KnownBugASecondLossHidesTheInheritedTcpPeriod) {
+  run_resharding("split", 2);
+  lose_state(1);
+  run_resharding("split", 3);
+  run_for(21s);
+  lose_state(1);
+  const absl::Status status =
+      send_request(parse_request("merge { slice: 'acme' shards: 2 }")).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
 }
 
 TEST_F(NatStateLossTest, AConsolidationSkipsThatMerge) {

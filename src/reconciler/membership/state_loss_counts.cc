@@ -100,7 +100,8 @@ uint32_t compute_inherited_state_loss_count(const Step& step,
 }
 
 absl::Status check_transfer_after_loss(const Step& step, const proto::SliceRecord::VSwitch& entry,
-                                       uint32_t source_index, uint32_t target_index) {
+                                       uint32_t source_index, uint32_t target_index,
+                                       double started_at_s) {
   const std::vector<const proto::VSwitchRecord*> shards = list_stored_shards(step, entry);
   if (source_index >= shards.size() || shards[source_index] == nullptr) {
     return absl::OkStatus();
@@ -118,8 +119,10 @@ absl::Status check_transfer_after_loss(const Step& step, const proto::SliceRecor
     if (target_record != nullptr && get_loss_time_s(*target_record) != 0) {
       return get_loss_time_s(*shards[index]) > get_loss_time_s(*target_record);
     }
-    // The target's period began at its creation, before any loss of a shard with a higher index.
-    return has_inherited_period_ended || index > target_index;
+    // The target's period began at its creation: before any loss of a shard with a higher index,
+    // and no later than `started_at_s`.
+    return has_inherited_period_ended || index > target_index ||
+           get_loss_time_s(*shards[index]) > started_at_s;
   };
   for (size_t index = 0; index < shards.size(); ++index) {
     if (shards[index] == nullptr) {

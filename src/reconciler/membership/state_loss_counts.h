@@ -13,9 +13,11 @@ uint32_t compute_inherited_state_loss_count(const Step& step,
                                             const proto::SliceRecord::VSwitch& entry);
 
 // Refuses a transfer of buckets after which their NAT could allocate the ports of lost mappings.
-// The target may be a new shard that `entry` still lacks.
+// The target may be a new shard that `entry` still lacks. The resharding has created its new shards
+// at Unix time `started_at_s`.
 absl::Status check_transfer_after_loss(const Step& step, const proto::SliceRecord::VSwitch& entry,
-                                       uint32_t source_index, uint32_t target_index);
+                                       uint32_t source_index, uint32_t target_index,
+                                       double started_at_s);
 // Precedes that transfer. Sets StateLossCount::has_mixed_ranges of the target if necessary.
 void record_transferred_ranges(Step& step, const proto::SliceRecord::VSwitch& entry,
                                uint32_t source_index, uint32_t target_index);

@@ -128,8 +128,8 @@ class ReshardingStep {
   void start_transfer(const PlannedTransfer& planned) {
     const proto::SliceRecord::VSwitch& entry = slice_.vswitches(index_);
     // A shard may have lost its state since the start.
-    if (const absl::Status status =
-            check_transfer_after_loss(step_, entry, planned.source, planned.target);
+    if (const absl::Status status = check_transfer_after_loss(
+            step_, entry, planned.source, planned.target, move_->view().started_at_s());
         !status.ok()) {
       record_abort(std::string(status.message()));
       return;

@@ -190,7 +190,8 @@ absl::Status check_resharding(const Step& step, const proto::SliceRecord& slice,
   if (status.ok()) {
     for (const PlannedTransfer& planned :
          plan_transfers(entry.shards().bucket_owners(), shard_count)) {
-      status.Update(check_transfer_after_loss(step, entry, planned.source, planned.target));
+      status.Update(
+          check_transfer_after_loss(step, entry, planned.source, planned.target, step.unix_time_s));
     }
   }
   return status.ok() ? check_target_capacity(state, entry.shards(), shard_count) : status;
