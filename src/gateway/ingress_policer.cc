@@ -5,6 +5,7 @@
 #include "base/gateway_timeouts.h"
 #include "base/protocol.h"
 #include "gateway/control_frame.h"
+#include "zinnia/restart.pb.h"
 
 namespace zinnia {
 namespace {
@@ -66,6 +67,43 @@ void IngressPolicer::set_limits(const proto::SliceLimits& limits) {
                create_limit(static_cast<double>(limits.bits_per_s()) / 8,
                             kMinBurstPackets * kMaxPacketSize, kMaxExcessControlBytes),
                unshared_usage_.byte_count);
+}
+
+void IngressPolicer::save_state(proto::SavedAttachment& saved) const {
+  proto::SavedAttachment::Policer& policer = *saved.mutable_policer();
+  const auto count_tokens = [](double tokens) {
+    return static_cast<uint64_t>(std::clamp(tokens, 0.0, double{1LL << 62}));
+  };
+  for (const auto& [limit, output] :
+       {std::pair(&packets_, policer.mutable_packets()), {&bytes_, policer.mutable_bytes()}}) {
+    output->set_credit(count_tokens(limit->credit));
+    output->set_priority_credit(count_tokens(limit->priority_credit));
+    output->set_unshared_credit(limit->unshared_credit);
+    output->set_backlog_credit(count_tokens(limit->backlog_credit));
+    output->set_retained_tokens(count_tokens(limit->retained_tokens));
+  }
+  policer.set_credit_expiry_ns(std::max(credit_expiry_, Time{}).count());
+  policer.set_retention_start_ns(std::max(retention_start_, Time{}).count());
+  policer.set_retention_end_ns(std::max(retention_end_, Time{}).count());
+}
+
+void IngressPolicer::restore_state(const proto::SavedAttachment& saved, Time now) {
+  const proto::SavedAttachment::Policer& policer = saved.policer();
+  for (const auto& [limit, input] :
+       {std::pair(&packets_, &policer.packets()), {&bytes_, &policer.bytes()}}) {
+    if (limit->bucket.has_value()) {
+      limit->credit = static_cast<double>(input->credit());
+      limit->priority_credit = static_cast<double>(input->priority_credit());
+      limit->unshared_credit = input->unshared_credit();
+      limit->backlog_credit = static_cast<double>(input->backlog_credit());
+      limit->retained_tokens = static_cast<double>(input->retained_tokens());
+    }
+  }
+  credit_expiry_ = Time(policer.credit_expiry_ns());
+  if (Time(policer.retention_end_ns()) > now) {
+    retention_start_ = std::clamp(Time(policer.retention_start_ns()), Time{}, now);
+    retention_end_ = std::min(Time(policer.retention_end_ns()), now + kMaxLaneChangeDuration);
+  }
 }
 
 void IngressPolicer::credit_pause(IngressPause pause) {

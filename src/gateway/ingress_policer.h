@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/saved_state.h"
 #include "base/token_bucket.h"
 #include "zinnia/slice.pb.h"
 
@@ -47,6 +48,10 @@ class IngressPolicer {
   Time get_retention_start(Time now) const { return now < retention_end_ ? retention_start_ : now; }
   // Takes the tokens for what another lane of the attachment has admitted.
   void charge_usage(const IngressUsage& usage, Time now);
+
+  // The credits, for a restart in place. set_limits() must precede restore_state().
+  void save_state(proto::SavedAttachment& saved) const;
+  void restore_state(const proto::SavedAttachment& saved, Time now);
 
   // Precedes each batch of admit_frame().
   void refill_tokens(Time now);

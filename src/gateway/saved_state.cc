@@ -109,6 +109,7 @@ bool Attachment::save_state(proto::SavedAttachment& saved) {
     return false;
   }
   links_.save_state(saved);
+  policer_.save_state(saved);
   save_tenant_state(saved);
   return true;
 }
@@ -134,6 +135,7 @@ void Attachment::restore_state(const proto::SavedAttachment& saved, Time now) {
     role_->restore_state(saved);
   }
   restore_tenant_state(saved, now);
+  policer_.restore_state(saved, now);
   // The pause lasts until the first poll, however long the rest of the state takes to load.
   slice_.local.pauses.record_poll(now - kMaxTakeoverWait, Time::min());
   if (role_ != nullptr || lane_ != nullptr) {

@@ -24,6 +24,15 @@ void shift_saved_times(proto::SavedGateway& saved, Duration offset) {
     }
     std::ranges::for_each(*attachment.mutable_neighbors(), shift_neighbor);
     std::ranges::for_each(*attachment.mutable_uncached_bindings(), shift_neighbor);
+    if (attachment.has_policer()) {
+      const auto shift_time = [&](int64_t time_ns) {
+        return time_ns > 0 ? time_ns + offset.count() : 0;
+      };
+      proto::SavedAttachment::Policer& policer = *attachment.mutable_policer();
+      policer.set_credit_expiry_ns(shift_time(policer.credit_expiry_ns()));
+      policer.set_retention_start_ns(shift_time(policer.retention_start_ns()));
+      policer.set_retention_end_ns(shift_time(policer.retention_end_ns()));
+    }
     if (attachment.has_announcement()) {
       auto& announcement = *attachment.mutable_announcement();
       announcement.set_first_arrival_ns(announcement.first_arrival_ns() + offset.count());

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "zinnia/restart.pb.h"
+
 namespace zinnia {
 namespace {
 
@@ -80,6 +82,35 @@ TEST_F(IngressPolicerTest, AFloodAboveTheBitRateEarnsNoPackets) {
   read_batches(100, true);
   frame_.resize(20);
   EXPECT_EQ(read_batch(3500, false), 400);
+}
+
+class RestartedPolicerTest : public IngressPolicerTest {
+ protected:
+  void restart_policer() {
+    proto::SavedAttachment saved;
+    std::exchange(policer_, successor_).save_state(saved);
+    policer_.restore_state(saved, now_);
+  }
+
+  const IngressPolicer successor_ = policer_;
+};
+
+TEST_F(RestartedPolicerTest, AdmitsWhatAClientHasHeldForALaneChange) {
+  policer_.set_lane_count(2);
+  policer_.retain_unused_tokens(now_);
+  read_batches(0, false);
+  restart_policer();
+  EXPECT_EQ(policer_.get_retention_start(now_), 1s);
+  EXPECT_EQ(read_batch(4000, false), 4000);
+}
+
+TEST_F(RestartedPolicerTest, KeepsTheCreditOfAPauseUntilItExpires) {
+  policer_.credit_pause({now_, now_ + 3s});
+  now_ += 3s;
+  restart_policer();
+  EXPECT_EQ(read_batch(1500, false), 1500);
+  now_ += 13s;
+  EXPECT_EQ(read_batch(1500, false), 400);
 }
 
 // The parameter is the new `packets_per_s`.
