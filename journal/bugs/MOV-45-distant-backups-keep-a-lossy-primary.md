@@ -19,9 +19,9 @@ Doing so on shorter paths too caused earlier elections on a saturated link, and 
 
 **Test.** `LossyPrimaryOfDistantBackups.IsReplacedWithinTwoSeconds`, with 60 ms of round trip, is the former expected failure.
 
-## Shorter intervals on long paths
+## Shorter intervals on long paths (undone)
 
-**Fix.** Without a standing queue, an interval lasts at most 240 ms, or one round trip if that is longer. Paths of up to 60 ms, and loss behind a queue, are judged as before.
+**Attempt.** Without a standing queue, an interval lasted at most 240 ms, or one round trip if that was longer.
 
 | Round trip, ms | Replacement before, s, in six seeds | After |
 |---|---|---|
@@ -31,6 +31,7 @@ Doing so on shorter paths too caused earlier elections on a saturated link, and 
 
 **Cost.** A shorter burst counts as lasting loss. At 300 ms, 0.8 s with 80% of loss replaced the primary in one of six seeds, and in none before. Overloading a link of 20 Mbit/s with a queue of 2 or 50 ms caused no election, before or after.
 
-**What remains.** The verdict and the election take about ten round trips.
+**Why it was undone.** A model tester put four slices behind a real policer of 4 Mbit/s, 200 ms from their backups (MOV-1043). A burst of 3 s caused 4 or 5 failovers in three of four runs, and none before.
+A policer has no queue, so the loss that congestion control ends within four round trips presumably counted as several intervals. Shortening only the intervals of a sender that has already reduced its rate was not tried.
 
-**Tests.** `IsReplacedWithinTwoSecondsAtARoundTripOf120Milliseconds` is the former expected failure. `KnownBugIsReplacedLateAtARoundTripOf300Milliseconds` has the remainder. It was not run on real processes.
+`KnownBugIsReplacedLateAtARoundTripOf120Milliseconds` remains the expected failure.

@@ -36,9 +36,7 @@ class LossMeter {
     interval_count_ = std::min(interval_count_ + 1, kMinIntervalCount);
     total_count_ = lost_count_ = 0;
     // After pauses, `rtt` can be seconds, and the verdict must not last for several of those.
-    const Duration max_interval =
-        has_queue ? kMaxInterval : std::clamp(rtt, kMaxIntervalWithoutQueue, kMaxInterval);
-    interval_end_ = now + std::clamp(kRttsPerInterval * rtt, kDefaultFailureTimeout, max_interval);
+    interval_end_ = now + std::clamp(kRttsPerInterval * rtt, kDefaultFailureTimeout, kMaxInterval);
   }
 
   bool is_lossy() const { return is_lossy_; }
@@ -65,8 +63,6 @@ class LossMeter {
   // Congestion control needs about this long to end a loss that the sender causes itself.
   static constexpr int kRttsPerInterval = 4;
   static constexpr Duration kMaxInterval = kRttsPerInterval * kMaxUsableRtt;
-  // Or one round trip. The traffic of a long path must not wait 20 round trips for a verdict.
-  static constexpr Duration kMaxIntervalWithoutQueue = 240ms;
   static constexpr double kMaxLossRatio = 0.2;
   // Senders that share a policer or a very short queue cause up to this much loss themselves.
   static constexpr double kMaxCongestionLossRatio = 0.35;
