@@ -173,6 +173,18 @@ TEST_F(VolumeTest, AGatewayCannotStartWithAVolumeInWhichItsSocketIsReserved) {
   EXPECT_THAT(switches["gw4"].refusal, HasSubstr("reserved for slice acme"));
 }
 
+// GW-1100: a reboot exchanges the device numbers of two volumes.
+TEST_F(VolumeTest, AnotherDeviceNumberIsNoRelocation) {
+  start_with_volume("gw3", "0:46/");
+  start_with_volume("gw4", "0:47/x");
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", "stream { listen: 'unix:/run/x/lan' }"),
+            absl::OkStatus());
+  ASSERT_EQ(apply_slice("beta", "gateway: 'gw4'", "stream { listen: 'unix:/run/lan' }"),
+            absl::OkStatus());
+  start_with_volume("gw4", "0:46/x");
+  EXPECT_EQ(switches["gw4"].refusal, "");
+}
+
 TEST_F(VolumeTest, KnownBugAFormerVolumeKeepsNoReservation) {
   ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", "stream { listen: 'unix:/run/x/lan' }"),
             absl::OkStatus());

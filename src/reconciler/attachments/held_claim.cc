@@ -74,6 +74,13 @@ std::optional<HeldClaim> build_claim(const proto::AttachmentSpec& spec, const pr
   return held;
 }
 
+bool may_be_same_file(std::string_view first, std::string_view second) {
+  const auto strip_device = [](std::string_view file) {
+    return file.substr(std::min(file.find('/'), file.size()));
+  };
+  return first.empty() || second.empty() || strip_device(first) == strip_device(second);
+}
+
 ClaimScope find_common_scope(const proto::Hello& first, const proto::Hello& second) {
   if (first.name() == second.name()) {
     return ClaimScope::kProcess;

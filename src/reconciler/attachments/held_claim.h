@@ -57,6 +57,8 @@ std::vector<HeldClaim> build_requested_claims(const ClusterState& state,
 std::set<std::string> collect_lookup_keys(const ClusterState& state,
                                           const std::vector<HeldClaim>& requested_claims);
 
+// For two values of HeldClaim::socket_file. A reboot may change the device number.
+bool may_be_same_file(std::string_view first, std::string_view second);
 ClaimScope find_common_scope(const proto::Hello& first, const proto::Hello& second);
 // Returns "PATH: CAUSE" if `held` excludes `requested`.
 std::optional<std::string> describe_conflict(const HeldClaim& requested, const HeldClaim& held);

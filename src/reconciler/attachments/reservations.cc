@@ -295,11 +295,15 @@ absl::Status check_relocation(const ClusterState& state, const proto::Hello& suc
   // A lost write has admitted a process with a lost registration, and the stored claims are older.
   if (!successor.gateway() || former.name().empty() ||
       successor.incarnation() == former.incarnation() ||
-      has_lost_registration(state.store, successor) ||
-      (proves_exit(successor, former) && successor.site() == former.site() &&
-       successor.network_namespace_cookie() == former.network_namespace_cookie() &&
-       successor.working_directory() == former.working_directory() &&
-       successor.mount_table().SerializeAsString() == former.mount_table().SerializeAsString())) {
+      has_lost_registration(state.store, successor)) {
+    return absl::OkStatus();
+  }
+  const bool keeps_scope =
+      proves_exit(successor, former) && successor.site() == former.site() &&
+      successor.network_namespace_cookie() == former.network_namespace_cookie() &&
+      successor.working_directory() == former.working_directory();
+  if (keeps_scope &&
+      successor.mount_table().SerializeAsString() == former.mount_table().SerializeAsString()) {
     return absl::OkStatus();
   }
   for (const proto::StoreRecord* record : state.store.list_records(kAttachmentPrefix)) {
@@ -314,7 +318,8 @@ absl::Status check_relocation(const ClusterState& state, const proto::Hello& suc
     const proto::SliceRecord* slice = state.store.find_slice(attachment.slice_name());
     const std::optional<HeldClaim> former_claim = build_claim(spec, former, update.slice_id(), "");
     std::optional<HeldClaim> claim = build_claim(spec, successor, update.slice_id(), "");
-    if (slice == nullptr || !claim.has_value() || !former_claim.has_value()) {
+    if (slice == nullptr || !claim.has_value() || !former_claim.has_value() ||
+        (keeps_scope && may_be_same_file(claim->socket_file, former_claim->socket_file))) {
       continue;
     }
     claim->is_new = true;

@@ -78,14 +78,6 @@ std::string find_silent_gateway(const ClusterState& state, const proto::Attachme
   return "";
 }
 
-// For two values of HeldClaim::socket_file. A reboot may change the device number.
-bool may_be_same_file(std::string_view first, std::string_view second) {
-  const auto strip_device = [](std::string_view file) {
-    return file.substr(std::min(file.find('/'), file.size()));
-  };
-  return first.empty() || second.empty() || strip_device(first) == strip_device(second);
-}
-
 // Makes a new VXLAN address wait for the quarantine that release_unknown_addresses() starts.
 absl::Status check_quarantine(const StoreCache& store, const proto::AttachmentSpec& spec) {
   const auto is_unknown = [](const proto::SwitchRecord& record) {
