@@ -4,7 +4,7 @@
 
 **Cause.** Any change of `limits` replaced both token buckets, with the credits of pauses, of a slow gateway and of a lane change.
 
-**Fix.** An unchanged rate keeps its bucket. A changed one keeps those credits, scaled down with a lowered rate.
+**Fix.** An unchanged rate keeps its bucket. A changed one keeps those credits.
 
 **Cost.** A tenant whose rate is lowered can exceed it once by such a credit. An update of other limits no longer refills the burst.
 
@@ -12,3 +12,7 @@
 
 **A regression (GW-1060),** found by a model tester of the fix. The first version kept the credits unscaled. A flood below a high limit earns the credit of a slow gateway without a bound, and so sent 150 times its lowered limit.
 That credit is now at most 10 s of a lowered rate: `IngressPolicerTest.ALoweredRateStopsAFloodThatWasBelowTheFormerOne`.
+
+**GW-1103,** found by a model tester of that repair. It had also scaled the other credits down with a lowered rate, and halved what three tests required. Only the bound was needed, so those credits and tests are restored.
+The tester's case remains open, as it was before: a limit that is lowered while the gateway pauses dropped 7,803 of 25,205 frames. That the gateway applies the update before it credits the pause is inferred.
+`KnownBugARateThatIsLoweredInAPauseDropsItsBacklog` shows that order. A fix needs the time of the update, or must credit any pause that spans it at the former rate.

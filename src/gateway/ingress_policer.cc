@@ -42,20 +42,18 @@ void IngressPolicer::set_limits(const proto::SliceLimits& limits) {
     }
     // The former limit has admitted it.
     unshared_usage = 0;
-    // The credits are for a past time, in which a lowered rate would have earned less.
+    // The frames that these tokens are for have arrived under the former limit.
     if (next.bucket.has_value() && limit.bucket.has_value()) {
-      const double scale = std::min(1.0, next.tokens_per_s / limit.tokens_per_s);
       const double backlog_credit = std::min(limit.backlog_credit, limit.credit);
       // Nothing else bounds the credit of a flood that was below the former rate.
-      next.backlog_credit = scale < 1
-                                ? std::min(scale * backlog_credit,
-                                           next.tokens_per_s * Seconds(kCreditLifetime).count())
-                                : backlog_credit;
-      next.credit = scale * (limit.credit - backlog_credit) + next.backlog_credit;
-      next.priority_credit = scale * limit.priority_credit;
-      next.unshared_credit =
-          static_cast<uint64_t>(scale * static_cast<double>(limit.unshared_credit));
-      next.retained_tokens = scale * limit.retained_tokens;
+      next.backlog_credit =
+          next.tokens_per_s < limit.tokens_per_s
+              ? std::min(backlog_credit, next.tokens_per_s * Seconds(kCreditLifetime).count())
+              : backlog_credit;
+      next.credit = limit.credit - backlog_credit + next.backlog_credit;
+      next.priority_credit = limit.priority_credit;
+      next.unshared_credit = limit.unshared_credit;
+      next.retained_tokens = limit.retained_tokens;
     }
     limit = next;
   };

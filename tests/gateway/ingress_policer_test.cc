@@ -1,5 +1,6 @@
 #include "gateway/ingress_policer.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "zinnia/restart.pb.h"
@@ -122,12 +123,6 @@ class UpdatedPolicerTest : public IngressPolicerTest, public testing::WithParamI
     limits.set_flows(12345);
     policer_.set_limits(limits);
   }
-
-  // `frame_count` conforms to the former rate. A lowered one admits its share.
-  void expect_admitted_backlog(size_t frame_count) {
-    frame_count = frame_count * std::min(GetParam(), 1000) / 1000;
-    EXPECT_EQ(read_batch(frame_count, false), frame_count);
-  }
 };
 
 INSTANTIATE_TEST_SUITE_P(Rates, UpdatedPolicerTest, testing::Values(500, 1000, 2000));
@@ -137,13 +132,24 @@ TEST_P(UpdatedPolicerTest, AdmitsTheBacklogOfAPause) {
   now_ += 3s;
   ASSERT_EQ(read_batch(100, true), 100);
   update_limits();
-  expect_admitted_backlog(2900);
+  EXPECT_EQ(read_batch(2900, false), 2900);
+}
+
+// GW-1103: the gateway reads the update before the frames that preceded it.
+TEST_F(IngressPolicerTest, KnownBugARateThatIsLoweredInAPauseDropsItsBacklog) {
+  proto::SliceLimits limits;
+  limits.set_packets_per_s(500);
+  policer_.set_limits(limits);
+  policer_.credit_pause({now_, now_ + 3s});
+  now_ += 3s;
+  const size_t admitted_count = read_batch(3000, false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(admitted_count, 3000), "admitted_count");
 }
 
 TEST_P(UpdatedPolicerTest, AdmitsTheBacklogOfASlowGateway) {
   read_batches(10, true);
   update_limits();
-  expect_admitted_backlog(3500);
+  EXPECT_EQ(read_batch(3500, false), 3500);
 }
 
 TEST_P(UpdatedPolicerTest, AdmitsWhatAClientHasHeldForALaneChange) {
@@ -151,7 +157,7 @@ TEST_P(UpdatedPolicerTest, AdmitsWhatAClientHasHeldForALaneChange) {
   policer_.retain_unused_tokens(now_);
   read_batches(0, false);
   update_limits();
-  expect_admitted_backlog(4000);
+  EXPECT_EQ(read_batch(4000, false), 4000);
 }
 
 TEST_F(IngressPolicerTest, ALoweredRateStopsAFloodThatWasBelowTheFormerOne) {
