@@ -185,6 +185,29 @@ TEST_F(VolumeTest, AnotherDeviceNumberIsNoRelocation) {
   EXPECT_EQ(switches["gw4"].refusal, "");
 }
 
+// ISO-1121
+TEST_F(VolumeTest, AnotherTenantsVolumeIsNoRenumbering) {
+  const auto start_with_volumes = [&](const std::string& gateway, const std::string& acme_source) {
+    proto::Hello& hello = start_switch(gateway).hello;
+    hello.set_machine("shared");
+    for (const auto& [path, source] :
+         {std::pair<std::string, std::string>("/run/acme", acme_source), {"/run/beta", "0:47/"}}) {
+      proto::MountTable::Mount& mount = *hello.mutable_mount_table()->add_mounts();
+      mount.set_mount_point(path);
+      mount.set_source(source);
+    }
+    run_for(1s);
+  };
+  start_with_volumes("gw3", "0:46/");
+  start_with_volumes("gw4", "0:46/");
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", "stream { listen: 'unix:/run/acme/lan' }"),
+            absl::OkStatus());
+  ASSERT_EQ(apply_slice("beta", "gateway: 'gw4'", "stream { listen: 'unix:/run/beta/lan' }"),
+            absl::OkStatus());
+  start_with_volumes("gw3", "0:47/");
+  EXPECT_THAT(switches["gw3"].refusal, HasSubstr("beta/lan"));
+}
+
 TEST_F(VolumeTest, KnownBugAFormerVolumeKeepsNoReservation) {
   ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", "stream { listen: 'unix:/run/x/lan' }"),
             absl::OkStatus());

@@ -237,6 +237,24 @@ bool may_have_reused_inode(const HeldClaim& requested, const Entry& entry,
          find_common_scope(*requested.gateway, latest) == ClaimScope::kNetworkNamespace;
 }
 
+// Whether two mount points that had different devices in `former` have the same one in `successor`.
+// No renumbering of devices does that.
+bool joins_devices(const proto::MountTable& former, const proto::MountTable& successor) {
+  const auto get_device = [](std::string_view source) {
+    return source.substr(0, source.find('/'));
+  };
+  std::map<std::string_view, std::string_view> devices_by_mount_point;
+  for (const proto::MountTable::Mount& mount : former.mounts()) {
+    devices_by_mount_point[mount.mount_point()] = get_device(mount.source());
+  }
+  std::map<std::string_view, std::string_view> former_devices;
+  return std::ranges::any_of(successor.mounts(), [&](const proto::MountTable::Mount& mount) {
+    const std::string_view* device = find_value(devices_by_mount_point, mount.mount_point());
+    return device != nullptr &&
+           former_devices.try_emplace(get_device(mount.source()), *device).first->second != *device;
+  });
+}
+
 absl::Status check_reserved_claims(const ClusterState& state, const proto::SliceRecord& slice,
                                    const proto::AttachmentSpec& spec,
                                    const std::vector<HeldClaim>& requested_claims) {
@@ -306,6 +324,8 @@ absl::Status check_relocation(const ClusterState& state, const proto::Hello& suc
       successor.mount_table().SerializeAsString() == former.mount_table().SerializeAsString()) {
     return absl::OkStatus();
   }
+  const bool may_be_renumbered =
+      keeps_scope && !joins_devices(former.mount_table(), successor.mount_table());
   for (const proto::StoreRecord* record : state.store.list_records(kAttachmentPrefix)) {
     const proto::AttachmentRecord& attachment = record->attachment();
     const proto::AttachmentUpdate& update = attachment.update();
@@ -319,7 +339,7 @@ absl::Status check_relocation(const ClusterState& state, const proto::Hello& suc
     const std::optional<HeldClaim> former_claim = build_claim(spec, former, update.slice_id(), "");
     std::optional<HeldClaim> claim = build_claim(spec, successor, update.slice_id(), "");
     if (slice == nullptr || !claim.has_value() || !former_claim.has_value() ||
-        (keeps_scope && may_be_same_file(claim->socket_file, former_claim->socket_file))) {
+        (may_be_renumbered && may_be_same_file(claim->socket_file, former_claim->socket_file))) {
       continue;
     }
     claim->is_new = true;
