@@ -5,3 +5,5 @@
 **Inferred cause.** `check_transfer_after_loss` compares those times exactly.
 
 **Why it stays.** It costs only a merge, and the former rule misdelivered replies. A tolerance needs a bound on how long before its record a loss has happened.
+
+**Expected failure.** `NatStateLossTest.KnownBugAMergeWaitsAfterOneOutageOfAllShards`.

@@ -5,3 +5,5 @@
 **Inferred cause.** `StreamListener::is_socket_alias` reads the device number from the latest path, which no longer exists.
 
 **Proposed fix.** Keep the device number beside the inode, also in a restart in place. It was not attempted.
+
+**Expected failure.** `SocketAlias.KnownBugTheFirstPathIsNoAliasOnceTheLatestPathIsGone`. Its alias is a relative path, because a bind mount needs privileges.

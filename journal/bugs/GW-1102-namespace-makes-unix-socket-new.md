@@ -5,3 +5,5 @@
 **Inferred cause.** `has_same_scope` sets one `scope_generation` for any change, and `has_unknown_scope` applies it to every kind of address.
 
 **Proposed fix.** One generation for the site and machine, one for the namespace, and one for the working directory. It was not attempted. The earlier fix stays, because it ends a leak.
+
+**Expected failure.** `UnknownScopeTest.KnownBugANewNetworkNamespaceMakesAUnixSocketNew`.

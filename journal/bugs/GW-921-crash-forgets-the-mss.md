@@ -14,3 +14,5 @@ An MSS below the default is not found.
 
 **Test.** `LearnedMss.AConnectionThatIsOlderThanThePortGetsTheDefaultMss`. The tester's script now loses nothing.
 `OffloadTest.VxlanInputWithUnfinishedOffloadsIsSegmented` sent a segment without any SYN, and now first passes one with a large MSS. Its assertions are unchanged.
+
+**Expected failure.** `LearnedMss.KnownBugTheStateOfAnotherRestartedGatewayDisablesTheDefaultMss`, which tests only the codec.

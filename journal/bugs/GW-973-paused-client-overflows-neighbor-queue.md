@@ -15,3 +15,5 @@
 **Remaining.** The rule knows only the request of the first frame since no frame waited. The gateway cannot see a TCP client's receive buffer. In both cases the documented 1 MiB applies.
 
 **Tests.** `MovableAttachmentTest.FramesForANewNeighborWaitWhileAnIdleClientHasNotReadItsRequest`, and `ASilentNeighborDelaysNoFrameOfAClientWithASmallBacklog` for the other direction.
+
+**Expected failure.** `MovableAttachmentTest.KnownBugAnotherUnresolvedNeighborHidesAnUnreadRequest`. It covers neither a TCP client nor GW-972.

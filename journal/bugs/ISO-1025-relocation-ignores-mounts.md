@@ -12,4 +12,4 @@
 with the same path inside them, and a change of mounts that a lost write has admitted. No fix of these was built.
 
 **Tests.** `VolumeTest.AGatewayCannotStartWithAVolumeInWhichItsSocketIsReserved` and `UnknownScopeTest.AnotherBindMountIsAnotherSocket` fail without the fix. The tester's script holds in both cases.
-Expected failure: `VolumeTest.KnownBugAFormerVolumeKeepsNoReservation`.
+Expected failures: `VolumeTest.KnownBugAFormerVolumeKeepsNoReservation`, and `KnownBugAnotherTenantsVolumePassesAsARenumbering` for a mount that changes only the device number.

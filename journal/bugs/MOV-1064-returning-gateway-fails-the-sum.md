@@ -14,3 +14,5 @@
 Undoing MOV-831's fix was rejected, because that bug loses packets and this one only refuses.
 
 **Test.** `NarrowPrimaries.AGatewayAnnouncesAgainAfterACrash` fails without the fix. The tester's script passed in 2 of 2 runs.
+
+**Expected failure.** `NarrowPrimaries.KnownBugAGatewayDoesNotAnnounceAgainAfterAChangeOfThePrimaries`. It does not cover the withdrawal.

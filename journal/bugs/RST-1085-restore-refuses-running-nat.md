@@ -5,3 +5,5 @@
 **Inferred cause.** An outline of 0.3.0 has no NAT settings, so `get_running_config` compares the file with the backup's.
 
 **Why it stays.** The tester proposed to skip the rule when the running settings are unknown. A file that really changes `ports` would then pass too, and replies could reach other subscribers. The refusal is the smaller harm.
+
+**Expected failure.** `RestoredNatTest.KnownBugAnOutlineWithoutNatSettingsRefusesTheRunningSpecification`. `TheRunningSpecificationIsAccepted` is its control.

@@ -1,5 +1,6 @@
 // The segment sizes that a VxlanCodec learns.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "attachment/frames.h"
@@ -113,6 +114,17 @@ TEST(LearnedMss, AConnectionOfAnotherGatewayKeepsItsSize) {
   VxlanCodec codec(1, 1450);
   codec.restore_state({});
   EXPECT_EQ(split_segment(codec, {.protocol = kProtocolTcp}, 1410), 1);
+}
+
+// GW-921: both gateways have restarted, so neither has seen the SYN of the connection.
+TEST(LearnedMss, KnownBugTheStateOfAnotherRestartedGatewayDisablesTheDefaultMss) {
+  const VxlanCodec other(1, 8950);
+  proto::SavedAttachment learned;
+  other.save_state(learned);
+  VxlanCodec codec(1, 8950);
+  codec.restore_state(learned);
+  const size_t frame_count = split_segment(codec, {.protocol = kProtocolTcp}, 6 * 536);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(frame_count, 6), "frame_count");
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // Moves and takeovers of a floating address and of a routed stream attachment.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "attachment/frames.h"
@@ -404,6 +405,33 @@ TEST_F(MovableAttachmentTest, FramesForANewNeighborWaitWhileAnIdleClientHasNotRe
   fabric.run_for(10ms);
   send_arp_reply();
   EXPECT_EQ(count_lost_packets(), 0);
+}
+
+// GW-973: the client has read the request for another neighbor, which does not answer.
+TEST_F(MovableAttachmentTest, KnownBugAnotherUnresolvedNeighborHidesAnUnreadRequest) {
+  bool is_client_paused = false;
+  size_t backlog_size = 0;
+  fabric.egress_observer = [&, count_frame = fabric.egress_observer](EndpointId id, Bytes frame) {
+    backlog_size += is_client_paused && id == kStreamId ? frame.size() : 0;
+    count_frame(id, frame);
+  };
+  fabric.edit_port_state = [&](size_t /*node*/, EndpointId id, PortMode /*mode*/,
+                               PortState& state) {
+    state.backlog_size = id == kStreamId ? backlog_size : 0;
+  };
+  fabric.packet_interval = 3ms;
+  fabric.packet_size = 1400;
+  start_attachments();
+  fabric.inject_records(join_records({build_frame({.destination = "192.0.2.9"})}));
+  fabric.run_for(10ms);
+  is_client_paused = true;
+  fabric.packets_per_interval = 1;
+  fabric.run_for(5s);
+  is_client_paused = false;
+  backlog_size = 0;
+  fabric.run_for(10ms);
+  send_arp_reply();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_lost_packets(), 0), "count_lost_packets()");
 }
 
 TEST_F(MovableAttachmentTest, ASilentNeighborDelaysNoFrameOfAClientWithASmallBacklog) {

@@ -218,6 +218,23 @@ TEST_F(VolumeTest, KnownBugAFormerVolumeKeepsNoReservation) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
 }
 
+// ISO-1025: gw4 mounts the volume of gw3.
+TEST_F(VolumeTest, KnownBugAnotherTenantsVolumePassesAsARenumbering) {
+  start_with_volume("gw3", "0:46/");
+  start_with_volume("gw4", "0:47/x");
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", "stream { listen: 'unix:/run/x/lan' }"),
+            absl::OkStatus());
+  ASSERT_EQ(apply_slice("beta", "gateway: 'gw4'", "stream { listen: 'unix:/run/lan' }"),
+            absl::OkStatus());
+  // gw3 confirms its device number after gw4 has stopped, which excludes a renumbering.
+  disconnect_switch("gw4");
+  run_for(1s);
+  start_with_volume("gw3", "0:46/");
+  ASSERT_EQ(switches["gw3"].refusal, "");
+  start_with_volume("gw4", "0:46/x");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(switches["gw4"].refusal, HasSubstr("acme/lan")), "refusal");
+}
+
 // ISO-721: Linux before 5.14 has no cookie.
 TEST_F(RelocationTest, KnownBugAReusedInodeNumberWithoutACookieRefusesAContainer) {
   start_container("gw3", 1, 0);

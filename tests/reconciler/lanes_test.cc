@@ -159,6 +159,19 @@ TEST_F(LanesTest, DisconnectedLaneIsRemovedOnlyAfterItsEviction) {
   EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
 }
 
+TEST_F(LanesTest, ADrainThatStartsBeforeTheEvictionIsReportedRemovesADisconnectedLane) {
+  disconnect_switch("gw1");
+  EXPECT_TRUE(wait_for_health(proto::HEALTH_DEGRADED));
+  EXPECT_TRUE(read_attachment().ready());
+  EXPECT_THAT(run_operation(format_drain("gw1")).blockers(),
+              Contains(HasSubstr("the vswitch may still use its lane")));
+  switches["s1"].has_evicted_lanes = true;
+  EXPECT_THAT(run_operation(format_drain("gw1")).safe_to_stop(), ElementsAre("gw1"));
+  apply_gateways("gateways: ['gw3', 'gw4']");
+  EXPECT_EQ(run_operation("delete_switch: 'gw1'").state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+}
+
 // OPS-1002
 TEST_F(LanesTest, TheLaneOfASuccessorAtTheSameAddressBlocksNoDrain) {
   disconnect_switch("gw1");

@@ -122,6 +122,27 @@ TEST_F(NatStateLossTest, AMergeProceedsIfThePeriodOfItsTargetEndsLater) {
   run_resharding("merge", 1);
 }
 
+// FN-1122
+TEST_F(NatStateLossTest, KnownBugAMergeWaitsAfterOneOutageOfAllShards) {
+  run_resharding("split", 2);
+  separate_shards();
+  for (const char* name : {"s1", "s2", "s3", "s4"}) {
+    disconnect_switch(name);
+  }
+  // Both shards have stopped before either loss is recorded.
+  for (const char* name : {"s1", "s2", "s3", "s4"}) {
+    start_switch(name);
+    run_for(20ms);
+  }
+  run_for(10s);
+  ASSERT_GT(read_shard(0).state_lost_at_s(), 0);
+  ASSERT_NEAR(read_shard(0).state_lost_at_s(), read_shard(1).state_lost_at_s(), 0.1);
+  ASSERT_EQ(read_count(0).total, read_count(1).total);
+  const absl::Status status =
+      send_request(parse_request("merge { slice: 'acme' shards: 1 }")).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.ToString(), "OK"), "shard 1 has lost its state");
+}
+
 TEST_F(NatStateLossTest, ASplitAbortsIfASourceLosesItsStateAfterTheTargetsCreation) {
   run_resharding("split", 2);
   lose_state(1);
@@ -205,6 +226,52 @@ TEST_F(NatStateLossTest, AnUpdateCannotSelectOtherRangesDuringThePeriod) {
   run_for(61s);
   get_nat(spec).set_ports("1024-2559");
   EXPECT_EQ(apply_spec(spec), "");
+}
+
+// The running `ports` differ from the backup's, and the NAT has lost its state since the update.
+class RestoredNatTest : public NatStateLossTest {
+ protected:
+  RestoredNatTest() : backup(store) {
+    get_nat(spec).set_ports("1024-2559");
+    EXPECT_EQ(apply_spec(spec), "");
+    lose_state(0);
+  }
+
+  void restore_backup() {
+    for (auto& [name, fake] : switches) {
+      fake.returns_keys = true;
+    }
+    store = backup;
+    store.generation = 1'800'000'000;
+    for (size_t index = 0; index < replicas.size(); ++index) {
+      start_replica(index);
+    }
+    run_for(5s);
+  }
+
+  FakeStore backup;
+};
+
+TEST_F(RestoredNatTest, TheRunningSpecificationIsAccepted) {
+  restore_backup();
+  EXPECT_EQ(apply_spec(spec), "");
+}
+
+// RST-1085
+TEST_F(RestoredNatTest, KnownBugAnOutlineWithoutNatSettingsRefusesTheRunningSpecification) {
+  // The outlines of release 0.3.0 have only the kind of each function.
+  for (auto& [name, fake] : switches) {
+    for (auto& [id, placement] : fake.placements) {
+      for (auto& function : *placement.mutable_outline()->mutable_config()->mutable_functions()) {
+        if (function.has_nat()) {
+          function.mutable_nat()->Clear();
+        }
+      }
+    }
+  }
+  restore_backup();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(apply_spec(spec), ""),
+                          "`ports` and `recovery_ports` cannot change");
 }
 
 }  // namespace

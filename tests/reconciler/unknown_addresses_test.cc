@@ -1,5 +1,7 @@
 // After a restore, no attachment gets a new address before `zinnia release _unknown`.
 
+#include <gtest/gtest-spi.h>
+
 #include "base/quarantine_time.h"
 #include "reconciler/claims_fixture.h"
 
@@ -199,6 +201,32 @@ TEST_F(UnknownScopeTest, AnotherBindMountIsAnotherSocket) {
   // A reboot may change the device number.
   mount_volume(hello, "0:26/b");
   EXPECT_EQ(get_core().check_hello(hello), absl::OkStatus());
+}
+
+// GW-1102
+TEST_F(UnknownScopeTest, KnownBugANewNetworkNamespaceMakesAUnixSocketNew) {
+  start_switch("gw5", "west");
+  start_switch("gw6", "west").hello.set_network_namespace(1);
+  run_for(1s);
+  ASSERT_EQ(apply_slice("beta", "site: 'west'", kSocket), absl::OkStatus());
+  run_for(1s);
+  restore_store(FakeStore(store));
+  ASSERT_EQ(apply_slice("beta", "site: 'west'", kSocket), absl::OkStatus());
+  const auto restart_standby = [&](uint64_t network_namespace) {
+    EXPECT_THAT(run_operation("drain { of { name: 'gw6' } }").safe_to_stop(), ElementsAre("gw6"));
+    start_switch("gw6", "west").hello.set_network_namespace(network_namespace);
+    run_for(1s);
+    run_operation("uncordon { name: 'gw6' }");
+    run_for(3s);
+  };
+  restart_standby(1);
+  // A fake standby keeps only the keys of its update.
+  ASSERT_FALSE(switches["gw6"].keys.empty());
+  restart_standby(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(switches["gw6"].keys.empty()), "keys.empty()");
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
+  run_for(3s);
+  EXPECT_FALSE(switches["gw6"].keys.empty());
 }
 
 // OPS-1024

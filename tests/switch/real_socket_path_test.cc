@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
@@ -23,6 +24,28 @@ TEST(RealSocketPath, APathWithoutASymbolicLinkIsResolvedOnce) {
   checked_paths.clear();
   add_real_socket_path(status, checked_paths);
   EXPECT_EQ(status.real_socket_path(), (directory / "real/port").string());
+  fs::remove_all(directory);
+}
+
+// GW-1101. Unlike a bind mount, a relative path is an alias that needs no privilege.
+TEST(SocketAlias, KnownBugTheFirstPathIsNoAliasOnceTheLatestPathIsGone) {
+  namespace fs = std::filesystem;
+  const fs::path directory =
+      fs::canonical(::testing::TempDir()) / ("zinnia-alias-" + std::to_string(getpid()));
+  fs::create_directories(directory);
+  proto::StreamAttachment spec;
+  spec.set_listen("unix:" + (directory / "port").string());
+  const auto listener = StreamListener::open_listener(spec);
+  ASSERT_EQ(listener.status(), absl::OkStatus());
+  const fs::path working_directory = fs::current_path();
+  fs::current_path(directory);
+  const std::string alias = "unix:./port";
+  EXPECT_TRUE((*listener)->is_socket_alias(alias));
+  (*listener)->update_path(alias);
+  EXPECT_TRUE((*listener)->is_socket_alias(spec.listen()));
+  fs::current_path(working_directory);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE((*listener)->is_socket_alias(spec.listen())),
+                          "is_socket_alias");
   fs::remove_all(directory);
 }
 

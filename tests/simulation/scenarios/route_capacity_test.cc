@@ -143,5 +143,20 @@ TEST_F(NarrowPrimaries, AGatewayAnnouncesAgainAfterACrash) {
   EXPECT_TRUE(scenario.wait_for_lanes({0, 1}));
 }
 
+// The remainder of MOV-1064. The announcement would add no traffic to a primary's link.
+TEST_F(NarrowPrimaries, KnownBugAGatewayDoesNotAnnounceAgainAfterAChangeOfThePrimaries) {
+  apply_gateways(0, {0});
+  apply_gateways(1, {0});
+  ASSERT_TRUE(scenario.wait_for_lanes({0}));
+  for (size_t index = 0; index < 8; ++index) {
+    ASSERT_TRUE(scenario.move_shard(index, {3 * index + 1, 3 * index, 3 * index + 2}));
+  }
+  apply_gateways(0, {0, 1});
+  apply_gateways(1, {0, 1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(scenario.list_used_lanes(), ElementsAre(0, 1))
+                              << scenario.get_slice_view().ShortDebugString(),
+                          "but its traffic would be");
+}
+
 }  // namespace
 }  // namespace zinnia::simulation
