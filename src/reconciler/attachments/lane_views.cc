@@ -47,17 +47,18 @@ void set_anycast_state(const ClusterState& state, const proto::AttachmentRecord&
     set_state(LaneView::STATE_FAILED, "has no BGP session");
   } else if (is_started && status.lane().is_announced()) {
     view.set_state(LaneView::STATE_ACTIVE);
-  } else if (is_started && get_lane(update, gateway).may_announce() &&
-             state.observations.find_session(gateway.incarnation())->identity.max_feature_level() >=
-                 kWithdrawalErrorLevel) {
-    view.set_state(LaneView::STATE_STARTING);
-  } else if (get_lane(update, gateway).may_announce() && status.version() >= update.version()) {
+  } else if (const bool awaits_announcement =
+                 is_started && get_lane(update, gateway).may_announce() &&
+                 state.observations.find_session(gateway.incarnation())
+                         ->identity.max_feature_level() >= kWithdrawalErrorLevel;
+             !awaits_announcement && get_lane(update, gateway).may_announce() &&
+             status.version() >= update.version()) {
     set_state(LaneView::STATE_FAILED, is_started ? "has withdrawn the anycast address, because it "
                                                    "reaches fewer vswitches than another gateway"
                                                  : "is not admitted by the vswitch");
   } else if (const proto::AttachmentRecord* other = find_unserved_attachment(
                  state.store, get_anycast_ip(update.spec()), gateway.incarnation());
-             is_started && other != nullptr) {
+             !awaits_announcement && is_started && other != nullptr) {
     // A tenant can read the view.
     set_state(
         LaneView::STATE_IDLE,
