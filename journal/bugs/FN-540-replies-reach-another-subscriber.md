@@ -26,8 +26,19 @@ Keeping every mapping in its range would close the rest, but halves every NAT's 
 **Long-lived mappings.** A model tester's lead was right: a mapping on a recovery port can outlast its period, and two further losses within one period returned to those ports. A first repeat now prefers one half of them,
 by bit 1 of the number of losses, and still takes the other half when that is full. `EmptyRestartTest.ALongLivedMappingOnARecoveryPortIsNotReusedAfterTwoFurtherLosses` fails without that. A port then has one bit less entropy.
 
-**A renamed NAT** starts empty without a loss of state, so it allocates from its predecessor's range. Selecting another range in the function would disagree with the controller's count after the next empty restart,
-so the controller must count the rename. That was not built. `EmptyRestartTest.KnownBugARenamedNatReusesThePortsOfItsPredecessor` shows it.
+**A renamed NAT** got a new ID, started empty without a loss of state, and allocated from its predecessor's range. It also bypassed FN-946's check, which found the NAT by name.
+`match_functions` now gives an added NAT the ID of a removed one of its vswitch with which it shares a pool address, so no mapping is lost. That needs no feature level, and covers TCP, shards and remote replicas.
+The cost is that a rename no longer empties a NAT or its log. `RenamedNatTest.*`, `NatStateLossTest.ARenameDoesNotBypassThatRule` and `test_a_renamed_nat_keeps_its_mappings` fail without it.
+
+| Rejected on paper | Reason |
+|---|---|
+| Count the rename as a loss. | The count and the configuration can reach a primary separately, its clock starts no period, and a second rename returns to the first range. |
+| Let the successor hold the predecessor's port bitmaps. | The packet thread would copy up to 384 bitmaps for each address, and a replica that joins meanwhile lacks them. |
+
+A NAT still starts empty if one update removes it and another adds it, or if its vswitch or slice is renamed or created again. `EmptyRestartTest.KnownBugARecreatedNatReusesThePortsOfItsPredecessor` shows it.
+
+**A mapping outside its range** was reconsidered on paper. Overflowing into the recovery ports first only moves the limit from 28,224 to 36,288 ports, and takes the ports that a repeated loss or a later `remote_replica` needs.
+An address that has used all its ports has no safe one after a loss, so the choice there is again between reuse and an outage.
 
 **What remains (inferred).** A lost mapping can be reused if it was outside its generation's range: the range was full, release 0.3.0 or a NAT with `remote_replica` created it, or it came from an outdated survivor. [FN-943 to FN-947](FN-943-loss-counts-in-shards-and-upgrades.md) cover shards and upgrades.
 So can a TCP mapping after two losses within its period, by a connection to the same remote endpoint. [FN-604](FN-604-balancer-drops-direct-replies.md)'s holds cover a removed backend, and a subscriber who opens a flow from the replaced port, unless a loss of state has taken them.

@@ -340,8 +340,8 @@ TEST(EmptyRestartTest, ALongLivedMappingOnARecoveryPortIsNotReusedAfterTwoFurthe
   }
 }
 
-// FN-540: a renamed function has another ID, and its vswitch counts no loss of state.
-TEST(EmptyRestartTest, KnownBugARenamedNatReusesThePortsOfItsPredecessor) {
+// FN-540: a NAT that is removed and added again has another ID, and its vswitch counts no loss.
+TEST(EmptyRestartTest, KnownBugARecreatedNatReusesThePortsOfItsPredecessor) {
   TestVSwitch vswitch{.shard_count = 1};
   ASSERT_EQ(vswitch.configure(std::string(kSmallNat)), absl::OkStatus());
   const std::vector<ByteVector> lost_requests = send_requests(vswitch, 0, 200);

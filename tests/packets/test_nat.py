@@ -227,6 +227,18 @@ def test_an_unsolicited_syn_is_answered_late_unless_it_is_a_simultaneous_open(cr
     tenant.lan.expect_packets(make_tcp(SERVER, 80, HOST, 1000, "S"))
 
 
+def test_a_renamed_nat_keeps_its_mappings(create_slice):
+    function = {"nat": ONE_PORT}
+    tenant = create_slice(function)
+    open_udp_flow(tenant, HOST, 1000)
+    function["name"] = "renamed"
+    tenant.apply_spec()
+    assert [flow["function"] for flow in tenant.get_flows()] == ["renamed"]
+    tenant.move_vswitch()
+    tenant.wan.send_packets(make_udp(SERVER, 53, POOL, 5000))
+    tenant.lan.expect_packets(make_udp(SERVER, 53, HOST, 1000))
+
+
 def test_the_command_reports_overwritten_records(create_slice):
     tenant = create_slice({"nat": {"pool": [POOL], "log_records": 8}})
     ports = [open_udp_flow(tenant, HOST, 1000 + index) for index in range(24)]

@@ -10,7 +10,7 @@ namespace {
 // The recovery period is 21 s for UDP and ICMP, and 61 s for TCP.
 class NatStateLossTest : public ReshardingTest {
  protected:
-  NatStateLossTest() {
+  explicit NatStateLossTest(FeatureLevel level = kMaxFeatureLevel) : ReshardingTest(level) {
     start_switch("s6");
     run_for(3s);
     spec.set_backups(1);
@@ -228,10 +228,20 @@ TEST_F(NatStateLossTest, AnUpdateCannotSelectOtherRangesDuringThePeriod) {
   EXPECT_EQ(apply_spec(spec), "");
 }
 
+TEST_F(NatStateLossTest, ARenameDoesNotBypassThatRule) {
+  lose_state(0);
+  spec.mutable_vswitches(0)->mutable_functions(0)->set_name("renamed");
+  proto::SliceSpec changed = spec;
+  get_nat(changed).set_ports("1024-2559");
+  EXPECT_THAT(apply_spec(changed), HasSubstr("after its loss of state"));
+  EXPECT_EQ(apply_spec(spec), "");
+}
+
 // The running `ports` differ from the backup's, and the NAT has lost its state since the update.
 class RestoredNatTest : public NatStateLossTest {
  protected:
-  RestoredNatTest() : backup(store) {
+  explicit RestoredNatTest(FeatureLevel level = kMaxFeatureLevel)
+      : NatStateLossTest(level), backup(store) {
     get_nat(spec).set_ports("1024-2559");
     EXPECT_EQ(apply_spec(spec), "");
     lose_state(0);
@@ -249,6 +259,19 @@ class RestoredNatTest : public NatStateLossTest {
     run_for(5s);
   }
 
+  // The outlines of release 0.3.0 have only the kind of each function.
+  void remove_outline_settings() {
+    for (auto& [name, fake] : switches) {
+      for (auto& [id, placement] : fake.placements) {
+        for (auto& function : *placement.mutable_outline()->mutable_config()->mutable_functions()) {
+          if (function.has_nat()) {
+            function.mutable_nat()->Clear();
+          }
+        }
+      }
+    }
+  }
+
   FakeStore backup;
 };
 
@@ -259,19 +282,25 @@ TEST_F(RestoredNatTest, TheRunningSpecificationIsAccepted) {
 
 // RST-1085
 TEST_F(RestoredNatTest, KnownBugAnOutlineWithoutNatSettingsRefusesTheRunningSpecification) {
-  // The outlines of release 0.3.0 have only the kind of each function.
-  for (auto& [name, fake] : switches) {
-    for (auto& [id, placement] : fake.placements) {
-      for (auto& function : *placement.mutable_outline()->mutable_config()->mutable_functions()) {
-        if (function.has_nat()) {
-          function.mutable_nat()->Clear();
-        }
-      }
-    }
-  }
+  remove_outline_settings();
   restore_backup();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(apply_spec(spec), ""),
                           "`ports` and `recovery_ports` cannot change");
+}
+
+class Level3RestoredNatTest : public RestoredNatTest {
+ protected:
+  Level3RestoredNatTest() : RestoredNatTest(3) {}
+};
+
+// RST-1085
+TEST_F(Level3RestoredNatTest, TheRunningSpecificationIsAcceptedOnSwitchesWithoutPortRanges) {
+  for (auto& [name, fake] : switches) {
+    fake.hello.set_max_feature_level(3);
+  }
+  remove_outline_settings();
+  restore_backup();
+  EXPECT_EQ(apply_spec(spec), "");
 }
 
 }  // namespace

@@ -17,6 +17,7 @@ namespace {
 // Further unsolicited SYNs are dropped without an answer.
 constexpr size_t kMaxPendingErrorCount = 1024;
 constexpr Duration kSweepStepInterval = 250us;
+constexpr FeatureLevel kLatestRemoteLevel = 4;
 
 // Indexes into list_timeouts(), which begins with those of NatTcpState::Phase.
 enum TimeoutIndex : uint8_t { kUdpTimeout = 3, kIcmpTimeout, kPortHold, kFirstFilterTimeout };
@@ -384,6 +385,15 @@ Nat::Reference Nat::find_former_session(const PacketView& view, Side side) {
   return {};
 }
 
+bool Nat::is_mapping_overdue(const NatMapping& mapping) {
+  const std::optional<NatEndpoint> remote = mappings_.find_sole_remote(mapping);
+  const NatSessions::SessionTable& table = sessions_.get_table(Side::kOutside);
+  const Reference session =
+      remote ? table.find_stored_entry({mapping.outside, *remote}) : Reference();
+  return session &&
+         table.get_extended_deadline(*session.entry) <= get_tick(batch_->get_expiry_clock());
+}
+
 proto::DropReason Nat::translate_packet(const PacketView& view, Side side) {
   if (view.is_source_routed()) {
     return proto::DROP_REASON_UNSUPPORTED_HEADER;
@@ -450,7 +460,10 @@ proto::DropReason Nat::open_session(const PacketView& view, Side side, const Nat
   const Reference former = find_former_session(view, side);
   NatEndpoint inside = add_vlan_id(key.local, view);
   if (side == Side::kOutside) {
-    const std::optional<NatMapping> mapping = mappings_.find_mapping(side, key.local);
+    std::optional<NatMapping> mapping = mappings_.find_mapping(side, key.local);
+    if (is_tcp && mapping && !mapping->is_static && is_mapping_overdue(*mapping)) {
+      mapping.reset();
+    }
     if (!mapping || (!mapping->is_static &&
                      (settings_.filtering != proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT ||
                       mapping->inside.get_vlan_id() != key.remote.get_vlan_id()))) {
@@ -489,6 +502,9 @@ proto::DropReason Nat::open_session(const PacketView& view, Side side, const Nat
   }
   const Tick deadline = get_deadlines(view.get_protocol(), connection.state).get_latest();
   session = sessions_.insert_session(side, mapping, key.remote, connection, deadline, clock_);
+  if (session && is_tcp && !mapping.is_static && store_.get_feature_level() >= kLatestRemoteLevel) {
+    mappings_.record_latest_remote(mapping, key.remote);
+  }
   created_session_count_ += session ? 1 : 0;
   return session ? kForward : proto::DROP_REASON_TABLE_FULL;
 }

@@ -106,6 +106,8 @@ class Nat final : public Function {
   Reference find_session(Side side, const NatSessionKey& key);
   // The session that `view` would belong to under another filtering mode.
   Reference find_former_session(const PacketView& view, Side side);
+  // True if the dynamic TCP `mapping` is known to have only an expired session.
+  bool is_mapping_overdue(const NatMapping& mapping);
   void defer_error(const PacketView& syn, const NatSessionKey& key);
 
   StateStore& store_;

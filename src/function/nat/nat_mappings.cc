@@ -130,12 +130,30 @@ proto::DropReason NatMappings::create_mapping(NatEndpoint inside, Subscriber& su
     return proto::DROP_REASON_TABLE_FULL;
   }
   outside_endpoints_.write_entry(outside_endpoints_.find_stored_entry(inside), inside,
-                                 {outside->get_address(), outside->get_port(), 0}, kNoDeadline);
+                                 {outside->get_address(), outside->get_port()}, kNoDeadline);
   ++port_count;
   subscriber.outside_address = outside->get_address();
   log_.append_record(NatLog::Event::kCreated, inside, *outside, clock, settings_.log_record_count);
   mapping = {inside, *outside, false};
   return proto::DROP_REASON_UNSPECIFIED;
+}
+
+void NatMappings::record_latest_remote(const NatMapping& mapping, NatEndpoint remote) {
+  if (const auto entry = outside_endpoints_.find_stored_entry(mapping.inside)) {
+    outside_endpoints_.update_entry(
+        entry, {entry->value.address, entry->value.port, remote.get_port(), remote.get_address()},
+        kNoDeadline);
+  }
+}
+
+std::optional<NatEndpoint> NatMappings::find_sole_remote(const NatMapping& mapping) const {
+  const auto port = ports_.find_stored_entry(mapping.outside);
+  const auto entry = outside_endpoints_.find_stored_entry(mapping.inside);
+  if (!port || port->value.session_count != 1 || !entry) {
+    return std::nullopt;
+  }
+  return NatEndpoint(entry->value.remote_address, entry->value.remote_port, kProtocolTcp)
+      .replace_vlan_id(mapping.inside.get_vlan_id());
 }
 
 void NatMappings::prefetch_releases(std::span<const NatMapping> mappings) {

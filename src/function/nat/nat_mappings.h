@@ -49,6 +49,10 @@ class NatMappings {
   // `mapping`. Returns the reason for a refusal, which changes nothing.
   proto::DropReason acquire_mapping(NatEndpoint inside, Time clock, bool replaces_session,
                                     NatMapping& mapping);
+  // Follows the creation of a TCP session of the dynamic `mapping`. Needs feature level 4.
+  void record_latest_remote(const NatMapping& mapping, NatEndpoint remote);
+  // The last `remote` of that call, if `mapping` has one session. That may be an earlier session.
+  std::optional<NatEndpoint> find_sole_remote(const NatMapping& mapping) const;
   // Starts loading what release_mapping() reads for at most kMaxProbeCount `mappings`.
   void prefetch_releases(std::span<const NatMapping> mappings);
   // Reverts acquire_mapping(). The last session starts the port's hold, at `hold_begin`.
@@ -72,8 +76,11 @@ class NatMappings {
   };
   struct OutsideEndpoint {
     uint32_t address;
-    uint32_t port;
-    uint32_t reserved;
+    uint16_t port;
+    // From feature level 4 on, the remote endpoint of a TCP mapping's latest session. An earlier
+    // release reads `remote_port` as part of `port`.
+    uint16_t remote_port = 0;
+    uint32_t remote_address = 0;
   };
   struct Subscriber {
     // The paired address. It applies while the subscriber has a port.

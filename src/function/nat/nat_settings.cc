@@ -214,6 +214,13 @@ uint32_t AddressPool::get_address(uint32_t index) const {
   return range.first + (index - range.first_index);
 }
 
+bool AddressPool::overlaps_pool(const AddressPool& other) const {
+  return std::ranges::any_of(other.ranges_, [&](const Range& range) {
+    const auto next = std::ranges::lower_bound(ranges_, range.first, {}, &Range::last);
+    return next != ranges_.end() && next->first <= range.last;
+  });
+}
+
 bool AddressPool::search_ranges(uint32_t address) const {
   return std::ranges::lower_bound(ranges_, address, {}, &Range::last)->first <= address;
 }

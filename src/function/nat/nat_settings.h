@@ -33,6 +33,7 @@ class AddressPool {
     return !ranges_.empty() && ranges_.front().first <= address && address <= ranges_.back().last &&
            search_ranges(address);
   }
+  bool overlaps_pool(const AddressPool& other) const;
 
  private:
   struct Range {

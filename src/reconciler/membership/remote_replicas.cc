@@ -8,8 +8,11 @@
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/registration.h"
+#include "reconciler/fleet/upgrade.h"
 #include "reconciler/membership/adoption.h"
 #include "reconciler/requests/dispatch.h"
+#include "reconciler/slices/function_matching.h"
+#include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/timeouts.h"
 
@@ -19,6 +22,8 @@ namespace {
 using proto::Placement;
 
 constexpr FeatureLevel kRemoteReplicaLevel = 3;
+// A switch that supports only earlier levels allocates from all of a NAT's `ports` after a loss.
+constexpr FeatureLevel kAlternatingRangesLevel = 4;
 // An older copy makes its vswitch degraded.
 constexpr Duration kMaxCopyAge = 1s;
 // No report triggers an evaluation after a cordon, or when another site gains room.
@@ -112,20 +117,6 @@ void start_copy(const VSwitchStep& vswitch, const std::string& standby_name = ""
   vswitch.log_event(fmt::format("switch {} becomes the remote replica", *name));
 }
 
-// Returns null if `spec` has no such NAT.
-const proto::NatSpec* find_nat(const proto::SliceSpec& spec, const std::string& vswitch_name,
-                               const std::string& function_name) {
-  for (const proto::VSwitchSpec& vswitch : spec.vswitches()) {
-    for (const proto::FunctionSpec& function : vswitch.functions()) {
-      if (vswitch.name() == vswitch_name && function.name() == function_name &&
-          function.has_nat()) {
-        return &function.nat();
-      }
-    }
-  }
-  return nullptr;
-}
-
 // Returns nothing if `nat` has no recovery ports.
 std::optional<PortRange> get_recovery_ports(const NatSettings& nat, bool has_remote_replica) {
   if (!has_remote_replica || nat.recovery_port_count == 0) {
@@ -135,23 +126,36 @@ std::optional<PortRange> get_recovery_ports(const NatSettings& nat, bool has_rem
                    nat.ports.last};
 }
 
+// False if all replicas of the vswitch have reported a release without alternating port ranges.
+bool may_alternate_ranges(const ClusterState& state, const Placement& stored) {
+  const MemberList replicas = list_replicas(find_newest_placement(state, stored));
+  return replicas.empty() || std::ranges::any_of(replicas, [&](const proto::Member* replica) {
+           const Session* session = state.observations.find_session(replica->incarnation());
+           return session == nullptr || !session->reachable ||
+                  get_max_feature_level(session->identity) >= kAlternatingRangesLevel;
+         });
+}
+
 // Refuses a `spec` under which NAT `function` could allocate the port of a mapping that a recovery
 // has lost, or that the remote replica lacks.
 absl::Status check_nat_update(const Step& step, const proto::VSwitchRecord& vswitch,
                               const proto::VSwitchConfig& config,
                               const proto::FunctionSpec& function, const proto::SliceSpec& spec) {
-  const proto::NatSpec* nat = find_nat(spec, config.name(), function.name());
+  const proto::FunctionSpec* kept =
+      function.has_nat() ? find_updated_function(config, function, spec) : nullptr;
+  const proto::NatSpec* nat = kept != nullptr ? &kept->nat() : nullptr;
   const bool had_remote_replica = config.has_remote_replica();
   NatSettings current;
   NatSettings updated;
-  if (!function.has_nat() || nat == nullptr || parse_nat_settings(function.nat(), current) ||
+  if (nat == nullptr || parse_nat_settings(function.nat(), current) ||
       parse_nat_settings(*nat, updated) ||
       (nat->has_recovery_ports() && nat->recovery_ports() == 0)) {
     return absl::OkStatus();
   }
   const std::optional<PortRange> ports = get_recovery_ports(current, had_remote_replica);
   const bool changes_ports = get_recovery_ports(updated, spec.remote_replica()) != ports;
-  const bool has_alternating_ranges = !had_remote_replica && current.recovery_port_count != 0;
+  const bool has_alternating_ranges = !had_remote_replica && current.recovery_port_count != 0 &&
+                                      may_alternate_ranges(step.state, vswitch.placement());
   const bool changes_ranges =
       updated.ports != current.ports || updated.recovery_port_count != current.recovery_port_count;
   const std::string subject =

@@ -6,6 +6,7 @@
 
 #include "function/router/router_settings.h"
 #include "reconciler/slices/cycle_ports.h"
+#include "reconciler/slices/function_matching.h"
 #include "reconciler/slices/shards.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "spec/link_end.h"
@@ -103,16 +104,15 @@ std::map<ResolvedEnd, proto::Port> compile_links(Step& step, proto::SliceRecord&
 void compile_functions(const StoreCache& store, const proto::VSwitchSpec& spec,
                        const VSwitchEntry& previous, VSwitchEntry& entry) {
   entry.set_last_function_id(previous.last_function_id());
-  const auto& previous_functions = previous.config().functions();
-  for (const proto::FunctionSpec& function : spec.functions()) {
-    const auto kept = std::ranges::find_if(
-        previous_functions, [&](const auto& other) { return is_same_function(other, function); });
-    if (kept == previous_functions.end()) {
+  const auto matches = match_functions(previous.config().functions(), spec.functions());
+  for (int index = 0; index < spec.functions_size(); ++index) {
+    const auto kept = matches.find(index);
+    if (kept == matches.end()) {
       entry.set_last_function_id(store.get_successor(entry.last_function_id()));
     }
     proto::FunctionSpec& compiled = *entry.mutable_config()->add_functions();
-    compiled = function;
-    compiled.set_id(kept == previous_functions.end() ? entry.last_function_id() : kept->id());
+    compiled = spec.functions(index);
+    compiled.set_id(kept == matches.end() ? entry.last_function_id() : kept->second->id());
   }
 }
 
@@ -216,10 +216,6 @@ CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
     }
   }
   return compiled;
-}
-
-bool is_same_function(const proto::FunctionSpec& first, const proto::FunctionSpec& second) {
-  return first.name() == second.name() && first.kind_case() == second.kind_case();
 }
 
 }  // namespace zinnia::reconciler

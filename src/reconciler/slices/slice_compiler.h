@@ -18,9 +18,6 @@ struct CompiledSlice {
 CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
                             const proto::SliceRecord& previous);
 
-// Whether a function keeps its state when an update replaces `first` with `second`.
-bool is_same_function(const proto::FunctionSpec& first, const proto::FunctionSpec& second);
-
 // Also for links.
 uint64_t allocate_endpoint_id(Step& step);
 

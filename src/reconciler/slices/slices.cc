@@ -19,6 +19,7 @@
 #include "reconciler/membership/remote_replicas.h"
 #include "reconciler/sharding/map_adoption.h"
 #include "reconciler/slices/deletions.h"
+#include "reconciler/slices/function_matching.h"
 #include "reconciler/slices/key_rotation.h"
 #include "reconciler/slices/shards.h"
 #include "reconciler/slices/slice_adoption.h"
@@ -334,12 +335,8 @@ std::vector<std::string> list_discarded_functions(const Step& step, const proto:
   std::vector<std::string> names;
   for (const proto::SliceRecord::VSwitch& entry : running->record.vswitches()) {
     const proto::VSwitchConfig& vswitch = entry.config();
-    const auto kept =
-        std::ranges::find(spec.vswitches(), vswitch.name(), &proto::VSwitchSpec::name);
     for (const proto::FunctionSpec& function : vswitch.functions()) {
-      if (kept == spec.vswitches().end() ||
-          std::ranges::none_of(kept->functions(),
-                               std::bind_front(is_same_function, std::cref(function)))) {
+      if (find_updated_function(vswitch, function, spec) == nullptr) {
         names.push_back(fmt::format("{}/{}", vswitch.name(), function.name()));
       }
     }
