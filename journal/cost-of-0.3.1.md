@@ -2,7 +2,7 @@
 
 All twelve runs of `peak-drain` and `peak-crash` were valid, with no violation and no lost packet or flow state.
 **A drain took about 0.3 s longer to become safe to stop: a median of 1.92 s against 1.61 s.** Steady delay and packets per CPU second show no cost.
-**`hot-firewall` was not measured.**
+**In [`hot-firewall`](#hot-firewall), the worst delay rose from a median of 6.7 to 8.5 ms.**
 
 ## Method
 
@@ -60,7 +60,22 @@ A cell lists rounds 1, 2 and 3. Times are in ms unless stated, and a control is 
 
 ## What they do not show
 
-- The cost for one large tenant or for moving a large table, which `hot-firewall` measures. A small cost per packet may not be visible under these scenarios' steady delay of 4 to 5 ms.
+- A small cost per packet may not be visible under these scenarios' steady delay of 4 to 5 ms.
 - The cost of the fixes for shards, lanes, VXLAN, TAP attachments and sites, which these scenarios do not use, or of any commit after be61b4e9.
 - Which commit caused a difference. The two labs also differ slightly.
 - Statistical significance. With three runs each, two equal builds give ranges that do not overlap for one figure in ten, and the table has about twenty. The drain's time [ranged from 1.51 to 3.33 s](final-figures-of-0.3.0.md) on 3f4ac470, seven commits before b04954db, in a measurement with longer waits for the host.
+
+## `hot-firewall`
+
+b04954db and the later 0cbf0d11 ran alternately, three times each. No run lost a packet, and both builds miss the targets for added delay.
+
+| Figure | b04954db | 0cbf0d11 |
+|---|---|---|
+| Worst delay | 7.05, 6.66, 6.36 | **8.77, 8.50, 8.16** |
+| Added delay of the median move | 0.93, 1.82, 1.05 | 1.49, 0.98, 1.10 |
+| Steady p99 | 0.52, 0.43, 0.35 | 0.47, 0.35, 0.34 |
+| Median duration of a move, s | 0.544, 0.598, 0.560 | 0.614, 0.531, 0.559 |
+| Longest move, s | 1.08, 0.83, 0.60 | 0.83, 0.59, 0.69 |
+| Thousand packets per CPU second | 97.2, 100.5, 100.1 | 105.8, 100.3, 88.2 |
+
+Only the worst delay has ranges that do not overlap. Its cause was not examined.
