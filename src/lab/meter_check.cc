@@ -60,7 +60,7 @@ absl::StatusOr<MeterCheck> check_meters(Lab& lab, const proto::SliceSpec& slice,
           continue;
         }
         const traffic::FlowTotals& expected = *totals[index];
-        ++meter->second;
+        meter->second += expected.is_permanent ? 1 : 0;
         if (!check.compare_flow(flow, expected) && check.mismatched <= kMaxPrintedMismatchCount) {
           print_progress("{} packets and {} bytes were sent, but the meter has {}",
                          expected.packets, expected.bytes, flow.ShortDebugString());

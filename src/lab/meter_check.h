@@ -32,7 +32,8 @@ struct MeterCheck {
 };
 
 // Compares each meter of `slice`, flow by flow, with what `engine` sent for tenant `tenant_id`.
-// Traffic must have stopped. Each meter must list at least `min_flow_count` of the tenant's flows.
+// Traffic must have stopped. Each meter must list at least `min_flow_count` of the tenant's
+// persistent and idle flows.
 absl::StatusOr<MeterCheck> check_meters(Lab& lab, const proto::SliceSpec& slice,
                                         traffic::Engine& engine, uint32_t tenant_id,
                                         uint64_t min_flow_count);

@@ -424,7 +424,8 @@ std::vector<std::optional<FlowTotals>> Engine::get_flow_totals(
         const FlowTotals other = totals[index].value_or(FlowTotals{});
         totals[index] = {
             other.packets + sent->packets, other.bytes + sent->bytes,
-            (other.undelivered_packets + sent->undelivered_packets) % kFlowCountModulus};
+            (other.undelivered_packets + sent->undelivered_packets) % kFlowCountModulus,
+            sent->is_permanent};
       }
     }
   });

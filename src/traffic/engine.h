@@ -71,6 +71,8 @@ struct FlowTotals {
   uint64_t bytes = 0;
   // Of `packets`, modulo kFlowCountModulus.
   uint64_t undelivered_packets = 0;
+  // True for a persistent or idle flow, false for a short one.
+  bool is_permanent = false;
 
   bool operator==(const FlowTotals&) const = default;
 };

@@ -424,7 +424,8 @@ std::optional<FlowTotals> Peer::get_flow_totals(const Tuple& tuple) {
     return std::nullopt;
   }
   return FlowTotals{state->sent_packets, state->sent_bytes,
-                    (uint64_t{state->sent_packets} - state->received_packets) % kFlowCountModulus};
+                    (uint64_t{state->sent_packets} - state->received_packets) % kFlowCountModulus,
+                    *flow < plan_.get_permanent_count()};
 }
 
 }  // namespace zinnia::traffic

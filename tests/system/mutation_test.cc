@@ -92,6 +92,12 @@ using EarlyReleaseTest = MutationTest;
 
 TEST_P(SkippedEntryTest, FailsTheScenario) {
   prepare_mutation("skip_snapshot_entry", kMaxRepeatCount);
+  if (GetParam() == "split-beside-moves") {
+    // A drain can cordon the target of the only move that copies an unsharded table.
+    google::protobuf::RepeatedPtrField<proto::Event>& events = *scenario.file.mutable_events();
+    ASSERT_TRUE(events.rbegin()->cycle().at(0).operation().has_drain());
+    events.RemoveLast();
+  }
   run_mutant();
   expect_lost_state();
 }

@@ -193,9 +193,11 @@ TEST_F(EngineTest, StrictFirewallDeniesOnlyWhatItMustAndCountsTheSameTotals) {
   size_t known_count = 0;
   for (size_t index = 0; index < counted.size(); ++index) {
     known_count += expected[index] ? 1 : 0;
+    counted[index].is_permanent = expected[index].value_or(FlowTotals{}).is_permanent;
     EXPECT_EQ(expected[index].value_or(counted[index]), counted[index]);
   }
   EXPECT_GT(known_count, verdict.probed);
+  EXPECT_EQ(std::ranges::count(counted, true, &FlowTotals::is_permanent), 300 + 40);
 }
 
 TEST_F(EngineTest, OneWayTcpFlowStaysWithinItsWindow) {
