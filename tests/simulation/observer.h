@@ -23,7 +23,7 @@ class Observer {
   virtual void handle_link_reset(EndpointId /*attachment_id*/) {}
   // The target of a move reports that it needs nothing more from the source.
   virtual void handle_ingress_transfer(EndpointId /*attachment_id*/, size_t /*gateway_index*/) {}
-  // A gateway has sent the start of a packet to a vswitch.
+  // The start of a packet has reached a switch that is no gateway.
   virtual void handle_gateway_transmission(const PacketTag& /*tag*/) {}
   virtual void handle_egress(EndpointId /*attachment_id*/, Bytes /*frame*/) {}
   // Slice::view and the moves have just been read from `api`.

@@ -123,21 +123,16 @@ void SimulatedSwitch::send_datagrams(Address destination, Bytes datagrams, size_
   }
 }
 
-// Only observes which packets leave a gateway.
-bool SimulatedSwitch::defer_datagrams(const PlaintextDatagrams& datagrams) {
-  if (is_gateway() && environment_.profile.has_standbys() &&
-      datagrams.destination.get_port() > kGatewayCount) {
-    for (const PacketTag& tag : find_tags(datagrams.bytes)) {
-      cluster_.notify_observers(&Observer::handle_gateway_transmission, tag);
-    }
-  }
-  return false;
-}
-
 void SimulatedSwitch::receive_datagram(ByteVector datagram) {
   if (get_queue_length() < kMaxQueuedDatagrams) {
     post_action([this, datagram = std::move(datagram)]() mutable {
       node_->handle_datagram(datagram, read_clock());
+      // That has decrypted `datagram`. No sender offers the plaintext of one that takes a detour.
+      if (!is_gateway() && environment_.profile.has_standbys()) {
+        for (const PacketTag& tag : find_tags(datagram)) {
+          cluster_.notify_observers(&Observer::handle_gateway_transmission, tag);
+        }
+      }
     });
   }
 }

@@ -90,7 +90,6 @@ class SimulatedSwitch : public Process, private Host {
   Time poll_core() override;
 
   void send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) override;
-  bool defer_datagrams(const PlaintextDatagrams& datagrams) override;
   absl::Status open_attachment(EndpointId id, const proto::AttachmentSpec& spec) override;
   void close_attachment(EndpointId id) override;
   void set_port_mode(EndpointId id, PortMode mode, const View& view) override;

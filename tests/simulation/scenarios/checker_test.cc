@@ -93,6 +93,23 @@ TEST(Checkers, ExcuseNoLossFromTheBacklogOfASurvivingGateway) {
   EXPECT_THAT(scenario.environment.get_violations(), Contains(Key("P2.packet_loss")));
 }
 
+// gw0 reaches the vswitch only through a relay in site 2.
+TEST(Checkers, ExcuseTheLossAtATakeoverOfPacketsThatTookADetour) {
+  Scenario scenario({.chain = {.mobility = Mobility::kStream},
+                     .host_sites = {0, 0, 0, 2},
+                     .gateway_sites = {1, 0},
+                     .controller_site = 2});
+  scenario.start_traffic(500us);
+  scenario.run_for(2s);
+  scenario.cut_paths({&scenario.get_gateway(0)}, scenario.list_hosts({0, 1, 2}), 3s);
+  scenario.run_for(1s);
+  ASSERT_EQ(scenario.get_counter("gateway_takeovers"), 0);
+  scenario.crash_processes({&scenario.get_gateway(1)}, 3s);
+  scenario.run_for(1500ms);
+  EXPECT_EQ(scenario.get_counter("gateway_takeovers"), 1);
+  scenario.expect_no_violation();
+}
+
 TEST(Checkers, ReportAnAttachmentMoveThatCommitsAtItsSource) {
   Scenario scenario({.chain = {.mobility = Mobility::kStream}});
   scenario.request_move({3});
