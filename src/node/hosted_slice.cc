@@ -4,6 +4,19 @@
 #include "link/path/capacity_check.h"
 
 namespace zinnia {
+namespace {
+
+// A primary that a recovery has deposed keeps announcing itself while no controller reaches it, and
+// its fenced backups do not answer. It learns of its successor from this reply.
+void handle_redirect(SliceContext& slice, const Redirect& redirect, Address sender) {
+  slice.forwarding.apply_redirect(redirect);
+  if (redirect.address == sender && slice.forwarding.is_vswitch(redirect.endpoint_id) &&
+      redirect.view.epoch < slice.forwarding.get_location(redirect.endpoint_id).view.epoch) {
+    slice.send_redirect(sender, redirect.endpoint_id);
+  }
+}
+
+}  // namespace
 
 HostedSlice::HostedSlice(SwitchContext& switch_context, SliceId id) : context_(switch_context, id) {
   context_.forwarding.set_listener([this](EndpointId endpoint_id) {
@@ -64,7 +77,7 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
   ByteReader reader(body);
   switch (type) {
     case MessageType::kRedirect:
-      context_.forwarding.apply_redirect(reader.read_object<Redirect>());
+      handle_redirect(context_, reader.read_object<Redirect>(), sender);
       if (reader.get_remaining().size() >= sizeof(MoveNotice)) {
         context_.moves.handle_notice(reader.read_object<MoveNotice>(), std::nullopt, sender, now);
       }

@@ -65,6 +65,11 @@ proto::SliceLimits get_link_limits(const proto::VSwitchConfig& config, uint32_t 
   return limits;
 }
 
+// A successor delivers or counts the packets that the primary of `view` still holds.
+bool has_successor(const VSwitchContext& context, const View& view) {
+  return context.slice.forwarding.get_location(context.id).view > view;
+}
+
 // Whether `id` is a shard in `former_groups`, and its vswitch has lost it in `groups`.
 bool is_removed_shard(EndpointId id, const PeerGroups& former_groups, const PeerGroups& groups) {
   for (const auto& [peer_id, group] : former_groups) {
@@ -330,13 +335,16 @@ void Primary::update_selectors() {
 void Primary::count_link_drops(LinkPort& link) {
   // A drained link has delivered its queue, although a successor may have no acknowledgement yet.
   // A shard without buckets has only reports.
-  if (!context_.link_closures.stops_input(link.get_end()) &&
+  if (!has_successor(context_, view_) && !context_.link_closures.stops_input(link.get_end()) &&
       (log_.get_state().owns_buckets() || (transfer_ != nullptr && transfer_->bounds_queue()))) {
     link.get_sender().count_reset_drops();
   }
 }
 
 void Primary::count_deletion_drops() {
+  if (has_successor(context_, view_)) {
+    return;
+  }
   for (const auto& link : links_) {
     count_link_drops(*link);
   }

@@ -292,6 +292,11 @@ void SimulatedSwitch::send_report(proto::SwitchMessage message) {
   for (const proto::AttachmentStatus& status : message.attachments()) {
     cluster_.ports.handle_status(*this, status);
   }
+  for (const proto::EndpointStatistics& statistics : message.final_statistics()) {
+    for (const auto& drop : statistics.drops()) {
+      environment_.counters["drops_of_removed_endpoints." + drop.first] += drop.second;
+    }
+  }
   const auto shared = std::make_shared<const proto::SwitchMessage>(std::move(message));
   for (size_t controller_index = 0; controller_index < kControllerCount; ++controller_index) {
     send_message(controller_index, shared);
