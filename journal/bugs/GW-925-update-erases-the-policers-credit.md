@@ -14,5 +14,4 @@
 That credit is now at most 10 s of a lowered rate: `IngressPolicerTest.ALoweredRateStopsAFloodThatWasBelowTheFormerOne`.
 
 **GW-1103,** found by a model tester of that repair. It had also scaled the other credits down with a lowered rate, and halved what three tests required. Only the bound was needed, so those credits and tests are restored.
-The tester's case remains open, as it was before: a limit that is lowered while the gateway pauses dropped 7,803 of 25,205 frames. That the gateway applies the update before it credits the pause is inferred.
-`KnownBugARateThatIsLoweredInAPauseDropsItsBacklog` shows that order. A fix needs the time of the update, or must credit any pause that spans it at the former rate.
+The tester's case has [its own entry](GW-1103-limit-lowered-in-a-pause.md).

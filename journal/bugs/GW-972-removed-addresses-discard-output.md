@@ -12,3 +12,6 @@ Frames without a neighbor count as `neighbor_unresolved`.
 **Cost.** None.
 
 **Tests.** `RemovedAddressesTest`.
+
+**The same mistake in a takeover.** A replaced gateway discarded that output uncounted too. It now counts its unicast frames, other than ARP and neighbor discovery, as `attachment_down`.
+`MovableAttachmentTest.AReplacedGatewayCountsItsBlockedOutput` fails without that.

@@ -12,8 +12,14 @@
 
 **Cost.** If a neighbor that is down gets 512 KiB before the client has read the request, other frames wait for 100 ms.
 
-**Remaining.** The rule knows only the request of the first frame since no frame waited. The gateway cannot see a TCP client's receive buffer. In both cases the documented 1 MiB applies.
+**Second fix.** That rule knew only the request of the first frame since no frame waited, so a silent neighbor hid a later, unread request. Each unresolved neighbor now has the offset of its first request,
+and the wait begins if the neighbors with unread requests alone fill half of the queue. A neighbor causes one such wait at most, because `SIOCOUTQ` overstates a Unix socket's backlog.
+It costs one `ioctl` for each batch of a stream attachment while the queue is half full.
+
+**Remaining.** The gateway cannot see a TCP client's receive buffer, so a paused TCP client looks like a neighbor that is down, and the documented 1 MiB applies.
+Waiting whenever the queue is full would stop all other neighbors for 3 s whenever one is down.
 
 **Tests.** `MovableAttachmentTest.FramesForANewNeighborWaitWhileAnIdleClientHasNotReadItsRequest`, and `ASilentNeighborDelaysNoFrameOfAClientWithASmallBacklog` for the other direction.
+`AnotherUnresolvedNeighborDoesNotHideAnUnreadRequest` lost 924 frames without the second fix.
 
-**Expected failure.** `MovableAttachmentTest.KnownBugAnotherUnresolvedNeighborHidesAnUnreadRequest`. It covers neither a TCP client nor GW-972.
+**Expected failure.** `MovableAttachmentTest.KnownBugAPausedTcpClientOverflowsTheNeighborQueue`.

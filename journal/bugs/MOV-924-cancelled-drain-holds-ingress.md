@@ -1,4 +1,4 @@
-# MOV-924: a failed update kept holding a slow client's frames, and a move then reordered them (mostly fixed)
+# MOV-924: a failed update kept holding a slow client's frames, and a move then reordered them
 
 **Found by** a model tester of gateways, on real processes.
 
@@ -10,7 +10,11 @@
 
 **Cost.** Behind a backlog, the recall's round trip follows the backlog instead of overlapping it.
 
-**What remains.** Egress that is still in flight at the request precedes the answer. If the client stops reading just then, and the update fails, its frames and a move of its attachment wait until it reads again.
+**Second fix.** Egress that was still in flight at the request preceded the answer, so a client that stopped reading just then stayed held. After a cancellation, the gateway now searches the link's unread egress for the answer,
+without consuming anything. It takes the fragments from there, and skips them when the cursor reaches them. A stale end marker is harmless, because the next recall waits for an empty link.
+
+If the answer had fragments, a handoff and a restart in place still wait until the client has read up to them, because a successor would send them again. The client's frames pass meanwhile.
+The search copies each unread record once, and runs only after a cancellation.
 
 | Not built | Why |
 |---|---|
@@ -18,4 +22,4 @@
 | The gateway buffers the egress before the answer | That buffer can be a whole backlog, which a handoff and a restart in place would have to carry. |
 | The vswitch answers only when its link is empty | The gateway cannot tell whether it has answered, so a cancellation needs its own exchange, and a new feature level. |
 
-**Tests.** Three tests of `CancelledDrainTest` fail without the fix, and its `KnownBugAClientThatStopsReadingDuringTheRecallStaysHeld` has the remainder. The finder's script held in two of two runs.
+**Tests.** Three tests of `CancelledDrainTest` fail without the first fix, and the finder's script held in two of two runs. Three more fail without the second, which was not run on real processes.

@@ -64,6 +64,7 @@ bool NeighborCache::resolve_frame(const HostAddress& neighbor, MutableBytes fram
     }
     index_[neighbor] = unresolved_.insert(unresolved_.end(), Entry{neighbor});
     send_request(unresolved_.back(), now);
+    has_new_request_ = true;
   }
   ByteVector& queue = index_.at(neighbor)->queue;
   const size_t size = kRecordHeaderSize + frame.size();
@@ -110,6 +111,35 @@ void NeighborCache::record_uncached_binding(const Binding& binding) {
          uncached_bindings_.front().learn_time + kReachableTime < binding.learn_time) {
     uncached_bindings_.pop_front();
   }
+}
+
+void NeighborCache::record_request_offset(uint64_t offset) {
+  if (std::exchange(has_new_request_, false)) {
+    for (Entry& entry : unresolved_) {
+      entry.request_offset = entry.request_offset.value_or(offset);
+    }
+  }
+}
+
+bool NeighborCache::take_unread_requests(uint64_t read_offset) {
+  size_t byte_count = 0;
+  size_t neighbor_count = 0;
+  for (Entry& entry : unresolved_) {
+    if (entry.request_offset > read_offset) {
+      byte_count += entry.queue.size();
+      ++neighbor_count;
+    } else {
+      // `read_offset` is an estimate, which can decrease.
+      entry.request_offset = 0;
+    }
+  }
+  if (!exceeds_half_limit(byte_count, neighbor_count)) {
+    return false;
+  }
+  for (Entry& entry : unresolved_) {
+    entry.request_offset = 0;
+  }
+  return true;
 }
 
 void NeighborCache::repeat_requests() const {

@@ -46,14 +46,16 @@ class NeighborCache {
   // Sends a further request for each unresolved neighbor, which does not count as an attempt.
   void repeat_requests() const;
   void drop_waiting_frames();
-  bool has_waiting_frames() const { return queued_byte_count_ != 0; }
   // Removes the records of the waiting frames that `predicate` selects.
   ByteVector take_waiting_frames(const std::function<bool(Bytes frame)>& predicate);
   // False guarantees room for half of each limit on waiting frames.
-  bool is_half_full() const {
-    return queued_byte_count_ > kMaxQueuedBytesPerNeighbor / 2 ||
-           unresolved_.size() > kMaxUnresolvedCount / 2;
-  }
+  bool is_half_full() const { return exceeds_half_limit(queued_byte_count_, unresolved_.size()); }
+
+  // The first requests of the new neighbors end before `offset` of the port's output.
+  void record_request_offset(uint64_t offset);
+  // Returns whether is_half_full() holds for only those neighbors whose first request ends after
+  // `read_offset`. Each neighbor contributes to one such result at most.
+  bool take_unread_requests(uint64_t read_offset);
 
   // The requests before `time` have left the gateway. A later one cannot count as unanswered.
   void set_delivery_time(Time time) { delivery_time_ = time; }
@@ -81,6 +83,8 @@ class NeighborCache {
     // When any lane last received the binding, if that is known.
     std::optional<Time> learn_time;
     ByteVector queue;
+    // See record_request_offset(). Zero once take_unread_requests() no longer counts the entry.
+    std::optional<uint64_t> request_offset;
   };
   using Entries = std::list<Entry>;
 
@@ -90,6 +94,9 @@ class NeighborCache {
     Time learn_time;
   };
 
+  static bool exceeds_half_limit(size_t byte_count, size_t neighbor_count) {
+    return byte_count > kMaxQueuedBytesPerNeighbor / 2 || neighbor_count > kMaxUnresolvedCount / 2;
+  }
   void record_uncached_binding(const Binding& binding);
   // For an entry whose next request is due. Restarts its count if the last one is undelivered.
   bool check_expiry(Entry& entry) const;
@@ -105,6 +112,8 @@ class NeighborCache {
   // Another lane may have an entry for them, and miss their message. Oldest first.
   std::deque<Binding> uncached_bindings_;
   size_t queued_byte_count_ = 0;
+  // An unresolved entry may lack its `request_offset`.
+  bool has_new_request_ = false;
   Time delivery_time_ = kNever;
 };
 

@@ -1,6 +1,8 @@
 #include "gateway/attachment.h"
 
+#include "attachment/records.h"
 #include "gateway/attachment_role.h"
+#include "gateway/control_frame.h"
 #include "gateway/vxlan_lane.h"
 #include "link/move_meter.h"
 #include "spec/attachment_spec.h"
@@ -78,6 +80,7 @@ void Attachment::apply_update(const proto::AttachmentUpdate& update) {
   const uint64_t drain_fence = std::max(last_update_.drain_fence(), update.drain_fence());
   last_update_ = update;
   last_update_.set_drain_fence(drain_fence);
+  const bool is_first_update = version_ == 0;
   is_report_due_ |= std::exchange(version_, update.version()) != update.version();
   if (update.spec().SerializeAsString() != spec_.SerializeAsString()) {
     const std::string& listen = update.spec().stream().listen();
@@ -97,8 +100,7 @@ void Attachment::apply_update(const proto::AttachmentUpdate& update) {
     update_routing();
   }
   if (update.limits().SerializeAsString() != limits_.SerializeAsString()) {
-    limits_ = update.limits();
-    policer_.set_limits(limits_);
+    update_limits(update.limits(), is_first_update);
   }
   update_lane(update);
   if (!is_movable(spec_) || lane_ != nullptr) {
@@ -153,6 +155,13 @@ LinkPorts Attachment::take_links() {
   drop_held_ingress();
   if (interface_.has_value()) {
     interface_->get_neighbors().drop_waiting_frames();
+    // The gateway's own announcements, requests and replies are not the tenant's loss.
+    for (Bytes records = interface_->get_output(); !records.empty();) {
+      if (const Bytes frame = take_record(records);
+          (frame[0] & 1) == 0 && !is_control_frame(frame)) {
+        counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
+      }
+    }
     interface_.reset();
   }
   is_report_due_ = true;
@@ -306,6 +315,7 @@ Time Attachment::run(Time now) {
   const Time link_deadline = is_active() ? run_links(now) : kNever;
   const Time lane_deadline = lane_ != nullptr ? run_lane(now) : kNever;
   const Time drain_deadline = drain_ != nullptr ? run_drain(now) : kNever;
+  const Time limits_deadline = limits_update_time_ != kNever ? apply_lowered_limits(now) : kNever;
   measure_move_pause(now);
   restart_announcement_.send_due_notice(slice_, links_, now);
   const uint64_t keys_version = slice_.cipher.get_keys_version();
@@ -314,7 +324,8 @@ Time Attachment::run(Time now) {
     *report_.add_attachments() = build_status();
     links_.watch_peers(end_.peer_id);
   }
-  return std::min({open_deadline, drain_deadline, role_deadline, link_deadline, lane_deadline});
+  return std::min({open_deadline, drain_deadline, role_deadline, link_deadline, lane_deadline,
+                   limits_deadline});
 }
 
 proto::AttachmentStatus Attachment::build_status() const {

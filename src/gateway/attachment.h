@@ -80,6 +80,14 @@ class Attachment {
  private:
   friend class AttachmentRole;
 
+  // How far a link's unread egress has been searched for the answer to a recall.
+  struct RecallScan {
+    LinkStreamId stream;
+    uint64_t end = 0;
+    // The end of the last fragment that it has taken.
+    uint64_t fragments_end = 0;
+  };
+
   struct Drain {
     LinkClosures closures;
     // See LinkClosures::add_drains().
@@ -96,6 +104,7 @@ class Attachment {
     bool has_recalled = false;
     // The input streams that have yet to end their answer to it.
     std::vector<LinkStreamId> recall_streams;
+    std::vector<RecallScan> recall_scans;
   };
 
   // What the active gateway has learned about the tenant, and the frames between the link and the
@@ -122,6 +131,10 @@ class Attachment {
   void follow_lane_session();
   Time run_lane(Time now);
 
+  // The policer keeps a higher former rate for the frames that may have arrived before the update.
+  void update_limits(const proto::SliceLimits& limits, bool is_first_update);
+  // Ends that period once it has read them. Returns the time of the next check.
+  Time apply_lowered_limits(Time now);
   // Polices the frames in `records`, and passes on those that it admits.
   IngressUsage admit_frames(Bytes records, Time now);
   void admit_lane_frames(Bytes records, Time now);
@@ -195,6 +208,12 @@ class Attachment {
   bool is_recall_pending() const;
   // LinkReceiver::peek_packets(), which first handles the answers to a recall.
   bool peek_link(LinkPort& link, size_t max_count, RecordBatch& batch, Time now);
+  // Takes the answer to a recall from behind the egress that the port has yet to accept.
+  void scan_recall_answer(LinkPort& link, Time now);
+  // Whether that has taken a fragment that is still ahead of the link's cursor.
+  bool has_scanned_fragment(LinkPort& link) const;
+  // Whether `drain_` has state that a handoff or a restart in place would lose.
+  bool has_drain_state() const;
   void handle_recalled_fragment(Bytes frame, Time now);
   void release_held_frames(Time now);
   void drop_held_ingress();
@@ -234,6 +253,8 @@ class Attachment {
   std::optional<RoutedInterface> interface_;
   IngressPolicer policer_;
   IngressBacklog backlog_;
+  // kNever unless the policer has yet to get `limits_`.
+  Time limits_update_time_ = kNever;
   // Zero selects FIFO queues.
   Duration queue_delay_{};
   // For the links that were recently busy.
@@ -249,9 +270,6 @@ class Attachment {
   // While it is present, egress waits in the link for room in the neighbor cache: after a takeover,
   // and while the requests are behind a stream client's backlog.
   std::optional<Time> neighbor_wait_end_;
-  // `counters_.bytes_out` just after the request for the first waiting frame, while any frame
-  // waits.
-  std::optional<uint64_t> neighbor_request_offset_;
   bool were_neighbors_half_full_ = false;
   PeerMonitor::Watch watch_;
   RestartAnnouncement restart_announcement_;

@@ -84,7 +84,9 @@ bool Attachment::peek_link(LinkPort& link, size_t max_count, RecordBatch& batch,
     }
     receiver.consume_batch(batch);
     if (marker->kind == RecallMarker::Kind::kFragment && receiver.peek_records(1, batch)) {
-      handle_recalled_fragment(batch.bodies[0], now);
+      if (!has_scanned_fragment(link)) {
+        handle_recalled_fragment(batch.bodies[0], now);
+      }
       receiver.consume_batch(batch);
     } else if (drain_ != nullptr) {
       std::erase(drain_->recall_streams, link.get_end().get_input_id());
@@ -92,6 +94,46 @@ bool Attachment::peek_link(LinkPort& link, size_t max_count, RecordBatch& batch,
     task_.wake();
   }
   return false;
+}
+
+void Attachment::scan_recall_answer(LinkPort& link, Time now) {
+  const LinkStreamId stream = link.get_end().get_input_id();
+  if (std::ranges::count(drain_->recall_streams, stream) == 0) {
+    return;
+  }
+  std::vector<RecallScan>& scans = drain_->recall_scans;
+  const auto found = std::ranges::find(scans, stream, &RecallScan::stream);
+  RecallScan& scan = found != scans.end() ? *found : scans.emplace_back(RecallScan{stream});
+  const LinkReceiver& receiver = link.get_receiver();
+  scan.end = std::max(scan.end, receiver.get_cursor());
+  ByteVector body;
+  for (uint64_t offset = scan.end; receiver.copy_record(offset, body); scan.end = offset) {
+    const std::optional<RecallMarker> marker = parse_marker<RecallMarker>(body);
+    if (!marker.has_value()) {
+      continue;
+    }
+    if (marker->kind != RecallMarker::Kind::kFragment) {
+      std::erase(drain_->recall_streams, stream);
+      return;
+    }
+    if (!receiver.copy_record(offset, body)) {
+      return;
+    }
+    handle_recalled_fragment(body, now);
+    scan.fragments_end = offset;
+  }
+}
+
+bool Attachment::has_scanned_fragment(LinkPort& link) const {
+  return drain_ != nullptr && std::ranges::any_of(drain_->recall_scans, [&](const auto& scan) {
+           return scan.stream == link.get_end().get_input_id() &&
+                  link.get_receiver().get_cursor() < scan.fragments_end;
+         });
+}
+
+bool Attachment::has_drain_state() const {
+  return is_ingress_held() ||
+         std::ranges::any_of(links_, [&](const auto& link) { return has_scanned_fragment(*link); });
 }
 
 void Attachment::handle_recalled_fragment(Bytes frame, Time now) {
@@ -147,16 +189,18 @@ Time Attachment::run_drain(Time now) {
   }
   Time deadline = closures.expire_closures(ends, last_update_.drain_fence(), now);
   if (is_active()) {
+    // A handoff passes on only the frames in the link, and waits until the held ones are there.
+    const bool must_hold = must_stop_ingress() && (role_ == nullptr || !role_->is_moving());
     for (const auto& link : links_) {
       deadline = std::min(deadline, closures.poll_port(*link, now));
       // A blocked port does not delay the answer to a recall.
       if (is_recall_pending() && (role_ == nullptr || role_->may_take_egress())) {
-        peek_link(*link, 1, slice_.local.batch, now);
+        if (peek_link(*link, 1, slice_.local.batch, now) && !must_hold) {
+          scan_recall_answer(*link, now);
+        }
       }
     }
-    // A handoff passes on only the frames in the link, and waits until the held ones are there.
-    const bool is_moving = role_ != nullptr && role_->is_moving();
-    if (must_stop_ingress() && !is_moving) {
+    if (must_hold) {
       drain_->hold_start_time = std::min(drain_->hold_start_time, get_earliest_arrival(now));
       slice_.moves.report_move();
       deadline = recall_fragments() ? now : deadline;
@@ -181,7 +225,7 @@ Time Attachment::run_drain(Time now) {
   add_drains(status);
   const std::string drains = status.SerializeAsString();
   is_report_due_ |= std::exchange(drain_->reported_drains, drains) != drains;
-  if (closures.is_empty() && !is_ingress_held()) {
+  if (closures.is_empty() && !has_drain_state()) {
     drain_.reset();
   }
   return deadline;

@@ -137,21 +137,27 @@ void Attachment::check_port_backlog(Time now) {
 }
 
 // The wait costs little while the client has many other frames to read, or has yet to read the
-// request.
+// requests.
 bool Attachment::must_wait_for_neighbors(Time now) {
-  if (!interface_.has_value() || !interface_->get_neighbors().has_waiting_frames()) {
-    neighbor_request_offset_.reset();
-  } else if (!neighbor_request_offset_.has_value()) {
-    neighbor_request_offset_ = counters_.bytes_out;
+  if (!interface_.has_value()) {
+    were_neighbors_half_full_ = false;
+    return false;
   }
-  const bool are_half_full = interface_.has_value() && interface_->get_neighbors().is_half_full();
-  if (!std::exchange(were_neighbors_half_full_, are_half_full) && are_half_full &&
-      get_port_state().backlog_size >
-          std::min<uint64_t>(kEgressBytesPerTurn,
-                             counters_.bytes_out - neighbor_request_offset_.value_or(0))) {
-    neighbor_wait_end_ = now + kNeighborWaitTimeout;
+  NeighborCache& neighbors = interface_->get_neighbors();
+  neighbors.record_request_offset(counters_.bytes_out);
+  const bool were_half_full = std::exchange(were_neighbors_half_full_, neighbors.is_half_full());
+  if (!were_neighbors_half_full_) {
+    return false;
   }
-  return are_half_full && neighbor_wait_end_.has_value();
+  if (!has_kernel_port_ || !were_half_full) {
+    const uint64_t backlog_size = get_port_state().backlog_size;
+    const uint64_t read_offset = counters_.bytes_out - std::min(counters_.bytes_out, backlog_size);
+    if (neighbors.take_unread_requests(read_offset) ||
+        (!were_half_full && backlog_size > kEgressBytesPerTurn)) {
+      neighbor_wait_end_ = now + kNeighborWaitTimeout;
+    }
+  }
+  return neighbor_wait_end_.has_value();
 }
 
 bool Attachment::write_pending_output(Time now) {

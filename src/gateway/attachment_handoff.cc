@@ -204,7 +204,7 @@ void AttachmentRole::replace_partner() {
 }
 
 Time AttachmentRole::run_move(Time now) {
-  if (!move_.has_value() || attachment_.is_ingress_held() || is_fetching() ||
+  if (!move_.has_value() || attachment_.has_drain_state() || is_fetching() ||
       !is_handoff_confirmed()) {
     return kNever;
   }

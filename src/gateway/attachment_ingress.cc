@@ -11,8 +11,31 @@ namespace {
 
 // A read of this size may have emptied a full socket, whose client then holds the rest.
 constexpr size_t kMinBacklogReadSize = 32 * 1024;
+// The backlog of an overloaded gateway may never end. IngressPolicer keeps the credit for the rest.
+constexpr Duration kMaxLoweredLimitDelay = 1s;
 
 }  // namespace
+
+void Attachment::update_limits(const proto::SliceLimits& limits, bool is_first_update) {
+  limits_ = limits;
+  if (is_first_update) {
+    policer_.set_limits(limits_);
+    return;
+  }
+  policer_.raise_limits(limits_);
+  limits_update_time_ = slice_.local.outbox.get_time();
+  apply_lowered_limits(limits_update_time_);
+}
+
+Time Attachment::apply_lowered_limits(Time now) {
+  if (get_earliest_arrival(now) < limits_update_time_ &&
+      now < limits_update_time_ + kMaxLoweredLimitDelay) {
+    return now + PauseDetector::kBacklogDuration;
+  }
+  policer_.set_limits(limits_);
+  limits_update_time_ = kNever;
+  return kNever;
+}
 
 void Attachment::handle_ingress(Bytes records, Time now) {
   task_.wake();

@@ -67,6 +67,19 @@ void IngressPolicer::set_limits(const proto::SliceLimits& limits) {
                unshared_usage_.byte_count);
 }
 
+void IngressPolicer::raise_limits(const proto::SliceLimits& limits) {
+  // Zero is unlimited.
+  const auto select_higher_rate = [](double former_rate, uint64_t rate) -> uint64_t {
+    return former_rate == 0 || rate == 0
+               ? 0
+               : std::max(static_cast<uint64_t>(std::min(former_rate, double{1LL << 62})), rate);
+  };
+  proto::SliceLimits raised;
+  raised.set_packets_per_s(select_higher_rate(packets_.tokens_per_s, limits.packets_per_s()));
+  raised.set_bits_per_s(select_higher_rate(bytes_.tokens_per_s * 8, limits.bits_per_s()));
+  set_limits(raised);
+}
+
 void IngressPolicer::save_state(proto::SavedAttachment& saved) const {
   proto::SavedAttachment::Policer& policer = *saved.mutable_policer();
   const auto count_tokens = [](double tokens) {

@@ -25,6 +25,8 @@ struct IngressUsage {
 class IngressPolicer {
  public:
   void set_limits(const proto::SliceLimits& limits);
+  // The same, but keeps each rate that `limits` would lower.
+  void raise_limits(const proto::SliceLimits& limits);
   void set_priority_class(bool is_enabled) { has_priority_class_ = is_enabled; }
 
   // Admits the backlog of `pause` beyond the burst. A later call may extend the same pause.

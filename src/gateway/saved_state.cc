@@ -80,7 +80,7 @@ bool Attachment::announce_restart(Time now) {
 
 bool Attachment::save_state(proto::SavedAttachment& saved) {
   flush_scheduled_ingress();
-  if (has_peer_change_ || is_ingress_held() || (role_ != nullptr && role_->is_moving()) ||
+  if (has_peer_change_ || has_drain_state() || (role_ != nullptr && role_->is_moving()) ||
       (is_active() && !get_link().get_sender().get_queue().get_holes().empty())) {
     return false;
   }

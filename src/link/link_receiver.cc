@@ -125,6 +125,19 @@ void LinkReceiver::consume_control_records() {
   }
 }
 
+bool LinkReceiver::copy_record(uint64_t& offset, ByteVector& body) const {
+  const uint64_t available_size = stream_.get_received() - offset;
+  if (available_size < kRecordHeaderSize || available_size < queue_.read_record_size(offset)) {
+    return false;
+  }
+  body.resize(queue_.read_record_size(offset) - kRecordHeaderSize);
+  if (!body.empty()) {
+    queue_.read(offset + kRecordHeaderSize, body);
+  }
+  offset += kRecordHeaderSize + body.size();
+  return true;
+}
+
 void LinkReceiver::consume_batch(const RecordBatch& batch) {
   stream_.consume_batch(batch);
   queue_.trim(get_cursor());

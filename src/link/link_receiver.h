@@ -32,6 +32,10 @@ class LinkReceiver {
   // Passes over the control records at the cursor, up to a RecallMarker.
   void consume_control_records();
 
+  // Copies the body of the unread record at `offset` without consuming it, and advances `offset`.
+  // Returns false if that record has not arrived.
+  bool copy_record(uint64_t& offset, ByteVector& body) const;
+
   InputTimes& get_times() { return times_; }
   Time advance_watermark() { return times_.advance_watermark(get_cursor()); }
 

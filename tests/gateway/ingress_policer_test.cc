@@ -1,6 +1,5 @@
 #include "gateway/ingress_policer.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "zinnia/restart.pb.h"
@@ -133,17 +132,6 @@ TEST_P(UpdatedPolicerTest, AdmitsTheBacklogOfAPause) {
   ASSERT_EQ(read_batch(100, true), 100);
   update_limits();
   EXPECT_EQ(read_batch(2900, false), 2900);
-}
-
-// GW-1103: the gateway reads the update before the frames that preceded it.
-TEST_F(IngressPolicerTest, KnownBugARateThatIsLoweredInAPauseDropsItsBacklog) {
-  proto::SliceLimits limits;
-  limits.set_packets_per_s(500);
-  policer_.set_limits(limits);
-  policer_.credit_pause({now_, now_ + 3s});
-  now_ += 3s;
-  const size_t admitted_count = read_batch(3000, false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(admitted_count, 3000), "admitted_count");
 }
 
 TEST_P(UpdatedPolicerTest, AdmitsTheBacklogOfASlowGateway) {

@@ -1,9 +1,9 @@
 // A fixed attachment whose peer has three shards.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "gateway/test_gateway.h"
 #include "link/fragment_recall.h"
+#include "zinnia/restart.pb.h"
 
 namespace zinnia {
 namespace {
@@ -205,13 +205,56 @@ TEST_F(CancelledDrainTest, ARecallFollowsOnceTheClientHasRead) {
   EXPECT_THAT(shards[0].ingress, ElementsAre(create_frame(0, 2)));
 }
 
-TEST_F(CancelledDrainTest, KnownBugAClientThatStopsReadingDuringTheRecallStaysHeld) {
+TEST_F(CancelledDrainTest, ReleasesTheFramesOfAClientThatStopsReadingDuringTheRecall) {
   set_input_stopped(true);
   block_egress_behind_a_frame();
   end_recall();
   send_frame(create_frame(0, 2));
   set_input_stopped(false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shards[0].ingress.size(), 1) << "MOV-924", "MOV-924");
+  EXPECT_THAT(shards[0].ingress, ElementsAre(create_frame(0, 2)));
+  proto::SavedAttachment saved;
+  EXPECT_TRUE(attachment->save_state(saved));
+}
+
+TEST_F(CancelledDrainTest, AFragmentBehindUnreadEgressIsSentOnceAndFirst) {
+  set_input_stopped(true);
+  block_egress_behind_a_frame();
+  send_frame(create_frame(0, 2));
+  set_input_stopped(false);
+  const ByteVector fragment = create_frame(0, 1);
+  const RecallMarker marker{.kind = RecallMarker::Kind::kFragment,
+                            .fragment_size = static_cast<uint16_t>(fragment.size())};
+  for (const Bytes record : {view_object(marker), Bytes(fragment)}) {
+    shards[0].send_record(record);
+    run_network();
+    EXPECT_THAT(shards[0].ingress, ElementsAre());
+  }
+  end_recall();
+  EXPECT_THAT(shards[0].ingress, ElementsAre(fragment, create_frame(0, 2)));
+  // The next process would send the fragment again.
+  proto::SavedAttachment saved;
+  EXPECT_FALSE(attachment->save_state(saved));
+
+  set_egress_blocked(false);
+  run_network();
+  EXPECT_THAT(shards[0].ingress, ElementsAre(fragment, create_frame(0, 2)));
+  EXPECT_THAT(egress, ElementsAre(create_frame(0), create_frame(0)));
+  EXPECT_TRUE(attachment->save_state(saved));
+}
+
+TEST_F(CancelledDrainTest, AnUnreadAnswerDoesNotEndTheNextRecall) {
+  set_input_stopped(true);
+  block_egress_behind_a_frame();
+  end_recall();
+  set_input_stopped(false);
+  set_input_stopped(true);
+  send_frame(create_frame(0, 2));
+  set_egress_blocked(false);
+  run_network();
+  set_input_stopped(false);
+  EXPECT_THAT(shards[0].ingress, ElementsAre());
+  end_recall();
+  EXPECT_THAT(shards[0].ingress, ElementsAre(create_frame(0, 2)));
 }
 
 TEST_F(CancelledDrainTest, AMoveReleasesNoFrameBeforeTheRecallHasEnded) {

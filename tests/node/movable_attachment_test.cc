@@ -408,7 +408,7 @@ TEST_F(MovableAttachmentTest, FramesForANewNeighborWaitWhileAnIdleClientHasNotRe
 }
 
 // GW-973: the client has read the request for another neighbor, which does not answer.
-TEST_F(MovableAttachmentTest, KnownBugAnotherUnresolvedNeighborHidesAnUnreadRequest) {
+TEST_F(MovableAttachmentTest, AnotherUnresolvedNeighborDoesNotHideAnUnreadRequest) {
   bool is_client_paused = false;
   size_t backlog_size = 0;
   fabric.egress_observer = [&, count_frame = fabric.egress_observer](EndpointId id, Bytes frame) {
@@ -431,7 +431,39 @@ TEST_F(MovableAttachmentTest, KnownBugAnotherUnresolvedNeighborHidesAnUnreadRequ
   backlog_size = 0;
   fabric.run_for(10ms);
   send_arp_reply();
+  EXPECT_EQ(count_lost_packets(), 0);
+}
+
+// GW-973: the request is in the client's receive buffer, so the port has no backlog.
+TEST_F(MovableAttachmentTest, KnownBugAPausedTcpClientOverflowsTheNeighborQueue) {
+  fabric.packet_interval = 1ms;
+  fabric.packet_size = 1400;
+  start_attachments();
+  fabric.packets_per_interval = 1;
+  fabric.run_for(1s);
+  send_arp_reply();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_lost_packets(), 0), "count_lost_packets()");
+}
+
+// GW-972
+TEST_F(MovableAttachmentTest, AReplacedGatewayCountsItsBlockedOutput) {
+  start_attachments();
+  start_traffic();
+  ASSERT_EQ(count_lost_packets(), 0);
+  fabric.blocked_attachments.insert(kStreamId);
+  fabric.inject_records(join_records({build_frame({})}));
+  fabric.run_for(100ms);
+  fabric.is_paused[0] = true;
+  ASSERT_NE(wait_for_successor(kStreamId), 0);
+  fabric.is_paused[0] = false;
+  fabric.run_for(2s);
+  uint64_t drop_count = 0;
+  const auto report = fabric.get_load_report(0);
+  for (const proto::EndpointStatistics& endpoint : report.endpoints()) {
+    const auto drops = endpoint.drops().find("attachment_down");
+    drop_count += drops != endpoint.drops().end() ? drops->second : 0;
+  }
+  EXPECT_EQ(drop_count, 1);
 }
 
 TEST_F(MovableAttachmentTest, ASilentNeighborDelaysNoFrameOfAClientWithASmallBacklog) {
