@@ -15,7 +15,8 @@ None did if the finalization came first, or if the backend stayed. Unit tests sh
 | Keep the backend's own record. | It would be checked and listed for an hour, and a primary of 0.3.0 erases it. |
 
 **What remains.** The table lacks a backend whose removal a loss of state has taken, or whose record ended below feature level 4. Only the controller could supply those, through a new field of the configuration.
-That was not built.
+That was not built. A configuration has no clock, so a listed backend would be held after every later loss until the next update, however old its removal.
+The controller would have to change configurations by a timer, which also changes the versions that a restore compares.
 
 **Cost.** 32 bytes for each removed backend, of at most 65,536. FN-604's drops also apply to such a backend.
 

@@ -382,6 +382,72 @@ TEST(EmptyRestartTest, ANewShardHasAllPortsIfThePeriodHasEnded) {
             448);
 }
 
+// FN-1227. Each pool address has the ports 2000 and 2001, and a static mapping for the first.
+class RemovedStaticMappingTest : public testing::TestWithParam<uint32_t> {
+ protected:
+  static constexpr int kAddressCount = 8;
+
+  void configure_nat(bool has_static_mappings, std::string settings = "") {
+    for (int index = 0; has_static_mappings && index < kAddressCount; ++index) {
+      settings += fmt::format(
+          " static_mappings {{protocol: 'udp' inside: '10.0.0.5:{}' outside: '203.0.113.{}:2000'}}",
+          80 + index, index);
+    }
+    ASSERT_EQ(vswitch.configure("functions {id: 1 nat {pool: '203.0.113.0/29' ports: '2000-2001' " +
+                                settings + "}}"),
+              absl::OkStatus());
+  }
+  void remove_static_mappings(const std::string& settings = "") {
+    configure_nat(true, settings);
+    vswitch.advance_clock(1s);
+    configure_nat(false, settings);
+  }
+  size_t count_new_mappings() {
+    subscriber_count += 200;
+    return send_requests(vswitch, subscriber_count, 200).size();
+  }
+
+  TestVSwitch vswitch{.shard_count = GetParam(), .has_transfers = false};
+  int subscriber_count = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(Shards, RemovedStaticMappingTest, testing::Values(1, 2));
+
+TEST_P(RemovedStaticMappingTest, ItsPortIsHeld) {
+  remove_static_mappings();
+  EXPECT_EQ(count_new_mappings(), kAddressCount);
+  vswitch.advance_clock(119s);
+  vswitch.pipeline.recreate_functions(vswitch.drops);
+  EXPECT_EQ(count_new_mappings(), 0);
+  vswitch.advance_clock(3s);
+  EXPECT_EQ(count_new_mappings(), kAddressCount);
+}
+
+TEST_P(RemovedStaticMappingTest, ASecondRemovalRestartsTheHold) {
+  remove_static_mappings();
+  vswitch.advance_clock(100s);
+  remove_static_mappings();
+  vswitch.advance_clock(100s);
+  EXPECT_EQ(count_new_mappings(), kAddressCount);
+}
+
+TEST_P(RemovedStaticMappingTest, AHeldPortCanBecomeStaticAgain) {
+  remove_static_mappings();
+  vswitch.advance_clock(1s);
+  configure_nat(true);
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_EQ(count_delivered_replies(
+                  vswitch, {build_frame({.source = "203.0.113.1", .source_port = 2000})}),
+              1);
+    vswitch.advance_clock(200s);
+  }
+}
+
+TEST_P(RemovedStaticMappingTest, MaxHeldPortsApplies) {
+  remove_static_mappings("max_held_ports: 0");
+  EXPECT_EQ(count_new_mappings(), 2 * kAddressCount);
+}
+
 TEST(RenumberedNatTest, ASubscriberGetsAnAddressOfItsShardAfterASplit) {
   constexpr int kSubscriberCount = 64;
   const auto make_config = [](std::string_view pool) {

@@ -425,9 +425,10 @@ TEST_F(NatTest, RandomTrafficAndChangesLeakNothingAndReplicate) {
   EXPECT_EQ(vswitch.store.get_flow_count(), 0);
   const proto::MappingLogPage log = read_log();
   EXPECT_GT(log.records_size(), 1000);
-  // Only the mapping log remains: one entry per 8 records, and one for its range.
+  // Only these entries remain: one per 8 records of the mapping log, one for its range, and one for
+  // the static mapping's port.
   if (!has_random_transfers()) {
-    EXPECT_EQ(vswitch.store.get_entry_count(), (log.records_size() + 7) / 8 + 1);
+    EXPECT_EQ(vswitch.store.get_entry_count(), (log.records_size() + 7) / 8 + 2);
   }
   EXPECT_EQ(std::ranges::count(log.records(), "created", &proto::MappingRecord::event) * 2,
             log.records_size());

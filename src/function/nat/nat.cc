@@ -18,6 +18,7 @@ namespace {
 constexpr size_t kMaxPendingErrorCount = 1024;
 constexpr Duration kSweepStepInterval = 250us;
 constexpr FeatureLevel kLatestRemoteLevel = 4;
+constexpr FeatureLevel kStaticPortHoldLevel = 4;
 
 // Indexes into list_timeouts(), which begins with those of NatTcpState::Phase.
 enum TimeoutIndex : uint8_t { kUdpTimeout = 3, kIcmpTimeout, kPortHold, kFirstFilterTimeout };
@@ -100,6 +101,7 @@ void Nat::configure(const proto::FunctionSpec& /*spec*/, const proto::VSwitchCon
   remote_masks_ = {get_remote_mask(settings_.filtering),
                    get_remote_mask(proto::NatSpec::FILTERING_ADDRESS_AND_PORT_DEPENDENT)};
   sweep_cursor_ = 0;
+  has_updated_static_ports_ = false;
   if (!config.has_shard()) {
     mappings_.clear_sibling_held_ports();
   }
@@ -201,7 +203,19 @@ inline const DeadlineRange& Nat::get_deadlines(uint8_t protocol, NatTcpState sta
   return mappings_.is_current(NatSessions::get_mapping(side, entry));
 }
 
+bool Nat::must_update_static_ports() const {
+  return !has_updated_static_ports_ && store_.get_feature_level() >= kStaticPortHoldLevel;
+}
+
+void Nat::update_static_ports(Time clock) {
+  if (must_update_static_ports()) [[unlikely]] {
+    has_updated_static_ports_ = true;
+    mappings_.update_static_ports(clock);
+  }
+}
+
 void Nat::process_batch(PacketBatch& batch) {
+  update_static_ports(batch.get_clock());
   batch_ = &batch;
   clock_ = batch.get_clock();
   mappings_.start_batch(clock_);
@@ -562,13 +576,14 @@ void Nat::defer_error(const PacketView& syn, const NatSessionKey& key) {
 }
 
 Time Nat::get_next_timer() const {
-  if (!due_errors_.empty()) {
+  if (!due_errors_.empty() || must_update_static_ports()) {
     return Time::min();
   }
   return sweep_cursor_ == kNoSlot ? kNever : next_sweep_step_;
 }
 
 void Nat::run_timer(PacketBatch& batch) {
+  update_static_ports(batch.get_clock());
   if (sweep_cursor_ != kNoSlot) {
     sweep_cursor_ = sessions_.erase_obsolete_sessions(sweep_cursor_, batch.get_clock());
     next_sweep_step_ = batch.get_clock() + kSweepStepInterval;

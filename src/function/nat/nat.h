@@ -44,7 +44,10 @@ class Nat final : public Function {
   Slot take_residue(Slot cursor, ResidueSink emit) override;
   void add_residue(Bytes record, const ImportTime& time) override;
   // The source may not have finished its search for obsolete sessions.
-  void handle_cut_over() override { sweep_cursor_ = 0; }
+  void handle_cut_over() override {
+    sweep_cursor_ = 0;
+    has_updated_static_ports_ = false;
+  }
   bool reports_edits() const override { return true; }
   void process_batch(PacketBatch& batch) override;
   void run_timer(PacketBatch& batch) override;
@@ -72,6 +75,10 @@ class Nat final : public Function {
   bool is_steady(const PacketView& view, Side side, const NatSessions::Entry& entry) const;
   // False if a change of the static mappings made the session obsolete.
   bool is_current(Side side, const NatSessions::Entry& entry) const;
+
+  bool must_update_static_ports() const;
+  // Does nothing unless must_update_static_ports().
+  void update_static_ports(Time clock);
 
   size_t get_flow_count() const {
     return sessions_.get_session_count() + ipv6_filter_.get_flow_count();
@@ -116,6 +123,7 @@ class Nat final : public Function {
   NatSettings settings_;
   // The parts of a remote endpoint that belong to the session's key: for UDP and ICMP, and for TCP.
   std::array<NatEndpoint, 2> remote_masks_{};
+  bool has_updated_static_ports_ = false;
   // Of the current batch or sweep.
   Time clock_{};
   NatMappings mappings_;

@@ -73,6 +73,7 @@ enum NatTable : uint8_t {
   kNatPendingErrors,
   kNatIdentifications,
   kNatLogOrigins,
+  kNatStaticPorts,
 };
 
 }  // namespace zinnia

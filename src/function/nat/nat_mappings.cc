@@ -6,12 +6,19 @@
 #include "state/batch_lookup.h"
 
 namespace zinnia {
+namespace {
+
+// With more entries in `static_ports_`, the port of a removed static mapping is not held.
+constexpr size_t kMaxStaticPortCount = 16384;
+
+}  // namespace
 
 NatMappings::NatMappings(StateStore& store, uint64_t function_id, const NatSettings& settings)
     : settings_(settings),
       outside_endpoints_(store, {function_id, kNatMappings}),
       ports_(store, {function_id, kNatPorts}),
       subscribers_(store, {function_id, kNatSubscribers}),
+      static_ports_(store, {function_id, kNatStaticPorts}),
       allocator_(store, function_id, settings),
       log_(store, function_id) {
   ports_.set_expiry_handler([this](const auto& entry, Tick) { allocator_.free_port(entry.key); });
@@ -80,15 +87,18 @@ void NatMappings::prefetch_mappings(std::span<NatEndpoint> endpoints) {
   port_lookups.probe_entries();
 }
 
+bool NatMappings::owns_address(uint32_t address) const {
+  return settings_.pool.contains_address(address) &&
+         (shard_ == nullptr ||
+          shard_->owns_bucket(shard_->get_steering().get_address_bucket(address)));
+}
+
 NatPortAllocator::Request NatMappings::make_request(NatEndpoint inside,
                                                     const Subscriber& subscriber) const {
   // A full paired address refuses the mapping (RFC 7857, section 4). A transfer follows only the
   // addresses of sessions, so that of an ended mapping may now belong to another shard.
-  const bool is_paired =
-      subscriber.port_counts != std::array<uint32_t, 3>{} &&
-      settings_.pool.contains_address(subscriber.outside_address) &&
-      (shard_ == nullptr ||
-       shard_->owns_bucket(shard_->get_steering().get_address_bucket(subscriber.outside_address)));
+  const bool is_paired = subscriber.port_counts != std::array<uint32_t, 3>{} &&
+                         owns_address(subscriber.outside_address);
   return {inside, is_paired ? std::optional(subscriber.outside_address) : std::nullopt};
 }
 
@@ -201,6 +211,53 @@ void NatMappings::release_mapping(const NatMapping& mapping, Time clock, Time ho
     subscribers_.erase_entry(entry);
   } else {
     subscribers_.update_entry(entry, subscriber, kNoDeadline);
+  }
+}
+
+void NatMappings::update_static_ports(Time clock) {
+  const auto& translations = settings_.static_mappings.get_translations(Side::kOutside);
+  std::vector<NatEndpoint> removed_ports;
+  for (Slot cursor = 0; cursor != kNoSlot;) {
+    cursor = static_ports_.scan_entries(cursor, kMaxStaticPortCount, [&](const auto& entry) {
+      if (!translations.contains(entry.key) && entry.deadline > get_tick(clock)) {
+        removed_ports.push_back(entry.key);
+      }
+    });
+  }
+  for (const NatEndpoint outside : removed_ports) {
+    const auto entry = static_ports_.find_stored_entry(outside);
+    if (!entry) {
+      continue;
+    }
+    if (entry->deadline == kNoDeadline) {
+      if (static_ports_.get_entry_count() > kMaxStaticPortCount) {
+        static_ports_.erase_entry(entry);
+        continue;
+      }
+      static_ports_.update_entry(entry, 0, get_tick(clock + settings_.port_hold) + 1);
+    }
+    hold_port(outside, entry->deadline);
+  }
+  for (const auto& [outside, inside] : translations) {
+    const auto entry = static_ports_.find_stored_entry(outside);
+    if (!entry || entry->deadline != kNoDeadline) {
+      static_ports_.write_entry(entry, outside, 0, kNoDeadline);
+    }
+  }
+}
+
+void NatMappings::hold_port(NatEndpoint outside, Tick deadline) {
+  if (!owns_address(outside.get_address()) || outside.get_port() < settings_.ports.first ||
+      outside.get_port() > settings_.ports.last) {
+    return;
+  }
+  if (const auto port = ports_.find_stored_entry(outside)) {
+    if (port->deadline < deadline) {
+      ports_.update_entry(port, port->value, deadline);
+    }
+  } else if (get_held_port_count() + sibling_held_port_count_ < settings_.max_held_port_count &&
+             allocator_.take_port(outside) && !ports_.write_entry({}, outside, {}, deadline)) {
+    allocator_.free_port(outside);
   }
 }
 

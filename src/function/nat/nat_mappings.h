@@ -58,6 +58,10 @@ class NatMappings {
   // Reverts acquire_mapping(). The last session starts the port's hold, at `hold_begin`.
   void release_mapping(const NatMapping& mapping, Time clock, Time hold_begin);
 
+  // Records the ports of the static mappings, and holds those of removed ones. It must follow each
+  // configuration and change of buckets, before any allocation. Needs feature level 4.
+  void update_static_ports(Time clock);
+
   void share_held_ports(SharedValues& values, const SharedValueKey& key) {
     sibling_held_port_count_ =
         values.share_count(key, get_held_port_count(), settings_.max_held_port_count);
@@ -98,6 +102,9 @@ class NatMappings {
     return ports_.get_entry_count() - outside_endpoints_.get_entry_count();
   }
   NatPortAllocator::Request make_request(NatEndpoint inside, const Subscriber& subscriber) const;
+  // Holds `outside` until `deadline`, unless it is mapped or this shard cannot allocate it.
+  void hold_port(NatEndpoint outside, Tick deadline);
+  bool owns_address(uint32_t address) const;
   proto::DropReason create_mapping(NatEndpoint inside, Subscriber& subscriber, Time clock,
                                    NatMapping& mapping);
 
@@ -107,6 +114,9 @@ class NatMappings {
   Table<NatEndpoint, Port> ports_;
   // By get_subscriber_key().
   Table<uint64_t, Subscriber> subscribers_;
+  // The outside endpoints of static mappings, in every shard. That of a removed one has the
+  // deadline of its hold. The value is unused.
+  Table<NatEndpoint, uint32_t> static_ports_;
   NatPortAllocator allocator_;
   NatLog log_;
   uint64_t sibling_held_port_count_ = 0;

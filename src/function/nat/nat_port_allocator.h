@@ -35,6 +35,8 @@ class NatPortAllocator {
   NatEndpoint get_candidate(const Request& request, uint32_t address_offset = 0) const;
   // Starts loading the bitmaps of at most kMaxProbeCount `candidates`.
   void prefetch_blocks(std::span<const NatEndpoint> candidates);
+  // Returns false if `outside` is used or reserved, or if the table is full.
+  bool take_port(NatEndpoint outside);
   void free_port(NatEndpoint outside);
   // After a state loss, any other free port may have an unknown mapping.
   std::optional<PortRange> get_usable_ports(uint8_t protocol) const;
@@ -57,8 +59,6 @@ class NatPortAllocator {
   uint32_t count_addresses(uint32_t subscriber) const;
   std::optional<NatEndpoint> allocate_from_candidate(NatEndpoint candidate, PortRange ports);
   std::optional<NatEndpoint> allocate_in_block(NatEndpoint first, PortRange ports);
-  // Returns false if `outside` is used or reserved, or if the table is full.
-  bool take_port(NatEndpoint outside);
   // A keyed hash of `nonce`, whose size is a multiple of 8, scaled to [0, bound).
   uint32_t draw_below(uint32_t bound, Bytes nonce) const;
 
