@@ -10,6 +10,7 @@
 #include "reconciler/attachments/lanes.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/registration.h"
+#include "reconciler/membership/health.h"
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/retirement.h"
@@ -198,6 +199,54 @@ void add_blockers(const ClusterState& state, const std::string& name,
   add_removed_lane_blockers(state, name, blockers);
   add_unreported_blocker(state, name, blockers);
   add_detour_blocker(state, name, blockers);
+}
+
+void add_predicted_blockers(const ClusterState& state, const std::string& name,
+                            bool allows_packet_loss, std::vector<std::string>& blockers) {
+  const proto::Member process = state.make_member(name);
+  if (!state.is_reachable(process)) {
+    return;
+  }
+  for (const EndpointId id :
+       state.store.get_indexes().vswitches_by_incarnation.get_values(process.incarnation())) {
+    const proto::VSwitchRecord& vswitch = *state.store.find_vswitch(id);
+    const Diagnosis diagnosis = diagnose_vswitch(state, vswitch);
+    // The planner decides whether a primary that is not connected can be replaced.
+    if (!is_confirmed(state.store, vswitch.placement()) ||
+        (diagnosis.health == proto::HEALTH_UNAVAILABLE &&
+         state.is_reachable(state.get_acting_primary(vswitch.placement())))) {
+      blockers.push_back(fmt::format("vswitch {} cannot move from switch {}: {}",
+                                     state.store.get_full_name(vswitch), name, diagnosis.detail));
+    }
+  }
+  for (const EndpointId id :
+       state.store.get_indexes().attachments_by_active_gateway.get_values(name)) {
+    const proto::AttachmentRecord& attachment = *state.store.find_attachment(id);
+    const proto::VSwitchRecord* peer =
+        state.store.find_vswitch(attachment.update().port().peer_id());
+    if (!allows_packet_loss && peer != nullptr &&
+        diagnose_vswitch(state, *peer).health == proto::HEALTH_UNAVAILABLE) {
+      blockers.push_back(fmt::format("attachment {} cannot move while vswitch {} is unavailable",
+                                     get_full_name(attachment), state.store.get_full_name(*peer)));
+    }
+  }
+  const Session& session = *state.observations.find_session(process.incarnation());
+  const auto add_lost_endpoint = [&](EndpointId id, uint64_t version) {
+    if (!state.store.is_lossless_since(version)) {
+      blockers.push_back(
+          fmt::format("switch {} runs {}", name, describe_unknown_endpoint(session, id)));
+    }
+  };
+  for (const auto& [id, placement] : session.placements) {
+    if (session.vswitches.contains(id) && state.store.find_vswitch(id) == nullptr) {
+      add_lost_endpoint(id, placement.version());
+    }
+  }
+  for (const auto& [id, status] : session.attachments) {
+    if (state.store.find_attachment(id) == nullptr) {
+      add_lost_endpoint(id, status.version());
+    }
+  }
 }
 
 void add_unreported_blocker(const ClusterState& state, const std::string& name,

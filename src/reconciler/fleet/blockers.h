@@ -19,6 +19,11 @@ void add_unreported_blocker(const ClusterState& state, const std::string& name,
 void add_blockers(const ClusterState& state, const std::string& name,
                   std::vector<std::string>& blockers);
 
+// Appends what no drain of the connected switch `name` can move at present: an unconfirmed or
+// unavailable vswitch, the attachments of the latter, and an endpoint that the store has lost.
+void add_predicted_blockers(const ClusterState& state, const std::string& name,
+                            bool allows_packet_loss, std::vector<std::string>& blockers);
+
 // Replaces view.blockers with the first of `blockers` and the number of the others.
 void set_blockers(proto::OperationView& view, std::span<const std::string> blockers);
 

@@ -141,6 +141,10 @@ absl::Status start_planned_operation(Step& step, proto::OperationRecord& operati
     }
     for (const std::string& name : *names) {
       add_unreported_blocker(step.state, name, blockers);
+      // A real drain waits for these to end.
+      if (request.dry_run()) {
+        add_predicted_blockers(step.state, name, request.drain().allow_packet_loss(), blockers);
+      }
     }
   } else if (absl::Status status = claim_sites(step, operation); !status.ok()) {
     return status;

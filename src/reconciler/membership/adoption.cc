@@ -191,6 +191,14 @@ void replace_placement(const VSwitchStep& vswitch, const Placement& newest,
   for (const uint64_t id : vswitch.record.move_ids()) {
     set_final_state(vswitch.step, id, proto::MoveView::STATE_ABORTED,
                     "the store was restored to a time before the end of the move");
+    // The operation may have succeeded in a lost write, and a drain may then have emptied its
+    // sources. `rolling_back` lets it end without further rollbacks.
+    const StoreCache& store = vswitch.state.store;
+    const auto* operation = store.find_operation(store.find_move(id)->view().operation_id());
+    if (operation != nullptr && operation->atomic() &&
+        !store.is_lossless_since(vswitch.placement.version())) {
+      vswitch.step.edit_operation(*operation).set_rolling_back(true);
+    }
   }
   // The store has no record of the change in progress, which may have advanced further.
   if (newest.has_pending()) {
