@@ -3,6 +3,7 @@
 import copy
 import json
 import signal
+import socket
 import threading
 import time
 
@@ -13,6 +14,7 @@ from namespace_test_base import run_tests
 # More than the time in which a gateway that starts a lane announces its address.
 OBSERVATION_TIME_S = 3
 LOOPBACK_ADDRESS = "10.254.0.1"
+COLLECTOR_CLIENT_ADDRESS = "10.254.0.2"
 
 
 class AnycastPathTest(anycast_test_base.AnycastTest):
@@ -47,6 +49,59 @@ class AnycastPathTest(anycast_test_base.AnycastTest):
         lab.wait_until(lambda: cause in self.read_lanes("routed")["gw2"]["detail"], "report of gw2")
         self.wait_for_next_hops("gw1")
 
+    def use_loopback_session(self):
+        """Drains gw1, and gives its BGP session LOOPBACK_ADDRESS."""
+        gateway = self.gateways["gw1"]
+        underlay_address = self.get_underlay_address(gateway)
+        self.cluster.run_cli("drain", "gw1")
+        gateway.configure_network(f"address add {LOOPBACK_ADDRESS}/32 dev lo")
+        self.router.configure_network(f"route add {LOOPBACK_ADDRESS} via {underlay_address}")
+        self.configure_bgp(self.router, f"no neighbor {underlay_address}", *(
+            f"neighbor {LOOPBACK_ADDRESS} {setting}"
+            for setting in ("remote-as external", "disable-connected-check", "timers connect 1")))
+        self.configure_bgp(self.router, "address-family ipv4 unicast",
+                           f"neighbor {LOOPBACK_ADDRESS} route-map uplink in", "exit", "exit",
+                           "route-map uplink permit 10", f"set ip next-hop {underlay_address}")
+        self.configure_bgp(gateway,
+                           f"neighbor 172.16.{gateway.index}.1 update-source {LOOPBACK_ADDRESS}")
+        lab.wait_until(lambda: LOOPBACK_ADDRESS in gateway.run_command("ss -tn state established"),
+                       "BGP session")
+
+    def uncordon_gateway(self):
+        self.cluster.run_cli("uncordon", "gw1")
+        self.wait_for_next_hops("gw1", "gw2")
+
+    def connect_collector(self):
+        """Connects a loopback address of gw1 to port 179 on the management network."""
+        gateway = self.gateways["gw1"]
+        gateway.configure_network(f"address add {COLLECTOR_CLIENT_ADDRESS}/32 dev lo")
+        lab.run_command(
+            f"ip route add {COLLECTOR_CLIENT_ADDRESS} via 172.30.0.{10 + gateway.index}".split())
+        listener = self.enterContext(socket.create_server(("172.30.0.1", 179)))
+        listener.settimeout(lab.TIMEOUT_S)
+        process = gateway.start_process(
+            self.directory / "collector.log", "python3 -c",
+            "import socket; socket.create_connection(('172.30.0.1', 179), "
+            f"source_address=('{COLLECTOR_CLIENT_ADDRESS}', 0)).recv(1)")
+        self.addCleanup(process.wait)
+        self.addCleanup(process.kill)
+        self.enterContext(listener.accept()[0])
+
+    def check_default_route_ends_the_lane(self):
+        """Also after restarts in place of gw1."""
+        gateway = self.gateways["gw1"]
+        gateway.configure_network("""
+            route add default via 172.30.0.1
+            route delete 172.16.0.0/12""")
+        for _ in range(2):
+            self.wait_for_next_hops("gw2")
+            lab.wait_until(lambda: "no route" in self.read_lanes("routed")["gw1"]["detail"],
+                           "report of gw1")
+            self.wait_for_flows()
+            lab.restart_gateway(self.processes["gw1"].pid, self.directory / "gw1.log")
+            time.sleep(OBSERVATION_TIME_S)
+        self.assertEqual(self.read_lanes("routed")["gw1"]["state"], "STATE_FAILED")
+
     def test_the_egress_leaves_a_gateway_without_its_uplink_and_returns(self):
         gateway = self.gateways["gw1"]
         for has_default_route in (False, True):
@@ -66,39 +121,26 @@ class AnycastPathTest(anycast_test_base.AnycastTest):
         self.assertEqual(self.flows[0].find_inversions(), {})
 
     def test_a_default_route_does_not_replace_the_uplink_while_its_session_lasts(self):
-        gateway = self.gateways["gw1"]
-        gateway.configure_network("""
-            route add default via 172.30.0.1
-            route delete 172.16.0.0/12""")
-        for _ in range(2):
-            self.wait_for_next_hops("gw2")
-            lab.wait_until(lambda: "no route" in self.read_lanes("routed")["gw1"]["detail"],
-                           "report of gw1")
-            self.wait_for_flows()
-            lab.restart_gateway(self.processes["gw1"].pid, self.directory / "gw1.log")
-            time.sleep(OBSERVATION_TIME_S)
-        self.assertEqual(self.read_lanes("routed")["gw1"]["state"], "STATE_FAILED")
+        self.check_default_route_ends_the_lane()
 
-    def test_known_bug_a_default_route_replaces_the_uplink_of_a_loopback_session(self):
+    def test_a_default_route_does_not_replace_the_uplink_of_a_loopback_session(self):
         """GW-513"""
-        gateway = self.gateways["gw1"]
-        underlay_address = self.get_underlay_address(gateway)
-        self.cluster.run_cli("drain", "gw1")
-        gateway.configure_network(f"address add {LOOPBACK_ADDRESS}/32 dev lo")
-        self.router.configure_network(f"route add {LOOPBACK_ADDRESS} via {underlay_address}")
-        self.configure_bgp(self.router, f"no neighbor {underlay_address}", *(
-            f"neighbor {LOOPBACK_ADDRESS} {setting}"
-            for setting in ("remote-as external", "disable-connected-check", "timers connect 1")))
-        self.configure_bgp(self.router, "address-family ipv4 unicast",
-                           f"neighbor {LOOPBACK_ADDRESS} route-map uplink in", "exit", "exit",
-                           "route-map uplink permit 10", f"set ip next-hop {underlay_address}")
-        self.configure_bgp(gateway,
-                           f"neighbor 172.16.{gateway.index}.1 update-source {LOOPBACK_ADDRESS}")
-        lab.wait_until(lambda: LOOPBACK_ADDRESS in gateway.run_command("ss -tn state established"),
-                       "BGP session")
-        self.cluster.run_cli("uncordon", "gw1")
-        self.wait_for_next_hops("gw1", "gw2")
-        gateway.configure_network("""
+        self.use_loopback_session()
+        self.uncordon_gateway()
+        self.check_default_route_ends_the_lane()
+
+    def test_a_collector_session_names_no_uplink_beside_a_direct_session(self):
+        """GW-1062"""
+        self.connect_collector()
+        time.sleep(1)
+        self.check_default_route_ends_the_lane()
+
+    def test_known_bug_a_collector_session_names_an_uplink_beside_a_loopback_session(self):
+        """GW-513. The lane runs beside the collector, but also without its uplink."""
+        self.use_loopback_session()
+        self.connect_collector()
+        self.uncordon_gateway()
+        self.gateways["gw1"].configure_network("""
             route add default via 172.30.0.1
             route delete 172.16.0.0/12""")
         time.sleep(2 * OBSERVATION_TIME_S)
