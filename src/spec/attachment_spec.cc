@@ -169,6 +169,17 @@ std::optional<std::string> find_vxlan_conflict(const VxlanConfig& config, const 
         "need `all_active` and one port",
         owner, format_address(other.local));
   }
+  // With equal VNIs, the two attachments are the ends of one tunnel.
+  if (shares_namespace && config.vni != other.vni) {
+    if (!config.floating_interface.empty() && is_same_host(config.local, other.remote)) {
+      return fmt::format("vxlan.listen: {} already uses the remote endpoint {}", owner,
+                         format_address(other.remote));
+    }
+    if (!other.floating_interface.empty() && is_same_host(config.remote, other.local)) {
+      return fmt::format("vxlan.remote: {} already has the floating address {}, with VNI {}", owner,
+                         format_address(other.local), other.vni);
+    }
+  }
   // The attachments of one process can share a socket.
   if (shares_namespace && (scope != ClaimScope::kProcess || config.local != other.local) &&
       do_addresses_overlap(config.local, other.local)) {

@@ -29,6 +29,9 @@ std::vector<proto::AttachmentSpec> list_example_specs() {
       }
     }
   }
+  specs.push_back(specs.back());
+  specs.back().mutable_vxlan()->set_listen("10.0.0.4");
+  specs.back().mutable_vxlan()->set_remote("10.0.0.2");
   return specs;
 }
 

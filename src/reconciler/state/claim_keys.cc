@@ -29,6 +29,8 @@ std::string make_vni_key(const VxlanConfig& config) {
   return fmt::format("vni {} {}", config.vni, config.remote.get_ip());
 }
 
+std::string make_remote_key(Address address) { return fmt::format("remote {}", address.get_ip()); }
+
 std::string make_ip_key(Address address, bool is_floating) {
   return fmt::format("ip {} {}", address.get_ip(), is_floating);
 }
@@ -43,7 +45,7 @@ std::string make_udp_key(const std::string& gateway, Address address, std::optio
 
 std::vector<std::string> list_vxlan_index_keys(const VxlanConfig& config,
                                                const std::vector<std::string>& gateways) {
-  std::vector<std::string> keys{make_vni_key(config),
+  std::vector<std::string> keys{make_vni_key(config), make_remote_key(config.remote),
                                 make_ip_key(config.local, !config.floating_interface.empty())};
   if (config.is_anycast) {
     keys.back() = make_anycast_key(config.local.get_ip());
@@ -60,7 +62,11 @@ std::vector<std::string> list_vxlan_index_keys(const VxlanConfig& config,
 std::vector<std::string> list_vxlan_lookup_keys(
     const VxlanConfig& config, const proto::Hello& gateway,
     std::span<const proto::Hello* const> namespace_peers) {
-  std::vector<std::string> keys{make_vni_key(config), make_ip_key(config.local, true)};
+  std::vector<std::string> keys{make_vni_key(config), make_ip_key(config.local, true),
+                                make_ip_key(config.remote, true)};
+  if (!config.floating_interface.empty()) {
+    keys.push_back(make_remote_key(config.local));
+  }
   if (!config.floating_interface.empty() || config.is_anycast) {
     keys.push_back(make_ip_key(config.local, false));
   }
