@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
@@ -28,7 +27,7 @@ TEST(RealSocketPath, APathWithoutASymbolicLinkIsResolvedOnce) {
 }
 
 // GW-1101. Unlike a bind mount, a relative path is an alias that needs no privilege.
-TEST(SocketAlias, KnownBugTheFirstPathIsNoAliasOnceTheLatestPathIsGone) {
+TEST(SocketAlias, TheFirstPathIsAnAliasOnceTheLatestPathIsGone) {
   namespace fs = std::filesystem;
   const fs::path directory =
       fs::canonical(::testing::TempDir()) / ("zinnia-alias-" + std::to_string(getpid()));
@@ -44,8 +43,8 @@ TEST(SocketAlias, KnownBugTheFirstPathIsNoAliasOnceTheLatestPathIsGone) {
   (*listener)->update_path(alias);
   EXPECT_TRUE((*listener)->is_socket_alias(spec.listen()));
   fs::current_path(working_directory);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE((*listener)->is_socket_alias(spec.listen())),
-                          "is_socket_alias");
+  EXPECT_TRUE((*listener)->is_socket_alias(spec.listen()));
+  EXPECT_FALSE((*listener)->is_socket_alias(alias));
   fs::remove_all(directory);
 }
 

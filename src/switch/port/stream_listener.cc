@@ -96,6 +96,7 @@ absl::StatusOr<std::unique_ptr<StreamListener>> StreamListener::open_listener(
     listener->socket_ = inherited->take_descriptor(0);
     listener->path_ = parsed->unix_path;
     listener->inode_ = inherited->saved.socket_inode();
+    listener->device_ = inherited->saved.socket_device();
     if (inherited->saved.has_first_client_address()) {
       listener->first_client_address_ = inherited->saved.first_client_address();
     }
@@ -122,17 +123,23 @@ StreamListener::~StreamListener() {
 
 bool StreamListener::is_socket_alias(const std::string& listen) const {
   const std::string path = parse_listen_address(listen).value_or(ListenAddress{}).unix_path;
-  struct stat own_file{};
+  const dev_t device = find_device();
   struct stat file{};
   // With a hard link, the socket would stay reachable under the path that it gives up.
-  return lstat(path_.c_str(), &own_file) == 0 && own_file.st_ino == inode_ &&
-         lstat(path.c_str(), &file) == 0 && file.st_dev == own_file.st_dev &&
+  return device != 0 && lstat(path.c_str(), &file) == 0 && file.st_dev == device &&
          file.st_ino == inode_ && file.st_nlink == 1 && !find_real_path(path).has_value();
+}
+
+dev_t StreamListener::find_device() const {
+  struct stat file{};
+  return device_ == 0 && lstat(path_.c_str(), &file) == 0 && file.st_ino == inode_ ? file.st_dev
+                                                                                   : device_;
 }
 
 void StreamListener::update_path(const std::string& listen) {
   std::string path = parse_listen_address(listen).value_or(ListenAddress{}).unix_path;
   if (path != path_ && is_socket_alias(listen)) {
+    device_ = find_device();
     path_ = std::move(path);
   }
 }
@@ -158,6 +165,7 @@ absl::Status StreamListener::bind_unix_socket(const std::string& path) {
   }
   path_ = path;
   inode_ = file.st_ino;
+  device_ = file.st_dev;
   return absl::OkStatus();
 }
 
@@ -174,6 +182,7 @@ absl::Status StreamListener::bind_tcp_socket(Address address) {
 void StreamListener::save_state(proto::SavedPort& saved, DescriptorList& descriptors) const {
   saved.add_descriptors(descriptors.add_descriptor(socket_));
   saved.set_socket_inode(inode_);
+  saved.set_socket_device(device_);
   if (first_client_address_.has_value()) {
     saved.set_first_client_address(*first_client_address_);
   }

@@ -60,11 +60,15 @@ class StreamListener {
   absl::Status bind_unix_socket(const std::string& path);
   absl::Status bind_tcp_socket(Address address);
   bool admit_peer(uint32_t ip_address);
+  // Returns `device_`, or reads it from `path_` if it is unknown. Zero on failure.
+  dev_t find_device() const;
 
   FileDescriptor socket_;
   // Empty for TCP.
   std::string path_;
   ino_t inode_ = 0;
+  // Zero for a socket that was inherited from release 0.3.0.
+  dev_t device_ = 0;
   std::vector<IpPrefix> peers_;
   // The only peer if the specification has none.
   std::optional<uint32_t> first_client_address_;
