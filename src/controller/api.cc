@@ -208,10 +208,35 @@ std::vector<HttpRoute> Api::create_routes() {
   std::ranges::move(create_operation_routes(), std::back_inserter(routes));
   std::ranges::move(create_monitoring_routes(), std::back_inserter(routes));
   std::ranges::move(create_upgrade_routes(), std::back_inserter(routes));
+  std::ranges::for_each(routes, std::bind_front(&Api::guard_tenant_reads, this));
   routes.push_back(create_openapi_route(routes));
   routes.push_back(create_metrics_route());
   std::ranges::move(create_dashboard_routes(), std::back_inserter(routes));
   return routes;
+}
+
+void Api::guard_tenant_reads(HttpRoute& route) {
+  // The reconciler checks an update in its transaction.
+  if (route.method == "PUT") {
+    return;
+  }
+  route.handler = [this, handler = std::move(route.handler)](const HttpRequest& request) -> Reply {
+    if (request.principal.role != Role::kTenant) {
+      return handler(request);
+    }
+    const auto check_slice = [&] {
+      return run_on_loop(loop_, [&] {
+        return controller_.get_reconciler().check_tenant_access(request.principal.name);
+      });
+    };
+    // While the handler runs, a restored store may be loaded, or an operator may replace its slice.
+    if (absl::Status status = check_slice(); !status.ok()) {
+      return status;
+    }
+    Reply reply = handler(request);
+    const absl::Status status = check_slice();
+    return status.ok() ? std::move(reply) : Reply(status);
+  };
 }
 
 std::vector<HttpRoute> Api::create_slice_routes() {

@@ -43,6 +43,8 @@ class Api {
   HttpRoute create_history_route(const std::string& path, const std::string& summary,
                                  const std::vector<std::string>& parameters,
                                  ScanHistory scan_history);
+  // Makes `route` refuse a tenant while Reconciler::check_tenant_access() fails.
+  void guard_tenant_reads(HttpRoute& route);
   std::vector<HttpRoute> create_slice_routes();
   std::vector<HttpRoute> create_reservation_routes();
   std::vector<HttpRoute> create_key_routes();

@@ -25,6 +25,7 @@
 #include "reconciler/slices/orphaned_drains.h"
 #include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slices.h"
+#include "reconciler/slices/tenant_policy.h"
 #include "reconciler/state/connection_exchange.h"
 #include "reconciler/state/record_format.h"
 #include "reconciler/state/record_scan.h"
@@ -105,14 +106,19 @@ struct StagedSnapshot {
 
 auto make_move_predicate(const ClusterState& state, const MoveFilter& filter) {
   double min_creation_time_s = 0;
+  uint64_t min_move_id = 0;
   if (const proto::SliceRecord* slice =
           filter.omits_former_slices ? state.store.find_slice(filter.slice) : nullptr) {
     min_creation_time_s = is_slice_recreated(state, *slice) ? std::numeric_limits<double>::max()
                                                             : slice->created_at_s();
+  } else if (filter.omits_former_slices) {
+    // A lost write may have given the name to another tenant.
+    min_move_id = uint64_t{state.store.get_first_generation()} << 32;
   }
   return [=](const proto::MoveRecord& move) {
     return (filter.slice.empty() || move.view().slice() == filter.slice) &&
-           move.created_at_s() >= min_creation_time_s && move.created_at_s() <= filter.until_s &&
+           move.view().id() >= min_move_id && move.created_at_s() >= min_creation_time_s &&
+           move.created_at_s() <= filter.until_s &&
            (!is_finished(move) || move.view().finished_at_s() >= filter.since_s);
   };
 }
@@ -566,6 +572,10 @@ absl::StatusOr<proto::SliceView> Reconciler::get_slice(const std::string& name) 
   proto::SliceView view = build_slice_view(components_->state, **slice);
   *view.mutable_spec() = (*slice)->spec();
   return view;
+}
+
+absl::Status Reconciler::check_tenant_access(const std::string& slice_name) const {
+  return reconciler::check_tenant_access(components_->state, slice_name);
 }
 
 absl::StatusOr<proto::KeyStatus> Reconciler::get_key_status(const std::string& slice_name) const {

@@ -94,6 +94,8 @@ class Reconciler {
   std::vector<uint64_t> list_slice_ids() const;
   proto::ReservationList list_reservations() const { return complete_view(scan_reservations()); }
   absl::StatusOr<proto::SliceView> get_slice(const std::string& name) const;
+  // Fails while the views of `slice_name` may show the slice of a former tenant.
+  absl::Status check_tenant_access(const std::string& slice_name) const;
   // With defaults applied. Empty if the slice is absent.
   proto::SliceLimits get_slice_limits(const std::string& name) const;
   absl::StatusOr<proto::KeyStatus> get_key_status(const std::string& slice_name) const;

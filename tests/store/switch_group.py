@@ -38,13 +38,17 @@ class SwitchGroup(ControllerGroup):
     def get_machine(self, name):
         return name
 
+    def list_security_options(self, _identity):
+        return ["--insecure"]
+
     def start_switches(self, *names, failure_timeout_ms=1000):
         controllers = ",".join(self.addresses[name, "switch"] for name in NAMES)
         for name in names:
             host = f"{self.subnet}.{(SWITCH_NAMES + SPARE_NAMES).index(name) + 1}"
             self.switches[name] = start_child(
                 [self.get_program_directory(name) / "zinnia-switch", "--name", name,
-                 "--insecure", "--site", self.get_site(name), "--machine", self.get_machine(name),
+                 *self.list_security_options(name),
+                 "--site", self.get_site(name), "--machine", self.get_machine(name),
                  "--listen", f"{host}:7400", "--controllers", controllers,
                  "--poll-us", "0", "--failure-timeout-ms", str(failure_timeout_ms),
                  *(["--gateway"] if name.startswith("gw") else [])], cwd=self.directory,
@@ -74,8 +78,9 @@ class SwitchGroup(ControllerGroup):
     def run_command(self, *arguments, input_text=None):
         endpoints = ",".join(self.addresses[name, "api"] for name in NAMES)
         return subprocess.run(
-            [PROGRAMS / "zinnia", *arguments, "--insecure", "--endpoints", endpoints,
-             "--retry-timeout", f"{TIMEOUT_S}s"], input=input_text, text=True, check=True,
+            [PROGRAMS / "zinnia", *arguments, *self.list_security_options("admin"),
+             "--endpoints", endpoints, "--retry-timeout", f"{TIMEOUT_S}s"],
+            input=input_text, text=True, check=True,
             stdout=subprocess.PIPE, env={"XDG_CONFIG_HOME": str(self.directory)}).stdout
 
     def apply_slice(self, spec):
@@ -90,7 +95,7 @@ class SwitchGroup(ControllerGroup):
         self.stop_controllers(*self.processes)
         for name in NAMES:
             shutil.rmtree(self.directory / name / "store")
-            self.start_controller(name, ["--insecure", *options])
+            self.start_controller(name, [*self.list_security_options(name), *options])
         self.wait_for_voters()
 
     def connect_client(self, socket_name):

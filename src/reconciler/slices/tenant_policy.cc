@@ -5,6 +5,7 @@
 
 #include "function/settings_memory.h"
 #include "reconciler/attachments/attachment_adoption.h"
+#include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_reports.h"
 
 namespace zinnia::reconciler {
@@ -85,6 +86,25 @@ absl::Status hide_other_slices(const absl::Status& status, const std::string& sl
   return {status.code(), message};
 }
 
+absl::Status check_tenant_access(const ClusterState& state, const std::string& slice_name) {
+  proto::SliceRecord absent;
+  absent.mutable_spec()->set_name(slice_name);
+  const proto::SliceRecord* stored = state.store.find_slice(slice_name);
+  const proto::SliceRecord& slice = stored != nullptr ? *stored : absent;
+  if (is_slice_recreated(state, slice)) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the store was rebuilt or restored, and lacks the running slice {}; an operator "
+        "must apply it again",
+        slice_name));
+  }
+  return !has_reported_attachment(state, slice) && needs_address_grant(state, slice)
+             ? absl::UnavailableError(
+                   fmt::format("the store was rebuilt or restored, and no gateway has confirmed "
+                               "slice {}; if none does, an operator must apply it again",
+                               slice_name))
+             : absl::OkStatus();
+}
+
 absl::Status check_tenant_change(const ClusterState& state, const proto::SliceSpec& spec) {
   const proto::SliceRecord* slice = state.store.find_slice(spec.name());
   if (slice == nullptr) {
@@ -93,7 +113,9 @@ absl::Status check_tenant_change(const ClusterState& state, const proto::SliceSp
   }
   // An outdated record may grant an address that has since gone to another tenant.
   if (absl::Status status = check_slice_confirmed(state, *slice); !status.ok()) {
-    return status;
+    // That message may name a vswitch of the record.
+    const absl::Status access = check_tenant_access(state, spec.name());
+    return access.ok() ? status : absl::Status(status.code(), access.message());
   }
   if (needs_address_grant(state, *slice)) {
     return absl::FailedPreconditionError(
