@@ -1,9 +1,12 @@
-# GW-1102: after a restore, a container's restart makes its Unix socket new (open)
+# GW-1102: after a restore, a container's restart made its Unix socket new (fixed)
 
-**Found by** a model tester of ISO-1021's fix. Restore, and restart a gateway in a new network namespace. Its attachment with `site` and a Unix socket loses that standby, and a fixed port stays closed, until `zinnia release _unknown`.
+**Found by** a model tester of ISO-1021's fix. Restore, and restart a gateway in a new network namespace. Its attachment with `site` and a Unix socket lost that standby, and a fixed port stayed closed, until `zinnia release _unknown`.
 
-**Inferred cause.** `has_same_scope` sets one `scope_generation` for any change, and `has_unknown_scope` applies it to every kind of address.
+**Cause.** One `scope_generation` marked any change of a gateway, and applied to every kind of address.
 
-**Proposed fix.** One generation for the site and machine, one for the namespace, and one for the working directory. It was not attempted. The earlier fix stays, because it ends a leak.
+**Fix.** The first change of a gateway's record after a loss of writes saves its former scope, with its mounts. An address is new if it differs between that scope and the present one,
+by the comparison that admits a relocated process. One generation for each part of the scope was the first idea, but it cannot say which socket a change of mounts affects.
 
-**Expected failure.** `UnknownScopeTest.KnownBugANewNetworkNamespaceMakesAUnixSocketNew`.
+**Cost.** After a restore, a gateway's record can hold a second mount table.
+
+**Test.** `UnknownScopeTest.ANewNetworkNamespaceKeepsAUnixSocket`, the former expected failure. The tester's case was not rerun on real processes.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "base/address.h"
 #include "reconciler/claims_fixture.h"
 
 namespace zinnia::testing {
@@ -54,6 +55,59 @@ TEST_P(ForgottenClaimsTest, AGatewayThatChangesItsMachineLeavesAReservation) {
   EXPECT_THAT(apply_next_tenant(), HasSubstr("acme"));
 }
 
+// ISO-1223
+TEST_P(ForgottenClaimsTest, AGatewayThatRestartsAsASwitchFreesNoAddress) {
+  start_switch("gw3").hello.set_gateway(false);
+  run_for(1s);
+  EXPECT_EQ(get_core().list_reservations().reservations_size(), 1);
+  ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
+  run_for(6s);
+  EXPECT_THAT(apply_next_tenant(), HasSubstr("acme/lan"));
+  start_switch("gw3");
+  run_for(1s);
+  EXPECT_EQ(switches["gw3"].attachments.size(), 1U);
+}
+
+// ISO-1224. Gateway gw6 has joined the site of beta/lan, whose socket is reserved there.
+class LateSiteGatewayTest : public ClaimsFixture {
+ protected:
+  LateSiteGatewayTest() {
+    start_switch("gw5", "west");
+    start_switch("gw6", "north");
+    run_for(1s);
+    EXPECT_EQ(apply_slice("acme", "gateway: 'gw6'", kTcpSocket), absl::OkStatus());
+    EXPECT_EQ(apply_slice("beta", "site: 'west'", kTcpSocket), absl::OkStatus());
+    EXPECT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+    run_for(1s);
+    start_switch("gw6", "west");
+    run_for(2s);
+  }
+};
+
+TEST_F(LateSiteGatewayTest, IsCheckedWhenAnUpdateNamesIt) {
+  for (const char* gateways : {"gateways: ['gw5', 'gw6']", "gateway: 'gw6'"}) {
+    EXPECT_THAT(apply_slice("beta", gateways, kTcpSocket).ToString(),
+                HasSubstr("reserved for slice acme"));
+  }
+  ASSERT_EQ(release_addresses("acme", /*force=*/true), absl::OkStatus());
+  EXPECT_EQ(apply_slice("beta", "gateways: ['gw5', 'gw6']", kTcpSocket), absl::OkStatus());
+}
+
+TEST_F(LateSiteGatewayTest, DoesNotReplaceAGatewayThatLeavesTheSite) {
+  start_switch("gw5", "north");
+  run_for(2s);
+  const auto update_slice = [&] {
+    return apply_slice("beta", "site: 'west' addresses: '10.0.0.1/24'", kTcpSocket);
+  };
+  EXPECT_THAT(update_slice().ToString(), HasSubstr("at every gateway of site west"));
+  run_for(2s);
+  EXPECT_TRUE(switches["gw6"].keys.empty());
+  ASSERT_EQ(release_addresses("acme", /*force=*/true), absl::OkStatus());
+  EXPECT_EQ(update_slice(), absl::OkStatus());
+  run_for(2s);
+  EXPECT_EQ(switches["gw6"].attachments.size(), 1U);
+}
+
 class RelocationTest : public ClaimsFixture {
  protected:
   // The controller's answer to a new process of `gateway` on `machine`.
@@ -80,6 +134,59 @@ TEST_F(RelocationTest, AGatewayCannotStartWhereAnotherSliceHoldsItsSocket) {
   ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kTcpSocket), absl::OkStatus());
   ASSERT_EQ(apply_slice("beta", "gateway: 'gw4'", kTcpSocket), absl::OkStatus());
   EXPECT_EQ(check_successor("gw4", "other"), "OK");
+  EXPECT_THAT(check_successor("gw4", "machine-gw3"), HasSubstr("acme/lan"));
+}
+
+// ISO-1225. Gateway gw3 has left the machine "shared", where the socket of acme stays reserved.
+class FormerMachineTest : public RelocationTest {
+ protected:
+  FormerMachineTest() {
+    switches["gw3"].hello.set_address(Address::from_parts(0x0a000003, 7400).value);
+    start_container("gw3", 1, 0);
+    EXPECT_EQ(apply_slice("acme", "gateway: 'gw3'", kTcpSocket), absl::OkStatus());
+    former_hello = switches["gw3"].hello;
+  }
+  std::string apply_next_tenant_in_site(const std::string& site, uint64_t network_namespace) {
+    proto::Hello& moved = start_switch("gw3").hello;
+    moved.set_machine("other");
+    moved.set_address(777);
+    run_for(1s);
+    proto::Hello& hello = start_switch("gw5", site).hello;
+    hello.set_machine("shared");
+    hello.set_network_namespace(network_namespace);
+    hello.set_address(former_hello.address());
+    run_for(1s);
+    return apply_slice("beta", "gateway: 'gw5'", kTcpSocket).ToString();
+  }
+
+  proto::Hello former_hello;
+};
+
+TEST_F(FormerMachineTest, AReservationCoversANewNetworkNamespace) {
+  EXPECT_THAT(apply_next_tenant_in_site(former_hello.site(), 2), HasSubstr("for slice acme"));
+}
+
+TEST_F(FormerMachineTest, AReservationCoversANewSite) {
+  EXPECT_THAT(apply_next_tenant_in_site("west", 1), HasSubstr("for slice acme"));
+}
+
+// Only the reservation of a replaced process has its tunnel address.
+TEST_F(FormerMachineTest, KnownBugTheReservationOfADeletedSliceMissesANewSite) {
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  run_for(1s);
+  const std::string result = apply_next_tenant_in_site("west", 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasSubstr("for slice acme")), "result");
+}
+
+// ISO-1223
+TEST_F(RelocationTest, ASwitchThatBecomesAGatewayAgainIsChecked) {
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kTcpSocket), absl::OkStatus());
+  ASSERT_EQ(apply_slice("beta", "gateway: 'gw4'", kTcpSocket), absl::OkStatus());
+  proto::Hello& hello = start_switch("gw4").hello;
+  hello.set_gateway(false);
+  hello.set_machine("machine-gw3");
+  run_for(1s);
+  switches["gw4"].hello.set_gateway(true);
   EXPECT_THAT(check_successor("gw4", "machine-gw3"), HasSubstr("acme/lan"));
 }
 
@@ -181,8 +288,38 @@ TEST_F(VolumeTest, AnotherDeviceNumberIsNoRelocation) {
             absl::OkStatus());
   ASSERT_EQ(apply_slice("beta", "gateway: 'gw4'", "stream { listen: 'unix:/run/lan' }"),
             absl::OkStatus());
+  disconnect_switch("gw3");
   start_with_volume("gw4", "0:46/x");
   EXPECT_EQ(switches["gw4"].refusal, "");
+  start_with_volume("gw3", "0:47/");
+  EXPECT_EQ(switches["gw3"].refusal, "");
+  EXPECT_EQ(get_core().list_reservations().reservations_size(), 0);
+}
+
+// GW-1222
+TEST_F(VolumeTest, AContainerMayRestartWithExchangedDeviceNumbers) {
+  uint64_t network_namespace = 0;
+  const auto start_container = [&](const char* acme_source, const char* beta_source) {
+    proto::Hello& hello = start_switch("gw3").hello;
+    hello.set_network_namespace(++network_namespace);
+    for (const auto& [path, source] :
+         {std::pair("/run/acme", acme_source), {"/run/beta", beta_source}}) {
+      proto::MountTable::Mount& mount = *hello.mutable_mount_table()->add_mounts();
+      mount.set_mount_point(path);
+      mount.set_source(source);
+    }
+    run_for(1s);
+    return switches["gw3"].refusal;
+  };
+  start_container("0:46/", "0:47/");
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", "stream { listen: 'unix:/run/acme/lan' }"),
+            absl::OkStatus());
+  ASSERT_EQ(apply_slice("beta", "gateway: 'gw3'", "stream { listen: 'unix:/run/beta/lan' }"),
+            absl::OkStatus());
+  EXPECT_EQ(start_container("0:47/", "0:46/"), "");
+  EXPECT_EQ(start_container("0:46/", "0:47/"), "");
+  EXPECT_NE(start_container("0:47/", "0:47/"), "");
+  EXPECT_NE(start_container("8:1/c", "0:46/"), "");
 }
 
 // ISO-1121
@@ -208,29 +345,119 @@ TEST_F(VolumeTest, AnotherTenantsVolumeIsNoRenumbering) {
   EXPECT_THAT(switches["gw3"].refusal, HasSubstr("beta/lan"));
 }
 
-TEST_F(VolumeTest, KnownBugAFormerVolumeKeepsNoReservation) {
-  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", "stream { listen: 'unix:/run/x/lan' }"),
-            absl::OkStatus());
-  start_with_volume("gw3", "8:1/c");
+// ISO-1025
+TEST_F(VolumeTest, ASocketInAFormerVolumeStaysReserved) {
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", "stream { listen: 'unix:/run/x/lan' }"),
+              absl::OkStatus());
+    start_with_volume("gw3", "8:1/c");
+  }
   start_with_volume("gw4", "8:1/a/x");
-  const absl::Status status =
-      apply_slice("beta", "gateway: 'gw4'", "stream { listen: 'unix:/run/lan' }");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
+  const auto apply_next_tenant = [&] {
+    return apply_slice("beta", "gateway: 'gw4'", "stream { listen: 'unix:/run/lan' }");
+  };
+  EXPECT_THAT(apply_next_tenant().ToString(), HasSubstr("reserved for slice acme"));
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  run_for(1s);
+  EXPECT_THAT(apply_next_tenant().ToString(), HasSubstr("reserved for slice acme"));
+  ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
+  EXPECT_EQ(apply_next_tenant(), absl::OkStatus());
 }
 
-// ISO-1025: gw4 mounts the volume of gw3.
-TEST_F(VolumeTest, KnownBugAnotherTenantsVolumePassesAsARenumbering) {
-  start_with_volume("gw3", "0:46/");
-  start_with_volume("gw4", "0:47/x");
+TEST_F(VolumeTest, ManyFormerVolumesStayReservedInABoundedRecord) {
   ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", "stream { listen: 'unix:/run/x/lan' }"),
             absl::OkStatus());
-  ASSERT_EQ(apply_slice("beta", "gateway: 'gw4'", "stream { listen: 'unix:/run/lan' }"),
+  for (int index = 0; index < 20; ++index) {
+    start_with_volume("gw3", fmt::format("8:1/{}", index));
+  }
+  EXPECT_LE(get_core().list_reservations().reservations_size(), 9);
+  start_with_volume("gw4", "8:1/15/x");
+  EXPECT_THAT(
+      apply_slice("beta", "gateway: 'gw4'", "stream { listen: 'unix:/run/lan' }").ToString(),
+      HasSubstr("reserved for slice acme"));
+  EXPECT_EQ(apply_slice("beta", "gateway: 'gw4'", "stream { listen: 'unix:/run/y/lan' }"),
             absl::OkStatus());
-  // gw3 confirms its device number after gw4 has stopped, which excludes a renumbering.
-  disconnect_switch("gw4");
+}
+
+// Slices acme and beta have sockets with the same path inside two file systems.
+class FileSystemPerGatewayTest : public VolumeTest {
+ protected:
+  FileSystemPerGatewayTest() {
+    start_with_volume("gw3", "0:46/");
+    start_with_volume("gw4", "0:47/x");
+    EXPECT_EQ(apply_slice("acme", "gateway: 'gw3'", "stream { listen: 'unix:/run/x/lan' }"),
+              absl::OkStatus());
+    EXPECT_EQ(apply_slice("beta", "gateway: 'gw4'", "stream { listen: 'unix:/run/lan' }"),
+              absl::OkStatus());
+  }
+};
+
+// ISO-1025: gw4 mounts the volume of gw3.
+TEST_F(FileSystemPerGatewayTest, TheVolumeOfAConnectedGatewayIsNoRenumbering) {
+  start_with_volume("gw4", "0:46/x");
+  EXPECT_THAT(switches["gw4"].refusal, HasSubstr("acme/lan"));
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  start_with_volume("gw4", "0:46/x");
+  EXPECT_THAT(switches["gw4"].refusal, HasSubstr("reserved for slice acme"));
+  start_with_volume("gw4", "0:48/x");
+  EXPECT_EQ(switches["gw4"].refusal, "");
+}
+
+// GW-1222: the Hello is the same as if gw4 had mounted the volume of gw3.
+TEST_F(FileSystemPerGatewayTest, KnownBugAContainerIsRefusedTheDeviceNumberOfAStoppedGateway) {
+  disconnect_switch("gw3");
+  proto::Hello successor = switches["gw4"].hello;
+  successor.set_incarnation(std::string(16, 'x'));
+  successor.clear_registration();
+  successor.set_network_namespace(1);
+  successor.mutable_mount_table()->mutable_mounts(0)->set_source("0:46/x");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_core().check_hello(successor), absl::OkStatus()),
+                          "acme/lan");
+}
+
+// ISO-1221: the former process has already reported the mount.
+TEST_F(VolumeTest, AMountThatPrecedesTheRestartIsChecked) {
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", "stream { listen: 'unix:/run/acme/lan' }"),
+            absl::OkStatus());
+  ASSERT_EQ(apply_slice("beta", "gateway: 'gw3'", "stream { listen: 'unix:/run/beta/lan' }"),
+            absl::OkStatus());
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
   run_for(1s);
-  start_with_volume("gw3", "0:46/");
-  ASSERT_EQ(switches["gw3"].refusal, "");
+  disconnect_switch("gw3");
+  proto::MountTable::Mount& mount = *switches["gw3"].hello.mutable_mount_table()->add_mounts();
+  mount.set_mount_point("/run/beta");
+  mount.set_source("8:1/a/acme");
+  connect_switch("gw3");
+  run_for(1s);
+  proto::Hello successor = switches["gw3"].hello;
+  successor.set_incarnation(std::string(16, 'x'));
+  successor.clear_registration();
+  EXPECT_THAT(get_core().check_hello(successor).ToString(), HasSubstr("reserved for slice acme"));
+  ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
+  EXPECT_EQ(get_core().check_hello(successor), absl::OkStatus());
+}
+
+// ISO-1221: the reserved path no longer names the reserved file.
+TEST_F(VolumeTest, KnownBugAVolumeThatMovesBeforeTheRestartIsNotChecked) {
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", "stream { listen: 'unix:/run/lan' }"),
+            absl::OkStatus());
+  ASSERT_EQ(apply_slice("beta", "gateway: 'gw3'", "stream { listen: 'unix:/run/beta/lan' }"),
+            absl::OkStatus());
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  run_for(1s);
+  disconnect_switch("gw3");
+  switches["gw3"].hello.mutable_mount_table()->mutable_mounts(0)->set_mount_point("/run/beta");
+  connect_switch("gw3");
+  run_for(1s);
+  proto::Hello successor = switches["gw3"].hello;
+  successor.set_incarnation(std::string(16, 'x'));
+  successor.clear_registration();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_core().check_hello(successor).ok()), "check_hello");
+}
+
+// ISO-1025: the Hello is the same as in AnotherDeviceNumberIsNoRelocation.
+TEST_F(FileSystemPerGatewayTest, KnownBugTheVolumeOfAStoppedGatewayPassesAsARenumbering) {
+  disconnect_switch("gw3");
   start_with_volume("gw4", "0:46/x");
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(switches["gw4"].refusal, HasSubstr("acme/lan")), "refusal");
 }

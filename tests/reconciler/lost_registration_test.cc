@@ -190,8 +190,8 @@ TEST_F(LostRegistrationTest, RestoreKeepsALaterCordonUntilAnOperatorEndsIt) {
   EXPECT_FALSE(get_core().get_switch("s6")->cordoned());
 }
 
-// RST-700: only the switch's own process returns its cordon.
-TEST_F(LostRegistrationTest, KnownBugRestoreDropsTheCordonOfAStoppedSwitch) {
+// RST-700
+TEST_F(LostRegistrationTest, RestoreKeepsTheCordonOfAStoppedSwitch) {
   for (const char* name : {"s3", "s4", "gw1"}) {
     start_switch(name).hello.mutable_registration();
   }
@@ -203,6 +203,54 @@ TEST_F(LostRegistrationTest, KnownBugRestoreDropsTheCordonOfAStoppedSwitch) {
   restore_backup();
   run_for(5s);
   start_switch("s4").hello.mutable_registration();
+  run_for(5s);
+  EXPECT_TRUE(get_core().get_switch("s4")->cordoned());
+  run_operation("uncordon { name: 's4' }");
+  run_for(5s);
+  EXPECT_FALSE(get_core().get_switch("s4")->cordoned());
+}
+
+TEST_F(LostRegistrationTest, RestoreTakesTheCordonsOfTheLatestRegistration) {
+  for (const char* name : {"s3", "s4", "gw1"}) {
+    start_switch(name).hello.mutable_registration();
+  }
+  run_for(1s);
+  backup = store;
+  start_switch("s6");
+  run_for(1s);
+  run_operation("cordon { name: 's2' }");
+  run_for(1s);
+  disconnect_switch("s4");
+  run_operation("uncordon { name: 's2' }");
+  run_operation("cordon { machine: 'machine-s6' }");
+  run_for(1s);
+  for (const char* name : {"s3", "s6", "gw1"}) {
+    disconnect_switch(name);
+  }
+  restore_backup();
+  connect_switch("s4");
+  run_for(1s);
+  connect_switch("s3");
+  run_for(3s);
+  start_switch("s6");
+  run_for(1s);
+  EXPECT_FALSE(get_core().get_switch("s2")->cordoned());
+  EXPECT_TRUE(get_core().get_switch("s6")->cordoned());
+  // A late process does not undo the operator's request.
+  run_operation("uncordon { machine: 'machine-s6' }");
+  connect_switch("gw1");
+  run_for(3s);
+  EXPECT_FALSE(get_core().get_switch("s6")->cordoned());
+  EXPECT_FALSE(switches["gw1"].hello.registration().has_cordons());
+}
+
+// RST-700: no process outlives the restore.
+TEST_F(LostRegistrationTest, KnownBugRestoreDropsACordonIfEveryProcessHasRestarted) {
+  run_operation("cordon { name: 's4' }");
+  for (const auto& [name, fake] : switches) {
+    start_switch(name).hello.mutable_registration();
+  }
+  restore_backup();
   run_for(5s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_core().get_switch("s4")->cordoned()), "cordoned");
 }

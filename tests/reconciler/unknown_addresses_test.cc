@@ -1,7 +1,5 @@
 // After a restore, no attachment gets a new address before `zinnia release _unknown`.
 
-#include <gtest/gtest-spi.h>
-
 #include "base/quarantine_time.h"
 #include "reconciler/claims_fixture.h"
 
@@ -204,7 +202,7 @@ TEST_F(UnknownScopeTest, AnotherBindMountIsAnotherSocket) {
 }
 
 // GW-1102
-TEST_F(UnknownScopeTest, KnownBugANewNetworkNamespaceMakesAUnixSocketNew) {
+TEST_F(UnknownScopeTest, ANewNetworkNamespaceKeepsAUnixSocket) {
   start_switch("gw5", "west");
   start_switch("gw6", "west").hello.set_network_namespace(1);
   run_for(1s);
@@ -223,10 +221,34 @@ TEST_F(UnknownScopeTest, KnownBugANewNetworkNamespaceMakesAUnixSocketNew) {
   // A fake standby keeps only the keys of its update.
   ASSERT_FALSE(switches["gw6"].keys.empty());
   restart_standby(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(switches["gw6"].keys.empty()), "keys.empty()");
-  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
-  run_for(3s);
   EXPECT_FALSE(switches["gw6"].keys.empty());
+}
+
+// ISO-1025. The later processes must not replace the scope of the backup.
+TEST_F(UnknownScopeTest, ALostChangeOfMountsGivesNoStoredSocket) {
+  const auto start_with_volume = [&](const std::string& source) {
+    proto::Hello& hello = start_switch("gw4").hello;
+    hello.mutable_registration();
+    proto::MountTable::Mount& mount = *hello.mutable_mount_table()->add_mounts();
+    mount.set_mount_point("/run");
+    mount.set_source(source);
+    run_for(2s);
+  };
+  start_with_volume("8:1/b");
+  ASSERT_EQ(apply_slice("beta", "gateway: 'gw4'", kSocket), absl::OkStatus());
+  run_for(1s);
+  const FakeStore backup = store;
+  ASSERT_EQ(apply_slice("beta", "gateway: 'gw4'", kOtherSocket), absl::OkStatus());
+  run_for(1s);
+  start_with_volume("8:1/a");
+  restore_store(backup);
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    EXPECT_THAT(apply_slice("beta", "gateway: 'gw4'", kSocket).ToString(),
+                HasSubstr(kReleaseAdvice));
+    start_with_volume("8:1/a");
+  }
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
+  EXPECT_EQ(apply_slice("beta", "gateway: 'gw4'", kSocket), absl::OkStatus());
 }
 
 // OPS-1024

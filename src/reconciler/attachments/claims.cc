@@ -5,6 +5,7 @@
 #include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/claim_releases.h"
 #include "reconciler/attachments/gateways.h"
+#include "reconciler/attachments/unknown_claims.h"
 #include "reconciler/slices/deletions.h"
 #include "spec/attachment_spec.h"
 
@@ -107,8 +108,9 @@ std::vector<HeldClaim> list_held_claims(const ClusterState& state, const ClaimHo
       continue;
     }
     for (const std::string& name : list_allowed_gateways(state.store, update.spec())) {
+      // A named gateway that has restarted as a switch may get its role back.
       const proto::Hello& gateway = get_latest_identity(state, name);
-      if (!gateway.gateway() || !is_relevant(update.spec(), gateway)) {
+      if (gateway.name().empty() || !is_relevant(update.spec(), gateway)) {
         continue;
       }
       if (auto claim =
@@ -305,10 +307,10 @@ void record_mount_table(Step& step, const std::string& gateway, MountTableWrite&
       step.state.is_reachable(step.state.make_member(gateway)) &&
       latest.mount_table().SerializeAsString() != stored) {
     last_write.replaced_table = stored;
-    *step.edit_record(make_key(kSwitchPrefix, gateway))
-         .mutable_switch_record()
-         ->mutable_identity()
-         ->mutable_mount_table() = latest.mount_table();
+    proto::SwitchRecord& record =
+        *step.edit_record(make_key(kSwitchPrefix, gateway)).mutable_switch_record();
+    save_restored_scope(step.store, record);
+    *record.mutable_identity()->mutable_mount_table() = latest.mount_table();
   }
 }
 

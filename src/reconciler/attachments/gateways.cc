@@ -93,9 +93,25 @@ planner::Fit classify_gateway(const ClusterState& state, const std::string& name
       convert_capacity(get_capacity(identity)), get_utilization_limits(get_settings(state.store)));
 }
 
-std::string choose_first_gateway(const ClusterState& state, const proto::AttachmentSpec& spec) {
+// Absent if no allowed gateway may open the address. `previous` is the attachment's last update.
+std::optional<std::string> choose_first_gateway(const ClusterState& state,
+                                                const proto::SliceRecord& slice,
+                                                proto::AttachmentSpec spec,
+                                                const proto::AttachmentUpdate& previous) {
+  std::vector<std::string> names = list_allowed_gateways(state.store, spec);
+  // may_open_address() exempts the active gateway.
+  spec.clear_gateway();
+  // No `apply` has checked a gateway that joined the site later.
+  std::erase_if(names, [&](const std::string& name) {
+    const proto::Hello& gateway = state.get_identity(name);
+    return !spec.site().empty() && !spec.has_vxlan() && !is_claim_granted(previous, gateway) &&
+           !may_open_address(state, slice, spec, gateway);
+  });
+  if (names.empty()) {
+    return std::nullopt;
+  }
   const auto& active_ids = state.store.get_indexes().attachments_by_active_gateway;
-  return std::ranges::min(list_allowed_gateways(state.store, spec), {}, [&](const auto& name) {
+  return std::ranges::min(names, {}, [&](const auto& name) {
     return std::tuple(!is_in_service(state.store, state.get_identity(name)),
                       !state.is_reachable(state.make_member(name)),
                       spec.site().empty() ? planner::Fit() : classify_gateway(state, name),
@@ -129,6 +145,17 @@ void bind_attachment(Step& step, const proto::SliceRecord& slice,
   update.set_incarnation(gateway.incarnation());
   start_epoch(state.store, update.members().empty() ? 0 : kUnobservedTakeoverLimit, update);
   attachment.set_address(gateway.address());
+}
+
+// Does nothing if no allowed gateway may open the address.
+void bind_first_gateway(Step& step, const proto::AttachmentRecord& attachment) {
+  const proto::AttachmentUpdate& update = attachment.update();
+  const proto::SliceRecord& slice = *step.store.find_slice(attachment.slice_name());
+  if (const auto name = choose_first_gateway(step.state, slice, update.spec(), update)) {
+    proto::AttachmentRecord& edited = step.edit_attachment(update.attachment_id());
+    edited.mutable_update()->mutable_spec()->set_gateway(*name);
+    bind_attachment(step, slice, edited);
+  }
 }
 
 // A gateway that is out of service stays only while it is active or takes part in a move.
@@ -195,9 +222,7 @@ void record_active_gateway(Step& step, const proto::AttachmentRecord& attachment
     proto::AttachmentRecord& edited = step.edit_attachment(update.attachment_id());
     set_active_gateway(edited, member, status);
     if (!allowed.empty() && std::ranges::count(allowed, member.switch_name()) == 0) {
-      edited.mutable_update()->mutable_spec()->set_gateway(
-          choose_first_gateway(step.state, update.spec()));
-      bind_attachment(step, *step.store.find_slice(attachment.slice_name()), edited);
+      bind_first_gateway(step, attachment);
     }
     return;
   }
@@ -238,10 +263,7 @@ void resolve_unbound_attachment(Step& step, const proto::AttachmentRecord& attac
     break;
   }
   if (is_link_lost && !allowed.empty()) {
-    proto::AttachmentRecord& edited = step.edit_attachment(id);
-    edited.mutable_update()->mutable_spec()->set_gateway(
-        choose_first_gateway(state, update.spec()));
-    bind_attachment(step, *step.store.find_slice(attachment.slice_name()), edited);
+    bind_first_gateway(step, attachment);
   }
   step.schedule_retry(kMemberFailureTimeout);
 }
@@ -322,8 +344,16 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
     step.edit_attachment(id).clear_unconfirmed_gateways();
   }
   const bool keeps_gateway = std::ranges::count(names, previous.spec().gateway()) != 0;
-  spec.set_gateway(keeps_gateway ? previous.spec().gateway()
-                                 : choose_first_gateway(step.state, spec));
+  const std::optional<std::string> gateway =
+      keeps_gateway ? previous.spec().gateway()
+                    : choose_first_gateway(step.state, slice.record, spec, previous);
+  if (!gateway) {
+    return absl::FailedPreconditionError(fmt::format(
+        "attachments[{}].site: at every gateway of site {}, another slice holds, has reserved or "
+        "may have had this address; see `zinnia get reservations`",
+        index, spec.site()));
+  }
+  spec.set_gateway(*gateway);
   // A gateway of release 0.3.0 or earlier reopens its port if `all_active: false` comes or goes.
   if (!spec.all_active()) {
     previous.spec().has_all_active() ? spec.set_all_active(false) : spec.clear_all_active();

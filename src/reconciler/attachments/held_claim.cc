@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "reconciler/attachments/attachment_adoption.h"
+#include "reconciler/attachments/gateways.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/claim_keys.h"
 
@@ -35,6 +36,31 @@ std::string find_socket_file(const std::string& path, const proto::Hello& gatewa
                                 path.substr(append_slash(mount->mount_point()).size());
 }
 
+bool matches_socket_file(std::string_view requested_file, std::string_view held_file) {
+  return held_file.starts_with(kAnyMountSource)
+             ? requested_file.ends_with(held_file.substr(kAnyMountSource.size()))
+             : !held_file.empty() && requested_file == held_file;
+}
+
+// Whether `held` is an earlier claim at the gateway of `requested`, and the mounts of the new
+// process keep both sockets apart and change only their device numbers.
+bool is_renumbered(const HeldClaim& requested, const HeldClaim& held) {
+  if (requested.former_claim == nullptr || held.socket_file.empty() ||
+      held.gateway->name() != requested.gateway->name() ||
+      requested.former_claim->gateway->machine() != requested.gateway->machine()) {
+    return false;
+  }
+  const std::string file = find_socket_file(held.claim.stream->unix_path, *requested.gateway);
+  return file != requested.socket_file && strip_device(file) == strip_device(held.socket_file) &&
+         strip_device(requested.socket_file) == strip_device(requested.former_claim->socket_file);
+}
+
+// `gateway` may be the scope of a reservation, which the gateway has left since.
+bool is_connected_from_machine(const ClusterState& state, const proto::Hello& gateway) {
+  return state.is_reachable(state.make_member(gateway.name())) &&
+         state.get_identity(gateway.name()).machine() == gateway.machine();
+}
+
 }  // namespace
 
 proto::AttachmentSpec extract_claimed_fields(const proto::AttachmentSpec& spec,
@@ -60,6 +86,12 @@ const proto::Hello& get_latest_identity(const ClusterState& state, const std::st
   return session != nullptr && session->identity.gateway() ? session->identity : registered;
 }
 
+bool is_claim_granted(const proto::AttachmentUpdate& update, const proto::Hello& gateway) {
+  return std::ranges::count(update.members(), gateway.name(), &proto::Member::switch_name) != 0 ||
+         ((update.spec().site().empty() || update.spec().gateway() == gateway.name()) &&
+          is_gateway_allowed(update.spec(), gateway));
+}
+
 std::optional<HeldClaim> build_claim(const proto::AttachmentSpec& spec, const proto::Hello& gateway,
                                      SliceId slice_id, const std::string& full_name) {
   auto claim = parse_claim(extract_claimed_fields(spec, gateway.name()));
@@ -74,10 +106,13 @@ std::optional<HeldClaim> build_claim(const proto::AttachmentSpec& spec, const pr
   return held;
 }
 
+std::string_view strip_device(std::string_view socket_file) {
+  return socket_file.starts_with(kAnyMountSource)
+             ? socket_file
+             : socket_file.substr(std::min(socket_file.find('/'), socket_file.size()));
+}
+
 bool may_be_same_file(std::string_view first, std::string_view second) {
-  const auto strip_device = [](std::string_view file) {
-    return file.substr(std::min(file.find('/'), file.size()));
-  };
   return first.empty() || second.empty() || strip_device(first) == strip_device(second);
 }
 
@@ -103,7 +138,7 @@ ClaimScope find_common_scope(const proto::Hello& first, const proto::Hello& seco
 
 std::optional<std::string> describe_conflict(const HeldClaim& requested, const HeldClaim& held) {
   const ClaimScope scope = find_common_scope(*requested.gateway, *held.gateway);
-  const bool is_same_file = !held.socket_file.empty() && requested.socket_file == held.socket_file;
+  const bool is_same_file = matches_socket_file(requested.socket_file, held.socket_file);
   const std::optional<std::string> conflict =
       find_conflict((is_same_file ? held : requested).claim, held.claim, held.owner, scope);
   if (!conflict) {
@@ -136,6 +171,9 @@ std::optional<std::string> describe_conflict(const HeldClaim& requested, const H
 
 std::optional<std::string> describe_conflict(const ClusterState& state, const HeldClaim& requested,
                                              HeldClaim held) {
+  if (is_renumbered(requested, held)) {
+    held.socket_file.clear();
+  }
   const auto describe_new_conflict = [&] {
     return requested.former_claim != nullptr && describe_conflict(*requested.former_claim, held)
                ? std::nullopt
@@ -144,7 +182,7 @@ std::optional<std::string> describe_conflict(const ClusterState& state, const He
   std::optional<std::string> conflict = describe_new_conflict();
   if (conflict || !requested.is_new || held.claim.vxlan ||
       find_common_scope(*requested.gateway, *held.gateway) != ClaimScope::kMachine ||
-      state.is_reachable(state.make_member(held.gateway->name()))) {
+      is_connected_from_machine(state, *held.gateway)) {
     return conflict;
   }
   proto::Hello any_namespace = *held.gateway;
@@ -153,8 +191,9 @@ std::optional<std::string> describe_conflict(const ClusterState& state, const He
   held.gateway = &any_namespace;
   conflict = describe_new_conflict();
   if (conflict) {
-    *conflict += fmt::format("; gateway {} is not connected, so its network namespace is unknown",
-                             any_namespace.name());
+    *conflict += fmt::format(
+        "; gateway {} is not connected from that machine, so its network namespace is unknown",
+        any_namespace.name());
   }
   return conflict;
 }

@@ -11,6 +11,9 @@ namespace zinnia::reconciler {
 inline constexpr const char* kQuarantineSuffix =
     "; that attachment has released it, but the remote endpoint may still hold its packets";
 
+// The source of a reservation's mount that stands for every directory of every file system.
+inline constexpr std::string_view kAnyMountSource = "*";
+
 struct HeldClaim {
   AttachmentClaim claim;
   const proto::Hello* gateway = nullptr;
@@ -42,6 +45,10 @@ proto::Hello extract_scope_fields(const proto::Hello& gateway, const proto::Atta
 // A restart in place changes the Hello without a new registration.
 const proto::Hello& get_latest_identity(const ClusterState& state, const std::string& name);
 
+// Whether a process of `gateway` opens the port of `update` without another check of its claim.
+// may_open_address() checks a gateway of the attachment's site when it becomes a member.
+bool is_claim_granted(const proto::AttachmentUpdate& update, const proto::Hello& gateway);
+
 // `full_name` is SLICE/ATTACHMENT.
 inline std::string get_slice_name(const std::string& full_name) {
   return full_name.substr(0, full_name.find('/'));
@@ -57,7 +64,8 @@ std::vector<HeldClaim> build_requested_claims(const ClusterState& state,
 std::set<std::string> collect_lookup_keys(const ClusterState& state,
                                           const std::vector<HeldClaim>& requested_claims);
 
-// For two values of HeldClaim::socket_file. A reboot may change the device number.
+// Both take values of HeldClaim::socket_file. A reboot may change the device number.
+std::string_view strip_device(std::string_view socket_file);
 bool may_be_same_file(std::string_view first, std::string_view second);
 ClaimScope find_common_scope(const proto::Hello& first, const proto::Hello& second);
 // Returns "PATH: CAUSE" if `held` excludes `requested`.

@@ -8,6 +8,7 @@
 #include "reconciler/attachments/claims.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/attachments/held_claim.h"
+#include "reconciler/attachments/socket_files.h"
 #include "reconciler/attachments/unknown_claims.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/slices/deletions.h"
@@ -23,17 +24,30 @@ using Entry = proto::ReservationRecord::Entry;
 using Entries = std::map<std::string, Entry>;
 
 // Of one address at one gateway and site. A further one is stored as every machine of the site, so
-// a container with a new name at each start does not grow the record.
+// a container with a new name at each start does not grow the record. It also limits the files of
+// one socket path, and a further one is stored with kAnyMountSource.
 constexpr size_t kMaxFormerScopeCount = 8;
 // Keeps a transaction within the store's operation limit.
 constexpr size_t kMaxRecordsPerTransaction = 256;
 
+// HeldClaim::socket_file of `spec` at `gateway`.
+std::string get_socket_file(const proto::AttachmentSpec& spec, const proto::Hello& gateway) {
+  const std::optional<HeldClaim> held =
+      gateway.has_mount_table() ? build_claim(spec, gateway, 0, "") : std::nullopt;
+  return held ? held->socket_file : "";
+}
+
+std::string make_file_key(const Entry& entry) {
+  return std::string(strip_device(get_socket_file(entry.spec(), entry.gateway())));
+}
+
 std::string make_entry_key(const Entry& entry) {
   const proto::Hello& gateway = entry.gateway();
-  return fmt::format("{} {} {} {} {} {} {}", entry.slice_name(), entry.spec().SerializeAsString(),
-                     gateway.name(), gateway.site(), gateway.machine(),
-                     entry.spec().has_vxlan() ? 0 : gateway.network_namespace(),
-                     entry.spec().has_vxlan() ? 0 : gateway.network_namespace_cookie());
+  return fmt::format("{} {} {} {} {} {} {} {}", entry.slice_name(),
+                     entry.spec().SerializeAsString(), gateway.name(), gateway.site(),
+                     gateway.machine(), entry.spec().has_vxlan() ? 0 : gateway.network_namespace(),
+                     entry.spec().has_vxlan() ? 0 : gateway.network_namespace_cookie(),
+                     make_file_key(entry));
 }
 
 void merge_entry(Entries& entries, const Entry& entry) {
@@ -237,6 +251,19 @@ bool may_have_reused_inode(const HeldClaim& requested, const Entry& entry,
          find_common_scope(*requested.gateway, latest) == ClaimScope::kNetworkNamespace;
 }
 
+// Whatever the sites of the two. A name alone does not show that, because two sites may use it.
+bool is_same_machine(const proto::Hello& former, const proto::Hello& gateway) {
+  const uint32_t ip_address = Address{former.address()}.get_ip();
+  const uint64_t cookie = former.network_namespace_cookie();
+  return former.machine() == gateway.machine() &&
+         ((ip_address != 0 && ip_address == Address{gateway.address()}.get_ip()) ||
+          (cookie != 0 && cookie == gateway.network_namespace_cookie()));
+}
+
+bool have_same_mounts(const proto::Hello& first, const proto::Hello& second) {
+  return first.mount_table().SerializeAsString() == second.mount_table().SerializeAsString();
+}
+
 // Whether two mount points that had different devices in `former` have the same one in `successor`.
 // No renumbering of devices does that.
 bool joins_devices(const proto::MountTable& former, const proto::MountTable& successor) {
@@ -274,6 +301,9 @@ absl::Status check_reserved_claims(const ClusterState& state, const proto::Slice
               ? ClaimScope::kSite
               : ClaimScope::kCluster;
       proto::Hello former = entry.gateway();
+      if (!spec.has_vxlan() && is_same_machine(former, *requested.gateway)) {
+        former.set_site(requested.gateway->site());
+      }
       // See kMaxFormerScopeCount.
       if (former.machine().empty()) {
         former.set_machine(requested.gateway->machine());
@@ -317,12 +347,11 @@ absl::Status check_relocation(const ClusterState& state, const proto::Hello& suc
     return absl::OkStatus();
   }
   const bool keeps_scope =
-      proves_exit(successor, former) && successor.site() == former.site() &&
+      former.gateway() && proves_exit(successor, former) && successor.site() == former.site() &&
       successor.network_namespace_cookie() == former.network_namespace_cookie() &&
       successor.working_directory() == former.working_directory();
-  if (keeps_scope &&
-      successor.mount_table().SerializeAsString() == former.mount_table().SerializeAsString()) {
-    return absl::OkStatus();
+  if (keeps_scope && have_same_mounts(successor, former)) {
+    return check_socket_files(state, successor);
   }
   const bool may_be_renumbered =
       keeps_scope && !joins_devices(former.mount_table(), successor.mount_table());
@@ -330,9 +359,7 @@ absl::Status check_relocation(const ClusterState& state, const proto::Hello& suc
     const proto::AttachmentRecord& attachment = record->attachment();
     const proto::AttachmentUpdate& update = attachment.update();
     const proto::AttachmentSpec& spec = update.spec();
-    // may_open_address() checks a gateway of the attachment's site when it becomes a member.
-    if (std::ranges::count(update.members(), name, &proto::Member::switch_name) == 0 &&
-        !(spec.site().empty() && is_gateway_allowed(spec, successor))) {
+    if (!is_claim_granted(update, successor)) {
       continue;
     }
     const proto::SliceRecord* slice = state.store.find_slice(attachment.slice_name());
@@ -343,13 +370,15 @@ absl::Status check_relocation(const ClusterState& state, const proto::Hello& suc
       continue;
     }
     claim->is_new = true;
-    claim->former_claim = &*former_claim;
+    // A process that was no gateway has passed no check.
+    claim->former_claim = former.gateway() ? &*former_claim : nullptr;
     absl::Status status = check_reserved_claims(state, *slice, spec, {*claim});
     // The scope of a VNI is the cluster, and a shared listen address carries no tenant's frames to
     // another.
     if (status.ok() && !spec.has_vxlan()) {
       status = check_held_claims(state, *slice, spec, {*claim});
     }
+    claim->former_claim = &*former_claim;
     status.Update(check_relocated_claim(state, *slice, spec, *claim));
     if (!status.ok()) {
       return absl::FailedPreconditionError(
@@ -358,19 +387,35 @@ absl::Status check_relocation(const ClusterState& state, const proto::Hello& suc
                       std::string(status.message())));
     }
   }
-  return absl::OkStatus();
+  return check_socket_files(state, successor);
 }
 
 std::vector<std::string> list_new_claims(const ClusterState& state, const proto::SliceRecord& slice,
                                          EndpointId id, const proto::AttachmentSpec& spec) {
   const proto::AttachmentRecord* stored = state.store.find_attachment(id);
-  std::vector<std::string> gateways =
-      stored != nullptr ? subtract_claims(state.store, spec, stored->update().spec())
-                        : list_allowed_gateways(state.store, spec);
+  // No later check covers a named gateway, so a former `site` grants only the addresses that its
+  // gateways have opened or may open.
+  const auto list_ungranted_claims = [&](const proto::AttachmentSpec& former) {
+    std::vector<std::string> names = subtract_claims(state.store, spec, former);
+    if (former.site().empty() || !spec.site().empty() || spec.has_vxlan()) {
+      return names;
+    }
+    for (const std::string& name : list_named_gateways(spec)) {
+      const proto::Hello& gateway = state.get_identity(name);
+      if (std::ranges::count(names, name) == 0 &&
+          !(stored != nullptr && is_claim_granted(stored->update(), gateway)) &&
+          !may_open_address(state, slice, former, gateway)) {
+        names.push_back(name);
+      }
+    }
+    return names;
+  };
+  std::vector<std::string> gateways = stored != nullptr
+                                          ? list_ungranted_claims(stored->update().spec())
+                                          : list_allowed_gateways(state.store, spec);
   for (const AttachmentReport& report : list_attachment_reports(state, slice.id(), id)) {
     if (!state.store.is_current(report.status->version())) {
-      const std::vector<std::string> unreported =
-          subtract_claims(state.store, spec, report.status->spec());
+      const std::vector<std::string> unreported = list_ungranted_claims(report.status->spec());
       std::erase_if(gateways,
                     [&](const auto& name) { return std::ranges::count(unreported, name) == 0; });
     }
@@ -440,7 +485,8 @@ void reserve_former_scope(Step& step, const proto::Hello& successor) {
   const bool may_be_paused = !proves_exit(successor, former);
   const bool changes_site = former.site() != successor.site();
   if (step.state.get_feature_level() < kReservationLevel || !former.gateway() ||
-      !(may_be_paused || changes_site ||
+      !(may_be_paused || changes_site || !successor.gateway() ||
+        !have_same_mounts(former, successor) ||
         former.working_directory() != successor.working_directory())) {
     return;
   }
@@ -451,9 +497,12 @@ void reserve_former_scope(Step& step, const proto::Hello& successor) {
     return std::tuple(entry.slice_name(), entry.spec().SerializeAsString(),
                       entry.spec().has_vxlan() ? "" : entry.gateway().site());
   };
-  std::map<decltype(make_address_key(Entry())), size_t> scope_counts;
+  using AddressKey = decltype(make_address_key(Entry()));
+  std::map<AddressKey, size_t> scope_counts;
+  std::map<AddressKey, std::set<std::string>> file_keys;
   for (const auto& [entry_key, entry] : entries) {
     scope_counts[make_address_key(entry)] += entry.needs_force() ? 1 : 0;
+    file_keys[make_address_key(entry)].insert(make_file_key(entry));
   }
   const auto add_entry = [&](const proto::AttachmentSpec& spec, SliceId slice_id,
                              const std::string& full_name) {
@@ -471,8 +520,17 @@ void reserve_former_scope(Step& step, const proto::Hello& successor) {
       entry.mutable_gateway()->clear_network_namespace();
       entry.mutable_gateway()->clear_network_namespace_cookie();
     }
+    if (const std::set<std::string>& keys = file_keys[make_address_key(entry)];
+        keys.size() >= kMaxFormerScopeCount && !keys.contains(make_file_key(entry)) &&
+        entry.gateway().has_mount_table()) {
+      entry.mutable_gateway()->mutable_mount_table()->mutable_mounts(0)->set_source(
+          std::string(kAnyMountSource));
+    }
+    const bool changes_file =
+        !may_be_same_file(get_socket_file(spec, former), get_socket_file(spec, successor));
     if (may_be_paused ? !spec.has_vxlan() || scope_count == 0
-                      : changes_path || (changes_site && !spec.site().empty())) {
+                      : changes_path || changes_file || !successor.gateway() ||
+                            (changes_site && !spec.site().empty())) {
       merge_entry(entries, entry);
     }
   };

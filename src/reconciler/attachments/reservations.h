@@ -20,8 +20,9 @@ absl::Status check_reservations(const ClusterState& state, const proto::SliceRec
                                 const proto::AttachmentSpec& spec,
                                 const std::vector<std::string>& gateways);
 
-// Refuses a new process of a gateway if its machine, network namespace or working directory would
-// give one of its attachments an address that another slice holds, has reserved or may have had.
+// Refuses a new process of a gateway if its machine, network namespace, working directory or mounts
+// would give one of its attachments an address that another slice holds, has reserved or may have
+// had.
 absl::Status check_relocation(const ClusterState& state, const proto::Hello& successor);
 
 // The gateways at which `spec` gives attachment `id` of `slice` an address that it has neither in

@@ -101,6 +101,36 @@ absl::Status refuse_address(const proto::AttachmentSpec& spec,
                   fmt::join(causes, "; ")));
 }
 
+// For two claims of one socket or TAP name at processes of one gateway.
+bool is_same_local_address(const HeldClaim& claim, const HeldClaim& former_claim) {
+  proto::Hello former_scope = extract_scope_fields(*former_claim.gateway, {});
+  former_scope.clear_name();
+  return find_conflict(claim.claim, former_claim.claim, claim.owner,
+                       find_common_scope(*claim.gateway, former_scope))
+             .has_value() &&
+         may_be_same_file(claim.socket_file, former_claim.socket_file);
+}
+
+bool has_restored_scope(const StoreCache& store, const proto::SwitchRecord& record) {
+  return store.is_lossless_since(uint64_t{record.scope_generation()} << 32);
+}
+
+// Whether the socket or TAP name of `spec` is the same address at the gateway of `record` as it was
+// at the last loss of writes.
+bool keeps_restored_address(const ClusterState& state, const proto::AttachmentSpec& spec,
+                            const proto::SwitchRecord& record) {
+  const proto::Hello& restored =
+      has_restored_scope(state.store, record) ? record.restored_scope() : record.identity();
+  if (restored.name().empty()) {
+    return false;
+  }
+  const std::optional<HeldClaim> restored_claim = build_claim(spec, restored, 0, "");
+  const std::optional<HeldClaim> claim =
+      build_claim(spec, get_latest_identity(state, restored.name()), 0, "");
+  // A specification that is invalid at the gateway has no address there.
+  return !claim || (restored_claim && is_same_local_address(*claim, *restored_claim));
+}
+
 }  // namespace
 
 bool are_unknown_addresses_reserved(const ClusterState& state) {
@@ -131,11 +161,24 @@ uint32_t release_unknown_addresses(Step& step) {
   return 1;
 }
 
+void save_restored_scope(const StoreCache& store, proto::SwitchRecord& record) {
+  if (has_restored_scope(store, record)) {
+    return;
+  }
+  record.set_scope_generation(store.get_generation());
+  record.clear_restored_scope();
+  if (const proto::Hello& identity = record.identity(); identity.gateway()) {
+    proto::Hello& scope = *record.mutable_restored_scope() = extract_scope_fields(identity, {});
+    scope.set_working_directory(identity.working_directory());
+    *scope.mutable_mount_table() = identity.mount_table();
+  }
+}
+
 bool has_unknown_scope(const ClusterState& state, SliceId slice_id,
                        const proto::AttachmentSpec& spec, const std::string& gateway) {
   const proto::SwitchRecord* record = state.store.find_switch(gateway);
   if (spec.has_vxlan() || record == nullptr || !are_unknown_addresses_reserved(state) ||
-      !state.store.is_lossless_since(uint64_t{record->scope_generation()} << 32)) {
+      keeps_restored_address(state, spec, *record)) {
     return false;
   }
   const Session* session = state.observations.find_session(record->identity().incarnation());
@@ -191,14 +234,8 @@ absl::Status check_relocated_claim(const ClusterState& state, const proto::Slice
   if (!is_gateway_allowed(spec, *claim.gateway)) {
     return absl::OkStatus();
   }
-  proto::Hello former_scope = extract_scope_fields(*claim.former_claim->gateway, spec);
-  former_scope.clear_name();
-  const bool is_same_address =
-      spec.has_vxlan() ? has_stored_address(state.store, slice, spec, claim.gateway->site())
-                       : find_conflict(claim.claim, claim.former_claim->claim, claim.owner,
-                                       find_common_scope(*claim.gateway, former_scope))
-                             .has_value();
-  if (is_same_address && may_be_same_file(claim.socket_file, claim.former_claim->socket_file)) {
+  if (spec.has_vxlan() ? has_stored_address(state.store, slice, spec, claim.gateway->site())
+                       : is_same_local_address(claim, *claim.former_claim)) {
     return absl::OkStatus();
   }
   return are_unknown_addresses_reserved(state)

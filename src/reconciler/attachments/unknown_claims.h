@@ -16,9 +16,12 @@ std::string describe_unknown_addresses();
 // Returns the number of reservations that it ends.
 uint32_t release_unknown_addresses(Step& step);
 
+// Precedes each change of a gateway's identity in `record`. See SwitchRecord.restored_scope.
+void save_restored_scope(const StoreCache& store, proto::SwitchRecord& record);
+
 // Whether the unknown addresses are reserved, and the socket or TAP name of `spec` is new at
-// `gateway` although the stored slice allows it there: the gateway was added or relocated since the
-// backup, and does not serve that address.
+// `gateway` although the stored slice allows it there: the gateway was added since the backup or
+// has changed the scope of that address, and does not serve it.
 bool has_unknown_scope(const ClusterState& state, SliceId slice_id,
                        const proto::AttachmentSpec& spec, const std::string& gateway);
 

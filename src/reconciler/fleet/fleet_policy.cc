@@ -460,6 +460,34 @@ void cordon_standby_switches(Step& step, std::span<const std::string> names) {
   }
 }
 
+std::optional<proto::Cordons> list_operator_cordons(const StoreCache& store) {
+  const proto::FleetRecord& fleet = store.get_fleet();
+  proto::Cordons cordons;
+  *cordons.mutable_cordoned_switches() = fleet.cordoned_switches();
+  *cordons.mutable_cordoned_machines() = fleet.cordoned_machines();
+  *cordons.mutable_cordoned_racks() = fleet.cordoned_racks();
+  *cordons.mutable_cordoned_sites() = fleet.cordoned_sites();
+  return cordons.ByteSizeLong() != 0 ? std::optional(std::move(cordons)) : std::nullopt;
+}
+
+void adopt_operator_cordons(Step& step, const proto::Cordons& cordons) {
+  proto::FleetRecord& fleet = edit_fleet(step);
+  fleet.set_adopted_cordons_generation(step.store.get_generation());
+  for (const auto& [noun, names, stored_names] :
+       {std::tuple("switch", &cordons.cordoned_switches(), fleet.mutable_cordoned_switches()),
+        std::tuple("machine", &cordons.cordoned_machines(), fleet.mutable_cordoned_machines()),
+        std::tuple("rack", &cordons.cordoned_racks(), fleet.mutable_cordoned_racks()),
+        std::tuple("site", &cordons.cordoned_sites(), fleet.mutable_cordoned_sites())}) {
+    for (const std::string& name : *names) {
+      if (!contains_name(*stored_names, name)) {
+        update_name(*stored_names, name, true);
+        step.events.push_back(
+            fmt::format("{} {} was cordoned after the backup, and stays so", noun, name));
+      }
+    }
+  }
+}
+
 void update_standby(Step& step, std::span<const std::string> removed,
                     std::span<const std::string> added) {
   proto::FleetRecord& fleet = edit_fleet(step);

@@ -47,6 +47,10 @@ absl::StatusOr<std::vector<std::string>> uncordon_switches(Step& step,
                                                            const proto::SwitchSelector& selector);
 // Adds a cordon that `uncordon --standby` removes, unlike an operator's own.
 void cordon_standby_switches(Step& step, std::span<const std::string> names);
+// Without those of a consolidation. Absent if there is none.
+std::optional<proto::Cordons> list_operator_cordons(const StoreCache& store);
+// Adds the cordons of lost writes, and sets FleetRecord.adopted_cordons_generation.
+void adopt_operator_cordons(Step& step, const proto::Cordons& cordons);
 // Takes the switches `removed` off standby, then puts `added` on standby.
 void update_standby(Step& step, std::span<const std::string> removed,
                     std::span<const std::string> added);

@@ -9,6 +9,7 @@
 #include "reconciler/attachments/claim_releases.h"
 #include "reconciler/attachments/held_claim.h"
 #include "reconciler/attachments/reservations.h"
+#include "reconciler/attachments/unknown_claims.h"
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/name_checks.h"
@@ -74,16 +75,6 @@ bool can_register(const ClusterState& state, const Session& session) {
          (registered.empty() || session.predecessors.contains(registered));
 }
 
-// Whether each socket and TAP name is the same address for both processes of a gateway.
-bool has_same_scope(const proto::Hello& former, const proto::Hello& successor) {
-  return former.gateway() && former.site() == successor.site() &&
-         former.machine() == successor.machine() &&
-         former.network_namespace() == successor.network_namespace() &&
-         (former.network_namespace_cookie() == successor.network_namespace_cookie() ||
-          former.network_namespace_cookie() == 0) &&
-         former.working_directory() == successor.working_directory();
-}
-
 // A controller of release 0.2.0 registers a process without a version. A lost write may have
 // registered the same process again.
 void update_registration_version(Step& step, const std::string& name) {
@@ -101,11 +92,59 @@ void update_registration_version(Step& step, const std::string& name) {
   }
 }
 
+// Whether a generation whose writes may be lost has sent `registration`.
+bool precedes_loss(const StoreCache& store, const proto::Registration& registration) {
+  return registration.store_id() == store.get_meta().slice_id_offset() &&
+         !store.is_lossless_since(registration.first_id());
+}
+
+bool has_unadopted_own_cordon(const StoreCache& store, const proto::Hello& hello) {
+  const proto::SwitchRecord* record = store.find_switch(hello.name());
+  return hello.registration().is_cordoned() && precedes_loss(store, hello.registration()) &&
+         record != nullptr &&
+         !store.is_lossless_since(record->identity().registration().first_id());
+}
+
+// Whether `hello` shows the cordons before a loss of writes, even none, and the store needs them.
+bool can_return_cordons(const StoreCache& store, const proto::Hello& hello) {
+  return !store.is_lossless_since(uint64_t{store.get_fleet().adopted_cordons_generation()} << 32) &&
+         hello.registration().version() != 0 && precedes_loss(store, hello.registration());
+}
+
+// Only the latest registration counts, because a process that was disconnected may have cordons
+// that have ended.
+void adopt_lost_fleet_cordons(Step& step, const std::string& name) {
+  const ClusterState& state = step.state;
+  const auto is_candidate = [&](const Session& session) {
+    return session.reachable && can_return_cordons(step.store, session.identity) &&
+           state.get_identity(session.identity.name()).incarnation() ==
+               session.identity.incarnation();
+  };
+  const Session* own = state.observations.find_session(state.get_identity(name).incarnation());
+  if (own == nullptr || !is_candidate(*own)) {
+    return;
+  }
+  const auto make_sort_key = [](const proto::Hello& hello) {
+    return std::tuple(hello.registration().first_id() >> 32, hello.registration().revision(),
+                      std::string_view(hello.name()));
+  };
+  const auto is_later = [&](const auto& entry) {
+    return make_sort_key(entry.second.identity) > make_sort_key(own->identity) &&
+           is_candidate(entry.second);
+  };
+  if (step.has_writes() || !step.has_elapsed(state.generation_loaded_at, kLostRegistrationDelay) ||
+      std::ranges::any_of(state.observations.get_sessions(), is_later)) {
+    step.schedule_retry(kMemberFailureTimeout);
+    return;
+  }
+  adopt_operator_cordons(step, own->identity.registration().cordons());
+}
+
 void adopt_lost_cordon(Step& step, const std::string& name) {
   const Session* session =
       step.state.observations.find_session(step.state.get_identity(name).incarnation());
   if (step.has_writes() || session == nullptr ||
-      !has_unadopted_cordon(step.store, session->identity)) {
+      !has_unadopted_own_cordon(step.store, session->identity)) {
     return;
   }
   // The Hello stays the same after an operator has ended the cordon.
@@ -194,19 +233,15 @@ proto::Registration make_registration(const StoreCache& store, const proto::Swit
   registration.set_is_cordoned(!identity.is_stopping() && is_cordoned(store, identity));
   registration.set_is_cordoned_by_consolidation(
       is_cordoned_by_consolidation(store, identity.name()));
+  if (std::optional<proto::Cordons> cordons = list_operator_cordons(store)) {
+    *registration.mutable_cordons() = *std::move(cordons);
+  }
   return registration;
 }
 
 bool has_unadopted_cordon(const StoreCache& store, const proto::Hello& hello) {
-  const proto::Registration& registration = hello.registration();
-  if (!registration.is_cordoned() ||
-      registration.store_id() != store.get_meta().slice_id_offset() ||
-      store.is_lossless_since(registration.first_id())) {
-    return false;
-  }
-  const proto::SwitchRecord* record = store.find_switch(hello.name());
-  return record != nullptr &&
-         !store.is_lossless_since(record->identity().registration().first_id());
+  return has_unadopted_own_cordon(store, hello) ||
+         (hello.registration().has_cordons() && can_return_cordons(store, hello));
 }
 
 bool is_registered_before(const proto::Registration& first, const proto::Registration& second) {
@@ -341,8 +376,8 @@ void register_switch(Step& step, const std::string& name) {
     reserve_former_scope(step, session.identity);
     proto::SwitchRecord& record =
         *step.edit_record(make_key(kSwitchPrefix, name)).mutable_switch_record();
-    if (session.identity.gateway() && !has_same_scope(record.identity(), session.identity)) {
-      record.set_scope_generation(step.store.get_generation());
+    if (session.identity.gateway()) {
+      save_restored_scope(step.store, record);
     }
     auto& former = *record.mutable_former_incarnations();
     if (!registered.empty()) {
@@ -364,6 +399,7 @@ void register_switch(Step& step, const std::string& name) {
   record_restart_in_place(step, name);
   record_relay_secret(step, name);
   confirm_switch(step, name);
+  adopt_lost_fleet_cordons(step, name);
 }
 
 bool are_lost_registrations_pending(const Step& step) {

@@ -10,8 +10,8 @@ absl::Status check_hello(const StoreCache& store, const proto::Hello& hello);
 // What the process that is registered in `record` returns in its later Hellos.
 proto::Registration make_registration(const StoreCache& store, const proto::SwitchRecord& record);
 
-// Whether the process was cordoned before a loss of writes, and the store has yet to account for
-// it.
+// Whether the process knows of a cordon from before a loss of writes, and the store has yet to
+// account for it.
 bool has_unadopted_cordon(const StoreCache& store, const proto::Hello& hello);
 
 // Whether the process with `first` is known to have got a name before the one with `second`.
