@@ -133,7 +133,11 @@ void InteractiveControl::finish_round(Time now) {
   overflow_round_count_ = std::max(overflow_round_count_ - 1, 0);
   if (loss_ratio > kMaxLossRatio) {
     reduce_for_loss(round, target_window);
-    if (round.was_blocked && round.lost_count > 0 && is_loss_recurring) {
+    // A stalled receiver acknowledges a whole window at once, after which no stream waits for the
+    // path.
+    const bool was_throttled =
+        round.was_blocked || (round.was_limited && estimate_stall_delay() > Duration{});
+    if (was_throttled && round.lost_count > 0 && is_loss_recurring) {
       random_loss_.handle_lossy_round(delivered_bytes * (1.0s / (now - round.start_time)), now);
     }
     loss_horizon_ = now;

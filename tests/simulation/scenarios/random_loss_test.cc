@@ -82,25 +82,42 @@ TEST_P(LossWithLongHostStalls, DropsNoPacket) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LossWithLongHostStalls, ::testing::Range<uint64_t>(1, 4));
 
-// Only the receiver stalls. About one seed in ten loses packets.
-TEST(LossWithStallsOfOneHost, KnownBugCostsPackets) {
+enum class StalledSwitch { kSender, kReceiver };
+
+uint64_t count_lost_packets_with_stalls(StalledSwitch stalled, uint64_t seed) {
+  Scenario scenario(
+      {.seed = seed,
+       .chain = {.bits_per_s = 100'000'000},
+       .gateway_sites = {0, 1},
+       .profile = {.wan_delay = 20ms, .jitter = 0us, .burst_loss_probability = 0.15}});
+  Process& process =
+      stalled == StalledSwitch::kSender ? scenario.get_host(0) : scenario.get_gateway(1);
+  scenario.start_traffic(200us, 1400);
+  scenario.environment.schedule_action(2s, [&] { start_loss(scenario, 0, 5s); });
+  for (const Time end = scenario.environment.get_time() + 7s;
+       scenario.environment.get_time() < end;) {
+    const Duration stall = scenario.environment.random.draw_duration(80ms);
+    scenario.start_fault(create_pause(process), stall);
+    scenario.run_for(stall + 500us);
+  }
+  scenario.expect_no_violation();
+  return scenario.count_lost_packets();
+}
+
+// The parameter is the seed.
+using LossWithStallsOfTheReceiver = ::testing::TestWithParam<uint64_t>;
+
+TEST_P(LossWithStallsOfTheReceiver, DropsNoPacket) {
+  EXPECT_EQ(count_lost_packets_with_stalls(StalledSwitch::kReceiver, GetParam()), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LossWithStallsOfTheReceiver, ::testing::Values(2, 9, 58, 81));
+
+// About one seed in ten loses packets.
+TEST(LossWithStallsOfTheSender, KnownBugCostsPackets) {
   uint64_t lost_count = 0;
   for (uint64_t seed = 1; seed <= 100 && lost_count == 0; ++seed) {
-    Scenario scenario(
-        {.seed = seed,
-         .chain = {.bits_per_s = 100'000'000},
-         .gateway_sites = {0, 1},
-         .profile = {.wan_delay = 20ms, .jitter = 0us, .burst_loss_probability = 0.15}});
-    scenario.start_traffic(200us, 1400);
-    scenario.environment.schedule_action(2s, [&] { start_loss(scenario, 0, 5s); });
-    for (const Time end = scenario.environment.get_time() + 7s;
-         scenario.environment.get_time() < end;) {
-      const Duration stall = scenario.environment.random.draw_duration(80ms);
-      scenario.start_fault(create_pause(scenario.get_gateway(1)), stall);
-      scenario.run_for(stall + 500us);
-    }
-    scenario.expect_no_violation();
-    lost_count = scenario.count_lost_packets();
+    lost_count = count_lost_packets_with_stalls(StalledSwitch::kSender, seed);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0) << "MOV-29", "MOV-29");
 }
