@@ -1,4 +1,4 @@
-# MOV-12: stalls in the simulator (partly fixed; the rest given up after two built attempts)
+# MOV-12: stalls in the simulator (partly fixed; the rest given up after three built attempts)
 
 **Found by** the simulator; see [its findings](../simulator-findings-v2.md).
 
@@ -31,3 +31,19 @@ Seeds 1096, 654, 9743 and 415 were not replayed on their commits, so it is unkno
 Most of that log is literals of delivered packets, so a copy seemed smaller. A second build reported a backup as lagging, while still sending it the log, once a commit was 300 ms late
 and the backup lacked over 1 MiB plus twice the state. Sixteen variants of the test's scenario ran with and without it. Further epochs began, but the worst delay after the crash
 stayed at 10.8 to 10.9 s. A pause of the near backup for 1 s under the full load stalled traffic for 13.5 s instead of 1 s. The cause was not traced, and the build was dropped.
+
+A third build stopped the log of such a backup too: once a commit was 300 ms late, the primary dropped an answering voter with over 1 MiB of unsent log as lagging. The table has the worst delay in the test's scenario, in one run each.
+
+| Fault | Before, s | With that build, s |
+|---|---|---|
+| The near backup crashes | 10.7 | 1.8 |
+| It pauses for 1 s | 1.0 | 1.0 |
+| The primary pauses for 3.3 s (MOV-402) | 3.3 | 11.4 |
+| The near backup crashes, and the controllers are cut off for 15 s | 10.7 | 15.5 |
+
+So a copy does end the stall, but the build was dropped for its last two rows.
+
+- After the primary's pause, the recovery made the lagging member the survivor's backup, and that repair was armed for 10.7 s. By inference it waited for the same log. The fence also kept the primary from ending the stall at its return.
+- A dropped backup returns only through a controller, so a majority no longer suffices for the traffic.
+
+A fix must keep sending the log until a controller has fenced the set, and that recovery must retire the lagging member and take a member that returns.

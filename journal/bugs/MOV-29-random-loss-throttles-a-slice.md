@@ -161,4 +161,30 @@ The remaining seeds lost 28 to 2,328 packets, against up to 11,795 before, and w
 
 **Cost.** While a switch stalls for over 8 ms, its paths can keep that much more queue on a narrow link. It was not run on real processes.
 
-**Tests.** `LossWithLongHostStalls.DropsNoPacket` is the former expected failure, with two more seeds. `LossWithStallsOfOneHost.KnownBugCostsPackets` has the remainder.
+**Tests.** `LossWithLongHostStalls.DropsNoPacket` is the former expected failure, with two more seeds.
+
+## Loss beside stalls of one host (fixed for the receiver)
+
+**Causes.** Traces of five losing seeds showed that the probe for random loss began a second or more late, or never, while each lossy round reduced the window.
+
+- A stalled receiver acknowledges a whole window at once. No stream then waits for the path, so the round did not count as blocked, which the probe required.
+- A stalled sender reads a batch of acknowledgements with nearly equal round trips. The RTT's variation collapses, and it bounds the delay that stalls may explain, so the path seemed to have a queue.
+
+**Fix.** If stalls explain a part of the RTT, a window that is half in use suffices for a probe.
+
+The first three columns have the simulated seeds that lost packets, with 15% of loss and stalls of up to 80 ms. The last two are the cost on a link of 30 Mbit/s with 20 ms of queue and no random loss:
+a burst of 1.8 times its rate, while every switch stalls for up to 30 ms. They are means of 36 seeds, or of 12 where marked.
+
+| Variant | The receiver stalls | The sender | Both | Dropped datagrams | Worst delay, ms |
+|---|---|---|---|---|---|
+| Before | 12 of 200 | 20 of 200 | 5 of 200 | 2,298 | 1,102 |
+| A: a half-used window starts the probe (chosen) | 0 of 200 | | | 2,319 | 1,128 |
+| B: it also lets the window grow | 0 of 100 | 2 of 50 | 2 of 50 | 2,356 | 1,143 |
+| A, and for 5 s of new loss the whole stall is no queue | | 0 of 100 | 1 of 100 | 2,087 | 1,443 |
+| B, and the same | 0 of 200 | 0 of 200 | 0 of 200 | 6,301 (12) | 1,504 (12) |
+
+The last two variants fix the sender's case, but take a real queue for a stall, and so were not kept. A fix needs the time at which an acknowledgement arrived, instead of that at which it was read.
+
+**Cost.** With the ring of `SaturatedLink` and such stalls, 12 seeds dropped 11% more datagrams with 20 ms of queue, and 18% fewer with 5 ms. It was not run on real processes.
+
+**Tests.** `LossWithStallsOfTheReceiver.DropsNoPacket` is the former expected failure. Its four seeds lost 101 to 5,461 packets without the fix. `LossWithStallsOfTheSender.KnownBugCostsPackets` has the remainder.
