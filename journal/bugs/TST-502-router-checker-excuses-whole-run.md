@@ -8,4 +8,7 @@
 
 **Test.** `Checkers.EndAGatewaysFaultWindowAtTheNextDeliveryThroughARouter` forges a loss after the window.
 
+**The default ingress queue.** Seeds with `--standbys` set `queue_delay_ms` to 0, because a managed queue reorders different flows. `--managed-queues` keeps the default, with one flow per slice.
+Seeds 1 to 110 had no violation and no `queue_delay` drop at their gateways' last processes. Several flows would need a checker that orders each flow and attributes drops from the longest one.
+
 **Remaining.** `StateLost` is accepted after any two crashes of a set, and the lab and the feature audit excuse all lanes for one lane's fault.

@@ -23,6 +23,8 @@ add_test(NAME simulation.MovesAddNoLoss
          COMMAND zinnia-simulator --compare-moves --seeds 20 --jobs ${job_count} --keep-going)
 add_test(NAME simulation.SeededSampleWithStandbys
          COMMAND zinnia-simulator --standbys --seeds 30 --jobs ${job_count} --keep-going)
+add_test(NAME simulation.SeededSampleWithManagedQueues
+         COMMAND zinnia-simulator --managed-queues --seeds 12 --jobs ${job_count} --keep-going)
 add_test(NAME simulation.SeededSampleWithRouters
          COMMAND zinnia-simulator --routers --seeds 30 --jobs ${job_count} --keep-going)
 add_test(NAME simulation.SeededSampleWithSiteDiversity
@@ -48,6 +50,7 @@ set_tests_properties(simulation.SeededSampleWithTransfers
                      simulation.SeededSampleWithTransfersAndLanes
                      simulation.SeededSampleWithLanes simulation.SeededSampleWithVxlanLanes
                      simulation.SeededSample simulation.SeededSampleWithStandbys
+                     simulation.SeededSampleWithManagedQueues
                      simulation.SeededSampleWithRouters simulation.MovesAddNoLoss
                      simulation.SeededSampleWithSiteDiversity
                      simulation.SeededSampleWithShards simulation.SeededSampleWithShardedRouters

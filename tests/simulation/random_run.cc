@@ -56,6 +56,16 @@ void draw_site_diversity(Random& random, Profile& profile) {
   }
 }
 
+// A managed queue reorders different flows, which DeliveryChecker would report.
+void enable_managed_queues(Profile& profile) {
+  profile.max_flow_count = 1;
+  for (proto::SliceSpec& spec : profile.slice_specs) {
+    for (proto::AttachmentSpec& attachment : *spec.mutable_attachments()) {
+      attachment.clear_queue_delay_ms();
+    }
+  }
+}
+
 // The moves of other slices would end the run after few transfers.
 void enable_transfers(Random& random, Profile& profile) {
   profile.has_transfers = true;
@@ -89,12 +99,16 @@ RunResult run_with_faults(const RunOptions& options, uint64_t move_count, RunVar
   if (variant == RunVariant::kRouters) {
     draw_mesh_topology(random, profile.slice_specs.back());
   }
-  const bool has_standbys = variant == RunVariant::kStandbys;
+  const bool has_standbys =
+      variant == RunVariant::kStandbys || variant == RunVariant::kManagedQueues;
   for (size_t index = 0; has_standbys && index < profile.slice_specs.size(); ++index) {
     for (const int side : {0, 1}) {
       set_mobility(profile.slice_specs[index], index, side,
                    random.draw_option({Mobility::kStream, Mobility::kFloating}));
     }
+  }
+  if (variant == RunVariant::kManagedQueues) {
+    enable_managed_queues(profile);
   }
   profile.connection_reset_probability = random.draw_option({0.0, 0.0, 0.005, 0.1});
   if (has_site_diversity) {

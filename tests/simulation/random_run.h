@@ -17,6 +17,8 @@ enum class RunVariant {
   kChains,
   // Attachments move and fail over too.
   kStandbys,
+  // The same with one flow, and the default `queue_delay_ms` of floating addresses.
+  kManagedQueues,
   // The last slice is a mesh.
   kRouters,
   // See run_with_lanes().
