@@ -185,6 +185,7 @@ a burst of 1.8 times its rate, while every switch stalls for up to 30 ms. They a
 
 The last two variants fix the sender's case, but take a real queue for a stall, and so were not kept. A fix needs the time at which an acknowledgement arrived, instead of that at which it was read.
 
-**Cost.** With the ring of `SaturatedLink` and such stalls, 12 seeds dropped 11% more datagrams with 20 ms of queue, and 18% fewer with 5 ms. It was not run on real processes.
+**Cost.** With the ring of `SaturatedLink` and such stalls, 12 seeds dropped 11% more datagrams with 20 ms of queue, and 18% fewer with 5 ms.
+Seeds 1 to 100 of the simulator, without options and with `--standbys`, had no violation before or after, and dropped as many datagrams to within 1.1%. It was not run on real processes.
 
 **Tests.** `LossWithStallsOfTheReceiver.DropsNoPacket` is the former expected failure. Its four seeds lost 101 to 5,461 packets without the fix. `LossWithStallsOfTheSender.KnownBugCostsPackets` has the remainder.
