@@ -37,6 +37,16 @@ Limiting a segment to a third of the window gained nothing: four seeds dropped 1
 A stall of 2 s in `--standbys --seed 88` of a development build was no collapse. Every stream advanced, except one whose receiver had no room. Several links had 2 to 4 MB to send at about 100 kB/s,
 just after a vswitch's move. That seed stalled again later, and [MOV-602](MOV-602-urgent-range-waits-behind-logs.md) has the cause of that run.
 
+Changing only the probes of a path with a queue gained too little, and nothing was kept. The table has the sums of eight seeds of that ring, over 8 s with 5 ms of queue.
+
+| Probes | Dropped datagrams | Delivered packets |
+|---|---|---|
+| Unchanged | 163,617 | 10,972 |
+| Carry no data while the window is under 32 KiB | 142,133 | 10,438 |
+| Count as lost bytes | 143,505 | 9,609 |
+| Back off under a backlog too | 160,844 | 10,347 |
+| The first and the last change | 140,341 | 10,749 |
+
 **Tests.** `SaturatedShortQueue.KnownBugDropsManyDatagrams` is the expected failure. `LossOnALongerRoute.DropsNoPacket` loses 8,037 packets with the limit.
 
 ## Open: a needless fence (seed 111)
