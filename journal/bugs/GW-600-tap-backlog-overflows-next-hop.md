@@ -19,7 +19,6 @@ The limit needs feature level 4, because a restart in place into 0.3.0 would inh
 These runs had `net.bridge.bridge-nf-call-iptables=0`.
 
 **Open.** With that setting at 1, the same three cases still lost 417 to 1,129 packets, and a routed hop loses too. The inferred cause is that the kernel detaches such a packet from the device's socket before the qdisc, after which nothing tells the writer of its fate.
-Only pacing could help there. It was not built: a gateway's egress has no arrival times, so it cannot tell a backlog from a tenant whose rate has risen, and would throttle the latter.
 
 **Cost.** An overloaded port of a bridge now delays the attachment's packets for its other ports, where it used to drop only its own. A stopped port stalls them for up to 400 ms in every 10 s. The effect on throughput was not measured.
 
@@ -27,7 +26,7 @@ Only pacing could help there. It was not built: a gateway's egress has no arriva
 
 ## Why a routed hop has no fix
 
-No further code was built. These are the ways in which the gateway could learn the next queue's state, or do without it:
+These are the ways in which the gateway could learn the next queue's state, or do without it:
 
 | Way | Why it fails |
 |---|---|
@@ -36,3 +35,29 @@ No further code was built. These are the ways in which the gateway could learn t
 | Pacing by the frames' original spacing | At the original rate the backlog never drains, so each pause adds its delay for good. At k times that rate, it overflows the queue of any tenant that uses over 1/k of its link. |
 
 A refusal fails too: routing is configured after the port has opened, outside the gateway's view, and loses nothing with a sufficient queue.
+
+## Four designs that were built
+
+All are in `TapWriter`, as [one prototype](../alternatives/routed-tap-backpressure.patch) in which `TAP_DESIGN` selects the design. None was kept.
+
+- `route` looks up each IPv4 destination's device and its bridge ports. After every 64 packets it reads their root qdiscs, and the output waits while one holds 128 packets.
+- `growth` needs no route. It reads all root qdiscs after every 64 packets, and waits for one that has grown to 128 packets.
+- `hold` is `route`, but keeps up to 4 MiB of the waiting destinations' frames in the gateway, so that other destinations continue.
+- `pace` writes at 1.25 times the rate of the last 100 ms, and at least 1,000 packets/s.
+
+The load is that of the expected failure: 2,500 frames of 1,200 bytes, routed to 2 Mbit/s with a queue of 1,000. One more frame follows them, and its delay is measured from the start of the burst.
+Each value is one run on an overloaded machine.
+
+| | Unchanged | `route` | `growth` | `hold` | `pace` |
+|---|---|---|---|---|---|
+| The expected failure's assertion | fails | holds | holds | holds | fails |
+| Drops of the qdisc | 1,490 | 0 | 0 | 0 | 1,312 |
+| Delay of a frame for an idle device | 0.06 s | 11.4 s | 11.4 s | 0.02 s | 0.93 s |
+| Delay of a frame for an idle `htb` class of the same device | 0.02 s | 11.4 s | 11.4 s | 11.4 s | 0.91 s |
+| Drops with the TAP device in the tenant's namespace | 1,493 | 1,495 | 1,494 | 1,493 | 1,330 |
+| Time for a first burst of 20,000 frames to an idle device | 0.29 s | 0.32 s | 0.29 s | 0.33 s | 1.88 s |
+
+Three designs lose nothing in the test, but each makes unrelated traffic wait for the whole backlog, and none helps in the namespace that the manual advises.
+`hold` is the closest. It would have to predict each frame's class, which means running the kernel's filters, marks and policy routes in the gateway.
+A limit on the wait does not separate the cases: the test needs a wait of at least 7 s, and to the gateway it looks like a lasting overload.
+The prototypes also read the qdiscs on the packet thread, where the rtnetlink lock can block all tenants. `br_netfilter` was not measured.

@@ -40,3 +40,21 @@ equals the qdisc's, and adds 20 frames that the qdisc always refuses. The gatewa
 **No refusal is possible either.** The qdisc and the other senders can change at any time, and the gateway learns of the drop only from a counter that includes their packets. Refusing every locked qdisc would refuse Linux's default, `fq_codel`.
 
 **Expected failure.** `test_known_bug_gw_70_a_concurrent_enqueue_hides_a_drop_from_the_slice` sends frames that the qdisc always refuses, and requires the slice to count each. It skips itself only if a plain socket sees no hidden drop in 3 s, as on an earlier kernel.
+
+At first it compared the slice's whole count, which includes 10 drops from the setup, so it failed even if every frame was counted. It now subtracts them.
+One of four runs then saw no hidden drop in 10 rounds, so it has up to 30. In 12 further runs the bug showed by round 8.
+
+## Transmit timestamps in the gateway
+
+A [prototype](../alternatives/vxlan-transmit-timestamps.patch) also requests the driver's timestamp of each send. Once a socket's send queue is empty, it counts the sends without one as `attachment_down`. It was not kept.
+
+| | Unchanged | Prototype |
+|---|---|---|
+| Counted, of 100 frames that the qdisc refuses | 80 | 100 |
+| Runs in which the expected failure's assertion held for 10 rounds | 1 of 4 | 4 of 4 |
+| Counted as dropped while all of 500 frames arrived through `macvlan` | 0 | 508, with other frames |
+| The gateway's CPU time per single datagram, three runs on an overloaded machine | 13.8 to 15.4 µs | 14.5 to 16.5 µs |
+
+It counts the hidden drops, but cannot repeat the frames, and a driver without timestamps makes it count every delivered frame.
+Counting only between two confirmed sends of a socket would avoid that case. By inference, it would still count delivered frames behind `netem`, which releases a packet's memory before it is sent,
+and after an overflow of the error queue. Such an overflow would also discard the timestamps that `NeighborQueueProbe` needs.

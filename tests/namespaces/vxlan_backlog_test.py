@@ -13,6 +13,8 @@ from namespace_test_base import FIREWALL, NamespaceTest, run_tests
 DATAGRAM_COUNT = 1500
 OVERSIZED_COUNT = 20
 RESOLUTION_COUNT = 200
+# A drop is hidden mostly while the gateway repeats a frame, which it does once per WAIT_BACKOFF_S.
+MAX_ROUND_COUNT = 30
 MIN_WINDOW_SIZE = 96 * 1024
 # kProgressTimeout and kWaitBackoff of VxlanSender.
 PROGRESS_TIMEOUT_S = 0.3
@@ -306,12 +308,16 @@ class VxlanBacklogTest(NamespaceTest):
                 "taskset", "-c", str(self.host_cpus[0]), sys.executable, "-c", HIDDEN_DROP_PROBE,
                 f"172.16.{self.server.index}.2"])):
             self.skipTest("this kernel has reported every drop to a plain socket")
+        # The slice has already counted drops during its setup.
+        time.sleep(REPORT_DELAY_S)
+        former_count = self.read_refused_count("hidden")
         # The qdisc refuses each of these frames, so the slice must count them all.
         with self.assertRaises(AssertionError, msg="GW-70 no longer shows"):
-            for round_count in range(1, 11):
+            for round_count in range(1, MAX_ROUND_COUNT + 1):
                 self.send_datagrams(OVERSIZED_COUNT, 1300)
                 time.sleep(REPORT_DELAY_S)
-                self.assertEqual(self.read_refused_count("hidden"), round_count * OVERSIZED_COUNT)
+                self.assertEqual(self.read_refused_count("hidden") - former_count,
+                                 round_count * OVERSIZED_COUNT)
 
 
 if __name__ == "__main__":
