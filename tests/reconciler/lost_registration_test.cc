@@ -244,6 +244,23 @@ TEST_F(LostRegistrationTest, RestoreTakesTheCordonsOfTheLatestRegistration) {
   EXPECT_FALSE(switches["gw1"].hello.registration().has_cordons());
 }
 
+// RST-1242
+TEST_F(LostRegistrationTest, RestoreKeepsAnOperatorsCordonBesideThatOfAConsolidation) {
+  start_switch("s5").hello.mutable_registration();
+  run_for(1s);
+  create_slice();
+  backup = store;
+  run_operation("consolidate { cordon: true }");
+  run_for(1s);
+  ASSERT_TRUE(switches["s5"].hello.registration().is_cordoned_by_consolidation());
+  run_operation("cordon { machine: 'machine-s5' }");
+  run_for(1s);
+  restore_backup();
+  run_for(5s);
+  run_operation("uncordon { standby: true }");
+  EXPECT_TRUE(get_core().get_switch("s5")->cordoned());
+}
+
 // RST-700: no process outlives the restore.
 TEST_F(LostRegistrationTest, KnownBugRestoreDropsACordonIfEveryProcessHasRestarted) {
   run_operation("cordon { name: 's4' }");

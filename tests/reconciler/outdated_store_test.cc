@@ -783,6 +783,85 @@ TEST_F(OutdatedStoreTest, RecreatedSliceIsAdopted) {
   expect_adoption(make_spec());
 }
 
+// RST-1228. The parameter is the number of replicas that miss the deletion of the first slice.
+class LeftoverReplicasTest : public OutdatedStoreTest, public ::testing::WithParamInterface<int> {
+ protected:
+  LeftoverReplicasTest() {
+    restart_switch("s6");
+    restart_switch("gw3");
+    leftover_names.resize(GetParam());
+    set_connected(leftover_names, false);
+    delete_slice();
+    EXPECT_EQ(release_addresses("acme"), absl::OkStatus());
+    proto::VSwitchSpec& vswitch = *later_spec.mutable_vswitches(0);
+    vswitch.set_initial_switch("s4");
+    vswitch.set_initial_backups(0, "s5");
+    vswitch.set_initial_backups(1, "s6");
+    for (proto::AttachmentSpec& attachment : *later_spec.mutable_attachments()) {
+      attachment.set_gateway("gw3");
+    }
+    create_slice(later_spec);
+    later_id = read_placement().slice_id();
+  }
+  void expect_later_slice() {
+    ASSERT_EQ(apply_spec(later_spec), absl::OkStatus());
+    EXPECT_EQ(read_placement().slice_id(), later_id);
+    EXPECT_EQ(get_core().check_tenant_access("acme"), absl::OkStatus());
+    EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  }
+
+  std::vector<std::string> leftover_names{"s1", "s2", "s3"};
+  proto::SliceSpec later_spec = make_spec();
+  uint64_t later_id = 0;
+};
+
+TEST_P(LeftoverReplicasTest, DoNotOutrankTheSliceThatTheGatewaysServe) {
+  restore_store(backup);
+  set_connected(leftover_names, true);
+  run_for(3s);
+  EXPECT_NE(read_placement().version() >> 32, store.generation);
+  expect_later_slice();
+  EXPECT_THAT(switches["s1"].statuses, IsEmpty());
+}
+
+TEST_P(LeftoverReplicasTest, YieldToTheSliceOfAGatewayThatConnectsLate) {
+  set_connected({"gw3"}, false);
+  restore_store(backup);
+  set_connected(leftover_names, true);
+  run_for(3s);
+  set_connected({"gw3"}, true);
+  expect_later_slice();
+}
+
+TEST_P(LeftoverReplicasTest, AreNotAdoptedByAStoreThatLacksBothSlices) {
+  restore_store(empty_backup);
+  set_connected(leftover_names, true);
+  expect_later_slice();
+}
+
+INSTANTIATE_TEST_SUITE_P(Replicas, LeftoverReplicasTest, ::testing::Values(1, 3));
+
+// RST-1250: v1 is not in the backup, and its switches have restarted.
+TEST_F(OutdatedStoreTest, KnownBugALostVSwitchThatTheBackupLacksBlocksApplyAndRecover) {
+  restart_switch("s6");
+  proto::SliceSpec spec = make_spec(2);
+  proto::VSwitchSpec& added = *spec.mutable_vswitches(1);
+  added.set_initial_switch("s4");
+  added.set_initial_backups(0, "s5");
+  added.set_initial_backups(1, "s6");
+  create_slice(spec);
+  set_replicas_running(false);
+  for (const char* name : {"s4", "s5", "s6"}) {
+    start_switch(name);
+  }
+  restore_store(backup);
+  proto::RecoverRequest request;
+  request.set_slice("acme");
+  request.set_accept_state_loss(true);
+  const bool is_accepted = apply_spec(spec).ok() || send_request(request).status.ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_accepted), "is_accepted");
+}
+
 TEST_F(OutdatedStoreTest, RecreatedVSwitchAndAttachmentAreAdopted) {
   create_slice(make_spec(2));
   backup = store;

@@ -237,16 +237,19 @@ bool has_unrecorded_state_loss(const ClusterState& state, const Placement& store
 }
 
 bool is_of_replaced_slice(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
+  const proto::SliceRecord& slice = state.store.get_slice_of(vswitch);
   return !is_confirmed(state.store, vswitch.placement()) &&
-         state.observations.get_reporting_switches(vswitch.placement().vswitch_id()).empty() &&
-         is_slice_recreated(state, state.store.get_slice_of(vswitch));
+         (state.observations.get_reporting_switches(vswitch.placement().vswitch_id()).empty()
+              ? is_slice_recreated(state, slice)
+              : has_serving_successor(state, slice));
 }
 
 bool can_adopt_placement(const Step& step, const proto::VSwitchRecord& vswitch) {
   const ClusterState& state = step.state;
   const Placement& newest = find_newest_placement(state, vswitch.placement());
   const MemberList replicas = list_replicas(newest);
-  if (is_superseded(state, newest) || has_unregistered_member(state, newest)) {
+  if (is_superseded(state, newest) || has_unregistered_member(state, newest) ||
+      has_serving_successor(state, state.store.get_slice_of(vswitch))) {
     return false;
   }
   const bool has_timed_out = step.now >= state.generation_loaded_at + kReconnectTimeout;

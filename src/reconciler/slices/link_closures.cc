@@ -243,6 +243,10 @@ void add_sibling_ends(const Step& step, const proto::SliceRecord::VSwitch& entry
 std::vector<ClosingEnd> list_closing_ends(const Step& step, const proto::SliceRecord& slice,
                                           const proto::SliceRecord& next_slice) {
   std::vector<ClosingEnd> ends;
+  // An adopted slice replaces one that a lost write has deleted, and no gateway has those links.
+  if (next_slice.id() != slice.id()) {
+    return ends;
+  }
   for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
     bool is_draining = true;
     for (const EndpointId id : list_shard_ids(entry)) {

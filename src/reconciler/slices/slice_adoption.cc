@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/fleet/home_switches.h"
 #include "reconciler/membership/adoption.h"
@@ -328,7 +329,7 @@ absl::StatusOr<RunningSlice> find_running_slice(const Step& step, const std::str
     return running;
   }
   std::map<SliceId, ReportedSlice> reported = list_reported_slices(step.state, name);
-  if (!has_running_vswitch(step.state, slice)) {
+  if (!has_running_vswitch(step.state, slice) || has_serving_successor(step.state, slice)) {
     if (are_switches_reconnecting(step)) {
       return absl::UnavailableError(fmt::format(
           "the switches are still reconnecting, and may already run slice {}; try again", name));
@@ -336,7 +337,10 @@ absl::StatusOr<RunningSlice> find_running_slice(const Step& step, const std::str
     if (reported.size() > reported.count(slice.id())) {
       reported.erase(slice.id());
       slice.Clear();
-      slice.set_id(reported.rbegin()->first);
+      // IDs are not in the order of creation, and replicas can miss a deletion without a gateway.
+      slice.set_id(std::ranges::max_element(reported, {}, [](const auto& entry) {
+                     return std::pair(!entry.second.attachments.empty(), entry.first);
+                   })->first);
       slice.set_created_at_s(step.unix_time_s);
     }
   }
@@ -389,6 +393,16 @@ bool is_slice_recreated(const ClusterState& state, const proto::SliceRecord& sli
   const std::map<SliceId, ReportedSlice> reported =
       list_reported_slices(state, slice.spec().name());
   return reported.size() > reported.count(slice.id());
+}
+
+bool has_serving_successor(const ClusterState& state, const proto::SliceRecord& slice) {
+  return !has_reported_attachment(state, slice) &&
+         std::ranges::any_of(list_reported_slices(state, slice.spec().name()),
+                             [&](const auto& entry) {
+                               return entry.first != slice.id() &&
+                                      !entry.second.attachments.empty();
+                             }) &&
+         needs_address_grant(state, slice);
 }
 
 void adopt_vswitch(Step& step, const proto::Placement& reported) {

@@ -35,6 +35,10 @@ absl::Status check_recovery_order(const Step& step, const std::string& name);
 // Whether a switch runs another slice under the name of the stored `slice`.
 bool is_slice_recreated(const ClusterState& state, const proto::SliceRecord& slice);
 
+// Whether a gateway serves such a slice, and none attests `slice` since a loss of writes. The
+// replicas of `slice` have then missed its deletion.
+bool has_serving_successor(const ClusterState& state, const proto::SliceRecord& slice);
+
 // Writes an unconfirmed record, which adopt_placement() completes.
 void adopt_vswitch(Step& step, const proto::Placement& reported);
 
