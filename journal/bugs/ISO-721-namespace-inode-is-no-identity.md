@@ -18,3 +18,5 @@ The two Hellos are then those of a gateway that has entered the living namespace
 **Tests.** `RelocationTest.AContainerMayReuseTheInodeNumberOfAFormerNamespace` and `ASocketOfADisconnectedGatewayIsTakenInNoNamespaceOfItsMachine` fail without the fix.
 
 **Rerun.** The tester's scripts hold on real processes, in both cases of ISO-722.
+
+**Rejected for older kernels,** unbuilt: the creation time of the loopback address as an identity. It changes when the device is set up again, and two gateways of one namespace would then seem to be in different ones.

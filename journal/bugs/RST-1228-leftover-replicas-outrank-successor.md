@@ -14,4 +14,4 @@ The fix of SEC-1220 would have locked the tenant out while a leftover of a slice
 
 **Limit,** by reading. If a gateway has missed the deletion too, nothing orders the two slices, and the stored one prevails as before.
 
-**Tests.** `LeftoverReplicasTest` fails without the fix if the backup has the former slice. The tester's script holds with three leftovers, with one, and with a backup that has neither slice.
+**Tests.** Every case of `LeftoverReplicasTest` fails without the fix. The tester's script holds with three leftovers, with one, and with a backup that has neither slice.

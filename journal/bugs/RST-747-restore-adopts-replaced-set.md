@@ -35,3 +35,5 @@ had the recovery's fence in their sockets, and so were fenced again at the adopt
 Expected failure: `KnownBugPrevailsIfItMovesBeforeTheLaterSetConnects`.
 
 A model tester of this fix reported, as a lead, that flows were lost in a case with a split. It is untraced.
+
+**Rejected for the remainder,** by reading: adopting the later set despite its lower epoch, and fencing it for a higher one. The neighbors have followed the abandoned set by then, so the later set's links could not continue.
