@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "simulation/scenarios/scenario.h"
+#include "spec/slice_defaults.h"
 
 namespace zinnia::simulation {
 namespace {
@@ -49,6 +50,37 @@ TEST_P(TransferStateLoss, LeavesNoOtherForeignFlowsThanThoseOfAnOutdatedLog) {
     state_loss_count += scenario.get_counter("state_losses.after_double_fault");
   }
   EXPECT_GT(state_loss_count, 0);
+}
+
+// The NAT's recovery period outlasts the run, so the vswitch stays `starting`.
+TEST(MergeAfterAStateLoss, IsNotAwaitedWhileTheNatRefusesIt) {
+  Scenario scenario(
+      {.edit_spec =
+           [](proto::SliceSpec& spec) {
+             proto::VSwitchSpec& vswitch = *spec.mutable_vswitches(0);
+             vswitch.mutable_functions()->DeleteSubrange(3, vswitch.functions_size() - 3);
+             add_function(vswitch, "nat { pool: '203.0.113.0/30' timeouts { udp_s: 86400 } }");
+             allow_resharding(vswitch);
+           },
+       .host_sites = std::vector<size_t>(12),
+       .profile = {.has_parallel_routes = true, .has_transfers = true}});
+  request_shards(scenario, 2);
+  ASSERT_TRUE(scenario.wait_for_move());
+  scenario.run_for(100ms);
+  const Switches members = scenario.cluster.views.list_members(scenario.get_vswitch_view(1));
+  scenario.crash_processes({members.begin(), members.end()}, 100ms);
+  scenario.run_for(2s);
+  ASSERT_EQ(scenario.get_counter("state_losses.after_double_fault"), 1);
+  proto::SliceSpec& spec = scenario.cluster.slices[0].spec;
+  spec.mutable_vswitches(0)->clear_sharding();
+  apply_defaults(spec);
+  scenario.cluster.slices[0].submitted_specs[1] = {spec.SerializeAsString()};
+  scenario.cluster.controllers[0]->submit_request(
+      ApplySliceRequest{spec},
+      [](const ApiResponse& response) { EXPECT_EQ(response.status, absl::OkStatus()); });
+  scenario.run_for(1s);
+  scenario.expect_no_violation();
+  EXPECT_EQ(scenario.get_slice_view().health(), proto::HEALTH_STARTING);
 }
 
 // FN-711
