@@ -371,6 +371,14 @@ TEST(EmptyRestartTest, AllPortsAreAvailableAfterTheRecoveryPeriod) {
   EXPECT_EQ(send_requests(vswitch, 0, 1024).size(), 1024);
 }
 
+// FN-1122: a merge relies on this margin.
+TEST(EmptyRestartTest, TheRangeOutlastsTheRecoveryPeriodByASixtyFourth) {
+  TestVSwitch vswitch{.shard_count = 1};
+  configure_after_losses(vswitch, 1);
+  vswitch.advance_clock(426s);
+  EXPECT_EQ(send_requests(vswitch, 0, 1024).size(), 448);
+}
+
 // FN-947
 TEST(EmptyRestartTest, ANewShardHasAllPortsIfThePeriodHasEnded) {
   TestVSwitch vswitch{.shard_count = 1};

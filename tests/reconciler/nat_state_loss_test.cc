@@ -123,7 +123,7 @@ TEST_F(NatStateLossTest, AMergeProceedsIfThePeriodOfItsTargetEndsLater) {
 }
 
 // FN-1122
-TEST_F(NatStateLossTest, KnownBugAMergeWaitsAfterOneOutageOfAllShards) {
+TEST_F(NatStateLossTest, AMergeProceedsAfterOneOutageOfAllShards) {
   run_resharding("split", 2);
   separate_shards();
   for (const char* name : {"s1", "s2", "s3", "s4"}) {
@@ -138,9 +138,7 @@ TEST_F(NatStateLossTest, KnownBugAMergeWaitsAfterOneOutageOfAllShards) {
   ASSERT_GT(read_shard(0).state_lost_at_s(), 0);
   ASSERT_NEAR(read_shard(0).state_lost_at_s(), read_shard(1).state_lost_at_s(), 0.1);
   ASSERT_EQ(read_count(0).total, read_count(1).total);
-  const absl::Status status =
-      send_request(parse_request("merge { slice: 'acme' shards: 1 }")).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.ToString(), "OK"), "shard 1 has lost its state");
+  run_resharding("merge", 1);
 }
 
 TEST_F(NatStateLossTest, ASplitAbortsIfASourceLosesItsStateAfterTheTargetsCreation) {
@@ -168,15 +166,19 @@ TEST_F(NatStateLossTest, AMergeOfANewShardWaitsAfterItsSiblingsSecondLoss) {
   run_resharding("merge", 2);
 }
 
-TEST_F(NatStateLossTest, KnownBugASecondLossHidesTheInheritedTcpPeriod) {
+TEST_F(NatStateLossTest, ASecondLossDoesNotHideTheInheritedTcpPeriod) {
   run_resharding("split", 2);
   lose_state(1);
   run_resharding("split", 3);
   run_for(21s);
   lose_state(1);
-  const absl::Status status =
-      send_request(parse_request("merge { slice: 'acme' shards: 2 }")).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
+  const auto request_merge = [&] {
+    return send_request(parse_request("merge { slice: 'acme' shards: 2 }")).status.ToString();
+  };
+  EXPECT_THAT(request_merge(), HasSubstr("avoids the ports of the lost mappings"));
+  // The period of the first loss has ended, and that of the second has not.
+  run_for(40s);
+  run_resharding("merge", 2);
 }
 
 TEST_F(NatStateLossTest, AConsolidationSkipsThatMerge) {

@@ -58,9 +58,12 @@ uint32_t NatPortAllocator::count_addresses(uint32_t subscriber) const {
 
 bool NatPortAllocator::is_in_recovery_period(uint8_t protocol) const {
   const auto count = StateLossCount::decode_count(store_.get_state_loss_count());
+  const Duration period = settings_.get_recovery_period(protocol);
+  const Duration margin =
+      settings_.alternating_port_count != 0 ? period / kRecoveryMarginDivisor : Duration{};
   return count.total != 0 &&
          !(protocol == kProtocolTcp ? count.has_period_ended : count.has_udp_period_ended) &&
-         state_loss_age_ < settings_.get_recovery_period(protocol);
+         state_loss_age_ < period + margin;
 }
 
 uint32_t NatPortAllocator::get_repeat_count(uint8_t protocol) const {

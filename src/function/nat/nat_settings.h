@@ -89,6 +89,9 @@ class StaticMappings {
 };
 
 inline constexpr uint32_t kDefaultLogRecordCount = 262144;
+// A NAT keeps its alternating range for this fraction of the recovery period longer, so that it can
+// take the buckets of a shard whose loss of state was that much later.
+inline constexpr int kRecoveryMarginDivisor = 64;
 
 // A parsed NatSpec.
 struct NatSettings {

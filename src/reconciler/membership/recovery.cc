@@ -446,6 +446,9 @@ void restart_with_state_loss(const VSwitchStep& vswitch, const proto::Member* su
     return;
   }
   vswitch.edit_record().set_state_lost_at_s(vswitch.step.unix_time_s);
+  if (survivor == nullptr) {
+    vswitch.edit_record().set_recovery_period_started_at_s(vswitch.step.unix_time_s);
+  }
   vswitch.log_event(fmt::format(
       "StateLost: the replicas that may have held the last commits {}",
       vswitch.record.state_loss_accepted() ? "were abandoned by an operator" : "have restarted"));

@@ -10,6 +10,7 @@
 #include "reconciler/fleet/registration.h"
 #include "reconciler/fleet/upgrade.h"
 #include "reconciler/membership/adoption.h"
+#include "reconciler/membership/state_loss_counts.h"
 #include "reconciler/requests/dispatch.h"
 #include "reconciler/slices/function_matching.h"
 #include "reconciler/slices/slice_reports.h"
@@ -162,10 +163,9 @@ absl::Status check_nat_update(const Step& step, const proto::VSwitchRecord& vswi
       fmt::format("the NAT of {}/{} {}", spec.name(), config.name(),
                   ports ? fmt::format("needs its recovery ports {}-{}", ports->first, ports->last)
                         : "cannot get recovery ports");
-  const double lost_at_s =
-      has_unrecorded_state_loss(step.state, vswitch.placement())
-          ? step.unix_time_s
-          : std::max(vswitch.state_lost_at_s(), vswitch.acknowledged_state_lost_at_s());
+  const double lost_at_s = has_unrecorded_state_loss(step.state, vswitch.placement())
+                               ? step.unix_time_s
+                               : get_latest_loss_time_s(vswitch);
   for (const uint8_t protocol : kNatProtocols) {
     const Duration period = current.get_recovery_period(protocol);
     const double remaining_s = lost_at_s + period / 1.0s - step.unix_time_s;

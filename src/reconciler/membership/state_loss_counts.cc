@@ -11,20 +11,20 @@ namespace {
 
 constexpr std::array kUdpProtocols = {kProtocolUdp, kProtocolIcmp};
 
-// The longest recovery period of `protocols` in the NATs of `config` that have recovery ports.
-double get_recovery_period_s(const proto::VSwitchConfig& config,
-                             std::span<const uint8_t> protocols) {
-  Duration period{};
+// The recovery periods of `protocols` in the NATs of `config` that have recovery ports.
+std::vector<double> list_recovery_periods_s(const proto::VSwitchConfig& config,
+                                            std::span<const uint8_t> protocols) {
+  std::vector<double> periods_s;
   for (const proto::FunctionSpec& function : config.functions()) {
     NatSettings nat;
     if (function.has_nat() && !parse_nat_settings(function.nat(), nat) &&
         nat.recovery_port_count != 0) {
       for (const uint8_t protocol : protocols) {
-        period = std::max(period, nat.get_recovery_period(protocol));
+        periods_s.push_back(nat.get_recovery_period(protocol) / 1.0s);
       }
     }
   }
-  return period / 1.0s;
+  return periods_s;
 }
 
 // The Unix time of the last loss of state of `vswitch`. Zero if it has only inherited its count.
@@ -32,13 +32,30 @@ double get_loss_time_s(const proto::VSwitchRecord& vswitch) {
   return std::max(vswitch.state_lost_at_s(), vswitch.acknowledged_state_lost_at_s());
 }
 
-// How long the recovery period still lasts since the last loss of state of `vswitch`, or zero.
+// How long the recovery period of a loss of state at `lost_at_s` still lasts, or zero. It omits the
+// periods that a NAT outlasts if its own began at `covered_since_s`.
 double get_remaining_period_s(const Step& step, const proto::VSwitchConfig& config,
-                              const proto::VSwitchRecord& vswitch,
-                              std::span<const uint8_t> protocols) {
-  const double lost_at_s = get_loss_time_s(vswitch);
-  const double period_s = lost_at_s != 0 ? get_recovery_period_s(config, protocols) : 0;
-  return period_s != 0 ? std::max(lost_at_s + period_s - step.unix_time_s, 0.0) : 0;
+                              double lost_at_s, std::span<const uint8_t> protocols,
+                              double covered_since_s = 0) {
+  double remaining_s = 0;
+  if (lost_at_s == 0) {
+    return remaining_s;
+  }
+  for (const double period_s : list_recovery_periods_s(config, protocols)) {
+    if (covered_since_s == 0 || lost_at_s > covered_since_s + (period_s / kRecoveryMarginDivisor)) {
+      remaining_s = std::max(remaining_s, lost_at_s + period_s - step.unix_time_s);
+    }
+  }
+  return remaining_s;
+}
+
+absl::Status make_transfer_error(const std::string& cause, double remaining_s,
+                                 uint32_t target_index) {
+  return absl::FailedPreconditionError(
+      fmt::format("{} has lost its state, and its NAT avoids the ports of the lost mappings for "
+                  "{:.0f} s more, which shard {} would not; to risk their reuse, first apply "
+                  "recovery_ports: 0",
+                  cause, std::ceil(remaining_s), target_index));
 }
 
 StateLossCount get_count(const proto::VSwitchRecord& vswitch) {
@@ -57,6 +74,10 @@ std::vector<const proto::VSwitchRecord*> list_stored_shards(
 
 }  // namespace
 
+double get_latest_loss_time_s(const proto::VSwitchRecord& vswitch) {
+  return std::max(get_loss_time_s(vswitch), vswitch.received_state_lost_at_s());
+}
+
 uint32_t compute_next_state_loss_count(const Step& step, const proto::VSwitchRecord& vswitch) {
   const proto::VSwitchConfig& config = step.store.get_config(vswitch);
   const StateLossCount former = get_count(vswitch);
@@ -66,7 +87,7 @@ uint32_t compute_next_state_loss_count(const Step& step, const proto::VSwitchRec
   }
   // With an unknown count, the lost mappings can be in both alternating ranges.
   if (former.total == kUnknownStateLossCount ||
-      get_remaining_period_s(step, config, vswitch, kUdpProtocols) != 0) {
+      get_remaining_period_s(step, config, get_latest_loss_time_s(vswitch), kUdpProtocols) != 0) {
     next.repeat_count = former.repeat_count + 1;
   } else if (former.has_mixed_ranges) {
     next.repeat_count = 1;
@@ -84,12 +105,13 @@ uint32_t compute_inherited_state_loss_count(const Step& step,
       continue;
     }
     const StateLossCount count = get_count(*sibling);
+    const double lost_at_s = get_loss_time_s(*sibling);
     const double remaining_s =
-        get_remaining_period_s(step, entry.config(), *sibling, kNatProtocols);
+        get_remaining_period_s(step, entry.config(), lost_at_s, kNatProtocols);
     if (const std::pair rank(remaining_s, count.total); count.total != 0 && rank > max_rank) {
       max_rank = rank;
       const bool has_udp_period_ended =
-          get_remaining_period_s(step, entry.config(), *sibling, kUdpProtocols) == 0;
+          get_remaining_period_s(step, entry.config(), lost_at_s, kUdpProtocols) == 0;
       inherited = {.total = count.total,
                    .repeat_count = has_udp_period_ended ? 0 : count.repeat_count,
                    .has_udp_period_ended = has_udp_period_ended,
@@ -114,10 +136,30 @@ absl::Status check_transfer_after_loss(const Step& step, const proto::SliceRecor
       target_record != nullptr
           ? get_count(*target_record)
           : StateLossCount::decode_count(compute_inherited_state_loss_count(step, entry));
+  const double target_lost_at_s = target_record != nullptr ? get_loss_time_s(*target_record) : 0;
+  const double target_started_at_s =
+      target_record != nullptr ? target_record->recovery_period_started_at_s() : step.unix_time_s;
+  // The time for which the target would not avoid the ports of a loss at `lost_at_s`, if its own
+  // period began at `since_s`.
+  const auto get_uncovered_s = [&](double lost_at_s, std::span<const uint8_t> protocols,
+                                   double since_s) {
+    double uncovered_s = 0;
+    for (const uint8_t protocol : protocols) {
+      const bool has_same_ports =
+          target.total == source.total &&
+          (protocol == kProtocolTcp
+               ? !target.has_period_ended
+               : !target.has_udp_period_ended && target.repeat_count >= source.repeat_count);
+      uncovered_s = std::max(uncovered_s,
+                             get_remaining_period_s(step, entry.config(), lost_at_s, {&protocol, 1},
+                                                    has_same_ports ? since_s : 0));
+    }
+    return uncovered_s;
+  };
   // Whether the period of shard `index` ends after that of the target.
   const auto outlasts_target = [&](size_t index, bool has_inherited_period_ended) {
-    if (target_record != nullptr && get_loss_time_s(*target_record) != 0) {
-      return get_loss_time_s(*shards[index]) > get_loss_time_s(*target_record);
+    if (target_lost_at_s != 0) {
+      return get_loss_time_s(*shards[index]) > target_lost_at_s;
     }
     // The target's period began at its creation: before any loss of a shard with a higher index,
     // and no later than `started_at_s`.
@@ -129,7 +171,8 @@ absl::Status check_transfer_after_loss(const Step& step, const proto::SliceRecor
       continue;
     }
     const auto get_remaining_s = [&](std::span<const uint8_t> protocols) {
-      return get_remaining_period_s(step, entry.config(), *shards[index], protocols);
+      return get_uncovered_s(get_loss_time_s(*shards[index]), protocols,
+                             target_lost_at_s != 0 ? target_started_at_s : 0);
     };
     // The source may have the buckets, and so the count, of a sibling that has lost its state.
     const StateLossCount count = get_count(*shards[index]);
@@ -150,14 +193,20 @@ absl::Status check_transfer_after_loss(const Step& step, const proto::SliceRecor
       remaining_s = get_remaining_s(kUdpProtocols);
     }
     if (remaining_s != 0) {
-      return absl::FailedPreconditionError(fmt::format(
-          "shard {} has lost its state, and its NAT avoids the ports of the lost mappings for "
-          "{:.0f} s more, which shard {} would not; to risk their reuse, first apply "
-          "recovery_ports: 0",
-          index, std::ceil(remaining_s), target_index));
+      return make_transfer_error(fmt::format("shard {}", index), remaining_s, target_index);
     }
   }
-  return absl::OkStatus();
+  // The shard that lost the state of the source's buckets may have another count by now, or be
+  // gone.
+  const double received_at_s = shards[source_index]->received_state_lost_at_s();
+  const double remaining_s =
+      get_uncovered_s(received_at_s, kNatProtocols,
+                      received_at_s <= target_lost_at_s ? target_lost_at_s : target_started_at_s);
+  return remaining_s == 0
+             ? absl::OkStatus()
+             : make_transfer_error(
+                   fmt::format("a former owner of the buckets of shard {}", source_index),
+                   remaining_s, target_index);
 }
 
 void record_transferred_ranges(Step& step, const proto::SliceRecord::VSwitch& entry,
@@ -168,15 +217,20 @@ void record_transferred_ranges(Step& step, const proto::SliceRecord::VSwitch& en
   StateLossCount count = get_count(target);
   // The record of the target tells whether its next loss is within the period.
   const auto is_in_period = [&](const proto::VSwitchRecord& shard) {
-    return get_remaining_period_s(step, entry.config(), shard, kUdpProtocols) != 0;
+    return get_remaining_period_s(step, entry.config(), get_loss_time_s(shard), kUdpProtocols) != 0;
   };
-  if (!count.has_mixed_ranges && get_recovery_period_s(entry.config(), kNatProtocols) != 0 &&
+  if (!count.has_mixed_ranges && !list_recovery_periods_s(entry.config(), kNatProtocols).empty() &&
       (get_count(source).has_mixed_ranges || get_count(source).total % 2 != count.total % 2 ||
        (is_in_period(source) && !is_in_period(target)))) {
     count.has_mixed_ranges = true;
     step.edit_vswitch(target.placement().vswitch_id())
         .mutable_placement()
         ->set_state_loss_count(count.encode_count());
+  }
+  if (const double lost_at_s = get_latest_loss_time_s(source);
+      lost_at_s > target.received_state_lost_at_s() &&
+      get_remaining_period_s(step, entry.config(), lost_at_s, kNatProtocols) != 0) {
+    step.edit_vswitch(target.placement().vswitch_id()).set_received_state_lost_at_s(lost_at_s);
   }
 }
 
