@@ -7,10 +7,12 @@
 | FN-1081 | After a merge into a shard with as many losses, but earlier ones, 31 to 34 of 300 replies reached other subscribers. | The check compared only the counts. | It also refuses a target whose period ends first. That also aborts a split whose source loses its state after the new shard's creation. |
 | FN-1084 | After a loss, a split, a second loss and a merge of the new shard, 26 to 30 of 900 did. | A new shard has no time of loss, and no sibling had its count any more. | A sibling whose later losses were all repeated ones bounds the UDP period. |
 
-**Not built.** A time of creation in the shard's record would make both rules exact. They use only existing fields.
+**The TCP period of FN-1084's first loss** was still not enforced, because a second loss after the UDP period is no repeated one. A transfer now writes the time of its source's loss into the target's
+`received_state_lost_at_s`, if that period still lasts. A later transfer from that shard needs a target that avoids the same ports for as long, whatever has happened to the first source.
+An update of `ports` and the count of repeated losses use that time too. Using the sibling's second loss as a bound was rejected on paper: it would refuse merges of every shard that was ever created during a period.
 
-**Cost.** After a cold start, the shards' times of loss can differ by seconds, and a merge may then wait for the whole period. After a repeated loss, a shard that was created in any earlier UDP period may neither split nor merge for 420 s.
+**Cost.** After a cold start, a merge may wait; see [FN-1122](FN-1122-merge-waits-after-common-loss.md). After a repeated loss, a shard that was created in any earlier UDP period may neither split nor merge for 420 s.
 
-**What remains.** The TCP period of FN-1084's first loss is not enforced, which is FN-540's case of two losses in 126 minutes. `NatStateLossTest.KnownBugASecondLossHidesTheInheritedTcpPeriod` shows it.
+**What remains (inferred).** A transfer that a controller of 0.3.0 started, or that a restore has lost, records no time. The rules that use the siblings' records then apply alone.
 
-**Test.** `NatStateLossTest.AMergeWaitsIfThePeriodOfItsTargetEndsEarlier`, `ASplitAbortsIfASourceLosesItsStateAfterTheTargetsCreation` and `AMergeOfANewShardWaitsAfterItsSiblingsSecondLoss` fail without the fixes.
+**Test.** `NatStateLossTest.AMergeWaitsIfThePeriodOfItsTargetEndsEarlier`, `ASecondLossDoesNotHideTheInheritedTcpPeriod`, `ASplitAbortsIfASourceLosesItsStateAfterTheTargetsCreation` and `AMergeOfANewShardWaitsAfterItsSiblingsSecondLoss` fail without the fixes.
