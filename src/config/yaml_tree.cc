@@ -11,6 +11,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/locale/encoding_utf.hpp>
 #include <charconv>
 #include <map>
 #include <sstream>
@@ -71,8 +72,27 @@ void build_entries(YamlNode& node) {
   }
 }
 
-bool is_utf16(std::string_view text) {
-  return text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff");
+// Converts UTF-16 with a byte order mark, and returns other text unchanged.
+absl::StatusOr<std::string> convert_to_utf8(std::string_view text) {
+  if (!text.starts_with("\xff\xfe") && !text.starts_with("\xfe\xff")) {
+    return std::string(text);
+  }
+  const size_t high_offset = text[0] == '\xff' ? 1 : 0;
+  std::u16string units;
+  for (size_t offset = 2; offset + 1 < text.size(); offset += 2) {
+    units += static_cast<char16_t>(static_cast<uint8_t>(text[offset + high_offset]) << 8 |
+                                   static_cast<uint8_t>(text[offset + 1 - high_offset]));
+  }
+  try {
+    return boost::locale::conv::utf_to_utf<char>(units, boost::locale::conv::stop);
+  } catch (const boost::locale::conv::conversion_error&) {
+    return absl::InvalidArgumentError("the UTF-16 text has an unpaired surrogate");
+  }
+}
+
+// YAML 1.1 and many editors end a line at these characters, but YAML 1.2 continues the comment.
+bool starts_with_line_separator(std::string_view text) {
+  return text.starts_with("\u2028") || text.starts_with("\u2029") || text.starts_with("\u0085");
 }
 
 // yaml-cpp decodes the escapes \_ and \N to one Latin-1 byte each.
@@ -90,27 +110,6 @@ std::string encode_latin1_escapes(const std::string& value) {
   return encoded;
 }
 
-// Returns text whose ASCII characters have the offsets that yaml-cpp's marks give them. Those count
-// bytes of UTF-8 after the byte order mark.
-std::string convert_to_mark_offsets(std::string_view text) {
-  if (!is_utf16(text)) {
-    return std::string(text.substr(text.starts_with("\xef\xbb\xbf") ? 3 : 0));
-  }
-  const size_t high_offset = text[0] == '\xff' ? 1 : 0;
-  std::string converted;
-  for (size_t offset = 2; offset + 1 < text.size(); offset += 2) {
-    const int unit = static_cast<uint8_t>(text[offset + high_offset]) << 8 |
-                     static_cast<uint8_t>(text[offset + 1 - high_offset]);
-    if (unit < 0x80) {
-      converted += static_cast<char>(unit);
-    } else {
-      const bool is_surrogate = (unit & 0xf800) == 0xd800;
-      converted.append(unit < 0x800 || is_surrogate ? 2 : 3, '?');
-    }
-  }
-  return converted;
-}
-
 // Whether the node at the start of `text` has the tag `!`. yaml-cpp also reports that tag for every
 // quoted scalar.
 bool has_nonspecific_tag(absl::string_view text) {
@@ -124,9 +123,9 @@ bool has_nonspecific_tag(absl::string_view text) {
 
 class TreeBuilder : public YAML::EventHandler {
  public:
-  // `text` is the parser's input.
+  // `text` is the parser's input. yaml-cpp's marks count its bytes after the byte order mark.
   TreeBuilder(std::string_view text, bool is_utf8)
-      : text_(convert_to_mark_offsets(text)), is_utf8_(is_utf8) {}
+      : text_(text.substr(text.starts_with("\xef\xbb\xbf") ? 3 : 0)), is_utf8_(is_utf8) {}
 
   std::vector<NodePointer> take_roots() { return std::move(roots_); }
 
@@ -273,15 +272,12 @@ uint32_t parse_surrogate_pair(std::string_view text) {
 
 // Guards against input that yaml-cpp would misread without an error.
 std::string prepare_text(std::string_view text) {
-  if (is_utf16(text)) {
-    // yaml-cpp decodes UTF-16 itself.
-    const std::string_view suffix("\0\n\0#\0", 5);
-    return std::string(text).append(suffix.substr(text[0] == '\xff' ? 1 : 0, 4));
-  }
   std::string prepared;
   int line = 1;
   const bool is_json = text.starts_with('{') || text.starts_with("\xef\xbb\xbf{");
   bool is_escaped = false;
+  bool is_quoted = false;
+  bool is_comment = false;
   for (size_t index = 0; index < text.size(); ++index) {
     const uint32_t code_point =
         is_json && !is_escaped ? parse_surrogate_pair(text.substr(index)) : 0;
@@ -289,6 +285,13 @@ std::string prepare_text(std::string_view text) {
       prepared += fmt::format("\\U{:08x}", code_point);
       index += kSurrogatePairLength - 1;
       continue;
+    }
+    is_quoted ^= text[index] == '"' && !is_escaped;
+    is_comment |= text[index] == '#' && !is_quoted;
+    if (is_comment && starts_with_line_separator(text.substr(index))) {
+      throw_error(line,
+                  "a comment has the line separator U+0085, U+2028 or U+2029, which does not end "
+                  "it; use an ordinary line break");
     }
     is_escaped = !is_escaped && text[index] == '\\';
     // yaml-cpp does not take a lone carriage return for a line break.
@@ -298,7 +301,10 @@ std::string prepare_text(std::string_view text) {
       throw_error(line, fmt::format("control character 0x{:02x} is not allowed in YAML",
                                     static_cast<int>(character)));
     }
-    line += character == '\n' ? 1 : 0;
+    if (character == '\n') {
+      ++line;
+      is_quoted = is_comment = false;
+    }
     prepared.push_back(character);
   }
   // yaml-cpp reports an unterminated quoted string only if the last line is not blank.
@@ -341,18 +347,20 @@ absl::StatusOr<std::vector<std::shared_ptr<const YamlNode>>> parse_yaml_trees(
     return absl::InvalidArgumentError(
         fmt::format("{}: the file exceeds the limit of {} bytes", file_name, kMaxYamlBytes));
   }
+  const absl::StatusOr<std::string> utf8 = convert_to_utf8(text);
+  if (!utf8.ok()) {
+    return absl::InvalidArgumentError(file_name + ": " + std::string(utf8.status().message()));
+  }
   try {
-    const std::string prepared = prepare_text(text);
+    const std::string prepared = prepare_text(*utf8);
     std::istringstream stream(prepared);
     YAML::Parser parser(stream);
-    TreeBuilder builder(
-        prepared,
-        is_utf16(text) || google::protobuf::internal::IsStructurallyValidUTF8(std::string(text)));
+    TreeBuilder builder(prepared, google::protobuf::internal::IsStructurallyValidUTF8(*utf8));
     while (parser.HandleNextDocument(builder)) {
     }
     return builder.take_roots();
   } catch (const YAML::Exception& error) {
-    return absl::InvalidArgumentError(file_name + ":" + describe_error(text, error));
+    return absl::InvalidArgumentError(file_name + ":" + describe_error(*utf8, error));
   }
 }
 

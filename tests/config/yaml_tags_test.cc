@@ -33,5 +33,17 @@ TEST(YamlTags, QuotedAndBlockScalarsMayStartWithAnExclamationMark) {
   }
 }
 
+// OPS-1248
+TEST(YamlComments, NoLineEndHidesTheNextLineInAComment) {
+  for (const char* line_end : {"\u2028", "\u2029", "\u0085"}) {
+    EXPECT_THAT(get_parse_error(std::string("name: \"a\"\n# b") + line_end + "description: c"),
+                testing::StartsWith("f:2: a comment has the line separator"));
+    EXPECT_EQ(get_parse_error(std::string("description: \"a # b") + line_end + "c\""), "");
+  }
+  proto::SliceSpec slice;
+  ASSERT_TRUE(parse_yaml_message(encode_utf16(u"\ufeff# a\rname: b"), "f", slice).ok());
+  EXPECT_EQ(slice.name(), "b");
+}
+
 }  // namespace
 }  // namespace zinnia
