@@ -1,5 +1,7 @@
 // Moves and dry runs of drains after a restore, or beside an unavailable vswitch.
 
+#include <gtest/gtest-spi.h>
+
 #include "reconciler/fleet_fixture.h"
 
 namespace zinnia::testing {
@@ -39,6 +41,22 @@ TEST_F(RestoredOperationTest, AFinishedMoveOfASliceIsNotReversed) {
   EXPECT_THAT(wait_for_operation(id).detail(), HasSubstr("the store was restored"));
   EXPECT_EQ(read_members(0)[0], "s4");
   EXPECT_EQ(read_members(1)[0], "s4");
+}
+
+TEST_F(RestoredOperationTest, ACancelledDrainDoesNotResume) {
+  create_slice();
+  set_copies_finish(false);
+  const uint64_t id = start_operation(parse_request("drain { of { name: 's1' } }"));
+  run_for(1s);
+  const FakeStore backup = store;
+  ASSERT_EQ(send_request(CancelRequest{id}).status, absl::OkStatus());
+  ASSERT_EQ(wait_for_operation(id).state(), OperationView::STATE_CANCELLED);
+  run_operation("uncordon { name: 's1' }");
+  ASSERT_EQ(read_members()[0], "s1");
+  set_copies_finish(true);
+  restore_store(backup);
+  run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_members()[0], "s1") << "RST-1247", "RST-1247");
 }
 
 // OPS-1240
