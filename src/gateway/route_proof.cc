@@ -3,34 +3,64 @@
 #include "base/lane_timeouts.h"
 
 namespace zinnia {
+namespace {
 
-// The change adds no traffic at a primary. A gateway's paths to the primaries at one distance share
-// a link, which each of them may fit alone, so one of them proves their sum.
-std::vector<IngressDemand> RouteProof::sum_demands(std::span<const IngressDemand> demands) const {
-  std::vector<IngressDemand> remaining(demands.begin(), demands.end());
-  std::vector<IngressDemand> sums;
+// Returns one demand for each path, from the most traffic down.
+std::vector<IngressDemand> merge_demands(std::span<const IngressDemand> demands) {
+  std::vector<IngressDemand> merged;
+  for (IngressDemand demand : demands) {
+    const auto known = std::ranges::find(merged, demand.path, &IngressDemand::path);
+    if (known == merged.end()) {
+      merged.push_back(demand);
+      continue;
+    }
+    if (demand.is_provable && !known->is_provable) {
+      std::swap(demand, *known);
+    }
+    known->bytes_per_s += demand.bytes_per_s;
+    known->present_bytes_per_s += demand.present_bytes_per_s;
+  }
+  std::ranges::stable_sort(merged, std::greater(), [](const IngressDemand& demand) {
+    return demand.bytes_per_s + demand.present_bytes_per_s;
+  });
+  return merged;
+}
+
+}  // namespace
+
+// The change adds no traffic at a primary. A gateway's paths to the primaries at one distance may
+// share a link, which each of them may fit alone, so one of them proves their sum.
+std::vector<RouteProof::Sum> RouteProof::sum_demands(std::span<const IngressDemand> demands) const {
+  std::vector<IngressDemand> remaining = merge_demands(demands);
+  std::vector<Sum> sums;
   while (!remaining.empty()) {
     // Varying rates must not change the path of a running proof.
-    IngressDemand sum = std::ranges::max(remaining, {}, [&](const IngressDemand& demand) {
-      return std::tuple(demand.is_provable, checks_.contains(demand.path), demand.bytes_per_s);
-    });
-    if (!sum.is_provable) {
+    const IngressDemand measured =
+        std::ranges::max(remaining, {}, [&](const IngressDemand& demand) {
+          return std::tuple(demand.is_provable, checks_.contains(demand.path), demand.bytes_per_s);
+        });
+    if (!measured.is_provable) {
       break;
     }
-    sum.bytes_per_s = 0;
+    Sum& sum = sums.emplace_back(measured);
+    const SwitchContext& local = measured.slice->local;
     std::erase_if(remaining, [&](const IngressDemand& other) {
-      const bool is_shared =
-          other.path.first == sum.path.first &&
-          !is_much_closer(sum.slice->local, sum.path.second, other.path.second) &&
-          !is_much_closer(sum.slice->local, other.path.second, sum.path.second);
-      if (is_shared) {
-        // The prover adds the present traffic of its own path.
-        sum.bytes_per_s +=
-            other.bytes_per_s + (other.path != sum.path ? other.present_bytes_per_s : 0);
+      const auto [gateway, primary] = other.path;
+      if (gateway != measured.path.first || is_much_closer(local, measured.path.second, primary) ||
+          is_much_closer(local, primary, measured.path.second)) {
+        return false;
       }
-      return is_shared;
+      sum.bytes_per_s += other.bytes_per_s;
+      // The prover adds the present traffic of its own path.
+      if (other.path != measured.path) {
+        sum.bytes_per_s += other.present_bytes_per_s;
+        if (other.is_provable && primary != gateway &&
+            sum.parallel_peers.size() < kMaxParallelPeers) {
+          sum.parallel_peers.push_back(primary);
+        }
+      }
+      return true;
     });
-    sums.push_back(sum);
   }
   return sums;
 }
@@ -47,17 +77,29 @@ bool RouteProof::prove_demands(std::span<const IngressDemand> demands, Time now)
   if (now < next_proof_time_) {
     return false;
   }
-  const std::vector<IngressDemand> sums = sum_demands(demands);
+  const std::vector<Sum> sums = sum_demands(demands);
   // A failover, in which no path is provable, does not end a refusal.
   bool is_proven = !sums.empty() || !narrow_path_.has_value();
-  for (const IngressDemand& sum : sums) {
-    Check& entry = checks_[sum.path];
+  for (const auto& [measured, bytes_per_s, parallel_peers] : sums) {
+    Check& entry = checks_[measured.path];
     if (entry.check == nullptr) {
-      entry = {sum.lane_id, std::make_unique<CapacityCheck>(*sum.slice, sum.lane_id)};
+      entry = {measured.lane_id,
+               std::make_unique<CapacityCheck>(*measured.slice, measured.lane_id)};
     }
-    entry.check->ask_switches({{sum.path, sum.bytes_per_s}}, now);
+    const bool is_parallel = entry.check->has_parallel_peers();
+    // A path without a demand would count as proven.
+    entry.check->ask_switches(
+        {{measured.path, is_parallel ? std::max<uint64_t>(measured.bytes_per_s, 1) : bytes_per_s}},
+        now);
     is_proven &= entry.check->is_proven();
-    if (entry.check->get_narrow_path().has_value()) {
+    if (!entry.check->get_narrow_path().has_value()) {
+      continue;
+    }
+    if (!is_parallel && !parallel_peers.empty() &&
+        measured.slice->local.outbox.get_feature_level() >= kParallelProofLevel) {
+      // The narrow link may be that primary's, which the sum would not cross.
+      entry.check->set_parallel_peers(parallel_peers, bytes_per_s + measured.present_bytes_per_s);
+    } else {
       narrow_path_ = entry.check->get_narrow_path();
       next_proof_time_ = now + kProofRetryInterval;
       checks_.clear();

@@ -41,8 +41,17 @@ class RouteProof {
     std::unique_ptr<CapacityCheck> check;
   };
 
-  // Returns the demands to prove.
-  std::vector<IngressDemand> sum_demands(std::span<const IngressDemand> demands) const;
+  // The paths that may share a link.
+  struct Sum {
+    // The path that proves it, with its own demand.
+    IngressDemand measured;
+    // The demands of all paths, and the present traffic of the others.
+    uint64_t bytes_per_s = 0;
+    // The ends of the other provable paths, from the most traffic down.
+    std::vector<Address> parallel_peers;
+  };
+
+  std::vector<Sum> sum_demands(std::span<const IngressDemand> demands) const;
 
   std::map<PathEnds, Check> checks_;
   NarrowPath narrow_path_;

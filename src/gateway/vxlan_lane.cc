@@ -38,7 +38,8 @@ VxlanLane::VxlanLane(SliceContext& slice, const AttachmentLinks& links,
 VxlanLane::~VxlanLane() { set_route(nullptr); }
 
 void VxlanLane::set_route(std::shared_ptr<AnycastRoute> route) {
-  if (route_ != nullptr) {
+  // An update of the attachment must not restart the route's proof.
+  if (route_ != nullptr && route_ != route) {
     route_->remove_lane(port_.attachment_id, id_);
   }
   route_ = std::move(route);

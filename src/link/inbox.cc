@@ -2,21 +2,23 @@
 
 namespace zinnia {
 
-void Inbox::handle_datagram(MutableBytes datagram, Time now) {
+void Inbox::handle_datagram(MutableBytes datagram, Time now, std::optional<Time> arrival_time) {
   outbox_.set_time(now);
   if (datagram.empty() || datagram.front() == kTunnelVersion) [[likely]] {
-    handle_frames(datagram, now);
+    handle_frames(datagram, now, arrival_time.value_or(now));
     return;
   }
-  const proto::DropReason reason = datagram.front() == kRelayVersion
-                                       ? handle_relayed_datagram(datagram, now)
-                                       : proto::DROP_REASON_TUNNEL_VERSION;
+  const proto::DropReason reason =
+      datagram.front() == kRelayVersion
+          ? handle_relayed_datagram(datagram, now, arrival_time.value_or(now))
+          : proto::DROP_REASON_TUNNEL_VERSION;
   if (reason != proto::DROP_REASON_UNSPECIFIED) {
     drops_.count_drop(reason);
   }
 }
 
-proto::DropReason Inbox::handle_relayed_datagram(MutableBytes datagram, Time now) {
+proto::DropReason Inbox::handle_relayed_datagram(MutableBytes datagram, Time now,
+                                                 Time arrival_time) {
   ByteReader reader(datagram);
   const auto header = reader.read_object<RelayHeader>();
   // A DatagramHeader has its version and address at the same offsets.
@@ -35,19 +37,19 @@ proto::DropReason Inbox::handle_relayed_datagram(MutableBytes datagram, Time now
   if (prefix.version == kRouteProbeVersion) {
     return monitor_.handle_route_probe(sender, header, body, now);
   }
-  if (handle_frames(body, now)) {
+  if (handle_frames(body, now, arrival_time)) {
     monitor_.handle_relayed_datagram(sender, header.get_address(), now);
   }
   return proto::DROP_REASON_UNSPECIFIED;
 }
 
-bool Inbox::handle_frames(MutableBytes datagram, Time now) {
+bool Inbox::handle_frames(MutableBytes datagram, Time now, Time arrival_time) {
   ByteReader reader(datagram);
   ReceivedFrame frame{outbox_.get_address(), reader.read_object<DatagramHeader>(),
                       read_frame_header(reader)};
   const Address sender = Address::from_parts(frame.datagram.ip, frame.datagram.port);
   bool is_authentic = false;
-  summary_ = {frame.datagram};
+  summary_ = {frame.datagram, arrival_time};
   do {
     const MutableBytes remainder = datagram.last(reader.get_remaining().size());
     frame.body = remainder.first(reader.read_bytes(frame.header.size + kTagSize).size());

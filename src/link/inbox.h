@@ -31,8 +31,9 @@ class Inbox {
   Inbox(Outbox& outbox, PeerMonitor& monitor, Receiver& receiver, DropCounters& drops)
       : outbox_(outbox), monitor_(monitor), receiver_(receiver), drops_(drops) {}
 
-  // Decrypts `datagram` in place.
-  void handle_datagram(MutableBytes datagram, Time now);
+  // Decrypts `datagram` in place. `arrival_time` is when it reached this machine, which a stall of
+  // this thread does not change. It defaults to `now`, and may be of another clock.
+  void handle_datagram(MutableBytes datagram, Time now, std::optional<Time> arrival_time = {});
   // Handles what endpoints on this switch have sent to each other.
   void handle_local_sections(Time now);
 
@@ -44,9 +45,9 @@ class Inbox {
 
  private:
   // Returns whether any frame is authentic and new.
-  bool handle_frames(MutableBytes datagram, Time now);
+  bool handle_frames(MutableBytes datagram, Time now, Time arrival_time);
   // `datagram` starts with a RelayHeader. Returns DROP_REASON_UNSPECIFIED if that is accepted.
-  proto::DropReason handle_relayed_datagram(MutableBytes datagram, Time now);
+  proto::DropReason handle_relayed_datagram(MutableBytes datagram, Time now, Time arrival_time);
   // Each returns DROP_REASON_UNSPECIFIED if the frame is authentic and new.
   proto::DropReason handle_session_frame(Address sender, const ReceivedFrame& frame, Time now);
   proto::DropReason handle_slice_frame(Address sender, const ReceivedFrame& frame, Time now);

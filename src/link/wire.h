@@ -161,6 +161,8 @@ struct CapacityReport {
 
 // The move of an endpoint on the switch `source` would add `bytes_per_s` to the path from `from` to
 // `to`. `from` answers, and `to` relays both messages if it receives them.
+// From feature level 4, a kCapacityQuery may end with the addresses of *parallel peers*. The paths
+// from `from` to those and to `to` then prove `shared_bytes_per_s` together.
 struct CapacityQuery {
   EndpointId endpoint_id;
   Address source;

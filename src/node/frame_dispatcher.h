@@ -26,7 +26,9 @@ class FrameDispatcher final : private Inbox::Receiver {
 
   // Decrypts `datagram` in place. The link messages of one slice and peer stay in order, and so do
   // the others.
-  void handle_datagram(MutableBytes datagram, Time now) { inbox_.handle_datagram(datagram, now); }
+  void handle_datagram(MutableBytes datagram, Time now, std::optional<Time> arrival_time) {
+    inbox_.handle_datagram(datagram, now, arrival_time);
+  }
   Time get_relay_time() const { return inbox_.get_relay_time(); }
 
   // Loads what every visit reads. Does nothing if that is probably cached.

@@ -110,8 +110,8 @@ class Node::Implementation {
     }
   }
 
-  void handle_datagram(MutableBytes datagram, Time now) {
-    dispatcher_.handle_datagram(datagram, now);
+  void handle_datagram(MutableBytes datagram, Time now, std::optional<Time> arrival_time) {
+    dispatcher_.handle_datagram(datagram, now, arrival_time);
   }
 
   void handle_ingress(EndpointId id, Bytes records, Time now) {
@@ -295,8 +295,8 @@ void Node::handle_control(const proto::ControllerMessage& message, Time now,
   implementation_->handle_control(message, now, configs);
 }
 
-void Node::handle_datagram(MutableBytes datagram, Time now) {
-  implementation_->handle_datagram(datagram, now);
+void Node::handle_datagram(MutableBytes datagram, Time now, std::optional<Time> arrival_time) {
+  implementation_->handle_datagram(datagram, now, arrival_time);
 }
 
 void Node::handle_ingress(EndpointId id, Bytes records, Time now) {

@@ -59,8 +59,9 @@ class Node {
   void handle_control(const proto::ControllerMessage& message, Time now,
                       std::span<const ConfigPointer> configs = {});
 
-  // Takes one datagram (not a GRO aggregate) and decrypts it in place.
-  void handle_datagram(MutableBytes datagram, Time now);
+  // Takes one datagram (not a GRO aggregate) and decrypts it in place. `arrival_time` is as in
+  // Inbox::handle_datagram().
+  void handle_datagram(MutableBytes datagram, Time now, std::optional<Time> arrival_time = {});
 
   // Takes whole records, each an Ethernet frame that the tenant sent. Frames over the slice's rate,
   // over its queue limit or outside kMinPacketSize to kMaxPacketSize are dropped and counted.

@@ -68,6 +68,7 @@ PacketLoop::PacketLoop(const SwitchOptions& options, const NodeOptions& node_opt
       batch_policy_(std::chrono::microseconds(options.batch_interval_us), options.is_gateway),
       has_dedicated_cpu_(options.packet_cpu.has_value()),
       node_(node_options, *this, pages) {
+  tunnel_.enable_timestamps();
   if (options.send_cpu.has_value()) {
     send_thread_.emplace(tunnel_, *options.send_cpu);
   }
@@ -111,7 +112,7 @@ void PacketLoop::read_tunnel() {
   size_t byte_count = 0;
   const auto handle_datagram = [&](MutableBytes datagram) {
     byte_count += datagram.size();
-    node_.handle_datagram(datagram, now_);
+    node_.handle_datagram(datagram, now_, tunnel_.get_arrival_time());
   };
   const auto update_time = [&] {
     // An arrival time from before a preemption would shorten the path's minimum round-trip time.

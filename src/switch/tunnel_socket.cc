@@ -235,6 +235,9 @@ bool TunnelSocket::receive_aggregates(
     sockaddr_in source;
     std::array<ControlBuffer<in_pktinfo>, 2> control;
   };
+  // Earlier releases have the same room, and may inherit a socket with timestamps in a rollback.
+  static_assert(sizeof(ControlBuffer<timespec>) + sizeof(ControlBuffer<int>) <=
+                sizeof(Slot::control));
   const size_t batch_size = receive_buffer_->size() / kBufferStride;
   std::array<mmsghdr, kMaxBatchSize> messages;
   std::array<Slot, kMaxBatchSize> slots;
@@ -256,9 +259,12 @@ bool TunnelSocket::receive_aggregates(
     msghdr& message = messages[index].msg_hdr;
     for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
          control = CMSG_NXTHDR(&message, control)) {
-      // A socket asks only for UDP_GRO, IP_RECVTOS and IP_PKTINFO.
+      // A socket asks only for UDP_GRO, SO_TIMESTAMPNS, IP_RECVTOS and IP_PKTINFO.
       if (control->cmsg_level == SOL_UDP) {
         segment_size = load<int>(CMSG_DATA(control));
+      } else if (control->cmsg_level == SOL_SOCKET) {
+        const auto time = load<timespec>(CMSG_DATA(control));
+        arrival_time_ = time.tv_sec * 1s + time.tv_nsec * 1ns;
       } else if (control->cmsg_type == IP_TOS) {
         arrival_traffic_class_ = *CMSG_DATA(control);
       } else {
@@ -269,6 +275,10 @@ bool TunnelSocket::receive_aggregates(
             {static_cast<uint8_t*>(slot.buffer.iov_base), size}, segment_size);
   }
   return count < static_cast<int>(batch_size);
+}
+
+void TunnelSocket::enable_timestamps() {
+  set_socket_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
 }
 
 bool TunnelSocket::disable_gro() {

@@ -6,10 +6,12 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/address.h"
 #include "base/bytes.h"
+#include "base/time.h"
 #include "switch/file_descriptor.h"
 
 namespace zinnia {
@@ -75,6 +77,9 @@ class TunnelSocket {
   int get_arrival_interface() const { return arrival_interface_; }
   // The same for IP_RECVTOS.
   uint8_t get_arrival_traffic_class() const { return arrival_traffic_class_; }
+  // When the kernel received that aggregate, by CLOCK_REALTIME. Empty without enable_timestamps().
+  std::optional<Time> get_arrival_time() const { return arrival_time_; }
+  void enable_timestamps();
 
   // Returns false and keeps GRO while input waits, whose aggregates would lose their sizes.
   bool disable_gro();
@@ -108,6 +113,7 @@ class TunnelSocket {
   Address address_;
   int arrival_interface_ = 0;
   uint8_t arrival_traffic_class_ = 0;
+  std::optional<Time> arrival_time_;
   // The sockets of a group share one.
   Buffer receive_buffer_;
   std::unique_ptr<SendFailures> send_failures_ = std::make_unique<SendFailures>();

@@ -1,6 +1,6 @@
 #include "link/path/capacity_prover.h"
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "link/test_network.h"
 
@@ -151,9 +151,56 @@ TEST_P(CapacityProverTest, FindsANarrowLinkBetweenStalledSwitches) {
   }
 }
 
+// MOV-832: the sender is preempted after it has read its clock, and the bucket refills meanwhile.
+TEST_P(CapacityProverTest, FindsAShaperBehindASenderThatStallsInItsSends) {
+  link.bytes_per_s = demand * 2 / 3;
+  link.bucket_depth = compute_link_time(16e3);
+  network.filter = [&](size_t from, size_t, Bytes) {
+    network.now += from == 0 && network.random() % 8 == 0 ? 2ms : 0ms;
+    return true;
+  };
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_EQ(run_proof().state, kNarrow) << index;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Paths, CapacityProverTest,
                          testing::Values(std::tuple{100, 20}, std::tuple{100, 1000},
                                          std::tuple{40'000, 20}, std::tuple{40'000, 200}));
+
+// The link has two thirds of the demand, and the receiver is paused for half of the time.
+class StalledReceiverTest : public CapacityProverTest {
+ protected:
+  int count_false_proofs() {
+    constexpr Duration kMaxStall = 100ms;
+    link.bytes_per_s = demand * 2 / 3;
+    disturb_path = [&, next_stall_time = Time{}]() mutable {
+      if (network.now > next_stall_time) {
+        const Duration stall(network.random() % kMaxStall.count());
+        network.pause_switch(1, stall);
+        next_stall_time = network.now + 2 * stall;
+      }
+    };
+    int proof_count = 0;
+    for (int index = 0; index < 10; ++index) {
+      proof_count += run_proof().state == kProven ? 1 : 0;
+    }
+    return proof_count;
+  }
+};
+
+// MOV-832
+TEST_P(StalledReceiverTest, FindsANarrowLink) { EXPECT_EQ(count_false_proofs(), 0); }
+
+// MOV-861
+TEST_P(StalledReceiverTest, KnownBugProvesANarrowLinkIfTheStallPrecedesTheKernel) {
+  network.are_arrivals_stalled = true;
+  const int proof_count = count_false_proofs();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(proof_count, 0) << "MOV-861", "MOV-861");
+}
+
+INSTANTIATE_TEST_SUITE_P(Paths, StalledReceiverTest,
+                         testing::Values(std::tuple{100, 1000}, std::tuple{40'000, 200}));
 
 }  // namespace
 }  // namespace zinnia

@@ -136,8 +136,9 @@ void TestNetwork::run_for(Duration duration) {
         continue;
       }
       while (!machine.arrivals.empty() && machine.arrivals.begin()->first <= now) {
-        machine.process->inbox.handle_datagram(
-            machine.arrivals.extract(machine.arrivals.begin()).mapped(), now);
+        const auto arrival = machine.arrivals.extract(machine.arrivals.begin());
+        machine.process->inbox.handle_datagram(arrival.mapped(), now,
+                                               are_arrivals_stalled ? now : arrival.key());
       }
       next_time = std::min(next_time, machine.process->poll(now));
     }

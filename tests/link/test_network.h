@@ -102,6 +102,8 @@ class TestNetwork {
   // Indexed by the sender's site.
   std::array<Direction, 2> directions;
   std::mt19937_64 random{1};
+  // A pause also delays the kernel's timestamps, as that of a virtual machine or a proxy does.
+  bool are_arrivals_stalled = false;
   // If it is set and returns false, the datagram is lost.
   std::function<bool(size_t from, size_t to, Bytes datagram)> filter;
 

@@ -41,6 +41,25 @@ TEST_F(TunnelSocketTest, PreservesDatagramBoundaries) {
   EXPECT_EQ(sender.get_send_failure_count(), 0);
 }
 
+// MOV-832
+TEST_F(TunnelSocketTest, ReportsWhenAnAggregateArrived) {
+  receiver.enable_timestamps();
+  // The kernel starts its timestamps asynchronously, and reports the time of the read until then.
+  const auto deadline = std::chrono::steady_clock::now() + kTestTimeout;
+  for (bool precedes_read = false; !precedes_read;) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    const Time send_time = std::chrono::system_clock::now().time_since_epoch();
+    sender.send_datagrams(receiver.get_address(), ByteVector(2500), 1000);
+    ASSERT_TRUE(wait_until_readable(receiver.get_descriptor(), kTestTimeout));
+    const Time read_time = std::chrono::system_clock::now().time_since_epoch();
+    std::vector<size_t> sizes;
+    receiver.receive_datagrams(1, [&](MutableBytes datagram) { sizes.push_back(datagram.size()); });
+    ASSERT_EQ(sizes, (std::vector<size_t>{1000, 1000, 500}));
+    precedes_read =
+        receiver.get_arrival_time() >= send_time && receiver.get_arrival_time() <= read_time;
+  }
+}
+
 TEST_F(TunnelSocketTest, SendsSingleDatagramsWhereGsoIsRefused) {
   ASSERT_TRUE(set_socket_option(sender.get_descriptor(), SOL_SOCKET, SO_NO_CHECK, 1));
   ASSERT_NE(sender.send_datagrams(receiver.get_address(), ByteVector(2500), 1000), 0);

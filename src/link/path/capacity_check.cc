@@ -114,11 +114,19 @@ Time CapacityCheck::ask_switches(const PathDemands& demands, Time now) {
       // The gateways of an attachment need not reach each other.
       const bool needs_relay = from != slice_.local.address &&
                                slice_.local.monitor.get_state(from) > PathState::kDegraded;
-      const CapacityQuery query{endpoint_id_, slice_.local.address,
-                                from,         to,
-                                bytes_per_s,  sum_shared_traffic(path, demands)};
+      const CapacityQuery query{
+          endpoint_id_,
+          slice_.local.address,
+          from,
+          to,
+          bytes_per_s,
+          has_parallel_peers() ? parallel_bytes_per_s_ : sum_shared_traffic(path, demands)};
+      ByteVector peers;
+      for (const Address peer : parallel_peers_) {
+        append_object(peers, peer);
+      }
       slice_.get_writer(needs_relay ? to : from)
-          .send_message(MessageType::kCapacityQuery, view_object(query));
+          .send_message(MessageType::kCapacityQuery, view_object(query), peers);
     }
   }
   if (is_proven_) {
@@ -131,13 +139,19 @@ Time CapacityCheck::ask_switches(const PathDemands& demands, Time now) {
   return next_query_time_;
 }
 
+void CapacityCheck::set_parallel_peers(std::vector<Address> peers, uint64_t total_bytes_per_s) {
+  parallel_peers_ = std::move(peers);
+  parallel_bytes_per_s_ = total_bytes_per_s;
+  verdicts_.clear();
+}
+
 void CapacityCheck::handle_reply(const CapacityQuery& query, const CapacityVerdict& verdict) {
   const auto entry = verdicts_.find({query.from, query.to});
   if (query.endpoint_id != endpoint_id_ || entry == verdicts_.end()) {
     return;
   }
   const proto::SiteTraffic* site_traffic = find_site_traffic(entry->first);
-  if ((query.shared_bytes_per_s == 0) != (site_traffic == nullptr)) {
+  if ((query.shared_bytes_per_s == 0) != (site_traffic == nullptr && !has_parallel_peers())) {
     return;
   }
   if (site_traffic != nullptr && verdict.state == kNarrow && verdict.train_bytes_per_s != 0 &&
@@ -165,6 +179,11 @@ bool handle_capacity_message(SliceContext& slice, MessageType type, Bytes body, 
   const auto query = reader.read_object<CapacityQuery>();
   const bool is_query = type == MessageType::kCapacityQuery;
   CapacityVerdict verdict = is_query ? CapacityVerdict{} : reader.read_object<CapacityVerdict>();
+  std::vector<Address> parallel_peers;
+  while (is_query && reader.get_remaining().size() >= sizeof(Address) &&
+         parallel_peers.size() < kMaxParallelPeers) {
+    parallel_peers.push_back(reader.read_object<Address>());
+  }
   if (reader.has_failed() || !reader.is_empty() || verdict.state > kProven) {
     return false;
   }
@@ -174,8 +193,9 @@ bool handle_capacity_message(SliceContext& slice, MessageType type, Bytes body, 
       slice.get_writer(addressee).send_message(type, body);
     }
   } else if (is_query) {
-    verdict = slice.local.monitor.add_demand(query, now);
-    slice.get_writer(sender).send_message(MessageType::kCapacityReply, body, view_object(verdict));
+    verdict = slice.local.monitor.add_demand(query, now, parallel_peers);
+    slice.get_writer(sender).send_message(MessageType::kCapacityReply, view_object(query),
+                                          view_object(verdict));
   } else {
     for (CapacityCheck* check : slice.capacity_checks) {
       check->handle_reply(query, verdict);

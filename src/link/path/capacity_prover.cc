@@ -51,6 +51,9 @@ constexpr int kProofScore = 4;
 constexpr int kMinScore = -8;
 constexpr int kNarrowFailureCount = 4;
 
+// Precedes the ID of every round, so a parallel peer records nothing.
+constexpr int64_t kNoRound = INT64_MIN;
+
 double compute_size(double bytes_per_s, Duration duration, double max_size) {
   return std::clamp<double>(bytes_per_s * (duration / 1.0s), kMinBurstSize, max_size);
 }
@@ -87,7 +90,9 @@ std::optional<double> CapacityProver::find_unproven_demand(Time now) const {
   return lowest;
 }
 
-CapacityVerdict CapacityProver::add_demand(const CapacityQuery& query, Time now) {
+CapacityVerdict CapacityProver::add_demand(const CapacityQuery& query, Time now,
+                                           std::span<const Address> parallel_peers) {
+  parallel_peers_.assign(parallel_peers.begin(), parallel_peers.end());
   const Demand demand{std::min(static_cast<double>(query.bytes_per_s), kMaxBytesPerS),
                       static_cast<double>(query.shared_bytes_per_s), now + kDemandLifetime};
   demand_bytes_per_s_ +=
@@ -138,11 +143,27 @@ Time CapacityProver::send_probes(Time now) {
       request_report(now);
     }
   }
+  if (attempt_.round.has_value() && attempt_.round->train_bytes != 0 && !attempt_.has_lost_load) {
+    Round& round = *attempt_.round;
+    if (now == round.load_end_time) {
+      return now + 1us;
+    }
+    round.next_poll_time = std::min(round.next_poll_time, now);
+  }
   return std::min(next_expiry_, attempt_.next_send_time);
 }
 
-void CapacityProver::start_round(double required, Time now) {
-  attempt_.round = Round{now, required};
+void CapacityProver::start_round(double total_bytes_per_s, Time now) {
+  std::vector<Tunnel*> parallel_tunnels;
+  for (const Address peer : parallel_peers_) {
+    if (Tunnel& tunnel = outbox_.get_tunnel(peer); tunnel.has_confirmed_session()) {
+      parallel_tunnels.push_back(&tunnel);
+    }
+  }
+  const double required = std::clamp(
+      get_required_bytes_per_s(0),
+      total_bytes_per_s / static_cast<double>(parallel_tunnels.size() + 1), total_bytes_per_s);
+  attempt_.round = Round{now, required, total_bytes_per_s / required, std::move(parallel_tunnels)};
   attempt_.next_send_time = now;
   attempt_.load_size =
       std::clamp(attempt_.load_size, compute_size(required, kFirstLoadDuration, kMaxFirstLoadSize),
@@ -152,11 +173,24 @@ void CapacityProver::start_round(double required, Time now) {
 }
 
 uint64_t CapacityProver::send_padding(PeerProbe::Type type, double byte_count) {
-  const auto max_size = static_cast<double>(tunnel_.path.get_mtu_search().get_datagram_size());
+  const Round& round = *attempt_.round;
+  // Equal parts, because a fair queue lets a smaller one end before this path's.
+  double remaining_bytes = byte_count * (round.total_factor - 1);
+  for (Tunnel* tunnel : round.parallel_tunnels) {
+    if (remaining_bytes >= 1 && tunnel->has_confirmed_session()) {
+      remaining_bytes -= static_cast<double>(send_datagrams(*tunnel, {kNoRound, 0, kCapacityLoad},
+                                                            std::min(remaining_bytes, byte_count)));
+    }
+  }
+  return send_datagrams(tunnel_, {round.start_time.count(), 0, type}, byte_count);
+}
+
+uint64_t CapacityProver::send_datagrams(Tunnel& tunnel, PeerProbe probe, double byte_count) {
+  const auto max_size = static_cast<double>(tunnel.path.get_mtu_search().get_datagram_size());
   const auto count = static_cast<uint32_t>(std::max(std::round(byte_count / max_size), 1.0));
-  const auto size = static_cast<uint32_t>(std::min(std::ceil(byte_count / count), max_size));
-  outbox_.send_probe(tunnel_, {attempt_.round->start_time.count(), size, type}, size, count);
-  return uint64_t{count} * size;
+  probe.datagram_size = static_cast<uint32_t>(std::min(std::ceil(byte_count / count), max_size));
+  outbox_.send_probe(tunnel, probe, probe.datagram_size, count);
+  return uint64_t{count} * probe.datagram_size;
 }
 
 void CapacityProver::send_load(Time now) {
@@ -196,16 +230,17 @@ void CapacityProver::request_report(Time now) {
       std::min<Duration>(round.request_count * rtt.get_ack_margin(), kMaxRequestDelay);
 }
 
-void CapacityProver::handle_probe(const PeerProbe& probe, Bytes payload, uint32_t number,
-                                  Time now) {
+void CapacityProver::handle_probe(const DatagramSummary& datagram, Time now) {
+  const PeerProbe& probe = *datagram.probe;
   if (probe.type == kCapacityRequest) {
     send_report(probe);
   } else if (probe.type != kCapacityReport) {
-    record_arrival(probe, {number, now});
+    // By `now`, all padding that has waited for this thread would seem to have arrived at once.
+    record_arrival(probe, {datagram.header.number, datagram.arrival_time});
   } else if (attempt_.round.has_value() && attempt_.round->request_count > 0 &&
              attempt_.round->start_time.count() == probe.sent_at_ns) {
     const Round round = *attempt_.round;
-    const auto report = ByteReader(payload).read_object<CapacityReport>();
+    const auto report = ByteReader(datagram.probe_payload).read_object<CapacityReport>();
     if (probe.datagram_size > 0 ||
         uint64_t{report.load_bytes} + report.train_bytes == round.load_bytes + round.train_bytes) {
       attempt_.round.reset();
@@ -228,6 +263,9 @@ void CapacityProver::judge_round(const Round& round, const CapacityReport& repor
   const double round_rate = compute_bytes_per_s(uint64_t{report.load_bytes} + report.train_bytes,
                                                 load_delay + train_duration);
   const bool is_delayed = load_delay > kMaxLoadDelay;
+  // A stall of the sender also delays the load, and refills a token bucket for the train.
+  const bool is_delayed_by_path =
+      load_duration - (std::min(round.next_poll_time, now) - round.start_time) > kMaxLoadDelay;
   attempt_.train_bytes = attempt_.train_bytes * 3 / 4 + report.train_bytes;
   attempt_.train_duration = attempt_.train_duration * 3 / 4 + train_duration;
   if (report.train_bytes == round.train_bytes) {
@@ -242,25 +280,32 @@ void CapacityProver::judge_round(const Round& round, const CapacityReport& repor
       2 * uint64_t{report.train_bytes} > round.train_bytes || (is_delayed && report.train_bytes > 0)
           ? train_rate >= required
           : is_delayed && load_rate >= required;
+  // The required rate varies, and must not cost a further round.
+  const bool is_final_load = kProofMargin * attempt_.load_size >=
+                             compute_size(required, kFinalLoadDuration, kMaxFinalLoadSize);
+  // A final load that has passed without a delay is a proof by itself.
+  const bool needs_train = is_delayed || (attempt_.has_lost_load && !is_final_load);
 
   attempt_.next_send_time = now;
   if (arrived_share < kMinShareAtFullPace && !std::exchange(attempt_.has_lost_load, true)) {
     return;
   }
-  if (has_arrived && shows_bottleneck && (is_delayed || attempt_.has_lost_load) && is_train_fast &&
-      round_rate >= required && 2 * mean_train_rate >= required) {
+  if (has_arrived && shows_bottleneck && needs_train && is_train_fast && round_rate >= required &&
+      2 * mean_train_rate >= required) {
+    if (!is_delayed_by_path && !attempt_.has_lost_load) {
+      attempt_.load_size *= 2;
+      return;
+    }
     attempt_.score += kSuccessScore;
     if (attempt_.score >= kProofScore) {
       // `round_rate` omits the load's own duration, and so can exceed the bottleneck's rate.
-      record_proof(
-          std::clamp(std::min(round_rate, mean_train_rate), required, kProofMargin * required),
-          now);
+      record_proof(round.total_factor * std::clamp(std::min(round_rate, mean_train_rate), required,
+                                                   kProofMargin * required),
+                   now);
     }
   } else if (has_arrived && (!is_delayed || (!shows_bottleneck && round_rate >= 2 * required))) {
-    // The required rate varies, and must not cost a further round.
-    if (kProofMargin * attempt_.load_size >=
-        compute_size(required, kFinalLoadDuration, kMaxFinalLoadSize)) {
-      record_proof(kProofMargin * required, now);
+    if (is_final_load) {
+      record_proof(round.total_factor * kProofMargin * required, now);
     }
     attempt_.load_size *= 2;
     attempt_.failure_count = 0;
@@ -277,9 +322,10 @@ void CapacityProver::judge_round(const Round& round, const CapacityReport& repor
       attempt_.next_send_time =
           std::max(attempt_.next_send_time, now + std::min(pause, kMaxNarrowPause));
     }
-    attempt_.measured_bytes_per_s = report.train_bytes > 0 && train_rate < required
-                                        ? train_rate
-                                        : std::min(load_rate, required);
+    attempt_.measured_bytes_per_s =
+        round.total_factor * (report.train_bytes > 0 && train_rate < required
+                                  ? train_rate
+                                  : std::min(load_rate, required));
   }
 }
 

@@ -2,8 +2,11 @@
 
 #include <map>
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "link/outbox.h"
+#include "link/path/peer_prober.h"
 
 namespace zinnia {
 
@@ -14,6 +17,10 @@ namespace zinnia {
 // the path does not delay it, which empties a shaper's token bucket. Once it does, the train's
 // duration at the receiver shows the bottleneck's rate. Other traffic does not lower that rate, and
 // must not: the slice's former path may cross the same bottleneck.
+//
+// With *parallel peers*, the path proves only its own part of a shared rate. Padding for the
+// remainder goes to those peers ahead of each send, so a link that the paths share delays the train
+// as if it had the whole rate, and a link of the peer does not.
 class CapacityProver {
  public:
   // Every path must carry this rate, so it needs no proof.
@@ -24,11 +31,13 @@ class CapacityProver {
   CapacityProver(Outbox& outbox, Tunnel& tunnel) : outbox_(outbox), tunnel_(tunnel) {}
 
   // Renews the demand of an endpoint, which soon expires otherwise.
-  CapacityVerdict add_demand(const CapacityQuery& query, Time now);
-  // Takes a probe of one of the types kCapacity*, from the datagram with `number`.
-  void handle_probe(const PeerProbe& probe, Bytes payload, uint32_t number, Time now);
+  CapacityVerdict add_demand(const CapacityQuery& query, Time now,
+                             std::span<const Address> parallel_peers);
+  // Takes a datagram with a probe of one of the types kCapacity*.
+  void handle_probe(const DatagramSummary& datagram, Time now);
   // Sends what is due, and returns the next deadline.
   Time send_probes(Time now);
+  bool has_round() const { return attempt_.round.has_value(); }
 
  private:
   struct Demand {
@@ -40,8 +49,14 @@ class CapacityProver {
   struct Round {
     // Identifies the round.
     Time start_time;
+    // Of this path.
     double required_bytes_per_s;
+    // The padding of all paths divided by that of this one.
+    double total_factor = 1;
+    std::vector<Tunnel*> parallel_tunnels;
+    // The last send of the load lies between these two. This thread may stall before it.
     Time load_end_time{};
+    Time next_poll_time = kNever;
     uint64_t load_bytes = 0;
     // Zero until the load is complete.
     uint64_t train_bytes = 0;
@@ -86,9 +101,10 @@ class CapacityProver {
   bool is_proven(double shared_bytes_per_s, Time now) const;
   // The lowest `shared_bytes_per_s` of an unproven demand. A higher one must not fail it.
   std::optional<double> find_unproven_demand(Time now) const;
-  void start_round(double required, Time now);
+  void start_round(double total_bytes_per_s, Time now);
   // Returns the bytes sent, which are `byte_count` rounded to whole datagrams.
   uint64_t send_padding(PeerProbe::Type type, double byte_count);
+  uint64_t send_datagrams(Tunnel& tunnel, PeerProbe probe, double byte_count);
   void send_load(Time now);
   void request_report(Time now);
   void judge_round(const Round& round, const CapacityReport& report, Time now);
@@ -100,6 +116,8 @@ class CapacityProver {
   Tunnel& tunnel_;
   std::map<EndpointId, Demand> demands_;
   double demand_bytes_per_s_ = 0;
+  // Of the latest query.
+  std::vector<Address> parallel_peers_;
   Time next_expiry_ = kNever;
   Attempt attempt_;
   double proven_bytes_per_s_ = 0;

@@ -32,16 +32,19 @@ struct PeerMonitor::Peer {
   Peer& operator=(const Peer&) = delete;
   ~Peer() { tunnel.path.set_task(nullptr, nullptr); }
 
-  CapacityProver& get_capacity_prover(Outbox& outbox) {
-    if (capacity_prover == nullptr) {
-      capacity_prover = std::make_unique<CapacityProver>(outbox, tunnel);
+  CapacityProver& get_capacity_prover(Outbox& outbox, bool is_parallel = false) {
+    std::unique_ptr<CapacityProver>& prover = is_parallel ? parallel_prover : capacity_prover;
+    if (prover == nullptr) {
+      prover = std::make_unique<CapacityProver>(outbox, tunnel);
     }
-    return *capacity_prover;
+    return *prover;
   }
 
   Tunnel& tunnel;
   // Null until the first proof in either direction.
   std::unique_ptr<CapacityProver> capacity_prover;
+  // For the queries with parallel peers, whose proofs do not hold for this path alone.
+  std::unique_ptr<CapacityProver> parallel_prover;
   PeerProber prober;
   // Null until a controller has sent tickets.
   std::unique_ptr<RouteSelector> route_selector;
@@ -147,14 +150,16 @@ Time PeerMonitor::get_proof_time(Address address) const {
   return peer == nullptr ? Time::min() : peer->prober.get_proof_time();
 }
 
-CapacityVerdict PeerMonitor::add_demand(const CapacityQuery& query, Time now) {
+CapacityVerdict PeerMonitor::add_demand(const CapacityQuery& query, Time now,
+                                        std::span<const Address> parallel_peers) {
   Peer* peer = find_peer(outbox_.get_tunnel(query.to).address);
   if (peer == nullptr) {
     return {CapacityVerdict::State::kProven};
   }
   peer->task.wake();
   peer->tunnel.path.update_rate(now);
-  return peer->get_capacity_prover(outbox_).add_demand(query, now);
+  return peer->get_capacity_prover(outbox_, !parallel_peers.empty())
+      .add_demand(query, now, parallel_peers);
 }
 
 void PeerMonitor::measure_loss(Address address, Time now) {
@@ -218,8 +223,11 @@ void PeerMonitor::handle_datagram(Address sender, const DatagramSummary& datagra
     peer.task.wake();
   }
   if (datagram.probe.has_value() && datagram.probe->type >= PeerProbe::Type::kCapacityLoad) {
-    peer.get_capacity_prover(outbox_).handle_probe(*datagram.probe, datagram.probe_payload,
-                                                   datagram.header.number, now);
+    peer.get_capacity_prover(outbox_).handle_probe(datagram, now);
+    if (peer.parallel_prover != nullptr &&
+        datagram.probe->type == PeerProbe::Type::kCapacityReport) {
+      peer.parallel_prover->handle_probe(datagram, now);
+    }
   }
   publish_state(peer);
 }
@@ -293,6 +301,7 @@ void PeerMonitor::publish_route(Peer& peer) {
   if (std::exchange(peer.relay, relay) != relay) {
     // Its proofs were of the former route.
     peer.capacity_prover.reset();
+    peer.parallel_prover.reset();
   }
   if (relay != Address{} && peer.status.state <= PathState::kDegraded) {
     have_suspects_changed_ |= std::exchange(relays_by_peer_[peer.tunnel.address], relay) != relay;
@@ -319,6 +328,11 @@ Time PeerMonitor::run_prober(Peer& peer, Time now) {
   }
   if (peer.capacity_prover != nullptr) {
     peer.deadline = std::min(peer.deadline, peer.capacity_prover->send_probes(now));
+  }
+  // The peer records only one round at a time.
+  if (peer.parallel_prover != nullptr &&
+      (peer.capacity_prover == nullptr || !peer.capacity_prover->has_round())) {
+    peer.deadline = std::min(peer.deadline, peer.parallel_prover->send_probes(now));
   }
   publish_state(peer);
   return peer.deadline;

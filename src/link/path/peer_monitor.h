@@ -55,7 +55,8 @@ class PeerMonitor {
   Time get_proof_time(Address address) const;
 
   // See CapacityProver.
-  CapacityVerdict add_demand(const CapacityQuery& query, Time now);
+  CapacityVerdict add_demand(const CapacityQuery& query, Time now,
+                             std::span<const Address> parallel_peers = {});
 
   // Probes a watched peer continuously for the next kMaxUsableRtt.
   void measure_loss(Address address, Time now);

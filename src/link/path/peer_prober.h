@@ -21,6 +21,8 @@ enum class PathState : uint8_t {
 // An authentic datagram that is no replay.
 struct DatagramSummary {
   DatagramHeader header;
+  // See Inbox::handle_datagram().
+  Time arrival_time{};
   Incarnation incarnation{};
   // It has a section of a slice.
   bool has_messages = false;

@@ -1,5 +1,4 @@
 // A gateway's planned announcement or withdrawal moves the ingress of all attachments of its group.
-#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/lane_scenario.h"
 #include "simulation/slice_specs.h"
@@ -108,14 +107,26 @@ TEST_F(RouteCapacity, AGatewayWithdrawsOnlyIfTheOthersCarryTheIngressOfAllAttach
 }
 
 // MOV-1063. Gateway 1 could carry the whole bulk traffic of either attachment, and not of both.
-TEST_F(RouteCapacity, KnownBugADrainProvesEachAttachmentAlone) {
+TEST_F(RouteCapacity, ADrainProvesTheSumOfAllAttachments) {
   bulk_interval = 1700us;
   bulk_sides = {0, 1};
   scenario.environment.run_for(2s);
   scenario.drain_gateway(0);
   scenario.environment.run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(scenario.list_used_lanes(), ElementsAre(0, 1)) << "MOV-1063",
-                          "MOV-1063");
+  EXPECT_THAT(scenario.list_used_lanes(), ElementsAre(0, 1));
+  EXPECT_THAT(scenario.get_slice_view().ShortDebugString(), HasSubstr("but its traffic would be"));
+}
+
+TEST_F(RouteCapacity, ARefusedDrainEndsWithoutLossAtALowerLoad) {
+  bulk_interval = 2200us;
+  bulk_sides = {0, 1};
+  scenario.environment.run_for(5s);
+  scenario.drain_gateway(0);
+  scenario.environment.run_for(4s);
+  EXPECT_THAT(scenario.list_used_lanes(), ElementsAre(0, 1));
+  bulk_sides = {0};
+  EXPECT_TRUE(scenario.wait_for_lanes({1}));
+  scenario.expect_no_violation();
 }
 
 // The link of each of eight primaries carries its own ingress, and not a gateway's share of all.
@@ -143,8 +154,8 @@ TEST_F(NarrowPrimaries, AGatewayAnnouncesAgainAfterACrash) {
   EXPECT_TRUE(scenario.wait_for_lanes({0, 1}));
 }
 
-// The remainder of MOV-1064. The announcement would add no traffic to a primary's link.
-TEST_F(NarrowPrimaries, KnownBugAGatewayDoesNotAnnounceAgainAfterAChangeOfThePrimaries) {
+// MOV-1064. The announcement would add no traffic to a primary's link.
+TEST_F(NarrowPrimaries, AGatewayAnnouncesAgainAfterAChangeOfThePrimaries) {
   apply_gateways(0, {0});
   apply_gateways(1, {0});
   ASSERT_TRUE(scenario.wait_for_lanes({0}));
@@ -153,9 +164,22 @@ TEST_F(NarrowPrimaries, KnownBugAGatewayDoesNotAnnounceAgainAfterAChangeOfThePri
   }
   apply_gateways(0, {0, 1});
   apply_gateways(1, {0, 1});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(scenario.list_used_lanes(), ElementsAre(0, 1))
-                              << scenario.get_slice_view().ShortDebugString(),
-                          "but its traffic would be");
+  EXPECT_THAT(scenario.list_used_lanes(), ElementsAre(0, 1))
+      << scenario.get_slice_view().ShortDebugString();
+}
+
+// MOV-1064
+TEST_F(NarrowPrimaries, AGatewayThatOneAttachmentRemovesWithdraws) {
+  apply_gateways(0, {0});
+  EXPECT_THAT(scenario.list_used_lanes(), ElementsAre(0))
+      << scenario.get_slice_view().ShortDebugString();
+}
+
+TEST_F(NarrowPrimaries, ADrainedGatewayWithdraws) {
+  scenario.drain_gateway(0);
+  scenario.environment.run_for(5s);
+  EXPECT_THAT(scenario.list_used_lanes(), ElementsAre(1))
+      << scenario.get_slice_view().ShortDebugString();
 }
 
 }  // namespace
