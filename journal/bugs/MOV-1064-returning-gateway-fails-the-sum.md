@@ -1,4 +1,4 @@
-# MOV-1064: a restarted gateway failed the proof of its group's sum (partly fixed)
+# MOV-1064: a restarted gateway failed the proof of its group's sum (fixed at feature level 4)
 
 **Found by** a model tester of [MOV-831](MOV-831-slices-prove-a-new-gateway-alone.md)'s fix, which caused it.
 
@@ -10,9 +10,10 @@
 
 **Cost.** Such a gateway proves only each slice's share, as before MOV-831's fix, also if its link has changed meanwhile.
 
-**What remains.** Behind such primaries, a new gateway and the removal from one slice are refused until the load is lower. So is a return if the primaries have changed since the gateway carried traffic.
+**What remained.** Behind such primaries, a new gateway and the removal from one slice were refused until the load was lower. So was a return if the primaries had changed since the gateway carried traffic.
 Undoing MOV-831's fix was rejected, because that bug loses packets and this one only refuses.
 
 **Test.** `NarrowPrimaries.AGatewayAnnouncesAgainAfterACrash` fails without the fix. The tester's script passed in 2 of 2 runs.
 
-**Expected failure.** `NarrowPrimaries.KnownBugAGatewayDoesNotAnnounceAgainAfterAChangeOfThePrimaries`. It does not cover the withdrawal.
+**Second fix.** From feature level 4, a path that is too narrow for the sum proves it [together with the other paths](MOV-1063-drain-proves-each-slice-alone.md).
+`NarrowPrimaries.AGatewayAnnouncesAgainAfterAChangeOfThePrimaries` and `AGatewayThatOneAttachmentRemovesWithdraws` fail without it. On real processes, a new gateway announced after 1.9 s, but in one run without the fix it did too, after 4.5 s.

@@ -25,3 +25,5 @@ A proven verdict now has its rate, and the source asks again with the margin onl
 **What remains.** The one commit at 86% was a later attempt of its drain, at a load average of 130. By inference, a stall of the proxy compressed a train, and a drain's repetitions give such noise many chances.
 
 **Test.** `CapacityMargin.AMoveThatWouldNearlyFillALinkBetweenSitesAborts`. Without the fix that move commits, and the delay grows to 2.4 s in 18 s.
+
+**Expected failure.** `StalledReceiverTest.KnownBugProvesANarrowLinkIfTheStallPrecedesTheKernel` models such a stall. The kernel's timestamps of [MOV-832](MOV-832-overloaded-machine-passes-a-proof.md) cannot see it.

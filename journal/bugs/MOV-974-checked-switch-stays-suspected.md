@@ -17,4 +17,7 @@ Once that is empty, it has no key to answer with. The members reported it as sus
 
 **Remaining.** Switches of release 0.3.0 still report such suspicions, as does a member for 2 s after an aborted move. A spread moves remote backups to a nearer site.
 
+Ending the probes at an abort too was not built: they keep a learner whose crash caused the abort out of the next plan, and a late request would start them again.
+`Node.KnownBugAMemberSuspectsTheLearnerOfAnAbortedMove` is the expected failure.
+
 **Test.** `Node.NoMemberSuspectsAFormerNeighborThatItHasCheckedForAMove`.

@@ -1,5 +1,5 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 
@@ -364,6 +364,23 @@ TEST(Node, NoMemberSuspectsAFormerNeighborThatItHasCheckedForAMove) {
     });
   };
   EXPECT_FALSE(fabric.run_until(has_suspicion, 3s));
+}
+
+// MOV-974. The pause stands for the removal of the slice's key from the former learner.
+TEST(Node, KnownBugAMemberSuspectsTheLearnerOfAnAbortedMove) {
+  TestFabric fabric;
+  fabric.run_for(200ms);
+  ASSERT_TRUE(fabric.copy_state({4, 2, 3}));
+  fabric.run_for(200ms);
+  fabric.placement.set_phase(proto::Placement::PHASE_STABLE);
+  fabric.placement.clear_pending();
+  fabric.placement.clear_learners();
+  fabric.publish_placement();
+  fabric.run_for(10ms);
+  fabric.is_paused[4] = true;
+  const bool has_suspicion =
+      fabric.run_until([&] { return !fabric.get_suspicions(2).addresses().empty(); }, 3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_suspicion) << "MOV-974", "MOV-974");
 }
 
 // Time is virtual. Without slow start after the outage, the backlog takes 35 round trips.
