@@ -5,6 +5,9 @@
 namespace zinnia {
 namespace {
 
+// After the last demands. On a busy gateway, the vote for a withdrawal can lapse for seconds.
+constexpr Duration kCheckLifetime = 4s;
+
 // Returns one demand for each path, from the most traffic down.
 std::vector<IngressDemand> merge_demands(std::span<const IngressDemand> demands) {
   std::vector<IngressDemand> merged;
@@ -20,8 +23,8 @@ std::vector<IngressDemand> merge_demands(std::span<const IngressDemand> demands)
     known->bytes_per_s += demand.bytes_per_s;
     known->present_bytes_per_s += demand.present_bytes_per_s;
   }
-  std::ranges::stable_sort(merged, std::greater(), [](const IngressDemand& demand) {
-    return demand.bytes_per_s + demand.present_bytes_per_s;
+  std::ranges::sort(merged, std::greater(), [](const IngressDemand& demand) {
+    return std::pair(demand.bytes_per_s + demand.present_bytes_per_s, demand.path);
   });
   return merged;
 }
@@ -70,10 +73,15 @@ void RouteProof::remove_lane(EndpointId lane_id) {
 }
 
 bool RouteProof::prove_demands(std::span<const IngressDemand> demands, Time now) {
+  if (now >= checks_expiry_) {
+    checks_.clear();
+  }
   if (demands.empty()) {
-    *this = {};
+    narrow_path_.reset();
+    next_proof_time_ = Time::min();
     return true;
   }
+  checks_expiry_ = now + kCheckLifetime;
   if (now < next_proof_time_) {
     return false;
   }

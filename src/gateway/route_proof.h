@@ -56,6 +56,7 @@ class RouteProof {
   std::map<PathEnds, Check> checks_;
   NarrowPath narrow_path_;
   Time next_proof_time_ = Time::min();
+  Time checks_expiry_ = Time::min();
 };
 
 }  // namespace zinnia
