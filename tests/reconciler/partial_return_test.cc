@@ -124,5 +124,41 @@ TEST_P(PartialReturnTest, KnownBugAFailedDrainLeavesASliceInTwoSites) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_sites(), SizeIs(1)) << "MOV-340", "MOV-340");
 }
 
+// MOV-1243: the site has too few switches to avoid all targets of an aborted return.
+class SmallSiteReturnTest : public PartialReturnTest {
+ protected:
+  // Ends the faults once a return has aborted.
+  OperationView run_rebalance() {
+    const uint64_t id = start_operation(parse_request("rebalance {}"));
+    EXPECT_TRUE(run_until(
+        [&] {
+          return std::ranges::count(get_core().list_moves().moves(), proto::MoveView::STATE_ABORTED,
+                                    &proto::MoveView::state) != 0;
+        },
+        60s));
+    for (auto& [name, fake] : switches) {
+      fake.narrow_vswitch_ids.clear();
+      fake.missing_paths.clear();
+    }
+    return wait_for_long_operation(id);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(SwitchCounts, SmallSiteReturnTest, ::testing::Values(3, 4, 5));
+
+TEST_P(SmallSiteReturnTest, AllReplicasReturnAfterOneFailedProof) {
+  prepare_failing_return();
+  EXPECT_EQ(run_rebalance().state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_THAT(list_sites(), ElementsAre("core"));
+}
+
+TEST_P(SmallSiteReturnTest, AReturnWithoutItsBackupsFails) {
+  const std::string home = read_members().front();
+  expect_success(kEvacuation);
+  expect_success("uncordon { site: 'core' }");
+  switches[home].missing_paths = {"gw-metro"};
+  EXPECT_THAT(run_rebalance().blockers(), Contains(HasSubstr("the return of acme/v0 aborted")));
+  EXPECT_THAT(read_members(), Contains(StartsWith("metro")));
+}
+
 }  // namespace
 }  // namespace zinnia::testing

@@ -24,6 +24,24 @@ TEST_F(ReturnsTest, ASliceThatWasCreatedInAnEvacuationReturnsWhole) {
   EXPECT_THAT(read_gateways(), Each("gw-core"));
 }
 
+// MOV-1244
+TEST_F(ReturnsTest, ADrainInTheOtherSiteGivesSuchASliceNoHomeThere) {
+  start_site("core");
+  start_site("west", 4);
+  set_rtt("core", "west", 20);
+  expect_success("drain { of { site: 'core' } to_sites: 'west' }");
+  create_slice(make_movable_spec({"gw-core", "gw-west"}, "core"));
+  const std::string backup = read_members().back();
+  expect_success(fmt::format("drain {{ of {{ name: '{}' }} }}", backup));
+  expect_success(fmt::format("uncordon {{ name: '{}' }}", backup));
+  expect_success("uncordon { site: 'core' }");
+  for (int index = 0; index < 2; ++index) {
+    expect_success("rebalance {}");
+    EXPECT_THAT(read_members(), Each(StartsWith("core")));
+    run_for(3s);
+  }
+}
+
 // OPS-525
 TEST_F(ReturnsTest, ASpreadUnderVaryingLoadMovesEachVSwitchOnce) {
   constexpr int kVSwitchCount = 12;

@@ -171,6 +171,12 @@ class OperationStep {
 
   // A new plan avoids the targets of an aborted return, so it has neither a move nor a blocker.
   void add_return_blockers(std::vector<std::string>& blockers) const {
+    const auto count_remote_backups = [&](const proto::MoveView& move) {
+      return std::ranges::count_if(move.backups(), [&](const std::string& name) {
+        return step_.state.get_identity(name).site() !=
+               step_.state.get_identity(move.target()).site();
+      });
+    };
     std::map<std::string, const proto::MoveView*> last_moves;
     for (const uint64_t id : step_.store.list_move_ids(operation_)) {
       const proto::MoveRecord& move = *step_.store.find_move(id);
@@ -178,7 +184,13 @@ class OperationStep {
       const bool is_deleted = step_.store.find_vswitch(move.vswitch_id()) == nullptr &&
                               step_.store.find_attachment(move.attachment_id()) == nullptr;
       if (!is_deleted && view.reason().starts_with(kReturnReasonPrefix)) {
-        last_moves[fmt::format("{}/{}", view.slice(), view.vswitch())] = &view;
+        const proto::MoveView*& last =
+            last_moves[fmt::format("{}/{}", view.slice(), view.vswitch())];
+        // Without those targets, only a part of the replicas may have returned.
+        if (last == nullptr || last->state() != proto::MoveView::STATE_ABORTED ||
+            count_remote_backups(view) <= count_remote_backups(*last)) {
+          last = &view;
+        }
       }
     }
     for (const auto& [name, view] : last_moves) {

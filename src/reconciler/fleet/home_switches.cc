@@ -113,7 +113,11 @@ void update_home_switches(const StoreCache& store, const proto::MoveRecord& move
     home.Assign(after.begin(), after.end());
   } else {
     for (std::string& name : home) {
-      if (!is_planned(*operation) || (is_at_home(before, name) && !is_at_home(after, name))) {
+      // Without a primary's home, the entries outside `site` date from the displacement.
+      const bool is_outdated =
+          was_outside && !is_outside && home[0].empty() && is_outside_site(store, name, site);
+      if (!is_planned(*operation) || is_outdated ||
+          (is_at_home(before, name) && !is_at_home(after, name))) {
         name.clear();
       }
     }

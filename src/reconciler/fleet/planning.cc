@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/narrow_path.h"
 #include "planner/assignment.h"
 #include "planner/consolidation.h"
 #include "planner/evacuation.h"
@@ -14,6 +15,7 @@
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/home_switches.h"
 #include "reconciler/fleet/remote_replica_planning.h"
+#include "reconciler/fleet/return_rollback.h"
 #include "reconciler/fleet/slice_snapshot.h"
 #include "reconciler/fleet/upgrade.h"
 #include "reconciler/membership/recovery.h"
@@ -420,20 +422,57 @@ class FleetSnapshot {
     }
   }
 
+  // Whether the site of `move`'s target has enough switches for its replicas there, apart from
+  // `avoided_hosts` and `further_hosts`.
+  bool has_other_targets(const proto::MoveView& move,
+                         const std::vector<planner::Index>& avoided_hosts,
+                         std::span<const planner::Index> further_hosts) const {
+    const std::string& site = state_.get_identity(move.target()).site();
+    ptrdiff_t host_count = 0;
+    for (planner::Index host = 0; host < identities_.size(); ++host) {
+      host_count += static_cast<ptrdiff_t>(
+          identities_[host]->site() == site && fleet_.switches[host].is_in_service() &&
+          std::ranges::count(avoided_hosts, host) + std::ranges::count(further_hosts, host) == 0);
+    }
+    return host_count > std::ranges::count_if(move.backups(), [&](const std::string& name) {
+             return state_.get_identity(name).site() == site;
+           });
+  }
+
   void avoid_failed_targets() {
+    // Since the last commit. Concurrent moves may have caused a first failed proof.
+    std::set<EndpointId> retried_ids;
     std::map<EndpointId, std::vector<planner::Index>> avoided;
     std::map<std::pair<EndpointId, planner::Index>, size_t> failed_promotion_counts;
     for (const uint64_t id : state_.store.list_move_ids(operation_)) {
       const proto::MoveRecord& move = *state_.store.find_move(id);
       const proto::MoveView& view = move.view();
-      if (view.state() == proto::MoveView::STATE_ABORTED) {
+      if (view.state() == proto::MoveView::STATE_COMMITTED) {
+        retried_ids.clear();
+      } else if (view.state() == proto::MoveView::STATE_ABORTED) {
         std::vector<std::string> names(view.backups().begin(), view.backups().end());
         names.push_back(view.target());
+        std::vector<planner::Index> hosts;
         for (const std::string& name : names) {
           if (name != view.source() && std::ranges::count(view.former_backups(), name) == 0) {
-            avoided[move.vswitch_id()].push_back(find_index(hosts_, name));
+            hosts.push_back(find_index(hosts_, name));
           }
         }
+        // A return never uses an avoided switch, and the narrow link may be that between the sites.
+        std::vector<planner::Index>& avoided_hosts = avoided[move.vswitch_id()];
+        if (view.reason().starts_with(kReturnReasonPrefix) &&
+            is_narrow_path_description(view.detail()) &&
+            state_.get_identity(view.source()).site() !=
+                state_.get_identity(view.target()).site() &&
+            !has_other_targets(view, avoided_hosts, hosts)) {
+          const std::array target{find_index(hosts_, view.target())};
+          if (has_other_targets(view, avoided_hosts, target)) {
+            hosts = {target[0]};
+          } else if (retried_ids.insert(move.vswitch_id()).second) {
+            hosts.clear();
+          }
+        }
+        avoided_hosts.insert(avoided_hosts.end(), hosts.begin(), hosts.end());
         if (std::ranges::count(view.former_backups(), view.target()) != 0) {
           ++failed_promotion_counts[{move.vswitch_id(), find_index(hosts_, view.target())}];
         }
