@@ -1,4 +1,6 @@
 // FN-540: a NAT that started empty under a new name would reuse the ports of its former mappings.
+#include <gtest/gtest-spi.h>
+
 #include "reconciler/shards_fixture.h"
 
 namespace zinnia::testing {
@@ -32,6 +34,30 @@ class RenamedNatTest : public ShardsTest {
     return {names.begin(), names.end()};
   }
 
+  // After a restore of an older backup, renames a NAT with `entry_count` pool entries, and keeps
+  // only the last one. Returns the discarded functions.
+  std::vector<std::string> rename_after_restore(int entry_count) {
+    proto::SliceSpec spec = make_nat_spec({{"a", "203.0.113.1"}});
+    create_slice(spec);
+    const FakeStore backup = store;
+    for (int host = 2; host <= entry_count; ++host) {
+      spec.mutable_vswitches(0)->mutable_functions(0)->mutable_nat()->add_pool(
+          fmt::format("203.0.113.{}", host));
+    }
+    EXPECT_EQ(send_request(ApplySliceRequest{.spec = spec}).status, absl::OkStatus());
+    run_for(1s);
+    for (auto& [name, fake] : switches) {
+      fake.returns_keys = true;
+    }
+    store = backup;
+    store.generation = 1'800'000'000;
+    for (size_t index = 0; index < replicas.size(); ++index) {
+      start_replica(index);
+    }
+    run_for(5s);
+    return apply_nats({{"b", fmt::format("203.0.113.{}", entry_count)}});
+  }
+
   std::vector<uint64_t> list_function_ids() const {
     std::vector<uint64_t> ids;
     const proto::SliceRecord slice = read_slice();
@@ -54,6 +80,16 @@ TEST_F(RenamedNatTest, SeveralAreMatchedByTheirPools) {
   create_slice(make_nat_spec({{"a", "203.0.113.1"}, {"b", "203.0.113.2"}}));
   EXPECT_THAT(apply_nats({{"c", "203.0.113.2"}, {"d", "203.0.113.1"}}), IsEmpty());
   EXPECT_THAT(list_function_ids(), ElementsAre(2, 1));
+}
+
+// FN-1403
+TEST_F(RenamedNatTest, ALaterPoolEntryCountsAfterARestore) {
+  EXPECT_THAT(rename_after_restore(32), IsEmpty());
+}
+
+TEST_F(RenamedNatTest, KnownBugAnOutlineOmitsPoolEntriesBeyond32) {
+  const std::vector<std::string> discarded_functions = rename_after_restore(33);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(discarded_functions, IsEmpty()), "v0/a");
 }
 
 TEST_F(RenamedNatTest, NoIdIsAssignedTwice) {

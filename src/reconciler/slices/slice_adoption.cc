@@ -21,6 +21,9 @@ namespace {
 using PlacementMap = std::map<EndpointId, const proto::Placement*>;
 using VSwitchEntry = proto::SliceRecord::VSwitch;
 
+// Bounds the size of each placement message.
+constexpr int kMaxOutlinePoolEntryCount = 32;
+
 struct ReportedSlice {
   PlacementMap placements;
   std::vector<const proto::AttachmentStatus*> attachments;
@@ -300,10 +303,11 @@ proto::VSwitchMetadata make_outline(const StoreCache& store, const proto::VSwitc
     stub.set_id(function.id());
     proto::FunctionSpec::GetReflection()->MutableMessage(
         &stub, proto::FunctionSpec::descriptor()->FindFieldByNumber(function.kind_case()));
-    // What check_remote_replica() compares with an update.
+    // What check_remote_replica() and match_functions() compare with an update.
     if (function.has_nat()) {
       proto::NatSpec& nat = *stub.mutable_nat() = function.nat();
-      nat.mutable_pool()->DeleteSubrange(1, nat.pool_size() - 1);
+      const int entry_count = std::min(nat.pool_size(), kMaxOutlinePoolEntryCount);
+      nat.mutable_pool()->DeleteSubrange(entry_count, nat.pool_size() - entry_count);
       nat.clear_static_mappings();
       nat.clear_exemptions();
     }
