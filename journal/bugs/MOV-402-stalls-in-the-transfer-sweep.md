@@ -56,3 +56,10 @@ Neither seed fails any longer, but their runs have changed since, so that shows 
 
 - Seed 1256: `KnownBug.PauseOfThePrimaryBesideALaggingBackupStallsTraffic` stalls in the way that is inferred above, and is the expected failure. MOV-12 has the two attempts at such a backup.
 - Seed 912: a burst of 60% of loss began 0 to 100 ms after a move's request, with 8% of other loss, a distant backup and light traffic. The primary was replaced within 0.5 s in all 14 runs, so a move alone does not explain that stall.
+
+## The sweep on 2c620805
+
+An overloaded machine ran only a part of it: 449 seeds with `--transfers --moves 100`, and 90 each with `--routers` and `--lanes` added. None violated a check of loss, order, state or liveness.
+Four failed `convergence` through a defect of that checker, [TST-1340](TST-1340-refused-merge-fails-convergence.md). At the earlier rate, so few seeds would often show no stall, so this is no evidence of a fix.
+
+MOV-12's third attempt made the scripted version of seed 1256 worse.

@@ -1,6 +1,6 @@
 # TST-1340: a refused merge failed the simulator's convergence (a defect of the checker, fixed)
 
-**Found by** `zinnia-simulator --transfers --seed 162` on 2c620805.
+**Found by** `zinnia-simulator --transfers --seed 162` on 2c620805. Seeds 189, 272 and 339 failed alike, and all four pass with the fix.
 
 **Symptom.** 25 s after the last fault, four shards were protected, but their slice was `starting`.
 
