@@ -53,7 +53,11 @@ SnapshotServer::SnapshotServer(const VSwitchContext& context, const ReplicaLog& 
                                                         : TrafficClass::kSnapshot),
       task_(context.slice.local.scheduler, Priority::kBackground,
             [this](Time now) { return run(now); }) {
-  if (placement.copy_bytes_per_s() != 0) {
+  // A move's cap does not apply to the copy of a remote replica beside it.
+  const bool is_remote = std::ranges::any_of(placement.remote_replicas(), [&](const auto& remote) {
+    return remote.member().replica_id() == header.learner_id;
+  });
+  if (placement.copy_bytes_per_s() != 0 && !is_remote) {
     const auto rate = static_cast<double>(placement.copy_bytes_per_s());
     rate_limit_.emplace(rate, rate / 500);
   }

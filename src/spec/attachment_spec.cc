@@ -169,15 +169,18 @@ std::optional<std::string> find_vxlan_conflict(const VxlanConfig& config, const 
         "need `all_active` and one port",
         owner, format_address(other.local));
   }
-  // With equal VNIs, the two attachments are the ends of one tunnel.
-  if (shares_namespace && config.vni != other.vni) {
+  // Two attachments may be the ends of one tunnel.
+  const auto sends_to = [](const VxlanConfig& sender, const VxlanConfig& receiver) {
+    return sender.vni == receiver.vni && do_addresses_overlap(sender.remote, receiver.local);
+  };
+  if (shares_namespace && !(sends_to(config, other) && sends_to(other, config))) {
     if (!config.floating_interface.empty() && is_same_host(config.local, other.remote)) {
       return fmt::format("vxlan.listen: {} already uses the remote endpoint {}", owner,
                          format_address(other.remote));
     }
     if (!other.floating_interface.empty() && is_same_host(config.remote, other.local)) {
-      return fmt::format("vxlan.remote: {} already has the floating address {}, with VNI {}", owner,
-                         format_address(other.local), other.vni);
+      return fmt::format("vxlan.remote: {} already has the floating address {}, for another tunnel",
+                         owner, format_address(other.local));
     }
   }
   // The attachments of one process can share a socket.

@@ -42,6 +42,23 @@ TEST_F(ReturnsTest, ADrainInTheOtherSiteGivesSuchASliceNoHomeThere) {
   }
 }
 
+// MOV-1245
+TEST_F(ReturnsTest, ASliceWithLanesThatWasCreatedInAnEvacuationReturns) {
+  start_site("core");
+  start_site("west");
+  set_rtt("core", "west", 20);
+  expect_success("drain { of { site: 'core' } to_sites: 'west' }");
+  proto::SliceSpec spec = make_movable_spec({"gw-core", "gw-west"});
+  for (proto::AttachmentSpec& attachment : *spec.mutable_attachments()) {
+    attachment.set_all_active(true);
+  }
+  create_slice(spec);
+  ASSERT_THAT(read_members(), Each(StartsWith("west")));
+  expect_success("uncordon { site: 'core' }");
+  expect_success("rebalance {}");
+  EXPECT_THAT(read_members(), Each(StartsWith("core")));
+}
+
 // OPS-525
 TEST_F(ReturnsTest, ASpreadUnderVaryingLoadMovesEachVSwitchOnce) {
   constexpr int kVSwitchCount = 12;

@@ -10,6 +10,7 @@
 #include "reconciler/fleet/registration.h"
 #include "reconciler/fleet/upgrade.h"
 #include "reconciler/membership/adoption.h"
+#include "reconciler/membership/move_machine.h"
 #include "reconciler/membership/state_loss_counts.h"
 #include "reconciler/requests/dispatch.h"
 #include "reconciler/slices/function_matching.h"
@@ -269,8 +270,12 @@ void maintain_remote_replica(const VSwitchStep& vswitch) {
     return;
   }
   const proto::ReplicaStatus& primary = state.get_primary_status(placement);
-  if (is_recovering(placement) || placement.has_pending() || state.has_partial_view ||
-      !primary.committed() || primary.lacks_majority() ||
+  // A copy starts beside a move only if that may take long.
+  const proto::MoveRecord* move = vswitch.find_first_move();
+  const bool awaits_move =
+      placement.has_pending() && (move == nullptr || !may_delay_protection(vswitch, *move));
+  if (is_recovering(placement) || awaits_move || state.has_partial_view || !primary.committed() ||
+      primary.lacks_majority() ||
       primary.config_version() != state.store.get_config(vswitch.record).version()) {
     return;
   }

@@ -64,7 +64,13 @@ void assign_home_in_evacuated_site(const Step& step, const proto::SliceRecord& s
   const ClusterState& state = step.state;
   const RecordPointer attachment =
       find_written_record(step, make_key(kAttachmentPrefix, slice.attachment_ids(0)));
-  const std::string& site = state.get_identity(attachment->attachment().home_gateway()).site();
+  // An attachment with lanes has no home gateway.
+  const proto::AttachmentSpec& spec = attachment->attachment().update().spec();
+  const std::string& site = state
+                                .get_identity(spec.all_active() && !spec.gateways().empty()
+                                                  ? spec.gateways(0)
+                                                  : attachment->attachment().home_gateway())
+                                .site();
   std::map<std::string, std::vector<std::string>> switches_by_machine;
   for (const std::string& name : step.store.get_indexes().switches_by_site.get_values(site)) {
     switches_by_machine[state.get_identity(name).machine()].push_back(name);

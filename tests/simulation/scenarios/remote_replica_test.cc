@@ -39,6 +39,33 @@ void expect_current_copy(Scenario& scenario) {
             primary.get_state().get_store().compute_digest());
 }
 
+// REP-1246
+TEST(RemoteReplica, IsReplacedDuringACappedMove) {
+  Scenario scenario(create_options());
+  scenario.start_traffic(1ms, 100);
+  scenario.run_for(3s);
+  const proto::VSwitchView before = scenario.get_vswitch_view();
+  proto::OperationRequest request;
+  request.mutable_move()->set_slice(scenario.get_slice_view().name());
+  request.mutable_move()->set_to(scenario.list_hosts({4}).front()->name);
+  request.set_copy_bytes_per_s(100);
+  scenario.submit_move(request);
+  scenario.run_for(1s);
+  Processes remotes = scenario.list_hosts({6, 7, 8});
+  std::erase_if(remotes, [&](const auto* process) {
+    return process->name != before.remote_replica().switch_name();
+  });
+  scenario.crash_processes(remotes, 100ms);
+  scenario.run_for(6s);
+  const proto::VSwitchView after = scenario.get_vswitch_view();
+  ASSERT_EQ(after.primary(), before.primary());
+  ASSERT_NE(after.active_move_id(), 0);
+  ASSERT_EQ(after.health(), proto::HEALTH_PROTECTED) << after.detail();
+  expect_current_copy(scenario);
+  scenario.cancel_move();
+  EXPECT_FALSE(scenario.wait_for_move());
+}
+
 TEST(RemoteReplica, NoPacketWaitsForItsNarrowOrCutPath) {
   ScenarioOptions options = create_options();
   options.profile.wan_bytes_per_s = 100'000;
