@@ -39,6 +39,14 @@ TEST_F(FloatingConflictTest, TwoSlicesCanBeTheEndsOfOneTunnel) {
   EXPECT_EQ(apply_floating_address("172.16.0.2", 100), absl::OkStatus());
 }
 
+// ISO-1402
+TEST_F(FloatingConflictTest, EqualVnisAloneAreNoTunnel) {
+  ASSERT_EQ(apply_slice("red", "gateway: 'gw1'",
+                        "vxlan { vni: 100 remote: '172.16.0.2' listen: '172.16.0.12' }"),
+            absl::OkStatus());
+  EXPECT_THAT(apply_floating_address("172.16.0.2", 100).ToString(), HasSubstr("red/lan"));
+}
+
 TEST_F(FloatingConflictTest, ASwitchsTunnelAddressIsRefused) {
   start_switch("gw5").hello.set_address(parse_address("172.30.0.13:7400")->value);
   disconnect_switch("gw5");
