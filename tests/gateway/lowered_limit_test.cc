@@ -1,4 +1,5 @@
 // GW-1103: a paused gateway reads an update of `limits` before the frames that preceded it.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "gateway/test_gateway.h"
@@ -76,6 +77,15 @@ TEST_F(LoweredLimitTest, AppliesAfterThePauseWithoutInput) {
   update_in_pause(500, 250ms);
   run_network();
   EXPECT_EQ(send_burst(1000), 800);
+}
+
+TEST_F(LoweredLimitTest, KnownBugAPausesUnusedCreditOutlastsTheFormerRate) {
+  update_in_pause(1000, 3s);
+  network.run_for(500ms);
+  set_packet_rate(500);
+  network.run_for(1500ms);
+  const uint64_t dropped_count = send_burst(1000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_count, 800) << "GW-1404", "GW-1404");
 }
 
 TEST_F(LoweredLimitTest, AFloodOfAnOverloadedGatewayDelaysItByAtMostASecond) {

@@ -1,5 +1,6 @@
 // A fixed attachment whose peer has three shards.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "gateway/test_gateway.h"
 #include "link/fragment_recall.h"
@@ -214,6 +215,22 @@ TEST_F(CancelledDrainTest, ReleasesTheFramesOfAClientThatStopsReadingDuringTheRe
   EXPECT_THAT(shards[0].ingress, ElementsAre(create_frame(0, 2)));
   proto::SavedAttachment saved;
   EXPECT_TRUE(attachment->save_state(saved));
+}
+
+TEST_F(CancelledDrainTest, KnownBugAnAnswerBeyondTheWindowHoldsTheFrames) {
+  set_input_stopped(true);
+  block_egress_behind_a_frame();
+  for (int index = 0; index < 5000; ++index) {
+    shards[0].send_record(create_frame(0, 1400));
+  }
+  end_recall();
+  send_frame(create_frame(0, 2));
+  set_input_stopped(false);
+  network.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shards[0].ingress.size(), 1) << "MOV-1401", "MOV-1401");
+  set_egress_blocked(false);
+  network.run_for(1s);
+  EXPECT_EQ(shards[0].ingress.size(), 1);
 }
 
 TEST_F(CancelledDrainTest, AFragmentBehindUnreadEgressIsSentOnceAndFirst) {
