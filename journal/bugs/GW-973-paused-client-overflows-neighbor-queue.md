@@ -14,6 +14,7 @@
 
 **Second fix.** That rule knew only the request of the first frame since no frame waited, so a silent neighbor hid a later, unread request. Each unresolved neighbor now has the offset of its first request,
 and the wait begins if the neighbors with unread requests alone fill half of the queue. A neighbor causes one such wait at most, because `SIOCOUTQ` overstates a Unix socket's backlog.
+Since [GW-1405](GW-1405-address-scan-stalls-egress.md), there is also only one while the queue stays half full.
 It costs one `ioctl` for each batch of a stream attachment while the queue is half full.
 
 **Remaining.** The gateway cannot see a TCP client's receive buffer, so a paused TCP client looks like a neighbor that is down, and the documented 1 MiB applies.

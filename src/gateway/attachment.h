@@ -271,6 +271,7 @@ class Attachment {
   // and while the requests are behind a stream client's backlog.
   std::optional<Time> neighbor_wait_end_;
   bool were_neighbors_half_full_ = false;
+  bool has_waited_for_requests_ = false;
   PeerMonitor::Watch watch_;
   RestartAnnouncement restart_announcement_;
   bool has_peer_change_ = false;

@@ -149,11 +149,14 @@ bool Attachment::must_wait_for_neighbors(Time now) {
   if (!were_neighbors_half_full_) {
     return false;
   }
-  if (!has_kernel_port_ || !were_half_full) {
+  // One wait while the cache stays half full: its backlog would cause the next one's requests.
+  has_waited_for_requests_ &= were_half_full;
+  if (!were_half_full || (!has_kernel_port_ && !has_waited_for_requests_)) {
     const uint64_t backlog_size = get_port_state().backlog_size;
     const uint64_t read_offset = counters_.bytes_out - std::min(counters_.bytes_out, backlog_size);
     if (neighbors.take_unread_requests(read_offset) ||
         (!were_half_full && backlog_size > kEgressBytesPerTurn)) {
+      has_waited_for_requests_ = true;
       neighbor_wait_end_ = now + kNeighborWaitTimeout;
     }
   }

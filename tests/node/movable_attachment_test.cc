@@ -479,6 +479,43 @@ TEST_F(MovableAttachmentTest, ASilentNeighborDelaysNoFrameOfAClientWithASmallBac
   EXPECT_EQ(count_lost_packets(), 0);
 }
 
+// GW-1405: the client reads its socket every 20 ms.
+TEST_F(MovableAttachmentTest, AnAddressScanDoesNotStallAResolvedNeighbor) {
+  size_t backlog_size = 0;
+  fabric.egress_observer = [&, count_frame = fabric.egress_observer](EndpointId id, Bytes frame) {
+    backlog_size += id == kStreamId ? frame.size() : 0;
+    count_frame(id, frame);
+  };
+  fabric.edit_port_state = [&](size_t /*node*/, EndpointId id, PortMode /*mode*/,
+                               PortState& state) {
+    state.backlog_size = id == kStreamId ? backlog_size : 0;
+  };
+  fabric.edit_attachment = [](proto::AttachmentUpdate& update) {
+    if (update.attachment_id() == kStreamId) {
+      update.mutable_spec()->set_addresses(0, "192.0.2.254/16");
+    }
+  };
+  fabric.packet_interval = 2ms;
+  start_attachments();
+  start_traffic();
+  for (int round = 0; round < 40; ++round) {
+    Frames frames;
+    for (int host = 1; host <= 400; ++host) {
+      const std::string address =
+          "192.0." + std::to_string(3 + 2 * round + host % 2) + "." + std::to_string(1 + host / 2);
+      frames.push_back(build_frame({.destination = address}));
+    }
+    fabric.inject_records(join_records(frames));
+    fabric.run_for(20ms);
+    backlog_size = 0;
+  }
+  fabric.edit_port_state = [](size_t /*node*/, EndpointId /*id*/, PortMode /*mode*/,
+                              PortState& /*state*/) {};
+  // The frames of 100 ms.
+  EXPECT_LE(fabric.sent_count - ip_frame_count, 50);
+  EXPECT_EQ(count_lost_packets(), 0);
+}
+
 // The update removes `addresses` while the port blocks a routed batch.
 class RemovedAddressesTest : public MovableAttachmentTest {
  protected:
