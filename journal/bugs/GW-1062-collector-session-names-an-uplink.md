@@ -6,6 +6,6 @@
 
 **Cause.** The route to each loopback session's peer named an uplink.
 
-**Fix.** That change is undone, and the tester's script passes again. GW-513's later fix ignores loopback sessions beside a direct one.
+**Fix.** That change is undone, and the tester's script passes again. GW-513 is open as before.
 
 **Test.** `test_a_collector_session_names_no_uplink_beside_a_direct_session` in `namespaces.anycast_path`.

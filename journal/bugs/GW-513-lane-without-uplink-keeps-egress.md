@@ -22,12 +22,8 @@ after 1.5 s if another lane lacks it. The test is `test_a_default_route_does_not
 
 That costs 1.5 s at a lane's start where BGP runs over another interface than the frames, and such a gateway carries no lane beside one whose BGP does not.
 
-**Third fix.** A session from a loopback address names no interface, so only the first rule applied. Taking the interfaces of the route to that session's peer caused [GW-1062](GW-1062-collector-session-names-an-uplink.md), and was undone.
-They are now a second set, which counts only if no direct session has named an uplink. A restart in place passes on the set that counts. It stays empty until a lane's route has used one of them.
-Otherwise a route collector alone could give a healthy lane a defect, and block it beside lanes of 0.3.0, which report none.
+**What remains.** A session from a loopback address names no interface, so only the first rule applies. `test_known_bug_a_default_route_replaces_the_uplink_of_a_loopback_session` is the expected failure.
+Two fixes took the interfaces of the route to that session's peer, and both are undone:
 
-It costs a route lookup for each such session every 500 ms. A gateway whose frames move to an uplink without such a session gives up its lane, as with direct sessions.
-`test_a_default_route_does_not_replace_the_uplink_of_a_loopback_session` fails without it. `test_a_collector_session_names_no_uplink_beside_a_direct_session` covers GW-1062.
-
-**What remains.** If all sessions are from loopback addresses, one over the management network looks like a second uplink. `test_known_bug_a_collector_session_names_an_uplink_beside_a_loopback_session` is the expected failure.
-A session over IPv6 or through a default route names no interface.
+- The first counted them like those of direct sessions, and caused [GW-1062](GW-1062-collector-session-names-an-uplink.md).
+- The second (43cec756) counted them only without a direct session, and once a lane's route had used one of them. It caused [GW-1400](GW-1400-uplink-flap-ends-a-lane.md).

@@ -123,22 +123,15 @@ class AnycastPathTest(anycast_test_base.AnycastTest):
     def test_a_default_route_does_not_replace_the_uplink_while_its_session_lasts(self):
         self.check_default_route_ends_the_lane()
 
-    def test_a_default_route_does_not_replace_the_uplink_of_a_loopback_session(self):
-        """GW-513"""
-        self.use_loopback_session()
-        self.uncordon_gateway()
-        self.check_default_route_ends_the_lane()
-
     def test_a_collector_session_names_no_uplink_beside_a_direct_session(self):
         """GW-1062"""
         self.connect_collector()
         time.sleep(1)
         self.check_default_route_ends_the_lane()
 
-    def test_known_bug_a_collector_session_names_an_uplink_beside_a_loopback_session(self):
-        """GW-513. The lane runs beside the collector, but also without its uplink."""
+    def test_known_bug_a_default_route_replaces_the_uplink_of_a_loopback_session(self):
+        """GW-513"""
         self.use_loopback_session()
-        self.connect_collector()
         self.uncordon_gateway()
         self.gateways["gw1"].configure_network("""
             route add default via 172.30.0.1

@@ -9,6 +9,7 @@
 #include <sys/timerfd.h>
 
 #include "base/gateway_timeouts.h"
+#include "switch/port/bgp_session.h"
 #include "switch/port/interface_address.h"
 
 namespace zinnia {
@@ -133,32 +134,16 @@ void AnycastAddress::probe_bgp_session() {
   const itimerspec disarmed{};
   timerfd_settime(probe_timer_.get_value(), 0, &disarmed, nullptr);
   context_.get_probe_thread().post_task([&tasks = context_.tasks, handle = std::weak_ptr(handle_)] {
-    tasks.post_task([handle, has_session = has_bgp_session(), interfaces = list_bgp_interfaces()] {
+    tasks.post_task([handle, has_session = has_bgp_session(), uplinks = list_bgp_interfaces()] {
       if (const auto address = handle.lock()) {
-        (*address)->handle_bgp_probe(has_session, interfaces);
+        (*address)->handle_bgp_probe(has_session, uplinks);
       }
     });
   });
 }
 
-void AnycastAddress::record_lane_route(int interface_index) {
-  if (routed_uplinks_.empty() && routed_interfaces_.contains(interface_index)) {
-    routed_uplinks_ = routed_interfaces_;
-  }
-}
-
-void AnycastAddress::handle_bgp_probe(bool has_session, const BgpInterfaces& interfaces) {
-  uplinks_.insert(interfaces.direct.begin(), interfaces.direct.end());
-  routed_interfaces_ = interfaces.routed;
-  // A restart in place passes on the uplinks without their kind.
-  if (interfaces.direct.empty() && std::ranges::any_of(uplinks_, [&](int index) {
-        return routed_interfaces_.contains(index);
-      })) {
-    routed_uplinks_.merge(std::exchange(uplinks_, {}));
-  }
-  if (!routed_uplinks_.empty()) {
-    routed_uplinks_.insert(routed_interfaces_.begin(), routed_interfaces_.end());
-  }
+void AnycastAddress::handle_bgp_probe(bool has_session, const std::set<int>& uplinks) {
+  uplinks_.insert(uplinks.begin(), uplinks.end());
   const itimerspec setting{.it_value = {.tv_nsec = kAddressRefreshInterval.count()}};
   timerfd_settime(probe_timer_.get_value(), 0, &setting, nullptr);
   if (has_session != (bgp_session_ == BgpSession::kEstablished)) {
@@ -186,7 +171,7 @@ void AnycastAddress::add_state(PortState& state) const {
 void AnycastAddress::save_state(proto::SavedPort& saved, DescriptorList& descriptors) const {
   saved.set_anycast_device(descriptors.add_descriptor(context_.anycast_device));
   saved.set_had_bgp_session(bgp_session_ != BgpSession::kNeverSeen);
-  saved.mutable_uplink_indexes()->Assign(get_uplinks().begin(), get_uplinks().end());
+  saved.mutable_uplink_indexes()->Assign(uplinks_.begin(), uplinks_.end());
 }
 
 }  // namespace zinnia

@@ -5,7 +5,6 @@
 
 #include "spec/attachment_spec.h"
 #include "switch/port/attachment.h"
-#include "switch/port/bgp_session.h"
 
 namespace zinnia {
 
@@ -42,11 +41,8 @@ class AnycastAddress {
   bool has_lost_bgp_session() const { return bgp_session_ == BgpSession::kLost; }
   bool awaits_bgp_session() const { return bgp_session_ == BgpSession::kNeverSeen; }
   // The indexes of the interfaces that have had a BGP session since the gateway has had the
-  // address. Sessions from a loopback address count only without a direct one, because a route
-  // collector on the management network may have one.
-  const std::set<int>& get_uplinks() const { return uplinks_.empty() ? routed_uplinks_ : uplinks_; }
-  // A lane's route to its remote endpoint leads to a router on that interface.
-  void record_lane_route(int interface_index);
+  // address.
+  const std::set<int>& get_uplinks() const { return uplinks_; }
   void add_state(PortState& state) const;
   void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const;
 
@@ -61,7 +57,7 @@ class AnycastAddress {
   void request_mode(Mode mode);
   void handle_result(const absl::Status& result);
   void probe_bgp_session();
-  void handle_bgp_probe(bool has_session, const BgpInterfaces& interfaces);
+  void handle_bgp_probe(bool has_session, const std::set<int>& uplinks);
 
   uint32_t ip_address_;
   AttachmentContext& context_;
@@ -71,10 +67,6 @@ class AnycastAddress {
   bool has_request_error_ = false;
   BgpSession bgp_session_ = BgpSession::kNeverSeen;
   std::set<int> uplinks_;
-  // BgpInterfaces::routed of the last probe, and of all probes since a lane's route has used one of
-  // them. Before that, they may only lead to a route collector.
-  std::set<int> routed_interfaces_;
-  std::set<int> routed_uplinks_;
   Poller::Handler timer_handler_{[this](uint32_t /*events*/) { probe_bgp_session(); }};
   FileDescriptor probe_timer_;
   std::shared_ptr<RequestSlot> request_slot_ = std::make_shared<RequestSlot>();

@@ -8,16 +8,8 @@ namespace zinnia {
 // The result is at most 100 ms old. Blocks.
 bool has_bgp_session();
 
-// Interface indexes.
-struct BgpInterfaces {
-  // Those with the local addresses of such connections, except for loopback and dummy interfaces.
-  std::set<int> direct;
-  // For an IPv4 connection from a loopback or dummy interface, those of the route to its peer,
-  // unless that is a default route.
-  std::set<int> routed;
-};
-
-// Blocks.
-BgpInterfaces list_bgp_interfaces();
+// The indexes of the interfaces that have the local addresses of those connections, except for
+// loopback and dummy interfaces. Blocks.
+std::set<int> list_bgp_interfaces();
 
 }  // namespace zinnia

@@ -61,11 +61,6 @@ void LanePathProbe::handle_result(const Result& result) {
   // When the uplink fails, a default route, as that of a management network, replaces its routes.
   const bool is_reachable = next_hop.proof_time.has_value() && interface_index == interface_index_;
   failure_time_ = is_reachable ? kNever : std::min(failure_time_, start_time_);
-  for (const NextHop& hop : next_hop.hops) {
-    if (hop.is_router) {
-      address_.record_lane_route(hop.interface_index);
-    }
-  }
   // The session outlasts the uplink by its hold time, so the rule above may have adopted that
   // route.
   const std::set<int>& uplinks = address_.get_uplinks();

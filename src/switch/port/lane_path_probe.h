@@ -11,8 +11,8 @@ namespace zinnia {
 class LanePathProbe {
  public:
   // `on_result` follows each probe. `address` must outlive the object.
-  LanePathProbe(const VxlanConfig& config, AnycastAddress& address, AttachmentContext& context,
-                std::function<void()> on_result)
+  LanePathProbe(const VxlanConfig& config, const AnycastAddress& address,
+                AttachmentContext& context, std::function<void()> on_result)
       : config_(config), address_(address), context_(context), on_result_(std::move(on_result)) {}
   LanePathProbe(const LanePathProbe&) = delete;
   LanePathProbe& operator=(const LanePathProbe&) = delete;
@@ -51,7 +51,7 @@ class LanePathProbe {
   void handle_result(const Result& result);
 
   const VxlanConfig config_;
-  AnycastAddress& address_;
+  const AnycastAddress& address_;
   AttachmentContext& context_;
   std::function<void()> on_result_;
   // An earlier result of another lane may precede the maintenance of this gateway.

@@ -84,6 +84,24 @@ std::vector<const Rule*> select_rules(const std::vector<Rule>& rules, Address re
   return selected;
 }
 
+// Returns a copy of `route` for each of its live next hops, with the attributes of that hop.
+std::vector<Route> expand_next_hops(const Route& route) {
+  if (!route.attributes.contains(RTA_MULTIPATH)) {
+    return (route.header.rtm_flags & RTNH_F_DEAD) == 0 ? std::vector{route} : std::vector<Route>();
+  }
+  std::vector<Route> routes;
+  for (Bytes hops = route.attributes.at(RTA_MULTIPATH); !hops.empty();) {
+    const auto hop = load<rtnexthop>(hops.data());
+    if ((hop.rtnh_flags & RTNH_F_DEAD) == 0) {
+      NetlinkAttributes& attributes = routes.emplace_back(route).attributes;
+      attributes.merge(parse_attributes(hops.first(hop.rtnh_len).subspan(sizeof(hop))));
+      append_object(attributes[RTA_OIF], hop.rtnh_ifindex);
+    }
+    hops = hops.subspan(hop.rtnh_len);
+  }
+  return routes;
+}
+
 // Returns the next hops of the live route with the longest prefix and the lowest metric.
 std::vector<Route> find_route_in_table(int table, uint32_t ip_address) {
   const NetlinkPointer<nl_sock> netlink = open_netlink();
@@ -140,23 +158,6 @@ std::vector<Route> query_next_hops(nl_sock* netlink, Address remote, uint32_t lo
 }
 
 }  // namespace
-
-std::vector<Route> expand_next_hops(const Route& route) {
-  if (!route.attributes.contains(RTA_MULTIPATH)) {
-    return (route.header.rtm_flags & RTNH_F_DEAD) == 0 ? std::vector{route} : std::vector<Route>();
-  }
-  std::vector<Route> routes;
-  for (Bytes hops = route.attributes.at(RTA_MULTIPATH); !hops.empty();) {
-    const auto hop = load<rtnexthop>(hops.data());
-    if ((hop.rtnh_flags & RTNH_F_DEAD) == 0) {
-      NetlinkAttributes& attributes = routes.emplace_back(route).attributes;
-      attributes.merge(parse_attributes(hops.first(hop.rtnh_len).subspan(sizeof(hop))));
-      append_object(attributes[RTA_OIF], hop.rtnh_ifindex);
-    }
-    hops = hops.subspan(hop.rtnh_len);
-  }
-  return routes;
-}
 
 int read_ipv4_setting(const std::string& path) {
   int value = 0;

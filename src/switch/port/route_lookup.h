@@ -18,9 +18,6 @@ std::vector<NetlinkMessage<rtmsg>> list_output_routes(nl_sock* netlink, Address 
 std::optional<NetlinkMessage<rtmsg>> query_route(nl_sock* netlink, Address remote,
                                                  uint32_t local_ip, unsigned flags = 0);
 
-// Returns a copy of `route` for each of its live next hops, with the attributes of that hop.
-std::vector<NetlinkMessage<rtmsg>> expand_next_hops(const NetlinkMessage<rtmsg>& route);
-
 // `path` is below /proc/sys/net/ipv4. Returns zero if the setting does not exist.
 int read_ipv4_setting(const std::string& path);
 
