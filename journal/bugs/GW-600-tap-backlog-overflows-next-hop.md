@@ -24,6 +24,9 @@ These runs had `net.bridge.bridge-nf-call-iptables=0`.
 
 **Tests.** `TapBacklogTest.test_backlog_does_not_overflow_the_next_queue` (1,325 drops without the fix) and `test_stopped_port_does_not_block_the_attachment`. The expected failure is `test_known_bug_gw_600_a_routed_backlog_overflows_the_next_queue`.
 
+**The drops are now exported.** The switch's `machine_qdisc` existed only on a gateway with a VXLAN port, and now also with a TAP device. It has every sender's drops, and none of another namespace.
+It costs one dump on the probe thread for each load report. `test_the_switch_counts_the_drops_of_a_routed_backlog` times out without it.
+
 ## Why a routed hop has no fix
 
 These are the ways in which the gateway could learn the next queue's state, or do without it:

@@ -5,6 +5,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "base/time_slice.h"
@@ -268,7 +269,9 @@ void PacketLoop::complete_load_report(proto::LoadReport& report) {
   if (const uint64_t count = tunnel_.read_receive_drop_count(); count > 0) {
     (*report.mutable_drops())["tunnel_receive_overflow"] = count;
   }
-  if (attachment_context_.has_value() && !attachment_context_->vxlan_sockets.empty()) {
+  const auto has_tap_name = [](const auto& entry) { return !entry.second.empty(); };
+  if (attachment_context_.has_value() && (!attachment_context_->vxlan_sockets.empty() ||
+                                          std::ranges::any_of(opened_tap_names_, has_tap_name))) {
     AttachmentContext& context = *attachment_context_;
     if (const uint64_t count = context.qdisc_drops.poll_count(context.get_probe_thread());
         count > 0) {

@@ -53,6 +53,19 @@ class TapBacklogTest(NamespaceTest):
         lab.wait_until(lambda: self.count_written_frames(name) == 1, "first frame")
         return client
 
+    def connect_routed_slice(self, name):
+        """Like connect_slice(), but the kernel routes from device `name` to a port of 2 Mbit/s."""
+        client = self.connect_slice(name, "2mbit")
+        lab.run_command(["ip", "-batch", "-"], f"""
+            link set {name} nomaster
+            link set {name} address 02:00:00:00:00:01
+            address add 198.18.0.1/24 dev {name}
+            address add 198.18.1.1/24 dev {name}-bridge
+            neighbor add 198.18.1.2 lladdr 02:00:00:00:00:03 dev {name}-bridge""")
+        self.addCleanup(lab.run_command, "ip address flush to 198.18.0.0/23".split())
+        lab.run_command(f"sysctl net.ipv4.conf.{name}.forwarding=1".split())
+        return client
+
     @staticmethod
     def send_frames(client, frame_count, frame=BRIDGED_FRAME):
         client.sendall((FRAME_SIZE.to_bytes(4, "big") + frame.ljust(FRAME_SIZE)) * frame_count)
@@ -89,15 +102,28 @@ class TapBacklogTest(NamespaceTest):
         lab.wait_until(lambda: self.send_frames(client, 1) or self.count_written_frames("deleted"),
                        "frame at the new device")
 
+    def test_the_switch_counts_the_drops_of_a_routed_backlog(self):
+        client = self.connect_routed_slice("counted")
+
+        def read_exported_count():
+            view = self.cluster.run_cli("get", "switch", "gw2")
+            return int(view["drops"].get("machine_qdisc", 0))
+
+        def send_backlog():
+            expected_count = self.count_written_frames("counted") + FRAME_COUNT
+            self.send_frames(client, FRAME_COUNT, build_ipv4_frame())
+            lab.wait_until(lambda: self.count_written_frames("counted") >= expected_count,
+                           "all frames")
+
+        # The counter starts with a load report after the device has opened.
+        lab.wait_until(lambda: send_backlog() or read_exported_count(), "first count")
+        offset = read_exported_count() - self.read_qdisc("counted")["drops"]
+        send_backlog()
+        expected_count = offset + self.read_qdisc("counted")["drops"]
+        lab.wait_until(lambda: read_exported_count() >= expected_count, "count of all drops")
+
     def test_known_bug_gw_600_a_routed_backlog_overflows_the_next_queue(self):
-        client = self.connect_slice("routed", "2mbit")
-        lab.run_command(["ip", "-batch", "-"], """
-            link set routed nomaster
-            link set routed address 02:00:00:00:00:01
-            address add 198.18.0.1/24 dev routed
-            address add 198.18.1.1/24 dev routed-bridge
-            neighbor add 198.18.1.2 lladdr 02:00:00:00:00:03 dev routed-bridge""")
-        lab.run_command("sysctl net.ipv4.conf.routed.forwarding=1".split())
+        client = self.connect_routed_slice("routed")
         self.send_frames(client, FRAME_COUNT, build_ipv4_frame())
         lab.wait_until(lambda: self.count_written_frames("routed") > FRAME_COUNT, "all frames")
         with self.assertRaises(AssertionError, msg="GW-600 no longer shows"):
