@@ -17,7 +17,7 @@ A link that the paths share then delays the train as if it carried the sum, and 
 
 A first version delayed drains beside splits (`DrainBesideSplits`): each update of an attachment restarted the proof. It no longer does.
 On real processes at a load average over 100, 6 of 11 drains behind narrow primaries then did not withdraw in time. The vote for the withdrawal lapsed every other time, and for up to 3 s, which restarted the proof too. The checks now outlast that by 4 s. Three of four such drains then withdrew in 2.3 to 5.4 s, and one not in 12 s (MOV-1330).
-The lapse is untraced. By reading, it is `is_route_ignored()`, and drains without this fix took up to 4 s there.
+The lapse was [MOV-1330](MOV-1330-short-silence-passes-for-an-ignored-route.md).
 
 **Cost.** The proof runs beside the 200 ms for which a withdrawal waits anyway, but takes up to 9 round trips. A refused drain has moved the egress, and aborts after 10 s. A stopping gateway then exits as after any failed proof.
 

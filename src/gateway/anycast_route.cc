@@ -112,7 +112,9 @@ void AnycastRoute::record_source_port(uint16_t port, Time now) {
 }
 
 bool AnycastRoute::is_route_ignored(const Presence& presence, Time now) const {
-  return recent_ports_.back().ingress_time > now - presence.ingress_silence_ms() * 1ms;
+  // A shorter silence may lie between two bursts, and have ended since the presence was sent.
+  const Duration silence = presence.ingress_silence_ms() * 1ms;
+  return silence >= kMinSilence && recent_ports_.back().ingress_time > now - silence;
 }
 
 bool AnycastRoute::is_preceded(std::span<const RouteVote> votes, bool includes_converged) const {

@@ -23,5 +23,20 @@ TEST(AnycastRoute, ARestartInPlaceProvesNoEarlierSilence) {
   EXPECT_EQ(route.get_ingress_silence_ms(101s), 1000);
 }
 
+// MOV-1330
+TEST(AnycastRoute, APauseBetweenBurstsDoesNotShowAnIgnoredRoute) {
+  TestGateway gateway(/*is_all_active=*/true);
+  PortlessHost host;
+  AnycastRoute route({}, gateway.slice.local.scheduler, host, /*may_have_predecessor=*/false);
+  for (uint16_t port = 1; port <= 12; ++port) {
+    route.record_source_port(port, 100s);
+  }
+  proto::LanePresence presence;
+  presence.set_ingress_silence_ms(10);
+  EXPECT_FALSE(route.is_route_ignored(presence, 100s));
+  presence.set_ingress_silence_ms(200);
+  EXPECT_TRUE(route.is_route_ignored(presence, 100s));
+}
+
 }  // namespace
 }  // namespace zinnia
