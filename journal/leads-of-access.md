@@ -15,4 +15,4 @@ A model tester noted these at 7ed4113, and a model reviewer settled them. Each r
 | `status` keeps a problem during the replacement of an expiring authority. | Reproduced: [SEC-24](bugs/SEC-24-authority-replacement-wait.md) |
 | The dashboard in a browser | tests/web covers it. |
 | An external etcd | No failure. Three controllers used one etcd with the documented options and TLS. Four moves, a kill of etcd and a controller, and a backup lost none of 2,354 packets. No test covers this mode. |
-| A tenant's updates fill the quota of 8 GiB. | **Not run at that size**, for lack of disk space. With a quota of 24 MiB, [every alarm was cleared](leads-of-the-store.md) without a loss. In one later run, direct writes of 8 MB filled a single member's 8 GiB in 437 s, and other writes then stopped for 5.1 s. Three members, and a tenant's `apply`, were not run at that size. |
+| A tenant's updates fill the quota of 8 GiB. | **Not run at that size**, for lack of disk space. With a quota of 24 MiB, [every alarm was cleared](leads-of-the-store.md) without a loss. In one later run, direct writes of 8 MB filled a single member's 8 GiB in 437 s, and other writes then stopped for 5.1 s. Three members, and a tenant's `apply`, were not run at that size. It is listed as RST-1260. |
