@@ -20,7 +20,7 @@
 
 `VolumeTest.AnotherDeviceNumberIsNoRelocation` had left the other gateway connected with the exchanged number, which is a wrong mount and no reboot. It now stops that gateway, and also restarts it.
 
-**Cost.** The ninth former file of one socket is stored as that path below any mount source, which bounds the record. Until its release, no other slice gets a file with that ending on the machine.
+**Cost.** The ninth former file of one socket is stored as that path below any mount source, which bounds the record. Until its release, no other slice gets a file with that ending on the machine. That refused ordinary use, so [GW-1423](GW-1423-wildcard-reserves-every-volume.md) narrowed it.
 
 **What remains.** A change of only the device number looks like a reboot, or like file systems that were mounted in another order. The former file is then not reserved, `_unknown` does not
 cover it, and a volume of a stopped gateway, or two exchanged volumes, pass. Reserving by device number was rejected: after a reboot it would refuse the tenant that has got the number.

@@ -68,6 +68,17 @@ TEST_P(ForgottenClaimsTest, AGatewayThatRestartsAsASwitchFreesNoAddress) {
   EXPECT_EQ(switches["gw3"].attachments.size(), 1U);
 }
 
+TEST_P(ForgottenClaimsTest, OnlyAReleaseEndsTheReservationOfAFormerGateway) {
+  start_switch("gw3").hello.set_gateway(false);
+  run_for(1s);
+  start_switch("gw3");
+  run_for(1s);
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", GetParam()), absl::OkStatus());
+  EXPECT_EQ(get_core().list_reservations().reservations_size(), 1);
+  ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
+  EXPECT_THAT(get_core().list_reservations().reservations(), IsEmpty());
+}
+
 // ISO-1224. Gateway gw6 has joined the site of beta/lan, whose socket is reserved there.
 class LateSiteGatewayTest : public ClaimsFixture {
  protected:
@@ -188,6 +199,49 @@ TEST_F(RelocationTest, ASwitchThatBecomesAGatewayAgainIsChecked) {
   run_for(1s);
   switches["gw4"].hello.set_gateway(true);
   EXPECT_THAT(check_successor("gw4", "machine-gw3"), HasSubstr("acme/lan"));
+}
+
+// GW-1420. Two containers with the same TCP port have restarted as switches, and then stopped.
+class LostRoleTest : public RelocationTest {
+ protected:
+  LostRoleTest() {
+    start_container("gw3", 1, 101);
+    start_container("gw4", 2, 102);
+    EXPECT_EQ(apply_slice("acme", "gateway: 'gw3'", kTcpSocket), absl::OkStatus());
+    EXPECT_EQ(apply_slice("beta", "gateway: 'gw4'", kTcpSocket), absl::OkStatus());
+    restart_as_switch("gw3", 1, 101);
+    restart_as_switch("gw4", 2, 102);
+  }
+  void restart_as_switch(const std::string& name, uint64_t network_namespace, uint64_t cookie) {
+    proto::Hello& hello = start_switch(name).hello;
+    hello.set_gateway(false);
+    hello.set_machine("shared");
+    hello.set_network_namespace(network_namespace);
+    hello.set_network_namespace_cookie(cookie);
+    run_for(1s);
+    disconnect_switch(name);
+    switches[name].hello.set_gateway(true);
+  }
+};
+
+TEST_F(LostRoleTest, AContainerBecomesAGatewayAgainOutsideTheOtherNamespace) {
+  EXPECT_EQ(check_successor("gw4", "shared", 2, 102), "OK");
+  EXPECT_EQ(check_successor("gw4", "shared", 3, 103), "OK");
+  EXPECT_THAT(check_successor("gw4", "shared", 1, 101), HasSubstr("acme"));
+}
+
+TEST_F(LostRoleTest, ASwitchFromAnotherMachineIsCheckedInEveryNamespace) {
+  start_switch("gw5");
+  run_for(1s);
+  ASSERT_EQ(apply_slice("gamma", "gateway: 'gw5'", kTcpSocket), absl::OkStatus());
+  restart_as_switch("gw5", 3, 103);
+  EXPECT_THAT(check_successor("gw5", "shared", 3, 103), HasSubstr("reserved for slice acme"));
+}
+
+// Only the reservation shows the machine of the last process that was a gateway.
+TEST_F(LostRoleTest, KnownBugAContainerIsRefusedAfterTheReleaseOfItsSlice) {
+  ASSERT_EQ(release_addresses("beta", /*force=*/true), absl::OkStatus());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(check_successor("gw4", "shared", 2, 102), "OK"), "acme");
 }
 
 TEST_F(RelocationTest, OnlyOneOfTwoGatewaysWithTheSameSocketRegistersOnOneMachine) {
@@ -379,6 +433,81 @@ TEST_F(VolumeTest, ManyFormerVolumesStayReservedInABoundedRecord) {
             absl::OkStatus());
 }
 
+// GW-1421, GW-1423. Each process of a gateway has a new machine name and a new volume directory.
+class PodVolumeTest : public ClaimsFixture {
+ protected:
+  PodVolumeTest() {
+    start_pod("gw3", "acme", "8:1/pods/0/acme");
+    start_pod("gw4", "beta", "8:1/pods/b/beta");
+    EXPECT_EQ(apply_slice("acme", "gateway: 'gw3'", "stream { listen: 'unix:/run/acme/lan' }"),
+              absl::OkStatus());
+    EXPECT_EQ(apply_slice("beta", "gateway: 'gw4'", "stream { listen: 'unix:/run/beta/lan' }"),
+              absl::OkStatus());
+    for (int index = 1; index < 13; ++index) {
+      EXPECT_EQ(start_pod("gw3", "acme", fmt::format("8:1/pods/{}/acme", index)), "");
+    }
+  }
+  // Returns the controller's refusal, or an empty string.
+  std::string start_pod(const std::string& gateway, const std::string& tenant,
+                        const std::string& source) {
+    proto::Hello& hello = start_switch(gateway).hello;
+    hello.set_machine(fmt::format("pod-{}", ++pod_count));
+    proto::MountTable::Mount& mount = *hello.mutable_mount_table()->add_mounts();
+    mount.set_mount_point("/run/" + tenant);
+    mount.set_source(source);
+    run_for(1s);
+    return switches[gateway].refusal;
+  }
+
+  int pod_count = 0;
+};
+
+TEST_F(PodVolumeTest, ManyFormerVolumesReserveNoVolumeWithAnotherName) {
+  EXPECT_EQ(start_pod("gw4", "beta", "8:1/pods/c/beta"), "");
+  EXPECT_EQ(start_pod("gw4", "beta", "8:1/other/acme"), "");
+  for (int index = 8; index < 12; ++index) {
+    EXPECT_THAT(start_pod("gw4", "beta", fmt::format("8:1/pods/{}/acme", index)),
+                HasSubstr("reserved for slice acme"));
+  }
+}
+
+TEST_F(PodVolumeTest, KnownBugManyFormerVolumesReserveAnUnusedOneWithTheirName) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(start_pod("gw4", "beta", "8:1/pods/c/acme"), ""), "acme");
+}
+
+// GW-1421: the Hello is the same as if the two volumes had been exchanged.
+TEST_F(VolumeTest, KnownBugExchangedDeviceNumbersExcludeAStandbyOfASite) {
+  const auto start_container = [&](uint64_t network_namespace, const char* acme_source,
+                                   const char* beta_source) {
+    proto::Hello& hello = start_switch("gw6", "west").hello;
+    hello.set_network_namespace(network_namespace);
+    for (const auto& [path, source] :
+         {std::pair("/run/acme", acme_source), {"/run/beta", beta_source}}) {
+      proto::MountTable::Mount& mount = *hello.mutable_mount_table()->add_mounts();
+      mount.set_mount_point(path);
+      mount.set_source(source);
+    }
+    run_for(1s);
+  };
+  start_switch("gw5", "west");
+  start_container(1, "0:46/", "0:47/");
+  run_operation("cordon { name: 'gw6' }");
+  ASSERT_EQ(apply_slice("acme", "site: 'west'", "stream { listen: 'unix:/run/acme/lan' }"),
+            absl::OkStatus());
+  ASSERT_EQ(apply_slice("beta", "site: 'west'", "stream { listen: 'unix:/run/beta/lan' }"),
+            absl::OkStatus());
+  start_container(2, "0:47/", "0:46/");
+  run_operation("uncordon { name: 'gw6' }");
+  run_for(5s);
+  // A standby gets the keys of the slice.
+  const size_t slice_count = switches["gw6"].keys.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(slice_count, 2U), "slice_count");
+  ASSERT_EQ(release_addresses("acme", /*force=*/true), absl::OkStatus());
+  ASSERT_EQ(release_addresses("beta", /*force=*/true), absl::OkStatus());
+  run_for(5s);
+  EXPECT_EQ(switches["gw6"].keys.size(), 2U);
+}
+
 // Slices acme and beta have sockets with the same path inside two file systems.
 class FileSystemPerGatewayTest : public VolumeTest {
  protected:
@@ -432,6 +561,33 @@ TEST_F(VolumeTest, AMountThatPrecedesTheRestartIsChecked) {
   proto::Hello successor = switches["gw3"].hello;
   successor.set_incarnation(std::string(16, 'x'));
   successor.clear_registration();
+  EXPECT_THAT(get_core().check_hello(successor).ToString(), HasSubstr("reserved for slice acme"));
+  ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
+  EXPECT_EQ(get_core().check_hello(successor), absl::OkStatus());
+}
+
+// ISO-1424
+TEST_F(VolumeTest, AMountOfAStoppedGatewaysDirectoryIsChecked) {
+  start_with_volume("gw4", "8:1/a");
+  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", "stream { listen: 'unix:/run/acme/lan' }"),
+            absl::OkStatus());
+  ASSERT_EQ(apply_slice("beta", "gateway: 'gw4'", "stream { listen: 'unix:/run/beta/lan' }"),
+            absl::OkStatus());
+  disconnect_switch("gw4");
+  proto::MountTable::Mount& mount = *switches["gw4"].hello.mutable_mount_table()->add_mounts();
+  mount.set_mount_point("/run/beta");
+  mount.set_source("8:1/a/acme");
+  connect_switch("gw4");
+  run_for(1s);
+  proto::Hello successor = switches["gw4"].hello;
+  successor.set_incarnation(std::string(16, 'x'));
+  successor.clear_registration();
+  disconnect_switch("gw3");
+  EXPECT_THAT(get_core().check_hello(successor).ToString(), HasSubstr("acme/lan"));
+  connect_switch("gw3");
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  run_for(1s);
+  disconnect_switch("gw3");
   EXPECT_THAT(get_core().check_hello(successor).ToString(), HasSubstr("reserved for slice acme"));
   ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
   EXPECT_EQ(get_core().check_hello(successor), absl::OkStatus());

@@ -244,6 +244,36 @@ TEST_F(LostRegistrationTest, RestoreTakesTheCordonsOfTheLatestRegistration) {
   EXPECT_FALSE(switches["gw1"].hello.registration().has_cordons());
 }
 
+// RST-1422
+TEST_F(LostRegistrationTest, ALateProcessReturnsOnlyTheCordonsThatNoUncordonHasEnded) {
+  for (const char* name : {"s3", "s4", "gw1"}) {
+    start_switch(name).hello.mutable_registration();
+  }
+  run_for(1s);
+  run_operation("cordon { name: 's2' }");
+  run_operation("uncordon { name: 's2' }");
+  run_operation("cordon { name: 's4' }");
+  run_operation("cordon { machine: 'machine-gw1' }");
+  backup = store;
+  run_operation("cordon { name: 's2' }");
+  run_for(1s);
+  for (const char* name : {"s2", "s3", "s4", "gw1"}) {
+    disconnect_switch(name);
+  }
+  restore_backup();
+  run_for(5s);
+  for (const char* request : {"uncordon { name: 's4' }", "uncordon { machine: 'machine-gw1' }"}) {
+    ASSERT_EQ(run_operation(request).state(), OperationView::STATE_SUCCEEDED);
+  }
+  for (const char* name : {"s3", "s4", "gw1"}) {
+    connect_switch(name);
+  }
+  run_for(5s);
+  EXPECT_TRUE(get_core().get_switch("s2")->cordoned());
+  EXPECT_FALSE(get_core().get_switch("s4")->cordoned());
+  EXPECT_FALSE(get_core().get_switch("gw1")->cordoned());
+}
+
 // RST-1242
 TEST_F(LostRegistrationTest, RestoreKeepsAnOperatorsCordonBesideThatOfAConsolidation) {
   start_switch("s5").hello.mutable_registration();

@@ -37,9 +37,15 @@ std::string find_socket_file(const std::string& path, const proto::Hello& gatewa
 }
 
 bool matches_socket_file(std::string_view requested_file, std::string_view held_file) {
-  return held_file.starts_with(kAnyMountSource)
-             ? requested_file.ends_with(held_file.substr(kAnyMountSource.size()))
-             : !held_file.empty() && requested_file == held_file;
+  if (!held_file.starts_with(kAnyMountSource)) {
+    return !held_file.empty() && requested_file == held_file;
+  }
+  const std::string_view pattern = held_file.substr(kAnyMountSource.size());
+  const size_t offset = pattern.find(kAnyMountSource);
+  return offset == std::string_view::npos
+             ? requested_file.ends_with(pattern)
+             : strip_device(requested_file).starts_with(pattern.substr(0, offset)) &&
+                   requested_file.ends_with(pattern.substr(offset + kAnyMountSource.size()));
 }
 
 // Whether `held` is an earlier claim at the gateway of `requested`, and the mounts of the new

@@ -11,7 +11,8 @@ namespace zinnia::reconciler {
 inline constexpr const char* kQuarantineSuffix =
     "; that attachment has released it, but the remote endpoint may still hold its packets";
 
-// The source of a reservation's mount that stands for every directory of every file system.
+// A reservation's mount source *PREFIX*SUFFIX stands for every directory of every file system whose
+// path has that prefix and suffix.
 inline constexpr std::string_view kAnyMountSource = "*";
 
 struct HeldClaim {

@@ -25,7 +25,7 @@ using Entries = std::map<std::string, Entry>;
 
 // Of one address at one gateway and site. A further one is stored as every machine of the site, so
 // a container with a new name at each start does not grow the record. It also limits the files of
-// one socket path, and a further one is stored with kAnyMountSource.
+// one socket path, and a further one is stored as a pattern. See kAnyMountSource.
 constexpr size_t kMaxFormerScopeCount = 8;
 // Keeps a transaction within the store's operation limit.
 constexpr size_t kMaxRecordsPerTransaction = 256;
@@ -39,6 +39,38 @@ std::string get_socket_file(const proto::AttachmentSpec& spec, const proto::Hell
 
 std::string make_file_key(const Entry& entry) {
   return std::string(strip_device(get_socket_file(entry.spec(), entry.gateway())));
+}
+
+// The mount source of `entry` without its device and with a final slash, or its pattern.
+std::string get_source_directory(const Entry& entry) {
+  const auto& mounts = entry.gateway().mount_table().mounts();
+  const std::string directory(mounts.empty() ? "" : strip_device(mounts[0].source()));
+  return directory.ends_with('/') || directory.starts_with(kAnyMountSource) ? directory
+                                                                            : directory + '/';
+}
+
+// A pattern that matches `directory`, with the prefix and suffix that it shares with `other`. Both
+// are values of get_source_directory().
+std::string build_source_pattern(std::string_view directory, std::string_view other) {
+  if (other.starts_with(kAnyMountSource)) {
+    other.remove_prefix(kAnyMountSource.size());
+  }
+  const auto suffix_size = static_cast<size_t>(
+      std::mismatch(directory.rbegin(), directory.rend(), other.rbegin(), other.rend()).first -
+      directory.rbegin());
+  const std::string_view suffix = directory.substr(directory.size() - suffix_size);
+  directory.remove_suffix(suffix_size);
+  const std::string_view prefix(directory.begin(), std::ranges::mismatch(directory, other).in1);
+  return fmt::format("{0}{1}{0}{2}", kAnyMountSource,
+                     prefix.substr(0, prefix.find(kAnyMountSource)), suffix);
+}
+
+// A new pattern is built from the entry with the highest key: the widest pattern, so that their
+// number is bounded, or else the latest entry.
+auto make_pattern_base_key(const Entry& entry) {
+  const std::string directory = get_source_directory(entry);
+  const bool is_pattern = directory.starts_with(kAnyMountSource);
+  return std::tuple(is_pattern, is_pattern ? -std::ssize(directory) : 0, entry.reserved_at_s());
 }
 
 std::string make_entry_key(const Entry& entry) {
@@ -282,6 +314,26 @@ bool joins_devices(const proto::MountTable& former, const proto::MountTable& suc
   });
 }
 
+// The loss of the gateway role reserves each address in the scope of the last process that had it.
+// Whether `entries` of a gateway have the address of `update`, and only on the machine of
+// `successor`.
+bool is_reserved_only_on_machine(const Entries& entries, const proto::AttachmentUpdate& update,
+                                 const proto::Hello& successor) {
+  bool is_reserved = false;
+  for (const Entry& entry : entries | std::views::values) {
+    if (entry.slice_id() != update.slice_id() ||
+        !have_same_claim(entry.spec(), update.spec(), successor.name())) {
+      continue;
+    }
+    if (entry.gateway().machine() != successor.machine() ||
+        entry.gateway().site() != successor.site()) {
+      return false;
+    }
+    is_reserved = true;
+  }
+  return is_reserved;
+}
+
 absl::Status check_reserved_claims(const ClusterState& state, const proto::SliceRecord& slice,
                                    const proto::AttachmentSpec& spec,
                                    const std::vector<HeldClaim>& requested_claims) {
@@ -355,6 +407,10 @@ absl::Status check_relocation(const ClusterState& state, const proto::Hello& suc
   }
   const bool may_be_renumbered =
       keeps_scope && !joins_devices(former.mount_table(), successor.mount_table());
+  const Entries former_entries =
+      former.gateway()
+          ? Entries()
+          : read_entries(state.store, make_key(kReservationPrefix, make_key(kSwitchPrefix, name)));
   for (const proto::StoreRecord* record : state.store.list_records(kAttachmentPrefix)) {
     const proto::AttachmentRecord& attachment = record->attachment();
     const proto::AttachmentUpdate& update = attachment.update();
@@ -369,7 +425,7 @@ absl::Status check_relocation(const ClusterState& state, const proto::Hello& suc
         (may_be_renumbered && may_be_same_file(claim->socket_file, former_claim->socket_file))) {
       continue;
     }
-    claim->is_new = true;
+    claim->is_new = !is_reserved_only_on_machine(former_entries, update, successor);
     // A process that was no gateway has passed no check.
     claim->former_claim = former.gateway() ? &*former_claim : nullptr;
     absl::Status status = check_reserved_claims(state, *slice, spec, {*claim});
@@ -500,7 +556,12 @@ void reserve_former_scope(Step& step, const proto::Hello& successor) {
   using AddressKey = decltype(make_address_key(Entry()));
   std::map<AddressKey, size_t> scope_counts;
   std::map<AddressKey, std::set<std::string>> file_keys;
+  std::map<AddressKey, const Entry*> pattern_bases;
   for (const auto& [entry_key, entry] : entries) {
+    if (const Entry*& base = pattern_bases[make_address_key(entry)];
+        base == nullptr || make_pattern_base_key(entry) > make_pattern_base_key(*base)) {
+      base = &entry;
+    }
     scope_counts[make_address_key(entry)] += entry.needs_force() ? 1 : 0;
     file_keys[make_address_key(entry)].insert(make_file_key(entry));
   }
@@ -523,8 +584,10 @@ void reserve_former_scope(Step& step, const proto::Hello& successor) {
     if (const std::set<std::string>& keys = file_keys[make_address_key(entry)];
         keys.size() >= kMaxFormerScopeCount && !keys.contains(make_file_key(entry)) &&
         entry.gateway().has_mount_table()) {
-      entry.mutable_gateway()->mutable_mount_table()->mutable_mounts(0)->set_source(
-          std::string(kAnyMountSource));
+      const std::string pattern =
+          build_source_pattern(get_source_directory(entry),
+                               get_source_directory(*pattern_bases.at(make_address_key(entry))));
+      entry.mutable_gateway()->mutable_mount_table()->mutable_mounts(0)->set_source(pattern);
     }
     const bool changes_file =
         !may_be_same_file(get_socket_file(spec, former), get_socket_file(spec, successor));

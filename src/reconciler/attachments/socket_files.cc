@@ -59,6 +59,10 @@ absl::Status check_alias(const ClaimsByFile& requested_claims, const HeldClaim& 
   return absl::OkStatus();
 }
 
+std::string describe_holder(const proto::ReservationRecord::Entry& entry) {
+  return fmt::format("reserved for slice {0} until `zinnia release {0}`", entry.slice_name());
+}
+
 absl::Status check_reserved_aliases(const ClusterState& state, const ClaimsByFile& requested_claims,
                                     const proto::Hello& gateway) {
   absl::Status status;
@@ -69,9 +73,56 @@ absl::Status check_reserved_aliases(const ClusterState& state, const ClaimsByFil
         continue;
       }
       if (const auto held = build_claim(entry.spec(), gateway, entry.slice_id(), "")) {
-        status.Update(check_alias(
-            requested_claims, *held,
-            fmt::format("reserved for slice {0} until `zinnia release {0}`", entry.slice_name())));
+        status.Update(check_alias(requested_claims, *held, describe_holder(entry)));
+      }
+    }
+  }
+  return status;
+}
+
+// The device numbers of `stored` may be outdated, so its path is resolved under the mounts of
+// `successor`. It counts if it has its stored path inside the file system there.
+absl::Status check_stored_alias(const ClaimsByFile& requested_claims, const proto::Hello& successor,
+                                HeldClaim stored, const std::string& holder) {
+  if (stored.socket_file.empty()) {
+    return absl::OkStatus();
+  }
+  proto::AttachmentSpec spec;
+  spec.mutable_stream()->set_listen("unix:" + stored.claim.stream->unix_path);
+  const std::optional<HeldClaim> resolved = build_claim(spec, successor, stored.slice_id, "");
+  if (!resolved || strip_device(resolved->socket_file) != strip_device(stored.socket_file)) {
+    return absl::OkStatus();
+  }
+  stored.socket_file = resolved->socket_file;
+  return check_alias(requested_claims, stored, holder);
+}
+
+// Against the other gateways of the machine of `successor` that are disconnected, and the
+// reservations there.
+absl::Status check_stored_aliases(const ClusterState& state, const ClaimsByFile& requested_claims,
+                                  const proto::Hello& successor) {
+  const auto shares_machine = [&](const proto::Hello& other) {
+    return other.name() != successor.name() && other.site() == successor.site() &&
+           other.machine() == successor.machine();
+  };
+  absl::Status status;
+  for (const std::string& name :
+       state.store.get_indexes().gateways_by_site.get_values(successor.site())) {
+    if (const proto::Hello& other = get_latest_identity(state, name);
+        shares_machine(other) && !state.is_reachable(state.make_member(name))) {
+      for (const auto& [file, held] : index_granted_claims(state, other)) {
+        status.Update(
+            check_stored_alias(requested_claims, successor, held, "the socket of " + held.owner));
+      }
+    }
+  }
+  for (const proto::StoreRecord* record : state.store.list_records(kReservationPrefix)) {
+    for (const proto::ReservationRecord::Entry& entry : record->reservation().entries()) {
+      if (const auto held = shares_machine(entry.gateway())
+                                ? build_claim(entry.spec(), entry.gateway(), entry.slice_id(), "")
+                                : std::nullopt) {
+        status.Update(
+            check_stored_alias(requested_claims, successor, *held, describe_holder(entry)));
       }
     }
   }
@@ -92,6 +143,7 @@ absl::Status check_socket_files(const ClusterState& state, const proto::Hello& s
     }
     status.Update(check_reserved_aliases(state, requested_claims, *gateway));
   }
+  status.Update(check_stored_aliases(state, requested_claims, successor));
   return status;
 }
 

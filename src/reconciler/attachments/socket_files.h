@@ -9,7 +9,7 @@
 namespace zinnia::reconciler {
 
 // Refuses `successor`, a new process of a gateway, if one of its sockets is the file that another
-// slice holds or has reserved under another path, at that gateway or a connected one of its
+// slice holds or has reserved under another path, at that gateway or another one of its
 // machine.
 absl::Status check_socket_files(const ClusterState& state, const proto::Hello& successor);
 

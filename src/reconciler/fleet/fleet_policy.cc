@@ -7,6 +7,7 @@
 
 #include "base/suggestion.h"
 #include "reconciler/fleet/name_checks.h"
+#include "reconciler/fleet/uncordon_requests.h"
 #include "spec/slice_validation.h"
 
 namespace zinnia::reconciler {
@@ -178,6 +179,37 @@ proto::PlannerSettings apply_default_settings(const proto::PlannerSettings& over
   settings.set_rebalance_interval_s(0);
   settings.MergeFrom(overrides);
   return settings;
+}
+
+// Erases the cordons that `uncordon` of `selector` ends. It selects the switches `names`.
+// `CordonLists` is proto::FleetRecord or proto::Cordons.
+template <typename CordonLists>
+void erase_cordons(const ClusterState& state, const proto::SwitchSelector& selector,
+                   const std::vector<std::string>& names, CordonLists& lists) {
+  update_name(*lists.mutable_cordoned_machines(), selector.machine(), false);
+  update_name(*lists.mutable_cordoned_racks(), selector.rack(), false);
+  update_name(*lists.mutable_cordoned_sites(), selector.site(), false);
+  for (const std::string& name : names) {
+    const proto::Hello& identity = state.get_identity(name);
+    update_name(*lists.mutable_cordoned_switches(), name, false);
+    if (selector.name().empty()) {
+      update_name(*lists.mutable_cordoned_machines(), identity.machine(), false);
+    }
+    if (selector.name().empty() && selector.machine().empty()) {
+      update_name(*lists.mutable_cordoned_racks(), get_rack_path(identity), false);
+    }
+  }
+}
+
+proto::Cordons subtract_ended_cordons(const ClusterState& state, proto::Cordons cordons) {
+  for (const proto::OperationRequest& request : list_uncordons_since_loss(state.store)) {
+    const auto names = select_switches(state.store, request.uncordon());
+    erase_cordons(
+        state, request.uncordon(),
+        names.ok() && !request.keeps_switch_cordons() ? *names : std::vector<std::string>(),
+        cordons);
+  }
+  return cordons;
 }
 
 }  // namespace
@@ -428,19 +460,12 @@ absl::StatusOr<std::vector<std::string>> uncordon_switches(Step& step,
   for (const std::string& name : *names) {
     update_name(*fleet.mutable_cordoned_standby_switches(), name, false);
   }
-  update_name(*fleet.mutable_cordoned_machines(), selector.machine(), false);
-  update_name(*fleet.mutable_cordoned_racks(), selector.rack(), false);
-  update_name(*fleet.mutable_cordoned_sites(), selector.site(), false);
+  if (!selector.standby()) {
+    erase_cordons(step.state, selector, *names, fleet);
+  }
   erase_evacuation(fleet, selector.site());
   for (const std::string& name : selector.standby() ? std::vector<std::string>() : *names) {
     const proto::Hello& identity = step.state.get_identity(name);
-    update_name(*fleet.mutable_cordoned_switches(), name, false);
-    if (selector.name().empty()) {
-      update_name(*fleet.mutable_cordoned_machines(), identity.machine(), false);
-    }
-    if (selector.name().empty() && selector.machine().empty()) {
-      update_name(*fleet.mutable_cordoned_racks(), get_rack_path(identity), false);
-    }
     for (const auto& [noun, cordoned, domain] :
          {std::tuple("site", &fleet.cordoned_sites(), identity.site()),
           std::tuple("rack", &fleet.cordoned_racks(), get_rack_path(identity)),
@@ -473,11 +498,12 @@ std::optional<proto::Cordons> list_operator_cordons(const StoreCache& store) {
 void adopt_operator_cordons(Step& step, const proto::Cordons& cordons) {
   proto::FleetRecord& fleet = edit_fleet(step);
   fleet.set_adopted_cordons_generation(step.store.get_generation());
+  const proto::Cordons lost = subtract_ended_cordons(step.state, cordons);
   for (const auto& [noun, names, stored_names] :
-       {std::tuple("switch", &cordons.cordoned_switches(), fleet.mutable_cordoned_switches()),
-        std::tuple("machine", &cordons.cordoned_machines(), fleet.mutable_cordoned_machines()),
-        std::tuple("rack", &cordons.cordoned_racks(), fleet.mutable_cordoned_racks()),
-        std::tuple("site", &cordons.cordoned_sites(), fleet.mutable_cordoned_sites())}) {
+       {std::tuple("switch", &lost.cordoned_switches(), fleet.mutable_cordoned_switches()),
+        std::tuple("machine", &lost.cordoned_machines(), fleet.mutable_cordoned_machines()),
+        std::tuple("rack", &lost.cordoned_racks(), fleet.mutable_cordoned_racks()),
+        std::tuple("site", &lost.cordoned_sites(), fleet.mutable_cordoned_sites())}) {
     for (const std::string& name : *names) {
       if (!contains_name(*stored_names, name)) {
         update_name(*stored_names, name, true);

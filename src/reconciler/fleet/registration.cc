@@ -13,6 +13,7 @@
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/name_checks.h"
+#include "reconciler/fleet/uncordon_requests.h"
 #include "reconciler/fleet/upgrade.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/timeouts.h"
@@ -140,6 +141,15 @@ void adopt_lost_fleet_cordons(Step& step, const std::string& name) {
   adopt_operator_cordons(step, own->identity.registration().cordons());
 }
 
+bool is_uncordoned_since_loss(const StoreCache& store, const std::string& name) {
+  return std::ranges::any_of(list_uncordons_since_loss(store),
+                             [&](const proto::OperationRequest& request) {
+                               const auto names = select_switches(store, request.uncordon());
+                               return !request.keeps_switch_cordons() && names.ok() &&
+                                      std::ranges::count(*names, name) != 0;
+                             });
+}
+
 void adopt_lost_cordon(Step& step, const std::string& name) {
   const Session* session =
       step.state.observations.find_session(step.state.get_identity(name).incarnation());
@@ -153,7 +163,8 @@ void adopt_lost_cordon(Step& step, const std::string& name) {
       ->mutable_identity()
       ->mutable_registration()
       ->set_first_id(step.store.get_successor(0));
-  if (is_cordoned(step.store, step.state.get_identity(name))) {
+  if (is_cordoned(step.store, step.state.get_identity(name)) ||
+      is_uncordoned_since_loss(step.store, name)) {
     return;
   }
   if (session->identity.registration().is_cordoned_by_consolidation()) {
