@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/core.h>
 #include <google/protobuf/stubs/common.h>
 #include <yaml-cpp/eventhandler.h>
@@ -77,6 +78,9 @@ absl::StatusOr<std::string> convert_to_utf8(std::string_view text) {
   if (!text.starts_with("\xff\xfe") && !text.starts_with("\xfe\xff")) {
     return std::string(text);
   }
+  if (text.size() % 2 != 0) {
+    return absl::InvalidArgumentError("the UTF-16 text has an odd number of bytes");
+  }
   const size_t high_offset = text[0] == '\xff' ? 1 : 0;
   std::u16string units;
   for (size_t offset = 2; offset + 1 < text.size(); offset += 2) {
@@ -91,8 +95,11 @@ absl::StatusOr<std::string> convert_to_utf8(std::string_view text) {
 }
 
 // YAML 1.1 and many editors end a line at these characters, but YAML 1.2 continues the comment.
-bool starts_with_line_separator(std::string_view text) {
-  return text.starts_with("\u2028") || text.starts_with("\u2029") || text.starts_with("\u0085");
+// Returns whether `text` starts with one, and has more than whitespace before its next line break.
+bool starts_with_line_separator(absl::string_view text) {
+  return (absl::ConsumePrefix(&text, "\u2028") || absl::ConsumePrefix(&text, "\u2029") ||
+          absl::ConsumePrefix(&text, "\u0085")) &&
+         !absl::StripLeadingAsciiWhitespace(text.substr(0, text.find_first_of("\r\n"))).empty();
 }
 
 // yaml-cpp decodes the escapes \_ and \N to one Latin-1 byte each.
@@ -286,9 +293,11 @@ std::string prepare_text(std::string_view text) {
       index += kSurrogatePairLength - 1;
       continue;
     }
-    is_quoted ^= text[index] == '"' && !is_escaped;
+    if (text[index] == '"' && !is_escaped) {
+      is_quoted = !is_quoted && (is_json || prepared.ends_with(": ") || prepared.ends_with("- "));
+    }
     is_comment |= text[index] == '#' && !is_quoted;
-    if (is_comment && starts_with_line_separator(text.substr(index))) {
+    if (is_comment && starts_with_line_separator({text.data() + index, text.size() - index})) {
       throw_error(line,
                   "a comment has the line separator U+0085, U+2028 or U+2029, which does not end "
                   "it; use an ordinary line break");

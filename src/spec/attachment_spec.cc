@@ -171,7 +171,7 @@ std::optional<std::string> find_vxlan_conflict(const VxlanConfig& config, const 
   }
   // Two attachments may be the ends of one tunnel.
   const auto sends_to = [](const VxlanConfig& sender, const VxlanConfig& receiver) {
-    return sender.vni == receiver.vni && do_addresses_overlap(sender.remote, receiver.local);
+    return sender.vni == receiver.vni && sender.remote == receiver.local;
   };
   if (shares_namespace && !(sends_to(config, other) && sends_to(other, config))) {
     if (!config.floating_interface.empty() && is_same_host(config.local, other.remote)) {

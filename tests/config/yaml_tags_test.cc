@@ -38,8 +38,13 @@ TEST(YamlComments, NoLineEndHidesTheNextLineInAComment) {
   for (const char* line_end : {"\u2028", "\u2029", "\u0085"}) {
     EXPECT_THAT(get_parse_error(std::string("name: \"a\"\n# b") + line_end + "description: c"),
                 testing::StartsWith("f:2: a comment has the line separator"));
+    // OPS-1460
+    EXPECT_THAT(get_parse_error(std::string("description: 19\" rack # b") + line_end + "name: c"),
+                testing::HasSubstr("line separator"));
+    EXPECT_EQ(get_parse_error(std::string("name: a # b") + line_end + "\r\n"), "");
     EXPECT_EQ(get_parse_error(std::string("description: \"a # b") + line_end + "c\""), "");
   }
+  EXPECT_THAT(get_parse_error(encode_utf16(u"\ufeffname: a") + "b"), testing::HasSubstr("UTF-16"));
   proto::SliceSpec slice;
   ASSERT_TRUE(parse_yaml_message(encode_utf16(u"\ufeff# a\rname: b"), "f", slice).ok());
   EXPECT_EQ(slice.name(), "b");

@@ -14,12 +14,12 @@ class FloatingConflictTest : public ClaimsFixture {
     return apply_slice("red", "gateway: 'gw1'",
                        "vxlan { vni: 100 remote: '172.16.0.2' listen: '172.16.0.11' }");
   }
-  absl::Status apply_floating_address(const std::string& address, int vni) {
+  absl::Status apply_floating_address(const std::string& address, int vni,
+                                      const std::string& remote = "172.16.0.11") {
     return apply_slice(
         "blue", "gateways: ['gw1', 'gw3']",
-        fmt::format(
-            "vxlan {{ vni: {} remote: '172.16.0.11' listen: '{}' floating_interface: 'eth0' }}",
-            vni, address));
+        fmt::format("vxlan {{ vni: {} remote: '{}' listen: '{}' floating_interface: 'eth0' }}", vni,
+                    remote, address));
   }
 };
 
@@ -45,6 +45,15 @@ TEST_F(FloatingConflictTest, EqualVnisAloneAreNoTunnel) {
                         "vxlan { vni: 100 remote: '172.16.0.2' listen: '172.16.0.12' }"),
             absl::OkStatus());
   EXPECT_THAT(apply_floating_address("172.16.0.2", 100).ToString(), HasSubstr("red/lan"));
+}
+
+// ISO-1464
+TEST_F(FloatingConflictTest, AWildcardAddressIsNoEndOfATunnel) {
+  ASSERT_EQ(apply_floating_address("172.16.0.2", 100, "172.16.0.3:4790"), absl::OkStatus());
+  EXPECT_THAT(apply_slice("red", "gateway: 'gw1'",
+                          "vxlan { vni: 100 remote: '172.16.0.2' listen: '0.0.0.0:4790' }")
+                  .ToString(),
+              HasSubstr("blue/lan"));
 }
 
 TEST_F(FloatingConflictTest, ASwitchsTunnelAddressIsRefused) {

@@ -141,6 +141,54 @@ TEST_F(NatStateLossTest, AMergeProceedsAfterOneOutageOfAllShards) {
   run_resharding("merge", 1);
 }
 
+// FN-1461
+TEST_F(NatStateLossTest, AMergeOfOtherShardsDoesNotExtendTheTargetsPeriod) {
+  start_switch("s7");
+  start_switch("s8");
+  run_resharding("split", 4);
+  separate_shards();
+  const auto restart_switches = [&](const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      disconnect_switch(name);
+    }
+    for (const std::string& name : names) {
+      start_switch(name);
+      run_for(20ms);
+    }
+    run_for(10s);
+  };
+  restart_switches({"s7", "s8", "s1", "s2"});
+  restart_switches({"s3", "s4", "s5", "s6"});
+  ASSERT_GT(read_shard(2).state_lost_at_s(), read_shard(1).state_lost_at_s());
+  run_resharding("merge", 2);
+  EXPECT_THAT(send_request(parse_request("merge { slice: 'acme' shards: 1 }")).status.ToString(),
+              HasSubstr("has lost its state"));
+  run_for(61s);
+  run_resharding("merge", 1);
+}
+
+// FN-1463
+TEST_F(NatStateLossTest, AMergeWaitsIfARestoreHasLostTheStartOfItsTargetsPeriod) {
+  run_resharding("split", 2);
+  separate_shards();
+  const FakeStore backup = store;
+  restart_replicas(0);
+  run_for(21s);
+  restart_replicas(1);
+  // The target is adopted last, so its loss gets the later time.
+  disconnect_switch("s1");
+  disconnect_switch("s2");
+  restore_store(backup);
+  connect_switch("s1");
+  connect_switch("s2");
+  run_for(5s);
+  ASSERT_GE(read_shard(0).state_lost_at_s(), read_shard(1).state_lost_at_s());
+  EXPECT_THAT(send_request(parse_request("merge { slice: 'acme' shards: 1 }")).status.ToString(),
+              HasSubstr("has lost its state"));
+  run_for(61s);
+  run_resharding("merge", 1);
+}
+
 TEST_F(NatStateLossTest, ASplitAbortsIfASourceLosesItsStateAfterTheTargetsCreation) {
   run_resharding("split", 2);
   lose_state(1);

@@ -841,6 +841,31 @@ TEST_P(LeftoverReplicasTest, AreNotAdoptedByAStoreThatLacksBothSlices) {
 
 INSTANTIATE_TEST_SUITE_P(Replicas, LeftoverReplicasTest, ::testing::Values(1, 3));
 
+// RST-1462
+TEST_F(OutdatedStoreTest, ApplyNamesAGatewayThatServesAnotherSliceOfTheName) {
+  restart_switch("gw3");
+  set_connected({"gw1"}, false);
+  delete_slice();
+  proto::SliceSpec spec = make_spec();
+  for (proto::AttachmentSpec& attachment : *spec.mutable_attachments()) {
+    attachment.set_gateway("gw3");
+    attachment.mutable_stream()->set_listen("unix:/run/later-" + attachment.name());
+  }
+  create_slice(spec);
+  const uint64_t slice_id = read_placement().slice_id();
+  set_replicas_running(false);
+  start_switch("gw3");
+  restore_store(empty_backup);
+  set_connected({"gw1"}, true);
+  run_for(5s);
+  EXPECT_THAT(apply_spec(spec).ToString(), HasSubstr("restart gateway gw1"));
+  restart_switch("gw1");
+  run_for(1s);
+  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
+  ASSERT_EQ(apply_spec(spec), absl::OkStatus());
+  EXPECT_EQ(read_placement().slice_id(), slice_id);
+}
+
 // RST-1250: v1 is not in the backup, and its switches have restarted.
 TEST_F(OutdatedStoreTest, KnownBugALostVSwitchThatTheBackupLacksBlocksApplyAndRecover) {
   restart_switch("s6");

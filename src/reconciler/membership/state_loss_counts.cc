@@ -136,6 +136,7 @@ absl::Status check_transfer_after_loss(const Step& step, const proto::SliceRecor
       target_record != nullptr
           ? get_count(*target_record)
           : StateLossCount::decode_count(compute_inherited_state_loss_count(step, entry));
+  // Only an upper bound of the start of its period: a restore and a shard's removal raise it.
   const double target_lost_at_s = target_record != nullptr ? get_loss_time_s(*target_record) : 0;
   const double target_started_at_s =
       target_record != nullptr ? target_record->recovery_period_started_at_s() : step.unix_time_s;
@@ -159,7 +160,7 @@ absl::Status check_transfer_after_loss(const Step& step, const proto::SliceRecor
   // Whether the period of shard `index` ends after that of the target.
   const auto outlasts_target = [&](size_t index, bool has_inherited_period_ended) {
     if (target_lost_at_s != 0) {
-      return get_loss_time_s(*shards[index]) > target_lost_at_s;
+      return get_loss_time_s(*shards[index]) > target_started_at_s;
     }
     // The target's period began at its creation: before any loss of a shard with a higher index,
     // and no later than `started_at_s`.
@@ -199,9 +200,7 @@ absl::Status check_transfer_after_loss(const Step& step, const proto::SliceRecor
   // The shard that lost the state of the source's buckets may have another count by now, or be
   // gone.
   const double received_at_s = shards[source_index]->received_state_lost_at_s();
-  const double remaining_s =
-      get_uncovered_s(received_at_s, kNatProtocols,
-                      received_at_s <= target_lost_at_s ? target_lost_at_s : target_started_at_s);
+  const double remaining_s = get_uncovered_s(received_at_s, kNatProtocols, target_started_at_s);
   return remaining_s == 0
              ? absl::OkStatus()
              : make_transfer_error(
