@@ -11,8 +11,11 @@ A later return that leaves more backups in other sites no longer hides the abort
 
 Never avoiding a switch for a first failure was rejected: a home switch with a narrow link would fail twice, which [moves the slice back](MOV-340-failed-move-leaves-a-slice-across-a-link.md).
 
+**Second fix.** The stricter verdict failed `site-evacuation-faults` in CI: after one target's crash, the plan avoided three of the site's four switches, and only the primaries returned. That scenario had passed because it counts no backups.
+The rule now holds for every abort of a return between sites, and avoids only the failed switch if the abort names one. `AReturnWithoutItsBackupsFails` had used a passing fault, after which all replicas now return; it uses a lasting one.
+
 **Cost.** One more attempt in a small site.
 
-**What remains.** After other or repeated aborts, a primary can still return without its backups, until the next rebalance. The tester's script ended so, with a failed operation, in 1 of 5 runs with four switches, whose aborts were not recorded. It passed its one run with three.
+**What remains.** After repeated aborts, a primary can still return without its backups, until the next rebalance. Before the second fix, the tester's script ended so, with a failed operation, in 1 of 5 runs with four switches, whose aborts were not recorded. It passed its one run with three.
 
 **Tests.** `SmallSiteReturnTest.*` fail without the fix, except the second with three switches.

@@ -151,12 +151,27 @@ TEST_P(SmallSiteReturnTest, AllReplicasReturnAfterOneFailedProof) {
   EXPECT_THAT(list_sites(), ElementsAre("core"));
 }
 
-TEST_P(SmallSiteReturnTest, AReturnWithoutItsBackupsFails) {
+TEST_P(SmallSiteReturnTest, AllReplicasReturnAfterOneMissingPath) {
   const std::string home = read_members().front();
   expect_success(kEvacuation);
   expect_success("uncordon { site: 'core' }");
   switches[home].missing_paths = {"gw-metro"};
-  EXPECT_THAT(run_rebalance().blockers(), Contains(HasSubstr("the return of acme/v0 aborted")));
+  EXPECT_EQ(run_rebalance().state(), OperationView::STATE_SUCCEEDED);
+  EXPECT_THAT(read_members(), Each(StartsWith("core")));
+}
+
+TEST_P(SmallSiteReturnTest, AReturnWithoutItsBackupsFails) {
+  const std::vector<std::string> home = read_members();
+  expect_success(kEvacuation);
+  expect_success("uncordon { site: 'core' }");
+  // Only two switches of the site work.
+  for (auto& [name, fake] : switches) {
+    if (name.starts_with("core") && name != home[1] && name != home[2]) {
+      fake.missing_paths = {"gw-metro", "gw-core"};
+    }
+  }
+  EXPECT_THAT(run_long_operation("rebalance {}").blockers(),
+              Contains(HasSubstr("the return of acme/v0 aborted")));
   EXPECT_THAT(read_members(), Contains(StartsWith("metro")));
 }
 

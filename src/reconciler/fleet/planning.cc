@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <deque>
 
-#include "base/narrow_path.h"
 #include "planner/assignment.h"
 #include "planner/consolidation.h"
 #include "planner/evacuation.h"
@@ -458,15 +457,21 @@ class FleetSnapshot {
             hosts.push_back(find_index(hosts_, name));
           }
         }
-        // A return never uses an avoided switch, and the narrow link may be that between the sites.
+        // A return never uses an avoided switch, and the cause may be one switch, or the link
+        // between the sites.
         std::vector<planner::Index>& avoided_hosts = avoided[move.vswitch_id()];
         if (view.reason().starts_with(kReturnReasonPrefix) &&
-            is_narrow_path_description(view.detail()) &&
             state_.get_identity(view.source()).site() !=
                 state_.get_identity(view.target()).site() &&
             !has_other_targets(view, avoided_hosts, hosts)) {
           const std::array target{find_index(hosts_, view.target())};
-          if (has_other_targets(view, avoided_hosts, target)) {
+          const auto failed_host = std::ranges::find_if(hosts, [&](planner::Index host) {
+            return host < identities_.size() &&
+                   view.detail().starts_with(fmt::format("switch {} ", identities_[host]->name()));
+          });
+          if (failed_host != hosts.end()) {
+            hosts = {*failed_host};
+          } else if (has_other_targets(view, avoided_hosts, target)) {
             hosts = {target[0]};
           } else if (retried_ids.insert(move.vswitch_id()).second) {
             hosts.clear();
