@@ -60,6 +60,9 @@ bool PortClaims::admit_unowned_frame(uint16_t port, Bytes frame, Time now) {
     owned_ports_.set(port);
     return true;
   }
+  // have_idle_ports_expired() can become false again, while the claim holds frames.
+  needs_flush_ |= expiring_ports_[port];
+  expiring_ports_.reset(port);
   uint64_t& number = claimed_ports_[port];
   if (number == 0) {
     proto::LaneItem::Claim& claim = *open_claim(now).item.mutable_claim();
