@@ -12,7 +12,7 @@ A later return that leaves more backups in other sites no longer hides the abort
 Never avoiding a switch for a first failure was rejected: a home switch with a narrow link would fail twice, which [moves the slice back](MOV-340-failed-move-leaves-a-slice-across-a-link.md).
 
 **Second fix.** The stricter verdict failed `site-evacuation-faults` in CI: after one target's crash, the plan avoided three of the site's four switches, and only the primaries returned. That scenario had passed because it counts no backups.
-The rule now holds for every abort of a return between sites, and avoids only the failed switch if the abort names one. `AReturnWithoutItsBackupsFails` had used a passing fault, after which all replicas now return; it uses a lasting one.
+The rule now holds for every abort of a return between sites, and avoids only the failed switch if the abort names one. The test of the verdict had used a passing fault, after which all replicas now return. Its first replacement returned nothing at all, as its reviewer showed (TST-1482), so `AReturnFailsOnlyIfItLeavesABackupBehind` loses one home switch.
 
 **Cost.** One more attempt in a small site.
 

@@ -283,7 +283,7 @@ std::string prepare_text(std::string_view text) {
   int line = 1;
   const bool is_json = text.starts_with('{') || text.starts_with("\xef\xbb\xbf{");
   bool is_escaped = false;
-  bool is_quoted = false;
+  // Also true after a `#` in a string.
   bool is_comment = false;
   for (size_t index = 0; index < text.size(); ++index) {
     const uint32_t code_point =
@@ -293,10 +293,7 @@ std::string prepare_text(std::string_view text) {
       index += kSurrogatePairLength - 1;
       continue;
     }
-    if (text[index] == '"' && !is_escaped) {
-      is_quoted = !is_quoted && (is_json || prepared.ends_with(": ") || prepared.ends_with("- "));
-    }
-    is_comment |= text[index] == '#' && !is_quoted;
+    is_comment |= text[index] == '#' && !is_json;
     if (is_comment && starts_with_line_separator({text.data() + index, text.size() - index})) {
       throw_error(line,
                   "a comment has the line separator U+0085, U+2028 or U+2029, which does not end "
@@ -312,7 +309,7 @@ std::string prepare_text(std::string_view text) {
     }
     if (character == '\n') {
       ++line;
-      is_quoted = is_comment = false;
+      is_comment = false;
     }
     prepared.push_back(character);
   }

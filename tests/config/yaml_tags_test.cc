@@ -42,7 +42,10 @@ TEST(YamlComments, NoLineEndHidesTheNextLineInAComment) {
     EXPECT_THAT(get_parse_error(std::string("description: 19\" rack # b") + line_end + "name: c"),
                 testing::HasSubstr("line separator"));
     EXPECT_EQ(get_parse_error(std::string("name: a # b") + line_end + "\r\n"), "");
-    EXPECT_EQ(get_parse_error(std::string("description: \"a # b") + line_end + "c\""), "");
+    // OPS-1481
+    EXPECT_THAT(get_parse_error(std::string("description: 'a: \"' # b") + line_end + "name: c"),
+                testing::HasSubstr("line separator"));
+    EXPECT_EQ(get_parse_error(std::string("{\"description\": \"a # b") + line_end + "c\"}"), "");
   }
   EXPECT_THAT(get_parse_error(encode_utf16(u"\ufeffname: a") + "b"), testing::HasSubstr("UTF-16"));
   proto::SliceSpec slice;

@@ -841,8 +841,11 @@ TEST_P(LeftoverReplicasTest, AreNotAdoptedByAStoreThatLacksBothSlices) {
 
 INSTANTIATE_TEST_SUITE_P(Replicas, LeftoverReplicasTest, ::testing::Values(1, 3));
 
-// RST-1462
-TEST_F(OutdatedStoreTest, ApplyNamesAGatewayThatServesAnotherSliceOfTheName) {
+// RST-1462 and RST-1480. The parameter is whether the later slice's gateway restarts.
+class LeftoverGatewayTest : public OutdatedStoreTest, public ::testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Restart, LeftoverGatewayTest, ::testing::Bool());
+
+TEST_P(LeftoverGatewayTest, ApplyNamesAGatewayThatServesAnotherSliceOfTheName) {
   restart_switch("gw3");
   set_connected({"gw1"}, false);
   delete_slice();
@@ -854,7 +857,9 @@ TEST_F(OutdatedStoreTest, ApplyNamesAGatewayThatServesAnotherSliceOfTheName) {
   create_slice(spec);
   const uint64_t slice_id = read_placement().slice_id();
   set_replicas_running(false);
-  start_switch("gw3");
+  if (GetParam()) {
+    start_switch("gw3");
+  }
   restore_store(empty_backup);
   set_connected({"gw1"}, true);
   run_for(5s);

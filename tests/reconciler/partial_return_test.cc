@@ -160,7 +160,29 @@ TEST_P(SmallSiteReturnTest, AllReplicasReturnAfterOneMissingPath) {
   EXPECT_THAT(read_members(), Each(StartsWith("core")));
 }
 
-TEST_P(SmallSiteReturnTest, AReturnWithoutItsBackupsFails) {
+TEST_P(SmallSiteReturnTest, AReturnFailsOnlyIfItLeavesABackupBehind) {
+  const std::vector<std::string> home = read_members();
+  expect_success(kEvacuation);
+  expect_success("uncordon { site: 'core' }");
+  set_copies_finish(false);
+  const uint64_t id = start_operation(parse_request("rebalance {}"));
+  ASSERT_TRUE(wait_for_phase(proto::Placement::PHASE_COPYING));
+  lose_switch(home[2]);
+  ASSERT_TRUE(run_until([&] { return !read_placement().has_pending(); }));
+  set_copies_finish(true);
+  const OperationView rebalance = wait_for_long_operation(id);
+  EXPECT_THAT(read_members().front(), StartsWith("core"));
+  if (GetParam() == 3) {
+    EXPECT_THAT(read_members(), Contains(StartsWith("metro")));
+    EXPECT_EQ(rebalance.state(), OperationView::STATE_FAILED);
+    EXPECT_THAT(rebalance.blockers(), Contains(HasSubstr("the return of acme/v0 aborted")));
+  } else {
+    EXPECT_THAT(read_members(), Each(StartsWith("core")));
+    EXPECT_EQ(rebalance.state(), OperationView::STATE_SUCCEEDED);
+  }
+}
+
+TEST_P(SmallSiteReturnTest, AReturnWithoutAPathFails) {
   const std::vector<std::string> home = read_members();
   expect_success(kEvacuation);
   expect_success("uncordon { site: 'core' }");

@@ -341,20 +341,20 @@ absl::StatusOr<RunningSlice> find_running_slice(const Step& step, const std::str
     if (reported.size() > reported.count(slice.id())) {
       reported.erase(slice.id());
       slice.Clear();
-      // IDs are not in the order of creation, and replicas can miss a deletion without a gateway.
-      const auto& [id, latest] = *std::ranges::max_element(reported, {}, [](const auto& entry) {
-        return std::tuple(!entry.second.attachments.empty(), !entry.second.placements.empty(),
-                          entry.first);
-      });
+      // IDs are not in the order of creation, and replicas and gateways can each miss a deletion.
       const auto has_replicas = [](const auto& entry) { return !entry.second.placements.empty(); };
-      if (latest.placements.empty() && std::ranges::any_of(reported, has_replicas)) {
+      if (const auto served = std::ranges::find_if_not(reported, has_replicas);
+          served != reported.end() && !served->second.attachments.empty() &&
+          std::ranges::any_of(reported, has_replicas)) {
         return absl::UnavailableError(fmt::format(
             "a gateway serves one slice named {}, and the connected switches run another; connect "
             "the switches of the former, or restart gateway {} if it has missed that slice's "
             "deletion",
-            name, latest.attachments.front()->spec().gateway()));
+            name, served->second.attachments.front()->spec().gateway()));
       }
-      slice.set_id(id);
+      slice.set_id(std::ranges::max_element(reported, {}, [](const auto& entry) {
+                     return std::pair(!entry.second.attachments.empty(), entry.first);
+                   })->first);
       slice.set_created_at_s(step.unix_time_s);
     }
   }
