@@ -17,6 +17,9 @@ namespace {
 
 constexpr char kDeviceName[] = "zinnia-anycast";
 
+// Several renewals, and less than the address's lifetime.
+constexpr Duration kMaxAnnouncementAge = 1s;
+
 absl::Status make_device_error() {
   const char* advice = errno == EBUSY ? "a network namespace can have only one such gateway"
                                       : "the gateway needs /dev/net/tun and CAP_NET_ADMIN";
@@ -75,7 +78,8 @@ AnycastAddress::~AnycastAddress() {
   request_mode(Mode::kAbsent);
 }
 
-absl::Status AnycastAddress::apply_mode(int device, uint32_t ip_address, Mode mode) {
+absl::Status AnycastAddress::apply_mode(int device, uint32_t ip_address, Mode mode,
+                                        Time request_time) {
   if (ifreq request{}; ioctl(device, TUNGETIFF, &request) != 0) {
     std::ranges::copy(kDeviceName, request.ifr_name);
     request.ifr_flags = static_cast<int16_t>(IFF_TUN | IFF_TUN_EXCL);
@@ -86,9 +90,15 @@ absl::Status AnycastAddress::apply_mode(int device, uint32_t ip_address, Mode mo
   const NetlinkPointer<nl_sock> socket = open_netlink();
   nl_sock* netlink = socket.get();
   const auto device_index = static_cast<int>(if_nametoindex(kDeviceName));
+  // After a pause of the process, the lanes may have been evicted. Otherwise a renewal follows.
+  const auto announce_address = [&] {
+    return read_clock() - request_time < kMaxAnnouncementAge
+               ? add_interface_address(netlink, device_index, ip_address, {})
+               : 0;
+  };
   for (const int error :
        {promote_loopback_secondaries(netlink), set_link_up(netlink, device_index),
-        mode == Mode::kAnnounced ? add_interface_address(netlink, device_index, ip_address, {})
+        mode == Mode::kAnnounced ? announce_address()
                                  : remove_interface_address(netlink, device_index, ip_address),
         mode == Mode::kAbsent ? remove_interface_address(netlink, kLoopbackIndex, ip_address)
                               : add_interface_address(netlink, kLoopbackIndex, ip_address,
@@ -102,15 +112,18 @@ absl::Status AnycastAddress::apply_mode(int device, uint32_t ip_address, Mode mo
 }
 
 void AnycastAddress::request_mode(Mode mode) {
-  if (request_slot_->exchange(mode).has_value()) {
+  request_slot_->time = read_clock();
+  if (request_slot_->mode.exchange(mode).has_value()) {
     context_.run_overdue_address_tasks();
     return;
   }
   context_.post_address_task([device = context_.anycast_device.get_value(),
                               ip_address = ip_address_, slot = request_slot_,
                               &tasks = context_.tasks, handle = std::weak_ptr(handle_)] {
+    const Time request_time = slot->time;
     tasks.post_task(
-        [handle, result = apply_mode(device, ip_address, *slot->exchange(std::nullopt))] {
+        [handle, result = apply_mode(device, ip_address, *slot->mode.exchange(std::nullopt),
+                                     request_time)] {
           if (const auto address = handle.lock()) {
             (*address)->handle_result(result);
           }

@@ -50,10 +50,13 @@ class AnycastAddress {
   enum class Mode : uint8_t { kAbsent, kLocal, kAnnounced };
   enum class BgpSession : uint8_t { kNeverSeen, kEstablished, kLost };
   // Holds the latest request until a worker thread takes it, so an address has one task at most.
-  using RequestSlot = std::atomic<std::optional<Mode>>;
+  struct RequestSlot {
+    std::atomic<std::optional<Mode>> mode;
+    std::atomic<Time> time;
+  };
 
   // Blocks.
-  static absl::Status apply_mode(int device, uint32_t ip_address, Mode mode);
+  static absl::Status apply_mode(int device, uint32_t ip_address, Mode mode, Time request_time);
   void request_mode(Mode mode);
   void handle_result(const absl::Status& result);
   void probe_bgp_session();
