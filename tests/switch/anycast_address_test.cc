@@ -39,8 +39,11 @@ void check_delayed_announcement() {
   AnycastAddress address(0xac100064, context, {[] {}, [] {}, [] {}}, nullptr);
   wait_for_address_tasks(context);
 
-  context.post_address_task([] { std::this_thread::sleep_for(1500ms); });
+  std::promise<void> pause_end;
+  context.post_address_task([future = pause_end.get_future().share()] { future.wait(); });
   address.set_route(/*is_announced=*/true);
+  std::this_thread::sleep_for(1100ms);
+  pause_end.set_value();
   wait_for_address_tasks(context);
   EXPECT_NE(if_nametoindex("zinnia-anycast"), 0U);
   EXPECT_FALSE(has_device_address());
