@@ -13,7 +13,7 @@
 #include <atomic>
 
 #include "base/bytes.h"
-#include "switch/file_descriptor.h"
+#include "io/file_descriptor.h"
 
 namespace zinnia {
 

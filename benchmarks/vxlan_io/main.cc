@@ -9,11 +9,11 @@
 
 #include <random>
 
-#include "attachment/vxlan_batch.h"
 #include "base/clock.h"
+#include "gateway/protocol/vxlan_batch.h"
+#include "io/tunnel_socket.h"
 #include "kernel_rings.h"
 #include "packet/checksum.h"
-#include "switch/tunnel_socket.h"
 
 namespace zinnia {
 namespace {

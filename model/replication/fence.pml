@@ -71,11 +71,11 @@ inline restart_gateway() {
   accepted_view = 0
 }
 
-#define is_log_author(replica) \
+#define is_log_term_primary(replica) \
   (get_term(replicas[replica].log_view) == 0 || \
    has_bit(replicas[replica].authored_terms[get_log_epoch(replica)], \
            get_term(replicas[replica].log_view)))
-#define get_survivor_rank(replica) (2 * get_log_rank(replica) + is_log_author(replica))
+#define get_survivor_rank(replica) (2 * get_log_rank(replica) + is_log_term_primary(replica))
 #define reports_fence(replica) \
   (get_fence(replica) == get_latest_fence() || \
    FAULT_COUNT_WITHDRAWN_FENCE && get_fence(replica) > get_own_epoch(replica))
@@ -113,7 +113,7 @@ inline evaluate_gateway_report() {
                    get_length(survivor) : replicas[survivor].log.commit_position);
   find_record(replicas[survivor].log, target_length, GENERATION_RECORD);
   is_gateway_proof =
-      (is_log_author(survivor) || FAULT_SURVIVOR_IS_NOT_AUTHOR) &&
+      (is_log_term_primary(survivor) || FAULT_SURVIVOR_IS_NOT_AUTHOR) &&
       (gateway_version == latest_version || FAULT_SKIP_NEIGHBOR_FENCE) &&
       (accepted_view <= replicas[survivor].log_view || FAULT_IGNORE_ACCEPTED_VIEW) &&
       (is_found == has_gateway_restarted || FAULT_IGNORE_GATEWAY_GENERATION) &&

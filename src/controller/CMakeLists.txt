@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_library(prometheus_core prometheus-cpp-core REQUIRED)
 
-zinnia_add_library(controller zinnia_attachment zinnia_http zinnia_reconciler zinnia_store
+zinnia_add_library(controller zinnia_gateway_protocol zinnia_http zinnia_reconciler zinnia_store
                    absl::cleanup absl::flat_hash_map absl::flat_hash_set OpenSSL::Crypto
                    ${prometheus_core})
 zinnia_add_program(zinnia-controller zinnia_controller CLI11::CLI11)

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "attachment/records.h"
-#include "attachment/routed_interface.h"
 #include "base/clock.h"
+#include "gateway/protocol/records.h"
+#include "gateway/protocol/routed_interface.h"
 
 namespace zinnia {
 namespace {

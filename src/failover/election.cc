@@ -77,7 +77,7 @@ const proto::Member* Election::find_primary() const {
   return expected_id == id_ ? nullptr : find_member(get_members(), expected_id);
 }
 
-// A successor with such paths would transfer the role back. See TransferPolicy. Neighboring
+// A successor with such paths would transfer the role back. See PrimaryTransferPolicy. Neighboring
 // vswitches do not count: those that share a lossy uplink would all wait for each other.
 bool Election::are_most_gateways_degraded(const proto::Member& primary) const {
   std::vector<Address> gateways;
@@ -168,7 +168,7 @@ bool Election::grants_pre_vote(const ReplicaHeader& header, const Vote& vote, Ti
   }
   if (const proto::Member* primary = find_primary()) {
     if (primary->replica_id() == header.from_replica) {
-      vacate_term();
+      record_step_down();
     } else {
       context_.slice.local.monitor.check_liveness(Address{primary->address()});
     }

@@ -48,7 +48,7 @@ class Election {
     ballots_[view.epoch] = {view.term, id_, id_, now};
   }
   // Notes that the primary of the current term has stepped down.
-  void vacate_term() {
+  void record_step_down() {
     get_ballot().primary_id = 0;
     get_ballot().is_vacant = true;
   }

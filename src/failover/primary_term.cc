@@ -100,7 +100,7 @@ std::vector<Address> PrimaryTerm::list_holders() const {
 // of a shard that a merge removes. The merge waits until that input is freed.
 void PrimaryTerm::log_gateway_inputs(Time now) {
   for (size_t index = 0; index < primary_->get_ports().size(); ++index) {
-    const LinkPort& port = *primary_->get_ports()[index];
+    const Link& port = *primary_->get_ports()[index];
     const Location peer = context_.slice.forwarding.get_location(port.get_end().peer_id);
     if (context_.link_closures.is_closing(port.get_end()) ||
         is_retiring_shard(log_.get_state().get_metadata().peer_groups, port.get_end().peer_id) ||
@@ -333,7 +333,7 @@ void PrimaryTerm::handle_check_reply(const ReplicaHeader& header, ByteReader rea
 
 bool PrimaryTerm::takes_input(Time now) const {
   if (log_.get_undecided_handoff() != nullptr || transfer_.get_successor_id() != 0 ||
-      !shipper_->has_room()) {
+      !shipper_->has_capacity()) {
     return false;
   }
   return !shipper_->is_commit_overdue(now);

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "failover/gateway_arbiter.h"
+#include "failover/arbiter/gateway_arbiter.h"
+#include "failover/arbiter/lane_arbiter.h"
+#include "failover/bucket_path_check.h"
 #include "failover/handoff_gate.h"
-#include "failover/lane_arbiter.h"
-#include "failover/transfer_policy.h"
-#include "failover/transfer_proof.h"
+#include "failover/primary_transfer_policy.h"
 #include "replication/primary.h"
 
 namespace zinnia {
@@ -99,13 +99,13 @@ class PrimaryTerm {
   uint64_t learner_position_ = 0;
   Time learner_time_{};
   uint64_t last_series_ = 0;
-  TransferPolicy transfer_;
+  PrimaryTransferPolicy transfer_;
   // When the handoff that started this term was appended, until the first commit.
   Time handoff_time_ = kNever;
   Duration handoff_pause_{};
   Time start_time_;
   TrafficMeter traffic_{context_.slice, log_};
-  TransferProof transfer_proof_{context_, log_};
+  BucketPathCheck transfer_proof_{context_, log_};
   GatewayArbiter arbiter_{context_, log_, start_time_};
   // An eviction lets other lanes send the flows of packets that this shard may still be forwarding.
   LaneArbiter lane_arbiter_{context_, log_,

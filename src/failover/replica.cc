@@ -212,7 +212,7 @@ bool Replica::append_barrier(Time now) const {
 void Replica::step_down() {
   if (term_ != nullptr) {
     term_.reset();
-    election_.vacate_term();
+    election_.record_step_down();
   }
 }
 

@@ -54,7 +54,7 @@ proto::ReplicaStatus Replica::build_status() const {
   status.set_copy_age_ns(get_copy_age().count());
   status.set_log_epoch(log_.get_view().epoch);
   status.set_log_term(log_.get_view().term);
-  status.set_is_log_author(authored_view_ == log_.get_view() && authored_view_.epoch != 0);
+  status.set_is_log_term_primary(authored_view_ == log_.get_view() && authored_view_.epoch != 0);
   if (const proto::Handoff* handoff = log_.get_undecided_handoff()) {
     status.set_undecided_epoch(handoff->replica_set().epoch());
   }

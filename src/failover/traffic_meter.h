@@ -1,7 +1,7 @@
 #pragma once
 
 #include "failover/members.h"
-#include "link/path/capacity_check.h"
+#include "link/capacity_check.h"
 #include "replication/log_shipper.h"
 #include "replication/primary.h"
 

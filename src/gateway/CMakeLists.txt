@@ -1,1 +1,3 @@
-zinnia_add_core(gateway zinnia_attachment zinnia_link zinnia_spec)
+add_subdirectory(protocol)
+add_subdirectory(core)
+add_subdirectory(port)

@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "base/working_set.h"
-#include "link/wire.h"
+#include "tunnel/wire.h"
 #include "zinnia/control.pb.h"
 
 namespace zinnia {

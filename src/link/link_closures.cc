@@ -1,7 +1,7 @@
 #include "link/link_closures.h"
 
 #include "base/link_closure_timeouts.h"
-#include "link/link_port.h"
+#include "link/link.h"
 
 namespace zinnia {
 namespace {
@@ -120,7 +120,7 @@ bool LinkClosures::keeps_gateway(const LinkEnd& end) const {
   });
 }
 
-Time LinkClosures::poll_port(const LinkPort& port, Time now) {
+Time LinkClosures::poll_port(const Link& port, Time now) {
   Time deadline = kNever;
   for (Closure& closure : closures_) {
     if (closure.message.drain_id() != 0 && closure.applies_to(port.get_end())) {
@@ -132,7 +132,7 @@ Time LinkClosures::poll_port(const LinkPort& port, Time now) {
   return deadline;
 }
 
-void LinkClosures::add_drains(LinkPort& port, bool has_unwritten_output, Drains& drains) const {
+void LinkClosures::add_drains(Link& port, bool has_unwritten_output, Drains& drains) const {
   const LinkSender& sender = port.get_sender();
   const uint64_t delivered_end =
       std::max(sender.get_peer_committed(), sender.get_queue().get_begin());

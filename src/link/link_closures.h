@@ -7,7 +7,7 @@
 
 namespace zinnia {
 
-class LinkPort;
+class Link;
 
 // The proto::LinkClosure messages that are in force at one endpoint. A vswitch answers one request
 // at a time, so a later one stops no input until the earlier one has ended.
@@ -43,9 +43,9 @@ class LinkClosures {
 
   // Notes the packets that precede each new closure of `port`. Returns when to call it again, and
   // to compare the result of add_drains().
-  Time poll_port(const LinkPort& port, Time now);
+  Time poll_port(const Link& port, Time now);
   // `has_unwritten_output` is whether an attachment's port holds packets that it has consumed.
-  void add_drains(LinkPort& port, bool has_unwritten_output, Drains& drains) const;
+  void add_drains(Link& port, bool has_unwritten_output, Drains& drains) const;
 
  private:
   struct Closure {

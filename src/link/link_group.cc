@@ -34,9 +34,9 @@ uint64_t LinkSet::count_retained_bytes(uint32_t port) const {
   return byte_count;
 }
 
-LinkPorts LinkSet::take_links() { return std::exchange(*this, {}).links_; }
+LinkPointers LinkSet::take_links() { return std::exchange(*this, {}).links_; }
 
-LinkPort& LinkSet::add_link(uint32_t port, std::unique_ptr<LinkPort> link, bool is_sibling) {
+Link& LinkSet::add_link(uint32_t port, std::unique_ptr<Link> link, bool is_sibling) {
   port_count_ = is_sibling ? port : port + 1;
   const auto index = static_cast<uint32_t>(links_.size());
   groups_.resize(port + 1, {index, index});

@@ -4,12 +4,12 @@
 // and the port then has one *link* to each member. See journal/link-groups.md.
 
 #include "link/lane_selector.h"
-#include "link/link_port.h"
+#include "link/link.h"
 #include "shard/shard_map.h"
 
 namespace zinnia {
 
-using LinkPorts = absl::InlinedVector<std::unique_ptr<LinkPort>, 2>;
+using LinkPointers = absl::InlinedVector<std::unique_ptr<Link>, 2>;
 
 inline constexpr uint32_t kMaxGroupSize = 16;
 inline constexpr uint32_t kMaxMemberIndex = 255;
@@ -38,8 +38,8 @@ class LinkSet {
   bool empty() const { return links_.empty(); }
   auto begin() const { return links_.begin(); }
   auto end() const { return links_.end(); }
-  LinkPort* operator[](size_t index) const { return links_[index].get(); }
-  const LinkPorts& get_links() const { return links_; }
+  Link* operator[](size_t index) const { return links_[index].get(); }
+  const LinkPointers& get_links() const { return links_; }
   // Returns size() if no link has `link_id`.
   uint32_t find_index(LinkId link_id) const {
     return std::ranges::find(entries_, link_id, &Entry::link_id) - entries_.begin();
@@ -66,9 +66,9 @@ class LinkSet {
                : groups_[port].select_link(frame);
   }
   // Whether every link of `port` has room. An inactive or suspected one does.
-  bool has_room(uint32_t port) const {
+  bool has_capacity(uint32_t port) const {
     return std::ranges::all_of(active_indexes_, [&](uint32_t index) {
-      return !groups_[port].contains(index) || links_[index]->get_sender().has_room() ||
+      return !groups_[port].contains(index) || links_[index]->get_sender().has_capacity() ||
              links_[index]->is_suspected();
     });
   }
@@ -76,16 +76,16 @@ class LinkSet {
   uint64_t count_retained_bytes(uint32_t port) const;
 
   // Leaves the set empty.
-  LinkPorts take_links();
+  LinkPointers take_links();
   // Appends an active link. `port` is that of the last link, or the next port.
-  LinkPort& add_link(uint32_t port, std::unique_ptr<LinkPort> link, bool is_sibling = false);
+  Link& add_link(uint32_t port, std::unique_ptr<Link> link, bool is_sibling = false);
   // For a port whose peer is sharded.
   void set_shard_selector(uint32_t port, ShardSelector selector);
   void set_lane_selector(uint32_t port, LaneSelector selector);
 
   // Ascending, and valid until a link is activated or deactivated.
   std::span<const uint32_t> get_active_indexes() const { return active_indexes_; }
-  LinkPort& activate_link(uint32_t index) {
+  Link& activate_link(uint32_t index) {
     if (!std::exchange(entries_[index].is_active, true)) {
       active_indexes_.insert(std::ranges::lower_bound(active_indexes_, index), index);
     }
@@ -113,7 +113,7 @@ class LinkSet {
     bool is_active = false;
   };
 
-  LinkPorts links_;
+  LinkPointers links_;
   // By link.
   absl::InlinedVector<Entry, 2> entries_;
   // By port.

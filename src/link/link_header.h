@@ -6,7 +6,7 @@
 #include <array>
 
 #include "base/bytes.h"
-#include "link/wire.h"
+#include "tunnel/wire.h"
 
 namespace zinnia {
 

@@ -75,7 +75,7 @@ class LinkReceiver {
 
  private:
   // Saves and restores the stream.
-  friend class LinkPort;
+  friend class Link;
 
   void relay_input(const Location& successor);
 

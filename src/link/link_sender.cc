@@ -116,7 +116,7 @@ void LinkSender::restart_stream(uint64_t offset) {
 }
 
 void LinkSender::assume_in_flight(uint64_t offset) {
-  foreign_flight_ = {std::clamp(offset, foreign_flight_.end, get_cursor())};
+  inherited_range_ = {std::clamp(offset, inherited_range_.end, get_cursor())};
 }
 
 void LinkSender::inherit_bottleneck(const Bottleneck& bottleneck) {
@@ -131,7 +131,7 @@ bool LinkSender::has_backlog() const {
 }
 
 uint64_t LinkSender::find_transmitted_end() const {
-  uint64_t end = std::max({peer_committed_, queue_->get_begin(), foreign_flight_.end});
+  uint64_t end = std::max({peer_committed_, queue_->get_begin(), inherited_range_.end});
   const uint64_t limit = stream_.get_next_offset();
   if (queue_->overlaps_hole({end, limit})) {
     return end;
@@ -159,8 +159,8 @@ void LinkSender::follow_peer() {
       // relayed. Sending it again is faster, unless the path is the bottleneck.
       inherit_bottleneck(find_bottleneck());
       const bool is_congested = inherited_bottleneck_ != nullptr || has_backlog();
-      const uint64_t relayed_end = is_congested ? find_transmitted_end() : foreign_flight_.end;
-      foreign_flight_ = {peer.view.term == 1 ? relayed_end : 0};
+      const uint64_t relayed_end = is_congested ? find_transmitted_end() : inherited_range_.end;
+      inherited_range_ = {peer.view.term == 1 ? relayed_end : 0};
     }
     peer_ = peer;
     peer_received_ = peer_committed_;
@@ -175,7 +175,7 @@ void LinkSender::align_stream(bool must_restart) {
   // After a handoff, the replica that shares the queue trims it too.
   peer_committed_ = std::max(peer_committed_, queue_->get_begin());
   peer_received_ = std::max(peer_received_, peer_committed_);
-  uint64_t offset = std::max(peer_committed_, foreign_flight_.end);
+  uint64_t offset = std::max(peer_committed_, inherited_range_.end);
   for (const ByteRange& hole : queue_->get_holes()) {
     if (hole.end > peer_received_) {
       break;
@@ -203,8 +203,10 @@ void LinkSender::handle_ack(const LinkAckHeader& header, Ack ack, Time now) {
     unconfirmed_end_ = 0;
   }
   if (header.link.from_view == peer_.view && header.link.to_view == end_.view) {
-    if (foreign_flight_.end != 0 && (ack.header.received > peer_received_ || !has_peer_answered_)) {
-      foreign_flight_.deadline = now + 2 * (slice_.estimate_rtt(peer_.address) + kMinRetryInterval);
+    if (inherited_range_.end != 0 &&
+        (ack.header.received > peer_received_ || !has_peer_answered_)) {
+      inherited_range_.deadline =
+          now + 2 * (slice_.estimate_rtt(peer_.address) + kMinRetryInterval);
     }
     peer_received_ = std::max(peer_received_, ack.header.received);
     has_peer_answered_ = true;
@@ -239,22 +241,22 @@ uint64_t LinkSender::get_send_limit() const {
   if (!is_behind_hole()) {
     return limit;
   }
-  const bool may_have_hole = !has_peer_answered_ && foreign_flight_.end == 0;
+  const bool may_have_hole = !has_peer_answered_ && inherited_range_.end == 0;
   return std::min(limit, range_.begin + (may_have_hole ? kMaxBytesAboveHole : 0));
 }
 
 void LinkSender::resolve_foreign_flight(Time now) {
   follow_peer();
-  const uint64_t end = is_behind_hole() ? foreign_flight_.end : stream_.get_next_offset();
-  if (peer_committed_ >= foreign_flight_.end) {
-    foreign_flight_ = {};
+  const uint64_t end = is_behind_hole() ? inherited_range_.end : stream_.get_next_offset();
+  if (peer_committed_ >= inherited_range_.end) {
+    inherited_range_ = {};
   } else if (!queue_->overlaps_hole({peer_committed_, end})) {
-    foreign_flight_ = {};
+    inherited_range_ = {};
     align_stream(true);
     stream_.adopt_bytes(end, now);
-  } else if (now >= foreign_flight_.deadline) {
-    const bool is_lost = peer_received_ < foreign_flight_.end;
-    foreign_flight_ = {};
+  } else if (now >= inherited_range_.deadline) {
+    const bool is_lost = peer_received_ < inherited_range_.end;
+    inherited_range_ = {};
     align_stream(is_lost);
   }
 }
@@ -269,7 +271,7 @@ Time LinkSender::transmit(Time now) {
   if (is_full && (!is_stalled_ || now - full_since_ < kLinkStallTimeout)) {
     slice_.moves.report_full_queue(now);
   }
-  if (foreign_flight_.end != 0 && is_end_committed_) {
+  if (inherited_range_.end != 0 && is_end_committed_) {
     resolve_foreign_flight(now);
   }
   freeing_deadline_ = is_drained() && queue_->get_begin() < peer_committed_
@@ -277,7 +279,7 @@ Time LinkSender::transmit(Time now) {
                           : kNever;
   const bool has_unfreed_bytes = queue_->get_begin() < inherited_end_ || now >= freeing_deadline_;
   if (is_drained()) {
-    if (!has_unfreed_bytes && foreign_flight_.end == 0 && stream_.is_idle(0)) {
+    if (!has_unfreed_bytes && inherited_range_.end == 0 && stream_.is_idle(0)) {
       return freeing_deadline_;
     }
   } else {
@@ -290,7 +292,7 @@ Time LinkSender::transmit(Time now) {
     return kNever;
   }
   // follow_peer() may have started a foreign flight, for which `stream_` has no timer.
-  const bool needs_probes = has_unfreed_bytes || foreign_flight_.end != 0;
+  const bool needs_probes = has_unfreed_bytes || inherited_range_.end != 0;
   // Most runs of the task are for the log or for another link.
   if (!needs_probes && !needs_ack_probe_) {
     if (const Time deadline = stream_.get_idle_deadline(get_send_limit()); deadline > now) {
@@ -315,7 +317,7 @@ Time LinkSender::transmit(Time now) {
     transmitted_end_ = std::max(transmitted_end_, stream_.get_next_offset());
   }
   query_location(std::max(unanswered_probe_count_, stream_.get_unanswered_probe_count()));
-  return std::min({probe_deadline, foreign_flight_.deadline, stream_.get_deadline(limit, now)});
+  return std::min({probe_deadline, inherited_range_.deadline, stream_.get_deadline(limit, now)});
 }
 
 // The stream asks only about uncommitted bytes that it has sent itself.

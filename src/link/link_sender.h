@@ -2,7 +2,7 @@
 
 #include "link/link_end.h"
 #include "link/queue_reserve.h"
-#include "link/stream/range_transfer.h"
+#include "link/range_fetch.h"
 
 namespace zinnia {
 
@@ -111,7 +111,7 @@ class LinkSender {
   const TimeInterval& get_last_arrival() const { return last_arrival_; }
 
   // False while the path or the receiver holds back more released packets than a turn produces.
-  bool has_room() const { return !is_suspended_ && !has_unsent_bytes(kMaxUnsentBytes); }
+  bool has_capacity() const { return !is_suspended_ && !has_unsent_bytes(kMaxUnsentBytes); }
   // A suspended sender has no room, and transmits no new bytes. Returns whether that has
   // changed.
   bool set_suspended(bool is_suspended) {
@@ -187,7 +187,7 @@ class LinkSender {
 
  private:
   // Saves and restores the stream.
-  friend class LinkPort;
+  friend class Link;
 
   // What assume_in_flight() has declared, until the queue holds those bytes and `stream_` adopts
   // them.
@@ -216,7 +216,7 @@ class LinkSender {
   uint64_t get_send_limit() const;
   void resolve_foreign_flight(Time now);
   bool is_behind_hole() const {
-    return std::max(peer_received_, foreign_flight_.end) < range_.begin;
+    return std::max(peer_received_, inherited_range_.end) < range_.begin;
   }
   Time probe_retained_bytes(const StreamRoute& route, Time now);
   void query_location(uint32_t unanswered_count);
@@ -248,7 +248,7 @@ class LinkSender {
   uint64_t transmitted_end_ = inherited_end_;
   // The result of withdraw_packets().
   std::optional<uint64_t> withdrawn_begin_;
-  InheritedRange foreign_flight_;
+  InheritedRange inherited_range_;
   std::unique_ptr<Bottleneck> inherited_bottleneck_;
   // What `stream_` may read. It ends at UINT64_MAX unless a hole follows.
   ByteRange range_;

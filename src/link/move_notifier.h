@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "link/scheduler.h"
-#include "link/wire.h"
+#include "runtime/scheduler.h"
+#include "tunnel/wire.h"
 
 namespace zinnia {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "link/link_port.h"
+#include "link/link.h"
 
 namespace zinnia {
 
@@ -16,7 +16,7 @@ EndpointId get_redirected_shard_id(const proto::EndpointGroup& shards);
 // link to the target transmits nothing until the source has acknowledged a kRouteMarker.
 class RouteBarrier {
  public:
-  using Links = std::span<const std::unique_ptr<LinkPort>>;
+  using Links = std::span<const std::unique_ptr<Link>>;
 
   // Follows each change of `shards` or of the port's `links`. `queue_marker` must ensure that the
   // given link has a marker behind the packets of the former route.

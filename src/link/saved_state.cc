@@ -1,6 +1,6 @@
 // The link layer's part of a restart in place. The incarnation and the views continue, and so must
 // every number that a peer remembers. Sessions and round-trip times start again.
-#include "link/link_port.h"
+#include "link/link.h"
 #include "zinnia/restart.pb.h"
 
 namespace zinnia {
@@ -99,7 +99,7 @@ void StreamReceiver::restore_state(const proto::SavedLink& saved) {
   merge_ranges();
 }
 
-void LinkPort::save_state(proto::SavedLink& saved) const {
+void Link::save_state(proto::SavedLink& saved) const {
   *saved.mutable_status() = build_link_status(slice_.forwarding, get_end(), admission_);
   saved.set_fence_version(admission_.fence.version);
   const SparseQueue& ingress = sender_.get_queue();
@@ -111,8 +111,8 @@ void LinkPort::save_state(proto::SavedLink& saved) const {
   receiver_.stream_.save_state(saved);
 }
 
-std::unique_ptr<LinkPort> LinkPort::restore_link(SliceContext& slice, EndpointCounters& counters,
-                                                 LinkEnd end, const proto::SavedLink& saved) {
+std::unique_ptr<Link> Link::restore_link(SliceContext& slice, EndpointCounters& counters,
+                                         LinkEnd end, const proto::SavedLink& saved) {
   const proto::LinkStatus& status = saved.status();
   end.peer_generation = status.peer_generation();
   const PeerAdmission admission{{saved.fence_version(), status.fence_epoch()},
@@ -120,8 +120,8 @@ std::unique_ptr<LinkPort> LinkPort::restore_link(SliceContext& slice, EndpointCo
   const auto ingress =
       std::make_shared<SparseQueue>(slice.local.allocator, saved.ingress().begin());
   ingress->append_records(view_string(saved.ingress().content()));
-  auto link = std::make_unique<LinkPort>(slice, counters, end, admission,
-                                         saved.egress().at(0).begin(), ingress);
+  auto link = std::make_unique<Link>(slice, counters, end, admission, saved.egress().at(0).begin(),
+                                     ingress);
   link->sender_.inherit_peer_committed(saved.ingress_committed());
   link->sender_.stream_.set_serial(saved.segment_serial());
   link->sender_.set_clock_offset(

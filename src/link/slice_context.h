@@ -4,14 +4,14 @@
 
 #include "base/drop_counters.h"
 #include "base/function_guard.h"
-#include "link/activity_meter.h"
 #include "link/forwarding_table.h"
 #include "link/move_notifier.h"
-#include "link/path/peer_monitor.h"
-#include "link/pause_detector.h"
 #include "link/restart_notices.h"
-#include "link/stream/stream_receiver.h"
 #include "link/time/time_record.h"
+#include "runtime/activity_meter.h"
+#include "runtime/pause_detector.h"
+#include "stream/stream_receiver.h"
+#include "tunnel/path/peer_monitor.h"
 
 namespace zinnia {
 

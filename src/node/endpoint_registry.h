@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "gateway/anycast_route.h"
+#include "gateway/core/anycast_route.h"
 #include "node/host.h"
 #include "node/hosted_slice.h"
 #include "node/served_addresses.h"

@@ -2,8 +2,8 @@
 
 #include "base/address.h"
 #include "base/function_guard.h"
-#include "gateway/port_host.h"
-#include "link/cipher/plaintext_datagrams.h"
+#include "gateway/core/port_host.h"
+#include "tunnel/cipher/plaintext_datagrams.h"
 
 namespace zinnia {
 

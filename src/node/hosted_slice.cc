@@ -1,7 +1,7 @@
 #include "node/hosted_slice.h"
 
+#include "link/capacity_check.h"
 #include "link/gateway_message.h"
-#include "link/path/capacity_check.h"
 
 namespace zinnia {
 namespace {

@@ -3,7 +3,7 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 
-#include "gateway/attachment.h"
+#include "gateway/core/attachment.h"
 #include "node/hosted_vswitch.h"
 
 namespace zinnia {
@@ -40,7 +40,7 @@ class HostedSlice {
   HostedSlice(SwitchContext& switch_context, SliceId id);
 
   SliceContext& get_context() { return context_; }
-  RangeTransfers& get_transfers() { return transfers_; }
+  RangeFetches& get_transfers() { return transfers_; }
   SliceCacheState& get_cache_state() { return cache_state_; }
   VSwitches& get_vswitches() { return vswitches_; }
   Attachments& get_attachments() { return attachments_; }
@@ -68,7 +68,7 @@ class HostedSlice {
 
   SliceCacheState cache_state_;
   SliceContext context_;
-  RangeTransfers transfers_{context_};
+  RangeFetches transfers_{context_};
   VSwitches vswitches_;
   Attachments attachments_;
 };

@@ -1,5 +1,5 @@
 #include "node/hosted_vswitch.h"
-#include "gateway/standby_leases.h"
+#include "gateway/core/standby_leases.h"
 
 namespace zinnia {
 namespace {
@@ -35,7 +35,7 @@ std::string encode_status_key(proto::VSwitchStatus status) {
 
 }  // namespace
 
-HostedVSwitch::HostedVSwitch(SliceContext& slice, RangeTransfers& transfers, EndpointId id,
+HostedVSwitch::HostedVSwitch(SliceContext& slice, RangeFetches& transfers, EndpointId id,
                              EndpointCounters& counters, StateReclaimer& reclaimer,
                              proto::SwitchMessage& report)
     : task_(
@@ -210,7 +210,7 @@ void HostedVSwitch::check_primary(Time now) {
 bool HostedVSwitch::request_transfer() {
   control_task_.wake();
   return std::ranges::any_of(status_.replicas(), [](const proto::ReplicaStatus& replica) {
-    return replica.is_log_author() && !replica.lacks_majority();
+    return replica.is_log_term_primary() && !replica.lacks_majority();
   });
 }
 

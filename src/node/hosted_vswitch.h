@@ -11,7 +11,7 @@ namespace zinnia {
 class HostedVSwitch {
  public:
   // Changes of status are appended to `report`.
-  HostedVSwitch(SliceContext& slice, RangeTransfers& transfers, EndpointId id,
+  HostedVSwitch(SliceContext& slice, RangeFetches& transfers, EndpointId id,
                 EndpointCounters& counters, StateReclaimer& reclaimer,
                 proto::SwitchMessage& report);
 

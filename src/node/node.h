@@ -7,9 +7,9 @@
 #include "base/saved_state.h"
 #include "base/time.h"
 #include "function/compiled_config.h"
-#include "link/activity_meter.h"
-#include "link/path/path_timeouts.h"
 #include "node/host.h"
+#include "runtime/activity_meter.h"
+#include "tunnel/path/path_timeouts.h"
 
 namespace zinnia {
 

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "link/path/peer_monitor.h"
+#include "tunnel/path/peer_monitor.h"
 
 namespace zinnia {
 

@@ -2,8 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "link/inbox.h"
-#include "link/stream/byte_queue.h"
+#include "stream/byte_queue.h"
+#include "tunnel/inbox.h"
 
 namespace zinnia {
 

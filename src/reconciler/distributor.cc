@@ -2,14 +2,14 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
-#include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/fleet/site_traffic.h"
 #include "reconciler/fleet/upgrade.h"
-#include "reconciler/membership/adoption.h"
+#include "reconciler/restore/adoption.h"
+#include "reconciler/restore/attachment_adoption.h"
+#include "reconciler/restore/slice_adoption.h"
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/shards.h"
-#include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/state/turn_budget.h"

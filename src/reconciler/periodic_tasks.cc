@@ -7,7 +7,7 @@
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/placement_problems.h"
 #include "reconciler/fleet/planning.h"
-#include "reconciler/requests/dispatch.h"
+#include "reconciler/moves/dispatch.h"
 #include "reconciler/requests/operations.h"
 #include "reconciler/timeouts.h"
 

@@ -2,14 +2,14 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include "reconciler/attachments/claim_releases.h"
-#include "reconciler/attachments/claims.h"
 #include "reconciler/attachments/lanes.h"
+#include "reconciler/claims/claim_releases.h"
+#include "reconciler/claims/claims.h"
 #include "reconciler/fleet/executor.h"
-#include "reconciler/membership/move_traffic.h"
 #include "reconciler/membership/vswitch_step.h"
+#include "reconciler/moves/move_traffic.h"
+#include "reconciler/moves/resharding_machine.h"
 #include "reconciler/periodic_tasks.h"
-#include "reconciler/sharding/resharding_machine.h"
 #include "reconciler/slices/key_rotation.h"
 #include "reconciler/state/committer.h"
 #include "reconciler/state/pass_queue.h"

@@ -15,7 +15,7 @@ constexpr Duration kClockRecordInterval = 1s;
 constexpr Duration kMaxExpiryHold = 300s;
 
 // The range of the input that holds `offset`, which is in the batch at the cursor.
-ArrivalTimeline::Mark find_arrival(LinkPort& link, uint64_t offset, Time now) {
+ArrivalTimeline::Mark find_arrival(Link& link, uint64_t offset, Time now) {
   if (const std::optional<TimeRecord>& record = link.get_receiver().get_times().get_record()) {
     return {UINT64_MAX,
             {std::min(record->arrival.earliest, now), std::min(record->arrival.latest, now)}};
@@ -141,7 +141,7 @@ void ArrivalTracker::start_turn(Time now) {
 
 void ArrivalTracker::truncate_batch(uint32_t port, RecordBatch& batch, Time now) {
   if (links_[port]->get_receiver().get_times().get_record().has_value() ||
-      std::ranges::all_of(links_, &LinkPort::is_peer_gateway)) {
+      std::ranges::all_of(links_, &Link::is_peer_gateway)) {
     return;
   }
   batch.bodies.resize(compute_batch_time(port, batch, now).runs.front().end);
@@ -155,7 +155,7 @@ BatchTime ArrivalTracker::build_batch_time(std::span<const BatchTime::Run> runs,
   // The same for all ports, because a policer's limit assumes one entry count for every bucket.
   // The last lane of an attachment can get the held frames of a drained one.
   time.may_be_merged = links_.size() > 2 || !state.get_metadata().lane_maps.empty() ||
-                       !std::ranges::all_of(links_, &LinkPort::is_peer_gateway);
+                       !std::ranges::all_of(links_, &Link::is_peer_gateway);
   time.expiry_clock = state.get_clock(std::max(oldest_arrival, min_expiry_time_));
   time.watermark = time.expiry_clock;
   if (context_.slice.local.writes_time_records()) {

@@ -82,7 +82,7 @@ class BatchProcessor {
   };
 
   bool has_room_for(uint32_t input_port) const {
-    return links_.get_port_count() != 2 || links_.has_room(1 - input_port);
+    return links_.get_port_count() != 2 || links_.has_capacity(1 - input_port);
   }
   bool has_backpressure(uint32_t input_port, uint32_t output_index) const {
     return links_.get_port_count() == 2 && (input_port ^ links_.get_port(output_index)) == 1 &&
@@ -99,7 +99,7 @@ class BatchProcessor {
   }
   // The packets for such a link would pin their input for long.
   bool is_blocked(const LinkSender& sender) const {
-    return !sender.has_room() && !(uses_literal_policy() && is_congested(sender));
+    return !sender.has_capacity() && !(uses_literal_policy() && is_congested(sender));
   }
   bool has_congested_output() const;
   // Whether the next batch from that link has no edit.

@@ -1,7 +1,7 @@
 #include "replication/log_follower.h"
 
-#include "link/stream/redundancy.h"
 #include "replication/log_shipper.h"
+#include "stream/redundancy.h"
 
 namespace zinnia {
 namespace {

@@ -306,7 +306,7 @@ bool LogShipper::is_commit_overdue(Time now) const {
          std::ranges::none_of(followers_, awaits_repair);
 }
 
-bool LogShipper::has_room() const {
+bool LogShipper::has_capacity() const {
   return log_.get_commit_position() == log_.get_position() ||
          std::ranges::any_of(followers_, [&](const auto& follower) {
            const StreamSender& stream = follower->stream;

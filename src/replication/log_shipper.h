@@ -1,7 +1,7 @@
 #pragma once
 
-#include "link/stream/stream_sender.h"
 #include "replication/replica_log.h"
+#include "stream/stream_sender.h"
 
 namespace zinnia {
 
@@ -71,7 +71,7 @@ class LogShipper {
   // Whether a commit is so late that the primary may have been deposed.
   bool is_commit_overdue(Time now) const;
   // False while the path to every voter holds back a part of the log.
-  bool has_room() const;
+  bool has_capacity() const;
   // No voter has been sent the whole log, or the path to a follower that answers holds a part back.
   bool has_unsent_log() const;
   // The largest Path::get_validated_window() of a voter.

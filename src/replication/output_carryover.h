@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "link/stream/sparse_queue.h"
+#include "stream/sparse_queue.h"
 
 namespace zinnia {
 

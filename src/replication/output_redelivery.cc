@@ -26,7 +26,7 @@ void trim_edits(std::vector<OutputEdit>& edits, uint64_t begin) {
 
 }  // namespace
 
-LinkPort* OutputRedelivery::find_port(uint32_t serial) const {
+Link* OutputRedelivery::find_port(uint32_t serial) const {
   const ReplicaState::Link* link = log_.get_state().find_link(serial);
   return link == nullptr ? nullptr : links_[link - log_.get_state().get_links().data()];
 }
@@ -88,7 +88,7 @@ void OutputRedelivery::hold_inputs() {
 
 void OutputRedelivery::handle_report(const SkipReport& report) {
   for (Group& group : groups_) {
-    const LinkPort* link_port = find_port(group.output_serial);
+    const Link* link_port = find_port(group.output_serial);
     if (group.client != nullptr || link_port == nullptr ||
         link_port->get_end().get_output_id() != report.stream ||
         link_port->get_end().view != report.sender_view) {
@@ -126,7 +126,7 @@ void OutputRedelivery::start_fetch(Group& group) {
 }
 
 Time OutputRedelivery::run_group(Group& group, Duration elapsed, Time now) {
-  LinkPort& input = *find_port(group.input_serial);
+  Link& input = *find_port(group.input_serial);
   if (group.has_input()) {
     return kNever;
   }

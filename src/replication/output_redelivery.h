@@ -60,7 +60,7 @@ class OutputRedelivery {
   };
 
   // Returns null if the link has been removed or reset.
-  LinkPort* find_port(uint32_t serial) const;
+  Link* find_port(uint32_t serial) const;
   void start_fetch(Group& group);
   Time run_group(Group& group, Duration elapsed, Time now);
   void append_outputs(const Group& group, Time now);

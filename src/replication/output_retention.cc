@@ -183,7 +183,7 @@ void OutputRetention::require_literals(Time now) {
   }
 }
 
-void OutputRetention::forget_literals(Time now) {
+void OutputRetention::clear_literals(Time now) {
   outputs_ = std::vector<Output>(links_.size());
   require_literals(now);
   if (deferred_ != nullptr) {

@@ -32,7 +32,7 @@ class OutputRetention {
                uint64_t output_end, Time now);
 
   // Unsettles all outputs, also those that are logged literally, which a new learner lacks.
-  void forget_literals(Time now);
+  void clear_literals(Time now);
   // Unsettles all outputs, because some of their input may be gone.
   void unprotect_outputs(Time now) {
     require_literals(now);

@@ -332,7 +332,7 @@ void Primary::update_selectors() {
   }
 }
 
-void Primary::count_link_drops(LinkPort& link) {
+void Primary::count_link_drops(Link& link) {
   // A drained link has delivered its queue, although a successor may have no acknowledgement yet.
   // A shard without buckets has only reports.
   if (!has_successor(context_, view_) && !context_.link_closures.stops_input(link.get_end()) &&
@@ -353,7 +353,7 @@ void Primary::count_deletion_drops() {
 }
 
 void Primary::update_links(Time now) {
-  LinkPorts former_links = links_.take_links();
+  LinkPointers former_links = links_.take_links();
   const std::vector<uint32_t> former_serials = std::exchange(serials_, {});
   lane_addresses_.clear();
   std::vector<uint32_t> new_indexes(former_links.size(), OutputRetention::kRemoved);
@@ -369,10 +369,10 @@ void Primary::update_links(Time now) {
     }
     serials_.push_back(link.serial);
     lane_addresses_.push_back(link.lane_address);
-    LinkPort& link_port = links_.add_link(
+    Link& link_port = links_.add_link(
         link.port,
-        is_new ? std::make_unique<LinkPort>(context_.slice, context_.counters, end, link.admission,
-                                            link.cursors.input, link.outputs)
+        is_new ? std::make_unique<Link>(context_.slice, context_.counters, end, link.admission,
+                                        link.cursors.input, link.outputs)
                : std::move(former_links[former_index]),
         std::cmp_equal(link.port, log_.get_state().get_config().ports_size()));
     link_port.set_end(end);
@@ -428,7 +428,7 @@ void Primary::apply_config(const CompiledConfig& config, Time now, uint32_t stat
 
 void Primary::start_learner_log(Time now) {
   apply_config(*log_.get_state().get_metadata().config, now);
-  retention_.forget_literals(now);
+  retention_.clear_literals(now);
   redelivery_.restart_logging();
 }
 
@@ -570,7 +570,7 @@ void Primary::handle_message(const LinkMessage& message, Time now) {
   if (index == links_.size()) {
     return;
   }
-  LinkPort& link = links_.activate_link(index);
+  Link& link = links_.activate_link(index);
   has_peer_change_ |= message.header.from_view > link.get_admission().accepted_view;
   link.handle_message(message, now);
   if (!barriers_.empty() && std::holds_alternative<Ack>(message.content)) [[unlikely]] {
@@ -646,7 +646,7 @@ void Primary::commit(uint64_t log_position) {
 }
 
 Time Primary::transmit_link(uint32_t index, Time now) {
-  LinkPort& link = *links_[index];
+  Link& link = *links_[index];
   const Time deadline = is_receiving_ ? link.transmit(now) : link.transmit_outputs(now);
   if (link.get_sender().take_stall_change()) {
     context_.control_task.wake();
@@ -694,7 +694,7 @@ Time Primary::recover_outputs(Time now) {
   }
   if (is_finished) {
     if (recovery_->has_late_outputs()) {
-      retention_.forget_literals(now);
+      retention_.clear_literals(now);
     }
     recovery_.reset();
     input_deadline_ = Time::min();

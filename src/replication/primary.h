@@ -64,7 +64,7 @@ class Primary {
     retention_.unsettle_input(link_index, now);
     input_deadline_ = Time::min();
   }
-  // See LinkPort::is_suspected().
+  // See Link::is_suspected().
   void set_lane_suspected(EndpointId lane_id, bool is_suspected, Time now);
   // Whether the link to `peer_id` is being drained for an update.
   bool is_input_stopped(EndpointId peer_id) const;
@@ -169,7 +169,7 @@ class Primary {
   void handle_transfer_ack();
   void update_selectors();
   // Call before `link` ends.
-  void count_link_drops(LinkPort& link);
+  void count_link_drops(Link& link);
   // Makes `links_` match the logged links.
   void update_links(Time now);
   void log_peer_changes(Time now);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "link/stream/byte_queue.h"
+#include "stream/byte_queue.h"
 
 namespace zinnia {
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/token_bucket.h"
-#include "link/stream/stream_sender.h"
 #include "replication/replica_log.h"
+#include "stream/stream_sender.h"
 
 namespace zinnia {
 

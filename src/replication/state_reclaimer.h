@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "link/scheduler.h"
+#include "runtime/scheduler.h"
 #include "state/state_store.h"
 
 namespace zinnia {

@@ -237,7 +237,7 @@ bool TransferAgent::is_paused() const {
 bool TransferAgent::may_read_link(uint32_t link_index) const {
   return !gate_.stops_port(links_.get_port(link_index)) &&
          (link_index == link_index_ ||
-          (!is_paused() && (!is_forwarding() || get_sender().has_room())));
+          (!is_paused() && (!is_forwarding() || get_sender().has_capacity())));
 }
 
 void TransferAgent::select_forwarded(uint32_t port, std::vector<MutableBytes>& bodies,
@@ -317,7 +317,7 @@ void TransferAgent::erase_entries(uint64_t step_count) {
   ReplicaState& state = log_.get_state();
   EntryCopier& copier = state.get_pipeline().get_copier();
   has_residue_ =
-      has_residue_ && is_source() && !state.owns_buckets() && !copier.take_residue(record_);
+      has_residue_ && is_source() && !state.owns_buckets() && !copier.take_unsharded_state(record_);
   for (; step_count > 0 && !has_residue_ && !is_cursor_at_end_; --step_count) {
     is_cursor_at_end_ = copier.erase_entries(buckets_, cursor_, TransferPacer::kEntriesPerStep);
   }

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "link/wire.h"
+#include "tunnel/wire.h"
 
 namespace zinnia {
 

@@ -2,7 +2,7 @@
 
 #include "function/compiled_config.h"
 #include "link/link_closures.h"
-#include "link/stream/range_transfer.h"
+#include "link/range_fetch.h"
 #include "replication/state_reclaimer.h"
 
 namespace zinnia {
@@ -10,7 +10,7 @@ namespace zinnia {
 // What the parts of one vswitch on one switch share.
 struct VSwitchContext {
   SliceContext& slice;
-  RangeTransfers& transfers;
+  RangeFetches& transfers;
   EndpointId id;
   EndpointCounters& counters;
   StateReclaimer& reclaimer;

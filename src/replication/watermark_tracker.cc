@@ -14,7 +14,7 @@ bool can_return_packets(const proto::FunctionSpec& function) {
 
 }  // namespace
 
-uint32_t WatermarkTracker::get_max_passage_count(uint32_t port) const {
+uint32_t WatermarkTracker::get_max_cycle_hop_count(uint32_t port) const {
   if (port == links_.get_port_count()) {
     return 0;
   }
@@ -24,7 +24,7 @@ uint32_t WatermarkTracker::get_max_passage_count(uint32_t port) const {
              : 0;
 }
 
-Time WatermarkTracker::compute_input_watermark(const LinkGroup& group, size_t passage_count,
+Time WatermarkTracker::compute_input_watermark(const LinkGroup& group, size_t cycle_hop_count,
                                                Time now) const {
   Time watermark = now;
   for (uint32_t index = group.begin; index < group.end; ++index) {
@@ -33,8 +33,8 @@ Time WatermarkTracker::compute_input_watermark(const LinkGroup& group, size_t pa
       LinkReceiver& receiver = links_[index]->get_receiver();
       const Time complete = receiver.advance_watermark();
       const std::vector<Time>& partial = receiver.get_times().get_partial_watermarks();
-      watermark = std::min(watermark, passage_count < partial.size()
-                                          ? std::max(complete, partial[passage_count])
+      watermark = std::min(watermark, cycle_hop_count < partial.size()
+                                          ? std::max(complete, partial[cycle_hop_count])
                                           : complete);
     }
   }
@@ -42,17 +42,17 @@ Time WatermarkTracker::compute_input_watermark(const LinkGroup& group, size_t pa
   return std::max(watermark, clock_origin);
 }
 
-WatermarkTracker::Minima WatermarkTracker::compute_minima(size_t passage_count, Time now) const {
+WatermarkTracker::Minima WatermarkTracker::compute_minima(size_t cycle_hop_count, Time now) const {
   Minima minima{0, now, now, now};
   for (uint32_t port = 0; port < links_.get_port_count(); ++port) {
-    const Time watermark = compute_input_watermark(links_.get_group(port), passage_count, now);
+    const Time watermark = compute_input_watermark(links_.get_group(port), cycle_hop_count, now);
     minima.lowest_of_other_ports =
         std::min(minima.lowest_of_other_ports, std::max(minima.lowest, watermark));
     if (watermark < minima.lowest) {
       minima.lowest = watermark;
       minima.lowest_port = port;
     }
-    if (get_max_passage_count(port) == 0) {
+    if (get_max_cycle_hop_count(port) == 0) {
       minima.lowest_outside_rings = std::min(minima.lowest_outside_rings, watermark);
     }
   }
@@ -73,10 +73,10 @@ bool WatermarkTracker::is_returning(uint32_t input_port, uint32_t port) const {
          std::ranges::any_of(state.get_config().functions(), can_return_packets);
 }
 
-Time WatermarkTracker::get_returning_watermark(uint32_t port, size_t passage_count) const {
-  return passage_count == 0 || port >= returning_.size()
+Time WatermarkTracker::get_returning_watermark(uint32_t port, size_t cycle_hop_count) const {
+  return cycle_hop_count == 0 || port >= returning_.size()
              ? kNever
-             : returning_[port][std::min(passage_count, kReturnPassageCount) - 1];
+             : returning_[port][std::min(cycle_hop_count, kReturnPassageCount) - 1];
 }
 
 void WatermarkTracker::read_returning_watermarks(Time now) {
@@ -113,18 +113,19 @@ void WatermarkTracker::read_watermarks(Time now) {
 }
 
 Time WatermarkTracker::get_output_watermark(uint32_t port) const {
-  const uint32_t max_passage_count = get_max_passage_count(port);
-  const Time passing = max_passage_count == 0
+  const uint32_t max_cycle_hop_count = get_max_cycle_hop_count(port);
+  const Time passing = max_cycle_hop_count == 0
                            ? complete_.get_lowest_except(port)
                            : std::min(complete_.lowest_outside_rings,
-                                      get_minima(max_passage_count - 1).get_lowest_except(port));
+                                      get_minima(max_cycle_hop_count - 1).get_lowest_except(port));
   return std::min(passing, get_returning_watermark(port, kReturnPassageCount));
 }
 
 Watermarks WatermarkTracker::get_output_watermarks(uint32_t port) const {
   Watermarks watermarks{get_output_watermark(port)};
-  if (const uint32_t max_passage_count = get_max_passage_count(port); max_passage_count != 0) {
-    for (uint32_t count = 0; count < max_passage_count; ++count) {
+  if (const uint32_t max_cycle_hop_count = get_max_cycle_hop_count(port);
+      max_cycle_hop_count != 0) {
+    for (uint32_t count = 0; count < max_cycle_hop_count; ++count) {
       const Time passing = count == 0 ? kNever : get_minima(count - 1).get_lowest_except(port);
       watermarks.partial.push_back(std::min(get_minima(count).lowest_outside_rings, passing));
     }
@@ -150,21 +151,21 @@ void WatermarkTracker::answer_queries(Time now) {
       continue;
     }
     const uint32_t port = links_.get_port(output);
-    const std::optional<uint64_t> passage_count =
+    const std::optional<uint64_t> cycle_hop_count =
         links_[output]->answer_watermark_query(get_output_watermarks(port));
-    for (uint32_t input = 0; passage_count.has_value() && input < links_.size(); ++input) {
+    for (uint32_t input = 0; cycle_hop_count.has_value() && input < links_.size(); ++input) {
       const uint32_t input_port = links_.get_port(input);
       const bool is_passage =
-          get_max_passage_count(port) != 0 && get_max_passage_count(input_port) != 0;
+          get_max_cycle_hop_count(port) != 0 && get_max_cycle_hop_count(input_port) != 0;
       // A query may have spent the passages of a cycle before those of a return, or after them.
       if (is_returning(input_port, port)) {
-        if (*passage_count < Watermarks::kMaxPassageCount + kReturnPassageCount) {
-          links_[input]->query_watermark(*passage_count + 1, now);
+        if (*cycle_hop_count < Watermarks::kMaxPassageCount + kReturnPassageCount) {
+          links_[input]->query_watermark(*cycle_hop_count + 1, now);
         }
       } else if (input_port != port && !links_.is_sibling_link(input) &&
                  (!is_passage ||
-                  *passage_count < get_max_passage_count(port) + kReturnPassageCount)) {
-        links_[input]->query_watermark(*passage_count + (is_passage ? 1 : 0), now);
+                  *cycle_hop_count < get_max_cycle_hop_count(port) + kReturnPassageCount)) {
+        links_[input]->query_watermark(*cycle_hop_count + (is_passage ? 1 : 0), now);
       }
     }
   }
@@ -174,7 +175,7 @@ void WatermarkTracker::send_queries(Time now) {
   if (now >= next_query_) {
     next_query_ = now + kUpdateInterval;
     for (const auto& link : links_) {
-      link->query_watermark(/*passage_count=*/0, now);
+      link->query_watermark(/*cycle_hop_count=*/0, now);
     }
   }
 }

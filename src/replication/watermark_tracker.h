@@ -52,18 +52,18 @@ class WatermarkTracker {
 
   // The passages that the complete watermark of the output covers, or zero if `port` closes no
   // cycle. A packet with more has left by one port twice, and so is in a routing loop.
-  uint32_t get_max_passage_count(uint32_t port) const;
-  const Minima& get_minima(size_t passage_count) const {
-    return passage_count < partial_.size() ? partial_[passage_count] : complete_;
+  uint32_t get_max_cycle_hop_count(uint32_t port) const;
+  const Minima& get_minima(size_t cycle_hop_count) const {
+    return cycle_hop_count < partial_.size() ? partial_[cycle_hop_count] : complete_;
   }
   // True if the input of `input_port` is a returning input of the output of `port`.
   bool is_returning(uint32_t input_port, uint32_t port) const;
-  // The lowest of the returning inputs of `port`, for packets that leave with `passage_count`.
-  Time get_returning_watermark(uint32_t port, size_t passage_count) const;
+  // The lowest of the returning inputs of `port`, for packets that leave with `cycle_hop_count`.
+  Time get_returning_watermark(uint32_t port, size_t cycle_hop_count) const;
   void read_returning_watermarks(Time now);
   Watermarks get_output_watermarks(uint32_t port) const;
-  Time compute_input_watermark(const LinkGroup& group, size_t passage_count, Time now) const;
-  Minima compute_minima(size_t passage_count, Time now) const;
+  Time compute_input_watermark(const LinkGroup& group, size_t cycle_hop_count, Time now) const;
+  Minima compute_minima(size_t cycle_hop_count, Time now) const;
   void read_watermarks(Time now);
   void answer_queries(Time now);
 

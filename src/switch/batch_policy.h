@@ -4,8 +4,8 @@
 #include <bit>
 
 #include "base/protocol.h"
-#include "link/activity_meter.h"
-#include "link/cpu_contention.h"
+#include "runtime/activity_meter.h"
+#include "runtime/cpu_contention.h"
 
 namespace zinnia {
 

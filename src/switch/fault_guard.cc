@@ -8,7 +8,7 @@
 #include <cstring>
 #include <mutex>
 
-#include "switch/file_descriptor.h"
+#include "io/file_descriptor.h"
 
 // The linker defines the bounds of the program's own code.
 extern const char kCodeBegin asm("__executable_start");

@@ -14,10 +14,10 @@
 #include <csignal>
 
 #include "base/feature_level.h"
-#include "link/wire.h"
 #include "switch/restart_request.h"
 #include "switch/saved_times.h"
 #include "transport/cpu_affinity.h"
+#include "tunnel/wire.h"
 
 namespace zinnia {
 namespace {

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/protocol.h"
-#include "switch/restart_channel.h"
+#include "io/restart_channel.h"
 #include "transport/event_loop.h"
 #include "zinnia/restart.pb.h"
 

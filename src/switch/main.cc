@@ -4,12 +4,12 @@
 #include <CLI/CLI.hpp>
 
 #include "base/arguments.h"
-#include "link/wire.h"
 #include "spec/slice_validation.h"
 #include "switch/restart_request.h"
 #include "switch/switch_daemon.h"
 #include "transport/cpu_features.h"
 #include "transport/daemon.h"
+#include "tunnel/wire.h"
 
 namespace zinnia {
 namespace {

@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "base/time_slice.h"
-#include "link/path/path_timeouts.h"
 #include "transport/event_loop.h"
+#include "tunnel/path/path_timeouts.h"
 
 namespace zinnia {
 namespace {

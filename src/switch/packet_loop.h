@@ -2,19 +2,19 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "gateway/port/attachment_port.h"
+#include "gateway/port/underlay/closed_ports.h"
+#include "io/task_queue.h"
+#include "io/tunnel_socket.h"
 #include "node/node.h"
 #include "switch/batch_policy.h"
 #include "switch/busy_time_meter.h"
 #include "switch/contention_policy.h"
 #include "switch/fault_guard.h"
 #include "switch/page_pool.h"
-#include "switch/port/attachment.h"
-#include "switch/port/closed_ports.h"
 #include "switch/send_thread.h"
 #include "switch/spin_policy.h"
 #include "switch/switch_options.h"
-#include "switch/task_queue.h"
-#include "switch/tunnel_socket.h"
 
 namespace zinnia {
 

@@ -5,7 +5,7 @@
 #include <bit>
 #include <new>
 
-#include "switch/file_descriptor.h"
+#include "io/file_descriptor.h"
 
 namespace zinnia {
 namespace {

@@ -12,7 +12,7 @@
 #include <filesystem>
 #include <fstream>
 
-#include "switch/file_descriptor.h"
+#include "io/file_descriptor.h"
 
 namespace zinnia {
 namespace {

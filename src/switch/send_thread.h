@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "base/time.h"
-#include "link/cipher/plaintext_datagrams.h"
-#include "switch/tunnel_socket.h"
+#include "io/tunnel_socket.h"
+#include "tunnel/cipher/plaintext_datagrams.h"
 
 namespace zinnia {
 

@@ -15,8 +15,11 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "link/cpu_contention.h"
+#include "gateway/port/stream/mount_monitor.h"
+#include "gateway/port/stream/orphaned_output.h"
+#include "gateway/port/stream/stream_listener.h"
 #include "relay_key/relay_key.h"
+#include "runtime/cpu_contention.h"
 #include "switch/config_compiler.h"
 #include "switch/controller_session.h"
 #include "switch/gateway_restart.h"
@@ -24,9 +27,6 @@
 #include "switch/packet_heap.h"
 #include "switch/packet_loop.h"
 #include "switch/page_arena.h"
-#include "switch/port/mount_monitor.h"
-#include "switch/port/orphaned_output.h"
-#include "switch/port/stream_listener.h"
 #include "switch/query_queue.h"
 #include "switch/stop_sequence.h"
 #include "transport/cpu_affinity.h"

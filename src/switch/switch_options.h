@@ -6,9 +6,9 @@
 
 #include "base/address.h"
 #include "base/time.h"
-#include "link/path/path_timeouts.h"
 #include "tls/identity.h"
 #include "transport/host_port.h"
+#include "tunnel/path/path_timeouts.h"
 
 namespace zinnia {
 

@@ -23,10 +23,12 @@ class FrameQueue {
  public:
   // Returns space for a frame of `size` bytes, or null if the queue is at its limit.
   uint8_t* append_frame(uint32_t size) { return can_append(size) ? append_record(size) : nullptr; }
-  bool can_append(uint32_t size) const { return has_room(size) || chunks_.size() < kMaxChunkCount; }
+  bool can_append(uint32_t size) const {
+    return has_capacity(size) || chunks_.size() < kMaxChunkCount;
+  }
   // The same without a limit.
   uint8_t* append_record(uint32_t size) {
-    StreamBuffer& chunk = has_room(size) ? chunks_.back() : chunks_.emplace_back();
+    StreamBuffer& chunk = has_capacity(size) ? chunks_.back() : chunks_.emplace_back();
     uint8_t* record = chunk.bytes.get() + chunk.size;
     chunk.size += kRecordHeaderSize + size;
     store_be32(record, size);
@@ -50,7 +52,7 @@ class FrameQueue {
   // 256 MiB: about 1 s of one direction of IMIX at 600,000 packets/s.
   static constexpr size_t kMaxChunkCount = 2048;
 
-  bool has_room(uint32_t size) const {
+  bool has_capacity(uint32_t size) const {
     return chunks_.back().size + kRecordHeaderSize + size <= StreamBuffer::kCapacity;
   }
   // The offset in the first chunk of the first record that is not completely written.

@@ -1,1 +1,1 @@
-zinnia_add_test(attachment unit zinnia_attachment)
+zinnia_add_test(attachment unit zinnia_gateway_protocol)

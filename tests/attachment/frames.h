@@ -1,6 +1,6 @@
 #pragma once
 
-#include "attachment/records.h"
+#include "gateway/protocol/records.h"
 #include "packet/frame_builder.h"
 
 namespace zinnia {

@@ -4,8 +4,8 @@
 #include <gtest/gtest.h>
 
 #include "attachment/frames.h"
-#include "attachment/offload.h"
-#include "attachment/vxlan.h"
+#include "gateway/protocol/offload.h"
+#include "gateway/protocol/vxlan.h"
 #include "zinnia/restart.pb.h"
 
 namespace zinnia {

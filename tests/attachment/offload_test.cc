@@ -1,10 +1,10 @@
-#include "attachment/offload.h"
+#include "gateway/protocol/offload.h"
 
 #include <gmock/gmock.h>
 
 #include "attachment/frames.h"
-#include "attachment/tcp_coalescer.h"
-#include "attachment/vxlan.h"
+#include "gateway/protocol/tcp_coalescer.h"
+#include "gateway/protocol/vxlan.h"
 
 namespace zinnia {
 namespace {

@@ -1,4 +1,4 @@
-#include "attachment/path_proof.h"
+#include "gateway/protocol/path_proof.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "attachment/routed_interface.h"
+#include "gateway/protocol/routed_interface.h"
 
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>

@@ -1,4 +1,4 @@
-#include "attachment/underlay_monitor.h"
+#include "gateway/protocol/underlay_monitor.h"
 
 #include <gtest/gtest.h>
 

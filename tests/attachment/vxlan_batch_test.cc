@@ -1,4 +1,4 @@
-#include "attachment/vxlan_batch.h"
+#include "gateway/protocol/vxlan_batch.h"
 
 #include <gmock/gmock.h>
 

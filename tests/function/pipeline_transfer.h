@@ -35,7 +35,7 @@ class PipelineTransfer {
       is_at_end = copier.copy_entries(buckets_, cursor_, max_count, records);
     } else if (phase_ == Phase::kDiscarding) {
       is_at_end = target_.pipeline.get_copier().erase_entries(buckets_, cursor_, max_count);
-    } else if (is_source_kept() || copier.take_residue(records)) {
+    } else if (is_source_kept() || copier.take_unsharded_state(records)) {
       is_at_end = copier.erase_entries(buckets_, cursor_, max_count);
     }
     mark_ = source_.store.get_undo_mark();

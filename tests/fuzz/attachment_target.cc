@@ -1,11 +1,11 @@
 // What TAP, VXLAN and routed attachments parse. The low two bits of a control byte select the
 // parser, and the others are a segment size or a delay.
-#include "attachment/offload.h"
-#include "attachment/records.h"
-#include "attachment/routed_interface.h"
-#include "attachment/tcp_coalescer.h"
-#include "attachment/vxlan.h"
 #include "fuzz/pipelines.h"
+#include "gateway/protocol/offload.h"
+#include "gateway/protocol/records.h"
+#include "gateway/protocol/routed_interface.h"
+#include "gateway/protocol/tcp_coalescer.h"
+#include "gateway/protocol/vxlan.h"
 #include "packet/rewrite.h"
 
 namespace zinnia::fuzz {

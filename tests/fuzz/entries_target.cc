@@ -75,7 +75,7 @@ std::vector<ByteVector> make_seeds() {
       run_packets(source.pipeline, conversation, clock);
       source.pipeline.run_timers(clock + 200s);
       copier.copy_changes(~BucketSet(), 0, messages[1]);
-      while (!copier.take_residue(messages[2])) {
+      while (!copier.take_unsharded_state(messages[2])) {
       }
       ByteVector& seed = seeds.emplace_back(ByteVector{selector, static_cast<uint8_t>(index)});
       for (const ByteVector& message : messages) {

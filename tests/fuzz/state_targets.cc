@@ -16,7 +16,7 @@ struct LogReplica {
   EndpointCounters counters;
   StateReclaimer reclaimer{scheduler};
   Task task{scheduler, Priority::kForeground, [](Time) { return kNever; }};
-  RangeTransfers transfers{slice};
+  RangeFetches transfers{slice};
   VSwitchContext context{slice, transfers, 1, counters, reclaimer, task, task};
   ReplicaLog log{context, 0s};
   ReplicaState& state = log.get_state();

@@ -8,8 +8,8 @@
 
 #include "base/protocol.h"
 #include "fuzz/fuzz_target.h"
+#include "gateway/port/stream/stream_port.h"
 #include "node/test_fabric.h"
-#include "switch/port/stream_attachment.h"
 
 namespace zinnia::fuzz {
 namespace {

@@ -4,9 +4,9 @@
 
 #include "fuzz/fuzz_target.h"
 #include "fuzz/tunnel_targets.h"
-#include "link/cipher/session.h"
-#include "link/cipher/slice_cipher.h"
 #include "node/test_fabric.h"
+#include "tunnel/cipher/session.h"
+#include "tunnel/cipher/slice_cipher.h"
 #include "zinnia/gateway.pb.h"
 
 namespace zinnia::fuzz {

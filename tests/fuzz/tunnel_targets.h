@@ -1,7 +1,7 @@
 #pragma once
 
-#include "link/wire.h"
 #include "node/test_fabric.h"
+#include "tunnel/wire.h"
 
 namespace zinnia::fuzz {
 

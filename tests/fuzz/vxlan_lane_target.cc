@@ -1,8 +1,8 @@
 // The messages among two VXLAN lanes of a routed attachment and the primary of their vswitch.
-#include "attachment/neighbor_message.h"
-#include "attachment/records.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/tunnel_targets.h"
+#include "gateway/protocol/neighbor_message.h"
+#include "gateway/protocol/records.h"
 #include "packet/frame_builder.h"
 #include "zinnia/gateway.pb.h"
 #include "zinnia/lane.pb.h"

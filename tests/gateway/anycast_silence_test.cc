@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "gateway/anycast_route.h"
+#include "gateway/core/anycast_route.h"
 #include "gateway/test_gateway.h"
 
 namespace zinnia {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "gateway/flow_queues.h"
+#include "gateway/core/flow_queues.h"
 #include "packet/frame_builder.h"
 #include "packet/traffic_class.h"
 

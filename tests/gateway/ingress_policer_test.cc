@@ -1,4 +1,4 @@
-#include "gateway/ingress_policer.h"
+#include "gateway/core/ingress_policer.h"
 
 #include <gtest/gtest.h>
 

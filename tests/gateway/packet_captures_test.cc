@@ -1,4 +1,4 @@
-#include "gateway/packet_captures.h"
+#include "gateway/core/packet_captures.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "gateway/port_claims.h"
+#include "gateway/core/source_port_ownership.h"
 
 #include <gtest/gtest.h>
 
@@ -8,7 +8,7 @@ namespace zinnia {
 namespace {
 
 // GW-1200
-TEST(PortClaims, NoFrameOvertakesTheClaimOfAnExpiredPort) {
+TEST(SourcePortOwnership, NoFrameOvertakesTheClaimOfAnExpiredPort) {
   constexpr uint16_t kPort = 50000;
   TestGateway gateway(/*is_all_active=*/true);
   TestSlice slice(gateway.network, 1);
@@ -20,10 +20,10 @@ TEST(PortClaims, NoFrameOvertakesTheClaimOfAnExpiredPort) {
   // No shard admits this lane, so no claim is answered.
   LanePeers peers(slice.context, TestGateway::kLaneId, {});
   peers.set_shard_count(1);
-  PortClaims claims(TestGateway::kLaneId, links, peers, slice.counters.drops,
-                    {.offer_frame = [](Bytes, Time) {},
-                     .flush_frames = [] {},
-                     .has_read_ingress = [](Time) { return true; }});
+  SourcePortOwnership claims(TestGateway::kLaneId, links, peers, slice.counters.drops,
+                             {.offer_frame = [](Bytes, Time) {},
+                              .flush_frames = [] {},
+                              .has_read_ingress = [](Time) { return true; }});
   proto::SavedVxlanLane saved;
   saved.add_owned_ports(kPort);
   claims.restore_state(saved, 1s);

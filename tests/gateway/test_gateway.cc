@@ -1,7 +1,7 @@
 #include "gateway/test_gateway.h"
 
-#include "attachment/records.h"
 #include "base/check.h"
+#include "gateway/protocol/records.h"
 #include "link/gateway_message.h"
 #include "packet/frame_builder.h"
 #include "zinnia/restart.pb.h"
@@ -63,8 +63,8 @@ void TestShard::start_link(LinkId port_link_id, EndpointId peer_id, uint32_t pee
                     1,
                     {1, 1},
                     true};
-  link_ = std::make_unique<LinkPort>(slice_.context, slice_.counters, end, PeerAdmission{}, 0,
-                                     std::make_shared<SparseQueue>(slice_.local.allocator, 0));
+  link_ = std::make_unique<Link>(slice_.context, slice_.counters, end, PeerAdmission{}, 0,
+                                 std::make_shared<SparseQueue>(slice_.local.allocator, 0));
   link_->set_limits({});
 }
 

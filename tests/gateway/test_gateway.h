@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/lane_record.h"
-#include "gateway/anycast_route.h"
-#include "gateway/attachment.h"
+#include "gateway/core/anycast_route.h"
+#include "gateway/core/attachment.h"
 #include "link/test_network.h"
 #include "zinnia/gateway.pb.h"
 
@@ -25,7 +25,7 @@ class TestShard {
   void start_link(LinkId port_link_id, EndpointId peer_id, uint32_t peer_generation);
   void send_record(Bytes body);
   void send_assignment(proto::GatewayMessage::LaneAssignment assignment);
-  LinkPort& get_link() {
+  Link& get_link() {
     task_.wake();
     return *link_;
   }
@@ -41,7 +41,7 @@ class TestShard {
 
   uint32_t index_;
   TestSlice slice_;
-  std::unique_ptr<LinkPort> link_;
+  std::unique_ptr<Link> link_;
   Task task_;
 };
 
@@ -89,7 +89,7 @@ class TestGateway : private PortHost {
 
   void create_attachment();
 
-  RangeTransfers transfers_{slice.context};
+  RangeFetches transfers_{slice.context};
   PacketCaptures captures_{slice.local.scheduler};
   AnycastRoutes routes_;
   proto::SwitchMessage report_;

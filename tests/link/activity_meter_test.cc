@@ -1,4 +1,4 @@
-#include "link/activity_meter.h"
+#include "runtime/activity_meter.h"
 
 #include <gtest/gtest.h>
 

@@ -7,7 +7,7 @@
 #include <random>
 #include <utility>
 
-#include "link/congestion/background_control.h"
+#include "tunnel/congestion/background_control.h"
 
 namespace zinnia {
 namespace {

@@ -1,4 +1,4 @@
-#include "link/stream/byte_queue.h"
+#include "stream/byte_queue.h"
 
 #include <gtest/gtest.h>
 

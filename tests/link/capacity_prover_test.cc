@@ -1,4 +1,4 @@
-#include "link/path/capacity_prover.h"
+#include "tunnel/path/capacity_prover.h"
 
 #include <gtest/gtest-spi.h>
 

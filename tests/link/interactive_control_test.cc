@@ -1,4 +1,4 @@
-#include "link/congestion/interactive_control.h"
+#include "tunnel/congestion/interactive_control.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "link/link_port.h"
+#include "link/link.h"
 
 #include <gtest/gtest.h>
 
@@ -44,8 +44,8 @@ class CoalescingTest : public testing::Test {
   SwitchContext local{{}, {}, 30ms, allocator, scheduler, outbox, monitor};
   SliceContext slice{local, 1};
   EndpointCounters counters;
-  LinkPort port{slice, counters, {1, 1, kPeerId, 1, 1, {1, 1}},
-                {},    0,        std::make_shared<SparseQueue>(allocator, 0)};
+  Link port{slice, counters, {1, 1, kPeerId, 1, 1, {1, 1}},
+            {},    0,        std::make_shared<SparseQueue>(allocator, 0)};
 };
 
 TEST_F(CoalescingTest, HoldsPacketsUntilTheyAreAShareOfTheRetainedBytes) {

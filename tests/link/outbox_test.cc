@@ -1,4 +1,4 @@
-#include "link/outbox.h"
+#include "tunnel/outbox.h"
 
 #include <gtest/gtest.h>
 

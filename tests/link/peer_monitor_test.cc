@@ -1,4 +1,4 @@
-#include "link/path/peer_monitor.h"
+#include "tunnel/path/peer_monitor.h"
 
 #include <gtest/gtest.h>
 

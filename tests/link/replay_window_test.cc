@@ -1,4 +1,4 @@
-#include "link/cipher/replay_window.h"
+#include "tunnel/cipher/replay_window.h"
 
 #include <gtest/gtest.h>
 

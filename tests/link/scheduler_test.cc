@@ -1,4 +1,4 @@
-#include "link/scheduler.h"
+#include "runtime/scheduler.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "link/congestion/background_control.h"
-#include "link/scheduler.h"
+#include "runtime/scheduler.h"
+#include "tunnel/congestion/background_control.h"
 
 namespace zinnia {
 namespace {

@@ -1,4 +1,4 @@
-#include "link/stream/sparse_queue.h"
+#include "stream/sparse_queue.h"
 
 #include <gtest/gtest.h>
 

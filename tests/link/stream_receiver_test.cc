@@ -1,4 +1,4 @@
-#include "link/stream/stream_receiver.h"
+#include "stream/stream_receiver.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -4,7 +4,7 @@
 #include <map>
 #include <random>
 
-#include "link/inbox.h"
+#include "tunnel/inbox.h"
 
 namespace zinnia {
 

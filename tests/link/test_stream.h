@@ -1,8 +1,8 @@
 #pragma once
 
-#include "link/stream/stream_receiver.h"
-#include "link/stream/stream_sender.h"
 #include "link/test_network.h"
+#include "stream/stream_receiver.h"
+#include "stream/stream_sender.h"
 
 namespace zinnia {
 

@@ -1,4 +1,4 @@
-#include "link/timer_heap.h"
+#include "runtime/timer_heap.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "link/cipher/vaes_gcm.h"
+#include "tunnel/cipher/vaes_gcm.h"
 
 #include <gtest/gtest.h>
 #include <openssl/evp.h>

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "attachment/records.h"
+#include "gateway/protocol/records.h"
 #include "node/test_fabric.h"
 #include "packet/frame_builder.h"
 

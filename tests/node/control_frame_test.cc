@@ -1,7 +1,7 @@
 // Other traffic of an overloaded attachment does not displace its control frames.
 #include <gtest/gtest.h>
 
-#include "attachment/neighbor_message.h"
+#include "gateway/protocol/neighbor_message.h"
 #include "node/test_fabric.h"
 #include "packet/frame_builder.h"
 #include "packet/reply.h"

@@ -1,4 +1,4 @@
-#include "link/cpu_contention.h"
+#include "runtime/cpu_contention.h"
 
 #include <gtest/gtest.h>
 

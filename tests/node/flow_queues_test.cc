@@ -1,10 +1,10 @@
-#include "gateway/flow_queues.h"
+#include "gateway/core/flow_queues.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "gateway/ingress_policer.h"
+#include "gateway/core/ingress_policer.h"
 #include "packet/fragment.h"
 #include "packet/frame_builder.h"
 #include "packet/traffic_class.h"

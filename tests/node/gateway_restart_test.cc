@@ -1,8 +1,8 @@
 // A gateway's restart in place, on a network that loses and reorders datagrams.
 #include <gtest/gtest.h>
 
-#include "link/wire.h"
 #include "node/test_fabric.h"
+#include "tunnel/wire.h"
 
 namespace zinnia {
 namespace {

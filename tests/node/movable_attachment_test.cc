@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "attachment/frames.h"
-#include "attachment/neighbor_message.h"
 #include "base/gateway_timeouts.h"
+#include "gateway/protocol/neighbor_message.h"
 #include "node/test_fabric.h"
 
 namespace zinnia {

@@ -190,7 +190,7 @@ void pause_primary_with_unsent_outputs(TestFabric& fabric) {
   fabric.packet_interval = 1ms;
 }
 
-TEST(RangeTransfer, SuccessorFetchesTheInputOnALossyReorderingNetwork) {
+TEST(RangeFetch, SuccessorFetchesTheInputOnALossyReorderingNetwork) {
   for (uint64_t seed = 0; seed < 10; ++seed) {
     SCOPED_TRACE(seed);
     TestFabric fabric(seed);
@@ -201,7 +201,7 @@ TEST(RangeTransfer, SuccessorFetchesTheInputOnALossyReorderingNetwork) {
   }
 }
 
-TEST(RangeTransfer, SuccessorFetchesOutputsWhoseInputIsLostOnALossyReorderingNetwork) {
+TEST(RangeFetch, SuccessorFetchesOutputsWhoseInputIsLostOnALossyReorderingNetwork) {
   for (uint64_t seed = 0; seed < 10; ++seed) {
     SCOPED_TRACE(seed);
     TestFabric fabric(seed);

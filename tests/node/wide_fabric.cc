@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "attachment/records.h"
+#include "gateway/protocol/records.h"
 #include "packet/frame_builder.h"
 #include "shard/shard_map.h"
 

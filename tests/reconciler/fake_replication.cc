@@ -58,7 +58,7 @@ class ReplicaStep {
     status.set_role(role);
     status.set_log_epoch(view.first);
     status.set_log_term(view.second);
-    status.set_is_log_author(role == ReplicaStatus::ROLE_PRIMARY);
+    status.set_is_log_term_primary(role == ReplicaStatus::ROLE_PRIMARY);
     status.clear_committed();
     status.clear_lagging_replica_ids();
   }
@@ -177,8 +177,8 @@ class ReplicaStep {
     status_.set_fence_epoch(placement_.fence_epoch());
     if (placement_.fence_epoch() <= status_.log_epoch()) {
       if (status_.role() == ReplicaStatus::ROLE_FENCED) {
-        status_.set_role(status_.is_log_author() ? ReplicaStatus::ROLE_PRIMARY
-                                                 : ReplicaStatus::ROLE_FOLLOWER);
+        status_.set_role(status_.is_log_term_primary() ? ReplicaStatus::ROLE_PRIMARY
+                                                       : ReplicaStatus::ROLE_FOLLOWER);
       }
     } else if (placement_.survivor_id() == status_.replica_id()) {
       start_term(status_, {placement_.fence_epoch(), 1});

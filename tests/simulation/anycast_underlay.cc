@@ -1,8 +1,8 @@
 #include "simulation/anycast_underlay.h"
 
-#include "attachment/records.h"
 #include "base/gateway_timeouts.h"
 #include "function/common/mix_hash.h"
+#include "gateway/protocol/records.h"
 
 namespace zinnia::simulation {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "attachment/vxlan.h"
+#include "gateway/protocol/vxlan.h"
 #include "simulation/cluster.h"
 
 namespace zinnia::simulation {

@@ -1,7 +1,7 @@
 #include "simulation/lane_client.h"
 
-#include "attachment/records.h"
 #include "function/common/mix_hash.h"
+#include "gateway/protocol/records.h"
 
 namespace zinnia::simulation {
 namespace {

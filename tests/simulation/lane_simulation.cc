@@ -1,7 +1,7 @@
 #include "simulation/lane_simulation.h"
 
-#include "attachment/neighbor_message.h"
-#include "attachment/records.h"
+#include "gateway/protocol/neighbor_message.h"
+#include "gateway/protocol/records.h"
 #include "packet/address_hash.h"
 #include "simulation/checkers/meter_totals.h"
 #include "simulation/slice_specs.h"

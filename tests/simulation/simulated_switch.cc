@@ -1,6 +1,6 @@
 #include "simulation/simulated_switch.h"
 
-#include "gateway/attachment.h"
+#include "gateway/core/attachment.h"
 #include "node/hosted_vswitch.h"
 #include "relay_key/relay_key.h"
 #include "simulation/cluster.h"

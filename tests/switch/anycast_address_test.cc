@@ -1,4 +1,4 @@
-#include "switch/port/anycast_address.h"
+#include "gateway/port/underlay/anycast_address.h"
 
 #include <gtest/gtest.h>
 #include <net/if.h>

@@ -1,6 +1,6 @@
 // EgressWindow in virtual time, behind a model of htb classes with FIFO or fq_codel leaves.
 
-#include "switch/port/egress_window.h"
+#include "gateway/port/underlay/egress_window.h"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "switch/port/floating_address.h"
+#include "gateway/port/underlay/floating_address.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "switch/poller.h"
+#include "io/poller.h"
 
 #include <gtest/gtest.h>
 #include <sys/eventfd.h>

@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "switch/port/stream_listener.h"
+#include "gateway/port/stream/stream_listener.h"
 
 namespace zinnia {
 namespace {

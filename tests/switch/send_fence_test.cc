@@ -1,4 +1,4 @@
-#include "switch/port/send_fence.h"
+#include "gateway/port/underlay/send_fence.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
@@ -7,8 +7,8 @@
 #include <fstream>
 #include <thread>
 
-#include "switch/poller.h"
-#include "switch/tunnel_socket.h"
+#include "io/poller.h"
+#include "io/tunnel_socket.h"
 #include "transport/loop_runner.h"
 
 namespace zinnia {

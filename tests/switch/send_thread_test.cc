@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "switch/poller.h"
+#include "io/poller.h"
 #include "transport/cpu_affinity.h"
 #include "transport/loop_runner.h"
 

@@ -1,4 +1,4 @@
-#include "switch/port/stream_attachment.h"
+#include "gateway/port/stream/stream_port.h"
 
 #include <gmock/gmock.h>
 #include <sys/stat.h>

@@ -8,8 +8,8 @@
 
 #include "base/bytes.h"
 #include "base/protocol.h"
+#include "io/file_descriptor.h"
 #include "spec/listen_address.h"
-#include "switch/file_descriptor.h"
 
 namespace zinnia {
 

@@ -1,4 +1,4 @@
-#include "switch/task_queue.h"
+#include "io/task_queue.h"
 
 #include <gtest/gtest.h>
 

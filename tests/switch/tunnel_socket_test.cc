@@ -1,10 +1,10 @@
-#include "switch/tunnel_socket.h"
+#include "io/tunnel_socket.h"
 
 #include <gmock/gmock.h>
 
 #include <numeric>
 
-#include "switch/poller.h"
+#include "io/poller.h"
 #include "transport/loop_runner.h"
 
 namespace zinnia {

@@ -1,4 +1,4 @@
-#include "switch/port/vxlan_attachment.h"
+#include "gateway/port/vxlan/vxlan_port.h"
 #include "lab/address_range.h"
 
 #include <gmock/gmock.h>
@@ -6,7 +6,7 @@
 #include <set>
 
 #include "attachment/frames.h"
-#include "switch/tunnel_socket.h"
+#include "io/tunnel_socket.h"
 #include "transport/loop_runner.h"
 
 namespace zinnia {

@@ -4,10 +4,10 @@
 #include <sys/resource.h>
 
 #include "attachment/frames.h"
+#include "gateway/port/vxlan/vxlan_port.h"
+#include "gateway/port/vxlan/vxlan_queues.h"
+#include "io/tunnel_socket.h"
 #include "lab/address_range.h"
-#include "switch/port/vxlan_attachment.h"
-#include "switch/port/vxlan_queues.h"
-#include "switch/tunnel_socket.h"
 #include "transport/loop_runner.h"
 
 namespace zinnia {

@@ -2,9 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "attachment/frames.h"
+#include "gateway/port/vxlan/vxlan_port.h"
 #include "lab/address_range.h"
 #include "packet/traffic_class.h"
-#include "switch/port/vxlan_attachment.h"
 #include "transport/loop_runner.h"
 
 namespace zinnia {

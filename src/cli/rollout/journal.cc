@@ -15,8 +15,8 @@
 #include <cstring>
 #include <filesystem>
 
-#include "./switch/file_descriptor.h"
 #include "base/bytes.h"
+#include "io/file_descriptor.h"
 
 namespace zinnia::cli {
 namespace {

@@ -45,7 +45,7 @@ class ConnectionFilter {
 
   // For TableOwner::import_entry().
   bool has_room_in(uint8_t table_index) const {
-    return table_index != TcpTracker::kTableIndex || tcp_tracker_.has_room();
+    return table_index != TcpTracker::kTableIndex || tcp_tracker_.has_capacity();
   }
 
   // Filters the packets of `kVersions` and the frames that are not IP. `other_flow_count` further

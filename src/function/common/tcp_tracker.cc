@@ -16,7 +16,7 @@ constexpr int kWidenedExtraSizeBits = 12;
 
 }  // namespace
 
-bool TcpTracker::has_room() const {
+bool TcpTracker::has_capacity() const {
   return replaced_syn_acks_.get_entry_count() < kMaxReplacedSynAckCount;
 }
 
@@ -98,7 +98,7 @@ proto::DropReason TcpTracker::widen_windows(TrackedConnection& connection, const
 
 bool TcpTracker::store_handshake(const Key& key, const TrackedConnection& connection,
                                  const PacketView& view, Time clock) {
-  return has_room() && view.has_valid_transport_checksum() &&
+  return has_capacity() && view.has_valid_transport_checksum() &&
          replaced_syn_acks_.write_entry(replaced_syn_acks_.find_stored_entry(key), key, connection,
                                         get_tick(clock + kReplacedSynAckTimeout));
 }

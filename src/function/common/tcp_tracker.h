@@ -16,7 +16,7 @@ class TcpTracker {
   TcpTracker(StateStore& store, uint64_t function_id)
       : replaced_syn_acks_(store, {function_id, kTableIndex}), store_(store) {}
 
-  bool has_room() const;
+  bool has_capacity() const;
 
   // Has the contract of track_tcp_segment().
   proto::DropReason track_segment(TrackedConnection& connection, const PacketView& view, Side side,

@@ -39,7 +39,7 @@ class Firewall final : public Function {
                     const ImportTime& /*time*/) override {
     return filter_.has_room_in(table_index);
   }
-  Slot take_residue(Slot cursor, ResidueSink emit) override {
+  Slot take_unsharded_state(Slot cursor, ResidueSink emit) override {
     return rule_counters_.take_counts(cursor, emit);
   }
   void add_residue(Bytes record, const ImportTime& /*time*/) override {

@@ -35,7 +35,7 @@ class RuleCounters {
   // Erases the counts of removed rules and renumbers the others, in a bounded step.
   void update_entries(const Classifier& classifier);
 
-  // See TableOwner::take_residue().
+  // See TableOwner::take_unsharded_state().
   Slot take_counts(Slot cursor, TableOwner::ResidueSink emit);
   void import_count(Bytes record, const Classifier& classifier);
 

@@ -113,7 +113,7 @@ class BackendPool {
     has_cut_over_ = true;
     next_check_ = Time::zero();
   }
-  // See TableOwner::take_residue().
+  // See TableOwner::take_unsharded_state().
   Slot take_counters(Slot cursor, TableOwner::ResidueSink emit);
   void add_counters(Bytes residue);
 

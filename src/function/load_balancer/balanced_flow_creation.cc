@@ -97,7 +97,7 @@ proto::DropReason BalancedFlows<kAddressSize>::insert_flow(const PacketView& vie
                          : TrackedConnection{.originator = kClient};
   // write_flow() sets the deadlines.
   const Tick deadline = context_.now + 1;
-  const Key partner = value.get_partner();
+  const Key partner = value.get_reverse_key();
   const Reference entry = table_.insert_entry(key, table_.compute_hash(key), value, deadline);
   if (!entry || !table_.insert_entry(partner, table_.compute_hash(partner), value, deadline)) {
     if (entry) {

@@ -13,7 +13,7 @@ auto BalancedFlows<kAddressSize>::toggle_suspension(Reference entry) -> Referenc
     erase_flow(occupant);
   }
   table_.erase_entry(entry);
-  if (const Reference partner = find_flow(former.value.get_partner())) {
+  if (const Reference partner = find_flow(former.value.get_reverse_key())) {
     Value value = partner->value;
     value.set_partner(key);
     table_.update_entry(partner, value, partner->deadline);

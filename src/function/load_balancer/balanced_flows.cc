@@ -98,7 +98,7 @@ void BalancedFlows<kAddressSize>::prefetch_partners(const Lookups& lookups, Pack
   for (size_t index = first_index; index < lookups.get_count(); ++index) {
     const Entry* entry = lookups.peek_entry(index);
     if (entry != nullptr && !is_steady(packets[index]->view, *entry)) {
-      partner_lookups.add_key(entry->value.get_partner());
+      partner_lookups.add_key(entry->value.get_reverse_key());
     }
   }
   partner_lookups.probe_entries();
@@ -122,8 +122,8 @@ bool BalancedFlows<kAddressSize>::erase_if_orphaned(Reference entry) {
   if (entry->deadline > context_.now) {
     return false;
   }
-  const Reference partner = table_.find_stored_entry(entry->value.get_partner());
-  if (partner && partner->value.get_partner() == entry->key) {
+  const Reference partner = table_.find_stored_entry(entry->value.get_reverse_key());
+  if (partner && partner->value.get_reverse_key() == entry->key) {
     return false;
   }
   table_.erase_entry(entry);
@@ -261,7 +261,7 @@ template <size_t kAddressSize>
 inline void BalancedFlows<kAddressSize>::translate_packet(PacketBatch& batch, Packet& packet,
                                                           const PacketView& view,
                                                           const Value& value) {
-  const Key partner = value.get_partner();
+  const Key partner = value.get_reverse_key();
   const bool has_new_source = load<IpAddress>(view.get_source_address()) != partner.destination;
   if (has_new_source || view.get_source_port() != partner.get_destination_port()) {
     batch.translate_endpoint(packet, view, PacketEnd::kSource, partner.destination,
@@ -305,7 +305,7 @@ bool BalancedFlows<kAddressSize>::translate_error(PacketBatch& batch, Packet& pa
     batch.drop_packet(packet, proto::DROP_REASON_BAD_CHECKSUM);
     return true;
   }
-  const Key partner = entry->value.get_partner();
+  const Key partner = entry->value.get_reverse_key();
   batch.report_edit(packet);
   rewrite_endpoint(quoted, PacketEnd::kSource, partner.source, partner.get_source_port());
   rewrite_endpoint(quoted, PacketEnd::kDestination, partner.destination,
@@ -344,7 +344,7 @@ void BalancedFlows<kAddressSize>::write_flow(Reference entry, Value value) {
   }
   table_.refresh_entry(entry, value, deadline);
   hold_replaced_port(*entry.entry);
-  if (const Reference partner = find_flow(value.get_partner())) {
+  if (const Reference partner = find_flow(value.get_reverse_key())) {
     value.set_partner(entry->key);
     value.is_from_client ^= 1;
     table_.refresh_entry(partner, value, deadline);
@@ -371,7 +371,7 @@ void BalancedFlows<kAddressSize>::erase_flow(Reference entry) {
   if (value.count_deadline != 0) {
     context_.pool.count_flows(value.backend_id, value.count_deadline, -1, context_.expiry_tick);
   }
-  if (const Reference partner = find_flow(value.get_partner());
+  if (const Reference partner = find_flow(value.get_reverse_key());
       partner && partner.slot != entry.slot) {
     table_.erase_entry(partner);
   }
@@ -419,7 +419,7 @@ size_t BalancedFlows<kAddressSize>::get_timeout_index(const uint8_t* bytes) {
 template <size_t kAddressSize>
 bool BalancedFlows<kAddressSize>::describe_entry(const uint8_t* bytes, proto::Flow& flow) {
   const auto entry = load<typename Flows::Entry>(bytes);
-  const Key partner = entry.value.get_partner();
+  const Key partner = entry.value.get_reverse_key();
   flow.set_protocol(get_protocol_name(entry.key.get_protocol()));
   flow.set_source(format_ip_address(entry.key.source));
   flow.set_source_port(entry.key.get_source_port());

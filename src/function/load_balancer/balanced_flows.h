@@ -160,7 +160,7 @@ class BalancedFlows {
     uint8_t mac_index;
 
     Side get_sender() const { return is_from_client != 0 ? kClient : kBackend; }
-    Key get_partner() const { return load<Key>(partner_bytes.data()); }
+    Key get_reverse_key() const { return load<Key>(partner_bytes.data()); }
     void set_partner(const Key& key) { store(partner_bytes.data(), key); }
   };
 

@@ -20,7 +20,7 @@ Duration get_lost_holds_age(const StateStore& store, Time clock) {
 
 template <size_t kAddressSize>
 void BalancedFlows<kAddressSize>::hold_replaced_port(const Entry& entry) {
-  const Key partner = entry.value.get_partner();
+  const Key partner = entry.value.get_reverse_key();
   const bool is_from_client = entry.value.is_from_client != 0;
   const Key& request_key = is_from_client ? entry.key : partner;
   const Key& reply_key = is_from_client ? partner : entry.key;
@@ -29,9 +29,9 @@ void BalancedFlows<kAddressSize>::hold_replaced_port(const Entry& entry) {
       store_.get_feature_level() < kPortHoldLevel) [[likely]] {
     return;
   }
-  const bool has_room =
+  const bool has_capacity =
       port_holds_.get_entry_count() < kMaxPortHoldCount || port_holds_.find_stored_entry(reply_key);
-  write_port_hold(has_room ? reply_key : Key{}, get_tick_time(entry.deadline));
+  write_port_hold(has_capacity ? reply_key : Key{}, get_tick_time(entry.deadline));
 }
 
 template <size_t kAddressSize>

@@ -39,7 +39,7 @@ class LoadBalancer final : public Function {
   bool import_entry(uint8_t table_index, uint8_t* entry, Bytes context,
                     const ImportTime& time) override;
   void release_entry(uint8_t table_index, const uint8_t* entry) override;
-  Slot take_residue(Slot cursor, ResidueSink emit) override {
+  Slot take_unsharded_state(Slot cursor, ResidueSink emit) override {
     return context_.pool.take_counters(cursor, emit);
   }
   void add_residue(Bytes record, const ImportTime& /*time*/) override {

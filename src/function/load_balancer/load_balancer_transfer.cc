@@ -104,7 +104,7 @@ bool LoadBalancer::import_entry(uint8_t table_index, uint8_t* entry, Bytes conte
   } else if (table_index == kBalancerIpv6PortHolds) {
     return ipv6_flows_.import_hold(entry);
   }
-  return table_index != TcpTracker::kTableIndex || context_.tcp_tracker.has_room();
+  return table_index != TcpTracker::kTableIndex || context_.tcp_tracker.has_capacity();
 }
 
 void LoadBalancer::release_entry(uint8_t table_index, const uint8_t* entry) {

@@ -130,7 +130,7 @@ Slot Meter::take_icmp_flows(Slot cursor, ResidueSink emit) {
       });
 }
 
-Slot Meter::take_residue(Slot cursor, ResidueSink emit) {
+Slot Meter::take_unsharded_state(Slot cursor, ResidueSink emit) {
   if ((cursor & kIpv6CursorFlag) != 0) {
     return take_icmp_flows<16>(cursor & ~kIpv6CursorFlag, emit) | kIpv6CursorFlag;
   }

@@ -24,7 +24,7 @@ class Meter final : public Function {
   }
   EntryScope get_entry_scope(uint8_t table_index, const uint8_t* entry,
                              const EntrySteering& steering) const override;
-  Slot take_residue(Slot cursor, ResidueSink emit) override;
+  Slot take_unsharded_state(Slot cursor, ResidueSink emit) override;
   void add_residue(Bytes record, const ImportTime& time) override;
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;
   void read_statistics(proto::FunctionStatistics& statistics) const override;

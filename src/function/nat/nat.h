@@ -41,7 +41,7 @@ class Nat final : public Function {
                     const ImportTime& /*time*/) override {
     return ipv6_filter_.has_room_in(table_index);
   }
-  Slot take_residue(Slot cursor, ResidueSink emit) override;
+  Slot take_unsharded_state(Slot cursor, ResidueSink emit) override;
   void add_residue(Bytes record, const ImportTime& time) override;
   // The source may not have finished its search for obsolete sessions.
   void handle_cut_over() override {

@@ -33,7 +33,7 @@ EntryScope Nat::get_entry_scope(uint8_t table_index, const uint8_t* entry,
   }
 }
 
-Slot Nat::take_residue(Slot /*cursor*/, ResidueSink emit) {
+Slot Nat::take_unsharded_state(Slot /*cursor*/, ResidueSink emit) {
   return mappings_.get_log().take_records(shard_->get_index(), emit) ? kNoSlot : 0;
 }
 

@@ -293,12 +293,12 @@ proto::DropReason Policer::police_packet(const PacketBatch& batch, const Packet&
     return buckets_.get_entry_count() + 2 * histories_.get_entry_count() <
            max_bucket_counts_[may_be_merged ? 1 : 0];
   };
-  bool has_room = is_below_limit();
-  while (!entry && !has_room && (buckets_.reclaim_entries() || histories_.reclaim_entries())) {
-    has_room = is_below_limit();
+  bool has_capacity = is_below_limit();
+  while (!entry && !has_capacity && (buckets_.reclaim_entries() || histories_.reclaim_entries())) {
+    has_capacity = is_below_limit();
   }
   const Side side = batch.get_side();
-  if (!entry && !has_room) {
+  if (!entry && !has_capacity) {
     key = make_shared_key(side);
     entry = buckets_.find_stored_entry(key);
   }
@@ -320,9 +320,9 @@ proto::DropReason Policer::police_packet(const PacketBatch& batch, const Packet&
   const Time updated_time(int64_t{bucket.updated_ns});
   const bool is_late = is_overtaken(arrival, bucket.updated_ns);
   std::optional<Key> secondary_key =
-      may_be_merged ? select_range_key(key, arrival, updated_time, has_room) : std::nullopt;
+      may_be_merged ? select_range_key(key, arrival, updated_time, has_capacity) : std::nullopt;
   if (is_late && !secondary_key) {
-    secondary_key = select_secondary_key(key, arrival, has_room);
+    secondary_key = select_secondary_key(key, arrival, has_capacity);
   }
   Bucket secondary{};
   if (secondary_key) {

@@ -376,13 +376,13 @@ void EntryCopier::apply_deletion(RawTable& table, const TableScopes& scopes, con
   }
 }
 
-bool EntryCopier::take_residue(ByteVector& output) {
+bool EntryCopier::take_unsharded_state(ByteVector& output) {
   if (residue_index_ == functions_.size()) {
     return true;
   }
   const uint64_t id = functions_[residue_index_].first;
   residue_cursor_ =
-      functions_[residue_index_].second->take_residue(residue_cursor_, [&](Bytes record) {
+      functions_[residue_index_].second->take_unsharded_state(residue_cursor_, [&](Bytes record) {
         append_copy_record({id, 0}, Kind::kResidue, output, [&] { append_bytes(output, record); });
       });
   if (residue_cursor_ == kNoSlot) {

@@ -20,7 +20,7 @@ struct [[gnu::packed]] CopiedEntryHeader {
     kEntry,
     // A key.
     kDeletion,
-    // A record of TableOwner::take_residue().
+    // A record of TableOwner::take_unsharded_state().
     kResidue,
     // The body of kEntry, and then the entry's extended deadline. Only feature level 4 has one.
     kExtendedEntry,
@@ -83,7 +83,7 @@ class EntryCopier {
   bool erase_entries(const BucketSet& buckets, Cursor& cursor, size_t max_count);
   // For a shard without buckets. Appends a bounded part of the residue, which it removes. Returns
   // true when none is left.
-  bool take_residue(ByteVector& output);
+  bool take_unsharded_state(ByteVector& output);
 
   // After a loss of state: the tables can have entries of buckets that have left this shard since.
   void mark_outdated();
@@ -150,7 +150,7 @@ class EntryCopier {
   // By subscriber: the bucket of its pool address.
   std::map<uint32_t, Bucket> steering_exceptions_;
   bool has_new_exception_ = false;
-  // The position of take_residue(): an index into `functions_`, and that function's cursor.
+  // The position of take_unsharded_state(): an index into `functions_`, and that function's cursor.
   size_t residue_index_ = 0;
   Slot residue_cursor_ = 0;
   ByteVector imported_entry_;

@@ -58,7 +58,7 @@ class TableOwner {
   // Removes a bounded part of it from `cursor` on, and passes that to `emit` in records for
   // add_residue(). Returns the next cursor, or kNoSlot at the end.
   using ResidueSink = absl::FunctionRef<void(Bytes record)>;
-  virtual Slot take_residue(Slot /*cursor*/, ResidueSink /*emit*/) { return kNoSlot; }
+  virtual Slot take_unsharded_state(Slot /*cursor*/, ResidueSink /*emit*/) { return kNoSlot; }
   virtual void add_residue(Bytes /*record*/, const ImportTime& /*time*/) {}
 };
 

@@ -4,11 +4,11 @@
 #include <fmt/format.h>
 
 #include "base/sort_by_key.h"
-#include "reconciler/attachments/attachment_adoption.h"
-#include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/fleet/candidates.h"
+#include "reconciler/moves/attachment_moves.h"
 #include "reconciler/requests/operations.h"
+#include "reconciler/restore/attachment_adoption.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {

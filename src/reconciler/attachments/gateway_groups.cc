@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/gateways.h"
-#include "reconciler/attachments/held_claim.h"
+#include "reconciler/claims/held_claim.h"
+#include "reconciler/restore/attachment_adoption.h"
 #include "reconciler/state/claim_keys.h"
 #include "spec/attachment_spec.h"
 

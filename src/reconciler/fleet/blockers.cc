@@ -5,13 +5,13 @@
 
 #include <algorithm>
 
-#include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/attachments/lanes.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/membership/health.h"
-#include "reconciler/slices/slice_adoption.h"
+#include "reconciler/moves/attachment_moves.h"
+#include "reconciler/restore/slice_adoption.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/retirement.h"
 #include "spec/request_text.h"

@@ -11,7 +11,7 @@
 #include "reconciler/fleet/placement_problems.h"
 #include "reconciler/fleet/return_rollback.h"
 #include "reconciler/fleet/switch_stop.h"
-#include "reconciler/requests/dispatch.h"
+#include "reconciler/moves/dispatch.h"
 #include "reconciler/sharding/scaling.h"
 #include "reconciler/timeouts.h"
 

@@ -4,14 +4,14 @@
 
 #include <algorithm>
 
-#include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/fleet/blockers.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/name_checks.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/fleet/switch_stop.h"
-#include "reconciler/requests/dispatch.h"
+#include "reconciler/moves/attachment_moves.h"
+#include "reconciler/moves/dispatch.h"
 #include "reconciler/sharding/scaling.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "spec/request_text.h"

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/narrow_path.h"
-#include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/fleet/candidates.h"
+#include "reconciler/moves/attachment_moves.h"
 #include "reconciler/state/endpoint_groups.h"
 
 namespace zinnia::reconciler {

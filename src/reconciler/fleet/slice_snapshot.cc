@@ -6,10 +6,10 @@
 
 #include "base/narrow_path.h"
 #include "base/refusals.h"
-#include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/attachments/lanes.h"
 #include "reconciler/fleet/switch_stop.h"
+#include "reconciler/moves/attachment_moves.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "spec/attachment_spec.h"
 

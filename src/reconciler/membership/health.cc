@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <set>
 
-#include "reconciler/membership/adoption.h"
 #include "reconciler/membership/remote_replicas.h"
 #include "reconciler/membership/stalled_links.h"
 #include "reconciler/membership/survivor_rules.h"
+#include "reconciler/restore/adoption.h"
 #include "reconciler/slices/slice_reports.h"
 
 namespace zinnia::reconciler {

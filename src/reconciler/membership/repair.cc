@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "reconciler/fleet/copy_failures.h"
-#include "reconciler/membership/move_failure.h"
-#include "reconciler/membership/move_machine.h"
+#include "reconciler/moves/move_failure.h"
+#include "reconciler/moves/move_machine.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {

@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include "reconciler/fleet/name_checks.h"
-#include "reconciler/membership/adoption.h"
 #include "reconciler/membership/recovery.h"
 #include "reconciler/membership/site_check.h"
+#include "reconciler/restore/adoption.h"
+#include "reconciler/restore/slice_adoption.h"
 #include "reconciler/slices/deletions.h"
-#include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/timeouts.h"
 

@@ -20,7 +20,7 @@ constexpr FeatureLevel kRecordedTransferLevel = 4;
 
 // Whether a later commit than this log's last record needs a later view.
 bool holds_whole_view(const ReplicaStatus& status) {
-  return status.is_log_author() || status.log_term() == 0;
+  return status.is_log_term_primary() || status.log_term() == 0;
 }
 
 View get_accepted_view(const proto::LinkStatus& link) {
@@ -125,7 +125,7 @@ class FencedReplicas {
       return std::tuple(member->replica_id() == placement.survivor_id(), has_been_member(*member),
                         get_log_view(status),
                         evidence == Evidence::kFenced ? status.log_position() : 0,
-                        status.is_log_author());
+                        status.is_log_term_primary());
     });
     return latest != members_.end() ? *latest : nullptr;
   }
@@ -324,7 +324,7 @@ class NeighborProof {
   static bool are_later_steps_recorded(const FencedReplicas& replicas,
                                        const ReplicaStatus& survivor, uint64_t committed_version) {
     const ClusterState& state = replicas.state;
-    return state.get_feature_level() >= kRecordedTransferLevel && survivor.is_log_author() &&
+    return state.get_feature_level() >= kRecordedTransferLevel && survivor.is_log_term_primary() &&
            get_log_view(survivor) >= get_recorded_view(replicas.placement) &&
            state.store.is_lossless_since(committed_version);
   }

@@ -4,13 +4,13 @@
 
 #include "reconciler/fleet/copy_failures.h"
 #include "reconciler/fleet/registration.h"
-#include "reconciler/membership/adoption.h"
 #include "reconciler/membership/health.h"
-#include "reconciler/membership/move_machine.h"
 #include "reconciler/membership/recovery.h"
 #include "reconciler/membership/remote_replicas.h"
 #include "reconciler/membership/repair.h"
 #include "reconciler/membership/stalled_links.h"
+#include "reconciler/moves/move_machine.h"
+#include "reconciler/restore/adoption.h"
 #include "reconciler/state/retirement.h"
 #include "reconciler/timeouts.h"
 

@@ -5,11 +5,11 @@
 
 #include <algorithm>
 
-#include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_operations.h"
 #include "reconciler/fleet/home_switches.h"
-#include "reconciler/membership/move_machine.h"
+#include "reconciler/moves/attachment_moves.h"
+#include "reconciler/moves/move_machine.h"
 #include "reconciler/sharding/resharding_start.h"
 #include "reconciler/sharding/shard_maps.h"
 #include "reconciler/slices/slices.h"

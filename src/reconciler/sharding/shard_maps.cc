@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "reconciler/membership/move_machine.h"
+#include "reconciler/moves/move_machine.h"
 #include "reconciler/sharding/bucket_plan.h"
 #include "reconciler/slices/deletions.h"
 #include "reconciler/slices/slices.h"

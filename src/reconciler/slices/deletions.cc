@@ -20,14 +20,14 @@ bool may_repeat_generation(const StoreCache& store) {
 
 }  // namespace
 
-bool knows_all_endpoints(const StoreCache& store, SliceId slice_id) {
+bool has_all_endpoints(const StoreCache& store, SliceId slice_id) {
   const RecordPointer record = store.find_record(make_key(kKnownSlicePrefix, slice_id));
   return (record ? record->known_slice().store_generation() : slice_id >> 32) ==
          store.get_generation();
 }
 
 void record_known_slice(Step& step, SliceId slice_id) {
-  if (!knows_all_endpoints(step.store, slice_id)) {
+  if (!has_all_endpoints(step.store, slice_id)) {
     step.edit_record(make_key(kKnownSlicePrefix, slice_id))
         .mutable_known_slice()
         ->set_store_generation(step.store.get_generation());
@@ -45,7 +45,7 @@ void record_deletion(Step& step, SliceId slice_id, EndpointId id) {
 bool is_deleted(const StoreCache& store, SliceId slice_id, EndpointId id) {
   const RecordPointer record = store.find_record(make_key(kDeletionPrefix, slice_id));
   return (record && std::ranges::count(record->deletion().endpoint_ids(), id) != 0) ||
-         ((id >> 32 == store.get_generation() || knows_all_endpoints(store, slice_id)) &&
+         ((id >> 32 == store.get_generation() || has_all_endpoints(store, slice_id)) &&
           !(store.is_current(id) && may_repeat_generation(store)));
 }
 

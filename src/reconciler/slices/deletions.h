@@ -8,7 +8,7 @@
 namespace zinnia::reconciler {
 
 // Whether the slice was created, applied or deleted in the store's present generation.
-bool knows_all_endpoints(const StoreCache& store, SliceId slice_id);
+bool has_all_endpoints(const StoreCache& store, SliceId slice_id);
 void record_known_slice(Step& step, SliceId slice_id);
 
 void record_deletion(Step& step, SliceId slice_id, EndpointId id);

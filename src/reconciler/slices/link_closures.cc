@@ -4,9 +4,9 @@
 
 #include "base/bytes.h"
 #include "base/link_closure_timeouts.h"
-#include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/gateways.h"
-#include "reconciler/slices/slice_adoption.h"
+#include "reconciler/restore/attachment_adoption.h"
+#include "reconciler/restore/slice_adoption.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "shard/sibling_record.h"

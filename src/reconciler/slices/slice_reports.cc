@@ -74,7 +74,7 @@ const proto::LinkStatus& find_latest_link(const ClusterState& state,
 }
 
 bool is_slice_outdated(const ClusterState& state, const proto::SliceRecord& slice) {
-  if (knows_all_endpoints(state.store, slice.id())) {
+  if (has_all_endpoints(state.store, slice.id())) {
     return false;
   }
   uint64_t running_generation = 0;

@@ -4,9 +4,9 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "function/settings_memory.h"
-#include "reconciler/attachments/attachment_adoption.h"
+#include "reconciler/restore/attachment_adoption.h"
+#include "reconciler/restore/slice_adoption.h"
 #include "reconciler/slices/deletions.h"
-#include "reconciler/slices/slice_adoption.h"
 #include "reconciler/slices/slice_reports.h"
 
 namespace zinnia::reconciler {
@@ -93,7 +93,7 @@ absl::Status check_tenant_access(const ClusterState& state, const std::string& s
   const proto::SliceRecord* stored = state.store.find_slice(slice_name);
   const proto::SliceRecord& slice = stored != nullptr ? *stored : absent;
   // After an operator's `apply`, any other slice of the name is an earlier one.
-  if (!knows_all_endpoints(state.store, slice.id()) && is_slice_recreated(state, slice)) {
+  if (!has_all_endpoints(state.store, slice.id()) && is_slice_recreated(state, slice)) {
     return absl::FailedPreconditionError(fmt::format(
         "the store was rebuilt or restored, and lacks the running slice {}; an operator "
         "must apply it again",

@@ -1,6 +1,6 @@
 // The neighbor caches of routed VXLAN lanes.
-#include "attachment/neighbor_message.h"
-#include "attachment/records.h"
+#include "gateway/protocol/neighbor_message.h"
+#include "gateway/protocol/records.h"
 #include "simulation/scenarios/lane_scenario.h"
 
 namespace zinnia::simulation {

@@ -110,8 +110,7 @@ void saturate_link(Scenario& scenario, size_t packet_size, Duration traffic_dura
 }
 
 // Slice 0 loses its backup behind the WAN.
-void crash_backup_beside_traffic(Scenario& scenario, size_t packet_size,
-                                 Duration traffic_duration) {
+void crash_backup_under_load(Scenario& scenario, size_t packet_size, Duration traffic_duration) {
   saturate_link(scenario, packet_size, traffic_duration, {0, 2});
   scenario.crash_processes(scenario.list_hosts({1}));
 }
@@ -119,7 +118,7 @@ void crash_backup_beside_traffic(Scenario& scenario, size_t packet_size,
 TEST(RepairProgress, CopyDoesNotYieldToTheTrafficOfOtherSlices) {
   Scenario scenario(create_narrow_link_options(5000));
   scenario.tenants[0].tenant.send_packets(0, 10'000, kMinFrameSize);
-  crash_backup_beside_traffic(scenario, 1400, 8s);
+  crash_backup_under_load(scenario, 1400, 8s);
   const auto is_protected_again = [&] {
     const proto::VSwitchView& view = scenario.get_vswitch_view();
     return view.epoch() > 1 && view.health() == proto::HEALTH_PROTECTED;
@@ -147,7 +146,7 @@ void create_large_table(Scenario& scenario) {
 TEST(RepairProgress, TakesALocalBackupBeforeALargeCopyOverASaturatedLink) {
   Scenario scenario(create_narrow_link_options(200'000));
   create_large_table(scenario);
-  crash_backup_beside_traffic(scenario, 1400, 8s);
+  crash_backup_under_load(scenario, 1400, 8s);
   EXPECT_TRUE(wait_for_new_backup(scenario, 5s));
   EXPECT_EQ(scenario.get_vswitch_view().health(), proto::HEALTH_DEGRADED);
   scenario.expect_no_violation();
@@ -182,7 +181,7 @@ TEST(RepairProgress, LargeCopyCostsAnotherSliceNoPacket) {
   }
   // With one backup, a packet that is uncommitted at the crash waits for the whole copy.
   ASSERT_TRUE(wait_for_delivery(scenario, 5s));
-  crash_backup_beside_traffic(scenario, 1050, 14s);
+  crash_backup_under_load(scenario, 1050, 14s);
   scenario.run_for(13s);
   scenario.expect_no_loss(5s);
 }

@@ -30,7 +30,7 @@ std::string join_move_details(Scenario& scenario) {
   return details;
 }
 
-TEST(TransferProof, AbortsASplitWhoseTargetDoesNotReachAGateway) {
+TEST(BucketPathCheck, AbortsASplitWhoseTargetDoesNotReachAGateway) {
   Scenario scenario(create_options());
   scenario.start_traffic(5ms);
   scenario.cut_paths({&scenario.get_gateway(1)}, scenario.list_hosts({1, 2, 3, 4, 5, 6, 7}), 12s);

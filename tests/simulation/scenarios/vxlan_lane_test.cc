@@ -1,9 +1,9 @@
 // VXLAN lanes behind a router with ECMP, with the controllers and the vswitches.
 #include <gtest/gtest-spi.h>
 
-#include "attachment/records.h"
 #include "base/lane_timeouts.h"
 #include "failover/replica.h"
+#include "gateway/protocol/records.h"
 #include "packet/frame_builder.h"
 #include "simulation/scenarios/lane_scenario.h"
 #include "simulation/slice_specs.h"

@@ -1,1 +1,0 @@
-zinnia_add_core(attachment zinnia_spec zinnia_packet absl::flat_hash_map absl::function_ref)

@@ -1,0 +1,1 @@
+zinnia_add_core(gateway zinnia_gateway_protocol zinnia_link zinnia_spec)

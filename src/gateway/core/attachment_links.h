@@ -1,0 +1,79 @@
+#pragma once
+
+#include "link/link_group.h"
+#include "link/route_barrier.h"
+
+namespace zinnia {
+
+// The links of an attachment at one gateway: one to its peer, or one to each of the peer's shards,
+// in the order of their group. A standby has none.
+class AttachmentLinks {
+ public:
+  AttachmentLinks(SliceContext& slice, EndpointCounters& counters)
+      : slice_(slice), counters_(counters) {}
+
+  size_t size() const { return links_.size(); }
+  bool empty() const { return links_.empty(); }
+  auto begin() const { return links_.begin(); }
+  auto end() const { return links_.end(); }
+  Link& operator[](size_t index) const { return *links_[index]; }
+  // Returns null if no link has `link_id`.
+  Link* find_link(LinkId link_id) const;
+  // Returns size() if no link leads to `peer_id`.
+  size_t find_index(EndpointId peer_id) const;
+  // Returns the link to the shard that owns the tenant's `frame`.
+  Link& select_link(Bytes frame) const {
+    return *links_[selector_ == nullptr ? 0 : selector_->select_member(frame)];
+  }
+
+  // Keeps each link that `port` continues, and starts the others from offset zero. `port` has no
+  // peer generation, and names the whole peer. `shards` has no members unless that is sharded.
+  void update_links(const LinkEnd& port, const proto::EndpointGroup& shards,
+                    const proto::SliceLimits& limits);
+  // Whether update_links() would keep the link that has the end `former`.
+  bool keeps_link(const LinkEnd& former, const LinkEnd& port,
+                  const proto::EndpointGroup& shards) const;
+  // For a link that another process has begun. update_links() must follow.
+  void adopt_link(std::unique_ptr<Link> link) { links_.push_back(std::move(link)); }
+  LinkPointers take_links() {
+    barrier_ = {};
+    return std::exchange(links_, {});
+  }
+
+  // EndpointGroup.version of the peer's shards, or zero.
+  uint64_t get_shard_map_version() const { return shard_map_version_; }
+
+  // The bytes that the peers have not committed.
+  uint64_t count_uncommitted_bytes() const;
+  // Whether no peer can need any ingress again.
+  bool is_ingress_freed() const;
+
+  // Releases and sends the queued ingress, and acknowledges the consumed egress. Returns the next
+  // deadline.
+  Time transmit_links(Time now);
+  // Returns true once after each change of a link's stall, and after the wait of a RouteBarrier.
+  bool take_status_change();
+  // Monitors the paths to the peers, or without links the path to `peer_id`.
+  void watch_peers(EndpointId peer_id);
+
+  void add_status(proto::AttachmentStatus& status) const;
+  void list_hot_members(WorkingSet& set) const;
+
+  void save_state(proto::SavedAttachment& saved) const;
+  // Takes the arguments of update_links(), which must follow.
+  void restore_state(const proto::SavedAttachment& saved, const LinkEnd& port,
+                     const proto::EndpointGroup& shards);
+
+ private:
+  LinkPointers links_;
+  RouteBarrier barrier_;
+  bool has_passed_barrier_ = false;
+  uint64_t shard_map_version_ = 0;
+  // Null unless the peer is sharded.
+  std::unique_ptr<ShardSelector> selector_;
+  SliceContext& slice_;
+  EndpointCounters& counters_;
+  std::vector<PeerMonitor::Watch> watches_;
+};
+
+}  // namespace zinnia

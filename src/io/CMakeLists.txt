@@ -1,0 +1,1 @@
+zinnia_add_library(io zinnia_transport zinnia_tunnel)

@@ -1,0 +1,317 @@
+#include "link/link.h"
+
+namespace zinnia {
+namespace {
+
+constexpr Duration kMaxCoalescingDelay = 100us;
+// A send of this size spends little of its time on fixed costs.
+constexpr uint64_t kMaxCoalescedBytes = uint64_t{32} * 1024;
+// New packets wait until they are this fraction of the retained bytes, which gives about this many
+// sends per round trip.
+constexpr uint64_t kSendsPerRoundTrip = 3;
+// A watermark of this age is no reason for a query.
+constexpr Duration kWatermarkQueryInterval = 100ms;
+
+}  // namespace
+
+bool parse_link_message(MessageType type, Bytes body, LinkMessage& message) {
+  ByteReader reader(body);
+  if (!read_link_header(reader, message.header)) {
+    return false;
+  }
+  message.body = body;
+  message.freed = type == MessageType::kLinkAck ? reader.read_object<uint64_t>() : 0;
+  const auto set_content = [&](const auto& content) {
+    if (content.has_value()) {
+      message.content = *content;
+    }
+    return content.has_value();
+  };
+  switch (type) {
+    case MessageType::kLinkData:
+      return set_content(parse_segment(reader));
+    case MessageType::kWatermarkQuery:
+      message.content = reader.read_object<WatermarkQuery>();
+      return !reader.has_failed();
+    case MessageType::kWatermarkReport:
+      message.content = reader.read_object<WatermarkReport>();
+      message.partial_watermarks = reader.get_remaining();
+      return !reader.has_failed();
+    case MessageType::kLinkAck:
+      return set_content(parse_ack(reader));
+    default:
+      message.arrival_notice =
+          reader.get_remaining().subspan(std::min(sizeof(Skip), reader.get_remaining().size()));
+      return set_content(parse_skip(reader));
+  }
+}
+
+proto::LinkStatus build_link_status(const ForwardingTable& forwarding, const LinkEnd& end,
+                                    const PeerAdmission& admission) {
+  const Location peer = forwarding.get_location(end.peer_id);
+  proto::LinkStatus status;
+  status.set_peer_id(end.peer_id);
+  status.set_peer_epoch(peer.view.epoch);
+  status.set_peer_address(peer.address.value);
+  status.set_fence_epoch(admission.fence.epoch);
+  status.set_accepted_epoch(admission.accepted_view.epoch);
+  status.set_accepted_term(admission.accepted_view.term);
+  status.set_peer_generation(end.peer_generation);
+  return status;
+}
+
+Link::Link(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
+           const PeerAdmission& admission, uint64_t input_cursor,
+           std::shared_ptr<SparseQueue> outputs)
+    : slice_(slice),
+      admission_(admission),
+      sender_(slice, counters, end, std::move(outputs)),
+      receiver_(slice, counters, end, input_cursor) {
+  follow_fence();
+}
+
+bool Link::needs_time_records() const {
+  if (is_peer_gateway_ || !slice_.local.writes_time_records()) {
+    return false;
+  }
+  return slice_.forwarding.is_vswitch(get_end().peer_id) ||
+         slice_.forwarding.get_location(get_end().peer_id).view.epoch == 0;
+}
+
+void Link::set_limits(const proto::SliceLimits& limits) {
+  sender_.set_retention_limit(get_retention_limit(limits));
+  sender_.set_contracted_backlog(get_contracted_backlog(limits));
+  receiver_.set_retention_limit(get_retention_limit(limits));
+}
+
+void Link::set_end(const LinkEnd& end) {
+  sender_.set_end(end);
+  receiver_.set_end(end);
+}
+
+void Link::follow_fence() { admission_.follow_fence(slice_.forwarding, get_end().peer_id); }
+
+void Link::handle_message(const LinkMessage& message, Time now) {
+  const LinkHeader& header = message.header;
+  if (header.from_view.epoch < admission_.fence.epoch || handle_watermark_message(message, now)) {
+    return;
+  }
+  if (header.from_view > sender_.peer_.view) {
+    slice_.forwarding.update_location(get_end().peer_id,
+                                      {header.from_view, header.from_generation, header.origin});
+  }
+  if (!get_end().accepts(header)) {
+    return;
+  }
+  admission_.accepted_view = std::max(admission_.accepted_view, header.from_view);
+  is_peer_gateway_ = header.origin_machine_id != 0;
+  if (const auto* segment = std::get_if<Segment>(&message.content)) {
+    receiver_.handle_segment(header, *segment, now);
+    if (get_end().is_replicated && !receiver_.get_times().get_record().has_value()) {
+      input_arrivals_.trim_ranges(receiver_.get_cursor());
+      input_arrivals_.handle_segment(header, receiver_.queue_.get_end(), now);
+    }
+  } else if (const auto* ack = std::get_if<Ack>(&message.content)) {
+    const bool may_be_discarded =
+        get_end().is_replicated && !is_peer_gateway_ && header.from_view > committed_view_;
+    if (may_be_discarded) {
+      deferred_freed_ = std::max(deferred_freed_, message.freed);
+    }
+    sender_.handle_ack({header, may_be_discarded ? 0 : message.freed}, *ack, now);
+  } else if (!message.arrival_notice.empty()) {
+    input_arrivals_.handle_notice(header, message.arrival_notice, now);
+  } else {
+    receiver_.handle_skip(header, std::get<Skip>(message.content));
+  }
+}
+
+void Link::request_skip_report() {
+  if (const Location& peer = sender_.peer_; peer.view.epoch != 0) {
+    const EncodedLinkHeader header(get_end().build_header(peer.view, slice_.local));
+    slice_.get_writer(peer.address)
+        .send_message(MessageType::kLinkSkip, header.get_bytes(), view_object(Skip{}));
+  }
+}
+
+bool Link::handle_watermark_message(const LinkMessage& message, Time now) {
+  const LinkHeader& header = message.header;
+  if (const auto* query = std::get_if<WatermarkQuery>(&message.content)) {
+    if (get_end().accepts(header)) {
+      pending_query_ = std::make_unique<PendingQuery>(
+          PendingQuery{*query, header.origin, header.from_view, now, pending_query_ != nullptr});
+    }
+    return true;
+  }
+  const auto* report = std::get_if<WatermarkReport>(&message.content);
+  if (report != nullptr && get_end().accepts(header) && header.to_view == get_end().view &&
+      header.from_view >= slice_.forwarding.get_location(get_end().peer_id).view) {
+    // The former report may have come into effect.
+    receiver_.advance_watermark();
+    receiver_.get_times().handle_report(*report, message.partial_watermarks, now);
+  }
+  return report != nullptr;
+}
+
+void Link::query_watermark(uint64_t cycle_hop_count, Time now) {
+  query_passage_count_ = std::min(query_passage_count_, cycle_hop_count);
+  if (std::max(query_time_, receiver_.advance_watermark()) > now - kWatermarkQueryInterval) {
+    return;
+  }
+  query_time_ = now;
+  if (const Location peer = slice_.forwarding.get_location(get_end().peer_id);
+      peer.view.epoch != 0) {
+    const EncodedLinkHeader header(get_end().build_header(peer.view, slice_.local));
+    slice_.get_writer(peer.address)
+        .send_message(MessageType::kWatermarkQuery, header.get_bytes(),
+                      view_object(WatermarkQuery{now.count(),
+                                                 std::exchange(query_passage_count_, UINT64_MAX)}));
+  }
+}
+
+std::optional<uint64_t> Link::answer_watermark_query(const Watermarks& watermarks) {
+  if (pending_query_ == nullptr) {
+    return std::nullopt;
+  }
+  PendingQuery& pending = *pending_query_;
+  const auto cycle_hop_count = std::exchange(pending.is_new, false)
+                                   ? std::optional(pending.query.cycle_hop_count)
+                                   : std::nullopt;
+  const auto get_age = [&](Time watermark) {
+    return std::max(pending.receipt_time - watermark, 0ns);
+  };
+  const auto is_recent = [&](Time watermark) {
+    return get_age(watermark) <= kWatermarkQueryInterval;
+  };
+  const bool is_final = is_recent(watermarks.complete) || pending.is_repeated;
+  // The complete watermark may depend on the peer's receipt of the partial ones.
+  const ptrdiff_t recent_count = std::ranges::count_if(watermarks.partial, is_recent);
+  if (is_final || recent_count > std::exchange(pending.recent_count, recent_count)) {
+    const Time sent_at =
+        std::clamp(Time(pending.query.sent_at_ns), -kMaxStreamClock, kMaxStreamClock);
+    ByteVector report;
+    append_object(report, WatermarkReport{sender_.get_cursor(),
+                                          (sent_at - get_age(watermarks.complete)).count()});
+    for (const Time watermark : watermarks.partial) {
+      append_object(report, int64_t{(sent_at - get_age(watermark)).count()});
+    }
+    const EncodedLinkHeader header(get_end().build_header(pending.view, slice_.local));
+    slice_.get_writer(pending.origin)
+        .send_message(MessageType::kWatermarkReport, header.get_bytes(), report);
+  }
+  if (is_final) {
+    pending_query_.reset();
+  }
+  return cycle_hop_count;
+}
+
+void Link::stage_cursors(uint64_t log_position) {
+  sender_.stage_cursor(log_position);
+  receiver_.stage_cursor(log_position);
+}
+
+void Link::commit(uint64_t log_position, uint64_t input_position) {
+  sender_.commit(log_position);
+  receiver_.commit(input_position);
+  if (log_position >= staged_view_position_) [[unlikely]] {
+    staged_view_position_ = UINT64_MAX;
+    committed_view_ = staged_view_;
+    if (committed_view_ >= admission_.accepted_view) {
+      sender_.free_packets(std::exchange(deferred_freed_, 0));
+    }
+  }
+}
+
+void Link::stage_accepted_view(const View& view, uint64_t log_position) {
+  if (view > staged_view_) {
+    staged_view_ = view;
+    staged_view_position_ = log_position;
+  }
+}
+
+void Link::announce_arrivals(Time now) {
+  const StreamSender& stream = sender_.stream_;
+  const Location peer = slice_.forwarding.get_change_count() == sender_.forwarding_change_count_
+                            ? sender_.peer_
+                            : slice_.forwarding.get_location(get_end().peer_id);
+  if (peer.view.epoch == 0 || peer.generation != get_end().peer_generation) {
+    return;
+  }
+  const bool is_repair_due =
+      sender_.peer_received_ < stream.get_next_offset() && stream.is_probe_due(now);
+  const std::optional<uint64_t> begin = output_arrivals_.select_notice(
+      {.committed = sender_.get_peer_committed(),
+       .transmitted = stream.get_next_offset(),
+       .send_limit = std::min(sender_.released_.get_committed(),
+                              stream.get_next_offset() + stream.get_window()),
+       .is_receiver_unconfirmed =
+           std::exchange(announced_view_, peer.view) != peer.view || is_repair_due,
+       .is_receiver_answering =
+           sender_.has_peer_answered_ && stream.get_unanswered_probe_count() == 0},
+      now);
+  if (begin.has_value()) {
+    ByteVector body(sizeof(Skip));
+    get_output_arrivals().write_notice(*begin, now, body);
+    const EncodedLinkHeader header(get_end().build_header(peer.view, slice_.local));
+    slice_.get_writer(peer.address).send_message(MessageType::kLinkSkip, header.get_bytes(), body);
+  }
+}
+
+Time Link::transmit_outputs(Time now) {
+  ArrivalTimeline& timeline = get_output_arrivals();
+  timeline.trim_ranges(sender_.get_peer_committed());
+  const bool writes_time_records = slice_.local.writes_time_records();
+  if (!writes_time_records && !get_end().is_replicated &&
+      sender_.get_cursor() > timeline.get_end()) {
+    const bool is_takeover = sender_.inherited_end_ > timeline.get_end();
+    timeline.append_range(sender_.get_cursor(), is_takeover
+                                                    ? TimeInterval{now - kMaxTakeoverWait, now}
+                                                    : slice_.local.pauses.get_receipt_time(now));
+  }
+  if (!is_peer_gateway_ && sender_.is_end_committed_ && !sender_.is_drained() &&
+      (!writes_time_records || sender_.get_peer_committed() < timeline.get_end())) {
+    announce_arrivals(now);
+  }
+  return sender_.transmit(now);
+}
+
+Time Link::transmit(Time now) {
+  const uint32_t serial = sender_.stream_.get_serial();
+  const Time sender_deadline = transmit_outputs(now);
+  return std::min(sender_deadline,
+                  receiver_.send_acks(now, sender_.stream_.get_serial() != serial));
+}
+
+bool Link::is_idle() const {
+  return sender_.queue_->get_begin() == sender_.get_cursor() &&
+         receiver_.consumed_.get_committed() == receiver_.get_cursor() && !receiver_.has_input() &&
+         sender_.is_end_committed_ && !sender_.is_suspended_ && sender_.inherited_range_.end == 0 &&
+         sender_.stream_.is_idle(0) && sender_.reserve_.get_size(sender_.allowed_size_) == 0;
+}
+
+Time Link::transmit_coalesced(Time now) {
+  const uint64_t new_byte_count = sender_.get_cursor() - coalesced_cursor_;
+  if (new_byte_count > 0) {
+    const uint64_t min_byte_count =
+        std::min((sender_.get_cursor() - sender_.get_peer_committed()) / kSendsPerRoundTrip,
+                 kMaxCoalescedBytes);
+    // Lazy acknowledgements make the retained bytes overstate the round trip, which includes the
+    // peer's commit and so is about twice that of the path.
+    const Duration rtt = sender_.get_rtt();
+    const Duration send_interval =
+        rtt > 0ns ? 2 * rtt / int{kSendsPerRoundTrip} : kMaxCoalescingDelay;
+    const Time send_time = coalesced_time_ + std::min(send_interval, kMaxCoalescingDelay);
+    if (new_byte_count < min_byte_count && now < send_time) {
+      return send_time;
+    }
+    coalesced_cursor_ = sender_.get_cursor();
+    coalesced_time_ = now;
+  }
+  return transmit(now);
+}
+
+void Link::list_hot_memory(WorkingSet& set) const {
+  sender_.list_hot_memory(set);
+  receiver_.list_hot_memory(set);
+}
+
+}  // namespace zinnia

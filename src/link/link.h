@@ -1,0 +1,167 @@
+#pragma once
+
+#include <variant>
+
+#include "link/link_receiver.h"
+#include "link/link_sender.h"
+#include "link/time/arrival_times.h"
+
+namespace zinnia {
+
+// How long the packets that a gateway takes over may have waited for it.
+inline constexpr Duration kMaxTakeoverWait = 250ms;
+
+// A parsed kLinkData, kLinkAck or kLinkSkip message.
+struct LinkMessage {
+  LinkHeader header;
+  std::variant<Segment, Ack, Skip, WatermarkQuery, WatermarkReport> content;
+  // The encoded message, from the header on.
+  Bytes body;
+  // Of a WatermarkReport.
+  Bytes partial_watermarks;
+  // See LinkAckHeader.
+  uint64_t freed = 0;
+  // See ArrivalTimeline. It follows a Skip of nothing, where release 0.2.0 ignores it.
+  Bytes arrival_notice;
+};
+
+// Returns false if `body` is malformed.
+bool parse_link_message(MessageType type, Bytes body, LinkMessage& message);
+
+// What one end of a link knows about its peer's primaries. A recovery of the peer without a
+// majority depends on it.
+struct PeerAdmission {
+  // Messages of lower epochs are ignored.
+  Fence fence;
+  // Of the latest message that was not ignored.
+  View accepted_view;
+
+  void follow_fence(const ForwardingTable& forwarding, EndpointId peer_id) {
+    if (const Fence latest = forwarding.get_fence(peer_id); latest.version > fence.version) {
+      fence = latest;
+    }
+  }
+};
+
+proto::LinkStatus build_link_status(const ForwardingTable& forwarding, const LinkEnd& end,
+                                    const PeerAdmission& admission);
+
+// Both directions of a virtual link at one endpoint, between two resets.
+class Link {
+ public:
+  Link(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
+       const PeerAdmission& admission, uint64_t input_cursor, std::shared_ptr<SparseQueue> outputs);
+
+  const LinkEnd& get_end() const { return sender_.get_end(); }
+  const PeerAdmission& get_admission() const { return admission_; }
+  // False until a message of the peer has been accepted.
+  bool is_peer_gateway() const { return is_peer_gateway_; }
+  // A suspected lane must not stop the others. Its outputs cause no backpressure, and wait in a
+  // bounded queue. They and the results of its input are logged literally, and so pin nothing.
+  bool is_suspected() const { return is_suspected_; }
+  void set_suspected(bool is_suspected) { is_suspected_ = is_suspected; }
+  // Only a vswitch reads them.
+  bool needs_time_records() const;
+  LinkSender& get_sender() { return sender_; }
+  const LinkSender& get_sender() const { return sender_; }
+  LinkReceiver& get_receiver() { return receiver_; }
+  // At feature level 2, a vswitch reads the arrival times of its input here, and supplies those of
+  // its output.
+  InputArrivals& get_input_arrivals() { return input_arrivals_; }
+  ArrivalTimeline& get_output_arrivals() { return output_arrivals_.get_timeline(); }
+
+  void set_limits(const proto::SliceLimits& limits);
+
+  // `end` may have a later view, and a peer generation if there was none.
+  void set_end(const LinkEnd& end);
+
+  // Adopts the peer's fence from the forwarding table if that is newer.
+  void follow_fence();
+  void accept_view(const View& view) {
+    admission_.accepted_view = std::max(admission_.accepted_view, view);
+  }
+
+  // The record that ends at `log_position` has `view` as the accepted one. A recovery may discard a
+  // view of the peer that no committed record has, so a vswitch frees nothing for it until then.
+  void stage_accepted_view(const View& view, uint64_t log_position);
+
+  // Also learns the peer's location from the header.
+  void handle_message(const LinkMessage& message, Time now);
+
+  void request_skip_report();
+
+  // Asks the peer for the watermark of the input, unless that or the last query is recent.
+  void query_watermark(uint64_t cycle_hop_count, Time now);
+  bool has_watermark_query() const { return pending_query_ != nullptr; }
+  // No packet that is yet to be queued arrived before `watermarks`. A query waits for recent ones
+  // until the peer repeats it. Returns its passage count, once for each query.
+  std::optional<uint64_t> answer_watermark_query(const Watermarks& watermarks);
+
+  // Apply to both directions.
+  void stage_cursors(uint64_t log_position);
+  void commit(uint64_t log_position) { commit(log_position, log_position); }
+  // The same, but acknowledges only the input of the records up to `input_position`.
+  void commit(uint64_t log_position, uint64_t input_position);
+
+  // Sends released packets and acknowledgements. Returns the next deadline.
+  Time transmit(Time now);
+  // The same without acknowledgements.
+  Time transmit_outputs(Time now);
+  // Call after transmit() has returned kNever. If true, staging, committing and transmitting change
+  // nothing until a message arrives, a packet is queued or a setter is called.
+  bool is_idle() const;
+
+  // Like transmit(), but sends nothing for up to 100 us while the new packets are few beside those
+  // that the peer has yet to commit. A busy peer then receives fewer and larger sends, and an idle
+  // link has no delay. See journal/send-coalescing.md.
+  Time transmit_coalesced(Time now);
+
+  void list_hot_memory(WorkingSet& set) const;
+
+  // For an attachment's restart in place. The sender's queue must have no holes.
+  void save_state(proto::SavedLink& saved) const;
+  static std::unique_ptr<Link> restore_link(SliceContext& slice, EndpointCounters& counters,
+                                            LinkEnd end, const proto::SavedLink& saved);
+
+ private:
+  struct PendingQuery {
+    WatermarkQuery query;
+    Address origin;
+    View view;
+    Time receipt_time;
+    bool is_repeated;
+    bool is_new = true;
+    // The partial watermarks that were recent in the last answer.
+    ptrdiff_t recent_count = 0;
+  };
+
+  // Returns false for any other message. These do not count as an admission of the peer's view.
+  bool handle_watermark_message(const LinkMessage& message, Time now);
+  void announce_arrivals(Time now);
+
+  SliceContext& slice_;
+  PeerAdmission admission_;
+  // Of stage_accepted_view(). The position is UINT64_MAX once it has committed.
+  View staged_view_;
+  uint64_t staged_view_position_ = UINT64_MAX;
+  View committed_view_;
+  // What views above `committed_view_` have freed.
+  uint64_t deferred_freed_ = 0;
+  bool is_peer_gateway_ = false;
+  bool is_suspected_ = false;
+  LinkSender sender_;
+  LinkReceiver receiver_;
+  InputArrivals input_arrivals_{slice_};
+  OutputArrivals output_arrivals_;
+  // Of the receiver of the last notice.
+  View announced_view_;
+  // The sender's cursor and the time when transmit_coalesced() last let new packets go.
+  uint64_t coalesced_cursor_ = 0;
+  Time coalesced_time_ = Time::min();
+  Time query_time_ = Time::min();
+  // The lowest since the last query was sent.
+  uint64_t query_passage_count_ = UINT64_MAX;
+  std::unique_ptr<PendingQuery> pending_query_;
+};
+
+}  // namespace zinnia

@@ -1,0 +1,1 @@
+zinnia_add_core(runtime zinnia_base absl::inlined_vector)

@@ -1,0 +1,1 @@
+zinnia_add_core(stream zinnia_tunnel)

@@ -1,0 +1,382 @@
+#include "stream/stream_sender.h"
+
+#include <algorithm>
+
+#include "stream/redundancy.h"
+
+namespace zinnia {
+namespace {
+
+// A sender that retains more wants prompt acknowledgements.
+constexpr uint64_t kMaxLazyBytes = uint64_t{32} * 1024;
+// Of a typical lazy acknowledgement.
+constexpr size_t kSegmentsPerAck = 12;
+constexpr uint64_t kMinReceiverBacklog = uint64_t{256} * 1024;
+// A path's window grows only while streams wait for it, so a small one must not also be their own
+// limit. Pacing makes them wait for a larger one.
+constexpr uint64_t kMinStreamWindow = uint64_t{128} * 1024;
+// The boundaries of the original segments are unknown, so a repair exceeds its gap by up to twice
+// this.
+constexpr uint64_t kAdoptedSegmentSize = 512;
+constexpr Duration kMaxProbeInterval = 100ms;
+// Probes back off only to this interval while a backlog of more than a window waits.
+constexpr Duration kBacklogProbeInterval = 20ms;
+
+}  // namespace
+
+StreamSender::StreamSender(const ByteQueue& queue, uint64_t begin, TrafficClass traffic_class)
+    : queue_(queue),
+      traffic_class_(traffic_class),
+      consumed_(begin),
+      next_offset_(begin),
+      next_record_(begin),
+      limit_(begin) {}
+
+void StreamSender::restart(uint64_t begin) {
+  has_progressed_ = false;
+  clean_period_ = 0;
+  segments_.clear();
+  consumed_ = next_offset_ = next_record_ = begin;
+  bytes_in_flight_ = adopted_end_ = receiver_backlog_ = 0;
+  loss_check_time_ = kNever;
+  probe_count_ = unanswered_probe_count_ = 0;
+}
+
+void StreamSender::adopt_bytes(uint64_t end, Time now) {
+  adopted_end_ = end;
+  limit_ = std::max(limit_, end);
+  probe_timer_start_ = now;
+  while (next_offset_ < end) {
+    const uint64_t segment_end = std::min(next_offset_ + kAdoptedSegmentSize, end);
+    segments_.push_back({next_offset_, segment_end, next_record_, now, serial_ + 1});
+    segments_.back().is_adopted = true;
+    bytes_in_flight_ += segment_end - next_offset_;
+    advance_next_offset(segment_end);
+  }
+}
+
+void StreamSender::advance_next_offset(uint64_t offset) {
+  next_offset_ = std::max(next_offset_, offset);
+  while (next_record_ < next_offset_) {
+    next_record_ += queue_.read_record_size(next_record_);
+  }
+}
+
+void StreamSender::handle_ack(const Ack& ack, Time now) {
+  prefetch_bytes(segments_.begin(),
+                 std::min(segments_.size(), kSegmentsPerAck) * sizeof(SentSegment));
+  const uint64_t previous_consumed = consumed_;
+  handle_consumed(ack.header.consumed);
+  acked_serial_ = get_later_serial(acked_serial_, ack.header.serial);
+  const uint64_t delivered_bytes = advance_received(ack.header.received) + mark_ranges(ack);
+  receiver_backlog_ = uint64_t{ack.header.backlog_kib} * 1024;
+  unanswered_probe_count_ = 0;
+  if (delivered_bytes > 0 || consumed_ > previous_consumed) {
+    has_progressed_ = true;
+    probe_count_ = 0;
+    probe_timer_start_ = now;
+  }
+  // Without a gap, the first segment is the oldest, so it tells whether any was overtaken.
+  if (!segments_.empty() &&
+      (!ack.ranges.empty() || !is_serial_after(segments_.front().serial, acked_serial_) ||
+       probe_count_ > 0)) {
+    loss_check_time_ = now;
+  }
+}
+
+void StreamSender::handle_consumed(uint64_t offset) {
+  consumed_ = std::max(consumed_, std::min(offset, limit_));
+  next_record_ = std::max(next_record_, consumed_);
+  has_consumed_segments_ = true;
+}
+
+uint64_t StreamSender::mark_received(SentSegment& segment) {
+  const uint64_t byte_count = segment.is_received ? 0 : segment.end - segment.begin;
+  segment.is_received = true;
+  bytes_in_flight_ -= byte_count;
+  return byte_count;
+}
+
+uint64_t StreamSender::advance_received(uint64_t offset) {
+  offset = std::max(consumed_, std::min(offset, limit_));
+  has_consumed_segments_ = false;
+  uint64_t byte_count = 0;
+  while (!segments_.empty() && segments_.front().end <= offset) {
+    byte_count += mark_received(segments_.front());
+    segments_.pop_front();
+  }
+  if (!segments_.empty() && segments_.front().begin < consumed_) {
+    SentSegment& segment = segments_.front();
+    bytes_in_flight_ -= segment.is_received ? 0 : consumed_ - segment.begin;
+    segment.begin = segment.record = consumed_;
+  }
+  // A relay or a former sender may have supplied bytes that this sender has not transmitted.
+  advance_next_offset(offset);
+  return byte_count;
+}
+
+uint64_t StreamSender::mark_ranges(const Ack& ack) {
+  uint64_t byte_count = 0;
+  uint64_t range_end = ack.header.received;
+  for (ByteReader reader(ack.ranges); !reader.is_empty();) {
+    const auto range = reader.read_object<AckRange>();
+    range_end = ack.header.received + range.end;
+    for (auto segment = std::ranges::lower_bound(segments_, ack.header.received + range.begin, {},
+                                                 &SentSegment::begin);
+         segment != segments_.end() && segment->end <= range_end; ++segment) {
+      byte_count += mark_received(*segment);
+    }
+  }
+  reported_end_ = ack.header.is_truncated != 0 ? range_end : UINT64_MAX;
+  return byte_count;
+}
+
+bool StreamSender::transmit(const StreamRoute& route, uint64_t limit, Time now) {
+  attach_path(route.writer.get_path());
+  limit_ = std::max(limit_, limit);
+  // handle_consumed() leaves this to the next call, before the owner's trim can matter.
+  if (has_consumed_segments_) {
+    advance_received(consumed_);
+  }
+  const uint32_t first_serial = serial_ + 1;
+  const bool had_bytes_in_flight = bytes_in_flight_ > 0;
+  send_due_bytes(route, limit, now);
+  if (!had_bytes_in_flight && bytes_in_flight_ > 0) {
+    probe_timer_start_ = now;
+  }
+  if (now >= get_probe_time()) {
+    send_probe(route, now);
+  }
+  return serial_ + 1 != first_serial;
+}
+
+void StreamSender::attach_path(Path& path) {
+  const TaskId task_id = path.get_running_task_id();
+  if (path_ != &path || (task_id != kNoTask && task_id != task_id_)) {
+    path_ = &path;
+    task_id_ = task_id;
+    waiter_.reset();
+    clean_period_ = 0;
+  }
+  // A receiver that has accepted nothing yet may drop what the path delivers.
+  if (!is_path_clean() && path.is_clean() && has_progressed_ && task_id_ != kNoTask) {
+    path.notify_on_loss(task_id_);
+    clean_period_ = path.get_clean_period();
+  }
+}
+
+void StreamSender::send_due_bytes(const StreamRoute& route, uint64_t limit, Time now) {
+  // A reordered acknowledgement may report a backlog that no longer exists.
+  receiver_backlog_ = std::min(receiver_backlog_, next_offset_ - consumed_);
+  const auto count_due_bytes = [&] {
+    return count_sendable_bytes(limit) + (now >= loss_check_time_ ? bytes_in_flight_ + 1 : 0);
+  };
+  const uint64_t due_bytes = count_due_bytes();
+  if (due_bytes == 0) {
+    waiter_.reset();
+    return;
+  }
+  SendBudget& budget = path_->get_budget(traffic_class_);
+  uint64_t allowance = budget.get_allowance(traffic_class_, bytes_in_flight_ + due_bytes, now);
+  if (waiter_ != nullptr && waiter_->granted_bytes > 0) {
+    allowance = std::max(allowance, std::exchange(waiter_, nullptr)->granted_bytes);
+  }
+  uint64_t byte_count = now >= loss_check_time_ ? repair_losses(route, allowance, now) : 0;
+  byte_count += send_new_bytes(route, limit, allowance - std::min(allowance, byte_count), now);
+  if (byte_count > 0) {
+    budget.finish_transmission(byte_count, now);
+  }
+  const uint64_t remaining_bytes = count_due_bytes();
+  if (remaining_bytes == 0 || task_id_ == kNoTask) {
+    waiter_.reset();
+    return;
+  }
+  if (waiter_ == nullptr) {
+    waiter_ = path_->add_waiter(traffic_class_, task_id_);
+  }
+  waiter_->requested_bytes = remaining_bytes;
+}
+
+uint64_t StreamSender::write_segment(const StreamRoute& route, uint64_t begin, uint64_t end,
+                                     uint64_t& record, SegmentMode mode, Time now) {
+  const MutableBytes room = append_segment(route, begin, end - begin, ++serial_, record, mode);
+  path_->add_stream_bytes(traffic_class_, room.size(), now);
+  queue_.read(begin, room);
+  const uint64_t segment_end = begin + room.size();
+  while (record + kRecordHeaderSize <= segment_end) {
+    record += kRecordHeaderSize + load_be32(room.data() + (record - begin));
+  }
+  if (record < segment_end) {
+    record += queue_.read_record_size(record);
+  }
+  return segment_end;
+}
+
+uint64_t StreamSender::send_new_bytes(const StreamRoute& route, uint64_t limit, uint64_t budget,
+                                      Time now) {
+  const uint64_t first_offset = next_offset_;
+  const bool allows_lazy_ack = traffic_class_ == TrafficClass::kPackets && is_path_clean() &&
+                               limit <= consumed_ + kMaxLazyBytes && consumed_ >= prompt_ack_end_;
+  budget = std::min(budget, count_sendable_bytes(limit));
+  while (next_offset_ < limit && next_offset_ - first_offset < budget) {
+    const uint64_t record = next_record_;
+    const uint64_t end =
+        write_segment(route, next_offset_, limit, next_record_,
+                      allows_lazy_ack ? SegmentMode::kLazyAck : SegmentMode::kNormal, now);
+    segments_.push_back({next_offset_, end, record, now, serial_});
+    if (end < limit) {
+      queue_.prefetch_range(end, std::min(limit, 2 * end - next_offset_));
+    }
+    bytes_in_flight_ += end - next_offset_;
+    next_offset_ = end;
+  }
+  return next_offset_ - first_offset;
+}
+
+uint64_t StreamSender::repair_losses(const StreamRoute& route, uint64_t budget, Time now) {
+  const Duration loss_delay = get_loss_delay();
+  const uint64_t window = get_window();
+  uint64_t byte_count = 0;
+  uint64_t repairs_in_flight = 0;
+  loss_check_time_ = kNever;
+  for (auto iterator = segments_.begin(); iterator != segments_.end(); ++iterator) {
+    SentSegment& segment = *iterator;
+    if (segment.begin >= reported_end_ || repairs_in_flight >= window) {
+      break;
+    }
+    if (segment.is_received) {
+      continue;
+    }
+    if (!is_serial_after(segment.serial, acked_serial_)) {
+      const Time loss_time = segment.sent_at + loss_delay;
+      if (loss_time > now || byte_count >= budget) {
+        loss_check_time_ = std::min(loss_check_time_, loss_time);
+        continue;
+      }
+      // Adopted segments are small, so adjacent ones share their messages.
+      const auto run_end =
+          std::find_if(iterator + 1, segments_.end(), [&](const SentSegment& next) {
+            return next.end > adopted_end_ || next.is_received || next.serial != segment.serial ||
+                   byte_count + next.begin - segment.begin >= budget;
+          });
+      SentSegment run = segment;
+      run.end = (run_end - 1)->end;
+      if (!run.is_adopted) {
+        path_->get_budget(traffic_class_)
+            .get_control()
+            .handle_loss(run.end - run.begin, run.sent_at, now);
+      }
+      byte_count += retransmit(route, run, now);
+      std::for_each(iterator, run_end, [&](SentSegment& part) {
+        part.serial = run.serial;
+        part.sent_at = now;
+        part.is_adopted = false;
+      });
+    }
+    repairs_in_flight += segment.end - segment.begin;
+  }
+  return byte_count;
+}
+
+// The copies count against the window, so they add no load to a full path.
+int StreamSender::count_repair_copies() const {
+  return traffic_class_ == TrafficClass::kLog
+             ? count_copies(
+                   std::max(path_->get_random_loss_ratio(), estimate_persistent_loss_ratio(*path_)))
+             : 1;
+}
+
+uint64_t StreamSender::retransmit(const StreamRoute& route, SentSegment& segment, Time now) {
+  const int copy_count = count_repair_copies();
+  for (int index = 0; index < copy_count; ++index) {
+    // The datagrams of one send tend to be lost together.
+    if (index > 0) {
+      route.writer.flush();
+    }
+    uint64_t record = segment.record;
+    for (uint64_t offset = segment.begin; offset < segment.end;) {
+      offset = write_segment(route, offset, segment.end, record, SegmentMode::kRepair, now);
+    }
+  }
+  segment.serial = serial_;
+  segment.sent_at = now;
+  segment.is_adopted = false;
+  const uint64_t byte_count = copy_count * (segment.end - segment.begin);
+  retransmitted_bytes_ += byte_count;
+  return byte_count;
+}
+
+void StreamSender::send_probe(const StreamRoute& route, Time now) {
+  const auto missing = std::ranges::find(segments_, false, &SentSegment::is_received);
+  if (missing == segments_.end()) {
+    append_segment(route, next_offset_, 0, ++serial_, UINT64_MAX);
+    path_->add_stream_bytes(traffic_class_, 0, now);
+  } else {
+    path_->get_budget(traffic_class_).finish_transmission(retransmit(route, *missing, now), now);
+  }
+  ++probe_count_;
+  ++unanswered_probe_count_;
+  probe_timer_start_ = now;
+}
+
+Time StreamSender::get_probe_time() const {
+  if (consumed_ >= next_offset_) {
+    return kNever;
+  }
+  const Duration timeout = path_->get_rtt().get_smoothed() + path_->get_rtt().get_ack_margin();
+  if (probe_count_ == 0 && is_path_clean()) {
+    return probe_timer_start_ + timeout + get_lazy_ack_delay(*path_) + kLazyAckDelay;
+  }
+  Duration interval =
+      std::min(timeout * (1 << std::min(probe_count_, 10U)), std::max(timeout, kMaxProbeInterval));
+  if (limit_ - next_offset_ > get_window()) {
+    interval = std::min(interval, std::max(timeout, kBacklogProbeInterval));
+  }
+  return probe_timer_start_ + interval;
+}
+
+uint64_t StreamSender::get_window() const {
+  return path_ == nullptr ? 0 : path_->get_budget(traffic_class_).get_control().get_window();
+}
+
+Duration StreamSender::get_loss_delay() const {
+  if (path_ == nullptr) {
+    return {};
+  }
+  // No packet waits for a snapshot's repair, and a spurious loss would reduce its window.
+  const RttEstimator& rtt = path_->get_rtt();
+  return rtt.get_loss_delay() + (traffic_class_ == TrafficClass::kSnapshot
+                                     ? std::min(2 * rtt.get_ack_margin(), rtt.get_smoothed())
+                                     : Duration{});
+}
+
+uint64_t StreamSender::count_sendable_bytes(uint64_t limit) const {
+  if (next_offset_ >= limit) {
+    return 0;
+  }
+  // A receiver needs only enough to stay busy until more can arrive. The backlogs of hundreds of
+  // links would otherwise exceed its cache and its reserve of pages, and a move to a shorter path
+  // would push megabytes back into the ingress queue.
+  if (receiver_backlog_ > kMinReceiverBacklog &&
+      receiver_backlog_ >
+          kMinReceiverBacklog + max_bytes_per_us_ * (path_->get_rtt().get_minimum() / 1us)) {
+    return 0;
+  }
+  const uint64_t window = get_window();
+  const uint64_t own_bytes = std::min(bytes_in_flight_, next_offset_ - adopted_end_);
+  const uint64_t stream_window = std::max(window, kMinStreamWindow);
+  return std::min({limit - next_offset_, stream_window - std::min(stream_window, own_bytes),
+                   window - std::min(window, receiver_backlog_)});
+}
+
+Time StreamSender::get_deadline(uint64_t limit, Time now) const {
+  if (path_ == nullptr) {
+    return next_offset_ < limit ? now : kNever;
+  }
+  if (waiter_ != nullptr && waiter_->granted_bytes == 0) {
+    return get_probe_time();
+  }
+  return std::min(count_sendable_bytes(limit) > 0 ? now : loss_check_time_, get_probe_time());
+}
+
+}  // namespace zinnia

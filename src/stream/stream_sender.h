@@ -1,0 +1,171 @@
+#pragma once
+
+#include <memory>
+
+#include "stream/byte_queue.h"
+#include "stream/stream_messages.h"
+
+namespace zinnia {
+
+// Transmits the records in a ByteQueue to one receiver and repairs losses. Several senders may
+// share a queue; its owner trims it to the lowest get_consumed().
+//
+// Every transmission has a serial, and the receiver repeats the highest that it has seen. A segment
+// is lost when a later one has arrived and a reordering margin has passed. Silence only triggers
+// probes, so a paused receiver causes no burst of retransmissions.
+//
+// The round-trip time, the window and the pacing belong to the route's Path. That path also wakes
+// the task which calls transmit(): when the stream may send again, and after a loss.
+class StreamSender {
+ public:
+  // `begin` is a record boundary.
+  StreamSender(const ByteQueue& queue, uint64_t begin, TrafficClass traffic_class);
+
+  // Starts again from the record boundary `begin`, for a receiver that may hold nothing above it.
+  void restart(uint64_t begin);
+
+  // Counts the bytes up to `end` as transmitted, because another sender or a relay has them in
+  // flight. Only those that a later transmission overtakes are sent again.
+  void adopt_bytes(uint64_t end, Time now);
+
+  // A receiver's unread bytes are limited to about one round trip at this rate.
+  void set_max_rate(uint64_t bytes_per_s) {
+    max_bytes_per_us_ =
+        static_cast<uint32_t>(std::min<uint64_t>(bytes_per_s / 1'000'000, kMaxBytesPerUs));
+  }
+
+  // Changes between kLog and kPackets, which share one window.
+  void set_traffic_class(TrafficClass traffic_class) { traffic_class_ = traffic_class; }
+
+  // No segment allows a lazy acknowledgement until the receiver has consumed `offset`.
+  void set_prompt_ack_end(uint64_t offset) { prompt_ack_end_ = offset; }
+
+  void handle_ack(const Ack& ack, Time now);
+
+  // Takes only the `consumed` field of an acknowledgement from a former receiver.
+  void handle_consumed(uint64_t offset);
+
+  // Sends repairs, new bytes below the record boundary `limit`, or a probe. Returns true if it sent
+  // anything.
+  bool transmit(const StreamRoute& route, uint64_t limit, Time now);
+
+  // When transmit() has work, given the same `limit`.
+  Time get_deadline(uint64_t limit, Time now) const;
+
+  // Until when transmit() can be skipped because everything below `limit` is in flight on a path
+  // without losses. Time::min() if it cannot.
+  Time get_idle_deadline(uint64_t limit) const {
+    return next_offset_ >= limit && consumed_ < next_offset_ && waiter_ == nullptr &&
+                   is_path_clean()
+               ? std::min(loss_check_time_, get_probe_time())
+               : Time::min();
+  }
+
+  // True if transmit() would do nothing and get_deadline() return kNever, so both can be skipped.
+  bool is_idle(uint64_t limit) const { return consumed_ >= limit && segments_.empty(); }
+
+  uint64_t get_consumed() const { return consumed_; }
+  // The first byte that was neither transmitted nor acknowledged.
+  uint64_t get_next_offset() const { return next_offset_; }
+  // Those that the receiver holds and cannot read until a repair arrives.
+  uint64_t count_bytes_above_gaps() const {
+    return segments_.empty() ? 0 : next_offset_ - segments_.front().begin - bytes_in_flight_;
+  }
+  bool is_probe_due(Time now) const { return path_ != nullptr && now >= get_probe_time(); }
+  // The number of probes sent since the last acknowledgement.
+  uint32_t get_unanswered_probe_count() const { return unanswered_probe_count_; }
+  uint64_t take_retransmitted_bytes() { return std::exchange(retransmitted_bytes_, 0); }
+  // Each describes the path of the latest transmit(), and is zero before the first.
+  uint64_t get_window() const;
+  uint64_t get_validated_window() const {
+    return path_ == nullptr ? 0 : path_->get_validated_window();
+  }
+  Bottleneck find_bottleneck(bool has_backlog) const {
+    return path_ == nullptr ? Bottleneck{} : path_->find_bottleneck(has_backlog);
+  }
+  Duration get_loss_delay() const;
+  Duration get_rtt() const {
+    return path_ == nullptr ? Duration{} : path_->get_rtt().get_smoothed();
+  }
+
+  void prefetch_next_segment() const { prefetch_bytes(segments_.end(), 2 * sizeof(SentSegment)); }
+  void list_hot_memory(WorkingSet& set) const { set.add_storage(segments_); }
+
+  // Of the latest transmission. A sender that replaces another in the same view continues it.
+  uint32_t get_serial() const { return serial_; }
+  void set_serial(uint32_t serial) { serial_ = acked_serial_ = serial; }
+
+ private:
+  // No receiver reads faster.
+  static constexpr uint32_t kMaxBytesPerUs = 1000;
+
+  struct SentSegment {
+    uint64_t begin;
+    uint64_t end;
+    // The first record boundary at or above `begin`.
+    uint64_t record;
+    Time sent_at;
+    uint32_t serial;
+    bool is_received = false;
+    // This sender has not transmitted it, so its loss says nothing about this path.
+    bool is_adopted = false;
+  };
+
+  void attach_path(Path& path);
+  void send_due_bytes(const StreamRoute& route, uint64_t limit, Time now);
+  // Returns the end of the segment.
+  uint64_t write_segment(const StreamRoute& route, uint64_t begin, uint64_t end, uint64_t& record,
+                         SegmentMode mode, Time now);
+  uint64_t send_new_bytes(const StreamRoute& route, uint64_t limit, uint64_t budget, Time now);
+  uint64_t repair_losses(const StreamRoute& route, uint64_t budget, Time now);
+  int count_repair_copies() const;
+  uint64_t retransmit(const StreamRoute& route, SentSegment& segment, Time now);
+  void send_probe(const StreamRoute& route, Time now);
+  void advance_next_offset(uint64_t offset);
+  uint64_t mark_received(SentSegment& segment);
+  uint64_t advance_received(uint64_t offset);
+  uint64_t mark_ranges(const Ack& ack);
+  Time get_probe_time() const;
+  bool is_path_clean() const { return clean_period_ == path_->get_clean_period(); }
+  // How many new bytes below `limit` the receiver has room for.
+  uint64_t count_sendable_bytes(uint64_t limit) const;
+
+  const ByteQueue& queue_;
+  TrafficClass traffic_class_;
+  Path* path_ = nullptr;
+  TaskId task_id_ = kNoTask;
+  std::shared_ptr<SendBudget::Waiter> waiter_;
+  // The path reports losses to the task while this is its Path::get_clean_period().
+  uint64_t clean_period_ = 0;
+  // In stream order, from the first that the receiver lacks up to next_offset_.
+  InlineQueue<SentSegment, 2> segments_;
+  uint64_t consumed_;
+  uint64_t prompt_ack_end_ = 0;
+  uint64_t next_offset_;
+  // The first record boundary at or above next_offset_.
+  uint64_t next_record_;
+  uint64_t limit_;
+  uint64_t bytes_in_flight_ = 0;
+  // The bytes below it take no part of the window.
+  uint64_t adopted_end_ = 0;
+  uint64_t receiver_backlog_ = 0;
+  uint64_t retransmitted_bytes_ = 0;
+  // Since the start or restart().
+  bool has_progressed_ = false;
+  // `segments_` may start below `consumed_`.
+  bool has_consumed_segments_ = false;
+
+  uint32_t max_bytes_per_us_ = kMaxBytesPerUs;
+  uint32_t serial_ = 0;
+  uint32_t acked_serial_ = 0;
+  // The last acknowledgement describes the stream below this offset completely.
+  uint64_t reported_end_ = 0;
+  Time loss_check_time_ = kNever;
+
+  Time probe_timer_start_{};
+  // Probes since the last progress; each doubles the interval.
+  uint32_t probe_count_ = 0;
+  uint32_t unanswered_probe_count_ = 0;
+};
+
+}  // namespace zinnia
