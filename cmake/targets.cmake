@@ -1,6 +1,12 @@
 # Target helpers. Each builds the .cc files of the calling directory.
 
+include(${CMAKE_CURRENT_LIST_DIR}/source_batches.cmake)
+
 set(ZINNIA_WARNINGS -Wall -Wextra -Werror -Wno-missing-field-initializers)
+if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
+  # GCC takes a source file that a batch includes for a header.
+  list(APPEND ZINNIA_WARNINGS -Wno-subobject-linkage)
+endif()
 if(ZINNIA_SANITIZERS AND CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # Instrumentation makes GCC 12 report false positives in Boost.Beast's parser.
   list(APPEND ZINNIA_WARNINGS -Wno-maybe-uninitialized)
@@ -20,6 +26,7 @@ endfunction()
 function(zinnia_add_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  zinnia_batch_sources(sources)
   add_library(zinnia_${name} STATIC ${sources})
   target_include_directories(zinnia_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_compile_options(zinnia_${name} PRIVATE ${ZINNIA_WARNINGS})
@@ -33,7 +40,7 @@ function(zinnia_add_core name)
   set_property(GLOBAL APPEND PROPERTY ZINNIA_CORES zinnia_${name})
 endfunction()
 
-# Defines the macro ZINNIA_VERSION in one source file.
+# Defines the macro ZINNIA_VERSION in one source file. Call it before the file joins a target.
 function(zinnia_define_version source)
   set_property(SOURCE ${source} APPEND PROPERTY COMPILE_DEFINITIONS
                ZINNIA_VERSION="${PROJECT_VERSION}")
@@ -55,13 +62,13 @@ endfunction()
 # for tests that start no process and `system` for the others.
 function(zinnia_add_test name label)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  zinnia_batch_sources(sources)
   add_executable(${name}_test ${sources})
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_options(${name}_test PRIVATE ${ZINNIA_WARNINGS})
-  target_compile_definitions(${name}_test PRIVATE ZINNIA_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
-                             ZINNIA_BINARY_DIRECTORY="${PROJECT_BINARY_DIR}/bin")
-  target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
+  target_link_libraries(${name}_test PRIVATE zinnia_test_paths GTest::gmock GTest::gtest_main
+                        ${ARGN})
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
                        DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${label} TIMEOUT 900)
 endfunction()

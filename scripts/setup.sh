@@ -27,7 +27,9 @@ install_missing_packages() {
 
 # configure_build DIRECTORY [CMAKE_OPTION...]
 configure_build() {
-  cmake -S . -B "$1" -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER=ccache \
+  # With relative paths in the cache's keys, clones share their objects.
+  cmake -S . -B "$1" -G Ninja --log-level=WARNING \
+    -DCMAKE_CXX_COMPILER_LAUNCHER="env;CCACHE_BASEDIR=$PWD;CCACHE_NOHASHDIR=1;ccache" \
     -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold "${@:2}"
 }
 

@@ -1,6 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_library(prometheus_core prometheus-cpp-core REQUIRED)
 
+zinnia_define_version(controller.cc)
 zinnia_add_library(controller zinnia_gateway_protocol zinnia_http zinnia_reconciler zinnia_store
                    absl::cleanup absl::flat_hash_map absl::flat_hash_set OpenSSL::Crypto
                    ${prometheus_core})
@@ -22,4 +23,3 @@ foreach(asset IN LISTS assets)
 endforeach()
 file(CONFIGURE OUTPUT dashboard_assets.inc CONTENT "@entries@" @ONLY)
 target_include_directories(zinnia_controller PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-zinnia_define_version(controller.cc)

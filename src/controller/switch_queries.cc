@@ -30,7 +30,7 @@ constexpr uint64_t kMaxMapTag = UINT64_MAX >> kMapTagShift;
 // Bounds the work of one query on the switch's packet thread.
 constexpr uint32_t kMaxFlowsPerQuery = 1000;
 constexpr Duration kPageTimeout = 2s;
-constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kQueryRetryInterval = 50ms;
 constexpr Duration kCommitPollInterval = 1ms;
 
 // Copies the statistics of `location` from `report`, unless that switch lacks the endpoint.
@@ -312,7 +312,7 @@ Locations expand_lanes(const Locations& locations) {
 QueryResult PrimaryReader::query_primary(EndpointId vswitch_id, const proto::Query& query) {
   // Between a handoff and its record in the store, the location is out of date.
   for (const Time deadline = read_clock() + kPageTimeout;;
-       std::this_thread::sleep_for(kRetryInterval)) {
+       std::this_thread::sleep_for(kQueryRetryInterval)) {
     QueryResult reply = attempt_query(vswitch_id, query, deadline);
     if (!absl::IsUnavailable(reply.status()) || read_clock() >= deadline) {
       return reply;
@@ -451,7 +451,7 @@ absl::StatusOr<proto::SliceStatistics> query_statistics(EventLoop& loop, Control
                                                         const std::string& slice_name) {
   // Between a handoff and its report, the location is out of date.
   for (const Time deadline = read_clock() + kPageTimeout;;
-       std::this_thread::sleep_for(kRetryInterval)) {
+       std::this_thread::sleep_for(kQueryRetryInterval)) {
     auto statistics = collect_statistics(loop, controller, slice_name);
     if (!statistics.ok() || !has_outdated_location(*statistics) || read_clock() >= deadline) {
       return statistics;
@@ -462,7 +462,7 @@ absl::StatusOr<proto::SliceStatistics> query_statistics(EventLoop& loop, Control
 absl::StatusOr<proto::FlowList> query_flows(EventLoop& loop, Controller& controller,
                                             const FlowPageRequest& request) {
   for (const Time deadline = read_clock() + kPageTimeout;;
-       std::this_thread::sleep_for(kRetryInterval)) {
+       std::this_thread::sleep_for(kQueryRetryInterval)) {
     absl::StatusOr<proto::FlowList> page = read_flow_page(loop, controller, request);
     if (!absl::IsAborted(page.status())) {
       return page;

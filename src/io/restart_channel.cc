@@ -10,7 +10,7 @@
 namespace zinnia {
 namespace {
 
-constexpr int kSocketBufferSize = 4 << 20;
+constexpr int kRestartBufferSize = 4 << 20;
 
 // One byte with each descriptor follows, and then the body.
 struct Header {
@@ -57,7 +57,7 @@ uint32_t DescriptorList::add_descriptor(const FileDescriptor& descriptor) {
 }
 
 RestartChannel::RestartChannel(FileDescriptor socket) : socket_(std::move(socket)) {
-  set_socket_buffer_sizes(socket_, kSocketBufferSize);
+  set_socket_buffer_sizes(socket_, kRestartBufferSize);
 }
 
 void RestartChannel::set_timeout(Duration timeout) {

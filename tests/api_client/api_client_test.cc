@@ -5,7 +5,7 @@
 #include "api_client/mock_api_server.h"
 #include "config/json_message.h"
 
-namespace zinnia {
+namespace zinnia::api_client_test {
 namespace {
 
 using testing::AllOf;
@@ -160,4 +160,4 @@ TEST(Endpoint, MustBeHostAndPort) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::api_client_test

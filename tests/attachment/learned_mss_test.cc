@@ -8,7 +8,7 @@
 #include "gateway/protocol/vxlan.h"
 #include "zinnia/restart.pb.h"
 
-namespace zinnia {
+namespace zinnia::learned_mss_test {
 namespace {
 
 constexpr size_t kTcpOffset = 34;
@@ -128,4 +128,4 @@ TEST(LearnedMss, KnownBugTheStateOfAnotherRestartedGatewayDisablesTheDefaultMss)
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::learned_mss_test

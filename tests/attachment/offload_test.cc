@@ -6,7 +6,7 @@
 #include "gateway/protocol/tcp_coalescer.h"
 #include "gateway/protocol/vxlan.h"
 
-namespace zinnia {
+namespace zinnia::offload_test {
 namespace {
 
 using testing::ElementsAre;
@@ -318,4 +318,4 @@ TEST_P(OffloadTest, TheChecksumOfASourceRoutedPacketIsCompleted) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::offload_test

@@ -4,7 +4,7 @@
 
 #include "base/gateway_timeouts.h"
 
-namespace zinnia {
+namespace zinnia::path_proof_test {
 namespace {
 
 using testing::HasSubstr;
@@ -120,4 +120,4 @@ TEST_F(PathProofTest, ATargetWithoutAPathReportProvesOnlyItsRoute) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::path_proof_test

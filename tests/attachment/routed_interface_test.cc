@@ -6,7 +6,7 @@
 
 #include "attachment/frames.h"
 
-namespace zinnia {
+namespace zinnia::routed_interface_test {
 namespace {
 
 using testing::ElementsAre;
@@ -337,4 +337,4 @@ TEST(RoutingConfigTest, TheDefaultMacAddressDependsOnlyOnTheAttachmentId) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::routed_interface_test

@@ -4,7 +4,7 @@
 
 #include "base/gateway_timeouts.h"
 
-namespace zinnia {
+namespace zinnia::underlay_monitor_test {
 namespace {
 
 using enum UnderlayFault::Kind;
@@ -102,4 +102,4 @@ TEST_F(UnderlayMonitorTest, AGatewayThatNeverHadASessionSendsNoRequest) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::underlay_monitor_test

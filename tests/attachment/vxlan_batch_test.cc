@@ -5,7 +5,7 @@
 #include <map>
 #include <random>
 
-namespace zinnia {
+namespace zinnia::vxlan_batch_test {
 namespace {
 
 using testing::ElementsAre;
@@ -77,4 +77,4 @@ TEST(VxlanBatchTest, RandomFramesFormValidSendsAndKeepTheOrderOfEachFlow) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::vxlan_batch_test

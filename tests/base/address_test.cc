@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia {
+namespace zinnia::address_test {
 namespace {
 
 TEST(Address, ParsesAndFormats) {
@@ -17,4 +17,4 @@ TEST(Address, RejectsMalformedText) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::address_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia {
+namespace zinnia::escape_test {
 namespace {
 
 TEST(Escape, KeepsPrintableText) {
@@ -18,4 +18,4 @@ TEST(Escape, EscapesControlCharactersAndInvalidUtf8) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::escape_test

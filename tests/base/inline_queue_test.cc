@@ -5,7 +5,7 @@
 #include <deque>
 #include <random>
 
-namespace zinnia {
+namespace zinnia::inline_queue_test {
 namespace {
 
 TEST(InlineQueue, MatchesADequeAfterRandomChanges) {
@@ -46,4 +46,4 @@ TEST(InlineQueue, StorageFollowsTheLengthAndNotTheNumberOfPushes) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::inline_queue_test

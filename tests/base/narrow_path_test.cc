@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia {
+namespace zinnia::narrow_path_test {
 namespace {
 
 TEST(NarrowPath, StatesNoRateThatWasNotMeasured) {
@@ -12,4 +12,4 @@ TEST(NarrowPath, StatesNoRateThatWasNotMeasured) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::narrow_path_test

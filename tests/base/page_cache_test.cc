@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia {
+namespace zinnia::page_cache_test {
 namespace {
 
 TEST(PageCache, ReusesItsOwnPageAfterOthersWereFreed) {
@@ -32,4 +32,4 @@ TEST(PageCache, KeepsABoundedNumberOfPagesUntilTheyAreReleased) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::page_cache_test

@@ -5,7 +5,7 @@
 
 #include <thread>
 
-namespace zinnia {
+namespace zinnia::time_slice_test {
 namespace {
 
 SchedulerAttributes read_attributes() {
@@ -29,4 +29,4 @@ TEST(TimeSlice, ChangesNeitherThePolicyNorTheNiceValue) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::time_slice_test

@@ -9,6 +9,7 @@
 
 #include "api_client/mock_api_server.h"
 #include "cli/program.h"
+#include "paths/paths.h"
 
 namespace zinnia::cli {
 
@@ -19,8 +20,8 @@ class CliTest : public testing::Test {
     std::string pattern = testing::TempDir() + "zinnia-cli-XXXXXX";
     directory_ = mkdtemp(pattern.data());
     std::filesystem::current_path(directory_);
-    std::filesystem::copy(ZINNIA_SOURCE_DIRECTORY "/examples/firewall.yaml", directory_);
-    std::filesystem::copy(ZINNIA_SOURCE_DIRECTORY "/examples/meter.yaml", directory_);
+    std::filesystem::copy(get_source_path("examples/firewall.yaml"), directory_);
+    std::filesystem::copy(get_source_path("examples/meter.yaml"), directory_);
   }
   ~CliTest() override {
     std::filesystem::current_path(original_directory_);

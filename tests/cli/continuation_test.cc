@@ -1,6 +1,6 @@
 #include "cli/cli_fixture.h"
 
-namespace zinnia::cli {
+namespace zinnia::cli::continuation_test {
 namespace {
 
 using testing::HasSubstr;
@@ -56,4 +56,4 @@ TEST_F(CliTest, CancelFailsIfAVSwitchDoesNotMoveBack) {
 }
 
 }  // namespace
-}  // namespace zinnia::cli
+}  // namespace zinnia::cli::continuation_test

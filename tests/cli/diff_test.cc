@@ -5,7 +5,7 @@
 #include "cli/update_effects.h"
 #include "config/yaml_message.h"
 
-namespace zinnia::cli {
+namespace zinnia::cli::diff_test {
 namespace {
 
 using Diff = proto::DiffOutput;
@@ -162,4 +162,4 @@ TEST(DiffTest, AnotherDirectoryOfAUnixSocketMayNameTheSameFile) {
 }
 
 }  // namespace
-}  // namespace zinnia::cli
+}  // namespace zinnia::cli::diff_test

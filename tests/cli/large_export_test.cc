@@ -5,7 +5,7 @@
 #include "config/json_message.h"
 #include "zinnia/api.pb.h"
 
-namespace zinnia::cli {
+namespace zinnia::cli::large_export_test {
 namespace {
 
 // OPS-527
@@ -38,4 +38,4 @@ TEST_F(CliTest, TheExportOfALargeSliceIsAValidFile) {
 }
 
 }  // namespace
-}  // namespace zinnia::cli
+}  // namespace zinnia::cli::large_export_test

@@ -2,7 +2,7 @@
 
 #include "cli/cli_fixture.h"
 
-namespace zinnia::cli {
+namespace zinnia::cli::mappings_command_test {
 namespace {
 
 TEST_F(CliTest, MappingsReportsThatTheLogWasReplaced) {
@@ -84,4 +84,4 @@ TEST_F(CliTest, AFollowerReportsTheRecordsThatAShardOverwroteBeforeAMerge) {
 }
 
 }  // namespace
-}  // namespace zinnia::cli
+}  // namespace zinnia::cli::mappings_command_test

@@ -4,7 +4,7 @@
 #include "config/json_message.h"
 #include "zinnia/api.pb.h"
 
-namespace zinnia::cli {
+namespace zinnia::cli::operation_commands_test {
 namespace {
 
 using testing::AllOf;
@@ -142,4 +142,4 @@ TEST_F(CliTest, CancelFailsIfTheMoveCommitsFirst) {
 }
 
 }  // namespace
-}  // namespace zinnia::cli
+}  // namespace zinnia::cli::operation_commands_test

@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "cli_fixture.h"
+#include "cli/cli_fixture.h"
 
-namespace zinnia::cli {
+namespace zinnia::cli::process_monitor_test {
 namespace {
 
 class ProcessMonitorTest : public testing::Test {
@@ -66,4 +66,4 @@ TEST_F(SiteRecoveryCommandTest, ListsTheRecoveredVSwitchesBeforeARefusal) {
 }
 
 }  // namespace
-}  // namespace zinnia::cli
+}  // namespace zinnia::cli::process_monitor_test

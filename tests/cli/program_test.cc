@@ -1,7 +1,7 @@
 #include "cli/cli_fixture.h"
 #include "cli/endpoints.h"
 
-namespace zinnia::cli {
+namespace zinnia::cli::program_test {
 namespace {
 
 using testing::ElementsAre;
@@ -75,4 +75,4 @@ TEST_F(CliTest, TwoConfiguredClustersNeedAnExplicitChoice) {
 }
 
 }  // namespace
-}  // namespace zinnia::cli
+}  // namespace zinnia::cli::program_test

@@ -2,7 +2,7 @@
 #include "config/json_message.h"
 #include "zinnia/cli.pb.h"
 
-namespace zinnia::cli {
+namespace zinnia::cli::query_commands_test {
 namespace {
 
 using testing::AllOf;
@@ -111,4 +111,4 @@ TEST_F(CliTest, StatusFailsWithoutAQuorum) {
 }
 
 }  // namespace
-}  // namespace zinnia::cli
+}  // namespace zinnia::cli::query_commands_test

@@ -3,7 +3,7 @@
 #include "cli/cli_fixture.h"
 #include "cli/rollout/machine_job.h"
 
-namespace zinnia::cli {
+namespace zinnia::cli::rollout_test {
 namespace {
 
 constexpr char kPost[] = "POST /v1/operations";
@@ -128,4 +128,4 @@ TEST_F(RolloutTest, ResumesWithoutADeletedMachine) {
 }
 
 }  // namespace
-}  // namespace zinnia::cli
+}  // namespace zinnia::cli::rollout_test

@@ -5,7 +5,7 @@
 #include "config/yaml_message.h"
 #include "zinnia/cli.pb.h"
 
-namespace zinnia::cli {
+namespace zinnia::cli::slice_commands_test {
 namespace {
 
 using testing::Each;
@@ -150,4 +150,4 @@ TEST_F(CliTest, DeleteChangesNothingIfOneNameIsAbsent) {
 }
 
 }  // namespace
-}  // namespace zinnia::cli
+}  // namespace zinnia::cli::slice_commands_test

@@ -1,6 +1,6 @@
 #include "cli/cli_fixture.h"
 
-namespace zinnia::cli {
+namespace zinnia::cli::slice_directories_test {
 namespace {
 
 using testing::HasSubstr;
@@ -39,4 +39,4 @@ TEST_F(CliTest, ExportSkipsADeletedSliceOnlyIfItWasNotNamed) {
 }
 
 }  // namespace
-}  // namespace zinnia::cli
+}  // namespace zinnia::cli::slice_directories_test

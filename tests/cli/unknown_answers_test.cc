@@ -2,7 +2,7 @@
 
 #include "cli/cli_fixture.h"
 
-namespace zinnia::cli {
+namespace zinnia::cli::unknown_answers_test {
 namespace {
 
 using testing::ContainsRegex;
@@ -31,4 +31,4 @@ TEST_F(CliTest, ApplyNamesAStandbyThatHasNotConfirmed) {
 }
 
 }  // namespace
-}  // namespace zinnia::cli
+}  // namespace zinnia::cli::unknown_answers_test

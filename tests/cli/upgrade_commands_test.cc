@@ -1,6 +1,6 @@
 #include "cli/cli_fixture.h"
 
-namespace zinnia::cli {
+namespace zinnia::cli::upgrade_commands_test {
 namespace {
 
 using testing::HasSubstr;
@@ -19,4 +19,4 @@ TEST_F(CliTest, AnEarlierControllerDoesNotFinalizeAMixedCluster) {
 }
 
 }  // namespace
-}  // namespace zinnia::cli
+}  // namespace zinnia::cli::upgrade_commands_test

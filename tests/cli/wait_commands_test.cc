@@ -1,6 +1,6 @@
 #include "cli/cli_fixture.h"
 
-namespace zinnia::cli {
+namespace zinnia::cli::wait_commands_test {
 namespace {
 
 using testing::EndsWith;
@@ -55,4 +55,4 @@ TEST_F(CliTest, WaitForAnOperationOutlastsAnOutageAndReportsTheResult) {
 }
 
 }  // namespace
-}  // namespace zinnia::cli
+}  // namespace zinnia::cli::wait_commands_test

@@ -4,7 +4,7 @@
 #include "config/yaml_message.h"
 #include "zinnia/slice.pb.h"
 
-namespace zinnia {
+namespace zinnia::ambiguous_values_test {
 namespace {
 
 using testing::HasSubstr;
@@ -37,4 +37,4 @@ TEST(AmbiguousValues, YamlRefusesLimitsWithoutAValue) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::ambiguous_values_test

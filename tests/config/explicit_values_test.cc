@@ -8,7 +8,7 @@
 #include "zinnia/inspection.pb.h"
 #include "zinnia/scenario.pb.h"
 
-namespace zinnia {
+namespace zinnia::explicit_values_test {
 namespace {
 
 using google::protobuf::FieldDescriptor;
@@ -58,4 +58,4 @@ TEST(ExplicitValues, ARepeatedJsonKeyCannotHideAnEmptyList) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::explicit_values_test

@@ -3,7 +3,7 @@
 #include "config/yaml_message.h"
 #include "zinnia/slice.pb.h"
 
-namespace zinnia {
+namespace zinnia::yaml_escapes_test {
 namespace {
 
 TEST(YamlEscapes, ANoBreakSpaceAndANextLineBecomeUtf8) {
@@ -15,4 +15,4 @@ TEST(YamlEscapes, ANoBreakSpaceAndANextLineBecomeUtf8) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::yaml_escapes_test

@@ -5,9 +5,10 @@
 #include <gmock/gmock.h>
 
 #include "config/json_message.h"
+#include "paths/paths.h"
 #include "zinnia/api.pb.h"
 
-namespace zinnia {
+namespace zinnia::yaml_message_test {
 namespace {
 
 using testing::HasSubstr;
@@ -137,9 +138,9 @@ TEST(YamlMessage, RefusesInputPastItsLimits) {
 }
 
 TEST(YamlMessage, ReportsUnreadableFiles) {
-  EXPECT_THAT(read_yaml_file(ZINNIA_SOURCE_DIRECTORY "/absent.yaml").status().ToString(),
+  EXPECT_THAT(read_yaml_file(get_source_path("absent.yaml")).status().ToString(),
               HasSubstr("absent.yaml: cannot read the file: No such file"));
-  EXPECT_THAT(read_yaml_file(ZINNIA_SOURCE_DIRECTORY).status().ToString(),
+  EXPECT_THAT(read_yaml_file(get_source_path("tests")).status().ToString(),
               HasSubstr("Is a directory"));
 }
 
@@ -189,4 +190,4 @@ TEST(JsonMessage, RejectsOrIgnoresUnknownFields) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::yaml_message_test

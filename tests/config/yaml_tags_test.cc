@@ -3,7 +3,7 @@
 #include "config/yaml_message.h"
 #include "zinnia/slice.pb.h"
 
-namespace zinnia {
+namespace zinnia::yaml_tags_test {
 namespace {
 
 std::string get_parse_error(const std::string& text) {
@@ -54,4 +54,4 @@ TEST(YamlComments, NoLineEndHidesTheNextLineInAComment) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::yaml_tags_test

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace zinnia {
+namespace zinnia::attachment_monitor_test {
 namespace {
 
 using proto::LaneView;
@@ -36,4 +36,4 @@ TEST(AttachmentMonitorTest, ALaneThatStaysFailedHasOneEventAndSoHasItsReturn) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::attachment_monitor_test

@@ -10,6 +10,7 @@
 #include "base/protocol.h"
 #include "controller/loop_call.h"
 #include "controller/random_bytes.h"
+#include "paths/paths.h"
 #include "system/failure_logs.h"
 #include "transport/daemon.h"
 
@@ -46,7 +47,7 @@ void DaemonTest::start_cluster(size_t replica_count, size_t switch_count) {
   for (Replica& replica : replicas_) {
     replica.api_address = addresses_->allocate_address();
     replica.switch_address = addresses_->allocate_address();
-    replica.arguments = {fmt::format("{}/zinnia-controller", ZINNIA_BINARY_DIRECTORY),
+    replica.arguments = {get_program_path("zinnia-controller"),
                          "--insecure",
                          "--name=" + replica.name,
                          "--data-directory=" + (directory_->get_path() / replica.name).string(),

@@ -8,7 +8,7 @@
 #include "config/json_message.h"
 #include "controller/daemon_fixture.h"
 
-namespace zinnia {
+namespace zinnia::daemon_test {
 namespace {
 
 using testing::ElementsAre;
@@ -202,4 +202,4 @@ TEST_F(DaemonTest, ServesTwoThousandSwitches) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::daemon_test

@@ -4,7 +4,7 @@
 
 #include "zinnia/store.pb.h"
 
-namespace zinnia {
+namespace zinnia::drop_registry_test {
 namespace {
 
 proto::LoadReport create_report(SliceId slice_id, const std::vector<uint64_t>& policy_drops) {
@@ -101,4 +101,4 @@ TEST(DropRegistry, TotalsNeedTheCurrentOrFinalCountersOfEveryMember) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::drop_registry_test

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace zinnia {
+namespace zinnia::event_log_test {
 namespace {
 
 // Returns the events after `cursor` of a store in generation 0 that has one event at `revision`.
@@ -53,4 +53,4 @@ TEST(EventLogTest, TheZeroCursorMissesEventsOnlyIfTheSnapshotImpliesAny) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::event_log_test

@@ -5,7 +5,7 @@
 #include "reconciler/interface.h"
 #include "reconciler/state/records.h"
 
-namespace zinnia {
+namespace zinnia::generation_monitor_test {
 namespace {
 
 constexpr uint64_t kVSwitchId = (uint64_t{1} << 32) + 1;
@@ -118,4 +118,4 @@ TEST_F(GenerationMonitorTest, ReportOfADeletedEndpointKeepsTheGeneration) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::generation_monitor_test

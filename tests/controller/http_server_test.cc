@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <httplib.h>
 
-namespace zinnia {
+namespace zinnia::http_server_test {
 namespace {
 
 using testing::HasSubstr;
@@ -95,4 +95,4 @@ TEST_F(HttpServerTest, RefusesAPortInUse) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::http_server_test

@@ -7,7 +7,7 @@
 #include "reconciler/interface.h"
 #include "zinnia/store.pb.h"
 
-namespace zinnia {
+namespace zinnia::late_reports_test {
 namespace {
 
 TEST(LoadRegistryTest, CountsTheFirstReportOfAProcessThatStartedAfterTheController) {
@@ -86,4 +86,4 @@ TEST_F(DaemonTest, StatisticsOfAFormerPrimaryAreRetriedAndThenOmitted) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::late_reports_test

@@ -2,7 +2,7 @@
 
 #include "controller/daemon_fixture.h"
 
-namespace zinnia {
+namespace zinnia::mapping_log_test {
 namespace {
 
 TEST_F(DaemonTest, ALaterTermDoesNotCommitAPageOfTheMappingLog) {
@@ -22,4 +22,4 @@ TEST_F(DaemonTest, ALaterTermDoesNotCommitAPageOfTheMappingLog) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::mapping_log_test

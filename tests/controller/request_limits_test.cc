@@ -12,7 +12,7 @@
 #include "store/supervisor_server.h"
 #include "zinnia/slice.pb.h"
 
-namespace zinnia {
+namespace zinnia::request_limits_test {
 namespace {
 
 using testing::AllOf;
@@ -114,4 +114,4 @@ TEST_F(RequestLimitsTest, AnExceptionOnTheLoopFailsOnlyItsRequest) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::request_limits_test

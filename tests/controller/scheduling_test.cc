@@ -8,7 +8,7 @@
 
 #include "controller/http_server.h"
 
-namespace zinnia {
+namespace zinnia::scheduling_test {
 namespace {
 
 TEST(Scheduling, AReservedRouteAnswersWhileEverySharedThreadWaits) {
@@ -40,4 +40,4 @@ TEST(Scheduling, AReservedRouteAnswersWhileEverySharedThreadWaits) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::scheduling_test

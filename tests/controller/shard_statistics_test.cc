@@ -3,7 +3,7 @@
 #include <google/protobuf/text_format.h>
 #include <gtest/gtest.h>
 
-namespace zinnia {
+namespace zinnia::shard_statistics_test {
 namespace {
 
 proto::SliceStatistics group_statistics(const std::string& text) {
@@ -50,4 +50,4 @@ TEST(ShardStatistics, SumIsAbsentWithoutAnyOneShard) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::shard_statistics_test

@@ -5,7 +5,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-namespace zinnia {
+namespace zinnia::store_feed_test {
 namespace {
 
 using testing::ElementsAre;
@@ -59,4 +59,4 @@ TEST_F(StoreFeedTest, ATurnEndsBetweenTransactions) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::store_feed_test

@@ -9,7 +9,7 @@
 
 #include "base/protocol.h"
 
-namespace zinnia {
+namespace zinnia::switch_server_test {
 namespace {
 
 using testing::ElementsAre;
@@ -156,4 +156,4 @@ TEST_F(SwitchServerTest, KeepsAConnectionWhileALongHelloArrives) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::switch_server_test

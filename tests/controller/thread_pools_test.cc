@@ -13,7 +13,7 @@
 #include "controller/http_server.h"
 #include "controller/thread_pool.h"
 
-namespace zinnia {
+namespace zinnia::thread_pools_test {
 namespace {
 
 // Until the result is destroyed, the stack of a new thread exceeds the address space.
@@ -113,4 +113,4 @@ TEST(ThreadPoolsTest, ClientsAreServedInRoundRobinOrder) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::thread_pools_test

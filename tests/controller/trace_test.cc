@@ -7,7 +7,7 @@
 #include "controller/inspection.h"
 #include "reconciler/state/records.h"
 
-namespace zinnia {
+namespace zinnia::trace_test {
 namespace {
 
 // Delivers only the snapshots that the test passes to `handlers`, and completes no request.
@@ -84,4 +84,4 @@ TEST(TraceTest, UsesOneVersionOfASliceWhoseAttachmentIsBeingReplaced) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::trace_test

@@ -4,7 +4,7 @@
 #include "function/nat/nat_log.h"
 #include "function/pipeline_fixture.h"
 
-namespace zinnia {
+namespace zinnia::arrival_time_test {
 namespace {
 
 class ArrivalTimeTest : public testing::Test {
@@ -357,4 +357,4 @@ TEST_P(DelayedReleaseTest, TheLogAndThePortHoldUseTheTimeOfTheRelease) {
 INSTANTIATE_TEST_SUITE_P(Nat, DelayedReleaseTest, testing::Bool());
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::arrival_time_test

@@ -8,7 +8,7 @@
 
 #include "packet/frame_builder.h"
 
-namespace zinnia {
+namespace zinnia::classifier_test {
 namespace {
 
 bool matches_rule(const Rule& rule, const FrameSpec& spec, Side side) {
@@ -125,4 +125,4 @@ TEST(ClassifierTest, EveryCombinationOfWildcardsAgreesWithALinearScan) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::classifier_test

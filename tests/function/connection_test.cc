@@ -7,7 +7,7 @@
 #include "function/common/tcp_tracker.h"
 #include "packet/frame_builder.h"
 
-namespace zinnia {
+namespace zinnia::connection_test {
 namespace {
 
 constexpr Side kClient = Side::kInside;
@@ -125,4 +125,4 @@ TEST_F(ConnectionTest, RestartedHostsReuseAnOpenTuple) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::connection_test

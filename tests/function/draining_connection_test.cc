@@ -5,7 +5,7 @@
 #include "packet/reply.h"
 #include "state/raw_table.h"
 
-namespace zinnia {
+namespace zinnia::draining_connection_test {
 namespace {
 
 class DrainingConnectionTest : public testing::Test {
@@ -128,4 +128,4 @@ TEST_F(Level2ConnectionTest, TheFirstWriteAtLevel3MovesItsMacAddresses) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::draining_connection_test

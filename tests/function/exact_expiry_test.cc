@@ -2,7 +2,7 @@
 #include "function/forwarding_fixture.h"
 #include "state/table_section.h"
 
-namespace zinnia {
+namespace zinnia::exact_expiry_test {
 namespace {
 
 constexpr int kFlowCount = 1000;
@@ -90,4 +90,4 @@ INSTANTIATE_TEST_SUITE_P(
     [](const auto& test) { return test.param.name; });
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::exact_expiry_test

@@ -3,7 +3,7 @@
 #include "function/pipeline_fixture.h"
 #include "packet/rewrite.h"
 
-namespace zinnia {
+namespace zinnia::firewall_test {
 namespace {
 
 constexpr uint8_t kSynAck = kTcpSyn | kTcpAck;
@@ -234,4 +234,4 @@ TEST_P(FirewallTest, RuleChangeAffectsNewFlowsOnly) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::firewall_test

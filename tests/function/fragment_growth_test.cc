@@ -3,7 +3,7 @@
 #include "packet/fragment.h"
 #include "packet/ip_options.h"
 
-namespace zinnia {
+namespace zinnia::fragment_growth_test {
 namespace {
 
 constexpr size_t kIpv6Offset = 14;
@@ -84,4 +84,4 @@ TEST(FragmentGrowthTest, Ipv4OptionsOfTheFirstFragmentAreNotRepeated) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::fragment_growth_test

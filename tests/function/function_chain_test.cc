@@ -4,7 +4,7 @@
 
 #include <functional>
 
-namespace zinnia {
+namespace zinnia::function_chain_test {
 namespace {
 
 using testing::ElementsAre;
@@ -105,4 +105,4 @@ TEST_F(FunctionChainTest, LoopsAndUnlinkedPortsAreCountedDrops) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::function_chain_test

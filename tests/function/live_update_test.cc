@@ -8,7 +8,7 @@
 #include "function/router/router_settings.h"
 #include "packet/fragment.h"
 
-namespace zinnia {
+namespace zinnia::live_update_test {
 namespace {
 
 class LiveUpdateTest : public testing::Test, public TestVSwitch {
@@ -110,4 +110,4 @@ TEST_F(LiveUpdateTest, InsertingARouterPortKeepsWaitingFragments) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::live_update_test

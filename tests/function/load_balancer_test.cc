@@ -9,7 +9,7 @@
 #include "function/validation.h"
 #include "packet/ip_address.h"
 
-namespace zinnia {
+namespace zinnia::load_balancer_test {
 namespace {
 
 using testing::ElementsAre;
@@ -343,4 +343,4 @@ TEST_F(LoadBalancerTest, ErrorsNameTheField) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::load_balancer_test

@@ -5,7 +5,7 @@
 #include "base/state_loss_count.h"
 #include "function/forwarding_fixture.h"
 
-namespace zinnia {
+namespace zinnia::misdelivery_test {
 namespace {
 
 std::string format_subscriber(int index) {
@@ -484,4 +484,4 @@ TEST(RenumberedNatTest, ASubscriberGetsAnAddressOfItsShardAfterASplit) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::misdelivery_test

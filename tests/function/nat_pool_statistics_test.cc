@@ -1,6 +1,6 @@
 #include "function/forwarding_fixture.h"
 
-namespace zinnia {
+namespace zinnia::nat_pool_statistics_test {
 namespace {
 
 // OPS-941: the alert for exhausted ports compares these two counters.
@@ -20,4 +20,4 @@ TEST(NatPoolStatisticsTest, AnExhaustedNatHasAMappingForEachPortOfItsPool) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::nat_pool_statistics_test

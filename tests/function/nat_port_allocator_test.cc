@@ -2,7 +2,7 @@
 
 #include "function/forwarding_fixture.h"
 
-namespace zinnia {
+namespace zinnia::nat_port_allocator_test {
 namespace {
 
 // The allocator draws once in each block, so it must exclude the static ports beforehand.
@@ -23,4 +23,4 @@ TEST(NatPortAllocatorTest, OneDrawFindsTheOnlyPortThatNoStaticMappingReserves) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::nat_port_allocator_test

@@ -14,7 +14,7 @@
 #include "packet/reply.h"
 #include "packet/rewrite.h"
 
-namespace zinnia {
+namespace zinnia::nat_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -464,4 +464,4 @@ TEST(NatTcpStateTest, IsEstablishedWithBothAcknowledgementsWithoutResetOrBothFin
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::nat_test

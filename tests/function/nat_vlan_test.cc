@@ -3,7 +3,7 @@
 #include "function/forwarding_fixture.h"
 #include "function/nat/nat_log.h"
 
-namespace zinnia {
+namespace zinnia::nat_vlan_test {
 namespace {
 
 class NatVlanTest : public testing::Test {
@@ -120,4 +120,4 @@ INSTANTIATE_TEST_SUITE_P(Protocols, SeparateVlansTest,
                          [](const auto& test) { return std::to_string(test.param.protocol); });
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::nat_vlan_test

@@ -1,7 +1,7 @@
 // SYNs and their answers on a tuple that the firewall already tracks.
 #include "function/pipeline_fixture.h"
 
-namespace zinnia {
+namespace zinnia::new_syn_test {
 namespace {
 
 constexpr uint8_t kSynAck = kTcpSyn | kTcpAck;
@@ -82,4 +82,4 @@ TEST_F(NewSynTest, AHandshakeInsideTheFormerWindowsInheritsNoFin) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::new_syn_test

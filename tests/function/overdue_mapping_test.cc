@@ -2,7 +2,7 @@
 
 #include "function/forwarding_fixture.h"
 
-namespace zinnia {
+namespace zinnia::overdue_mapping_test {
 namespace {
 
 // FN-712
@@ -67,4 +67,4 @@ TEST_F(OverdueMappingTest, KnownBugSeveralOverdueSessionsAdmitANewTcpConnection)
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::overdue_mapping_test

@@ -3,7 +3,7 @@
 #include "function/pipeline_fixture.h"
 #include "function/validation.h"
 
-namespace zinnia {
+namespace zinnia::pipeline_test {
 namespace {
 
 const std::string kFirewall =
@@ -115,4 +115,4 @@ TEST(ValidationTest, NamesTheFieldAndTheCause) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::pipeline_test

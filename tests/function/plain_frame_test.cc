@@ -7,7 +7,7 @@
 #include "function/forwarding_fixture.h"
 #include "packet/ip_address.h"
 
-namespace zinnia {
+namespace zinnia::plain_frame_test {
 namespace {
 
 constexpr size_t kTagOffset = 12;
@@ -82,4 +82,4 @@ INSTANTIATE_TEST_SUITE_P(
     [](const auto& info) { return info.index == 0 ? "Firewall" : "Nat"; });
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::plain_frame_test

@@ -2,7 +2,7 @@
 
 #include "function/pipeline_fixture.h"
 
-namespace zinnia {
+namespace zinnia::policer_test {
 namespace {
 
 class PolicerTest : public ::testing::Test {
@@ -112,4 +112,4 @@ TEST_F(PolicerTest, RefusesSettingsWithoutEffect) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::policer_test

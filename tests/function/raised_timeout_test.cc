@@ -3,7 +3,7 @@
 
 #include "function/forwarding_fixture.h"
 
-namespace zinnia {
+namespace zinnia::raised_timeout_test {
 namespace {
 
 // The parameter is a function whose timeout for the default FrameSpec is the text's argument.
@@ -203,4 +203,4 @@ TEST(RaisedTimeoutScopeTest, EntriesOfOtherTimeoutsExpireOnTime) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::raised_timeout_test

@@ -2,7 +2,7 @@
 #include "function/router/router_settings.h"
 #include "packet/fragment.h"
 
-namespace zinnia {
+namespace zinnia::refragmentation_test {
 namespace {
 
 constexpr size_t kNetworkOffset = 14;
@@ -101,4 +101,4 @@ TEST(RefragmentationTest, ASmallMtuDoesNotMultiplyTheOutputsOfABatch) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::refragmentation_test

@@ -1,7 +1,7 @@
 // The firewall rules that admit router advertisements and ICMPv6 redirects.
 #include "function/pipeline_fixture.h"
 
-namespace zinnia {
+namespace zinnia::route_control_test {
 namespace {
 
 constexpr uint8_t kEchoRequestType = 128;
@@ -36,4 +36,4 @@ TEST(RouteControlTest, AnIcmpRuleAdmitsItOnlyWithALinkLocalSource) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::route_control_test

@@ -6,7 +6,7 @@
 #include "function/router/route_table.h"
 #include "function/router/router_settings.h"
 
-namespace zinnia {
+namespace zinnia::router_test {
 namespace {
 
 using testing::ElementsAre;
@@ -130,4 +130,4 @@ TEST(RouterTest, ErrorsNameTheField) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::router_test

@@ -5,7 +5,7 @@
 #include "function/nat/nat_log.h"
 #include "packet/reply.h"
 
-namespace zinnia {
+namespace zinnia::state_bounds_test {
 namespace {
 
 TEST(ExpiryBoundTest, NatAndLoadBalancerEntriesExpireOnTime) {
@@ -129,4 +129,4 @@ TEST(RuleNameBoundTest, StatisticsReportALongNameByItsIndex) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::state_bounds_test

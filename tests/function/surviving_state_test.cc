@@ -5,7 +5,7 @@
 #include "function/router/router_settings.h"
 #include "packet/fragment.h"
 
-namespace zinnia {
+namespace zinnia::surviving_state_test {
 namespace {
 
 proto::VSwitchConfig make_config(bool has_router) {
@@ -108,4 +108,4 @@ TEST(SurvivingStateTest, ShardsAndVersionsShareTheCompiledFunctionsThatAreEqual)
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::surviving_state_test

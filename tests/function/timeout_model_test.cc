@@ -6,7 +6,7 @@
 
 #include "function/forwarding_fixture.h"
 
-namespace zinnia {
+namespace zinnia::timeout_model_test {
 namespace {
 
 constexpr int kFlowCount = 40;
@@ -252,4 +252,4 @@ INSTANTIATE_TEST_SUITE_P(
     [](const auto& test) { return test.param.substr(0, test.param.find(' ')); });
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::timeout_model_test

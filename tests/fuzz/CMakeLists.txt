@@ -1,3 +1,6 @@
+# Each target defines run_input and make_seeds.
+file(GLOB targets CONFIGURE_DEPENDS *_target.cc)
+set_source_files_properties(${targets} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 zinnia_add_test(fuzz unit zinnia_switch)
 target_sources(fuzz_test PRIVATE ../node/test_fabric.cc
                ../gateway/test_gateway.cc ../link/test_network.cc)

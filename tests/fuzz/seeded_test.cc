@@ -5,7 +5,7 @@
 
 #include "fuzz/fuzz_target.h"
 
-namespace zinnia::fuzz {
+namespace zinnia::fuzz::seeded_test {
 namespace {
 
 void mutate_input(ByteVector& input, std::mt19937& random) {
@@ -45,4 +45,4 @@ INSTANTIATE_TEST_SUITE_P(Targets, SeededTest,
                          [](const auto& info) { return std::string(info.param->name); });
 
 }  // namespace
-}  // namespace zinnia::fuzz
+}  // namespace zinnia::fuzz::seeded_test

@@ -3,7 +3,7 @@
 #include "gateway/core/anycast_route.h"
 #include "gateway/test_gateway.h"
 
-namespace zinnia {
+namespace zinnia::anycast_silence_test {
 namespace {
 
 class PortlessHost : public PortHost {
@@ -39,4 +39,4 @@ TEST(AnycastRoute, APauseBetweenBurstsDoesNotShowAnIgnoredRoute) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::anycast_silence_test

@@ -6,7 +6,7 @@
 #include "packet/frame_builder.h"
 #include "packet/traffic_class.h"
 
-namespace zinnia {
+namespace zinnia::flow_class_test {
 namespace {
 
 // Four flows have a backlog of 400 frames each. Returns how many of the first 400 frames belong to
@@ -50,4 +50,4 @@ TEST(FlowClass, ChangesWhileTheBacklogDrains) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::flow_class_test

@@ -4,7 +4,7 @@
 
 #include "zinnia/restart.pb.h"
 
-namespace zinnia {
+namespace zinnia::ingress_policer_test {
 namespace {
 
 // A contract of 1,000 packets/s, with a burst of 400.
@@ -168,4 +168,4 @@ TEST_P(UpdatedPolicerTest, GivesAnIdleTenantOnlyTheNewBurst) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::ingress_policer_test

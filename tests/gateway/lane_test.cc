@@ -6,7 +6,7 @@
 #include "gateway/test_gateway.h"
 #include "link/lane_marker.h"
 
-namespace zinnia {
+namespace zinnia::lane_test {
 namespace {
 
 using proto::LaneMap;
@@ -491,4 +491,4 @@ TEST_F(LaneRateTest, RateThatIsUnusedAfterALaneChangeAdmitsHeldFrames) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::lane_test

@@ -3,7 +3,7 @@
 
 #include "gateway/test_gateway.h"
 
-namespace zinnia {
+namespace zinnia::lane_usage_test {
 namespace {
 
 // Starts one of two lanes that share a contract of 1,000 packets/s.
@@ -56,4 +56,4 @@ TEST(LaneUsage, ExcludesTheBacklogOfAStall) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::lane_usage_test

@@ -4,7 +4,7 @@
 
 #include "gateway/test_gateway.h"
 
-namespace zinnia {
+namespace zinnia::lowered_limit_test {
 namespace {
 
 class LoweredLimitTest : public testing::Test, public TestGateway {
@@ -102,4 +102,4 @@ TEST_F(LoweredLimitTest, AFloodOfAnOverloadedGatewayDelaysItByAtMostASecond) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::lowered_limit_test

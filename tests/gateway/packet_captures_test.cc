@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia {
+namespace zinnia::packet_captures_test {
 namespace {
 
 using proto::CaptureRequest;
@@ -29,4 +29,4 @@ TEST(PacketCapturesTest, AFinishedCaptureAnswersWhileOthersStartAndFinish) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::packet_captures_test

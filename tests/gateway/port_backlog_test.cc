@@ -3,7 +3,7 @@
 
 #include "gateway/test_gateway.h"
 
-namespace zinnia {
+namespace zinnia::port_backlog_test {
 namespace {
 
 class PortBacklogTest : public testing::Test, public TestGateway {
@@ -46,4 +46,4 @@ TEST_F(PortBacklogTest, DoesNotWaitForAUnixClient) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::port_backlog_test

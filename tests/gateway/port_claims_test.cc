@@ -4,7 +4,7 @@
 
 #include "gateway/test_gateway.h"
 
-namespace zinnia {
+namespace zinnia::port_claims_test {
 namespace {
 
 // GW-1200
@@ -38,4 +38,4 @@ TEST(SourcePortOwnership, NoFrameOvertakesTheClaimOfAnExpiredPort) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::port_claims_test

@@ -3,7 +3,7 @@
 
 #include "gateway/test_gateway.h"
 
-namespace zinnia {
+namespace zinnia::port_identity_test {
 namespace {
 
 class PortIdentityTest : public testing::Test, public TestGateway {
@@ -58,4 +58,4 @@ TEST_F(PortIdentityTest, AnotherAddressClosesThePort) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::port_identity_test

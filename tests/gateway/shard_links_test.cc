@@ -6,7 +6,7 @@
 #include "link/fragment_recall.h"
 #include "zinnia/restart.pb.h"
 
-namespace zinnia {
+namespace zinnia::shard_links_test {
 namespace {
 
 using testing::ElementsAre;
@@ -288,4 +288,4 @@ TEST_F(CancelledDrainTest, AMoveReleasesNoFrameBeforeTheRecallHasEnded) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::shard_links_test

@@ -5,7 +5,7 @@
 #include <latch>
 #include <vector>
 
-namespace zinnia::lab {
+namespace zinnia::lab::concurrency_test {
 namespace {
 
 TEST(ConcurrencyTest, RunsEachTaskOnceOnAllThreads) {
@@ -33,4 +33,4 @@ TEST(ConcurrencyTest, StartsNoTaskAfterAnError) {
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::concurrency_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia::lab {
+namespace zinnia::lab::config_monitor_test {
 namespace {
 
 proto::SliceView make_view(uint64_t id, uint64_t generation, uint64_t first_version,
@@ -51,4 +51,4 @@ TEST(ConfigMonitorTest, AnUpdateExplainsOnlyTheVSwitchThatItChanges) {
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::config_monitor_test

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace zinnia::lab {
+namespace zinnia::lab::cpu_reservation_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -41,4 +41,4 @@ TEST(CpuReservationTest, ReservesNothingWhenCpuSetsOverlap) {
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::cpu_reservation_test

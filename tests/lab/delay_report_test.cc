@@ -5,7 +5,7 @@
 #include "lab/report.h"
 #include "traffic/synthetic_stream.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::delay_report_test {
 namespace {
 
 // A run of 60 s with a delay of 1 ms until its first event, at 2 s.
@@ -165,4 +165,4 @@ TEST_F(DelayReportTest, OnlyThePropagationDelayOfTheRequestedPlacementRaisesTheB
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::delay_report_test

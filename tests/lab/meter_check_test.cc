@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia::lab {
+namespace zinnia::lab::meter_check_test {
 namespace {
 
 uint64_t count_violations(uint64_t metered_count, uint64_t undelivered_count) {
@@ -26,4 +26,4 @@ TEST(MeterCheck, OnlyAFlowsOwnLossesExcuseItsMeter) {
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::meter_check_test

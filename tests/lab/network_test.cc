@@ -13,7 +13,7 @@
 #include "lab/scenario.h"
 #include "lab/wait.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::network_test {
 namespace {
 
 namespace asio = boost::asio;
@@ -140,4 +140,4 @@ TEST_F(NetworkTest, TheTcpProxyIdentifiesItsClientAndHoldsDataDuringAPartition) 
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::network_test

@@ -4,7 +4,7 @@
 #include "lab/html_report.h"
 #include "traffic/synthetic_stream.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::partial_run_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -47,4 +47,4 @@ TEST(PartialRunTest, ThePlotShowsTheWholeOutageOfAnUnrepairedFault) {
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::partial_run_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia::lab {
+namespace zinnia::lab::placement_report_test {
 namespace {
 
 // For a site whose switches can each use 500 flows, and a vswitch with three replicas.
@@ -38,4 +38,4 @@ TEST(LowerBoundTest, TheDemandMustFitAfterTheLossOfTheFullestMachine) {
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::placement_report_test

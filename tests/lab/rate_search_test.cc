@@ -4,7 +4,7 @@
 
 #include "lab/report.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::rate_search_test {
 namespace {
 
 // Searches from 1,000 to 16,000 packets/s. `overload` edits the reports of trials above 5,000.
@@ -52,4 +52,4 @@ TEST(RateSearchTest, ADuplicateUnderOverloadFailsTheSearch) {
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::rate_search_test

@@ -5,7 +5,7 @@
 
 #include "config/json_message.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::report_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -338,4 +338,4 @@ TEST_F(ReportTest, AGeneratorThatDroppedPacketsInvalidatesTheRun) {
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::report_test

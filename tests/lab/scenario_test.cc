@@ -1,4 +1,5 @@
 #include "lab/scenario.h"
+#include "paths/paths.h"
 
 #include <absl/strings/str_cat.h>
 #include <gmock/gmock.h>
@@ -6,7 +7,7 @@
 
 #include <filesystem>
 
-namespace zinnia::lab {
+namespace zinnia::lab::scenario_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -37,7 +38,7 @@ std::string get_parse_error(const std::string& text) {
 TEST(ScenarioTest, EveryScenarioInTheRepositoryIsValid) {
   int file_count = 0;
   for (const auto& entry :
-       std::filesystem::recursive_directory_iterator(ZINNIA_SOURCE_DIRECTORY "/scenarios")) {
+       std::filesystem::recursive_directory_iterator(get_source_path("scenarios"))) {
     if (entry.path().extension() == ".yaml") {
       EXPECT_EQ(load_scenario(entry.path()).status(), absl::OkStatus());
       ++file_count;
@@ -127,4 +128,4 @@ TEST(ScenarioTest, CpuSetsIndexTheAllowedCpus) {
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::scenario_test

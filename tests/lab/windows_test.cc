@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-namespace zinnia::lab {
+namespace zinnia::lab::windows_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -46,4 +46,4 @@ TEST(WindowsTest, ControlsOfOverlappingMovesOverlapAlikeAndAvoidFaults) {
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::windows_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia {
+namespace zinnia::activity_meter_test {
 namespace {
 
 // Records a batch of `packet_count` packets every 100 us for `duration`, and advances `now`.
@@ -66,4 +66,4 @@ TEST(ActivityMeter, UrgentWorkCountsAtOnceAndForAtLeastOneWindow) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::activity_meter_test

@@ -9,7 +9,7 @@
 
 #include "tunnel/congestion/background_control.h"
 
-namespace zinnia {
+namespace zinnia::background_copy_test {
 namespace {
 
 constexpr uint64_t kSegmentSize = 1400;
@@ -137,4 +137,4 @@ TEST(BackgroundCopyTest, ReachesTheRateOfAFastLinkInFewRoundTrips) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::background_copy_test

@@ -6,7 +6,7 @@
 
 #include <random>
 
-namespace zinnia {
+namespace zinnia::byte_queue_test {
 namespace {
 
 TEST(ByteQueue, ReturnsRecordsAcrossPagesAndFreesEveryPage) {
@@ -39,4 +39,4 @@ TEST(ByteQueue, HoldsNoPagesForAGap) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::byte_queue_test

@@ -4,7 +4,7 @@
 
 #include "link/test_network.h"
 
-namespace zinnia {
+namespace zinnia::capacity_prover_test {
 namespace {
 
 using enum CapacityVerdict::State;
@@ -203,4 +203,4 @@ INSTANTIATE_TEST_SUITE_P(Paths, StalledReceiverTest,
                          testing::Values(std::tuple{100, 1000}, std::tuple{40'000, 200}));
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::capacity_prover_test

@@ -6,7 +6,7 @@
 #include "link/test_stream.h"
 #include "zinnia/restart.pb.h"
 
-namespace zinnia {
+namespace zinnia::detour_test {
 namespace {
 
 using testing::ElementsAre;
@@ -363,4 +363,4 @@ TEST_F(DetourTest, RelayCannotReadMessages) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::detour_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia {
+namespace zinnia::interactive_control_test {
 namespace {
 
 constexpr uint64_t kMebibyte = 1 << 20;
@@ -100,4 +100,4 @@ TEST_F(InteractiveControlTest, PacesALongPathAndNotAShortOne) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::interactive_control_test

@@ -4,7 +4,7 @@
 
 #include <random>
 
-namespace zinnia {
+namespace zinnia::link_header_test {
 namespace {
 
 TEST(LinkHeader, KeepsWordsOfEverySizeAndRejectsTruncation) {
@@ -32,4 +32,4 @@ TEST(LinkHeader, KeepsWordsOfEverySizeAndRejectsTruncation) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::link_header_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia {
+namespace zinnia::link_port_test {
 namespace {
 
 constexpr EndpointId kPeerId = 2;
@@ -78,4 +78,4 @@ TEST_F(CoalescingTest, DoesNotHoldALargeSend) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::link_port_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia {
+namespace zinnia::link_receiver_test {
 namespace {
 
 class LinkReceiverTest : public testing::Test {
@@ -109,4 +109,4 @@ TEST_F(LinkReceiverTest, InputFromAVSwitchIsAlwaysProtected) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::link_receiver_test

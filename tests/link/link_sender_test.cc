@@ -4,7 +4,7 @@
 
 #include "link/limited_allocator.h"
 
-namespace zinnia {
+namespace zinnia::link_sender_test {
 namespace {
 
 class LinkSenderTest : public testing::Test {
@@ -179,4 +179,4 @@ TEST_F(RelayDeadlineTest, IsPostponedOnlyByProgress) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::link_sender_test

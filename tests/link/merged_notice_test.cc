@@ -2,7 +2,7 @@
 
 #include "link/time/arrival_times.h"
 
-namespace zinnia {
+namespace zinnia::merged_notice_test {
 namespace {
 
 // A router merges its inputs, so a site's backlog can follow another site's new packet.
@@ -21,4 +21,4 @@ TEST(OutputArrivalsTest, ABacklogBehindANewPacketIsAnnounced) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::merged_notice_test

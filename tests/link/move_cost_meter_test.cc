@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia {
+namespace zinnia::move_cost_meter_test {
 namespace {
 
 class MoveCostMeterTest : public testing::Test {
@@ -39,4 +39,4 @@ TEST_F(MoveCostMeterTest, IgnoresARateThatFallsBetweenMoves) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::move_cost_meter_test

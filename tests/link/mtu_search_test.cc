@@ -2,7 +2,7 @@
 
 #include "link/test_network.h"
 
-namespace zinnia {
+namespace zinnia::mtu_search_test {
 namespace {
 
 // Switch 0 fills a datagram for switch 1 every 500 us.
@@ -67,4 +67,4 @@ TEST_F(MtuSearchTest, RandomLossRarelyLowersTheSize) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::mtu_search_test

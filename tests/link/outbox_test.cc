@@ -4,7 +4,7 @@
 
 #include <optional>
 
-namespace zinnia {
+namespace zinnia::outbox_test {
 namespace {
 
 // Fills several datagrams with the messages of two slices, and then destroys their ciphers.
@@ -60,4 +60,4 @@ TEST(OutboxTest, UnsentFramesOwnTheirKeys) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::outbox_test

@@ -4,7 +4,7 @@
 
 #include "link/test_network.h"
 
-namespace zinnia {
+namespace zinnia::peer_monitor_test {
 namespace {
 
 class PeerMonitorTest : public testing::Test {
@@ -249,4 +249,4 @@ TEST_F(PeerMonitorTest, PeerThatNeverAnswersIsUnknownAndThenUnreachable) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::peer_monitor_test

@@ -5,7 +5,7 @@
 #include <random>
 #include <set>
 
-namespace zinnia {
+namespace zinnia::replay_window_test {
 namespace {
 
 TEST(ReplayWindow, AcceptsEachReorderedNonceOnce) {
@@ -20,4 +20,4 @@ TEST(ReplayWindow, AcceptsEachReorderedNonceOnce) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::replay_window_test

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-namespace zinnia {
+namespace zinnia::scheduler_test {
 namespace {
 
 // A task that is always ready, and costs `turn_cost` in each turn.
@@ -68,4 +68,4 @@ TEST(Scheduler, ForgetsADeferredTaskThatIsDestroyed) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::scheduler_test

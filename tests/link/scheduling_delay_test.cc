@@ -3,7 +3,7 @@
 #include "runtime/scheduler.h"
 #include "tunnel/congestion/background_control.h"
 
-namespace zinnia {
+namespace zinnia::scheduling_delay_test {
 namespace {
 
 TEST(SchedulingDelayTest, RepeatedLatenessCountsAndOneStallDoesNot) {
@@ -41,4 +41,4 @@ TEST(SchedulingDelayTest, WidensTheBackgroundWindowUntilALoss) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::scheduling_delay_test

@@ -3,7 +3,7 @@
 
 #include "link/test_network.h"
 
-namespace zinnia {
+namespace zinnia::session_test {
 namespace {
 
 using testing::ElementsAre;
@@ -185,4 +185,4 @@ TEST(FrameKeysTest, KeyChangesAtItsUsageLimitAndReorderedFramesStillDecrypt) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::session_test

@@ -7,7 +7,7 @@
 
 #include "link/test_stream.h"
 
-namespace zinnia {
+namespace zinnia::shared_path_test {
 namespace {
 
 constexpr size_t kPairCount = 20;
@@ -363,4 +363,4 @@ TEST_F(SharedPathTest, LostRepairsOfAdoptedBytesReduceTheWindow) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::shared_path_test

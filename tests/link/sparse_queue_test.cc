@@ -4,7 +4,7 @@
 
 #include <random>
 
-namespace zinnia {
+namespace zinnia::sparse_queue_test {
 namespace {
 
 // Not a divisor of the page size.
@@ -84,4 +84,4 @@ TEST_P(SparseQueueTest, MatchesAModelUnderRandomOperations) {
 INSTANTIATE_TEST_SUITE_P(Seeds, SparseQueueTest, testing::Range(0U, 3U));
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::sparse_queue_test

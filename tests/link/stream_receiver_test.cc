@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-namespace zinnia {
+namespace zinnia::stream_receiver_test {
 namespace {
 
 using testing::ElementsAre;
@@ -96,4 +96,4 @@ TEST_F(StreamReceiverTest, DiscardsBytesAboveTheWindow) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::stream_receiver_test

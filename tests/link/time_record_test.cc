@@ -4,7 +4,7 @@
 
 #include <random>
 
-namespace zinnia {
+namespace zinnia::time_record_test {
 namespace {
 
 TEST(TimeRecord, EncodingOnlyWidensTheBounds) {
@@ -42,4 +42,4 @@ TEST(TimeRecord, OtherControlRecordsAreNotParsed) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::time_record_test

@@ -6,7 +6,7 @@
 #include <map>
 #include <random>
 
-namespace zinnia {
+namespace zinnia::timer_heap_test {
 namespace {
 
 TEST(TimerHeap, ReturnsTheEarliestTimerAfterRandomChanges) {
@@ -35,4 +35,4 @@ TEST(TimerHeap, ReturnsTheEarliestTimerAfterRandomChanges) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::timer_heap_test

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <random>
 
-namespace zinnia {
+namespace zinnia::vaes_gcm_test {
 namespace {
 
 using Block = VaesGcm::Block;
@@ -84,4 +84,4 @@ TEST_F(VaesGcmTest, MatchesOpenSslUpToTheLargestDatagram) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::vaes_gcm_test

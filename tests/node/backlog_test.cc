@@ -5,7 +5,7 @@
 
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::backlog_test {
 namespace {
 
 class BacklogDrainTest : public testing::Test {
@@ -58,4 +58,4 @@ TEST_F(BacklogDrainTest, ShallowQueueRarelyOverflows) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::backlog_test

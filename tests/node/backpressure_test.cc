@@ -4,7 +4,7 @@
 #include "node/test_fabric.h"
 #include "packet/frame_builder.h"
 
-namespace zinnia {
+namespace zinnia::backpressure_test {
 namespace {
 
 constexpr EndpointId kInsideId = TestFabric::kIngressId;
@@ -96,4 +96,4 @@ TEST_F(BackpressureTest, RepliesToABlockedPortDoNotStopItsInput) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::backpressure_test

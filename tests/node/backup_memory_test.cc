@@ -3,7 +3,7 @@
 
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::backup_memory_test {
 namespace {
 
 TEST(BackupMemoryTest, ABlockedRouterPortStopsAtTheCapacityOfABackup) {
@@ -27,4 +27,4 @@ TEST(BackupMemoryTest, ABlockedRouterPortStopsAtTheCapacityOfABackup) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::backup_memory_test

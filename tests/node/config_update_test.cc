@@ -3,7 +3,7 @@
 
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::config_update_test {
 namespace {
 
 class ConfigUpdateTest : public ::testing::Test {
@@ -77,4 +77,4 @@ TEST_F(ConfigUpdateTest, ANewPrimaryCompletesTheUpdateWithoutItsPredecessor) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::config_update_test

@@ -6,7 +6,7 @@
 #include "packet/frame_builder.h"
 #include "packet/reply.h"
 
-namespace zinnia {
+namespace zinnia::control_frame_test {
 namespace {
 
 // The backend is behind the ingress, answers every check, and may miss one.
@@ -151,4 +151,4 @@ TEST_P(NeighborMessageRateTest, DataPassesWhileTheyOverflowTheQueue) {
 INSTANTIATE_TEST_SUITE_P(IsIpv6, NeighborMessageRateTest, testing::Bool());
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::control_frame_test

@@ -6,7 +6,7 @@
 
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::cpu_contention_test {
 namespace {
 
 constexpr unsigned kAllNodes = ~0U;
@@ -101,4 +101,4 @@ TEST(PathCheck, ProvenPathsOfAnUnarmedMoveAreProbedRarely) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::cpu_contention_test

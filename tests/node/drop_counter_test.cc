@@ -2,7 +2,7 @@
 
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::drop_counter_test {
 namespace {
 
 uint64_t count_policy_drops(const TestFabric& fabric) {
@@ -44,4 +44,4 @@ TEST(DropCounterTest, APacketThatADeposedPrimaryAndItsSuccessorDropCountsOnce) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::drop_counter_test

@@ -4,7 +4,7 @@
 
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::endpoint_registry_test {
 namespace {
 
 class SilentHost : public Host {
@@ -118,4 +118,4 @@ TEST_F(EndpointRegistryTest, DeletionFreesTheCountersAndIsFinal) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::endpoint_registry_test

@@ -5,7 +5,7 @@
 
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::feature_level_test {
 namespace {
 
 class FeatureLevelTest : public testing::Test {
@@ -54,4 +54,4 @@ TEST_F(FeatureLevelTest, TheLevelFallsOnlyOnASwitchWithoutEndpoints) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::feature_level_test

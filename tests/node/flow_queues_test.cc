@@ -9,7 +9,7 @@
 #include "packet/frame_builder.h"
 #include "packet/traffic_class.h"
 
-namespace zinnia {
+namespace zinnia::flow_queues_test {
 namespace {
 
 constexpr uint8_t kExpeditedForwarding = 46 << 2;
@@ -268,4 +268,4 @@ TEST(PriorityClass, GetsNoMoreThanTheContractAndTwoBursts) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::flow_queues_test

@@ -6,7 +6,7 @@
 
 #include "node/wide_fabric.h"
 
-namespace zinnia {
+namespace zinnia::frame_dispatcher_test {
 namespace {
 
 constexpr size_t kSliceCount = 200;
@@ -84,4 +84,4 @@ TEST_F(FrameDispatcherTest, DeliversThinAndHeavySlicesWithoutDropsOrRetransmissi
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::frame_dispatcher_test

@@ -2,7 +2,7 @@
 
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::function_fault_test {
 namespace {
 
 using enum FunctionGuard::Outcome;
@@ -88,4 +88,4 @@ TEST_F(FunctionFaultTest, TimersThatFaultAreUndoneAndRetriedOnceASecond) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::function_fault_test

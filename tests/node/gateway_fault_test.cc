@@ -6,7 +6,7 @@
 #include "link/link_end.h"
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::gateway_fault_test {
 namespace {
 
 constexpr EndpointId kFloatingId = TestFabric::kIngressId;
@@ -485,4 +485,4 @@ TEST_F(GatewayFaultTest, ATakeoverKeepsTheOutputsThatWereNeverSentToTheLostGatew
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::gateway_fault_test

@@ -4,7 +4,7 @@
 #include "node/test_fabric.h"
 #include "tunnel/wire.h"
 
-namespace zinnia {
+namespace zinnia::gateway_restart_test {
 namespace {
 
 class GatewayRestartTest : public testing::TestWithParam<uint64_t> {
@@ -105,4 +105,4 @@ TEST_P(GatewayRestartTest, FindsAndSuppliesANewPrimary) {
 INSTANTIATE_TEST_SUITE_P(Seeds, GatewayRestartTest, testing::Range<uint64_t>(1, 4));
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::gateway_restart_test

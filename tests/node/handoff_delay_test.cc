@@ -2,7 +2,7 @@
 
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::handoff_delay_test {
 namespace {
 
 // The parameters are the packets' size, and their number in each 10 us.
@@ -40,4 +40,4 @@ INSTANTIATE_TEST_SUITE_P(Rates, HandoffDelayTest,
                          testing::Values(std::pair(64, 1), std::pair(350, 9), std::pair(1400, 4)));
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::handoff_delay_test

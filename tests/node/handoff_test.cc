@@ -3,7 +3,7 @@
 
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::handoff_test {
 namespace {
 
 // The most packets that are inside the fabric at once until `condition` holds.
@@ -50,4 +50,4 @@ TEST(Handoff, AnIdleLearnerRepeatsALostReportOfItsCompletion) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::handoff_test

@@ -7,7 +7,7 @@
 #include "packet/frame_builder.h"
 #include "packet/traffic_class.h"
 
-namespace zinnia {
+namespace zinnia::ingress_queue_test {
 namespace {
 
 constexpr Duration kTick = 500us;
@@ -407,4 +407,4 @@ TEST_F(IngressQueueTest, ARestartInPlaceKeepsTheWaitingFrames) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::ingress_queue_test

@@ -6,7 +6,7 @@
 #include "node/test_fabric.h"
 #include "packet/frame_builder.h"
 
-namespace zinnia {
+namespace zinnia::input_wait_test {
 namespace {
 
 // The sender stays at 80% of the policer's rate, and the burst lasts for 10 ms.
@@ -549,4 +549,4 @@ TEST_F(IdleTimeoutTest, ABackupThatAppliedRecordsLateExpiresFlowsOnTime) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::input_wait_test

@@ -2,7 +2,7 @@
 
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::jumbo_frame_test {
 namespace {
 
 // The loss reduces the path's window below the size of a frame.
@@ -26,4 +26,4 @@ TEST(JumboFrames, PassAgainAfterHeavyLoss) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::jumbo_frame_test

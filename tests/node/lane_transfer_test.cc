@@ -2,7 +2,7 @@
 
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::lane_transfer_test {
 namespace {
 
 // One port has lanes on nodes 4 to 6, and the other has only node 0.
@@ -64,4 +64,4 @@ TEST_F(LaneTransfer, PrimaryWithFewerLanesDoesNotYieldToABackupWithoutAPort) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::lane_transfer_test

@@ -6,7 +6,7 @@
 #include "node/test_fabric.h"
 #include "packet/frame_builder.h"
 
-namespace zinnia {
+namespace zinnia::link_group_test {
 namespace {
 
 constexpr EndpointId kInsideId = TestFabric::kIngressId;
@@ -325,4 +325,4 @@ TEST(LinkIds, AreEqualAtBothEndsAndDistinctAtEach) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::link_group_test

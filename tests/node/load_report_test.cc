@@ -5,7 +5,7 @@
 #include "node/test_fabric.h"
 #include "node/wide_fabric.h"
 
-namespace zinnia {
+namespace zinnia::load_report_test {
 namespace {
 
 TEST(LoadReport, BoundedStepsGiveTheSameReportAsOneCall) {
@@ -70,4 +70,4 @@ TEST(ConfigMemoryTest, TheReportIncludesTheCompiledConfiguration) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::load_report_test

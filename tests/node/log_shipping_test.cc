@@ -2,7 +2,7 @@
 
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::log_shipping_test {
 namespace {
 
 // Runs for `duration` and returns the number of datagrams from the primary to each node.
@@ -114,4 +114,4 @@ TEST(BulkTraffic, MakesTheLogLessUrgentForBackups) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::log_shipping_test

@@ -6,7 +6,7 @@
 
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::lost_majority_test {
 namespace {
 
 constexpr char kMeterConfig[] = R"(functions { id: 1 name: "meter" meter {} })";
@@ -82,4 +82,4 @@ TEST(LostMajority, PrimaryLogsOneUpdateUntilItCommitsAgain) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::lost_majority_test

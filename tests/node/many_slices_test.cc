@@ -4,7 +4,7 @@
 #include "node/hosted_vswitch.h"
 #include "node/wide_fabric.h"
 
-namespace zinnia {
+namespace zinnia::many_slices_test {
 namespace {
 
 using enum WideFabric::NodeIndex;
@@ -79,4 +79,4 @@ TEST_F(ManySlicesNodeTest, AFullReportInStepsHasTheChangesBetweenThem) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::many_slices_test

@@ -7,7 +7,7 @@
 #include "gateway/protocol/neighbor_message.h"
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::movable_attachment_test {
 namespace {
 
 constexpr EndpointId kFloatingId = TestFabric::kIngressId;
@@ -623,4 +623,4 @@ TEST_F(PausedIngressTest, TheBacklogOfAStallIsNotRateLimitedButALaterBurstIs) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::movable_attachment_test

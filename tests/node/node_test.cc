@@ -5,7 +5,7 @@
 
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::node_test {
 namespace {
 
 using proto::ReplicaStatus;
@@ -505,4 +505,4 @@ TEST(Node, CountsReplayedAndAlteredDatagrams) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::node_test

@@ -3,7 +3,7 @@
 
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::overlapping_drains_test {
 namespace {
 
 using testing::ElementsAre;
@@ -54,4 +54,4 @@ TEST_F(OverlappingDrainsTest, TheSecondRequestIsAnsweredAfterTheFirst) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::overlapping_drains_test

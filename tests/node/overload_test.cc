@@ -4,7 +4,7 @@
 #include "node/test_fabric.h"
 #include "state/raw_table.h"
 
-namespace zinnia {
+namespace zinnia::overload_test {
 namespace {
 
 constexpr size_t kPrimary = 1;
@@ -117,4 +117,4 @@ TEST_F(OverloadTest, ASaturatedPrimaryThatLosesDatagramsIsReplaced) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::overload_test

@@ -8,7 +8,7 @@
 #include "base/gateway_timeouts.h"
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::path_proof_move_test {
 namespace {
 
 using testing::HasSubstr;
@@ -217,4 +217,4 @@ TEST_F(PathProofMoveTest, KnownBugARouterThatFollowsEachChangeAfterFiveSecondsLo
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::path_proof_move_test

@@ -6,7 +6,7 @@
 #include <map>
 #include <random>
 
-namespace zinnia {
+namespace zinnia::section_queue_test {
 namespace {
 
 // Checks the order and the bytes of each slice's sections. The session ID names the slice.
@@ -77,4 +77,4 @@ TEST_F(SectionQueueTest, PassesOnAFloodWithoutStoringItOrDisturbingOtherSlices) 
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::section_queue_test

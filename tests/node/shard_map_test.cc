@@ -6,7 +6,7 @@
 #include "node/test_fabric.h"
 #include "shard/sibling_record.h"
 
-namespace zinnia {
+namespace zinnia::shard_map_test {
 namespace {
 
 void publish_group(TestFabric& fabric, EndpointId id, const proto::EndpointGroup& group) {
@@ -145,4 +145,4 @@ TEST(LinkResetTest, CarriesTheOutputsOverALinkThatTheCheckpointRenumbers) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::shard_map_test

@@ -6,7 +6,7 @@
 #include "node/test_fabric.h"
 #include "replication/replica_log.h"
 
-namespace zinnia {
+namespace zinnia::state_loss_count_test {
 namespace {
 
 // FN-943: release 0.3.0 counted a loss in the placement, but logged it only with a remote replica.
@@ -40,4 +40,4 @@ TEST(StateLossCountTest, ARecoveryClearsTheFlagsOfEndedPeriods) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::state_loss_count_test

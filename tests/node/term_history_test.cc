@@ -2,7 +2,7 @@
 
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::term_history_test {
 namespace {
 
 TEST(TermHistory, APrimaryThatHasFailedBackReportsItsPredecessor) {
@@ -21,4 +21,4 @@ TEST(TermHistory, APrimaryThatHasFailedBackReportsItsPredecessor) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::term_history_test

@@ -4,7 +4,7 @@
 #include "packet/fragment.h"
 #include "packet/frame_builder.h"
 
-namespace zinnia {
+namespace zinnia::turn_budget_test {
 namespace {
 
 constexpr size_t kPrimary = 1;
@@ -90,4 +90,4 @@ TEST_F(TurnBudgetTest, DatagramsThatCompleteTogetherLeaveInSeveralTurns) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::turn_budget_test

@@ -5,7 +5,7 @@
 #include "base/gateway_timeouts.h"
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::underlay_handover_test {
 namespace {
 
 constexpr EndpointId kFloatingId = TestFabric::kIngressId;
@@ -184,4 +184,4 @@ TEST_F(RouteTrialTest, AStandbyWithTheRequiredMtuPrecedesOneWithout) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::underlay_handover_test

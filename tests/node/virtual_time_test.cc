@@ -5,7 +5,7 @@
 #include "node/test_fabric.h"
 #include "replication/log_shipper.h"
 
-namespace zinnia {
+namespace zinnia::virtual_time_test {
 namespace {
 
 // The meter's default idle timeout is 600 s.
@@ -58,4 +58,4 @@ TEST(Backlog, APausedBackupCostsABoundedLogAndIsReportedAsLagging) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::virtual_time_test

@@ -3,7 +3,7 @@
 #include "function/pipeline_fixture.h"
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::vswitch_chain_test {
 namespace {
 
 // Adds a slice whose endpoints have consecutive IDs: an attachment, a meter on nodes 1 to 3, a
@@ -193,4 +193,4 @@ TEST_F(VSwitchChainTest, PausesOfTheReplicasCauseNoDrop) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::vswitch_chain_test

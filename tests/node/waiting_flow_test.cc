@@ -7,7 +7,7 @@
 #include "function/sharding/steering_derivation.h"
 #include "node/test_fabric.h"
 
-namespace zinnia {
+namespace zinnia::waiting_flow_test {
 namespace {
 
 // A slice of an attachment, a firewall, a neighbor and an attachment, with consecutive IDs. A link
@@ -221,4 +221,4 @@ TEST_F(ReturningFlowTest, KnownBugAFlowExpiresInTheWaitsAroundThreeReturns) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::waiting_flow_test

@@ -8,7 +8,7 @@
 #include "packet/frame_builder.h"
 #include "packet/ip_address.h"
 
-namespace zinnia {
+namespace zinnia::packet_view_test {
 namespace {
 
 std::vector<FrameSpec> get_samples() {
@@ -110,4 +110,4 @@ TEST(IpAddressTest, ParsesPrefixes) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::packet_view_test

@@ -10,7 +10,7 @@
 #include "planner/consolidation.h"
 #include "planner/random_fleet.h"
 
-namespace zinnia::planner {
+namespace zinnia::planner::optimum_test {
 namespace {
 
 // Outweighs any number of copies, so that the switch count is minimized first.
@@ -144,4 +144,4 @@ TEST(OptimumTest, ConsolidationIsCloseToTheOptimumOfSmallSites) {
 }
 
 }  // namespace
-}  // namespace zinnia::planner
+}  // namespace zinnia::planner::optimum_test

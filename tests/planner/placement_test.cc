@@ -4,7 +4,7 @@
 
 #include <random>
 
-namespace zinnia {
+namespace zinnia::placement_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -99,4 +99,4 @@ TEST_F(PlacementTest, AcceptsOneBackupButNotNone) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::placement_test

@@ -8,7 +8,7 @@
 #include "planner/rebalance.h"
 #include "planner/spread.h"
 
-namespace zinnia::planner {
+namespace zinnia::planner::planner_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -321,4 +321,4 @@ TEST(SiteRttTest, AnUnmeasuredPairGetsTheShortestPath) {
 }
 
 }  // namespace
-}  // namespace zinnia::planner
+}  // namespace zinnia::planner::planner_test

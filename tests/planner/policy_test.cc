@@ -9,7 +9,7 @@
 #include "planner/rebalance.h"
 #include "planner/spread.h"
 
-namespace zinnia::planner {
+namespace zinnia::planner::policy_test {
 namespace {
 
 constexpr uint64_t kSeedCount = 200;
@@ -136,4 +136,4 @@ TEST(PolicyTest, AnEvacuationAgreesWithAnExhaustiveSearchAndKeepsTheBound) {
 }
 
 }  // namespace
-}  // namespace zinnia::planner
+}  // namespace zinnia::planner::policy_test

@@ -2,7 +2,7 @@
 
 #include "reconciler/fake_cluster.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::adjacent_moves_test {
 namespace {
 
 using proto::OperationView;
@@ -56,4 +56,4 @@ TEST_F(AdjacentMovesTest, DrainMovesAnAttachmentAfterItsVSwitchsHandoff) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::adjacent_moves_test

@@ -2,7 +2,7 @@
 
 #include "reconciler/fleet_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::background_plans_test {
 namespace {
 
 class BackgroundPlanTest : public FleetTest {
@@ -73,4 +73,4 @@ TEST_F(BackgroundPlanTest, ACordonInvalidatesThePlanOfAConsolidation) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::background_plans_test

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace zinnia::reconciler {
+namespace zinnia::reconciler::claim_keys_test {
 namespace {
 
 std::vector<proto::AttachmentSpec> list_example_specs() {
@@ -84,4 +84,4 @@ TEST(ClaimKeys, LookupFindsEveryConflictingClaim) {
 }
 
 }  // namespace
-}  // namespace zinnia::reconciler
+}  // namespace zinnia::reconciler::claim_keys_test

@@ -1,6 +1,6 @@
 #include "reconciler/claims_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::claims_test {
 namespace {
 
 class ClaimsTest : public ClaimsFixture, public ::testing::WithParamInterface<FeatureLevel> {
@@ -297,4 +297,4 @@ TEST_P(ClaimsTest, ARemovedGatewayThatTookOverUnobservedIsDeposed) {
 INSTANTIATE_TEST_SUITE_P(Levels, ClaimsTest, ::testing::Values(kMinFeatureLevel, kMaxFeatureLevel));
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::claims_test

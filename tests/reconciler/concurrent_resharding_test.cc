@@ -2,7 +2,7 @@
 
 #include "reconciler/resharding_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::concurrent_resharding_test {
 namespace {
 
 using ConcurrentReshardingTest = ReshardingTest;
@@ -73,4 +73,4 @@ TEST_F(ConcurrentReshardingTest, AnUpdateKeepsTheBackoffOfAutomaticSplits) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::concurrent_resharding_test

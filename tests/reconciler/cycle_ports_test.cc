@@ -4,7 +4,7 @@
 
 #include "reconciler/fake_cluster.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::cycle_ports_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -159,4 +159,4 @@ TEST_P(RestoredRingTest, KeepsItsRunningConfiguration) {
 INSTANTIATE_TEST_SUITE_P(IsUpdated, RestoredRingTest, ::testing::Bool());
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::cycle_ports_test

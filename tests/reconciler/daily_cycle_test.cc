@@ -1,7 +1,7 @@
 // Standby, spreading, CPU load, the return of displaced replicas and the deletion of switches.
 #include "reconciler/fleet_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::daily_cycle_test {
 namespace {
 
 using ::testing::UnorderedElementsAre;
@@ -190,4 +190,4 @@ TEST_F(DailyCycleTest, OnlyAStoppedAndUnusedSwitchCanBeDeleted) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::daily_cycle_test

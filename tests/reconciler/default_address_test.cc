@@ -1,6 +1,6 @@
 #include "reconciler/claims_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::default_address_test {
 namespace {
 
 using DefaultAddressTest = ClaimsFixture;
@@ -28,4 +28,4 @@ TEST_F(DefaultAddressTest, AnotherNotationOfASocketPathChangesNothing) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::default_address_test

@@ -2,7 +2,7 @@
 
 #include "reconciler/claims_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::disconnected_gateway_test {
 namespace {
 
 // The parameter is the port of attachment acme/lan.
@@ -106,4 +106,4 @@ INSTANTIATE_TEST_SUITE_P(
     ::testing::Values(kSocket, R"(all_active: true stream { listen: "unix:/run/shared" })"));
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::disconnected_gateway_test

@@ -2,7 +2,7 @@
 
 #include "reconciler/fake_cluster.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::disconnected_primary_test {
 namespace {
 
 using DisconnectedPrimaryTest = FakeCluster;
@@ -37,4 +37,4 @@ TEST_F(DisconnectedPrimaryTest, IsDegradedAfterAnElectionThatOnlyItsBackupReport
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::disconnected_primary_test

@@ -3,7 +3,7 @@
 #include "reconciler/claims_fixture.h"
 #include "reconciler/sites_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::dry_run_test {
 namespace {
 
 using ::testing::Contains;
@@ -87,4 +87,4 @@ TEST_F(LaneDryRunTest, AnUpdateThatEndsTheLinkNeedsToAllowPacketLoss) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::dry_run_test

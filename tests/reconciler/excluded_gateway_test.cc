@@ -2,7 +2,7 @@
 
 #include "reconciler/sites_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::excluded_gateway_test {
 namespace {
 
 class ExcludedGatewayTest : public SitesTest {
@@ -50,4 +50,4 @@ TEST_F(ExcludedGatewayTest, AnAbortedMoveRefusesTheUpdate) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::excluded_gateway_test

@@ -2,7 +2,7 @@
 
 #include "reconciler/fleet_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::feature_level_test {
 namespace {
 
 class FeatureLevelTest : public FakeCluster {
@@ -209,4 +209,4 @@ TEST_F(FeatureLevelTest, AGatewayThatWritesTheLevelOfAnotherStoreGetsNoNewAttach
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::feature_level_test

@@ -1,6 +1,6 @@
 #include "reconciler/fleet_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::fleet_operations_test {
 namespace {
 
 using proto::MoveView;
@@ -431,4 +431,4 @@ TEST_P(RollbackTest, ConsolidationPutsNoSourceOnStandbyThatAVSwitchReturnsTo) {
 INSTANTIATE_TEST_SUITE_P(IsCancelled, RollbackTest, ::testing::Bool());
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::fleet_operations_test

@@ -5,7 +5,7 @@
 #include "base/address.h"
 #include "reconciler/claims_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::floating_conflict_test {
 namespace {
 
 class FloatingConflictTest : public ClaimsFixture {
@@ -67,4 +67,4 @@ TEST_F(FloatingConflictTest, ASwitchsTunnelAddressIsRefused) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::floating_conflict_test

@@ -5,7 +5,7 @@
 #include "base/address.h"
 #include "reconciler/claims_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::forgotten_claims_test {
 namespace {
 
 constexpr const char* kTcpSocket = "stream { listen: '127.0.0.1:7000' }";
@@ -871,4 +871,4 @@ INSTANTIATE_TEST_SUITE_P(Ports, ForgottenClaimsTest,
                          ::testing::Values(kSocket, kTcpSocket, kTap, kVni));
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::forgotten_claims_test

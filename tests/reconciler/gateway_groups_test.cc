@@ -1,7 +1,7 @@
 #include "reconciler/claims_fixture.h"
 #include "reconciler/slices/tenant_policy.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::gateway_groups_test {
 namespace {
 
 constexpr const char* kTwoGateways = "gateways: ['gw1', 'gw3']";
@@ -183,4 +183,4 @@ TEST_F(GatewayGroupsAtLevel2Test, ApplyNamesTheUpgrade) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::gateway_groups_test

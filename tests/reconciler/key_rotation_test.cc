@@ -1,6 +1,6 @@
 #include "reconciler/fake_cluster.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::key_rotation_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -44,4 +44,4 @@ TEST_F(KeyRotationTest, OldKeyStaysForTwoSecondsWithAnyClockOffset) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::key_rotation_test

@@ -1,6 +1,6 @@
 #include "reconciler/claims_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::lanes_test {
 namespace {
 
 using proto::MoveView;
@@ -362,4 +362,4 @@ TEST_F(LanesTest, AttachmentWhoseSessionsAllAwaitAdmissionIsNotProtected) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::lanes_test

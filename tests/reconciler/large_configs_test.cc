@@ -2,7 +2,7 @@
 
 #include "reconciler/fake_cluster.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::large_configs_test {
 namespace {
 
 // ConnectionLimits::max_message_bytes: a switch closes a connection that carries a longer message.
@@ -43,4 +43,4 @@ TEST_F(LargeConfigsTest, AReconnectedSwitchGetsEveryConfigInMessagesThatItAccept
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::large_configs_test

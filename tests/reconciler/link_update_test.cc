@@ -2,7 +2,7 @@
 
 #include "reconciler/shards_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::link_update_test {
 namespace {
 
 class LinkUpdateTest : public ShardsTest {
@@ -168,4 +168,4 @@ TEST_F(EarlierGatewayTest, GetsNoKeyThatHasNoEffect) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::link_update_test

@@ -2,7 +2,7 @@
 
 #include "reconciler/fake_cluster.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::lost_keys_test {
 namespace {
 
 class LostKeysTest : public FakeCluster, public ::testing::WithParamInterface<int> {
@@ -55,4 +55,4 @@ TEST_P(LostKeysTest, NewKeyWaitsForADisconnectedGatewayThatStillRuns) {
 INSTANTIATE_TEST_SUITE_P(BackupCounts, LostKeysTest, ::testing::Values(1, 2));
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::lost_keys_test

@@ -4,7 +4,7 @@
 
 #include "reconciler/fleet_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::lost_registration_test {
 namespace {
 
 // Each process of switch s5 has another site, which also is its key in `switches`.
@@ -316,4 +316,4 @@ TEST_F(LostRegistrationTest, ProcessOfAnotherStoreIsNotOrderedByItsRegistration)
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::lost_registration_test

@@ -2,7 +2,7 @@
 
 #include "reconciler/fleet_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::many_slices_test {
 namespace {
 
 class ManySlicesTest : public FleetTest {
@@ -247,4 +247,4 @@ TEST_F(ManySlicesTest, ApplyRefusesGrowthBeyondTheLimits) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::many_slices_test

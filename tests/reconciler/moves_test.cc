@@ -1,6 +1,6 @@
 #include "reconciler/fake_cluster.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::moves_test {
 namespace {
 
 using proto::OperationView;
@@ -383,4 +383,4 @@ TEST_F(MoveTest, RandomMovesAndCancelsAllFinishAndHistoryIsBounded) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::moves_test

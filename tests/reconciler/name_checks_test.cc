@@ -2,7 +2,7 @@
 
 #include "reconciler/fleet_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::name_checks_test {
 namespace {
 
 class NameChecksTest : public FleetTest {
@@ -53,4 +53,4 @@ TEST_F(NameChecksTest, OperationsSuggestTheNearestName) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::name_checks_test

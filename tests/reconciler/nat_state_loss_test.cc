@@ -4,7 +4,7 @@
 #include "base/state_loss_count.h"
 #include "reconciler/resharding_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::nat_state_loss_test {
 namespace {
 
 // The recovery period is 21 s for UDP and ICMP, and 61 s for TCP.
@@ -354,4 +354,4 @@ TEST_F(Level3RestoredNatTest, TheRunningSpecificationIsAcceptedOnSwitchesWithout
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::nat_state_loss_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia::testing {
+namespace zinnia::testing::observations_test {
 namespace {
 
 TEST(ObservationsTest, PacketRateIgnoresFirstSamplesAndBursts) {
@@ -25,4 +25,4 @@ TEST(ObservationsTest, PacketRateIgnoresFirstSamplesAndBursts) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::observations_test

@@ -2,7 +2,7 @@
 
 #include "reconciler/fleet_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::operation_results_test {
 namespace {
 
 class OperationResultsTest : public FleetTest {};
@@ -66,4 +66,4 @@ TEST_F(OperationResultsTest, ConsolidationKeepsAReserveForReplicasOnCordonedSwit
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::operation_results_test

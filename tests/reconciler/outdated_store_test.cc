@@ -4,7 +4,7 @@
 
 #include "reconciler/fake_cluster.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::outdated_store_test {
 namespace {
 
 using proto::OperationView;
@@ -1062,4 +1062,4 @@ TEST_F(OutdatedStoreTest, DeletionOfASwitchFollowsTheReportedPlacement) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::outdated_store_test

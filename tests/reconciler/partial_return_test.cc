@@ -4,7 +4,7 @@
 
 #include "reconciler/sites_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::partial_return_test {
 namespace {
 
 constexpr const char* kEvacuation = "drain { of { site: 'core' } to_sites: 'metro' }";
@@ -198,4 +198,4 @@ TEST_P(SmallSiteReturnTest, AReturnWithoutAPathFails) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::partial_return_test

@@ -2,7 +2,7 @@
 
 #include "reconciler/fake_cluster.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::partial_view_test {
 namespace {
 
 using proto::OperationView;
@@ -246,4 +246,4 @@ TEST_F(CutOffControllerTest, DefersAValidMove) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::partial_view_test

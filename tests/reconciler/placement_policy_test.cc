@@ -2,7 +2,7 @@
 
 #include "reconciler/sites_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::placement_policy_test {
 namespace {
 
 using PlacementPolicyTest = SitesTest;
@@ -245,4 +245,4 @@ TEST_F(PlacementPolicyTest, ASiteConsolidatesAndSpreadsAtItsOwnTimes) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::placement_policy_test

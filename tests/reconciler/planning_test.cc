@@ -2,7 +2,7 @@
 
 #include "reconciler/fleet_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::planning_test {
 namespace {
 
 using ::testing::Not;
@@ -409,4 +409,4 @@ TEST_F(PlanningTest, AVSwitchKeepsItsPacketRateWhileItsPrimaryIsUnreachable) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::planning_test

@@ -5,7 +5,7 @@
 #include "reconciler/fake_cluster.h"
 #include "reconciler/state/records.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::protection_test {
 namespace {
 
 using proto::OperationView;
@@ -365,4 +365,4 @@ TEST_F(ProtectionTest, RepairsTryEveryMachineBeforeRepeatingOne) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::protection_test

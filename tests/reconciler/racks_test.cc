@@ -1,7 +1,7 @@
 #include "reconciler/sites_fixture.h"
 #include "spec/shard_names.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::racks_test {
 namespace {
 
 // Site "core" has racks of two switches: a1 and a2 in rack a, and so on.
@@ -195,4 +195,4 @@ TEST_F(RacksTest, ASiteShowsItsHeadroomNowAndWithoutItsLargestRack) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::racks_test

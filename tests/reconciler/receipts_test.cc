@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia::reconciler {
+namespace zinnia::reconciler::receipts_test {
 namespace {
 
 TEST(Receipts, FirstAttemptsDisplaceOnlyTheOldestOfTheirOwnKind) {
@@ -29,4 +29,4 @@ TEST(Receipts, FirstAttemptsDisplaceOnlyTheOldestOfTheirOwnKind) {
 }
 
 }  // namespace
-}  // namespace zinnia::reconciler
+}  // namespace zinnia::reconciler::receipts_test

@@ -2,7 +2,7 @@
 
 #include "reconciler/fake_cluster.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::recovery_test {
 namespace {
 
 using proto::OperationView;
@@ -400,4 +400,4 @@ TEST_F(RecoveryTest, RestartOfAllReplicasRecreatesTheVSwitch) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::recovery_test

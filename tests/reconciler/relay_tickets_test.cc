@@ -2,7 +2,7 @@
 
 #include "reconciler/fake_cluster.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::relay_tickets_test {
 namespace {
 
 using ::testing::Contains;
@@ -159,4 +159,4 @@ TEST_F(FormerLevelRelayTest, TicketsFollowFinalization) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::relay_tickets_test

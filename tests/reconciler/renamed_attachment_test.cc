@@ -2,7 +2,7 @@
 
 #include "reconciler/claims_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::renamed_attachment_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -73,4 +73,4 @@ TEST_F(RenamedAttachmentTest, AnotherAttachmentWithTheFormerNameGetsANewId) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::renamed_attachment_test

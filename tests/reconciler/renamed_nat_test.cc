@@ -3,7 +3,7 @@
 
 #include "reconciler/shards_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::renamed_nat_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -103,4 +103,4 @@ TEST_F(RenamedNatTest, NoIdIsAssignedTwice) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::renamed_nat_test

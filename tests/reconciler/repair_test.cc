@@ -4,7 +4,7 @@
 
 #include "reconciler/fake_cluster.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::repair_test {
 namespace {
 
 using proto::OperationView;
@@ -233,4 +233,4 @@ TEST_F(RepairTest, ReconnectionOfAllSwitchesChangesNothing) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::repair_test

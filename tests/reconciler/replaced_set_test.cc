@@ -4,7 +4,7 @@
 
 #include "reconciler/sites_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::replaced_set_test {
 namespace {
 
 using Names = std::vector<std::string>;
@@ -183,4 +183,4 @@ TEST_F(ReplacedSetTest, SetsInUseAreAdoptedWithOneGateway) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::replaced_set_test

@@ -2,7 +2,7 @@
 
 #include "reconciler/fake_cluster.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::request_queue_test {
 namespace {
 
 class RequestQueueTest : public FakeCluster {};
@@ -66,4 +66,4 @@ TEST_F(RequestQueueTest, ADryRunShowsTheAttachmentsThatTheUpdateGives) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::request_queue_test

@@ -2,7 +2,7 @@
 
 #include "reconciler/claims_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::reservations_test {
 namespace {
 
 class ReservationsTest : public ClaimsFixture {
@@ -303,4 +303,4 @@ TEST_F(ReservationsTest, AGatewayThatLeavesItsSiteKeepsItsSocketsReserved) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::reservations_test

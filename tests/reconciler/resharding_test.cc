@@ -1,6 +1,6 @@
 #include "reconciler/resharding_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::resharding_test {
 namespace {
 
 using proto::BucketTransfer;
@@ -375,4 +375,4 @@ TEST_F(ReshardingTest, RestoreWaitsForAShardThatOnlySilentSwitchesHold) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::resharding_test

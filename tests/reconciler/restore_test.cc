@@ -2,7 +2,7 @@
 
 #include "reconciler/fake_cluster.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::restore_test {
 namespace {
 
 using proto::OperationView;
@@ -264,4 +264,4 @@ TEST_F(RestoreTest, GatewayThatRestartedAfterTheBackupGetsAHigherGeneration) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::restore_test

@@ -4,7 +4,7 @@
 
 #include "reconciler/fleet_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::restored_operation_test {
 namespace {
 
 class RestoredOperationTest : public FleetTest {
@@ -102,4 +102,4 @@ TEST_F(RestoredOperationTest, ADryRunNamesAVSwitchWithoutAMajority) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::restored_operation_test

@@ -2,7 +2,7 @@
 
 #include "reconciler/resharding_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::restored_split_test {
 namespace {
 
 using RestoredSplitTest = ReshardingTest;
@@ -47,4 +47,4 @@ TEST_F(RestoredSplitTest, KeepsTheLastMapOfAVSwitchWhoseShardingWasRemoved) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::restored_split_test

@@ -2,7 +2,7 @@
 
 #include "reconciler/sites_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::returns_test {
 namespace {
 
 using ReturnsTest = SitesTest;
@@ -88,4 +88,4 @@ TEST_F(ReturnsTest, ASpreadUnderVaryingLoadMovesEachVSwitchOnce) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::returns_test

@@ -2,7 +2,7 @@
 
 #include "reconciler/fake_cluster.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::rollback_test {
 namespace {
 
 using proto::OperationView;
@@ -146,4 +146,4 @@ TEST_F(SliceRollbackTest, RollbackRestoresNoHomeOutsideAChangedSite) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::rollback_test

@@ -2,7 +2,7 @@
 
 #include "reconciler/fleet_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::rollout_support_test {
 namespace {
 
 using MachineCordonTest = FleetTest;
@@ -40,4 +40,4 @@ TEST_F(FinalizationTest, AnIdleGatewayLearnsTheFeatureLevel) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::rollout_support_test

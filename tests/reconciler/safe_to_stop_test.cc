@@ -2,7 +2,7 @@
 
 #include "reconciler/claims_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::safe_to_stop_test {
 namespace {
 
 class SafeToStopTest : public FleetTest {};
@@ -160,4 +160,4 @@ TEST_F(SafeToStopAtLevel2Test, AConsolidationCannotCordon) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::safe_to_stop_test

@@ -1,6 +1,6 @@
 #include "reconciler/resharding_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::scaling_test {
 namespace {
 
 class ScalingTest : public ReshardingTest {
@@ -178,4 +178,4 @@ TEST_F(ScalingTest, HotspotNamesTheSettingThatWouldRelieveIt) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::scaling_test

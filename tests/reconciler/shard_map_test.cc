@@ -1,7 +1,7 @@
 // Which shard map the switches get, and when the controller takes it as followed.
 #include "reconciler/resharding_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::shard_map_test {
 namespace {
 
 using proto::BucketTransfer;
@@ -47,4 +47,4 @@ TEST_F(ReshardingTest, AMapNamesTheConfigurationThatIntroducedItsSteering) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::shard_map_test

@@ -2,7 +2,7 @@
 #include "shard/shard_map.h"
 #include "spec/shard_names.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::shards_test {
 namespace {
 
 using ::testing::Not;
@@ -240,4 +240,4 @@ TEST_F(FormerLevelShardsTest, ShardingIsRefused) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::shards_test

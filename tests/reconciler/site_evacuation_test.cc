@@ -1,6 +1,6 @@
 #include "reconciler/sites_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::site_evacuation_test {
 namespace {
 
 constexpr const char* kEvacuation = "drain { of { site: 'core' } to_sites: ['metro', 'west'] }";
@@ -227,4 +227,4 @@ TEST_F(SitesAtLevel2Test, RefusesWhatTheFormerReleaseWouldIgnore) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::site_evacuation_test

@@ -5,7 +5,7 @@
 #include "reconciler/sites_fixture.h"
 #include "relay_key/relay_key.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::site_recovery_test {
 namespace {
 
 class SiteRecoveryTest : public SitesTest {
@@ -198,4 +198,4 @@ TEST_P(RestoredReturnTest, ARequestedMoveOutOfTheSiteStays) {
 INSTANTIATE_TEST_SUITE_P(LacksSlice, RestoredReturnTest, ::testing::Bool());
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::site_recovery_test

@@ -2,7 +2,7 @@
 
 #include "reconciler/sites_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::site_traffic_test {
 namespace {
 
 using SiteTrafficTest = SitesTest;
@@ -60,4 +60,4 @@ TEST_F(SiteTrafficTest, TotalsIncludeTheLanesOfAnotherSlice) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::site_traffic_test

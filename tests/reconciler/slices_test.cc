@@ -1,6 +1,6 @@
 #include "reconciler/fake_cluster.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::slices_test {
 namespace {
 
 using proto::ApplyReply;
@@ -266,4 +266,4 @@ TEST_F(SliceTest, UnknownStoreFormatStopsDecisions) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::slices_test

@@ -2,7 +2,7 @@
 
 #include "reconciler/shards_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::static_mapping_update_test {
 namespace {
 
 // Gives the first vswitch a NAT with 16 static mappings to 10.0.`subnet`.0/24, and a meter.
@@ -35,4 +35,4 @@ TEST_F(ShardsTest, AStaticMappingOfASingleShardMayGetAnyHost) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::static_mapping_update_test

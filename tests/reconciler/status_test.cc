@@ -2,7 +2,7 @@
 
 #include "reconciler/fleet_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::status_test {
 namespace {
 
 class StatusTest : public FleetTest {};
@@ -35,4 +35,4 @@ TEST_F(StatusTest, AnUnfinishedMoveIsListedBehindNewerOnes) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::status_test

@@ -2,7 +2,7 @@
 
 #include "reconciler/fleet_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::switch_replacement_test {
 namespace {
 
 class SwitchReplacementTest : public FleetTest {};
@@ -34,4 +34,4 @@ TEST_F(SwitchReplacementTest, RestartInPlaceShowsTheNewVersion) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::switch_replacement_test

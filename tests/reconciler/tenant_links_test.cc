@@ -3,7 +3,7 @@
 
 #include "reconciler/fake_cluster.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::tenant_links_test {
 namespace {
 
 class TenantLinksTest : public FakeCluster {
@@ -50,4 +50,4 @@ TEST_F(TenantLinksTest, TenantGetsOneLinkPerEndpointOrWhatTheOperatorHasSet) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::tenant_links_test

@@ -1,6 +1,6 @@
 #include "reconciler/shards_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::tenant_moves_test {
 namespace {
 
 using TenantMovesTest = ShardsTest;
@@ -85,4 +85,4 @@ TEST_F(ReusedNameTest, ATenantKeepsItsAccessThroughTheRestoreOfItsOwnSlice) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::tenant_moves_test

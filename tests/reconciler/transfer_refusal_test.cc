@@ -1,7 +1,7 @@
 // An update, a request and the controller itself apply one rule for whether buckets may move.
 #include "reconciler/resharding_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::transfer_refusal_test {
 namespace {
 
 using proto::BucketTransfer;
@@ -79,4 +79,4 @@ TEST_F(ReshardingTest, AShardWithoutBucketsLosesNoState) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::transfer_refusal_test

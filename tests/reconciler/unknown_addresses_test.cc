@@ -3,7 +3,7 @@
 #include "base/quarantine_time.h"
 #include "reconciler/claims_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::unknown_addresses_test {
 namespace {
 
 constexpr const char* kTcpSocket = "stream { listen: '127.0.0.1:7000' }";
@@ -264,4 +264,4 @@ INSTANTIATE_TEST_SUITE_P(Ports, UnknownAddressesTest,
                          ::testing::Values(kSocket, kTcpSocket, kTap, kVni));
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::unknown_addresses_test

@@ -1,6 +1,6 @@
 #include "reconciler/fake_cluster.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::unobserved_failover_test {
 namespace {
 
 class UnobservedFailoverTest : public FakeCluster {
@@ -30,4 +30,4 @@ TEST_F(UnobservedFailoverTest, CountsEachFailoverOnceAndNoReelection) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::unobserved_failover_test

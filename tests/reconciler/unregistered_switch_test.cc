@@ -2,7 +2,7 @@
 
 #include "reconciler/fleet_fixture.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::unregistered_switch_test {
 namespace {
 
 // The parameter is the switch without a record: a primary, a backup or a gateway.
@@ -41,4 +41,4 @@ TEST_P(UnregisteredSwitchTest, NoPlanUsesIt) {
 INSTANTIATE_TEST_SUITE_P(Roles, UnregisteredSwitchTest, ::testing::Values("s1", "s2", "gw1"));
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::unregistered_switch_test

@@ -3,11 +3,12 @@
 
 #include <fstream>
 
+#include "paths/paths.h"
 #include "reconciler/fake_cluster.h"
 #include "reconciler/state/record_format.h"
 #include "store/backup.h"
 
-namespace zinnia::testing {
+namespace zinnia::testing::upgrade_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -20,7 +21,7 @@ constexpr std::array kSliceNames{"stable", "recovered", "copying",
 class UpgradeTest : public FakeCluster, public ::testing::WithParamInterface<uint32_t> {
  protected:
   void SetUp() override {
-    std::ifstream file(ZINNIA_SOURCE_DIRECTORY "/tests/reconciler/fixtures/format-1.backup");
+    std::ifstream file(get_source_path("tests/reconciler/fixtures/format-1.backup"));
     const auto snapshot = kv::decode_backup(std::string(std::istreambuf_iterator(file), {}));
     ASSERT_EQ(snapshot.status(), absl::OkStatus());
     switches.clear();
@@ -99,4 +100,4 @@ TEST(RecordFormatTest, RecoveredSetOfFormat1IsNotTakenForAnEmptyOne) {
 }
 
 }  // namespace
-}  // namespace zinnia::testing
+}  // namespace zinnia::testing::upgrade_test

@@ -8,7 +8,7 @@
 #include "link/lane_selector.h"
 #include "packet/frame_builder.h"
 
-namespace zinnia {
+namespace zinnia::lane_map_test {
 namespace {
 
 using proto::LaneMap;
@@ -187,4 +187,4 @@ TEST_F(LaneMapTest, FlowWaitsForEachFormerSessionOrFollowsItsEviction) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::lane_map_test

@@ -10,7 +10,7 @@
 #include "function/pipeline.h"
 #include "packet/frame_builder.h"
 
-namespace zinnia {
+namespace zinnia::output_edit_test {
 namespace {
 
 ByteVector write_edit(Bytes input, Bytes original, uint32_t run_size) {
@@ -240,4 +240,4 @@ TEST(OutputEdit, IgnoresEditsBeyondTheInput) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::output_edit_test

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace zinnia {
+namespace zinnia::transfer_pacer_test {
 namespace {
 
 // The approximate costs at the primary of a firewall and a NAT.
@@ -100,4 +100,4 @@ TEST(TransferPacer, AStalledTargetReceivesAtMostOneMebibyteAfterwards) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::transfer_pacer_test

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <random>
 
-namespace zinnia {
+namespace zinnia::view_history_test {
 namespace {
 
 // A log of one-byte records, each of which is the term of its author.
@@ -74,4 +74,4 @@ TEST(ViewHistory, InheritedPrefixOmitsViewsWithoutRecords) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::view_history_test

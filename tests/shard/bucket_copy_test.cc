@@ -7,7 +7,7 @@
 #include "function/forwarding_fixture.h"
 #include "packet/ip_address.h"
 
-namespace zinnia {
+namespace zinnia::bucket_copy_test {
 namespace {
 
 constexpr const char* kConfig = R"(
@@ -157,4 +157,4 @@ TEST_F(BucketCopyTest, APolicerKeepsItsUsageOnAnotherClock) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::bucket_copy_test

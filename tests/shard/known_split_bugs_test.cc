@@ -6,7 +6,7 @@
 #include "function/forwarding_fixture.h"
 #include "packet/reply.h"
 
-namespace zinnia {
+namespace zinnia::known_split_bugs_test {
 namespace {
 
 proto::VSwitchConfig parse_config(const std::string& text) {
@@ -176,4 +176,4 @@ TEST(SplitBalancer, ALoweredTimeoutEndsADrainThatBeganBeforeTheShard) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::known_split_bugs_test

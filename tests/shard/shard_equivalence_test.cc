@@ -9,7 +9,7 @@
 #include "packet/ip_address.h"
 #include "packet/reply.h"
 
-namespace zinnia {
+namespace zinnia::shard_equivalence_test {
 namespace {
 
 using Random = std::mt19937;
@@ -245,4 +245,4 @@ INSTANTIATE_TEST_SUITE_P(
     testing::PrintToStringParamName());
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::shard_equivalence_test

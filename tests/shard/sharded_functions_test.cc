@@ -9,7 +9,7 @@
 #include "packet/ip_address.h"
 #include "packet/reply.h"
 
-namespace zinnia {
+namespace zinnia::sharded_functions_test {
 namespace {
 
 using testing::Each;
@@ -375,4 +375,4 @@ TEST_F(ShardedLoadBalancerTest, EveryBackendReachesItsOwnService) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::sharded_functions_test

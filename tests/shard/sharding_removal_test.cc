@@ -1,7 +1,7 @@
 // A vswitch that loses `sharding` keeps nothing of what its former siblings have reported.
 #include "function/pipeline_fixture.h"
 
-namespace zinnia {
+namespace zinnia::sharding_removal_test {
 namespace {
 
 class ShardingRemovalTest : public testing::Test {
@@ -58,4 +58,4 @@ TEST_F(ShardingRemovalTest, TheWholeRateOfNewFlowsIsAvailable) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::sharding_removal_test

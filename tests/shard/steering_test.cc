@@ -7,7 +7,7 @@
 #include "packet/reply.h"
 #include "shard/shard_map.h"
 
-namespace zinnia {
+namespace zinnia::steering_test {
 namespace {
 
 using testing::HasSubstr;
@@ -114,4 +114,4 @@ TEST(SteeringDerivationTest, AnUpdateMustKeepEveryFlowInItsBucket) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::steering_test

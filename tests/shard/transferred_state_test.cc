@@ -11,7 +11,7 @@
 #include "packet/ip_address.h"
 #include "packet/reply.h"
 
-namespace zinnia {
+namespace zinnia::transferred_state_test {
 namespace {
 
 using testing::Each;
@@ -359,4 +359,4 @@ TEST_F(TransferredBalancerTest, AFlowKeepsTheMacAddressesOfItsClient) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::transferred_state_test

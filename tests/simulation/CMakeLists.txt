@@ -1,5 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc checkers/*.cc)
 list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+zinnia_batch_sources(sources)
 add_library(zinnia_simulation STATIC ${sources})
 target_compile_options(zinnia_simulation PRIVATE ${ZINNIA_WARNINGS})
 target_link_libraries(zinnia_simulation PUBLIC zinnia_node zinnia_reconciler)

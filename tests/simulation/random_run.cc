@@ -114,7 +114,7 @@ RunResult run_with_faults(const RunOptions& options, uint64_t move_count, RunVar
   if (has_site_diversity) {
     draw_site_diversity(random, profile);
   }
-  std::optional<uint64_t> finalization_move_count;
+  uint64_t finalization_move_count = UINT64_MAX;
   if (sharding != Sharding::kNone) {
     profile.has_parallel_routes = true;
     draw_sharding(random, profile.slice_specs.back());
@@ -129,8 +129,8 @@ RunResult run_with_faults(const RunOptions& options, uint64_t move_count, RunVar
   Environment& environment = run.environment;
   while (!environment.is_stopped() && environment.counters["moves"] < move_count &&
          environment.get_time() < kMaxFaultPhase) {
-    if (finalization_move_count && environment.counters["moves"] >= *finalization_move_count) {
-      finalization_move_count.reset();
+    if (environment.counters["moves"] >= finalization_move_count) {
+      finalization_move_count = UINT64_MAX;
       run.cluster.finalize_upgrade();
     }
     environment.run_for(kTickInterval);

@@ -2,7 +2,7 @@
 
 #include "spec/slice_validation.h"
 
-namespace zinnia {
+namespace zinnia::slice_size_test {
 namespace {
 
 TEST(SliceSize, IncludesTheDefaults) {
@@ -17,4 +17,4 @@ TEST(SliceSize, IncludesTheDefaults) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::slice_size_test

@@ -6,7 +6,7 @@
 #include "config/yaml_message.h"
 #include "spec/slice_defaults.h"
 
-namespace zinnia {
+namespace zinnia::slice_validation_test {
 namespace {
 
 using testing::HasSubstr;
@@ -251,4 +251,4 @@ TEST(SliceDefaults, ScalesOnlyAnUnsetBitRate) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::slice_validation_test

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-namespace zinnia {
+namespace zinnia::deadline_test {
 namespace {
 
 TEST(DeadlineRangeTest, StaggeredDeadlineIsWithinTheRange) {
@@ -40,4 +40,4 @@ TEST(DeadlineRangeTest, BusyEntriesWrittenTogetherAreExtendedAtAnEvenRate) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::deadline_test

@@ -6,7 +6,7 @@
 
 #include "state/table_section.h"
 
-namespace zinnia {
+namespace zinnia::section_codec_test {
 namespace {
 
 ByteVector compress_copy(ByteVector sections) {
@@ -62,4 +62,4 @@ TEST(SectionCodec, RefusesTruncationAndExcessiveCounts) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::section_codec_test

@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-namespace zinnia {
+namespace zinnia::slot_array_test {
 namespace {
 
 // With 40 and 1,000 bytes, the last group of a page is partial.
@@ -48,4 +48,4 @@ TEST(SlotArrayTest, AllocatesTheLowestFreeSlot) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::slot_array_test

@@ -9,7 +9,7 @@
 
 #include "state/batch_lookup.h"
 
-namespace zinnia {
+namespace zinnia::state_store_test {
 namespace {
 
 // Large values give 63 slots per page, so that small tests span many pages.
@@ -535,4 +535,4 @@ TEST(Snapshot, EndsAlthoughTheTableGrowsFaster) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::state_store_test

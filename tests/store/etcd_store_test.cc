@@ -8,7 +8,7 @@
 #include "store/etcd_json.h"
 #include "store/test_cluster.h"
 
-namespace zinnia::kv {
+namespace zinnia::kv::etcd_store_test {
 namespace {
 
 using testing::ElementsAre;
@@ -284,4 +284,4 @@ TEST_F(EtcdStoreTest, ReportsTransactionLatency) {
 }
 
 }  // namespace
-}  // namespace zinnia::kv
+}  // namespace zinnia::kv::etcd_store_test

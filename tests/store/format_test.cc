@@ -6,7 +6,7 @@
 #include "store/supervisor.h"
 #include "store/test_cluster.h"
 
-namespace zinnia::kv {
+namespace zinnia::kv::format_test {
 namespace {
 
 using testing::HasSubstr;
@@ -64,4 +64,4 @@ TEST(MemberReportTest, RefusesOtherVersionsAndMissingFields) {
 }
 
 }  // namespace
-}  // namespace zinnia::kv
+}  // namespace zinnia::kv::format_test

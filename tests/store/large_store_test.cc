@@ -11,7 +11,7 @@
 #include "store/supervisor_server.h"
 #include "store/test_cluster.h"
 
-namespace zinnia::kv {
+namespace zinnia::kv::large_store_test {
 namespace {
 
 constexpr size_t kValueSize = size_t{2} << 20;
@@ -153,4 +153,4 @@ TEST_F(LargeStoreTest, AWatchThatIsFarBehindCatchesUpInWholeTransactions) {
 }
 
 }  // namespace
-}  // namespace zinnia::kv
+}  // namespace zinnia::kv::large_store_test

@@ -8,7 +8,7 @@
 #include "store/etcd_json.h"
 #include "store/test_cluster.h"
 
-namespace zinnia::kv {
+namespace zinnia::kv::lost_write_test {
 namespace {
 
 namespace fs = std::filesystem;
@@ -199,4 +199,4 @@ TEST_F(RebuildTest, RandomRestartsLoseNoAcknowledgedWrite) {
 }
 
 }  // namespace
-}  // namespace zinnia::kv
+}  // namespace zinnia::kv::lost_write_test

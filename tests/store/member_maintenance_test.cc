@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia::kv {
+namespace zinnia::kv::member_maintenance_test {
 namespace {
 
 TEST(MemberMaintenanceTest, OnlyOneOfTwoVotersRestartsAfterAlmostSimultaneousTrustChanges) {
@@ -56,4 +56,4 @@ TEST(MemberMaintenanceTest, FollowersDefragmentInTurnBeforeTheLeader) {
 }
 
 }  // namespace
-}  // namespace zinnia::kv
+}  // namespace zinnia::kv::member_maintenance_test

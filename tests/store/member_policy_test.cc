@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace zinnia::kv {
+namespace zinnia::kv::member_policy_test {
 namespace {
 
 using Action = Decision::Action;
@@ -124,4 +124,4 @@ TEST(MemberPolicyTest, VoterStopsOnlyWhenItsQuorumCannotReturn) {
 }
 
 }  // namespace
-}  // namespace zinnia::kv
+}  // namespace zinnia::kv::member_policy_test

@@ -2,7 +2,7 @@
 
 #include "store/member_policy.h"
 
-namespace zinnia::kv {
+namespace zinnia::kv::rebuild_policy_test {
 namespace {
 
 constexpr uint64_t kUnixTime = 1'800'000'000;
@@ -134,4 +134,4 @@ TEST(RebuildPolicyTest, ElectionAmongAMajorityAdvisesNoForcedRebuild) {
 }
 
 }  // namespace
-}  // namespace zinnia::kv
+}  // namespace zinnia::kv::rebuild_policy_test

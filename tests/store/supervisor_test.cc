@@ -9,7 +9,7 @@
 #include "store/etcd_json.h"
 #include "store/test_cluster.h"
 
-namespace zinnia::kv {
+namespace zinnia::kv::supervisor_test {
 namespace {
 
 using testing::ElementsAre;
@@ -323,4 +323,4 @@ TEST_F(SupervisorTest, RefusesInvalidOptions) {
 }
 
 }  // namespace
-}  // namespace zinnia::kv
+}  // namespace zinnia::kv::supervisor_test

@@ -6,7 +6,7 @@
 
 #include "store/test_cluster.h"
 
-namespace zinnia::kv {
+namespace zinnia::kv::write_ahead_log_test {
 namespace {
 
 namespace fs = std::filesystem;
@@ -81,4 +81,4 @@ TEST_F(WriteAheadLogTest, RefusesAZeroedSectorATruncatedFileAndAMissingFile) {
 }
 
 }  // namespace
-}  // namespace zinnia::kv
+}  // namespace zinnia::kv::write_ahead_log_test

@@ -11,7 +11,7 @@
 
 #include "transport/loop_runner.h"
 
-namespace zinnia {
+namespace zinnia::anycast_address_test {
 namespace {
 
 bool has_device_address() {
@@ -64,4 +64,4 @@ TEST(AnycastAddress, SkipsAnAnnouncementThatAnEvictionMayHaveFollowed) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::anycast_address_test

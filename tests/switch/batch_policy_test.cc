@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia {
+namespace zinnia::batch_policy_test {
 namespace {
 
 ActivityMeter create_activity(size_t slice_count, uint64_t packet_count = 100) {
@@ -137,4 +137,4 @@ TEST(BatchPolicyTest, ADedicatedCpuKeepsTheLowestDelayAtAMillionPacketsPerSecond
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::batch_policy_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia {
+namespace zinnia::busy_time_meter_test {
 namespace {
 
 Duration measure_batch(Duration duration, int send_count, size_t send_size, bool is_timer_driven) {
@@ -39,4 +39,4 @@ TEST(BusyTimeMeter, SendsDiscountOnlyTheirOwnBatch) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::busy_time_meter_test

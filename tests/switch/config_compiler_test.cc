@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace zinnia {
+namespace zinnia::config_compiler_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -28,4 +28,4 @@ TEST(ConfigCompilerTest, CompilesOnceAndFreesOnlyWhatIsUnused) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::config_compiler_test

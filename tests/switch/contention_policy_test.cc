@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia {
+namespace zinnia::contention_policy_test {
 namespace {
 
 class ContentionPolicyTest : public testing::Test {
@@ -57,4 +57,4 @@ TEST_F(ContentionPolicyTest, ResumesAtHalfTheWaitOnlyAfterARecentContention) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::contention_policy_test

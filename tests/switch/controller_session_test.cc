@@ -3,7 +3,7 @@
 #include "switch/fake_controller.h"
 #include "transport/loop_runner.h"
 
-namespace zinnia {
+namespace zinnia::controller_session_test {
 namespace {
 
 // The tests tell envelopes apart by this label; the session does not inspect them.
@@ -81,4 +81,4 @@ TEST_F(ControllerSessionTest, ReconnectsWhenPausedControllerOverflowsQueue) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::controller_session_test

@@ -8,7 +8,7 @@
 #include <deque>
 #include <list>
 
-namespace zinnia {
+namespace zinnia::egress_window_test {
 namespace {
 
 constexpr uint64_t kFrameSize = 1500;
@@ -281,4 +281,4 @@ INSTANTIATE_TEST_SUITE_P(Rates, ClassTest,
                                           testing::Values(0.5, 2)));
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::egress_window_test

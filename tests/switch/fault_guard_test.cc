@@ -6,7 +6,7 @@
 
 #include <ctime>
 
-namespace zinnia {
+namespace zinnia::fault_guard_test {
 namespace {
 
 using enum FunctionGuard::Outcome;
@@ -56,4 +56,4 @@ TEST_F(FaultGuardTest, OtherFaultsAndSentSignalsStillEndTheProcess) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::fault_guard_test

@@ -9,7 +9,7 @@
 
 #include "zinnia/restart.pb.h"
 
-namespace zinnia {
+namespace zinnia::floating_address_test {
 namespace {
 
 // The interface does not exist, so each attempt to change the address shows as an error.
@@ -70,4 +70,4 @@ TEST_F(FloatingAddressTest, SkipsARequestThatATakeoverMayHaveFollowed) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::floating_address_test

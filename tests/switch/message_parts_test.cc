@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia {
+namespace zinnia::message_parts_test {
 namespace {
 
 TEST(MessageParts, KeepTheOrderOfUpdatesAndEndWithTheOtherFields) {
@@ -27,4 +27,4 @@ TEST(MessageParts, KeepTheOrderOfUpdatesAndEndWithTheOtherFields) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::message_parts_test

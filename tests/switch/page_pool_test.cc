@@ -10,7 +10,7 @@
 
 #include "switch/page_arena.h"
 
-namespace zinnia {
+namespace zinnia::page_pool_test {
 namespace {
 
 bool is_resident(uint8_t* page) {
@@ -133,4 +133,4 @@ TEST_F(PagePoolTest, PoisonsFreedPages) {
 #endif
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::page_pool_test

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 #include <sys/eventfd.h>
 
-namespace zinnia {
+namespace zinnia::poller_test {
 namespace {
 
 class PollerTest : public testing::Test {
@@ -109,4 +109,4 @@ TEST_F(PollerTest, ReportsThatAWaitLeftEvents) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::poller_test

@@ -5,7 +5,7 @@
 
 #include "gateway/port/stream/stream_listener.h"
 
-namespace zinnia {
+namespace zinnia::real_socket_path_test {
 namespace {
 
 TEST(RealSocketPath, APathWithoutASymbolicLinkIsResolvedOnce) {
@@ -49,4 +49,4 @@ TEST(SocketAlias, TheFirstPathIsAnAliasOnceTheLatestPathIsGone) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::real_socket_path_test

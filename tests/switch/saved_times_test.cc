@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia {
+namespace zinnia::saved_times_test {
 namespace {
 
 // GW-750
@@ -21,4 +21,4 @@ TEST(SavedTimes, AFlushAndTheNeighborsFollowTheClock) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::saved_times_test

@@ -11,7 +11,7 @@
 #include "io/tunnel_socket.h"
 #include "transport/loop_runner.h"
 
-namespace zinnia {
+namespace zinnia::send_fence_test {
 namespace {
 
 // Advances CLOCK_BOOTTIME alone, as a suspension does. The process must have one thread.
@@ -107,4 +107,4 @@ TEST_F(SendFenceTest, TheFenceHoldsAfterTheRingHasWrapped) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::send_fence_test

@@ -6,7 +6,7 @@
 #include "transport/cpu_affinity.h"
 #include "transport/loop_runner.h"
 
-namespace zinnia {
+namespace zinnia::send_thread_test {
 namespace {
 
 constexpr size_t kDatagramSize = 1000;
@@ -81,4 +81,4 @@ TEST_F(SendThreadTest, SendsWhatIsQueuedBeforeItStops) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::send_thread_test

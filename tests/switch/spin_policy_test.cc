@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia {
+namespace zinnia::spin_policy_test {
 namespace {
 
 void record_idle_times(SpinPolicy& policy, int count, Duration idle_time) {
@@ -40,4 +40,4 @@ TEST(SpinPolicy, PausesAfterPreemption) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::spin_policy_test

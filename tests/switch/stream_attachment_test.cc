@@ -8,7 +8,7 @@
 #include "switch/stream_client.h"
 #include "transport/loop_runner.h"
 
-namespace zinnia {
+namespace zinnia::stream_attachment_test {
 namespace {
 
 using testing::ElementsAre;
@@ -243,4 +243,4 @@ TEST_F(StreamAttachmentTest, LeavesRegularFileAlone) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::stream_attachment_test

@@ -6,7 +6,7 @@
 
 #include "transport/loop_runner.h"
 
-namespace zinnia {
+namespace zinnia::task_queue_test {
 namespace {
 
 TEST(TaskQueue, WakesPollerAndRunsBoundedBatchesInOrder) {
@@ -29,4 +29,4 @@ TEST(TaskQueue, WakesPollerAndRunsBoundedBatchesInOrder) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::task_queue_test

@@ -7,7 +7,7 @@
 #include "io/poller.h"
 #include "transport/loop_runner.h"
 
-namespace zinnia {
+namespace zinnia::tunnel_socket_test {
 namespace {
 
 class TunnelSocketTest : public testing::Test {
@@ -110,4 +110,4 @@ TEST_F(TunnelSocketTest, RefusesPortInUse) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::tunnel_socket_test

@@ -9,7 +9,7 @@
 #include "io/tunnel_socket.h"
 #include "transport/loop_runner.h"
 
-namespace zinnia {
+namespace zinnia::vxlan_attachment_test {
 namespace {
 
 using testing::SizeIs;
@@ -165,4 +165,4 @@ TEST_F(VxlanAttachmentTest, FragmentsUseTheSourcePortOfTheirFlow) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::vxlan_attachment_test

@@ -10,7 +10,7 @@
 #include "lab/address_range.h"
 #include "transport/loop_runner.h"
 
-namespace zinnia {
+namespace zinnia::vxlan_isolation_test {
 namespace {
 
 using testing::ElementsAre;
@@ -299,4 +299,4 @@ TEST_F(VxlanIsolationTest, AnAggregateInAnInheritedSocketReachesOnlyItsFirstVni)
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::vxlan_isolation_test

@@ -7,7 +7,7 @@
 #include "packet/traffic_class.h"
 #include "transport/loop_runner.h"
 
-namespace zinnia {
+namespace zinnia::vxlan_traffic_class_test {
 namespace {
 
 constexpr uint8_t kExpedited = 46 << 2;
@@ -109,4 +109,4 @@ TEST_P(VxlanTrafficClassTest, TheOperatorsDscpReplacesTheTenants) {
 INSTANTIATE_TEST_SUITE_P(IpVersions, VxlanTrafficClassTest, testing::Bool());
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::vxlan_traffic_class_test

@@ -8,12 +8,13 @@
 
 #include "lab/proc_files.h"
 #include "lab/process.h"
+#include "paths/paths.h"
 #include "switch/fake_controller.h"
 #include "switch/stream_client.h"
 #include "transport/cpu_affinity.h"
 #include "transport/loop_runner.h"
 
-namespace zinnia {
+namespace zinnia::switch_daemon_test {
 namespace {
 
 using testing::HasSubstr;
@@ -45,7 +46,7 @@ class SwitchDaemonTest : public SocketDirectoryTest {
   std::unique_ptr<lab::Process> start_process(const std::string& options) {
     std::vector<std::string> arguments = absl::StrSplit(
         "--insecure --name s1 --site east --machine m1 " + options, ' ', absl::SkipEmpty());
-    arguments.insert(arguments.begin(), ZINNIA_BINARY_DIRECTORY "/zinnia-switch");
+    arguments.insert(arguments.begin(), get_program_path("zinnia-switch"));
     return lab::Process::start_process({.arguments = arguments, .output_path = log_path}).value();
   }
 
@@ -247,4 +248,4 @@ TEST_F(SwitchDaemonTest, NamesTheInvalidOption) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::switch_daemon_test

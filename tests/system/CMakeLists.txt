@@ -10,5 +10,3 @@ foreach(mutation ${CMAKE_CURRENT_SOURCE_DIR}/skip_snapshot_entry.mutation
   add_dependencies(switch_${name} zinnia-switch)
   add_dependencies(system_test switch_${name})
 endforeach()
-set_source_files_properties(mutation_test.cc PROPERTIES COMPILE_DEFINITIONS
-                            ZINNIA_MUTANT_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}")

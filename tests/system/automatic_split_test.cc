@@ -1,6 +1,6 @@
 #include "system/fault_test_base.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::automatic_split_test {
 namespace {
 
 // The rate needs all three shards. The round trip stretches each transfer to about a second.
@@ -99,4 +99,4 @@ TEST_F(AutomaticSplitTest, SurvivesARestartOfAllControllers) {
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::automatic_split_test

@@ -4,7 +4,7 @@
 #include "system/fault_test_base.h"
 #include "traffic/verdict.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::backlog_test {
 namespace {
 
 // The slices share their gateways and the switch of their primaries. The contract of `acme` gives
@@ -89,4 +89,4 @@ TEST_F(BacklogTest, RefusedPacketsAreCountedExactlyAndAnotherSliceLosesNothing) 
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::backlog_test

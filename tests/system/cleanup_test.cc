@@ -12,7 +12,7 @@
 #include "lab/wait.h"
 #include "system/program_test_base.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::cleanup_test {
 namespace {
 
 using ::testing::Contains;
@@ -169,4 +169,4 @@ TEST_F(CleanupTest, AfterUpAndDown) {
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::cleanup_test

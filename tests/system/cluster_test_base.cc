@@ -5,6 +5,7 @@
 #include <absl/strings/substitute.h>
 
 #include "lab/wait.h"
+#include "paths/paths.h"
 #include "traffic/verdict.h"
 
 namespace zinnia::lab {
@@ -66,7 +67,7 @@ absl::Status ClusterTest::start_scenario(const std::string& text,
                                          const AddressRouter& route_address) {
   ZINNIA_ASSIGN_OR_RETURN(Scenario scenario, parse_scenario(text, "test"));
   ZINNIA_ASSIGN_OR_RETURN(
-      lab, Lab::start_lab(std::move(scenario), {.binary_directory = ZINNIA_BINARY_DIRECTORY,
+      lab, Lab::start_lab(std::move(scenario), {.binary_directory = get_build_path("bin"),
                                                 .log_directory = directory,
                                                 .route_address = route_address,
                                                 .is_insecure = route_address != nullptr}));

@@ -1,7 +1,7 @@
 // A packet is released only after a backup holds the state change that it caused.
 #include "system/cluster_test_base.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::commit_test {
 namespace {
 
 class CommitTest : public ClusterTest {
@@ -88,4 +88,4 @@ TEST_F(CommitTest, EitherBackupAloneCommits) {
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::commit_test

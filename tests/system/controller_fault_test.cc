@@ -7,7 +7,7 @@
 #include "system/armed_update_gate.h"
 #include "system/fault_test_base.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::controller_fault_test {
 namespace {
 
 using proto::MoveView;
@@ -179,4 +179,4 @@ TEST_P(ControllerKillTest, AMoveCommitsWhicheverPhaseItDiesIn) {
 INSTANTIATE_TEST_SUITE_P(Controllers, ControllerKillTest, ::testing::ValuesIn(kControllers));
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::controller_fault_test

@@ -6,7 +6,7 @@
 #include "system/armed_update_gate.h"
 #include "system/fault_test_base.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::failover_test {
 namespace {
 
 using proto::MoveView;
@@ -186,4 +186,4 @@ INSTANTIATE_TEST_SUITE_P(
                                          Isolation::kPause)));
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::failover_test

@@ -1,7 +1,7 @@
 #include "system/armed_update_gate.h"
 #include "system/cluster_test_base.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::handoff_test {
 namespace {
 
 class HandoffTest : public ClusterTest {
@@ -48,4 +48,4 @@ TEST_F(HandoffTest, AnArmedMoveCompletesWithEveryControllerPaused) {
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::handoff_test

@@ -1,7 +1,7 @@
 // Moves stay clean when the controllers' messages are late or missing.
 #include "system/fault_test_base.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::late_update_test {
 namespace {
 
 class LateUpdateTest : public FaultTest {
@@ -54,4 +54,4 @@ TEST_F(LateUpdateTest, GatewaysWithoutUpdatesFollowTwoMovesAndOneOfThemNeverSend
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::late_update_test

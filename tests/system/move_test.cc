@@ -2,7 +2,7 @@
 
 #include "system/cluster_test_base.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::move_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -93,4 +93,4 @@ TEST_F(MoveTest, AnUnknownFullOrGatewayTargetIsRefusedBeforeAnyCopy) {
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::move_test

@@ -3,12 +3,12 @@
 
 #include "lab/report.h"
 #include "lab/runner.h"
+#include "paths/paths.h"
 #include "system/program_test_base.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::mutation_test {
 namespace {
 
-constexpr char kScenarioDirectory[] = ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/";
 // Further repetitions only give the fault more chances to show.
 constexpr uint32_t kMaxRepeatCount = 3;
 // An early release loses packets in an election, which any stall of a busy machine can cause.
@@ -18,7 +18,7 @@ constexpr int kMaxWarmUpCount = 10;
 // The names of the scenarios for which `predicate` holds.
 std::vector<std::string> list_scenarios(bool (*predicate)(const proto::Scenario&)) {
   std::vector<std::string> names;
-  for (const auto& entry : std::filesystem::directory_iterator(kScenarioDirectory)) {
+  for (const auto& entry : std::filesystem::directory_iterator(get_source_path("scenarios/ci"))) {
     const absl::StatusOr<Scenario> scenario = load_scenario(entry.path());
     if (!scenario.ok() || predicate(scenario->file)) {
       names.push_back(entry.path().stem());
@@ -59,14 +59,14 @@ std::string format_test_name(const ::testing::TestParamInfo<std::string>& info) 
 class MutationTest : public ProgramTest, public ::testing::WithParamInterface<std::string> {
  protected:
   void prepare_mutation(const std::string& mutation, uint32_t max_repeat_count) {
-    scenario = load_scenario(kScenarioDirectory + GetParam() + ".yaml").value();
+    scenario = load_scenario(get_source_path("scenarios/ci/" + GetParam() + ".yaml")).value();
     scenario.measures_steady_state = false;
     for (proto::Event& event : *scenario.file.mutable_events()) {
       event.set_repeat(std::min(event.repeat(), max_repeat_count));
     }
-    std::filesystem::create_symlink(ZINNIA_BINARY_DIRECTORY "/zinnia-controller",
+    std::filesystem::create_symlink(get_program_path("zinnia-controller"),
                                     directory / "zinnia-controller");
-    std::filesystem::create_symlink(ZINNIA_MUTANT_DIRECTORY "/switch_" + mutation,
+    std::filesystem::create_symlink(get_build_path("tests/system/switch_" + mutation),
                                     directory / "zinnia-switch");
   }
 
@@ -129,4 +129,4 @@ INSTANTIATE_TEST_SUITE_P(Mutation, EarlyReleaseTest, ::testing::ValuesIn(list_fa
                          format_test_name);
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::mutation_test

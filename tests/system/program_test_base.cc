@@ -5,6 +5,7 @@
 
 #include "lab/proc_files.h"
 #include "lab/temporary_directory.h"
+#include "paths/paths.h"
 #include "system/failure_logs.h"
 
 namespace zinnia::lab {
@@ -31,7 +32,7 @@ void ProgramTest::TearDown() {
 
 std::unique_ptr<Process> ProgramTest::start_program(std::vector<std::string> arguments) {
   ++program_count_;
-  arguments[0] = ZINNIA_BINARY_DIRECTORY "/" + arguments[0];
+  arguments[0] = get_program_path(arguments[0]);
   return Process::start_process({.arguments = std::move(arguments),
                                  .environment = environment,
                                  .output_path = get_output_path(),

@@ -5,7 +5,7 @@
 #include "system/fault_test_base.h"
 #include "traffic/verdict.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::remote_replica_test {
 namespace {
 
 using proto::VSwitchView;
@@ -181,4 +181,4 @@ TEST_F(ThreeSiteTest, RemoteReplicaIsReplacedAfterDrainAndCrash) {
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::remote_replica_test

@@ -5,10 +5,11 @@
 
 #include "config/json_message.h"
 #include "lab/proc_files.h"
+#include "paths/paths.h"
 #include "system/program_test_base.h"
 #include "zinnia/report.pb.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::scenario_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -26,7 +27,7 @@ class ScenarioTest : public ProgramTest {
   }
 
   proto::Report expect_lossless_run(const std::string& name) {
-    proto::Report report = run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/" + name, 0);
+    proto::Report report = run_scenario_file(get_source_path("scenarios/ci/" + name), 0);
     EXPECT_GT(report.packets().sent(), 0);
     EXPECT_EQ(report.packets().delivered(), report.packets().sent());
     return report;
@@ -163,8 +164,7 @@ TEST_F(DelayScenarioTest, Operations) {
 }
 
 TEST_F(ScenarioTest, Isolation) {
-  const proto::Report report =
-      run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/isolation.yaml", 0);
+  const proto::Report report = run_scenario_file(get_source_path("scenarios/ci/isolation.yaml"), 0);
   EXPECT_EQ(report.moves().committed(), 10);
   EXPECT_EQ(report.packets().lost(), 0);
   EXPECT_GT(report.packets().rate_limited(), 0);
@@ -261,7 +261,7 @@ TEST_F(ScenarioTest, GatewayDrain) {
 // Each crash requires traffic before its gateway returns.
 TEST_F(ScenarioTest, GatewayCrash) {
   const proto::Report report =
-      run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/gateway-crash.yaml", 0);
+      run_scenario_file(get_source_path("scenarios/ci/gateway-crash.yaml"), 0);
   EXPECT_EQ(report.faults().injected(), 3);
 }
 
@@ -277,7 +277,7 @@ TEST_F(ScenarioTest, LaneChangesDuringFaults) {
 
 TEST_F(ScenarioTest, LaneCrash) {
   const proto::Report report =
-      run_scenario_file(ZINNIA_SOURCE_DIRECTORY "/scenarios/ci/lane-crash.yaml", 0);
+      run_scenario_file(get_source_path("scenarios/ci/lane-crash.yaml"), 0);
   EXPECT_EQ(report.faults().injected(), 3);
   EXPECT_GT(report.faults().other_lane_packets(), 0);
 }
@@ -390,7 +390,7 @@ TEST_F(ScenarioTest, CountersThatTheMeterForgetsFailTheRun) {
 }
 
 TEST_F(ScenarioTest, ValidateReadsAWindowsFileLikeTheOriginal) {
-  const std::string path = ZINNIA_SOURCE_DIRECTORY "/scenarios/demo.yaml";
+  const std::string path = get_source_path("scenarios/demo.yaml");
   const std::string windows_text =
       absl::StrReplaceAll("\xEF\xBB\xBF# A comment\n" + read_file_or_empty(path), {{"\n", "\r\n"}});
   const ProgramResult result =
@@ -409,4 +409,4 @@ TEST_F(ScenarioTest, ABadFileStartsNothing) {
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::scenario_test

@@ -1,6 +1,6 @@
 #include "system/fault_test_base.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::shards_test {
 namespace {
 
 constexpr const char* kScenario = R"(
@@ -48,4 +48,4 @@ TEST_F(ShardTest, StoppedShardDelaysOnlyItsOwnPackets) {
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::shards_test

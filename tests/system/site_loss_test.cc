@@ -4,7 +4,7 @@
 
 #include "system/fault_test_base.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::site_loss_test {
 namespace {
 
 using proto::VSwitchView;
@@ -105,4 +105,4 @@ TEST_F(SiteLossTest, WithoutSiteDiversityOnlyAnOperatorRestartsTheVSwitchElsewhe
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::site_loss_test

@@ -3,7 +3,7 @@
 
 #include "system/cluster_test_base.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::slice_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -86,4 +86,4 @@ TEST_F(SliceTest, TheCliShowsSwitchesAndFlows) {
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::slice_test

@@ -3,7 +3,7 @@
 
 #include "system/cluster_test_base.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::stalled_backlog_test {
 namespace {
 
 using StalledBacklogTest = ClusterTest;
@@ -27,4 +27,4 @@ TEST_F(StalledBacklogTest, PacketsThatWaitLongerThanTheDeliveryTimeoutAreNotLost
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::stalled_backlog_test

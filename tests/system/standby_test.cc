@@ -3,7 +3,7 @@
 
 #include "system/fault_test_base.h"
 
-namespace zinnia::lab {
+namespace zinnia::lab::standby_test {
 namespace {
 
 class StandbyTest : public FaultTest {
@@ -65,4 +65,4 @@ TEST_F(StandbyTest, TheCliSpreadsDeletesASwitchAndShowsVersions) {
 }
 
 }  // namespace
-}  // namespace zinnia::lab
+}  // namespace zinnia::lab::standby_test

@@ -7,7 +7,7 @@
 #include "traffic/synthetic_stream.h"
 #include "traffic/verdict.h"
 
-namespace zinnia::traffic {
+namespace zinnia::traffic::analysis_test {
 namespace {
 
 TEST(DelayAnalysisTest, ExcessIsAboveTheFirstMedianPlusAddedPropagation) {
@@ -129,4 +129,4 @@ TEST(SequenceTrackerTest, SplitsGapsAndRestoresWrappedNumbers) {
 }
 
 }  // namespace
-}  // namespace zinnia::traffic
+}  // namespace zinnia::traffic::analysis_test

@@ -6,7 +6,7 @@
 #include <sys/epoll.h>
 #include <unistd.h>
 
-namespace zinnia::traffic {
+namespace zinnia::traffic::connection_test {
 namespace {
 
 // A client of two gateways, which are Unix sockets of the test.
@@ -149,4 +149,4 @@ TEST(ConnectionKeepaliveTest, AnIdleConnectionOfAMovableAttachmentSendsProbes) {
 }
 
 }  // namespace
-}  // namespace zinnia::traffic
+}  // namespace zinnia::traffic::connection_test

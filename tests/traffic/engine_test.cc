@@ -17,7 +17,7 @@
 #include "traffic/verdict.h"
 #include "traffic/worker.h"
 
-namespace zinnia::traffic {
+namespace zinnia::traffic::engine_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -552,4 +552,4 @@ TEST_F(EngineTest, RejectsBadTenants) {
 }
 
 }  // namespace
-}  // namespace zinnia::traffic
+}  // namespace zinnia::traffic::engine_test

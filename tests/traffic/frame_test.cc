@@ -6,7 +6,7 @@
 #include "traffic/random.h"
 #include "traffic/reference_firewall.h"
 
-namespace zinnia::traffic {
+namespace zinnia::traffic::frame_test {
 namespace {
 
 Packet make_packet(Random& random, uint32_t size) {
@@ -89,4 +89,4 @@ TEST(FrameTest, ReadsThePacketThatAnIcmpErrorQuotes) {
 }
 
 }  // namespace
-}  // namespace zinnia::traffic
+}  // namespace zinnia::traffic::frame_test

@@ -5,7 +5,7 @@
 #include "traffic/frame.h"
 #include "traffic/lane_analysis.h"
 
-namespace zinnia::traffic {
+namespace zinnia::traffic::lane_client_test {
 namespace {
 
 using Type = LaneRecord::Type;
@@ -133,4 +133,4 @@ TEST(LaneAnalysis, SeparatesTheFlowsOfOtherLanes) {
 }
 
 }  // namespace
-}  // namespace zinnia::traffic
+}  // namespace zinnia::traffic::lane_client_test

@@ -9,7 +9,7 @@
 #include "traffic/profile.h"
 #include "traffic/sampler.h"
 
-namespace zinnia::traffic {
+namespace zinnia::traffic::schedule_test {
 namespace {
 
 proto::TrafficProfile parse_profile(const std::string& text) {
@@ -105,4 +105,4 @@ TEST(SizeSamplerTest, DefaultsToImix) {
 }
 
 }  // namespace
-}  // namespace zinnia::traffic
+}  // namespace zinnia::traffic::schedule_test

@@ -6,7 +6,7 @@
 
 #include "traffic/random.h"
 
-namespace zinnia::traffic {
+namespace zinnia::traffic::sequence_test {
 namespace {
 
 TEST(SequenceTracker, AgreesWithASetForGapsOfEveryAge) {
@@ -35,4 +35,4 @@ TEST(SequenceTracker, AgreesWithASetForGapsOfEveryAge) {
 }
 
 }  // namespace
-}  // namespace zinnia::traffic
+}  // namespace zinnia::traffic::sequence_test

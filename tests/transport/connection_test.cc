@@ -5,7 +5,7 @@
 #include "transport/loop_runner.h"
 #include "zinnia/control.pb.h"
 
-namespace zinnia {
+namespace zinnia::connection_test {
 namespace {
 
 using testing::ElementsAre;
@@ -125,4 +125,4 @@ TEST_F(ConnectionTest, ReportsPortInUse) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::connection_test

@@ -4,7 +4,7 @@
 
 #include "transport/loop_runner.h"
 
-namespace zinnia {
+namespace zinnia::event_loop_test {
 namespace {
 
 TEST(EventLoop, RunsTasksFromAnotherThreadInOrder) {
@@ -58,4 +58,4 @@ TEST(EventLoopLongTasks, TimersRunBetweenThem) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::event_loop_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace zinnia {
+namespace zinnia::host_port_test {
 namespace {
 
 TEST(HostPort, RoundTripsNamesAndAddresses) {
@@ -27,4 +27,4 @@ TEST(HostPort, ParsesListOfDistinctAddresses) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::host_port_test

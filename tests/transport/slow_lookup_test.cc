@@ -26,7 +26,7 @@ extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo
                                                                                    hints, results);
 }
 
-namespace zinnia {
+namespace zinnia::slow_lookup_test {
 namespace {
 
 TEST(SlowLookup, DelaysNeitherAReconnectionNorAnotherName) {
@@ -56,4 +56,4 @@ TEST(SlowLookup, DelaysNeitherAReconnectionNorAnotherName) {
 }
 
 }  // namespace
-}  // namespace zinnia
+}  // namespace zinnia::slow_lookup_test

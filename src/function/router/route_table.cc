@@ -7,7 +7,7 @@ namespace zinnia {
 namespace {
 
 // The index then has at most 512 KiB.
-constexpr size_t kMaxBucketCount = 1 << 17;
+constexpr size_t kMaxRouteBucketCount = 1 << 17;
 
 // `routes` are sorted by first address, and each prefix precedes the prefixes that it contains.
 template <typename Address>
@@ -86,7 +86,7 @@ void RangeLookup<Address>::load_ranges(const proto::RouteTable::Ranges& ranges) 
   lowest_ = get_start(std::min<size_t>(1, range_count - 1));
   highest_ = std::max(lowest_, get_start(range_count - 1));
   shift_ = 0;
-  while ((highest_ - lowest_) >> shift_ >= std::min(kMaxBucketCount, 2 * range_count)) {
+  while ((highest_ - lowest_) >> shift_ >= std::min(kMaxRouteBucketCount, 2 * range_count)) {
     ++shift_;
   }
   bucket_ranges_.assign(get_bucket(highest_) + 2, 0);

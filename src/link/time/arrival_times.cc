@@ -7,7 +7,7 @@ namespace {
 constexpr Duration kMinAnnouncedWait = 2ms;
 // A sender of release 0.2.0 sends no notice, and has followed a handoff after this time.
 constexpr Duration kMaxRelayDuration = 500ms;
-constexpr Duration kTransitTimeLifetime = 10ms;
+constexpr Duration kArrivalTransitTimeLifetime = 10ms;
 
 // The output of a router is not in order of arrival, so any range may be the earliest.
 Time find_earliest_arrival(const ArrivalTimeline& timeline, uint64_t begin, uint64_t end) {
@@ -30,7 +30,7 @@ void InputArrivals::expect_relayed_input(Time earliest, Time now) {
 TimeInterval InputArrivals::estimate_send_time(const LinkHeader& header, Time now) {
   if (header.from_view != sender_view_ || now >= transit_expiry_) {
     transit_time_ = slice_.estimate_rtt(header.origin) / 2;
-    transit_expiry_ = header.from_view < sender_view_ ? now : now + kTransitTimeLifetime;
+    transit_expiry_ = header.from_view < sender_view_ ? now : now + kArrivalTransitTimeLifetime;
   }
   if (header.from_view > sender_view_) {
     // A successor may reuse the offsets that this receiver lacks.

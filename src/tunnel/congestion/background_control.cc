@@ -15,8 +15,8 @@ constexpr double kInitialBytesPerSecond = 750e3;
 constexpr double kIncrementScale = 160;
 // After this long without a copy, others may have taken the capacity that the window stands for.
 constexpr Duration kWindowLifetime = 1s;
-constexpr Duration kPacingInterval = 250us;
-constexpr Duration kMaxQueueingDelay = 500us;
+constexpr Duration kBackgroundPacingInterval = 250us;
+constexpr Duration kMaxBackgroundQueueingDelay = 500us;
 constexpr Duration kMaxLongPathQueueingDelay = 100us;
 // A window of N KiB tolerates this divided by the square root of N in addition.
 constexpr Duration kFlowScalingDelay = 3ms;
@@ -130,7 +130,7 @@ void BackgroundControl::set_window(double byte_count) {
 bool BackgroundControl::is_long_path() const { return get_rtt().get_minimum() >= kMinLongRtt; }
 
 Duration BackgroundControl::get_max_queueing_delay() const {
-  return (is_long_path() ? kMaxLongPathQueueingDelay : kMaxQueueingDelay) +
+  return (is_long_path() ? kMaxLongPathQueueingDelay : kMaxBackgroundQueueingDelay) +
          std::chrono::duration_cast<Duration>(kFlowScalingDelay / std::sqrt(window_ / kKibibyte)) +
          std::max(kJitterWeight * queue_.get_jitter(), kNoiseWeight * queue_.get_noise()) +
          2 * get_scheduling_delay();
@@ -170,7 +170,7 @@ void BackgroundControl::handle_transmission(uint64_t byte_count, Time now) {
   const double bytes_per_rtt = is_probing() ? window_ : static_cast<double>(get_window()) * 9 / 8;
   delay_next_send(
       std::chrono::duration_cast<Duration>(get_rtt().get_smoothed() * byte_count / bytes_per_rtt),
-      kPacingInterval, now);
+      kBackgroundPacingInterval, now);
 }
 
 uint64_t BackgroundControl::get_burst_size() const {
@@ -180,7 +180,8 @@ uint64_t BackgroundControl::get_burst_size() const {
   if (get_scheduling_delay() > Duration{}) {
     return kMaxBurst;
   }
-  const double share = 1.0 * kPacingInterval / std::max(get_rtt().get_smoothed(), kPacingInterval);
+  const double share = 1.0 * kBackgroundPacingInterval /
+                       std::max(get_rtt().get_smoothed(), kBackgroundPacingInterval);
   return std::clamp(static_cast<uint64_t>(window_ * share), kMinBurst, kMaxBurst);
 }
 

@@ -4,7 +4,7 @@
 
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::abandoned_replica_test {
 namespace {
 
 constexpr Duration kIsolationDuration = 20s;
@@ -77,4 +77,4 @@ INSTANTIATE_TEST_SUITE_P(Ports, AbandonedReplicas,
                          ::testing::Values(Mobility::kStream, Mobility::kFloating));
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::abandoned_replica_test

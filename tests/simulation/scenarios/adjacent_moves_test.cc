@@ -2,7 +2,7 @@
 
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::adjacent_moves_test {
 namespace {
 
 // The first move is armed, and its source then has no controller. The second may not commit to a
@@ -47,4 +47,4 @@ TEST(AdjacentMoves, RollbackOutlastsABriefCutBetweenSourceAndTarget) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::adjacent_moves_test

@@ -6,7 +6,7 @@
 #include "simulation/scenarios/scenario.h"
 #include "spec/slice_defaults.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::bucket_transfer_test {
 namespace {
 
 using proto::TransferState;
@@ -354,4 +354,4 @@ TEST(BucketTransfer, KeepsHairpinnedPacketsInOrder) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::bucket_transfer_test

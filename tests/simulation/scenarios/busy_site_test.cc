@@ -2,7 +2,7 @@
 
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::busy_site_test {
 namespace {
 
 constexpr size_t kHostCount = 8;
@@ -93,4 +93,4 @@ TEST(BusySite, ADrainAddsAtMostOneBatch) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::busy_site_test

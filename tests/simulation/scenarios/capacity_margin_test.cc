@@ -2,7 +2,7 @@
 
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::capacity_margin_test {
 namespace {
 
 // The frames alone would take 90% of the link in each direction.
@@ -25,4 +25,4 @@ TEST(CapacityMargin, AMoveThatWouldNearlyFillALinkBetweenSitesAborts) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::capacity_margin_test

@@ -3,7 +3,7 @@
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::checker_test {
 namespace {
 
 using ::testing::Contains;
@@ -206,4 +206,4 @@ TEST(Checkers, ExcuseAnOverflowOnlyOfAQueueOfTheStatedSize) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::checker_test

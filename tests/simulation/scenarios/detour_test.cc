@@ -3,7 +3,7 @@
 
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::detour_test {
 namespace {
 
 Processes list_site(Scenario& scenario, size_t site) {
@@ -94,4 +94,4 @@ TEST_P(PartialDetour, ReplicaSetHasOneWriter) {
 INSTANTIATE_TEST_SUITE_P(Detour, PartialDetour, ::testing::Range<uint64_t>(1, 9));
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::detour_test

@@ -3,7 +3,7 @@
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::discarded_term_test {
 namespace {
 
 // The router is on hosts 0 to 2. A vswitch on hosts 4 to 6 connects it to attachment 0. The
@@ -31,4 +31,4 @@ TEST(DiscardedTerm, FreesNoPacketThroughADeposedNeighbor) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::discarded_term_test

@@ -4,7 +4,7 @@
 
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::distant_backups_test {
 namespace {
 
 // The round trip between sites in milliseconds, and the site of the second backup. The primary and
@@ -89,4 +89,4 @@ TEST(LossyPrimaryOfDistantBackups, KnownBugIsReplacedLateAtARoundTripOf120Millis
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::distant_backups_test

@@ -5,7 +5,7 @@
 #include "simulation/scenarios/scenario.h"
 #include "spec/slice_defaults.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::drop_counter_test {
 namespace {
 
 void submit_request(Scenario& scenario, ApiRequest request) {
@@ -83,4 +83,4 @@ TEST_F(DeposedPrimary, KnownBugCountsDropsWhileItsTunnelsAreCut) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::drop_counter_test

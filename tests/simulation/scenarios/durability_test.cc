@@ -3,7 +3,7 @@
 #include "failover/replica.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::durability_test {
 namespace {
 
 // No host reaches another, so nothing can be stored on two machines. The ingress gateway then
@@ -459,4 +459,4 @@ TEST(Retention, LiteralsLeaveADistantBackupAbleToCommit) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::durability_test

@@ -3,7 +3,7 @@
 #include "failover/replica.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::failover_test {
 namespace {
 
 constexpr Duration kMaxOutage = 50ms;
@@ -380,4 +380,4 @@ TEST(NoMajority, LossOfEveryReplicaRaisesStateLost) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::failover_test

@@ -3,7 +3,7 @@
 
 #include "simulation/scenarios/lane_scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::fragmenting_underlay_test {
 namespace {
 
 size_t count_order_violations(size_t max_unfragmented_size) {
@@ -22,4 +22,4 @@ TEST(FragmentingUnderlay, KnownBugReordersTheFlowsOfAGroup) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::fragmenting_underlay_test

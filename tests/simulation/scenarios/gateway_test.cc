@@ -3,7 +3,7 @@
 #include "base/gateway_timeouts.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::gateway_test {
 namespace {
 
 using ::testing::Contains;
@@ -577,4 +577,4 @@ TEST(GatewayMove, QueuesHaveTheirReserveWhileAStreamDrains) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::gateway_test

@@ -3,7 +3,7 @@
 #include "simulation/scenarios/lane_scenario.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::group_witness_test {
 namespace {
 
 // The views are those of v0:0, v0:1 and v1.
@@ -202,4 +202,4 @@ TEST_P(LaneWitness, APrimaryThatTheBackupsHaveReplacedIsNotTakenAsComplete) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::group_witness_test

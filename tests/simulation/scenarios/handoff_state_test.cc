@@ -3,7 +3,7 @@
 #include "failover/replica.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::handoff_state_test {
 namespace {
 
 // The successor's records add holes to the queue that the source still transmits.
@@ -33,4 +33,4 @@ TEST(HandoffState, DeadFencedMemberDoesNotPaceTheLiterals) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::handoff_state_test

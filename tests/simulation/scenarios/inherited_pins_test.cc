@@ -4,7 +4,7 @@
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::inherited_pins_test {
 namespace {
 
 // Attachment 3 of the first router is idle, and the only one on gateway 1. Backups are remote.
@@ -63,4 +63,4 @@ TEST(InheritedPins, KeepTheInputForASuccessor) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::inherited_pins_test

@@ -3,7 +3,7 @@
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::joined_rings_test {
 namespace {
 
 // The rings v0-v1-v2 and v3-v4-v5, and the link v0-v3.
@@ -81,4 +81,4 @@ TEST(Router, AdjacentRoutersWithDistantBackupsDropNothing) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::joined_rings_test

@@ -5,7 +5,7 @@
 #include "simulation/scenarios/lane_scenario.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::known_outage_bugs_test {
 namespace {
 
 uint64_t count_deliveries(Scenario& scenario, Duration duration) {
@@ -80,4 +80,4 @@ TEST(RestartOfBothBackupsAndALane, KnownBugRaisesStateLost) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::known_outage_bugs_test

@@ -10,7 +10,7 @@
 #include "spec/slice_defaults.h"
 #include "spec/slice_validation.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::known_router_bugs_test {
 namespace {
 
 // Whether a datagram of 60,000 bytes passes a router's port with `mtu`, and then a meter's vswitch.
@@ -87,4 +87,4 @@ TEST(LinkDrain, KnownBugStopsTrafficWithoutControllers) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::known_router_bugs_test

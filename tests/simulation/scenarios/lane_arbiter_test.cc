@@ -5,7 +5,7 @@
 #include "failover/replica.h"
 #include "simulation/scenarios/lane_scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::lane_arbiter_test {
 namespace {
 
 class LaneArbitration : public ::testing::Test {
@@ -462,4 +462,4 @@ TEST_F(LanePartition, TwoWayCutLeavesEachShardAVxlanLane) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::lane_arbiter_test

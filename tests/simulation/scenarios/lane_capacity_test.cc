@@ -2,7 +2,7 @@
 #include "simulation/scenarios/lane_scenario.h"
 #include "simulation/slice_specs.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::lane_capacity_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -104,4 +104,4 @@ TEST_P(LaneCapacity, ASplitAdmitsNoRefusedLane) {
 INSTANTIATE_TEST_SUITE_P(UsesVxlan, LaneCapacity, ::testing::Bool());
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::lane_capacity_test

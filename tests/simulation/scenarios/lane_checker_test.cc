@@ -2,7 +2,7 @@
 
 #include "simulation/scenarios/lane_scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::lane_checker_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -39,4 +39,4 @@ TEST(LaneCheckers, ReportAMeterThatDiffersFromTheRecord) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::lane_checker_test

@@ -2,7 +2,7 @@
 #include "failover/replica.h"
 #include "simulation/scenarios/lane_scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::lane_eviction_report_test {
 namespace {
 
 constexpr Duration kStep = 50us;
@@ -38,4 +38,4 @@ TEST(LaneEvictionReport, WaitsForTheCommit) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::lane_eviction_report_test

@@ -3,7 +3,7 @@
 #include "gateway/protocol/records.h"
 #include "simulation/scenarios/lane_scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::lane_neighbor_test {
 namespace {
 
 class LaneNeighbors : public ::testing::Test {
@@ -69,4 +69,4 @@ TEST_F(LaneNeighbors, AnEvictionLosesNoChangeOfAMacAddress) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::lane_neighbor_test

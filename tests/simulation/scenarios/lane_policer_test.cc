@@ -4,7 +4,7 @@
 #include "simulation/scenarios/lane_scenario.h"
 #include "simulation/slice_specs.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::lane_policer_test {
 namespace {
 
 // Sends 350 packets/s through two lanes to a policer with 450 packets/s and a burst of 150.
@@ -119,4 +119,4 @@ TEST_P(LanePolicer, KnownBugFewHeldFramesExceedASmallBurst) {
 INSTANTIATE_TEST_SUITE_P(Seeds, LanePolicer, ::testing::Range<uint64_t>(1, 9));
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::lane_policer_test

@@ -3,7 +3,7 @@
 
 #include "simulation/scenarios/lane_scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::lane_test {
 namespace {
 
 // The parameter is the number of shards.
@@ -302,4 +302,4 @@ INSTANTIATE_TEST_SUITE_P(Faults, LaneChange,
                          });
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::lane_test

@@ -3,7 +3,7 @@
 
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::lasting_fault_test {
 namespace {
 
 constexpr Duration kFaultDuration = 20s;
@@ -107,4 +107,4 @@ TEST(LastingFault, PrimaryContinuesAfterBothBackupsAndAGatewayHaveRestarted) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::lasting_fault_test

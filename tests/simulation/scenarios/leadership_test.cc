@@ -3,7 +3,7 @@
 #include "failover/replica.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::leadership_test {
 namespace {
 
 constexpr size_t kHostCount = 6;
@@ -145,4 +145,4 @@ TEST(Leadership, SurvivesOneBurstIntoABusyPrimary) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::leadership_test

@@ -4,7 +4,7 @@
 #include "simulation/scenarios/scenario.h"
 #include "spec/slice_defaults.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::link_closure_test {
 namespace {
 
 void set_topology(bool has_standbys, proto::SliceSpec& spec) {
@@ -326,4 +326,4 @@ INSTANTIATE_TEST_SUITE_P(Seeds, LinkDrain,
                          ::testing::Combine(::testing::Range<uint64_t>(1, 11), ::testing::Bool()));
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::link_closure_test

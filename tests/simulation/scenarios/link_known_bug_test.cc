@@ -4,7 +4,7 @@
 
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::link_known_bug_test {
 namespace {
 
 TEST(KnownBug, LossOfTheNearBackupStallsTraffic) {
@@ -53,4 +53,4 @@ TEST(KnownBug, SchedulingStallsCauseElections) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::link_known_bug_test

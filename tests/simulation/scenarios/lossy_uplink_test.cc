@@ -5,7 +5,7 @@
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::lossy_uplink_test {
 namespace {
 
 // Each backup has lossy paths to two of its router's three neighbors.
@@ -141,4 +141,4 @@ TEST(LossyUplink, OfThePrimarysSiteChangesFewPrimaries) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::lossy_uplink_test

@@ -3,7 +3,7 @@
 #include "failover/replica.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::lost_redirect_test {
 namespace {
 
 TEST(LostRedirect, GatewayWithoutControllersFindsThePrimaryAfterAMoveAndAFailover) {
@@ -32,4 +32,4 @@ TEST(LostRedirect, GatewayWithoutControllersFindsThePrimaryAfterAMoveAndAFailove
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::lost_redirect_test

@@ -2,7 +2,7 @@
 
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::outdated_report_test {
 namespace {
 
 TEST(OutdatedReport, OfTheBackupDoesNotFenceAWorkingSetOfTwo) {
@@ -25,4 +25,4 @@ TEST(OutdatedReport, OfTheBackupDoesNotFenceAWorkingSetOfTwo) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::outdated_report_test

@@ -5,7 +5,7 @@
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::overload_test {
 namespace {
 
 // A ring of three routers, with every replica set in both sites, sends jumbo frames over 20 Mbit/s.
@@ -59,4 +59,4 @@ TEST_P(SaturatedShortQueue, KnownBugDropsManyDatagrams) {
 INSTANTIATE_TEST_SUITE_P(Queues, SaturatedShortQueue, ::testing::Values(5ms));
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::overload_test

@@ -3,7 +3,7 @@
 #include "failover/replica.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::past_term_test {
 namespace {
 
 // The former primary reaches only the backup, so no other switch can tell it of the later term.
@@ -35,4 +35,4 @@ TEST(Partition, BackupRefusesThePrimaryOfAPastTerm) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::past_term_test

@@ -1,6 +1,6 @@
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::path_proof_test {
 namespace {
 
 TEST(PathProof, FindsAnMtuThatHasJustFallen) {
@@ -18,4 +18,4 @@ TEST(PathProof, FindsAnMtuThatHasJustFallen) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::path_proof_test

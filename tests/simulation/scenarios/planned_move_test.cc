@@ -3,7 +3,7 @@
 #include "failover/replica.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::planned_move_test {
 namespace {
 
 TEST(PlannedMove, LosesNothingOnABusyLink) {
@@ -235,4 +235,4 @@ TEST(Backpressure, StalledLinkMakesItsSliceUnhealthy) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::planned_move_test

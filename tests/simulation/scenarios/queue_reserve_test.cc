@@ -3,7 +3,7 @@
 #include "simulation/scenarios/scenario.h"
 #include "spec/shard_names.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::queue_reserve_test {
 namespace {
 
 constexpr size_t kFrameSize = 1400;
@@ -209,4 +209,4 @@ TEST_F(LastingBacklog, DoesNotPostponeMovesIfItOverflowsAnyway) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::queue_reserve_test

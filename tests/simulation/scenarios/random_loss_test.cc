@@ -6,7 +6,7 @@
 
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::random_loss_test {
 namespace {
 
 void start_loss(Scenario& scenario, size_t host_index, Duration duration,
@@ -307,4 +307,4 @@ TEST(Jitter, DropsNoPacket) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::random_loss_test

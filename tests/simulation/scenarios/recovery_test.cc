@@ -3,7 +3,7 @@
 #include "failover/replica.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::recovery_test {
 namespace {
 
 void run_fault(Scenario& scenario, const std::function<void()>& start_fault) {
@@ -226,4 +226,4 @@ TEST(MoveOutcome, RollbackDoesWithoutItsPausedTarget) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::recovery_test

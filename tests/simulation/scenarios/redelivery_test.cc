@@ -3,7 +3,7 @@
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::redelivery_test {
 namespace {
 
 constexpr Duration kPartitionDuration = 25s;
@@ -88,4 +88,4 @@ TEST_P(Redelivery, EndsIfTheGatewayRestarts) {
 INSTANTIATE_TEST_SUITE_P(Receivers, Redelivery, ::testing::Bool());
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::redelivery_test

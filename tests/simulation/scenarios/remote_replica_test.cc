@@ -5,7 +5,7 @@
 #include "failover/replica.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::remote_replica_test {
 namespace {
 
 ScenarioOptions create_options() {
@@ -255,4 +255,4 @@ TEST(RemoteReplica, EmptyRestartCountsNoGenerationOfTheStore) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::remote_replica_test

@@ -6,7 +6,7 @@
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::repair_progress_test {
 namespace {
 
 ScenarioOptions create_router_options() {
@@ -214,4 +214,4 @@ TEST(RepairProgress, LogForADeadBackupFitsTheMemoryCapacity) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::repair_progress_test

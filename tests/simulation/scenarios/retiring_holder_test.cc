@@ -2,7 +2,7 @@
 
 #include "simulation/random_run.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::retiring_holder_test {
 namespace {
 
 // A neighbor requests its input from a switch that has both the primary and a retiring replica.
@@ -13,4 +13,4 @@ TEST(RetiringHolder, DoesNotHideTheOutputsOfThePrimary) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::retiring_holder_test

@@ -3,7 +3,7 @@
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::ring_watermark_test {
 namespace {
 
 // A steady flow passes all three routers from `source_index` on. A burst delays it on its first
@@ -80,4 +80,4 @@ TEST(RingWatermark, DeletesTheEntriesOfAnIdleRing) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::ring_watermark_test

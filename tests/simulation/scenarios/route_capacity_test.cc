@@ -4,7 +4,7 @@
 #include "simulation/slice_specs.h"
 #include "simulation/tenant_frame.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::route_capacity_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -183,4 +183,4 @@ TEST_F(NarrowPrimaries, ADrainedGatewayWithdraws) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::route_capacity_test

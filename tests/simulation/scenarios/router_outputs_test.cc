@@ -5,7 +5,7 @@
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::router_outputs_test {
 namespace {
 
 constexpr uint64_t kNarrowBytesPerSecond = 2'500'000;
@@ -220,4 +220,4 @@ TEST(RouterOutputs, DoNotLeaveARemoteBackupBehind) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::router_outputs_test

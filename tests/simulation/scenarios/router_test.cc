@@ -3,7 +3,7 @@
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::router_test {
 namespace {
 
 constexpr size_t kFrameSize = 1400;
@@ -229,4 +229,4 @@ INSTANTIATE_TEST_SUITE_P(Backups, RouterWithSilentGateway,
                          ::testing::Combine(::testing::Values(1, 2), ::testing::Values(2, 3)));
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::router_test

@@ -2,7 +2,7 @@
 
 #include "simulation/random_run.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::saturated_wan_test {
 namespace {
 
 TEST(SaturatedWan, MovesOfAttachmentsStallNoDirectionOfASlice) {
@@ -11,4 +11,4 @@ TEST(SaturatedWan, MovesOfAttachmentsStallNoDirectionOfASlice) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::saturated_wan_test

@@ -3,7 +3,7 @@
 #include "simulation/scenarios/scenario.h"
 #include "spec/slice_defaults.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::shard_test {
 namespace {
 
 // The last vswitch has the NAT.
@@ -191,4 +191,4 @@ TEST(Shards, IdleShardsAppendNoRecords) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::shard_test

@@ -3,7 +3,7 @@
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::silent_sender_test {
 namespace {
 
 // The router is on hosts 0 to 2. A vswitch on hosts 4 to 6 connects it to attachment 0.
@@ -52,4 +52,4 @@ TEST_P(RouterBehindAVSwitch, SkipsThePacketsOfADeadGatewayBehindThatVSwitch) {
 INSTANTIATE_TEST_SUITE_P(FeatureLevels, RouterBehindAVSwitch, ::testing::Values(2, 3));
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::silent_sender_test

@@ -2,7 +2,7 @@
 
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::site_isolation_test {
 namespace {
 
 constexpr Duration kIsolationDuration = 250s;
@@ -32,4 +32,4 @@ TEST(SiteIsolation, BacklogArrivesWithinTwoSecondsOfTheReturn) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::site_isolation_test

@@ -2,7 +2,7 @@
 
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::small_frame_backlog_test {
 namespace {
 
 // The parameter is the contracted rate. At the lower one, the retention limit is kMinRetention.
@@ -32,4 +32,4 @@ TEST_P(SmallFrameBacklog, LastsHalfASecond) {
 INSTANTIATE_TEST_SUITE_P(Rates, SmallFrameBacklog, ::testing::Values(66'400'000, 80'000'000));
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::small_frame_backlog_test

@@ -2,7 +2,7 @@
 
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::stale_lease_test {
 namespace {
 
 TEST(StaleLease, DeposedPrimaryDoesNotReturnTheAddressToADeposedGateway) {
@@ -27,4 +27,4 @@ TEST(StaleLease, DeposedPrimaryDoesNotReturnTheAddressToADeposedGateway) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::stale_lease_test

@@ -2,7 +2,7 @@
 
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::stall_detection_test {
 namespace {
 
 ScenarioOptions create_sharded_options() {
@@ -49,4 +49,4 @@ TEST(StallDetection, AStoppedShardIsStalledWhileTheOtherDelivers) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::stall_detection_test

@@ -3,7 +3,7 @@
 
 #include "simulation/scenarios/scenario.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::step_fault_test {
 namespace {
 
 // Datagrams take 30 to 50 us, so these also hit the exchanges that lead to a reported step.
@@ -166,4 +166,4 @@ TEST(HandoffStep, Isolation) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::step_fault_test

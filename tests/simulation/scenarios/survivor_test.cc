@@ -5,7 +5,7 @@
 #include "simulation/scenarios/scenario.h"
 #include "spec/slice_defaults.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::survivor_test {
 namespace {
 
 constexpr Duration kFaultDuration = 20s;
@@ -432,4 +432,4 @@ TEST(SurvivorKnownBug, SetOfThreeResumesWheneverTheControllersAreLost) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::survivor_test

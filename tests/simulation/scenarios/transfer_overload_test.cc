@@ -6,7 +6,7 @@
 #include "simulation/scenarios/scenario.h"
 #include "simulation/tenant_frame.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::transfer_overload_test {
 namespace {
 
 constexpr Duration kTick = 1ms;
@@ -135,4 +135,4 @@ TEST(ShardedOverload, KnownBugPriorityGetsOnlyTheShareOfItsShard) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::transfer_overload_test

@@ -5,7 +5,7 @@
 #include "simulation/scenarios/scenario.h"
 #include "spec/slice_defaults.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::transfer_state_loss_test {
 namespace {
 
 // The index of the shard, whether it is a merge, and whether an outdated backup remains.
@@ -111,4 +111,4 @@ TEST(OutdatedShardLog, LosesTheEntriesOfItsFormerBuckets) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::transfer_state_loss_test

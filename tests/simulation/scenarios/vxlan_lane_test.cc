@@ -8,7 +8,7 @@
 #include "simulation/scenarios/lane_scenario.h"
 #include "simulation/slice_specs.h"
 
-namespace zinnia::simulation {
+namespace zinnia::simulation::vxlan_lane_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -593,4 +593,4 @@ TEST_F(DistantVSwitch, EvictsAfterTheUsualDelayOnceItHasReturned) {
 }
 
 }  // namespace
-}  // namespace zinnia::simulation
+}  // namespace zinnia::simulation::vxlan_lane_test

@@ -14,7 +14,7 @@ namespace {
 
 // The first source port that RFC 7348 recommends. With the VXLAN port, connection tracking would
 // accept the probe as a reply to EchoProbe's datagram.
-constexpr uint16_t kSourcePort = 49152;
+constexpr uint16_t kIngressProbeSourcePort = 49152;
 
 struct ProbePacket {
   iphdr ip;
@@ -37,7 +37,7 @@ bool send_ingress_probe(const VxlanConfig& config) {
   packet.ip.protocol = IPPROTO_UDP;
   packet.ip.saddr = htonl(config.remote.get_ip());
   packet.ip.daddr = htonl(config.local.get_ip());
-  packet.udp.source = htons(kSourcePort);
+  packet.udp.source = htons(kIngressProbeSourcePort);
   packet.udp.dest = htons(config.local.get_port());
   packet.udp.len = htons(sizeof(packet) - sizeof(iphdr));
   store_be32(&packet.vxlan[sizeof(uint32_t)], config.vni << 8);

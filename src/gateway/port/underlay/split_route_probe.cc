@@ -9,7 +9,7 @@ namespace zinnia {
 namespace {
 
 // All of them reach the same of two gateways in one case of 65,536.
-constexpr size_t kPortCount = 16;
+constexpr size_t kSplitProbePortCount = 16;
 constexpr uint16_t kFirstSourcePort = 49152;
 constexpr Duration kPollInterval = 500us;
 // Between rounds, and for the return of a round's datagrams.
@@ -43,8 +43,8 @@ void SplitRouteProbe::start_round(Time now) {
   append_object(payload, token_);
   for (const HairpinPath& path : paths_) {
     // The last datagram, to the machine's own address, always returns, and so ends the round.
-    for (size_t index = 0; index <= kPortCount; ++index) {
-      const uint32_t ip_address = index < kPortCount ? floating_ip_ : path.own_ip;
+    for (size_t index = 0; index <= kSplitProbePortCount; ++index) {
+      const uint32_t ip_address = index < kSplitProbePortCount ? floating_ip_ : path.own_ip;
       path.send_datagram(monitor_->get_socket(), kFirstSourcePort + index,
                          Address::from_parts(ip_address, kTraceroutePort), payload);
     }
@@ -63,7 +63,8 @@ void SplitRouteProbe::poll_round() {
     return;
   }
   // A router that returns all of them prefers its own gateway, and gets no frame for it.
-  is_split_ |= counts_.floating_count > 0 && counts_.floating_count < kPortCount * paths_.size();
+  is_split_ |=
+      counts_.floating_count > 0 && counts_.floating_count < kSplitProbePortCount * paths_.size();
   if (!is_split_ || (is_complete && counts_.floating_count == 0) || now >= deadline_) {
     finish_probe();
     on_finished_();
