@@ -7,7 +7,6 @@ namespace {
 
 using enum CapacityVerdict::State;
 
-constexpr FeatureLevel kCapacityProofLevel = 3;
 constexpr Duration kMinWanRtt = 1ms;
 constexpr Duration kRecentLossDuration = 1s;
 // A bottleneck is at most this many times as fast as its fastest train.
@@ -90,9 +89,6 @@ uint64_t CapacityCheck::sum_shared_traffic(const PathEnds& path, const PathDeman
 Time CapacityCheck::ask_switches(const PathDemands& demands, Time now) {
   is_proven_ = true;
   narrow_path_.reset();
-  if (slice_.local.outbox.get_feature_level() < kCapacityProofLevel) {
-    return kNever;
-  }
   // The first narrow path is reported. The padding of later ones would only load a shared link.
   const auto first_narrow = std::ranges::find_if(demands, [&](const auto& demand) {
     return demand.second != 0 && verdicts_[demand.first].state == kNarrow;

@@ -1,6 +1,6 @@
 #pragma once
 
-// The format of a datagram that a third switch relays. From feature level 3 on.
+// The format of a datagram that a third switch relays.
 //
 //   RelayHeader, then a tunnel's datagram (wire.h) or a RouteProbe
 //
