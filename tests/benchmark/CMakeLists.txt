@@ -23,5 +23,12 @@ target_include_directories(move_cost_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tes
 target_compile_options(move_cost_benchmark PRIVATE ${ZINNIA_WARNINGS})
 target_link_libraries(move_cost_benchmark PRIVATE zinnia_reconciler GTest::gmock GTest::gtest_main)
 
+add_executable(path_benchmark path_benchmark.cc ../link/path_experiment.cc ../link/test_network.cc)
+set_target_properties(path_benchmark PROPERTIES
+                      RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_include_directories(path_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_compile_options(path_benchmark PRIVATE ${ZINNIA_WARNINGS})
+target_link_libraries(path_benchmark PRIVATE zinnia_link benchmark::benchmark)
+
 # The tests of the Python programs in benchmarks/.
 zinnia_add_pytests(benchmark)

@@ -23,9 +23,11 @@ class TestStream {
     watch_ = network[from].watch_peer(from + 1, slice_id_);
   }
 
-  void queue_bytes(size_t byte_count) {
+  void queue_bytes(size_t byte_count) { queue_bytes(byte_count, network_.now); }
+  // The records' delay counts from `scheduled_time`.
+  void queue_bytes(size_t byte_count, Time scheduled_time) {
     ByteVector body(kRecordSize - kRecordHeaderSize);
-    store(body.data(), network_.now);
+    store(body.data(), scheduled_time);
     for (size_t index = 0; index < byte_count / kRecordSize; ++index) {
       send_queue_.append_record(body);
     }
@@ -41,8 +43,12 @@ class TestStream {
   StreamSender& get_sender() { return sender_; }
   void restart_sender() { sender_.restart(sender_.get_consumed()); }
   uint64_t get_delivered_bytes() const { return receiver_.get_position(); }
-  bool is_delivered() const { return get_delivered_bytes() == send_queue_.get_end(); }
+  uint64_t count_undelivered_bytes() const { return send_queue_.get_end() - get_delivered_bytes(); }
+  bool is_delivered() const { return count_undelivered_bytes() == 0; }
 
+  Duration ack_delay{};
+  // Of each delivered record.
+  std::vector<float> delays_ms;
   double max_delay_ms = 0;
   size_t ack_count = 0;
 
@@ -55,7 +61,7 @@ class TestStream {
       ++ack_count;
       send_task_.wake();
     } else if (const auto segment = parse_segment(reader)) {
-      receiver_.handle_segment(receiver_.get_sender(1, {}), *segment, {}, now);
+      receiver_.handle_segment(receiver_.get_sender(1, {}), *segment, ack_delay, now);
       receive_task_.wake();
     }
   }
@@ -69,8 +75,8 @@ class TestStream {
 
   Time receive_records(Time now) {
     for (RecordBatch batch; receiver_.peek_records(1, batch); receiver_.consume_batch(batch)) {
-      max_delay_ms =
-          std::max<double>(max_delay_ms, (now - load<Time>(batch.bodies[0].data())) / 1.0ms);
+      delays_ms.push_back(static_cast<float>((now - load<Time>(batch.bodies[0].data())) / 1.0ms));
+      max_delay_ms = std::max<double>(max_delay_ms, delays_ms.back());
     }
     receive_queue_.trim(receiver_.get_position());
     return receiver_.send_acks(receiver_.get_position(), now, [&](const auto&, Bytes ack) {
