@@ -27,8 +27,8 @@ StreamReceiver::Sender& StreamReceiver::get_sender(Epoch epoch, Address address)
   return senders_.emplace_back(Sender{epoch, address});
 }
 
-void StreamReceiver::handle_segment(Sender& sender, const Segment& segment, Duration ack_delay,
-                                    Time now) {
+void StreamReceiver::receive_segment(Sender& sender, const Segment& segment, Duration ack_delay,
+                                     Time now) {
   const uint64_t offset = segment.header.offset;
   const uint64_t end = segment.get_end();
   const bool is_next = offset == received_ && end > offset && ranges_.empty();

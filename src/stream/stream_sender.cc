@@ -32,7 +32,7 @@ StreamSender::StreamSender(const ByteQueue& queue, uint64_t begin, TrafficClass 
       next_record_(begin),
       limit_(begin) {}
 
-void StreamSender::restart(uint64_t begin) {
+void StreamSender::restart_stream(uint64_t begin) {
   has_progressed_ = false;
   clean_period_ = 0;
   segments_.clear();
@@ -69,7 +69,8 @@ void StreamSender::handle_ack(const Ack& ack, Time now) {
   handle_consumed(ack.header.consumed);
   acked_serial_ = get_later_serial(acked_serial_, ack.header.serial);
   const uint64_t delivered_bytes = advance_received(ack.header.received) + mark_ranges(ack);
-  receiver_backlog_ = uint64_t{ack.header.backlog_kib} * 1024;
+  // A reordered acknowledgement may report a backlog that no longer exists.
+  receiver_backlog_ = std::min(uint64_t{ack.header.backlog_kib} * 1024, next_offset_ - consumed_);
   unanswered_probe_count_ = 0;
   if (delivered_bytes > 0 || consumed_ > previous_consumed) {
     has_progressed_ = true;
@@ -87,6 +88,7 @@ void StreamSender::handle_ack(const Ack& ack, Time now) {
 void StreamSender::handle_consumed(uint64_t offset) {
   consumed_ = std::max(consumed_, std::min(offset, limit_));
   next_record_ = std::max(next_record_, consumed_);
+  receiver_backlog_ = std::min(receiver_backlog_, next_offset_ - std::min(next_offset_, consumed_));
   has_consumed_segments_ = true;
 }
 
@@ -166,8 +168,6 @@ void StreamSender::attach_path(Path& path) {
 }
 
 void StreamSender::send_due_bytes(const StreamRoute& route, uint64_t limit, Time now) {
-  // A reordered acknowledgement may report a backlog that no longer exists.
-  receiver_backlog_ = std::min(receiver_backlog_, next_offset_ - consumed_);
   const auto count_due_bytes = [&] {
     return count_sendable_bytes(limit) + (now >= loss_check_time_ ? bytes_in_flight_ + 1 : 0);
   };

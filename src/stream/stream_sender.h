@@ -22,7 +22,17 @@ class StreamSender {
   StreamSender(const ByteQueue& queue, uint64_t begin, TrafficClass traffic_class);
 
   // Starts again from the record boundary `begin`, for a receiver that may hold nothing above it.
-  void restart(uint64_t begin);
+  void restart_stream(uint64_t begin);
+  void restart(uint64_t begin) { restart_stream(begin); }
+
+  // The caller keeps the bytes of `route.header`, and may change them between transmissions.
+  void set_destination(const StreamRoute& route) { route_.emplace(route); }
+  // Allows the transmission of the bytes below the record boundary `offset`.
+  void release_output(uint64_t offset) { released_ = offset; }
+  // Sends repairs, released bytes or a probe. Returns true if it sent anything.
+  bool transmit_stream(Time now) { return transmit(*route_, released_, now); }
+  // When transmit_stream() has work.
+  Time get_due_time() const { return get_deadline(released_, Time::min()); }
 
   // Counts the bytes up to `end` as transmitted, because another sender or a relay has them in
   // flight. Only those that a later transmission overtakes are sent again.
@@ -84,6 +94,9 @@ class StreamSender {
     return path_ == nullptr ? Bottleneck{} : path_->find_bottleneck(has_backlog);
   }
   Duration get_loss_delay() const;
+  Duration get_min_rtt() const {
+    return path_ == nullptr ? Duration{} : path_->get_rtt().get_minimum();
+  }
   Duration get_rtt() const {
     return path_ == nullptr ? Duration{} : path_->get_rtt().get_smoothed();
   }
@@ -132,6 +145,8 @@ class StreamSender {
 
   const ByteQueue& queue_;
   TrafficClass traffic_class_;
+  std::optional<StreamRoute> route_;
+  uint64_t released_ = 0;
   Path* path_ = nullptr;
   TaskId task_id_ = kNoTask;
   std::shared_ptr<SendBudget::Waiter> waiter_;
@@ -167,5 +182,7 @@ class StreamSender {
   uint32_t probe_count_ = 0;
   uint32_t unanswered_probe_count_ = 0;
 };
+
+using SendStream = StreamSender;
 
 }  // namespace zinnia
