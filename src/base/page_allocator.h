@@ -35,9 +35,9 @@ class PageAllocator {
   // a snapshot, polls this and waits.
   virtual bool has_reserve() { return true; }
 
-  // True while more memory is in use than the switch may fill. Long packet queues then stop
-  // growing.
-  virtual bool is_over_capacity() const { return false; }
+  // What remains of the memory that the switch may fill. It limits the backlogs of its slices.
+  virtual uint64_t count_free_bytes() const { return UINT64_MAX; }
+  bool is_over_capacity() const { return count_free_bytes() == 0; }
 };
 
 // A free list over the C++ heap, for tests and the simulator.

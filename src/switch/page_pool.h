@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <span>
@@ -26,7 +27,9 @@ class PagePool final : public PageAllocator {
   uint8_t* allocate_page() override;
   void free_page(uint8_t* page) override;
   bool has_reserve() override;
-  bool is_over_capacity() const override { return used_count_ * kPageSize > capacity_bytes_; }
+  uint64_t count_free_bytes() const override {
+    return capacity_bytes_ - std::min(capacity_bytes_, used_count_ * kPageSize);
+  }
 
   void set_capacity(uint64_t byte_count) { capacity_bytes_ = byte_count; }
 

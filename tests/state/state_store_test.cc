@@ -354,7 +354,7 @@ class FullPageAllocator final : public PageAllocator {
  public:
   uint8_t* allocate_page() override { return heap_.allocate_page(); }
   void free_page(uint8_t* page) override { heap_.free_page(page); }
-  bool is_over_capacity() const override { return true; }
+  uint64_t count_free_bytes() const override { return 0; }
 
  private:
   HeapPageAllocator heap_;
