@@ -4,12 +4,6 @@
 #include "stream/redundancy.h"
 
 namespace zinnia {
-namespace {
-
-// A primary of an earlier level takes kOverCapacity for an incomplete replica.
-constexpr FeatureLevel kOverCapacityStateLevel = 4;
-
-}  // namespace
 
 LogFollower::LogFollower(const VSwitchContext& context, ReplicaId replica_id, ReplicaLog& log)
     : context_(context), replica_id_(replica_id), log_(log) {}
@@ -118,9 +112,8 @@ Time LogFollower::send_acks(bool is_complete, Time now) {
     stream_->schedule_acks(now);
   }
   using enum FollowerStatus::State;
-  const bool is_over_capacity = log_.get_state().get_feature_level() >= kOverCapacityStateLevel &&
-                                context_.slice.local.allocator.is_over_capacity();
-  const FollowerStatus::State complete_state = is_over_capacity ? kOverCapacity : kComplete;
+  const FollowerStatus::State complete_state =
+      context_.slice.local.allocator.is_over_capacity() ? kOverCapacity : kComplete;
   const FollowerStatus::State state = has_failed_   ? kLagging
                                       : is_complete ? complete_state
                                                     : kLearning;

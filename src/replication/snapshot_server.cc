@@ -22,10 +22,9 @@ bool has_lossy_only_backup(const SwitchContext& local, const proto::ReplicaSet& 
 // Whether the copy restores a vswitch's protection, and so must not yield to packets.
 bool is_repair(const SwitchContext& local, const proto::Placement& placement) {
   const proto::ReplicaSet& current = placement.current();
-  // Also covers the return to site diversity. An earlier level's controller marks no planned move.
+  // Also covers the return to site diversity.
   const bool is_unplanned =
-      local.outbox.get_feature_level() >= 3 && !placement.needs_capacity_proof() &&
-      !current.members().empty() &&
+      !placement.needs_capacity_proof() && !current.members().empty() &&
       placement.pending().planned_primary_id() == current.members(0).replica_id();
   return is_unplanned || placement.fence_epoch() > current.epoch() ||
          placement.pending().members_size() > current.members_size() ||

@@ -14,8 +14,7 @@ class UnderlayHandoverTest : public testing::Test {
  protected:
   UnderlayHandoverTest() {
     fabric.packets_per_interval = 0;
-    // As a standby, gateway 0 looks intact. It always does to a primary of 0.2.0, which knows
-    // neither `lacks_bgp_session` nor `lacks_tenant_path`.
+    // As a standby, gateway 0 looks intact.
     fabric.edit_port_state = [this](size_t node, EndpointId /*id*/, PortMode mode,
                                     PortState& state) {
       state.underlay_error = has_fault && node == 0 && mode != PortMode::kStandby ? "fault" : "";

@@ -37,21 +37,13 @@ bool has_more_leases(std::span<const RouteVote> votes, Address gateway) {
   return has_further_lease;
 }
 
-// A change that follows a fault waits for no proof. Nor does the withdrawal of a gateway whose
-// lanes all drain below kParallelProofLevel, where a primary's narrow link would refuse it.
+// A change that follows a fault waits for no proof.
 std::vector<IngressDemand> list_demands(std::span<const RouteVote> votes, bool is_withdrawn) {
-  const auto stays_in_service = [](const RouteVote& vote) {
-    return !vote.is_draining && vote.lease_mask != 0;
-  };
   std::vector<IngressDemand> demands;
   if (std::ranges::any_of(votes, is_withdrawn ? &RouteVote::is_new : &RouteVote::is_draining)) {
     for (const RouteVote& vote : votes) {
       demands.insert(demands.end(), vote.demands.begin(), vote.demands.end());
     }
-  }
-  if (!is_withdrawn && !demands.empty() && std::ranges::none_of(votes, stays_in_service) &&
-      demands.front().slice->local.outbox.get_feature_level() < kParallelProofLevel) {
-    demands.clear();
   }
   return demands;
 }

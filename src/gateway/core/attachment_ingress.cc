@@ -138,8 +138,7 @@ void Attachment::offer_ingress(Bytes frame, Time now) {
 }
 
 bool Attachment::may_schedule_ingress() const {
-  return slice_.local.writes_time_records() && drain_ == nullptr &&
-         (role_ == nullptr || !role_->is_moving());
+  return drain_ == nullptr && (role_ == nullptr || !role_->is_moving());
 }
 
 bool Attachment::schedule_ingress(LinkSender& sender, Bytes frame, Time now) {
@@ -195,7 +194,7 @@ Time Attachment::get_watermark(const LinkSender& sender, Time now) const {
 }
 
 void Attachment::enter_link(LinkSender& sender, Bytes frame, Time now) {
-  if (now > sender.get_last_arrival().latest && slice_.local.writes_time_records()) {
+  if (now > sender.get_last_arrival().latest) {
     const Time earliest = get_earliest_arrival(now);
     sender.queue_time_record(
         {{earliest, now + kArrivalResolution}, std::min(earliest, shared_watermark_)});

@@ -237,8 +237,8 @@ class AttachmentRole {
   // Its target is lost. It lasts until the next view.
   std::optional<PendingHandoff> abandoned_handoff_;
   RetryTimer retry_;
-  // After handle_underlay_error() has ended the view, a search finds the port closed until then. A
-  // primary of 0.2.0 would otherwise choose this gateway again.
+  // After handle_underlay_error() has ended the view, a search finds the port closed until then. As
+  // a standby, this gateway may not detect the fault, and the primary would choose it again.
   Time takeover_holddown_end_ = Time::min();
 
   // As the target of a move.

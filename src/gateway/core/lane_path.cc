@@ -118,7 +118,7 @@ bool LanePath::may_begin_session(const Presences& presences, size_t peer_count, 
 }
 
 bool LanePath::must_end_session(const Presences& presences) const {
-  // A lane of release 0.3.0 reports no path, and neither does one whose probes are pending.
+  // A lane whose probes are pending reports no path.
   const auto can_replace = [this](const proto::LanePresence& other) {
     return other.lease_mask() != 0 && other.has_path() && reaches_tenant(other.path()) &&
            (!reaches_tenant(report_) || uses_uplink(other.path()));

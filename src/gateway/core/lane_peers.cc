@@ -232,10 +232,7 @@ void LanePeers::handle_message(const proto::GatewayMessage& message, Time now) {
     peer.heartbeat_time = Time::min();
     return;
   }
-  // A lane of release 0.3.0 gives up its idle ports without a notice.
-  peer.acknowledged_serial =
-      std::max(peer.acknowledged_serial,
-               segment.has_acknowledged_serial() ? segment.acknowledged_serial() : UINT64_MAX);
+  peer.acknowledged_serial = std::max(peer.acknowledged_serial, segment.acknowledged_serial());
   for (const proto::LaneItem& item : peer.channel.handle_segment(segment)) {
     handlers_.handle_item(lane_id, item, now);
   }

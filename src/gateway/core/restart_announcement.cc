@@ -3,7 +3,6 @@
 namespace zinnia {
 namespace {
 
-constexpr FeatureLevel kRestartNoticeLevel = 4;
 // The rest of RestartNotices::kMaxDuration is left for the pause.
 constexpr Duration kMaxNoticeAge = 500ms;
 constexpr Duration kReplyTimeout = 1s;
@@ -12,9 +11,6 @@ constexpr Duration kReplyTimeout = 1s;
 
 bool RestartAnnouncement::request_pause(const SliceContext& slice, const AttachmentLinks& links,
                                         Time now) {
-  if (slice.local.outbox.get_feature_level() < kRestartNoticeLevel) {
-    return true;
-  }
   if (std::exchange(last_request_time_, now) + kReplyTimeout < now) {
     first_request_time_ = now;
   }
@@ -38,7 +34,7 @@ void RestartAnnouncement::handle_reply(const proto::GatewayMessage& message) {
 void RestartAnnouncement::send_due_notice(const SliceContext& slice, const AttachmentLinks& links,
                                           Time now) {
   const std::optional<Duration> duration = std::exchange(due_duration_, std::nullopt);
-  if (!duration.has_value() || slice.local.outbox.get_feature_level() < kRestartNoticeLevel) {
+  if (!duration.has_value()) {
     return;
   }
   proto::GatewayMessage message;

@@ -103,8 +103,7 @@ bool RouteProof::prove_demands(std::span<const IngressDemand> demands, Time now)
     if (!entry.check->get_narrow_path().has_value()) {
       continue;
     }
-    if (!is_parallel && !parallel_peers.empty() &&
-        measured.slice->local.outbox.get_feature_level() >= kParallelProofLevel) {
+    if (!is_parallel && !parallel_peers.empty()) {
       // The narrow link may be that primary's, which the sum would not cross.
       entry.check->set_parallel_peers(parallel_peers, bytes_per_s + measured.present_bytes_per_s);
     } else {
