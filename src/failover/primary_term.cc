@@ -303,7 +303,7 @@ void PrimaryTerm::handle_log_ack(const LogAckHeader& header, const Ack& ack, Tim
     context_.control_task.wake();
   }
   primary_->commit(position);
-  log_.commit(position);
+  log_.commit_records(position);
 }
 
 void PrimaryTerm::handle_link_message(const LinkMessage& message, Time now) {
@@ -402,7 +402,7 @@ Time PrimaryTerm::run(Time now) {
   run_handoff_gate(gate_.get(), now);
   if (is_sole_member_) {
     run_handoff_gate(resumption_gate_.get(), now);
-    log_.commit(log_.get_position());
+    log_.commit_records(log_.get_position());
   }
   // A survivor keeps its log for the fenced members, which may return at any time.
   if (!is_sole_member_ || log_.get_bytes().get_size() > kMaxLogTail / 2) {

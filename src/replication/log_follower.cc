@@ -62,7 +62,7 @@ bool LogFollower::apply_records(uint64_t max_bytes) {
   }
   // The primary and one voter are a majority.
   const uint64_t limit = stream_->get_received() >= sync_position_ ? UINT64_MAX : commit_position_;
-  log_.commit(limit);
+  log_.commit_records(limit);
   const uint64_t budget_end = log_.get_position() + max_bytes;
   RecordBatch& batch = context_.slice.local.batch;
   while (!has_failed_ && log_.get_position() < std::min(limit, budget_end) &&

@@ -15,7 +15,7 @@ bool parse_message(Bytes bytes, google::protobuf::MessageLite& message) {
 }  // namespace
 
 ReplicaLog::ReplicaLog(const VSwitchContext& context, Time now)
-    : context_(context), state_(context, now), bytes_(context.slice.local.allocator, 0) {}
+    : context_(context), bytes_(context.slice.local.allocator, 0), state_(context, now) {}
 
 void ReplicaLog::create_epoch(const proto::ReplicaSet& replica_set, uint32_t generation) {
   proto::Checkpoint checkpoint;
@@ -29,63 +29,107 @@ void ReplicaLog::create_epoch(const proto::ReplicaSet& replica_set, uint32_t gen
 
 void ReplicaLog::start_learning(uint64_t position) {
   bytes_.reset(position);
-  position_ = position;
+  cursors_.end.position = cursors_.committed.position = position;
+}
+
+void ReplicaLog::add_view(const View& view) {
+  history_.add_view(view, get_position(), bytes_.get_begin());
+  cursors_.view = view;
+}
+
+void ReplicaLog::remove_views_after(const View& view) {
+  history_.remove_views_after(view);
+  cursors_.view = history_.get_last_view();
 }
 
 const ReplicaState::Metadata& ReplicaLog::get_committed_metadata() const {
-  for (const UncommittedRecord& record : uncommitted_) {
-    if (record.before.metadata != nullptr) {
-      return *record.before.metadata;
+  for (const PendingRecord& record : cursors_.pending_records) {
+    if (const ReplicaState::Metadata* metadata = record.get_former_metadata()) {
+      return *metadata;
     }
   }
   return state_.get_metadata();
 }
 
+size_t ReplicaLog::count_pending_records(uint64_t position) const {
+  size_t count = 0;
+  while (count < cursors_.pending_records.size() && get_record_begin(count).position < position) {
+    ++count;
+  }
+  return count;
+}
+
 RangeSource ReplicaLog::find_outputs(const LinkStreamId& stream, const LogPrefix& prefix) const {
   const std::optional<uint64_t> end = ViewHistory::find_end(history_.get_starts(), prefix.view);
-  const uint64_t valid_end = std::min(end.value_or(0), prefix.position);
-  const auto* first_invalid =
-      std::ranges::lower_bound(uncommitted_, valid_end, {}, &UncommittedRecord::begin);
-  const auto* checkpoint = std::find_if(first_invalid, uncommitted_.end(), [](const auto& record) {
-    return record.before.metadata != nullptr;
-  });
-  const std::vector<ReplicaState::Link>& links =
-      checkpoint == uncommitted_.end() ? state_.get_links() : checkpoint->before.metadata->links;
-  for (size_t index = 0; index < links.size(); ++index) {
-    if (links[index].end.get_output_id() == stream) {
-      return {links[index].outputs, first_invalid == uncommitted_.end()
-                                        ? links[index].cursors.output
-                                        : first_invalid->before.cursors[index].output};
+  const std::span<const PendingRecord> records(cursors_.pending_records);
+  const size_t valid_count = count_pending_records(std::min(end.value_or(0), prefix.position));
+  std::span<const PendingLink> invalid_links(cursors_.pending_links);
+  for (const PendingRecord& record : records.first(valid_count)) {
+    invalid_links = invalid_links.subspan(record.link_count);
+  }
+  // The links have the same indexes up to the first checkpoint that `prefix` lacks.
+  const ReplicaState::Metadata* metadata = &state_.get_metadata();
+  size_t link_count = 0;
+  for (const PendingRecord& record : records.subspan(valid_count)) {
+    if (record.get_former_metadata() != nullptr) {
+      metadata = record.get_former_metadata();
+      break;
+    }
+    link_count += record.link_count;
+  }
+  invalid_links = invalid_links.first(link_count);
+  for (const ReplicaState::Link& link : metadata->links) {
+    if (link.end.get_output_id() == stream) {
+      const auto change = std::ranges::find(invalid_links, link.serial, &PendingLink::link_serial);
+      return {link.outputs, (change == invalid_links.end() ? link.cursors : change->before).output};
     }
   }
   return {};
 }
 
-void ReplicaLog::begin_record(RecordType type, size_t body_size, ReplicaState::RestorePoint before,
-                              Time now) {
-  ZINNIA_CHECK(bytes_.get_end() == position_ && undecided_handoff_ == nullptr);
-  const TrafficCounts& traffic = state_.get_processed_traffic();
-  uncommitted_.push_back({position_, edit_floor_, now, std::move(before), nullptr,
-                          traffic - std::exchange(logged_traffic_, traffic)});
-  if (DropCounters& drops = state_.get_unlogged_drops(); drops.get_total() != 0) {
-    uncommitted_.back().drops = std::make_unique<DropCounters>(std::exchange(drops, {}));
-  }
-  undo_mark_ = state_.get_store().get_undo_mark();
+PendingRecord& ReplicaLog::begin_record(RecordType type, size_t body_size, Time now) {
+  ZINNIA_CHECK(bytes_.get_end() == get_position() && undecided_handoff_ == nullptr);
   std::array<uint8_t, kRecordHeaderSize + sizeof(RecordHeader)> headers;
   store_be32(headers.data(), static_cast<uint32_t>(sizeof(RecordHeader) + body_size));
   store(&headers[kRecordHeaderSize], RecordHeader{type, state_.stamp_record(now).count()});
   bytes_.append(headers);
-  position_ += headers.size() + body_size;
+  cursors_.end.position += headers.size() + body_size;
+  cursors_.end.undo_mark = state_.get_store().get_undo_mark();
+  const TrafficCounts& total = state_.get_processed_traffic();
+  const TrafficCounts traffic = total - std::exchange(logged_traffic_, total);
+  ZINNIA_CHECK((traffic.bytes_in | traffic.bytes_out) <= UINT32_MAX);
+  cursors_.pending_records.push_back(
+      {cursors_.end,
+       now,
+       {static_cast<uint32_t>(traffic.packets_in), static_cast<uint32_t>(traffic.bytes_in),
+        static_cast<uint32_t>(traffic.packets_out), static_cast<uint32_t>(traffic.bytes_out)}});
+  PendingRecord& record = cursors_.pending_records.back();
+  if (DropCounters& drops = state_.get_unlogged_drops();
+      drops.get_total() != 0 || type == RecordType::kCheckpoint) [[unlikely]] {
+    record.details = std::make_unique<PendingRecord::Details>();
+    record.details->drops = std::exchange(drops, {});
+  }
+  return record;
+}
+
+void ReplicaLog::add_all_links(PendingRecord& record) {
+  for (const ReplicaState::Link& link : state_.get_links()) {
+    cursors_.pending_links.push_back(
+        {record.link_count++, link.serial, link.cursors, link.cursors});
+  }
 }
 
 bool ReplicaLog::append_checkpoint(proto::Checkpoint checkpoint, Time now) {
   const std::string body = checkpoint.SerializeAsString();
-  ReplicaState::RestorePoint before = state_.create_restore_point(undo_mark_, false);
+  auto former_metadata = std::make_unique<ReplicaState::Metadata>(state_.get_metadata());
   state_.get_store().set_undo_recording(true);
   if (!apply_checkpoint(std::move(checkpoint))) {
     return false;
   }
-  begin_record(RecordType::kCheckpoint, body.size(), std::move(before), now);
+  PendingRecord& record = begin_record(RecordType::kCheckpoint, body.size(), now);
+  record.details->former_metadata = std::move(former_metadata);
+  record.is_watched = true;
+  add_all_links(record);
   bytes_.append(view_string(body));
   return true;
 }
@@ -98,18 +142,25 @@ void ReplicaLog::append_batch(std::span<const LinkUpdate> updates,
   state_.get_store().write_changes(sections);
   const Bytes changes = compress_sections(sections);
   BatchHeader header{static_cast<uint32_t>(updates.size()), 0, static_cast<uint32_t>(edits.size()),
-                     static_cast<uint32_t>(position_ - edit_floor)};
+                     static_cast<uint32_t>(get_position() - edit_floor)};
   for (const LiteralHeader& literal : literals) {
     header.literal_size += sizeof(literal) + literal.size;
   }
-  begin_record(
+  cursors_.end.edit_floor = edit_floor;
+  PendingRecord& record = begin_record(
       RecordType::kBatch,
       sizeof(header) + updates.size_bytes() + header.literal_size + edits.size() + changes.size(),
-      state_.create_restore_point(undo_mark_, true), now);
-  edit_floor_ = edit_floor;
+      now);
+  record.link_count = header.link_count;
   bytes_.append(view_object(header));
   bytes_.append({reinterpret_cast<const uint8_t*>(updates.data()), updates.size_bytes()});
   for (const LinkUpdate& update : updates) {
+    ZINNIA_CHECK(update.link_index < state_.get_links().size());
+    const ReplicaState::Link& link = state_.get_links()[update.link_index];
+    cursors_.pending_links.push_back({update.link_index,
+                                      link.serial,
+                                      link.cursors,
+                                      {update.input_cursor, update.output_cursor}});
     ZINNIA_CHECK(state_.apply_link_update(update));
   }
   state_.update_output_times(state_.get_clock(now));
@@ -131,50 +182,72 @@ void ReplicaLog::append_batch(std::span<const LinkUpdate> updates,
 
 void ReplicaLog::append_handoff(const proto::Handoff& handoff, Time now) {
   const std::string body = handoff.SerializeAsString();
-  begin_record(RecordType::kHandoff, body.size(), state_.create_restore_point(undo_mark_, true),
-               now);
+  add_all_links(begin_record(RecordType::kHandoff, body.size(), now));
   bytes_.append(view_string(body));
   undecided_handoff_ = std::make_unique<proto::Handoff>(handoff);
   context_.control_task.wake();
 }
 
-void ReplicaLog::resume_handoff(const View& view) {
-  history_.add_view(view, position_, bytes_.get_begin());
-}
+void ReplicaLog::resume_handoff(const View& view) { add_view(view); }
 
 void ReplicaLog::undo_handoff() {
-  undo_records(uncommitted_.back().begin);
+  undo_records(get_record_begin(cursors_.pending_records.size() - 1).position);
   const proto::ReplicaSet& replica_set = state_.get_replica_set();
-  history_.remove_views_after({replica_set.epoch(), replica_set.term()});
+  remove_views_after({replica_set.epoch(), replica_set.term()});
 }
 
-void ReplicaLog::commit(uint64_t position) {
-  if (uncommitted_.empty()) {
+void ReplicaLog::publish_counts(const PendingRecord& record) {
+  EndpointCounters& counters = context_.counters;
+  counters.packets_in += record.traffic.packets_in;
+  counters.bytes_in += record.traffic.bytes_in;
+  counters.packets_out += record.traffic.packets_out;
+  counters.bytes_out += record.traffic.bytes_out;
+  for (int index = 0; record.details != nullptr && index < proto::DropReason_ARRAYSIZE; ++index) {
+    const auto reason = static_cast<proto::DropReason>(index);
+    counters.drops.count_drop(reason, record.details->drops.get_count(reason));
+  }
+}
+
+void ReplicaLog::commit_records(uint64_t position, LinkCommitHandler handle_link) {
+  auto& records = cursors_.pending_records;
+  if (records.empty() || records.front().end.position > position) {
     return;
   }
-  while (!uncommitted_.empty() &&
-         (uncommitted_.size() == 1 ? position_ : uncommitted_[1].begin) <= position) {
-    if (uncommitted_.front().before.metadata != nullptr) {
-      state_.reclaim_dropped_tables();
+  const std::vector<ReplicaState::Link>& links = state_.get_links();
+  for (; !records.empty() && records.front().end.position <= position; records.pop_front()) {
+    const PendingRecord& record = records.front();
+    cursors_.committed = record.end;
+    for (uint32_t count = record.link_count; count > 0; --count) {
+      const PendingLink& change = cursors_.pending_links.front();
+      const ReplicaState::Link* link =
+          change.link_index < links.size() && links[change.link_index].serial == change.link_serial
+              ? &links[change.link_index]
+              : state_.find_link(change.link_serial);
+      if (link != nullptr) {
+        handle_link(link - links.data(), change.after, record.end.position);
+      }
+      cursors_.pending_links.pop_front();
+    }
+    publish_counts(record);
+    if (record.is_watched) [[unlikely]] {
+      if (record.get_former_metadata() != nullptr) {
+        state_.reclaim_dropped_tables();
+      }
       context_.control_task.wake();
     }
-    if (const auto& drops = uncommitted_.front().drops) {
-      for (int index = 0; index < proto::DropReason_ARRAYSIZE; ++index) {
-        const auto reason = static_cast<proto::DropReason>(index);
-        context_.counters.drops.count_drop(reason, drops->get_count(reason));
-      }
-    }
-    const TrafficCounts& traffic = uncommitted_.front().traffic;
-    context_.counters.packets_in += traffic.packets_in;
-    context_.counters.bytes_in += traffic.bytes_in;
-    context_.counters.packets_out += traffic.packets_out;
-    context_.counters.bytes_out += traffic.bytes_out;
-    uncommitted_.pop_front();
   }
-  state_.get_store().commit_changes(uncommitted_.empty() ? undo_mark_
-                                                         : uncommitted_.front().before.mark);
-  if (uncommitted_.empty() && undecided_handoff_ != nullptr) {
+  state_.get_store().commit_changes(cursors_.committed.undo_mark);
+  if (records.empty() && undecided_handoff_ != nullptr) {
     apply_handoff(*std::exchange(undecided_handoff_, nullptr));
+  }
+}
+
+void ReplicaLog::watch_commit(uint64_t position) {
+  ZINNIA_CHECK(position <= get_position());
+  if (const size_t count = count_pending_records(position); count > 0) {
+    cursors_.pending_records[count - 1].is_watched = true;
+  } else {
+    context_.control_task.wake();
   }
 }
 
@@ -184,7 +257,7 @@ bool ReplicaLog::apply_checkpoint(proto::Checkpoint checkpoint) {
     return false;
   }
   if (view != get_view()) {
-    history_.add_view(view, position_, bytes_.get_begin());
+    add_view(view);
   }
   context_.control_task.wake();
   return true;
@@ -194,14 +267,14 @@ void ReplicaLog::apply_handoff(const proto::Handoff& handoff) {
   proto::ReplicaSet replica_set = handoff.replica_set();
   set_primary(replica_set, replica_set.planned_primary_id());
   state_.set_replica_set(std::move(replica_set));
-  history_.add_view({handoff.replica_set().epoch(), 0}, position_, bytes_.get_begin());
+  add_view({handoff.replica_set().epoch(), 0});
   last_handoff_ = handoff;
-  handoff_end_ = position_;
+  handoff_end_ = get_position();
   context_.control_task.wake();
 }
 
 bool ReplicaLog::apply_record(Bytes record, Time latest_append_time) {
-  commit(position_);
+  commit_records(get_position());
   state_.get_store().set_undo_recording(false);
   ByteReader reader(record);
   const auto header = reader.read_object<RecordHeader>();
@@ -209,13 +282,15 @@ bool ReplicaLog::apply_record(Bytes record, Time latest_append_time) {
   if (clock < Time{} || clock.count() > kMaxClockNs) {
     return false;
   }
-  const uint64_t end = position_ + kRecordHeaderSize + record.size();
+  LogPoint end = cursors_.end;
+  end.position += kRecordHeaderSize + record.size();
   if (header.type == RecordType::kBatch) {
     const std::optional<BatchRecord> batch = parse_batch(reader);
-    if (!batch.has_value() || batch->edit_distance > position_ || !state_.apply_batch(*batch)) {
+    if (!batch.has_value() || batch->edit_distance > get_position() ||
+        !state_.apply_batch(*batch)) {
       return false;
     }
-    edit_floor_ = position_ - batch->edit_distance;
+    end.edit_floor = get_position() - batch->edit_distance;
   } else if (header.type == RecordType::kCheckpoint) {
     proto::Checkpoint checkpoint;
     if (!parse_message(reader.get_remaining(), checkpoint) ||
@@ -230,46 +305,45 @@ bool ReplicaLog::apply_record(Bytes record, Time latest_append_time) {
         handoff.replica_set().members().empty()) {
       return false;
     }
-    position_ = end;
+    cursors_.end = end;
     apply_handoff(handoff);
   }
-  position_ = end;
+  cursors_.committed = cursors_.end = end;
   state_.follow_clock(clock, latest_append_time);
   return true;
 }
 
 bool ReplicaLog::undo_conflicts(std::span<const ViewStart> history) {
-  const std::optional<LogPrefix> common = history_.find_common_prefix(position_, history);
-  if (!common.has_value() || common->position < get_commit_position() ||
-      (common->position < position_ &&
-       !std::ranges::binary_search(uncommitted_, common->position, {},
-                                   &UncommittedRecord::begin))) {
+  const std::optional<LogPrefix> common = history_.find_common_prefix(get_position(), history);
+  if (!common.has_value() ||
+      get_record_begin(count_pending_records(common->position)).position != common->position) {
     return false;
   }
   undo_records(common->position);
-  history_.remove_views_after(common->view);
+  remove_views_after(common->view);
   return true;
 }
 
 void ReplicaLog::undo_records(uint64_t position) {
-  while (position_ > position) {
-    const UncommittedRecord& record = uncommitted_.back();
-    state_.restore(record.before);
-    position_ = record.begin;
-    edit_floor_ = record.edit_floor;
-    undo_mark_ = record.before.mark;
+  while (get_position() > position) {
+    const PendingRecord& record = cursors_.pending_records.back();
+    for (uint32_t count = record.link_count; count > 0; --count) {
+      const PendingLink& change = cursors_.pending_links.back();
+      state_.set_link_cursors(change.link_index, change.before);
+      cursors_.pending_links.pop_back();
+    }
+    cursors_.end = get_record_begin(cursors_.pending_records.size() - 1);
+    state_.undo_changes(cursors_.end.undo_mark, record.get_former_metadata());
     undecided_handoff_.reset();
-    bytes_.truncate(position_);
-    uncommitted_.pop_back();
+    bytes_.truncate(get_position());
+    cursors_.pending_records.pop_back();
   }
 }
 
 void ReplicaLog::list_hot_members(WorkingSet& set) const {
   set.add_members(*this, history_);
-  set.add_storage(uncommitted_);
-  if (!history_.get_starts().empty()) {
-    set.add_range(&history_.get_starts().back(), sizeof(ViewStart));
-  }
+  set.add_storage(cursors_.pending_records);
+  set.add_storage(cursors_.pending_links);
   set.add_range(&state_.get_store(), sizeof(StateStore));
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "replication/replica_state.h"
+#include <absl/functional/function_ref.h>
+
+#include "replication/log_cursors.h"
 #include "replication/view_history.h"
 
 namespace zinnia {
@@ -12,6 +14,11 @@ namespace zinnia {
 // means until they commit. A handoff takes effect when it commits.
 class ReplicaLog {
  public:
+  // Takes the `cursors` that the committed record which ends at `record_end` gives to the link with
+  // the present index `link_index`.
+  using LinkCommitHandler =
+      absl::FunctionRef<void(uint32_t link_index, const LinkCursors& cursors, uint64_t record_end)>;
+
   ReplicaLog(const VSwitchContext& context, Time now);
 
   // Starts the empty log of a new vswitch.
@@ -25,21 +32,18 @@ class ReplicaLog {
   ByteQueue& get_bytes() { return bytes_; }
   const ByteQueue& get_bytes() const { return bytes_; }
   const ViewHistory& get_history() const { return history_; }
-  View get_view() const { return history_.get_last_view(); }
+  View get_view() const { return cursors_.view; }
   // The ends of the last applied record, and of the last that is known to be committed.
-  uint64_t get_position() const { return position_; }
-  uint64_t get_commit_position() const {
-    return uncommitted_.empty() ? position_ : uncommitted_.front().begin;
-  }
-  LogPrefix get_prefix() const { return {get_view(), position_}; }
+  uint64_t get_position() const { return cursors_.end.position; }
+  uint64_t get_commit_position() const { return cursors_.committed.position; }
+  LogPrefix get_prefix() const { return {get_view(), get_position()}; }
   // When the first uncommitted record was appended, or kNever.
   Time get_uncommitted_since() const {
-    return uncommitted_.empty() ? kNever : uncommitted_.front().appended_at;
+    return cursors_.pending_records.empty() ? kNever : cursors_.pending_records.front().appended_at;
   }
   // No record below this position has an edit that a successor needs.
   uint64_t get_edit_floor() const {
-    return std::max(uncommitted_.empty() ? edit_floor_ : uncommitted_.front().edit_floor,
-                    bytes_.get_begin());
+    return std::max(cursors_.committed.edit_floor, bytes_.get_begin());
   }
   // Without the uncommitted checkpoints. The cursors are not meaningful.
   const ReplicaState::Metadata& get_committed_metadata() const;
@@ -47,7 +51,7 @@ class ReplicaLog {
   const proto::Handoff* get_undecided_handoff() const { return undecided_handoff_.get(); }
   // Null unless the log ends with a committed handoff.
   const proto::Handoff* get_final_handoff() const {
-    return position_ == handoff_end_ ? &last_handoff_ : nullptr;
+    return get_position() == handoff_end_ ? &last_handoff_ : nullptr;
   }
 
   // The outputs that this replica may give to a primary whose log contains `prefix`.
@@ -63,8 +67,18 @@ class ReplicaLog {
   void resume_handoff(const View& view);
   void undo_handoff();
 
-  // Notes that the records which end at or below `position` are committed.
-  void commit(uint64_t position);
+  // Notes that the records which end at or below `position` are committed. Calls `handle_link` for
+  // each of their PendingLinks, in log order, unless a later checkpoint has removed or reset the
+  // link. It must not change the log.
+  void commit_records(uint64_t position, LinkCommitHandler handle_link);
+  void commit_records(uint64_t position) {
+    if (!cursors_.pending_records.empty()) {
+      commit_records(position, [](uint32_t, const LinkCursors&, uint64_t) {});
+    }
+  }
+  // Wakes the control task once the log has committed to `position`, which is at most
+  // get_position(). The commit of a checkpoint or a handoff always does.
+  void watch_commit(uint64_t position);
 
   // Follower side: applies the committed `record`, which follows get_position(). Returns false if
   // it is malformed.
@@ -78,34 +92,29 @@ class ReplicaLog {
   void list_hot_members(WorkingSet& set) const;
 
  private:
-  struct UncommittedRecord {
-    uint64_t begin = 0;
-    uint64_t edit_floor = 0;
-    Time appended_at{};
-    ReplicaState::RestorePoint before;
-    // Null if there are none. They count at the commit, because a successor would repeat them.
-    std::unique_ptr<DropCounters> drops;
-    // These also count at the commit.
-    TrafficCounts traffic;
-  };
-
   // Appends the headers of a record. The caller appends its `body_size` other bytes.
-  void begin_record(RecordType type, size_t body_size, ReplicaState::RestorePoint before, Time now);
+  PendingRecord& begin_record(RecordType type, size_t body_size, Time now);
+  void add_all_links(PendingRecord& record);
+  void publish_counts(const PendingRecord& record);
+  void add_view(const View& view);
+  void remove_views_after(const View& view);
+  // Returns the number of pending records that begin below `position`.
+  size_t count_pending_records(uint64_t position) const;
+  // `index` may be the number of pending records.
+  const LogPoint& get_record_begin(size_t index) const {
+    return index == 0 ? cursors_.committed : cursors_.pending_records[index - 1].end;
+  }
   bool apply_checkpoint(proto::Checkpoint checkpoint);
   void apply_handoff(const proto::Handoff& handoff);
   void undo_records(uint64_t position);
 
   const VSwitchContext& context_;
-  ReplicaState state_;
+  LogCursors cursors_;
+  ByteQueue bytes_;
+  std::unique_ptr<proto::Handoff> undecided_handoff_;
   // The processed traffic as of the last record.
   TrafficCounts logged_traffic_;
-  ByteQueue bytes_;
-  uint64_t position_ = 0;
-  uint64_t edit_floor_ = 0;
-  // Follows the table changes of the last record.
-  UndoLog::Mark undo_mark_ = 0;
-  InlineQueue<UncommittedRecord, 2> uncommitted_;
-  std::unique_ptr<proto::Handoff> undecided_handoff_;
+  ReplicaState state_;
   ViewHistory history_;
   proto::Handoff last_handoff_;
   uint64_t handoff_end_ = UINT64_MAX;

@@ -288,31 +288,20 @@ bool ReplicaState::apply_batch(const BatchRecord& batch) {
          (decompress_sections(batch.changes, sections) && store_->apply_changes(sections));
 }
 
-ReplicaState::RestorePoint ReplicaState::create_restore_point(UndoLog::Mark mark,
-                                                              bool is_batch) const {
-  RestorePoint point{mark, {}, is_batch ? nullptr : std::make_shared<Metadata>(metadata_)};
-  for (const Link& link : metadata_.links) {
-    point.cursors.push_back(link.cursors);
-  }
-  return point;
-}
-
-void ReplicaState::restore(const RestorePoint& point) {
+void ReplicaState::undo_changes(UndoLog::Mark mark, const Metadata* former_metadata) {
   store_->set_undo_recording(false);
-  store_->undo_changes(point.mark);
-  if (point.metadata != nullptr) {
-    if (point.metadata->config != metadata_.config) {
-      pipeline_.install_config(point.metadata->config);
+  store_->undo_changes(mark);
+  if (former_metadata != nullptr) {
+    if (former_metadata->config != metadata_.config) {
+      pipeline_.install_config(former_metadata->config);
       reclaim_dropped_tables();
     }
-    metadata_ = *point.metadata;
+    metadata_ = *former_metadata;
     update_bucket_owners();
     store_->set_feature_level(metadata_.feature_level);
     store_->set_state_loss(metadata_.state_loss_clock, metadata_.state_loss_count);
   }
-  for (size_t index = 0; index < metadata_.links.size(); ++index) {
-    Link& link = metadata_.links[index];
-    link.cursors = point.cursors[index];
+  for (const Link& link : metadata_.links) {
     link.outputs->truncate(link.cursors.output);
     ZINNIA_CHECK(link.outputs->get_end() == link.cursors.output);
   }

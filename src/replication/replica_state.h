@@ -104,14 +104,6 @@ class ReplicaState {
     proto::TransferState transfer;
   };
 
-  // The state before an uncommitted record.
-  struct RestorePoint {
-    UndoLog::Mark mark = 0;
-    absl::InlinedVector<LinkCursors, 2> cursors;
-    // Null for a batch.
-    std::shared_ptr<const Metadata> metadata;
-  };
-
   ReplicaState(const VSwitchContext& context, Time now);
   ReplicaState(const ReplicaState&) = delete;
   ReplicaState& operator=(const ReplicaState&) = delete;
@@ -166,9 +158,12 @@ class ReplicaState {
   bool apply_link_update(const LinkUpdate& update);
   bool apply_batch(const BatchRecord& batch);
 
-  // `mark` precedes the record's changes of the tables.
-  RestorePoint create_restore_point(UndoLog::Mark mark, bool is_batch) const;
-  void restore(const RestorePoint& point);
+  void set_link_cursors(uint32_t link_index, const LinkCursors& cursors) {
+    metadata_.links[link_index].cursors = cursors;
+  }
+  // Undoes the table changes since `mark`, returns to `former_metadata` unless that is null, and
+  // discards the outputs above the links' cursors.
+  void undo_changes(UndoLog::Mark mark, const Metadata* former_metadata);
 
   void list_hot_memory(WorkingSet& set) const;
 
