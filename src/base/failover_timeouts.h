@@ -34,9 +34,6 @@ inline constexpr Duration kDeferralTimeout = 200ms;
 // How long a primary asks the other replicas for outputs that it cannot rebuild.
 inline constexpr Duration kGapTimeout = 1s;
 
-// How long a router holds back the packets of other ports for outputs whose sender is silent.
-inline constexpr Duration kSilentSenderTimeout = 10s;
-
 static_assert(kMaxRetryInterval < kSuccessorTimeout && kSuccessorTimeout < kRestorationDelay);
 static_assert(kFreeingTimeout + 10 * kMaxRetryInterval < kGapTimeout);
 

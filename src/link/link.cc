@@ -40,8 +40,6 @@ bool parse_link_message(MessageType type, Bytes body, LinkMessage& message) {
     case MessageType::kLinkAck:
       return set_content(parse_ack(reader));
     default:
-      message.arrival_notice =
-          reader.get_remaining().subspan(std::min(sizeof(Skip), reader.get_remaining().size()));
       return set_content(parse_skip(reader));
   }
 }
@@ -71,7 +69,7 @@ Link::Link(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
 }
 
 bool Link::needs_time_records() const {
-  if (is_peer_gateway_ || !slice_.local.writes_time_records()) {
+  if (is_peer_gateway_) {
     return false;
   }
   return slice_.forwarding.is_vswitch(get_end().peer_id) ||
@@ -107,10 +105,6 @@ void Link::handle_message(const LinkMessage& message, Time now) {
   is_peer_gateway_ = header.origin_machine_id != 0;
   if (const auto* segment = std::get_if<Segment>(&message.content)) {
     receiver_.handle_segment(header, *segment, now);
-    if (get_end().is_replicated && !receiver_.get_times().get_record().has_value()) {
-      input_arrivals_.trim_ranges(receiver_.get_cursor());
-      input_arrivals_.handle_segment(header, receiver_.queue_.get_end(), now);
-    }
   } else if (const auto* ack = std::get_if<Ack>(&message.content)) {
     const bool may_be_discarded =
         get_end().is_replicated && !is_peer_gateway_ && header.from_view > committed_view_;
@@ -118,18 +112,8 @@ void Link::handle_message(const LinkMessage& message, Time now) {
       deferred_freed_ = std::max(deferred_freed_, message.freed);
     }
     sender_.handle_ack({header, may_be_discarded ? 0 : message.freed}, *ack, now);
-  } else if (!message.arrival_notice.empty()) {
-    input_arrivals_.handle_notice(header, message.arrival_notice, now);
   } else {
     receiver_.handle_skip(header, std::get<Skip>(message.content));
-  }
-}
-
-void Link::request_skip_report() {
-  if (const Location& peer = sender_.peer_; peer.view.epoch != 0) {
-    const EncodedLinkHeader header(get_end().build_header(peer.view, slice_.local));
-    slice_.get_writer(peer.address)
-        .send_message(MessageType::kLinkSkip, header.get_bytes(), view_object(Skip{}));
   }
 }
 
@@ -228,51 +212,7 @@ void Link::stage_accepted_view(const View& view, uint64_t log_position) {
   }
 }
 
-void Link::announce_arrivals(Time now) {
-  const StreamSender& stream = sender_.stream_;
-  const Location peer = slice_.forwarding.get_change_count() == sender_.forwarding_change_count_
-                            ? sender_.peer_
-                            : slice_.forwarding.get_location(get_end().peer_id);
-  if (peer.view.epoch == 0 || peer.generation != get_end().peer_generation) {
-    return;
-  }
-  const bool is_repair_due =
-      sender_.peer_received_ < stream.get_next_offset() && stream.is_probe_due(now);
-  const std::optional<uint64_t> begin = output_arrivals_.select_notice(
-      {.committed = sender_.get_peer_committed(),
-       .transmitted = stream.get_next_offset(),
-       .send_limit = std::min(sender_.released_.get_committed(),
-                              stream.get_next_offset() + stream.get_window()),
-       .is_receiver_unconfirmed =
-           std::exchange(announced_view_, peer.view) != peer.view || is_repair_due,
-       .is_receiver_answering =
-           sender_.has_peer_answered_ && stream.get_unanswered_probe_count() == 0},
-      now);
-  if (begin.has_value()) {
-    ByteVector body(sizeof(Skip));
-    get_output_arrivals().write_notice(*begin, now, body);
-    const EncodedLinkHeader header(get_end().build_header(peer.view, slice_.local));
-    slice_.get_writer(peer.address).send_message(MessageType::kLinkSkip, header.get_bytes(), body);
-  }
-}
-
-Time Link::transmit_outputs(Time now) {
-  ArrivalTimeline& timeline = get_output_arrivals();
-  timeline.trim_ranges(sender_.get_peer_committed());
-  const bool writes_time_records = slice_.local.writes_time_records();
-  if (!writes_time_records && !get_end().is_replicated &&
-      sender_.get_cursor() > timeline.get_end()) {
-    const bool is_takeover = sender_.inherited_end_ > timeline.get_end();
-    timeline.append_range(sender_.get_cursor(), is_takeover
-                                                    ? TimeInterval{now - kMaxTakeoverWait, now}
-                                                    : slice_.local.pauses.get_receipt_time(now));
-  }
-  if (!is_peer_gateway_ && sender_.is_end_committed_ && !sender_.is_drained() &&
-      (!writes_time_records || sender_.get_peer_committed() < timeline.get_end())) {
-    announce_arrivals(now);
-  }
-  return sender_.transmit(now);
-}
+Time Link::transmit_outputs(Time now) { return sender_.transmit(now); }
 
 Time Link::transmit(Time now) {
   const uint32_t serial = sender_.stream_.get_serial();

@@ -4,7 +4,6 @@
 
 #include "link/link_receiver.h"
 #include "link/link_sender.h"
-#include "link/time/arrival_times.h"
 
 namespace zinnia {
 
@@ -21,8 +20,6 @@ struct LinkMessage {
   Bytes partial_watermarks;
   // See LinkAckHeader.
   uint64_t freed = 0;
-  // See ArrivalTimeline. It follows a Skip of nothing, where release 0.2.0 ignores it.
-  Bytes arrival_notice;
 };
 
 // Returns false if `body` is malformed.
@@ -65,10 +62,6 @@ class Link {
   LinkSender& get_sender() { return sender_; }
   const LinkSender& get_sender() const { return sender_; }
   LinkReceiver& get_receiver() { return receiver_; }
-  // At feature level 2, a vswitch reads the arrival times of its input here, and supplies those of
-  // its output.
-  InputArrivals& get_input_arrivals() { return input_arrivals_; }
-  ArrivalTimeline& get_output_arrivals() { return output_arrivals_.get_timeline(); }
 
   void set_limits(const proto::SliceLimits& limits);
 
@@ -87,8 +80,6 @@ class Link {
 
   // Also learns the peer's location from the header.
   void handle_message(const LinkMessage& message, Time now);
-
-  void request_skip_report();
 
   // Asks the peer for the watermark of the input, unless that or the last query is recent.
   void query_watermark(uint64_t cycle_hop_count, Time now);
@@ -137,7 +128,6 @@ class Link {
 
   // Returns false for any other message. These do not count as an admission of the peer's view.
   bool handle_watermark_message(const LinkMessage& message, Time now);
-  void announce_arrivals(Time now);
 
   SliceContext& slice_;
   PeerAdmission admission_;
@@ -151,10 +141,6 @@ class Link {
   bool is_suspected_ = false;
   LinkSender sender_;
   LinkReceiver receiver_;
-  InputArrivals input_arrivals_{slice_};
-  OutputArrivals output_arrivals_;
-  // Of the receiver of the last notice.
-  View announced_view_;
   // The sender's cursor and the time when transmit_coalesced() last let new packets go.
   uint64_t coalesced_cursor_ = 0;
   Time coalesced_time_ = Time::min();

@@ -35,7 +35,7 @@ void LinkReceiver::handle_segment(const LinkHeader& header, const Segment& segme
     if (!is_former_input_protected_) {
       unprotected_end_ = is_from_gateway ? queue_.get_end() : 0;
     }
-    skip_limit_ = skipped_size_ = 0;
+    skip_limit_ = 0;
   }
   if (header.from_view != sender_.from_view && header.from_view != former_sender_view_) {
     if (former_sender_view_.epoch != 0) {
@@ -62,14 +62,6 @@ bool LinkReceiver::unprotect_former_input() {
 void LinkReceiver::handle_skip(const LinkHeader& header, const Skip& skip) {
   if (header.to_view == end_.view && header.from_view == sender_.from_view) {
     skip_limit_ = std::max(skip_limit_, skip.floor);
-    if (slice_.local.outbox.get_feature_level() < 3 && skipped_size_ != 0 &&
-        consumed_.get_committed() >= skipped_range_.end) {
-      ByteVector body(sizeof(MoveNotice));
-      append_object(body, SkipReport{end_.get_input_id(), sender_.from_view, skipped_range_.begin,
-                                     skipped_size_});
-      slice_.get_writer(header.origin)
-          .send_message(MessageType::kRedirect, view_object(Redirect{}), body);
-    }
   }
 }
 
@@ -95,7 +87,7 @@ bool LinkReceiver::peek_packets(size_t max_count, RecordBatch& batch) {
 }
 
 bool LinkReceiver::peek_records(size_t max_count, RecordBatch& batch) {
-  if (is_paused_ || held_offset_ != UINT64_MAX) {
+  if (is_paused_) {
     return false;
   }
   while (!stream_.peek_records(max_count, batch, kMinPacketSize)) {
@@ -104,10 +96,6 @@ bool LinkReceiver::peek_records(size_t max_count, RecordBatch& batch) {
     }
     const uint64_t gap_begin = get_cursor();
     stream_.skip_gap(skip_limit_);
-    skipped_range_ = {skipped_size_ == 0 ? gap_begin : skipped_range_.begin, get_cursor()};
-    skipped_size_ += get_cursor() - gap_begin;
-    // After an acknowledgement, the former sender would free the input of a redelivery.
-    former_sender_view_ = sender_.from_view;
     ++counters_.skipped_gaps;
     counters_.skipped_bytes += get_cursor() - gap_begin;
     queue_.trim(get_cursor());
@@ -117,7 +105,7 @@ bool LinkReceiver::peek_records(size_t max_count, RecordBatch& batch) {
 
 void LinkReceiver::consume_control_records() {
   RecordBatch& batch = slice_.local.batch;
-  while (!is_paused_ && held_offset_ == UINT64_MAX && count_unread_bytes() >= kRecordHeaderSize &&
+  while (!is_paused_ && count_unread_bytes() >= kRecordHeaderSize &&
          is_control_record(queue_.read_record_size(get_cursor()) - kRecordHeaderSize) &&
          stream_.peek_records(1, batch) && !parse_marker<RecallMarker>(batch.bodies[0])) {
     times_.handle_control_record(batch.bodies[0]);
@@ -144,8 +132,7 @@ void LinkReceiver::consume_batch(const RecordBatch& batch) {
 }
 
 Time LinkReceiver::send_acks(Time now, bool has_reverse_data) {
-  const uint64_t freed =
-      std::max(acked_freed_, std::min({consumed_.get_committed(), free_limit_, held_offset_}));
+  const uint64_t freed = std::max(acked_freed_, std::min(consumed_.get_committed(), free_limit_));
   if (freed > acked_freed_ && sender_.from_view.epoch != 0) {
     stream_.get_sender(sender_count_, sender_.origin)
         .schedule_ack(freed - acked_freed_ < kPromptFreeAckSize ? kFreeAckDelay : kAckDelay, now);

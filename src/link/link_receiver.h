@@ -17,7 +17,6 @@ class LinkReceiver {
   void set_retention_limit(uint64_t byte_count) { stream_.set_window(2 * byte_count); }
 
   void handle_segment(const LinkHeader& header, const Segment& segment, Time now);
-  // At feature level 2, answers with a SkipReport if earlier skips have committed.
   void handle_skip(const LinkHeader& header, const Skip& skip);
 
   // Fills `batch` with up to `max_count` packets; false if there is none. Passes over a gap that
@@ -55,8 +54,6 @@ class LinkReceiver {
 
   // The sender must retain the committed packets from `offset` on. There is no limit at first.
   void set_free_limit(uint64_t offset) { free_limit_ = offset; }
-  // Unless `offset` is UINT64_MAX, it is a second such limit, and peek_packets() returns nothing.
-  void hold_input(uint64_t offset) { held_offset_ = offset; }
   // While it is paused, peek_packets() returns nothing. Returns whether that has changed.
   bool set_paused(bool is_paused) { return std::exchange(is_paused_, is_paused) != is_paused; }
 
@@ -96,13 +93,9 @@ class LinkReceiver {
   bool is_former_input_protected_ = false;
   bool is_paused_ = false;
   uint64_t free_limit_ = UINT64_MAX;
-  uint64_t held_offset_ = UINT64_MAX;
   uint64_t acked_freed_ = 0;
   // Gaps below this offset are abandoned.
   uint64_t skip_limit_ = 0;
-  // From the first gap that was skipped for the latest sender to the last, and their total size.
-  ByteRange skipped_range_;
-  uint64_t skipped_size_ = 0;
   uint64_t relayed_end_ = 0;
 };
 

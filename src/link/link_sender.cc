@@ -68,8 +68,7 @@ void LinkSender::commit(uint64_t log_position) {
 
 bool LinkSender::is_within_contracted_backlog(size_t byte_count) const {
   const uint64_t header_bytes =
-      (queued_count_ - committed_count_) * kRecordHeaderSize +
-      (slice_.local.writes_time_records() ? kContractedTimeRecordBytes : 0);
+      (queued_count_ - committed_count_) * kRecordHeaderSize + kContractedTimeRecordBytes;
   return get_cursor() + byte_count <=
          peer_committed_ + header_bytes + std::min(contracted_backlog_, allowed_size_);
 }
@@ -300,7 +299,7 @@ Time LinkSender::transmit(Time now) {
     }
   }
   LinkHeader fields = end_.build_header(peer_.view, slice_.local);
-  fields.stream_clock_us = slice_.local.writes_time_records() ? (now + clock_offset_) / 1us : 0;
+  fields.stream_clock_us = (now + clock_offset_) / 1us;
   const EncodedLinkHeader header(fields);
   const StreamRoute route{slice_.get_writer(peer_.address), MessageType::kLinkData,
                           header.get_bytes()};

@@ -43,7 +43,7 @@ void RangeFetches::handle_request(const RangeHeader& request, const RangeSource&
     return;
   }
   const RangeHeader header{request.stream, request.request_id, source.find_range(request.range),
-                           source.wait_hop_count, source.awaits_gateway ? 1U : 0U};
+                           source.wait_hop_count};
   if (header.range.is_empty()) {
     append_segment({slice_.get_writer(requester), MessageType::kRangeData, view_object(header)}, 0,
                    0, 0, UINT64_MAX);
@@ -97,7 +97,6 @@ void RangeClient::handle_segment(const RangeHeader& header, const Segment& segme
   }
   task_.wake();
   pass_hop_count_ = std::max(pass_hop_count_, header.wait_hop_count);
-  is_holder_awaiting_gateway_ = header.urgent_offset != 0;
   if (header.range.is_empty()) {
     next_offset_ = request_.range.end;
     download_.reset();

@@ -21,8 +21,6 @@ struct RangeSource {
   // Zero if the holes of `queue` will not be filled. Otherwise the length of the chain of holders,
   // from this one on, of which each waits for the next. In a cycle it grows without limit.
   uint64_t wait_hop_count = 0;
-  // That chain ends at a gateway, whose packets no other switch retains.
-  bool awaits_gateway = false;
 
   // Returns the first part of `range` that the holder has, which may be empty.
   ByteRange find_range(ByteRange range) const;
@@ -80,8 +78,6 @@ class RangeClient {
   // RangeSource::wait_hop_count in the latest complete pass, or zero.
   uint64_t get_wait_hop_count() const { return wait_hop_count_; }
 
-  // RangeSource::awaits_gateway in the latest answer.
-  bool is_holder_awaiting_gateway() const { return is_holder_awaiting_gateway_; }
   // Returns true once after run() has stored records.
   bool take_progress() { return std::exchange(has_progress_, false); }
 
@@ -121,7 +117,6 @@ class RangeClient {
   uint64_t pass_hop_count_ = 0;
   uint64_t wait_hop_count_ = 0;
   bool is_exhausted_ = false;
-  bool is_holder_awaiting_gateway_ = false;
   bool has_progress_ = false;
 };
 

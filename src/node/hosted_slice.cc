@@ -78,15 +78,6 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
   switch (type) {
     case MessageType::kRedirect:
       handle_redirect(context_, reader.read_object<Redirect>(), sender);
-      if (reader.get_remaining().size() >= sizeof(MoveNotice)) {
-        context_.moves.handle_notice(reader.read_object<MoveNotice>(), std::nullopt, sender, now);
-      }
-      if (reader.get_remaining().size() >= sizeof(SkipReport)) {
-        const auto report = reader.read_object<SkipReport>();
-        if (HostedVSwitch* vswitch = find_vswitch(report.stream.from_endpoint)) {
-          vswitch->handle_skip_report(report);
-        }
-      }
       return !reader.has_failed();
     case MessageType::kMoveNotice: {
       const auto notice = reader.read_object<MoveNotice>();
@@ -216,12 +207,7 @@ bool HostedSlice::handle_range_message(MessageType type, ByteReader reader, Addr
       transfers_.handle_request(header, *source, sender);
     }
   } else if (const HostedVSwitch* vswitch = find_vswitch(header.stream.from_endpoint)) {
-    RangeSource source = vswitch->find_outputs(header, prefix);
-    const Replica* replica = vswitch->get_replica();
-    const PrimaryTerm* term = replica != nullptr ? replica->get_term() : nullptr;
-    const OutputRecovery* recovery = term != nullptr ? term->get_primary().get_recovery() : nullptr;
-    source.awaits_gateway = recovery != nullptr && recovery->awaits_gateway(header.stream);
-    transfers_.handle_request(header, source, sender);
+    transfers_.handle_request(header, vswitch->find_outputs(header, prefix), sender);
   }
   return !reader.has_failed();
 }

@@ -154,15 +154,6 @@ void HostedVSwitch::handle_link_message(const LinkMessage& message, Time now) {
   }
 }
 
-void HostedVSwitch::handle_skip_report(const SkipReport& report) {
-  for (const auto& replica : replicas_) {
-    if (const PrimaryTerm* term = replica->get_term()) {
-      term->get_primary().handle_skip_report(report);
-      task_.wake();
-    }
-  }
-}
-
 void HostedVSwitch::handle_gateway_message(const proto::GatewayMessage& message, Time now) {
   if (replicas_.empty()) {
     return;

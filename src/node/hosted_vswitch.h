@@ -27,7 +27,6 @@ class HostedVSwitch {
   void handle_link_closure(const proto::LinkClosure& closure, Time now);
 
   void handle_link_message(const LinkMessage& message, Time now);
-  void handle_skip_report(const SkipReport& report);
   void handle_gateway_message(const proto::GatewayMessage& message, Time now);
 
   // These return false if the message is malformed.

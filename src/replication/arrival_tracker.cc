@@ -14,13 +14,12 @@ constexpr Duration kClockRecordInterval = 1s;
 // After a recovery, expiry waits for the duration of the outage, but at most this long.
 constexpr Duration kMaxExpiryHold = 300s;
 
-// The range of the input that holds `offset`, which is in the batch at the cursor.
-ArrivalTimeline::Mark find_arrival(Link& link, uint64_t offset, Time now) {
-  if (const std::optional<TimeRecord>& record = link.get_receiver().get_times().get_record()) {
-    return {UINT64_MAX,
-            {std::min(record->arrival.earliest, now), std::min(record->arrival.latest, now)}};
-  }
-  return link.get_input_arrivals().find_range(offset, now);
+// Of the packets at the cursor of `link`. Those without a time record count as new.
+TimeInterval find_arrival(Link& link, Time now) {
+  const std::optional<TimeRecord>& record = link.get_receiver().get_times().get_record();
+  return record.has_value() ? TimeInterval{std::min(record->arrival.earliest, now),
+                                           std::min(record->arrival.latest, now)}
+                            : TimeInterval{now, now};
 }
 
 }  // namespace
@@ -34,10 +33,8 @@ Time ArrivalTracker::find_inherited_arrival(Time now) const {
 void ArrivalTracker::start_term(Time inherited_arrival, const proto::Handoff* handoff, Time now) {
   if (first_term_begin_ == Time::min()) {
     first_term_begin_ = now;
-    if (context_.slice.local.writes_time_records()) {
-      min_expiry_time_ = handoff != nullptr ? now : inherited_arrival;
-      inherit_input_records(inherited_arrival, handoff, now);
-    }
+    min_expiry_time_ = handoff != nullptr ? now : inherited_arrival;
+    inherit_input_records(inherited_arrival, handoff, now);
   }
   // The first checkpoint of this term has recorded a recovery from a copy.
   if (const ReplicaState& state = log_.get_state();
@@ -48,9 +45,6 @@ void ArrivalTracker::start_term(Time inherited_arrival, const proto::Handoff* ha
   inherited_arrival_ = inherited_arrival;
   takeover_end_ = now + kSenderRetryTime;
   is_handoff_ = handoff != nullptr;
-  if (!context_.slice.local.writes_time_records()) {
-    inherit_notices(inherited_arrival, is_handoff_, now);
-  }
 }
 
 void ArrivalTracker::inherit_input_records(Time inherited_arrival, const proto::Handoff* handoff,
@@ -71,22 +65,6 @@ void ArrivalTracker::inherit_input_records(Time inherited_arrival, const proto::
   }
 }
 
-void ArrivalTracker::inherit_notices(Time inherited_arrival, bool is_handoff, Time now) {
-  const ReplicaState& state = log_.get_state();
-  for (size_t index = 0; index < links_.size(); ++index) {
-    const auto& port = links_[index];
-    // Outputs may have waited since long before the last record. A handoff states their age.
-    const Time output_time =
-        now - (state.get_clock(now) - state.get_links()[index].output_times.oldest_clock);
-    port->get_output_arrivals().append_range(
-        port->get_sender().get_cursor(),
-        {std::min(inherited_arrival, is_handoff ? now : output_time), now});
-    if (is_handoff) {
-      port->get_input_arrivals().expect_relayed_input(inherited_arrival, now);
-    }
-  }
-}
-
 void ArrivalTracker::fill_handoff(proto::Handoff& handoff, Time now) {
   Time oldest = std::min(find_oldest_arrival(now), is_sole_member() ? inherited_arrival_ : now);
   for (const auto& port : links_) {
@@ -97,12 +75,7 @@ void ArrivalTracker::fill_handoff(proto::Handoff& handoff, Time now) {
       input_time.assign(bytes.begin() + kRecordHeaderSize, bytes.end());
     }
     const Address peer = context_.slice.forwarding.get_location(port->get_end().peer_id).address;
-    const uint64_t first_output = port->get_sender().get_peer_committed();
     oldest = std::min(oldest, now - context_.slice.estimate_rtt(peer) / 2);
-    if (!port->is_peer_gateway()) {
-      oldest =
-          std::min(oldest, port->get_output_arrivals().find_range(first_output).arrival.earliest);
-    }
   }
   handoff.set_max_packet_age_us(std::min<int64_t>((now - oldest) / 1us, UINT32_MAX));
 }
@@ -110,9 +83,8 @@ void ArrivalTracker::fill_handoff(proto::Handoff& handoff, Time now) {
 Time ArrivalTracker::find_oldest_arrival(Time now) const {
   Time oldest = context_.slice.local.pauses.get_receipt_time(now).earliest;
   for (const uint32_t index : links_.get_active_indexes()) {
-    if (LinkReceiver& receiver = links_[index]->get_receiver(); receiver.has_unread_packet()) {
-      oldest = std::min(oldest,
-                        find_arrival(*links_[index], receiver.get_cursor(), now).arrival.earliest);
+    if (links_[index]->get_receiver().has_unread_packet()) {
+      oldest = std::min(oldest, find_arrival(*links_[index], now).earliest);
     }
   }
   return oldest;
@@ -139,15 +111,6 @@ void ArrivalTracker::start_turn(Time now) {
   }
 }
 
-void ArrivalTracker::truncate_batch(uint32_t port, RecordBatch& batch, Time now) {
-  if (links_[port]->get_receiver().get_times().get_record().has_value() ||
-      std::ranges::all_of(links_, &Link::is_peer_gateway)) {
-    return;
-  }
-  batch.bodies.resize(compute_batch_time(port, batch, now).runs.front().end);
-  batch.bytes = {batch.bytes.data(), std::to_address(batch.bodies.back().end())};
-}
-
 BatchTime ArrivalTracker::build_batch_time(std::span<const BatchTime::Run> runs,
                                            Time oldest_arrival, Time now) const {
   const ReplicaState& state = log_.get_state();
@@ -156,13 +119,10 @@ BatchTime ArrivalTracker::build_batch_time(std::span<const BatchTime::Run> runs,
   // The last lane of an attachment can get the held frames of a drained one.
   time.may_be_merged = links_.size() > 2 || !state.get_metadata().lane_maps.empty() ||
                        !std::ranges::all_of(links_, &Link::is_peer_gateway);
-  time.expiry_clock = state.get_clock(std::max(oldest_arrival, min_expiry_time_));
-  time.watermark = time.expiry_clock;
-  if (context_.slice.local.writes_time_records()) {
-    time.watermark = state.get_clock(watermarks_.get_watermark());
-    time.expiry_clock =
-        std::max(std::min(time.expiry_clock, time.get_arrival().earliest), time.watermark);
-  }
+  time.watermark = state.get_clock(watermarks_.get_watermark());
+  time.expiry_clock = std::max(std::min(state.get_clock(std::max(oldest_arrival, min_expiry_time_)),
+                                        time.get_arrival().earliest),
+                               time.watermark);
   if (now < expiry_hold_end_) {
     time.expiry_clock = std::min(time.expiry_clock, state.get_clock(copy_end_));
     time.watermark = std::min(time.watermark, time.expiry_clock);
@@ -172,17 +132,8 @@ BatchTime ArrivalTracker::build_batch_time(std::span<const BatchTime::Run> runs,
 
 BatchTime ArrivalTracker::compute_batch_time(uint32_t port, const RecordBatch& batch, Time now) {
   const Duration clock_offset = log_.get_state().get_clock(now) - now;
-  const uint64_t cursor = links_[port]->get_receiver().get_cursor();
-  const auto get_offset = [&](Bytes body) {
-    return cursor + (body.data() - batch.bytes.data()) - kRecordHeaderSize;
-  };
-  runs_.clear();
-  for (auto body = batch.bodies.begin(); body != batch.bodies.end();) {
-    const auto [end, arrival] = find_arrival(*links_[port], get_offset(*body), now);
-    body = std::ranges::lower_bound(body + 1, batch.bodies.end(), end, {}, get_offset);
-    runs_.push_back({static_cast<size_t>(body - batch.bodies.begin()), arrival + clock_offset});
-  }
-  return build_batch_time(runs_, oldest_arrival_, now);
+  run_ = {batch.bodies.size(), find_arrival(*links_[port], now) + clock_offset};
+  return build_batch_time({&run_, 1}, oldest_arrival_, now);
 }
 
 BatchTime ArrivalTracker::compute_timer_time(Time now) {
@@ -192,41 +143,25 @@ BatchTime ArrivalTracker::compute_timer_time(Time now) {
                 now < takeover_end_ || is_sole_member() ? inherited_arrival_ : now});
   BatchTime time = build_batch_time({}, oldest, now);
   time.may_have_unknown_backlog = now < takeover_end_ && !is_handoff_;
-  if (context_.slice.local.writes_time_records()) {
-    // A backlog that appears later must not reopen its flows for the packets of other links.
-    min_expiry_time_ = std::max(min_expiry_time_, oldest);
-  }
+  // A backlog that appears later must not reopen its flows for the packets of other links.
+  min_expiry_time_ = std::max(min_expiry_time_, oldest);
   return time;
 }
 
 bool ArrivalTracker::request_watermarks(const BatchTime& time, Time now) {
   const ReplicaState& state = log_.get_state();
-  if (!context_.slice.local.writes_time_records() ||
-      !state.get_pipeline().is_expiry_due(time.clock) || is_sole_member()) {
+  if (!state.get_pipeline().is_expiry_due(time.clock) || is_sole_member()) {
     return false;
   }
   watermarks_.send_queries(now);
   return std::min(time.clock - time.watermark, state.get_record_age(now)) >= kClockRecordInterval;
 }
 
-TimeInterval ArrivalTracker::get_output_arrival(uint32_t link_index, const BatchTime& time,
-                                                Time now) const {
-  // Unlike `time`, the record does not change between turns.
+TimeInterval ArrivalTracker::get_output_arrival(uint32_t link_index, Time now) const {
+  // Unlike a BatchTime, the record does not change between turns.
   const std::optional<TimeRecord>& record =
       links_[link_index]->get_receiver().get_times().get_record();
-  return record.has_value() ? record->arrival : time.get_arrival() + (now - time.clock);
-}
-
-void ArrivalTracker::record_outputs(const TimeInterval& arrival, Time now) {
-  if (context_.slice.local.writes_time_records()) {
-    return;
-  }
-  const TimeInterval local_arrival = arrival + (now - log_.get_state().get_clock(now));
-  for (const auto& port : links_) {
-    if (!port->is_peer_gateway()) {
-      port->get_output_arrivals().append_range(port->get_sender().get_cursor(), local_arrival);
-    }
-  }
+  return record.has_value() ? record->arrival : TimeInterval{now, now};
 }
 
 }  // namespace zinnia

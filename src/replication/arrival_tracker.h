@@ -21,10 +21,6 @@ class ArrivalTracker {
   void start_turn(Time now);
   // Call after them if input stays unread because its output has no room.
   void record_backpressure(Time now) { backpressure_begin_ = now; }
-  // The outputs of a batch share one arrival interval. If another vswitch may receive them, this
-  // shortens `batch`, which is at the cursor of `port`, to the packets with the first one's
-  // interval.
-  void truncate_batch(uint32_t port, RecordBatch& batch, Time now);
   // `batch` is at the cursor of `port`. The result is valid until the next call.
   BatchTime compute_batch_time(uint32_t port, const RecordBatch& batch, Time now);
   BatchTime compute_timer_time(Time now);
@@ -32,16 +28,11 @@ class ArrivalTracker {
   // turn must append a record, because a successor's expiry clock starts at the last one.
   bool request_watermarks(const BatchTime& time, Time now);
   WatermarkTracker& get_watermarks() { return watermarks_; }
-  // For the time records of the outputs of a batch with `time`, on the local clock.
-  TimeInterval get_output_arrival(uint32_t link_index, const BatchTime& time, Time now) const;
-  // At feature level 2, gives `arrival`, on the vswitch's clock, to the outputs since the last
-  // call.
-  void record_outputs(const TimeInterval& arrival, Time now);
+  // For the time records of the outputs of a batch from that link, on the local clock.
+  TimeInterval get_output_arrival(uint32_t link_index, Time now) const;
 
  private:
   void inherit_input_records(Time inherited_arrival, const proto::Handoff* handoff, Time now);
-  // For feature level 2.
-  void inherit_notices(Time inherited_arrival, bool is_handoff, Time now);
   // No packet that is known to wait for this vswitch arrived before the result.
   Time find_oldest_arrival(Time now) const;
   // Converts `oldest_arrival` and `now` to the vswitch's clock, which `runs` already use.
@@ -74,7 +65,7 @@ class ArrivalTracker {
   // Until `expiry_hold_end_`, entries expire as of that time, so that their flows can send again.
   Time copy_end_{};
   Time expiry_hold_end_ = Time::min();
-  absl::InlinedVector<BatchTime::Run, 1> runs_;
+  BatchTime::Run run_;
 };
 
 }  // namespace zinnia

@@ -58,7 +58,6 @@ Time BatchProcessor::process_turn(Time now) {
   const bool must_log_clock = arrivals_.request_watermarks(time, now);
   if (!is_paused && pipeline_.get_next_timer(time) <= clock) {
     queue_outputs(pipeline_.run_timers(time), {.arrival = {now, now}}, now);
-    arrivals_.record_outputs(time.get_arrival(), now);
   }
   Time deadline = settlement_deadline;
   if (transfer_ != nullptr) [[unlikely]] {
@@ -169,11 +168,7 @@ bool BatchProcessor::is_batch_literal(uint32_t link_index, Time now) const {
   const size_t max_literal_bytes = local.scheduler.is_cpu_contended()
                                        ? kContendedLiteralBatchBytes
                                        : local.max_literal_batch_bytes;
-  // A literal would overtake the earlier outputs that OutputRedelivery may have to send.
-  const bool may_overtake = links_.get_port_count() > 2 &&
-                            log_.get_state().get_feature_level() < 3 &&
-                            retention_.is_input_pinned(link_index);
-  return (receiver.count_unread_bytes() <= max_literal_bytes && !may_overtake) ||
+  return receiver.count_unread_bytes() <= max_literal_bytes ||
          (uses_literal_policy() && literal_policy_.prefers_literals(now)) ||
          receiver.is_input_unprotected() || links_[link_index]->is_suspected() ||
          links_.is_sibling_link(link_index) ||
@@ -190,14 +185,13 @@ bool BatchProcessor::process_batch(uint32_t link_index, uint32_t port, RecordBat
     return answer_recall(link_index);
   }
   const bool is_literal = is_batch_literal(link_index, now);
-  arrivals_.truncate_batch(link_index, batch, now);
   const Pipeline& pipeline = log_.get_state().get_pipeline();
   local.record.clear();
   if (pipeline.edits_frames()) {
     append_bytes(local.record, batch.bytes);
   }
   BatchTime time = arrivals_.compute_batch_time(link_index, batch, now);
-  const TimeInterval arrival = arrivals_.get_output_arrival(link_index, time, now);
+  const TimeInterval arrival = arrivals_.get_output_arrival(link_index, now);
   forwarded_.clear();
   if (transfer_ != nullptr) [[unlikely]] {
     transfer_->select_forwarded(port, batch.bodies, forwarded_);
@@ -229,7 +223,6 @@ bool BatchProcessor::process_batch(uint32_t link_index, uint32_t port, RecordBat
     } else {
       queue_outputs(outcome.outputs, input, now);
     }
-    arrivals_.record_outputs(time.get_arrival(), now);
   };
   if (is_literal || has_gaps) {
     queue_result(nullptr);
@@ -239,7 +232,6 @@ bool BatchProcessor::process_batch(uint32_t link_index, uint32_t port, RecordBat
                   receiver.get_cursor(), batch.bytes, local.record,
                   {batch.bodies, pipeline.get_reported_edits()});
   queue_result(&edit);
-  // No port has several links before feature level 3.
   if (links_.size() - links_.get_siblings().get_size() > links_.get_port_count()) {
     edit.index_runs(batch.bytes);
   }

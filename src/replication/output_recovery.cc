@@ -7,28 +7,19 @@ namespace {
 
 // No slice has more vswitches, so a longer chain of waits is a cycle.
 constexpr uint64_t kMaxWaitHopCount = 64;
-// A redelivery is one log record.
-constexpr uint64_t kMaxRedeliverySize = uint64_t{4} << 20;
 
 }  // namespace
 
 OutputRecovery::OutputRecovery(const VSwitchContext& context, ReplicaLog& log, const LinkSet& links,
-                               OutputRedelivery& redelivery, std::vector<Address> holders,
-                               Time start_time, Time rebuild_time, bool has_legacy_edits)
+                               std::vector<Address> holders, Time start_time, Time rebuild_time)
     : context_(context),
       log_(log),
       links_(links),
-      redelivery_(redelivery),
       holders_(std::move(holders)),
-      has_legacy_edits_(has_legacy_edits),
       prefix_(log.get_history().get_inherited_prefix()),
       start_time_(start_time),
       rebuild_time_(rebuild_time),
-      last_run_time_(start_time) {
-  for (const ReplicaState::Link& link : log.get_state().get_links()) {
-    outputs_[link.serial].inherited_end = link.outputs->get_end();
-  }
-}
+      last_run_time_(start_time) {}
 
 void OutputRecovery::retain_holders(std::span<const Address> holders) {
   const auto is_removed = [&](Address holder) { return std::ranges::count(holders, holder) == 0; };
@@ -111,17 +102,6 @@ void OutputRecovery::collect_edits() {
   for (uint64_t position = log_.get_edit_floor(); position < prefix_.position;) {
     for (OutputEdit& edit :
          read_logged_edits(log_, position, prefix_.position, context_.slice.local.record)) {
-      const EditHeader header = edit.header;
-      uint64_t run_size = 0;
-      for (const EditRun& run : edit.runs) {
-        run_size += edit.is_control_run(run) ? 0 : run.size;
-      }
-      if (links_.get_port_count() > 2 && uses_redelivery() && run_size != 0 &&
-          run_size == header.input_size) {
-        forwarded_batches_.try_emplace(
-            {uint32_t{header.link_serial}, header.input_offset + run_size},
-            ForwardedBatch{header.input_offset, edit.runs});
-      }
       if (fills_hole(edit, 0)) {
         inputs_[uint32_t{edit.header.link_serial}].edits.push_back(std::move(edit));
       }
@@ -238,83 +218,6 @@ std::optional<uint64_t> OutputRecovery::find_input_hop_count(uint32_t link_seria
   return hop_count;
 }
 
-bool OutputRecovery::awaits_gateway(const LinkStreamId& stream) const {
-  const ReplicaState& state = log_.get_state();
-  const auto output =
-      std::ranges::find(state.get_links(), stream,
-                        [](const ReplicaState::Link& link) { return link.end.get_output_id(); });
-  return uses_redelivery() && output != state.get_links().end() &&
-         std::ranges::any_of(inputs_, [&](const auto& entry) {
-           const ReplicaState::Link* link = state.find_link(entry.first);
-           if (link == nullptr || !entry.second.may_arrive()) {
-             return false;
-           }
-           const ForwardingTable& forwarding = context_.slice.forwarding;
-           const Location sender = forwarding.get_location(link->end.peer_id);
-           const bool is_gateway =
-               sender.view.term == 0 || forwarding.is_movable_attachment(link->end.peer_id);
-           return (is_gateway || (entry.second.client->is_holder_awaiting_gateway() &&
-                                  context_.slice.local.monitor.get_state(sender.address) !=
-                                      PathState::kUnreachable)) &&
-                  std::ranges::any_of(entry.second.edits, [&](const OutputEdit& edit) {
-                    return fills_hole(edit, output->serial);
-                  });
-         });
-}
-
-bool OutputRecovery::is_blocking_other_ports(size_t index, const Output& output) const {
-  const LinkSender& sender = links_[index]->get_sender();
-  if (!has_legacy_edits_ || !uses_redelivery() || links_.get_port_count() <= 2 ||
-      sender.get_cursor() <= output.inherited_end) {
-    return false;
-  }
-  return output.gateway_stall >= kSilentSenderTimeout ||
-         (sender.is_nearly_full() && output.stall >= kGapTimeout);
-}
-
-uint64_t OutputRecovery::find_redeliverable_input(uint32_t input_serial,
-                                                  const ReplicaState::Link& output) const {
-  uint64_t offset = log_.get_state().find_link(input_serial)->cursors.input;
-  uint64_t size = 0;
-  // The packets of any other batch may be literals, whose input the log does not name.
-  // A gap of the size of a time record holds no packet.
-  for (auto entry =
-           std::make_reverse_iterator(forwarded_batches_.upper_bound({input_serial, offset}));
-       entry != forwarded_batches_.rend() && entry->first.first == input_serial &&
-       entry->first.second + sizeof(EncodedTimeRecord) >= offset;
-       ++entry) {
-    const ForwardedBatch& batch = entry->second;
-    for (const EditRun& run : batch.runs) {
-      size += run.link_serial == output.serial ? run.size : 0;
-      if (size > kMaxRedeliverySize || (run.link_serial == output.serial &&
-                                        output.outputs->find_known_range(run.output_offset).begin <
-                                            run.output_offset + run.size)) {
-        return offset;
-      }
-    }
-    offset = batch.input_offset;
-  }
-  return offset;
-}
-
-void OutputRecovery::prepare_redelivery(const ReplicaState::Link& output) {
-  for (const auto& [serial, input] : inputs_) {
-    const uint64_t begin = find_redeliverable_input(serial, output);
-    std::vector<OutputEdit> edits;
-    for (OutputEdit edit : input.edits) {
-      std::erase_if(edit.runs,
-                    [&](const EditRun& run) { return run.link_serial != output.serial; });
-      edit.header.run_count = static_cast<uint16_t>(edit.runs.size());
-      if (edit.header.input_offset >= begin && !edit.runs.empty()) {
-        edits.push_back(std::move(edit));
-      }
-    }
-    if (!edits.empty()) {
-      redelivery_.add_edits(std::move(edits));
-    }
-  }
-}
-
 Time OutputRecovery::fetch_outputs(size_t index, Duration elapsed, Time now) {
   const ReplicaState::Link& link = log_.get_state().get_links()[index];
   Output& output = outputs_[link.serial];
@@ -337,17 +240,7 @@ Time OutputRecovery::fetch_outputs(size_t index, Duration elapsed, Time now) {
   // The waits of the vswitches in a chain overlap.
   output.wait = has_progress ? Duration{} : output.wait + elapsed;
   output.stall += elapsed;
-  output.gateway_stall =
-      sender.get_cursor() > output.inherited_end &&
-              (output.stall < kDeferralTimeout || awaits_gateway(link.end.get_output_id()))
-          ? std::min(output.gateway_stall + elapsed, output.stall)
-          : Duration{};
-  if (is_blocking_other_ports(index, output)) {
-    if (uses_redelivery()) {
-      prepare_redelivery(link);
-    }
-    sender.set_hole_state(HoleState::kAbandoned);
-  } else if (!has_progress && !find_input_hop_count(link.serial).has_value()) {
+  if (!has_progress && !find_input_hop_count(link.serial).has_value()) {
     sender.set_hole_state(output.wait < kGapTimeout ? HoleState::kUnrebuildable
                                                     : HoleState::kAbandoned);
   }

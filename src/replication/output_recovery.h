@@ -2,8 +2,11 @@
 
 #include <list>
 
+#include "link/link_group.h"
+#include "link/range_fetch.h"
 #include "replication/output_edit.h"
-#include "replication/output_redelivery.h"
+#include "replication/replica_log.h"
+#include "replication/vswitch_context.h"
 
 namespace zinnia {
 
@@ -17,15 +20,13 @@ inline Duration compute_holder_timeout(const SliceContext& slice, Address holder
 // the senders retain. One machine's loss never defeats both.
 //
 // After a second fault a sender may be silent for any time, and a link with holes waits until it
-// returns or its link is reset. A router normally has none (see LiteralPolicy). At feature level 2
-// its predecessor may lack that policy, so it skips them and passes them to OutputRedelivery.
+// returns or its link is reset. A router normally has none (see LiteralPolicy).
 class OutputRecovery {
  public:
   // Asks `holders` from `start_time` on, and the senders from `rebuild_time` on, which each
   // delivery of a holder postpones.
   OutputRecovery(const VSwitchContext& context, ReplicaLog& log, const LinkSet& links,
-                 OutputRedelivery& redelivery, std::vector<Address> holders, Time start_time,
-                 Time rebuild_time, bool has_legacy_edits);
+                 std::vector<Address> holders, Time start_time, Time rebuild_time);
 
   // Every hole is filled, freed by its receiver, or abandoned.
   bool is_finished() const;
@@ -42,8 +43,6 @@ class OutputRecovery {
 
   // Notes which outputs the neighbor needs first, and returns RangeSource::wait_hop_count.
   uint64_t handle_neighbor_request(const RangeHeader& request);
-  // Whether a hole of the output `stream` needs a gateway's input, directly or through neighbors.
-  bool awaits_gateway(const LinkStreamId& stream) const;
   // A holder has supplied a hole that could not be rebuilt, and that the log may have passed over.
   bool has_late_outputs() const { return has_late_outputs_; }
 
@@ -65,12 +64,6 @@ class OutputRecovery {
     uint64_t cursor = 0;
   };
 
-  // A router's batch whose packets have all left in its runs.
-  struct ForwardedBatch {
-    uint64_t input_offset;
-    std::vector<EditRun> runs;
-  };
-
   struct Output {
     // By holder.
     std::map<Address, RangeClient> clients;
@@ -78,15 +71,10 @@ class OutputRecovery {
     Duration wait{};
     // For how long no hole has been filled.
     Duration stall{};
-    // The last part of `stall`, throughout which packets waited and awaits_gateway() was true.
-    Duration gateway_stall{};
-    // The end of the queue when the recovery started.
-    uint64_t inherited_end = 0;
     // RangeHeader::urgent_offset in the receiver's latest request.
     uint64_t requested_offset = 0;
   };
 
-  bool uses_redelivery() const { return log_.get_state().get_feature_level() < 3; }
   bool has_open_holes(size_t index) const;
   // A `link_serial` of zero stands for every link.
   bool fills_hole(const OutputEdit& edit, uint32_t link_serial) const;
@@ -101,19 +89,12 @@ class OutputRecovery {
   // The lowest wait_hop_count of the inputs that may still fill a hole of the link. Returns nullopt
   // if there is no such input.
   std::optional<uint64_t> find_input_hop_count(uint32_t link_serial) const;
-  bool is_blocking_other_ports(size_t index, const Output& output) const;
-  // Returns the lowest offset from which the input link has no output on `output` outside a hole.
-  uint64_t find_redeliverable_input(uint32_t input_serial, const ReplicaState::Link& output) const;
-  void prepare_redelivery(const ReplicaState::Link& output);
   Time fetch_outputs(size_t index, Duration elapsed, Time now);
 
   const VSwitchContext& context_;
   ReplicaLog& log_;
   const LinkSet& links_;
-  OutputRedelivery& redelivery_;
   std::vector<Address> holders_;
-  // See ReplicaState::Metadata::has_legacy_writer. Only such edits are skipped for other ports.
-  const bool has_legacy_edits_;
   LogPrefix prefix_;
   Time start_time_;
   // kNever once the edits are collected.
@@ -125,8 +106,6 @@ class OutputRecovery {
   // Both by link serial.
   std::map<uint32_t, Input> inputs_;
   std::map<uint32_t, Output> outputs_;
-  // By link serial and the end of their input.
-  std::map<std::pair<uint32_t, uint64_t>, ForwardedBatch> forwarded_batches_;
 };
 
 }  // namespace zinnia

@@ -228,7 +228,7 @@ uint64_t OutputRetention::get_edit_floor() const {
     const Pins& pins = inputs_[index];
     floor = pins.empty() ? floor : std::min(floor, pins.front().log_position);
   }
-  return std::min(floor, max_edit_floor_);
+  return floor;
 }
 
 bool OutputRetention::is_secured(const Pin& pin) const {

@@ -62,7 +62,6 @@ class OutputRetention {
   bool has_unprotected_outputs() const { return has_unprotected_outputs_; }
   uint64_t count_unsettled_bytes() const;
   uint64_t get_edit_floor() const;
-  void set_max_edit_floor(uint64_t position) { max_edit_floor_ = position; }
 
   // Releases the pins of secured outputs, and tells the receivers what their senders may free.
   void release_pins(Time now);
@@ -136,7 +135,6 @@ class OutputRetention {
   std::unique_ptr<EditScan> scan_;
   // By link, while `deferred_` exists.
   std::vector<uint64_t> deferred_input_offsets_;
-  uint64_t max_edit_floor_ = UINT64_MAX;
   bool has_unprotected_outputs_ = false;
   Time unsettled_since_ = kNever;
   // The bytes of literals since the outputs were settled, and their limit in this round.

@@ -101,11 +101,7 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
   view_ = {replica_set.epoch(), replica_set.term()};
   const bool was_primary = !links_.empty();
   const proto::Handoff* handoff = log_.get_final_handoff();
-  const bool has_legacy_edits = log_.get_state().get_metadata().has_legacy_writer;
   const Time inherited_arrival = processor_.get_arrivals().find_inherited_arrival(now);
-  if (!was_primary && log_.get_state().get_config().ports_size() > 2) {
-    redelivery_.load_edits();
-  }
   if (log_.get_undecided_handoff() != nullptr) {
     log_.resume_handoff(view_);
     update_links(now);
@@ -167,9 +163,8 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
       rebuild_delay = std::max(rebuild_delay, compute_holder_timeout(context_.slice, holder));
     }
   }
-  recovery_ =
-      std::make_unique<OutputRecovery>(context_, log_, links_, redelivery_, std::move(holders),
-                                       now + delay, now + rebuild_delay, has_legacy_edits);
+  recovery_ = std::make_unique<OutputRecovery>(context_, log_, links_, std::move(holders),
+                                               now + delay, now + rebuild_delay);
 }
 
 proto::Checkpoint Primary::build_checkpoint() const {
@@ -197,11 +192,7 @@ void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
   const View confirmation_view = logged_view.epoch != 0 ? logged_view : view_;
   checkpoint.set_confirmation_epoch(confirmation_view.epoch);
   checkpoint.set_confirmation_term(confirmation_view.term);
-  // Releases before 0.3.0 omit the level.
-  if (const FeatureLevel level = context_.slice.local.outbox.get_feature_level();
-      level > kMinFeatureLevel || context_.slice.local.logs_router_literals) {
-    checkpoint.set_feature_level(level);
-  }
+  checkpoint.set_feature_level(context_.slice.local.outbox.get_feature_level());
   *checkpoint.mutable_link_stops() = context_.link_closures.list_stops();
   const ForwardingTable& forwarding = context_.slice.forwarding;
   const proto::VSwitchConfig& next_config = config != nullptr ? *config : state.get_config();
@@ -301,7 +292,6 @@ PeerGroups Primary::find_peer_groups(const proto::VSwitchConfig& config) const {
     const auto logged = logged_groups.find(port.peer_id);
     const bool is_logged = logged != logged_groups.end();
     if (group.version() > (is_logged ? logged->second.version() : 0) &&
-        context_.slice.local.outbox.get_feature_level() >= 3 &&
         (port.peer_id != config.shard().vswitch_id() || is_map_compatible(group, config))) {
       groups.emplace(port.peer_id, group);
     } else if (is_logged) {
@@ -393,7 +383,6 @@ void Primary::update_links(Time now) {
     reset_position_ = log_.get_position();
     former_links.empty() ? retention_.reset_pins(now) : retention_.update_links(new_indexes, now);
   }
-  redelivery_.hold_inputs();
 }
 
 void Primary::apply_config(const CompiledConfig& config, Time now, uint32_t state_loss_count) {
@@ -429,7 +418,6 @@ void Primary::apply_config(const CompiledConfig& config, Time now, uint32_t stat
 void Primary::start_learner_log(Time now) {
   apply_config(*log_.get_state().get_metadata().config, now);
   retention_.clear_literals(now);
-  redelivery_.restart_logging();
 }
 
 void Primary::refuse_epoch(Epoch epoch, Time now) {
@@ -609,10 +597,6 @@ void Primary::log_peer_changes(Time now) {
 }
 
 void Primary::process_input(Time now) {
-  if (!redelivery_.is_empty() && redelivery_.append_record(now)) {
-    stage_record();
-    return;
-  }
   // The ends of these queues keep moving, so no WorkingSet has them.
   log_.get_bytes().prefetch_tail(kTypicalRecordSize);
   for (size_t index = 0; links_.size() == 2 && index < 2; ++index) {
@@ -663,8 +647,8 @@ Time Primary::transmit_links(Time now) {
 }
 
 Time Primary::transmit_and_deactivate_links(Time now) {
-  // These hold input without a pin.
-  const bool may_deactivate = recovery_ == nullptr && redelivery_.is_empty();
+  // A recovery holds input without a pin.
+  const bool may_deactivate = recovery_ == nullptr;
   Time deadline = kNever;
   links_.deactivate_links_if([&](uint32_t index) {
     const Time link_deadline = transmit_link(index, now);
@@ -720,10 +704,6 @@ Time Primary::transmit(Time now) {
     deadline = copy_carried_outputs(now);
   } else if (recovery_ != nullptr) {
     deadline = recover_outputs(now);
-  }
-  if (!redelivery_.is_empty()) {
-    deadline = std::min(deadline, redelivery_.run(now));
-    input_deadline_ = std::min(input_deadline_, deadline);
   }
   // A set of one decides alone. Nothing in it is on two machines, so its neighbors hear nothing.
   const bool is_sole_member = log_.get_state().get_replica_set().members_size() == 1;

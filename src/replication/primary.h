@@ -47,10 +47,6 @@ class Primary {
   void append_handoff(const proto::ReplicaSet& replica_set, Time now);
 
   void handle_message(const LinkMessage& message, Time now);
-  void handle_skip_report(const SkipReport& report) {
-    redelivery_.handle_report(report);
-    input_deadline_ = Time::min();
-  }
   void handle_forwarding_change() { has_peer_change_ = true; }
 
   // Logs changes of the neighbors, and resets the links of those that have lost their state.
@@ -123,7 +119,7 @@ class Primary {
   }
   const LinkSet& get_ports() const { return links_; }
   // Every follower could supply every retained output that this replica has or can rebuild.
-  bool is_settled() const { return retention_.is_settled() && redelivery_.is_logged(); }
+  bool is_settled() const { return retention_.is_settled(); }
   bool has_unprotected_outputs() const { return retention_.has_unprotected_outputs(); }
   uint64_t count_unsettled_bytes() const { return retention_.count_unsettled_bytes(); }
   // Null unless this replica lacks outputs of a predecessor.
@@ -202,7 +198,6 @@ class Primary {
   std::map<LinkId, RouteBarrier> barriers_;
   // Null once no queue has a hole.
   std::unique_ptr<OutputRecovery> recovery_;
-  OutputRedelivery redelivery_{context_, log_, links_, retention_};
   std::vector<OutputCarryover> carryovers_;
   // Of each link.
   std::vector<uint32_t> serials_;

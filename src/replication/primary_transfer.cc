@@ -87,9 +87,8 @@ void Primary::follow_transfers() {
 }
 
 Time Primary::advance_transfer(bool are_lanes_confirmed, Time now) {
-  const TransferAgent::OutputState outputs{
-      log_.get_state().get_replica_set().members_size() > 1 && redelivery_.is_empty(),
-      are_lanes_confirmed};
+  const TransferAgent::OutputState outputs{log_.get_state().get_replica_set().members_size() > 1,
+                                           are_lanes_confirmed};
   // A timeout may resume the input.
   input_deadline_ = std::min(input_deadline_, transfer_->get_step_deadline());
   transfer_->update_confirmed_position();

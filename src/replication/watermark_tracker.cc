@@ -5,8 +5,6 @@ namespace {
 
 // Far below a tick of the deadlines. It saves most turns the visit of every link.
 constexpr Duration kUpdateInterval = 10ms;
-// A sibling of an earlier level reports no partial watermarks, on which returning inputs rely.
-constexpr FeatureLevel kReturningInputLevel = 4;
 
 bool can_return_packets(const proto::FunctionSpec& function) {
   return function.has_router() || function.has_nat() || function.has_load_balancer();
@@ -61,9 +59,6 @@ WatermarkTracker::Minima WatermarkTracker::compute_minima(size_t cycle_hop_count
 
 bool WatermarkTracker::is_returning(uint32_t input_port, uint32_t port) const {
   const ReplicaState& state = log_.get_state();
-  if (state.get_feature_level() < kReturningInputLevel) {
-    return false;
-  }
   if (input_port == links_.get_port_count()) {
     return links_.get_siblings().get_size() != 0;
   }

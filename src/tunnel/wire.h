@@ -277,7 +277,7 @@ struct Redirect {
   uint64_t generation;
 };
 
-// See MoveNotifier. At feature level 2 it follows an empty Redirect in a kRedirect.
+// See MoveNotifier.
 struct MoveNotice {
   uint16_t move_lifetime_ms;
   uint16_t full_queue_lifetime_ms;
@@ -306,15 +306,6 @@ struct LinkStreamId {
   auto operator<=>(const LinkStreamId&) const = default;
 };
 
-// May follow an empty MoveNotice. The receiver of `stream` has committed skips of `size` bytes in
-// total for its sender in `sender_view`. The first was at `begin`.
-struct SkipReport {
-  LinkStreamId stream;
-  View sender_view;
-  uint64_t begin;
-  uint64_t size;
-};
-
 struct ByteRange {
   uint64_t begin = 0;
   uint64_t end = 0;
@@ -336,7 +327,7 @@ struct RangeHeader {
   ByteRange range;
   // In data: see RangeSource.
   uint64_t wait_hop_count = 0;
-  // In a request: see RangeClient::set_urgent_offset(). In data: RangeSource::awaits_gateway.
+  // In a request: see RangeClient::set_urgent_offset().
   uint64_t urgent_offset = 0;
 };
 

@@ -214,7 +214,6 @@ std::optional<uint32_t> LaneArbiter::update_lease_extension(EndpointId port_id,
       get_lane_entry(log_.get_state().get_metadata().lane_maps.at(port_id), member.endpoint_id());
   const Duration logged = entry.lease_extension_ms() * 1ms;
   if (!lane.uses_leases || !is_admitted(entry) ||
-      log_.get_state().get_feature_level() < kLeaseExtensionLevel ||
       logged != get_lease_extension(get_committed_map(port_id), member.endpoint_id()) ||
       !has_majority(context_.slice, log_.get_state())) {
     return std::nullopt;

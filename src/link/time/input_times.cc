@@ -18,11 +18,6 @@ void InputTimes::handle_segment(const LinkHeader& header, const SliceContext& sl
     receipt_offset_.reset();
     transit_expiry_ = Time::min();
   }
-  if (header.stream_clock_us == 0) {
-    receipt_offset_.reset();
-    record_.reset();
-    return;
-  }
   if (now >= transit_expiry_) {
     transit_time_ = slice.estimate_rtt(header.origin) / 2;
     transit_expiry_ = now + kTransitTimeLifetime;

@@ -27,12 +27,12 @@ class InputTimes {
   // `partial_ns` are the bytes behind the report.
   void handle_report(const WatermarkReport& report, Bytes partial_ns, Time now);
 
-  // Returns zero if the sender has none.
+  // Returns zero before the first segment.
   Time estimate_stream_clock(Time now) const {
     return receipt_offset_.has_value() ? now - *receipt_offset_ + transit_time_ : Time{};
   }
 
-  // The record that applies at the cursor. There is none in a stream of feature level 2.
+  // The record that applies at the cursor. There is none before the first.
   const std::optional<TimeRecord>& get_record() const { return record_; }
   // For a cursor behind a record that a predecessor has read.
   void set_record(const TimeRecord& record);

@@ -1,6 +1,6 @@
 #pragma once
 
-// From kTimeRecordLevel on, a link's stream has *control records* between its packets: those whose
+// A link's stream has *control records* between its packets: those whose
 // body is shorter than kMinPacketSize. The first byte of the body is the type, and a receiver
 // ignores unknown types. See journal/arrival-times-in-the-stream.md.
 
