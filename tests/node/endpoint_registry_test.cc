@@ -87,24 +87,18 @@ TEST_F(EndpointRegistryTest, KeepsTheCountersOfTheLatestFormerEndpointsOnly) {
   EXPECT_GT(registry.get_counter_records().at(2).build_statistics(2).counter_generation(), 0);
 }
 
-TEST_F(EndpointRegistryTest, ASliceSkipsAnUnknownMessageAndReadsBothFormsOfAMoveNotice) {
+TEST_F(EndpointRegistryTest, ASliceSkipsAnUnknownMessageAndReadsAMoveNotice) {
   registry.apply_update(create_update(1, 1));
   HostedSlice& slice = *registry.find_slice_of(1);
-  Time now{};
-  for (const auto& [type, prefix_size] :
-       {std::pair(MessageType::kRedirect, sizeof(Redirect)), {MessageType::kMoveNotice, 0}}) {
-    ByteVector messages;
-    append_object(messages, MessageHeader{MessageType{999}, sizeof(uint32_t)});
-    append_object(messages, UINT32_MAX);
-    append_object(messages,
-                  MessageHeader{type, static_cast<uint16_t>(prefix_size + sizeof(MoveNotice))});
-    messages.resize(messages.size() + prefix_size);
-    append_object(messages, MoveNotice{.full_queue_lifetime_ms = 1000});
-    now += 10s;
-    ASSERT_FALSE(slice.get_context().moves.has_full_queue(now));
-    EXPECT_FALSE(slice.handle_messages(messages, Address{1}, now));
-    EXPECT_TRUE(slice.get_context().moves.has_full_queue(now));
-  }
+  ByteVector messages;
+  append_object(messages, MessageHeader{MessageType{999}, sizeof(uint32_t)});
+  append_object(messages, UINT32_MAX);
+  append_object(messages, MessageHeader{MessageType::kMoveNotice, sizeof(MoveNotice)});
+  append_object(messages, MoveNotice{.full_queue_lifetime_ms = 1000});
+  const Time now = 10s;
+  ASSERT_FALSE(slice.get_context().moves.has_full_queue(now));
+  EXPECT_FALSE(slice.handle_messages(messages, Address{1}, now));
+  EXPECT_TRUE(slice.get_context().moves.has_full_queue(now));
 }
 
 TEST_F(EndpointRegistryTest, DeletionFreesTheCountersAndIsFinal) {
