@@ -32,3 +32,11 @@ target_link_libraries(path_benchmark PRIVATE zinnia_link benchmark::benchmark)
 
 # The tests of the Python programs in benchmarks/.
 zinnia_add_pytests(benchmark)
+
+# The budgets are those of scripts/build's compiler and options.
+if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_BUILD_TYPE STREQUAL "Release")
+  add_test(NAME benchmark.InstructionBudgets
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/count_instructions.py --check --program
+                   $<TARGET_FILE:node_benchmark>)
+  set_tests_properties(benchmark.InstructionBudgets PROPERTIES LABELS unit PROCESSORS 6 TIMEOUT 1800)
+endif()

@@ -11,8 +11,8 @@
 namespace zinnia {
 namespace {
 
-// A slice's IDs are consecutive: its own, two attachments, the vswitch, two links, three replicas
-// and six further attachments.
+// A slice's IDs are consecutive: its own, two attachments, the vswitch, two links, three replicas,
+// six further attachments and a learner.
 constexpr uint64_t kIdsPerSlice = 16;
 
 SliceId get_slice_id(size_t slice) { return (slice + 1) * kIdsPerSlice; }
@@ -78,7 +78,22 @@ void add_group(size_t slice, size_t side, uint32_t link_count, proto::VSwitchUpd
   *entry.mutable_group() = group;
 }
 
-proto::ControllerMessage create_vswitch_message(size_t slice, uint32_t link_count) {
+void add_learner(size_t slice, proto::Placement& placement) {
+  proto::Learner& learner = *placement.add_learners();
+  proto::Member& member = *learner.mutable_member();
+  member.set_replica_id(get_slice_id(slice) + 15);
+  member.set_incarnation(get_incarnation(WideFabric::kInside));
+  member.set_address(get_address(WideFabric::kInside).value);
+  *learner.mutable_snapshot_source() = placement.current().members(1);
+  placement.set_phase(proto::Placement::PHASE_COPYING);
+  proto::ReplicaSet& pending = *placement.mutable_pending() = placement.current();
+  pending.set_epoch(2);
+  pending.set_planned_primary_id(member.replica_id());
+  *pending.mutable_members(0) = member;
+}
+
+proto::ControllerMessage create_vswitch_message(size_t slice, uint32_t link_count,
+                                                bool has_learner) {
   proto::ControllerMessage message;
   proto::VSwitchUpdate& update = *message.add_vswitches();
   add_keys_and_neighbors(slice, update);
@@ -96,6 +111,9 @@ proto::ControllerMessage create_vswitch_message(size_t slice, uint32_t link_coun
   }
   placement.mutable_current()->set_term(1);
   placement.mutable_current()->set_planned_primary_id(placement.current().members(0).replica_id());
+  if (has_learner) {
+    add_learner(slice, placement);
+  }
   proto::VSwitchConfig& config = *update.mutable_config();
   config.set_version(1);
   proto::FunctionSpec& function = *config.add_functions();
@@ -116,7 +134,7 @@ proto::ControllerMessage create_vswitch_message(size_t slice, uint32_t link_coun
 }  // namespace
 
 WideFabric::Machine::Machine(size_t index, size_t slice_count, PageAllocator& allocator,
-                             uint32_t link_count)
+                             uint32_t link_count, bool has_learner)
     : node({.address = get_address(index),
             .incarnation = {static_cast<uint8_t>(index + 1)},
             .machine = std::to_string(index)},
@@ -126,8 +144,8 @@ WideFabric::Machine::Machine(size_t index, size_t slice_count, PageAllocator& al
     for (uint32_t member_index = 0; index < kPrimary && member_index < link_count; ++member_index) {
       node.handle_control(create_attachment_message(slice, index, member_index), 1s);
     }
-    if (index >= kPrimary) {
-      node.handle_control(create_vswitch_message(slice, link_count), 1s);
+    if (index >= kPrimary || (index == kInside && has_learner)) {
+      node.handle_control(create_vswitch_message(slice, link_count, has_learner), 1s);
     }
   }
 }
@@ -149,11 +167,11 @@ EgressResult WideFabric::Machine::write_egress(EndpointId id, Bytes records) {
 }
 
 WideFabric::WideFabric(size_t slice_count, PageAllocator& allocator, NodeIndex recorded_node,
-                       uint32_t link_count)
-    : recorded_node(recorded_node), link_count_(link_count) {
+                       uint32_t link_count, bool has_learner)
+    : recorded_node(recorded_node), link_count_(link_count), has_learner_(has_learner) {
   sent_counts_.fill(std::vector<uint32_t>(slice_count));
   for (size_t index = 0; index < kNodeCount; ++index) {
-    machines.emplace_back(index, slice_count, allocator, link_count);
+    machines.emplace_back(index, slice_count, allocator, link_count, has_learner);
   }
   run_until_idle();
 }
@@ -177,6 +195,9 @@ bool WideFabric::run_turn() {
   std::array<Turn, kNodeCount> turns = std::exchange(next_turns_, {});
   for (size_t index = 0; index < kNodeCount; ++index) {
     for (Machine& sender : machines) {
+      std::erase_if(sender.outputs[index], [&](const ByteVector& /*datagram*/) {
+        return std::bernoulli_distribution(loss_probability)(random_);
+      });
       std::ranges::move(sender.outputs[index], std::back_inserter(turns[index].datagrams));
       sender.outputs[index].clear();
     }
@@ -208,7 +229,7 @@ void WideFabric::run_until_idle() {
 }
 
 void WideFabric::delete_vswitch(size_t node, size_t slice) {
-  proto::ControllerMessage message = create_vswitch_message(slice, link_count_);
+  proto::ControllerMessage message = create_vswitch_message(slice, link_count_, has_learner_);
   message.mutable_vswitches(0)->mutable_placement()->set_deleted(true);
   machines[node].node.handle_control(message, now_);
 }

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <map>
+#include <random>
 
 #include "node/node.h"
 
@@ -17,7 +18,8 @@ class WideFabric {
 
   // A node whose output stays in these members.
   struct Machine final : Host {
-    Machine(size_t index, size_t slice_count, PageAllocator& allocator, uint32_t link_count = 1);
+    Machine(size_t index, size_t slice_count, PageAllocator& allocator, uint32_t link_count = 1,
+            bool has_learner = false);
 
     void send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) override;
     absl::Status open_attachment(EndpointId, const proto::AttachmentSpec&) override { return {}; }
@@ -42,9 +44,9 @@ class WideFabric {
   };
 
   // The firewall steers the outputs of each port to `link_count` attachments, as if they were up
-  // to 4 shards.
+  // to 4 shards. With `has_learner`, each firewall stays in the copy phase of a move to kInside.
   WideFabric(size_t slice_count, PageAllocator& allocator, NodeIndex recorded_node = kPrimary,
-             uint32_t link_count = 1);
+             uint32_t link_count = 1, bool has_learner = false);
 
   // Passes the next numbered packet of this side and slice to the gateway in the next turn.
   void send_packet(size_t side, size_t slice, uint32_t flow, size_t payload_size = 22);
@@ -57,12 +59,16 @@ class WideFabric {
   bool has_delivered_all(size_t slice) const;
 
   Duration turn_duration = 40us;
+  // Of each datagram.
+  double loss_probability = 0;
   std::deque<Machine> machines;
   NodeIndex recorded_node;
   std::vector<Turn> recorded_turns;
 
  private:
   uint32_t link_count_;
+  bool has_learner_;
+  std::mt19937 random_{1};
   Time now_ = 1s;
   std::array<Turn, kNodeCount> next_turns_{};
   std::array<std::vector<uint32_t>, 2> sent_counts_;
