@@ -22,6 +22,8 @@ size_t get_max_tasks_per_poll(Priority priority) {
     case Priority::kRelease:
     case Priority::kForeground:
       return FrameDispatcher::kMaxSlicesPerPoll;
+    case Priority::kSend:
+      return 1024;
     case Priority::kPath:
       return SIZE_MAX;
     case Priority::kControl:
@@ -147,16 +149,20 @@ class Node::Implementation {
     record_stall(now);
     outbox_.set_time(now);
     dispatcher_.serve_replica_queue(now);
-    for (const Priority priority : kPriorities) {
-      scheduler_.run_tasks(priority, now, get_max_tasks_per_poll(priority));
-      if (priority == Priority::kForeground) {
-        dispatcher_.serve_link_queue(now);
-      }
-      if (priority != Priority::kPath && priority != Priority::kControl &&
-          (priority != Priority::kRelease || should_flush_releases())) {
-        outbox_.flush();
-      }
+    run_stage(Priority::kRelease, now);
+    run_stage(Priority::kSend, now);
+    if (should_flush_releases()) {
+      outbox_.flush();
     }
+    run_stage(Priority::kForeground, now);
+    dispatcher_.serve_link_queue(now);
+    run_stage(Priority::kSend, now);
+    outbox_.flush();
+    for (const Priority priority :
+         {Priority::kPath, Priority::kControl, Priority::kBackground, Priority::kSend}) {
+      run_stage(priority, now);
+    }
+    outbox_.flush();
     context_.activity.update_window(now);
     if (monitor_.take_suspects_change()) {
       add_suspicions(report_);
@@ -206,6 +212,10 @@ class Node::Implementation {
   }
 
  private:
+  void run_stage(Priority priority, Time now) {
+    scheduler_.run_tasks(priority, now, get_max_tasks_per_poll(priority));
+  }
+
   void add_switch_statistics(proto::LoadReport& report) const {
     drops_.add_to(*report.mutable_drops());
     for (const auto& [address, rtt] : monitor_.list_rtts()) {
@@ -332,6 +342,10 @@ void Node::reopen_attachment(EndpointId id) {
 }
 
 Time Node::poll(Time now) { return implementation_->poll(now); }
+
+absl::Status Node::check_work(Time now) const {
+  return implementation_->get_scheduler().check_work(now);
+}
 
 size_t Node::transfer_primaries() { return implementation_->transfer_primaries(); }
 

@@ -86,6 +86,8 @@ class Node {
   // Does a bounded amount of work and sends what it produced. Returns the next deadline: at most
   // `now` if work remains, kNever if there is none.
   Time poll(Time now);
+  // For tests, after poll(). See Scheduler::check_work().
+  absl::Status check_work(Time now) const;
 
   // From the first call on, each primary hands over to a backup. Returns the number of vswitches
   // that have a reachable backup, and have not yet heard from a successor.

@@ -1,1 +1,1 @@
-zinnia_add_core(runtime zinnia_base absl::inlined_vector)
+zinnia_add_core(runtime zinnia_base absl::function_ref absl::status)

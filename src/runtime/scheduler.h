@@ -1,33 +1,42 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
+#include <absl/status/status.h>
 
 #include <algorithm>
 #include <array>
 #include <functional>
+#include <source_location>
 #include <vector>
 
+#include "base/check.h"
 #include "runtime/timer_heap.h"
 
 namespace zinnia {
 
 class Scheduler;
 
-// Refers to a task without owning it. A later task may reuse the ID, and is then woken needlessly.
+// Refers to a WorkItem without owning it. A later item may reuse the ID, and then runs needlessly.
 using TaskId = TimerHeap::TimerId;
 inline constexpr TaskId kNoTask = UINT32_MAX;
 
-// The output of kRelease and kForeground is sent before the tasks of the next priority run.
-enum class Priority {
+// The stages of a poll. The output of kRelease and kForeground is sent before the next stage.
+enum class Priority : uint8_t {
+  // What follows from a commit.
   kRelease,
+  // The turns of endpoints.
   kForeground,
+  // The transmissions of streams. They run before each flush of the outbox, so an item that any
+  // other stage enqueues is sent in the same poll.
+  kSend,
   // Probes and lone acknowledgements, most of which the foreground's datagrams make unnecessary.
   kPath,
   // Elections and the steps of moves. They follow a verdict of kPath in the same poll.
   kControl,
   kBackground
 };
-inline constexpr std::array kPriorities{Priority::kRelease, Priority::kForeground, Priority::kPath,
+inline constexpr std::array kPriorities{Priority::kRelease, Priority::kForeground,
+                                        Priority::kSend,    Priority::kPath,
                                         Priority::kControl, Priority::kBackground};
 
 // Tasks that take one share of the thread together, by deficit round robin. They are deferred while
@@ -58,80 +67,188 @@ class TaskGroup {
   uint64_t round_ = 0;
 };
 
-// Work that runs when it is woken or its deadline passes. The callback does a bounded amount of
-// work and returns its next deadline; returning `now` queues it behind every other ready task. It
-// must not destroy its own task.
-class Task {
- public:
-  // A task without a `group` is never deferred.
-  Task(Scheduler& scheduler, Priority priority, std::function<Time(Time now)> callback,
-       TaskGroup* group = nullptr);
-  Task(const Task&) = delete;
-  Task& operator=(const Task&) = delete;
-  ~Task();
+// The result of bind_work().
+struct WorkBinding {
+  struct Handlers {
+    Time (*run_work)(void* owner, Time now);
+    // `is_idle` is false if the item is queued, held or has an expired deadline.
+    absl::Status (*check_work)(const void* owner, bool is_idle, Time now);
+  };
 
-  void wake();
+  void* owner;
+  const Handlers* handlers;
+};
+
+// Selects the functions of a WorkItem. Each is a method of `owner`, or takes it as the first
+// argument. Only Scheduler::check_work() calls the last two, so they may be slow.
+//
+//   Time kRunWork(Time now) does a bounded amount of work and returns the next deadline. Returning
+//     `now` queues the item behind the other ready ones. It must not destroy its own item.
+//   bool kHasDueWork(Time now) const derives from the owner's state, without regard to the item,
+//     whether kRunWork would do anything.
+//   absl::Status kCheckState(Time now) const compares what the owner stores, such as an encoded
+//     header or a hold, with its recomputation.
+template <auto kRunWork, auto kHasDueWork, auto kCheckState = nullptr, typename Owner>
+WorkBinding bind_work(Owner& owner) {
+  static constexpr WorkBinding::Handlers kHandlers{
+      [](void* pointer, Time now) -> Time {
+        return std::invoke(kRunWork, *static_cast<Owner*>(pointer), now);
+      },
+      [](const void* pointer, bool is_idle, Time now) -> absl::Status {
+        const Owner& checked_owner = *static_cast<const Owner*>(pointer);
+        if (is_idle && std::invoke(kHasDueWork, checked_owner, now)) {
+          return absl::InternalError(std::string("due work is not queued: ") +
+                                     std::source_location::current().function_name());
+        }
+        if constexpr (!std::is_null_pointer_v<decltype(kCheckState)>) {
+          return std::invoke(kCheckState, checked_owner, now);
+        }
+        return absl::OkStatus();
+      }};
+  return {&owner, &kHandlers};
+}
+
+// An entry of the work queues, which is a member of the object that it runs. It runs only after an
+// event has enqueued it or its deadline has passed. Its destructor removes it from the queue and
+// the timers, so neither can refer to a deleted slice.
+class WorkItem {
+ public:
+  // An item without a `group` is never deferred.
+  WorkItem(Scheduler& scheduler, Priority priority, WorkBinding binding,
+           TaskGroup* group = nullptr);
+  WorkItem(const WorkItem&) = delete;
+  WorkItem& operator=(const WorkItem&) = delete;
+  ~WorkItem();
+
+  // Makes the item run once in the next round of its priority.
+  void enqueue_work();
+  // Makes it run no later than `deadline`. An earlier deadline stays.
+  void enqueue_work(Time deadline);
+  // Replaces the deadline. Postponing it, or cancelling it with kNever, leaves the heap unchanged.
   void set_deadline(Time deadline);
+
+  // A held item does not run, and loses its deadline. The end of its last hold enqueues it.
+  // `reason` is of an enumeration of the owner, with at most 16 values.
+  template <typename Reason>
+  void set_hold(Reason reason, bool is_held) {
+    const uint16_t mask = get_hold_mask(reason);
+    if (is_held) {
+      holds_ |= mask;
+    } else if ((holds_ & mask) != 0 && (holds_ ^= mask) == 0) {
+      enqueue_work();
+    }
+  }
+  template <typename Reason>
+  bool has_hold(Reason reason) const {
+    return (holds_ & get_hold_mask(reason)) != 0;
+  }
+  bool is_held() const { return holds_ != 0; }
+  bool is_queued() const { return is_queued_; }
+  TaskId get_id() const { return id_; }
 
  private:
   friend class Scheduler;
 
+  template <typename Reason>
+  static uint16_t get_hold_mask(Reason reason) {
+    ZINNIA_CHECK(static_cast<unsigned>(reason) < 16);
+    return static_cast<uint16_t>(1U << static_cast<unsigned>(reason));
+  }
+
   Scheduler& scheduler_;
-  Priority priority_;
-  std::function<Time(Time)> callback_;
+  WorkBinding binding_;
   TaskGroup* group_;
-  TimerHeap::TimerId timer_id_;
-  Time deadline_ = kNever;
-  bool is_ready_ = false;
+  TaskId id_;
+  uint16_t holds_ = 0;
+  Priority priority_;
+  bool is_queued_ = false;
 };
 
-// Round-robin scheduling of one thread's tasks.
+// A WorkItem for control work, which has a callback and is not checked for lost wake-ups.
+class Task {
+ public:
+  // `callback` is as kRunWork of bind_work().
+  Task(Scheduler& scheduler, Priority priority, std::function<Time(Time now)> callback,
+       TaskGroup* group = nullptr);
+
+  void wake() { item_.enqueue_work(); }
+  void set_deadline(Time deadline) { item_.set_deadline(deadline); }
+
+ private:
+  WorkItem item_;
+  std::function<Time(Time)> callback_;
+};
+
+// The work queues and timers of one thread. Each queue is served round-robin.
 class Scheduler {
  public:
-  // Runs once each task of `priority` that is ready or due, up to `max_count`. The others are first
-  // in the next call.
+  // Runs once each item of `priority` that is queued or due, up to `max_count`. The others are
+  // first in the next call.
   void run_tasks(Priority priority, Time now, size_t max_count = SIZE_MAX);
 
-  // Calls `action`, and then runs the tasks that it woke ahead of the other ready ones, while their
-  // memory is in the cache. Background tasks wait for run_tasks().
+  // Calls `action`, and then runs the items up to kSend that it enqueued ahead of the other queued
+  // ones, while their memory is in the cache.
   void run_woken_tasks(absl::FunctionRef<void()> action, Time now);
 
-  // kNoTask outside tasks, and in those of Priority::kRelease, which keep no deadlines.
+  // kNoTask outside items, and in those of Priority::kRelease, which keep no deadlines.
   TaskId get_running_task_id() const { return running_task_id_; }
   void wake_task(TaskId id) {
-    if (id < tasks_.size() && tasks_[id] != nullptr) {
-      tasks_[id]->wake();
+    if (id < items_.size() && items_[id] != nullptr) {
+      items_[id]->enqueue_work();
     }
   }
 
-  // Returns `now` if a task is ready, or else the earliest deadline.
+  // Returns `now` if an item is queued, or else the earliest deadline.
   Time get_next_deadline(Time now) const;
+
+  // For tests, after a poll. Fails if an item has due work but would not run in the next poll, or
+  // if its owner has outdated state. See bind_work().
+  absl::Status check_work(Time now) const;
 
   // The moving mean of how late timers run, which shows how long this thread waits for a CPU.
   Duration get_scheduling_delay() const { return scheduling_delay_; }
 
-  // See link/cpu_contention.h.
+  // See runtime/cpu_contention.h.
   bool is_cpu_contended() const { return is_cpu_contended_; }
   void set_cpu_contended(bool is_contended) { is_cpu_contended_ = is_contended; }
 
  private:
-  friend class Task;
+  friend class WorkItem;
 
-  bool run_round(std::vector<Task*>& ready, size_t first_index, Time now,
+  void expire_timers(Time now);
+  void run_item(WorkItem& item, Time now);
+  bool run_round(std::vector<WorkItem*>& queue, size_t first_index, Time now,
                  size_t end_index = SIZE_MAX);
-  std::vector<Task*>& get_ready_tasks(Priority priority) {
-    return ready_tasks_[static_cast<size_t>(priority)];
+  std::vector<WorkItem*>& get_queue(Priority priority) {
+    return queues_[static_cast<size_t>(priority)];
   }
 
-  // A destroyed task leaves a null entry.
-  std::array<std::vector<Task*>, kPriorities.size()> ready_tasks_;
+  // A destroyed item leaves a null entry.
+  std::array<std::vector<WorkItem*>, kPriorities.size()> queues_;
   TimerHeap timers_;
-  // Indexed by timer ID.
-  std::vector<Task*> tasks_;
+  // Indexed by ID.
+  std::vector<WorkItem*> items_;
   TaskId running_task_id_ = kNoTask;
   bool is_cpu_contended_ = false;
   uint64_t round_ = 0;
   Duration scheduling_delay_{};
 };
+
+inline void WorkItem::enqueue_work() {
+  if (!is_queued_) {
+    is_queued_ = true;
+    scheduler_.get_queue(priority_).push_back(this);
+  }
+}
+
+inline void WorkItem::enqueue_work(Time deadline) {
+  if (deadline < scheduler_.timers_.get_deadline(id_)) {
+    set_deadline(deadline);
+  }
+}
+
+inline void WorkItem::set_deadline(Time deadline) {
+  scheduler_.timers_.set_deadline(id_, deadline);
+}
 
 }  // namespace zinnia

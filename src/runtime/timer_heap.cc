@@ -4,8 +4,8 @@ namespace zinnia {
 
 TimerHeap::TimerId TimerHeap::add_timer() {
   if (free_ids_.empty()) {
-    indexes_.push_back(kStopped);
-    return static_cast<TimerId>(indexes_.size() - 1);
+    timers_.emplace_back();
+    return static_cast<TimerId>(timers_.size() - 1);
   }
   const TimerId id = free_ids_.back();
   free_ids_.pop_back();
@@ -17,21 +17,34 @@ void TimerHeap::remove_timer(TimerId id) {
   free_ids_.push_back(id);
 }
 
-void TimerHeap::set_deadline(TimerId id, Time deadline) {
-  size_t index = indexes_[id];
-  if (deadline != kNever) {
-    if (index == kStopped) {
-      index = entries_.size();
-      entries_.emplace_back();
+void TimerHeap::advance_entry(TimerId id) {
+  Timer& timer = timers_[id];
+  if (timer.index == kStopped) {
+    timer.index = static_cast<uint32_t>(entries_.size());
+    entries_.emplace_back();
+  }
+  timer.key = timer.deadline;
+  replace_entry(timer.index, {timer.key, id});
+}
+
+void TimerHeap::update_root() {
+  while (!entries_.empty()) {
+    const TimerId id = entries_[0].id;
+    Timer& timer = timers_[id];
+    if (timer.key == timer.deadline) {
+      return;
     }
-    replace_entry(index, {deadline, id});
-  } else if (index != kStopped) {
+    timer.key = timer.deadline;
+    if (timer.key != kNever) {
+      replace_entry(0, {timer.key, id});
+      continue;
+    }
+    timer.index = kStopped;
     const Entry last = entries_.back();
     entries_.pop_back();
-    if (index < entries_.size()) {
-      replace_entry(index, last);
+    if (!entries_.empty()) {
+      replace_entry(0, last);
     }
-    indexes_[id] = kStopped;
   }
 }
 

@@ -182,6 +182,9 @@ class TestFabric::Machine : public Host {
   Time poll_node(Time now) {
     try {
       const Time next_poll_time = node.poll(now);
+      if (const absl::Status status = node.check_work(now); !status.ok()) {
+        throw std::logic_error(status.ToString());
+      }
       busy_until = fabric_.now_ + std::exchange(poll_duration_, {});
       return next_poll_time;
     } catch (const ProcessExit&) {
