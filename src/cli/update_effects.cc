@@ -54,7 +54,7 @@ void add_field_effects(const SpecChange& change, Diff::Slice& diff) {
                  "AttachmentSpec.gateways", "AttachmentSpec.site"})) {
     return;
   }
-  if (is_any_of({"SliceLimits", "FirewallSpec.rules", "RouterSpec.routes", "VxlanPort.mtu",
+  if (is_any_of({"SliceLimits", "FirewallSpec.rules", "RouterSpec.routes", "VxlanAttachment.mtu",
                  "NatSpec.ports", "NatSpec.ports_per_subscriber",
                  "NatSpec.sessions_per_subscriber"}) ||
       (change.old_value.empty() &&
@@ -77,8 +77,8 @@ void add_field_effects(const SpecChange& change, Diff::Slice& diff) {
     add_packet_reason(Diff::LOSS_UNKNOWN,
                       "traffic stops until the tenant uses the new port, unless both paths name "
                       "one file");
-  } else if (is_any_of({"StreamAttachment", "TapAttachment", "VxlanPort", "AttachmentSpec.stream",
-                        "AttachmentSpec.tap", "AttachmentSpec.vxlan"})) {
+  } else if (is_any_of({"StreamAttachment", "TapAttachment", "VxlanAttachment",
+                        "AttachmentSpec.stream", "AttachmentSpec.tap", "AttachmentSpec.vxlan"})) {
     add_packet_reason(Diff::LOSS_YES, "traffic stops until the tenant uses the new port");
   } else if (type == "AttachmentSpec") {
     add_packet_reason(Diff::LOSS_UNKNOWN, "the effect depends on the tenant's network");
