@@ -1,7 +1,7 @@
 #!/bin/bash
 # usage: print_logs.sh DIRECTORY
 # Prints the end of each log below DIRECTORY, because CI keeps only the output of a failed test.
-# Each line begins with "| ", by which scripts/print_failed_tests.py omits it from the summary.
+# Each line begins with "| ", by which scripts/summarize_tests.py omits it from the summary.
 set -euo pipefail
 
 # ctest truncates a failed test's output at 300 KiB.

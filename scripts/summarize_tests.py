@@ -1,7 +1,8 @@
-"""Prints the name and the last output lines of each failed test in the given JUnit files."""
+"""Prints the slowest tests in the given JUnit files, and the last output of each failed one."""
 import sys
 from xml.etree import ElementTree
 
+SLOWEST_TEST_COUNT = 10
 MAX_LINE_COUNT = 25
 MAX_LINE_LENGTH = 200
 # See tests/print_logs.sh.
@@ -9,11 +10,12 @@ LOG_LINE_PREFIX = "| "
 
 
 def main() -> None:
-    failed_tests = [
-        test
-        for path in sys.argv[1:]
-        for test in ElementTree.parse(path).iterfind("testcase[failure]")
-    ]
+    tests = [test for path in sys.argv[1:] for test in ElementTree.parse(path).iterfind("testcase")]
+    tests.sort(key=lambda test: -float(test.attrib["time"]))
+    print("== slowest tests")
+    for test in tests[:SLOWEST_TEST_COUNT]:
+        print(f"{float(test.attrib['time']):5.0f} s  {test.get('name')}")
+    failed_tests = [test for test in tests if test.find("failure") is not None]
     for test in failed_tests:
         print(f"== last output of {test.get('name')}")
         lines = [line for line in test.findtext("system-out", "").splitlines()
