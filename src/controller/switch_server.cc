@@ -35,7 +35,7 @@ absl::Status check_identity(const Connection& connection, const proto::Hello& he
     return absl::PermissionDeniedError("the certificate is not that of the switch in the Hello");
   }
   // The reconciler refuses another version with a more useful message.
-  if (is_feature_level_supported(hello.protocol_version()) &&
+  if (is_feature_level_known(hello.protocol_version()) &&
       bind_incarnation(hello.incarnation(), hello.name()) != hello.incarnation()) {
     return absl::PermissionDeniedError("the incarnation is not one of the switch in the Hello");
   }

@@ -86,8 +86,8 @@ void apply_events(std::span<const StateEvent> events, StoreCache& store,
     RecordPointer record = parse_event(event);
     if (event.value && !record) {
       error = fmt::format(
-          "store key {} is not in format version {} or {}; this controller makes no decisions",
-          event.key, kMinFeatureLevel, kMaxFeatureLevel);
+          "store key {} is not in format version {} to {}; this controller makes no decisions",
+          event.key, kFirstFeatureLevel, kMaxFeatureLevel);
       continue;
     }
     std::string key = event.key.substr(kStateKeyPrefix.size());

@@ -20,14 +20,14 @@ class FeatureLevelTest : public testing::Test {
     EXPECT_TRUE(fabric.delivered == expected);
   }
 
-  TestFabric fabric{1, {}, 2};
+  TestFabric fabric{1, {}, kMinFeatureLevel};
 };
 
 TEST_F(FeatureLevelTest, TheLogCarriesTheLevelToBackupsAndLearners) {
   fabric.raise_feature_level({1});
   fabric.run_for(10ms);
   EXPECT_EQ(fabric.get_feature_level(2), kMaxFeatureLevel);
-  EXPECT_EQ(fabric.get_feature_level(4), 2);
+  EXPECT_EQ(fabric.get_feature_level(4), kMinFeatureLevel);
   ASSERT_TRUE(fabric.move_vswitch({4, 2, 3}));
   EXPECT_EQ(fabric.get_feature_level(4), kMaxFeatureLevel);
 }
@@ -35,7 +35,7 @@ TEST_F(FeatureLevelTest, TheLogCarriesTheLevelToBackupsAndLearners) {
 TEST_F(FeatureLevelTest, ASuccessorLogsALevelThatItsPredecessorDidNotKnow) {
   fabric.raise_feature_level({2, 3});
   fabric.run_for(10ms);
-  EXPECT_EQ(fabric.get_feature_level(1), 2);
+  EXPECT_EQ(fabric.get_feature_level(1), kMinFeatureLevel);
   fabric.is_paused[1] = true;
   ASSERT_TRUE(fabric.wait_for_primary({2, 3}));
   fabric.is_paused[1] = false;
@@ -46,10 +46,10 @@ TEST_F(FeatureLevelTest, TheLevelFallsOnlyOnASwitchWithoutEndpoints) {
   fabric.raise_feature_level();
   fabric.restart_gateway();
   proto::ControllerMessage outdated;
-  outdated.set_feature_level(2);
+  outdated.set_feature_level(kMinFeatureLevel);
   for (const size_t node : {0, 1, 6}) {
     fabric.inject_control_message(node, outdated);
-    EXPECT_EQ(fabric.get_feature_level(node), node == 6 ? 2 : kMaxFeatureLevel);
+    EXPECT_EQ(fabric.get_feature_level(node), node == 6 ? kMinFeatureLevel : kMaxFeatureLevel);
   }
 }
 

@@ -184,32 +184,6 @@ TEST_F(GatewayBacklogTest, ARestartInPlaceKeepsTheArrivalTimes) {
   EXPECT_EQ(count_lost_packets(), 0);
 }
 
-// The gateway learns the level before or after the vswitch, while packets wait.
-TEST(TimeRecordUpgradeTest, APolicerDropsNothing) {
-  for (const std::vector<size_t>& first_nodes : {std::vector<size_t>{0}, {1, 2, 3}}) {
-    TestFabric fabric(1, 1h, kTimeRecordLevel - 1);
-    fabric.packet_interval = 1250us;
-    fabric.packet_size = 1400;
-    fabric.set_config(
-        "functions {id: 2 policer {from_inside {packets_per_s: 1000 burst_packets: 10}}}");
-    fabric.publish_placement();
-    fabric.blocked_attachments = {TestFabric::kEgressId};
-    fabric.run_for(1s);
-    fabric.raise_feature_level(first_nodes);
-    fabric.run_for(1s);
-    fabric.resume_egress();
-    fabric.run_for(500ms);
-    fabric.blocked_attachments = {TestFabric::kEgressId};
-    fabric.run_for(1s);
-    fabric.raise_feature_level();
-    fabric.run_for(1s);
-    fabric.packet_interval = kNever;
-    fabric.resume_egress();
-    fabric.run_for(1s);
-    EXPECT_EQ(fabric.delivered.size(), fabric.sent_count);
-  }
-}
-
 // 20,000 flows start and expire in each second.
 TEST(ExpiryTest, NoTurnAfterAMoveDeletesManyEntries) {
   TestFabric fabric;

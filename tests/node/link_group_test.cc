@@ -29,7 +29,7 @@ class LinkGroupTest : public testing::Test {
     std::set<EndpointId> egress_ids;
   };
 
-  explicit LinkGroupTest(FeatureLevel level = kMaxFeatureLevel) : fabric(1, {}, level) {
+  LinkGroupTest() {
     fabric.packet_interval = kNever;
     fabric.egress_observer = [this](EndpointId id, Bytes frame) {
       const auto tag = load<Tag>(frame.last(sizeof(Tag)).data());
@@ -299,18 +299,6 @@ TEST_F(LinkGroupTest, IgnoresAnInvalidGroup) {
     fabric.run_for(1ms);
     EXPECT_EQ(get_primary().get_ports().size(), 2 * kMemberCount);
   }
-}
-
-class LinkGroupUpgradeTest : public LinkGroupTest {
- protected:
-  LinkGroupUpgradeTest() : LinkGroupTest(2) {}
-};
-
-TEST_F(LinkGroupUpgradeTest, LogsNoGroupBeforeFeatureLevel3) {
-  EXPECT_EQ(get_primary().get_ports().size(), 2);
-  fabric.raise_feature_level();
-  exchange_packets(3);
-  EXPECT_TRUE(wait_for_delivery());
 }
 
 TEST(LinkIds, AreEqualAtBothEndsAndDistinctAtEach) {

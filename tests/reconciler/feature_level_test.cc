@@ -7,15 +7,15 @@ namespace {
 
 class FeatureLevelTest : public FakeCluster {
  protected:
-  FeatureLevelTest() : FakeCluster(2) {}
+  FeatureLevelTest() : FakeCluster(kMinFeatureLevel) {}
 
   FeatureLevel get_active_level() { return get_core().get_upgrade_status().active_level(); }
   std::string finalize_upgrade(std::vector<std::string> controller_blockers = {}) {
     return std::string(
         send_request(FinalizeUpgradeRequest{std::move(controller_blockers)}).status.message());
   }
-  void start_level_2_switch(const std::string& name) {
-    start_switch(name).hello.clear_max_feature_level();
+  void start_earlier_switch(const std::string& name) {
+    start_switch(name).hello.set_max_feature_level(kMinFeatureLevel);
   }
   void reconnect_switch(const std::string& name) {
     disconnect_switch(name);
@@ -50,7 +50,7 @@ TEST_F(NewClusterTest, AnEmptyStoreOfALaterGenerationStartsAtTheLowestLevel) {
 
 TEST_F(FeatureLevelTest, AFinalizationReachesEveryEndpointAndStopsEarlierControllers) {
   create_slice();
-  EXPECT_EQ(switches["s1"].hello.protocol_version(), 2);
+  EXPECT_EQ(switches["s1"].hello.protocol_version(), kMinFeatureLevel);
   ASSERT_EQ(finalize_upgrade(), "");
   run_for(100ms);
   for (const char* name : {"gw1", "gw2", "s1", "s2", "s3"}) {
@@ -63,15 +63,15 @@ TEST_F(FeatureLevelTest, AFinalizationReachesEveryEndpointAndStopsEarlierControl
 }
 
 TEST_F(FeatureLevelTest, ARefusalNamesEachBlocker) {
-  start_level_2_switch("s4");
-  start_level_2_switch("s5");
+  start_earlier_switch("s4");
+  start_earlier_switch("s5");
   run_for(1s);
   disconnect_switch("s5");
   EXPECT_THAT(finalize_upgrade({"controller c2 is unreachable"}),
-              ::testing::AllOf(HasSubstr("controller c2"), HasSubstr("s4 supports levels up to 2"),
+              ::testing::AllOf(HasSubstr("controller c2"), HasSubstr("s4 supports levels up to 4"),
                                HasSubstr("zinnia delete switch s5")));
   EXPECT_EQ(get_core().get_upgrade_status().blockers_size(), 2);
-  EXPECT_EQ(get_active_level(), 2);
+  EXPECT_EQ(get_active_level(), kMinFeatureLevel);
   start_switch("s4");
   start_switch("s5");
   run_for(1s);
@@ -81,11 +81,11 @@ TEST_F(FeatureLevelTest, ARefusalNamesEachBlocker) {
 
 TEST_F(FeatureLevelTest, ARestartInPlaceChangesTheLevelsOfAGateway) {
   create_slice();
-  switches["gw1"].hello.clear_max_feature_level();
+  switches["gw1"].hello.set_max_feature_level(kMinFeatureLevel);
   disconnect_switch("gw1");
   EXPECT_THAT(finalize_upgrade(), HasSubstr("gateway gw1 is not connected"));
   reconnect_switch("gw1");
-  EXPECT_THAT(finalize_upgrade(), HasSubstr("gw1 supports levels up to 2"));
+  EXPECT_THAT(finalize_upgrade(), HasSubstr("gw1 supports levels up to 4"));
   switches["gw1"].hello.set_max_feature_level(kMaxFeatureLevel);
   reconnect_switch("gw1");
   EXPECT_EQ(finalize_upgrade(), "");
@@ -93,23 +93,16 @@ TEST_F(FeatureLevelTest, ARestartInPlaceChangesTheLevelsOfAGateway) {
 
 TEST_F(FeatureLevelTest, ASwitchBelowTheActiveLevelCannotRegister) {
   ASSERT_EQ(finalize_upgrade(), "");
-  start_level_2_switch("s6");
+  start_earlier_switch("s6");
   run_for(1s);
-  EXPECT_THAT(switches["s6"].refusal, HasSubstr("up to 2, but level 4 is active"));
+  EXPECT_THAT(switches["s6"].refusal, HasSubstr("up to 4, but level 5 is active"));
   EXPECT_FALSE(get_core().get_switch("s6").ok());
-}
-
-TEST_F(FeatureLevelTest, ASwitchOfAnUnsupportedReleaseIsRefused) {
-  start_level_2_switch("s6");
-  switches["s6"].hello.set_version("0.2.0");
-  run_for(1s);
-  EXPECT_THAT(switches["s6"].refusal, HasSubstr("to 0.2.1 first"));
 }
 
 TEST_F(FeatureLevelTest, ARegistrationFromAnOutdatedCacheConflictsWithTheFinalization) {
   replicas[1].receives_watch = false;
   ASSERT_EQ(finalize_upgrade(), "");
-  start_level_2_switch("s6");
+  start_earlier_switch("s6");
   run_for(3s);
   EXPECT_FALSE(store.entries.contains("/zinnia/state/switches/s6"));
   ASSERT_TRUE(switches["s6"].connections.contains(1));
@@ -122,7 +115,7 @@ TEST_F(FeatureLevelTest, TheLevelOfTheRunningSwitchesPrevailsAfterARestore) {
   create_slice();
   const FakeStore backup = store;
   restore_store(backup, 1'800'000'000);
-  EXPECT_EQ(get_active_level(), 2);
+  EXPECT_EQ(get_active_level(), kMinFeatureLevel);
   ASSERT_EQ(finalize_upgrade(), "");
   run_for(100ms);
   restore_store(backup, 1'900'000'000);
@@ -131,12 +124,12 @@ TEST_F(FeatureLevelTest, TheLevelOfTheRunningSwitchesPrevailsAfterARestore) {
 
 TEST_F(FeatureLevelTest, AnIdleSwitchOfAnotherClusterDoesNotRaiseTheLevel) {
   proto::Hello& hello = start_switch("s6").hello;
-  hello.set_protocol_version(3);
+  hello.set_protocol_version(kMaxFeatureLevel);
   hello.mutable_registration()->set_store_id(77);
   hello.mutable_registration()->set_version(1);
   run_for(1s);
   EXPECT_TRUE(get_core().get_switch("s6").ok());
-  EXPECT_EQ(get_active_level(), 2);
+  EXPECT_EQ(get_active_level(), kMinFeatureLevel);
 }
 
 // An empty store has raised the idle switch, and the restored one lowers it after its Hello.
@@ -144,11 +137,11 @@ TEST_F(FeatureLevelTest, AnOutdatedHelloDoesNotRaiseTheLevelOnceItsSwitchHasAnEn
   switches["s1"].hello.set_protocol_version(kMaxFeatureLevel);
   switches["s1"].hello.mutable_registration()->set_store_id(77);
   reconnect_switch("s1");
-  switches["s1"].hello.set_protocol_version(2);
+  switches["s1"].hello.set_protocol_version(kMinFeatureLevel);
   create_slice();
   lose_switch("s1");
   run_for(5s);
-  EXPECT_EQ(get_active_level(), 2);
+  EXPECT_EQ(get_active_level(), kMinFeatureLevel);
 }
 
 // An empty store has raised s1, and has placed a vswitch there.
@@ -160,9 +153,9 @@ TEST_F(FeatureLevelTest, ASwitchWithAnEndpointOfAnotherStoreDoesNotRaiseTheLevel
   hello.mutable_registration()->set_store_id(77);
   hello.mutable_registration()->set_version(1);
   restore_store(backup, 1'800'000'000);
-  EXPECT_EQ(get_active_level(), 2);
+  EXPECT_EQ(get_active_level(), kMinFeatureLevel);
   reconnect_switch("s1");
-  EXPECT_EQ(get_active_level(), 2);
+  EXPECT_EQ(get_active_level(), kMinFeatureLevel);
   ASSERT_EQ(finalize_upgrade(), "");
   reconnect_switch("s1");
   EXPECT_NE(hello.registration().store_id(), 77);
@@ -179,7 +172,7 @@ TEST_F(FeatureLevelTest, ASwitchThatWritesTheLevelOfAnotherStoreGetsNoReplicaUnt
   const auto apply_slice = [&](const proto::SliceSpec& spec) {
     return send_request(ApplySliceRequest{spec}).status.ToString();
   };
-  EXPECT_THAT(apply_slice(make_spec(1, "beta")), HasSubstr("writes feature level 4"));
+  EXPECT_THAT(apply_slice(make_spec(1, "beta")), HasSubstr("writes feature level 5"));
   proto::SliceSpec spec = make_spec(5, "gamma");
   for (proto::VSwitchSpec& vswitch : *spec.mutable_vswitches()) {
     vswitch.clear_initial_switch();
@@ -193,7 +186,7 @@ TEST_F(FeatureLevelTest, ASwitchThatWritesTheLevelOfAnotherStoreGetsNoReplicaUnt
   EXPECT_EQ(apply_slice(make_spec(1, "delta")), "OK");
   run_for(1s);
   EXPECT_EQ(apply_slice(make_spec(1, "epsilon")), "OK");
-  EXPECT_EQ(get_active_level(), 2);
+  EXPECT_EQ(get_active_level(), kMinFeatureLevel);
 }
 
 TEST_F(FeatureLevelTest, AGatewayThatWritesTheLevelOfAnotherStoreGetsNoNewAttachment) {
@@ -205,7 +198,7 @@ TEST_F(FeatureLevelTest, AGatewayThatWritesTheLevelOfAnotherStoreGetsNoNewAttach
   reconnect_switch("gw1");
   EXPECT_EQ(send_request(ApplySliceRequest{make_spec()}).status, absl::OkStatus());
   EXPECT_THAT(send_request(ApplySliceRequest{make_spec(1, "beta")}).status.ToString(),
-              HasSubstr("gw1 writes feature level 4"));
+              HasSubstr("gw1 writes feature level 5"));
 }
 
 }  // namespace

@@ -732,28 +732,6 @@ TEST_P(ForgottenClaimsTest, AGatewayThatHasRestartedInPlaceSinceALostDeletionNee
   EXPECT_EQ(apply_next_tenant(), "OK");
 }
 
-class Level3ClaimsTest : public ClaimsFixture {
- protected:
-  Level3ClaimsTest() : ClaimsFixture(3) {}
-};
-
-TEST_F(Level3ClaimsTest, AGatewayThatReportsNoFormerAttachmentsNeedsOneRelease) {
-  start_switch("gw3").hello.set_max_feature_level(3);
-  run_for(1s);
-  const FakeStore backup = store;
-  ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kSocket), absl::OkStatus());
-  run_for(1s);
-  // The report of acme keeps gw3 unconfirmed.
-  store = backup;
-  store.generation = 1'800'000'000;
-  restart_replicas();
-  EXPECT_THAT(apply_slice("beta", "gateway: 'gw3'", kOtherSocket).ToString(),
-              HasSubstr("`zinnia release _unknown`"));
-  ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
-  restart_replicas();
-  EXPECT_EQ(apply_slice("beta", "gateway: 'gw3'", kOtherSocket), absl::OkStatus());
-}
-
 TEST_P(ForgottenClaimsTest, AGatewayThatIsDeletedWithoutAReportNeedsARelease) {
   ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
   run_for(1s);

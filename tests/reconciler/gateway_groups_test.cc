@@ -172,15 +172,5 @@ TEST_F(GatewayGroupsTest, AfterARestoreAGatewayWaitsForAnAttachmentThatTheStoreL
   EXPECT_THAT(list_announcers(), ElementsAre("gw1", "gw3"));
 }
 
-class GatewayGroupsAtLevel2Test : public ClaimsFixture {
- protected:
-  GatewayGroupsAtLevel2Test() : ClaimsFixture(2) {}
-};
-
-TEST_F(GatewayGroupsAtLevel2Test, ApplyNamesTheUpgrade) {
-  EXPECT_THAT(std::string(apply_slice("t1", kTwoGateways, format_port(1)).message()),
-              HasSubstr("zinnia upgrade finalize"));
-}
-
 }  // namespace
 }  // namespace zinnia::testing::gateway_groups_test

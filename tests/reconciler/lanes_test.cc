@@ -339,16 +339,6 @@ TEST_F(LanesTest, UnsafeUpdatesAreRefused) {
   EXPECT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
 }
 
-class FormerLevelLanesTest : public ClaimsFixture {
- protected:
-  FormerLevelLanesTest() : ClaimsFixture(2) {}
-};
-
-TEST_F(FormerLevelLanesTest, LanesAreRefused) {
-  EXPECT_THAT(apply_slice("acme", kAllGateways, kLaneSocket).ToString(),
-              HasSubstr("needs feature level 3"));
-}
-
 // GW-526.
 TEST_F(LanesTest, AttachmentWhoseSessionsAllAwaitAdmissionIsNotProtected) {
   for (const char* name : {"gw1", "gw3", "gw4"}) {

@@ -143,29 +143,5 @@ TEST_F(LinkUpdateTest, DrainOfALostStoreLastsIfANeighborHasItsUpdate) {
   EXPECT_TRUE(is_input_stopped("s1"));
 }
 
-// Gateways of earlier releases reopen a port whose encoded specification changes.
-class EarlierGatewayTest : public ShardsTest {
- protected:
-  EarlierGatewayTest() : ShardsTest(kMinFeatureLevel) {}
-
-  const proto::AttachmentSpec& get_gateway_spec() {
-    return switches["gw1"].attachments.begin()->second.spec();
-  }
-};
-
-TEST_F(EarlierGatewayTest, GetsNoKeyThatHasNoEffect) {
-  create_slice();
-  const std::string encoded = get_gateway_spec().SerializeAsString();
-  proto::SliceSpec spec = make_spec();
-  spec.mutable_attachments(0)->set_all_active(false);
-  spec.mutable_attachments(0)->set_queue_delay_ms(0);
-  ASSERT_EQ(apply_spec(spec), "");
-  EXPECT_EQ(get_gateway_spec().SerializeAsString(), encoded);
-  ASSERT_EQ(send_request(FinalizeUpgradeRequest{}).status, absl::OkStatus());
-  run_for(1s);
-  EXPECT_TRUE(get_gateway_spec().has_queue_delay_ms());
-  EXPECT_FALSE(get_gateway_spec().has_all_active());
-}
-
 }  // namespace
 }  // namespace zinnia::testing::link_update_test

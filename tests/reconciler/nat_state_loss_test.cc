@@ -10,7 +10,7 @@ namespace {
 // The recovery period is 21 s for UDP and ICMP, and 61 s for TCP.
 class NatStateLossTest : public ReshardingTest {
  protected:
-  explicit NatStateLossTest(FeatureLevel level = kMaxFeatureLevel) : ReshardingTest(level) {
+  NatStateLossTest() {
     start_switch("s6");
     run_for(3s);
     spec.set_backups(1);
@@ -290,8 +290,7 @@ TEST_F(NatStateLossTest, ARenameDoesNotBypassThatRule) {
 // The running `ports` differ from the backup's, and the NAT has lost its state since the update.
 class RestoredNatTest : public NatStateLossTest {
  protected:
-  explicit RestoredNatTest(FeatureLevel level = kMaxFeatureLevel)
-      : NatStateLossTest(level), backup(store) {
+  RestoredNatTest() : backup(store) {
     get_nat(spec).set_ports("1024-2559");
     EXPECT_EQ(apply_spec(spec), "");
     lose_state(0);
@@ -336,21 +335,6 @@ TEST_F(RestoredNatTest, KnownBugAnOutlineWithoutNatSettingsRefusesTheRunningSpec
   restore_backup();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(apply_spec(spec), ""),
                           "`ports` and `recovery_ports` cannot change");
-}
-
-class Level3RestoredNatTest : public RestoredNatTest {
- protected:
-  Level3RestoredNatTest() : RestoredNatTest(3) {}
-};
-
-// RST-1085
-TEST_F(Level3RestoredNatTest, TheRunningSpecificationIsAcceptedOnSwitchesWithoutPortRanges) {
-  for (auto& [name, fake] : switches) {
-    fake.hello.set_max_feature_level(3);
-  }
-  remove_outline_settings();
-  restore_backup();
-  EXPECT_EQ(apply_spec(spec), "");
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ constexpr uint32_t kRestoredGeneration = 1'800'000'000;
 
 class OutdatedStoreTest : public FakeCluster {
  protected:
-  explicit OutdatedStoreTest(FeatureLevel level = kMaxFeatureLevel) : FakeCluster(level) {
+  OutdatedStoreTest() {
     empty_backup = store;
     create_slice();
     backup = store;
@@ -267,13 +267,7 @@ TEST_F(OutdatedStoreTest, ReplicasThatMissedADeletionReopenNoAddress) {
   EXPECT_THAT(list_sockets("gw2"), IsEmpty());
 }
 
-// From level 3 on, no address changes its slice while a gateway has missed the deletion.
-class UnreservedAddressTest : public OutdatedStoreTest {
- protected:
-  UnreservedAddressTest() : OutdatedStoreTest(kMinFeatureLevel) {}
-};
-
-TEST_F(UnreservedAddressTest, GatewayThatMissedADeletionReopensNoClaimedAddress) {
+TEST_F(OutdatedStoreTest, GatewayThatMissedADeletionReopensNoClaimedAddress) {
   const std::vector<std::string> names{"w1", "w2", "w3", "gw1"};
   reassign_vni(names);
   restore_store(backup);
@@ -285,7 +279,7 @@ TEST_F(UnreservedAddressTest, GatewayThatMissedADeletionReopensNoClaimedAddress)
   EXPECT_THAT(list_sockets("gw2"), IsEmpty());
 }
 
-TEST_F(UnreservedAddressTest, GatewayThatMissedADeletionReopensNoUnreportedAddress) {
+TEST_F(OutdatedStoreTest, GatewayThatMissedADeletionReopensNoUnreportedAddress) {
   const std::vector<std::string> names{"w1", "w2", "w3", "gw1"};
   reassign_vni(names);
   start_switch("gw3");
@@ -487,22 +481,6 @@ TEST_F(OutdatedStoreTest, GatewayThatRestartsInPlaceDoesNotVerifyARebuild) {
   EXPECT_THAT(list_sockets(), IsEmpty());
   // The store now has that execution ID, and the Hello has a registration.
   restart_controllers();
-  EXPECT_THAT(list_sockets(), IsEmpty());
-}
-
-class Level3OutdatedStoreTest : public OutdatedStoreTest {
- protected:
-  Level3OutdatedStoreTest() : OutdatedStoreTest(3) {}
-};
-
-// Release 0.3.0 has no execution ID.
-TEST_F(Level3OutdatedStoreTest, GatewayThatHidesARestartInPlaceDoesNotVerifyARebuild) {
-  start_switch("gw3").hello.set_max_feature_level(3);
-  run_for(1s);
-  for (const char* name : {"gw1", "gw2", "s1", "s2", "s3", "s4", "s5"}) {
-    start_switch(name);
-  }
-  rebuild_store();
   EXPECT_THAT(list_sockets(), IsEmpty());
 }
 

@@ -14,7 +14,7 @@ using ::testing::Not;
 // The vswitch is on w1 and w2 in site `west`, and its gateways are in `east`.
 class RelayTicketsTest : public FakeCluster {
  public:
-  explicit RelayTicketsTest(FeatureLevel level = kMaxFeatureLevel) : FakeCluster(level) {
+  RelayTicketsTest() {
     records_messages = true;
     for (const char* name : {"w1", "w2"}) {
       start_relay(name, "west");
@@ -144,18 +144,6 @@ TEST_F(RelayDrainTest, DisconnectedRelayBlocksOnlyWhileItsDetourWorks) {
   switches.at("w1").suspects.insert("gw1");
   run_for(1s);
   EXPECT_THAT(get_operation(id).safe_to_stop(), ElementsAre("m1"));
-}
-
-class FormerLevelRelayTest : public RelayTicketsTest {
- public:
-  FormerLevelRelayTest() : RelayTicketsTest(kMinFeatureLevel) {}
-};
-
-TEST_F(FormerLevelRelayTest, TicketsFollowFinalization) {
-  EXPECT_THAT(read_tickets("w1", "gw1"), IsEmpty());
-  ASSERT_EQ(send_request(FinalizeUpgradeRequest{}).status, absl::OkStatus());
-  run_for(2s);
-  EXPECT_THAT(read_tickets("w1", "gw1"), ElementsAre(Key("m1"), Key("m2")));
 }
 
 }  // namespace

@@ -7,18 +7,6 @@ namespace {
 
 using ::testing::HasSubstr;
 
-class FormerLevelSitesTest : public FakeCluster {
- public:
-  FormerLevelSitesTest() : FakeCluster(kMinFeatureLevel) {}
-};
-
-TEST_F(FormerLevelSitesTest, RemoteReplicaIsRefused) {
-  proto::SliceSpec spec = make_spec();
-  spec.set_remote_replica(true);
-  EXPECT_THAT(send_request(ApplySliceRequest{spec}).status.ToString(),
-              HasSubstr("zinnia upgrade finalize"));
-}
-
 using RemoteReplicaTest = FakeCluster;
 
 TEST_F(RemoteReplicaTest, SingleSiteLeavesSliceDegraded) {

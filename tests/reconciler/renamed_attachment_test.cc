@@ -9,7 +9,7 @@ using ::testing::ElementsAre;
 
 class RenamedAttachmentTest : public ClaimsFixture {
  protected:
-  explicit RenamedAttachmentTest(FeatureLevel level = kMaxFeatureLevel) : ClaimsFixture(level) {
+  RenamedAttachmentTest() {
     EXPECT_EQ(apply_slice("acme", "gateway: 'gw1'", "tap { name: 'tap0' }"), absl::OkStatus());
     EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
     original_ = read_slice();
@@ -34,17 +34,6 @@ class RenamedAttachmentTest : public ClaimsFixture {
   proto::SliceRecord original_;
   proto::SliceSpec spec_;
 };
-
-class RenameAtLevel3Test : public RenamedAttachmentTest {
- protected:
-  RenameAtLevel3Test() : RenamedAttachmentTest(3) {}
-};
-
-TEST_F(RenameAtLevel3Test, IsRefused) {
-  rename_attachment("renamed");
-  EXPECT_THAT(send_request(ApplySliceRequest{spec_}).status.ToString(),
-              ::testing::HasSubstr("renaming a TAP attachment needs feature level 4"));
-}
 
 TEST_F(RenamedAttachmentTest, KeepsItsIdAndItsLink) {
   rename_attachment("renamed");

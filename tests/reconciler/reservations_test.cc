@@ -240,18 +240,6 @@ TEST_F(ReservationsTest, ALostReleaseDoesNotPreventTheAdoptionOfTheNextSlice) {
   EXPECT_EQ(apply_slice("beta", "gateway: 'gw3'", kVni), absl::OkStatus());
 }
 
-class FormerLevelReservationsTest : public ReservationsTest {
- protected:
-  FormerLevelReservationsTest() : ReservationsTest(kMinFeatureLevel) {}
-};
-
-TEST_F(FormerLevelReservationsTest, NothingIsReservedBeforeTheUpgradeIsFinal) {
-  apply_acme("gateway: 'gw1'", kVni);
-  delete_slice();
-  EXPECT_THAT(list_reservations(), IsEmpty());
-  EXPECT_EQ(apply_slice("beta", "gateway: 'gw1'", kVni), absl::OkStatus());
-}
-
 TEST_F(ReservationsTest, AGatewayThatIsReplacedFromAnotherMachineNeedsAForcedRelease) {
   ASSERT_EQ(apply_slice("acme", "gateway: 'gw3'", kVni), absl::OkStatus());
   for (const char* machine : {"second", "third"}) {

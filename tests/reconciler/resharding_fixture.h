@@ -7,8 +7,6 @@ namespace zinnia::testing {
 
 class ReshardingTest : public ShardsTest {
  protected:
-  explicit ReshardingTest(FeatureLevel level = kMaxFeatureLevel) : ShardsTest(level) {}
-
   static proto::SliceSpec make_elastic_spec(uint32_t min_count = 1, uint32_t max_count = 4) {
     proto::SliceSpec spec = make_sharded_spec({min_count, 0});
     spec.mutable_vswitches(0)->mutable_sharding()->set_max_shards(max_count);

@@ -26,7 +26,7 @@ TEST_F(MachineCordonTest, IsLiftedWithoutTheCordonsOfItsSwitches) {
 
 class FinalizationTest : public FleetTest {
  protected:
-  FinalizationTest() : FleetTest(2) {}
+  FinalizationTest() : FleetTest(kMinFeatureLevel) {}
 };
 
 // OPS-513

@@ -148,16 +148,5 @@ TEST_F(SafeToStopTest, ARepeatedConsolidationListsTheSwitchesThatTheFirstCordone
               ::testing::Not(Contains("s5")));
 }
 
-class SafeToStopAtLevel2Test : public FakeCluster {
- protected:
-  SafeToStopAtLevel2Test() : FakeCluster(2) {}
-};
-
-TEST_F(SafeToStopAtLevel2Test, AConsolidationCannotCordon) {
-  proto::OperationRequest request;
-  request.mutable_consolidate()->set_cordon(true);
-  EXPECT_THAT(send_request(request).status.ToString(), HasSubstr("zinnia upgrade finalize"));
-}
-
 }  // namespace
 }  // namespace zinnia::testing::safe_to_stop_test

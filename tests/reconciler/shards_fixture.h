@@ -6,8 +6,6 @@ namespace zinnia::testing {
 
 class ShardsTest : public FleetTest {
  protected:
-  explicit ShardsTest(FeatureLevel level = kMaxFeatureLevel) : FleetTest(level) {}
-
   // Zero omits `sharding`.
   static proto::SliceSpec make_sharded_spec(const std::vector<uint32_t>& shard_counts = {4}) {
     proto::SliceSpec spec = make_spec(static_cast<int>(shard_counts.size()));

@@ -230,14 +230,5 @@ TEST_F(ShardsTest, ApplyAdoptsShardsThatTheBackupLacksOnceAllAreReported) {
   EXPECT_EQ(read_vswitch().state_lost_at_s(), 0);
 }
 
-class FormerLevelShardsTest : public ShardsTest {
- protected:
-  FormerLevelShardsTest() : ShardsTest(2) {}
-};
-
-TEST_F(FormerLevelShardsTest, ShardingIsRefused) {
-  EXPECT_THAT(apply_spec(make_sharded_spec()), HasSubstr("sharding needs feature level 3"));
-}
-
 }  // namespace
 }  // namespace zinnia::testing::shards_test

@@ -211,20 +211,5 @@ TEST_F(SiteEvacuationTest, RefusesInvalidTargets) {
   EXPECT_FALSE(read_site("core").cordoned());
 }
 
-class SitesAtLevel2Test : public SitesTest {
- protected:
-  SitesAtLevel2Test() : SitesTest(2) {}
-};
-
-TEST_F(SitesAtLevel2Test, RefusesWhatTheFormerReleaseWouldIgnore) {
-  start_switch("west1", "west").hello.set_rack("r1");
-  run_for(1s);
-  for (const char* text : {"drain { of { site: 'east' } to_sites: 'west' }",
-                           "drain { of { rack: 'r1' } }", "cordon { rack: 'r1' }",
-                           "configure { site_schedules { site: 'west' spread_at: 'off' } }"}) {
-    EXPECT_THAT(get_refusal(text), HasSubstr("zinnia upgrade finalize")) << text;
-  }
-}
-
 }  // namespace
 }  // namespace zinnia::testing::site_evacuation_test

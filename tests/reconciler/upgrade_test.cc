@@ -47,7 +47,7 @@ TEST_P(UpgradeTest, SwitchesOfTheFormerVersionAreRefusedAndKeepTheirVSwitches) {
   }
   start_switch("s3");
   run_for(12s);
-  EXPECT_THAT(switches["s2"].refusal, HasSubstr("version 1; the controller requires 2"));
+  EXPECT_THAT(switches["s2"].refusal, HasSubstr("version 1; the controller requires 4"));
   EXPECT_TRUE(switches["s2"].placements.empty());
   EXPECT_THAT(get_core().get_cluster_status().DebugString(),
               HasSubstr("s2 is not connected; it last ran control protocol version 1"));

@@ -60,8 +60,6 @@ struct Profile {
   // Switches receive configurations without Port.closes_cycle, as version 0.2.0 stored them.
   bool omits_cycle_flags = false;
   FeatureLevel initial_feature_level = kMaxFeatureLevel;
-  // See NodeOptions.
-  bool logs_router_literals = true;
 
   // The largest UDP payload of a path, without and with a reduced MTU.
   size_t datagram_size = 1372;

@@ -47,7 +47,6 @@ void SimulatedSwitch::create_node() {
                       .datagram_size = environment_.profile.datagram_size,
                       .machine = format_machine_name(machine),
                       .feature_level = kMinFeatureLevel};
-  options.logs_router_literals = environment_.profile.logs_router_literals;
   std::ranges::copy(environment_.random.draw_bytes(options.session_secret.size()),
                     options.session_secret.begin());
   // As in zinnia-switch, the relay secret outlasts a restart.

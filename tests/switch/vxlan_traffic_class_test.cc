@@ -84,13 +84,6 @@ TEST_P(VxlanTrafficClassTest, IngressMergesTheOuterEcnFieldAndKeepsTheInnerDscp)
   }
 }
 
-TEST_P(VxlanTrafficClassTest, TheSocketsReportTheOuterFieldOnlyFromFeatureLevel3On) {
-  context_.get_feature_level = [] { return 2; };
-  EXPECT_EQ(receive_frame(2, 3), build_marked_frame(2));
-  context_.get_feature_level = [] { return 3; };
-  EXPECT_EQ(receive_frame(2, 3), build_marked_frame(3));
-}
-
 TEST_P(VxlanTrafficClassTest, EgressCopiesBothFieldsExceptANetworkControlDscp) {
   for (int ecn = 0; ecn < 4; ++ecn) {
     EXPECT_EQ(send_frame(ecn), ecn);

@@ -74,15 +74,10 @@ FeatureLevel get_max_feature_level(const proto::Hello& hello) {
 }
 
 absl::Status check_switch_levels(const StoreCache& store, const proto::Hello& hello) {
-  if (!is_feature_level_supported(hello.protocol_version())) {
+  if (!is_feature_level_known(hello.protocol_version())) {
     return absl::InvalidArgumentError(fmt::format(
         "the switch speaks control protocol version {}; the controller requires {} to {}",
         hello.protocol_version(), kMinFeatureLevel, kMaxFeatureLevel));
-  }
-  // It also calls its formats version 2, but reads only a part of them.
-  if (hello.version() == "0.2.0") {
-    return absl::FailedPreconditionError(
-        "the switch runs release 0.2.0; upgrade the whole cluster to 0.2.1 first");
   }
   if (get_max_feature_level(hello) < store.get_feature_level()) {
     return absl::FailedPreconditionError(fmt::format(

@@ -318,7 +318,7 @@ void add_switch_status(const ClusterState& state, proto::ClusterStatus& status) 
                !state.store.get_indexes()
                     .vswitches_by_incarnation.get_values(identity.incarnation())
                     .empty()) {
-      status.add_problems(is_feature_level_supported(identity.protocol_version())
+      status.add_problems(is_feature_level_known(identity.protocol_version())
                               ? fmt::format("switch {} is not connected", name)
                               : fmt::format("switch {} is not connected; it last ran control "
                                             "protocol version {}, so upgrade and restart it",

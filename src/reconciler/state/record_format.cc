@@ -40,7 +40,7 @@ std::optional<proto::StoreRecord> parse_record(const std::string& value) {
       convert_format_1_placement(*record.mutable_vswitch()->mutable_placement());
     }
     record.DiscardUnknownFields();
-  } else if (!is_feature_level_supported(record.format_version())) {
+  } else if (!is_feature_level_known(record.format_version())) {
     return std::nullopt;
   }
   return record;

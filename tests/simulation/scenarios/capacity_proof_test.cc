@@ -289,16 +289,6 @@ TEST(CapacityProof, AbortsTheMoveOfAnAttachmentBehindANarrowLink) {
   }
 }
 
-// Switches of the former release may be peers.
-TEST(CapacityProof, IsNotRequestedAtFeatureLevel2) {
-  ScenarioOptions options = create_options();
-  options.profile.initial_feature_level = 2;
-  Scenario scenario(options);
-  start_batched_traffic(scenario);
-  scenario.request_move({3, 4, 5});
-  EXPECT_TRUE(scenario.wait_for_move());
-}
-
 TEST(CapacityProof, DoesNotDelayARepair) {
   ScenarioOptions options = create_options();
   options.host_sites.push_back(0);

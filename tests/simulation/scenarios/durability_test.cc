@@ -375,8 +375,7 @@ void crash_machine_of_both_primaries(Scenario& scenario) {
 TEST(Retention, RouterThatWaitsForAPausedGatewayDoesNotDeclareOutputsLost) {
   Scenario scenario({.chain = {.vswitch_count = 2},
                      .edit_spec = add_spare_link,
-                     .host_sites = std::vector<size_t>(8),
-                     .profile = {.initial_feature_level = 2, .logs_router_literals = false}});
+                     .host_sites = std::vector<size_t>(8)});
   crash_machine_of_both_primaries(scenario);
   scenario.start_fault(create_pause(scenario.get_gateway(0)), 5s);
   scenario.expect_no_loss(5200ms);
@@ -396,9 +395,7 @@ RoutingLoopCounts run_double_fault_in_routing_loop(bool omits_cycle_flags) {
   Scenario scenario({.chain = {.vswitch_count = 2},
                      .edit_spec = add_routing_loop,
                      .host_sites = std::vector<size_t>(8),
-                     .profile = {.omits_cycle_flags = omits_cycle_flags,
-                                 .initial_feature_level = 2,
-                                 .logs_router_literals = false}});
+                     .profile = {.omits_cycle_flags = omits_cycle_flags}});
   crash_machine_of_both_primaries(scenario);
   scenario.crash_processes({&scenario.get_gateway(0)}, 100ms);
   scenario.run_for(6s);

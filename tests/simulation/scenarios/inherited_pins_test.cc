@@ -13,8 +13,7 @@ ScenarioOptions create_options(size_t router_count) {
       .chain = {.bits_per_s = 400'000'000},
       .edit_spec =
           [=](proto::SliceSpec& spec) { set_mesh_topology(spec, {router_count, {0, 0, 0, 1}}); },
-      .host_sites = {0, 1, 1, 0, 0, 1, 1, 0, 0, 1, 1},
-      .profile = {.initial_feature_level = 2, .logs_router_literals = false}};
+      .host_sites = {0, 1, 1, 0, 0, 1, 1, 0, 0, 1, 1}};
 }
 
 // Returns `wait_time` after the host with `expected_host_index` has started a later term.

@@ -11,8 +11,7 @@ namespace {
 constexpr uint64_t kNarrowBytesPerSecond = 2'500'000;
 
 // The primaries and gateway 0 are in site 0, and everything else is in site 1.
-ScenarioOptions create_options(bool has_egress_vswitch = false,
-                               FeatureLevel feature_level = kMaxFeatureLevel) {
+ScenarioOptions create_options(bool has_egress_vswitch = false) {
   return {.edit_spec =
               [=](proto::SliceSpec& spec) {
                 set_mesh_topology(spec, {.gateway_indexes = {0, 1, 1, 0}});
@@ -24,7 +23,7 @@ ScenarioOptions create_options(bool has_egress_vswitch = false,
           .host_sites = {0, 1, 1, 1, 0, 1, 1},
           .gateway_sites = {0, 1},
           .controller_site = 1,
-          .profile = {.initial_feature_level = feature_level, .wan_delay = 5ms}};
+          .profile = {.wan_delay = 5ms}};
 }
 
 void isolate_site(Scenario& scenario, Duration duration) {
@@ -44,23 +43,19 @@ void overload_router(Scenario& scenario) {
 }
 
 TEST(RouterOutputs, SurviveACutOfThePrimaryAndAGatewayAfterAPacketHasTurnedBack) {
-  for (const FeatureLevel feature_level : {2, 3}) {
-    SCOPED_TRACE(fmt::format("feature_level {}", feature_level));
-    Scenario scenario({.edit_spec = [](proto::SliceSpec& spec) { set_mesh_topology(spec, {}); },
-                       .host_sites = std::vector<size_t>(8),
-                       .profile = {.initial_feature_level = feature_level}});
-    MeshTenant& tenant = scenario.mesh_tenants[0];
-    scenario.cut_paths(scenario.list_hosts({0}), {&scenario.get_gateway(1)}, 20ms,
-                       PathDirection::kOutbound);
-    tenant.start_flow(0, 2, 1000, 500us, 3ms);
-    scenario.run_for(3ms);
-    tenant.start_flow(0, 0, 1000, 1ms, 1ms);
-    scenario.run_for(1ms);
-    scenario.isolate_processes({&scenario.get_host(0), &scenario.get_gateway(0)}, 12s);
-    tenant.start_flow(1, 2, 1000, 100ms, 2s);
-    scenario.run_for(15s);
-    expect_no_lost_packet(scenario);
-  }
+  Scenario scenario({.edit_spec = [](proto::SliceSpec& spec) { set_mesh_topology(spec, {}); },
+                     .host_sites = std::vector<size_t>(8)});
+  MeshTenant& tenant = scenario.mesh_tenants[0];
+  scenario.cut_paths(scenario.list_hosts({0}), {&scenario.get_gateway(1)}, 20ms,
+                     PathDirection::kOutbound);
+  tenant.start_flow(0, 2, 1000, 500us, 3ms);
+  scenario.run_for(3ms);
+  tenant.start_flow(0, 0, 1000, 1ms, 1ms);
+  scenario.run_for(1ms);
+  scenario.isolate_processes({&scenario.get_host(0), &scenario.get_gateway(0)}, 12s);
+  tenant.start_flow(1, 2, 1000, 100ms, 2s);
+  scenario.run_for(15s);
+  expect_no_lost_packet(scenario);
 }
 
 TEST(RouterOutputs, KeepFlowingInTheRemainingSite) {
@@ -82,8 +77,7 @@ TEST(RouterOutputs, KeepFlowingInTheRemainingSite) {
 
 class OverloadedRouter : public ::testing::Test {
  protected:
-  explicit OverloadedRouter(FeatureLevel feature_level = kMaxFeatureLevel)
-      : scenario(create_options(/*has_egress_vswitch=*/false, feature_level)) {}
+  OverloadedRouter() : scenario(create_options()) {}
 
   void isolate_site_after(Duration delay) {
     overload_router(scenario);
@@ -167,32 +161,11 @@ TEST_F(OverloadedRouter, LeavesTheLinkBetweenTheSitesToItsPackets) {
   expect_no_lost_packet(scenario);
 }
 
-class OverloadedRouterAtLevel2 : public OverloadedRouter {
- protected:
-  OverloadedRouterAtLevel2() : OverloadedRouter(2) {}
-};
-
-TEST_F(OverloadedRouterAtLevel2, WaitsForThePacketsOfAGatewayThatReturns) {
+TEST_F(OverloadedRouter, LosesNoPacketOfAGatewayThatReturns) {
   isolate_site_after(700ms);
   tenant.start_flow(1, 2, 9000, 10ms, 4s);
   scenario.finish_run();
   EXPECT_EQ(scenario.count_lost_packets(), 0);
-}
-
-// MOV-25: the primary logs as release 0.2 does.
-TEST(SuccessorOfALegacyRouter, KnownBugSkipsThePacketsOfAGatewayThatReturns) {
-  ScenarioOptions options = create_options(/*has_egress_vswitch=*/false, 2);
-  options.profile.logs_router_literals = false;
-  Scenario scenario(options);
-  MeshTenant& tenant = scenario.mesh_tenants[0];
-  overload_router(scenario);
-  tenant.start_flow(0, 0, 200, 3ms, 700ms);
-  tenant.start_flow(0, 2, 500, 2ms, 700ms);
-  scenario.run_for(700ms);
-  isolate_site(scenario, 15s);
-  tenant.start_flow(1, 2, 9000, 10ms, 4s);
-  scenario.finish_run();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scenario.count_lost_packets(), 0) << "MOV-25", "MOV-25");
 }
 
 TEST(RouterOutputs, DoNotFillALongAndNarrowPathToTheBackups) {

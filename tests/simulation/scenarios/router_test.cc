@@ -102,8 +102,8 @@ TEST(Router, DeadNeighborDoesNotWaiveTheProofOfAnother) {
   scenario.expect_no_violation();
 }
 
-// The parameters are the number of backups and the feature level.
-class RouterWithSilentGateway : public ::testing::TestWithParam<std::tuple<size_t, FeatureLevel>> {
+// The parameter is the number of backups.
+class RouterWithSilentGateway : public ::testing::TestWithParam<size_t> {
  protected:
   // The primary crashes with committed outputs for attachment 2 that it has not delivered.
   void crash_primary_with_outputs() {
@@ -133,12 +133,8 @@ class RouterWithSilentGateway : public ::testing::TestWithParam<std::tuple<size_
     EXPECT_TRUE(scenario.run_until(is_repaired, 1500ms));
   }
 
-  size_t backup_count = std::get<0>(GetParam());
-  FeatureLevel feature_level = std::get<1>(GetParam());
-  Scenario scenario{{.chain = {.backup_count = backup_count},
-                     .edit_spec = set_single_router,
-                     .profile = {.initial_feature_level = feature_level,
-                                 .logs_router_literals = feature_level > 2}}};
+  size_t backup_count = GetParam();
+  Scenario scenario{{.chain = {.backup_count = backup_count}, .edit_spec = set_single_router}};
   MeshTenant& tenant = scenario.mesh_tenants[0];
 };
 
@@ -180,17 +176,11 @@ TEST_P(RouterWithSilentGateway, SkipsItsOutputsBeforeOtherPacketsAreLost) {
   scenario.expect_no_violation();
 }
 
-TEST_P(RouterWithSilentGateway, HoldsBackOtherPacketsForTenSecondsOnlyAtFeatureLevel2) {
+TEST_P(RouterWithSilentGateway, HoldsBackNoOtherPackets) {
   crash_primary_with_outputs();
   scenario.crash_processes({&scenario.get_gateway(0)}, 15s);
   tenant.start_flow(1, 2, kFrameSize, 100ms, 2s);
   scenario.run_for(9s);
-  if (feature_level == 2) {
-    EXPECT_GE(tenant.get_flow(1, 2).pending_sizes.size(), 20);
-  } else {
-    expect_complete_flow(scenario, 1, 2);
-  }
-  scenario.run_for(3s);
   expect_complete_flow(scenario, 1, 2);
   scenario.expect_no_violation();
 }
@@ -225,8 +215,7 @@ TEST_P(RouterWithSilentGateway, KeepsItsPacketsThroughALaterFailover) {
   scenario.expect_no_violation();
 }
 
-INSTANTIATE_TEST_SUITE_P(Backups, RouterWithSilentGateway,
-                         ::testing::Combine(::testing::Values(1, 2), ::testing::Values(2, 3)));
+INSTANTIATE_TEST_SUITE_P(Backups, RouterWithSilentGateway, ::testing::Values(1, 2));
 
 }  // namespace
 }  // namespace zinnia::simulation::router_test

@@ -509,37 +509,6 @@ class DistantVSwitch : public ::testing::Test {
   Environment& environment = scenario.environment;
 };
 
-// MOV-814: the longer lease needs feature level 4.
-TEST(DistantVSwitchAtLevel3, AMoveDoesNotStopTheSlice) {
-  LaneScenario scenario{{.host_count = 6,
-                         .distant_host_count = 3,
-                         .anycast = AnycastOptions{},
-                         .profile = {.initial_feature_level = 3, .wan_delay = 90ms}}};
-  ASSERT_TRUE(scenario.move_shard(0, {0, 1, 2}));
-  scenario.start_traffic(2ms);
-  std::ignore = scenario.move_shard(0, {3, 1, 2});
-  scenario.environment.run_for(2s);
-  const Time start = scenario.environment.get_time();
-  scenario.environment.run_for(4s);
-  const double delay_ms = scenario.find_worst_delay_ms([&](const Packet& packet) {
-    return packet.send_time >= start && packet.send_time < start + 2s;
-  });
-  EXPECT_LE(delay_ms, 1000);
-  EXPECT_THAT(scenario.get_last_operation().ShortDebugString(),
-              ::testing::HasSubstr("zinnia upgrade finalize"));
-}
-
-TEST(DistantVSwitchAtLevel3, AMoveWithinTheReachOfALeaseCommits) {
-  LaneScenario scenario{{.host_count = 6,
-                         .distant_host_count = 3,
-                         .anycast = AnycastOptions{},
-                         .profile = {.initial_feature_level = 3, .wan_delay = 60ms}}};
-  scenario.start_traffic(2ms);
-  EXPECT_TRUE(scenario.move_shard(0, {3, 4, 5}));
-  scenario.environment.run_for(2s);
-  scenario.expect_no_violation();
-}
-
 TEST_F(DistantVSwitch, KeepsTheLeasesOfItsLanes) {
   scenario.start_traffic(2ms);
   ASSERT_TRUE(scenario.move_shard(0, {3, 4, 5}));
