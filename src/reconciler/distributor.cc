@@ -128,10 +128,6 @@ void add_attachment_update(const ClusterState& state, const proto::AttachmentRec
   }
   proto::AttachmentUpdate& update = *message.add_attachments();
   update = attachment.update();
-  // Level 2 has only FIFO queues, and a gateway of release 0.2.1 reopens its port for this key.
-  if (state.get_feature_level() < 3) {
-    update.mutable_spec()->clear_queue_delay_ms();
-  }
   const proto::SliceRecord* slice = state.store.find_slice(attachment.slice_name());
   if (is_named && slice != nullptr) {
     update.set_slice_name(attachment.slice_name());

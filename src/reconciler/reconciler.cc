@@ -12,6 +12,7 @@
 #include "reconciler/fleet/detours.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/name_checks.h"
+#include "reconciler/fleet/old_store_upgrade.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/fleet/relay_distributor.h"
 #include "reconciler/fleet/site_prober.h"
@@ -261,6 +262,9 @@ struct Reconciler::Components {
     if (!store_error.empty()) {
       status.add_problems(store_error);
     }
+    if (const absl::Status refusal = old_store_upgrade.check_processes(); !refusal.ok()) {
+      status.add_problems(std::string(refusal.message()));
+    }
   }
 
   ReconcilerOptions options;
@@ -268,6 +272,7 @@ struct Reconciler::Components {
   Committer committer{state, options,
                       [this](std::span<const RecordChange> changes) { handle_changes(changes); }};
   ConnectionExchange connection_exchange{state, options, committer};
+  OldStoreUpgrade old_store_upgrade{state, committer};
   std::vector<BackgroundJob> jobs;
   PlanQueue plan_queue{options.max_inline_plan_size, jobs};
   Scheduler scheduler{state, options, committer, plan_queue};
@@ -443,6 +448,12 @@ ReconcilerOutput Reconciler::poll(Time now) {
                           .deadline = core.time + kMaxPollInterval};
   if (core.time < core.resume_at) {
     output.deadline = core.resume_at;
+  } else if (core.store_error.empty() && core.old_store_upgrade.is_pending()) {
+    core.state.observations.expire_silent_sessions(core.time);
+    core.committer.release_transactions(core.time);
+    core.old_store_upgrade.run_step(core.time, core.connection_exchange.get_max_levels());
+    core.requests.defer_requests(core.time, core.old_store_upgrade.check_processes());
+    core.committer.flush_output(core.time, output);
   } else if (core.has_snapshot && core.store_error.empty()) {
     const double unix_time_s =
         std::chrono::duration<double>(now + core.options.unix_time_offset).count();

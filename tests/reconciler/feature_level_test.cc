@@ -99,6 +99,24 @@ TEST_F(FeatureLevelTest, ASwitchBelowTheActiveLevelCannotRegister) {
   EXPECT_FALSE(get_core().get_switch("s6").ok());
 }
 
+TEST_F(FeatureLevelTest, ASwitchOfThePreviousReleaseRegistersBeforeItKnowsTheLevel) {
+  proto::Hello& hello = start_switch("s6").hello;
+  hello.set_protocol_version(kFirstFeatureLevel);
+  hello.set_max_feature_level(kMinFeatureLevel);
+  hello.mutable_registration();
+  run_for(1s);
+  EXPECT_TRUE(get_core().get_switch("s6").ok());
+  EXPECT_EQ(hello.protocol_version(), kMinFeatureLevel);
+}
+
+TEST_F(FeatureLevelTest, ASwitchOfAnUnsupportedReleaseIsRefused) {
+  proto::Hello& hello = start_switch("s6").hello;
+  hello.set_protocol_version(kFirstFeatureLevel);
+  hello.set_max_feature_level(3);
+  run_for(1s);
+  EXPECT_THAT(switches["s6"].refusal, HasSubstr("up to 3, but level 4 is active"));
+}
+
 TEST_F(FeatureLevelTest, ARegistrationFromAnOutdatedCacheConflictsWithTheFinalization) {
   replicas[1].receives_watch = false;
   ASSERT_EQ(finalize_upgrade(), "");
@@ -199,6 +217,76 @@ TEST_F(FeatureLevelTest, AGatewayThatWritesTheLevelOfAnotherStoreGetsNoNewAttach
   EXPECT_EQ(send_request(ApplySliceRequest{make_spec()}).status, absl::OkStatus());
   EXPECT_THAT(send_request(ApplySliceRequest{make_spec(1, "beta")}).status.ToString(),
               HasSubstr("gw1 writes feature level 5"));
+}
+
+// A running cluster with one slice, whose store is at level 3.
+class OldStoreTest : public FeatureLevelTest {
+ protected:
+  OldStoreTest() {
+    create_slice();
+    const std::string key = "/zinnia/state/meta";
+    proto::StoreRecord record;
+    EXPECT_TRUE(record.ParseFromString(store.entries.at(key).value.value_or("")));
+    record.set_format_version(3);
+    record.mutable_meta()->set_feature_level(3);
+    store.commit_transaction({.writes = {{key, record.SerializeAsString()}}});
+  }
+
+  void start_controllers_beside_old_switches() {
+    for (auto& [name, fake] : switches) {
+      fake.hello.set_protocol_version(3);
+      fake.hello.set_max_feature_level(kMinFeatureLevel);
+    }
+    for (size_t index = 0; index < replicas.size(); ++index) {
+      start_replica(index);
+    }
+    run_for(20s);
+  }
+  void restart_switches_except(const std::string& excluded_name) {
+    for (const char* name : {"gw1", "gw2", "s1", "s2", "s3", "s4", "s5"}) {
+      if (name != excluded_name) {
+        start_switch(name);
+      }
+    }
+    run_for(10s);
+  }
+};
+
+TEST_F(OldStoreTest, StaysReadableForTheRunningRelease) {
+  start_controllers_beside_old_switches();
+  EXPECT_EQ(get_active_level(), 3);
+  const auto names_step = ::testing::ContainsRegex("feature level 3.*0.3.1.*upgrade finalize");
+  EXPECT_THAT(get_core().get_cluster_status().problems(), ::testing::Contains(names_step));
+  EXPECT_THAT(send_request(DeleteSliceRequest{"acme"}).status.ToString(), names_step);
+  proto::StoreRecord meta;
+  ASSERT_TRUE(meta.ParseFromString(store.entries.at("/zinnia/state/meta").value.value_or("")));
+  EXPECT_EQ(meta.format_version(), 3);
+}
+
+TEST_F(OldStoreTest, IsRaisedOnceTheLastOldSwitchHasStopped) {
+  start_controllers_beside_old_switches();
+  restart_switches_except("s5");
+  EXPECT_EQ(get_active_level(), 3);
+  lose_switch("s5");
+  run_for(10s);
+  EXPECT_EQ(get_active_level(), kMinFeatureLevel);
+  EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+}
+
+TEST_F(OldStoreTest, IsNotRaisedBesideAnOldController) {
+  start_controllers_beside_old_switches();
+  for (auto& replica : replicas) {
+    replica.core->set_live_replicas({"c0", "c1", "c2"}, {{"c2", kMinFeatureLevel}});
+  }
+  restart_switches_except("");
+  EXPECT_EQ(get_active_level(), 3);
+}
+
+TEST_F(OldStoreTest, TakesTheLevelOfFinalizedSwitchesAfterARestore) {
+  start_switch("s6").hello.set_protocol_version(kFirstFeatureLevel);
+  switches["s1"].hello.set_protocol_version(kMaxFeatureLevel);
+  restore_store(FakeStore(store), 1'800'000'000);
+  EXPECT_EQ(get_active_level(), kMaxFeatureLevel);
 }
 
 }  // namespace

@@ -267,31 +267,6 @@ TEST_F(OutdatedStoreTest, ReplicasThatMissedADeletionReopenNoAddress) {
   EXPECT_THAT(list_sockets("gw2"), IsEmpty());
 }
 
-TEST_F(OutdatedStoreTest, GatewayThatMissedADeletionReopensNoClaimedAddress) {
-  const std::vector<std::string> names{"w1", "w2", "w3", "gw1"};
-  reassign_vni(names);
-  restore_store(backup);
-  set_connected(names, true);
-  EXPECT_THAT(get_core().get_slice("acme")->attachments(1).detail(),
-              ::testing::AllOf(HasSubstr("another attachment has its address"),
-                               ::testing::Not(HasSubstr("beta"))));
-  EXPECT_THAT(apply_spec(make_spec_with_vni("acme", "gw2")).ToString(), HasSubstr("beta/wan"));
-  EXPECT_THAT(list_sockets("gw2"), IsEmpty());
-}
-
-TEST_F(OutdatedStoreTest, GatewayThatMissedADeletionReopensNoUnreportedAddress) {
-  const std::vector<std::string> names{"w1", "w2", "w3", "gw1"};
-  reassign_vni(names);
-  start_switch("gw3");
-  restore_store(backup);
-  set_connected(names, true);
-  ASSERT_THAT(list_sockets("gw3"), IsEmpty());
-  EXPECT_THAT(list_sockets("gw2"), IsEmpty());
-  rebuild_store();
-  restart_switch("gw2");
-  EXPECT_THAT(list_sockets("gw2"), IsEmpty());
-}
-
 TEST_F(OutdatedStoreTest, LateGatewayThatHoldsItsAddressNeedsNoApply) {
   const auto sockets = list_sockets();
   set_connected({"gw1"}, false);

@@ -6,6 +6,7 @@
 #include "paths/paths.h"
 #include "reconciler/fake_cluster.h"
 #include "reconciler/state/record_format.h"
+#include "reconciler/timeouts.h"
 #include "store/backup.h"
 
 namespace zinnia::testing::upgrade_test {
@@ -57,6 +58,11 @@ TEST_P(UpgradeTest, SwitchesOfTheFormerVersionAreRefusedAndKeepTheirVSwitches) {
 }
 
 TEST_P(UpgradeTest, EverySliceRunsAgainOnceTheSwitchesHaveRestarted) {
+  run_for(reconciler::kReconnectTimeout);
+  if (GetParam() == kRestoredGeneration) {
+    // The gateways start on other machines than in the backup.
+    ASSERT_EQ(release_addresses("_unknown"), absl::OkStatus());
+  }
   for (const proto::Hello& identity : former_identities) {
     start_switch(identity.name());
     run_for(200ms);

@@ -354,10 +354,6 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
         index, spec.site()));
   }
   spec.set_gateway(*gateway);
-  // A gateway of release 0.3.0 or earlier reopens its port if `all_active: false` comes or goes.
-  if (!spec.all_active()) {
-    previous.spec().has_all_active() ? spec.set_all_active(false) : spec.clear_all_active();
-  }
   if (!MessageDifferencer::Equals(previous.spec(), spec)) {
     guard_claims(step, spec);
   } else if (MessageDifferencer::Equals(previous.limits(), slice_spec.limits()) &&

@@ -14,9 +14,6 @@ namespace {
 
 using proto::LaneView;
 
-// A gateway that supports it reports a withdrawal after a fault as the attachment's error.
-constexpr FeatureLevel kWithdrawalErrorLevel = 4;
-
 LaneView::State convert_state(proto::LaneStatus::State state) {
   switch (state) {
     case proto::LaneStatus::STATE_STARTED:
@@ -43,22 +40,16 @@ void set_anycast_state(const ClusterState& state, const proto::AttachmentRecord&
     view.set_detail(fmt::format("gateway {} {}", view.gateway(), cause));
   };
   const bool is_started = status.lane().state() == proto::LaneStatus::STATE_STARTED;
+  const bool may_announce = get_lane(update, gateway).may_announce();
   if (status.lane().lacks_bgp_session() && std::ranges::any_of(update.members(), has_bgp_session)) {
     set_state(LaneView::STATE_FAILED, "has no BGP session");
   } else if (is_started && status.lane().is_announced()) {
     view.set_state(LaneView::STATE_ACTIVE);
-  } else if (const bool awaits_announcement =
-                 is_started && get_lane(update, gateway).may_announce() &&
-                 state.observations.find_session(gateway.incarnation())
-                         ->identity.max_feature_level() >= kWithdrawalErrorLevel;
-             !awaits_announcement && get_lane(update, gateway).may_announce() &&
-             status.version() >= update.version()) {
-    set_state(LaneView::STATE_FAILED, is_started ? "has withdrawn the anycast address, because it "
-                                                   "reaches fewer vswitches than another gateway"
-                                                 : "is not admitted by the vswitch");
+  } else if (!is_started && may_announce && status.version() >= update.version()) {
+    set_state(LaneView::STATE_FAILED, "is not admitted by the vswitch");
   } else if (const proto::AttachmentRecord* other = find_unserved_attachment(
                  state.store, get_anycast_ip(update.spec()), gateway.incarnation());
-             !awaits_announcement && is_started && other != nullptr) {
+             is_started && !may_announce && other != nullptr) {
     // A tenant can read the view.
     set_state(
         LaneView::STATE_IDLE,

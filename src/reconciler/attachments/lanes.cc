@@ -24,7 +24,6 @@ namespace {
 using Lane = proto::EndpointGroup::Member;
 using proto::MoveView;
 
-constexpr FeatureLevel kLanesLevel = 3;
 constexpr Duration kRetryInterval = 1s;
 // The reports of a vswitch cause no evaluation of its attachments.
 constexpr Duration kEvictionPollInterval = 50ms;
@@ -354,8 +353,7 @@ absl::Status check_lanes(const ClusterState& state, SliceId slice_id, EndpointId
                     "{}; replace it with an attachment of another name",
                     spec.name()));
   }
-  return spec.all_active() ? state.check_feature_level(kLanesLevel, "all_active: a lane")
-                           : absl::OkStatus();
+  return absl::OkStatus();
 }
 
 absl::Status write_lanes(Step& step, const proto::SliceRecord& slice,

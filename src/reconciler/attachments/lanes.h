@@ -11,7 +11,7 @@ namespace zinnia::reconciler {
 // When this replica first saw each unfinished move of a lane.
 using LaneMoveTimes = std::map<uint64_t, Time>;
 
-// Refuses lanes below their feature level, and a change of `all_active` in attachment `id`.
+// Refuses a change of `all_active` or of the anycast address in attachment `id`.
 absl::Status check_lanes(const ClusterState& state, SliceId slice_id, EndpointId id,
                          const proto::AttachmentSpec& spec);
 

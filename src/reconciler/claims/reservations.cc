@@ -337,9 +337,6 @@ bool is_reserved_only_on_machine(const Entries& entries, const proto::Attachment
 absl::Status check_reserved_claims(const ClusterState& state, const proto::SliceRecord& slice,
                                    const proto::AttachmentSpec& spec,
                                    const std::vector<HeldClaim>& requested_claims) {
-  if (state.get_feature_level() < kReservationLevel) {
-    return absl::OkStatus();
-  }
   for (const Entry& entry : find_candidate_entries(state, requested_claims)) {
     if (entry.slice_id() == slice.id()) {
       continue;
@@ -481,9 +478,6 @@ std::vector<std::string> list_new_claims(const ClusterState& state, const proto:
 
 void update_reservations(Step& step, const proto::SliceRecord& running,
                          const proto::SliceSpec& next) {
-  if (step.state.get_feature_level() < kReservationLevel) {
-    return;
-  }
   const std::string key = make_key(kReservationPrefix, make_key(kSlicePrefix, next.name()));
   Entries entries = read_entries(step.store, key);
   std::set<std::string> kept_keys;
@@ -507,9 +501,6 @@ void update_reservations(Step& step, const proto::SliceRecord& running,
 
 void reserve_gateway_addresses(Step& step, const proto::SwitchRecord& gateway) {
   const proto::Hello& identity = get_latest_identity(step.state, gateway.identity().name());
-  if (step.state.get_feature_level() < kReservationLevel) {
-    return;
-  }
   // One record for all slices keeps the transaction within the store's operation limit.
   const std::string key = make_key(kReservationPrefix, make_key(kSwitchPrefix, identity.name()));
   Entries entries = read_entries(step.store, key);
@@ -540,10 +531,9 @@ void reserve_former_scope(Step& step, const proto::Hello& successor) {
   // A former process that resumes needs no connection to serve its ports.
   const bool may_be_paused = !proves_exit(successor, former);
   const bool changes_site = former.site() != successor.site();
-  if (step.state.get_feature_level() < kReservationLevel || !former.gateway() ||
-      !(may_be_paused || changes_site || !successor.gateway() ||
-        !have_same_mounts(former, successor) ||
-        former.working_directory() != successor.working_directory())) {
+  if (!former.gateway() || !(may_be_paused || changes_site || !successor.gateway() ||
+                             !have_same_mounts(former, successor) ||
+                             former.working_directory() != successor.working_directory())) {
     return;
   }
   const std::string key = make_key(kReservationPrefix, make_key(kSwitchPrefix, name));
@@ -637,11 +627,6 @@ void reserve_reported_addresses(Step& step, const std::string& gateway) {
     };
     std::ranges::for_each(session.attachments | std::views::values, add_status);
     std::ranges::for_each(session.former_attachments, add_status);
-  }
-  if (!entries_by_key.empty() && step.state.get_feature_level() < kReservationLevel) {
-    // The store may be about to adopt the switches' level.
-    step.schedule_retry(kMemberFailureTimeout);
-    return;
   }
   for (const auto& [key, entries] : entries_by_key) {
     if (step.writes.size() < kMaxRecordsPerTransaction) {

@@ -1,15 +1,13 @@
 #pragma once
 
-// No gateway can tell a former tenant's late frame or returning client from the next tenant's. From
-// feature level 3 on, an address that a slice gives up therefore stays reserved for that slice
-// until an operator releases it, also against a later slice of its name. See
-// journal/address-reservations.md.
+// No gateway can tell a former tenant's late frame or returning client from the next tenant's. An
+// address that a slice gives up therefore stays reserved for that slice until an operator releases
+// it, also against a later slice of its name. See journal/address-reservations.md.
 
 #include "reconciler/state/step.h"
 
 namespace zinnia::reconciler {
 
-inline constexpr FeatureLevel kReservationLevel = 3;
 // Stands for the slices whose creation and deletion the store may have lost, and is no valid slice
 // name. See are_unknown_addresses_reserved().
 inline constexpr const char* kUnknownSliceName = "_unknown";

@@ -135,8 +135,7 @@ bool keeps_restored_address(const ClusterState& state, const proto::AttachmentSp
 
 bool are_unknown_addresses_reserved(const ClusterState& state) {
   const uint64_t generation = state.store.get_meta().unknown_addresses_released_generation();
-  return state.get_feature_level() >= kReservationLevel &&
-         !state.store.is_lossless_since(generation << 32);
+  return !state.store.is_lossless_since(generation << 32);
 }
 
 std::string describe_unknown_addresses() {
@@ -190,7 +189,7 @@ bool has_unknown_scope(const ClusterState& state, SliceId slice_id,
 
 absl::Status check_unknown_claims(const ClusterState& state, const proto::SliceRecord& slice,
                                   EndpointId id, const proto::AttachmentSpec& spec) {
-  if (state.store.is_lossless_since(0) || state.get_feature_level() < kReservationLevel) {
+  if (state.store.is_lossless_since(0)) {
     return absl::OkStatus();
   }
   std::vector<std::string> names = list_new_claims(state, slice, id, spec);

@@ -114,10 +114,6 @@ void adopt_standby_switches(const ClusterState& state, proto::OperationRecord& o
 absl::Status start_planned_operation(Step& step, proto::OperationRecord& operation) {
   OperationView& view = *operation.mutable_view();
   const OperationRequest& request = view.request();
-  if (absl::Status status = step.state.check_feature_level(3, "`consolidate --cordon`");
-      request.consolidate().cordon() && !status.ok()) {
-    return status;
-  }
   // The executor plans a drain again until the switches are empty. Other plans are final.
   if (request.has_drain() && !request.dry_run() ? step.state.has_partial_view
                                                 : step.state.may_have_partial_view) {

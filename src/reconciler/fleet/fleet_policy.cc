@@ -108,9 +108,6 @@ absl::Status merge_site_schedules(const ClusterState& state, const proto::Planne
     return entry.has_consolidate_at() || entry.has_spread_at();
   };
   for (const proto::PlannerSettings::SiteSchedule& entry : changes.site_schedules()) {
-    if (absl::Status status = state.check_feature_level(3, "`site_schedules`"); !status.ok()) {
-      return status;
-    }
     // An entry of a former site may be removed.
     if (const absl::Status status = check_host_site_name(state.store, entry.site());
         has_time(entry) && !status.ok()) {
@@ -309,9 +306,9 @@ absl::Status record_evacuation(Step& step, const proto::DrainRequest& drain) {
   if (drain.of().site().empty() || sites.contains(drain.of().site())) {
     return absl::InvalidArgumentError("to_sites needs the drain of a site that is not among them");
   }
-  absl::Status status = step.state.check_feature_level(3, "`drain --to-sites`");
+  absl::Status status;
   for (const std::string& site : sites) {
-    status.Update(status.ok() ? check_site_name(step.store, site) : status);
+    status.Update(check_site_name(step.store, site));
   }
   if (status.ok()) {
     erase_evacuation(edit_fleet(step), drain.of().site());
@@ -398,10 +395,6 @@ absl::StatusOr<std::vector<std::string>> cordon_switches(Step& step,
                                                          const proto::SwitchSelector& selector) {
   if (selector.standby()) {
     return absl::InvalidArgumentError("standby selects switches for uncordon only");
-  }
-  if (absl::Status status = step.state.check_feature_level(3, "`--rack`");
-      !selector.rack().empty() && !status.ok()) {
-    return status;
   }
   auto names = select_switches(step.store, selector);
   if (names.ok()) {

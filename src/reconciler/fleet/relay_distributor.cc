@@ -11,7 +11,6 @@
 namespace zinnia::reconciler {
 namespace {
 
-constexpr FeatureLevel kDetourLevel = 3;
 constexpr Duration kUpdateInterval = 1s;
 constexpr size_t kMaxConnectionsPerPoll = 128;
 constexpr size_t kMaxRelayCount = 4;
@@ -72,9 +71,6 @@ bool RelayDistributor::update_sites() {
     for (const auto& entry : index->get_entries()) {
       names.insert(entry.first);
     }
-  }
-  if (state_.get_feature_level() < kDetourLevel) {
-    names.clear();
   }
   const bool has_same_names = std::ranges::equal(names, sites_, {}, {}, &Site::name);
   std::vector<Site> sites;

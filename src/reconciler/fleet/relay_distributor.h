@@ -54,7 +54,7 @@ class RelayDistributor {
                            proto::ControllerMessage& message);
 
   const ClusterState& state_;
-  // Sorted by name. Empty below feature level 3.
+  // Sorted by name.
   std::vector<Site> sites_;
   Time next_update_time_ = Time::min();
   // For each connection, a digest of the tickets that it has carried for each peer address.

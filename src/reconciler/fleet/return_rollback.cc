@@ -13,9 +13,6 @@ namespace {
 using proto::MoveView;
 using MovesByEndpoint = std::map<EndpointId, const MoveView*>;
 
-// An earlier controller would discard the home of a vswitch that moves back.
-constexpr FeatureLevel kReturnRollbackLevel = 4;
-
 // The returns of one slice that change a site.
 struct SliceReturns {
   MovesByEndpoint committed_moves;
@@ -146,9 +143,6 @@ void add_rollbacks(const ClusterState& state, const proto::SliceRecord& slice,
 OperationPlan plan_return_rollbacks(const ClusterState& state,
                                     const proto::OperationRecord& operation, bool is_final) {
   OperationPlan plan;
-  if (state.get_feature_level() < kReturnRollbackLevel) {
-    return plan;
-  }
   for (const auto& [slice_name, returns] : collect_returns(state, operation)) {
     const proto::SliceRecord* slice = state.store.find_slice(slice_name);
     if (slice != nullptr && std::ranges::any_of(returns.failure_counts, [&](const auto& entry) {

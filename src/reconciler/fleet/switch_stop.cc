@@ -10,7 +10,7 @@ namespace zinnia::reconciler {
 namespace {
 
 constexpr char kKeyPrefix[] = "switch-stop-";
-constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kStopRetryInterval = 100ms;
 
 std::string make_stop_key(const proto::Hello& identity) {
   return kKeyPrefix + absl::BytesToHexString(identity.incarnation());
@@ -69,7 +69,7 @@ void reconcile_switch_stop(Step& step, const std::string& name) {
     step.events.push_back(fmt::format("switch {} is stopping", name));
   } else if (!create_operation(step, make_stop_request(identity)).ok()) {
     step.writes.clear();
-    step.schedule_retry(kRetryInterval);
+    step.schedule_retry(kStopRetryInterval);
   }
 }
 

@@ -79,6 +79,7 @@ absl::Status check_switch_levels(const StoreCache& store, const proto::Hello& he
         "the switch speaks control protocol version {}; the controller requires {} to {}",
         hello.protocol_version(), kMinFeatureLevel, kMaxFeatureLevel));
   }
+  // In a store below kMinFeatureLevel, the session of an earlier release stops OldStoreUpgrade.
   if (get_max_feature_level(hello) < store.get_feature_level()) {
     return absl::FailedPreconditionError(fmt::format(
         "the switch supports feature levels up to {}, but level {} is active; upgrade the switch",

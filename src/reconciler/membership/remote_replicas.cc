@@ -8,7 +8,6 @@
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/registration.h"
-#include "reconciler/fleet/upgrade.h"
 #include "reconciler/membership/state_loss_counts.h"
 #include "reconciler/moves/dispatch.h"
 #include "reconciler/moves/move_machine.h"
@@ -23,9 +22,6 @@ namespace {
 
 using proto::Placement;
 
-constexpr FeatureLevel kRemoteReplicaLevel = 3;
-// A switch that supports only earlier levels allocates from all of a NAT's `ports` after a loss.
-constexpr FeatureLevel kAlternatingRangesLevel = 4;
 // An older copy makes its vswitch degraded.
 constexpr Duration kMaxCopyAge = 1s;
 // No report triggers an evaluation after a cordon, or when another site gains room.
@@ -128,16 +124,6 @@ std::optional<PortRange> get_recovery_ports(const NatSettings& nat, bool has_rem
                    nat.ports.last};
 }
 
-// False if all replicas of the vswitch have reported a release without alternating port ranges.
-bool may_alternate_ranges(const ClusterState& state, const Placement& stored) {
-  const MemberList replicas = list_replicas(find_newest_placement(state, stored));
-  return replicas.empty() || std::ranges::any_of(replicas, [&](const proto::Member* replica) {
-           const Session* session = state.observations.find_session(replica->incarnation());
-           return session == nullptr || !session->reachable ||
-                  get_max_feature_level(session->identity) >= kAlternatingRangesLevel;
-         });
-}
-
 // Refuses a `spec` under which NAT `function` could allocate the port of a mapping that a recovery
 // has lost, or that the remote replica lacks.
 absl::Status check_nat_update(const Step& step, const proto::VSwitchRecord& vswitch,
@@ -156,8 +142,7 @@ absl::Status check_nat_update(const Step& step, const proto::VSwitchRecord& vswi
   }
   const std::optional<PortRange> ports = get_recovery_ports(current, had_remote_replica);
   const bool changes_ports = get_recovery_ports(updated, spec.remote_replica()) != ports;
-  const bool has_alternating_ranges = !had_remote_replica && current.recovery_port_count != 0 &&
-                                      may_alternate_ranges(step.state, vswitch.placement());
+  const bool has_alternating_ranges = !had_remote_replica && current.recovery_port_count != 0;
   const bool changes_ranges =
       updated.ports != current.ports || updated.recovery_port_count != current.recovery_port_count;
   const std::string subject =
@@ -216,6 +201,8 @@ const proto::VSwitchConfig& get_running_config(const StoreCache& store,
                                                                  : config;
 }
 
+}  // namespace
+
 absl::Status check_nat_updates(const Step& step, const proto::SliceSpec& spec,
                                const proto::SliceRecord& previous) {
   absl::Status status;
@@ -234,17 +221,6 @@ absl::Status check_nat_updates(const Step& step, const proto::SliceSpec& spec,
     }
   }
   return status;
-}
-
-}  // namespace
-
-absl::Status check_remote_replica(const Step& step, const proto::SliceSpec& spec,
-                                  const proto::SliceRecord& previous) {
-  if (absl::Status status = check_nat_updates(step, spec, previous);
-      !status.ok() || !spec.remote_replica()) {
-    return status;
-  }
-  return step.state.check_feature_level(kRemoteReplicaLevel, "`remote_replica`");
 }
 
 void maintain_remote_replica(const VSwitchStep& vswitch) {

@@ -10,10 +10,10 @@
 
 namespace zinnia::reconciler {
 
-// Refuses a `remote_replica` that the cluster cannot provide, and an update under which a NAT could
-// reuse the port of a lost mapping. `previous` is empty for a new slice.
-absl::Status check_remote_replica(const Step& step, const proto::SliceSpec& spec,
-                                  const proto::SliceRecord& previous);
+// Refuses an update under which a NAT could reuse the port of a lost mapping. `previous` is empty
+// for a new slice.
+absl::Status check_nat_updates(const Step& step, const proto::SliceSpec& spec,
+                               const proto::SliceRecord& previous);
 
 // Adds, replaces or removes one. A complete replica stays until its successor is complete.
 void maintain_remote_replica(const VSwitchStep& vswitch);

@@ -13,11 +13,6 @@ using proto::Placement;
 using proto::ReplicaStatus;
 using Action = RecoveryDecision::Action;
 
-// From this level on, a lane applies the fence to assignments and reports their views.
-constexpr FeatureLevel kLaneWitnessLevel = 4;
-// From this level on, every controller advances a shard map only by the reports of recorded views.
-constexpr FeatureLevel kRecordedTransferLevel = 4;
-
 // Whether a later commit than this log's last record needs a later view.
 bool holds_whole_view(const ReplicaStatus& status) {
   return status.is_log_term_primary() || status.log_term() == 0;
@@ -324,7 +319,7 @@ class NeighborProof {
   static bool are_later_steps_recorded(const FencedReplicas& replicas,
                                        const ReplicaStatus& survivor, uint64_t committed_version) {
     const ClusterState& state = replicas.state;
-    return state.get_feature_level() >= kRecordedTransferLevel && survivor.is_log_term_primary() &&
+    return survivor.is_log_term_primary() &&
            get_log_view(survivor) >= get_recorded_view(replicas.placement) &&
            state.store.is_lossless_since(committed_version);
   }
@@ -434,9 +429,6 @@ class NeighborProof {
   Result check_lanes(const FencedReplicas& replicas, const ReplicaStatus& survivor,
                      const proto::AttachmentRecord& attachment) {
     const ClusterState& state = replicas.state;
-    if (!state.check_feature_level(kLaneWitnessLevel, "a lane's proof").ok()) {
-      return Result::kRefuted;
-    }
     Result result = Result::kProved;
     for (const proto::Member& gateway : list_active_gateways(attachment)) {
       const proto::LinkStatus& link = get_link_status(

@@ -3,13 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 
-#include "base/lane_timeouts.h"
 #include "base/narrow_path.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/timeouts.h"
-#include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -107,54 +104,6 @@ std::optional<MemberFailure> find_narrow_path(const VSwitchStep& vswitch, bool h
                            path.required_bytes_per_s())};
 }
 
-// The delay that the lease of the most distant VXLAN lane must cover with the replicas of `set`, or
-// zero without such a lane. An unknown round trip counts as zero.
-double estimate_lease_delay_ms(const VSwitchStep& vswitch, const proto::ReplicaSet& set) {
-  const ClusterState& state = vswitch.state;
-  const auto get_rtt_ms = [&](const proto::Member& peer) {
-    const double rtt_ms = state.load_history.get_site_rtt_ms(
-        state.store, state.get_identity(get_primary(set).switch_name()).site(),
-        state.get_identity(peer.switch_name()).site());
-    return std::isfinite(rtt_ms) ? rtt_ms : 0;
-  };
-  std::optional<double> commit_time_ms;
-  for (const proto::Member* backup : list_backups(set)) {
-    commit_time_ms = std::min(get_rtt_ms(*backup), commit_time_ms.value_or(HUGE_VAL));
-  }
-  double delay_ms = 0;
-  for (const EndpointId id : list_peer_ids(state.store, vswitch.record)) {
-    const proto::AttachmentRecord* attachment = state.store.find_attachment(id);
-    if (attachment != nullptr && get_anycast_ip(attachment->update().spec()) != 0) {
-      for (const proto::Member& gateway : attachment->update().members()) {
-        delay_ms = std::max(delay_ms, get_rtt_ms(gateway) + 2 * commit_time_ms.value_or(0));
-      }
-    }
-  }
-  return delay_ms;
-}
-
-// Repairs and rollbacks are exempt, and so is a move that does not raise the delay.
-std::optional<MemberFailure> find_distant_target(const VSwitchStep& vswitch) {
-  const proto::Placement& placement = vswitch.placement;
-  if (vswitch.state.get_feature_level() >= kLeaseExtensionLevel ||
-      !placement.needs_capacity_proof() || placement.pending().members().empty()) {
-    return std::nullopt;
-  }
-  const double delay_ms = estimate_lease_delay_ms(vswitch, placement.pending());
-  if (delay_ms < kMaxUnextendedLeaseDelay / 1.0ms ||
-      delay_ms <= estimate_lease_delay_ms(vswitch, placement.current())) {
-    return std::nullopt;
-  }
-  const proto::Member& target = get_primary(placement.pending());
-  return MemberFailure{
-      &target,
-      fmt::format(
-          "the round trip from switch {} to a VXLAN lane plus twice that to the nearest "
-          "backup is {:.0f} ms; {} ms or more need feature level {}, so run `zinnia upgrade "
-          "finalize`",
-          target.switch_name(), delay_ms, kMaxUnextendedLeaseDelay / 1ms, kLeaseExtensionLevel)};
-}
-
 }  // namespace
 
 bool is_copy_observed_only_elsewhere(const VSwitchStep& vswitch) {
@@ -188,9 +137,6 @@ std::optional<MemberFailure> find_member_failure(const VSwitchStep& vswitch) {
       return MemberFailure{source,
                            fmt::format("switch {} is not connected", source->switch_name())};
     }
-  }
-  if (std::optional<MemberFailure> distant = find_distant_target(vswitch)) {
-    return distant;
   }
   const std::optional<MemberFailure> missing = find_missing_path(vswitch);
   const std::optional<MemberFailure> narrow = find_narrow_path(vswitch, missing.has_value());

@@ -423,6 +423,17 @@ void RequestQueue::run_requests(Time now, double unix_time_s) {
   }
 }
 
+void RequestQueue::defer_requests(Time now, const absl::Status& refusal) {
+  for (auto entry = requests_.begin(); entry != requests_.end();) {
+    auto& [id, request] = *entry++;
+    if (refusal.ok()) {
+      request.deadline = std::min(now + options_.request_timeout, request.final_deadline);
+    } else {
+      complete_request(id, absl::UnavailableError(refusal.message()));
+    }
+  }
+}
+
 void RequestQueue::flush_output(Time now, ReconcilerOutput& output) {
   for (auto entry = requests_.begin(); entry != requests_.end();) {
     auto& [id, request] = *entry++;

@@ -19,6 +19,9 @@ class RequestQueue {
   void handle_report(const Session& session, const proto::SwitchMessage& message);
   // Evaluates the requests, oldest first, within a TurnBudget.
   void run_requests(Time now, double unix_time_s);
+  // Replaces run_requests() while the controller makes no decisions. A `refusal` fails the requests
+  // with UNAVAILABLE, so that their clients try another controller.
+  void defer_requests(Time now, const absl::Status& refusal);
   bool has_backlog() const { return has_backlog_; }
   // Fails the requests whose timeout has expired, and moves all responses and messages to `output`.
   void flush_output(Time now, ReconcilerOutput& output);

@@ -7,7 +7,6 @@
 #include "reconciler/attachments/takeovers.h"
 #include "reconciler/claims/claims.h"
 #include "reconciler/fleet/registration.h"
-#include "reconciler/fleet/upgrade.h"
 #include "reconciler/moves/move_machine.h"
 #include "reconciler/slices/slice_reports.h"
 #include "reconciler/timeouts.h"
@@ -48,12 +47,10 @@ bool may_have_lost_writes(const StoreCache& store, const proto::AttachmentRecord
 // an unconfirmed gateway.
 bool may_have_restarted_in_place(const StoreCache& store, const proto::Hello& hello,
                                  uint64_t generation) {
-  constexpr FeatureLevel kExecutionIdLevel = 4;
   const proto::SwitchRecord* record = store.find_switch(hello.name());
   return record == nullptr || hello.execution_id() != record->identity().execution_id() ||
          (hello.gateway() &&
-          (get_max_feature_level(hello) < kExecutionIdLevel ||
-           !is_switch_confirmed(store, *record) || record->confirmed_generation() > generation));
+          (!is_switch_confirmed(store, *record) || record->confirmed_generation() > generation));
 }
 
 // Only a process that has outlived a rebuild can show that all its disks were old, and may lack the

@@ -14,8 +14,6 @@
 namespace zinnia::reconciler {
 namespace {
 
-constexpr FeatureLevel kDrainLevel = 3;
-
 // One end of a link that the update removes or resets.
 struct ClosingEnd {
   proto::LinkClosure closure;
@@ -159,11 +157,10 @@ absl::Status check_unconfirmed_links(const Step& step, const proto::SliceRecord*
   const ClusterState& state = step.state;
   const bool is_outdated =
       stored == nullptr || stored->id() != next_slice.id() || is_slice_outdated(state, *stored);
-  if (state.get_feature_level() < kDrainLevel ||
-      (!is_outdated && check_slice_confirmed(state, *stored).ok() &&
-       std::ranges::all_of(stored->attachment_ids(), [&](EndpointId id) {
-         return is_confirmed(step.store, *step.store.find_attachment(id));
-       }))) {
+  if (!is_outdated && check_slice_confirmed(state, *stored).ok() &&
+      std::ranges::all_of(stored->attachment_ids(), [&](EndpointId id) {
+        return is_confirmed(step.store, *step.store.find_attachment(id));
+      })) {
     return absl::OkStatus();
   }
   const absl::StatusOr<RunningSlice> running = find_running_slice(step, next_slice.spec().name());
@@ -201,7 +198,7 @@ void add_closing_ends(const Step& step, const proto::VSwitchRecord& vswitch,
     }
     // After check_unconfirmed_links(), the switches do not run the link of an unconfirmed record.
     const bool can_drain =
-        state.get_feature_level() >= kDrainLevel && is_confirmed(step.store, vswitch.placement()) &&
+        is_confirmed(step.store, vswitch.placement()) &&
         (attachment != nullptr
              ? is_confirmed(step.store, *attachment) &&
                    !is_gateway_lost(state, *attachment, vswitch.placement(), generation)

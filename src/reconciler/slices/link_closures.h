@@ -11,7 +11,7 @@ namespace zinnia::reconciler {
 // 2. The ends stop their input, and report their offsets until each has consumed all that its peer
 //    has sent. An end continues when it applies the update, or learns that it cannot commit.
 //
-// Feature level 2 has only the literals. See journal/link-drains.md.
+// See journal/link-drains.md.
 class LinkCloser {
  public:
   LinkCloser(const ReconcilerOptions& options, Time request_time);

@@ -11,8 +11,6 @@
 namespace zinnia::reconciler {
 namespace {
 
-constexpr FeatureLevel kShardingLevel = 3;
-
 // Until its merge has ended, a vswitch keeps the shards that `spec` takes from it.
 absl::Status check_excess_shards(proto::SliceSpec spec, const proto::SliceRecord& previous) {
   std::vector<std::string> names;
@@ -114,10 +112,6 @@ absl::Status check_sharding(const ClusterState& state, const proto::SliceSpec& s
   for (int index = 0; index < spec.vswitches_size(); ++index) {
     const proto::VSwitchSpec& vswitch = spec.vswitches(index);
     const std::string path = fmt::format("vswitches[{}].sharding", index);
-    if (absl::Status status = state.check_feature_level(kShardingLevel, path + ": sharding");
-        vswitch.has_sharding() && !status.ok()) {
-      return status;
-    }
     const auto entry = std::ranges::find_if(previous.vswitches(), [&](const auto& candidate) {
       return candidate.config().name() == vswitch.name();
     });

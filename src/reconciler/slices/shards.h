@@ -4,7 +4,7 @@
 
 namespace zinnia::reconciler {
 
-// Refuses `sharding` below feature level 3, and any update of the `previous` record that would send
+// Refuses any update of the `previous` record that would send
 // a flow to another shard than the one with its state.
 absl::Status check_sharding(const ClusterState& state, const proto::SliceSpec& spec,
                             const proto::SliceRecord& previous);

@@ -168,19 +168,6 @@ proto::SliceSpec keep_address_text(proto::SliceSpec spec, const proto::SliceSpec
   return spec;
 }
 
-bool renames_attachment(const proto::SliceRecord& previous, const proto::SliceRecord& slice) {
-  const auto& former_ids = previous.attachment_ids();
-  for (int index = 0; index < slice.attachment_ids_size(); ++index) {
-    const auto former_index = static_cast<int>(
-        std::ranges::find(former_ids, slice.attachment_ids(index)) - former_ids.begin());
-    if (former_index < former_ids.size() && previous.spec().attachments(former_index).name() !=
-                                                slice.spec().attachments(index).name()) {
-      return true;
-    }
-  }
-  return false;
-}
-
 // Creates, adopts or updates the records of the vswitch at `index` in `slice`.
 absl::Status write_shards(Step& step, ReplicaSelector& selector, const RunningSlice& running,
                           const proto::SliceRecord& slice, int index) {
@@ -245,20 +232,7 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
       return status;
     }
   }
-  if (absl::Status status = step.state.check_feature_level(3, "`queue_delay_ms` above 0");
-      !status.ok() &&
-      std::ranges::any_of(spec.attachments(), &proto::AttachmentSpec::queue_delay_ms)) {
-    return status;
-  }
-  if (absl::Status status = step.state.check_feature_level(4, "`separate_vlans`");
-      !status.ok() && std::ranges::any_of(spec.vswitches(), [](const auto& vswitch) {
-        return std::ranges::any_of(vswitch.functions(), [](const auto& function) {
-          return function.nat().separate_vlans();
-        });
-      })) {
-    return status;
-  }
-  if (absl::Status status = check_remote_replica(step, spec, previous); !status.ok()) {
+  if (absl::Status status = check_nat_updates(step, spec, previous); !status.ok()) {
     return status;
   }
   if (absl::Status status = check_sharding(step.state, spec, previous); !status.ok()) {
@@ -266,11 +240,6 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
   }
   CompiledSlice compiled = compile_slice(step, spec, previous);
   proto::SliceRecord& slice = compiled.record;
-  // A gateway of release 0.3.0 would delete the device.
-  if (absl::Status status = step.state.check_feature_level(4, "renaming a TAP attachment");
-      !status.ok() && renames_attachment(previous, slice)) {
-    return status;
-  }
   // An update that adopts a slice must precede the adoption of its shard maps.
   if (existing != nullptr && running->placements.empty() &&
       !is_slice_outdated(step.state, *existing)) {

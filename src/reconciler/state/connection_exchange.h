@@ -17,6 +17,8 @@ class ConnectionExchange {
   void exchange_records(Time now, bool has_liveness_changed);
   // The live replicas without a partial view.
   std::vector<std::string> list_ranked_replicas() const;
+  // The highest feature level of each live replica that has announced one.
+  const std::map<std::string, FeatureLevel>& get_max_levels() const { return max_levels_; }
 
  private:
   void select_working_replicas();

@@ -31,6 +31,9 @@ proto::StoreRecord& Step::edit_record(const std::string& key) {
       store.count_copy(record->has_slice() ? record->ByteSizeLong() : 0);
     }
     record->set_format_version(store.get_feature_level());
+    if (key == kMetaKey) {
+      record->mutable_meta()->set_feature_level(store.get_feature_level());
+    }
   }
   return *record;
 }

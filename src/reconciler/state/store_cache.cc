@@ -23,7 +23,10 @@ bool StoreCache::update_record(const std::string& key, RecordPointer record, int
   latest_update_revision_ = std::max(latest_update_revision_, revision);
   if (entry.record) {
     update_indexes(key, *entry.record, true);
-    feature_level_ = std::max(feature_level_, entry.record->meta().feature_level());
+    if (key == kMetaKey) {
+      feature_level_ = std::max(feature_level_.value_or(kFirstFeatureLevel),
+                                entry.record->meta().feature_level());
+    }
   } else {
     tombstones_.emplace(revision, key);
   }

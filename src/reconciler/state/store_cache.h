@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 
 #include "reconciler/state/hashed_ordered_map.h"
@@ -140,7 +141,8 @@ class StoreCache {
   // Empty if absent.
   const proto::FleetRecord& get_fleet() const;
   const proto::MetaRecord& get_meta() const;
-  FeatureLevel get_feature_level() const { return feature_level_; }
+  // Below kMinFeatureLevel only in a store that OldStoreUpgrade has yet to raise.
+  FeatureLevel get_feature_level() const { return feature_level_.value_or(kMinFeatureLevel); }
   // The moves that the store holds of `operation`, oldest first.
   std::vector<uint64_t> list_move_ids(const proto::OperationRecord& operation) const;
 
@@ -161,7 +163,8 @@ class StoreCache {
   uint32_t generation_;
   uint32_t lossless_rebuild_count_;
   int64_t former_revision_;
-  FeatureLevel feature_level_ = kMinFeatureLevel;
+  // Absent in a store without a meta record.
+  std::optional<FeatureLevel> feature_level_;
   int64_t watch_revision_ = 0;
   int64_t latest_update_revision_ = 0;
   HashedOrderedMap<Entry> entries_;

@@ -418,12 +418,6 @@ TEST(Retention, RoutersOfALoopDoNotWaitForEachOtherAfterADoubleFault) {
   EXPECT_EQ(counts.expired_count, 5);
 }
 
-// Without Port.closes_cycle, each router rebuilds its outputs from those of the other, and only
-// kMaxWaitHopCount ends the wait.
-TEST(Retention, RoutersThatWaitForEachOtherSkipAfterADoubleFault) {
-  EXPECT_GT(run_double_fault_in_routing_loop(/*omits_cycle_flags=*/true).gap_count, 0);
-}
-
 // The repair keeps the primary, and hands off before the lost outputs are abandoned.
 TEST(Retention, GapIsSkippedAlthoughARepairHandsOffMeanwhile) {
   Scenario scenario;

@@ -30,23 +30,6 @@ void pause_primary(Scenario& scenario, Duration wait_time, size_t expected_host_
   EXPECT_EQ(scenario.get_vswitch_view().health(), proto::HEALTH_DEGRADED);
 }
 
-// The local backup is elected. The remote one would need seconds for the literals of the backlog.
-TEST(InheritedPins, RingIsProtectedOnceItsBacklogIsDelivered) {
-  ScenarioOptions options = create_options(3);
-  options.host_sites[1] = 0;
-  Scenario scenario(options);
-  scenario.start_fault(create_blocked_egress(scenario.get_gateway(0)), 1s);
-  scenario.mesh_tenants[0].start_flow(0, 2, 9000, 1ms, 500ms);
-  scenario.mesh_tenants[0].start_flow(1, 0, 9000, 1ms, 500ms);
-  scenario.run_for(600ms);
-  scenario.environment.profile.wan_bytes_per_s = 1'000'000;
-  pause_primary(scenario, 250ms, 1);
-  scenario.run_for(1s);
-  ASSERT_EQ(scenario.mesh_tenants[0].get_pending_byte_count(), 0);
-  EXPECT_EQ(scenario.get_vswitch_view().detail(), "");
-  scenario.expect_no_violation();
-}
-
 TEST(InheritedPins, KeepTheInputForASuccessor) {
   Scenario scenario(create_options(1));
   scenario.environment.profile.wan_bytes_per_s = 1'000'000;
