@@ -19,6 +19,7 @@ class TcpListener final : public Listener {
 }  // namespace
 
 Connection::Connection(std::shared_ptr<Channel> channel) : channel_(std::move(channel)) {}
+// NOLINTNEXTLINE(bugprone-exception-escape): channel_ is shared, so shared_from_this cannot throw.
 Connection::~Connection() { channel_->detach(); }
 
 void Connection::start(ConnectionHandlers handlers) { channel_->start(std::move(handlers)); }
