@@ -225,7 +225,7 @@ bool Link::is_idle() const {
   return sender_.queue_->get_begin() == sender_.get_cursor() &&
          receiver_.consumed_.get_committed() == receiver_.get_cursor() && !receiver_.has_input() &&
          sender_.is_end_committed_ && !sender_.is_suspended_ && sender_.inherited_range_.end == 0 &&
-         sender_.stream_.is_idle(0) && sender_.reserve_.get_size(sender_.allowed_size_) == 0;
+         sender_.stream_.is_idle(0) && sender_.reserve_.get_size(kMinRetention) == 0;
 }
 
 Time Link::transmit_coalesced(Time now) {

@@ -57,6 +57,14 @@ inline uint64_t get_retention_limit(const proto::SliceLimits& limits) {
   return std::clamp<uint64_t>(get_contracted_backlog(limits), kMinRetention, kMaxRetention);
 }
 
+// The bytes that wait for repairs on a path of `rtt`, at the rate of `contracted_backlog`. A lost
+// datagram holds back all later packets for one round trip per lost transmission.
+inline uint64_t compute_repair_size(uint64_t contracted_backlog, Duration rtt) {
+  // At 1% of loss, one datagram in 10^10 needs more repairs.
+  constexpr uint64_t kRepairCount = 4;
+  return kRepairCount * contracted_backlog * (rtt / 1us) / (500ms / 1us);
+}
+
 // A stream offset that takes effect only when the log record that carries it commits.
 class CommitCursor {
  public:
@@ -71,9 +79,11 @@ class CommitCursor {
 
   void commit(uint64_t log_position) {
     for (; !staged_.empty() && staged_.front().log_position <= log_position; staged_.pop_front()) {
-      committed_ = staged_.front().offset;
+      commit_offset(staged_.front().offset);
     }
   }
+
+  void commit_offset(uint64_t offset) { committed_ = std::max(committed_, offset); }
 
   uint64_t get_committed() const { return committed_; }
 

@@ -14,7 +14,10 @@ class LinkReceiver {
                uint64_t cursor);
 
   void set_end(const LinkEnd& end) { end_ = end; }
-  void set_retention_limit(uint64_t byte_count) { stream_.set_window(2 * byte_count); }
+  void set_retention_limit(uint64_t byte_count) {
+    stream_.set_window(std::min(2 * byte_count + compute_repair_size(byte_count, kMaxUsableRtt),
+                                2 * kMaxRetention));
+  }
 
   void handle_segment(const LinkHeader& header, const Segment& segment, Time now);
   void handle_skip(const LinkHeader& header, const Skip& skip);
@@ -57,6 +60,11 @@ class LinkReceiver {
   // While it is paused, peek_packets() returns nothing. Returns whether that has changed.
   bool set_paused(bool is_paused) { return std::exchange(is_paused_, is_paused) != is_paused; }
 
+  // The packets below `offset` are acknowledged as consumed, because their record has committed.
+  void commit_input(uint64_t offset) {
+    ZINNIA_CHECK(offset <= get_cursor());
+    consumed_.commit_offset(offset);
+  }
   void stage_cursor(uint64_t log_position) { consumed_.stage_offset(get_cursor(), log_position); }
   void commit(uint64_t log_position) { consumed_.commit(log_position); }
 

@@ -33,6 +33,11 @@ LinkSender::LinkSender(SliceContext& slice, EndpointCounters& counters, const Li
   }
 }
 
+LinkSender::~LinkSender() {
+  slice_.moves.remove_link(end_);
+  slice_.backlog_size -= backlog_size_;
+}
+
 void LinkSender::set_end(const LinkEnd& end) {
   if (end.peer_generation != end_.peer_generation) {
     end_log_position_.reset();
@@ -52,13 +57,29 @@ EncodedTimeRecord LinkSender::queue_time_record(const TimeRecord& record) {
 void LinkSender::stage_cursor(uint64_t log_position) {
   end_log_position_ = end_log_position_.value_or(log_position);
   released_.stage_offset(get_cursor(), log_position);
+  add_count_mark();
+  update_slice_backlog();
+}
+
+void LinkSender::release_output(uint64_t offset) {
+  ZINNIA_CHECK(offset <= get_cursor());
+  released_.commit_offset(offset);
+  add_count_mark();
+  update_slice_backlog();
+}
+
+void LinkSender::add_count_mark() {
   const uint64_t last_mark = count_marks_.empty() ? peer_committed_ : count_marks_.back().first;
   if (get_cursor() >= last_mark + kPageSize) {
     count_marks_.push_back({get_cursor(), queued_count_});
   }
-  allowed_size_ = slice_.local.allocator.is_over_capacity() || is_backup_over_capacity_
-                      ? kMinRetention
-                      : retention_limit_;
+}
+
+void LinkSender::update_slice_backlog() {
+  const uint64_t size = get_cursor() - std::min(get_cursor(), transmitted_end_);
+  if (const uint64_t page_bytes = size - size % kPageSize; page_bytes != backlog_size_) {
+    slice_.backlog_size += page_bytes - std::exchange(backlog_size_, page_bytes);
+  }
 }
 
 void LinkSender::commit(uint64_t log_position) {
@@ -66,11 +87,36 @@ void LinkSender::commit(uint64_t log_position) {
   released_.commit(log_position);
 }
 
-bool LinkSender::is_within_contracted_backlog(size_t byte_count) const {
-  const uint64_t header_bytes =
+// A slice's backlog may be as large as the memory that remains free, so N backlogs get 1/(N + 1) of
+// it each. Bytes in flight are bounded by their path's window, and never cause a drop.
+uint64_t LinkSender::get_allowed_size() const {
+  const uint64_t contracted_size = std::min(contracted_backlog_, kMaxRetention);
+  const uint64_t repair_size =
+      std::min(count_delayed_bytes(), compute_repair_size(contracted_size, stream_.get_min_rtt()));
+  const uint64_t free_size =
+      is_backup_over_capacity_ ? 0 : slice_.local.allocator.count_free_bytes();
+  const uint64_t share =
+      std::clamp(free_size - std::min(free_size, slice_.backlog_size - backlog_size_),
+                 kMinRetention, kMaxRetention);
+  const uint64_t flight_size = transmitted_end_ - std::min(transmitted_end_, peer_committed_);
+  return std::min({std::max(retention_limit_, contracted_size + repair_size), share + flight_size,
+                   kMaxRetention});
+}
+
+// Packets that wait for the sender's own commit, and committed ones that the receiver has not
+// freed, count only against a wider limit.
+bool LinkSender::is_within_limits(size_t byte_count) const {
+  const uint64_t allowed_size = get_allowed_size();
+  const uint64_t end = get_cursor() + byte_count;
+  const uint64_t begin = std::max(peer_committed_, unconfirmed_end_);
+  const uint64_t unreleased_size =
+      end_.is_replicated ? get_cursor() - std::max(begin, released_.get_committed()) : 0;
+  const uint64_t header_size =
       (queued_count_ - committed_count_) * kRecordHeaderSize + kContractedTimeRecordBytes;
-  return get_cursor() + byte_count <=
-         peer_committed_ + header_bytes + std::min(contracted_backlog_, allowed_size_);
+  return (end <= begin + allowed_size + unreleased_size + reserve_.get_size(allowed_size) ||
+          end <= peer_committed_ + header_size + std::min(contracted_backlog_, allowed_size)) &&
+         end - queue_->get_begin() <=
+             kMaxUnfreedFactor * allowed_size + reserve_.get_extension(allowed_size);
 }
 
 uint64_t LinkSender::count_records(uint64_t begin, uint64_t end) const {
@@ -208,6 +254,12 @@ void LinkSender::handle_ack(const LinkAckHeader& header, Ack ack, Time now) {
           now + 2 * (slice_.estimate_rtt(peer_.address) + kMinRetryInterval);
     }
     peer_received_ = std::max(peer_received_, ack.header.received);
+    // Behind a backlog, the packets would have waited without the gap too.
+    if (!ack.ranges.empty() && !has_unsent_bytes(kMaxUnsentBytes)) {
+      const uint64_t end = std::max(stream_.get_next_offset(), ack.header.received);
+      delayed_range_ = {std::min(end - std::min(end, count_delayed_bytes()), ack.header.received),
+                        end};
+    }
     has_peer_answered_ = true;
     unanswered_probe_count_ = 0;
     if (ack.header.received > range_.end) {
@@ -263,7 +315,7 @@ void LinkSender::resolve_foreign_flight(Time now) {
 Time LinkSender::transmit(Time now) {
   reserve_.update_backlog({queue_->get_begin(), get_cursor()}, now);
   const bool is_full =
-      reserve_.update_queue_size(get_cursor() - peer_committed_, allowed_size_, now);
+      reserve_.update_queue_size(get_cursor() - peer_committed_, get_allowed_size(), now);
   full_since_ = is_full ? std::min(full_since_, now) : kNever;
   // The pause of a move adds nothing to a queue that does not drain. Consecutive moves can cause
   // such a stall, so it counts only once they have been postponed for kLinkStallTimeout.
@@ -314,6 +366,7 @@ Time LinkSender::transmit(Time now) {
   if (stream_.transmit(route, limit, now)) {
     counters_.retransmitted_bytes += stream_.take_retransmitted_bytes();
     transmitted_end_ = std::max(transmitted_end_, stream_.get_next_offset());
+    update_slice_backlog();
   }
   query_location(std::max(unanswered_probe_count_, stream_.get_unanswered_probe_count()));
   return std::min({probe_deadline, inherited_range_.deadline, stream_.get_deadline(limit, now)});

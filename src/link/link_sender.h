@@ -29,12 +29,12 @@ class LinkSender {
              std::shared_ptr<SparseQueue> queue);
   LinkSender(const LinkSender&) = delete;
   LinkSender& operator=(const LinkSender&) = delete;
-  ~LinkSender() { slice_.moves.remove_link(end_); }
+  ~LinkSender();
 
   const LinkEnd& get_end() const { return end_; }
   void set_end(const LinkEnd& end);
   void set_retention_limit(uint64_t byte_count) {
-    retention_limit_ = allowed_size_ = byte_count;
+    retention_limit_ = byte_count;
     // The inverse of get_retention_limit().
     stream_.set_max_rate(2 * byte_count);
   }
@@ -67,26 +67,18 @@ class LinkSender {
     }
   }
 
-  // Packets that wait for the sender's own commit, and committed ones that the receiver has not
-  // freed, count only against a wider limit.
   bool can_retain(size_t byte_count) const {
-    const uint64_t end = get_cursor() + byte_count;
-    const uint64_t begin = std::max(peer_committed_, unconfirmed_end_);
-    const uint64_t unreleased_size =
-        end_.is_replicated ? get_cursor() - std::max(begin, released_.get_committed()) : 0;
-    const uint64_t limit = begin + allowed_size_ + unreleased_size;
-    return (end <= limit || end <= limit + reserve_.get_size(allowed_size_) ||
-            is_within_contracted_backlog(byte_count)) &&
-           end - queue_->get_begin() <=
-               kMaxUnfreedFactor * allowed_size_ + reserve_.get_extension(allowed_size_);
+    return queue_->get_bytes().get_size() + byte_count <= kMinRetention ||
+           is_within_limits(byte_count);
   }
-  // Whether a backup that retains this queue too is over its memory capacity. It applies from the
-  // next stage_cursor() on.
+  // Whether a backup that retains this queue too is over its memory capacity.
   void set_backup_over_capacity(bool is_over_capacity) {
     is_backup_over_capacity_ = is_over_capacity;
   }
-  uint64_t get_allowed_size() const { return allowed_size_; }
-  bool is_nearly_full() const { return !can_retain(allowed_size_ / 2); }
+  // The retention limit plus what repairs hold back, within the slice's share of the memory. It is
+  // at least kMinRetention.
+  uint64_t get_allowed_size() const;
+  bool is_nearly_full() const { return !can_retain(get_allowed_size() / 2); }
 
   // More packets than the retention limit are committed and not freed.
   bool is_freeing_overdue() const {
@@ -158,6 +150,8 @@ class LinkSender {
     return std::max(peer_committed_, queue_->get_begin()) >= released_.get_committed();
   }
 
+  // Allows the transmission of the packets below `offset`, whose record has committed.
+  void release_output(uint64_t offset);
   // Holds the packets queued so far until `log_position` commits. An attachment has no log and
   // passes zero to both methods.
   void stage_cursor(uint64_t log_position);
@@ -203,7 +197,13 @@ class LinkSender {
   static_assert(kMaxUnfreedFactor * kMaxRetention + QueueReserve::kMaxExtension <
                 kMaxRetainedBytes);
 
-  bool is_within_contracted_backlog(size_t byte_count) const;
+  bool is_within_limits(size_t byte_count) const;
+  uint64_t count_delayed_bytes() const {
+    return delayed_range_.end -
+           std::clamp(peer_committed_, delayed_range_.begin, delayed_range_.end);
+  }
+  void update_slice_backlog();
+  void add_count_mark();
   uint64_t count_records(uint64_t begin, uint64_t end) const;
   // Returns an unknown location if the forwarding table is as at the last call.
   Location take_peer_change();
@@ -227,9 +227,9 @@ class LinkSender {
   std::shared_ptr<SparseQueue> queue_;
   StreamSender stream_;
   CommitCursor released_;
-  uint64_t retention_limit_ = 0;
-  // The retention limit, or kMinRetention while the switch is out of memory.
-  uint64_t allowed_size_ = 0;
+  uint64_t retention_limit_ = kMinRetention;
+  // This link's part of SliceContext::backlog_size.
+  uint64_t backlog_size_ = 0;
   bool is_backup_over_capacity_ = false;
   QueueReserve reserve_{slice_.moves};
   uint64_t queued_count_ = 0;
@@ -240,6 +240,9 @@ class LinkSender {
   uint64_t peer_committed_;
   // As the receiver in `peer_` has reported.
   uint64_t peer_received_;
+  // Ends at what was transmitted when it last reported a gap, and is as long as what has waited
+  // behind gaps and is not committed.
+  ByteRange delayed_range_;
   // The end of the predecessor's packets.
   uint64_t inherited_end_;
   // The same until the receiver has said how many of them it has committed, and then zero.

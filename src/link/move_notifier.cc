@@ -75,13 +75,9 @@ void MoveNotifier::send_notices(Time now) const {
   for (const LinkEnd* end : ends_) {
     const Location peer = slice_.forwarding.get_location(end->peer_id);
     if (peer.view.epoch != 0 && notified_addresses.insert(peer.address).second) {
-      const MessageWriter writer = slice_.get_writer(peer.address);
-      if (slice_.local.outbox.get_feature_level() >= 3) {
-        writer.send_message(MessageType::kMoveNotice, view_object(notice),
-                            view_object(PauseNotice{compute_lifetime_ms(pause_expiry_)}));
-      } else {
-        writer.send_message(MessageType::kRedirect, view_object(Redirect{}), view_object(notice));
-      }
+      slice_.get_writer(peer.address)
+          .send_message(MessageType::kMoveNotice, view_object(notice),
+                        view_object(PauseNotice{compute_lifetime_ms(pause_expiry_)}));
     }
   }
 }

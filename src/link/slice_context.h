@@ -112,6 +112,8 @@ struct SliceContext {
   // From the latest update of each moving endpoint.
   std::map<EndpointId, std::vector<proto::SiteTraffic>> site_traffic;
   RestartNotices restart_notices;
+  // The untransmitted bytes of all its links, in whole pages. See LinkSender::get_allowed_size().
+  uint64_t backlog_size = 0;
 };
 
 // The traffic counters of one endpoint on one switch.
