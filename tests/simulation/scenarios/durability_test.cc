@@ -365,6 +365,8 @@ void add_spare_link(proto::SliceSpec& spec) {
 void crash_machine_of_both_primaries(Scenario& scenario) {
   scenario.request_move({0, 5, 6}, 1);
   EXPECT_TRUE(scenario.wait_for_move());
+  // The burst overloads the routers, which then log edits for 250 ms.
+  scenario.tenants[0].tenant.send_packets(0, 200, kMaxFrameSize);
   scenario.run_for(100ms);
   scenario.cut_paths(scenario.list_hosts({0}), {&scenario.get_gateway(1)}, 20ms);
   scenario.tenants[0].tenant.send_packets(0, 5, kMaxFrameSize);
@@ -416,6 +418,12 @@ TEST(Retention, RoutersOfALoopDoNotWaitForEachOtherAfterADoubleFault) {
   const RoutingLoopCounts counts = run_double_fault_in_routing_loop(/*omits_cycle_flags=*/false);
   EXPECT_EQ(counts.gap_count, 0);
   EXPECT_EQ(counts.expired_count, 5);
+}
+
+// Without Port.closes_cycle, each router rebuilds its outputs from those of the other, and only
+// kMaxWaitHopCount ends the wait.
+TEST(Retention, RoutersThatWaitForEachOtherSkipAfterADoubleFault) {
+  EXPECT_GT(run_double_fault_in_routing_loop(/*omits_cycle_flags=*/true).gap_count, 0);
 }
 
 // The repair keeps the primary, and hands off before the lost outputs are abandoned.

@@ -16,6 +16,12 @@ ScenarioOptions create_options(size_t router_count) {
       .host_sites = {0, 1, 1, 0, 0, 1, 1, 0, 0, 1, 1}};
 }
 
+// Sends `packet_count` packets at once on two flows. The overloaded routers then log edits.
+void send_bursts(Scenario& scenario, int packet_count) {
+  scenario.mesh_tenants[0].start_flow(0, 2, 9000, 1us, packet_count * 1us);
+  scenario.mesh_tenants[0].start_flow(1, 0, 9000, 1us, packet_count * 1us);
+}
+
 // Returns `wait_time` after the host with `expected_host_index` has started a later term.
 void pause_primary(Scenario& scenario, Duration wait_time, size_t expected_host_index) {
   scenario.start_fault(create_pause(scenario.get_host(0)), 100ms);
@@ -30,8 +36,29 @@ void pause_primary(Scenario& scenario, Duration wait_time, size_t expected_host_
   EXPECT_EQ(scenario.get_vswitch_view().health(), proto::HEALTH_DEGRADED);
 }
 
+// The local backup is elected. The remote one would need seconds for the literals of the backlog.
+TEST(InheritedPins, RingIsProtectedOnceItsBacklogIsDelivered) {
+  ScenarioOptions options = create_options(3);
+  options.host_sites[1] = 0;
+  Scenario scenario(options);
+  scenario.start_fault(create_blocked_egress(scenario.get_gateway(0)), 1s);
+  for (int index = 0; index < 5; ++index) {
+    send_bursts(scenario, 100);
+    scenario.run_for(100ms);
+  }
+  scenario.run_for(100ms);
+  scenario.environment.profile.wan_bytes_per_s = 1'000'000;
+  pause_primary(scenario, 250ms, 1);
+  scenario.run_for(1s);
+  ASSERT_EQ(scenario.mesh_tenants[0].get_pending_byte_count(), 0);
+  EXPECT_EQ(scenario.get_vswitch_view().detail(), "");
+  scenario.expect_no_violation();
+}
+
 TEST(InheritedPins, KeepTheInputForASuccessor) {
   Scenario scenario(create_options(1));
+  send_bursts(scenario, 40);
+  scenario.run_for(20ms);
   scenario.environment.profile.wan_bytes_per_s = 1'000'000;
   scenario.start_fault(create_blocked_egress(scenario.get_gateway(0)), 2s);
   scenario.mesh_tenants[0].start_flow(0, 2, 9000, 200us, 40ms);
