@@ -117,9 +117,3 @@ function(zinnia_add_pytests name)
     zinnia_add_pytest(${name}.${stem} ${test_file})
   endforeach()
 endfunction()
-
-# Makes an upgrade test start from release 0.3.0 instead of 0.2.1.
-function(zinnia_start_from_release_0_3 test_name)
-  set_property(TEST ${test_name} APPEND PROPERTY ENVIRONMENT ZINNIA_PREVIOUS_FEATURE_LEVEL=3
-               ZINNIA_PREVIOUS_BINARY_DIRECTORY=${PROJECT_SOURCE_DIR}/.cache/release-0.3.0/bin)
-endfunction()

@@ -410,7 +410,6 @@ absl::StatusOr<proto::MoveList> ApiClient::list_moves() {
 
 absl::StatusOr<proto::MoveList> ApiClient::find_moves(std::string_view slice, double since_s,
                                                       double until_s) {
-  // A controller of feature level 2 refuses the parameters.
   if (slice.empty() && since_s == 0 && until_s == 0) {
     return list_moves();
   }

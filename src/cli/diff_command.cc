@@ -36,7 +36,6 @@ absl::Status run_diff(const std::vector<std::string>& paths, ApiClient& client, 
     return documents.status();
   }
   Diff output;
-  std::optional<uint32_t> feature_level;
   for (const SliceDocument& document : *documents) {
     const auto plan = check_slice(client, document.spec, /*allows_packet_loss=*/true);
     if (!plan.ok()) {
@@ -49,13 +48,8 @@ absl::Status run_diff(const std::vector<std::string>& paths, ApiClient& client, 
       if (!current.ok()) {
         return current.status();
       }
-      if (!feature_level) {
-        // A tenant may not read the status.
-        feature_level = client.get_status().value_or(proto::ClusterStatus()).feature_level();
-      }
     }
-    Diff::Slice& diff = *output.add_slices() =
-        build_slice_diff(*current, plan->reply, feature_level.value_or(0));
+    Diff::Slice& diff = *output.add_slices() = build_slice_diff(*current, plan->reply);
     if (!plan->packet_loss_cause.empty()) {
       diff.mutable_packets()->set_loss(Diff::LOSS_YES);
       diff.mutable_packets()->add_reasons("`apply` refuses it: " + plan->packet_loss_cause);

@@ -18,8 +18,6 @@ namespace {
 
 using Diff = proto::DiffOutput;
 
-constexpr uint32_t kLinkDrainLevel = 3;
-
 // Distinguishes a removed attachment from a renamed one that takes its name. No name contains it.
 constexpr char kRemovalMark = '\n';
 
@@ -186,7 +184,7 @@ void add_attachment_effects(const proto::SliceView& current, const proto::SliceV
 }
 
 void add_link_effects(const proto::SliceView& current, const proto::SliceSpec& spec,
-                      uint32_t feature_level, Diff::Effect* packets) {
+                      Diff::Effect* packets) {
   for (const proto::LinkSpec& link : current.spec().links()) {
     if (std::ranges::any_of(spec.links(), [&link](const proto::LinkSpec& other) {
           return std::minmax(link.from(), link.to()) == std::minmax(other.from(), other.to());
@@ -194,10 +192,7 @@ void add_link_effects(const proto::SliceView& current, const proto::SliceSpec& s
       continue;
     }
     const std::string subject = fmt::format("link from {} to {}", link.from(), link.to());
-    if (feature_level < kLinkDrainLevel) {
-      add_reason(packets, feature_level == 0 ? Diff::LOSS_UNKNOWN : Diff::LOSS_YES, subject,
-                 fmt::format("its packets are discarded below feature level {}", kLinkDrainLevel));
-    } else if (current.health() != proto::HEALTH_PROTECTED) {
+    if (current.health() != proto::HEALTH_PROTECTED) {
       add_reason(packets, Diff::LOSS_UNKNOWN, subject,
                  "it may not deliver its packets, because the slice is not protected");
     }
@@ -206,8 +201,7 @@ void add_link_effects(const proto::SliceView& current, const proto::SliceSpec& s
 
 }  // namespace
 
-Diff::Slice build_slice_diff(const proto::SliceView& current, const proto::ApplyReply& plan,
-                             uint32_t feature_level) {
+Diff::Slice build_slice_diff(const proto::SliceView& current, const proto::ApplyReply& plan) {
   const proto::SliceSpec& spec = plan.slice().spec();
   Diff::Slice diff;
   diff.set_name(plan.slice().name());
@@ -235,7 +229,7 @@ Diff::Slice build_slice_diff(const proto::SliceView& current, const proto::Apply
   }
   add_log_effects(current.spec(), spec, diff.mutable_state());
   add_attachment_effects(renamed, plan.slice(), diff.mutable_packets());
-  add_link_effects(renamed, spec, feature_level, diff.mutable_packets());
+  add_link_effects(renamed, spec, diff.mutable_packets());
   if (list_stateful_pipelines(current.spec()) != list_stateful_pipelines(spec) ||
       changes_flow_paths(renamed.spec(), spec)) {
     add_reason(diff.mutable_packets(), Diff::LOSS_UNKNOWN, "vswitches",

@@ -7,8 +7,7 @@
 namespace zinnia::cli {
 
 // `plan` is the reply to a dry run, and `current` is empty unless that is an update.
-// `feature_level` is 0 if it is unknown.
 proto::DiffOutput::Slice build_slice_diff(const proto::SliceView& current,
-                                          const proto::ApplyReply& plan, uint32_t feature_level);
+                                          const proto::ApplyReply& plan);
 
 }  // namespace zinnia::cli

@@ -40,19 +40,10 @@ void print_status(const proto::UpgradeStatus& status, Console& console) {
   }
 }
 
-// Controllers before 0.3.0 do not have the routes.
-absl::Status explain_error(const absl::Status& status) {
-  return absl::IsNotFound(status)
-             ? absl::FailedPreconditionError(
-                   "the controller that answered supports only feature level 2: upgrade every "
-                   "controller, or pass an upgraded one in --endpoints")
-             : status;
-}
-
 // A controller of an earlier release takes its own highest level for the target.
 absl::StatusOr<proto::UpgradeStatus> correct_target(absl::StatusOr<proto::UpgradeStatus> status) {
   if (!status.ok()) {
-    return explain_error(status.status());
+    return status;
   }
   const uint32_t answered_level = status->target_level();
   for (const auto* processes : {&status->controllers(), &status->switches()}) {

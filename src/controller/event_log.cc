@@ -109,7 +109,7 @@ void add_attachment_events(const proto::AttachmentRecord& attachment,
         .set_switch_name(spec.gateway());
   }
   auto takeovers = attachment.last_takeovers();
-  // A controller of feature level 2 does not update that list.
+  // A record that release 0.2 has written lacks its last takeover in that list.
   if (attachment.takeover_count() > (takeovers.empty() ? 0 : takeovers.rbegin()->sequence())) {
     proto::AttachmentRecord::Takeover& last = *takeovers.Add();
     last.set_sequence(attachment.takeover_count());

@@ -16,7 +16,7 @@ struct ReplicaProgram {
   FeatureLevel max_feature_level = 0;
 };
 
-// The announcement is a semantic version with build metadata, such as 0.3.0+level3.
+// The announcement is a semantic version with build metadata, such as 0.4.0+level5.
 inline constexpr char kLevelSeparator[] = "+level";
 
 inline std::string format_announcement(const ReplicaProgram& program) {
@@ -27,7 +27,7 @@ inline std::string format_announcement(const ReplicaProgram& program) {
 inline ReplicaProgram parse_announcement(const std::string& text) {
   const std::pair<std::string, std::string> parts = absl::StrSplit(text, kLevelSeparator);
   FeatureLevel level = 0;
-  return {parts.first, absl::SimpleAtoi(parts.second, &level) ? level : 2};
+  return {parts.first, absl::SimpleAtoi(parts.second, &level) ? level : kFirstFeatureLevel};
 }
 
 }  // namespace zinnia

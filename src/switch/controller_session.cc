@@ -3,6 +3,7 @@
 #include <absl/random/random.h>
 #include <spdlog/spdlog.h>
 
+#include "base/feature_level.h"
 #include "base/refusals.h"
 
 namespace zinnia {
@@ -54,6 +55,9 @@ void ControllerSession::handle_message(Bytes bytes) {
       handlers_.on_replaced();
     }
     schedule_reconnect(fmt::format("it refused this switch: {:?}", message.refusal()));
+  } else if (message.feature_level() != 0 && message.feature_level() < kMinFeatureLevel) {
+    // With a registration, the next Hello would make the controller adopt this switch's level.
+    schedule_reconnect(describe_unsupported_level(message.feature_level()));
   } else {
     handlers_.on_message(connection_id_, std::move(message));
   }

@@ -289,7 +289,7 @@ absl::Status GatewayRestart::hand_over(const proto::SavedGateway& saved,
     return status;
   }
   successor_unblocks_sigterm_ = confirmation.unblocks_sigterm();
-  if (const FeatureLevel level = std::max(confirmation.max_feature_level(), kMinFeatureLevel);
+  if (const FeatureLevel level = std::max(confirmation.max_feature_level(), kFirstFeatureLevel);
       level < saved.feature_level()) {
     return absl::FailedPreconditionError(
         fmt::format("the program supports feature levels up to {}, but level {} is active", level,
@@ -342,6 +342,10 @@ void GatewayRestart::take_over(
   proto::SavedGateway saved;
   auto descriptors = channel.receive_message(saved);
   exit_on_error(descriptors.status());
+  if (saved.feature_level() < kMinFeatureLevel) {
+    exit_on_error(absl::FailedPreconditionError(
+        describe_unsupported_level(std::max(saved.feature_level(), kFirstFeatureLevel))));
+  }
   shift_saved_times(saved, read_suspended_time());
   exit_on_error(restore_state(saved, *descriptors));
   proto::RestoreConfirmation confirmation;

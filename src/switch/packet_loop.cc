@@ -76,7 +76,6 @@ PacketLoop::PacketLoop(const SwitchOptions& options, const NodeOptions& node_opt
   if (options.is_gateway) {
     attachment_context_.emplace(poller_, tasks_);
     attachment_context_->vxlan_dscp = options.vxlan_dscp;
-    attachment_context_->get_feature_level = [this] { return node_.get_feature_level(); };
   }
 }
 

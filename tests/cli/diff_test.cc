@@ -48,12 +48,12 @@ TEST(DiffTest, AMemoryLimitThatShortensANatsLogMayLoseState) {
   plan.mutable_slice()->set_generation(1);
   proto::SliceSpec& spec = *plan.mutable_slice()->mutable_spec() = current.spec();
   spec.mutable_limits()->set_memory_bytes(100'000'000);
-  EXPECT_EQ(build_slice_diff(current, plan, 3).state().loss(), Diff::LOSS_NO);
+  EXPECT_EQ(build_slice_diff(current, plan).state().loss(), Diff::LOSS_NO);
   spec.mutable_limits()->set_memory_bytes(1'000'000);
-  EXPECT_EQ(build_slice_diff(current, plan, 3).state().loss(), Diff::LOSS_UNKNOWN);
+  EXPECT_EQ(build_slice_diff(current, plan).state().loss(), Diff::LOSS_UNKNOWN);
 }
 
-TEST(DiffTest, EndingALinkIsLosslessOnlyInAProtectedSliceAtLevel3) {
+TEST(DiffTest, EndingALinkIsLosslessOnlyInAProtectedSlice) {
   proto::SliceView current;
   current.set_health(proto::HEALTH_PROTECTED);
   *current.mutable_spec() = parse_spec("links: [{from: lan, to: a.inside}]");
@@ -61,17 +61,15 @@ TEST(DiffTest, EndingALinkIsLosslessOnlyInAProtectedSliceAtLevel3) {
   plan.set_outcome(proto::ApplyReply::OUTCOME_UPDATED);
   plan.mutable_slice()->set_generation(1);
   *plan.mutable_slice()->mutable_spec() = parse_spec("links: [{from: a.inside, to: lan}]");
-  EXPECT_EQ(build_slice_diff(current, plan, 2).packets().loss(), Diff::LOSS_NO);
+  EXPECT_EQ(build_slice_diff(current, plan).packets().loss(), Diff::LOSS_NO);
   *plan.mutable_slice()->mutable_spec() = parse_spec("links: [{from: lan, to: b.inside}]");
-  EXPECT_EQ(build_slice_diff(current, plan, 3).packets().loss(), Diff::LOSS_NO);
-  EXPECT_EQ(build_slice_diff(current, plan, 2).packets().loss(), Diff::LOSS_YES);
-  EXPECT_EQ(build_slice_diff(current, plan, 0).packets().loss(), Diff::LOSS_UNKNOWN);
+  EXPECT_EQ(build_slice_diff(current, plan).packets().loss(), Diff::LOSS_NO);
   current.set_health(proto::HEALTH_UNAVAILABLE);
-  EXPECT_EQ(build_slice_diff(current, plan, 3).packets().loss(), Diff::LOSS_UNKNOWN);
-  EXPECT_EQ(build_slice_diff(current, plan, 3).state().loss(), Diff::LOSS_NO);
+  EXPECT_EQ(build_slice_diff(current, plan).packets().loss(), Diff::LOSS_UNKNOWN);
+  EXPECT_EQ(build_slice_diff(current, plan).state().loss(), Diff::LOSS_NO);
   // A concurrent update has committed after the dry run.
   current.set_generation(1);
-  EXPECT_EQ(build_slice_diff(current, plan, 3).state().loss(), Diff::LOSS_UNKNOWN);
+  EXPECT_EQ(build_slice_diff(current, plan).state().loss(), Diff::LOSS_UNKNOWN);
 }
 
 // An attachment's ID is the first letter of its TAP device.
@@ -93,7 +91,7 @@ Diff::Loss predict_packet_loss(const std::string& current_text, const std::strin
   proto::ApplyReply plan;
   plan.set_outcome(proto::ApplyReply::OUTCOME_UPDATED);
   *plan.mutable_slice() = build_view(planned_text, 2);
-  return build_slice_diff(build_view(current_text, 1), plan, 4).packets().loss();
+  return build_slice_diff(build_view(current_text, 1), plan).packets().loss();
 }
 
 TEST(DiffTest, TapAttachmentsThatExchangeTheirNamesLoseNothing) {
@@ -118,7 +116,7 @@ TEST(DiffTest, ARemovedAttachmentWhoseNameIsTakenIsListedUnderThatName) {
   *plan.mutable_slice() = build_view("attachments: [{name: wan, tap: {name: a}}]", 2);
   const proto::SliceView current =
       build_view("attachments: [{name: lan, tap: {name: a}}, {name: wan, tap: {name: b}}]", 1);
-  EXPECT_THAT(build_slice_diff(current, plan, 4).packets().reasons(),
+  EXPECT_THAT(build_slice_diff(current, plan).packets().reasons(),
               ElementsAre(testing::StartsWith("attachments[wan]: the gateway closes")));
 }
 

@@ -48,13 +48,6 @@ TEST_F(ProcessMonitorTest, AFirstAnswerOfANewProcessIsARestart) {
   EXPECT_TRUE(poll_restart(former));
 }
 
-TEST_F(ProcessMonitorTest, AControllerOfAnEarlierReleaseRestartsWhenItLosesItsEvents) {
-  const ProcessMonitor::RestartCounts former = monitor.get_restart_counts();
-  add_status("", 0);
-  EXPECT_FALSE(poll_restart(former));
-  EXPECT_TRUE(poll_restart(former));
-}
-
 class SiteRecoveryCommandTest : public CliTest {};
 
 TEST_F(SiteRecoveryCommandTest, ListsTheRecoveredVSwitchesBeforeARefusal) {

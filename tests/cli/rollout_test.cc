@@ -14,12 +14,12 @@ class RolloutTest : public CliTest {
   RolloutTest() {
     options_.command = "true";
     server_.add_reply("GET /v1/operations/1", kSucceeded);
-    server_.add_reply("GET /v1/status", R"({"controller":"c1","quorum":true,
-        "controllers":[{"name":"c1","reachable":true,"version":"0.2.1"}]})");
+    server_.add_reply("GET /v1/status", R"({"controller":"c1","quorum":true,"feature_level":4,
+        "controllers":[{"name":"c1","reachable":true,"version":"0.3.1"}]})");
     server_.add_reply("GET /v1/events?cursor=&limit=1&wait_s=0.000", "{}");
     server_.add_reply("GET /v1/slices", "{}");
     server_.add_reply("GET /v1/switches", R"({"switches":[
-        {"name":"s1","machine":"m1","site":"east","connected":true,"version":"0.3.0"}]})");
+        {"name":"s1","machine":"m1","site":"east","connected":true,"version":"0.3.1"}]})");
   }
 
   // Runs `job` until it ends or reaches the phase whose description is `last_phase`.
@@ -80,22 +80,20 @@ TEST_F(RolloutTest, WaitsForARestartInPlace) {
   const std::string phase = "waiting for its processes";
   ASSERT_EQ(run_job(job, phase), absl::UnavailableError(phase));
   EXPECT_THAT(job.run_step().ToString(), testing::HasSubstr("gw1 has not restarted"));
-  // As from a controller of release 0.3.0.
+  // As while the gateway reconnects.
   view.clear_execution_id();
   EXPECT_THAT(job.run_step().ToString(), testing::HasSubstr("gw1 has not restarted"));
   view.set_execution_id(3);
   EXPECT_EQ(run_job(job), absl::OkStatus());
 }
 
-// OPS-511
-TEST_F(RolloutTest, OmitsAllowUnverifiedForAControllerThatRefusesIt) {
-  server_.add_reply("GET /v1/operations?limit=4294967295", "{}");
-  server_.add_reply(kPost, R"({"error":"allow_unverified: Cannot find field"})", 400);
-  server_.add_reply(kPost, kSucceeded);
-  EXPECT_EQ(run_cli("rollout --exec true --machine m1 --allow-unverified --dry-run"), kExitSuccess)
-      << error_output_;
-  EXPECT_EQ(count_requests(R"("drain":)"), 2);
-  EXPECT_EQ(count_requests("allow_unverified"), 1);
+class OldClusterRolloutTest : public CliTest {};
+
+TEST_F(OldClusterRolloutTest, IsRefusedBeforeAnyWrite) {
+  server_.add_reply("GET /v1/status", R"({"controller":"c1","quorum":true,"feature_level":3})");
+  EXPECT_NE(run_cli("rollout --exec true --all"), kExitSuccess);
+  EXPECT_THAT(error_output_, testing::ContainsRegex("feature level 3.*0.3.1.*upgrade finalize"));
+  EXPECT_THAT(server_.get_routes(), testing::Each("GET /v1/status"));
 }
 
 // OPS-940

@@ -26,7 +26,7 @@ ROOT = pathlib.Path(__file__).resolve().parents[2]
 PROGRAMS = pathlib.Path(sys.argv[1]).resolve()
 PREVIOUS_PROGRAMS = pathlib.Path(os.environ.get("ZINNIA_PREVIOUS_BINARY_DIRECTORY",
                                                 ROOT / ".cache/previous-release/bin"))
-PREVIOUS_LEVEL = int(os.environ.get("ZINNIA_PREVIOUS_FEATURE_LEVEL", 2))
+PREVIOUS_LEVEL = 4
 SCENARIO = ROOT / os.environ.get("ZINNIA_ROLLOUT_SCENARIO", "scenarios/ci/gateway-drain.yaml")
 # Three replicas, a drained machine and a killed one.
 MIN_HOST_COUNT = 5
@@ -150,7 +150,7 @@ class RolloutTest(floating_address_test.SharedSegmentFixture):
 
     def finalize_upgrade(self):
         self.assertEqual(self.cluster.run_cli("upgrade", "status")["active_level"], PREVIOUS_LEVEL)
-        self.assertEqual(self.cluster.run_cli("upgrade", "finalize")["active_level"], 4)
+        self.assertEqual(self.cluster.run_cli("upgrade", "finalize")["active_level"], 5)
 
     @contextlib.contextmanager
     def check_traffic(self):

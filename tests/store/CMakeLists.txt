@@ -1,4 +1,2 @@
 zinnia_add_test(store system zinnia_store zinnia_lab)
 zinnia_add_pytests(store)
-zinnia_add_pytest(store.test_upgrade_from_0_3 ${CMAKE_CURRENT_SOURCE_DIR}/test_upgrade.py)
-zinnia_start_from_release_0_3(store.test_upgrade_from_0_3)

@@ -15,9 +15,6 @@ from controller_group import NAMES, build_faketime_preload, encode_bytes
 from harness import wait_until
 from switch_group import SPARE_NAMES, SWITCH_NAMES, SwitchGroup, build_spec
 
-# Written by version 0.2.0 after moves, a key rotation, a rebuild and a deletion: the data
-# directories of c1 to c3, store.backup, and the API's answers in expected.json.
-RELEASED_DATA = pathlib.Path(__file__).parent / "data-0.2.0.tar.xz"
 PACKET = IP(src="10.0.0.1", dst="192.0.2.1") / UDP(sport=5000, dport=6000)
 
 
@@ -41,43 +38,6 @@ def start_fabric(group):
 
 def list_ids(view):
     return {view["id"], *(endpoint["id"] for endpoint in view["vswitches"] + view["attachments"])}
-
-
-@pytest.mark.parametrize("source", ["store", "backup"])
-def test_data_of_version_0_2_0_opens_and_its_slices_start(group, source):
-    subprocess.run(["tar", "-xf", RELEASED_DATA, "-C", group.directory], check=True)
-    expected = json.loads((group.directory / "expected.json").read_text())
-    if source == "backup":
-        group.restart_with_empty_disks("--store-restore", group.directory / "store.backup")
-    else:
-        group.start_controllers(*NAMES)
-        group.wait_for_voters()
-    group.start_switches(*SWITCH_NAMES)
-    assert len(group.get_resource("slices")["slices"]) == len(expected["slices"])
-    for view in expected["slices"]:
-        actual = group.get_resource(f"slices/{view['name']}")
-        for field in ("id", "generation", "spec"):
-            assert actual[field] == view[field]
-
-    # No gateway shows that the addresses still belong to these slices.
-    def is_waiting_for_apply(name):
-        view = group.get_resource(f"slices/{name}")
-        return (all(vswitch["health"] == "HEALTH_PROTECTED" for vswitch in view["vswitches"])
-                and all("apply the slice again" in attachment["detail"]
-                        for attachment in view["attachments"]))
-
-    wait_until(lambda: all(is_waiting_for_apply(view["name"]) for view in expected["slices"]),
-               "every slice runs and asks for an apply")
-    assert not [path for path in group.directory.iterdir() if path.is_socket()]
-    for view in expected["slices"]:
-        group.apply_slice(view["spec"])
-        group.wait_for_health(view["name"])
-    assert [(view["id"], view["state"]) for view in group.get_resource("operations")["operations"]
-            ] == [(view["id"], view["state"]) for view in expected["operations"]]
-    assert group.get_resource("slices/fixed/keys")["accepted_key_ids"] == [2]
-    wan, lan = map(group.connect_client, ("fixed-wan", "fixed-lan"))
-    lan.send_packets(PACKET)
-    wan.expect_packets(PACKET)
 
 
 def test_restore_keeps_a_reassigned_socket_and_a_rotated_key(fabric):

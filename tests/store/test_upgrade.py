@@ -1,12 +1,12 @@
-"""Upgrades from the real programs of an earlier release, as in docs/upgrades.md."""
+"""Upgrades from the real programs of the previous release, as in docs/upgrades.md."""
 
 import contextlib
 import json
-import os
 import pathlib
 import shutil
 import subprocess
 import tempfile
+import time
 import types
 
 import pytest
@@ -15,68 +15,18 @@ from controller_group import NAMES, PROGRAMS
 from harness import wait_until
 from nat_support import HOST, POOL, SERVER, make_udp, open_udp_flow
 from routing_support import make_routed_spec
-from switch_group import SWITCH_NAMES, SwitchGroup, build_spec
+from switch_group import SWITCH_NAMES, build_spec
 from test_live_updates import run_streams
+from upgrade_group import PREVIOUS_PROGRAMS, UpgradeGroup
 
 ROOT = pathlib.Path(__file__).parents[2]
-PREVIOUS_PROGRAMS = pathlib.Path(os.environ.get("ZINNIA_PREVIOUS_BINARY_DIRECTORY",
-                                                ROOT / ".cache/previous-release/bin"))
-# The highest feature levels of those programs and of the present ones.
-PREVIOUS_LEVEL = int(os.environ.get("ZINNIA_PREVIOUS_FEATURE_LEVEL", 2))
-LEVEL = 4
+# The highest feature levels of the previous release and of the present one.
+PREVIOUS_LEVEL = 4
+LEVEL = 5
 FLOW_COUNT = 50
 
 
-class UpgradeGroup(SwitchGroup):
-    """Each process starts through its own symbolic link to the programs of one release."""
-
-    def get_program_directory(self, name):
-        return self.directory / f"{name}-programs"
-
-    def install_programs(self, programs, *names):
-        for name in names:
-            self.get_program_directory(name).unlink(missing_ok=True)
-            self.get_program_directory(name).symlink_to(programs)
-
-    def restart_in_place(self, name):
-        return subprocess.run([self.get_program_directory(name) / "zinnia-switch", "--restart",
-                               str(self.switches[name].pid)], stderr=subprocess.PIPE, text=True,
-                              check=False)
-
-    def wait_for_protection(self):
-        def is_protected(name):
-            status = json.loads(self.send_request(name, "api", "/v1/status") or "{}")
-            return status.get("quorum") and not status["active_move_count"] and (
-                status["protected_vswitch_count"] == status["vswitch_count"])
-
-        self.wait_for_switches()
-        wait_until(lambda: all(map(is_protected, NAMES)), "every vswitch protected")
-
-    def wait_for_registration(self, name):
-        program = self.get_program_directory(name) / "zinnia-switch"
-        version = subprocess.check_output([program, "--version"], text=True).split()[-1]
-        wait_until(lambda: self.get_resource(f"switches/{name}")["version"] == version,
-                   f"{name} registered with version {version}")
-
-    def replace_processes(self, programs, *names):
-        for name in names:
-            self.install_programs(programs, name)
-            if name in NAMES:
-                self.stop_controllers(name)
-                self.start_controller(name)
-                self.wait_for_voters()
-            elif name.startswith("gw"):
-                result = self.restart_in_place(name)
-                assert result.returncode == 0, result.stderr
-                self.wait_for_registration(name)
-            else:
-                self.run_command("drain", name)
-                self.stop_switches(name)
-                self.start_switches(name)
-                self.wait_for_registration(name)
-                self.run_command("uncordon", name)
-            self.wait_for_protection()
-
+class FailoverGroup(UpgradeGroup):
     def move_slices(self, primary, *backups):
         for name in ("nat", "chain", "routed"):
             self.run_command("move", name, "--to", primary, "--backups", ",".join(backups))
@@ -103,7 +53,7 @@ def check_previous_programs():
 def create_group():
     # The paths of pytest's own directories can exceed the size limit of a Unix socket address.
     with tempfile.TemporaryDirectory(prefix="zinnia-") as directory:
-        with UpgradeGroup(pathlib.Path(directory)) as group:
+        with FailoverGroup(pathlib.Path(directory)) as group:
             yield group
 
 
@@ -203,6 +153,52 @@ def test_a_new_cluster_starts_at_the_highest_level(group, capfd):
                "s1 logs its refusal")
     status = json.loads(group.run_command("upgrade", "status", "-o", "json"))
     assert (status["active_level"], status["switches"]) == (LEVEL, [])
+
+
+def test_a_running_cluster_below_the_previous_level_is_refused_unchanged(group, capfd):
+    step = "install release 0.3.1 everywhere and run its `zinnia upgrade finalize`"
+    subprocess.run(["tar", "-xf", ROOT / "tests/store/data-0.3.0.tar.xz", "-C", group.directory],
+                   check=True)
+    group.install_programs(PREVIOUS_PROGRAMS, *NAMES, *SWITCH_NAMES)
+    group.start_controllers(*NAMES)
+    group.start_switches(*SWITCH_NAMES)
+    group.wait_for_voters()
+    group.wait_for_switches()
+    group.run_command("release", "_unknown")
+    group.apply_slice(build_spec("chain", "chain-lan"))
+
+    def wait_for_refusal(description):
+        wait_until(lambda: step in capfd.readouterr().err, description)
+
+    with run_streams(*map(group.connect_client, ("chain-lan", "chain-wan")), HOST, SERVER):
+        with pytest.raises(subprocess.CalledProcessError):
+            group.run_command("rollout", "--all", "--exec", "true")
+        wait_for_refusal("the rollout's refusal")
+
+        group.install_programs(PROGRAMS, "gw1", "s5", *NAMES)
+        assert group.restart_in_place("gw1").returncode != 0
+        wait_for_refusal("the gateway's refusal")
+        group.start_switches("s5")
+        wait_for_refusal("the switch's refusal")
+        group.stop_switches("s5")
+
+        for name in NAMES:
+            group.stop_controllers(name)
+            group.start_controller(name)
+            group.wait_for_voters()
+        # Exceeds the time after which the controllers raise the store of a stopped cluster.
+        time.sleep(6)
+        assert step in group.send_request("c1", "api", "/v1/status")
+        assert group.get_upgrade_status()["active_level"] == 3
+
+        group.install_programs(PREVIOUS_PROGRAMS, *NAMES)
+        group.stop_controllers(*NAMES)
+        group.start_controllers(*NAMES)
+        group.wait_for_voters()
+        group.wait_for_switches()
+        assert group.send_request("c1", "api", "/v1/upgrade/finalize", {})
+        wait_until(lambda: group.get_upgrade_status()["active_level"] == PREVIOUS_LEVEL, "level 4")
+        group.replace_processes(PROGRAMS, "c1", "gw1")
 
 
 def test_the_rolling_restart_scenario_passes_as_an_upgrade(tmp_path):

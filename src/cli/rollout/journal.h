@@ -12,7 +12,7 @@ namespace zinnia::cli {
 
 // The claims and the progress of all rollouts, in the controllers' store. Each record is an empty
 // `configure` operation whose idempotency key is rollout/PLAN/RUN/SEQUENCE/TYPE/SUBJECT, because a
-// rollout must work with controllers of feature level 2. See journal/rollouts.md.
+// rollout must work with controllers of the previous release. See journal/rollouts.md.
 //
 // A run writes its claim and then reads all records. Of two runs that do so, at least one sees the
 // other's claim.

@@ -15,7 +15,7 @@ using Operation = proto::OperationView;
 // A drain tries each target of an attachment once, so an unrelated failover can fail it.
 constexpr uint32_t kMaxDrainAttempts = 3;
 
-// A controller up to release 0.3.0 reports no execution ID.
+// A switch that is not connected has no execution ID.
 bool has_other_execution(const proto::SwitchView& view, const proto::SwitchView& former) {
   return view.version() != former.version() ||
          (view.has_execution_id() && former.has_execution_id() &&
@@ -34,15 +34,6 @@ std::optional<proto::OperationRequest> RolloutContext::make_drain_request(
   *request.mutable_drain() = options.drain;
   request.mutable_drain()->mutable_of()->set_machine(machine.name);
   return request;
-}
-
-absl::StatusOr<Operation> RolloutContext::start_drain(proto::OperationRequest request) const {
-  absl::StatusOr<Operation> operation = client.start_operation(request);
-  if (!absl::IsInvalidArgument(operation.status()) || !request.drain().allow_unverified()) {
-    return operation;
-  }
-  request.mutable_drain()->clear_allow_unverified();
-  return client.start_operation(request);
 }
 
 MachineJob::MachineJob(RolloutContext& context, Machine machine, EarlierCordons cordons)
@@ -90,7 +81,7 @@ absl::Status MachineJob::run_step() {
 
 absl::Status MachineJob::drain_machine() {
   if (drain_id_ == 0 && drain_request_.has_value()) {
-    const absl::StatusOr<Operation> operation = context_.start_drain(*drain_request_);
+    const absl::StatusOr<Operation> operation = context_.client.start_operation(*drain_request_);
     if (!operation.ok()) {
       return operation.status();
     }
@@ -199,16 +190,7 @@ absl::Status MachineJob::uncordon_machine() {
   proto::OperationRequest request;
   request.mutable_uncordon()->set_machine(machine_.name);
   request.set_keeps_switch_cordons(!cordons_.switches.empty());
-  absl::Status status = context_.client.start_operation(request).status();
-  // A controller up to release 0.3.0, as in a rollback, can only lift all cordons of the machine.
-  if (absl::IsInvalidArgument(status) && request.keeps_switch_cordons()) {
-    request.clear_keeps_switch_cordons();
-    status = context_.client.start_operation(request).status();
-    for (const std::string& name : cordons_.switches) {
-      request.mutable_cordon()->set_name(name);
-      status.Update(context_.client.start_operation(request).status());
-    }
-  }
+  const absl::Status status = context_.client.start_operation(request).status();
   // The drain of an interrupted run may still be running.
   return absl::IsFailedPrecondition(status) ? absl::UnavailableError(status.message()) : status;
 }

@@ -11,8 +11,6 @@ namespace zinnia::cli {
 struct RolloutContext {
   // Returns nullopt for a machine that needs no drain.
   std::optional<proto::OperationRequest> make_drain_request(const Machine& machine) const;
-  // Omits `allow_unverified` if the controller refuses it, as one of release 0.2.1 does.
-  absl::StatusOr<proto::OperationView> start_drain(proto::OperationRequest request) const;
 
   const RolloutOptions& options;
   ApiClient& client;

@@ -12,7 +12,6 @@ namespace {
 // Exceeds the time for which a status request waits for a quorum.
 constexpr Duration kRequestTimeout = 3s;
 constexpr uint64_t kEventPageSize = 10'000;
-constexpr int kRepeatedEventCount = 100;
 
 }  // namespace
 
@@ -53,19 +52,10 @@ void ProcessMonitor::record_answer(const Answer& answer, Endpoint& endpoint) {
   ControllerProcess& process =
       controller_processes_.try_emplace(answer.controller, answer.process).first->second;
   if (process.incarnation != answer.process.incarnation ||
-      (!is_first && answer.events.incomplete())) {
-    ++restart_counts_.controllers[answer.controller];
-  }
-  if (process.incarnation != answer.process.incarnation ||
       answer.process.start_time < process.start_time) {
     process = answer.process;
   }
-  if (is_first || answer.events.incomplete()) {
-    endpoint.cursor = answer.events.next_cursor();
-  } else if (const int count = answer.events.events_size(); count > kRepeatedEventCount) {
-    const std::string& cursor = answer.events.events(count - kRepeatedEventCount).cursor();
-    endpoint.cursor = cursor != answer.events.next_cursor() ? cursor : endpoint.cursor;
-  }
+  endpoint.cursor = answer.events.next_cursor();
 }
 
 ProcessMonitor::RestartCounts ProcessMonitor::get_restart_counts() const {
@@ -77,14 +67,7 @@ ProcessMonitor::RestartCounts ProcessMonitor::get_restart_counts() const {
 bool ProcessMonitor::has_controller_restarted(const std::string& name,
                                               const RestartCounts& former) const {
   const auto process = controller_processes_.find(name);
-  if (process != controller_processes_.end() && !process->second.incarnation.empty()) {
-    return process->second.start_time > former.time;
-  }
-  const auto get_count = [&](const RestartCounts& counts) {
-    const auto count = counts.controllers.find(name);
-    return count != counts.controllers.end() ? count->second : 0;
-  };
-  return get_count(restart_counts_) != get_count(former);
+  return process != controller_processes_.end() && process->second.start_time > former.time;
 }
 
 void ProcessMonitor::poll_endpoints() {

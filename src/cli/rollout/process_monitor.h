@@ -16,9 +16,6 @@ class ProcessMonitor {
  public:
   // By name. A count differs after a write to the store and a later restart of the process.
   struct RestartCounts {
-    // Controllers up to release 0.3.0 report no start time. They count when they replace a later
-    // release or lose their earlier events.
-    std::map<std::string, size_t> controllers;
     std::map<std::string, size_t> switches;
     // When the counts were read.
     Time time{};
@@ -41,8 +38,6 @@ class ProcessMonitor {
     explicit Endpoint(const ApiClientOptions& options) : client(options) {}
 
     ApiClient client;
-    // It stays behind the last event, and so precedes the revision that a restarted controller
-    // loads.
     std::string cursor;
   };
   struct ControllerProcess {

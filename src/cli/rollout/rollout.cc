@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/feature_level.h"
 #include "base/sort_by_key.h"
 #include "cli/format.h"
 #include "cli/rollout/machine_job.h"
@@ -31,6 +32,14 @@ absl::Status add_machine_name(const std::string& name, const absl::Status& statu
   return {status.code(), fmt::format("machine {}: {}", name, std::string(status.message()))};
 }
 
+absl::Status check_active_level(const proto::ClusterStatus& cluster) {
+  // A controller of release 0.2 reports no level.
+  const FeatureLevel level = std::max(cluster.feature_level(), kFirstFeatureLevel);
+  return level < kMinFeatureLevel && !cluster.is_loading_store()
+             ? absl::FailedPreconditionError(describe_unsupported_level(level))
+             : absl::OkStatus();
+}
+
 class Rollout {
  public:
   Rollout(const RolloutOptions& options, ApiClient& client, Console& console)
@@ -38,7 +47,8 @@ class Rollout {
 
   absl::Status prepare_plan() {
     const absl::StatusOr<proto::ClusterStatus> cluster = context_.client.get_status();
-    absl::Status status = cluster.ok() ? read_cluster() : cluster.status();
+    absl::Status status = cluster.ok() ? check_active_level(*cluster) : cluster.status();
+    status = status.ok() ? read_cluster() : status;
     if (!status.ok()) {
       return status;
     }
@@ -260,19 +270,19 @@ class Rollout {
     if (!status.ok() || !request.has_value()) {
       return status;
     }
-    // Controllers of release 0.2.1 have no reservations.
-    if (const proto::ReservationList list =
-            machine.gateways.empty()
-                ? proto::ReservationList()
-                : context_.client.list_reservations().value_or(proto::ReservationList());
-        std::ranges::count(list.reservations(), "_unknown", &proto::ReservationView::slice) != 0) {
+    const absl::StatusOr<proto::ReservationList> list =
+        machine.gateways.empty() ? proto::ReservationList() : context_.client.list_reservations();
+    if (!list.ok()) {
+      return list.status();
+    }
+    if (std::ranges::count(list->reservations(), "_unknown", &proto::ReservationView::slice) != 0) {
       return absl::FailedPreconditionError(
           "the store was restored, so its gateways may be refused after their restart; once no "
           "former tenant can send to an address that it has given up since the backup, run `zinnia "
           "release _unknown`");
     }
     request->set_dry_run(true);
-    const absl::StatusOr<proto::OperationView> plan = context_.start_drain(*request);
+    const absl::StatusOr<proto::OperationView> plan = context_.client.start_operation(*request);
     if (!plan.ok()) {
       return plan.status();
     }
@@ -297,7 +307,7 @@ class Rollout {
           is_earlier(true, RolloutJournal::kCordoned, view.name())) {
         cordons.switches.insert(view.name());
         status.Update(journal_.write_record(RolloutJournal::kCordoned, view.name()));
-        lacks_machine_cordon = view.has_is_machine_cordoned() && !view.is_machine_cordoned();
+        lacks_machine_cordon = !view.is_machine_cordoned();
       }
     }
     if (!cordons.switches.empty() &&

@@ -10,7 +10,6 @@
 #include <optional>
 #include <thread>
 
-#include "base/feature_level.h"
 #include "gateway/port/underlay/arrival_filter.h"
 #include "gateway/port/underlay/egress_window.h"
 #include "gateway/port/underlay/gso_monitor.h"
@@ -143,7 +142,6 @@ class AttachmentContext {
   TaskQueue& tasks;
   // See SwitchOptions.
   std::optional<uint8_t> vxlan_dscp;
-  std::function<FeatureLevel()> get_feature_level = [] { return kMaxFeatureLevel; };
   // Scratch space, valid within one handler or one write.
   ByteVector buffer = ByteVector(kAttachmentBufferSize);
   ByteVector records;

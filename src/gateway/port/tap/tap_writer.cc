@@ -8,8 +8,6 @@
 namespace zinnia {
 namespace {
 
-// An earlier release, which a restart in place can return to, drops what a full buffer refuses.
-constexpr FeatureLevel kTapBackpressureLevel = 4;
 // About 110 packets of 1,500 bytes, or 300 small ones. Linux's default queue has 1,000.
 constexpr int kBufferSize = 256 * 1024;
 // EPOLLOUT needs a half-empty buffer, and a device that is up.
@@ -68,9 +66,7 @@ Bytes TapWriter::write_packets(Bytes records) {
 }
 
 void TapWriter::update_buffer_size(Time now) {
-  const int size = context_.get_feature_level() >= kTapBackpressureLevel && now >= unlimited_until_
-                       ? kBufferSize
-                       : kUnlimitedBufferSize;
+  const int size = now >= unlimited_until_ ? kBufferSize : kUnlimitedBufferSize;
   if (std::exchange(buffer_size_, size) != size) {
     device_handlers_.set_buffer_size(size);
   }

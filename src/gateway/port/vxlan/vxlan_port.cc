@@ -441,11 +441,6 @@ void VxlanSocket::handle_invalid_packet(Address source, Bytes datagram) {
 }
 
 void VxlanSocket::receive_packets(VxlanQueues::Queue& queue) {
-  // After a rollback, a program of level 2 would take this control message for IP_PKTINFO.
-  if (!queue.reports_traffic_class && context_.get_feature_level() >= 3) {
-    queue.reports_traffic_class =
-        set_socket_option(queue.socket.get_descriptor(), IPPROTO_IP, IP_RECVTOS, 1);
-  }
   ByteVector& records = context_.records;
   records.clear();
   VxlanPort* owner = nullptr;

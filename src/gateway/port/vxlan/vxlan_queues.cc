@@ -8,6 +8,7 @@ namespace {
 
 void set_queue_options(VxlanQueues::Queue& queue) {
   set_socket_option(queue.socket.get_descriptor(), IPPROTO_IP, IP_PKTINFO, 1);
+  set_socket_option(queue.socket.get_descriptor(), IPPROTO_IP, IP_RECVTOS, 1);
   queue.has_gro = !queue.socket.disable_gro();
 }
 

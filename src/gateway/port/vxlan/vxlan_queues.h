@@ -44,7 +44,6 @@ class VxlanQueues {
     std::optional<Barrier> older_input;
     // A socket that an earlier release has opened keeps GRO until it is first empty.
     bool has_gro = true;
-    bool reports_traffic_class = false;
     uint64_t overflow_count = 0;
     // Grows no faster than reads reduce TunnelSocket::read_receive_queue_size().
     uint64_t read_position = 0;
