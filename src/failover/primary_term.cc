@@ -54,11 +54,19 @@ PrimaryTerm::PrimaryTerm(const VSwitchContext& context, const DesiredVSwitch& de
     : context_(context),
       desired_(desired),
       log_(log),
-      header_{context.id, 0, replica_set.members(0).replica_id(),
-              View{replica_set.epoch(), replica_set.term()}},
       is_sole_member_(replica_set.members_size() == 1),
       primary_(std::move(primary)),
-      shipper_(std::make_unique<LogShipper>(context, header_.from_replica, log, header_.view)),
+      shipper_(std::make_unique<LogShipper>(context, replica_set.members(0).replica_id(), log,
+                                            View{replica_set.epoch(), replica_set.term()})),
+      turn_(
+          context.slice.local.scheduler, Priority::kForeground,
+          bind_work<&PrimaryTerm::run_turn, &PrimaryTerm::has_due_turn, &PrimaryTerm::check_state>(
+              *this),
+          &context.slice.tasks),
+      transmission_(
+          context.slice.local.scheduler, Priority::kSend,
+          bind_work<&PrimaryTerm::transmit_streams, &PrimaryTerm::has_due_transmission>(*this)),
+      header_{context.id, 0, replica_set.members(0).replica_id(), shipper_->get_view()},
       transfer_(context, header_, log, last_series_),
       start_time_(now) {
   if (primary_ == nullptr) {
@@ -82,6 +90,9 @@ PrimaryTerm::PrimaryTerm(const VSwitchContext& context, const DesiredVSwitch& de
   add_remote_followers(begin, now);
   apply_instructions(now);
   drain_closing_links(now);
+  update_term_end();
+  schedule_work(now);
+  transmission_.enqueue_work();
 }
 
 std::vector<Address> PrimaryTerm::list_holders() const {
@@ -287,31 +298,6 @@ void PrimaryTerm::apply_instructions(Time now) {
   }
 }
 
-void PrimaryTerm::handle_log_ack(const LogAckHeader& header, const Ack& ack, Time now) {
-  const uint64_t former_position = shipper_->get_commit_position();
-  shipper_->handle_ack(header, ack, now);
-  primary_->set_backup_over_capacity(shipper_->has_voter_over_capacity());
-  if (config_deadline_ != kNever && have_followers_compiled(context_.desired_config_version)) {
-    context_.control_task.wake();
-  }
-  const uint64_t position = shipper_->get_commit_position();
-  if (position == former_position) {
-    return;
-  }
-  if (former_position == 0) {
-    handoff_pause_ = handoff_time_ == kNever ? Duration{} : now - handoff_time_;
-    context_.control_task.wake();
-  }
-  primary_->commit(position);
-  log_.commit_records(position);
-}
-
-void PrimaryTerm::handle_link_message(const LinkMessage& message, Time now) {
-  if (!is_sole_member_) {
-    primary_->handle_message(message, now);
-  }
-}
-
 void PrimaryTerm::handle_gateway_message(const proto::GatewayMessage& message, Time now) {
   if (!message.has_lane_report()) {
     arbiter_.handle_message(message, now);
@@ -329,14 +315,6 @@ void PrimaryTerm::handle_check_reply(const ReplicaHeader& header, ByteReader rea
       }
     }
   }
-}
-
-bool PrimaryTerm::takes_input(Time now) const {
-  if (log_.get_undecided_handoff() != nullptr || transfer_.get_successor_id() != 0 ||
-      !shipper_->has_capacity()) {
-    return false;
-  }
-  return !shipper_->is_commit_overdue(now);
 }
 
 void PrimaryTerm::run_handoff_gate(HandoffGate* gate, Time now) {
@@ -375,27 +353,22 @@ void PrimaryTerm::relay_input(const proto::ReplicaSet& next_set) {
 }
 
 Time PrimaryTerm::advance_bucket_transfer(Time now) {
-  return primary_->has_transfer() && log_.get_undecided_handoff() == nullptr &&
-                 transfer_.get_successor_id() == 0
+  return primary_->has_transfer() && !is_log_ended()
              ? primary_->advance_transfer(lane_arbiter_.are_markers_confirmed(), now)
              : kNever;
+}
+
+void PrimaryTerm::update_term_end() {
+  turn_.set_hold(TurnHold::kEndOfLog, is_log_ended());
+  is_ending_ = is_log_ended() || is_sole_member_ || (gate_ != nullptr && gate_->is_armed());
 }
 
 Time PrimaryTerm::run(Time now) {
   if (log_.get_undecided_handoff() == nullptr) {
     primary_->follow_peers(now);
   }
-  lane_arbiter_.detect_pause(*primary_, now);
-  // A source without its state must process no packet before it has logged that.
-  Time transfer_deadline = advance_bucket_transfer(now);
-  if (primary_->get_input_deadline() <= now && takes_input(now)) {
-    if (!primary_->is_settled()) {
-      primary_->pace_literals(shipper_->get_slowest_position());
-    }
-    primary_->limit_literals(shipper_->get_validated_window(), shipper_->has_unsent_log());
-    primary_->process_input(now);
-    transfer_deadline = advance_bucket_transfer(now);
-  }
+  const Time transfer_deadline = advance_bucket_transfer(now);
+  const Time output_deadline = primary_->restore_outputs(now);
   if (gate_ != nullptr) {
     context_.slice.moves.report_move();
   }
@@ -404,27 +377,28 @@ Time PrimaryTerm::run(Time now) {
     run_handoff_gate(resumption_gate_.get(), now);
     log_.commit_records(log_.get_position());
   }
-  // A survivor keeps its log for the fenced members, which may return at any time.
-  if (!is_sole_member_ || log_.get_bytes().get_size() > kMaxLogTail / 2) {
-    shipper_->trim_log();
-  }
   shipper_->set_distant_learners_held(gate_ != nullptr && gate_->may_congest_paths());
-  const Time log_deadline = shipper_->transmit(now);
-  const Time link_deadline = primary_->transmit(now);
   if (had_unprotected_outputs_ != primary_->has_unprotected_outputs()) {
     had_unprotected_outputs_ = !had_unprotected_outputs_;
     context_.control_task.wake();
   }
-  if (const proto::Handoff* handoff = log_.get_undecided_handoff()) {
-    relay_input(handoff->replica_set());
-  }
-  return std::min({log_deadline, link_deadline, transfer_deadline,
-                   takes_input(now) ? primary_->get_input_deadline() : kNever});
+  update_term_end();
+  schedule_turn(now);
+  transmission_.enqueue_work();
+  return std::min(transfer_deadline, output_deadline);
 }
 
 Time PrimaryTerm::run_control(Time now) {
-  apply_instructions(now);
+  const Time deadline = run_control_steps(now);
+  update_term_end();
+  schedule_turn(now);
+  transmission_.enqueue_work();
   context_.task.wake();
+  return deadline;
+}
+
+Time PrimaryTerm::run_control_steps(Time now) {
+  apply_instructions(now);
   log_gateway_inputs(now);
   const Time backup_deadline = check_only_backup(now);
   const Time drain_deadline = drain_closing_links(now);
@@ -552,8 +526,7 @@ void PrimaryTerm::add_status(proto::ReplicaStatus& status) const {
 }
 
 void PrimaryTerm::list_hot_members(WorkingSet& set) const {
-  set.add_members(*this, gate_);
-  transfer_.list_hot_members(set);
+  set.add_members(*this, transmission_);
   set.add_owned(shipper_);
   set.add_owned(primary_);
 }

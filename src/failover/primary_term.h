@@ -11,6 +11,9 @@ namespace zinnia {
 
 // What a replica does during one term as the primary: it commits its log, follows the controller's
 // instructions, and prepares a handoff or a transfer. Replica ends the term.
+//
+// A packet needs only two work items, which its messages enqueue: a turn, and the transmission of
+// the log and the links. See journal/turns-on-events.md.
 class PrimaryTerm {
  public:
   // `replica_set` has the term, and this replica as its first member. `primary` continues from the
@@ -24,7 +27,9 @@ class PrimaryTerm {
   void handle_check_reply(const ReplicaHeader& header, ByteReader reader);
   void handle_gateway_message(const proto::GatewayMessage& message, Time now);
 
-  // Both return the next deadline. run() handles packets and the log.
+  // Both return the next deadline. run() has the steps that wait for the log or for the links:
+  // those of a handoff, a bucket transfer and a recovery. Only while there is one does each event
+  // wake it.
   Time run(Time now);
   Time run_control(Time now);
 
@@ -32,10 +37,7 @@ class PrimaryTerm {
   ReplicaId get_ready_successor_id() const;
 
   // False for a survivor, and while a handoff or a transfer awaits the end of the log.
-  bool may_append_barrier() const {
-    return !is_sole_member_ && log_.get_undecided_handoff() == nullptr &&
-           transfer_.get_successor_id() == 0;
-  }
+  bool may_append_barrier() const { return !is_sole_member_ && !is_log_ended(); }
 
   // Whether the only backup is so lossy that commits stall. Its replacement then needs a recovery,
   // because a repair would wait for several commits.
@@ -54,6 +56,35 @@ class PrimaryTerm {
   void list_hot_members(WorkingSet& set) const;
 
  private:
+  // Why no turn runs.
+  enum class TurnHold {
+    // No record may follow an undecided handoff, or precede the successor's term.
+    kEndOfLog,
+    // The log waits for its path or for a late commit.
+    kLogBacklog
+  };
+
+  Time run_turn(Time now);
+  Time transmit_streams(Time now);
+  Time transmit_log(Time now);
+  bool is_turn_queued() const { return turn_.is_queued() && !turn_.is_held(); }
+  // Enqueues what the last event has made due, except the transmission.
+  void schedule_work(Time now);
+  void schedule_turn(Time now);
+  bool has_log_capacity(Time now) const {
+    return shipper_->has_capacity() && !shipper_->is_commit_overdue(now);
+  }
+  bool is_log_ended() const {
+    return log_.get_undecided_handoff() != nullptr || transfer_.get_successor_id() != 0;
+  }
+  // Call after each step that may start or end the term's end.
+  void update_term_end();
+  // For Scheduler::check_work().
+  bool has_due_turn(Time now) const { return primary_->has_due_turn(now); }
+  bool has_due_transmission(Time now) const;
+  absl::Status check_state(Time now) const;
+
+  Time run_control_steps(Time now);
   void apply_instructions(Time now);
   bool have_followers_compiled(uint64_t config_version) const;
   void update_config(Time now);
@@ -72,26 +103,31 @@ class PrimaryTerm {
   // Returns the next deadline.
   Time check_only_backup(Time now);
   Time advance_bucket_transfer(Time now);
-  bool takes_input(Time now) const;
   void run_handoff_gate(HandoffGate* gate, Time now);
   void relay_input(const proto::ReplicaSet& next_set);
 
   const VSwitchContext& context_;
   const DesiredVSwitch& desired_;
   ReplicaLog& log_;
-  // Without an addressee.
-  ReplicaHeader header_;
   // The survivor of a recovery without a majority.
   bool is_sole_member_;
-  bool has_settled_ = false;
-  bool had_unprotected_outputs_ = false;
+  // The next event may end the term, or bring its end closer.
+  bool is_ending_ = false;
+  // A turn has run since the last transmission.
+  bool follows_turn_ = false;
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<LogShipper> shipper_;
-  // For Placement.resumption_set.
-  std::unique_ptr<HandoffGate> resumption_gate_;
   std::unique_ptr<HandoffGate> gate_;
   // When a configuration that waits for the followers is applied regardless, or kNever.
   Time config_deadline_ = kNever;
+  WorkItem turn_;
+  WorkItem transmission_;
+  // Without an addressee.
+  ReplicaHeader header_;
+  bool has_settled_ = false;
+  bool had_unprotected_outputs_ = false;
+  // For Placement.resumption_set.
+  std::unique_ptr<HandoffGate> resumption_gate_;
   Time heartbeat_time_{};
   // When is_backup_stalled() ends, unless another commit is late.
   Time stall_expiry_ = kNever;

@@ -34,16 +34,15 @@ uint64_t LinkSet::count_retained_bytes(uint32_t port) const {
   return byte_count;
 }
 
-LinkPointers LinkSet::take_links() { return std::exchange(*this, {}).links_; }
-
-Link& LinkSet::add_link(uint32_t port, std::unique_ptr<Link> link, bool is_sibling) {
-  port_count_ = is_sibling ? port : port + 1;
+Link& LinkSet::add_link(const Entry& entry, std::unique_ptr<Link> link) {
+  port_count_ = entry.is_sibling ? entry.port : entry.port + 1;
   const auto index = static_cast<uint32_t>(links_.size());
-  groups_.resize(port + 1, {index, index});
+  groups_.resize(entry.port + 1, {index, index});
   ++groups_.back().end;
-  entries_.push_back({link->get_end().link_id, port});
-  links_.push_back(std::move(link));
-  return activate_link(index);
+  entries_.push_back(entry);
+  readable_links_.insert(index);
+  changed_links_.insert(index);
+  return *links_.emplace_back(std::move(link));
 }
 
 void LinkSet::set_shard_selector(uint32_t port, ShardSelector selector) {

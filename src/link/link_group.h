@@ -3,6 +3,7 @@
 // A *port* is what the functions and the configuration see. Its peer may be a group of endpoints,
 // and the port then has one *link* to each member. See journal/link-groups.md.
 
+#include "base/index_set.h"
 #include "link/lane_selector.h"
 #include "link/link.h"
 #include "shard/shard_map.h"
@@ -30,10 +31,20 @@ struct LinkGroup {
   uint32_t select_link(Bytes frame) const;
 };
 
-// The links of one endpoint, ordered by port. A turn visits only the *active* ones, so whoever
-// changes a link must activate it.
+// The links of one endpoint, ordered by port.
 class LinkSet {
  public:
+  // What the packet path reads of a link's entry in the log and of its port's configuration.
+  struct Entry {
+    LinkId link_id = 0;
+    // The gateway of a lane.
+    Address lane_address;
+    uint32_t serial = 0;
+    uint16_t port = 0;
+    bool closes_cycle = false;
+    bool is_sibling = false;
+  };
+
   size_t size() const { return links_.size(); }
   bool empty() const { return links_.empty(); }
   auto begin() const { return links_.begin(); }
@@ -45,14 +56,31 @@ class LinkSet {
     return std::ranges::find(entries_, link_id, &Entry::link_id) - entries_.begin();
   }
 
+  // The same unless `header` is of one of the links.
+  uint32_t find_receiving_link(const LinkHeader& header) const {
+    const uint32_t index = find_index(header.link_id);
+    // A removed lane may have had the same link ID.
+    return index < size() && entries_[index].lane_address != Address() &&
+                   header.origin != entries_[index].lane_address
+               ? size()
+               : index;
+  }
+  // Returns size() if no link has `serial`.
+  uint32_t find_serial(uint32_t serial) const {
+    return std::ranges::find(entries_, serial, &Entry::serial) - entries_.begin();
+  }
+  uint32_t get_serial(size_t index) const { return entries_[index].serial; }
+  bool closes_cycle(size_t index) const { return entries_[index].closes_cycle; }
+
   // Without the sibling port of a shard, which follows the others.
   size_t get_port_count() const { return port_count_; }
-  bool is_sibling_link(size_t index) const { return get_port(index) == port_count_; }
+  bool is_sibling_link(size_t index) const { return entries_[index].is_sibling; }
   LinkGroup get_siblings() const {
     return groups_.size() > port_count_ ? groups_.back() : LinkGroup();
   }
   uint32_t get_port(size_t index) const { return entries_[index].port; }
   const LinkGroup& get_group(size_t port) const { return groups_[port]; }
+  bool has_lanes() const { return !lane_selectors_.empty(); }
   bool has_lanes(uint32_t port) const {
     return port < lane_selectors_.size() && lane_selectors_[port] != nullptr;
   }
@@ -65,60 +93,40 @@ class LinkSet {
                ? groups_[port].begin + shard_selectors_[port]->select_member(frame)
                : groups_[port].select_link(frame);
   }
-  // Whether every link of `port` has room. An inactive or suspected one does.
+  // Whether every link of `port` has room. A suspected one does.
   bool has_capacity(uint32_t port) const {
-    return std::ranges::all_of(active_indexes_, [&](uint32_t index) {
-      return !groups_[port].contains(index) || links_[index]->get_sender().has_capacity() ||
-             links_[index]->is_suspected();
-    });
+    for (uint32_t index = groups_[port].begin; index < groups_[port].end; ++index) {
+      if (!links_[index]->get_sender().has_capacity() && !links_[index]->is_suspected()) {
+        return false;
+      }
+    }
+    return true;
   }
   // The bytes that the receivers of `port` have not freed.
   uint64_t count_retained_bytes(uint32_t port) const;
 
-  // Leaves the set empty.
-  LinkPointers take_links();
-  // Appends an active link. `port` is that of the last link, or the next port.
-  Link& add_link(uint32_t port, std::unique_ptr<Link> link, bool is_sibling = false);
+  // Leaves null in its place.
+  std::unique_ptr<Link> take_link(uint32_t index) { return std::move(links_[index]); }
+  // Appends a link that is readable and changed. Its port is that of the last link, or the next.
+  Link& add_link(const Entry& entry, std::unique_ptr<Link> link);
   // For a port whose peer is sharded.
   void set_shard_selector(uint32_t port, ShardSelector selector);
   void set_lane_selector(uint32_t port, LaneSelector selector);
 
-  // Ascending, and valid until a link is activated or deactivated.
-  std::span<const uint32_t> get_active_indexes() const { return active_indexes_; }
-  Link& activate_link(uint32_t index) {
-    if (!std::exchange(entries_[index].is_active, true)) {
-      active_indexes_.insert(std::ranges::lower_bound(active_indexes_, index), index);
-    }
-    return *links_[index];
-  }
-  // Calls `visit` with the index of each active link, and deactivates those for which it returns
-  // true. It may do so only for a link that is idle.
-  template <typename Visitor>
-  void deactivate_links_if(Visitor visit) {
-    size_t active_count = 0;
-    for (const uint32_t index : active_indexes_) {
-      if (visit(index)) {
-        entries_[index].is_active = false;
-      } else {
-        active_indexes_[active_count++] = index;
-      }
-    }
-    active_indexes_.resize(active_count);
-  }
+  // A turn visits only the links of these sets. The first has those that may have input, and the
+  // second those whose cursors or freed offset may differ from the log's.
+  IndexSet& get_readable_links() { return readable_links_; }
+  const IndexSet& get_readable_links() const { return readable_links_; }
+  IndexSet& get_changed_links() { return changed_links_; }
 
  private:
-  struct Entry {
-    LinkId link_id;
-    uint32_t port;
-    bool is_active = false;
-  };
-
   LinkPointers links_;
   // By link.
   absl::InlinedVector<Entry, 2> entries_;
   // By port.
   absl::InlinedVector<LinkGroup, 2> groups_;
-  absl::InlinedVector<uint32_t, 4> active_indexes_;
+  IndexSet readable_links_;
+  IndexSet changed_links_;
   uint32_t port_count_ = 0;
   // By port, up to the last one that has one.
   std::vector<std::unique_ptr<ShardSelector>> shard_selectors_;

@@ -139,9 +139,12 @@ void HostedVSwitch::handle_link_closure(const proto::LinkClosure& closure, Time 
 }
 
 void HostedVSwitch::handle_link_message(const LinkMessage& message, Time now) {
+  if (PrimaryTerm* term = replicas_.empty() ? nullptr : replicas_.back()->get_term()) [[likely]] {
+    term->handle_link_message(message, now);
+    return;
+  }
   task_.wake();
-  const auto* segment = std::get_if<Segment>(&message.content);
-  if (segment != nullptr && (replicas_.empty() || replicas_.back()->get_term() == nullptr)) {
+  if (const auto* segment = std::get_if<Segment>(&message.content)) {
     const Location location = context_.slice.forwarding.get_location(context_.id);
     if (location.view > message.header.to_view &&
         location.address != context_.slice.local.address) {
@@ -231,23 +234,13 @@ RangeSource HostedVSwitch::find_outputs(const RangeHeader& request, const LogPre
   return selected_source;
 }
 
-// Charges the slice for the packets that a replica processes and the log that it writes or applies.
+// Charges the slice for the log that a replica writes or applies.
 Time HostedVSwitch::run(Time now) {
   Time deadline = kNever;
   for (const auto& replica : replicas_) {
-    const TrafficCounts& counters = replica->get_log().get_state().get_processed_traffic();
-    const uint64_t packet_count = counters.packets_in;
-    const uint64_t input_byte_count = counters.bytes_in;
-    const uint64_t byte_count = input_byte_count + replica->get_log().get_position();
-    const FunctionGuard& guard = *context_.slice.local.guard;
-    const Duration function_time = guard.get_guarded_time();
+    const uint64_t position = replica->get_log().get_position();
     deadline = std::min(deadline, replica->run(now));
-    context_.slice.local.activity.add_packets(counters.packets_in - packet_count,
-                                              counters.bytes_in - input_byte_count);
-    context_.slice.tasks.add_cost(
-        counters.packets_in - packet_count,
-        counters.bytes_in + replica->get_log().get_position() - byte_count,
-        guard.get_guarded_time() - function_time);
+    context_.slice.tasks.add_cost(0, replica->get_log().get_position() - position);
   }
   return deadline;
 }

@@ -45,6 +45,7 @@ void ArrivalTracker::start_term(Time inherited_arrival, const proto::Handoff* ha
   inherited_arrival_ = inherited_arrival;
   takeover_end_ = now + kSenderRetryTime;
   is_handoff_ = handoff != nullptr;
+  is_sole_member_ = log_.get_state().get_replica_set().members_size() == 1;
 }
 
 void ArrivalTracker::inherit_input_records(Time inherited_arrival, const proto::Handoff* handoff,
@@ -66,7 +67,7 @@ void ArrivalTracker::inherit_input_records(Time inherited_arrival, const proto::
 }
 
 void ArrivalTracker::fill_handoff(proto::Handoff& handoff, Time now) {
-  Time oldest = std::min(find_oldest_arrival(now), is_sole_member() ? inherited_arrival_ : now);
+  Time oldest = std::min(find_oldest_arrival(now), is_sole_member_ ? inherited_arrival_ : now);
   for (const auto& port : links_) {
     std::string& input_time = *handoff.add_input_times();
     if (const std::optional<TimeRecord>& record = port->get_receiver().get_times().get_record()) {
@@ -82,18 +83,15 @@ void ArrivalTracker::fill_handoff(proto::Handoff& handoff, Time now) {
 
 Time ArrivalTracker::find_oldest_arrival(Time now) const {
   Time oldest = context_.slice.local.pauses.get_receipt_time(now).earliest;
-  for (const uint32_t index : links_.get_active_indexes()) {
+  links_.get_readable_links().visit_indexes([&](uint32_t index) {
     if (links_[index]->get_receiver().has_unread_packet()) {
       oldest = std::min(oldest, find_arrival(*links_[index], now).earliest);
     }
-  }
+  });
   return oldest;
 }
 
 void ArrivalTracker::start_turn(Time now) {
-  for (const uint32_t index : links_.get_active_indexes()) {
-    links_[index]->get_receiver().consume_control_records();
-  }
   watermarks_.update_watermarks(now);
   if (const std::optional<Time> begin = std::exchange(backpressure_begin_, std::nullopt)) {
     min_expiry_time_ = std::max(min_expiry_time_, oldest_arrival_) + (now - *begin);
@@ -109,20 +107,21 @@ void ArrivalTracker::start_turn(Time now) {
     outage_begin_ = oldest_arrival_;
     outage_end_ = now + kSenderRetryTime;
   }
+  batch_time_ = build_time(oldest_arrival_, now);
+  turn_expiry_clock_ = batch_time_.expiry_clock;
+  batch_time_.runs = {&run_, 1};
 }
 
-BatchTime ArrivalTracker::build_batch_time(std::span<const BatchTime::Run> runs,
-                                           Time oldest_arrival, Time now) const {
+BatchTime ArrivalTracker::build_time(Time oldest_arrival, Time now) const {
   const ReplicaState& state = log_.get_state();
-  BatchTime time(state.get_clock(now), state.get_clock(oldest_arrival), runs);
+  BatchTime time(state.get_clock(now), state.get_clock(oldest_arrival), {});
   // The same for all ports, because a policer's limit assumes one entry count for every bucket.
   // The last lane of an attachment can get the held frames of a drained one.
-  time.may_be_merged = links_.size() > 2 || !state.get_metadata().lane_maps.empty() ||
+  time.may_be_merged = links_.size() > 2 || links_.has_lanes() ||
                        !std::ranges::all_of(links_, &Link::is_peer_gateway);
   time.watermark = state.get_clock(watermarks_.get_watermark());
-  time.expiry_clock = std::max(std::min(state.get_clock(std::max(oldest_arrival, min_expiry_time_)),
-                                        time.get_arrival().earliest),
-                               time.watermark);
+  time.expiry_clock = std::max(
+      state.get_clock(std::min(std::max(oldest_arrival, min_expiry_time_), now)), time.watermark);
   if (now < expiry_hold_end_) {
     time.expiry_clock = std::min(time.expiry_clock, state.get_clock(copy_end_));
     time.watermark = std::min(time.watermark, time.expiry_clock);
@@ -130,27 +129,32 @@ BatchTime ArrivalTracker::build_batch_time(std::span<const BatchTime::Run> runs,
   return time;
 }
 
-BatchTime ArrivalTracker::compute_batch_time(uint32_t port, const RecordBatch& batch, Time now) {
-  const Duration clock_offset = log_.get_state().get_clock(now) - now;
-  run_ = {batch.bodies.size(), find_arrival(*links_[port], now) + clock_offset};
-  return build_batch_time({&run_, 1}, oldest_arrival_, now);
+const BatchTime& ArrivalTracker::compute_batch_time(uint32_t link_index, size_t packet_count,
+                                                    Time now) {
+  run_ = {packet_count, find_arrival(*links_[link_index], now) + (batch_time_.clock - now)};
+  batch_time_.expiry_clock =
+      std::max(std::min(turn_expiry_clock_, run_.arrival.earliest), batch_time_.watermark);
+  return batch_time_;
 }
 
-BatchTime ArrivalTracker::compute_timer_time(Time now) {
+Time ArrivalTracker::finish_batches(Time now) {
   // A set of one ignores its neighbors.
-  const Time oldest =
-      std::min({find_oldest_arrival(now), now < outage_end_ ? outage_begin_ : now,
-                now < takeover_end_ || is_sole_member() ? inherited_arrival_ : now});
-  BatchTime time = build_batch_time({}, oldest, now);
-  time.may_have_unknown_backlog = now < takeover_end_ && !is_handoff_;
+  const Time oldest = std::min({find_oldest_arrival(now), now < outage_end_ ? outage_begin_ : now,
+                                now < takeover_end_ || is_sole_member_ ? inherited_arrival_ : now});
   // A backlog that appears later must not reopen its flows for the packets of other links.
   min_expiry_time_ = std::max(min_expiry_time_, oldest);
+  return oldest;
+}
+
+BatchTime ArrivalTracker::compute_timer_time(Time oldest_arrival, Time now) const {
+  BatchTime time = build_time(oldest_arrival, now);
+  time.may_have_unknown_backlog = now < takeover_end_ && !is_handoff_;
   return time;
 }
 
 bool ArrivalTracker::request_watermarks(const BatchTime& time, Time now) {
   const ReplicaState& state = log_.get_state();
-  if (!state.get_pipeline().is_expiry_due(time.clock) || is_sole_member()) {
+  if (!state.get_pipeline().is_expiry_due(time.clock) || is_sole_member_) {
     return false;
   }
   watermarks_.send_queries(now);

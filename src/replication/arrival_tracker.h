@@ -17,13 +17,15 @@ class ArrivalTracker {
   void start_term(Time inherited_arrival, const proto::Handoff* handoff, Time now);
   void fill_handoff(proto::Handoff& handoff, Time now);
 
-  // Call before the batches of a turn.
+  // Call before the batches of a turn, once the links have consumed their control records.
   void start_turn(Time now);
   // Call after them if input stays unread because its output has no room.
   void record_backpressure(Time now) { backpressure_begin_ = now; }
-  // `batch` is at the cursor of `port`. The result is valid until the next call.
-  BatchTime compute_batch_time(uint32_t port, const RecordBatch& batch, Time now);
-  BatchTime compute_timer_time(Time now);
+  // For `packet_count` packets at the cursor of that link. The result is valid until the next call.
+  const BatchTime& compute_batch_time(uint32_t link_index, size_t packet_count, Time now);
+  // Call after the batches. Returns the argument for compute_timer_time().
+  Time finish_batches(Time now);
+  BatchTime compute_timer_time(Time oldest_arrival, Time now) const;
   // Call with that result. Queries the senders if entries await the watermark. Returns true if the
   // turn must append a record, because a successor's expiry clock starts at the last one.
   bool request_watermarks(const BatchTime& time, Time now);
@@ -31,21 +33,28 @@ class ArrivalTracker {
   // For the time records of the outputs of a batch from that link, on the local clock.
   TimeInterval get_output_arrival(uint32_t link_index, Time now) const;
 
+  void list_hot_members(WorkingSet& set) const {
+    set.add_members(*this, expiry_hold_end_);
+    watermarks_.list_hot_members(set);
+  }
+
  private:
   void inherit_input_records(Time inherited_arrival, const proto::Handoff* handoff, Time now);
   // No packet that is known to wait for this vswitch arrived before the result.
   Time find_oldest_arrival(Time now) const;
-  // Converts `oldest_arrival` and `now` to the vswitch's clock, which `runs` already use.
-  BatchTime build_batch_time(std::span<const BatchTime::Run> runs, Time oldest_arrival,
-                             Time now) const;
-  bool is_sole_member() const { return log_.get_state().get_replica_set().members_size() == 1; }
+  // Converts `oldest_arrival` and `now` to the vswitch's clock. The result has no runs.
+  BatchTime build_time(Time oldest_arrival, Time now) const;
 
   const VSwitchContext& context_;
   const ReplicaLog& log_;
   const LinkSet& links_;
-  WatermarkTracker watermarks_{log_, links_};
   // As of start_turn().
   Time oldest_arrival_{};
+  // The part that the batches of a turn share is set by start_turn(). `turn_expiry_clock_` is the
+  // expiry clock of a batch that has not waited.
+  BatchTime batch_time_{Time{}};
+  Time turn_expiry_clock_{};
+  BatchTime::Run run_;
   // Until `outage_end_`, senders may still supply packets that are as old as `outage_begin_`.
   Time outage_begin_{};
   Time outage_end_ = Time::min();
@@ -53,6 +62,7 @@ class ArrivalTracker {
   Time inherited_arrival_{};
   Time takeover_end_ = Time::min();
   bool is_handoff_ = false;
+  bool is_sole_member_ = false;
   // The time of the previous turn, if it ended with backpressure.
   std::optional<Time> backpressure_begin_;
   // Backpressure can last indefinitely, so it advances this lower bound of the expiry clock.
@@ -65,7 +75,7 @@ class ArrivalTracker {
   // Until `expiry_hold_end_`, entries expire as of that time, so that their flows can send again.
   Time copy_end_{};
   Time expiry_hold_end_ = Time::min();
-  BatchTime::Run run_;
+  WatermarkTracker watermarks_{log_, links_};
 };
 
 }  // namespace zinnia

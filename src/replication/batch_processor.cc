@@ -36,81 +36,135 @@ size_t count_body_bytes(const RecordBatch& batch) {
 }  // namespace
 
 Time BatchProcessor::process_turn(Time now) {
-  context_.slice.local.edits.clear();
+  SwitchContext& local = context_.slice.local;
+  ReplicaState& state = log_.get_state();
+  const TrafficCounts former_traffic = traffic_;
+  const uint64_t former_position = log_.get_position();
+  local.edits.clear();
   literals_.clear();
-  const Time settlement_deadline = retention_.select_literals(literals_, now);
-  bool has_more_input = retention_.select_edits(context_.slice.local.edits);
+  Time deadline = kNever;
+  bool has_more_input = false;
+  if (retention_.has_log_work()) [[unlikely]] {
+    deadline = retention_.select_literals(literals_, now);
+    has_more_input = retention_.select_edits(local.edits);
+  }
+  links_.get_readable_links().visit_indexes([&](uint32_t index) {
+    links_[index]->get_receiver().consume_control_records();
+    links_.get_changed_links().insert(index);
+  });
   arrivals_.start_turn(now);
-  is_blocked_ = {!has_room_for(0), !has_room_for(1)};
-  const Duration guarded_time = context_.slice.local.guard->get_guarded_time();
-  guarded_time_limit_ = guarded_time + kFunctionTimePerTurn;
+  is_blocked_ = {!has_capacity_for(0), !has_capacity_for(1)};
+  initial_guarded_time_ = guarded_time_ = local.guard->get_guarded_time();
   output_byte_limit_ = traffic_.bytes_out + kOutputBytesPerTurn;
-  const UndoLog::Mark mark = log_.get_state().get_store().get_undo_mark();
+  is_turn_exhausted_ = false;
+  const UndoLog::Mark mark = state.get_store().get_undo_mark();
   const bool is_paused = transfer_ != nullptr && transfer_->is_paused();
-  if (log_.get_state().can_process_input()) {
-    if (!is_paused) {
+  if (state.can_process_input()) {
+    if (!is_paused && (state.get_pipeline().get_shard() != nullptr || reporter_ != nullptr)) {
       exchange_shared_values(now);
     }
     has_more_input |= !is_input_held_ && process_links(now);
   }
-  const BatchTime time = arrivals_.compute_timer_time(now);
-  const Time clock = time.clock;
-  const bool must_log_clock = arrivals_.request_watermarks(time, now);
-  if (!is_paused && pipeline_.get_next_timer(time) <= clock) {
-    queue_outputs(pipeline_.run_timers(time), {.arrival = {now, now}}, now);
+  const Time oldest_arrival = arrivals_.finish_batches(now);
+  Time next_timer = pipeline_.get_earliest_timer(state.get_clock(now));
+  if (next_timer <= state.get_clock(now)) {
+    next_timer = run_timers(oldest_arrival, is_paused, now);
   }
-  Time deadline = settlement_deadline;
   if (transfer_ != nullptr) [[unlikely]] {
-    if (const Bytes record = transfer_->finish_turn(
-            mark, context_.slice.local.guard->get_guarded_time() - guarded_time, has_more_input,
-            now);
-        !record.empty()) {
-      queue_transfer_record(record, {now, now});
-    }
-    deadline = std::min(deadline, transfer_->get_turn_deadline());
+    deadline = std::min(deadline, finish_transfer_turn(mark, has_more_input, now));
+    next_timer = pipeline_.get_next_timer(arrivals_.compute_timer_time(oldest_arrival, now));
   }
-  append_record(must_log_clock, now);
+  append_record(now);
+  charge_slice(former_traffic, former_position);
   if (uses_literal_policy()) {
     literal_policy_.record_turn(
         {has_more_input || has_unsent_log_ || has_congested_output(),
          log_.get_position() - log_.get_commit_position(), max_port_literal_bytes_},
         now);
   }
-  if (is_paused) {
-    return has_more_input ? now : deadline;
+  if (reporter_ != nullptr && !is_paused) {
+    deadline = std::min(deadline, reporter_->finish_turn(log_.get_position()));
   }
-  const Time next_timer = has_more_input ? clock : pipeline_.get_next_timer(time);
-  return std::min({deadline, next_timer == kNever ? kNever : now + (next_timer - clock),
-                   reporter_ != nullptr ? reporter_->finish_turn(log_.get_position()) : kNever});
+  if (next_timer != kNever && !is_paused) {
+    deadline = std::min(deadline, now + (next_timer - state.get_clock(now)));
+  }
+  return has_more_input ? now : deadline;
 }
 
-bool BatchProcessor::is_unblocked() const {
-  return (is_blocked_[0] && has_room_for(0)) || (is_blocked_[1] && has_room_for(1));
+Time BatchProcessor::run_timers(Time oldest_arrival, bool is_paused, Time now) {
+  const BatchTime time = arrivals_.compute_timer_time(oldest_arrival, now);
+  must_log_clock_ = arrivals_.request_watermarks(time, now);
+  if (const Time next_timer = pipeline_.get_next_timer(time);
+      is_paused || next_timer > time.clock) {
+    return next_timer;
+  }
+  queue_outputs(pipeline_.run_timers(time), {.arrival = {now, now}}, now);
+  update_turn_budget();
+  return pipeline_.get_next_timer(time);
 }
 
-bool BatchProcessor::is_turn_exhausted() const {
-  return traffic_.bytes_out >= output_byte_limit_ ||
-         context_.slice.local.guard->get_guarded_time() >= guarded_time_limit_;
+Time BatchProcessor::finish_transfer_turn(UndoLog::Mark mark, bool has_more_input, Time now) {
+  if (const Bytes record =
+          transfer_->finish_turn(mark, guarded_time_ - initial_guarded_time_, has_more_input, now);
+      !record.empty()) {
+    queue_transfer_record(record, {now, now});
+  }
+  return transfer_->get_turn_deadline();
+}
+
+void BatchProcessor::charge_slice(const TrafficCounts& former_traffic,
+                                  uint64_t former_position) const {
+  const TrafficCounts traffic = traffic_ - former_traffic;
+  context_.slice.local.activity.add_packets(traffic.packets_in, traffic.bytes_in);
+  context_.slice.tasks.add_cost(traffic.packets_in,
+                                traffic.bytes_in + log_.get_position() - former_position,
+                                guarded_time_ - initial_guarded_time_);
+}
+
+bool BatchProcessor::has_due_work(Time now) const {
+  // Each of these can leave whole packets unread.
+  if (transfer_ != nullptr || !context_.link_closures.is_empty() || is_input_held_ ||
+      !log_.get_state().can_process_input()) {
+    return false;
+  }
+  for (uint32_t index = 0; index < links_.size(); ++index) {
+    const LinkReceiver& receiver = links_[index]->get_receiver();
+    uint64_t offset = receiver.get_cursor();
+    if (ByteVector body; !links_.is_sibling_link(index) &&
+                         has_capacity_for(links_.get_port(index)) &&
+                         receiver.copy_record(offset, body) && !is_control_record(body.size())) {
+      return true;
+    }
+  }
+  const BatchTime time = arrivals_.compute_timer_time(now, now);
+  return pipeline_.get_next_timer(time) <= time.clock;
+}
+
+void BatchProcessor::update_turn_budget() {
+  guarded_time_ = context_.slice.local.guard->get_guarded_time();
+  is_turn_exhausted_ = traffic_.bytes_out >= output_byte_limit_ ||
+                       guarded_time_ - initial_guarded_time_ >= kFunctionTimePerTurn;
 }
 
 bool BatchProcessor::process_links(Time now) {
-  // A copy, because outputs activate further links.
+  IndexSet& readable_links = links_.get_readable_links();
   absl::InlinedVector<uint32_t, kMaxGroupSize> indexes;
-  for (const uint32_t index : links_.get_active_indexes()) {
+  readable_links.visit_indexes([&](uint32_t index) {
     const LinkReceiver& receiver = links_[index]->get_receiver();
-    if (transfer_ != nullptr && !transfer_->may_read_link(index)) [[unlikely]] {
-      continue;
-    }
-    if (const uint32_t port = links_.get_port(index); port >= 2 || !is_blocked_[port]) {
-      if (receiver.has_input()) {
-        indexes.push_back(index);
-      }
+    if (!receiver.has_input()) {
+      readable_links.erase(index);
+    } else if (transfer_ != nullptr && !transfer_->may_read_link(index)) [[unlikely]] {
+      return;
+    } else if (const uint32_t port = links_.get_port(index); port >= 2 || !is_blocked_[port]) {
+      indexes.push_back(index);
     } else if (receiver.has_unread_packet()) {
       arrivals_.record_backpressure(now);
     }
+  });
+  if (first_link_index_ != 0) [[unlikely]] {
+    std::ranges::rotate(indexes,
+                        std::ranges::lower_bound(indexes, std::exchange(first_link_index_, 0)));
   }
-  std::ranges::rotate(indexes,
-                      std::ranges::lower_bound(indexes, std::exchange(first_link_index_, 0)));
   bool has_more_input = false;
   for (const uint32_t index : indexes) {
     const LinkGroup& group = links_.get_group(links_.get_port(index));
@@ -119,7 +173,7 @@ bool BatchProcessor::process_links(Time now) {
             ? 1
             : std::ranges::count_if(indexes, [&](uint32_t other) { return group.contains(other); });
     has_more_input |= process_link(index, link_count, now);
-    if (is_turn_exhausted()) {
+    if (is_turn_exhausted_) {
       first_link_index_ = index + 1;
       break;
     }
@@ -133,33 +187,43 @@ bool BatchProcessor::process_link(uint32_t link_index, size_t link_count, Time n
   size_t packet_count = 0;
   size_t byte_count = 0;
   link_literal_bytes_ = 0;
+  const uint64_t fault_count = pipeline_.get_fault_count();
   const size_t max_packet_count = context_.slice.local.activity.get_active_slice_count() > 1
                                       ? kPacketsPerTurn
                                       : kPacketsPerExclusiveTurn;
-  // Recreating the functions is slow, so a fault ends the turn.
-  const auto has_budget = [&, fault_count = pipeline_.get_fault_count()] {
-    return packet_count * link_count < max_packet_count &&
-           byte_count * link_count < kBytesPerTurn &&
-           link_literal_bytes_ * link_count <= max_port_literal_bytes_ &&
-           pipeline_.get_fault_count() == fault_count && !is_turn_exhausted();
-  };
   while (
-      has_budget() &&
-      receiver.peek_packets(pipeline_.get_batch_limit(link_index, receiver.get_cursor()), batch) &&
-      (links_.is_sibling_link(link_index)
-           ? process_sibling_batch(link_index, batch, now)
-           : process_batch(link_index, links_.get_port(link_index), batch, now))) {
-    packet_count += batch.bodies.size();
-    byte_count += batch.bytes.size();
-    receiver.consume_batch(batch);
+      receiver.peek_packets(pipeline_.get_batch_limit(link_index, receiver.get_cursor()), batch)) {
+    const bool is_processed =
+        links_.is_sibling_link(link_index)
+            ? process_sibling_batch(link_index, batch, now)
+            : process_batch(link_index, links_.get_port(link_index), batch, now);
+    update_turn_budget();
+    if (is_processed) {
+      packet_count += batch.bodies.size();
+      byte_count += batch.bytes.size();
+      receiver.consume_batch(batch);
+    }
+    // Recreating the functions is slow, so a fault ends the link's share too.
+    if (is_turn_exhausted_ || packet_count * link_count >= max_packet_count ||
+        byte_count * link_count >= kBytesPerTurn ||
+        link_literal_bytes_ * link_count > max_port_literal_bytes_ ||
+        pipeline_.get_fault_count() != fault_count) {
+      return true;
+    }
+    if (!receiver.has_input()) {
+      links_.get_readable_links().erase(link_index);
+      break;
+    }
+    if (!is_processed) {
+      break;
+    }
   }
-  return !has_budget();
+  return false;
 }
 
 bool BatchProcessor::has_congested_output() const {
-  return std::ranges::any_of(links_.get_active_indexes(), [&](uint32_t index) {
-    return is_congested(links_[index]->get_sender());
-  });
+  return std::ranges::any_of(links_,
+                             [](const auto& link) { return is_congested(link->get_sender()); });
 }
 
 bool BatchProcessor::is_batch_literal(uint32_t link_index, Time now) const {
@@ -190,25 +254,26 @@ bool BatchProcessor::process_batch(uint32_t link_index, uint32_t port, RecordBat
   if (pipeline.edits_frames()) {
     append_bytes(local.record, batch.bytes);
   }
-  BatchTime time = arrivals_.compute_batch_time(link_index, batch, now);
   const TimeInterval arrival = arrivals_.get_output_arrival(link_index, now);
-  forwarded_.clear();
+  bool has_forwarded_packets = false;
   if (transfer_ != nullptr) [[unlikely]] {
+    forwarded_.clear();
     transfer_->select_forwarded(port, batch.bodies, forwarded_);
     if (batch.bodies.empty()) {
       forward_packets(port, arrival);
       return true;
     }
-    time = arrivals_.compute_batch_time(link_index, batch, now);
+    has_forwarded_packets = !forwarded_.empty();
   }
+  const BatchTime& time = arrivals_.compute_batch_time(link_index, batch.bodies.size(), now);
   // Whether `batch.bytes` has more than the bodies and their record headers.
-  const bool has_gaps = !forwarded_.empty() || port != links_.get_port(link_index);
+  const bool has_gaps = has_forwarded_packets || port != links_.get_port(link_index);
   const std::optional<GuardedPipeline::BatchResult> result = pipeline_.process_batch(
       link_index, port, receiver.get_cursor(), batch, local.record, time, has_gaps);
   if (!result.has_value()) {
     return false;
   }
-  if (!forwarded_.empty()) {
+  if (has_forwarded_packets) {
     forward_packets(port, arrival);
   }
   if (port < links_.get_port_count()) {
@@ -228,9 +293,8 @@ bool BatchProcessor::process_batch(uint32_t link_index, uint32_t port, RecordBat
     queue_result(nullptr);
     return true;
   }
-  EditWriter edit(local.edits, log_.get_state().get_links()[link_index].serial,
-                  receiver.get_cursor(), batch.bytes, local.record,
-                  {batch.bodies, pipeline.get_reported_edits()});
+  EditWriter edit(local.edits, links_.get_serial(link_index), receiver.get_cursor(), batch.bytes,
+                  local.record, {batch.bodies, pipeline.get_reported_edits()});
   queue_result(&edit);
   if (links_.size() - links_.get_siblings().get_size() > links_.get_port_count()) {
     edit.index_runs(batch.bytes);
@@ -279,7 +343,7 @@ void BatchProcessor::queue_literal(uint32_t port, Bytes frame, const Input& inpu
 }
 
 void BatchProcessor::queue_link_literal(uint32_t link_index, Bytes frame, const Input& input) {
-  LinkSender& sender = links_.activate_link(link_index).get_sender();
+  LinkSender& sender = select_sender(link_index);
   if (has_backpressure(input.port, link_index) ||
       sender.can_retain(frame.size() + sizeof(EncodedTimeRecord))) {
     queue_time_record(link_index, input.arrival, nullptr);
@@ -293,18 +357,17 @@ void BatchProcessor::queue_link_literal(uint32_t link_index, Bytes frame, const 
 inline BatchProcessor::LinkOutput BatchProcessor::open_output(uint32_t link_index,
                                                               size_t max_byte_count,
                                                               const Input& input) {
-  LinkSender& sender = links_.activate_link(link_index).get_sender();
+  LinkSender& sender = select_sender(link_index);
   const uint32_t port = links_.get_port(link_index);
   const bool may_overflow = !has_backpressure(input.port, link_index);
   if (may_overflow && !sender.can_retain(max_byte_count)) {
     return {.link_index = link_index};
   }
   const bool is_literal = input.edit == nullptr || port == input.port ||
-                          may_close_ring(input.port, port) || (may_overflow && is_blocked(sender));
+                          may_close_ring(input, link_index) || (may_overflow && is_blocked(sender));
   EditWriter* edit = is_literal ? nullptr : input.edit;
   queue_time_record(link_index, input.arrival, edit);
-  return {&sender, edit, sender.get_cursor(), link_index,
-          log_.get_state().get_links()[link_index].serial};
+  return {&sender, edit, sender.get_cursor(), link_index, links_.get_serial(link_index)};
 }
 
 inline void BatchProcessor::append_output(const LinkOutput& output, Bytes records,
@@ -385,7 +448,7 @@ void BatchProcessor::queue_time_record(uint32_t link_index, const TimeInterval& 
   if (edit == nullptr) {
     add_literal(link_index, begin);
   } else {
-    edit->add_control_record(begin, log_.get_state().get_links()[link_index].serial, record);
+    edit->add_control_record(begin, links_.get_serial(link_index), record);
   }
 }
 
@@ -406,23 +469,19 @@ void BatchProcessor::add_literal(uint32_t link_index, uint64_t begin) {
   }
 }
 
-bool BatchProcessor::has_unlogged_cursors(uint32_t link_index) const {
-  const ReplicaState::Link& logged = log_.get_state().get_links()[link_index];
-  return logged.cursors != LinkCursors{links_[link_index]->get_receiver().get_cursor(),
-                                       logged.outputs->get_end()} ||
-         logged.outputs->get_begin() >= logged.logged_freed + kMaxUnloggedFreedBytes;
-}
-
-void BatchProcessor::append_record(bool is_required, Time now) {
+void BatchProcessor::append_record(Time now) {
   absl::InlinedVector<LinkUpdate, 4> updates;
-  for (const uint32_t index : links_.get_active_indexes()) {
-    if (has_unlogged_cursors(index)) {
-      const SparseQueue& outputs = *log_.get_state().get_links()[index].outputs;
-      updates.push_back({index, links_[index]->get_receiver().get_cursor(), outputs.get_end(),
-                         outputs.get_begin()});
+  links_.get_changed_links().visit_indexes([&](uint32_t index) {
+    links_.get_changed_links().erase(index);
+    const ReplicaState::Link& logged = log_.get_state().get_links()[index];
+    const LinkCursors cursors{links_[index]->get_receiver().get_cursor(),
+                              logged.outputs->get_end()};
+    const uint64_t freed = logged.outputs->get_begin();
+    if (cursors != logged.cursors || freed >= logged.logged_freed + kMaxUnloggedFreedBytes) {
+      updates.push_back({index, cursors.input, cursors.output, freed});
     }
-  }
-  if (is_required || !updates.empty() || !literals_.empty() ||
+  });
+  if (std::exchange(must_log_clock_, false) || !updates.empty() || !literals_.empty() ||
       !context_.slice.local.edits.empty() || log_.get_state().get_store().has_changes()) {
     log_.append_batch(updates, literals_, context_.slice.local.edits, retention_.get_edit_floor(),
                       now);

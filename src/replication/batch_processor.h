@@ -35,10 +35,11 @@ class BatchProcessor {
   Time process_turn(Time now);
 
   // The last turn left input unread for lack of room, and there is room now.
-  bool is_unblocked() const;
-
-  // The next record would update the cursors of that link.
-  bool has_unlogged_cursors(uint32_t link_index) const;
+  bool is_unblocked() const {
+    return (is_blocked_[0] && has_capacity_for(0)) || (is_blocked_[1] && has_capacity_for(1));
+  }
+  // For Scheduler::check_work(). True only if a turn would read a packet or run a timer.
+  bool has_due_work(Time now) const;
 
   // While the input is held, a turn reads no link.
   bool is_input_held() const { return is_input_held_; }
@@ -46,10 +47,14 @@ class BatchProcessor {
   // Null unless this shard is the source or the target of a bucket transfer.
   void set_transfer(TransferAgent* transfer) { transfer_ = transfer; }
 
+  bool uses_literal_policy() const {
+    return links_.get_port_count() > 2 && context_.slice.local.logs_router_literals;
+  }
   ArrivalTracker& get_arrivals() { return arrivals_; }
 
   void list_hot_members(WorkingSet& set) const {
-    set.add_members(*this, is_blocked_);
+    set.add_members(*this, is_input_held_);
+    arrivals_.list_hot_members(set);
     pipeline_.list_hot_members(set);
   }
   // A turn reads no further batch from a port whose literals exceed `byte_count`. A record commits
@@ -81,7 +86,7 @@ class BatchProcessor {
     uint32_t link_serial;
   };
 
-  bool has_room_for(uint32_t input_port) const {
+  bool has_capacity_for(uint32_t input_port) const {
     return links_.get_port_count() != 2 || links_.has_capacity(1 - input_port);
   }
   bool has_backpressure(uint32_t input_port, uint32_t output_index) const {
@@ -89,23 +94,29 @@ class BatchProcessor {
            !links_[output_index]->is_suspected();
   }
   // A link is freed in order, so the pins of routers on a ring would wait for each other.
-  bool may_close_ring(uint32_t input_port, uint32_t output_port) const {
-    const proto::VSwitchConfig& config = log_.get_state().get_config();
-    return config.ports(static_cast<int>(input_port)).closes_cycle() &&
-           config.ports(static_cast<int>(output_port)).closes_cycle();
-  }
-  bool uses_literal_policy() const {
-    return links_.get_port_count() > 2 && context_.slice.local.logs_router_literals;
+  bool may_close_ring(const Input& input, uint32_t output_index) const {
+    return links_.closes_cycle(input.link_index) && links_.closes_cycle(output_index);
   }
   // The packets for such a link would pin their input for long.
   bool is_blocked(const LinkSender& sender) const {
     return !sender.has_capacity() && !(uses_literal_policy() && is_congested(sender));
   }
+  // For queuing outputs.
+  LinkSender& select_sender(uint32_t link_index) {
+    links_.get_changed_links().insert(link_index);
+    return links_[link_index]->get_sender();
+  }
   bool has_congested_output() const;
   // Whether the next batch from that link has no edit.
   bool is_batch_literal(uint32_t link_index, Time now) const;
-  // Whether the turn has used up its time or its output.
-  bool is_turn_exhausted() const;
+  // Notes whether the turn has used up its time or its output.
+  void update_turn_budget();
+  // Returns the clock of the next timer. With `is_paused` it only asks for watermarks.
+  Time run_timers(Time oldest_arrival, bool is_paused, Time now);
+  // Returns when the transfer has more to do.
+  Time finish_transfer_turn(UndoLog::Mark mark, bool has_more_input, Time now);
+  // Charges the slice for a turn that began with `former_traffic` and at `former_position`.
+  void charge_slice(const TrafficCounts& former_traffic, uint64_t former_position) const;
   // Both return true if a budget has left input unread. `link_count` links share that of a port.
   bool process_links(Time now);
   bool process_link(uint32_t link_index, size_t link_count, Time now);
@@ -137,31 +148,36 @@ class BatchProcessor {
   // Runs a bounded step. Returns true once the link's port has no waiting fragment.
   bool answer_recall(uint32_t link_index);
   void add_literal(uint32_t link_index, uint64_t begin);
-  void append_record(bool is_required, Time now);
+  void append_record(Time now);
 
   const VSwitchContext& context_;
   ReplicaLog& log_;
   LinkSet& links_;
   OutputRetention& retention_;
   TrafficCounts& traffic_ = log_.get_state().get_processed_traffic();
-  ArrivalTracker arrivals_{context_, log_, links_};
   std::vector<LiteralHeader> literals_;
   // Only for a shard.
   std::unique_ptr<SiblingReporter> reporter_;
   TransferAgent* transfer_ = nullptr;
-  // The packets of the current batch whose bucket has left this shard.
-  std::vector<MutableBytes> forwarded_;
-  // The values of the guard's time and of the output counter that end the turn.
-  Duration guarded_time_limit_{};
+  // The guard's time at the start of the turn and after its last batch.
+  Duration initial_guarded_time_{};
+  Duration guarded_time_{};
+  // The value of the output counter that ends the turn.
   uint64_t output_byte_limit_ = 0;
   uint64_t max_port_literal_bytes_ = UINT64_MAX;
   uint64_t link_literal_bytes_ = 0;
   // The next turn starts at this link, so that a turn which ends early starves none.
   uint32_t first_link_index_ = 0;
+  bool is_turn_exhausted_ = false;
+  // The turn appends a record even if nothing has changed.
+  bool must_log_clock_ = false;
   bool has_unsent_log_ = false;
   std::array<bool, 2> is_blocked_{};
   bool is_input_held_ = false;
+  ArrivalTracker arrivals_{context_, log_, links_};
   GuardedPipeline pipeline_;
+  // The packets of the current batch whose bucket has left this shard.
+  std::vector<MutableBytes> forwarded_;
   // Only for more than two ports.
   LiteralPolicy literal_policy_;
   // By link serial, for the unfinished recalls. A successor repeats their scans.

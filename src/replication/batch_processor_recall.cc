@@ -5,9 +5,9 @@
 namespace zinnia {
 
 bool BatchProcessor::answer_recall(uint32_t link_index) {
-  LinkSender& sender = links_.activate_link(link_index).get_sender();
+  LinkSender& sender = select_sender(link_index);
   const uint64_t begin = sender.get_cursor();
-  const uint32_t link_serial = log_.get_state().get_links()[link_index].serial;
+  const uint32_t link_serial = links_.get_serial(link_index);
   Slot& cursor = recall_cursors_[link_serial];
   for (const ByteVector& fragment :
        log_.get_state().get_pipeline().take_fragments(links_.get_port(link_index), cursor)) {

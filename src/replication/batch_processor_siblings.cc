@@ -62,7 +62,7 @@ bool BatchProcessor::process_sibling_batch(uint32_t link_index, RecordBatch& bat
   return is_sibling_record<SiblingStageRecord>(first)
              ? transfer_->accept_stage_record(first)
              : transfer_->accept_entries(
-                   first, arrivals_.compute_batch_time(link_index, batch, now).get_arrival().latest,
+                   first, arrivals_.compute_batch_time(link_index, 1, now).get_arrival().latest,
                    now);
 }
 
@@ -103,7 +103,7 @@ void BatchProcessor::queue_sibling_packet(Bytes record, const Input& input) {
 
 void BatchProcessor::queue_transfer_record(Bytes record, const TimeInterval& arrival) {
   const uint32_t link_index = transfer_->get_link_index();
-  LinkSender& sender = links_.activate_link(link_index).get_sender();
+  LinkSender& sender = select_sender(link_index);
   queue_time_record(link_index, arrival, nullptr);
   const uint64_t begin = sender.get_cursor();
   sender.queue_packet(record);

@@ -63,8 +63,8 @@ CutOverGate::Action CutOverGate::start_pause(Time now) {
       max_rtt = std::max(max_rtt, slice_.estimate_rtt(peer.address));
     }
   }
-  for (const uint32_t index : links_.get_active_indexes()) {
-    links_[index]->get_sender().request_prompt_ack();
+  for (const auto& link : links_) {
+    link->get_sender().request_prompt_ack();
   }
   slice_.moves.report_move();
   state_ = State::kPaused;

@@ -10,23 +10,25 @@ constexpr Duration kTimerRetryInterval = 1s;
 
 }  // namespace
 
-size_t GuardedPipeline::get_batch_limit(uint32_t link_index, uint64_t offset) const {
-  const LinkStreamId stream = state_.get_links()[link_index].end.get_input_id();
+bool GuardedPipeline::is_faulty_input(uint32_t link_index, uint64_t offset) const {
+  const LinkStreamId stream = get_input_id(link_index);
   const auto retry = retry_ends_.find(stream);
-  const bool is_retry = retry != retry_ends_.end() && offset < retry->second;
-  return is_retry || offset < context_.slice.get_quarantine(stream).end
-             ? 1
-             : state_.get_pipeline().get_batch_limit();
+  return (retry != retry_ends_.end() && offset < retry->second) ||
+         offset < context_.slice.get_quarantine(stream).end;
+}
+
+bool GuardedPipeline::is_quarantined(uint32_t link_index, uint64_t offset) const {
+  const ByteRange quarantine = context_.slice.get_quarantine(get_input_id(link_index));
+  return quarantine.begin <= offset && offset < quarantine.end;
 }
 
 std::optional<GuardedPipeline::BatchResult> GuardedPipeline::process_batch(
     uint32_t link_index, uint32_t port, uint64_t offset, const RecordBatch& batch, Bytes original,
     const BatchTime& time, bool needs_outputs) {
-  const Quarantine input{state_.get_links()[link_index].end.get_input_id(),
-                         {offset, offset + batch.bytes.size()}};
-  const ByteRange quarantine = context_.slice.get_quarantine(input.stream);
+  const ByteRange range{offset, offset + batch.bytes.size()};
   BatchResult result;
-  if ((offset < quarantine.begin || offset >= quarantine.end) && run_or_undo(input, [&] {
+  if ((!has_faulty_input() || !is_quarantined(link_index, offset)) &&
+      run_or_undo(link_index, range, [&] {
         Pipeline& pipeline = state_.get_pipeline();
         const std::optional<uint32_t> common_port =
             pipeline.run_functions(port, batch.bodies, time);
@@ -37,7 +39,7 @@ std::optional<GuardedPipeline::BatchResult> GuardedPipeline::process_batch(
   }
   std::ranges::copy(original, batch.bytes.begin());
   if (batch.bodies.size() > 1) {
-    retry_ends_[input.stream] = input.range.end;
+    retry_ends_[get_input_id(link_index)] = range.end;
     return std::nullopt;
   }
   state_.get_unlogged_drops().count_drop(proto::DROP_REASON_FUNCTION_FAULT);
@@ -46,7 +48,8 @@ std::optional<GuardedPipeline::BatchResult> GuardedPipeline::process_batch(
 
 std::optional<ByteVector> GuardedPipeline::share_values(Time clock, bool is_complete) {
   ByteVector report;
-  if (run_or_undo({}, [&] { report = state_.get_pipeline().share_values(clock, is_complete); })) {
+  if (run_or_undo(kNoLink, {},
+                  [&] { report = state_.get_pipeline().share_values(clock, is_complete); })) {
     return report;
   }
   return std::nullopt;
@@ -54,14 +57,15 @@ std::optional<ByteVector> GuardedPipeline::share_values(Time clock, bool is_comp
 
 GuardedPipeline::Outputs GuardedPipeline::run_timers(const BatchTime& time) {
   Outputs outputs;
-  if (run_or_undo({}, [&] { outputs = state_.get_pipeline().run_timers(time); })) {
+  if (run_or_undo(kNoLink, {}, [&] { outputs = state_.get_pipeline().run_timers(time); })) {
     return outputs;
   }
   timer_retry_time_ = time.clock + kTimerRetryInterval;
   return {};
 }
 
-bool GuardedPipeline::run_or_undo(const Quarantine& input, absl::FunctionRef<void()> call) {
+bool GuardedPipeline::run_or_undo(uint32_t link_index, const ByteRange& range,
+                                  absl::FunctionRef<void()> call) {
   FunctionGuard& guard = *context_.slice.local.guard;
   DropCounters& drops = state_.get_unlogged_drops();
   if (drops.get_total() != former_drops_.get_total()) {
@@ -76,7 +80,7 @@ bool GuardedPipeline::run_or_undo(const Quarantine& input, absl::FunctionRef<voi
         state_.get_store().undo_changes(mark);
         state_.get_pipeline().recreate_functions(drops);
       }) != Outcome::kCompleted) {
-    guard.stop_process([&] { send_quarantine(input); });
+    guard.stop_process([&] { send_quarantine({get_input_id(link_index), range}); });
   }
   drops = former_drops_;
   ++fault_count_;

@@ -21,7 +21,11 @@ class GuardedPipeline {
       : context_(context), state_(state) {}
 
   // The packet limit of a batch that starts at `offset` in the input of `link_index`.
-  size_t get_batch_limit(uint32_t link_index, uint64_t offset) const;
+  size_t get_batch_limit(uint32_t link_index, uint64_t offset) const {
+    return has_faulty_input() && is_faulty_input(link_index, offset)
+               ? 1
+               : state_.get_pipeline().get_batch_limit();
+  }
 
   // `original` is a copy of `batch.bytes`, or empty if the functions edit nothing. Returns nullopt
   // if the packets must be offered again. `port` is not the link's for forwarded frames.
@@ -37,14 +41,33 @@ class GuardedPipeline {
     return std::max(state_.get_pipeline().get_next_timer(time), timer_retry_time_);
   }
 
+  // A lower bound of that for any watermark. Until then no entry awaits the watermark either.
+  Time get_earliest_timer(Time clock) const {
+    BatchTime time(clock);
+    time.watermark = kNever;
+    return get_next_timer(time);
+  }
+
   uint64_t get_fault_count() const { return fault_count_; }
 
   void list_hot_members(WorkingSet& set) const { set.add_members(*this, fault_count_); }
 
  private:
+  static constexpr uint32_t kNoLink = UINT32_MAX;
+
+  bool has_faulty_input() const {
+    return !retry_ends_.empty() || !context_.slice.quarantines.empty();
+  }
+  LinkStreamId get_input_id(uint32_t link_index) const {
+    return link_index == kNoLink ? LinkStreamId{}
+                                 : state_.get_links()[link_index].end.get_input_id();
+  }
+  // Whether a packet from `offset` on has caused a fault.
+  bool is_faulty_input(uint32_t link_index, uint64_t offset) const;
+  bool is_quarantined(uint32_t link_index, uint64_t offset) const;
   // Returns false, with the tables and counters as before, if `call` has faulted. It processes
-  // `input`, which is empty for timers.
-  bool run_or_undo(const Quarantine& input, absl::FunctionRef<void()> call);
+  // `range` of the link's input, or for timers nothing of kNoLink.
+  bool run_or_undo(uint32_t link_index, const ByteRange& range, absl::FunctionRef<void()> call);
   void send_quarantine(const Quarantine& input) const;
 
   const VSwitchContext& context_;

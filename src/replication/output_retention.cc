@@ -1,5 +1,7 @@
 #include "replication/output_retention.h"
 
+#include <absl/strings/str_cat.h>
+
 #include <ranges>
 
 #include "replication/logged_edits.h"
@@ -44,7 +46,17 @@ void OutputRetention::reset_pins(Time now) {
     require_literals(now);
   }
   unsettled_since_ = std::min(unsettled_since_, now);
-  release_pins(now);
+  list_pinned_inputs();
+  update_settlement();
+}
+
+void OutputRetention::list_pinned_inputs() {
+  pinned_inputs_ = {};
+  // release_pins() removes those without a pin, after it has lifted their former limits.
+  for (uint32_t index = 0; index < inputs_.size(); ++index) {
+    pinned_inputs_.insert(index);
+  }
+  release_pins();
 }
 
 void OutputRetention::inherit_outputs(uint32_t index) {
@@ -92,7 +104,8 @@ void OutputRetention::update_links(std::span<const uint32_t> new_indexes, Time n
       has_unprotected_outputs_ = true;
     }
   }
-  release_pins(now);
+  list_pinned_inputs();
+  update_settlement();
 }
 
 Time OutputRetention::scan_edits(Time now) {
@@ -155,6 +168,7 @@ void OutputRetention::replace_provisional_pins() {
     inputs_[index] = std::move(pins);
   }
   scan_.reset();
+  list_pinned_inputs();
 }
 
 void OutputRetention::add_pin(uint32_t input_index, uint64_t input_offset, uint32_t output_index,
@@ -174,6 +188,10 @@ void OutputRetention::add_pin(uint32_t input_index, uint64_t input_offset, uint3
     }
   }
   pins.push_back({input_offset, log_.get_position(), output_end, now, output_index});
+  if (pins.size() == 1) {
+    pinned_inputs_.insert(input_index);
+    apply_first_pin(input_index);
+  }
 }
 
 void OutputRetention::require_literals(Time now) {
@@ -222,18 +240,21 @@ uint64_t OutputRetention::count_unsettled_bytes() const {
   return byte_count;
 }
 
-uint64_t OutputRetention::get_edit_floor() const {
-  uint64_t floor = deferred_ != nullptr ? deferred_->get_first_position() : log_.get_position();
-  for (const uint32_t index : links_.get_active_indexes()) {
-    const Pins& pins = inputs_[index];
-    floor = pins.empty() ? floor : std::min(floor, pins.front().log_position);
+void OutputRetention::apply_first_pin(uint32_t input_index) {
+  const Pins& pins = inputs_[input_index];
+  const uint64_t limit = deferred_ != nullptr ? deferred_input_offsets_[input_index] : UINT64_MAX;
+  links_[input_index]->get_receiver().set_free_limit(
+      pins.empty() ? limit : std::min(limit, pins.front().input_offset));
+  if (!pins.empty()) {
+    pinned_position_ = std::min(pinned_position_, pins.front().log_position);
+    oldest_pin_time_ = std::min(oldest_pin_time_, pins.front().created_at);
   }
-  return floor;
 }
 
 bool OutputRetention::is_secured(const Pin& pin) const {
   return pin.output_end <= links_[pin.output_index]->get_sender().get_queue().get_begin() ||
-         pin.output_end <= outputs_[pin.output_index].committed_literal_end.get_committed();
+         (has_literals_ &&
+          pin.output_end <= outputs_[pin.output_index].committed_literal_end.get_committed());
 }
 
 bool OutputRetention::is_excessive(const Pin& pin, uint32_t input_index) const {
@@ -249,23 +270,52 @@ bool OutputRetention::is_link_settled(size_t index) const {
                                           output.committed_literal_end.get_committed());
 }
 
-void OutputRetention::release_pins(Time now) {
-  for (const uint32_t index : links_.get_active_indexes()) {
+void OutputRetention::release_pins() {
+  pinned_position_ = UINT64_MAX;
+  oldest_pin_time_ = kNever;
+  pinned_inputs_.visit_indexes([&](uint32_t index) {
     Pins& pins = inputs_[index];
     while (!pins.empty() && is_secured(pins.front())) {
       pins.pop_front();
     }
-    const uint64_t limit = deferred_ != nullptr ? deferred_input_offsets_[index] : UINT64_MAX;
-    links_[index]->get_receiver().set_free_limit(
-        pins.empty() ? limit : std::min(limit, pins.front().input_offset));
-    if (!pins.empty() && is_settled() && now - pins.front().created_at >= kFreeingTimeout &&
-        is_excessive(pins.front(), index)) {
-      const uint32_t output_index = pins.front().output_index;
-      outputs_[output_index].unsettled_end = links_[output_index]->get_sender().get_cursor();
+    apply_first_pin(index);
+    if (pins.empty()) {
+      pinned_inputs_.erase(index);
+    }
+  });
+}
+
+bool OutputRetention::unsettle_excessive_pins(Time now) {
+  const bool was_settled = is_settled();
+  pinned_inputs_.visit_indexes([&](uint32_t index) {
+    if (const Pin& pin = inputs_[index].front();
+        is_settled() && now - pin.created_at >= kFreeingTimeout && is_excessive(pin, index)) {
+      outputs_[pin.output_index].unsettled_end =
+          links_[pin.output_index]->get_sender().get_cursor();
       unsettled_since_ = now - kFreeingTimeout;
     }
+  });
+  return was_settled != is_settled();
+}
+
+absl::Status OutputRetention::check_pins() const {
+  for (uint32_t index = 0; index < inputs_.size(); ++index) {
+    const Pins& pins = inputs_[index];
+    if (pinned_inputs_.contains(index) == pins.empty() ||
+        (!pins.empty() && ((is_settled() && is_secured(pins.front())) ||
+                           pins.front().log_position < pinned_position_))) {
+      return absl::InternalError(absl::StrCat("the pins of link ", index, " are outdated"));
+    }
   }
+  return absl::OkStatus();
+}
+
+void OutputRetention::update_settlement() {
+  release_pins();
   if (deferred_ != nullptr) {
+    for (uint32_t index = 0; index < links_.size(); ++index) {
+      apply_first_pin(index);
+    }
     if (!deferred_->is_logged()) {
       return;
     }
@@ -314,6 +364,7 @@ Time OutputRetention::select_literals(std::vector<LiteralHeader>& literals, Time
     }
     literals.push_back({index, static_cast<uint32_t>(end - known.begin), known.begin});
     output.literal_end = end;
+    has_literals_ = true;
     literal_bytes_ += end - known.begin;
     literal_position_ = log_.get_position();
     deadline = end < output.unsettled_end ? now : deadline;
@@ -322,15 +373,14 @@ Time OutputRetention::select_literals(std::vector<LiteralHeader>& literals, Time
 }
 
 void OutputRetention::stage_literals() {
-  for (size_t index = 0; !is_settled() && index < outputs_.size(); ++index) {
-    outputs_[index].committed_literal_end.stage_offset(outputs_[index].literal_end,
-                                                       log_.get_position());
+  for (Output& output : outputs_) {
+    output.committed_literal_end.stage_offset(output.literal_end, log_.get_position());
   }
 }
 
-void OutputRetention::commit(uint64_t log_position) {
-  for (size_t index = 0; !is_settled() && index < outputs_.size(); ++index) {
-    outputs_[index].committed_literal_end.commit(log_position);
+void OutputRetention::commit_literals(uint64_t log_position) {
+  for (Output& output : outputs_) {
+    output.committed_literal_end.commit(log_position);
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/status/status.h>
+
 #include "replication/deferred_edits.h"
 
 namespace zinnia {
@@ -57,14 +59,30 @@ class OutputRetention {
     return deferred_ != nullptr && deferred_->select_edits(edits);
   }
 
+  // If false, select_literals() and select_edits() have nothing to do.
+  bool has_log_work() const { return !is_settled() || scan_ != nullptr || deferred_ != nullptr; }
+
   bool is_settled() const { return unsettled_since_ == kNever; }
   bool is_input_pinned(size_t input_index) const { return !inputs_[input_index].empty(); }
   bool has_unprotected_outputs() const { return has_unprotected_outputs_; }
   uint64_t count_unsettled_bytes() const;
-  uint64_t get_edit_floor() const;
+  uint64_t get_edit_floor() const {
+    return std::min(pinned_position_,
+                    deferred_ != nullptr ? deferred_->get_first_position() : log_.get_position());
+  }
 
-  // Releases the pins of secured outputs, and tells the receivers what their senders may free.
-  void release_pins(Time now);
+  // Releases the pins of secured outputs, and tells the receivers what their senders may free. Call
+  // it when a receiver has freed outputs.
+  void release_pins();
+  // The same, and notes when all outputs are settled. Call it after each event while they are not,
+  // or while holes are deferred.
+  void update_settlement();
+  // If false, unsettle_excessive_pins() has nothing to do.
+  bool has_old_pins(Time now) const { return oldest_pin_time_ <= now - kFreeingTimeout; }
+  // Returns true if it has unsettled the outputs of a pin that holds too much for too long.
+  bool unsettle_excessive_pins(Time now);
+  // For Scheduler::check_work().
+  absl::Status check_pins() const;
 
   // Starts the next round of literals once every follower has the log of the last. A backup that
   // they left far behind could not take over the commits when the other fails.
@@ -73,13 +91,13 @@ class OutputRetention {
   // should be called again, unless a hole is filled before.
   Time select_literals(std::vector<LiteralHeader>& literals, Time now);
 
-  // Notes that a record has been appended, or that the log has committed to `log_position`.
+  // While outputs are unsettled: a record has been appended, or has committed.
   void stage_literals();
-  void commit(uint64_t log_position);
+  void commit_literals(uint64_t log_position);
 
-  void list_hot_memory(WorkingSet& set) const {
+  void list_hot_members(WorkingSet& set) const {
+    set.add_members(*this, scan_);
     set.add_storage(inputs_);
-    set.add_storage(outputs_);
     for (const Pins& pins : inputs_) {
       set.add_storage(pins);
     }
@@ -122,21 +140,32 @@ class OutputRetention {
   Time scan_edits(Time now);
   void add_scanned_pins(const OutputEdit& edit, uint64_t log_position, Time now);
   void replace_provisional_pins();
+  // Call when `inputs_` has been replaced.
+  void list_pinned_inputs();
+  // Tells the link's receiver about its first pin, and includes that in the minima.
+  void apply_first_pin(uint32_t input_index);
   bool is_secured(const Pin& pin) const;
   bool is_excessive(const Pin& pin, uint32_t input_index) const;
   bool is_link_settled(size_t index) const;
 
   const ReplicaLog& log_;
   const LinkSet& links_;
-  // Both by link.
+  // By link.
   std::vector<Pins> inputs_;
-  std::vector<Output> outputs_;
+  IndexSet pinned_inputs_;
+  // The minima of the inputs' first pins.
+  uint64_t pinned_position_ = UINT64_MAX;
+  Time oldest_pin_time_ = kNever;
+  Time unsettled_since_ = kNever;
+  // False while no Output has a `literal_end`, so that `outputs_` need not be read.
+  bool has_literals_ = false;
+  bool has_unprotected_outputs_ = false;
   std::unique_ptr<DeferredEdits> deferred_;
   std::unique_ptr<EditScan> scan_;
+  // By link.
+  std::vector<Output> outputs_;
   // By link, while `deferred_` exists.
   std::vector<uint64_t> deferred_input_offsets_;
-  bool has_unprotected_outputs_ = false;
-  Time unsettled_since_ = kNever;
   // The bytes of literals since the outputs were settled, and their limit in this round.
   uint64_t literal_bytes_ = 0;
   uint64_t max_literal_bytes_ = 0;

@@ -8,8 +8,6 @@
 namespace zinnia {
 namespace {
 
-constexpr size_t kTypicalRecordSize = 192;
-
 void write_link(const ReplicaState::Link& link, proto::Checkpoint::Link& entry) {
   entry.set_serial(link.serial);
   entry.set_peer_generation(link.end.peer_generation);
@@ -88,11 +86,7 @@ Primary::Primary(const VSwitchContext& context, ReplicaLog& log)
     : context_(context),
       log_(log),
       retention_(log, links_),
-      processor_(context, log, links_, retention_),
-      release_task_(context.slice.local.scheduler, Priority::kRelease, [this](Time now) {
-        transmit_links(now);
-        return kNever;
-      }) {}
+      processor_(context, log, links_, retention_) {}
 
 Primary::~Primary() = default;
 
@@ -105,7 +99,6 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
   if (log_.get_undecided_handoff() != nullptr) {
     log_.resume_handoff(view_);
     update_links(now);
-    stage_record();
     return;
   }
   proto::Checkpoint checkpoint = build_checkpoint();
@@ -275,8 +268,6 @@ void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
         retention_.handle_input_loss(index, now);
       }
     }
-    stage_record();
-    input_deadline_ = Time::min();
   }
 }
 
@@ -343,45 +334,59 @@ void Primary::count_deletion_drops() {
 }
 
 void Primary::update_links(Time now) {
-  LinkPointers former_links = links_.take_links();
-  const std::vector<uint32_t> former_serials = std::exchange(serials_, {});
-  lane_addresses_.clear();
+  const ReplicaState& state = log_.get_state();
+  const proto::VSwitchConfig& config = state.get_config();
+  LinkSet former_links = std::exchange(links_, {});
   std::vector<uint32_t> new_indexes(former_links.size(), OutputRetention::kRemoved);
-  for (const ReplicaState::Link& link : log_.get_state().get_links()) {
+  bool has_same_links = former_links.size() == state.get_links().size();
+  for (const ReplicaState::Link& link : state.get_links()) {
     LinkEnd end = link.end;
     end.view = view_;
     end.is_replicated = true;
-    const size_t former_index =
-        std::ranges::find(former_serials, link.serial) - former_serials.begin();
+    const uint32_t former_index = former_links.find_serial(link.serial);
     const bool is_new = former_index == former_links.size();
+    has_same_links &= former_index == links_.size();
     if (!is_new) {
       new_indexes[former_index] = links_.size();
     }
-    serials_.push_back(link.serial);
-    lane_addresses_.push_back(link.lane_address);
+    const bool is_sibling = std::cmp_equal(link.port, config.ports_size());
     Link& link_port = links_.add_link(
-        link.port,
+        {end.link_id, link.lane_address, link.serial, static_cast<uint16_t>(link.port),
+         !is_sibling && config.ports(static_cast<int>(link.port)).closes_cycle(), is_sibling},
         is_new ? std::make_unique<Link>(context_.slice, context_.counters, end, link.admission,
                                         link.cursors.input, link.outputs)
-               : std::move(former_links[former_index]),
-        std::cmp_equal(link.port, log_.get_state().get_config().ports_size()));
+               : former_links.take_link(former_index));
     link_port.set_end(end);
     // A successor on another machine inherits the time records in this link's queue.
-    link_port.get_sender().set_clock_offset(log_.get_state().get_clock(now) - now);
-    link_port.set_limits(get_link_limits(log_.get_state().get_config(), link.port));
+    link_port.get_sender().set_clock_offset(state.get_clock(now) - now);
+    link_port.set_limits(get_link_limits(config, link.port));
     link_port.follow_fence();
     link_port.stage_accepted_view(link.admission.accepted_view, log_.get_position());
+    link_port.stage_cursors(log_.get_position());
   }
+  checkpoint_position_ = log_.get_position();
   update_selectors();
+  update_queue_limits();
   follow_transfers();
   for (const auto& removed : former_links) {
     if (removed != nullptr) {
       count_link_drops(*removed);
     }
   }
-  if (serials_ != former_serials) {
+  if (!has_same_links) {
     reset_position_ = log_.get_position();
     former_links.empty() ? retention_.reset_pins(now) : retention_.update_links(new_indexes, now);
+  }
+  processor_.get_arrivals().get_watermarks().request_update();
+  request_turn();
+}
+
+void Primary::update_queue_limits() {
+  const bool limits_queues =
+      is_backup_over_capacity_ && std::ranges::any_of(log_.get_state().get_config().functions(),
+                                                      &proto::FunctionSpec::has_router);
+  for (const auto& link : links_) {
+    link->get_sender().set_backup_over_capacity(limits_queues);
   }
 }
 
@@ -472,7 +477,6 @@ void Primary::log_peer_view(EndpointId peer_id, Time now) {
 void Primary::set_link_suspended(EndpointId peer_id, bool is_suspended) {
   if (const uint32_t index = find_link_index(peer_id);
       index < links_.size() && links_[index]->get_sender().set_suspended(is_suspended)) {
-    links_.activate_link(index);
     context_.task.wake();
   }
 }
@@ -523,57 +527,6 @@ bool Primary::has_backlog() const {
       links_, [](const auto& link_port) { return link_port->get_sender().has_backlog(); });
 }
 
-void Primary::stage_record() {
-  const bool limits_queues =
-      is_backup_over_capacity_ && std::ranges::any_of(log_.get_state().get_config().functions(),
-                                                      &proto::FunctionSpec::has_router);
-  for (const uint32_t index : links_.get_active_indexes()) {
-    links_[index]->get_sender().set_backup_over_capacity(limits_queues);
-    links_[index]->stage_cursors(log_.get_position());
-  }
-  retention_.stage_literals();
-}
-
-uint32_t Primary::find_receiving_link(const LinkHeader& header) const {
-  const uint32_t index = links_.find_index(header.link_id);
-  // A removed lane may have had the same link ID.
-  return index < links_.size() && lane_addresses_[index] != Address() &&
-                 header.origin != lane_addresses_[index]
-             ? links_.size()
-             : index;
-}
-
-void Primary::handle_draining_ack(const LinkMessage& message, Time now) {
-  if (const uint32_t index = find_receiving_link(message.header); index < links_.size()) {
-    links_.activate_link(index).handle_message(message, now);
-    release_barriers();
-  }
-}
-
-void Primary::handle_message(const LinkMessage& message, Time now) {
-  if (!std::holds_alternative<Ack>(message.content) || !retention_.is_settled()) {
-    input_deadline_ = Time::min();
-  }
-  const uint32_t index = find_receiving_link(message.header);
-  if (index == links_.size()) {
-    return;
-  }
-  Link& link = links_.activate_link(index);
-  has_peer_change_ |= message.header.from_view > link.get_admission().accepted_view;
-  link.handle_message(message, now);
-  if (!barriers_.empty() && std::holds_alternative<Ack>(message.content)) [[unlikely]] {
-    handle_transfer_ack();
-  }
-  if (std::holds_alternative<WatermarkQuery>(message.content) ||
-      std::holds_alternative<WatermarkReport>(message.content)) {
-    processor_.get_arrivals().get_watermarks().handle_message();
-  }
-  if (message.header.origin_machine_id == context_.slice.local.machine_id &&
-      link.get_receiver().unprotect_former_input()) {
-    retention_.handle_input_loss(index, now);
-  }
-}
-
 void Primary::log_peer_changes(Time now) {
   has_peer_change_ = false;
   const bool is_logged = std::ranges::equal(
@@ -596,73 +549,10 @@ void Primary::log_peer_changes(Time now) {
   }
 }
 
-void Primary::process_input(Time now) {
-  // The ends of these queues keep moving, so no WorkingSet has them.
-  log_.get_bytes().prefetch_tail(kTypicalRecordSize);
-  for (size_t index = 0; links_.size() == 2 && index < 2; ++index) {
-    links_[index]->get_sender().get_queue().get_bytes().prefetch_tail(
-        links_[1 - index]->get_receiver().count_unread_bytes());
-  }
-  const uint64_t position = log_.get_position();
-  input_deadline_ = processor_.process_turn(now);
-  if (log_.get_position() != position) {
-    stage_record();
-  }
-}
-
-void Primary::commit(uint64_t log_position) {
-  if (std::exchange(commit_position_, log_position) < status_position_) [[unlikely]] {
-    context_.control_task.wake();
-  }
-  // See RouteBarrier.
-  input_position_ = transfer_ != nullptr
-                        ? std::min(log_position, transfer_->update_confirmed_position())
-                        : log_position;
-  for (const uint32_t index : links_.get_active_indexes()) {
-    links_[index]->commit(log_position, input_position_);
-    links_[index]->get_sender().prefetch_unsent_bytes();
-  }
-  retention_.commit(log_position);
-  // A switch with many slices sends once per poll anyway.
-  if (!context_.slice.local.activity.is_shared()) {
-    release_task_.wake();
-  }
-}
-
-Time Primary::transmit_link(uint32_t index, Time now) {
-  Link& link = *links_[index];
-  const Time deadline = is_receiving_ ? link.transmit(now) : link.transmit_outputs(now);
-  if (link.get_sender().take_stall_change()) {
-    context_.control_task.wake();
-  }
-  return deadline;
-}
-
-Time Primary::transmit_links(Time now) {
-  Time deadline = kNever;
-  for (const uint32_t index : links_.get_active_indexes()) {
-    deadline = std::min(deadline, transmit_link(index, now));
-  }
-  return deadline;
-}
-
-Time Primary::transmit_and_deactivate_links(Time now) {
-  // A recovery holds input without a pin.
-  const bool may_deactivate = recovery_ == nullptr;
-  Time deadline = kNever;
-  links_.deactivate_links_if([&](uint32_t index) {
-    const Time link_deadline = transmit_link(index, now);
-    deadline = std::min(deadline, link_deadline);
-    return link_deadline == kNever && may_deactivate && !retention_.is_input_pinned(index) &&
-           links_[index]->is_idle() && !processor_.has_unlogged_cursors(index);
-  });
-  return deadline;
-}
-
 Time Primary::recover_outputs(Time now) {
   const bool needed_holders = recovery_->needs_holders();
   const Time deadline = recovery_->run(now);
-  input_deadline_ = std::min(input_deadline_, deadline);
+  turn_deadline_ = std::min(turn_deadline_, deadline);
   const bool is_finished = recovery_->is_finished();
   if (is_finished || recovery_->needs_holders() != needed_holders) {
     context_.control_task.wake();
@@ -671,17 +561,17 @@ Time Primary::recover_outputs(Time now) {
   if (is_stalled != retention_.has_deferred_holes()) {
     // The literals have passed over the holes, so they start again when one is filled.
     is_stalled ? retention_.defer_holes(recovery_->list_edits(), now) : retention_.reset_pins(now);
-    input_deadline_ = Time::min();
+    request_turn();
   }
   for (size_t index = 0; is_stalled && index < links_.size(); ++index) {
-    retention_.set_deferred_input(index, recovery_->get_needed_input(serials_[index]));
+    retention_.set_deferred_input(index, recovery_->get_needed_input(links_.get_serial(index)));
   }
   if (is_finished) {
     if (recovery_->has_late_outputs()) {
       retention_.clear_literals(now);
     }
     recovery_.reset();
-    input_deadline_ = Time::min();
+    request_turn();
   }
   return deadline;
 }
@@ -690,14 +580,11 @@ Time Primary::copy_carried_outputs(Time now) {
   if (carryovers_.back().copy_part(context_.slice.local.record)) {
     carryovers_.pop_back();
   }
-  input_deadline_ = Time::min();
+  request_turn();
   return now;
 }
 
-Time Primary::transmit(Time now) {
-  if (!is_receiving_) {
-    return transmit_links(now);
-  }
+Time Primary::restore_outputs(Time now) {
   // A recovery would find no source for the holes that a carryover has yet to fill.
   Time deadline = kNever;
   if (!carryovers_.empty()) {
@@ -705,18 +592,23 @@ Time Primary::transmit(Time now) {
   } else if (recovery_ != nullptr) {
     deadline = recover_outputs(now);
   }
-  // A set of one decides alone. Nothing in it is on two machines, so its neighbors hear nothing.
-  const bool is_sole_member = log_.get_state().get_replica_set().members_size() == 1;
-  if (is_sole_member) {
-    retention_.commit(log_.get_commit_position());
+  // A set of one decides alone.
+  if (log_.get_state().get_replica_set().members_size() == 1) {
+    retention_.commit_literals(log_.get_commit_position());
   }
   const bool was_settled = retention_.is_settled();
-  retention_.release_pins(now);
+  retention_.update_settlement();
   if (retention_.is_settled() != was_settled) {
-    input_deadline_ = Time::min();
+    request_turn();
     context_.control_task.wake();
   }
-  return is_sole_member ? deadline : std::min(deadline, transmit_and_deactivate_links(now));
+  return deadline;
+}
+
+void Primary::unsettle_excessive_pins(Time now) {
+  if (retention_.unsettle_excessive_pins(now)) {
+    context_.control_task.wake();
+  }
 }
 
 void Primary::redirect_senders() {
@@ -735,13 +627,12 @@ void Primary::stop_receiving() {
 }
 
 void Primary::list_hot_members(WorkingSet& set) const {
-  set.add_members(*this, retention_);
+  set.add_members(*this, links_);
+  retention_.list_hot_members(set);
   processor_.list_hot_members(set);
-  set.add_members(input_deadline_, carryovers_);
   for (const auto& link_port : links_) {
     set.add_owned(link_port);
   }
-  retention_.list_hot_memory(set);
 }
 
 void Primary::list_input_memory(WorkingSet& set) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "link/route_barrier.h"
 #include "replication/batch_processor.h"
 #include "replication/output_carryover.h"
@@ -8,7 +10,10 @@
 namespace zinnia {
 
 // The links of a primary, and the records that change them. Outputs and acknowledgements of inputs
-// are staged under their record, and leave only when commit() reaches it.
+// leave only when commit_records() reaches their record.
+//
+// Its owner calls run_turn() at get_turn_deadline(), transmit() after each event, and
+// restore_outputs() after each event while needs_control() holds.
 class Primary {
  public:
   // The caller then calls start_term().
@@ -58,7 +63,7 @@ class Primary {
 
   void unsettle_input(size_t link_index, Time now) {
     retention_.unsettle_input(link_index, now);
-    input_deadline_ = Time::min();
+    request_turn();
   }
   // See Link::is_suspected().
   void set_lane_suspected(EndpointId lane_id, bool is_suspected, Time now);
@@ -66,29 +71,42 @@ class Primary {
   bool is_input_stopped(EndpointId peer_id) const;
   void set_input_paused(size_t link_index, bool is_paused) {
     if (links_[link_index]->get_receiver().set_paused(is_paused)) {
-      input_deadline_ = Time::min();
+      request_turn();
     }
   }
   // For all links. See LaneArbiter::report_outage().
   bool is_input_held() const { return processor_.is_input_held(); }
   void set_input_held(bool is_held) {
     processor_.set_input_held(is_held);
-    input_deadline_ = Time::min();
+    request_turn();
   }
   bool is_input_pinned(size_t link_index) const { return retention_.is_input_pinned(link_index); }
+  bool uses_literal_policy() const { return processor_.uses_literal_policy(); }
   void pace_literals(uint64_t slowest_position) { retention_.pace_literals(slowest_position); }
   void limit_literals(uint64_t byte_count, bool has_unsent_log) {
     processor_.limit_literals(byte_count, has_unsent_log);
   }
   // Processes a bounded amount of input into one record.
-  void process_input(Time now);
-
-  // Before this time process_input() has no work.
-  Time get_input_deadline() const {
-    return processor_.is_unblocked() ? Time::min() : input_deadline_;
+  void run_turn(Time now);
+  // Before this time run_turn() has no work.
+  Time get_turn_deadline() const {
+    return processor_.is_unblocked() ? Time::min() : turn_deadline_;
   }
 
-  void commit(uint64_t log_position);
+  // Commits the log up to `log_position`, and releases the outputs and inputs of those records.
+  void commit_records(uint64_t log_position);
+
+  // Whether follow_peers(), advance_transfer() or restore_outputs() may have work.
+  bool needs_control() const {
+    return has_peer_change_ || transfer_ != nullptr || recovery_ != nullptr ||
+           !carryovers_.empty() || !retention_.is_settled();
+  }
+
+  // For Scheduler::check_work().
+  bool has_due_turn(Time now) const {
+    return get_turn_deadline() <= now || processor_.has_due_work(now);
+  }
+  absl::Status check_state() const;
 
   // Whether this shard is the source or the target of a bucket transfer.
   bool has_transfer() const { return transfer_ != nullptr; }
@@ -102,8 +120,9 @@ class Primary {
   // `status` has `committed` and the links.
   void add_transfer_status(proto::ReplicaStatus& status) const;
 
-  // Recovers inherited outputs, and sends released ones and acknowledgements. Returns the next
-  // deadline.
+  // Fills the holes of the output queues, and settles the outputs. Returns the next deadline.
+  Time restore_outputs(Time now);
+  // Sends released outputs and acknowledgements. Returns the next deadline.
   Time transmit(Time now);
 
   // After a handoff: passes the unread input to the successor in the forwarding table.
@@ -115,7 +134,9 @@ class Primary {
 
   // Backups retain the queues of a router, whose outputs are in the log.
   void set_backup_over_capacity(bool is_over_capacity) {
-    is_backup_over_capacity_ = is_over_capacity;
+    if (std::exchange(is_backup_over_capacity_, is_over_capacity) != is_over_capacity) {
+      update_queue_limits();
+    }
   }
   const LinkSet& get_ports() const { return links_; }
   // Every follower could supply every retained output that this replica has or can rebuild.
@@ -130,7 +151,7 @@ class Primary {
   bool has_backlog() const;
 
   void list_hot_members(WorkingSet& set) const;
-  // What only process_input() reads.
+  // What only run_turn() reads.
   void list_input_memory(WorkingSet& set) const;
 
   // Counts the packets that are lost with the vswitch.
@@ -144,10 +165,20 @@ class Primary {
     uint64_t output_size;
   };
 
+  // The input of a committed record, which a bucket transfer's target has yet to confirm.
+  struct DeferredInput {
+    uint64_t log_position;
+    uint32_t link_serial;
+    uint64_t offset;
+  };
+
+  void request_turn() { turn_deadline_ = Time::min(); }
+  void handle_ack(uint32_t link_index, const LinkMessage& message, Time now);
+  void unsettle_excessive_pins(Time now);
+  void commit_deferred_inputs();
+  void update_queue_limits();
   // Returns links_.size() unless `peer_id` is a neighbor.
   uint32_t find_link_index(EndpointId peer_id) const;
-  // The same unless `header` is of one of the links.
-  uint32_t find_receiving_link(const LinkHeader& header) const;
   // Returns the logged metadata, without configuration and links.
   proto::Checkpoint build_checkpoint() const;
   // Adds the links of `config`, or if that is null of the current one, and appends `checkpoint`.
@@ -169,43 +200,36 @@ class Primary {
   // Makes `links_` match the logged links.
   void update_links(Time now);
   void log_peer_changes(Time now);
-  void stage_record();
   Time recover_outputs(Time now);
   Time copy_carried_outputs(Time now);
-  Time transmit_link(uint32_t index, Time now);
-  Time transmit_links(Time now);
-  // The same, and deactivates the links that have no further work.
-  Time transmit_and_deactivate_links(Time now);
 
   const VSwitchContext& context_;
   ReplicaLog& log_;
-  View view_;
-  LinkSet links_;
-  OutputRetention retention_;
-  BatchProcessor processor_;
-  Time input_deadline_ = Time::min();
+  Time turn_deadline_ = Time::min();
   bool has_peer_change_ = false;
   bool is_receiving_ = true;
+  bool is_backup_over_capacity_ = false;
+  // Whether `barriers_` has an element.
+  bool has_barriers_ = false;
   uint64_t commit_position_ = 0;
   // The input of the records up to this position is acknowledged as committed.
   uint64_t input_position_ = 0;
-  // The ends of the last checkpoint that replaced a link, and of the last whose commit changes the
-  // status.
-  uint64_t reset_position_ = 0;
-  uint64_t status_position_ = 0;
+  // The end of the last checkpoint.
+  uint64_t checkpoint_position_ = 0;
   std::unique_ptr<TransferAgent> transfer_;
-  // By the link ID of each port whose peer has a bucket transfer.
-  std::map<LinkId, RouteBarrier> barriers_;
   // Null once no queue has a hole.
   std::unique_ptr<OutputRecovery> recovery_;
   std::vector<OutputCarryover> carryovers_;
-  // Of each link.
-  std::vector<uint32_t> serials_;
-  // By link index. After a handoff, the log has the successor's links, so it cannot supply them.
-  std::vector<Address> lane_addresses_;
-  // Sends what a commit has released before the switch processes more input.
-  Task release_task_;
-  bool is_backup_over_capacity_ = false;
+  LinkSet links_;
+  OutputRetention retention_;
+  BatchProcessor processor_;
+  View view_;
+  // The end of the last checkpoint that replaced a link.
+  uint64_t reset_position_ = 0;
+  // By the link ID of each port whose peer has a bucket transfer.
+  std::map<LinkId, RouteBarrier> barriers_;
+  // Those of the records from `input_position_` to `commit_position_`.
+  std::deque<DeferredInput> deferred_inputs_;
 };
 
 }  // namespace zinnia

@@ -64,10 +64,10 @@ void Primary::follow_transfers() {
   processor_.set_transfer(transfer_.get());
 
   std::map<LinkId, RouteBarrier> former_barriers = std::exchange(barriers_, {});
+  has_barriers_ = false;
   if (metadata.peer_groups.empty()) {
     return;
   }
-  status_position_ = log_.get_position();
   for (const LinkIdentity& port : list_ports(config)) {
     const auto entry = metadata.peer_groups.find(port.peer_id);
     if (entry == metadata.peer_groups.end()) {
@@ -82,6 +82,7 @@ void Primary::follow_transfers() {
                          [&](LinkSender&) { context_.slice.moves.report_move(); });
     if (entry->second.has_transfer()) {
       barriers_.emplace(port.link_id, barrier);
+      has_barriers_ = true;
     }
   }
 }
@@ -90,7 +91,7 @@ Time Primary::advance_transfer(bool are_lanes_confirmed, Time now) {
   const TransferAgent::OutputState outputs{log_.get_state().get_replica_set().members_size() > 1,
                                            are_lanes_confirmed};
   // A timeout may resume the input.
-  input_deadline_ = std::min(input_deadline_, transfer_->get_step_deadline());
+  turn_deadline_ = std::min(turn_deadline_, transfer_->get_step_deadline());
   transfer_->update_confirmed_position();
   std::optional<TransferAgent::Step> step = transfer_->take_step(outputs, now);
   if (!step.has_value()) {
@@ -123,10 +124,20 @@ void Primary::release_barriers() {
 void Primary::handle_transfer_ack() {
   release_barriers();
   if (transfer_ != nullptr) {
-    input_deadline_ = Time::min();
-    if (transfer_->update_confirmed_position() > input_position_ &&
-        input_position_ < commit_position_) {
-      commit(commit_position_);
+    request_turn();
+    commit_deferred_inputs();
+  }
+}
+
+// See RouteBarrier.
+void Primary::commit_deferred_inputs() {
+  input_position_ = std::min(
+      commit_position_, transfer_ != nullptr ? transfer_->update_confirmed_position() : UINT64_MAX);
+  for (; !deferred_inputs_.empty() && deferred_inputs_.front().log_position <= input_position_;
+       deferred_inputs_.pop_front()) {
+    const DeferredInput& input = deferred_inputs_.front();
+    if (const uint32_t index = links_.find_serial(input.link_serial); index < links_.size()) {
+      links_[index]->get_receiver().commit_input(input.offset);
     }
   }
 }

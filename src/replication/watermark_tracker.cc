@@ -105,9 +105,13 @@ void WatermarkTracker::read_watermarks(Time now) {
       partial_.push_back(compute_minima(partial_.size(), now));
     }
   }
+  output_watermarks_.resize(links_.get_port_count() + 1);
+  for (uint32_t port = 0; port < output_watermarks_.size(); ++port) {
+    output_watermarks_[port] = compute_output_watermark(port);
+  }
 }
 
-Time WatermarkTracker::get_output_watermark(uint32_t port) const {
+Time WatermarkTracker::compute_output_watermark(uint32_t port) const {
   const uint32_t max_cycle_hop_count = get_max_cycle_hop_count(port);
   const Time passing = max_cycle_hop_count == 0
                            ? complete_.get_lowest_except(port)

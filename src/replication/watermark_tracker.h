@@ -16,8 +16,8 @@ class WatermarkTracker {
  public:
   WatermarkTracker(const ReplicaLog& log, const LinkSet& links) : log_(log), links_(links) {}
 
-  // Call when a link has received a query or a report.
-  void handle_message() { next_update_ = Time::min(); }
+  // Call when a link has received a query or a report, and when the links have changed.
+  void request_update() { next_update_ = Time::min(); }
   // Call between batches. Reads the links' watermarks, and answers queries.
   void update_watermarks(Time now) {
     if (now >= next_update_) {
@@ -30,7 +30,9 @@ class WatermarkTracker {
 
   Time get_watermark() const { return watermark_; }
   // The lowest of the inputs whose packets may leave by `port`.
-  Time get_output_watermark(uint32_t port) const;
+  Time get_output_watermark(uint32_t port) const { return output_watermarks_[port]; }
+
+  void list_hot_members(WorkingSet& set) const { set.add_members(*this, output_watermarks_); }
 
  private:
   // The complete watermark of an output covers the packets that return with fewer passages.
@@ -61,6 +63,7 @@ class WatermarkTracker {
   // The lowest of the returning inputs of `port`, for packets that leave with `cycle_hop_count`.
   Time get_returning_watermark(uint32_t port, size_t cycle_hop_count) const;
   void read_returning_watermarks(Time now);
+  Time compute_output_watermark(uint32_t port) const;
   Watermarks get_output_watermarks(uint32_t port) const;
   Time compute_input_watermark(const LinkGroup& group, size_t cycle_hop_count, Time now) const;
   Minima compute_minima(size_t cycle_hop_count, Time now) const;
@@ -73,6 +76,8 @@ class WatermarkTracker {
   Time next_query_ = Time::min();
   // Unlike `complete_.lowest`, it does not decrease when a link is added.
   Time watermark_ = Time::min();
+  // By port, with the sibling port.
+  absl::InlinedVector<Time, 3> output_watermarks_;
   // See Watermarks.
   Minima complete_;
   std::vector<Minima> partial_;

@@ -243,10 +243,20 @@ TEST_F(LinkGroupTest, OneLinkWithoutRoomStopsOnlyTheOppositePort) {
 TEST_F(LinkGroupTest, VisitsOnlyTheLinksWithTraffic) {
   exchange_packets(1);
   fabric.run_for(100ms);
-  EXPECT_TRUE(get_primary().get_ports().get_active_indexes().empty());
+  const auto count_readable_links = [&] {
+    size_t link_count = 0;
+    get_primary().get_ports().get_readable_links().visit_indexes([&](uint32_t) { ++link_count; });
+    return link_count;
+  };
+  EXPECT_EQ(count_readable_links(), 0);
+  // The input then stays in its link.
+  fabric.get_replica(1).get_term()->get_primary().set_input_held(true);
   fabric.inject_frame(create_frame(kInsideId, {0, flows[{kInsideId, 0}].sent_count++}), kInsideId);
+  fabric.run_for(5ms);
+  EXPECT_EQ(count_readable_links(), 1);
+  fabric.get_replica(1).get_term()->get_primary().set_input_held(false);
   ASSERT_TRUE(wait_for_delivery());
-  EXPECT_EQ(get_primary().get_ports().get_active_indexes().size(), 2);
+  EXPECT_EQ(count_readable_links(), 0);
 }
 
 TEST_F(LinkGroupTest, AdditionRemovalAndResetKeepThePinsOfTheOtherLinks) {

@@ -1,0 +1,126 @@
+// PrimaryTerm: the events that each packet causes.
+#include "failover/primary_term.h"
+
+namespace zinnia {
+
+void PrimaryTerm::handle_link_message(const LinkMessage& message, Time now) {
+  // Nothing in a set of one is on two machines, so its neighbors hear nothing.
+  if (is_sole_member_) {
+    return;
+  }
+  primary_->handle_message(message, now);
+  schedule_work(now);
+  // A turn enqueues it too.
+  if (!is_turn_queued()) {
+    transmission_.enqueue_work();
+  }
+}
+
+void PrimaryTerm::handle_log_ack(const LogAckHeader& header, const Ack& ack, Time now) {
+  const uint64_t former_position = shipper_->get_commit_position();
+  shipper_->handle_ack(header, ack, now);
+  primary_->set_backup_over_capacity(shipper_->has_voter_over_capacity());
+  if (config_deadline_ != kNever && have_followers_compiled(context_.desired_config_version)) {
+    context_.control_task.wake();
+  }
+  if (const uint64_t position = shipper_->get_commit_position(); position != former_position) {
+    if (former_position == 0) {
+      handoff_pause_ = handoff_time_ == kNever ? Duration{} : now - handoff_time_;
+      context_.control_task.wake();
+    }
+    primary_->commit_records(position);
+  }
+  schedule_work(now);
+  transmission_.enqueue_work();
+}
+
+void PrimaryTerm::schedule_turn(Time now) {
+  if (turn_.has_hold(TurnHold::kLogBacklog) && has_log_capacity(now)) {
+    turn_.set_hold(TurnHold::kLogBacklog, false);
+  }
+  if (const Time deadline = primary_->get_turn_deadline(); deadline > now) {
+    turn_.enqueue_work(deadline);
+  } else if (!turn_.is_held()) {
+    turn_.enqueue_work();
+  }
+}
+
+void PrimaryTerm::schedule_work(Time now) {
+  if (primary_->get_ports().has_lanes()) {
+    lane_arbiter_.detect_pause(*primary_, now);
+  }
+  schedule_turn(now);
+  if (is_ending_ || primary_->needs_control()) [[unlikely]] {
+    context_.task.wake();
+  }
+}
+
+Time PrimaryTerm::run_turn(Time now) {
+  follows_turn_ = true;
+  transmission_.enqueue_work();
+  if (primary_->needs_control()) [[unlikely]] {
+    // A packet must follow the record of its sender's view. A source without its state must process
+    // none before it has logged that.
+    primary_->follow_peers(now);
+    advance_bucket_transfer(now);
+    primary_->pace_literals(shipper_->get_slowest_position());
+    context_.task.wake();
+  }
+  if (!has_log_capacity(now)) {
+    turn_.set_hold(TurnHold::kLogBacklog, true);
+    return kNever;
+  }
+  if (primary_->get_ports().has_lanes()) {
+    lane_arbiter_.detect_pause(*primary_, now);
+  }
+  if (primary_->get_turn_deadline() <= now) {
+    primary_->limit_literals(shipper_->get_validated_window(),
+                             primary_->uses_literal_policy() && shipper_->has_unsent_log());
+    primary_->run_turn(now);
+  }
+  if (gate_ != nullptr) {
+    context_.slice.moves.report_move();
+  }
+  if (is_ending_) {
+    context_.task.wake();
+  }
+  return primary_->get_turn_deadline();
+}
+
+Time PrimaryTerm::transmit_log(Time now) {
+  // One send then takes the next record too.
+  if (!std::exchange(follows_turn_, false) && is_turn_queued()) {
+    return kNever;
+  }
+  // A survivor keeps its log for the fenced members, which may return at any time.
+  if (!is_sole_member_ || log_.get_bytes().get_size() > kMaxLogTail / 2) {
+    shipper_->trim_log();
+  }
+  return shipper_->transmit(now);
+}
+
+Time PrimaryTerm::transmit_streams(Time now) {
+  const Time log_deadline = transmit_log(now);
+  const Time link_deadline = is_sole_member_ ? kNever : primary_->transmit(now);
+  if (const proto::Handoff* handoff = is_ending_ ? log_.get_undecided_handoff() : nullptr) {
+    relay_input(handoff->replica_set());
+  }
+  // Either may have made room.
+  schedule_turn(now);
+  return std::min(log_deadline, link_deadline);
+}
+
+bool PrimaryTerm::has_due_transmission(Time /*now*/) const { return false; }
+
+absl::Status PrimaryTerm::check_state(Time /*now*/) const {
+  if (turn_.has_hold(TurnHold::kEndOfLog) != is_log_ended()) {
+    return absl::InternalError("the hold kEndOfLog of a turn differs from the log");
+  }
+  // Otherwise no acknowledgement would end the hold.
+  if (turn_.has_hold(TurnHold::kLogBacklog) && log_.get_commit_position() == log_.get_position()) {
+    return absl::InternalError("a turn has the hold kLogBacklog, but the log is committed");
+  }
+  return primary_->check_state();
+}
+
+}  // namespace zinnia
