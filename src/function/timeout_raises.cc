@@ -8,15 +8,13 @@
 namespace zinnia {
 namespace {
 
-constexpr FeatureLevel kTimeoutRaiseLevel = 4;
 // About 1 s: how much later than its sibling a shard usually records a raise, at most.
 constexpr Tick kRaiseSkew = 15;
 
 }  // namespace
 
 TimeoutRaises::TimeoutRaises(StateStore& store)
-    : store_(store),
-      timeout_lists_(store, {Reassembler::kTableOwnerId, kFirstAuxiliaryTableIndex + 4}),
+    : timeout_lists_(store, {Reassembler::kTableOwnerId, kFirstAuxiliaryTableIndex + 4}),
       recorded_version_(store, {Reassembler::kTableOwnerId, kFirstAuxiliaryTableIndex + 5}) {
   store.set_deadline_extender([this](TableId table, const uint8_t* entry, Tick deadline) {
     return extend_deadline(find_former_timeouts(table, entry), deadline);
@@ -34,9 +32,6 @@ void TimeoutRaises::configure(std::span<const std::pair<uint64_t, Function*>> fu
     }
     timeouts.function = function;
     timeouts.current = function->list_timeouts();
-    if (store_.get_feature_level() < kTimeoutRaiseLevel) {
-      timeouts.former.clear();
-    }
   }
   timeouts_ = std::move(updated);
   config_version_ = config_version;

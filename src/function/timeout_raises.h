@@ -91,7 +91,6 @@ class TimeoutRaises {
   // See ExpiryTimes::extend_deadline.
   static Tick extend_deadline(std::span<const FormerTimeout> timeouts, Tick deadline);
 
-  const StateStore& store_;
   bool has_new_config_ = false;
   bool has_unrecorded_raises_ = false;
   // By function ID and the ID in Function::list_timeouts().

@@ -3,6 +3,7 @@
 
 #include "function/nat/nat_log.h"
 #include "function/pipeline_fixture.h"
+#include "state/table.h"
 
 namespace zinnia::arrival_time_test {
 namespace {
@@ -83,11 +84,23 @@ TEST_F(MergedInputTest, ConformingSitesLoseNothing) {
   EXPECT_EQ(count_backlog_drops(), 0);
 }
 
-TEST_F(MergedInputTest, AHistoryOfLevel2ContinuesInItsOwnTableAtLevel3) {
-  vswitch.store.set_feature_level(2);
+TEST_F(MergedInputTest, AHistoryOfLevel2ContinuesInItsOwnTable) {
   EXPECT_EQ(count_drops(0ms), 0);
-  EXPECT_EQ(vswitch.store.get_entry_count(), 3);
-  vswitch.store.set_feature_level(3);
+  // Level 2 stored the history in two entries of the bucket table.
+  using Key = std::array<uint64_t, 2>;
+  using Bucket = std::array<uint32_t, 7>;
+  struct History {
+    std::array<Bucket, 2> parts;
+    uint32_t reserved;
+  };
+  Table<Key, Bucket> buckets(vswitch.store, {1, 0});
+  Table<Key, History> histories(vswitch.store, {1, 1});
+  const auto history = histories.find_stored_entry({});
+  ASSERT_TRUE(history);
+  for (uint64_t index = 0; index < 2; ++index) {
+    buckets.write_entry({}, {0, (index + 1) << 32}, history->value.parts[index], history->deadline);
+  }
+  histories.erase_entry(history);
   EXPECT_EQ(count_drops(0ms), 0);
   EXPECT_EQ(vswitch.store.get_entry_count(), 2);
   // Only the history has the idle time that these packets need.

@@ -3,7 +3,7 @@
 
 #include "function/forwarding_fixture.h"
 #include "packet/reply.h"
-#include "state/raw_table.h"
+#include "state/table.h"
 
 namespace zinnia::draining_connection_test {
 namespace {
@@ -103,23 +103,32 @@ TEST_F(DrainingConnectionTest, TheKeepAliveHasTheMacAddressesOfTheClient) {
 
 class Level2ConnectionTest : public DrainingConnectionTest {
  protected:
-  Level2ConnectionTest() { vswitch.store.set_feature_level(2); }
+  // Moves the MAC addresses to the table in which level 2 stored them.
+  void SetUp() override {
+    DrainingConnectionTest::SetUp();
+    using PairTable = Table<uint64_t, std::array<uint8_t, 12>>;
+    PairTable level_2_pairs(vswitch.store, {1, kFirstAuxiliaryTableIndex + 3});
+    PairTable pairs(vswitch.store, {1, kFirstAuxiliaryTableIndex + 4});
+    pairs.scan_entries(0, 1, [&](const auto& entry) {
+      level_2_pairs.write_entry({}, entry.key, entry.value, entry.deadline);
+    });
+    level_2_pairs.scan_entries(
+        0, 1, [&](const auto& entry) { pairs.erase_entry(pairs.find_stored_entry(entry.key)); });
+    ASSERT_EQ(count_address_pairs(), std::pair(1, 0));
+  }
 
-  // In the table of level 2, and in that of level 3.
+  // In the table of level 2, and in the present one.
   std::pair<int, int> count_address_pairs() const {
     return {vswitch.store.find_next_table({1, kFirstAuxiliaryTableIndex + 3})->get_entry_count(),
             vswitch.store.find_next_table({1, kFirstAuxiliaryTableIndex + 4})->get_entry_count()};
   }
 };
 
-TEST_F(Level2ConnectionTest, Level3ReadsItsMacAddresses) {
-  vswitch.store.set_feature_level(3);
+TEST_F(Level2ConnectionTest, ItsMacAddressesAreRead) {
   expect_keep_alive_to_client();
 }
 
-TEST_F(Level2ConnectionTest, TheFirstWriteAtLevel3MovesItsMacAddresses) {
-  EXPECT_EQ(count_address_pairs(), std::pair(1, 0));
-  vswitch.store.set_feature_level(3);
+TEST_F(Level2ConnectionTest, TheFirstWriteMovesItsMacAddresses) {
   ByteVector frame = make_tcp_segment({kClient, kService, 0}, {1001, 80, 1, 0, kTcpSyn});
   frame[0] = 4;
   process_frame(vswitch, kOutside, frame);

@@ -157,20 +157,6 @@ TEST_F(DirectFlowTest, ConflictsBeyondTheLimitOfHoldsAreProtectedToo) {
   EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
 }
 
-TEST_F(DirectFlowTest, PortsThatAnEarlierLevelReplacedAreHeldAfterTheUpgrade) {
-  vswitch.store.set_feature_level(3);
-  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
-  const std::vector<ByteVector> requests = send_conflicting_requests(1);
-  vswitch.advance_clock(4s);
-  EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
-  vswitch.store.set_feature_level(4);
-  vswitch.advance_clock(3600s);
-  EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
-  vswitch.advance_clock(70s);
-  vswitch.pipeline.recreate_functions(vswitch.drops);
-  EXPECT_EQ(count_delivered_replies(vswitch, requests), 1);
-}
-
 TEST_F(DirectFlowTest, ARaisedTimeoutExtendsAHold) {
   ASSERT_EQ(vswitch.configure("version: 1 " + make_balancer("192.0.2.2")), absl::OkStatus());
   const std::vector<ByteVector> requests = send_conflicting_requests(1);
@@ -204,20 +190,6 @@ TEST_F(DirectFlowTest, ARenamedBalancerHoldsAllPortsOnlyWhileItsPredecessorWould
 }
 
 // FN-841
-TEST_F(DirectFlowTest, TheHoldOfAllPortsAfterTheUpgradeCoversARemovedBackend) {
-  vswitch.store.set_feature_level(3);
-  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
-  const std::vector<ByteVector> requests = send_conflicting_requests(1);
-  vswitch.store.set_feature_level(4);
-  vswitch.advance_clock(4s);
-  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.3")), absl::OkStatus());
-  vswitch.advance_clock(3590s);
-  vswitch.pipeline.recreate_functions(vswitch.drops);
-  EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
-  vswitch.advance_clock(80s);
-  EXPECT_EQ(count_delivered_replies(vswitch, requests), 1);
-}
-
 TEST_F(DirectFlowTest, TheHoldOfAllPortsAfterALossOfStateCoversARemovedBackend) {
   ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
   vswitch.store.set_state_loss(Time{}, 1);

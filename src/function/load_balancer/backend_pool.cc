@@ -33,8 +33,7 @@ void set_drain_timeout(BackendRecord& record, const ServiceSettings& service) {
 }  // namespace
 
 BackendPool::BackendPool(StateStore& store, uint64_t function_id)
-    : store_(store),
-      function_id_(function_id),
+    : function_id_(function_id),
       records_(store, {function_id, kBalancerBackends}),
       flow_counts_(store, {function_id, kBalancerFlowCounts}),
       former_backends_(store, {function_id, kBalancerFormerBackends}) {}
@@ -106,9 +105,7 @@ void BackendPool::update_records(Time clock) {
       configured_ids.push_back(backend.id);
       Records::Reference record = find_record(backend.id, now);
       if (!record) {
-        BackendRecord created;
-        created.has_port_holds = store_.get_feature_level() >= kPortHoldLevel ? 1 : 0;
-        record = records_.write_entry({}, backend.id, created, kNoDeadline);
+        record = records_.write_entry({}, backend.id, BackendRecord{}, kNoDeadline);
       }
       BackendRecord value = record->value;
       value.service_id = service.settings.id;
@@ -141,8 +138,7 @@ void BackendPool::update_records(Time clock) {
       }
       start_drain(value);
       write_record(record, value);
-      if ((service == nullptr || service->protocol == kProtocolUdp) &&
-          store_.get_feature_level() >= kPortHoldLevel) {
+      if (service == nullptr || service->protocol == kProtocolUdp) {
         former_backends_.record_backend(
             value.address, get_tick_time(std::max(now, value.drain_deadline)) + udp_timeout_);
       }
@@ -165,20 +161,6 @@ std::vector<SocketAddress> BackendPool::list_udp_backends() const {
     }
   }
   return backends;
-}
-
-bool BackendPool::mark_port_holds() {
-  const std::vector<uint64_t> ids =
-      find_records([](const auto& value) { return value.has_port_holds == 0; });
-  for (const uint64_t id : ids) {
-    const Records::Reference record = records_.find_stored_entry(id);
-    BackendRecord value = record->value;
-    value.has_port_holds = 1;
-    write_record(record, value);
-  }
-  // An earlier feature level has recorded no former backends.
-  needs_synchronization_ |= !ids.empty();
-  return !ids.empty();
 }
 
 void BackendPool::set_ended_flows(Records::Reference record, bool is_down, Tick now) {

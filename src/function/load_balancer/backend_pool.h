@@ -66,8 +66,8 @@ struct BackendRecord {
   uint8_t is_awaiting_reply : 1 = 0;
   // A bucket transfer may have brought flows of the backend.
   uint8_t has_imported_flows : 1 = 0;
-  // The ports that were replaced since the creation of this record are held.
-  uint8_t has_port_holds : 1 = 0;
+  // Without it, a primary of release 0.3.1 holds all of kUdpConflictPorts.
+  uint8_t has_port_holds : 1 = 1;
   uint8_t padding = 0;
 };
 
@@ -127,8 +127,6 @@ class BackendPool {
   bool has_records() const { return records_.get_entry_count() != 0; }
   // The configured and the former ones.
   std::vector<SocketAddress> list_udp_backends() const;
-  // Sets has_port_holds in all records. Returns false if that changes none.
-  bool mark_port_holds();
 
   // Returns the service with this address and protocol, or null.
   const Service* find_service(const SocketAddress& address, uint8_t protocol) const;
@@ -218,7 +216,6 @@ class BackendPool {
   // Whether another shard needs the checks of a removed backend.
   bool has_sibling_flows(const Records::Entry& entry) const;
 
-  const StateStore& store_;
   uint64_t function_id_;
   Shard* shard_ = nullptr;
   Records records_;

@@ -34,7 +34,7 @@ class ClientAffinity {
   };
   struct [[gnu::packed]] Value {
     uint64_t backend_id;
-    // The client is among the backends. Feature level 2 ignores it.
+    // The client is among the backends.
     uint32_t is_hairpin;
   };
 

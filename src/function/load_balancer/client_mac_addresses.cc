@@ -18,9 +18,6 @@ ClientMacAddresses::PairTable& ClientMacAddresses::prepare_table() {
   if (pairs_.get_entry_count() != 0) {
     return pairs_;
   }
-  if (store_.get_feature_level() < 3) {
-    return level_2_pairs_;
-  }
   for (uint64_t key = make_key(1); key <= make_key(UINT8_MAX); ++key) {
     if (const auto entry = level_2_pairs_.find_stored_entry(key)) {
       pairs_.write_entry({}, key, entry->value, kNoDeadline);

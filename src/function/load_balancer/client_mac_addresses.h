@@ -13,10 +13,10 @@ class ClientMacAddresses {
  public:
   using AddressPair = std::array<uint8_t, 12>;
 
-  // Feature level 2 keeps the pairs in `identification_table`, under keys that its
-  // IdentificationAllocator does not use. The first write at level 3 moves them all to `id`.
+  // Feature level 2 kept the pairs in `identification_table`, under keys that its
+  // IdentificationAllocator does not use. The first write moves them all to `id`.
   ClientMacAddresses(StateStore& store, TableId id, TableId identification_table)
-      : store_(store), pairs_(store, id), level_2_pairs_(store, identification_table) {}
+      : pairs_(store, id), level_2_pairs_(store, identification_table) {}
 
   // Returns the index of the addresses of `frame`, or 0 if they are zero.
   uint8_t record_addresses(Bytes frame);
@@ -31,7 +31,6 @@ class ClientMacAddresses {
   PairTable& prepare_table();
   PairTable::Reference find_pair(uint8_t index) const;
 
-  const StateStore& store_;
   // At most one of the two has pairs.
   PairTable pairs_;
   PairTable level_2_pairs_;

@@ -7,8 +7,7 @@
 
 namespace zinnia {
 
-// The addresses of removed UDP backends, for as long as they may reply to a replaced port. The
-// table needs kPortHoldLevel.
+// The addresses of removed UDP backends, for as long as they may reply to a replaced port.
 class FormerBackends {
  public:
   FormerBackends(StateStore& store, TableId id) : addresses_(store, id) {}

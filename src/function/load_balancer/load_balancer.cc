@@ -76,9 +76,6 @@ void LoadBalancer::check_port_holds(Time clock) {
     ipv4_flows_.hold_conflict_ports(clock + flow_lifetime);
     ipv6_flows_.hold_conflict_ports(clock + flow_lifetime);
   };
-  if (context_.pool.mark_port_holds()) {
-    hold_conflict_ports(context_.timeouts[BalancerContext::kUdp]);
-  }
   // The count of losses stays in this shard, whereas a transfer copies the hold.
   const Duration udp_timeout = context_.timeouts[BalancerContext::kUdp];
   if (const Duration age = get_lost_holds_age(store_, clock);
@@ -101,7 +98,7 @@ void LoadBalancer::check_port_holds(Time clock) {
 }
 
 void LoadBalancer::process_batch(PacketBatch& batch) {
-  if (must_check_port_holds()) [[unlikely]] {
+  if (!has_checked_port_holds_) [[unlikely]] {
     check_port_holds(batch.get_clock());
   }
   context_.pool.synchronize_records(batch.get_clock());
@@ -115,7 +112,7 @@ void LoadBalancer::process_batch(PacketBatch& batch) {
 }
 
 void LoadBalancer::run_timer(PacketBatch& batch) {
-  const bool checks_port_holds = must_check_port_holds();
+  const bool checks_port_holds = !has_checked_port_holds_;
   if (checks_port_holds) {
     check_port_holds(batch.get_clock());
   }
@@ -144,7 +141,7 @@ void LoadBalancer::run_sweep_step(PacketBatch& batch) {
 }
 
 Time LoadBalancer::get_next_timer() const {
-  if (must_check_port_holds()) {
+  if (!has_checked_port_holds_) {
     return Time::zero();
   }
   const bool is_sweeping =

@@ -62,10 +62,7 @@ class LoadBalancer final : public Function {
     std::vector<SocketAddress> backends;
   };
 
-  bool must_check_port_holds() const {
-    return !has_checked_port_holds_ && store_.get_feature_level() >= kPortHoldLevel;
-  }
-  // Holds all ports that an earlier feature level or a predecessor may have replaced.
+  // Holds all ports that a lost state or a predecessor may have replaced.
   void check_port_holds(Time clock);
   void run_sweep_step(PacketBatch& batch);
 

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/feature_level.h"
 #include "base/time.h"
 #include "function/common/settings.h"
 
@@ -25,7 +24,6 @@ inline constexpr PortRange kUdpConflictPorts{24576, 32767};
 inline constexpr Duration kReplacedPortHold = 3600s;
 // A hold lasts up to this much longer, so that few refreshes of a flow write it.
 inline constexpr Duration kPortHoldSlack = 60s;
-inline constexpr FeatureLevel kPortHoldLevel = 4;
 
 // An address and a port. It is part of the state format.
 struct SocketAddress {

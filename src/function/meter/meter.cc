@@ -9,8 +9,6 @@ namespace {
 constexpr size_t kFlowsPerResidueStep = 1024;
 // Marks a cursor in the IPv6 table. No slot has this bit.
 constexpr Slot kIpv6CursorFlag = Slot{1} << 31;
-// An earlier level keeps all entries that may count ICMP errors in their shard.
-constexpr FeatureLevel kIcmpTransferLevel = 4;
 // In FlowKey::transport: the entry may count ICMP errors, but transfers with the bucket of its
 // addresses. An unmarked one stays in its shard, so no transfer meets an entry with its own key.
 constexpr uint64_t kFollowsBucketMark = uint64_t{1} << 42;
@@ -47,7 +45,7 @@ void Meter::configure(const proto::FunctionSpec& spec, const proto::VSwitchConfi
 
 template <size_t kAddressSize>
 FlowKey<kAddressSize> Meter::select_key(FlowKey<kAddressSize> key) const {
-  if (may_count_icmp_errors(key) && store_.get_feature_level() >= kIcmpTransferLevel) [[unlikely]] {
+  if (may_count_icmp_errors(key)) [[unlikely]] {
     const bool has_bucket =
         shard_ == nullptr ||
         shard_->owns_bucket(EntrySteering(shard_->get_steering(), {})

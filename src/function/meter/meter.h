@@ -8,7 +8,7 @@ namespace zinnia {
 // Counts the packets and bytes of each IP flow exactly. It drops a packet that it cannot count.
 class Meter final : public Function {
  public:
-  Meter(StateStore& store, uint64_t id) : store_(store), flows_(store, {id, 0}) {}
+  Meter(StateStore& store, uint64_t id) : flows_(store, {id, 0}) {}
 
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   bool edits_frames() const override { return false; }
@@ -61,7 +61,6 @@ class Meter final : public Function {
   template <size_t kAddressSize>
   void add_icmp_flow(Bytes record, const ImportTime& time);
 
-  const StateStore& store_;
   const Shard* shard_ = nullptr;
   FlowTable<Counters> flows_;
   Duration idle_timeout_{};

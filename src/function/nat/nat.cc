@@ -17,8 +17,6 @@ namespace {
 // Further unsolicited SYNs are dropped without an answer.
 constexpr size_t kMaxPendingErrorCount = 1024;
 constexpr Duration kSweepStepInterval = 250us;
-constexpr FeatureLevel kLatestRemoteLevel = 4;
-constexpr FeatureLevel kStaticPortHoldLevel = 4;
 
 // Indexes into list_timeouts(), which begins with those of NatTcpState::Phase.
 enum TimeoutIndex : uint8_t { kUdpTimeout = 3, kIcmpTimeout, kPortHold, kFirstFilterTimeout };
@@ -203,12 +201,8 @@ inline const DeadlineRange& Nat::get_deadlines(uint8_t protocol, NatTcpState sta
   return mappings_.is_current(NatSessions::get_mapping(side, entry));
 }
 
-bool Nat::must_update_static_ports() const {
-  return !has_updated_static_ports_ && store_.get_feature_level() >= kStaticPortHoldLevel;
-}
-
 void Nat::update_static_ports(Time clock) {
-  if (must_update_static_ports()) [[unlikely]] {
+  if (!has_updated_static_ports_) [[unlikely]] {
     has_updated_static_ports_ = true;
     mappings_.update_static_ports(clock);
   }
@@ -516,7 +510,7 @@ proto::DropReason Nat::open_session(const PacketView& view, Side side, const Nat
   }
   const Tick deadline = get_deadlines(view.get_protocol(), connection.state).get_latest();
   session = sessions_.insert_session(side, mapping, key.remote, connection, deadline, clock_);
-  if (session && is_tcp && !mapping.is_static && store_.get_feature_level() >= kLatestRemoteLevel) {
+  if (session && is_tcp && !mapping.is_static) {
     mappings_.record_latest_remote(mapping, key.remote);
   }
   created_session_count_ += session ? 1 : 0;
@@ -576,7 +570,7 @@ void Nat::defer_error(const PacketView& syn, const NatSessionKey& key) {
 }
 
 Time Nat::get_next_timer() const {
-  if (!due_errors_.empty() || must_update_static_ports()) {
+  if (!due_errors_.empty() || !has_updated_static_ports_) {
     return Time::min();
   }
   return sweep_cursor_ == kNoSlot ? kNever : next_sweep_step_;

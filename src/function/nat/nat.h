@@ -76,8 +76,7 @@ class Nat final : public Function {
   // False if a change of the static mappings made the session obsolete.
   bool is_current(Side side, const NatSessions::Entry& entry) const;
 
-  bool must_update_static_ports() const;
-  // Does nothing unless must_update_static_ports().
+  // Does nothing if `has_updated_static_ports_`.
   void update_static_ports(Time clock);
 
   size_t get_flow_count() const {

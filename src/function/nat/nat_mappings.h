@@ -49,7 +49,7 @@ class NatMappings {
   // `mapping`. Returns the reason for a refusal, which changes nothing.
   proto::DropReason acquire_mapping(NatEndpoint inside, Time clock, bool replaces_session,
                                     NatMapping& mapping);
-  // Follows the creation of a TCP session of the dynamic `mapping`. Needs feature level 4.
+  // Follows the creation of a TCP session of the dynamic `mapping`.
   void record_latest_remote(const NatMapping& mapping, NatEndpoint remote);
   // The last `remote` of that call, if `mapping` has one session. That may be an earlier session.
   std::optional<NatEndpoint> find_sole_remote(const NatMapping& mapping) const;
@@ -59,7 +59,7 @@ class NatMappings {
   void release_mapping(const NatMapping& mapping, Time clock, Time hold_begin);
 
   // Records the ports of the static mappings, and holds those of removed ones. It must follow each
-  // configuration and change of buckets, before any allocation. Needs feature level 4.
+  // configuration and change of buckets, before any allocation.
   void update_static_ports(Time clock);
 
   void share_held_ports(SharedValues& values, const SharedValueKey& key) {
@@ -81,8 +81,7 @@ class NatMappings {
   struct OutsideEndpoint {
     uint32_t address;
     uint16_t port;
-    // From feature level 4 on, the remote endpoint of a TCP mapping's latest session. An earlier
-    // release reads `remote_port` as part of `port`.
+    // The remote endpoint of a TCP mapping's latest session.
     uint16_t remote_port = 0;
     uint32_t remote_address = 0;
   };

@@ -72,9 +72,6 @@ bool is_overtaken(const TimeInterval& arrival, int64_t updated_ns) {
   return arrival.latest + kArrivalJitter < Time(updated_ns);
 }
 
-// From this level on, a lower burst also lowers a bucket's usage.
-constexpr FeatureLevel kBurstClampLevel = 4;
-
 uint64_t compute_bit_units(const Packet& packet) {
   return packet.view.get_frame().size() * 8 * kUnitsPerToken;
 }
@@ -217,9 +214,7 @@ bool Policer::charge_bucket(Bucket& bucket, const PacketBatch& batch, const Pack
   };
   bucket = {charge_time.count(), charge_units(bucket.packet_units, packet_limit, kUnitsPerToken),
             charge_units(bucket.bit_units, bit_limit, bit_cost),
-            store_.get_feature_level() >= kBurstClampLevel
-                ? static_cast<uint32_t>(packet.view.get_frame().size())
-                : 0};
+            static_cast<uint32_t>(packet.view.get_frame().size())};
   return true;
 }
 
@@ -269,20 +264,13 @@ void Policer::write_history(const Key& key, const IdleHistory& history, Tick dea
     histories_.update_entry(entry, value, deadline);
     return;
   }
-  const bool has_own_table = store_.get_feature_level() >= 3;
-  const auto values = std::bit_cast<Level2History>(value.encoding);
-  for (size_t index = 0; index < values.size(); ++index) {
-    const Key related = key.make_related(kFirstHistoryNumber + index);
-    const Reference entry = buckets_.find_stored_entry(related);
-    if (!has_own_table) {
-      buckets_.write_entry(entry, related, values[index], deadline);
-    } else if (entry) {
+  for (size_t index = 0; index < std::tuple_size_v<Level2History>; ++index) {
+    if (const auto entry =
+            buckets_.find_stored_entry(key.make_related(kFirstHistoryNumber + index))) {
       buckets_.erase_entry(entry);
     }
   }
-  if (has_own_table) {
-    histories_.write_entry({}, key, value, deadline);
-  }
+  histories_.write_entry({}, key, value, deadline);
 }
 
 proto::DropReason Policer::police_packet(const PacketBatch& batch, const Packet& packet, Key key,
@@ -307,9 +295,7 @@ proto::DropReason Policer::police_packet(const PacketBatch& batch, const Packet&
   const auto read_bucket = [&](Reference stored) {
     Bucket value = stored ? stored->value : Bucket{arrival.earliest.count()};
     value.updated_ns = std::min(int64_t{value.updated_ns}, clock.count());
-    if (store_.get_feature_level() >= kBurstClampLevel) {
-      clamp_usage(value, side);
-    }
+    clamp_usage(value, side);
     return value;
   };
   // The extra second keeps the entry of a steady sender, instead of deleting and creating it.

@@ -22,7 +22,7 @@ std::optional<FunctionError> validate_policer(const proto::PolicerSpec& spec);
 class Policer final : public Function {
  public:
   Policer(StateStore& store, uint64_t id)
-      : store_(store), id_(id), buckets_(store, {id, 0}), histories_(store, {id, 1}) {}
+      : id_(id), buckets_(store, {id, 0}), histories_(store, {id, 1}) {}
 
   void configure(const proto::FunctionSpec& spec, const proto::VSwitchConfig& config) override;
   void use_shard(Shard* shard) override { is_in_shard_ = shard != nullptr; }
@@ -67,7 +67,7 @@ class Policer final : public Function {
     int64_t updated_ns;
     uint64_t packet_units;
     uint64_t bit_units;
-    // Of the last charged frame, which may exceed the burst. Zero before feature level 4.
+    // Of the last charged frame, which may exceed the burst.
     uint32_t frame_size;
   };
   using Reference = Table<Key, Bucket>::Reference;
@@ -75,7 +75,7 @@ class Policer final : public Function {
     IdleHistory::Encoding encoding;
     uint32_t reserved;
   };
-  // Feature level 2 stores a history in `buckets_`. At level 3, its next write moves it.
+  // Feature level 2 stored a history in `buckets_`. Its next write moves it.
   using Level2History = std::array<Bucket, 2>;
 
   static Key make_shared_key(Side side) { return {0, static_cast<uint64_t>(side)}; }
@@ -101,7 +101,6 @@ class Policer final : public Function {
   IdleHistory read_history(const Key& key) const;
   void write_history(const Key& key, const IdleHistory& history, Tick deadline);
 
-  const StateStore& store_;
   uint64_t id_;
   Table<Key, Bucket> buckets_;
   // By the key of the main bucket.

@@ -22,7 +22,7 @@ struct [[gnu::packed]] CopiedEntryHeader {
     kDeletion,
     // A record of TableOwner::take_unsharded_state().
     kResidue,
-    // The body of kEntry, and then the entry's extended deadline. Only feature level 4 has one.
+    // The body of kEntry, and then the entry's extended deadline.
     kExtendedEntry,
   };
 
