@@ -14,6 +14,7 @@ namespace {
 
 constexpr uint8_t kDatagramTableIndex = kFirstAuxiliaryTableIndex;
 constexpr uint8_t kChunkTableIndex = kFirstAuxiliaryTableIndex + 1;
+constexpr uint8_t kDistanceTableIndex = kFirstAuxiliaryTableIndex + 6;
 
 constexpr size_t kMaxPayloadSize = 0xffff;
 // The limit on the ratio of a datagram's output to its input.
@@ -53,7 +54,8 @@ uint32_t compute_port_id(const std::string& name) {
 Reassembler::Reassembler(StateStore& store, DropCounters& drops)
     : drops_(drops),
       datagrams_(store, {kTableOwnerId, kDatagramTableIndex}),
-      chunks_(store, {kTableOwnerId, kChunkTableIndex}) {}
+      chunks_(store, {kTableOwnerId, kChunkTableIndex}),
+      distances_(store, {kTableOwnerId, kDistanceTableIndex}) {}
 
 void Reassembler::configure(const proto::VSwitchConfig& config) {
   const uint64_t max_bytes = config.limits().fragment_bytes();
@@ -80,7 +82,8 @@ void Reassembler::configure(const proto::VSwitchConfig& config) {
 
 EntryScope Reassembler::get_entry_scope(uint8_t table_index, const uint8_t* entry,
                                         const EntrySteering& steering) const {
-  if (table_index != kDatagramTableIndex && table_index != kChunkTableIndex) {
+  if (table_index != kDatagramTableIndex && table_index != kChunkTableIndex &&
+      table_index != kDistanceTableIndex) {
     return kShardScope;
   }
   const auto key = load<Key>(entry);
@@ -126,12 +129,12 @@ std::optional<Reassembler::Datagram> Reassembler::add_fragment(const PacketView&
     return std::nullopt;
   }
   const Key former_key = make_key(fragment, header, get_former_port_id(port));
-  const Key key = datagrams_.find_stored_entry(former_key)
-                      ? former_key
-                      : make_key(fragment, header, get_port_id(port));
+  const Key current_key = make_key(fragment, header, get_port_id(port));
+  const Key key = datagrams_.find_stored_entry(former_key) ? former_key : current_key;
   const uint32_t hash = datagrams_.compute_hash(key);
   auto entry = datagrams_.find_entry(key, hash, 0);
-  if (entry && entry->value.expiry <= get_tick(time.expiry_clock)) {
+  if (entry && (entry->value.expiry <= get_tick(time.expiry_clock) || is_stale(key, entry->value) ||
+                has_other_data(key, entry->value, fragment))) {
     drops_.count_drop(proto::DROP_REASON_FRAGMENT_TIMEOUT, take_frames(key).size());
     entry = {};
   }
@@ -139,6 +142,12 @@ std::optional<Reassembler::Datagram> Reassembler::add_fragment(const PacketView&
       entry && min_expiry != min_expiries_.end() && entry->value.expiry < min_expiry->second) {
     drops_.count_drop(proto::DROP_REASON_LINK_RESET, take_frames(key).size());
     entry = {};
+  }
+  if (!entry) {
+    distances_.count_started_datagram(current_key);
+    if (former_key != current_key) {
+      distances_.count_started_datagram(former_key);
+    }
   }
   PartialDatagram datagram = entry ? entry->value
                                    : PartialDatagram{.expiry = get_tick(time.clock + kTimeout) + 1,
@@ -167,12 +176,40 @@ std::optional<Reassembler::Datagram> Reassembler::add_fragment(const PacketView&
     return std::nullopt;
   }
   store_frame(key, datagram, fragment.get_frame());
+  distances_.record_fragment(key);
   if (entry) {
     datagrams_.update_entry(entry, datagram, kNoDeadline);
   } else {
     datagrams_.insert_entry(key, hash, datagram, kNoDeadline);
   }
   return std::nullopt;
+}
+
+bool Reassembler::is_stale(const Key& key, const PartialDatagram& datagram) const {
+  const bool has_first_fragment = std::ranges::any_of(
+      datagram.get_extents(), [](const Extent& extent) { return extent.offset == 0; });
+  return distances_.get_distance(key) >=
+         (has_first_fragment ? kStaleDistance : kStaleDistanceWithoutFirstFragment);
+}
+
+bool Reassembler::has_other_data(Key key, const PartialDatagram& datagram,
+                                 const PacketView& fragment) const {
+  const Bytes data = fragment.get_transport_bytes();
+  const uint32_t offset = read_fragment_header(fragment).offset;
+  const std::span<const Extent> extents = datagram.get_extents();
+  const auto match = std::ranges::find_if(extents, [&](const Extent& extent) {
+    return extent.offset == offset && extent.size == data.size();
+  });
+  if (match == extents.end()) {
+    return false;
+  }
+  ByteVector frame;
+  for (auto extent = extents.begin(); extent <= match; ++extent) {
+    frame = read_frame(key);
+  }
+  PacketView stored;
+  return stored.parse_frame(frame) != ParseResult::kOk ||
+         !std::ranges::equal(stored.get_transport_bytes(), data);
 }
 
 Reassembler::Fit Reassembler::add_extent(PartialDatagram& datagram, const FragmentHeader& header,
@@ -221,7 +258,8 @@ bool Reassembler::reserve_memory(const Key& key, size_t frame_size, bool is_new)
     const size_t datagram_count = datagrams_.get_entry_count() + (is_new ? 1 : 0);
     // The second limit keeps both tables below the size at which an insertion fails.
     return chunk_count * sizeof(TableEntry<Key, Chunk>) +
-               datagram_count * sizeof(TableEntry<Key, PartialDatagram>) <=
+               datagram_count * (sizeof(TableEntry<Key, PartialDatagram>) +
+                                 DatagramDistances::kMaxBytesPerDatagram) <=
            std::min(max_bytes_, kMaxFragmentBytes);
   };
   for (size_t step = 0; step < kMaxEvictionCount && !is_within_limit(); ++step) {
@@ -263,19 +301,30 @@ void Reassembler::store_frame(Key key, PartialDatagram& datagram, Bytes frame) {
   }
 }
 
-std::vector<ByteVector> Reassembler::take_frames(Key key) {
-  std::vector<ByteVector> frames;
-  if (const auto entry = datagrams_.find_entry(key, datagrams_.compute_hash(key), 0)) {
-    datagrams_.erase_entry(entry);
-  }
+ByteVector Reassembler::read_frame(Key& key) const {
   ByteVector frame;
-  for (; const auto entry = chunks_.find_entry(key, chunks_.compute_hash(key), 0);
-       ++key.chunk_index) {
+  while (const auto entry = chunks_.find_stored_entry(key)) {
+    ++key.chunk_index;
     const Chunk& chunk = entry->value;
     append_bytes(frame, Bytes(chunk.bytes).first(std::min<size_t>(chunk.size, chunk.bytes.size())));
     if (chunk.is_frame_end != 0) {
-      frames.push_back(std::exchange(frame, {}));
+      return frame;
     }
+  }
+  return {};
+}
+
+std::vector<ByteVector> Reassembler::take_frames(Key key) {
+  if (const auto entry = datagrams_.find_stored_entry(key)) {
+    datagrams_.erase_entry(entry);
+  }
+  distances_.erase_datagram(key);
+  std::vector<ByteVector> frames;
+  Key frame_key = key;
+  for (ByteVector frame; !(frame = read_frame(frame_key)).empty();) {
+    frames.push_back(std::move(frame));
+  }
+  for (; const auto entry = chunks_.find_stored_entry(key); ++key.chunk_index) {
     chunks_.erase_entry(entry);
   }
   return frames;
@@ -330,7 +379,12 @@ std::vector<ByteVector> Reassembler::take_fragments(uint32_t port, Slot& cursor)
   });
   std::vector<ByteVector> fragments;
   for (const Key& key : keys) {
-    std::ranges::move(take_frames(key), std::back_inserter(fragments));
+    // The next vswitch would start its distance at zero.
+    if (is_stale(key, datagrams_.find_stored_entry(key)->value)) {
+      drops_.count_drop(proto::DROP_REASON_FRAGMENT_TIMEOUT, take_frames(key).size());
+    } else {
+      std::ranges::move(take_frames(key), std::back_inserter(fragments));
+    }
   }
   // Another replica may have written them.
   std::erase_if(fragments, [](const ByteVector& frame) {

@@ -6,6 +6,7 @@
 
 #include "base/drop_counters.h"
 #include "function/batch_time.h"
+#include "function/datagram_distances.h"
 #include "function/sharding/table_owner.h"
 #include "packet/fragment.h"
 #include "state/table.h"
@@ -24,6 +25,12 @@ class Reassembler final : public TableOwner {
   // What a router's port with the smallest MTU makes of the largest datagram.
   static constexpr size_t kMaxFragmentCount = 1365;
   static constexpr Duration kTimeout = 15s;
+  // A datagram is stale at this distance, far below the 4,096 after which a sharded NAT repeats an
+  // identification. If it has its first fragment, the next datagram's first one reveals a
+  // repetition.
+  static constexpr uint32_t kStaleDistance = 1024;
+  // If it has not, only this protects it from a sender with random identifications.
+  static constexpr uint32_t kStaleDistanceWithoutFirstFragment = 64;
   static constexpr uint64_t kDefaultMaxBytes = 4 << 20;
 
   struct Datagram {
@@ -71,21 +78,7 @@ class Reassembler final : public TableOwner {
  private:
   static constexpr size_t kChunkSize = 520;
 
-  struct Key {
-    // The source, then the destination, then zeros for IPv4.
-    std::array<uint8_t, 32> addresses;
-    uint32_t identification;
-    // See port_ids_.
-    uint32_t port;
-    // Zero in datagrams_.
-    uint32_t chunk_index;
-    uint16_t vlan_id;
-    NetworkProtocol network_protocol;
-    // Zero for IPv6, where only the first fragment's protocol counts.
-    uint8_t protocol;
-
-    bool operator==(const Key&) const = default;
-  };
+  using Key = DatagramKey;
 
   // The data of one fragment within its datagram, or of consecutive ones beyond kMaxExtentCount.
   struct Extent {
@@ -104,7 +97,12 @@ class Reassembler final : public TableOwner {
     uint16_t received_size;
     uint16_t fragment_count;
     uint16_t max_fragment_size;
+    // In order of arrival.
     std::array<Extent, kMaxExtentCount> extents;
+
+    std::span<const Extent> get_extents() const {
+      return std::span(extents).first(std::min<size_t>(fragment_count, kMaxExtentCount));
+    }
   };
 
   // The frames of a datagram's fragments, in order of arrival, each in one or more chunks.
@@ -128,6 +126,9 @@ class Reassembler final : public TableOwner {
     return id == get_port_id(port) || id == get_former_port_id(port);
   }
   static Key make_key(const PacketView& fragment, const FragmentHeader& header, uint32_t port);
+  bool is_stale(const Key& key, const PartialDatagram& datagram) const;
+  // True if `datagram` has a fragment with the extent of `fragment`, but with other data.
+  bool has_other_data(Key key, const PartialDatagram& datagram, const PacketView& fragment) const;
   static Fit add_extent(PartialDatagram& datagram, const FragmentHeader& header, size_t size);
   // Evicts other datagrams than that of `key` until a frame of
   // `frame_size` bytes fits the limit. Returns false if a bounded number of evictions is too few.
@@ -135,6 +136,9 @@ class Reassembler final : public TableOwner {
   // Evicts the oldest of a sample of datagrams.
   void evict_datagram(const Key& protected_key);
   void store_frame(Key key, PartialDatagram& datagram, Bytes frame);
+  // Returns the frame whose first chunk has `key`, and advances `key` to the next frame. The result
+  // is empty after the last frame.
+  ByteVector read_frame(Key& key) const;
   // Erases the datagram's entries and returns the frames that they held.
   std::vector<ByteVector> take_frames(Key key);
   static std::optional<Datagram> join_frames(std::vector<ByteVector> frames,
@@ -143,6 +147,7 @@ class Reassembler final : public TableOwner {
   DropCounters& drops_;
   Table<Key, PartialDatagram> datagrams_;
   Table<Key, Chunk> chunks_;
+  DatagramDistances distances_;
   uint64_t max_bytes_ = kDefaultMaxBytes;
   // For each port, a number that an update of other ports does not change.
   std::vector<uint32_t> port_ids_;
