@@ -89,6 +89,8 @@ TEST_F(ConnectionTest, AdmitsEveryLegalSegmentAndWritesOncePerWindow) {
 
 TEST_F(ConnectionTest, ScalingNeedsBothSides) {
   for (const int client_scale : {-1, 7}) {
+    open_connection(7, -1);
+    EXPECT_FALSE(send_segment(kServer, kTcpAck, kServerStart + 5'000'000, kClientStart));
     open_connection(client_scale, 7);
     EXPECT_EQ(send_segment(kClient, kTcpAck, kClientStart + 5'000'000, kServerStart),
               client_scale >= 0);
@@ -106,11 +108,13 @@ TEST_F(ConnectionTest, TheHandshakeNeedsMatchingAcknowledgements) {
   EXPECT_FALSE(send_segment(kClient, kTcpAck, kClientStart, 1'000'000));
 }
 
-TEST_F(ConnectionTest, AChallengeAckUndoesAnRst) {
+TEST_F(ConnectionTest, AChallengeAckAndAnotherSegmentUndoAnRst) {
   open_connection(-1, -1);
   EXPECT_TRUE(send_segment(kServer, kTcpRst, kServerStart + 100, 0));
   EXPECT_EQ(connection.state, ConnectionState::kReset);
   EXPECT_TRUE(send_segment(kClient, kTcpAck, kClientStart, kServerStart));
+  EXPECT_EQ(connection.state, ConnectionState::kClosing);
+  EXPECT_TRUE(send_segment(kServer, kTcpAck, kServerStart, kClientStart));
   EXPECT_EQ(connection.state, ConnectionState::kEstablished);
 }
 

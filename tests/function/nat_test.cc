@@ -313,6 +313,8 @@ TEST_F(NatTest, OnlyAResetNearTheSequenceNumberChangesTheState) {
   vswitch.advance_clock(239s);
   EXPECT_EQ(get_state(), "closing");
   send_segment(kOutside, reply, kTcpAck, sequence);
+  EXPECT_EQ(get_state(), "closing");
+  send_outbound(tcp.set_flags(kTcpAck));
   EXPECT_EQ(get_state(), "established");
 }
 
@@ -324,13 +326,13 @@ TEST_F(NatTest, APortIsHeldAfterItsLastSession) {
   const FrameSpec other{.protocol = kProtocolTcp, .source = "10.0.0.2", .flags = kTcpSyn};
   vswitch.advance_clock(240s + 120s);
   EXPECT_EQ(send_outbound(other).verdict, "nat_ports_exhausted");
-  vswitch.advance_clock(2s);
+  vswitch.advance_clock(240'000ms / 32 + 2s);
   EXPECT_EQ(send_outbound(other).verdict, "forwarded");
   const proto::MappingLogPage log = read_log();
   ASSERT_EQ(log.records_size(), 3);
   EXPECT_EQ(log.records(1).event(), "released");
   EXPECT_EQ(log.records(1).inside_address(), "10.0.0.1");
-  EXPECT_NEAR(log.records(1).age_s(), 122, 2);
+  EXPECT_NEAR(log.records(1).age_s(), 125.75, 5.75);
 }
 
 TEST_F(NatTest, TcpHairpinsWithTheOutsideSource) {

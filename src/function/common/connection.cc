@@ -39,17 +39,29 @@ void advance_window(ReceiveWindow& window, const PacketView& view) {
                     static_cast<int>(std::bit_width(offered)) - ReceiveWindow::kMinSizeBits);
 }
 
-// Applies the responder's SYN. Scaling is in effect only if both sides offer it (RFC 7323).
+uint8_t get_side_mask(Side side) { return 1 << static_cast<int>(side); }
+
+// Another SYN of the responder may replace this one, so the originator's offered scale stays.
 void accept_responder_syn(TrackedConnection& connection, const PacketView& view, Side side) {
   ReceiveWindow& own = connection.get_window(side);
   ReceiveWindow& peer = connection.get_window(connection.originator);
   peer.base = get_tcp_sequence(view) + 1;
-  own.scale = read_window_scale(view);
-  if (own.scale == ReceiveWindow::kNoScale || peer.scale == ReceiveWindow::kNoScale) {
-    own.scale = 0;
-    peer.scale = 0;
-  }
+  const uint8_t scale = read_window_scale(view);
+  // Scaling is in effect only if both sides offer it (RFC 7323).
+  const bool is_scaled = scale != ReceiveWindow::kNoScale && peer.scale != ReceiveWindow::kNoScale;
+  own.scale = is_scaled ? scale : 0;
+  peer.scale = peer.scale == ReceiveWindow::kNoScale ? 0 : peer.scale;
+  connection.unconfirmed_sides = is_scaled ? 0 : get_side_mask(side);
   connection.state = ConnectionState::kSynReceived;
+}
+
+// An RST may belong to a former connection on the same ports, whose other endpoint needs it. It
+// ends a handshake only if `number`, its sequence or acknowledgment number, is that of the SYN of
+// `side` or the next.
+void reset_handshake(TrackedConnection& connection, uint32_t number, Side side) {
+  if (connection.get_window(get_opposite_side(side)).base - number <= 1) {
+    connection.state = ConnectionState::kReset;
+  }
 }
 
 // Only the originator has sent a SYN, so only its sequence numbers are known.
@@ -59,7 +71,7 @@ proto::DropReason track_unanswered(TrackedConnection& connection, const PacketVi
     if (!has_flag(view, kTcpRst)) {
       return proto::DROP_REASON_INVALID_TCP;
     }
-    connection.state = ConnectionState::kReset;
+    reset_handshake(connection, get_tcp_sequence(view), side);
     return kForward;
   }
   if (!has_flag(view, kTcpSyn | kTcpRst)) {
@@ -73,7 +85,7 @@ proto::DropReason track_unanswered(TrackedConnection& connection, const PacketVi
     return proto::DROP_REASON_OUT_OF_WINDOW;
   }
   if (has_flag(view, kTcpRst)) {
-    connection.state = ConnectionState::kReset;
+    reset_handshake(connection, get_tcp_acknowledgement(view), connection.originator);
   } else {
     accept_responder_syn(connection, view, side);
   }
@@ -89,26 +101,49 @@ proto::DropReason track_originator_syn(TrackedConnection& connection, const Pack
   return kForward;
 }
 
+// An endpoint accepts an RST only at its exact sequence number, which `connection` does not have,
+// and answers others with an empty ACK (RFC 5961). Either side's segment may also have been in
+// flight, so only one from each side undoes the RST. Returns true once they have.
+bool confirm_side(TrackedConnection& connection, const PacketView& view, Side side) {
+  const bool may_be_reset =
+      connection.state == ConnectionState::kReset || connection.state == ConnectionState::kClosing;
+  connection.unconfirmed_sides &= may_be_reset ? ~get_side_mask(side) : 0;
+  if (connection.unconfirmed_sides != 0 && get_tcp_sequence_end(view) == get_tcp_sequence(view)) {
+    connection.state = ConnectionState::kClosing;
+  }
+  return connection.unconfirmed_sides == 0;
+}
+
 // Both sides have sent a SYN, and the segment fits the windows.
 void track_synchronized(TrackedConnection& connection, const PacketView& view, Side side) {
   if (has_flag(view, kTcpRst)) {
-    connection.state = ConnectionState::kReset;
+    if (connection.was_established == 0) {
+      reset_handshake(connection, get_tcp_sequence(view), side);
+    } else {
+      connection.state = ConnectionState::kReset;
+      connection.unconfirmed_sides = 3;
+    }
     return;
   }
   if (!has_flag(view, kTcpAck)) {
     return;
   }
+  if (side == connection.originator && connection.was_established == 0) {
+    connection.was_established = 1;
+    if (connection.unconfirmed_sides != 0) {
+      connection.get_window(side).scale = 0;
+      connection.unconfirmed_sides = 0;
+    }
+  }
   if (!has_flag(view, kTcpSyn)) {
     advance_window(connection.get_window(side), view);
   }
   if (has_flag(view, kTcpFin)) {
-    connection.fin_sides |= 1 << static_cast<int>(side);
+    connection.fin_sides |= get_side_mask(side);
   }
-  if (side == connection.originator) {
-    connection.was_established = 1;
+  if (connection.was_established != 0 && !confirm_side(connection, view, side)) {
+    return;
   }
-  // This also undoes an RST. An endpoint accepts one only at its exact sequence number and answers
-  // others with an ACK (RFC 5961), while an endpoint that has closed answers the ACK with an RST.
   if (connection.fin_sides != 0) {
     connection.state =
         connection.fin_sides == 3 ? ConnectionState::kTimeWait : ConnectionState::kClosing;
@@ -172,7 +207,8 @@ proto::DropReason track_tcp_segment(TrackedConnection& connection, const PacketV
   }
   const TrackedConnection previous = connection;
   track_synchronized(connection, view, side);
-  if (connection != previous) {
+  // The end of the connection does not cancel the SYN of the next one.
+  if (connection != previous && connection.state == ConnectionState::kEstablished) {
     connection.has_pending_syn = 0;
     connection.is_pending_syn_stored = 0;
   }

@@ -13,7 +13,7 @@ enum class ConnectionState : uint8_t {
   kSynSent,
   kSynReceived,
   kEstablished,
-  // One side has sent a FIN.
+  // One side has sent a FIN, or an ACK that may refuse an RST.
   kClosing,
   // Both sides have sent a FIN.
   kTimeWait,
@@ -69,7 +69,9 @@ struct TrackedConnection {
   uint8_t has_pending_syn : 1 = 0;
   // TcpTracker has the sequence number of that SYN.
   uint8_t is_pending_syn_stored : 1 = 0;
-  uint8_t reserved_flags : 2 = 0;
+  // One bit per Side. Before `was_established`, the responder's is set if its latest SYN has no
+  // window scale. After that, the sides that have sent no segment since an RST.
+  uint8_t unconfirmed_sides : 2 = 0;
   std::array<ReceiveWindow, 2> windows{};
 };
 

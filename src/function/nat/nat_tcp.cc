@@ -70,7 +70,7 @@ bool NatTcpConnection::track_segment(const PacketView& segment, Side side) {
     const bool is_refusal =
         phase == NatTcpState::Phase::kOpening && (flags & kTcpAck) != 0 &&
         is_near_sequence(get_tcp_acknowledgement(segment), sequences[1 - index]);
-    state.reset_sides |= is_near || is_refusal ? side_bit : 0;
+    state.reset_sides |= is_near || is_refusal ? 3 : 0;
     return is_near || is_refusal;
   }
   const bool is_inside = side == Side::kInside;
@@ -91,7 +91,7 @@ bool NatTcpConnection::track_segment(const PacketView& segment, Side side) {
   record_sequences(*this, segment, side);
   state.acknowledging_sides |= (flags & kTcpAck) != 0 ? side_bit : 0;
   state.fin_sides |= (flags & kTcpFin) != 0 ? side_bit : 0;
-  // A side that continues to send did not send the RST. The other side has segments in flight.
+  // Either side's segment may have been in flight, so only one from each side undoes an RST.
   state.reset_sides &= ~side_bit;
   return true;
 }

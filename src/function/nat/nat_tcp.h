@@ -34,6 +34,7 @@ struct NatTcpState {
   uint8_t synchronized_sides : 2 = 0;
   uint8_t acknowledging_sides : 2 = 0;
   uint8_t fin_sides : 2 = 0;
+  // The sides that have sent no segment since an RST.
   uint8_t reset_sides : 2 = 0;
 };
 
