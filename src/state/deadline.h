@@ -52,14 +52,6 @@ class DeadlineRange {
         width_(get_tick(clock + timeout + timeout / 32) + 1 - earliest_),
         period_(std::min(get_tick(timeout / 32), width_) + 1) {}
 
-  // The same for an entry that expires at most two ticks late, and so is refreshed every two ticks.
-  static DeadlineRange make_exact(Time clock, Duration timeout) {
-    DeadlineRange range;
-    range.earliest_ = get_tick(clock + timeout) + 1;
-    range.width_ = 1;
-    return range;
-  }
-
   bool contains(Tick deadline) const { return deadline - earliest_ <= width_; }
   Tick get_latest() const { return earliest_ + width_; }
   // A deadline in the range, for an extension. Entries that were written together would otherwise
@@ -67,6 +59,9 @@ class DeadlineRange {
   Tick get_staggered(uint32_t phase) const {
     return get_latest() - (uint64_t{get_latest()} + phase) % period_;
   }
+  // The same for the first deadline of an entry whose extensions take get_latest(). Those of one
+  // batch then share a deadline, which Table::refresh_entry() logs once.
+  Tick get_initial(uint32_t phase) const { return get_latest() - phase % period_; }
 
  private:
   Tick earliest_ = 0;

@@ -16,9 +16,9 @@ set_tests_properties(function.sharded PROPERTIES LABELS unit TIMEOUT 900 ENVIRON
 
 set(stationary_tests
     # These read the store of one pipeline, which a transfer writes.
-    */ExactExpiryTest.ARefreshLogsOnlyItsSlots/*
-    */ExactExpiryTest.ALearnerKeepsARefreshThatOvertakesItsEntry/*
-    */ExactExpiryTest.AnUndoneRefreshRestoresTheDeadline/*
+    */DeadlineRefreshTest.BusyFlowsWriteRarely*/*
+    */DeadlineRefreshTest.ALearnerKeepsARefreshThatOvertakesItsEntry/*
+    */DeadlineRefreshTest.AnUndoneRefreshRestoresTheDeadline/*
     */FirewallTest.AddressResolutionPassesWithoutState/*
     */FirewallTest.BusyFlowWritesRarelyAndExpiresOnTime/*
     */FirewallTest.InvalidPacketsChangeNoState/*

@@ -329,7 +329,7 @@ TEST(EmptyRestartTest, RepeatedLossesNeverLeaveTheNatWithoutPorts) {
     TestVSwitch vswitch{.shard_count = 1};
     configure_after_losses(vswitch, loss_count);
     EXPECT_EQ(send_requests(vswitch, 0, 400).size(), loss_count == 2 ? 112 : 400);
-    vswitch.advance_clock(430s);
+    vswitch.advance_clock(432s);
     EXPECT_EQ(send_requests(vswitch, 0, 1024).size(), 1024);
   }
 }
@@ -339,7 +339,7 @@ TEST(EmptyRestartTest, AllPortsAreAvailableAfterTheRecoveryPeriod) {
   vswitch.store.set_state_loss(Time{}, 1);
   ASSERT_EQ(vswitch.configure(std::string(kSmallNat)), absl::OkStatus());
   EXPECT_EQ(send_requests(vswitch, 0, 1024).size(), 448);
-  vswitch.advance_clock(430s);
+  vswitch.advance_clock(432s);
   EXPECT_EQ(send_requests(vswitch, 0, 1024).size(), 1024);
 }
 

@@ -8,7 +8,7 @@
 namespace zinnia::state_bounds_test {
 namespace {
 
-TEST(ExpiryBoundTest, NatAndLoadBalancerEntriesExpireOnTime) {
+TEST(ExpiryBoundTest, NatAndLoadBalancerEntriesExpireWithinAThirtySecondOfTheirTimeout) {
   const std::string nat = "nat {pool: '203.0.113.1' timeouts {udp_s: 48}}";
   for (const auto& [function, packet] :
        {std::pair(nat, FrameSpec{}),
@@ -24,7 +24,7 @@ TEST(ExpiryBoundTest, NatAndLoadBalancerEntriesExpireOnTime) {
       process_frame(vswitch, kInside, build_frame(packet));
       vswitch.advance_clock(48s);
       ASSERT_EQ(vswitch.read_flows().size(), 1) << function;
-      vswitch.advance_clock(140ms);
+      vswitch.advance_clock(48000ms / 32 + 140ms);
       ASSERT_EQ(vswitch.read_flows().size(), 0) << function;
     }
   }

@@ -51,11 +51,9 @@ std::optional<size_t> ConnectionFilter::find_timeout_index(int table_offset, con
 
 template <IpVersions kVersions>
 void ConnectionFilter::filter_batch(PacketBatch& batch, size_t other_flow_count) {
-  const auto make_range = [&](Duration timeout) {
-    return settings_.has_exact_deadlines ? DeadlineRange::make_exact(batch.get_clock(), timeout)
-                                         : DeadlineRange(batch.get_clock(), timeout);
-  };
-  std::ranges::transform(list_timeouts(), deadlines_.begin(), make_range);
+  std::ranges::transform(list_timeouts(), deadlines_.begin(), [&](Duration timeout) {
+    return DeadlineRange(batch.get_clock(), timeout);
+  });
   flows_.set_other_flow_count(other_flow_count);
   const size_t ip_packet_count =
       flows_.visit_flows<kVersions>(batch, [&](Packet& packet, auto& lookup) {
@@ -168,11 +166,7 @@ proto::DropReason ConnectionFilter::update_flow(PacketBatch& batch, const Packet
   }
   const Tick deadline = next.state == current.state ? deadlines.get_staggered(lookup.get_slot())
                                                     : deadlines.get_latest();
-  if (settings_.has_exact_deadlines) {
-    lookup.refresh_entry(next, deadline);
-  } else {
-    lookup.write_entry(next, deadline);
-  }
+  lookup.write_entry(next, deadline);
   return kForward;
 }
 

@@ -28,8 +28,6 @@ class ConnectionFilter {
     Duration udp_stream_timeout{};
     Duration icmp_timeout{};
     Duration other_timeout{};
-    // Selects DeadlineRange::make_exact().
-    bool has_exact_deadlines = false;
   };
 
   // Uses the tables of a FlowTable from `first_table` on, and that of a TcpTracker.

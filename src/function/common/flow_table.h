@@ -48,10 +48,6 @@ class FlowTable {
       }
       return has_entry();
     }
-    // See Table::refresh_entry(). The entry must exist.
-    void refresh_entry(const Value& value, Tick deadline) {
-      get_table().refresh_entry(entry_, value, deadline);
-    }
 
    private:
     auto& get_table() { return flows_.template get_table<kAddressSize>(); }

@@ -105,7 +105,7 @@ proto::DropReason BalancedFlows<kAddressSize>::insert_flow(const PacketView& vie
     }
     return proto::DROP_REASON_TABLE_FULL;
   }
-  write_flow(entry, value);
+  write_flow(entry, value, /*is_new=*/true);
   ++context_.created_flow_count;
   return kForward;
 }

@@ -323,16 +323,16 @@ bool BalancedFlows<kAddressSize>::translate_error(PacketBatch& batch, Packet& pa
 }
 
 template <size_t kAddressSize>
-void BalancedFlows<kAddressSize>::write_flow(Reference entry, Value value) {
-  const BalancerContext::TimeoutKind kind = get_timeout_kind(value.connection.state);
-  const DeadlineRange& deadlines = context_.deadlines[kind];
-  const Tick deadline = deadlines.get_latest();
+void BalancedFlows<kAddressSize>::write_flow(Reference entry, Value value, bool is_new) {
+  const DeadlineRange& deadlines = context_.deadlines[get_timeout_kind(value.connection.state)];
+  const Tick deadline = is_new || value.connection.state != entry->value.connection.state
+                            ? deadlines.get_initial(entry->key.get_deadline_phase())
+                            : deadlines.get_latest();
   // Rounding up to 1/64 to 1/32 of the timeout bounds the number of counts per backend.
   const Tick rounding = std::bit_floor((deadline - context_.now) / 32 | 1) - 1;
   const bool is_open =
       value.has_ended == 0 && value.is_direct == 0 && !is_closed(value.connection.state);
-  const Tick count_deadline =
-      is_open ? std::max(deadline, context_.count_deadlines[kind]) | rounding : 0;
+  const Tick count_deadline = is_open ? deadlines.get_latest() | rounding : 0;
   if (value.count_deadline > count_deadline || (is_open && value.count_deadline < deadline)) {
     if (is_open) {
       context_.pool.count_flows(value.backend_id, count_deadline, 1, context_.expiry_tick);

@@ -32,8 +32,7 @@ struct BalancerContext {
     now = get_tick(time.clock);
     expiry_tick = get_tick(time.expiry_clock);
     for (size_t kind = 0; kind < kTimeoutKindCount; ++kind) {
-      deadlines[kind] = DeadlineRange::make_exact(time.clock, timeouts[kind]);
-      count_deadlines[kind] = DeadlineRange(time.clock, timeouts[kind]).get_latest();
+      deadlines[kind] = DeadlineRange(time.clock, timeouts[kind]);
     }
   }
 
@@ -51,8 +50,6 @@ struct BalancerContext {
   Tick now = 0;
   Tick expiry_tick = 0;
   std::array<DeadlineRange, kTimeoutKindCount> deadlines;
-  // Later than `deadlines`, so that most refreshes leave the pool's flow counts unchanged.
-  std::array<Tick, kTimeoutKindCount> count_deadlines{};
   // These count this replica's time as primary only.
   uint64_t created_flow_count = 0;
   uint64_t ended_flow_count = 0;
@@ -140,6 +137,10 @@ class BalancedFlows {
     // Unlike the table's own hash, it is the same on all replicas.
     uint32_t compute_hash(uint64_t seed) const {
       return KeyHasher(seed).compute_hash(view_object(*this).data(), sizeof(Key));
+    }
+    // For DeadlineRange::get_initial().
+    uint32_t get_deadline_phase() const {
+      return source.back() + destination.back() + get_source_port() + get_destination_port();
     }
     bool operator==(const Key&) const = default;
   };
@@ -234,7 +235,7 @@ class BalancedFlows {
   Reference select_connection(const PacketView& view, const Key& key, Reference entry);
 
   // Writes both entries of a flow. `value` is that of `entry`.
-  void write_flow(Reference entry, Value value);
+  void write_flow(Reference entry, Value value, bool is_new = false);
   void end_flow(Reference entry);
   void erase_flow(Reference entry);
 

@@ -66,6 +66,11 @@ std::array<uint8_t, 4> get_address_bytes(const NatSession& session) {
   return NatEndpoint(session.address, 0, 0).get_address_bytes();
 }
 
+// For DeadlineRange::get_initial(). It is the same in every shard.
+uint32_t get_deadline_phase(const NatMapping& mapping) {
+  return mapping.inside.get_address() + mapping.inside.get_port();
+}
+
 void rewrite_packet(const PacketView& view, Side side, const NatSession& session) {
   rewrite_endpoint(view, get_local_end(side), get_address_bytes(session), session.port);
 }
@@ -213,12 +218,12 @@ void Nat::process_batch(PacketBatch& batch) {
   batch_ = &batch;
   clock_ = batch.get_clock();
   mappings_.start_batch(clock_);
-  tcp_deadlines_ = {DeadlineRange::make_exact(clock_, settings_.tcp_opening_timeout),
-                    DeadlineRange::make_exact(clock_, settings_.tcp_established_timeout),
-                    DeadlineRange::make_exact(clock_, settings_.tcp_closing_timeout)};
-  steady_deadlines_ = {DeadlineRange::make_exact(clock_, settings_.udp_timeout),
+  tcp_deadlines_ = {DeadlineRange(clock_, settings_.tcp_opening_timeout),
+                    DeadlineRange(clock_, settings_.tcp_established_timeout),
+                    DeadlineRange(clock_, settings_.tcp_closing_timeout)};
+  steady_deadlines_ = {DeadlineRange(clock_, settings_.udp_timeout),
                        tcp_deadlines_[static_cast<size_t>(NatTcpState::Phase::kEstablished)]};
-  icmp_deadlines_ = DeadlineRange::make_exact(clock_, settings_.icmp_timeout);
+  icmp_deadlines_ = DeadlineRange(clock_, settings_.icmp_timeout);
   size_t ipv4_count = 0;
   batch.visit_chunks(kMaxProbeCount, [&](std::span<Packet> packets) {
     ipv4_count += batch.get_side() == Side::kInside
@@ -450,8 +455,9 @@ proto::DropReason Nat::track_packet(const PacketView& view, Side side, Reference
   const DeadlineRange& deadlines = get_deadlines(view.get_protocol(), connection.state);
   sessions_.update_session(side, session, connection,
                            connection.state == session->value.tcp_state
-                               ? deadlines.get_staggered(session.slot)
-                               : deadlines.get_latest());
+                               ? deadlines.get_latest()
+                               : deadlines.get_initial(get_deadline_phase(
+                                     NatSessions::get_mapping(side, *session.entry))));
   return kForward;
 }
 
@@ -508,7 +514,8 @@ proto::DropReason Nat::open_session(const PacketView& view, Side side, const Nat
       pending_errors_.erase_entry(error);
     }
   }
-  const Tick deadline = get_deadlines(view.get_protocol(), connection.state).get_latest();
+  const Tick deadline =
+      get_deadlines(view.get_protocol(), connection.state).get_initial(get_deadline_phase(mapping));
   session = sessions_.insert_session(side, mapping, key.remote, connection, deadline, clock_);
   if (session && is_tcp && !mapping.is_static) {
     mappings_.record_latest_remote(mapping, key.remote);

@@ -310,8 +310,7 @@ ConnectionFilter::Settings NatSettings::make_filter_settings() const {
           .udp_timeout = udp_timeout,
           .udp_stream_timeout = udp_timeout,
           .icmp_timeout = icmp_timeout,
-          .other_timeout = udp_timeout,
-          .has_exact_deadlines = true};
+          .other_timeout = udp_timeout};
 }
 
 std::optional<FunctionError> parse_nat_settings(const proto::NatSpec& spec, NatSettings& settings) {
