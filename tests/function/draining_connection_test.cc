@@ -124,9 +124,7 @@ class Level2ConnectionTest : public DrainingConnectionTest {
   }
 };
 
-TEST_F(Level2ConnectionTest, ItsMacAddressesAreRead) {
-  expect_keep_alive_to_client();
-}
+TEST_F(Level2ConnectionTest, ItsMacAddressesAreRead) { expect_keep_alive_to_client(); }
 
 TEST_F(Level2ConnectionTest, TheFirstWriteMovesItsMacAddresses) {
   ByteVector frame = make_tcp_segment({kClient, kService, 0}, {1001, 80, 1, 0, kTcpSyn});

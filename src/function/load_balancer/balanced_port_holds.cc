@@ -25,7 +25,8 @@ void BalancedFlows<kAddressSize>::hold_replaced_port(const Entry& entry) {
   const Key& request_key = is_from_client ? entry.key : partner;
   const Key& reply_key = is_from_client ? partner : entry.key;
   if (reply_key.get_destination_port() == request_key.get_source_port() ||
-      reply_key.get_protocol() != kProtocolUdp || reply_key.destination != request_key.source) [[likely]] {
+      reply_key.get_protocol() != kProtocolUdp || reply_key.destination != request_key.source)
+      [[likely]] {
     return;
   }
   const bool has_capacity =
@@ -58,8 +59,7 @@ bool BalancedFlows<kAddressSize>::may_reply_to_replaced_port(const Key& key) con
   }
   const bool may_have_lost_holds = get_lost_holds_age(store_, context_.clock) <
                                    context_.timeouts[BalancerContext::kUdp] + kReplacedPortHold;
-  const bool may_lack_holds =
-      may_have_lost_holds || has_port_hold(Key{});
+  const bool may_lack_holds = may_have_lost_holds || has_port_hold(Key{});
   const SocketAddress sender(key.source, key.get_source_port());
   return has_port_hold(key) ||
          (may_lack_holds && key.get_destination_port() >= kUdpConflictPorts.first &&
