@@ -2,7 +2,6 @@
 
 // The leases of VXLAN lanes. docs/lanes.md lists them.
 
-#include "base/feature_level.h"
 #include "base/gateway_timeouts.h"
 
 namespace zinnia {
@@ -12,10 +11,6 @@ inline constexpr Duration kLaneLeaseTime = 300ms;
 inline constexpr Duration kLaneRenewalInterval = 50ms;
 // By then, the frames that a lane wrote under a lease have reached the tenant.
 inline constexpr Duration kLaneFencingTime = kGatewayLeaseTime + kMaxGatewayStall;
-// From this level on, a lease grows with the round trips. Below it, the round trip from a lane to
-// its primary plus twice that to the nearest backup must stay under kMaxUnextendedLeaseDelay.
-inline constexpr FeatureLevel kLeaseExtensionLevel = 4;
-inline constexpr Duration kMaxUnextendedLeaseDelay = 150ms;
 // After a failed capacity proof, whose padding delays the other traffic of a narrow path.
 inline constexpr Duration kProofRetryInterval = 1s;
 

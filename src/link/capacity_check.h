@@ -13,8 +13,7 @@ using PathDemands = std::map<PathEnds, uint64_t>;
 // The *present traffic* of an endpoint is its mean over at least this time.
 inline constexpr Duration kTrafficInterval = 500ms;
 
-// From this level on, a CapacityQuery may name up to kMaxParallelPeers.
-inline constexpr FeatureLevel kParallelProofLevel = 4;
+// The most peers that one CapacityQuery names.
 inline constexpr size_t kMaxParallelPeers = 15;
 
 // Whether the round trips show `near` next to this switch, and `distant` behind a long link.
@@ -51,7 +50,6 @@ class CapacityCheck {
   // Repeats the queries for the unproven paths of `demands`. Returns the next deadline.
   Time ask_switches(const PathDemands& demands, Time now);
   // Asks again, for `total_bytes_per_s` on the one path of `demands` and those to `peers` together.
-  // Requires kParallelProofLevel.
   void set_parallel_peers(std::vector<Address> peers, uint64_t total_bytes_per_s);
   bool has_parallel_peers() const { return !parallel_peers_.empty(); }
   void handle_reply(const CapacityQuery& query, const CapacityVerdict& verdict);

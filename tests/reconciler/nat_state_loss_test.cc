@@ -1,6 +1,4 @@
 // The counts that select a NAT's ports stay right through splits, merges and updates.
-#include <gtest/gtest-spi.h>
-
 #include "base/state_loss_count.h"
 #include "reconciler/resharding_fixture.h"
 
@@ -308,33 +306,12 @@ class RestoredNatTest : public NatStateLossTest {
     run_for(5s);
   }
 
-  // The outlines of release 0.3.0 have only the kind of each function.
-  void remove_outline_settings() {
-    for (auto& [name, fake] : switches) {
-      for (auto& [id, placement] : fake.placements) {
-        for (auto& function : *placement.mutable_outline()->mutable_config()->mutable_functions()) {
-          if (function.has_nat()) {
-            function.mutable_nat()->Clear();
-          }
-        }
-      }
-    }
-  }
-
   FakeStore backup;
 };
 
 TEST_F(RestoredNatTest, TheRunningSpecificationIsAccepted) {
   restore_backup();
   EXPECT_EQ(apply_spec(spec), "");
-}
-
-// RST-1085
-TEST_F(RestoredNatTest, KnownBugAnOutlineWithoutNatSettingsRefusesTheRunningSpecification) {
-  remove_outline_settings();
-  restore_backup();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(apply_spec(spec), ""),
-                          "`ports` and `recovery_ports` cannot change");
 }
 
 }  // namespace

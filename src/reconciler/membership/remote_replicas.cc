@@ -187,20 +187,6 @@ absl::Status check_nat_update(const Step& step, const proto::VSwitchRecord& vswi
   return absl::OkStatus();
 }
 
-// After a restore, `previous` has the outline of a vswitch whose stored configuration is outdated.
-// An outline of release 0.3.0 has no settings.
-const proto::VSwitchConfig& get_running_config(const StoreCache& store,
-                                               const proto::SliceRecord& previous,
-                                               const proto::VSwitchRecord& vswitch) {
-  const proto::VSwitchConfig& config =
-      get_vswitch_entry(previous, vswitch.placement().vswitch_id()).config();
-  const auto lacks_settings = [](const proto::FunctionSpec& function) {
-    return function.has_nat() && function.nat().pool().empty();
-  };
-  return std::ranges::any_of(config.functions(), lacks_settings) ? store.get_config(vswitch)
-                                                                 : config;
-}
-
 }  // namespace
 
 absl::Status check_nat_updates(const Step& step, const proto::SliceSpec& spec,
@@ -215,7 +201,8 @@ absl::Status check_nat_updates(const Step& step, const proto::SliceSpec& spec,
     first_record.mutable_placement()->set_generation(1);
     const proto::VSwitchRecord* stored = step.store.find_vswitch(id);
     const proto::VSwitchRecord* vswitch = stored != nullptr ? stored : &first_record;
-    const proto::VSwitchConfig& config = get_running_config(step.store, previous, *vswitch);
+    // After a restore, this is the outline of a vswitch whose stored configuration is outdated.
+    const proto::VSwitchConfig& config = get_vswitch_entry(previous, id).config();
     for (const proto::FunctionSpec& function : config.functions()) {
       status.Update(check_nat_update(step, *vswitch, config, function, spec));
     }

@@ -17,10 +17,6 @@ bool is_renamed_nat(const proto::FunctionSpec& former, const proto::FunctionSpec
   if (!former.has_nat() || !updated.has_nat()) {
     return false;
   }
-  // An outline of release 0.3.0 has no settings.
-  if (former.nat().pool().empty()) {
-    return true;
-  }
   NatSettings former_settings;
   NatSettings updated_settings;
   parse_nat_settings(former.nat(), former_settings);
