@@ -17,10 +17,10 @@ class InlineQueue {
   bool empty() const { return head_ == tail_; }
   size_t size() const { return tail_ - head_; }
 
-  T* begin() { return data() + head_; }
-  T* end() { return data() + tail_; }
-  const T* begin() const { return data() + head_; }
-  const T* end() const { return data() + tail_; }
+  T* begin() { return get_storage() + head_; }
+  T* end() { return get_storage() + tail_; }
+  const T* begin() const { return get_storage() + head_; }
+  const T* end() const { return get_storage() + tail_; }
   T& operator[](size_t index) { return begin()[index]; }
   const T& operator[](size_t index) const { return begin()[index]; }
   T& front() { return *begin(); }
@@ -32,11 +32,17 @@ class InlineQueue {
     if (tail_ == capacity_) [[unlikely]] {
       move_elements(size() + 1);
     }
-    data()[tail_++] = std::move(element);
+    get_storage()[tail_++] = std::move(element);
   }
 
-  void pop_front() { release_element(data()[head_++]); }
-  void pop_back() { release_element(data()[--tail_]); }
+  void pop_front() { release_element(get_storage()[head_++]); }
+  void pop_front(uint32_t count)
+    requires std::is_trivially_destructible_v<T>
+  {
+    head_ += count;
+    rewind_if_empty();
+  }
+  void pop_back() { release_element(get_storage()[--tail_]); }
   void clear() { resize(0); }
 
   void resize(size_t count) {
@@ -48,21 +54,27 @@ class InlineQueue {
     }
   }
 
-  // The storage, for WorkingSet::add_storage().
-  const T* data() const { return is_inline() ? inline_elements_.data() : heap_elements_.get(); }
+  // For WorkingSet::add_storage(). It is not named data(), which std::span would take for begin().
+  const T* get_storage() const {
+    return is_inline() ? inline_elements_.data() : heap_elements_.get();
+  }
   size_t capacity() const { return capacity_; }
 
  private:
   // A backlog's storage is freed when it has drained.
   static constexpr size_t kMaxIdleCapacity = 1024;
 
-  T* data() { return is_inline() ? inline_elements_.data() : heap_elements_.get(); }
+  T* get_storage() { return is_inline() ? inline_elements_.data() : heap_elements_.get(); }
   bool is_inline() const { return heap_elements_ == nullptr; }
 
   void release_element(T& element) {
     if constexpr (!std::is_trivially_destructible_v<T>) {
       element = {};
     }
+    rewind_if_empty();
+  }
+
+  void rewind_if_empty() {
     if (empty()) {
       head_ = tail_ = 0;
       if (capacity_ > kMaxIdleCapacity) [[unlikely]] {
@@ -75,7 +87,7 @@ class InlineQueue {
   // Moves the elements to the start of a storage for at least `count`.
   [[gnu::noinline]] void move_elements(size_t count) {
     if (count <= std::max<size_t>(kInlineCount, capacity_ / 2)) {
-      std::move(begin(), end(), data());
+      std::move(begin(), end(), get_storage());
     } else {
       capacity_ *= 2;
       auto elements = std::make_unique<HeapArray>(capacity_);

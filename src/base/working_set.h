@@ -65,7 +65,7 @@ class WorkingSet {
   template <typename T, size_t kInlineCount>
   void add_storage(const InlineQueue<T, kInlineCount>& queue) {
     if (queue.capacity() > kInlineCount && queue.capacity() * sizeof(T) <= kMaxStorageBytes) {
-      add_range(queue.data(), queue.capacity() * sizeof(T));
+      add_range(queue.get_storage(), queue.capacity() * sizeof(T));
     }
   }
 
