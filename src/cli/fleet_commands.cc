@@ -80,6 +80,11 @@ void add_optimization_command(CommandTable& commands, const std::string& name,
         "--cordon", [request] { request->set_cordon(true); },
         "Cordon the emptied switches, so that they are safe to stop");
   }
+  if (options->request.has_rebalance()) {
+    command.add_flag_callback(
+        "--primaries-only", [options] { options->request.set_primaries_only(true); },
+        "Only even out the packet load by exchanging the roles of primaries and backups");
+  }
   add_operation_options(command, *options);
 }
 

@@ -169,6 +169,26 @@ std::string format_target(const proto::MoveView& move) {
                                : move.target();
 }
 
+void print_operation_timing(const proto::OperationView& operation, Console& console) {
+  std::vector<Row> rows{{"PHASE", "HALF", "90%", "LAST"}};
+  for (const proto::OperationTiming::Phase& phase : operation.timing().phases()) {
+    rows.push_back({phase.name(), format_seconds(phase.half_s()), format_seconds(phase.p90_s()),
+                    format_seconds(phase.last_s())});
+  }
+  if (operation.finished_at_s() != 0) {
+    rows.push_back(
+        {"finished", "-", "-",
+         format_seconds(std::max(operation.finished_at_s() - operation.created_at_s(), 0.0))});
+  }
+  console.print_section("Time since the request", rows);
+  rows = {{"MOVE", "NAME", "COMMITTED", "CAUSE"}};
+  for (const proto::OperationTiming::LastMove& move : operation.timing().last_moves()) {
+    rows.push_back(
+        {to_string(move.id()), move.name(), format_seconds(move.committed_s()), move.cause()});
+  }
+  console.print_section("Last moves", rows);
+}
+
 }  // namespace
 
 std::vector<Row> build_rows(const Views<proto::SliceView>& slices) {
@@ -349,6 +369,9 @@ void print_operation_details(const proto::OperationView& operation, Console& con
                        {"State:", format_enum(operation.state())},
                        {"Detail:", operation.detail()}});
   console.print_section("Moves", build_rows(operation.moves()));
+  if (operation.has_timing()) {
+    print_operation_timing(operation, console);
+  }
   print_fleet_outcome(operation, console);
 }
 

@@ -1,7 +1,10 @@
 #include "planner/assignment.h"
 
 #include <algorithm>
+#include <tuple>
 
+#include "base/sort_by_key.h"
+#include "planner/chains.h"
 #include "planner/delay.h"
 
 namespace zinnia::planner {
@@ -12,6 +15,8 @@ constexpr double kNominalReplicaCapacity = 2000;
 // What each sibling's primary on the same switch, or else on its machine, adds to a cost's factor.
 constexpr double kSiblingSwitchWeight = 16;
 constexpr double kSiblingMachineWeight = 2;
+// The factor of a cost on the switch where a linked vswitch has a replica in the same role.
+constexpr double kChainCostFactor = 0.7;
 
 }  // namespace
 
@@ -24,6 +29,8 @@ Assignment::Assignment(const Fleet& fleet)
       hosts_by_site_(fleet.site_rtts_ms.size()) {
   for (Index host = 0; host < fleet.switches.size(); ++host) {
     usages_.push_back(fleet.switches[host].background);
+    incoming_bytes_.resize(
+        std::max<size_t>(incoming_bytes_.size(), fleet.switches[host].machine + 1));
     has_racks_ |= fleet.switches[host].rack != kNoIndex;
     for (const Resource resource : kResources) {
       if (const double capacity = fleet.switches[host].capacity[resource]; capacity != kInfinity) {
@@ -55,6 +62,26 @@ double Assignment::get_utilization(Index host) const {
   return compute_utilization(usages_[host], fleet_.switches[host].capacity);
 }
 
+double Assignment::count_network_bytes(Index vswitch, Index host) const {
+  const std::vector<Index>& replicas = fleet_.vswitches[vswitch].replicas;
+  const bool has_local_source =
+      host == replicas.front() ||
+      std::ranges::any_of(std::span(replicas).subspan(1), [&](Index backup) {
+        return fleet_.switches[backup].machine == fleet_.switches[host].machine;
+      });
+  return has_local_source ? 0 : fleet_.vswitches[vswitch].get_copy_bytes();
+}
+
+bool Assignment::joins_chain(Index vswitch, size_t replica_index, Index host) const {
+  const VSwitch& own = fleet_.vswitches[vswitch];
+  return std::ranges::any_of(own.chain, [&](Index other) {
+    const std::vector<Index>& replicas = replicas_[other];
+    return std::ranges::count(replicas, host) != 0 &&
+           (replica_index == 0) == (replicas.front() == host) &&
+           does_chain_fit(fleet_, own.primary_load + fleet_.vswitches[other].primary_load, host);
+  });
+}
+
 void Assignment::set_replicas(Index vswitch, std::vector<Index> replicas) {
   for (size_t index = 0; index < replicas_[vswitch].size(); ++index) {
     set_replica(vswitch, index, kNoIndex);
@@ -72,11 +99,13 @@ void Assignment::set_replica(Index vswitch, size_t replica_index, Index host) {
     usages_[current] = usages_[current] - load;
     primary_counts_[current] -= replica_index == 0 ? 1 : 0;
     --replica_counts_[current];
+    incoming_bytes_[fleet_.switches[current].machine] -= count_network_bytes(vswitch, current);
   }
   if (host != kNoIndex) {
     usages_[host] = usages_[host] + load;
     primary_counts_[host] += replica_index == 0 ? 1 : 0;
     ++replica_counts_[host];
+    incoming_bytes_[fleet_.switches[host].machine] += count_network_bytes(vswitch, host);
   }
   current = host;
 }
@@ -174,22 +203,22 @@ double Assignment::compute_cost(Index vswitch, size_t replica_index, Index host)
       factor += primary == host ? kSiblingSwitchWeight : kSiblingMachineWeight;
     }
   }
-  return cost * factor;
+  return cost * factor * (joins_chain(vswitch, replica_index, host) ? kChainCostFactor : 1);
 }
 
 Index Assignment::find_target(Index vswitch, size_t replica_index, Index site,
                               const Load& max_utilization, std::span<const Index> excluded_hosts,
-                              const std::function<double(Index)>& get_cost_factor) const {
+                              const CostAdjuster& adjust_cost) const {
   const Load& load = fleet_.vswitches[vswitch].get_load(replica_index);
   Index target = kNoIndex;
   const Index current = replicas_[vswitch][replica_index];
   const bool is_local = current != kNoIndex && fleet_.switches[current].site == site;
   std::tuple lowest_rank(std::numeric_limits<int>::max(), true, kInfinity);
   for (const Index host : hosts_by_site_[site]) {
-    const std::tuple rank(
-        predict_rack_risk(vswitch, replica_index, host),
-        fleet_.switches[host].is_standby && replica_counts_[host] == 0,
-        compute_cost(vswitch, replica_index, host) * (get_cost_factor ? get_cost_factor(host) : 1));
+    const double cost = compute_cost(vswitch, replica_index, host);
+    const std::tuple rank(predict_rack_risk(vswitch, replica_index, host),
+                          fleet_.switches[host].is_standby && replica_counts_[host] == 0,
+                          adjust_cost ? adjust_cost(host, cost) : cost);
     if (rank < lowest_rank && host != current &&
         (!is_local || preserves_racks(vswitch, replica_index, host)) &&
         has_capacity(host, load, max_utilization) &&
@@ -215,20 +244,25 @@ Index Assignment::find_gateway(Index attachment, Index site) const {
 }
 
 void Assignment::export_moves(Plan& plan) const {
-  std::vector<size_t> move_counts_by_site(hosts_by_site_.size());
-  std::vector<std::pair<size_t, Index>> order;
   for (Index vswitch = 0; vswitch < replicas_.size(); ++vswitch) {
     const std::vector<Index>& before = fleet_.vswitches[vswitch].replicas;
     const std::vector<Index>& after = replicas_[vswitch];
-    plan.rack_majority_count += compute_rack_risk(after) > 0 ? 1 : 0;
+    if (compute_rack_risk(after) > 0) {
+      plan.rack_majority_vswitches.push_back(vswitch);
+    }
     if (before.front() != after.front() || !std::ranges::is_permutation(before, after)) {
-      order.emplace_back(move_counts_by_site[fleet_.switches[after.front()].site]++, vswitch);
+      plan.moves.push_back({vswitch, after});
     }
   }
-  std::ranges::sort(order);
-  for (const auto& [rank, vswitch] : order) {
-    plan.moves.push_back({vswitch, replicas_[vswitch]});
-  }
+  sort_by_key(plan.moves, [&](const Move& move) {
+    const VSwitch& vswitch = fleet_.vswitches[move.vswitch];
+    return std::ranges::is_permutation(vswitch.replicas, move.replicas) ? 0
+                                                                        : -vswitch.get_copy_bytes();
+  });
+  std::vector<size_t> move_counts_by_site(hosts_by_site_.size());
+  sort_by_key(plan.moves, [&](const Move& move) {
+    return move_counts_by_site[fleet_.switches[move.replicas.front()].site]++;
+  });
   for (Index attachment = 0; attachment < gateways_.size(); ++attachment) {
     const Index gateway = gateways_[attachment].front();
     if (std::ranges::count(fleet_.attachments[attachment].gateways, gateway) == 0) {

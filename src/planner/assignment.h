@@ -10,6 +10,9 @@ namespace zinnia::planner {
 // starts as the fleet's present placement.
 class Assignment {
  public:
+  // Takes a switch and its compute_cost().
+  using CostAdjuster = std::function<double(Index, double)>;
+
   explicit Assignment(const Fleet& fleet);
 
   const std::vector<Index>& get_replicas(Index vswitch) const { return replicas_[vswitch]; }
@@ -20,6 +23,12 @@ class Assignment {
   double get_utilization(Index host) const;
   // The switches of `site` that accept replicas.
   const std::vector<Index>& get_hosts(Index site) const { return hosts_by_site_[site]; }
+  // What a replica of `vswitch` on `host` copies from another machine.
+  double count_network_bytes(Index vswitch, Index host) const;
+  // The sum of those over the machine of `host`.
+  double get_incoming_bytes(Index host) const {
+    return incoming_bytes_[fleet_.switches[host].machine];
+  }
 
   // An entry of kNoIndex is a replica that has no switch yet.
   void set_replicas(Index vswitch, std::vector<Index> replicas);
@@ -42,14 +51,15 @@ class Assignment {
   bool has_capacity(Index host, const Load& load, const Load& max_utilization) const;
   // What the replica adds to the sum of the squared utilizations of `host`, taken without any
   // replica of `vswitch`. The sum over all switches is lowest when every resource is used evenly.
-  // A shard's primary costs a multiple of that beside the primaries of its siblings.
+  // A shard's primary costs a multiple of that beside the primaries of its siblings, and a
+  // replica costs less beside its chain.
   double compute_cost(Index vswitch, size_t replica_index, Index host) const;
   // Returns the switch of `site` that can take the replica at the lowest rack risk and
   // then the lowest cost, or kNoIndex. An empty switch on standby comes last at each risk. A move
   // within the site must preserve the racks.
   Index find_target(Index vswitch, size_t replica_index, Index site, const Load& max_utilization,
                     std::span<const Index> excluded_hosts = {},
-                    const std::function<double(Index)>& get_cost_factor = {}) const;
+                    const CostAdjuster& adjust_cost = {}) const;
 
   // Returns the least utilized target of `attachment` in `site` that keeps its headroom, or
   // kNoIndex.
@@ -57,10 +67,12 @@ class Assignment {
   double predict_utilization(Index host, const Load& load) const;
 
   // Sets the moves and the delay changes of `plan`. Sites take turns, so that consecutive moves can
-  // run at once.
+  // run at once, and each site's largest copy comes first.
   void export_moves(Plan& plan) const;
 
  private:
+  bool joins_chain(Index vswitch, size_t replica_index, Index host) const;
+
   const Fleet& fleet_;
   std::vector<std::vector<Index>> replicas_;
   std::vector<std::vector<Index>> gateways_;
@@ -68,6 +80,8 @@ class Assignment {
   std::vector<Load> usages_;
   std::vector<int> primary_counts_;
   std::vector<int> replica_counts_;
+  // By machine.
+  std::vector<double> incoming_bytes_;
   // Of each resource, among the switches that limit it.
   Load largest_capacity_{{1, 1, 1, 1}};
   std::vector<std::vector<Index>> hosts_by_site_;

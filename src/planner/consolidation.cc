@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/sort_by_key.h"
+#include "planner/chains.h"
 #include "planner/machine_loss.h"
 #include "planner/site_packer.h"
 
@@ -14,6 +15,8 @@ namespace zinnia::planner {
 namespace {
 
 constexpr size_t kMaxSpareCount = 2;
+// Chains are divided if that keeps fewer than this share of the switches in service.
+constexpr double kDividedChainSwitchShare = 0.98;
 
 struct SiteReplicas {
   std::vector<Replica> movable;
@@ -29,7 +32,8 @@ class Consolidation {
         sites_(fleet.site_rtts_ms.size()),
         is_occupied_(fleet.switches.size()),
         is_required_(fleet.switches.size()),
-        limits_(fleet.switches.size()) {
+        limits_(fleet.switches.size()),
+        state_bytes_(fleet.switches.size()) {
     for (Index host = 0; host < fleet.switches.size(); ++host) {
       for (const Resource resource : kResources) {
         limits_[host][resource] =
@@ -80,12 +84,13 @@ class Consolidation {
       const Load& load = vswitch.get_load(replica_index);
       SiteReplicas& site = sites_[fleet_.switches[host].site];
       is_occupied_[host] = true;
+      state_bytes_[host] += vswitch.get_copy_bytes();
       if (!can_move || fleet_.switches[host].is_cordoned ||
           compute_utilization(load, limits_[host]) > 1) {
         is_required_[host] = true;
         fixed_loads[host] = fixed_loads[host] + load;
       } else {
-        site.movable.push_back({index, replica_index, host, load});
+        site.movable.push_back({index, replica_index, host, load, vswitch.get_copy_bytes()});
       }
       site.machine_count = std::max<size_t>(
           site.machine_count, std::ranges::count_if(vswitch.replicas, [&](Index other) {
@@ -109,7 +114,7 @@ class Consolidation {
     std::vector<Index> hosts = assignment_.get_hosts(site);
     sort_by_key(hosts, [&](Index host) {
       return std::tuple(!is_required_[host], compute_utilization(total, limits_[host]),
-                        !is_occupied_[host], fleet_.switches[host].is_standby,
+                        !is_occupied_[host], fleet_.switches[host].is_standby, -state_bytes_[host],
                         -compute_utilization(assignment_.get_usage(host), largest_limit));
     });
     interleave_machines(
@@ -207,7 +212,7 @@ class Consolidation {
       }
     }
     std::vector<Index> hosts = rank_hosts(site, total, largest_limit);
-    SitePacker packer(assignment_, limits_, std::move(sites_[site].movable), largest_limit);
+    SitePacker packer(fleet_, assignment_, limits_, std::move(sites_[site].movable), largest_limit);
     const size_t packed_count = pack_prefix(packer, hosts, compute_min_count(site, hosts, total));
     size_t count = packed_count == 0
                        ? hosts.size()
@@ -237,13 +242,32 @@ class Consolidation {
   std::vector<bool> is_occupied_;
   std::vector<bool> is_required_;
   std::vector<Load> limits_;
+  // By switch: what emptying it would copy.
+  std::vector<double> state_bytes_;
   Plan plan_;
 };
 
 }  // namespace
 
 Plan plan_consolidation(const Fleet& fleet, Index site) {
-  return Consolidation(fleet).build_plan(site);
+  const MergedFleet merged(fleet);
+  Plan plan = merged.expand_plan(Consolidation(merged.get_fleet()).build_plan(site));
+  if (!merged.has_merged_chains()) {
+    return plan;
+  }
+  const auto count_kept_switches = [&](const Plan& result) {
+    const size_t former_count = std::ranges::count_if(fleet.switches, [&](const Switch& host) {
+      return host.is_in_service() && (site == kNoIndex || host.site == site);
+    });
+    return static_cast<double>(former_count - result.vacated_switches.size() +
+                               std::ranges::count_if(result.activated_switches, [&](Index host) {
+                                 return fleet.switches[host].is_standby;
+                               }));
+  };
+  Plan divided = Consolidation(fleet).build_plan(site);
+  return count_kept_switches(divided) < kDividedChainSwitchShare * count_kept_switches(plan)
+             ? divided
+             : plan;
 }
 
 }  // namespace zinnia::planner

@@ -6,6 +6,8 @@
 #include <set>
 
 #include "base/sort_by_key.h"
+#include "planner/chains.h"
+#include "planner/defragmentation.h"
 #include "planner/delay.h"
 #include "planner/machine_loss.h"
 
@@ -17,6 +19,8 @@ namespace {
 constexpr double kPromotionCostRatio = 1.05;
 // Among gateways whose utilizations are this close, the attachment counts decide.
 constexpr double kLevelWidth = 0.1;
+// In a cost, the bytes that a machine receives count as a resource with this capacity.
+constexpr double kNominalIncomingBytes = 1e9;
 
 struct SetShape {
   size_t replica_count = 0;
@@ -44,7 +48,7 @@ class Evacuation {
     remove_lanes();
     std::set<Index> failed_slices;
     for (const Index vswitch : list_affected_vswitches()) {
-      if (!place_vswitch(vswitch, kNoIndex)) {
+      if (!place_vswitch(vswitch, kNoIndex) && !place_after_defragmentation(vswitch)) {
         plan.unplaced_vswitches.push_back(vswitch);
         if (has_rtt_bound(vswitch)) {
           failed_slices.insert(fleet_.vswitches[vswitch].slice);
@@ -59,6 +63,8 @@ class Evacuation {
     }
     place_attachments(plan);
     assignment_.export_moves(plan);
+    // The moves that free capacity come first, because others wait for them.
+    sort_by_key(plan.moves, [&](const Move& move) { return is_affected(move.vswitch); });
     // A pinned vswitch has only reserved its capacity, and moves in a later plan.
     std::erase_if(plan.moves,
                   [&](const Move& move) { return fleet_.vswitches[move.vswitch].is_pinned; });
@@ -76,11 +82,15 @@ class Evacuation {
   }
 
  private:
+  bool is_affected(Index index) const {
+    return std::ranges::any_of(fleet_.vswitches[index].replicas,
+                               [&](Index host) { return is_evacuated_[host]; });
+  }
+
   std::vector<Index> list_affected_vswitches() const {
     std::vector<Index> affected;
     for (Index index = 0; index < fleet_.vswitches.size(); ++index) {
-      const VSwitch& vswitch = fleet_.vswitches[index];
-      if (std::ranges::any_of(vswitch.replicas, [&](Index host) { return is_evacuated_[host]; })) {
+      if (is_affected(index)) {
         affected.push_back(index);
       }
     }
@@ -253,8 +263,7 @@ class Evacuation {
   bool place_in_one_site(const Slice& slice) {
     std::vector<Move> former;
     for (const Index index : slice.vswitches) {
-      if (std::ranges::any_of(fleet_.vswitches[index].replicas,
-                              [&](Index host) { return is_evacuated_[host]; })) {
+      if (is_affected(index)) {
         former.push_back({index, assignment_.get_replicas(index)});
       }
     }
@@ -272,6 +281,37 @@ class Evacuation {
       assignment_.set_replicas(move.vswitch, move.replicas);
     }
     return false;
+  }
+
+  // Frees capacity for each evacuated replica in its site, by moving smaller ones of vswitches that
+  // the evacuation does not affect. Changes nothing if it fails.
+  bool place_after_defragmentation(Index index) {
+    for (const Load& max_utilization : {fleet_.max_utilization, full_utilization_}) {
+      Defragmentation defragmentation(fleet_, assignment_, max_utilization,
+                                      [&](Index other) { return !is_affected(other); });
+      const std::vector<Index>& replicas = fleet_.vswitches[index].replicas;
+      for (size_t replica_index = 0; replica_index < replicas.size(); ++replica_index) {
+        if (is_evacuated_[replicas[replica_index]]) {
+          defragmentation.free_capacity(index, replica_index);
+        }
+      }
+      assignment_.set_replicas(index, replicas);
+      if (defragmentation.has_moves() && place_vswitch(index, kNoIndex)) {
+        return true;
+      }
+      defragmentation.undo_moves();
+    }
+    return false;
+  }
+
+  Index find_target(Index index, size_t replica_index, Index site, const Load& max_utilization,
+                    std::span<const Index> avoided) const {
+    return assignment_.find_target(
+        index, replica_index, site, max_utilization, avoided, [&](Index host, double cost) {
+          const double bytes = assignment_.count_network_bytes(index, host);
+          return cost + (2 * assignment_.get_incoming_bytes(host) + bytes) * bytes /
+                            (kNominalIncomingBytes * kNominalIncomingBytes);
+        });
   }
 
   // Restores the present replicas if it fails.
@@ -375,7 +415,7 @@ class Evacuation {
     assignment_.set_replicas(index, std::vector(shape.replica_count, kNoIndex));
     const Index backup = choose_promoted_backup(index, site, max_utilization, avoided);
     keep_replicas(index, shape, site, kNoIndex, avoided);
-    const Index other = assignment_.find_target(index, 0, site, max_utilization, avoided);
+    const Index other = find_target(index, 0, site, max_utilization, avoided);
     if (backup == kNoIndex || other == kNoIndex) {
       return std::min(backup, other);
     }
@@ -402,12 +442,10 @@ class Evacuation {
     for (const Index backup_site : get_sites_by_distance(site)) {
       while (primary != kNoIndex && next_index < shape.replica_count &&
              (backup_site == site ? !shape.site_diversity : is_target_site(backup_site))) {
-        Index host =
-            assignment_.find_target(index, next_index, backup_site, max_utilization, avoided);
+        Index host = find_target(index, next_index, backup_site, max_utilization, avoided);
         if (host == kNoIndex) {
           // A remote backup would add a WAN round trip to commits, which costs more than headroom.
-          host =
-              assignment_.find_target(index, next_index, backup_site, full_utilization_, avoided);
+          host = find_target(index, next_index, backup_site, full_utilization_, avoided);
         }
         if (host == kNoIndex) {
           break;
@@ -428,11 +466,28 @@ class Evacuation {
   std::vector<std::vector<Index>> sites_by_distance_;
 };
 
+// An unplaced vswitch outweighs any number that change their sites or share a rack.
+double measure_evacuation_defect(const Fleet& fleet, const Plan& plan) {
+  const auto get_site = [&](Index host) { return fleet.switches[host].site; };
+  return static_cast<double>(2 * plan.unplaced_vswitches.size() * fleet.vswitches.size() +
+                             plan.rack_majority_vswitches.size() +
+                             std::ranges::count_if(plan.moves, [&](const Move& move) {
+                               return !std::ranges::is_permutation(
+                                   fleet.vswitches[move.vswitch].replicas, move.replicas, {},
+                                   get_site, get_site);
+                             }));
+}
+
 }  // namespace
 
 Plan plan_evacuation(const Fleet& fleet, std::span<const Index> evacuated_switches,
                      const EvacuationOptions& options) {
-  return Evacuation(fleet, evacuated_switches, options).build_plan();
+  return plan_with_chains(
+      fleet,
+      [&](const Fleet& input) {
+        return Evacuation(input, evacuated_switches, options).build_plan();
+      },
+      std::bind_front(measure_evacuation_defect, std::cref(fleet)));
 }
 
 }  // namespace zinnia::planner

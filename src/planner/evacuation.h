@@ -18,7 +18,8 @@ struct EvacuationOptions {
 
 // Moves every replica and attachment off `evacuated_switches`, which must be cordoned, and spreads
 // their load evenly. Each prefers its own site, and then the one within its slice's bounds that is
-// nearest to its neighbors. Within a site, the order is that of policy.h.
+// nearest to its neighbors. Within a site, the order is that of policy.h. Other replicas move
+// only to free capacity for one that fits nowhere.
 Plan plan_evacuation(const Fleet& fleet, std::span<const Index> evacuated_switches,
                      const EvacuationOptions& options = {});
 

@@ -89,17 +89,23 @@ struct VSwitch {
   Index slice = kNoIndex;
   // The other end of each link.
   std::vector<Endpoint> neighbors;
-  // Switches to which a move has failed, once per failure. An evacuation uses them last, and a
-  // spread never.
+  // Switches to which a move has failed, once per failure. An evacuation and a consolidation use
+  // them last, and a spread never.
   std::vector<Index> avoided_switches;
   // If not empty, `replicas` before a drain or a repair. kNoIndex stands for no preference.
   std::vector<Index> home;
   // Of a shard: the other shards of its vswitch.
   std::vector<Index> siblings;
+  // The linked vswitches whose switches it prefers. See chains.h.
+  std::vector<Index> chain;
+  // An operator has chosen the switch of its primary, so plan_primary_balance() keeps it there.
+  bool has_requested_primary = false;
 
   const Load& get_load(size_t replica_index) const {
     return replica_index == 0 ? primary_load : backup_load;
   }
+  // What one copy of its state transfers.
+  double get_copy_bytes() const { return backup_load[kMemory]; }
 };
 
 struct Attachment {
@@ -163,7 +169,7 @@ struct Plan {
   // For each slice in which a primary or an attachment changes its site.
   std::vector<DelayChange> delay_changes;
   // The vswitches that have a majority in one rack afterwards.
-  size_t rack_majority_count = 0;
+  std::vector<Index> rack_majority_vswitches;
   // Of a consolidation: the switches that it puts on standby, and those that it takes off standby.
   std::vector<Index> vacated_switches;
   std::vector<Index> activated_switches;

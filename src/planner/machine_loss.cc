@@ -8,7 +8,7 @@ namespace zinnia::planner {
 namespace {
 
 // A replacement goes to the best of this many switches, and further only if none has capacity.
-constexpr size_t kTargetSampleSize = 32;
+constexpr size_t kReplacementSampleSize = 32;
 
 bool fails_over_to_other_site(const Fleet& fleet, const Assignment& assignment, Index vswitch) {
   const std::vector<Index>& replicas = assignment.get_replicas(vswitch);
@@ -104,8 +104,8 @@ class MachineLoss {
                            const std::vector<Index>& earlier_replacements = {}) {
     const auto get_machine = [&](Index host) { return fleet_.switches[host].machine; };
     std::pair best(kInfinity, kNoIndex);
-    for (size_t count = 0; count < hosts_.size() && (count < kTargetSampleSize || best.first > 1);
-         ++count) {
+    for (size_t count = 0;
+         count < hosts_.size() && (count < kReplacementSampleSize || best.first > 1); ++count) {
       const Index host = hosts_[next_host_index_++ % hosts_.size()];
       if (assignment_.is_machine_free(vswitch, kNoIndex, host) &&
           std::ranges::count(earlier_replacements, get_machine(host), get_machine) == 0) {

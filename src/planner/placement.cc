@@ -119,6 +119,7 @@ absl::Status choose_primary(const PlacementRequest& request, std::span<const Can
                                  predict_rack_risk(selection, 0, candidate)),
             std::ranges::count(siblings, &candidate),
             std::ranges::count(siblings, candidate.machine, &Candidate::machine),
+            request.chain_replicas.empty() || candidate.name != request.chain_replicas.front(),
             candidate.primary_count, candidate.usage.cpu, candidate.usage.packets_per_s,
             candidate.replica_count, std::string_view(candidate.name));
       });
@@ -175,6 +176,7 @@ const Candidate* choose_backup(const PlacementRequest& request,
         // Whole milliseconds, so that jitter does not decide between equally distant sites.
         std::floor(candidate.rtt_ms), candidate.is_machine_suspected,
         planner::rank_switch(classify_fit(candidate, demand, request.max_utilization), rack_risk),
+        std::ranges::find(request.chain_replicas, candidate.name) - request.chain_replicas.begin(),
         get_cpu_level(candidate, request.demand),
         weigh_replica_count(*selection.front(), candidate), candidate.usage.flows,
         std::string_view(candidate.name));
@@ -256,6 +258,7 @@ absl::StatusOr<std::vector<std::string>> plan_placement(const PlacementRequest& 
   }
   // The first backup of a new vswitch is its successor. Otherwise one switch could inherit all.
   if (selection.size() == 3 && request.required_backups.empty() &&
+      !std::ranges::equal(selection, request.chain_replicas, {}, &Candidate::name) &&
       get_backup_peer(*selection[0], *selection[2]).successor_count <
           get_backup_peer(*selection[0], *selection[1]).successor_count &&
       selection[1]->site == selection[2]->site) {

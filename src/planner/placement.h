@@ -91,6 +91,8 @@ struct PlacementRequest {
   std::string site;
   // The primaries of the vswitch's other shards. A chosen primary avoids them and their machines.
   std::vector<std::string> sibling_primaries;
+  // The replicas of a linked vswitch, primary first. They are preferred while they have headroom.
+  std::vector<std::string> chain_replicas;
   // Always part of the result. The planner adds others up to `backup_count`.
   std::vector<std::string> required_backups;
   size_t backup_count = 2;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/sort_by_key.h"
+#include "planner/chains.h"
 #include "planner/home_return.h"
 
 namespace zinnia::planner {
@@ -163,7 +164,12 @@ class Rebalance {
 }  // namespace
 
 Plan plan_rebalance(const Fleet& fleet, double hot_utilization, Index site) {
-  return Rebalance(fleet).build_plan(hot_utilization, site);
+  return plan_with_chains(
+      fleet, [&](const Fleet& input) { return Rebalance(input).build_plan(hot_utilization, site); },
+      [](const Plan& plan) {
+        return static_cast<double>(plan.remaining_hotspots.size() +
+                                   plan.rack_majority_vswitches.size());
+      });
 }
 
 }  // namespace zinnia::planner

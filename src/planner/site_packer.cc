@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <map>
+#include <tuple>
 
 #include "base/sort_by_key.h"
+#include "planner/machine_loss.h"
 
 namespace zinnia::planner {
 namespace {
@@ -14,14 +16,24 @@ constexpr size_t kTargetSampleSize = 32;
 constexpr double kEpsilon = 1e-9;
 // How strongly an exchange is penalized for each replica that would otherwise not have moved.
 constexpr double kDisplacementPenalty = 8;
+// A machine that receives its even share of a site's copies counts as this much more utilized.
+constexpr double kCopyCostWeight = 2;
 
 }  // namespace
 
-SitePacker::SitePacker(Assignment& assignment, const std::vector<Load>& limits,
+SitePacker::SitePacker(const Fleet& fleet, Assignment& assignment, const std::vector<Load>& limits,
                        std::vector<Replica> replicas, const Load& scale)
-    : assignment_(assignment), limits_(limits), replicas_(std::move(replicas)), scale_(scale) {
-  sort_by_key(replicas_,
-              [&](const Replica& replica) { return -compute_utilization(replica.load, scale_); });
+    : fleet_(fleet),
+      assignment_(assignment),
+      limits_(limits),
+      replicas_(std::move(replicas)),
+      scale_(scale) {
+  for (const Replica& replica : replicas_) {
+    mean_copy_bytes_ += replica.copy_bytes / static_cast<double>(replicas_.size());
+  }
+  sort_by_key(replicas_, [&](const Replica& replica) {
+    return std::pair(-compute_utilization(replica.load, scale_), -replica.copy_bytes);
+  });
 }
 
 bool SitePacker::pack_replicas(std::span<const Index> hosts) {
@@ -66,13 +78,27 @@ bool SitePacker::place_replicas() {
       displaced.push_back(&replica);
     }
   }
+  std::vector<Index> hosts;
+  std::ranges::transform(bins_, std::back_inserter(hosts), &Bin::host);
+  double bytes_per_machine = 1;
+  for (const Replica* replica : displaced) {
+    bytes_per_machine += replica->copy_bytes;
+  }
+  bytes_per_machine /= static_cast<double>(count_machines(fleet_, hosts));
   for (const Replica* replica : displaced) {
     Bin* best = nullptr;
     // The replica count spreads vswitches that have no load.
-    std::pair<double, size_t> best_rank{kInfinity, 0};
+    std::tuple<bool, double, size_t> best_rank{true, kInfinity, 0};
     for (Bin& bin : bins_) {
-      const std::pair rank(
-          compute_utilization(assignment_.get_usage(bin.host) + replica->load, limits_[bin.host]),
+      const double bytes = assignment_.count_network_bytes(replica->vswitch, bin.host);
+      // The rise of the sum of the machines' squared incoming bytes, from 0 to about 1.
+      const double copy_cost =
+          bytes * (assignment_.get_incoming_bytes(bin.host) + bytes / 2) /
+          (std::max(replica->copy_bytes, mean_copy_bytes_ + 1) * bytes_per_machine);
+      const std::tuple rank(
+          std::ranges::count(fleet_.vswitches[replica->vswitch].avoided_switches, bin.host) != 0,
+          compute_utilization(assignment_.get_usage(bin.host) + replica->load, limits_[bin.host]) +
+              kCopyCostWeight * copy_cost,
           bin.replicas.size());
       if (rank < best_rank &&
           assignment_.is_machine_free(replica->vswitch, replica->replica_index, bin.host) &&
@@ -122,9 +148,8 @@ void SitePacker::find_exchange(const Bin& source, Bin& target, Exchange& best) c
     const Load change = incoming != nullptr ? outgoing.load - incoming->load : outgoing.load;
     const double gain = overload - compute_overload(source.host, source_usage - change) -
                         compute_overload(target.host, target_usage + change);
-    const int displaced_count = (outgoing.origin == source.host ? 1 : 0) +
-                                (incoming != nullptr && incoming->origin == target.host ? 1 : 0);
-    const double score = gain / (1 + kDisplacementPenalty * displaced_count);
+    const double score = gain / (1 + kDisplacementPenalty * (weigh_displacement(&outgoing, source) +
+                                                             weigh_displacement(incoming, target)));
     if (gain > kEpsilon && score > best.score &&
         assignment_.preserves_racks(outgoing.vswitch, outgoing.replica_index, target.host) &&
         (incoming == nullptr || incoming->vswitch == outgoing.vswitch ||
@@ -149,6 +174,13 @@ void SitePacker::find_exchange(const Bin& source, Bin& target, Exchange& best) c
       }
     }
   }
+}
+
+// Zero unless `replica` would stay in `bin` without a copy, and then 1 for one of the mean size.
+double SitePacker::weigh_displacement(const Replica* replica, const Bin& bin) const {
+  return replica != nullptr && replica->origin == bin.host
+             ? (1 + (replica->copy_bytes + 1) / (mean_copy_bytes_ + 1)) / 2
+             : 0;
 }
 
 void SitePacker::add_replica(Bin& bin, const Replica& replica) {

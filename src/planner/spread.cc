@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "base/sort_by_key.h"
+#include "planner/chains.h"
 #include "planner/home_return.h"
 #include "planner/machine_loss.h"
 
@@ -95,11 +96,11 @@ class Spread {
   }
 
   Index find_target(Index index, size_t replica, Index site, const Load& max_utilization) const {
-    return assignment_.find_target(index, replica, site, max_utilization,
-                                   fleet_.vswitches[index].avoided_switches, [&](Index host) {
-                                     return 1 + kExcessPeerPenalty *
-                                                    count_excess_peers(index, replica, host);
-                                   });
+    return assignment_.find_target(
+        index, replica, site, max_utilization, fleet_.vswitches[index].avoided_switches,
+        [&](Index host, double cost) {
+          return cost * (1 + kExcessPeerPenalty * count_excess_peers(index, replica, host));
+        });
   }
 
   void move_backups_nearer(Index index) {
@@ -198,7 +199,11 @@ class Spread {
 
 }  // namespace
 
-Plan plan_spread(const Fleet& fleet, Index site) { return Spread(fleet, site).build_plan(); }
+Plan plan_spread(const Fleet& fleet, Index site) {
+  return plan_with_chains(
+      fleet, [&](const Fleet& input) { return Spread(input, site).build_plan(); },
+      [](const Plan& plan) { return static_cast<double>(plan.rack_majority_vswitches.size()); });
+}
 
 std::vector<Index> list_sites_to_spread(const Fleet& fleet, const Load& max_utilization) {
   // Without the replicas that alone exceed a switch's headroom, which no spread relieves.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "planner/primary_balance.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/placement_problems.h"
 #include "reconciler/fleet/planning.h"
@@ -187,6 +188,38 @@ void start_automatic_return(Step& step, PeriodicTimers& timers) {
   }
 }
 
+bool has_busy_switch(const ClusterState& state) {
+  return std::ranges::any_of(state.observations.get_sessions(), [](const auto& entry) {
+    const Session& session = entry.second;
+    return session.reachable && !session.identity.gateway() &&
+           static_cast<double>(sum_usage(session).packets_per_s) >= planner::kMinBusyPacketsPerS;
+  });
+}
+
+// Waits for the repairs, whose new backups can take primary roles too.
+void start_automatic_balance(Step& step, PeriodicTimers& timers) {
+  if (!is_step_idle(step) || !step.store.get_indexes().moving_vswitch_ids.empty() ||
+      !step.has_elapsed(timers.operation_seen_at, kSilenceTimeout) ||
+      !step.has_elapsed(timers.primaries_checked_at, kCheckInterval)) {
+    return;
+  }
+  proto::OperationRequest request = make_periodic_request(step, "automatic-balance", 1);
+  request.mutable_rebalance();
+  request.set_primaries_only(true);
+  const bool has_moves = has_busy_switch(step.state) && !plan_request(step, request).moves.empty();
+  if (step.awaits_plan) {
+    return;
+  }
+  timers.unbalanced_since = has_moves ? std::min(timers.unbalanced_since, step.now) : kNever;
+  // One load report may show a burst, or the backlog of a failover.
+  if (step.has_elapsed(timers.unbalanced_since, kCheckInterval)) {
+    start_operation(step, request);
+  }
+  if (is_step_idle(step)) {
+    timers.primaries_checked_at = step.now;
+  }
+}
+
 void start_periodic_rebalance(Step& step, const proto::PlannerSettings& settings,
                               PeriodicTimers& timers) {
   const std::chrono::seconds interval(settings.rebalance_interval_s());
@@ -217,6 +250,11 @@ void run_periodic_tasks(Step& step, PeriodicTimers& timers, bool is_elected) {
   const std::set<uint64_t>& running_ids = step.store.get_indexes().running_planned_operation_ids;
   std::vector<std::array<uint64_t, 3>> progress;
   for (const uint64_t id : running_ids) {
+    timers.operation_seen_at = step.now;
+    timers.unbalanced_since = kNever;
+    if (step.store.find_operation(id)->view().request().primaries_only()) {
+      continue;
+    }
     timers.balanced_at = step.now;
     timers.returnable_since = kNever;
     if (step.store.find_operation(id)->view().request().has_consolidate()) {
@@ -238,6 +276,9 @@ void run_periodic_tasks(Step& step, PeriodicTimers& timers, bool is_elected) {
       start_periodic_rebalance(step, settings, timers);
       if (settings.auto_return()) {
         start_automatic_return(step, timers);
+      }
+      if (settings.auto_balance()) {
+        start_automatic_balance(step, timers);
       }
     }
   }

@@ -1,7 +1,8 @@
 #pragma once
 
 // Work that starts by itself: the daily consolidation and spread, a spread under rising load, the
-// return of displaced replicas, continuous rebalancing and the checkpoint of peak loads.
+// return of displaced replicas, the balance of primaries, continuous rebalancing and the checkpoint
+// of peak loads.
 
 #include "reconciler/state/step.h"
 
@@ -19,6 +20,10 @@ struct PeriodicTimers {
   Time return_checked_at = Time::min();
   // Since when every check has found replicas that can return to their home.
   Time returnable_since = kNever;
+  Time operation_seen_at = Time::min();
+  Time primaries_checked_at = Time::min();
+  // Since when every check has found primaries to move.
+  Time unbalanced_since = kNever;
 };
 
 // Only the elected replica starts operations. Their idempotency keys name the day or the interval,

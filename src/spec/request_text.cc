@@ -88,7 +88,8 @@ std::string format_request(const proto::OperationRequest& request) {
     const std::string& site = get_site_scope(request);
     return proto::OperationRequest::descriptor()->FindFieldByNumber(request.kind_case())->name() +
            (site.empty() ? "" : " --site " + site) +
-           (request.consolidate().cordon() ? " --cordon" : "");
+           (request.consolidate().cordon() ? " --cordon" : "") +
+           (request.primaries_only() ? " --primaries-only" : "");
   }
   if (request.kind_case() == proto::OperationRequest::kDeleteSwitch) {
     return "delete switch " + request.delete_switch();

@@ -64,6 +64,7 @@ struct FakeSwitch {
   std::set<uint64_t> narrow_vswitch_ids;
   // Entries reported for each replica.
   uint64_t flow_count = 0;
+  uint64_t bytes_per_flow = 0;
   // The CPU load of each primary, which then has `primary_packets_per_s`. A backup takes a quarter.
   double primary_cpu = 0;
   uint64_t primary_packets_per_s = 100'000;

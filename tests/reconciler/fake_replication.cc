@@ -156,6 +156,7 @@ class ReplicaStep {
     const proto::ReplicaSet& current = placement_.current();
     if (!has_replica(current, status_.replica_id())) {
       if (host_.finishes_copies) {
+        status_.set_entries_copied(host_.flow_count);
         set_view(status_, {current.epoch(), 1}, ReplicaStatus::ROLE_FOLLOWER);
       }
     } else if (placement_.origin() == Placement::ORIGIN_CREATION && status_.log_epoch() == 0) {

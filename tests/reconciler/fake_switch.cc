@@ -298,6 +298,7 @@ void FakeCluster::run_switch(FakeSwitch& fake) {
       proto::EndpointStatistics& endpoint = *message.mutable_load()->add_endpoints();
       endpoint.set_endpoint_id(id);
       endpoint.set_entry_count(fake.flow_count);
+      endpoint.set_state_bytes(fake.flow_count * fake.bytes_per_flow);
       endpoint.set_packets_in(fake.packet_counts[id]);
     }
     for (const auto& [id, update] : fake.attachments) {

@@ -52,6 +52,7 @@ class FleetTest : public FakeCluster {
     }
   }
   // Restarts s1 to s5 and adds switches up to `switch_count`, with slice acme spread over them.
+  // Every other vswitch has `sharding`, so that none belongs to a chain.
   void create_spread_slice(int switch_count, int vswitch_count, uint64_t flow_capacity) {
     for (int index = 1; index <= switch_count; ++index) {
       start_switch(fmt::format("s{}", index), "east", flow_capacity);
@@ -61,6 +62,11 @@ class FleetTest : public FakeCluster {
     for (proto::VSwitchSpec& vswitch : *spec.mutable_vswitches()) {
       vswitch.clear_initial_switch();
       vswitch.clear_initial_backups();
+    }
+    for (int index = 1; index < vswitch_count; index += 2) {
+      auto& sharding = *spec.mutable_vswitches(index)->mutable_sharding();
+      sharding.set_min_shards(1);
+      sharding.set_max_shards(1);
     }
     create_slice(spec);
   }

@@ -120,39 +120,15 @@ TEST_F(FleetTest, CancellingStopsRunningAndPendingMovesUnderPerSwitchLimits) {
   EXPECT_TRUE(get_core().get_switch("s1")->cordoned());
 }
 
-TEST_F(FleetTest, SmallMovesReserveLessOfASwitchsBandwidth) {
-  create_slice(make_spec(40));
-  set_copies_finish(false);
-  for (const auto& [flow_count, packets_per_s, expected_count] :
-       {std::tuple(100, 100, 32), std::tuple(100'000, 100, 8), std::tuple(100, 1000, 8)}) {
-    for (auto& [name, fake] : switches) {
-      fake.primary_cpu = 0.001;
-      fake.primary_packets_per_s = packets_per_s;
-    }
-    set_flow_counts(flow_count);
-    const uint64_t id = start_operation(parse_request("drain { of { name: 's1' } }"));
-    run_for(2s);
-    EXPECT_EQ(count_moves(MoveView::STATE_COPYING), expected_count);
-    uint64_t total_bytes_per_s = 0;
-    for (int index = 0; index < 40; ++index) {
-      const proto::Placement placement = read_placement(index);
-      total_bytes_per_s += placement.copy_bytes_per_s() * placement.learners_size();
-    }
-    EXPECT_EQ(total_bytes_per_s, 1'000'000'000U);
-    EXPECT_EQ(send_request(CancelRequest{id}).status, absl::OkStatus());
-    wait_for_operation(id);
-  }
-}
-
 TEST_F(FleetTest, AConsolidationRaisesItsConcurrencyGradually) {
-  create_spread_slice(40, 48, 0);
-  run_operation("configure { max_concurrent_moves: 32 max_moves_per_switch: 32 }");
+  create_spread_slice(60, 64, 0);
+  run_operation("configure { max_concurrent_moves: 56 }");
   set_copies_finish(false);
   start_operation(parse_request("consolidate {}"));
   ASSERT_TRUE(run_until([&] { return count_moves(MoveView::STATE_COPYING) > 0; }));
-  EXPECT_LE(count_moves(MoveView::STATE_COPYING), 12);
+  EXPECT_LE(count_moves(MoveView::STATE_COPYING), 40);
   run_for(2s);
-  EXPECT_EQ(count_moves(MoveView::STATE_COPYING), 32);
+  EXPECT_EQ(count_moves(MoveView::STATE_COPYING), 56);
 }
 
 TEST_F(FleetTest, StatusCountsConnectedSwitchesBeforeTheStoreIsLoaded) {

@@ -78,14 +78,17 @@ TEST_F(SliceTest, ConcurrentAppliesCannotClaimOnePort) {
 TEST_F(SliceTest, PlacementSpreadsPrimariesOverTheSiteOfTheFirstGateway) {
   start_switch("a1", "west");
   run_for(500ms);
-  proto::SliceSpec spec = make_spec(2);
+  proto::SliceSpec spec = make_spec(5);
   for (proto::VSwitchSpec& vswitch : *spec.mutable_vswitches()) {
     vswitch.clear_initial_switch();
     vswitch.clear_initial_backups();
   }
   create_slice(spec);
-  EXPECT_THAT(read_members(0), ElementsAre("s1", "s2", "s3"));
-  EXPECT_THAT(read_members(1), ElementsAre("s4", "s5", "s1"));
+  // A chain starts in sections of four.
+  for (int index = 0; index < 4; ++index) {
+    EXPECT_THAT(read_members(index), ElementsAre("s1", "s2", "s3"));
+  }
+  EXPECT_THAT(read_members(4), ElementsAre("s4", "s5", "s1"));
 }
 
 TEST_F(SliceTest, DryRunWritesNothing) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/sort_by_key.h"
+#include "reconciler/fleet/chains.h"
 #include "reconciler/fleet/copy_failures.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/name_checks.h"
@@ -209,6 +210,24 @@ absl::Status ReplicaSelector::check_named_switches(const proto::ReplicaSet& curr
   return status;
 }
 
+std::vector<std::string> ReplicaSelector::list_chain_replicas(
+    const proto::VSwitchRecord& vswitch) const {
+  std::vector<std::string> names;
+  for (const proto::VSwitchRecord* other : list_chain(state_.store, vswitch)) {
+    const proto::Placement& placement = other->placement();
+    if (const auto* selection = find_value(selections_, placement.vswitch_id())) {
+      return *selection;
+    }
+    // The target of a move, unlike that of a repair, may be slow or distant.
+    const bool is_repairing = placement.has_pending() && !placement.needs_capacity_proof();
+    for (const proto::Member& member :
+         (is_repairing ? placement.pending() : placement.current()).members()) {
+      names.push_back(member.switch_name());
+    }
+  }
+  return names;
+}
+
 absl::StatusOr<std::vector<std::string>> ReplicaSelector::select_replicas(
     const proto::VSwitchRecord& vswitch, PlacementRequest request) {
   if (absl::Status status = check_named_switches(vswitch.placement().current(), request, true);
@@ -217,6 +236,9 @@ absl::StatusOr<std::vector<std::string>> ReplicaSelector::select_replicas(
   }
   request.demand.raise_to(state_.get_demand(vswitch.placement()));
   request.max_utilization = get_utilization_limits(get_settings(state_.store));
+  if (vswitch.has_placement() && request.required_backups.size() < request.backup_count) {
+    request.chain_replicas = list_chain_replicas(vswitch);
+  }
   auto names = plan_placement(request, collect_candidates(vswitch, request));
   if (!names.ok()) {
     return names;
@@ -230,6 +252,7 @@ absl::StatusOr<std::vector<std::string>> ReplicaSelector::select_replicas(
   for (const std::string& name : *names) {
     add_load(reservations_[name], request.demand, name == names->front());
   }
+  selections_[vswitch.placement().vswitch_id()] = *names;
   return names;
 }
 

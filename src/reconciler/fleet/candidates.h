@@ -49,6 +49,8 @@ class ReplicaSelector {
  private:
   absl::Status check_named_switches(const proto::ReplicaSet& current,
                                     const PlacementRequest& request, bool allows_standby) const;
+  // Where the linked vswitches are, or are about to be.
+  std::vector<std::string> list_chain_replicas(const proto::VSwitchRecord& vswitch) const;
   Candidate make_candidate(const proto::Placement& placement, const std::string& name) const;
   bool is_selectable(const proto::VSwitchRecord& vswitch, const PlacementRequest& request,
                      const std::string& name) const;
@@ -61,6 +63,8 @@ class ReplicaSelector {
   bool are_suspicions_ignored_ = false;
   // Only the usage and the counts are set.
   std::map<std::string, Candidate> reservations_;
+  // The latest result for each vswitch.
+  std::map<EndpointId, std::vector<std::string>> selections_;
 };
 
 }  // namespace zinnia::reconciler

@@ -63,6 +63,10 @@ class OperationStep {
     const auto [is_limited, awaits_neighbor] =
         has_pending_moves && !is_preempted ? dispatch_moves(step_, operation_)
                                            : DispatchResult{.is_limited = has_pending_moves};
+    if (!step_.has_writes() && (request_.has_drain() || request_.has_consolidate()) &&
+        !operation_.cancel_requested() && !is_replan_limit_reached()) {
+      abort_slow_copies(step_, operation_, timers_.copy_start_times);
+    }
     if (step_.has_writes() || is_limited || awaits_neighbor ||
         !step_.store.get_indexes().active_moves_by_operation.get_values(get_id()).empty()) {
       timers_.idle_since = kNever;
@@ -74,14 +78,35 @@ class OperationStep {
     if (operation_.cancel_requested()) {
       finish_operation(OperationView::STATE_CANCELLED, "cancelled by request");
     } else if (!has_pending_moves || step_.has_elapsed(timers_.idle_since, kBlockedPlanTimeout)) {
-      request_.has_rebalance() || request_.has_spread() ? conclude_rebalance()
-                                                        : conclude_evacuation();
+      conclude_operation();
     }
     return false;
   }
 
  private:
   uint64_t get_id() const { return operation_.view().id(); }
+
+  void conclude_operation() {
+    if (request_.primaries_only()) {
+      conclude_primary_balance();
+    } else if (request_.has_rebalance() || request_.has_spread()) {
+      conclude_rebalance();
+    } else {
+      conclude_evacuation();
+    }
+  }
+
+  // It is not planned again, because the next automatic one starts from newer rates.
+  void conclude_primary_balance() {
+    const auto committed_count =
+        std::ranges::count_if(step_.store.list_move_ids(operation_), [&](uint64_t id) {
+          return step_.store.find_move(id)->view().state() == proto::MoveView::STATE_COMMITTED;
+        });
+    finish_operation(
+        committed_count == operation_.plan_size() ? OperationView::STATE_SUCCEEDED
+                                                  : OperationView::STATE_FAILED,
+        fmt::format("{} of {} primaries have moved", committed_count, operation_.plan_size()));
+  }
 
   // The exit of a stopping switch, after --stop-timeout-s at the latest, cancels its drain.
   bool is_replan_limit_reached() const {
@@ -105,6 +130,7 @@ class OperationStep {
     OperationView& view = *edited.mutable_view();
     view.set_state(state);
     view.set_detail(detail);
+    view.set_finished_at_s(step_.unix_time_s);
     step_.events.push_back(fmt::format("operation {} finished: {}", get_id(), detail));
     return view;
   }

@@ -3,6 +3,7 @@
 // Runs drains, rebalances, consolidations and spreads. All their progress is in the store, so any
 // replica can take the next step.
 
+#include "reconciler/moves/slow_copies.h"
 #include "reconciler/state/step.h"
 
 namespace zinnia::reconciler {
@@ -21,6 +22,7 @@ struct ExecutorTimers {
     std::vector<std::string> attachment_blockers;
     // Set once the moves of a rebalance or a spread have committed.
     std::optional<bool> may_have_missed_returns;
+    CopyStartTimes copy_start_times;
   };
   Time ready_at = kNever;
   std::map<uint64_t, Operation> operations;

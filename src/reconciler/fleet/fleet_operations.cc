@@ -22,38 +22,21 @@ namespace {
 using proto::OperationRequest;
 using proto::OperationView;
 
-// The store transactions and round trips of a move that copies nothing.
-constexpr double kMoveOverheadS = 0.05;
 // Keeps the plan within the store's transaction size. The rest is planned in the next round.
 constexpr int kMaxPlanSize = 20'000;
 
-// The duration is that of the tightest limit: one move, one switch or the whole cluster.
 void estimate_cost(const ClusterState& state, proto::OperationRecord& operation) {
   const proto::PlannerSettings settings = get_settings(state.store);
-  std::map<std::string, double> durations_by_switch_s;
+  std::vector<MoveCost> costs;
   uint64_t byte_count = 0;
-  double total_s = 0;
-  double duration_s = 0;
   for (const proto::PlannedMove& move : operation.plan()) {
-    if (move.attachment_id() != 0) {
-      continue;
-    }
-    const proto::Placement& placement = state.store.find_vswitch(move.vswitch_id())->placement();
-    const MoveCost cost = compute_move_cost(state, settings, operation, move);
-    const uint64_t state_bytes = cost.copy_count > 0 ? state.get_demand(placement).memory_bytes : 0;
-    const double move_s = kMoveOverheadS + static_cast<double>(state_bytes) /
-                                               static_cast<double>(cost.copy_bytes_per_s);
-    byte_count += state_bytes * cost.copy_count;
-    total_s += move_s;
-    for (const std::string& name : cost.switches) {
-      durations_by_switch_s[name] += move_s * static_cast<double>(cost.reserved_bytes_per_s) /
-                                     static_cast<double>(settings.switch_copy_bytes_per_s());
-      duration_s = std::max({duration_s, move_s, durations_by_switch_s[name]});
+    if (move.attachment_id() == 0) {
+      byte_count +=
+          costs.emplace_back(predict_move_cost(state, settings, operation, move)).byte_count;
     }
   }
   operation.mutable_view()->set_estimated_bytes(byte_count);
-  operation.mutable_view()->set_estimated_duration_s(
-      std::max(duration_s, total_s / settings.max_concurrent_moves()));
+  operation.mutable_view()->set_estimated_duration_s(estimate_duration_s(settings, costs));
 }
 
 void exclude_site(Step& step, const proto::OperationRecord& operation, const std::string& site) {
@@ -81,6 +64,7 @@ absl::Status claim_sites(Step& step, const proto::OperationRecord& operation) {
     const proto::OperationRecord& other = *step.store.find_operation(id);
     const std::string& other_site = get_site_scope(other.view().request());
     if (request.dry_run() || other.view().request().has_drain() ||
+        other.view().request().primaries_only() ||
         (!site.empty() && !other_site.empty() && site != other_site) ||
         std::ranges::count(other.excluded_sites(), site) != 0 ||
         std::ranges::count(operation.excluded_sites(), other_site) != 0) {
@@ -262,7 +246,9 @@ void add_planned_moves(const ClusterState& state, const proto::OperationRecord& 
     }
     move.set_state(proto::MoveView::STATE_QUEUED);
     move.set_reason(planned.reason());
-    if (count_copies(state, planned) > 0) {
+    if (std::ranges::any_of(planned.switches(), [&](const std::string& name) {
+          return std::ranges::count(current.members(), name, &proto::Member::switch_name) == 0;
+        })) {
       move.set_entries_total(state.get_demand(vswitch.placement()).flows);
     }
   }

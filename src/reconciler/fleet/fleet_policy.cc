@@ -78,8 +78,12 @@ absl::Status validate_settings(const proto::PlannerSettings& settings) {
       check_range("max_concurrent_moves", settings.max_concurrent_moves(), 1, kMaxConcurrentMoves));
   status.Update(
       check_range("max_moves_per_switch", settings.max_moves_per_switch(), 1, kMaxConcurrentMoves));
-  status.Update(check_range("switch_copy_bytes_per_s",
-                            static_cast<double>(settings.switch_copy_bytes_per_s()), 1e6, 1e12));
+  for (const auto& [field, value] :
+       {std::pair("switch_copy_bytes_per_s", settings.switch_copy_bytes_per_s()),
+        std::pair("machine_copy_bytes_per_s", settings.machine_copy_bytes_per_s()),
+        std::pair("link_copy_bytes_per_s", settings.link_copy_bytes_per_s())}) {
+    status.Update(check_range(field, static_cast<double>(value), 1e6, 1e12));
+  }
   status.Update(check_range("max_utilization", settings.max_utilization(), 0.2, 0.99));
   status.Update(check_range("hot_utilization", settings.hot_utilization(), 0.2, 1));
   status.Update(check_range("peak_window_s", settings.peak_window_s(), 1, 31 * 86'400));
@@ -164,15 +168,18 @@ absl::Status check_not_vacating(const StoreCache& store, std::span<const std::st
 
 proto::PlannerSettings apply_default_settings(const proto::PlannerSettings& overrides) {
   proto::PlannerSettings settings;
-  settings.set_max_concurrent_moves(64);
-  settings.set_max_moves_per_switch(32);
+  settings.set_max_concurrent_moves(kMaxConcurrentMoves);
+  settings.set_max_moves_per_switch(kMaxConcurrentMoves);
   settings.set_switch_copy_bytes_per_s(1'000'000'000);
+  settings.set_machine_copy_bytes_per_s(2'000'000'000);
+  settings.set_link_copy_bytes_per_s(1'000'000'000);
   settings.set_max_utilization(0.8);
   settings.set_hot_utilization(0.85);
   settings.set_peak_window_s(86'400);
   settings.set_consolidate_at("");
   settings.set_spread_at("");
   settings.set_auto_return(true);
+  settings.set_auto_balance(true);
   settings.set_rebalance_interval_s(0);
   settings.MergeFrom(overrides);
   return settings;

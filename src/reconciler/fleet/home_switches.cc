@@ -99,6 +99,9 @@ void update_home_switches(const StoreCache& store, const proto::MoveRecord& move
   const bool was_outside = is_outside_site(store, before.front(), site);
   const bool is_outside = is_outside_site(store, after.front(), site);
   const proto::OperationRecord* operation = store.find_operation(move.view().operation_id());
+  if (operation != nullptr && operation->view().request().has_move()) {
+    record.set_has_requested_primary(true);
+  }
   // The rollback of a return displaces the vswitch again.
   if (operation == nullptr || operation->view().request().has_drain() ||
       move.view().reason() == kReturnRollbackReason) {

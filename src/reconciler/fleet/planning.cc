@@ -8,9 +8,11 @@
 #include "planner/assignment.h"
 #include "planner/consolidation.h"
 #include "planner/evacuation.h"
+#include "planner/primary_balance.h"
 #include "planner/rebalance.h"
 #include "planner/spread.h"
 #include "reconciler/fleet/candidates.h"
+#include "reconciler/fleet/chains.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/home_switches.h"
 #include "reconciler/fleet/remote_replica_planning.h"
@@ -18,6 +20,7 @@
 #include "reconciler/fleet/slice_snapshot.h"
 #include "reconciler/fleet/upgrade.h"
 #include "reconciler/membership/recovery.h"
+#include "reconciler/moves/slow_copies.h"
 #include "reconciler/sharding/scaling.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "spec/request_text.h"
@@ -42,6 +45,12 @@ double get_cpu_load(const Session& session, double hot_utilization) {
                   std::max(session.average_cpu_utilization, hot_utilization - 0.001));
 }
 
+const proto::Member* find_planned_primary(const proto::ReplicaSet& set) {
+  const auto member =
+      std::ranges::find(set.members(), set.planned_primary_id(), &proto::Member::replica_id);
+  return member != set.members().end() ? &*member : nullptr;
+}
+
 // The planner's input, with the records that its indexes stand for. It outlives changes of the
 // cache.
 class FleetSnapshot {
@@ -63,6 +72,7 @@ class FleetSnapshot {
       add_vswitch(record->vswitch());
     }
     add_siblings();
+    add_chains();
     if (chooses_sites()) {
       slices_.add_slices(unix_time_s_);
     }
@@ -159,6 +169,9 @@ class FleetSnapshot {
       return {};
     }
     const planner::Index scope = name.empty() ? planner::kNoIndex : site;
+    if (request_.primaries_only()) {
+      return planner::plan_primary_balance(fleet_, scope);
+    }
     if (request_.has_rebalance()) {
       return planner::plan_rebalance(fleet_, settings_.hot_utilization(), scope);
     }
@@ -237,10 +250,10 @@ class FleetSnapshot {
                       describe_utilization(before, host),
                       describe_sharding_remedy(state_, identities_[host]->name())));
     }
-    if (plan.rack_majority_count != 0) {
+    if (!plan.rack_majority_vswitches.empty()) {
       result.warnings.push_back(
           fmt::format("vswitches with a majority of their replicas in one rack afterwards: {}",
-                      plan.rack_majority_count));
+                      plan.rack_majority_vswitches.size()));
     }
     for (const planner::Index machine : plan.critical_machines) {
       result.warnings.push_back(
@@ -315,6 +328,15 @@ class FleetSnapshot {
       vswitch.is_pinned |= state_.is_gone(*member) && !request_.has_drain();
     }
     vswitch.is_pinned |= !is_idle(record) || !fleet_.switches[vswitch.replicas[0]].is_available;
+    vswitch.has_requested_primary = is_at_requested_switch(state_.store, record);
+    // A failback is due, or the planned primary has given up its role because of its faults.
+    if (const proto::Member* planned = find_planned_primary(placement.current());
+        request_.primaries_only() && planned != &get_primary(placement.current())) {
+      vswitch.is_pinned = true;
+      if (planned != nullptr) {
+        fleet_.switches[intern_host(planned->switch_name())].is_cordoned = true;
+      }
+    }
     vswitch.is_in_cooldown = is_in_cooldown(record.rebalanced_at_s(), unix_time_s_);
     for (const std::string& name : record.home_switches()) {
       vswitch.home.push_back(find_index(hosts_, name));
@@ -364,6 +386,18 @@ class FleetSnapshot {
       for (const planner::Index index : shards) {
         std::ranges::remove_copy(shards, std::back_inserter(fleet_.vswitches[index].siblings),
                                  index);
+      }
+    }
+  }
+
+  void add_chains() {
+    absl::flat_hash_map<EndpointId, planner::Index> indexes;
+    for (planner::Index index = 0; index < vswitches_.size(); ++index) {
+      indexes[vswitches_[index]->placement().vswitch_id()] = index;
+    }
+    for (planner::Index index = 0; index < vswitches_.size(); ++index) {
+      for (const proto::VSwitchRecord* other : list_chain(state_.store, *vswitches_[index])) {
+        fleet_.vswitches[index].chain.push_back(indexes.at(other->placement().vswitch_id()));
       }
     }
   }
@@ -438,6 +472,20 @@ class FleetSnapshot {
            });
   }
 
+  std::vector<planner::Index> list_switches_on_machines(
+      const std::vector<planner::Index>& hosts) const {
+    std::vector<planner::Index> neighbors;
+    for (planner::Index other = 0; other < fleet_.switches.size(); ++other) {
+      if (std::ranges::any_of(hosts, [&](planner::Index host) {
+            return host != planner::kNoIndex &&
+                   fleet_.switches[host].machine == fleet_.switches[other].machine;
+          })) {
+        neighbors.push_back(other);
+      }
+    }
+    return neighbors;
+  }
+
   void avoid_failed_targets() {
     // Since the last commit. Concurrent moves may have caused a first failed proof.
     std::set<EndpointId> retried_ids;
@@ -456,6 +504,9 @@ class FleetSnapshot {
           if (name != view.source() && std::ranges::count(view.former_backups(), name) == 0) {
             hosts.push_back(find_index(hosts_, name));
           }
+        }
+        if (view.detail().starts_with(kSlowCopyDetailPrefix)) {
+          hosts = list_switches_on_machines(hosts);
         }
         // A return never uses an avoided switch, and the cause may be one switch, or the link
         // between the sites.
@@ -534,11 +585,18 @@ class FleetSnapshot {
     const auto departed = std::ranges::find_if(
         former, [&](planner::Index host) { return std::ranges::count(move.replicas, host) == 0; });
     const planner::Index host = departed != former.end() ? *departed : former.front();
+    if (request_.primaries_only()) {
+      return "evens out the primaries, or joins its chain";
+    }
     if (request_.has_rebalance()) {
       return "relieves " + describe_utilization(before, host);
     }
     if (request_.has_spread()) {
       return kSpreadReasonPrefix + describe_utilization(before, host);
+    }
+    if (request_.has_drain() &&
+        std::ranges::find_first_of(former, vacated_hosts_) == former.end()) {
+      return "frees capacity on switch " + identities_[host]->name();
     }
     return fmt::format("{} switch {}", request_.has_drain() ? "drains" : "consolidates from",
                        identities_[host]->name());

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kProbeSpacing = 1ms;
 // A placement waits this long for a first result, which is less than the request timeout.
 constexpr Duration kFirstAttemptTimeout = 2s;
-constexpr Duration kRetryInterval = 300s;
+constexpr Duration kProbeRetryInterval = 300s;
 constexpr Duration kConnectionPollInterval = 250ms;
 constexpr size_t kSecretSize = 32;
 // No slice ID has this store generation.
@@ -89,7 +89,7 @@ void SiteProber::send_probes(Time now, std::vector<OutgoingMessage>& messages) {
     if (send_probe(pair, messages)) {
       const bool is_first = ++pair.attempt_count == 1;
       history.set_rtt_pending(pair.first, pair.second, is_first);
-      delay = is_first ? kFirstAttemptTimeout : kRetryInterval;
+      delay = is_first ? kFirstAttemptTimeout : kProbeRetryInterval;
     }
     pairs_.emplace(now + delay, std::move(pair));
   }

@@ -22,25 +22,8 @@ constexpr int kMaxDeferredMoves = 256;
 constexpr size_t kMaxMovesPerTransaction = 128;
 constexpr size_t kMaxAttachmentMovesPerTransaction = 64;
 // A consolidation starts this many moves, then more at this rate and two for each that finishes.
-constexpr size_t kInitialMoveCount = 8;
-constexpr double kAddedMovesPerS = 16;
-// Below both thresholds, a move's duration is that of its round trips, and neither its copy nor its
-// handoff delays other vswitches. See journal/controller-scale.md.
-constexpr uint64_t kMinLargeMoveEntryCount = 4096;
-constexpr uint64_t kMinLargeMovePacketsPerS = 500;
-constexpr uint32_t kMaxLargeMovesPerSwitch = 8;
-
-// The part of `switch_copy_bytes_per_s` that a move of `placement` reserves on each of its
-// switches.
-uint64_t compute_bandwidth_share(const ClusterState& state, const proto::PlannerSettings& settings,
-                                 const proto::Placement& placement) {
-  const Resources demand = state.get_demand(placement);
-  const bool is_large =
-      demand.flows >= kMinLargeMoveEntryCount || demand.packets_per_s >= kMinLargeMovePacketsPerS;
-  return settings.switch_copy_bytes_per_s() /
-         (is_large ? std::min(settings.max_moves_per_switch(), kMaxLargeMovesPerSwitch)
-                   : settings.max_moves_per_switch());
-}
+constexpr size_t kInitialMoveCount = 32;
+constexpr double kAddedMovesPerS = 64;
 
 // Copies that start together fault in their memory together, and a consolidation is not urgent.
 size_t count_slow_start_slots(const Step& step, const proto::OperationRecord& operation) {
@@ -110,6 +93,7 @@ class Dispatcher {
         operation_(operation),
         settings_(get_settings(step.store)),
         selector_(step.state),
+        budget_(settings_),
         changes_sites_serially_(must_change_sites_serially(step.store, operation)),
         has_site_change_(changes_sites_serially_ && has_active_site_change(step.state, operation)) {
     const std::set<EndpointId>& ids = step.store.get_indexes().moving_vswitch_ids;
@@ -121,13 +105,13 @@ class Dispatcher {
     }
     for (auto id = ids.begin(); free_slot_count_ > 0 && id != ids.end(); ++id) {
       const proto::Placement& placement = step.store.find_vswitch(*id)->placement();
-      // The vswitch may have shrunk since its copies got their limit.
-      const uint64_t share =
-          std::max(compute_bandwidth_share(step.state, settings_, placement),
-                   std::min(placement.copy_bytes_per_s() * placement.learners_size(),
-                            settings_.switch_copy_bytes_per_s() / kMaxLargeMovesPerSwitch));
+      // An armed move has finished its copies.
+      if (placement.phase() == proto::Placement::PHASE_COPYING) {
+        budget_.reserve_bandwidth(compute_move_cost(
+            step.state, settings_, placement, placement.learners(), placement.copy_bytes_per_s()));
+      }
       for (const proto::Member* member : list_replicas(placement)) {
-        reserved_bytes_per_s_[member->switch_name()] += share;
+        ++move_counts_[member->switch_name()];
       }
     }
   }
@@ -153,34 +137,26 @@ class Dispatcher {
   }
 
  private:
-  bool exceeds_bandwidth(const std::string& switch_name, uint64_t share) const {
-    const uint64_t* reserved = find_value(reserved_bytes_per_s_, switch_name);
-    return reserved != nullptr && *reserved + share > settings_.switch_copy_bytes_per_s();
-  }
-
   Outcome dispatch_vswitch_move(const proto::PlannedMove& planned) {
     const proto::VSwitchRecord* vswitch = step_.store.find_vswitch(planned.vswitch_id());
     if (vswitch == nullptr || vswitch->placement().current().epoch() != planned.epoch()) {
       return Outcome::kObsolete;
     }
-    // Most deferred moves of a drain end here, without the computation of their cost.
-    const uint64_t min_share =
-        settings_.switch_copy_bytes_per_s() / settings_.max_moves_per_switch();
-    if (std::ranges::any_of(vswitch->placement().current().members(),
-                            [&](const proto::Member& member) {
-                              return exceeds_bandwidth(member.switch_name(), min_share);
-                            })) {
-      return Outcome::kLimited;
+    const std::vector<std::string> names(planned.switches().begin(), planned.switches().end());
+    std::set<std::string> involved_names(names.begin(), names.end());
+    for (const proto::Member& member : vswitch->placement().current().members()) {
+      involved_names.insert(member.switch_name());
     }
-    const MoveCost cost = compute_move_cost(step_.state, settings_, operation_, planned);
-    const uint64_t share = cost.reserved_bytes_per_s;
-    if (std::ranges::any_of(cost.switches, [&](const std::string& name) {
-          return exceeds_bandwidth(name, share);
+    if (std::ranges::any_of(involved_names, [&](const std::string& name) {
+          return move_counts_[name] >= settings_.max_moves_per_switch();
         })) {
       return Outcome::kLimited;
     }
+    const MoveCost cost = predict_move_cost(step_.state, settings_, operation_, planned);
+    if (!budget_.admit_move(cost)) {
+      return Outcome::kLimited;
+    }
     // The selector counts both replica sets of every unfinished move against the capacities.
-    const std::vector<std::string> names(planned.switches().begin(), planned.switches().end());
     if (!is_idle(*vswitch) || !is_confirmed(step_.store, vswitch->placement()) ||
         !selector_
              .select_replicas(*vswitch, {.primary = names.front(),
@@ -195,11 +171,13 @@ class Dispatcher {
     VSwitchTimers timers;
     const VSwitchStep vswitch_step(step_, *vswitch, timers);
     start_move(vswitch_step, move, names);
-    if (operation_.view().request().has_rebalance()) {
+    if (const proto::OperationRequest& request = operation_.view().request();
+        request.has_rebalance() && !request.primaries_only()) {
       vswitch_step.edit_record().set_rebalanced_at_s(step_.unix_time_s);
     }
-    for (const std::string& name : cost.switches) {
-      reserved_bytes_per_s_[name] += share;
+    budget_.reserve_bandwidth(cost);
+    for (const std::string& name : involved_names) {
+      ++move_counts_[name];
     }
     --free_slot_count_;
     has_vswitch_move_ = true;
@@ -249,6 +227,7 @@ class Dispatcher {
   const proto::OperationRecord& operation_;
   const proto::PlannerSettings settings_;
   ReplicaSelector selector_;
+  CopyBudget budget_;
   const bool changes_sites_serially_;
   // Whether a move to another site is active, or is next. Only with `changes_sites_serially_`.
   bool has_site_change_;
@@ -256,36 +235,17 @@ class Dispatcher {
   bool has_vswitch_move_ = false;
   size_t attachment_move_count_ = 0;
   // By switch name.
-  std::map<std::string, uint64_t> reserved_bytes_per_s_;
+  std::map<std::string, uint32_t> move_counts_;
 };
 
 }  // namespace
 
-size_t count_copies(const ClusterState& state, const proto::PlannedMove& move) {
-  const auto& members =
-      state.store.find_vswitch(move.vswitch_id())->placement().current().members();
-  return std::ranges::count_if(move.switches(), [&](const std::string& name) {
-    return std::ranges::count(members, name, &proto::Member::switch_name) == 0;
-  });
-}
-
-MoveCost compute_move_cost(const ClusterState& state, const proto::PlannerSettings& settings,
+MoveCost predict_move_cost(const ClusterState& state, const proto::PlannerSettings& settings,
                            const proto::OperationRecord& operation,
                            const proto::PlannedMove& move) {
-  MoveCost cost{.switches = {move.switches().begin(), move.switches().end()},
-                .copy_count = count_copies(state, move)};
-  for (const proto::Member& member :
-       state.store.find_vswitch(move.vswitch_id())->placement().current().members()) {
-    cost.switches.insert(member.switch_name());
-  }
-  // One switch may serve every snapshot of each of its moves.
-  cost.reserved_bytes_per_s = compute_bandwidth_share(
-      state, settings, state.store.find_vswitch(move.vswitch_id())->placement());
-  cost.copy_bytes_per_s = cost.reserved_bytes_per_s / std::max<size_t>(cost.copy_count, 1);
-  if (const uint64_t requested = operation.view().request().copy_bytes_per_s(); requested != 0) {
-    cost.copy_bytes_per_s = std::min(cost.copy_bytes_per_s, requested);
-  }
-  return cost;
+  return predict_move_cost(state, settings, *state.store.find_vswitch(move.vswitch_id()),
+                           std::vector(move.switches().begin(), move.switches().end()),
+                           operation.view().request().copy_bytes_per_s());
 }
 
 Cursor get_cursor(const StoreCache& store, uint64_t operation_id) {

@@ -2,23 +2,13 @@
 
 // Starts planned moves within the limits on concurrency, bandwidth and transient capacity.
 
+#include "reconciler/moves/copy_budget.h"
 #include "reconciler/state/step.h"
 
 namespace zinnia::reconciler {
 
-struct MoveCost {
-  // The switches of the present and the planned replica set.
-  std::set<std::string> switches;
-  size_t copy_count = 0;
-  // Cap on each snapshot.
-  uint64_t copy_bytes_per_s = 0;
-  // Of the `switch_copy_bytes_per_s` of each of `switches`.
-  uint64_t reserved_bytes_per_s = 0;
-};
-
 // The vswitch of `move` must exist.
-size_t count_copies(const ClusterState& state, const proto::PlannedMove& move);
-MoveCost compute_move_cost(const ClusterState& state, const proto::PlannerSettings& settings,
+MoveCost predict_move_cost(const ClusterState& state, const proto::PlannerSettings& settings,
                            const proto::OperationRecord& operation, const proto::PlannedMove& move);
 
 proto::ExecutorRecord::Cursor get_cursor(const StoreCache& store, uint64_t operation_id);

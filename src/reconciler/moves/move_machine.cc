@@ -9,6 +9,7 @@
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/home_switches.h"
 #include "reconciler/moves/move_failure.h"
+#include "reconciler/moves/snapshot_sources.h"
 #include "reconciler/sharding/shard_maps.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/state/relocation.h"
@@ -75,31 +76,6 @@ std::optional<StopRequest> find_stop_request(const StoreCache& store,
     }
   }
   return std::nullopt;
-}
-
-// Prefers a copy in the learner's site, so that state crosses the WAN once, and then a backup,
-// which spares the loaded primary.
-const proto::Member& choose_snapshot_source(const VSwitchStep& vswitch,
-                                            const Placement& edited_placement,
-                                            const proto::Member& learner) {
-  const ClusterState& state = vswitch.state;
-  const proto::Member& primary = get_primary(vswitch.placement.current());
-  MemberList sources = list_backups(vswitch.placement.current());
-  std::erase_if(sources, [&](const proto::Member* backup) {
-    // A fenced backup does not have the survivor's log.
-    return is_recovering(vswitch.placement) ||
-           !state.is_backup_healthy(vswitch.placement, *backup) ||
-           state.is_path_broken(*backup, learner);
-  });
-  sources.push_back(&primary);
-  for (const proto::Learner& earlier : edited_placement.learners()) {
-    sources.push_back(&earlier.member());
-  }
-  const std::string& site = state.get_identity(learner.switch_name()).site();
-  const auto local = std::ranges::find_if(sources, [&](const proto::Member* source) {
-    return state.get_identity(source->switch_name()).site() == site;
-  });
-  return local != sources.end() ? **local : *sources.front();
 }
 
 // Like find_member_failure(), and keeps the switch out of the next attempt unless it only needs a
@@ -422,15 +398,13 @@ void start_move(const VSwitchStep& vswitch, proto::MoveRecord& move,
   edited.set_needs_capacity_proof(move.view().operation_id() != 0 && !move.rollback());
   *edited.mutable_pending() =
       allocate_replica_set(vswitch.state, vswitch.edit_record(), switch_names, current);
+  edited.mutable_learners()->MergeFrom(
+      plan_learners(vswitch.state, vswitch.record, edited.pending().members()));
   for (const proto::Member& member : edited.pending().members()) {
     const std::string& name = member.switch_name();
     const proto::Member* kept = find_member(current, member.incarnation());
     if (kept == nullptr) {
       claim_switches(vswitch.step, {&name, 1});
-      proto::Learner learner;
-      *learner.mutable_member() = member;
-      *learner.mutable_snapshot_source() = choose_snapshot_source(vswitch, edited, member);
-      *edited.add_learners() = std::move(learner);
     }
     if (kept == nullptr || (name == switch_names.front() && kept != &get_primary(current))) {
       // Concurrent reservations on one switch conflict, and the loser plans again.

@@ -178,6 +178,9 @@ absl::StatusOr<uint64_t> create_operation(Step& step, const proto::OperationRequ
   if (request.keeps_switch_cordons() && request.uncordon().machine().empty()) {
     return absl::InvalidArgumentError("keeps_switch_cordons needs uncordon.machine");
   }
+  if (request.primaries_only() && !request.has_rebalance()) {
+    return absl::InvalidArgumentError("primaries_only needs rebalance");
+  }
   proto::OperationRecord& operation = add_operation_record(step, request);
   operation.mutable_excluded_sites()->Assign(excluded_sites.begin(), excluded_sites.end());
   OperationView& view = *operation.mutable_view();

@@ -20,6 +20,7 @@
 #include "reconciler/membership/stalled_links.h"
 #include "reconciler/moves/dispatch.h"
 #include "reconciler/moves/resharding_machine.h"
+#include "reconciler/requests/operation_timing.h"
 #include "reconciler/restore/attachment_adoption.h"
 #include "reconciler/restore/slice_adoption.h"
 #include "reconciler/sharding/bucket_plan.h"
@@ -614,6 +615,7 @@ proto::OperationView build_operation_view(const ClusterState& state,
       *view.add_moves() = build_move_view(state, move);
     }
   }
+  add_operation_timing(view);
   update_verdict(state, view);
   view.set_pending_move_count(count_pending_moves(state.store, operation));
   if (view.request().has_drain() && !is_finished(operation)) {

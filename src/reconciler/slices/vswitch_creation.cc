@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "planner/chains.h"
+#include "reconciler/fleet/chains.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/site_selection.h"
 #include "reconciler/membership/state_loss_counts.h"
@@ -37,6 +39,34 @@ absl::Status check_initial_switches(const ClusterState& state, const proto::VSwi
     }
   }
   return absl::OkStatus();
+}
+
+// The replicas of a linked vswitch on whose primary's switch the slice can have one more primary.
+// That switch must be `primary`, unless it is empty.
+std::vector<std::string> list_chain_replicas(const Step& step, const proto::SliceRecord& slice,
+                                             EndpointId id, const std::string& primary) {
+  const auto list_replica_names = [&](EndpointId vswitch_id) {
+    std::vector<std::string> names;
+    if (const auto record = find_written_record(step, make_key(kVSwitchPrefix, vswitch_id))) {
+      for (const proto::Member& member : record->vswitch().placement().current().members()) {
+        names.push_back(member.switch_name());
+      }
+    }
+    return names;
+  };
+  for (const EndpointId linked_id : list_linked_vswitch_ids(slice, id)) {
+    std::vector<std::string> names = list_replica_names(linked_id);
+    const auto has_same_primary = [&](const proto::SliceRecord::VSwitch& entry) {
+      const std::vector<std::string> other_names = list_replica_names(entry.id());
+      return !other_names.empty() && other_names.front() == names.front();
+    };
+    if (!names.empty() && (primary.empty() || primary == names.front()) &&
+        std::cmp_less(std::ranges::count_if(slice.vswitches(), has_same_primary),
+                      planner::kMaxChainLength)) {
+      return names;
+    }
+  }
+  return {};
 }
 
 // The site of a primary whose vswitch has no `site`; empty if there is no preference.
@@ -121,6 +151,7 @@ absl::Status create_shard(Step& step, ReplicaSelector& selector, const proto::Sl
           get_primary(sibling->vswitch().placement().current()).switch_name());
     }
   }
+  request.chain_replicas = list_chain_replicas(step, slice, id, request.primary);
   request.site = get_preferred_site(step, slice, request.sibling_primaries);
   const auto names = select_new_replicas(step, selector, slice, request, spec.site());
   if (!names.ok()) {
