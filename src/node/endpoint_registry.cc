@@ -21,11 +21,6 @@ proto::EndpointStatistics EndpointRegistry::CounterRecord::build_statistics(Endp
 EndpointRegistry::EndpointRegistry(SwitchContext& context, Host& host, proto::SwitchMessage& report)
     : context_(context), host_(host), report_(report), reclaimer_(context.scheduler) {}
 
-HostedSlice* EndpointRegistry::find_slice(SliceId id) const {
-  const auto entry = slices_.find(id);
-  return entry == slices_.end() ? nullptr : entry->second.get();
-}
-
 HostedSlice* EndpointRegistry::find_slice_of(EndpointId id) const {
   const auto entry = slices_by_endpoint_.find(id);
   return entry == slices_by_endpoint_.end() ? nullptr : entry->second;

@@ -40,7 +40,10 @@ class EndpointRegistry {
   bool is_empty() const { return slices_by_endpoint_.empty(); }
   size_t get_endpoint_count() const { return slices_by_endpoint_.size(); }
   // These return null if the switch does not hold the object.
-  HostedSlice* find_slice(SliceId id) const;
+  HostedSlice* find_slice(SliceId id) const {
+    const auto entry = slices_.find(id);
+    return entry == slices_.end() ? nullptr : entry->second.get();
+  }
   HostedSlice* find_slice_of(EndpointId id) const;
   const HostedVSwitch* find_vswitch(EndpointId id) const;
   Attachment* find_attachment(EndpointId id) const;

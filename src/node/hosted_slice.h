@@ -8,28 +8,6 @@
 
 namespace zinnia {
 
-// What FrameDispatcher keeps for each slice.
-struct SliceCacheState {
-  void prefetch_lists(bool has_input) const {
-    __builtin_prefetch(this);
-    common_set.prefetch_list();
-    if (has_input) {
-      input_set.prefetch_list();
-    }
-  }
-
-  // Of the latest prefetch: its number among those of all slices, and the end of its effect.
-  uint64_t prefetch_serial = 0;
-  Time expiry = Time::min();
-  // Since an endpoint of the slice last moved.
-  uint32_t prefetch_count = 0;
-  // See ActivityMeter::add_slice().
-  Time activity_window = Time::min();
-  // What every visit reads, and what only the functions of a primary read.
-  WorkingSet common_set;
-  WorkingSet input_set;
-};
-
 // The endpoints of one slice on one switch. A message is dispatched only within the slice whose key
 // authenticated it, so no message can reach another tenant's endpoint.
 class HostedSlice {
@@ -41,7 +19,6 @@ class HostedSlice {
 
   SliceContext& get_context() { return context_; }
   RangeFetches& get_transfers() { return transfers_; }
-  SliceCacheState& get_cache_state() { return cache_state_; }
   VSwitches& get_vswitches() { return vswitches_; }
   Attachments& get_attachments() { return attachments_; }
   HostedVSwitch* find_vswitch(EndpointId id) const;
@@ -55,9 +32,12 @@ class HostedSlice {
   // malformed one.
   bool handle_messages(Bytes messages, Address sender, Time now);
 
-  void update_working_sets();
+  // Precedes each section and each read of an attachment.
+  void record_input() { context_.local.activity.add_slice(activity_window_); }
 
  private:
+  void prefetch_state();
+  void update_working_sets();
   // `id` is that of an attachment, or of its lane.
   Attachment* find_link_attachment(EndpointId id) const;
   bool handle_message(MessageType type, Bytes body, Address sender, Time now);
@@ -66,11 +46,19 @@ class HostedSlice {
   bool handle_location_query(ByteReader reader, Time now);
   bool handle_range_message(MessageType type, ByteReader reader, Address sender, Time now);
 
-  SliceCacheState cache_state_;
+  // See ActivityMeter::add_slice().
+  Time activity_window_ = Time::min();
+  // Since an endpoint of the slice last moved.
+  uint32_t prefetch_count_ = 0;
+  // Since the last prefetch.
+  bool has_packets_ = false;
   SliceContext context_;
   RangeFetches transfers_{context_};
   VSwitches vswitches_;
   Attachments attachments_;
+  // What every turn reads, and what only the functions of a primary read.
+  WorkingSet common_set_;
+  WorkingSet input_set_;
 };
 
 }  // namespace zinnia

@@ -15,13 +15,14 @@ namespace {
 constexpr size_t kEndpointsPerReportStep = 16;
 // An idle switch holds no pages, and those of one that sleeps this long leave the CPU's cache.
 constexpr Duration kMaxPageCacheIdleTime = 5ms;
+constexpr size_t kMinTurnsForSeparateSend = 32;
 
 // One event, such as the failure of a peer, can wake a task of each of thousands of slices.
 size_t get_max_tasks_per_poll(Priority priority) {
   switch (priority) {
-    case Priority::kRelease:
     case Priority::kForeground:
-      return FrameDispatcher::kMaxSlicesPerPoll;
+      return Node::kMaxTurnsPerPoll;
+    case Priority::kRelease:
     case Priority::kSend:
       return 1024;
     case Priority::kPath:
@@ -70,7 +71,7 @@ class Node::Implementation {
                  input_pages_},
         endpoints_(context_, host, report_),
         rtt_prober_(scheduler_, monitor_, options.incarnation, report_),
-        dispatcher_(context_, endpoints_, rtt_prober_, drops_, datagram_pages_) {
+        dispatcher_(context_, endpoints_, rtt_prober_, drops_) {
     context_.activity.set_bulk_packet_rate(options.bulk_packet_rate);
   }
 
@@ -113,13 +114,13 @@ class Node::Implementation {
   }
 
   void handle_datagram(MutableBytes datagram, Time now, std::optional<Time> arrival_time) {
-    dispatcher_.handle_datagram(datagram, now, arrival_time);
+    dispatcher_.get_inbox().handle_datagram(datagram, now, arrival_time);
   }
 
   void handle_ingress(EndpointId id, Bytes records, Time now) {
     if (HostedSlice* slice = endpoints_.find_slice_of(id)) {
       outbox_.set_time(now);
-      dispatcher_.prefetch_slice(*slice, now);
+      slice->record_input();
       if (Attachment* attachment = slice->find_attachment(id)) {
         record_stall(now);
         attachment->credit_pause(stall_);
@@ -143,19 +144,18 @@ class Node::Implementation {
   EndpointRegistry& get_endpoints() { return endpoints_; }
   const ActivityMeter& get_activity() const { return context_.activity; }
   PeerMonitor& get_monitor() { return monitor_; }
-  Time get_relay_time() const { return dispatcher_.get_relay_time(); }
+  Time get_relay_time() { return dispatcher_.get_inbox().get_relay_time(); }
 
   Time poll(Time now) {
     record_stall(now);
     outbox_.set_time(now);
-    dispatcher_.serve_replica_queue(now);
+    dispatcher_.get_inbox().handle_local_sections(now);
     run_stage(Priority::kRelease, now);
     run_stage(Priority::kSend, now);
     if (should_flush_releases()) {
       outbox_.flush();
     }
     run_stage(Priority::kForeground, now);
-    dispatcher_.serve_link_queue(now);
     run_stage(Priority::kSend, now);
     outbox_.flush();
     for (const Priority priority :
@@ -168,9 +168,7 @@ class Node::Implementation {
       add_suspicions(report_);
     }
     send_changes();
-    const Time deadline = !outbox_.has_local_sections() && dispatcher_.is_idle()
-                              ? scheduler_.get_next_deadline(now)
-                              : now;
+    const Time deadline = outbox_.has_local_sections() ? now : scheduler_.get_next_deadline(now);
     context_.pauses.record_poll(now, deadline);
     if (deadline > now + kMaxPageCacheIdleTime) {
       datagram_pages_.release_pages();
@@ -260,7 +258,7 @@ class Node::Implementation {
   // With many slices, a separate send for released packets pays only ahead of much new input.
   bool should_flush_releases() const {
     return !context_.activity.is_shared() ||
-           dispatcher_.count_waiting_slices() >= FrameDispatcher::kSlicesPerPoll / 2;
+           scheduler_.count_queued_items(Priority::kForeground) >= kMinTurnsForSeparateSend;
   }
 
   void add_suspicions(proto::SwitchMessage& report) const {

@@ -1,1 +1,1 @@
-zinnia_add_core(runtime zinnia_base absl::function_ref absl::status)
+zinnia_add_core(runtime zinnia_base absl::status)

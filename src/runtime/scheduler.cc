@@ -6,6 +6,10 @@
 namespace zinnia {
 namespace {
 
+// A group counts as evicted after this many prefetches of others, or after this time.
+constexpr size_t kCachedGroupCount = 32;
+constexpr Duration kCacheLifetime = 1ms;
+
 constexpr WorkBinding::Handlers kCallbackHandlers{
     [](void* callback, Time now) {
       return (*static_cast<std::function<Time(Time)>*>(callback))(now);
@@ -62,17 +66,17 @@ void Scheduler::run_tasks(Priority priority, Time now, size_t max_count) {
   }
   std::vector<WorkItem*>& queue = get_queue(priority);
   // A round in which every item is deferred must not cost the caller another poll.
-  while (!queue.empty() && !run_round(queue, 0, now, max_count)) {
+  while (!queue.empty() && !run_round(queue, max_count, now)) {
   }
 }
 
-void Scheduler::run_woken_tasks(absl::FunctionRef<void()> action, Time now) {
-  const std::array<size_t, 3> sizes{queues_[0].size(), queues_[1].size(), queues_[2].size()};
-  action();
-  for (size_t index = 0; index < sizes.size(); ++index) {
-    if (queues_[index].size() > sizes[index]) {
-      run_round(queues_[index], sizes[index], now);
-    }
+inline void Scheduler::prefetch_group(const WorkItem* item, Time now) {
+  TaskGroup* group = item != nullptr ? item->group_ : nullptr;
+  if (group != nullptr && (now >= group->cache_expiry_ ||
+                           prefetch_count_ - group->prefetch_serial_ >= kCachedGroupCount)) {
+    group->prefetch_serial_ = ++prefetch_count_;
+    group->cache_expiry_ = now + kCacheLifetime;
+    group->prefetcher_();
   }
 }
 
@@ -92,13 +96,16 @@ inline void Scheduler::run_item(WorkItem& item, Time now) {
   }
 }
 
-// Covers the items from `first_index` to `end_index`. Returns false if it deferred all of them.
-bool Scheduler::run_round(std::vector<WorkItem*>& queue, size_t first_index, Time now,
-                          size_t end_index) {
-  const size_t item_count = std::min(queue.size(), end_index);
-  size_t deferred_end = first_index;
+// Returns false if it deferred all items.
+bool Scheduler::run_round(std::vector<WorkItem*>& queue, size_t max_count, Time now) {
+  const size_t item_count = std::min(queue.size(), max_count);
+  size_t deferred_end = 0;
   ++round_;
-  for (size_t index = first_index; index < item_count; ++index) {
+  prefetch_group(queue[0], now);
+  for (size_t index = 0; index < item_count; ++index) {
+    if (index + 1 < item_count) {
+      prefetch_group(queue[index + 1], now);
+    }
     WorkItem* item = queue[index];
     if (item == nullptr) {
       continue;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
 #include <absl/status/status.h>
 
 #include <algorithm>
@@ -54,6 +53,9 @@ class TaskGroup {
     deficit_ -= static_cast<int64_t>(std::min(cost, kMaxTurnCost));
   }
 
+  // `prefetcher` starts to load the group's memory while the item before one of its own runs.
+  void set_prefetcher(std::function<void()> prefetcher) { prefetcher_ = std::move(prefetcher); }
+
  private:
   friend class Scheduler;
 
@@ -65,6 +67,10 @@ class TaskGroup {
 
   int64_t deficit_ = 0;
   uint64_t round_ = 0;
+  // Of the latest prefetch: its number among those of all groups, and the end of its effect.
+  uint64_t prefetch_serial_ = 0;
+  Time cache_expiry_ = Time::min();
+  std::function<void()> prefetcher_ = [] {};
 };
 
 // The result of bind_work().
@@ -186,9 +192,9 @@ class Scheduler {
   // first in the next call.
   void run_tasks(Priority priority, Time now, size_t max_count = SIZE_MAX);
 
-  // Calls `action`, and then runs the items up to kSend that it enqueued ahead of the other queued
-  // ones, while their memory is in the cache.
-  void run_woken_tasks(absl::FunctionRef<void()> action, Time now);
+  size_t count_queued_items(Priority priority) const {
+    return queues_[static_cast<size_t>(priority)].size();
+  }
 
   // kNoTask outside items, and in those of Priority::kRelease, which keep no deadlines.
   TaskId get_running_task_id() const { return running_task_id_; }
@@ -216,9 +222,9 @@ class Scheduler {
   friend class WorkItem;
 
   void expire_timers(Time now);
+  void prefetch_group(const WorkItem* item, Time now);
   void run_item(WorkItem& item, Time now);
-  bool run_round(std::vector<WorkItem*>& queue, size_t first_index, Time now,
-                 size_t end_index = SIZE_MAX);
+  bool run_round(std::vector<WorkItem*>& queue, size_t max_count, Time now);
   std::vector<WorkItem*>& get_queue(Priority priority) {
     return queues_[static_cast<size_t>(priority)];
   }
@@ -231,6 +237,7 @@ class Scheduler {
   TaskId running_task_id_ = kNoTask;
   bool is_cpu_contended_ = false;
   uint64_t round_ = 0;
+  uint64_t prefetch_count_ = 0;
   Duration scheduling_delay_{};
 };
 

@@ -35,8 +35,6 @@ namespace zinnia {
 namespace {
 
 constexpr Duration kOrphanedOutputPollInterval = 50ms;
-// A controller of an earlier level would not know that the switch is cordoned.
-constexpr FeatureLevel kStopDrainLevel = 3;
 // How long after a restart in place a drain waits for the first connection to a controller.
 constexpr Duration kReconnectTimeout = 2s;
 
@@ -366,8 +364,7 @@ class SwitchDaemon {
       const Node& node = packet_loop_->get_node();
       // An idle tunnel uses its relay once in kContendedIdleProbeInterval.
       const bool is_relay = node.get_relay_time() > read_clock() - 2 * kContendedIdleProbeInterval;
-      const bool needs_drain = (node.get_endpoint_count() != 0 || is_relay) &&
-                               node.get_feature_level() >= kStopDrainLevel;
+      const bool needs_drain = node.get_endpoint_count() != 0 || is_relay;
       control_loop_.post_task([this, &sequence, needs_drain] {
         needs_drain ? sequence.start_drain(stop_timeout_) : sequence.start_transfers();
       });

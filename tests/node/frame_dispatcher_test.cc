@@ -37,10 +37,10 @@ class FrameDispatcherTest : public testing::Test {
 
 TEST_F(FrameDispatcherTest, ServesABurstOfSlicesInGroupsWithoutSleeping) {
   send_packet_in_every_slice();
-  EXPECT_GE(count_served_slices(), FrameDispatcher::kSlicesPerPoll);
+  EXPECT_GE(count_served_slices(), Node::kMaxTurnsPerPoll);
   EXPECT_LT(count_served_slices(), kSliceCount / 2);
   for (size_t poll_count = 1; count_served_slices() < kSliceCount; ++poll_count) {
-    ASSERT_LT(poll_count * FrameDispatcher::kSlicesPerPoll, kSliceCount);
+    ASSERT_LT(poll_count * Node::kMaxTurnsPerPoll, kSliceCount);
     ASSERT_LE(fabric_.machines[WideFabric::kPrimary].deadline, fabric_.recorded_turns.back().now);
     fabric_.run_turn();
   }
@@ -63,7 +63,6 @@ TEST_F(FrameDispatcherTest, DeliversThinAndHeavySlicesWithoutDropsOrRetransmissi
       const size_t slice = random() % kSliceCount;
       fabric_.send_packet(random() % 2, slice, 0, 4 + random() % 1400);
     }
-    // More than may wait.
     const size_t heavy_slice = random() % kSliceCount;
     for (int index = 0; index < 20; ++index) {
       fabric_.send_packet(WideFabric::kInside, heavy_slice, 0, 1400);
