@@ -56,6 +56,33 @@ TEST_F(FrameDispatcherTest, DiscardsTheWaitingFramesOfADeletedSliceOnly) {
   }
 }
 
+TEST_F(FrameDispatcherTest, CountsADelayedSectionOfADeletedSliceAndDeliversItsNeighbors) {
+  for (size_t slice = 0; slice < 3; ++slice) {
+    fabric_.send_packet(WideFabric::kInside, slice, 0);
+  }
+  fabric_.run_turn();
+  fabric_.delete_vswitch(WideFabric::kPrimary, 1);
+  fabric_.run_until_idle();
+  EXPECT_TRUE(get_report(WideFabric::kPrimary).drops().contains("tunnel_unknown_key"));
+  for (size_t slice = 0; slice < 3; ++slice) {
+    EXPECT_EQ(fabric_.has_delivered_all(slice), slice != 1) << "slice " << slice;
+  }
+}
+
+TEST_F(FrameDispatcherTest, RejectsASectionWhoseSenderLacksTheKeyProof) {
+  fabric_.send_packet(WideFabric::kInside, 0, 0);
+  fabric_.send_packet(WideFabric::kInside, 1, 0);
+  fabric_.run_until_idle();
+  fabric_.send_packet(WideFabric::kInside, 0, 1);
+  fabric_.send_packet(WideFabric::kInside, 1, 1);
+  fabric_.run_turn();
+  fabric_.replace_key(WideFabric::kPrimary, 0);
+  fabric_.run_turn();
+  const proto::LoadReport report = get_report(WideFabric::kPrimary);
+  EXPECT_EQ(report.endpoints(0).entry_count(), 1);
+  EXPECT_EQ(report.endpoints(1).entry_count(), 2);
+}
+
 TEST_F(FrameDispatcherTest, DeliversThinAndHeavySlicesWithoutDropsOrRetransmissions) {
   std::mt19937 random(1);
   for (int turn = 0; turn < 200; ++turn) {

@@ -234,6 +234,16 @@ void WideFabric::delete_vswitch(size_t node, size_t slice) {
   machines[node].node.handle_control(message, now_);
 }
 
+void WideFabric::replace_key(size_t node, size_t slice) {
+  proto::ControllerMessage message = create_vswitch_message(slice, link_count_, has_learner_);
+  proto::SliceKeys& keys = *message.mutable_vswitches(0)->mutable_keys();
+  keys.set_version(2);
+  keys.set_send_key_id(2);
+  keys.mutable_keys(0)->set_id(2);
+  keys.mutable_keys(0)->set_secret(std::string(32, 'k'));
+  machines[node].node.handle_control(message, now_);
+}
+
 bool WideFabric::has_delivered_all(size_t slice) const {
   return std::ranges::all_of(std::array{kInside, kOutside}, [&](size_t side) {
     std::vector<uint32_t> expected(sent_counts_[side][slice]);

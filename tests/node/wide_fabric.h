@@ -54,6 +54,8 @@ class WideFabric {
   bool run_turn();
   void run_until_idle();
   void delete_vswitch(size_t node, size_t slice);
+  // Gives only `node` a new key for `slice`, and removes the former one.
+  void replace_key(size_t node, size_t slice);
 
   // True if every packet of `slice` has left the opposite gateway once, and with one link in order.
   bool has_delivered_all(size_t slice) const;

@@ -1,6 +1,7 @@
 # Each NAME.mutation gives a program with one deliberate fault. With a `scenario`, it is a variant of
-# the scripted tests, and that test must fail. Otherwise it is a variant of the simulator, which runs
-# seeds, with `options` if there are any, until one fails with the `expected` violation.
+# the scripted tests, or of those in the directory `suite`, and that test must fail. Otherwise it is a
+# variant of the simulator, which runs seeds, with `options` if there are any, until one fails with
+# the `expected` violation.
 file(GLOB mutations CONFIGURE_DEPENDS *.mutation)
 add_custom_target(mutated_simulators)
 foreach(mutation IN LISTS mutations)
@@ -8,9 +9,13 @@ foreach(mutation IN LISTS mutations)
   zinnia_read_mutation_field(${mutation} scenario)
   zinnia_read_mutation_field(${mutation} expected)
   zinnia_read_mutation_field(${mutation} options)
+  zinnia_read_mutation_field(${mutation} suite)
+  if(NOT suite)
+    set(suite simulation)
+  endif()
   if(scenario)
-    zinnia_add_mutant(${name} ${mutation} zinnia_simulation GTest::gmock GTest::gtest_main)
-    target_sources(${name} PRIVATE $<TARGET_OBJECTS:simulation_test>)
+    zinnia_add_mutant(${name} ${mutation} $<TARGET_PROPERTY:${suite}_test,LINK_LIBRARIES>)
+    target_sources(${name} PRIVATE $<TARGET_OBJECTS:${suite}_test>)
     add_test(NAME simulation.Mutation.${name} COMMAND ${name} --gtest_filter=${scenario})
     set(failure "FAILED +. ${scenario}")
   else()
