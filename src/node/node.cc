@@ -21,7 +21,8 @@ constexpr size_t kMinTurnsForSeparateSend = 32;
 size_t get_max_tasks_per_poll(Priority priority) {
   switch (priority) {
     case Priority::kForeground:
-      return Node::kMaxTurnsPerPoll;
+      // About 250 us. Each poll costs a send to most peers, and every packet waits for about two.
+      return 128;
     case Priority::kRelease:
     case Priority::kSend:
       return 1024;

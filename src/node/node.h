@@ -49,9 +49,6 @@ struct NodeOptions {
 // delay: poll() interprets silence as loss.
 class Node {
  public:
-  // Each poll costs a send to most peers, and every packet waits for about two polls.
-  static constexpr size_t kMaxTurnsPerPoll = 96;
-
   Node(const NodeOptions& options, Host& host, PageAllocator& allocator);
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;

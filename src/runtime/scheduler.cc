@@ -6,6 +6,8 @@
 namespace zinnia {
 namespace {
 
+// The fixed cost of a turn, in the unit of TaskGroup::add_cost().
+constexpr size_t kCostPerItem = 2048;
 // A group counts as evicted after this many prefetches of others, or after this time.
 constexpr size_t kCachedGroupCount = 32;
 constexpr Duration kCacheLifetime = 1ms;
@@ -98,11 +100,12 @@ inline void Scheduler::run_item(WorkItem& item, Time now) {
 
 // Returns false if it deferred all items.
 bool Scheduler::run_round(std::vector<WorkItem*>& queue, size_t max_count, Time now) {
-  const size_t item_count = std::min(queue.size(), max_count);
-  size_t deferred_end = 0;
+  const size_t item_count = queue.size();
+  size_t deferred_count = 0;
+  size_t index = 0;
   ++round_;
   prefetch_group(queue[0], now);
-  for (size_t index = 0; index < item_count; ++index) {
+  for (size_t used_count = 0; index < item_count && used_count < max_count; ++index) {
     if (index + 1 < item_count) {
       prefetch_group(queue[index + 1], now);
     }
@@ -110,15 +113,26 @@ bool Scheduler::run_round(std::vector<WorkItem*>& queue, size_t max_count, Time 
     if (item == nullptr) {
       continue;
     }
-    if (item->group_ != nullptr && !item->group_->request_turn(round_)) {
-      queue[deferred_end++] = item;
-    } else {
+    TaskGroup* group = item->group_;
+    if (group == nullptr) {
       run_item(*item, now);
+      ++used_count;
+    } else if (group->request_turn(round_)) {
+      const int64_t deficit = group->deficit_;
+      run_item(*item, now);
+      used_count += 1 + static_cast<size_t>(deficit - group->deficit_) / kCostPerItem;
+    } else {
+      queue[deferred_count++] = item;
     }
   }
-  queue.erase(queue.begin() + static_cast<ptrdiff_t>(deferred_end),
-              queue.begin() + static_cast<ptrdiff_t>(item_count));
-  return deferred_end < item_count;
+  // The deferred items follow those that this round has not reached, and precede those that ran.
+  const auto get_iterator = [&](size_t offset) {
+    return queue.begin() + static_cast<ptrdiff_t>(offset);
+  };
+  queue.erase(get_iterator(deferred_count), get_iterator(index));
+  std::rotate(queue.begin(), get_iterator(deferred_count),
+              get_iterator(deferred_count + item_count - index));
+  return deferred_count < index;
 }
 
 Time Scheduler::get_next_deadline(Time now) const {

@@ -138,11 +138,10 @@ class WorkItem {
   template <typename Reason>
   void set_hold(Reason reason, bool is_held) {
     const uint16_t mask = get_hold_mask(reason);
-    if (is_held) {
-      holds_ |= mask;
-    } else if ((holds_ & mask) != 0 && (holds_ ^= mask) == 0) {
+    if (!is_held && holds_ == mask) {
       enqueue_work();
     }
+    holds_ = is_held ? holds_ | mask : holds_ & ~mask;
   }
   template <typename Reason>
   bool has_hold(Reason reason) const {
@@ -188,8 +187,8 @@ class Task {
 // The work queues and timers of one thread. Each queue is served round-robin.
 class Scheduler {
  public:
-  // Runs once each item of `priority` that is queued or due, up to `max_count`. The others are
-  // first in the next call.
+  // Runs once each item of `priority` that is queued or due, up to `max_count`. An item that adds
+  // cost to its group counts as several. The others are first in the next call.
   void run_tasks(Priority priority, Time now, size_t max_count = SIZE_MAX);
 
   size_t count_queued_items(Priority priority) const {

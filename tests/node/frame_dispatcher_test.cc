@@ -10,6 +10,8 @@ namespace zinnia::frame_dispatcher_test {
 namespace {
 
 constexpr size_t kSliceCount = 200;
+// The first packet of a slice takes several work items.
+constexpr size_t kMinSlicesPerPoll = 32;
 
 class FrameDispatcherTest : public testing::Test {
  protected:
@@ -37,10 +39,10 @@ class FrameDispatcherTest : public testing::Test {
 
 TEST_F(FrameDispatcherTest, ServesABurstOfSlicesInGroupsWithoutSleeping) {
   send_packet_in_every_slice();
-  EXPECT_GE(count_served_slices(), Node::kMaxTurnsPerPoll);
+  EXPECT_GE(count_served_slices(), kMinSlicesPerPoll);
   EXPECT_LT(count_served_slices(), kSliceCount / 2);
   for (size_t poll_count = 1; count_served_slices() < kSliceCount; ++poll_count) {
-    ASSERT_LT(poll_count * Node::kMaxTurnsPerPoll, kSliceCount);
+    ASSERT_LT(poll_count * kMinSlicesPerPoll, kSliceCount);
     ASSERT_LE(fabric_.machines[WideFabric::kPrimary].deadline, fabric_.recorded_turns.back().now);
     fabric_.run_turn();
   }

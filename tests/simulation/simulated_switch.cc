@@ -104,7 +104,14 @@ void SimulatedSwitch::handle_crash(bool is_silent) {
   }
 }
 
-Time SimulatedSwitch::poll_core() { return node_->poll(read_clock()); }
+Time SimulatedSwitch::poll_core() {
+  const Time now = read_clock();
+  const Time deadline = node_->poll(now);
+  if (const absl::Status status = node_->check_work(now); !status.ok()) {
+    environment_.report_violation("lost_wakeup", "{}: {}", name, std::string(status.message()));
+  }
+  return deadline;
+}
 
 void SimulatedSwitch::send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) {
   SimulatedSwitch& receiver = *cluster_.switches.at(destination.get_port() - 1);
