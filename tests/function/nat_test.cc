@@ -61,11 +61,13 @@ class NatTest : public ::testing::Test {
     return send_frame(kOutside, build_frame(spec), spec);
   }
 
-  Result send_segment(uint32_t port, const FrameSpec& spec, uint8_t flags, uint32_t sequence) {
+  Result send_segment(uint32_t port, const FrameSpec& spec, uint8_t flags, uint32_t sequence,
+                      uint32_t acknowledgement = 0) {
     ByteVector frame = build_frame(spec.set_flags(flags));
     PacketView view;
     view.parse_frame(frame);
     store_be32(&view.get_transport_bytes()[4], sequence);
+    store_be32(&view.get_transport_bytes()[8], acknowledgement);
     recompute_transport_checksum(view);
     return send_frame(port, frame, spec);
   }
@@ -290,8 +292,10 @@ TEST_F(NatTest, SimultaneousOpenAndTupleReuse) {
     EXPECT_EQ(get_state(), "opening");
     EXPECT_EQ(send_segment(kOutside, reply, kTcpSyn, sequence).verdict, "forwarded");
     for (const uint8_t flag : {kTcpSyn, kTcpFin}) {
-      EXPECT_EQ(send_segment(kInside, tcp, flag | kTcpAck, sequence).verdict, "forwarded");
-      EXPECT_EQ(send_segment(kOutside, reply, flag | kTcpAck, sequence).verdict, "forwarded");
+      EXPECT_EQ(send_segment(kInside, tcp, flag | kTcpAck, sequence, sequence + 1).verdict,
+                "forwarded");
+      EXPECT_EQ(send_segment(kOutside, reply, flag | kTcpAck, sequence, sequence + 1).verdict,
+                "forwarded");
       EXPECT_EQ(get_state(), flag == kTcpSyn ? "established" : "closing");
     }
   }

@@ -86,19 +86,32 @@ proto::DropReason track_unanswered(TrackedConnection& connection, const PacketVi
   }
   if (has_flag(view, kTcpRst)) {
     reset_handshake(connection, get_tcp_acknowledgement(view), connection.originator);
-  } else {
+  } else if (!has_flag(view, kTcpAck) ||
+             !connection.get_window(side).is_obsolete(get_tcp_acknowledgement(view))) {
     accept_responder_syn(connection, view, side);
   }
   return kForward;
 }
 
 proto::DropReason track_originator_syn(TrackedConnection& connection, const PacketView& view) {
-  if (connection.state == ConnectionState::kSynSent ||
-      connection.get_window(get_opposite_side(connection.originator)).base !=
-          get_tcp_sequence(view) + 1) {
-    connection = start_tcp_connection(view, connection.originator);
+  // A repeated SYN may have other options.
+  if (connection.state == ConnectionState::kSynSent) {
+    connection.get_window(connection.originator).scale = read_window_scale(view);
   }
   return kForward;
+}
+
+// The responder may refuse one copy of a SYN and accept the next, and an RST may have answered the
+// SYN-ACK of another SYN. So a new SYN-ACK, or the ACK of the latest one, may follow an RST.
+bool continues_reset_handshake(const TrackedConnection& connection, const PacketView& view,
+                               Side side) {
+  // Zero without a SYN-ACK.
+  const uint32_t responder_base = connection.get_window(connection.originator).base;
+  const int flags = view.get_tcp_flags() & (kTcpSyn | kTcpRst | kTcpAck);
+  return side == connection.originator
+             ? flags == kTcpAck && responder_base != 0 &&
+                   get_tcp_acknowledgement(view) == responder_base
+             : flags == (kTcpSyn | kTcpAck) && get_tcp_sequence(view) + 1 != responder_base;
 }
 
 // An endpoint accepts an RST only at its exact sequence number, which `connection` does not have,
@@ -132,22 +145,25 @@ void track_synchronized(TrackedConnection& connection, const PacketView& view, S
     connection.was_established = 1;
     if (connection.unconfirmed_sides != 0) {
       connection.get_window(side).scale = 0;
-      connection.unconfirmed_sides = 0;
     }
+    connection.unconfirmed_sides = connection.state == ConnectionState::kReset ? 3 : 0;
   }
   if (!has_flag(view, kTcpSyn)) {
     advance_window(connection.get_window(side), view);
   }
+  if (connection.was_established == 0) {
+    return;
+  }
   if (has_flag(view, kTcpFin)) {
     connection.fin_sides |= get_side_mask(side);
   }
-  if (connection.was_established != 0 && !confirm_side(connection, view, side)) {
+  if (!confirm_side(connection, view, side)) {
     return;
   }
   if (connection.fin_sides != 0) {
     connection.state =
         connection.fin_sides == 3 ? ConnectionState::kTimeWait : ConnectionState::kClosing;
-  } else if (connection.was_established != 0) {
+  } else {
     connection.state = ConnectionState::kEstablished;
   }
 }
@@ -188,7 +204,8 @@ proto::DropReason track_tcp_segment(TrackedConnection& connection, const PacketV
   if (connection.state == ConnectionState::kSynSent) {
     return track_unanswered(connection, view, side);
   }
-  if (connection.state == ConnectionState::kReset && connection.was_established == 0) {
+  if (connection.state == ConnectionState::kReset && connection.was_established == 0 &&
+      !continues_reset_handshake(connection, view, side)) {
     return has_flag(view, kTcpRst) ? kForward : proto::DROP_REASON_INVALID_TCP;
   }
   // The acknowledgment field of an RST is arbitrary on some systems.
@@ -205,10 +222,18 @@ proto::DropReason track_tcp_segment(TrackedConnection& connection, const PacketV
   if (!is_sequence_valid || !(is_ack_valid || has_flag(view, kTcpRst))) {
     return proto::DROP_REASON_OUT_OF_WINDOW;
   }
-  const TrackedConnection previous = connection;
+  // A reused pair of ports starts just above the numbers of its former connection.
+  if (connection.get_window(get_opposite_side(side)).is_obsolete(get_tcp_sequence_end(view))) {
+    return kForward;
+  }
+  if (is_from_originator && connection.was_established == 0 && !has_flag(view, kTcpRst) &&
+      connection.get_window(side).is_obsolete(get_tcp_acknowledgement(view))) {
+    return proto::DROP_REASON_OUT_OF_WINDOW;
+  }
+  const uint32_t former_base = connection.get_window(side).base;
   track_synchronized(connection, view, side);
-  // The end of the connection does not cancel the SYN of the next one.
-  if (connection != previous && connection.state == ConnectionState::kEstablished) {
+  // A connection that has carried another window of data has outlived the pending SYN.
+  if (connection.get_window(side).base != former_base) {
     connection.has_pending_syn = 0;
     connection.is_pending_syn_stored = 0;
   }

@@ -45,6 +45,9 @@ struct [[gnu::packed]] ReceiveWindow {
   }
   // True from the oldest possible retransmission to the furthest possible edge of the window.
   bool contains(uint32_t number) const { return number - base + get_size() <= 3 * get_size(); }
+  // True if the endpoint has acknowledged more than `number`, a number in the window, and the one
+  // after it. A keep-alive is one below the acknowledged number.
+  bool is_obsolete(uint32_t number) const { return base - 2 - number < get_size(); }
 
   bool operator==(const ReceiveWindow&) const = default;
 
@@ -114,7 +117,7 @@ inline bool is_steady_packet(const TrackedConnection& connection, const PacketVi
 TrackedConnection start_tcp_connection(const PacketView& view, Side side);
 
 // Applies a segment with valid flags from `side`. Returns DROP_REASON_UNSPECIFIED if the connection
-// admits it. TcpTracker handles a new SYN on a connection that was established.
+// admits it. TcpTracker handles a SYN that starts another connection.
 proto::DropReason track_tcp_segment(TrackedConnection& connection, const PacketView& view,
                                     Side side);
 

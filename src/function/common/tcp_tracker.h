@@ -1,13 +1,14 @@
 #pragma once
 
 #include "function/common/connection.h"
+#include "function/verdict.h"
 #include "state/table.h"
 
 namespace zinnia {
 
 // Tracks TCP connections whose responder may send SYN-ACKs with different sequence numbers, as it
 // does with SYN cookies. The originator can acknowledge any of them. A TrackedConnection has room
-// for the latest only, so the replaced ones are in a table. So is a new SYN on an open connection.
+// for the latest only, so the replaced ones are in a table. So is the SYN of another connection.
 class TcpTracker {
  public:
   // Above the auxiliary tables of every function. Its keys have no address, so it has kCommonScope.
@@ -21,8 +22,9 @@ class TcpTracker {
   // Has the contract of track_tcp_segment().
   proto::DropReason track_segment(TrackedConnection& connection, const PacketView& view, Side side,
                                   Time clock) {
-    if (connection.was_established != 0 && (view.get_tcp_flags() & (kTcpSyn | kTcpRst)) != 0) {
-      return track_reopening(connection, view, side, clock);
+    if ((view.get_tcp_flags() & (kTcpSyn | kTcpRst)) != 0 &&
+        track_reopening(connection, view, side, clock)) {
+      return kForward;
     }
     const proto::DropReason reason = connection.state == ConnectionState::kSynReceived
                                          ? track_handshake(connection, view, side, clock)
@@ -41,8 +43,9 @@ class TcpTracker {
 
   proto::DropReason track_handshake(TrackedConnection& connection, const PacketView& view,
                                     Side side, Time clock);
-  proto::DropReason track_reopening(TrackedConnection& connection, const PacketView& view,
-                                    Side side, Time clock);
+  // Returns true if `view` is the SYN of another connection, or the answer to one.
+  bool track_reopening(TrackedConnection& connection, const PacketView& view, Side side,
+                       Time clock);
   // After a state loss, `connection` may have advanced beyond its stored windows.
   proto::DropReason widen_windows(TrackedConnection& connection, const PacketView& view, Side side,
                                   Time clock) const;

@@ -73,6 +73,9 @@ bool NatTcpConnection::track_segment(const PacketView& segment, Side side) {
     state.reset_sides |= is_near || is_refusal ? 3 : 0;
     return is_near || is_refusal;
   }
+  // A reused pair of ports starts just above the numbers of its former connection.
+  const bool is_before_recorded =
+      is_synchronized && sequences[index] - get_tcp_sequence_end(segment) - 1 < kBackwardRange;
   const bool is_inside = side == Side::kInside;
   const bool has_syn = (flags & kTcpSyn) != 0;
   const bool is_new_syn = has_syn && !(is_synchronized && sequence == sequences[index]);
@@ -81,6 +84,13 @@ bool NatTcpConnection::track_segment(const PacketView& segment, Side side) {
       (phase == NatTcpState::Phase::kClosing ||
        (is_inside && is_new_syn && (is_synchronized || state.acknowledging_sides != 0)))) {
     *this = {};
+  } else if (state.reset_sides != 0 && is_inside && is_synchronized && !is_near) {
+    // The RST has ended another connection than the one that the subscriber continues.
+    *this = {};
+  } else if (phase == NatTcpState::Phase::kClosing && is_new_syn && !is_inside &&
+             get_tcp_acknowledgement(segment) == sequences[1 - index] + 1) {
+    // The segments that have ended this handshake belonged to a former connection.
+    state = {.synchronized_sides = get_side_bit(Side::kInside)};
   } else if (is_synchronized && !is_near) {
     // An unanswered SYN may have been an old duplicate, after which its connection continues.
     const bool is_unanswered = is_inside && !has_sent_segment(state, Side::kOutside);
@@ -89,8 +99,13 @@ bool NatTcpConnection::track_segment(const PacketView& segment, Side side) {
     }
   }
   record_sequences(*this, segment, side);
+  // The outside's recorded number may be that of a former connection's late segment.
+  if (is_inside && state.synchronized_sides == 3 && !has_syn &&
+      !is_near_sequence(get_tcp_acknowledgement(segment), sequences[1 - index])) {
+    sequences[1 - index] = get_tcp_acknowledgement(segment);
+  }
   state.acknowledging_sides |= (flags & kTcpAck) != 0 ? side_bit : 0;
-  state.fin_sides |= (flags & kTcpFin) != 0 ? side_bit : 0;
+  state.fin_sides |= (flags & kTcpFin) != 0 && !is_before_recorded ? side_bit : 0;
   // Either side's segment may have been in flight, so only one from each side undoes an RST.
   state.reset_sides &= ~side_bit;
   return true;

@@ -1,0 +1,1 @@
+zinnia_add_test(conntrack system zinnia_function zinnia_io)
