@@ -140,6 +140,10 @@ bool BatchProcessor::has_due_work(Time now) const {
   return pipeline_.get_next_timer(time) <= time.clock;
 }
 
+bool BatchProcessor::has_regained_capacity() const {
+  return (is_blocked_[0] && has_capacity_for(0)) || (is_blocked_[1] && has_capacity_for(1));
+}
+
 void BatchProcessor::update_turn_budget() {
   guarded_time_ = context_.slice.local.guard->get_guarded_time();
   is_turn_exhausted_ = traffic_.bytes_out >= output_byte_limit_ ||

@@ -36,7 +36,7 @@ class BatchProcessor {
 
   // The last turn left input unread for lack of room, and there is room now.
   bool is_unblocked() const {
-    return (is_blocked_[0] && has_capacity_for(0)) || (is_blocked_[1] && has_capacity_for(1));
+    return (is_blocked_[0] || is_blocked_[1]) && has_regained_capacity();
   }
   // For Scheduler::check_work(). True only if a turn would read a packet or run a timer.
   bool has_due_work(Time now) const;
@@ -47,9 +47,7 @@ class BatchProcessor {
   // Null unless this shard is the source or the target of a bucket transfer.
   void set_transfer(TransferAgent* transfer) { transfer_ = transfer; }
 
-  bool uses_literal_policy() const {
-    return links_.get_port_count() > 2 && context_.slice.local.logs_router_literals;
-  }
+  bool uses_literal_policy() const { return links_.get_port_count() > 2; }
   ArrivalTracker& get_arrivals() { return arrivals_; }
 
   void list_hot_members(WorkingSet& set) const {
@@ -89,6 +87,7 @@ class BatchProcessor {
   bool has_capacity_for(uint32_t input_port) const {
     return links_.get_port_count() != 2 || links_.has_capacity(1 - input_port);
   }
+  bool has_regained_capacity() const;
   bool has_backpressure(uint32_t input_port, uint32_t output_index) const {
     return links_.get_port_count() == 2 && (input_port ^ links_.get_port(output_index)) == 1 &&
            !links_[output_index]->is_suspected();

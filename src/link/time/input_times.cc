@@ -11,10 +11,11 @@ constexpr int kDriftDivisor = 1000;
 }  // namespace
 
 void InputTimes::handle_segment(const LinkHeader& header, const SliceContext& slice, Time now) {
-  if (header.from_view < sender_view_) {
-    return;
-  }
-  if (std::exchange(sender_view_, header.from_view) != header.from_view) {
+  if (header.from_view != sender_view_) [[unlikely]] {
+    if (header.from_view < sender_view_) {
+      return;
+    }
+    sender_view_ = header.from_view;
     receipt_offset_.reset();
     transit_expiry_ = Time::min();
   }
