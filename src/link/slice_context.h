@@ -24,8 +24,6 @@ struct SwitchContext {
     return scheduler.is_cpu_contended() ? kContendedAckMargin : Duration{};
   }
 
-  bool writes_time_records() const { return outbox.get_feature_level() >= kTimeRecordLevel; }
-
   // A member whose process has restarted is unreachable.
   PathState get_path_state(const proto::Member& member) const {
     Incarnation expected{};
@@ -43,7 +41,6 @@ struct SwitchContext {
   // See NodeOptions.
   uint64_t machine_id = 0;
   size_t max_literal_batch_bytes = 0;
-  bool logs_router_literals = true;
   // Required by a primary.
   FunctionGuard* guard = nullptr;
   // For bytes that normally live for one poll.

@@ -67,7 +67,6 @@ class Node::Implementation {
                  monitor_,
                  compute_machine_id(options.machine),
                  options.max_literal_batch_bytes,
-                 options.logs_router_literals,
                  &host,
                  input_pages_},
         endpoints_(context_, host, report_),

@@ -34,9 +34,6 @@ struct NodeOptions {
   // A batch of up to this size is logged literally, and a larger one as edits of its input. See
   // journal/output-encodings.md.
   size_t max_literal_batch_bytes = 128;
-  // See LiteralPolicy. Tests clear it to get the log of an overloaded router, or of an earlier
-  // release.
-  bool logs_router_literals = true;
   // Until a controller sends the cluster's level.
   FeatureLevel feature_level = kMaxFeatureLevel;
 };

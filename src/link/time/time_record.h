@@ -8,13 +8,10 @@
 #include <optional>
 
 #include "base/bytes.h"
-#include "base/feature_level.h"
 #include "base/protocol.h"
 #include "base/time_interval.h"
 
 namespace zinnia {
-
-inline constexpr FeatureLevel kTimeRecordLevel = 3;
 
 enum class ControlRecordType : uint8_t { kTime = 1, kLaneMap, kLaneEviction, kRoute, kRecall };
 
