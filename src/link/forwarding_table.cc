@@ -38,6 +38,7 @@ void ForwardingTable::update_location(EndpointId endpoint_id, const Location& lo
   if (location.view > get_location(endpoint_id).view) {
     locations_[endpoint_id] = location;
     ++change_count_;
+    watchers_.enqueue_items();
     listener_(endpoint_id);
   }
 }

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/working_set.h"
+#include "runtime/watchers.h"
 #include "tunnel/wire.h"
 #include "zinnia/control.pb.h"
 
@@ -61,6 +62,9 @@ class ForwardingTable {
   // `listener` runs after each change of a location, fence or group. It must only schedule work.
   void set_listener(std::function<void(EndpointId)> listener) { listener_ = std::move(listener); }
 
+  // They are enqueued after each change of a location.
+  Watchers& get_watchers() { return watchers_; }
+
   void list_hot_members(WorkingSet& set) const { set.add_members(*this, change_count_); }
 
  private:
@@ -76,6 +80,7 @@ class ForwardingTable {
   absl::flat_hash_map<EndpointId, Membership> memberships_;
   absl::flat_hash_map<EndpointId, proto::EndpointGroup> groups_;
   std::function<void(EndpointId)> listener_ = [](EndpointId) {};
+  Watchers watchers_;
 };
 
 }  // namespace zinnia

@@ -62,9 +62,12 @@ Link::Link(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
            const PeerAdmission& admission, uint64_t input_cursor,
            std::shared_ptr<SparseQueue> outputs)
     : slice_(slice),
+      transmission_(slice.local.scheduler, Priority::kSend,
+                    bind_work<&Link::transmit, &Link::has_due_work, &Link::check_state>(*this)),
       admission_(admission),
-      sender_(slice, counters, end, std::move(outputs)),
-      receiver_(slice, counters, end, input_cursor) {
+      sender_(slice, counters, end, std::move(outputs), transmission_),
+      receiver_(slice, counters, sender_.get_end(), input_cursor, transmission_) {
+  set_transmission_held(true);
   follow_fence();
 }
 
@@ -82,16 +85,18 @@ void Link::set_limits(const proto::SliceLimits& limits) {
   receiver_.set_retention_limit(get_retention_limit(limits));
 }
 
-void Link::set_end(const LinkEnd& end) {
-  sender_.set_end(end);
-  receiver_.set_end(end);
-}
+void Link::set_end(const LinkEnd& end) { sender_.set_end(end); }
 
 void Link::follow_fence() { admission_.follow_fence(slice_.forwarding, get_end().peer_id); }
 
 void Link::handle_message(const LinkMessage& message, Time now) {
   const LinkHeader& header = message.header;
-  if (header.from_view.epoch < admission_.fence.epoch || handle_watermark_message(message, now)) {
+  if (header.from_view.epoch < admission_.fence.epoch) {
+    return;
+  }
+  if (std::holds_alternative<WatermarkQuery>(message.content) ||
+      std::holds_alternative<WatermarkReport>(message.content)) [[unlikely]] {
+    handle_watermark_message(message, now);
     return;
   }
   if (header.from_view > sender_.peer_.view) {
@@ -117,23 +122,22 @@ void Link::handle_message(const LinkMessage& message, Time now) {
   }
 }
 
-bool Link::handle_watermark_message(const LinkMessage& message, Time now) {
+void Link::handle_watermark_message(const LinkMessage& message, Time now) {
   const LinkHeader& header = message.header;
   if (const auto* query = std::get_if<WatermarkQuery>(&message.content)) {
     if (get_end().accepts(header)) {
       pending_query_ = std::make_unique<PendingQuery>(
           PendingQuery{*query, header.origin, header.from_view, now, pending_query_ != nullptr});
     }
-    return true;
+    return;
   }
-  const auto* report = std::get_if<WatermarkReport>(&message.content);
-  if (report != nullptr && get_end().accepts(header) && header.to_view == get_end().view &&
+  if (get_end().accepts(header) && header.to_view == get_end().view &&
       header.from_view >= slice_.forwarding.get_location(get_end().peer_id).view) {
     // The former report may have come into effect.
     receiver_.advance_watermark();
-    receiver_.get_times().handle_report(*report, message.partial_watermarks, now);
+    receiver_.get_times().handle_report(std::get<WatermarkReport>(message.content),
+                                        message.partial_watermarks, now);
   }
-  return report != nullptr;
 }
 
 void Link::query_watermark(uint64_t cycle_hop_count, Time now) {
@@ -212,46 +216,62 @@ void Link::stage_accepted_view(const View& view, uint64_t log_position) {
   }
 }
 
-Time Link::transmit_outputs(Time now) { return sender_.transmit(now); }
+Time Link::get_coalescing_end() const {
+  const uint64_t new_byte_count = sender_.released_ - coalesced_offset_;
+  const uint64_t retained_size =
+      sender_.released_ - std::min(sender_.released_, sender_.get_peer_committed());
+  if (new_byte_count == 0 ||
+      new_byte_count >= std::min(retained_size / kSendsPerRoundTrip, kMaxCoalescedBytes)) {
+    return Time::min();
+  }
+  // Lazy acknowledgements make the retained bytes overstate the round trip, which includes the
+  // peer's commit and so is about twice that of the path.
+  const Duration rtt = sender_.get_rtt();
+  const Duration interval = rtt > 0ns ? 2 * rtt / int{kSendsPerRoundTrip} : kMaxCoalescingDelay;
+  return coalesced_time_ + std::min(interval, kMaxCoalescingDelay);
+}
 
 Time Link::transmit(Time now) {
-  const uint32_t serial = sender_.stream_.get_serial();
-  const Time sender_deadline = transmit_outputs(now);
-  return std::min(sender_deadline,
-                  receiver_.send_acks(now, sender_.stream_.get_serial() != serial));
-}
-
-bool Link::is_idle() const {
-  return sender_.queue_->get_begin() == sender_.get_cursor() &&
-         receiver_.consumed_.get_committed() == receiver_.get_cursor() && !receiver_.has_input() &&
-         sender_.is_end_committed_ && !sender_.is_suspended_ && sender_.inherited_range_.end == 0 &&
-         sender_.stream_.is_idle(0) && sender_.reserve_.get_size(kMinRetention) == 0;
-}
-
-Time Link::transmit_coalesced(Time now) {
-  const uint64_t new_byte_count = sender_.get_cursor() - coalesced_cursor_;
-  if (new_byte_count > 0) {
-    const uint64_t min_byte_count =
-        std::min((sender_.get_cursor() - sender_.get_peer_committed()) / kSendsPerRoundTrip,
-                 kMaxCoalescedBytes);
-    // Lazy acknowledgements make the retained bytes overstate the round trip, which includes the
-    // peer's commit and so is about twice that of the path.
-    const Duration rtt = sender_.get_rtt();
-    const Duration send_interval =
-        rtt > 0ns ? 2 * rtt / int{kSendsPerRoundTrip} : kMaxCoalescingDelay;
-    const Time send_time = coalesced_time_ + std::min(send_interval, kMaxCoalescingDelay);
-    if (new_byte_count < min_byte_count && now < send_time) {
+  if (!get_end().is_replicated && coalesced_offset_ != sender_.released_) {
+    if (const Time send_time =
+            now < coalesced_time_ + kMaxCoalescingDelay ? get_coalescing_end() : now;
+        now < send_time) {
       return send_time;
     }
-    coalesced_cursor_ = sender_.get_cursor();
+    coalesced_offset_ = sender_.released_;
     coalesced_time_ = now;
   }
-  return transmit(now);
+  const uint32_t serial = sender_.stream_.get_serial();
+  const Time deadline = sender_.transmit(now);
+  if (sender_.is_stalled_ != sender_.was_stalled_ && stall_listener_) [[unlikely]] {
+    sender_.was_stalled_ = sender_.is_stalled_;
+    stall_listener_();
+  }
+  if (capacity_watcher_id_ != kNoTask) [[unlikely]] {
+    slice_.local.scheduler.wake_task(std::exchange(capacity_watcher_id_, kNoTask));
+  }
+  return is_acknowledging_
+             ? std::min(deadline, receiver_.send_acks(now, sender_.stream_.get_serial() != serial))
+             : deadline;
 }
 
-void Link::list_hot_memory(WorkingSet& set) const {
-  sender_.list_hot_memory(set);
-  receiver_.list_hot_memory(set);
+bool Link::has_due_work(Time now) const {
+  const bool is_coalescing = !get_end().is_replicated && coalesced_offset_ != sender_.released_ &&
+                             now < coalesced_time_ + kMaxCoalescingDelay;
+  return !is_coalescing &&
+         (sender_.has_due_work(now) || (is_acknowledging_ && receiver_.has_due_ack(now)));
+}
+
+absl::Status Link::check_state(Time /*now*/) const {
+  return sender_.is_stored_header_current()
+             ? absl::OkStatus()
+             : absl::InternalError("the stored header of a link differs from its ends");
+}
+
+void Link::list_hot_members(WorkingSet& set) const {
+  set.add_members(*this, pending_query_);
+  sender_.list_hot_members(set);
+  receiver_.list_hot_members(set);
 }
 
 }  // namespace zinnia

@@ -43,7 +43,8 @@ struct PeerAdmission {
 proto::LinkStatus build_link_status(const ForwardingTable& forwarding, const LinkEnd& end,
                                     const PeerAdmission& admission);
 
-// Both directions of a virtual link at one endpoint, between two resets.
+// Both directions of a virtual link at one endpoint, between two resets. It transmits by itself,
+// when an event has given it packets or acknowledgements to send.
 class Link {
  public:
   Link(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
@@ -88,26 +89,28 @@ class Link {
   // until the peer repeats it. Returns its passage count, once for each query.
   std::optional<uint64_t> answer_watermark_query(const Watermarks& watermarks);
 
-  // Apply to both directions.
+  // For a checkpoint. They apply to both directions.
   void stage_cursors(uint64_t log_position);
   void commit(uint64_t log_position) { commit(log_position, log_position); }
   // The same, but acknowledges only the input of the records up to `input_position`.
   void commit(uint64_t log_position, uint64_t input_position);
 
-  // Sends released packets and acknowledgements. Returns the next deadline.
+  // A new link is held, and then transmits nothing.
+  void set_transmission_held(bool is_held) { transmission_.set_hold(Hold::kOwner, is_held); }
+  // For a former owner's link, which only delivers its released packets.
+  void stop_acknowledging() { is_acknowledging_ = false; }
+  // `listener` runs after each change of LinkSender::is_stalled(). It must only schedule work.
+  void set_stall_listener(std::function<void()> listener) { stall_listener_ = std::move(listener); }
+  // Enqueues the item `id` once, after the link has next transmitted or received an
+  // acknowledgement. Only those give it room.
+  void watch_capacity(TaskId id) { capacity_watcher_id_ = id; }
+
+  // The link's work item. Sends released packets and acknowledgements, and returns its deadline.
   Time transmit(Time now);
-  // The same without acknowledgements.
-  Time transmit_outputs(Time now);
-  // Call after transmit() has returned kNever. If true, staging, committing and transmitting change
-  // nothing until a message arrives, a packet is queued or a setter is called.
-  bool is_idle() const;
+  Time transmit_outputs(Time now) { return sender_.transmit(now); }
+  Time transmit_coalesced(Time now) { return transmit(now); }
 
-  // Like transmit(), but sends nothing for up to 100 us while the new packets are few beside those
-  // that the peer has yet to commit. A busy peer then receives fewer and larger sends, and an idle
-  // link has no delay. See journal/send-coalescing.md.
-  Time transmit_coalesced(Time now);
-
-  void list_hot_memory(WorkingSet& set) const;
+  void list_hot_members(WorkingSet& set) const;
 
   // For an attachment's restart in place. The sender's queue must have no holes.
   void save_state(proto::SavedLink& saved) const;
@@ -115,6 +118,8 @@ class Link {
                                             LinkEnd end, const proto::SavedLink& saved);
 
  private:
+  enum class Hold { kOwner };
+
   struct PendingQuery {
     WatermarkQuery query;
     Address origin;
@@ -126,28 +131,41 @@ class Link {
     ptrdiff_t recent_count = 0;
   };
 
-  // Returns false for any other message. These do not count as an admission of the peer's view.
-  bool handle_watermark_message(const LinkMessage& message, Time now);
+  // These do not count as an admission of the peer's view.
+  void handle_watermark_message(const LinkMessage& message, Time now);
+
+  // An attachment sends nothing for up to 100 us while the new packets are few beside those that
+  // the peer has yet to commit. A busy peer then receives fewer and larger sends, and an idle link
+  // has no delay. Returns the end of that wait, or Time::min(). See journal/send-coalescing.md.
+  Time get_coalescing_end() const;
+  bool has_due_work(Time now) const;
+  absl::Status check_state(Time now) const;
 
   SliceContext& slice_;
+  WorkItem transmission_;
   PeerAdmission admission_;
+  View committed_view_;
+  TaskId capacity_watcher_id_ = kNoTask;
+  bool is_peer_gateway_ = false;
+  bool is_suspected_ = false;
+  bool is_acknowledging_ = true;
+  // The sender's released offset and the time when an attachment last let new packets go.
+  uint64_t coalesced_offset_ = 0;
+  Time coalesced_time_ = Time::min();
+  std::unique_ptr<PendingQuery> pending_query_;
+  LinkSender sender_;
+  LinkReceiver receiver_;
+
+  // No packet reads the members from here on.
   // Of stage_accepted_view(). The position is UINT64_MAX once it has committed.
   View staged_view_;
   uint64_t staged_view_position_ = UINT64_MAX;
-  View committed_view_;
   // What views above `committed_view_` have freed.
   uint64_t deferred_freed_ = 0;
-  bool is_peer_gateway_ = false;
-  bool is_suspected_ = false;
-  LinkSender sender_;
-  LinkReceiver receiver_;
-  // The sender's cursor and the time when transmit_coalesced() last let new packets go.
-  uint64_t coalesced_cursor_ = 0;
-  Time coalesced_time_ = Time::min();
   Time query_time_ = Time::min();
   // The lowest since the last query was sent.
   uint64_t query_passage_count_ = UINT64_MAX;
-  std::unique_ptr<PendingQuery> pending_query_;
+  std::function<void()> stall_listener_;
 };
 
 }  // namespace zinnia

@@ -79,11 +79,9 @@ class CommitCursor {
 
   void commit(uint64_t log_position) {
     for (; !staged_.empty() && staged_.front().log_position <= log_position; staged_.pop_front()) {
-      commit_offset(staged_.front().offset);
+      committed_ = staged_.front().offset;
     }
   }
-
-  void commit_offset(uint64_t offset) { committed_ = std::max(committed_, offset); }
 
   uint64_t get_committed() const { return committed_; }
 

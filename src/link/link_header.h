@@ -30,23 +30,37 @@ class EncodedLinkHeader {
     size_t size = sizeof(sizes);
 #pragma GCC unroll 16
     for (size_t index = 0; index < words.size(); ++index) {
+      clock_index_ = static_cast<uint8_t>(size);
       if (is_word_omitted(sizes, index)) {
         break;
       }
-      const unsigned omitted_count = std::countl_zero(words[index] | 1) / 8U;
+      const unsigned omitted_count = count_omitted_bytes(words[index]);
       sizes |= omitted_count << (index * kBitsPerWordSize);
       store(&bytes_[size], words[index]);
       size += sizeof(uint64_t) - omitted_count;
     }
     store(bytes_.data(), sizes);
-    size_ = size;
+    size_ = static_cast<uint8_t>(size);
+  }
+
+  // Replaces the last word. Returns false and changes nothing unless its size stays the same.
+  bool update_stream_clock(uint64_t clock_us) {
+    if (count_omitted_bytes(clock_us) + size_ - clock_index_ != sizeof(uint64_t)) {
+      return false;
+    }
+    store(&bytes_[clock_index_], clock_us);
+    return true;
   }
 
   Bytes get_bytes() const { return Bytes(bytes_).first(size_); }
 
  private:
+  static unsigned count_omitted_bytes(uint64_t word) { return std::countl_zero(word | 1) / 8U; }
+
+  uint8_t size_;
+  // Of the last word in `bytes_`. It equals `size_` if that word is omitted.
+  uint8_t clock_index_;
   std::array<uint8_t, sizeof(LinkHeaderSizes) + sizeof(LinkHeader)> bytes_;
-  size_t size_;
 };
 
 // Returns false unless a whole word can be read at each word's start, as in every link message.

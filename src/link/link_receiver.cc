@@ -17,41 +17,57 @@ constexpr uint64_t kMaxRelayBytes = 1 << 20;
 }  // namespace
 
 LinkReceiver::LinkReceiver(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
-                           uint64_t cursor)
+                           uint64_t cursor, WorkItem& transmission)
     : slice_(slice),
-      counters_(counters),
+      transmission_(transmission),
       end_(end),
       queue_(slice.local.transient_allocator, cursor),
-      stream_(queue_, 0) {
+      stream_(queue_, 0),
+      counters_(counters) {
   stream_.enable_flow_control();
 }
 
-void LinkReceiver::handle_segment(const LinkHeader& header, const Segment& segment, Time now) {
-  const bool is_from_gateway = header.origin_machine_id != 0;
-  if (header.from_view > sender_.from_view) {
-    former_sender_view_ = std::exchange(sender_, header).from_view;
+bool LinkReceiver::admit_sender(const LinkHeader& header) {
+  if (header.from_view > sender_view_) {
+    const bool is_from_gateway = header.origin_machine_id != 0;
+    former_sender_view_ = std::exchange(sender_view_, header.from_view);
+    sender_header_ = header;
     ++sender_count_;
     is_former_input_protected_ = is_from_gateway && header.from_view.term != 0;
     if (!is_former_input_protected_) {
       unprotected_end_ = is_from_gateway ? queue_.get_end() : 0;
     }
     skip_limit_ = 0;
+    return true;
   }
-  if (header.from_view != sender_.from_view && header.from_view != former_sender_view_) {
-    if (former_sender_view_.epoch != 0) {
-      return;
-    }
+  if (former_sender_view_.epoch == 0) {
     former_sender_view_ = header.from_view;
   }
-  if (is_from_gateway && (header.origin_machine_id == slice_.local.machine_id ||
-                          (header.from_view != sender_.from_view && !is_former_input_protected_))) {
+  return header.from_view == former_sender_view_;
+}
+
+void LinkReceiver::handle_segment(const LinkHeader& header, const Segment& segment, Time now) {
+  bool is_former_sender = false;
+  if (header.from_view != sender_view_) [[unlikely]] {
+    if (!admit_sender(header)) {
+      return;
+    }
+    is_former_sender = header.from_view != sender_view_;
+  }
+  if (header.origin_machine_id != 0 && (header.origin_machine_id == slice_.local.machine_id ||
+                                        (is_former_sender && !is_former_input_protected_))) {
     unprotected_end_ = std::max(unprotected_end_, segment.get_end());
   }
   if (end_.is_replicated) {
     times_.handle_segment(header, slice_, now);
   }
-  const uint64_t key = sender_count_ - (header.from_view == sender_.from_view ? 0 : 1);
-  stream_.handle_segment(stream_.get_sender(key, header.origin), segment, kAckDelay, now);
+  ReceiveStream::Sender& sender =
+      stream_.get_sender(sender_count_ - (is_former_sender ? 1 : 0), header.origin);
+  const Time former_deadline = sender.ack_deadline;
+  stream_.receive_segment(sender, segment, kAckDelay, now);
+  if (sender.ack_deadline != former_deadline) {
+    enqueue_acks();
+  }
 }
 
 bool LinkReceiver::unprotect_former_input() {
@@ -60,7 +76,7 @@ bool LinkReceiver::unprotect_former_input() {
 }
 
 void LinkReceiver::handle_skip(const LinkHeader& header, const Skip& skip) {
-  if (header.to_view == end_.view && header.from_view == sender_.from_view) {
+  if (header.to_view == end_.view && header.from_view == sender_view_) {
     skip_limit_ = std::max(skip_limit_, skip.floor);
   }
 }
@@ -126,25 +142,35 @@ bool LinkReceiver::copy_record(uint64_t& offset, ByteVector& body) const {
   return true;
 }
 
-void LinkReceiver::consume_batch(const RecordBatch& batch) {
-  stream_.consume_batch(batch);
-  queue_.trim(get_cursor());
+void LinkReceiver::enqueue_acks() {
+  const Time now = slice_.local.outbox.get_time();
+  if (const uint64_t size = get_freed() - acked_freed_; size != 0 && sender_view_.epoch != 0) {
+    stream_.get_sender(sender_count_, sender_header_.origin)
+        .schedule_ack(size < kPromptFreeAckSize ? kFreeAckDelay : kAckDelay, now);
+  }
+  const Time deadline = stream_.report_consumed(committed_, now);
+  deadline <= now ? transmission_.enqueue_work() : transmission_.enqueue_work(deadline);
 }
 
-Time LinkReceiver::send_acks(Time now, bool has_reverse_data) {
-  const uint64_t freed = std::max(acked_freed_, std::min(consumed_.get_committed(), free_limit_));
-  if (freed > acked_freed_ && sender_.from_view.epoch != 0) {
-    stream_.get_sender(sender_count_, sender_.origin)
-        .schedule_ack(freed - acked_freed_ < kPromptFreeAckSize ? kFreeAckDelay : kAckDelay, now);
-  }
-  const auto send_ack = [&](const StreamReceiver::Sender& sender, Bytes ack) {
+bool LinkReceiver::has_due_ack(Time now) const {
+  return std::ranges::any_of(stream_.get_senders(), [&](const ReceiveStream::Sender& sender) {
+    const bool lacks_freed =
+        sender.epoch == sender_count_ && sender_view_.epoch != 0 && acked_freed_ < get_freed();
+    return sender.ack_deadline <= now ||
+           (sender.ack_deadline == kNever && (sender.lacks_consumed(committed_) || lacks_freed));
+  });
+}
+
+Time LinkReceiver::send_due_acks(Time now, bool has_reverse_data) {
+  const uint64_t freed = get_freed();
+  const auto send_ack = [&](const ReceiveStream::Sender& sender, Bytes ack) {
     if (sender.epoch + 1 < sender_count_) {
       return;
     }
     const bool is_latest = sender.epoch == sender_count_;
     acked_freed_ = is_latest ? freed : acked_freed_;
     const EncodedLinkHeader header(
-        end_.build_header(is_latest ? sender_.from_view : former_sender_view_, slice_.local));
+        end_.build_header(is_latest ? sender_view_ : former_sender_view_, slice_.local));
     const size_t size = sizeof(freed) + ack.size();
     const MutableBytes body =
         slice_.get_writer(sender.address)
@@ -152,12 +178,12 @@ Time LinkReceiver::send_acks(Time now, bool has_reverse_data) {
     store(body.data(), freed);
     std::copy(ack.begin(), ack.end(), &body[sizeof(freed)]);
   };
-  return stream_.send_acks(consumed_.get_committed(), now, send_ack, has_reverse_data);
+  return stream_.send_acks(committed_, now, send_ack, has_reverse_data);
 }
 
 void LinkReceiver::relay_input(const Location& successor) {
-  if (sender_.from_view.epoch != 0) {
-    LinkHeader header = sender_;
+  if (sender_view_.epoch != 0) {
+    LinkHeader header = sender_header_;
     header.to_view = successor.view;
     header.stream_clock_us = times_.estimate_stream_clock(slice_.local.outbox.get_time()) / 1us;
     stream_.forward_unread({slice_.get_writer(successor.address), MessageType::kLinkData,

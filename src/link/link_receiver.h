@@ -5,15 +5,14 @@
 namespace zinnia {
 
 // The receiving half of a virtual link. Packets are read in order, and acknowledged as consumed
-// only when the log position that they were staged under commits.
+// only when their log record commits.
 class LinkReceiver {
  public:
-  // The stream continues at `cursor`, which counts as committed only after stage_cursor() and
-  // commit().
-  LinkReceiver(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
-               uint64_t cursor);
+  // The stream continues at `cursor`, which is not committed yet. `end` belongs to the link's
+  // sender. `transmission` calls send_acks(), and is enqueued when that is due.
+  LinkReceiver(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end, uint64_t cursor,
+               WorkItem& transmission);
 
-  void set_end(const LinkEnd& end) { end_ = end; }
   void set_retention_limit(uint64_t byte_count) {
     stream_.set_window(std::min(2 * byte_count + compute_repair_size(byte_count, kMaxUsableRtt),
                                 2 * kMaxRetention));
@@ -29,7 +28,10 @@ class LinkReceiver {
   bool peek_packets(size_t max_count, RecordBatch& batch);
   // The same, but a control record forms a batch of its own.
   bool peek_records(size_t max_count, RecordBatch& batch);
-  void consume_batch(const RecordBatch& batch);
+  void consume_batch(const RecordBatch& batch) {
+    stream_.consume_batch(batch);
+    queue_.trim(get_cursor());
+  }
 
   // Passes over the control records at the cursor, up to a RecallMarker.
   void consume_control_records();
@@ -56,55 +58,82 @@ class LinkReceiver {
   bool unprotect_former_input();
 
   // The sender must retain the committed packets from `offset` on. There is no limit at first.
-  void set_free_limit(uint64_t offset) { free_limit_ = offset; }
+  void set_free_limit(uint64_t offset) {
+    if (std::exchange(free_limit_, offset) < std::min(offset, committed_)) {
+      enqueue_acks();
+    }
+  }
   // While it is paused, peek_packets() returns nothing. Returns whether that has changed.
   bool set_paused(bool is_paused) { return std::exchange(is_paused_, is_paused) != is_paused; }
 
   // The packets below `offset` are acknowledged as consumed, because their record has committed.
   void commit_input(uint64_t offset) {
     ZINNIA_CHECK(offset <= get_cursor());
-    consumed_.commit_offset(offset);
+    if (offset > committed_) {
+      committed_ = offset;
+      enqueue_acks();
+    }
   }
-  void stage_cursor(uint64_t log_position) { consumed_.stage_offset(get_cursor(), log_position); }
-  void commit(uint64_t log_position) { consumed_.commit(log_position); }
+  // For a checkpoint: commit_input() of the present cursor follows when `log_position` commits.
+  void stage_cursor(uint64_t log_position) { staged_.stage_offset(get_cursor(), log_position); }
+  void commit(uint64_t log_position) {
+    staged_.commit(log_position);
+    commit_input(staged_.get_committed());
+  }
 
-  // See StreamReceiver.
-  Time send_acks(Time now, bool has_reverse_data = false);
+  // See ReceiveStream.
+  Time send_acks(Time now, bool has_reverse_data = false) {
+    const Time deadline = stream_.report_consumed(committed_, now, has_reverse_data);
+    return deadline > now ? deadline : send_due_acks(now, has_reverse_data);
+  }
+  // For the checker of lost wake-ups.
+  bool has_due_ack(Time now) const;
 
   // While a handoff commits: relays to its target the unread bytes that no earlier call has.
   void relay_new_input(const Location& successor);
   // Relays the other unread bytes to this endpoint's new primary and redirects the sender to it.
   void hand_off();
 
-  void list_hot_memory(WorkingSet& set) const { consumed_.list_hot_memory(set); }
+  void list_hot_members(WorkingSet& set) const { set.add_members(*this, times_); }
 
  private:
   // Saves and restores the stream.
   friend class Link;
 
+  // Returns false if the segments of `header` are ignored.
+  bool admit_sender(const LinkHeader& header);
+  uint64_t get_freed() const { return std::max(acked_freed_, std::min(committed_, free_limit_)); }
+  void enqueue_acks();
+  Time send_due_acks(Time now, bool has_reverse_data);
   void relay_input(const Location& successor);
 
   SliceContext& slice_;
-  EndpointCounters& counters_;
-  LinkEnd end_;
-  ByteQueue queue_;
-  StreamReceiver stream_;
-  CommitCursor consumed_{0};
-  InputTimes times_;
+  WorkItem& transmission_;
+  const LinkEnd& end_;
+  uint64_t committed_ = 0;
+  uint64_t free_limit_ = UINT64_MAX;
+  uint64_t acked_freed_ = 0;
+  uint64_t unprotected_end_ = 0;
+  // Gaps below this offset are abandoned.
+  uint64_t skip_limit_ = 0;
   // The latest sender has the key `sender_count_` in `stream_`. Its predecessor may still repair
   // losses after a handoff, and has the key before that.
-  LinkHeader sender_{};
-  View former_sender_view_;
-  uint64_t sender_count_ = 1;
-  uint64_t unprotected_end_ = 0;
+  View sender_view_;
+  uint32_t sender_count_ = 1;
   // The latest sender is the target of a gateway's handoff, and retains what its source has sent.
   bool is_former_input_protected_ = false;
   bool is_paused_ = false;
-  uint64_t free_limit_ = UINT64_MAX;
-  uint64_t acked_freed_ = 0;
-  // Gaps below this offset are abandoned.
-  uint64_t skip_limit_ = 0;
+  ByteQueue queue_;
+  ReceiveStream stream_;
+  InputTimes times_;
+
+  // No packet reads the members from here on.
+  EndpointCounters& counters_;
+  // The first header of the latest sender.
+  LinkHeader sender_header_{};
+  View former_sender_view_;
   uint64_t relayed_end_ = 0;
+  CommitCursor staged_{0};
 };
 
 }  // namespace zinnia

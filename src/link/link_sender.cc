@@ -16,24 +16,29 @@ constexpr uint64_t kContractedTimeRecordBytes =
 }  // namespace
 
 LinkSender::LinkSender(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
-                       std::shared_ptr<SparseQueue> queue)
+                       std::shared_ptr<SparseQueue> queue, WorkItem& transmission)
     : slice_(slice),
-      counters_(counters),
-      end_(end),
+      transmission_(transmission),
       queue_(std::move(queue)),
-      stream_(queue_->get_bytes(), queue_->get_end(), TrafficClass::kPackets),
       released_(queue_->get_begin()),
-      peer_committed_(queue_->get_begin()),
-      peer_received_(peer_committed_),
+      peer_committed_(released_),
+      peer_received_(released_),
       inherited_end_(queue_->get_end()),
-      range_{inherited_end_, UINT64_MAX} {
+      range_{inherited_end_, UINT64_MAX},
+      next_page_offset_(released_ + kPageSize),
+      is_end_committed_(!end.is_replicated),
+      stream_(queue_->get_bytes(), inherited_end_, TrafficClass::kPackets),
+      end_(end),
+      counters_(counters) {
   slice_.moves.add_link(end_);
+  slice_.forwarding.get_watchers().add_item(transmission_);
   if (inherited_end_ != 0) {
     slice_.moves.report_move();
   }
 }
 
 LinkSender::~LinkSender() {
+  slice_.forwarding.get_watchers().remove_item(transmission_);
   slice_.moves.remove_link(end_);
   slice_.backlog_size -= backlog_size_;
 }
@@ -41,10 +46,12 @@ LinkSender::~LinkSender() {
 void LinkSender::set_end(const LinkEnd& end) {
   if (end.peer_generation != end_.peer_generation) {
     end_log_position_.reset();
-    is_end_committed_ = false;
+    is_end_committed_ = !end.is_replicated;
   }
   end_ = end;
   forwarding_change_count_ = 0;
+  has_destination_ = false;
+  transmission_.enqueue_work();
 }
 
 EncodedTimeRecord LinkSender::queue_time_record(const TimeRecord& record) {
@@ -56,23 +63,16 @@ EncodedTimeRecord LinkSender::queue_time_record(const TimeRecord& record) {
 
 void LinkSender::stage_cursor(uint64_t log_position) {
   end_log_position_ = end_log_position_.value_or(log_position);
-  released_.stage_offset(get_cursor(), log_position);
-  add_count_mark();
-  update_slice_backlog();
-}
-
-void LinkSender::release_output(uint64_t offset) {
-  ZINNIA_CHECK(offset <= get_cursor());
-  released_.commit_offset(offset);
-  add_count_mark();
-  update_slice_backlog();
-}
-
-void LinkSender::add_count_mark() {
-  const uint64_t last_mark = count_marks_.empty() ? peer_committed_ : count_marks_.back().first;
-  if (get_cursor() >= last_mark + kPageSize) {
-    count_marks_.push_back({get_cursor(), queued_count_});
+  staged_.stage_offset(get_cursor(), log_position);
+  if (get_cursor() >= next_page_offset_) {
+    account_page();
   }
+}
+
+void LinkSender::account_page() {
+  count_marks_.push_back({get_cursor(), queued_count_});
+  next_page_offset_ = get_cursor() + kPageSize;
+  update_slice_backlog();
 }
 
 void LinkSender::update_slice_backlog() {
@@ -83,8 +83,11 @@ void LinkSender::update_slice_backlog() {
 }
 
 void LinkSender::commit(uint64_t log_position) {
-  is_end_committed_ |= end_log_position_.has_value() && *end_log_position_ <= log_position;
-  released_.commit(log_position);
+  if (end_log_position_.has_value() && *end_log_position_ <= log_position) {
+    set_field(is_end_committed_, true);
+  }
+  staged_.commit(log_position);
+  release_output(staged_.get_committed());
 }
 
 // A slice's backlog may be as large as the memory that remains free, so N backlogs get 1/(N + 1) of
@@ -110,7 +113,7 @@ bool LinkSender::is_within_limits(size_t byte_count) const {
   const uint64_t end = get_cursor() + byte_count;
   const uint64_t begin = std::max(peer_committed_, unconfirmed_end_);
   const uint64_t unreleased_size =
-      end_.is_replicated ? get_cursor() - std::max(begin, released_.get_committed()) : 0;
+      end_.is_replicated ? get_cursor() - std::max(begin, released_) : 0;
   const uint64_t header_size =
       (queued_count_ - committed_count_) * kRecordHeaderSize + kContractedTimeRecordBytes;
   return (end <= begin + allowed_size + unreleased_size + reserve_.get_size(allowed_size) ||
@@ -155,18 +158,16 @@ void LinkSender::count_reset_drops() {
   counters_.drops.count_drop(proto::DROP_REASON_LINK_RESET, count);
 }
 
-void LinkSender::restart_stream(uint64_t offset) {
-  stream_.restart(offset);
-  range_.begin = offset;
-}
-
 void LinkSender::assume_in_flight(uint64_t offset) {
-  inherited_range_ = {std::clamp(offset, inherited_range_.end, get_cursor())};
+  foreign_end_ = std::clamp(offset, foreign_end_, get_cursor());
+  foreign_deadline_ = kNever;
+  transmission_.enqueue_work();
 }
 
 void LinkSender::inherit_bottleneck(const Bottleneck& bottleneck) {
   inherited_bottleneck_ =
       bottleneck.window == 0 ? nullptr : std::make_unique<Bottleneck>(bottleneck);
+  has_destination_ = false;
 }
 
 bool LinkSender::has_backlog() const {
@@ -176,7 +177,7 @@ bool LinkSender::has_backlog() const {
 }
 
 uint64_t LinkSender::find_transmitted_end() const {
-  uint64_t end = std::max({peer_committed_, queue_->get_begin(), inherited_range_.end});
+  uint64_t end = std::max({peer_committed_, queue_->get_begin(), foreign_end_});
   const uint64_t limit = stream_.get_next_offset();
   if (queue_->overlaps_hole({end, limit})) {
     return end;
@@ -187,40 +188,44 @@ uint64_t LinkSender::find_transmitted_end() const {
   return end;
 }
 
-Location LinkSender::take_peer_change() {
-  const uint64_t change_count = slice_.forwarding.get_change_count();
-  return std::exchange(forwarding_change_count_, change_count) == change_count
-             ? Location{}
-             : slice_.forwarding.get_location(end_.peer_id);
+inline void LinkSender::follow_peer() {
+  if (forwarding_change_count_ != slice_.forwarding.get_change_count()) [[unlikely]] {
+    follow_location();
+  }
+  const bool is_aligned = range_.end == UINT64_MAX && foreign_end_ == 0 &&
+                          queue_->get_holes().empty() &&
+                          std::max(queue_->get_begin(), range_.begin) <= peer_committed_ &&
+                          peer_committed_ <= std::min(stream_.get_consumed(), peer_received_);
+  if (!is_aligned) [[unlikely]] {
+    align_stream(false);
+  }
 }
 
-void LinkSender::follow_peer() {
-  const Location peer = take_peer_change();
-  const bool has_moved = peer.view > peer_.view;
-  if (has_moved) {
+void LinkSender::follow_location() {
+  forwarding_change_count_ = slice_.forwarding.get_change_count();
+  if (const Location peer = slice_.forwarding.get_location(end_.peer_id); peer.view > peer_.view) {
     if (peer_.view.epoch != 0) {
       slice_.moves.report_move();
       // What the former receiver held without committing it may be gone. After a handoff it is
       // relayed. Sending it again is faster, unless the path is the bottleneck.
       inherit_bottleneck(find_bottleneck());
       const bool is_congested = inherited_bottleneck_ != nullptr || has_backlog();
-      const uint64_t relayed_end = is_congested ? find_transmitted_end() : inherited_range_.end;
-      inherited_range_ = {peer.view.term == 1 ? relayed_end : 0};
+      const uint64_t relayed_end = is_congested ? find_transmitted_end() : foreign_end_;
+      foreign_end_ = peer.view.term == 1 ? relayed_end : 0;
+      foreign_deadline_ = kNever;
     }
     peer_ = peer;
     peer_received_ = peer_committed_;
-    has_peer_answered_ = false;
+    has_destination_ = has_peer_answered_ = false;
     probe_timer_ = {};
     unanswered_probe_count_ = 0;
+    align_stream(true);
   }
-  align_stream(has_moved);
+  is_peer_known_ = peer_.view.epoch != 0 && peer_.generation == end_.peer_generation;
 }
 
-void LinkSender::align_stream(bool must_restart) {
-  // After a handoff, the replica that shares the queue trims it too.
-  peer_committed_ = std::max(peer_committed_, queue_->get_begin());
-  peer_received_ = std::max(peer_received_, peer_committed_);
-  uint64_t offset = std::max(peer_committed_, inherited_range_.end);
+ByteRange LinkSender::find_sendable_range() const {
+  uint64_t offset = std::max(peer_committed_, foreign_end_);
   for (const ByteRange& hole : queue_->get_holes()) {
     if (hole.end > peer_received_) {
       break;
@@ -228,16 +233,26 @@ void LinkSender::align_stream(bool must_restart) {
     offset = std::max(offset, hole.end);
   }
   const ByteRange known = queue_->find_known_range(offset);
-  if (must_restart || known.begin < range_.begin || known.begin > stream_.get_consumed()) {
-    restart_stream(known.begin);
+  return {known.begin, known.end == get_cursor() ? UINT64_MAX : known.end};
+}
+
+void LinkSender::align_stream(bool must_restart) {
+  // After a handoff, the replica that shares the queue trims it too.
+  peer_committed_ = std::max(peer_committed_, queue_->get_begin());
+  peer_received_ = std::max(peer_received_, peer_committed_);
+  const ByteRange range = find_sendable_range();
+  if (must_restart || range.begin < range_.begin || range.begin > stream_.get_consumed()) {
+    stream_.restart_stream(range.begin);
+    range_.begin = range.begin;
   }
-  range_.end = known.end == get_cursor() ? UINT64_MAX : known.end;
+  range_.end = range.end;
 }
 
 void LinkSender::handle_ack(const LinkAckHeader& header, Ack ack, Time now) {
+  transmission_.enqueue_work();
   follow_peer();
   // A successor may have reused the offsets of packets that this sender has not released.
-  if (const uint64_t committed = std::min(ack.header.consumed, released_.get_committed());
+  if (const uint64_t committed = std::min(ack.header.consumed, released_);
       committed > peer_committed_) {
     peer_committed_ = committed;
     waiting_since_ = kNever;
@@ -248,10 +263,8 @@ void LinkSender::handle_ack(const LinkAckHeader& header, Ack ack, Time now) {
     unconfirmed_end_ = 0;
   }
   if (header.link.from_view == peer_.view && header.link.to_view == end_.view) {
-    if (inherited_range_.end != 0 &&
-        (ack.header.received > peer_received_ || !has_peer_answered_)) {
-      inherited_range_.deadline =
-          now + 2 * (slice_.estimate_rtt(peer_.address) + kMinRetryInterval);
+    if (foreign_end_ != 0 && (ack.header.received > peer_received_ || !has_peer_answered_)) {
+      foreign_deadline_ = now + 2 * (slice_.estimate_rtt(peer_.address) + kMinRetryInterval);
     }
     peer_received_ = std::max(peer_received_, ack.header.received);
     // Behind a backlog, the packets would have waited without the gap too.
@@ -281,38 +294,37 @@ void LinkSender::free_packets(uint64_t offset) {
   // Behind a slow reader, a vswitch takes its input in bursts, and frees it steadily.
   if (const uint64_t freed = std::min(offset, peer_committed_); freed > queue_->get_begin()) {
     queue_->trim(freed);
+    transmission_.enqueue_work();
     waiting_since_ = kNever;
     is_stalled_ = false;
   }
 }
 
-uint64_t LinkSender::get_send_limit() const {
-  const uint64_t limit = std::min(
-      {released_.get_committed(), range_.end, is_suspended_ ? transmitted_end_ : UINT64_MAX});
-  if (!is_behind_hole()) {
+inline uint64_t LinkSender::get_send_limit() const {
+  const uint64_t limit =
+      std::min({released_, range_.end, is_suspended_ ? transmitted_end_ : UINT64_MAX});
+  if (!is_behind_hole()) [[likely]] {
     return limit;
   }
-  const bool may_have_hole = !has_peer_answered_ && inherited_range_.end == 0;
+  const bool may_have_hole = !has_peer_answered_ && foreign_end_ == 0;
   return std::min(limit, range_.begin + (may_have_hole ? kMaxBytesAboveHole : 0));
 }
 
 void LinkSender::resolve_foreign_flight(Time now) {
   follow_peer();
-  const uint64_t end = is_behind_hole() ? inherited_range_.end : stream_.get_next_offset();
-  if (peer_committed_ >= inherited_range_.end) {
-    inherited_range_ = {};
+  const uint64_t end = is_behind_hole() ? foreign_end_ : stream_.get_next_offset();
+  if (peer_committed_ >= foreign_end_) {
+    foreign_end_ = 0;
   } else if (!queue_->overlaps_hole({peer_committed_, end})) {
-    inherited_range_ = {};
+    foreign_end_ = 0;
     align_stream(true);
     stream_.adopt_bytes(end, now);
-  } else if (now >= inherited_range_.deadline) {
-    const bool is_lost = peer_received_ < inherited_range_.end;
-    inherited_range_ = {};
-    align_stream(is_lost);
+  } else if (now >= foreign_deadline_) {
+    align_stream(peer_received_ < std::exchange(foreign_end_, 0));
   }
 }
 
-Time LinkSender::transmit(Time now) {
+void LinkSender::update_reserve(Time now) {
   reserve_.update_backlog({queue_->get_begin(), get_cursor()}, now);
   const bool is_full =
       reserve_.update_queue_size(get_cursor() - peer_committed_, get_allowed_size(), now);
@@ -322,60 +334,116 @@ Time LinkSender::transmit(Time now) {
   if (is_full && (!is_stalled_ || now - full_since_ < kLinkStallTimeout)) {
     slice_.moves.report_full_queue(now);
   }
-  if (inherited_range_.end != 0 && is_end_committed_) {
-    resolve_foreign_flight(now);
-  }
-  freeing_deadline_ = is_drained() && queue_->get_begin() < peer_committed_
-                          ? std::min(freeing_deadline_, now + kFreeingTimeout)
-                          : kNever;
-  const bool has_unfreed_bytes = queue_->get_begin() < inherited_end_ || now >= freeing_deadline_;
+}
+
+inline Time LinkSender::update_timeouts(Time now) {
   if (is_drained()) {
-    if (!has_unfreed_bytes && inherited_range_.end == 0 && stream_.is_idle(0)) {
-      return freeing_deadline_;
-    }
-  } else {
-    waiting_since_ = std::min(waiting_since_, now);
-    is_stalled_ = now - waiting_since_ >= kLinkStallTimeout;
+    freeing_deadline_ = queue_->get_begin() < peer_committed_
+                            ? std::min(freeing_deadline_, now + kFreeingTimeout)
+                            : kNever;
+    return freeing_deadline_ > now ? freeing_deadline_ : kNever;
   }
-  follow_peer();
-  if (!is_end_committed_ || is_held_ || peer_.view.epoch == 0 ||
-      peer_.generation != end_.peer_generation) {
-    return kNever;
+  freeing_deadline_ = kNever;
+  waiting_since_ = std::min(waiting_since_, now);
+  is_stalled_ = now >= waiting_since_ + kLinkStallTimeout;
+  return is_stalled_ ? kNever : waiting_since_ + kLinkStallTimeout;
+}
+
+LinkHeader LinkSender::build_header(uint64_t stream_clock_us) const {
+  LinkHeader header = end_.build_header(peer_.view, slice_.local);
+  header.stream_clock_us = stream_clock_us;
+  return header;
+}
+
+StreamRoute LinkSender::get_route() const {
+  return {slice_.get_writer(peer_.address), MessageType::kLinkData, header_.get_bytes()};
+}
+
+inline void LinkSender::update_destination(Time now) {
+  const uint64_t clock_us = (now + clock_offset_) / 1us;
+  if (has_destination_ && header_.update_stream_clock(clock_us)) [[likely]] {
+    return;
   }
-  // follow_peer() may have started a foreign flight, for which `stream_` has no timer.
-  const bool needs_probes = has_unfreed_bytes || inherited_range_.end != 0;
-  // Most runs of the task are for the log or for another link.
-  if (!needs_probes && !needs_ack_probe_) {
-    if (const Time deadline = stream_.get_idle_deadline(get_send_limit()); deadline > now) {
-      return deadline;
-    }
-  }
-  LinkHeader fields = end_.build_header(peer_.view, slice_.local);
-  fields.stream_clock_us = (now + clock_offset_) / 1us;
-  const EncodedLinkHeader header(fields);
-  const StreamRoute route{slice_.get_writer(peer_.address), MessageType::kLinkData,
-                          header.get_bytes()};
+  has_destination_ = true;
+  header_ = EncodedLinkHeader(build_header(clock_us));
+  const StreamRoute route = get_route();
+  stream_.set_destination(route);
   if (inherited_bottleneck_ != nullptr) {
     route.writer.get_path().inherit_bottleneck(*std::exchange(inherited_bottleneck_, nullptr));
   }
-  const Time probe_deadline = needs_probes ? probe_retained_bytes(route, now) : freeing_deadline_;
-  if (std::exchange(needs_ack_probe_, false)) {
-    append_segment(route, inherited_end_, 0, 0, UINT64_MAX);
+}
+
+Time LinkSender::transmit(Time now) {
+  if (!reserve_.is_dormant()) [[unlikely]] {
+    update_reserve(now);
   }
-  const uint64_t limit = std::max(get_send_limit(), range_.begin);
-  if (stream_.transmit(route, limit, now)) {
-    counters_.retransmitted_bytes += stream_.take_retransmitted_bytes();
-    transmitted_end_ = std::max(transmitted_end_, stream_.get_next_offset());
-    update_slice_backlog();
+  if (foreign_end_ != 0 && is_end_committed_) [[unlikely]] {
+    resolve_foreign_flight(now);
+  }
+  Time deadline = update_timeouts(now);
+  if (is_idle(now)) {
+    return deadline;
+  }
+  follow_peer();
+  if (!may_transmit()) [[unlikely]] {
+    return deadline;
+  }
+  // follow_peer() may have started a foreign flight, for which `stream_` has no timer.
+  if (needs_probes(now) || needs_ack_probe_) [[unlikely]] {
+    deadline = std::min(deadline, send_probes(now));
+  }
+  stream_.release_output(std::max(get_send_limit(), range_.begin));
+  if (stream_.get_due_time() <= now) {
+    update_destination(now);
+    if (stream_.transmit_stream(now)) {
+      transmitted_end_ = std::max(transmitted_end_, stream_.get_next_offset());
+    }
+    if (const uint64_t byte_count = stream_.take_retransmitted_bytes(); byte_count != 0) {
+      counters_.retransmitted_bytes += byte_count;
+    }
+    if (backlog_size_ != 0) [[unlikely]] {
+      update_slice_backlog();
+    }
   }
   query_location(std::max(unanswered_probe_count_, stream_.get_unanswered_probe_count()));
-  return std::min({probe_deadline, inherited_range_.deadline, stream_.get_deadline(limit, now)});
+  return std::min(deadline, stream_.get_due_time());
+}
+
+bool LinkSender::has_due_work(Time now) const {
+  if (!is_drained() && !is_stalled_ && waiting_since_ <= now - kLinkStallTimeout) {
+    return true;
+  }
+  if (is_idle(now)) {
+    return false;
+  }
+  const ByteRange range = find_sendable_range();
+  if (slice_.forwarding.get_location(end_.peer_id).view > peer_.view ||
+      range.begin < range_.begin || std::min(range.end, released_) > range_.end) {
+    return true;
+  }
+  return may_transmit() &&
+         (get_send_limit() > stream_.get_released() || stream_.has_due_work(now) ||
+          needs_ack_probe_ || (foreign_end_ != 0 && now >= foreign_deadline_));
+}
+
+bool LinkSender::is_stored_header_current() const {
+  ByteVector bytes(header_.get_bytes().begin(), header_.get_bytes().end());
+  bytes.resize(bytes.size() + sizeof(uint64_t));
+  ByteReader reader(bytes);
+  LinkHeader header;
+  return !has_destination_ ||
+         (read_link_header(reader, header) &&
+          std::ranges::equal(view_object(header),
+                             view_object(build_header(header.stream_clock_us))));
 }
 
 // The stream asks only about uncommitted bytes that it has sent itself.
-Time LinkSender::probe_retained_bytes(const StreamRoute& route, Time now) {
+Time LinkSender::send_probes(Time now) {
+  update_destination(now);
+  const StreamRoute route = get_route();
   const Duration rtt = slice_.estimate_rtt(peer_.address);
-  if (probe_timer_.is_due(now, rtt)) {
+  const bool is_repeated = needs_probes(now);
+  if (is_repeated && probe_timer_.is_due(now, rtt)) {
     if (hole_state_ == HoleState::kAbandoned && has_peer_answered_ && is_behind_hole()) {
       route.writer.send_message(MessageType::kLinkSkip, route.header,
                                 view_object(Skip{range_.begin}));
@@ -385,10 +453,14 @@ Time LinkSender::probe_retained_bytes(const StreamRoute& route, Time now) {
     slice_.local.monitor.expect_reply(peer_.address, now);
     probe_timer_.record_attempt(now);
   }
-  return probe_timer_.get_deadline(rtt);
+  if (std::exchange(needs_ack_probe_, false)) {
+    append_segment(route, inherited_end_, 0, 0, UINT64_MAX);
+  }
+  return std::min(is_repeated ? probe_timer_.get_deadline(rtt) : kNever,
+                  foreign_end_ != 0 ? foreign_deadline_ : kNever);
 }
 
-void LinkSender::query_location(uint32_t unanswered_count) {
+inline void LinkSender::query_location(uint32_t unanswered_count) {
   if (std::exchange(queried_probe_count_, unanswered_count) < unanswered_count &&
       unanswered_count >= kMinQueryProbeCount) {
     send_location_query();
@@ -404,10 +476,11 @@ void LinkSender::send_location_query() const {
   }
 }
 
-void LinkSender::list_hot_memory(WorkingSet& set) const {
+void LinkSender::list_hot_members(WorkingSet& set) const {
+  set.add_members(*this, count_marks_);
+  set.add_range(&reserve_, kCacheLineSize / 4);
   set.add_range(queue_.get(), sizeof(SparseQueue));
   stream_.list_hot_memory(set);
-  released_.list_hot_memory(set);
 }
 
 }  // namespace zinnia

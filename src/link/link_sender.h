@@ -18,15 +18,16 @@ enum class HoleState : uint8_t {
   kAbandoned,
 };
 
-// The sending half of a virtual link. Packets are queued, staged under a log position, released
-// when that position commits, and retained until the receiver has freed them, wherever it moves.
+// The sending half of a virtual link. Packets are queued, released when their log record
+// commits, and retained until the receiver has freed them, wherever it moves.
 //
 // The queue may start with a predecessor's packets, and with holes that its owner fills. The sender
 // always transmits from the lowest offset that it holds and the receiver lacks.
 class LinkSender {
  public:
+  // `transmission` calls transmit(), and is enqueued by every event that gives it work.
   LinkSender(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
-             std::shared_ptr<SparseQueue> queue);
+             std::shared_ptr<SparseQueue> queue, WorkItem& transmission);
   LinkSender(const LinkSender&) = delete;
   LinkSender& operator=(const LinkSender&) = delete;
   ~LinkSender();
@@ -54,7 +55,7 @@ class LinkSender {
   // The record boundary below which the whole stream is received or in flight.
   uint64_t find_transmitted_end() const;
 
-  void set_hole_state(HoleState state) { hole_state_ = state; }
+  void set_hole_state(HoleState state) { set_field(hole_state_, state); }
   HoleState get_hole_state() const { return hole_state_; }
 
   // Drops and counts the packet if the retention limit and the reserve are used up.
@@ -106,22 +107,21 @@ class LinkSender {
   bool has_capacity() const { return !is_suspended_ && !has_unsent_bytes(kMaxUnsentBytes); }
   // A suspended sender has no room, and transmits no new bytes. Returns whether that has
   // changed.
-  bool set_suspended(bool is_suspended) {
-    return std::exchange(is_suspended_, is_suspended) != is_suspended;
-  }
+  bool set_suspended(bool is_suspended) { return set_field(is_suspended_, is_suspended); }
   bool is_suspended() const { return is_suspended_; }
   // A held sender transmits nothing. See RouteBarrier.
-  void set_held(bool is_held) { is_held_ = is_held; }
+  void set_held(bool is_held) { set_field(is_held_, is_held); }
   // The receiver is to report without delay that it has committed the queued packets.
   void request_prompt_ack() {
     needs_ack_probe_ |= count_unsent_bytes() == 0 && count_uncommitted_bytes() != 0;
     stream_.set_prompt_ack_end(get_cursor());
+    transmission_.enqueue_work();
   }
   // More released packets wait than one send takes.
   bool has_backlog() const;
   // More than `byte_count` released bytes are untransmitted.
   bool has_unsent_bytes(uint64_t byte_count) const {
-    return released_.get_committed() > stream_.get_next_offset() + byte_count;
+    return released_ > stream_.get_next_offset() + byte_count;
   }
   // Includes the unreleased ones.
   uint64_t count_unsent_bytes() const {
@@ -138,22 +138,30 @@ class LinkSender {
   void inherit_peer_committed(uint64_t offset) {
     peer_committed_ = std::clamp(offset, peer_committed_, get_cursor());
     unconfirmed_end_ = 0;
+    transmission_.enqueue_work();
   }
   QueueReserve& get_reserve() { return reserve_; }
   const SparseQueue& get_queue() const { return *queue_; }
-  RangeSource get_range_source() const { return {queue_, released_.get_committed()}; }
+  RangeSource get_range_source() const { return {queue_, released_}; }
   bool is_stalled() const { return is_stalled_; }
   // Returns true once after each change of is_stalled().
   bool take_stall_change() { return std::exchange(was_stalled_, is_stalled_) != is_stalled_; }
   // The receiver has committed every released packet.
-  bool is_drained() const {
-    return std::max(peer_committed_, queue_->get_begin()) >= released_.get_committed();
-  }
+  bool is_drained() const { return std::max(peer_committed_, queue_->get_begin()) >= released_; }
 
   // Allows the transmission of the packets below `offset`, whose record has committed.
-  void release_output(uint64_t offset);
-  // Holds the packets queued so far until `log_position` commits. An attachment has no log and
-  // passes zero to both methods.
+  void release_output(uint64_t offset) {
+    ZINNIA_CHECK(offset <= get_cursor());
+    if (offset > released_) {
+      released_ = offset;
+      transmission_.enqueue_work();
+      if (get_cursor() >= next_page_offset_) [[unlikely]] {
+        account_page();
+      }
+    }
+  }
+  // For a checkpoint: release_output() of the present cursor follows when `log_position` commits.
+  // A vswitch sends nothing to a generation of its peer before that.
   void stage_cursor(uint64_t log_position);
   void commit(uint64_t log_position);
 
@@ -170,118 +178,148 @@ class LinkSender {
 
   // Sends what is due and returns the next deadline.
   Time transmit(Time now);
+  // For the checker of lost wake-ups.
+  bool has_due_work(Time now) const;
+  bool is_stored_header_current() const;
   // Asks the peer's replicas for a later location than the forwarding table has.
   void send_location_query() const;
 
   void prefetch_unsent_bytes() const {
-    queue_->get_bytes().prefetch_range(stream_.get_next_offset(), released_.get_committed());
+    queue_->get_bytes().prefetch_range(stream_.get_next_offset(), released_);
     stream_.prefetch_next_segment();
   }
-  void list_hot_memory(WorkingSet& set) const;
+  void list_hot_members(WorkingSet& set) const;
 
  private:
   // Saves and restores the stream.
   friend class Link;
-
-  // What assume_in_flight() has declared, until the queue holds those bytes and `stream_` adopts
-  // them.
-  struct InheritedRange {
-    // Zero if there is none.
-    uint64_t end = 0;
-    // It counts as lost if the receiver makes no progress until then.
-    Time deadline = kNever;
-  };
 
   static constexpr uint64_t kMaxUnsentBytes = uint64_t{256} << 10;
   static constexpr uint64_t kMaxUnfreedFactor = 4 + QueueReserve::kMaxFactor;
   static_assert(kMaxUnfreedFactor * kMaxRetention + QueueReserve::kMaxExtension <
                 kMaxRetainedBytes);
 
+  // Enqueues the transmission and returns true if `value` differs from `field`.
+  template <typename T>
+  bool set_field(T& field, T value) {
+    const bool has_changed = std::exchange(field, value) != value;
+    if (has_changed) {
+      transmission_.enqueue_work();
+    }
+    return has_changed;
+  }
+
   bool is_within_limits(size_t byte_count) const;
   uint64_t count_delayed_bytes() const {
     return delayed_range_.end -
            std::clamp(peer_committed_, delayed_range_.begin, delayed_range_.end);
   }
+  // Call whenever the queue has grown by a page.
+  void account_page();
   void update_slice_backlog();
-  void add_count_mark();
   uint64_t count_records(uint64_t begin, uint64_t end) const;
-  // Returns an unknown location if the forwarding table is as at the last call.
-  Location take_peer_change();
   void follow_peer();
-  void restart_stream(uint64_t offset);
-  // Moves `stream_` to the first range that the receiver lacks and this sender holds. With
-  // `must_restart`, it also forgets what it has transmitted.
+  void follow_location();
+  // The first range that the receiver lacks and this sender holds.
+  ByteRange find_sendable_range() const;
+  // Moves `stream_` there. With `must_restart`, it also forgets what it has transmitted.
   void align_stream(bool must_restart);
   void free_packets(uint64_t offset);
   uint64_t get_send_limit() const;
   void resolve_foreign_flight(Time now);
-  bool is_behind_hole() const {
-    return std::max(peer_received_, inherited_range_.end) < range_.begin;
+  bool is_behind_hole() const { return std::max(peer_received_, foreign_end_) < range_.begin; }
+  void update_reserve(Time now);
+  // Returns the next deadline.
+  Time update_timeouts(Time now);
+  // Whether `stream_` alone would not make the receiver report its offsets.
+  bool needs_probes(Time now) const {
+    return queue_->get_begin() < inherited_end_ || now >= freeing_deadline_ || foreign_end_ != 0;
   }
-  Time probe_retained_bytes(const StreamRoute& route, Time now);
+  bool is_idle(Time now) const { return is_drained() && !needs_probes(now) && stream_.is_idle(); }
+  bool may_transmit() const { return is_end_committed_ && !is_held_ && is_peer_known_; }
+  LinkHeader build_header(uint64_t stream_clock_us) const;
+  void update_destination(Time now);
+  Time send_probes(Time now);
+  StreamRoute get_route() const;
   void query_location(uint32_t unanswered_count);
 
   SliceContext& slice_;
-  EndpointCounters& counters_;
-  LinkEnd end_;
+  WorkItem& transmission_;
   std::shared_ptr<SparseQueue> queue_;
-  StreamSender stream_;
-  CommitCursor released_;
-  uint64_t retention_limit_ = kMinRetention;
-  // This link's part of SliceContext::backlog_size.
-  uint64_t backlog_size_ = 0;
-  bool is_backup_over_capacity_ = false;
-  QueueReserve reserve_{slice_.moves};
-  uint64_t queued_count_ = 0;
-  Duration clock_offset_{};
-  TimeInterval last_arrival_{Time::min(), Time::min()};
-  Location peer_;
-  uint64_t forwarding_change_count_ = 0;
+  uint64_t released_;
   uint64_t peer_committed_;
   // As the receiver in `peer_` has reported.
   uint64_t peer_received_;
-  // Ends at what was transmitted when it last reported a gap, and is as long as what has waited
-  // behind gaps and is not committed.
-  ByteRange delayed_range_;
   // The end of the predecessor's packets.
   uint64_t inherited_end_;
-  // The same until the receiver has said how many of them it has committed, and then zero.
-  uint64_t unconfirmed_end_ = inherited_end_;
   // No sender has transmitted a byte from this offset on.
   uint64_t transmitted_end_ = inherited_end_;
-  // The result of withdraw_packets().
-  std::optional<uint64_t> withdrawn_begin_;
-  InheritedRange inherited_range_;
-  std::unique_ptr<Bottleneck> inherited_bottleneck_;
+  // What assume_in_flight() has declared, until the queue holds those bytes and `stream_` adopts
+  // them. Zero if there is none.
+  uint64_t foreign_end_ = 0;
   // What `stream_` may read. It ends at UINT64_MAX unless a hole follows.
   ByteRange range_;
-  // The first record since `end_` changed. A successor must know to which generation packets went,
-  // so none is sent until it commits.
-  std::optional<uint64_t> end_log_position_;
-  bool is_end_committed_ = false;
-  bool has_peer_answered_ = false;
-  HoleState hole_state_ = HoleState::kOpen;
-  bool is_suspended_ = false;
-  bool is_held_ = false;
-  // The last segment may have allowed a lazy acknowledgement.
-  bool needs_ack_probe_ = false;
-  // Since when `reserve_` has had no room for a further move.
-  Time full_since_ = kNever;
-  bool is_stalled_ = false;
-  bool was_stalled_ = false;
-  uint32_t unanswered_probe_count_ = 0;
-  uint32_t queried_probe_count_ = 0;
+  uint64_t queued_count_ = 0;
+  // The cursor at which account_page() is due.
+  uint64_t next_page_offset_;
+  // This link's part of SliceContext::backlog_size.
+  uint64_t backlog_size_ = 0;
+  uint64_t forwarding_change_count_ = 0;
   // Since when released packets have waited without progress.
   Time waiting_since_ = kNever;
   // kNever unless every released packet is committed and some are not freed.
   Time freeing_deadline_ = kNever;
-  RetryTimer probe_timer_;
+  Duration clock_offset_{};
+  TimeInterval last_arrival_{Time::min(), Time::min()};
+  uint32_t unanswered_probe_count_ = 0;
+  uint32_t queried_probe_count_ = 0;
+  HoleState hole_state_ = HoleState::kOpen;
+  bool is_end_committed_;
+  // `peer_` is of the generation in `end_`.
+  bool is_peer_known_ = false;
+  // `stream_` has `header_` and the address for `end_` and `peer_`.
+  bool has_destination_ = false;
+  bool has_peer_answered_ = false;
+  bool is_suspended_ = false;
+  bool is_held_ = false;
+  // The last segment may have allowed a lazy acknowledgement.
+  bool needs_ack_probe_ = false;
+  bool is_stalled_ = false;
+  bool was_stalled_ = false;
+  bool is_backup_over_capacity_ = false;
+  EncodedLinkHeader header_{{}};
+  SendStream stream_;
+  LinkEnd end_;
+  Location peer_;
+  // The same as `inherited_end_` until the receiver has said how many of those packets it has
+  // committed, and then zero.
+  uint64_t unconfirmed_end_ = inherited_end_;
   // About one for each retained page: a record boundary and the number of packets queued below it.
   // They let count_reset_drops() read little of a long queue.
   InlineQueue<std::pair<uint64_t, uint64_t>, 1> count_marks_;
+  QueueReserve reserve_{slice_.moves};
+
+  // No packet on a link without a backlog reads the members from here on.
+  EndpointCounters& counters_;
+  uint64_t retention_limit_ = kMinRetention;
+  uint64_t contracted_backlog_ = 0;
   // The packet count of the last mark below `peer_committed_`.
   uint64_t committed_count_ = 0;
-  uint64_t contracted_backlog_ = 0;
+  // Ends at what was transmitted when the receiver last reported a gap, and is as long as what has
+  // waited behind gaps and is not committed.
+  ByteRange delayed_range_;
+  // The bytes below `foreign_end_` count as lost if the receiver makes no progress until then.
+  Time foreign_deadline_ = kNever;
+  // Since when `reserve_` has had no room for a further move.
+  Time full_since_ = kNever;
+  // The result of withdraw_packets().
+  std::optional<uint64_t> withdrawn_begin_;
+  std::unique_ptr<Bottleneck> inherited_bottleneck_;
+  // The first record since `end_` changed. A successor must know to which generation packets went,
+  // so none is sent until it commits.
+  std::optional<uint64_t> end_log_position_;
+  CommitCursor staged_{0};
+  RetryTimer probe_timer_;
 };
 
 }  // namespace zinnia

@@ -1,5 +1,7 @@
 #include "link/queue_reserve.h"
 
+#include "base/page_allocator.h"
+
 namespace zinnia {
 namespace {
 
@@ -48,6 +50,7 @@ bool QueueReserve::update_queue_size(uint64_t queue_size, uint64_t limit, Time n
     // The reserve itself covers every byte of the queue.
     inherit_extension_use(0);
   }
+  is_drained_ = min_backlog_ <= kPageSize && calibration_size_ == 0 && !is_full_;
   if (!is_full_ || has_overflowed_) {
     return false;
   }
@@ -72,6 +75,7 @@ uint64_t QueueReserve::estimate_extension_use() const {
 
 void QueueReserve::inherit_extension_use(uint64_t byte_count) {
   is_extended_ = byte_count != 0;
+  is_drained_ &= !is_extended_;
   meter_.set_cost(std::min(byte_count, kMaxExtension));
 }
 

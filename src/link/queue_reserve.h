@@ -29,12 +29,18 @@ class QueueReserve {
     return is_extended_ ? std::min(limit, kMaxExtension) : 0;
   }
 
+  // No move is recent, and what moves have added has drained. Both updates may then be skipped,
+  // which keeps a reserve of at most a page.
+  bool is_dormant() const {
+    return is_drained_ && notifier_.get_period_count() == ended_period_count_;
+  }
+
   // `retained` is the part of the stream that the receiver has not freed.
   void update_backlog(ByteRange retained, Time now);
   // Returns true if moves must wait. They do not wait for a queue that has overflowed, because it
   // would have done so without them, and a move may end its overload.
   bool update_queue_size(uint64_t queue_size, uint64_t limit, Time now);
-  void record_overflow() { has_overflowed_ = true; }
+  void record_overflow() { has_overflowed_ = !is_dormant(); }
 
   // The used part of the extension after a move of the queue itself, or zero if it needs none.
   uint64_t estimate_extension_use() const;
@@ -43,6 +49,7 @@ class QueueReserve {
  private:
   const MoveNotifier& notifier_;
   uint32_t ended_period_count_ = 0;
+  bool is_drained_ = true;
   bool is_full_ = false;
   bool is_extended_ = false;
   bool has_overflowed_ = false;

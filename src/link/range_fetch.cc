@@ -50,9 +50,12 @@ void RangeFetches::handle_request(const RangeHeader& request, const RangeSource&
     return;
   }
   servers_.erase(key);
-  servers_[key] = {
+  const Server& server = servers_[key] = {
       header, source.queue,
       std::make_unique<StreamSender>(source.queue->get_bytes(), header.range.begin, traffic_class)};
+  server.stream->set_destination(
+      {slice_.get_writer(requester), MessageType::kRangeData, view_object(server.header)});
+  server.stream->release_output(header.range.end);
   task_.wake();
 }
 
@@ -76,11 +79,8 @@ Time RangeFetches::transmit(Time now) {
   std::erase_if(servers_, [](const auto& entry) { return entry.second.is_finished(); });
   Time deadline = kNever;
   for (auto& [key, server] : servers_) {
-    const uint64_t limit = server.header.range.end;
-    server.stream->transmit(
-        {slice_.get_writer(key.first), MessageType::kRangeData, view_object(server.header)}, limit,
-        now);
-    deadline = std::min(deadline, server.stream->get_deadline(limit, now));
+    server.stream->transmit_stream(now);
+    deadline = std::min(deadline, server.stream->get_due_time());
   }
   return deadline;
 }
@@ -113,7 +113,7 @@ void RangeClient::handle_segment(const RangeHeader& header, const Segment& segme
       header.range.end != download_->end) {
     download_ = std::make_unique<Download>(transfers_.slice_.local.allocator, header.range);
   }
-  download_->stream.handle_segment(download_->stream.get_sender(0, holder_), segment, {}, now);
+  download_->stream.receive_segment(download_->stream.get_sender(0, holder_), segment, {}, now);
 }
 
 void RangeClient::store_records(Time now) {

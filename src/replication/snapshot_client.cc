@@ -29,8 +29,8 @@ SnapshotClient::SnapshotClient(const VSwitchContext& context, StateStore& store,
 void SnapshotClient::handle_segment(const SnapshotHeader& header, const Segment& segment,
                                     Time now) {
   if (header.attempt == header_.attempt) {
-    stream_.handle_segment(stream_.get_sender(0, Address{source_.address()}), segment, Duration{},
-                           now);
+    stream_.receive_segment(stream_.get_sender(0, Address{source_.address()}), segment, Duration{},
+                            now);
     task_.wake();
   }
 }

@@ -41,7 +41,6 @@ SnapshotServer::SnapshotServer(const VSwitchContext& context, const ReplicaLog& 
     : context_(context),
       log_(log),
       header_(header),
-      learner_(learner),
       is_tentative_(placement.tentative_term() != 0),
       scan_ahead_bytes_(has_lossy_only_backup(context.slice.local, placement.current())
                             ? kLossyScanAheadBytes
@@ -52,6 +51,8 @@ SnapshotServer::SnapshotServer(const VSwitchContext& context, const ReplicaLog& 
                                                         : TrafficClass::kSnapshot),
       task_(context.slice.local.scheduler, Priority::kBackground,
             [this](Time now) { return run(now); }) {
+  stream_.set_destination(
+      {context.slice.get_writer(learner), MessageType::kSnapshotData, view_object(header_)});
   // A move's cap does not apply to the copy of a remote replica beside it.
   const bool is_remote = std::ranges::any_of(placement.remote_replicas(), [&](const auto& remote) {
     return remote.member().replica_id() == header.learner_id;
@@ -89,11 +90,9 @@ Time SnapshotServer::run(Time now) {
   if (stream_.get_consumed() > kMaxPriorityBytes) {
     stream_.set_traffic_class(TrafficClass::kSnapshot);
   }
-  const uint64_t limit = uncommitted_.empty() ? queue_.get_end() : uncommitted_.front().offset;
-  stream_.transmit(
-      {context_.slice.get_writer(learner_), MessageType::kSnapshotData, view_object(header_)},
-      limit, now);
-  return std::min(scan_deadline, stream_.get_deadline(limit, now));
+  stream_.release_output(uncommitted_.empty() ? queue_.get_end() : uncommitted_.front().offset);
+  stream_.transmit_stream(now);
+  return std::min(scan_deadline, stream_.get_due_time());
 }
 
 Time SnapshotServer::scan_tables(Time now) {

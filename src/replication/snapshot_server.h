@@ -41,7 +41,6 @@ class SnapshotServer {
   const VSwitchContext& context_;
   const ReplicaLog& log_;
   SnapshotHeader header_;
-  Address learner_;
   bool is_tentative_;
   uint64_t scan_ahead_bytes_;
   ByteQueue queue_;

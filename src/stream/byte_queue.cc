@@ -11,9 +11,13 @@ ByteQueue::ByteQueue(PageAllocator& allocator, uint64_t begin)
 
 ByteQueue::~ByteQueue() { trim(end_); }
 
-uint8_t* ByteQueue::ensure_page(uint64_t offset) {
+inline uint8_t* ByteQueue::ensure_page(uint64_t offset) {
   const size_t index = get_page_index(offset);
-  if (index >= pages_.size()) {
+  if (index == pages_.size()) {
+    pages_.push_back(allocator_.allocate_page());
+    return pages_.back();
+  }
+  if (index > pages_.size()) {
     pages_.resize(index + 1);
   }
   uint8_t*& page = pages_[index];
@@ -62,7 +66,7 @@ void ByteQueue::prefetch_range(uint64_t offset, uint64_t limit) const {
   }
 }
 
-void ByteQueue::read(uint64_t offset, MutableBytes destination) const {
+void ByteQueue::read_pages(uint64_t offset, MutableBytes destination) const {
   while (!destination.empty()) {
     const Bytes part = get_contiguous(offset, offset + destination.size());
     std::memcpy(destination.data(), part.data(), part.size());
@@ -71,13 +75,7 @@ void ByteQueue::read(uint64_t offset, MutableBytes destination) const {
   }
 }
 
-uint64_t ByteQueue::read_record_size(uint64_t offset) const {
-  std::array<uint8_t, kRecordHeaderSize> header{};
-  read(offset, header);
-  return kRecordHeaderSize + load_be32(header.data());
-}
-
-void ByteQueue::trim(uint64_t offset) {
+void ByteQueue::trim_pages(uint64_t offset) {
   offset = std::max(offset, begin_);
   size_t page_count = get_page_index(offset);
   origin_ += page_count * kPageSize;

@@ -54,19 +54,35 @@ class ByteQueue {
   void prefetch_range(uint64_t offset, uint64_t limit) const;
   void prefetch_tail(size_t size) const { prefetch_range(end_, end_ + size); }
 
-  void read(uint64_t offset, MutableBytes destination) const;
+  void read(uint64_t offset, MutableBytes destination) const {
+    if (!destination.empty() && get_page_offset(offset) + destination.size() <= kPageSize)
+        [[likely]] {
+      std::memcpy(destination.data(), get_address(offset), destination.size());
+    } else {
+      read_pages(offset, destination);
+    }
+  }
 
   // Returns the size, header included, of the record that starts at `offset`.
-  uint64_t read_record_size(uint64_t offset) const;
+  uint64_t read_record_size(uint64_t offset) const {
+    std::array<uint8_t, kRecordHeaderSize> header;
+    read(offset, header);
+    return kRecordHeaderSize + load_be32(header.data());
+  }
 
   // Returns the bytes from `offset` up to `limit` or the end of its page, whichever comes first.
   MutableBytes get_contiguous(uint64_t offset, uint64_t limit) const {
-    return {pages_[get_page_index(offset)] + get_page_offset(offset),
-            std::min(limit - offset, kPageSize - get_page_offset(offset))};
+    return {get_address(offset), std::min(limit - offset, kPageSize - get_page_offset(offset))};
   }
 
   // Frees everything below `offset`, which may exceed get_end().
-  void trim(uint64_t offset);
+  void trim(uint64_t offset) {
+    if (offset < end_ && offset < origin_ + kPageSize) {
+      begin_ = std::max(begin_, offset);
+    } else {
+      trim_pages(offset);
+    }
+  }
 
   // Discards everything from `offset` on.
   void truncate(uint64_t offset);
@@ -86,6 +102,9 @@ class ByteQueue {
  private:
   size_t get_page_index(uint64_t offset) const { return (offset - origin_) / kPageSize; }
   size_t get_page_offset(uint64_t offset) const { return (offset - origin_) % kPageSize; }
+  uint8_t* get_address(uint64_t offset) const {
+    return pages_[get_page_index(offset)] + get_page_offset(offset);
+  }
   bool has_tail_room(size_t size) const {
     return tail_page_ != nullptr && get_page_offset(end_) + size < kPageSize;
   }
@@ -93,8 +112,10 @@ class ByteQueue {
     return tail_page_ + get_page_offset(std::exchange(end_, end_ + size));
   }
   uint8_t* ensure_page(uint64_t offset);
+  void read_pages(uint64_t offset, MutableBytes destination) const;
   void write_pages(uint64_t offset, Bytes bytes);
   void append_split_record(Bytes body);
+  void trim_pages(uint64_t offset);
   void free_page(uint8_t* page);
 
   PageAllocator& allocator_;

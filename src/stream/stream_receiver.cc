@@ -15,7 +15,7 @@ constexpr size_t kMaxStoredRanges = 4096;
 StreamReceiver::StreamReceiver(ByteQueue& queue, uint64_t window)
     : queue_(queue), window_(window), position_(queue.get_end()), received_(position_) {}
 
-StreamReceiver::Sender& StreamReceiver::get_sender(Epoch epoch, Address address) {
+StreamReceiver::Sender& StreamReceiver::find_or_add_sender(Epoch epoch, Address address) {
   const auto sender = std::ranges::find(senders_, epoch, &Sender::epoch);
   if (sender != senders_.end()) {
     return *sender;
@@ -77,11 +77,6 @@ void StreamReceiver::merge_ranges() {
   ranges_.erase(ranges_.begin(), range);
 }
 
-bool StreamReceiver::has_whole_record() const {
-  return received_ - position_ >= kRecordHeaderSize &&
-         received_ - position_ >= queue_.read_record_size(position_);
-}
-
 bool StreamReceiver::peek_records(size_t max_count, RecordBatch& batch,
                                   size_t min_body_size) const {
   batch.bodies.clear();
@@ -141,18 +136,13 @@ Time StreamReceiver::send_acks(uint64_t consumed, Time now,
                                bool has_reverse_data) {
   Time deadline = kNever;
   for (Sender& sender : senders_) {
-    if (sender.acked_consumed < std::min(consumed, sender.end)) {
+    if (sender.lacks_consumed(consumed)) {
       sender.schedule_ack({}, now);
     }
-    // A lazy acknowledgement leaves early if that saves a run of the caller's task, and earlier
-    // still if it saves one of the sender's too.
-    const Duration lazy_delay = sender.lazy_ack_delay_ms * 1ms;
-    const Duration lead = has_reverse_data ? lazy_delay - kLazyAckDelay / 2 : lazy_delay / 4;
-    if (sender.ack_deadline > now + std::max(lead, Duration{})) {
-      deadline = std::min(deadline, sender.ack_deadline);
-      continue;
+    if (sender.is_ack_due(now, has_reverse_data)) {
+      send_ack(sender, consumed, send);
     }
-    send_ack(sender, consumed, send);
+    deadline = std::min(deadline, sender.ack_deadline);
   }
   return deadline;
 }

@@ -41,6 +41,17 @@ class StreamReceiver {
       ack_deadline =
           std::min(ack_deadline, now + (lazy_ack_delay_ms != 0 ? lazy_ack_delay_ms * 1ms : delay));
     }
+    // A lazy acknowledgement leaves early if that saves a run of the caller's work item, and
+    // earlier still if it saves one of the sender's too.
+    bool is_ack_due(Time now, bool has_reverse_data) const {
+      const Duration lazy_delay = lazy_ack_delay_ms * 1ms;
+      return ack_deadline <= now + (has_reverse_data
+                                        ? std::max(lazy_delay - kLazyAckDelay / 2, Duration{})
+                                        : lazy_ack_delay_ms * 250us);
+    }
+    bool lacks_consumed(uint64_t consumed) const {
+      return acked_consumed < std::min(consumed, end);
+    }
   };
 
   // Starts at the end of `queue`. Bytes more than `window` above the read position are discarded.
@@ -53,7 +64,10 @@ class StreamReceiver {
   void enable_flow_control() { has_flow_control_ = true; }
 
   // Returns the record of the sender in `epoch`, creating it if necessary.
-  Sender& get_sender(Epoch epoch, Address address);
+  Sender& get_sender(Epoch epoch, Address address) {
+    return !senders_.empty() && senders_.back().epoch == epoch ? senders_.back()
+                                                               : find_or_add_sender(epoch, address);
+  }
   std::span<const Sender> get_senders() const { return senders_; }
 
   // An acknowledgement becomes due after `ack_delay`, or at once if the segment is a probe, a
@@ -83,13 +97,29 @@ class StreamReceiver {
   // Sends the first `max_bytes` of the unread bytes as segments, except those below `begin`.
   void forward_unread(const StreamRoute& route, uint64_t begin, uint64_t max_bytes) const;
 
-  // Calls `send` for each sender that is due an acknowledgement or waits to learn `consumed`, with
-  // the encoded AckHeader and ranges. Returns the next deadline. `has_reverse_data` tells that the
+  // Schedules an acknowledgement to each sender that waits to learn `consumed`. Returns the next
+  // deadline, which is `now` if send_acks() would send one.
+  Time report_consumed(uint64_t consumed, Time now, bool has_reverse_data = false) {
+    Time deadline = kNever;
+    for (Sender& sender : senders_) {
+      if (sender.lacks_consumed(consumed)) {
+        sender.schedule_ack({}, now);
+      }
+      deadline =
+          std::min(deadline, sender.is_ack_due(now, has_reverse_data) ? now : sender.ack_deadline);
+    }
+    return deadline;
+  }
+  // Does the same, and calls `send` for each sender that is due an acknowledgement, with the
+  // encoded AckHeader and ranges. Returns the next deadline. `has_reverse_data` tells that the
   // caller has just sent data to the senders.
   Time send_acks(uint64_t consumed, Time now, absl::FunctionRef<void(const Sender&, Bytes)> send,
                  bool has_reverse_data = false);
 
-  bool has_whole_record() const;
+  bool has_whole_record() const {
+    return received_ - position_ >= kRecordHeaderSize &&
+           received_ - position_ >= queue_.read_record_size(position_);
+  }
   uint64_t get_position() const { return position_; }
   uint64_t get_received() const { return received_; }
 
@@ -107,6 +137,7 @@ class StreamReceiver {
     uint64_t change = 0;
   };
 
+  Sender& find_or_add_sender(Epoch epoch, Address address);
   void insert_range(Range range);
   void merge_ranges();
   void send_ack(Sender& sender, uint64_t consumed,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "stream/redundancy.h"
 
 namespace zinnia {
@@ -11,6 +12,8 @@ namespace {
 constexpr uint64_t kMaxLazyBytes = uint64_t{32} * 1024;
 // Of a typical lazy acknowledgement.
 constexpr size_t kSegmentsPerAck = 12;
+// The owner has loaded a shorter one when it released it.
+constexpr uint64_t kMinPrefetchedBacklog = 2048;
 constexpr uint64_t kMinReceiverBacklog = uint64_t{256} * 1024;
 // A path's window grows only while streams wait for it, so a small one must not also be their own
 // limit. Pacing makes them wait for a larger one.
@@ -25,12 +28,13 @@ constexpr Duration kBacklogProbeInterval = 20ms;
 }  // namespace
 
 StreamSender::StreamSender(const ByteQueue& queue, uint64_t begin, TrafficClass traffic_class)
-    : queue_(queue),
-      traffic_class_(traffic_class),
-      consumed_(begin),
+    : released_(begin),
       next_offset_(begin),
+      consumed_(begin),
       next_record_(begin),
-      limit_(begin) {}
+      limit_(begin),
+      queue_(queue),
+      traffic_class_(traffic_class) {}
 
 void StreamSender::restart_stream(uint64_t begin) {
   has_progressed_ = false;
@@ -40,10 +44,21 @@ void StreamSender::restart_stream(uint64_t begin) {
   bytes_in_flight_ = adopted_end_ = receiver_backlog_ = 0;
   loss_check_time_ = kNever;
   probe_count_ = unanswered_probe_count_ = 0;
+  due_time_ = Time::min();
+}
+
+void StreamSender::set_destination(const StreamRoute& route) {
+  route_.emplace(route);
+  if (Path* path = &route.writer.get_path(); std::exchange(path_, path) != path) {
+    waiter_.reset();
+    clean_period_ = 0;
+    due_time_ = Time::min();
+  }
 }
 
 void StreamSender::adopt_bytes(uint64_t end, Time now) {
   adopted_end_ = end;
+  due_time_ = Time::min();
   limit_ = std::max(limit_, end);
   probe_timer_start_ = now;
   while (next_offset_ < end) {
@@ -63,14 +78,16 @@ void StreamSender::advance_next_offset(uint64_t offset) {
 }
 
 void StreamSender::handle_ack(const Ack& ack, Time now) {
-  prefetch_bytes(segments_.begin(),
-                 std::min(segments_.size(), kSegmentsPerAck) * sizeof(SentSegment));
+  if (segments_.size() > 2) {
+    prefetch_bytes(segments_.begin(),
+                   std::min(segments_.size(), kSegmentsPerAck) * sizeof(SentSegment));
+  }
   const uint64_t previous_consumed = consumed_;
-  handle_consumed(ack.header.consumed);
+  consumed_ = std::max(consumed_, std::min(ack.header.consumed, limit_));
   acked_serial_ = get_later_serial(acked_serial_, ack.header.serial);
   const uint64_t delivered_bytes = advance_received(ack.header.received) + mark_ranges(ack);
   // A reordered acknowledgement may report a backlog that no longer exists.
-  receiver_backlog_ = std::min(uint64_t{ack.header.backlog_kib} * 1024, next_offset_ - consumed_);
+  receiver_backlog_ = std::min<uint64_t>(ack.header.backlog_kib * 1024, next_offset_ - consumed_);
   unanswered_probe_count_ = 0;
   if (delivered_bytes > 0 || consumed_ > previous_consumed) {
     has_progressed_ = true;
@@ -83,13 +100,16 @@ void StreamSender::handle_ack(const Ack& ack, Time now) {
        probe_count_ > 0)) {
     loss_check_time_ = now;
   }
+  due_time_ = next_offset_ < released_ || path_ == nullptr
+                  ? Time::min()
+                  : std::min(loss_check_time_, get_probe_time());
 }
 
 void StreamSender::handle_consumed(uint64_t offset) {
   consumed_ = std::max(consumed_, std::min(offset, limit_));
-  next_record_ = std::max(next_record_, consumed_);
-  receiver_backlog_ = std::min(receiver_backlog_, next_offset_ - std::min(next_offset_, consumed_));
-  has_consumed_segments_ = true;
+  advance_received(consumed_);
+  receiver_backlog_ = std::min<uint64_t>(receiver_backlog_, next_offset_ - consumed_);
+  due_time_ = Time::min();
 }
 
 uint64_t StreamSender::mark_received(SentSegment& segment) {
@@ -101,7 +121,7 @@ uint64_t StreamSender::mark_received(SentSegment& segment) {
 
 uint64_t StreamSender::advance_received(uint64_t offset) {
   offset = std::max(consumed_, std::min(offset, limit_));
-  has_consumed_segments_ = false;
+  next_record_ = std::max(next_record_, consumed_);
   uint64_t byte_count = 0;
   while (!segments_.empty() && segments_.front().end <= offset) {
     byte_count += mark_received(segments_.front());
@@ -133,73 +153,89 @@ uint64_t StreamSender::mark_ranges(const Ack& ack) {
   return byte_count;
 }
 
-bool StreamSender::transmit(const StreamRoute& route, uint64_t limit, Time now) {
-  attach_path(route.writer.get_path());
-  limit_ = std::max(limit_, limit);
-  // handle_consumed() leaves this to the next call, before the owner's trim can matter.
-  if (has_consumed_segments_) {
-    advance_received(consumed_);
-  }
-  const uint32_t first_serial = serial_ + 1;
+bool StreamSender::transmit_stream(Time now) {
+  follow_path();
+  limit_ = std::max(limit_, released_);
+  const uint32_t former_serial = serial_;
   const bool had_bytes_in_flight = bytes_in_flight_ > 0;
-  send_due_bytes(route, limit, now);
+  const bool has_remaining_bytes = send_due_bytes(now);
   if (!had_bytes_in_flight && bytes_in_flight_ > 0) {
     probe_timer_start_ = now;
   }
-  if (now >= get_probe_time()) {
-    send_probe(route, now);
+  due_time_ = get_probe_time();
+  if (now >= due_time_) [[unlikely]] {
+    send_probe(now);
+    due_time_ = get_probe_time();
   }
-  return serial_ + 1 != first_serial;
+  if (waiter_ == nullptr) {
+    due_time_ = has_remaining_bytes ? now : std::min(due_time_, loss_check_time_);
+  }
+  return serial_ != former_serial;
 }
 
-void StreamSender::attach_path(Path& path) {
-  const TaskId task_id = path.get_running_task_id();
-  if (path_ != &path || (task_id != kNoTask && task_id != task_id_)) {
-    path_ = &path;
+bool StreamSender::has_due_work(Time now) const {
+  const bool awaits_nothing = bytes_in_flight_ == 0 && receiver_backlog_ == 0 && waiter_ == nullptr;
+  const bool lacks_probe_timer = consumed_ < next_offset_ && due_time_ == kNever;
+  return get_due_time() <= now || (next_offset_ < released_ && awaits_nothing) ||
+         lacks_probe_timer || (loss_check_time_ <= now && waiter_ == nullptr);
+}
+
+inline void StreamSender::follow_path() {
+  if (const TaskId task_id = path_->get_running_task_id();
+      task_id != task_id_ && task_id != kNoTask) [[unlikely]] {
     task_id_ = task_id;
     waiter_.reset();
     clean_period_ = 0;
   }
-  // A receiver that has accepted nothing yet may drop what the path delivers.
-  if (!is_path_clean() && path.is_clean() && has_progressed_ && task_id_ != kNoTask) {
-    path.notify_on_loss(task_id_);
-    clean_period_ = path.get_clean_period();
+  if (!is_path_clean()) [[unlikely]] {
+    clean_period_ = 0;
+    // A receiver that has accepted nothing yet may drop what the path delivers.
+    if (path_->is_clean() && has_progressed_ && task_id_ != kNoTask) {
+      path_->notify_on_loss(task_id_);
+      clean_period_ = path_->get_clean_period();
+    }
   }
 }
 
-void StreamSender::send_due_bytes(const StreamRoute& route, uint64_t limit, Time now) {
-  const auto count_due_bytes = [&] {
-    return count_sendable_bytes(limit) + (now >= loss_check_time_ ? bytes_in_flight_ + 1 : 0);
+inline bool StreamSender::send_due_bytes(Time now) {
+  const auto count_repair_bytes = [&] {
+    return now >= loss_check_time_ ? bytes_in_flight_ + 1 : 0;
   };
-  const uint64_t due_bytes = count_due_bytes();
-  if (due_bytes == 0) {
+  uint64_t sendable_bytes = count_sendable_bytes();
+  const uint64_t repair_bytes = count_repair_bytes();
+  uint64_t due_bytes = sendable_bytes + repair_bytes;
+  if (due_bytes != 0) {
+    SendBudget& budget = path_->get_budget(traffic_class_);
+    uint64_t allowance = budget.get_allowance(traffic_class_, bytes_in_flight_ + due_bytes, now);
+    if (waiter_ != nullptr && waiter_->granted_bytes > 0) [[unlikely]] {
+      allowance = std::max(allowance, std::exchange(waiter_, nullptr)->granted_bytes);
+    }
+    uint64_t byte_count = 0;
+    if (repair_bytes != 0) [[unlikely]] {
+      byte_count = repair_losses(allowance, now);
+      allowance -= std::min(allowance, byte_count);
+      sendable_bytes = count_sendable_bytes();
+    }
+    byte_count += send_new_bytes(std::min(allowance, sendable_bytes), now);
+    if (byte_count > 0) {
+      budget.finish_transmission(byte_count, now);
+    }
+    due_bytes = count_sendable_bytes() + count_repair_bytes();
+  }
+  if (due_bytes != 0 && task_id_ != kNoTask && !path_->is_local()) [[unlikely]] {
+    if (waiter_ == nullptr) {
+      waiter_ = path_->add_waiter(traffic_class_, task_id_);
+    }
+    waiter_->requested_bytes = due_bytes;
+  } else if (waiter_ != nullptr) [[unlikely]] {
     waiter_.reset();
-    return;
   }
-  SendBudget& budget = path_->get_budget(traffic_class_);
-  uint64_t allowance = budget.get_allowance(traffic_class_, bytes_in_flight_ + due_bytes, now);
-  if (waiter_ != nullptr && waiter_->granted_bytes > 0) {
-    allowance = std::max(allowance, std::exchange(waiter_, nullptr)->granted_bytes);
-  }
-  uint64_t byte_count = now >= loss_check_time_ ? repair_losses(route, allowance, now) : 0;
-  byte_count += send_new_bytes(route, limit, allowance - std::min(allowance, byte_count), now);
-  if (byte_count > 0) {
-    budget.finish_transmission(byte_count, now);
-  }
-  const uint64_t remaining_bytes = count_due_bytes();
-  if (remaining_bytes == 0 || task_id_ == kNoTask) {
-    waiter_.reset();
-    return;
-  }
-  if (waiter_ == nullptr) {
-    waiter_ = path_->add_waiter(traffic_class_, task_id_);
-  }
-  waiter_->requested_bytes = remaining_bytes;
+  return due_bytes != 0;
 }
 
-uint64_t StreamSender::write_segment(const StreamRoute& route, uint64_t begin, uint64_t end,
-                                     uint64_t& record, SegmentMode mode, Time now) {
-  const MutableBytes room = append_segment(route, begin, end - begin, ++serial_, record, mode);
+inline uint64_t StreamSender::write_segment(uint64_t begin, uint64_t end, uint64_t& record,
+                                            SegmentMode mode, Time now) {
+  const MutableBytes room = append_segment(*route_, begin, end - begin, ++serial_, record, mode);
   path_->add_stream_bytes(traffic_class_, room.size(), now);
   queue_.read(begin, room);
   const uint64_t segment_end = begin + room.size();
@@ -212,20 +248,22 @@ uint64_t StreamSender::write_segment(const StreamRoute& route, uint64_t begin, u
   return segment_end;
 }
 
-uint64_t StreamSender::send_new_bytes(const StreamRoute& route, uint64_t limit, uint64_t budget,
-                                      Time now) {
+inline uint64_t StreamSender::send_new_bytes(uint64_t budget, Time now) {
   const uint64_t first_offset = next_offset_;
   const bool allows_lazy_ack = traffic_class_ == TrafficClass::kPackets && is_path_clean() &&
-                               limit <= consumed_ + kMaxLazyBytes && consumed_ >= prompt_ack_end_;
-  budget = std::min(budget, count_sendable_bytes(limit));
-  while (next_offset_ < limit && next_offset_ - first_offset < budget) {
+                               released_ <= consumed_ + kMaxLazyBytes &&
+                               consumed_ >= prompt_ack_end_;
+  // The bytes outside the queue may belong to another slice.
+  ZINNIA_CHECK(budget == 0 ||
+               (first_offset >= queue_.get_begin() && released_ <= queue_.get_end()));
+  while (next_offset_ - first_offset < budget) {
     const uint64_t record = next_record_;
     const uint64_t end =
-        write_segment(route, next_offset_, limit, next_record_,
+        write_segment(next_offset_, released_, next_record_,
                       allows_lazy_ack ? SegmentMode::kLazyAck : SegmentMode::kNormal, now);
     segments_.push_back({next_offset_, end, record, now, serial_});
-    if (end < limit) {
-      queue_.prefetch_range(end, std::min(limit, 2 * end - next_offset_));
+    if (end + kMinPrefetchedBacklog < released_) {
+      queue_.prefetch_range(end, std::min(released_, 2 * end - next_offset_));
     }
     bytes_in_flight_ += end - next_offset_;
     next_offset_ = end;
@@ -233,7 +271,7 @@ uint64_t StreamSender::send_new_bytes(const StreamRoute& route, uint64_t limit, 
   return next_offset_ - first_offset;
 }
 
-uint64_t StreamSender::repair_losses(const StreamRoute& route, uint64_t budget, Time now) {
+uint64_t StreamSender::repair_losses(uint64_t budget, Time now) {
   const Duration loss_delay = get_loss_delay();
   const uint64_t window = get_window();
   uint64_t byte_count = 0;
@@ -266,7 +304,7 @@ uint64_t StreamSender::repair_losses(const StreamRoute& route, uint64_t budget, 
             .get_control()
             .handle_loss(run.end - run.begin, run.sent_at, now);
       }
-      byte_count += retransmit(route, run, now);
+      byte_count += retransmit(run, now);
       std::for_each(iterator, run_end, [&](SentSegment& part) {
         part.serial = run.serial;
         part.sent_at = now;
@@ -286,16 +324,16 @@ int StreamSender::count_repair_copies() const {
              : 1;
 }
 
-uint64_t StreamSender::retransmit(const StreamRoute& route, SentSegment& segment, Time now) {
+uint64_t StreamSender::retransmit(SentSegment& segment, Time now) {
   const int copy_count = count_repair_copies();
   for (int index = 0; index < copy_count; ++index) {
     // The datagrams of one send tend to be lost together.
     if (index > 0) {
-      route.writer.flush();
+      route_->writer.flush();
     }
     uint64_t record = segment.record;
     for (uint64_t offset = segment.begin; offset < segment.end;) {
-      offset = write_segment(route, offset, segment.end, record, SegmentMode::kRepair, now);
+      offset = write_segment(offset, segment.end, record, SegmentMode::kRepair, now);
     }
   }
   segment.serial = serial_;
@@ -306,20 +344,20 @@ uint64_t StreamSender::retransmit(const StreamRoute& route, SentSegment& segment
   return byte_count;
 }
 
-void StreamSender::send_probe(const StreamRoute& route, Time now) {
+void StreamSender::send_probe(Time now) {
   const auto missing = std::ranges::find(segments_, false, &SentSegment::is_received);
   if (missing == segments_.end()) {
-    append_segment(route, next_offset_, 0, ++serial_, UINT64_MAX);
+    append_segment(*route_, next_offset_, 0, ++serial_, UINT64_MAX);
     path_->add_stream_bytes(traffic_class_, 0, now);
   } else {
-    path_->get_budget(traffic_class_).finish_transmission(retransmit(route, *missing, now), now);
+    path_->get_budget(traffic_class_).finish_transmission(retransmit(*missing, now), now);
   }
   ++probe_count_;
   ++unanswered_probe_count_;
   probe_timer_start_ = now;
 }
 
-Time StreamSender::get_probe_time() const {
+inline Time StreamSender::get_probe_time() const {
   if (consumed_ >= next_offset_) {
     return kNever;
   }
@@ -350,8 +388,8 @@ Duration StreamSender::get_loss_delay() const {
                                      : Duration{});
 }
 
-uint64_t StreamSender::count_sendable_bytes(uint64_t limit) const {
-  if (next_offset_ >= limit) {
+inline uint64_t StreamSender::count_sendable_bytes() const {
+  if (next_offset_ >= released_) {
     return 0;
   }
   // A receiver needs only enough to stay busy until more can arrive. The backlogs of hundreds of
@@ -365,18 +403,8 @@ uint64_t StreamSender::count_sendable_bytes(uint64_t limit) const {
   const uint64_t window = get_window();
   const uint64_t own_bytes = std::min(bytes_in_flight_, next_offset_ - adopted_end_);
   const uint64_t stream_window = std::max(window, kMinStreamWindow);
-  return std::min({limit - next_offset_, stream_window - std::min(stream_window, own_bytes),
-                   window - std::min(window, receiver_backlog_)});
-}
-
-Time StreamSender::get_deadline(uint64_t limit, Time now) const {
-  if (path_ == nullptr) {
-    return next_offset_ < limit ? now : kNever;
-  }
-  if (waiter_ != nullptr && waiter_->granted_bytes == 0) {
-    return get_probe_time();
-  }
-  return std::min(count_sendable_bytes(limit) > 0 ? now : loss_check_time_, get_probe_time());
+  return std::min({released_ - next_offset_, stream_window - std::min(stream_window, own_bytes),
+                   window - std::min<uint64_t>(window, receiver_backlog_)});
 }
 
 }  // namespace zinnia

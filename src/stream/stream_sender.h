@@ -15,7 +15,8 @@ namespace zinnia {
 // probes, so a paused receiver causes no burst of retransmissions.
 //
 // The round-trip time, the window and the pacing belong to the route's Path. That path also wakes
-// the task which calls transmit(): when the stream may send again, and after a loss.
+// the work item that calls transmit_stream(): when the stream may send again, and after a loss.
+// That item checks get_due_time() in each run, and after each other call that changes the stream.
 class StreamSender {
  public:
   // `begin` is a record boundary.
@@ -23,16 +24,24 @@ class StreamSender {
 
   // Starts again from the record boundary `begin`, for a receiver that may hold nothing above it.
   void restart_stream(uint64_t begin);
-  void restart(uint64_t begin) { restart_stream(begin); }
 
   // The caller keeps the bytes of `route.header`, and may change them between transmissions.
-  void set_destination(const StreamRoute& route) { route_.emplace(route); }
-  // Allows the transmission of the bytes below the record boundary `offset`.
-  void release_output(uint64_t offset) { released_ = offset; }
+  void set_destination(const StreamRoute& route);
+  // Allows the transmission of the bytes below `offset`, which may also fall.
+  void release_output(uint64_t offset) {
+    if (std::exchange(released_, offset) < offset) {
+      due_time_ = Time::min();
+    }
+  }
   // Sends repairs, released bytes or a probe. Returns true if it sent anything.
-  bool transmit_stream(Time now) { return transmit(*route_, released_, now); }
+  bool transmit_stream(Time now);
   // When transmit_stream() has work.
-  Time get_due_time() const { return get_deadline(released_, Time::min()); }
+  Time get_due_time() const {
+    const bool has_grant = waiter_ != nullptr && waiter_->granted_bytes != 0;
+    return has_grant || (clean_period_ != 0 && !is_path_clean()) ? Time::min() : due_time_;
+  }
+  // The same for the checker of lost wake-ups, derived from the offsets.
+  bool has_due_work(Time now) const;
 
   // Counts the bytes up to `end` as transmitted, because another sender or a relay has them in
   // flight. Only those that a later transmission overtakes are sent again.
@@ -55,25 +64,19 @@ class StreamSender {
   // Takes only the `consumed` field of an acknowledgement from a former receiver.
   void handle_consumed(uint64_t offset);
 
-  // Sends repairs, new bytes below the record boundary `limit`, or a probe. Returns true if it sent
-  // anything.
-  bool transmit(const StreamRoute& route, uint64_t limit, Time now);
+  // The receiver has consumed everything that was transmitted.
+  bool is_idle() const { return segments_.empty(); }
 
-  // When transmit() has work, given the same `limit`.
-  Time get_deadline(uint64_t limit, Time now) const;
-
-  // Until when transmit() can be skipped because everything below `limit` is in flight on a path
-  // without losses. Time::min() if it cannot.
-  Time get_idle_deadline(uint64_t limit) const {
-    return next_offset_ >= limit && consumed_ < next_offset_ && waiter_ == nullptr &&
-                   is_path_clean()
-               ? std::min(loss_check_time_, get_probe_time())
-               : Time::min();
+  void restart(uint64_t begin) { restart_stream(begin); }
+  bool transmit(const StreamRoute& route, uint64_t limit, Time now) {
+    set_destination(route);
+    release_output(limit);
+    return transmit_stream(now);
   }
+  Time get_deadline(uint64_t /*limit*/, Time now) const { return std::max(get_due_time(), now); }
+  bool is_idle(uint64_t limit) const { return consumed_ >= limit && is_idle(); }
 
-  // True if transmit() would do nothing and get_deadline() return kNever, so both can be skipped.
-  bool is_idle(uint64_t limit) const { return consumed_ >= limit && segments_.empty(); }
-
+  uint64_t get_released() const { return released_; }
   uint64_t get_consumed() const { return consumed_; }
   // The first byte that was neither transmitted nor acknowledged.
   uint64_t get_next_offset() const { return next_offset_; }
@@ -81,11 +84,10 @@ class StreamSender {
   uint64_t count_bytes_above_gaps() const {
     return segments_.empty() ? 0 : next_offset_ - segments_.front().begin - bytes_in_flight_;
   }
-  bool is_probe_due(Time now) const { return path_ != nullptr && now >= get_probe_time(); }
   // The number of probes sent since the last acknowledgement.
   uint32_t get_unanswered_probe_count() const { return unanswered_probe_count_; }
   uint64_t take_retransmitted_bytes() { return std::exchange(retransmitted_bytes_, 0); }
-  // Each describes the path of the latest transmit(), and is zero before the first.
+  // Each describes the path of set_destination(), and is zero without one.
   uint64_t get_window() const;
   uint64_t get_validated_window() const {
     return path_ == nullptr ? 0 : path_->get_validated_window();
@@ -124,63 +126,64 @@ class StreamSender {
     bool is_adopted = false;
   };
 
-  void attach_path(Path& path);
-  void send_due_bytes(const StreamRoute& route, uint64_t limit, Time now);
+  void follow_path();
+  // Returns whether bytes remain that the path's budget has held back.
+  bool send_due_bytes(Time now);
   // Returns the end of the segment.
-  uint64_t write_segment(const StreamRoute& route, uint64_t begin, uint64_t end, uint64_t& record,
-                         SegmentMode mode, Time now);
-  uint64_t send_new_bytes(const StreamRoute& route, uint64_t limit, uint64_t budget, Time now);
-  uint64_t repair_losses(const StreamRoute& route, uint64_t budget, Time now);
+  uint64_t write_segment(uint64_t begin, uint64_t end, uint64_t& record, SegmentMode mode,
+                         Time now);
+  uint64_t send_new_bytes(uint64_t budget, Time now);
+  uint64_t repair_losses(uint64_t budget, Time now);
   int count_repair_copies() const;
-  uint64_t retransmit(const StreamRoute& route, SentSegment& segment, Time now);
-  void send_probe(const StreamRoute& route, Time now);
+  uint64_t retransmit(SentSegment& segment, Time now);
+  void send_probe(Time now);
   void advance_next_offset(uint64_t offset);
   uint64_t mark_received(SentSegment& segment);
   uint64_t advance_received(uint64_t offset);
   uint64_t mark_ranges(const Ack& ack);
   Time get_probe_time() const;
   bool is_path_clean() const { return clean_period_ == path_->get_clean_period(); }
-  // How many new bytes below `limit` the receiver has room for.
-  uint64_t count_sendable_bytes(uint64_t limit) const;
+  // How many released bytes the receiver has room for.
+  uint64_t count_sendable_bytes() const;
 
-  const ByteQueue& queue_;
-  TrafficClass traffic_class_;
-  std::optional<StreamRoute> route_;
-  uint64_t released_ = 0;
-  Path* path_ = nullptr;
-  TaskId task_id_ = kNoTask;
+  Time due_time_ = kNever;
   std::shared_ptr<SendBudget::Waiter> waiter_;
-  // The path reports losses to the task while this is its Path::get_clean_period().
+  // The path reports losses to the task while this is its Path::get_clean_period(). Otherwise it is
+  // zero from the next transmission on.
   uint64_t clean_period_ = 0;
-  // In stream order, from the first that the receiver lacks up to next_offset_.
-  InlineQueue<SentSegment, 2> segments_;
-  uint64_t consumed_;
-  uint64_t prompt_ack_end_ = 0;
+  Path* path_ = nullptr;
+  uint64_t released_;
   uint64_t next_offset_;
+  uint64_t consumed_;
   // The first record boundary at or above next_offset_.
   uint64_t next_record_;
+  // The highest offset that was released at a transmission. No receiver can have more.
   uint64_t limit_;
   uint64_t bytes_in_flight_ = 0;
   // The bytes below it take no part of the window.
   uint64_t adopted_end_ = 0;
-  uint64_t receiver_backlog_ = 0;
+  uint64_t prompt_ack_end_ = 0;
   uint64_t retransmitted_bytes_ = 0;
-  // Since the start or restart().
-  bool has_progressed_ = false;
-  // `segments_` may start below `consumed_`.
-  bool has_consumed_segments_ = false;
-
-  uint32_t max_bytes_per_us_ = kMaxBytesPerUs;
-  uint32_t serial_ = 0;
-  uint32_t acked_serial_ = 0;
   // The last acknowledgement describes the stream below this offset completely.
   uint64_t reported_end_ = 0;
   Time loss_check_time_ = kNever;
-
   Time probe_timer_start_{};
+  const ByteQueue& queue_;
+  std::optional<StreamRoute> route_;
+
+  uint32_t receiver_backlog_ = 0;
+  TaskId task_id_ = kNoTask;
+  uint32_t max_bytes_per_us_ = kMaxBytesPerUs;
+  uint32_t serial_ = 0;
+  uint32_t acked_serial_ = 0;
   // Probes since the last progress; each doubles the interval.
   uint32_t probe_count_ = 0;
   uint32_t unanswered_probe_count_ = 0;
+  TrafficClass traffic_class_;
+  // Since the start or restart_stream().
+  bool has_progressed_ = false;
+  // In stream order, from the first that the receiver lacks up to next_offset_.
+  InlineQueue<SentSegment, 2> segments_;
 };
 
 using SendStream = StreamSender;

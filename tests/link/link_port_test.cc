@@ -24,7 +24,7 @@ class CoalescingTest : public testing::Test {
     }
     port.stage_cursors(0);
     port.commit(0);
-    deadline = port.transmit_coalesced(now);
+    deadline = port.transmit(now);
     outbox.flush();
     return std::exchange(has_sent, false);
   }

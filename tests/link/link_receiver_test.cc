@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "link/link.h"
+
 namespace zinnia::link_receiver_test {
 namespace {
 
@@ -39,7 +41,8 @@ class LinkReceiverTest : public testing::Test {
   SwitchContext context{{}, {}, 30ms, allocator, scheduler, outbox, monitor};
   SliceContext slice{context, 1};
   EndpointCounters counters;
-  LinkReceiver receiver{slice, counters, {}, 0};
+  Link link{slice, counters, {}, {}, 0, std::make_shared<SparseQueue>(allocator, 0)};
+  LinkReceiver& receiver = link.get_receiver();
 };
 
 TEST_F(LinkReceiverTest, SkipCountsEachGapAndKeepsThePacketsBetweenThem) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "link/limited_allocator.h"
+#include "link/link.h"
 
 namespace zinnia::link_sender_test {
 namespace {
@@ -33,7 +34,8 @@ class LinkSenderTest : public testing::Test {
   SliceContext slice{local, 1};
   EndpointCounters counters;
   std::shared_ptr<SparseQueue> queue = std::make_shared<SparseQueue>(allocator, 0);
-  LinkSender sender{slice, counters, {}, queue};
+  Link link{slice, counters, {}, {}, 0, queue};
+  LinkSender& sender = link.get_sender();
 };
 
 TEST_F(LinkSenderTest, CountsEveryPacketThatTheReceiverHasNotCommittedAtAReset) {

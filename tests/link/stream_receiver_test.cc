@@ -18,7 +18,7 @@ class StreamReceiverTest : public testing::Test {
       bytes.push_back(offset % 10 < 3 ? 0 : offset % 10 == 3 ? 6 : offset / 10);
     }
     const auto first_record = static_cast<uint16_t>((10 - begin % 10) % 10);
-    receiver.handle_segment(
+    receiver.receive_segment(
         receiver.get_sender(1, {}),
         {{begin, 1, first_record < bytes.size() ? first_record : SegmentHeader::kNoRecord}, bytes},
         {}, {});

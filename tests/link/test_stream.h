@@ -41,7 +41,7 @@ class TestStream {
   }
 
   StreamSender& get_sender() { return sender_; }
-  void restart_sender() { sender_.restart(sender_.get_consumed()); }
+  void restart_sender() { sender_.restart_stream(sender_.get_consumed()); }
   uint64_t get_delivered_bytes() const { return receiver_.get_position(); }
   uint64_t count_undelivered_bytes() const { return send_queue_.get_end() - get_delivered_bytes(); }
   bool is_delivered() const { return count_undelivered_bytes() == 0; }
@@ -61,16 +61,17 @@ class TestStream {
       ++ack_count;
       send_task_.wake();
     } else if (const auto segment = parse_segment(reader)) {
-      receiver_.handle_segment(receiver_.get_sender(1, {}), *segment, ack_delay, now);
+      receiver_.receive_segment(receiver_.get_sender(1, {}), *segment, ack_delay, now);
       receive_task_.wake();
     }
   }
 
   Time send_records(Time now) {
-    sender_.transmit({network_[from_].get_writer(from_ + 1, slice_id_), MessageType::kLinkData,
-                      view_object(slice_id_)},
-                     send_queue_.get_end(), now);
-    return sender_.get_deadline(send_queue_.get_end(), now);
+    sender_.set_destination({network_[from_].get_writer(from_ + 1, slice_id_),
+                             MessageType::kLinkData, view_object(slice_id_)});
+    sender_.release_output(send_queue_.get_end());
+    sender_.transmit_stream(now);
+    return sender_.get_due_time();
   }
 
   Time receive_records(Time now) {
