@@ -110,7 +110,9 @@ Time PrimaryTerm::transmit_streams(Time now) {
   return std::min(log_deadline, link_deadline);
 }
 
-bool PrimaryTerm::has_due_transmission(Time /*now*/) const { return false; }
+bool PrimaryTerm::has_due_transmission(Time now) const {
+  return !is_turn_queued() && shipper_->has_due_work(now);
+}
 
 absl::Status PrimaryTerm::check_state(Time /*now*/) const {
   if (turn_.has_hold(TurnHold::kEndOfLog) != is_log_ended()) {

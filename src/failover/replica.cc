@@ -66,11 +66,8 @@ Replica::Role Replica::decide_role(Time now) const {
                                                               : ReplicaStatus::ROLE_FOLLOWER;
 }
 
-void Replica::follow_log(Time now) {
-  snapshots_.handle_log_change();
-  if (log_.get_view() == followed_view_) [[likely]] {
-    return;
-  }
+void Replica::follow_view(Time now) {
+  context_.task.wake();
   election_.follow_log(now);
   publish_location();
   record_term_primary();
@@ -226,18 +223,30 @@ void Replica::drain_outputs(std::unique_ptr<Primary> primary, Time now) {
   }
 }
 
-Time Replica::run_follower(Time now) {
-  // The log touches pages all over a learner's empty tables, and no commit waits for a learner.
-  if (!snapshots_.is_complete() && !context_.slice.local.allocator.has_reserve()) {
+Time Replica::apply_log(Time now) {
+  if (awaits_page_reserve()) [[unlikely]] {
     follower_.send_acks(false, now);
     return now + kReservePollInterval;
   }
+  const uint64_t position = log_.get_position();
   const bool has_more_records =
       follower_.apply_records(snapshots_.is_complete() ? kApplyBytesPerTurn : kLearnBytesPerTurn);
-  snapshots_.update_learning();
+  context_.slice.tasks.add_cost(0, log_.get_position() - position);
+  if (!snapshots_.is_complete()) [[unlikely]] {
+    snapshots_.update_learning();
+  }
   const Time ack_deadline = follower_.send_acks(snapshots_.is_complete(), now);
   follow_log(now);
-  const Time deadline = std::min(has_more_records ? now : ack_deadline, ship_handoff(now));
+  return has_more_records ? now : ack_deadline;
+}
+
+bool Replica::has_due_log_work(Time now) const {
+  return follower_.has_due_ack(now) ||
+         (snapshots_.is_complete() && follower_.has_committed_record());
+}
+
+Time Replica::drain_former_role(Time now) {
+  const Time deadline = ship_handoff(now);
   if (draining_primary_ != nullptr && now < drain_deadline_) {
     return std::min({deadline, drain_deadline_, draining_primary_->transmit(now)});
   }
@@ -246,9 +255,10 @@ Time Replica::run_follower(Time now) {
 }
 
 Time Replica::run(Time now) {
-  const Time follower_deadline = term_ == nullptr ? run_follower(now) : kNever;
   if (term_ == nullptr) {
-    return follower_deadline;
+    // The placement, the snapshot or the awaited status may have changed.
+    log_work_.enqueue_work();
+    return drain_former_role(now);
   }
   const Time deadline = term_->run(now);
   if (log_.get_view() != term_->get_view()) {

@@ -17,7 +17,11 @@ class Replica {
           bool is_learner, Time now);
 
   // Takes a message that starts with a ReplicaHeader. Returns false if it is malformed.
-  bool handle_message(MessageType type, Bytes body, Address sender, Time now);
+  bool handle_message(MessageType type, Bytes body, Address sender, Time now) {
+    return type == MessageType::kLogData  ? handle_log_data(ByteReader(body), sender, now)
+           : type == MessageType::kLogAck ? handle_log_ack(ByteReader(body), now)
+                                          : handle_control_message(type, body, sender, now);
+  }
   bool handle_snapshot_message(MessageType type, Bytes body, Time now) {
     return snapshots_.handle_message(type, body, now);
   }
@@ -33,8 +37,8 @@ class Replica {
   // cannot expect one to commit.
   bool append_barrier(Time now) const;
 
-  // Both return the next deadline. run() handles packets and the log, and run_control() the
-  // controller's instructions, elections and checks.
+  // Both return the next deadline. run() handles the rare work on links and logs, and run_control()
+  // the controller's instructions, elections and checks.
   Time run(Time now);
   Time run_control(Time now);
 
@@ -65,13 +69,20 @@ class Replica {
   bool admit_message(const ReplicaHeader& header, Address sender);
   // Whether a working sender of a view after `view` is sending this replica its log.
   bool is_following_later_view(const View& view, Time now) const;
+  bool handle_control_message(MessageType type, Bytes body, Address sender, Time now);
   bool handle_log_start(ByteReader reader, Address sender, Time now);
   bool handle_log_data(ByteReader reader, Address sender, Time now);
   bool handle_log_ack(ByteReader reader, Time now);
   bool handle_vote(ByteReader reader, Address sender, Time now);
 
   // Acts on whatever has changed the log.
-  void follow_log(Time now);
+  void follow_log(Time now) {
+    snapshots_.handle_log_change();
+    if (log_.get_view() != followed_view_) [[unlikely]] {
+      follow_view(now);
+    }
+  }
+  void follow_view(Time now);
   void record_term_primary();
   void finish_handoff(Time now);
   Time ship_handoff(Time now);
@@ -84,7 +95,15 @@ class Replica {
   void step_down();
   void drain_outputs(std::unique_ptr<Primary> primary, Time now);
   void publish_location();
-  Time run_follower(Time now);
+  // The log touches pages all over a learner's empty tables, and no commit waits for a learner.
+  bool awaits_page_reserve() const {
+    return !snapshots_.is_complete() && !context_.slice.local.allocator.has_reserve();
+  }
+  // These two are the functions of `log_work_`.
+  Time apply_log(Time now);
+  bool has_due_log_work(Time now) const;
+  // Continues the transmissions of a former primary or member. Returns the next deadline.
+  Time drain_former_role(Time now);
   void update_watches();
 
   const VSwitchContext& context_;
@@ -99,6 +118,10 @@ class Replica {
   std::unique_ptr<Primary> draining_primary_;
   // The view of the log when follow_log() last ran.
   View followed_view_;
+  // Applies and acknowledges what `follower_` has received. Another switch's packets wait for that,
+  // so it precedes the turns.
+  WorkItem log_work_{context_.slice.local.scheduler, Priority::kRelease,
+                     bind_work<&Replica::apply_log, &Replica::has_due_log_work>(*this)};
   LogFollower follower_;
   SnapshotExchange snapshots_;
   Election election_;

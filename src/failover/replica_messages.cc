@@ -9,15 +9,9 @@ constexpr size_t kMaxEarlyBytes = 5 << 20;
 
 }  // namespace
 
-bool Replica::handle_message(MessageType type, Bytes body, Address sender, Time now) {
+bool Replica::handle_control_message(MessageType type, Bytes body, Address sender, Time now) {
   ByteReader reader(body);
   context_.task.wake();
-  if (type == MessageType::kLogData) {
-    return handle_log_data(reader, sender, now);
-  }
-  if (type == MessageType::kLogAck) {
-    return handle_log_ack(reader, now);
-  }
   context_.control_task.wake();
   if (type == MessageType::kLogStart) {
     return handle_log_start(reader, sender, now);
@@ -87,6 +81,7 @@ bool Replica::handle_log_start(ByteReader reader, Address sender, Time now) {
   }
   if (follower_.handle_start(header.view, start, history)) {
     follower_.handle_segment(header, progress, {}, sender, now);
+    log_work_.enqueue_work();
   } else {
     follower_.send_rejection(header, FollowerStatus::State::kLagging, sender);
   }
@@ -104,6 +99,7 @@ bool Replica::handle_log_data(ByteReader reader, Address sender, Time now) {
   if (header.view == follower_.get_view() &&
       header.view.epoch >= desired_.placement.fence_epoch()) {
     follower_.handle_segment(header, progress, *segment, sender, now);
+    log_work_.enqueue_work();
   } else if (header.view.term == 0 || admit_message(header, sender)) {
     follower_.send_rejection(header, FollowerStatus::State::kUnsynchronized, sender);
   }
@@ -118,6 +114,7 @@ bool Replica::handle_log_ack(ByteReader reader, Time now) {
     follow_log(now);
   } else if (ack.has_value() && handoff_shipper_ != nullptr) {
     handoff_shipper_->handle_ack(header, *ack, now);
+    context_.task.wake();
   }
   return ack.has_value();
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "base/inline_queue.h"
 #include "replication/replica_state.h"
 
@@ -52,7 +54,7 @@ struct PendingRecord {
   // Its commit wakes the control task.
   bool is_watched = false;
   // Null unless the record is a checkpoint or has drops.
-  std::unique_ptr<Details> details;
+  Details* details = nullptr;
 };
 static_assert(sizeof(PendingRecord) == 64);
 
@@ -63,9 +65,10 @@ struct LogCursors {
   // After the last applied record, and after the last that is known to be committed.
   LogPoint end;
   LogPoint committed;
-  // The records between the two, and their links in the same order.
+  // The records between the two, and their links and details in the same order.
   InlineQueue<PendingRecord, 2> pending_records;
   InlineQueue<PendingLink, 4> pending_links;
+  std::list<PendingRecord::Details> pending_details;
 };
 
 }  // namespace zinnia

@@ -46,31 +46,45 @@ bool LogFollower::handle_start(const View& view, const LogStart& start,
 void LogFollower::handle_segment(const ReplicaHeader& header, const LogProgress& progress,
                                  const Segment& segment, Address sender, Time now) {
   const uint64_t former_end = stream_->get_received();
-  stream_->handle_segment(stream_->get_sender(header.from_replica, sender), segment, {}, now);
+  stream_->receive_segment(stream_->get_sender(header.from_replica, sender), segment, {}, now);
   last_message_time_ = now;
   if (stream_->get_received() > former_end) {
-    latest_append_time_ = now - context_.slice.estimate_rtt(sender) / 2;
+    latest_append_time_ =
+        now - context_.slice.get_writer(sender).get_path().get_rtt().get_minimum() / 2;
   }
   commit_position_ = std::max(commit_position_, progress.commit_position);
   tail_ = std::max(tail_, progress.tail);
   context_.slice.local.activity.add_log_input(LoadLevel{progress.load_level});
 }
 
+bool LogFollower::has_committed_record() const {
+  return stream_.has_value() && !has_failed_ && log_.get_position() < get_apply_limit() &&
+         stream_->has_whole_record();
+}
+
+bool LogFollower::has_due_ack(Time now) const {
+  return stream_.has_value() &&
+         std::ranges::any_of(stream_->get_senders(),
+                             [&](const auto& sender) { return sender.ack_deadline <= now; });
+}
+
 bool LogFollower::apply_records(uint64_t max_bytes) {
   if (!stream_.has_value()) {
     return false;
   }
-  // The primary and one voter are a majority.
-  const uint64_t limit = stream_->get_received() >= sync_position_ ? UINT64_MAX : commit_position_;
+  const uint64_t limit = get_apply_limit();
   log_.commit_records(limit);
   const uint64_t budget_end = log_.get_position() + max_bytes;
   RecordBatch& batch = context_.slice.local.batch;
-  while (!has_failed_ && log_.get_position() < std::min(limit, budget_end) &&
-         stream_->peek_records(1, batch)) {
+  const uint64_t end = std::min({limit, budget_end, stream_->get_received()});
+  while (!has_failed_ && log_.get_position() < end && stream_->peek_records(1, batch)) {
     has_failed_ = !log_.apply_record(batch.bodies.front(), latest_append_time_);
     stream_->consume_batch(batch);
   }
-  log_.get_bytes().trim(std::min({tail_, log_.get_edit_floor(), log_.get_commit_position()}));
+  if (const uint64_t tail = std::min({tail_, log_.get_edit_floor(), log_.get_commit_position()});
+      tail > log_.get_bytes().get_begin()) {
+    log_.get_bytes().trim(tail);
+  }
   return !has_failed_ && log_.get_position() >= budget_end;
 }
 
@@ -117,11 +131,11 @@ Time LogFollower::send_acks(bool is_complete, Time now) {
   const FollowerStatus::State state = has_failed_   ? kLagging
                                       : is_complete ? complete_state
                                                     : kLearning;
-  stream_->send_acks(
+  const Time deadline = stream_->send_acks(
       log_.get_commit_position(), now, [&](const StreamReceiver::Sender& sender, Bytes ack) {
         send_ack({context_.id, sender.epoch, replica_id_, view_}, state, ack, sender.address);
       });
-  return status_timer_ != nullptr ? status_timer_->get_deadline() : kNever;
+  return status_timer_ != nullptr ? std::min(deadline, status_timer_->get_deadline()) : deadline;
 }
 
 void LogFollower::send_rejection(const ReplicaHeader& header, FollowerStatus::State state,

@@ -25,6 +25,10 @@ class LogFollower {
   void handle_segment(const ReplicaHeader& header, const LogProgress& progress,
                       const Segment& segment, Address sender, Time now);
 
+  // Whether apply_records() or send_acks() has work. See bind_work().
+  bool has_committed_record() const;
+  bool has_due_ack(Time now) const;
+
   // Applies records until they exceed `max_bytes`. Returns true if more may be ready.
   bool apply_records(uint64_t max_bytes);
   void apply_committed_records() { apply_records(log_.get_bytes().get_size()); }
@@ -45,6 +49,11 @@ class LogFollower {
   bool has_failed() const { return has_failed_; }
 
  private:
+  // The records that begin below this position are committed.
+  uint64_t get_apply_limit() const {
+    // The primary and one voter are a majority.
+    return stream_->get_received() >= sync_position_ ? UINT64_MAX : commit_position_;
+  }
   void send_ack(const ReplicaHeader& header, FollowerStatus::State state, Bytes ack,
                 Address destination) const;
 
@@ -53,7 +62,7 @@ class LogFollower {
   ReplicaLog& log_;
   View view_;
   // The keys of its senders are replica IDs.
-  std::optional<StreamReceiver> stream_;
+  std::optional<ReceiveStream> stream_;
   uint32_t session_ = 0;
   uint64_t sync_position_ = LogStart::kNone;
   uint64_t commit_position_ = 0;

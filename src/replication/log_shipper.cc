@@ -3,9 +3,6 @@
 namespace zinnia {
 namespace {
 
-// Input waits at its sender once a commit is this much later than two round trips, which bounds
-// what a deposed primary must undo.
-constexpr Duration kMaxCommitLateness = 2ms;
 // A deferred voter gets one send per interval, or one whenever this many bytes nearly fill it.
 constexpr Duration kDeferredSendInterval = 1ms;
 constexpr uint64_t kMaxDeferredBytes = 48 << 10;
@@ -48,24 +45,53 @@ HedgingDelays get_hedging_delays(const SwitchContext& local) {
 
 LogShipper::LogShipper(const VSwitchContext& context, ReplicaId replica_id, ReplicaLog& log,
                        const View& view)
-    : context_(context), replica_id_(replica_id), log_(log), view_(view) {}
+    : context_(context), log_(log), view_(view), replica_id_(replica_id) {}
 
 void LogShipper::add_follower(const proto::Member& member, uint64_t position,
                               const LogStart& start) {
-  const Address address{member.address()};
-  followers_.emplace_back(new Follower{member.replica_id(), address, start,
-                                       StreamSender(log_.get_bytes(), position, TrafficClass::kLog),
-                                       Progress{log_.get_bytes().get_begin()}});
+  Follower& follower = *followers_.emplace_back(
+      new Follower{.progress = {log_.get_bytes().get_begin()},
+                   .start = start,
+                   .stream = SendStream(log_.get_bytes(), position, TrafficClass::kLog),
+                   .header = {{context_.id, member.replica_id(), replica_id_, view_}},
+                   .id = member.replica_id(),
+                   .address = {member.address()}});
+  follower.stream.set_destination({context_.slice.get_writer(follower.address),
+                                   MessageType::kLogData, view_object(follower.header)});
+  update_holds();
 }
 
 void LogShipper::add_remote_follower(const proto::Member& member, uint64_t position,
                                      const LogStart& start) {
   add_follower(member, position, start);
   followers_.back()->is_remote = true;
+  update_holds();
+}
+
+void LogShipper::update_holds() {
+  for (const auto& follower : followers_) {
+    // A learner may not exist yet. The retransmissions to all learners of a drain would fill a
+    // link.
+    const bool is_unconfirmed =
+        follower->start.learner_position != LogStart::kNone && follower->session == 0;
+    follower->is_held =
+        is_unconfirmed ||
+        (are_learners_held_ && !follower->is_voter() && !follower->is_remote &&
+         context_.slice.estimate_first_contact_rtt(follower->address) >= kMinDistantRtt);
+  }
+}
+
+void LogShipper::remove_followers(absl::FunctionRef<bool(const Follower&)> is_removed) {
+  if (fastest_voter_ != nullptr && is_removed(*fastest_voter_)) {
+    fastest_voter_ = nullptr;
+  }
+  followers_.erase(std::remove_if(followers_.begin(), followers_.end(),
+                                  [&](const auto& follower) { return is_removed(*follower); }),
+                   followers_.end());
 }
 
 LogShipper::Follower* LogShipper::find_follower(ReplicaId replica_id) const {
-  const auto follower = std::ranges::find(followers_, replica_id, &Follower::id);
+  const auto* follower = std::ranges::find(followers_, replica_id, &Follower::id);
   return follower == followers_.end() ? nullptr : follower->get();
 }
 
@@ -75,9 +101,9 @@ bool LogShipper::has_follower(ReplicaId replica_id) const {
 
 void LogShipper::retain_followers(
     const google::protobuf::RepeatedPtrField<proto::Member>& members) {
-  std::erase_if(followers_, [&](const auto& follower) {
-    return !follower->is_voter() &&
-           std::ranges::count(members, follower->id, &proto::Member::replica_id) == 0;
+  remove_followers([&](const Follower& follower) {
+    return !follower.is_voter() &&
+           std::ranges::count(members, follower.id, &proto::Member::replica_id) == 0;
   });
 }
 
@@ -99,7 +125,9 @@ void LogShipper::pass_on_handoff() {
     follower->start = {LogStart::kNone, LogStart::kNone};
     follower->needs_start = true;
     follower->start_timer = {};
+    follower->header.replica.view = view_;
   }
+  update_holds();
 }
 
 void LogShipper::handle_ack(const LogAckHeader& header, const Ack& ack, Time now) {
@@ -114,7 +142,7 @@ void LogShipper::handle_ack(const LogAckHeader& header, const Ack& ack, Time now
     return;
   }
   if (state == kPastHandoff) {
-    std::erase_if(followers_, [&](const auto& other) { return other.get() == follower; });
+    remove_followers([&](const Follower& other) { return &other == follower; });
     return;
   }
   const bool is_new_session = session > follower->session;
@@ -131,11 +159,12 @@ void LogShipper::handle_ack(const LogAckHeader& header, const Ack& ack, Time now
   progress.config_version = std::max(progress.config_version, config_version);
   progress.is_complete |= state == kComplete || state == kOverCapacity;
   follower->is_over_capacity = state == kOverCapacity;
+  has_capacity_report_ |= follower->is_over_capacity;
   const uint64_t position = std::min(ack.header.received, log_.get_position());
   if (progress.is_complete && position >= follower->start.sync_position &&
       position > commit_position_) {
     commit_position_ = position;
-    fastest_voter_id_ = follower->id;
+    fastest_voter_ = follower;
   }
 }
 
@@ -143,131 +172,144 @@ void LogShipper::handle_ack(const LogAckHeader& header, const Ack& ack, Time now
 void LogShipper::locate_follower(Follower& follower, uint32_t session, const Ack& ack) {
   if (std::exchange(follower.session, session) != 0 ||
       ack.header.received < follower.stream.get_consumed()) {
-    follower.stream.restart(std::min(ack.header.consumed, log_.get_position()));
+    follower.stream.restart_stream(std::min(ack.header.consumed, log_.get_position()));
   }
+  update_holds();
 }
 
-void LogShipper::update_commit_deadline(Time now) {
-  const Follower* fastest = find_follower(fastest_voter_id_);
-  if (fastest == nullptr) {
+inline void LogShipper::update_commit_deadline(Time now) {
+  if (fastest_voter_ == nullptr) {
     commit_deadline_ = Time::min();
   } else if (commit_position_ >= timed_position_) {
     timed_position_ = log_.get_position();
     commit_deadline_ = timed_position_ > commit_position_
-                           ? now + fastest->stream.get_loss_delay() +
+                           ? now + fastest_voter_->stream.get_loss_delay() +
                                  get_hedging_delays(context_.slice.local).commit_margin
                            : kNever;
   }
 }
 
-Time LogShipper::advance_limit(Follower& follower, Time now) {
-  const bool is_voter = follower.is_voter();
-  const uint64_t end = is_hedging_ && !is_voter ? get_apply_limit(follower) : log_.get_position();
-  // A learner may not exist yet. The retransmissions to all learners of a drain would fill a link.
-  const bool is_unconfirmed =
-      follower.start.learner_position != LogStart::kNone && follower.session == 0;
-  const bool is_held =
-      are_learners_held_ && !is_voter && !follower.is_remote &&
-      context_.slice.estimate_first_contact_rtt(follower.address) >= kMinDistantRtt;
-  if (end <= follower.limit || is_unconfirmed || is_held) {
+inline Time LogShipper::get_release_time(const Follower& follower, Time time) const {
+  const uint64_t end = get_send_limit(follower);
+  if (end <= follower.limit || follower.is_held) {
     return kNever;
   }
-  const Duration voter_interval = get_hedging_delays(context_.slice.local).send_interval;
-  const Duration interval =
-      is_voter
-          ? voter_interval
-          : std::min(std::max(4 * context_.slice.estimate_rtt(follower.address), voter_interval),
-                     kLearnerSendInterval);
-  const Time commit_deadline = is_voter ? commit_deadline_ : kNever;
-  if (is_hedging_ && follower.id != fastest_voter_id_ && end - follower.limit < kMaxDeferredBytes &&
-      now < std::min(follower.limit_time + interval, commit_deadline)) {
-    // The next record normally comes first, and saves a run of the task.
-    return std::min(follower.limit_time + 2 * interval, commit_deadline);
+  if (&follower == fastest_voter_ || !is_hedging_ || end - follower.limit >= kMaxDeferredBytes) {
+    return Time::min();
   }
-  follower.limit = end;
-  follower.limit_time = now;
-  return kNever;
+  return follower.is_voter() ? std::min(time, commit_deadline_) : time;
 }
 
-void LogShipper::send_start(Follower& follower, const LogDataHeader& header, Time now) {
-  ByteVector body;
-  append_object(body, follower.start);
-  for (const ViewStart& start : log_.get_history().get_starts()) {
-    append_object(body, start);
+inline void LogShipper::release_records(Follower& follower, Time now) {
+  follower.limit = get_send_limit(follower);
+  follower.stream.release_output(follower.limit);
+  Duration interval = get_hedging_delays(context_.slice.local).send_interval;
+  if (!follower.is_voter()) {
+    interval = std::min(std::max(4 * context_.slice.estimate_rtt(follower.address), interval),
+                        kLearnerSendInterval);
   }
-  context_.slice.get_writer(follower.address)
-      .send_message(MessageType::kLogStart, view_object(header), body);
-  context_.slice.local.monitor.expect_reply(follower.address, now);
-  follower.announced_commit = header.progress.commit_position;
-  follower.start_timer.record_attempt(now);
+  follower.release_time = now + interval;
+  // The next record normally comes first, and saves a wake-up.
+  follower.release_deadline = now + 2 * interval;
 }
 
-Time LogShipper::transmit_to(Follower& follower, Time now) {
-  Time deadline = advance_limit(follower, now);
-  const uint64_t commit_position = get_apply_limit(follower);
-  const bool awaits_commit =
-      !follower.is_voter() && follower.announced_commit < std::min(commit_position, follower.limit);
-  if (!follower.needs_start && !awaits_commit && follower.stream.is_idle(follower.limit)) {
-    return deadline;
-  }
-  const LogDataHeader header{
-      {context_.id, follower.id, replica_id_, view_},
-      {commit_position, log_.get_bytes().get_begin(),
-       static_cast<uint64_t>(context_.slice.local.activity.get_load_level())}};
-  if (follower.needs_start) {
-    const Duration rtt = context_.slice.estimate_first_contact_rtt(follower.address);
-    if (follower.start_timer.is_due(now, rtt)) {
-      send_start(follower, header, now);
+Time LogShipper::send_start(Follower& follower, Time now) {
+  const Duration rtt = context_.slice.estimate_first_contact_rtt(follower.address);
+  if (follower.start_timer.is_due(now, rtt)) {
+    ByteVector body;
+    append_object(body, follower.start);
+    for (const ViewStart& start : log_.get_history().get_starts()) {
+      append_object(body, start);
     }
-    deadline = std::min(deadline, follower.start_timer.get_deadline(rtt));
+    context_.slice.get_writer(follower.address)
+        .send_message(MessageType::kLogStart, view_object(follower.header), body);
+    context_.slice.local.monitor.expect_reply(follower.address, now);
+    follower.start_timer.record_attempt(now);
   }
-  const StreamRoute route{context_.slice.get_writer(follower.address), MessageType::kLogData,
-                          view_object(header)};
-  // A follower that catches up must not starve the packets on its path. If no other voter answers,
-  // the vswitch's own packets wait for it. Term 0 only passes on a handoff, and has no voters.
+  return follower.start_timer.get_deadline(rtt);
+}
+
+// A follower that catches up must not starve the packets on its path. If no other voter answers,
+// the vswitch's own packets wait for it. Term 0 only passes on a handoff, and has no voters.
+inline void LogShipper::select_traffic_class(Follower& follower) const {
   const auto can_commit_instead = [&](const auto& other) {
     return other.get() != &follower && other->is_voter() && other->is_answering();
   };
+  const uint64_t commit_position = follower.header.progress.commit_position;
+  const uint64_t next_offset = follower.stream.get_next_offset();
   const bool has_low_priority =
-      commit_position > follower.stream.get_next_offset() + follower.stream.get_window() &&
+      commit_position > next_offset &&
+      commit_position > next_offset + follower.stream.get_window() &&
       (view_.term == 0 || std::ranges::any_of(followers_, can_commit_instead));
   follower.stream.set_traffic_class(has_low_priority || follower.is_remote ? TrafficClass::kPackets
                                                                            : TrafficClass::kLog);
-  if (follower.stream.transmit(route, follower.limit, now)) {
+}
+
+Time LogShipper::transmit_to(Follower& follower, Time now) {
+  const bool needs_commit = awaits_commit(follower);
+  follower.header.progress = {
+      get_apply_limit(follower), log_.get_bytes().get_begin(),
+      static_cast<uint64_t>(context_.slice.local.activity.get_load_level())};
+  const Time start_deadline = follower.needs_start ? send_start(follower, now) : kNever;
+  select_traffic_class(follower);
+  if (follower.stream.transmit_stream(now)) {
     context_.counters.retransmitted_bytes += follower.stream.take_retransmitted_bytes();
-  } else if (awaits_commit && follower.announced_commit < commit_position) {
-    append_segment(route, 0, 0, 0, UINT64_MAX);
+  } else if (needs_commit) {
+    append_segment({context_.slice.get_writer(follower.address), MessageType::kLogData,
+                    view_object(follower.header)},
+                   0, 0, 0, UINT64_MAX);
   }
-  follower.announced_commit = commit_position;
-  return std::min(deadline, follower.stream.get_deadline(follower.limit, now));
+  return std::min(start_deadline, follower.stream.get_due_time());
+}
+
+inline bool LogShipper::is_lagging(const Follower& follower) const {
+  const uint64_t lag = log_.get_position() - follower.progress.position;
+  return lag > kMaxLogTailOverCapacity &&
+         (lag > kMaxLogTail ||
+          (commit_position_ > follower.progress.position &&
+           context_.slice.local.allocator.is_over_capacity() &&
+           context_.slice.local.monitor.get_state(follower.address) == PathState::kUnreachable));
 }
 
 Time LogShipper::transmit(Time now) {
   update_commit_deadline(now);
   Time deadline = kNever;
-  for (size_t index = 0; index < followers_.size();) {
-    Follower& follower = *followers_[index];
-    // After a handoff, the replica's LogFollower trims the log.
-    if (follower.stream.get_consumed() < log_.get_bytes().get_begin()) {
-      follower.stream.restart(log_.get_bytes().get_begin());
-    }
-    const uint64_t lag = log_.get_position() - follower.progress.position;
-    if (lag > kMaxLogTail ||
-        (lag > kMaxLogTailOverCapacity && commit_position_ > follower.progress.position &&
-         context_.slice.local.allocator.is_over_capacity() &&
-         context_.slice.local.monitor.get_state(follower.address) == PathState::kUnreachable)) {
+  for (const auto& pointer : followers_) {
+    Follower& follower = *pointer;
+    if (is_lagging(follower)) [[unlikely]] {
       drop_lagging_follower(follower.id);
-    } else {
-      deadline = std::min(deadline, transmit_to(follower, now));
-      ++index;
+      return now;
     }
+    // After a handoff, the replica's LogFollower trims the log.
+    if (follower.stream.get_consumed() < log_.get_bytes().get_begin()) [[unlikely]] {
+      follower.stream.restart_stream(log_.get_bytes().get_begin());
+    }
+    const Time release_time = get_release_time(
+        follower, now >= follower.release_time ? follower.release_time : follower.release_deadline);
+    Time due_time = now;
+    if (release_time <= now) {
+      release_records(follower, now);
+    } else {
+      deadline = std::min(deadline, release_time);
+      if (!follower.needs_start && !awaits_commit(follower)) {
+        due_time = follower.stream.get_due_time();
+      }
+    }
+    deadline = std::min(deadline, due_time <= now ? transmit_to(follower, now) : due_time);
   }
   return deadline;
 }
 
+bool LogShipper::has_due_work(Time now) const {
+  return std::ranges::any_of(followers_, [&](const auto& follower) {
+    return get_release_time(*follower, follower->release_deadline) <= now ||
+           awaits_commit(*follower);
+  });
+}
+
 void LogShipper::drop_lagging_follower(ReplicaId replica_id) {
   lagging_ids_.push_back(replica_id);
-  std::erase_if(followers_, [&](const auto& follower) { return follower->id == replica_id; });
+  remove_followers([&](const Follower& follower) { return follower.id == replica_id; });
   context_.control_task.wake();
 }
 
@@ -276,7 +318,9 @@ void LogShipper::trim_log() {
   for (const auto& follower : followers_) {
     tail = std::min(tail, follower->progress.position);
   }
-  log_.get_bytes().trim(tail);
+  if (tail > log_.get_bytes().get_begin()) {
+    log_.get_bytes().trim(tail);
+  }
 }
 
 std::optional<Duration> LogShipper::get_commit_rtt() const {
@@ -292,7 +336,7 @@ std::optional<Duration> LogShipper::get_commit_rtt() const {
   return best.has_value() ? std::optional(best->second) : std::nullopt;
 }
 
-bool LogShipper::is_commit_overdue(Time now) const {
+bool LogShipper::is_lateness_unexplained(Time now) const {
   // Loss explains the delay while a voter reports a gap. Further log also reveals lost repairs.
   // Behind a queue, it would only delay later commits.
   const auto awaits_repair = [&](const auto& follower) {
@@ -300,24 +344,23 @@ bool LogShipper::is_commit_overdue(Time now) const {
            follower->stream.count_bytes_above_gaps() > 0 &&
            follower->stream.get_rtt() < context_.slice.estimate_rtt(follower->address) * 5 / 4;
   };
-  const Time appended_at = log_.get_uncommitted_since();
-  return appended_at < now - kMaxCommitLateness &&
-         appended_at < now - kMaxCommitLateness - 2 * get_commit_rtt().value_or(0ns) &&
+  return log_.get_uncommitted_since() <
+             now - kMaxCommitLateness - 2 * get_commit_rtt().value_or(0ns) &&
          std::ranges::none_of(followers_, awaits_repair);
 }
 
-bool LogShipper::has_capacity() const {
-  return log_.get_commit_position() == log_.get_position() ||
-         std::ranges::any_of(followers_, [&](const auto& follower) {
-           const StreamSender& stream = follower->stream;
-           const uint64_t max_flight =
-               std::max(compute_min_log_flight(context_.slice.estimate_rtt(follower->address)),
-                        kLogFlightFactor * stream.get_validated_window());
-           return follower->is_voter() &&
-                  log_.get_position() <=
-                      std::min(stream.get_next_offset() + stream.get_window() / kUnsentLogDivisor,
-                               log_.get_commit_position() + max_flight);
-         });
+bool LogShipper::has_voter_with_capacity() const {
+  const uint64_t position = log_.get_position();
+  const uint64_t flight_size = position - log_.get_commit_position();
+  return std::ranges::any_of(followers_, [&](const auto& follower) {
+    const SendStream& stream = follower->stream;
+    return follower->is_voter() &&
+           (position <= stream.get_next_offset() ||
+            position <= stream.get_next_offset() + stream.get_window() / kUnsentLogDivisor) &&
+           (flight_size <= kMinLogFlight ||
+            flight_size <= kLogFlightFactor * stream.get_validated_window() ||
+            flight_size <= compute_min_log_flight(context_.slice.estimate_rtt(follower->address)));
+  });
 }
 
 bool LogShipper::has_unsent_log() const {
@@ -339,12 +382,6 @@ uint64_t LogShipper::get_validated_window() const {
     window = std::max(window, follower->is_voter() ? follower->stream.get_validated_window() : 0);
   }
   return window;
-}
-
-bool LogShipper::has_voter_over_capacity() const {
-  return std::ranges::any_of(followers_, [](const auto& follower) {
-    return follower->is_over_capacity && follower->is_voter() && follower->is_answering();
-  });
 }
 
 uint64_t LogShipper::get_slowest_position() const {
@@ -383,7 +420,6 @@ uint64_t LogShipper::get_backup_lag() const {
 }
 
 void LogShipper::list_hot_memory(WorkingSet& set) const {
-  set.add_storage(followers_);
   for (const auto& follower : followers_) {
     set.add_range(follower.get(), sizeof(Follower));
     follower->stream.list_hot_memory(set);

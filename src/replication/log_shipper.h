@@ -51,12 +51,20 @@ class LogShipper {
   void set_tentative(bool is_tentative) { is_tentative_ = is_tentative; }
 
   // Sends no further records to the learners behind a long path, which other slices may share.
-  void set_distant_learners_held(bool is_held) { are_learners_held_ = is_held; }
+  void set_distant_learners_held(bool is_held) {
+    if (is_held || are_learners_held_) [[unlikely]] {
+      are_learners_held_ = is_held;
+      update_holds();
+    }
+  }
 
   void handle_ack(const LogAckHeader& header, const Ack& ack, Time now);
 
-  // Sends the log and returns the next deadline.
+  // Sends what is due and returns the next deadline. Call it after each record, acknowledgement and
+  // setter, always from one work item, which the paths then wake.
   Time transmit(Time now);
+  // Whether transmit() would send something. See bind_work().
+  bool has_due_work(Time now) const;
   // Frees the log that no follower and no edit needs.
   void trim_log();
 
@@ -69,9 +77,13 @@ class LogShipper {
   std::optional<Duration> get_commit_rtt() const;
 
   // Whether a commit is so late that the primary may have been deposed.
-  bool is_commit_overdue(Time now) const;
+  bool is_commit_overdue(Time now) const {
+    return log_.get_uncommitted_since() < now - kMaxCommitLateness && is_lateness_unexplained(now);
+  }
   // False while the path to every voter holds back a part of the log.
-  bool has_capacity() const;
+  bool has_capacity() const {
+    return log_.get_commit_position() == log_.get_position() || has_voter_with_capacity();
+  }
   // No voter has been sent the whole log, or the path to a follower that answers holds a part back.
   bool has_unsent_log() const;
   // The largest Path::get_validated_window() of a voter.
@@ -81,7 +93,9 @@ class LogShipper {
   Progress get_progress(ReplicaId replica_id) const;
   uint64_t get_backup_lag() const;
   // Whether the switch of a voter that answers is over its memory capacity.
-  bool has_voter_over_capacity() const;
+  bool has_voter_over_capacity() const {
+    return has_capacity_report_ && std::ranges::any_of(followers_, &Follower::limits_memory);
+  }
 
   // Followers that need a part of the log which is no longer held.
   const std::vector<ReplicaId>& get_lagging_ids() const { return lagging_ids_; }
@@ -89,26 +103,37 @@ class LogShipper {
   void list_hot_memory(WorkingSet& set) const;
 
  private:
-  struct Follower {
+  // Input waits at its sender once a commit is this much later than two round trips, which bounds
+  // what a deposed primary must undo.
+  static constexpr Duration kMaxCommitLateness = 2ms;
+
+  // Each record reads the first cache line.
+  struct alignas(64) Follower {
     bool is_voter() const { return start.sync_position != LogStart::kNone; }
     bool is_answering() const { return stream.get_unanswered_probe_count() < 2; }
+    bool limits_memory() const { return is_over_capacity && is_voter() && is_answering(); }
 
-    ReplicaId id;
-    Address address;
-    LogStart start;
-    StreamSender stream;
+    // The record boundary up to which `stream` may send.
+    uint64_t limit = 0;
+    // While hedging defers this follower, a record from `release_time` on raises `limit`. A timer
+    // does so at `release_deadline`.
+    Time release_time = Time::min();
+    Time release_deadline = Time::min();
     // Until the first acknowledgement, the position is the beginning of the log.
     Progress progress;
-    uint32_t session = 0;
     bool needs_start = true;
-    RetryTimer start_timer{};
-    // The commit position in the last message.
-    uint64_t announced_commit = 0;
-    // The record boundary up to which `stream` may send, and when it last advanced.
-    uint64_t limit = 0;
-    Time limit_time = Time::min();
+    // Its `limit` stays. See update_holds().
+    bool is_held = false;
     bool is_remote = false;
     bool is_over_capacity = false;
+    uint32_t session = 0;
+    LogStart start;
+    SendStream stream;
+    // As in the last message. `stream` refers to it.
+    LogDataHeader header{};
+    ReplicaId id;
+    Address address;
+    RetryTimer start_timer{};
   };
 
   // The commit position that `follower` is told.
@@ -117,30 +142,49 @@ class LogShipper {
                ? log_.get_position()
                : log_.get_commit_position();
   }
+  // The end of the log that `follower` gets once no deferral applies.
+  uint64_t get_send_limit(const Follower& follower) const {
+    return is_hedging_ && !follower.is_voter() ? get_apply_limit(follower) : log_.get_position();
+  }
+  // When `follower.limit` is to advance, given that `time` applies to a deferred follower.
+  Time get_release_time(const Follower& follower, Time time) const;
+  // A follower that is no voter has been sent records that it does not know to be committed.
+  bool awaits_commit(const Follower& follower) const {
+    return !follower.is_voter() && follower.header.progress.commit_position <
+                                       std::min(get_apply_limit(follower), follower.limit);
+  }
+  bool is_lateness_unexplained(Time now) const;
+  bool has_voter_with_capacity() const;
+  bool is_lagging(const Follower& follower) const;
+  void update_holds();
   void locate_follower(Follower& follower, uint32_t session, const Ack& ack);
   void update_commit_deadline(Time now);
-  // Advances `follower.limit` unless hedging defers it. Returns the end of the deferral, or kNever.
-  Time advance_limit(Follower& follower, Time now);
-  void send_start(Follower& follower, const LogDataHeader& header, Time now);
+  void release_records(Follower& follower, Time now);
+  // Returns the next deadline.
+  Time send_start(Follower& follower, Time now);
+  void select_traffic_class(Follower& follower) const;
   Time transmit_to(Follower& follower, Time now);
   Follower* find_follower(ReplicaId replica_id) const;
+  void remove_followers(absl::FunctionRef<bool(const Follower&)> is_removed);
   void drop_lagging_follower(ReplicaId replica_id);
 
   const VSwitchContext& context_;
-  ReplicaId replica_id_;
   ReplicaLog& log_;
-  View view_;
-  std::vector<std::unique_ptr<Follower>> followers_;
-  std::vector<ReplicaId> lagging_ids_;
+  absl::InlinedVector<std::unique_ptr<Follower>, 2> followers_;
+  // The voter that last advanced commit_position_, or null.
+  const Follower* fastest_voter_ = nullptr;
   uint64_t commit_position_ = 0;
-  bool is_hedging_ = false;
-  bool is_tentative_ = false;
-  bool are_learners_held_ = false;
-  // The voter that last advanced commit_position_, or zero.
-  ReplicaId fastest_voter_id_ = 0;
   // The commit is late if it has not reached timed_position_ at commit_deadline_.
   uint64_t timed_position_ = 0;
   Time commit_deadline_ = Time::min();
+  View view_;
+  bool is_hedging_ = false;
+  bool is_tentative_ = false;
+  bool are_learners_held_ = false;
+  // Some follower has reported FollowerStatus::State::kOverCapacity in this view.
+  bool has_capacity_report_ = false;
+  ReplicaId replica_id_;
+  std::vector<ReplicaId> lagging_ids_;
 };
 
 }  // namespace zinnia

@@ -87,11 +87,16 @@ RangeSource ReplicaLog::find_outputs(const LinkStreamId& stream, const LogPrefix
   return {};
 }
 
-PendingRecord& ReplicaLog::begin_record(RecordType type, size_t body_size, Time now) {
+template <typename... Header>
+inline PendingRecord& ReplicaLog::begin_record(RecordType type, size_t body_size, Time now,
+                                               const Header&... header) {
+  static_assert(sizeof...(Header) <= 1);
   ZINNIA_CHECK(bytes_.get_end() == get_position() && undecided_handoff_ == nullptr);
-  std::array<uint8_t, kRecordHeaderSize + sizeof(RecordHeader)> headers;
-  store_be32(headers.data(), static_cast<uint32_t>(sizeof(RecordHeader) + body_size));
+  constexpr size_t kCommonSize = kRecordHeaderSize + sizeof(RecordHeader);
+  std::array<uint8_t, (kCommonSize + ... + sizeof(Header))> headers;
+  store_be32(headers.data(), static_cast<uint32_t>(headers.size() - kRecordHeaderSize + body_size));
   store(&headers[kRecordHeaderSize], RecordHeader{type, state_.stamp_record(now).count()});
+  (store(&headers[kCommonSize], header), ...);
   bytes_.append(headers);
   cursors_.end.position += headers.size() + body_size;
   cursors_.end.undo_mark = state_.get_store().get_undo_mark();
@@ -106,7 +111,7 @@ PendingRecord& ReplicaLog::begin_record(RecordType type, size_t body_size, Time 
   PendingRecord& record = cursors_.pending_records.back();
   if (DropCounters& drops = state_.get_unlogged_drops();
       drops.get_total() != 0 || type == RecordType::kCheckpoint) [[unlikely]] {
-    record.details = std::make_unique<PendingRecord::Details>();
+    record.details = &cursors_.pending_details.emplace_back();
     record.details->drops = std::exchange(drops, {});
   }
   return record;
@@ -140,7 +145,7 @@ void ReplicaLog::append_batch(std::span<const LinkUpdate> updates,
   ByteVector& sections = context_.slice.local.record;
   sections.clear();
   state_.get_store().write_changes(sections);
-  const Bytes changes = compress_sections(sections);
+  const Bytes changes = sections.empty() ? Bytes() : compress_sections(sections);
   BatchHeader header{static_cast<uint32_t>(updates.size()), 0, static_cast<uint32_t>(edits.size()),
                      static_cast<uint32_t>(get_position() - edit_floor)};
   for (const LiteralHeader& literal : literals) {
@@ -149,21 +154,18 @@ void ReplicaLog::append_batch(std::span<const LinkUpdate> updates,
   cursors_.end.edit_floor = edit_floor;
   PendingRecord& record = begin_record(
       RecordType::kBatch,
-      sizeof(header) + updates.size_bytes() + header.literal_size + edits.size() + changes.size(),
-      now);
+      updates.size_bytes() + header.literal_size + edits.size() + changes.size(), now, header);
   record.link_count = header.link_count;
-  bytes_.append(view_object(header));
   bytes_.append({reinterpret_cast<const uint8_t*>(updates.data()), updates.size_bytes()});
   for (const LinkUpdate& update : updates) {
-    ZINNIA_CHECK(update.link_index < state_.get_links().size());
+    ZINNIA_CHECK(state_.is_valid_update(update));
     const ReplicaState::Link& link = state_.get_links()[update.link_index];
     cursors_.pending_links.push_back({update.link_index,
                                       link.serial,
                                       link.cursors,
                                       {update.input_cursor, update.output_cursor}});
-    ZINNIA_CHECK(state_.apply_link_update(update));
+    state_.apply_link_update(update);
   }
-  state_.update_output_times(state_.get_clock(now));
   for (const LiteralHeader& literal : literals) {
     const SparseQueue& outputs = *state_.get_links()[literal.link_index].outputs;
     const uint64_t end = literal.offset + literal.size;
@@ -196,16 +198,23 @@ void ReplicaLog::undo_handoff() {
   remove_views_after({replica_set.epoch(), replica_set.term()});
 }
 
-void ReplicaLog::publish_counts(const PendingRecord& record) {
+inline void ReplicaLog::publish_record(const PendingRecord& record) {
   EndpointCounters& counters = context_.counters;
   counters.packets_in += record.traffic.packets_in;
   counters.bytes_in += record.traffic.bytes_in;
   counters.packets_out += record.traffic.packets_out;
   counters.bytes_out += record.traffic.bytes_out;
-  for (int index = 0; record.details != nullptr && index < proto::DropReason_ARRAYSIZE; ++index) {
+  if (record.details == nullptr) [[likely]] {
+    return;
+  }
+  for (int index = 0; index < proto::DropReason_ARRAYSIZE; ++index) {
     const auto reason = static_cast<proto::DropReason>(index);
     counters.drops.count_drop(reason, record.details->drops.get_count(reason));
   }
+  if (record.details->former_metadata != nullptr) {
+    state_.reclaim_dropped_tables();
+  }
+  cursors_.pending_details.pop_front();
 }
 
 void ReplicaLog::commit_records(uint64_t position, LinkCommitHandler handle_link) {
@@ -213,30 +222,32 @@ void ReplicaLog::commit_records(uint64_t position, LinkCommitHandler handle_link
   if (records.empty() || records.front().end.position > position) {
     return;
   }
-  const std::vector<ReplicaState::Link>& links = state_.get_links();
-  for (; !records.empty() && records.front().end.position <= position; records.pop_front()) {
+  const std::span<const ReplicaState::Link> links = state_.get_links();
+  const UndoLog::Mark former_mark = cursors_.committed.undo_mark;
+  do {
     const PendingRecord& record = records.front();
     cursors_.committed = record.end;
-    for (uint32_t count = record.link_count; count > 0; --count) {
-      const PendingLink& change = cursors_.pending_links.front();
-      const ReplicaState::Link* link =
-          change.link_index < links.size() && links[change.link_index].serial == change.link_serial
-              ? &links[change.link_index]
-              : state_.find_link(change.link_serial);
-      if (link != nullptr) {
-        handle_link(link - links.data(), change.after, record.end.position);
+    for (const PendingLink& change : std::span(cursors_.pending_links).first(record.link_count)) {
+      size_t index = change.link_index;
+      if (index >= links.size() || links[index].serial != change.link_serial) [[unlikely]] {
+        index = std::ranges::find(links, change.link_serial, &ReplicaState::Link::serial) -
+                links.begin();
+        if (index == links.size()) {
+          continue;
+        }
       }
-      cursors_.pending_links.pop_front();
+      handle_link(index, change.after, record.end.position);
     }
-    publish_counts(record);
+    cursors_.pending_links.pop_front(record.link_count);
+    publish_record(record);
     if (record.is_watched) [[unlikely]] {
-      if (record.get_former_metadata() != nullptr) {
-        state_.reclaim_dropped_tables();
-      }
       context_.control_task.wake();
     }
+    records.pop_front();
+  } while (!records.empty() && records.front().end.position <= position);
+  if (cursors_.committed.undo_mark != former_mark) {
+    state_.get_store().commit_changes(cursors_.committed.undo_mark);
   }
-  state_.get_store().commit_changes(cursors_.committed.undo_mark);
   if (records.empty() && undecided_handoff_ != nullptr) {
     apply_handoff(*std::exchange(undecided_handoff_, nullptr));
   }
@@ -334,6 +345,9 @@ void ReplicaLog::undo_records(uint64_t position) {
     }
     cursors_.end = get_record_begin(cursors_.pending_records.size() - 1);
     state_.undo_changes(cursors_.end.undo_mark, record.get_former_metadata());
+    if (record.details != nullptr) {
+      cursors_.pending_details.pop_back();
+    }
     undecided_handoff_.reset();
     bytes_.truncate(get_position());
     cursors_.pending_records.pop_back();

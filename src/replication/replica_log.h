@@ -93,9 +93,10 @@ class ReplicaLog {
 
  private:
   // Appends the headers of a record. The caller appends its `body_size` other bytes.
-  PendingRecord& begin_record(RecordType type, size_t body_size, Time now);
+  template <typename... Header>
+  PendingRecord& begin_record(RecordType type, size_t body_size, Time now, const Header&... header);
   void add_all_links(PendingRecord& record);
-  void publish_counts(const PendingRecord& record);
+  void publish_record(const PendingRecord& record);
   void add_view(const View& view);
   void remove_views_after(const View& view);
   // Returns the number of pending records that begin below `position`.

@@ -13,10 +13,6 @@ namespace {
 constexpr int kDriftDivisor = 1000;
 constexpr Duration kMaxDriftCorrection = 100ms;
 
-bool are_valid_offsets(uint64_t freed, uint64_t cursor) {
-  return freed <= cursor && cursor - freed <= kMaxRetainedBytes && cursor <= kMaxStreamOffset;
-}
-
 bool are_valid_markers(const proto::Checkpoint::Link& link) {
   Bytes records = view_string(link.markers());
   while (records.size() >= kRecordHeaderSize &&
@@ -61,17 +57,6 @@ void ReplicaState::follow_clock(Time clock, Time latest_time) {
                                                          0ns, kMaxDriftCorrection));
   }
   clock_offset_ = offset;
-  update_output_times(clock);
-}
-
-void ReplicaState::update_output_times(Time clock) {
-  for (Link& link : metadata_.links) {
-    OutputTimes& times = link.output_times;
-    if (const uint64_t begin = link.outputs->get_begin(); begin >= times.mark_offset) {
-      times = {begin >= times.end ? clock : times.mark_clock, times.end, clock};
-    }
-    times.end = link.cursors.output;
-  }
 }
 
 void set_primary(proto::ReplicaSet& replica_set, ReplicaId primary_id) {
@@ -218,7 +203,6 @@ bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
                      former != nullptr ? former->outputs
                                        : std::make_shared<SparseQueue>(
                                              context_.slice.local.allocator, entry.freed())});
-    links.back().output_times = former != nullptr ? former->output_times : OutputTimes{};
     links.back().port = identity.port;
     links.back().outputs->extend(entry.output_cursor());
     links.back().outputs->fill(entry.output_cursor() - entry.markers().size(),
@@ -244,7 +228,6 @@ bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
   store_->set_state_loss(metadata_.state_loss_clock, metadata_.state_loss_count);
   metadata_.confirmation_view = {checkpoint.confirmation_epoch(), checkpoint.confirmation_term()};
   metadata_.feature_level = level;
-  metadata_.has_legacy_writer = checkpoint.feature_level() == 0;
   store_->set_feature_level(level);
   // The record proves that the level is active, so a successor continues in it without a
   // controller.
@@ -252,24 +235,13 @@ bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
   return true;
 }
 
-bool ReplicaState::apply_link_update(const LinkUpdate& update) {
-  if (update.link_index >= metadata_.links.size() ||
-      !are_valid_offsets(update.freed, update.output_cursor)) {
-    return false;
-  }
-  Link& link = metadata_.links[update.link_index];
-  link.cursors = {update.input_cursor, update.output_cursor};
-  link.logged_freed = update.freed;
-  link.outputs->extend(update.output_cursor);
-  link.outputs->trim(update.freed);
-  return true;
-}
-
 bool ReplicaState::apply_batch(const BatchRecord& batch) {
-  for (ByteReader reader(batch.link_updates); !reader.is_empty();) {
-    if (!apply_link_update(reader.read_object<LinkUpdate>())) {
+  for (size_t offset = 0; offset < batch.link_updates.size(); offset += sizeof(LinkUpdate)) {
+    const auto update = load<LinkUpdate>(&batch.link_updates[offset]);
+    if (!is_valid_update(update)) {
       return false;
     }
+    apply_link_update(update);
   }
   for (ByteReader reader(batch.literals); !reader.is_empty();) {
     const auto header = reader.read_object<LiteralHeader>();

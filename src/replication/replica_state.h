@@ -43,17 +43,6 @@ void set_primary(proto::ReplicaSet& replica_set, ReplicaId primary_id);
 // ReplicaLog decides when it changes.
 class ReplicaState {
  public:
-  // Bounds the age of a link's retained outputs, on the vswitch's clock.
-  struct OutputTimes {
-    // No retained output was logged before this.
-    Time oldest_clock{};
-    // Nor was any from `mark_offset` on logged before `mark_clock`.
-    uint64_t mark_offset = 0;
-    Time mark_clock{};
-    // The output cursor of the last record.
-    uint64_t end = 0;
-  };
-
   struct Link {
     bool is_lane() const { return lane_address != Address{}; }
 
@@ -66,7 +55,6 @@ class ReplicaState {
     uint64_t logged_freed = 0;
     // A backup has holes for the outputs that the log holds as edits.
     std::shared_ptr<SparseQueue> outputs;
-    OutputTimes output_times;
     // Index into the result of list_ports().
     uint32_t port = 0;
     // The gateway of a lane. `end.peer_generation` is then its admitted session, or zero.
@@ -88,8 +76,6 @@ class ReplicaState {
     uint32_t generation = 0;
     uint32_t last_link_serial = 0;
     FeatureLevel feature_level = kMinFeatureLevel;
-    // The writer is of a release before 0.3.0, whose routers always log edits.
-    bool has_legacy_writer = false;
     Epoch refused_epoch = 0;
     Time state_loss_clock{};
     uint32_t state_loss_count = 0;
@@ -144,9 +130,6 @@ class ReplicaState {
   // record that is applied late does not set the clock back.
   void follow_clock(Time clock, Time latest_time);
 
-  // Call once the links have the cursors of a record with `clock`.
-  void update_output_times(Time clock);
-
   void reclaim_dropped_tables() { context_.reclaimer.add_store(store_); }
 
   void set_replica_set(proto::ReplicaSet replica_set) {
@@ -155,8 +138,19 @@ class ReplicaState {
 
   // These return false if their input is malformed. apply_checkpoint() then changes nothing.
   bool apply_checkpoint(proto::Checkpoint checkpoint);
-  bool apply_link_update(const LinkUpdate& update);
   bool apply_batch(const BatchRecord& batch);
+  // `update` is valid.
+  void apply_link_update(const LinkUpdate& update) {
+    Link& link = metadata_.links[update.link_index];
+    link.cursors = {update.input_cursor, update.output_cursor};
+    link.logged_freed = update.freed;
+    link.outputs->extend(update.output_cursor);
+    link.outputs->trim(update.freed);
+  }
+  bool is_valid_update(const LinkUpdate& update) const {
+    return update.link_index < metadata_.links.size() &&
+           are_valid_offsets(update.freed, update.output_cursor);
+  }
 
   void set_link_cursors(uint32_t link_index, const LinkCursors& cursors) {
     metadata_.links[link_index].cursors = cursors;
@@ -168,6 +162,10 @@ class ReplicaState {
   void list_hot_memory(WorkingSet& set) const;
 
  private:
+  static bool are_valid_offsets(uint64_t freed, uint64_t cursor) {
+    return freed <= cursor && cursor - freed <= kMaxRetainedBytes && cursor <= kMaxStreamOffset;
+  }
+
   void update_bucket_owners();
   // Call once `metadata_` has the links of `checkpoint`.
   void apply_lane_maps(const proto::Checkpoint& checkpoint);

@@ -16,16 +16,13 @@ ByteRange SparseQueue::find_known_range(uint64_t offset) const {
   return {offset, hole == holes_.end() ? get_end() : hole->begin};
 }
 
-void SparseQueue::extend(uint64_t offset) {
-  if (offset <= get_end()) {
-    return;
-  }
+void SparseQueue::append_hole(uint64_t end) {
   if (!holes_.empty() && holes_.back().end == get_end()) {
-    holes_.back().end = offset;
+    holes_.back().end = end;
   } else {
-    holes_.push_back({get_end(), offset});
+    holes_.push_back({get_end(), end});
   }
-  bytes_.extend(offset);
+  bytes_.extend(end);
 }
 
 void SparseQueue::fill(uint64_t offset, Bytes records) {
@@ -37,14 +34,6 @@ void SparseQueue::fill(uint64_t offset, Bytes records) {
   }
 }
 
-void SparseQueue::trim(uint64_t offset) {
-  offset = std::min(offset, get_end());
-  if (offset > get_begin()) {
-    bytes_.trim(offset);
-    remove_holes({0, offset});
-  }
-}
-
 void SparseQueue::truncate(uint64_t offset) {
   bytes_.truncate(offset);
   remove_holes({get_end(), UINT64_MAX});
@@ -52,18 +41,22 @@ void SparseQueue::truncate(uint64_t offset) {
 
 void SparseQueue::remove_holes(ByteRange range) {
   auto* first = std::ranges::upper_bound(holes_, range.begin, {}, &ByteRange::end);
-  auto* last = std::ranges::lower_bound(holes_, range.end, {}, &ByteRange::begin);
-  if (first >= last) {
-    return;
-  }
-  const ByteRange below{first->begin, range.begin};
-  const ByteRange above{range.end, (last - 1)->end};
-  auto* position = holes_.erase(first, last);
-  for (const ByteRange remainder : {above, below}) {
-    if (!remainder.is_empty()) {
-      position = holes_.insert(position, remainder);
+  if (first != holes_.end() && first->begin < range.begin) {
+    const ByteRange above{range.end, std::exchange(first->end, range.begin)};
+    ++first;
+    if (!above.is_empty()) {
+      holes_.insert(first, above);
+      return;
     }
   }
+  auto* last = first;
+  while (last != holes_.end() && last->end <= range.end) {
+    ++last;
+  }
+  if (last != holes_.end()) {
+    last->begin = std::max(last->begin, range.end);
+  }
+  holes_.erase(first, last);
 }
 
 }  // namespace zinnia

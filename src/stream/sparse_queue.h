@@ -28,13 +28,25 @@ class SparseQueue {
   void append_records(Bytes records) { bytes_.append(records); }
 
   // Appends a hole if `offset` is above the end.
-  void extend(uint64_t offset);
+  void extend(uint64_t offset) {
+    if (offset > get_end()) {
+      append_hole(offset);
+    }
+  }
 
   // Stores the whole `records` that start at `offset`, except those below the beginning.
   void fill(uint64_t offset, Bytes records);
 
   // Frees everything below `offset`, or all of the queue if that is above the end.
-  void trim(uint64_t offset);
+  void trim(uint64_t offset) {
+    offset = std::min(offset, get_end());
+    if (offset > get_begin()) {
+      bytes_.trim(offset);
+      if (!holes_.empty()) {
+        remove_holes({0, offset});
+      }
+    }
+  }
 
   // Discards everything from `offset` on.
   void truncate(uint64_t offset);
@@ -44,6 +56,7 @@ class SparseQueue {
   void raise_edit_end(uint64_t offset) { edit_end_ = std::max(edit_end_, offset); }
 
  private:
+  void append_hole(uint64_t end);
   void remove_holes(ByteRange range);
 
   ByteQueue bytes_;
