@@ -7,7 +7,7 @@ from scapy.layers.inet import ICMP, IP, TCP, UDP, fragment
 from scapy.layers.inet6 import (ICMPv6DestUnreach, ICMPv6EchoReply, ICMPv6EchoRequest,
                                 ICMPv6PacketTooBig, ICMPv6TimeExceeded, IPv6, IPv6ExtHdrFragment,
                                 fragment6)
-from scapy.layers.l2 import ARP
+from scapy.layers.l2 import ARP, Ether
 
 from routing_support import REPLY_ETHERNET, make_error, make_ip, make_routed_spec
 
@@ -179,3 +179,20 @@ def test_100000_routes_survive_a_move_and_a_failover(create_slice):
             tenant.site1.send_packets(make_ip("10.1.0.1", destination) / DATAGRAM)
             tenant.attachments[f"site{2 + index % 2}"].expect_packets(
                 make_ip("10.1.0.1", destination, 63) / DATAGRAM)
+
+
+def test_a_host_of_a_routed_attachment_pings_the_port_in_its_subnet(create_slice):
+    """FN-1644."""
+    spec = make_routed_spec(2)
+    spec["attachments"][0]["addresses"] = ["10.1.0.253/16"]
+    host = create_slice(**spec).site1
+    host_mac = "02:00:00:00:01:01"
+    host.send_packets(Ether(src=host_mac, dst="ff:ff:ff:ff:ff:ff")
+                      / ARP(hwsrc=host_mac, psrc=get_host(4, 1), pdst=get_router(4, 1)))
+    while ARP not in (answer := host.receive_packet()) or answer[ARP].op != 2:
+        pass
+    host.send_packets(Ether(src=host_mac, dst=answer[ARP].hwsrc)
+                      / make_ip(get_host(4, 1), get_router(4, 1)) / ICMP())
+    while ICMP not in (reply := host.receive_packet()):
+        pass
+    assert (reply[IP].src, reply[ICMP].type) == (get_router(4, 1), 0)

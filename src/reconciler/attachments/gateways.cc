@@ -20,6 +20,7 @@
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/timeouts.h"
 #include "spec/attachment_spec.h"
+#include "spec/router_proxy.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -337,7 +338,7 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
     record = is_adopted ? adopt_attachment(step, slice.record, id) : *stored;
   }
   const proto::AttachmentUpdate& previous = record.update();
-  proto::AttachmentSpec spec = slice_spec.attachments(index);
+  proto::AttachmentSpec spec = add_router_proxy_prefixes(slice_spec, slice_spec.attachments(index));
   const std::vector<std::string> names = list_allowed_gateways(step.store, spec);
   if (!record.unconfirmed_gateways().empty()) {
     guard_claims(step, spec);
