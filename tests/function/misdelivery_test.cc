@@ -157,6 +157,34 @@ TEST_F(DirectFlowTest, ConflictsBeyondTheLimitOfHoldsAreProtectedToo) {
   EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
 }
 
+// FN-1611
+TEST_F(DirectFlowTest, OneWayDatagramsPassBeforeAndAfterAnUpgradeWhileReplacedPortsStayHeld) {
+  vswitch.store.set_feature_level(kMinFeatureLevel);
+  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
+  const std::vector<ByteVector> conflicting_requests = send_conflicting_requests(1);
+  int first_client = 100;
+  for (const FeatureLevel level : {kMinFeatureLevel, kMinFeatureLevel, kMaxFeatureLevel}) {
+    vswitch.advance_clock(4s);
+    std::vector<ByteVector> unsent_requests;
+    for (FrameSpec request = direct_request; unsent_requests.size() < 100;) {
+      request.source = format_subscriber(first_client++);
+      unsent_requests.push_back(build_frame(request));
+    }
+    vswitch.store.set_feature_level(level);
+    vswitch.pipeline.recreate_functions(vswitch.drops);
+    EXPECT_EQ(count_delivered_replies(vswitch, unsent_requests), 100);
+    EXPECT_EQ(count_delivered_replies(vswitch, conflicting_requests), 0);
+  }
+}
+
+// FN-1611: the backend's datagram might be the reply to a lost flow with a replaced port.
+TEST_F(DirectFlowTest, KnownBugOneWayDatagramsAreDroppedAfterALossOfState) {
+  vswitch.store.set_state_loss(Time{}, 1);
+  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
+  const size_t datagram_count = count_delivered_replies(vswitch, {build_frame(direct_request)});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(datagram_count, 1) << "FN-1611", "FN-1611");
+}
+
 TEST_F(DirectFlowTest, ARaisedTimeoutExtendsAHold) {
   ASSERT_EQ(vswitch.configure("version: 1 " + make_balancer("192.0.2.2")), absl::OkStatus());
   const std::vector<ByteVector> requests = send_conflicting_requests(1);
