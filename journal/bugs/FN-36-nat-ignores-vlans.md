@@ -1,4 +1,4 @@
-# FN-36: the NAT ignores VLANs (fixed with `separate_vlans`; the default remains)
+# FN-36: the NAT ignores VLANs
 
 **Found by** a model's review of the manual, which stated it as a limit.
 
@@ -20,7 +20,7 @@ allows the first and excludes the second, so only a new setting could separate t
 **Third attempt, which stays.** With `separate_vlans`, the VLAN ID is in the inside endpoint of a mapping, in the subscriber's key and in the remote endpoint of both session keys. The three protocols
 need only two bits, which leaves room for it. The setting needs feature level 4, so no earlier release reads such keys. A reply must have its request's VLAN, or it is dropped.
 
-**Why the default is unchanged.** The NAT keeps every tag, so a reply reaches the other host only if the outside network returns it on that host's VLAN. The frames are then: a datagram on VLAN 10,
+**Why release 0.3.1 kept the default.** The NAT keeps every tag, so a reply reaches the other host only if the outside network returns it on that host's VLAN. The frames are then: a datagram on VLAN 10,
 one from the same endpoint on VLAN 20, and a reply on VLAN 20. FN-46 requires that exactly these frames pass with one mapping. Two defaults were rejected on paper:
 
 | Default | Why not |
@@ -34,4 +34,14 @@ No default satisfies both, since the two networks send identical frames.
 
 **Cost.** One predictable branch for each packet, not measured.
 
-**Test.** `SeparateVlansTest.*`, which cannot configure its NAT without the fix. `NatVlanTest.KnownBugEqualEndpointsOfTwoVlansShareAMappingByDefault` remains an expected failure.
+**Test.** `SeparateVlansTest.*`, which cannot configure its NAT without the fix.
+
+## The default
+
+Since no default suits both networks, new NATs get the one whose failure is a counted drop, not a leak. The field now has presence, and the controller writes `true` into the specification of a new NAT.
+A stored NAT without the key keeps that form through updates, its rename and its vswitch's rename, and so does one whose file says `false`, which release 0.3.1 stored as no key.
+
+Defaulting in the function would have changed running NATs during a rolling upgrade. `apply_defaults` does not see the stored slice. The default starts at feature level 5, because a controller of 0.3.1 would
+remove it when it applied the same file.
+
+**Test.** `FunctionDefaultsTest.ANewNatSeparatesVlansUnlessItsFileDeclines` replaces the expected failure. `UpgradedDefaultsTest` covers stored NATs.

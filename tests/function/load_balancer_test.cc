@@ -323,6 +323,25 @@ TEST_F(LoadBalancerTest, AffinityAvoidsAnUnhealthyBackendThatHasPassedOneCheck) 
   EXPECT_THAT(send_flows(2000, 1), ElementsAre(3 - host));
 }
 
+// FN-1615
+TEST_F(LoadBalancerTest, ServicesWithASharedAffinitySelectOneBackendAddress) {
+  const std::string settings = fmt::format("{} affinity_timeout_s: 600", kTwoBackends);
+  configure(make_service(settings + " shared_affinity: true", 500) +
+            make_service(settings + " shared_affinity: true", 4500) + make_service(settings, 80));
+  std::map<uint16_t, std::vector<int>> hosts;
+  for (int client = 1; client <= 100; ++client) {
+    for (const uint16_t port : {500, 4500, 80}) {
+      FrameSpec request = make_request(port);
+      request.source = fmt::format("198.51.100.{}", client);
+      request.destination_port = port;
+      hosts[port].push_back(
+          process_frame(vswitch_, kOutside, build_frame(request)).at(0).second[33]);
+    }
+  }
+  EXPECT_EQ(hosts[500], hosts[4500]);
+  EXPECT_NE(hosts[500], hosts[80]);
+}
+
 TEST_F(LoadBalancerTest, ErrorsNameTheField) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"services {protocol: 'sctp'}", "services[0].protocol: protocol is \"sctp\""},
@@ -333,6 +352,7 @@ TEST_F(LoadBalancerTest, ErrorsNameTheField) {
       {make_service(fmt::format("{0}{0}", kTwoBackends)),
        "backends[2].address: backend 10.0.0.1:80"},
       {make_service("health_check {interval_s: 0.001}"), "health_check.interval_s"},
+      {make_service("shared_affinity: true"), "services[0].shared_affinity"},
       {"timeouts {udp_s: -1}", "load_balancer.timeouts.udp_s"}};
   for (const auto& [text, expected] : cases) {
     const FunctionError error =

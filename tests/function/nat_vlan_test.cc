@@ -1,11 +1,10 @@
-#include <gtest/gtest-spi.h>
-
 #include "function/forwarding_fixture.h"
 #include "function/nat/nat_log.h"
 
 namespace zinnia::nat_vlan_test {
 namespace {
 
+// The controller gives only the NATs of earlier releases such a configuration.
 class NatVlanTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -37,13 +36,6 @@ TEST_F(NatVlanTest, AHostKeepsItsMappingWhenItsVlanChanges) {
   const uint16_t port = send_syn(10);
   EXPECT_EQ(send_syn(20), port);
   EXPECT_EQ(vswitch.read_flows().size(), 1);
-}
-
-// Without `separate_vlans`, these frames equal those of a host whose VLAN changes.
-TEST_F(NatVlanTest, KnownBugEqualEndpointsOfTwoVlansShareAMappingByDefault) {
-  const uint16_t first_port = send_syn(5);
-  const uint16_t second_port = send_syn(6);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(first_port, second_port) << "shared port", "shared port");
 }
 
 class SeparateVlansTest : public testing::TestWithParam<FrameSpec> {

@@ -37,7 +37,7 @@ auto BalancedFlows<kAddressSize>::open_flow(PacketBatch& batch, Packet& packet, 
     batch.drop_packet(packet, reason);
     return std::nullopt;
   }
-  context_.affinity.record_backend(service.settings, key.source, backend->id,
+  context_.affinity.record_backend(service.settings, key.source, *backend, context_.pool,
                                    key.get_side() == context_.backend_side, batch.get_clock());
   context_.pool.count_packet(context_.pool.find_record(backend->id, context_.now),
                              packet.view.get_frame().size());

@@ -38,6 +38,29 @@ const BackendSettings* ClientAffinity::find_backend(const BackendPool::Service& 
 }
 
 void ClientAffinity::record_backend(const ServiceSettings& service, Bytes client,
+                                    const BackendSettings& backend, const BackendPool& pool,
+                                    bool is_hairpin, Time clock) {
+  write_affinity(service, client, backend.id, is_hairpin, clock);
+  if (!service.shares_affinity) {
+    return;
+  }
+  for (const BackendPool::Service& other : pool.get_services()) {
+    const ServiceSettings& sibling = other.settings;
+    if (sibling.id == service.id || !sibling.shares_affinity ||
+        !sibling.address.has_address(service.address.get_address())) {
+      continue;
+    }
+    const auto match =
+        std::ranges::find_if(sibling.backends, [&](const BackendSettings& candidate) {
+          return candidate.address.has_address(backend.address.get_address());
+        });
+    if (match != sibling.backends.end()) {
+      write_affinity(sibling, client, match->id, is_hairpin, clock);
+    }
+  }
+}
+
+void ClientAffinity::write_affinity(const ServiceSettings& service, Bytes client,
                                     uint64_t backend_id, bool is_hairpin, Time clock) {
   if (service.affinity_timeout == Duration::zero()) {
     return;

@@ -18,9 +18,10 @@ class ClientAffinity {
   // Returns null if `client` has no affinity, or if its backend drains or is down.
   const BackendSettings* find_backend(const BackendPool::Service& service, Bytes client,
                                       BackendPool& pool, Tick now);
-  // Call this for each new flow.
-  void record_backend(const ServiceSettings& service, Bytes client, uint64_t backend_id,
-                      bool is_hairpin, Time clock);
+  // Call this for each new flow. It also applies to the services that share the affinity of
+  // `service` and have the address of `backend`.
+  void record_backend(const ServiceSettings& service, Bytes client, const BackendSettings& backend,
+                      const BackendPool& pool, bool is_hairpin, Time clock);
 
   static uint64_t get_service_id(const uint8_t* entry) { return load<Key>(entry).service_id; }
   static EntryScope get_entry_scope(const uint8_t* entry, const BackendPool& pool,
@@ -39,6 +40,8 @@ class ClientAffinity {
   };
 
   static Key make_key(const ServiceSettings& service, Bytes client);
+  void write_affinity(const ServiceSettings& service, Bytes client, uint64_t backend_id,
+                      bool is_hairpin, Time clock);
 
   Table<Key, Value> backend_ids_;
   uint64_t max_client_count_ = 0;

@@ -51,6 +51,10 @@ class ServiceParser {
     service.drain_timeout =
         spec.has_drain_timeout_s() ? convert_timeout(spec.drain_timeout_s()) : 300s;
     service.affinity_timeout = convert_timeout(spec.affinity_timeout_s());
+    service.shares_affinity = spec.shared_affinity();
+    if (service.shares_affinity && service.affinity_timeout == Duration::zero()) {
+      add_error("shared_affinity", "shared_affinity needs an affinity_timeout_s above 0");
+    }
     service.rejects_when_all_down = spec.when_all_down() == proto::Service::ALL_DOWN_POLICY_REJECT;
     if (spec.has_health_check()) {
       parse_health_check(spec.health_check(), service);

@@ -78,6 +78,8 @@ struct ServiceSettings {
   Duration drain_timeout{};
   // Zero disables client affinity.
   Duration affinity_timeout{};
+  // With the other services of `address` that have it.
+  bool shares_affinity = false;
 };
 
 inline Duration get_udp_timeout(const proto::LoadBalancerSpec& spec) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "function/settings_memory.h"
+#include "zinnia/store.pb.h"
 
 namespace zinnia::reconciler {
 
@@ -17,5 +18,11 @@ std::map<int, const proto::FunctionSpec*> match_functions(const FunctionSpecs& f
 const proto::FunctionSpec* find_updated_function(const proto::VSwitchConfig& config,
                                                  const proto::FunctionSpec& former,
                                                  const proto::SliceSpec& spec);
+
+// Sets an omitted `separate_vlans` of each NAT of `spec` to true if `uses_default`, or if it is
+// true in `previous`. A NAT that `previous` has without the key stays without it, unless `spec` has
+// true.
+void resolve_vlan_separation(proto::SliceSpec& spec, const proto::SliceRecord& previous,
+                             bool uses_default);
 
 }  // namespace zinnia::reconciler

@@ -168,6 +168,15 @@ proto::SliceSpec keep_address_text(proto::SliceSpec spec, const proto::SliceSpec
   return spec;
 }
 
+bool has_shared_affinity(const proto::SliceSpec& spec) {
+  return std::ranges::any_of(spec.vswitches(), [](const proto::VSwitchSpec& vswitch) {
+    return std::ranges::any_of(vswitch.functions(), [](const proto::FunctionSpec& function) {
+      return std::ranges::any_of(function.load_balancer().services(),
+                                 &proto::Service::shared_affinity);
+    });
+  });
+}
+
 // Creates, adopts or updates the records of the vswitch at `index` in `slice`.
 absl::Status write_shards(Step& step, ReplicaSelector& selector, const RunningSlice& running,
                           const proto::SliceRecord& slice, int index) {
@@ -207,7 +216,7 @@ absl::StatusOr<const proto::SliceRecord*> get_slice_record(const StoreCache& sto
 absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::SliceSpec& request,
                                                        const ReconcilerOptions& options) {
   const proto::SliceRecord* existing = step.store.find_slice(request.name());
-  const proto::SliceSpec spec =
+  proto::SliceSpec spec =
       existing != nullptr ? keep_address_text(request, existing->spec()) : request;
   const absl::StatusOr<RunningSlice> running = find_running_slice(step, spec.name());
   if (!running.ok()) {
@@ -217,6 +226,9 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
     return status;
   }
   const proto::SliceRecord& previous = running->record;
+  // A controller of release 0.3.1 would remove the default when it applies the same file.
+  resolve_vlan_separation(spec, previous,
+                          step.state.check_feature_level(5, "`separate_vlans` by default").ok());
   if (running->placements.empty() && MessageDifferencer::Equals(previous.spec(), spec) &&
       !is_slice_outdated(step.state, *existing) && !needs_address_grant(step.state, *existing)) {
     if (absl::Status status = check_gateways_recorded(step.store, *existing); !status.ok()) {
@@ -231,6 +243,10 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
     if (!status.ok()) {
       return status;
     }
+  }
+  if (absl::Status status = step.state.check_feature_level(5, "`shared_affinity`");
+      !status.ok() && has_shared_affinity(spec)) {
+    return status;
   }
   if (absl::Status status = check_nat_updates(step, spec, previous); !status.ok()) {
     return status;
