@@ -85,9 +85,13 @@ bool StreamReceiver::peek_records(size_t max_count, RecordBatch& batch,
   }
   const MutableBytes page = queue_.get_contiguous(position_, received_);
   size_t size = 0;
+  size_t prefetched_size = std::max(prefetched_end_, position_) - position_;
   while (batch.bodies.size() < max_count && size + kRecordHeaderSize <= page.size()) {
     // Each length locates the next, so without this every cache miss would be waited for in turn.
-    __builtin_prefetch(page.data() + std::min(size + kPrefetchDistance, page.size()));
+    for (const size_t limit = std::min(size + kPrefetchDistance, page.size());
+         prefetched_size < limit; prefetched_size += kCacheLineSize) {
+      __builtin_prefetch(page.data() + prefetched_size);
+    }
     const size_t body_size = load_be32(page.data() + size);
     if (size + kRecordHeaderSize + body_size > page.size() || body_size < min_body_size) {
       break;
@@ -95,6 +99,7 @@ bool StreamReceiver::peek_records(size_t max_count, RecordBatch& batch,
     batch.bodies.emplace_back(page.data() + size + kRecordHeaderSize, body_size);
     size += kRecordHeaderSize + body_size;
   }
+  prefetched_end_ = position_ + std::min(prefetched_size, page.size());
   batch.bytes = page.first(size);
   if (size == 0) {
     const uint64_t record_size = queue_.read_record_size(position_);

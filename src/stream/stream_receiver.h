@@ -149,6 +149,8 @@ class StreamReceiver {
   // The start of the first unread record.
   uint64_t position_;
   uint64_t received_;
+  // peek_records() has started to load the bytes below this offset.
+  mutable uint64_t prefetched_end_ = 0;
   // Bytes above received_: ascending, and separated by gaps.
   std::vector<Range> ranges_;
   uint64_t change_count_ = 0;
