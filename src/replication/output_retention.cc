@@ -286,6 +286,8 @@ void OutputRetention::release_pins() {
 }
 
 bool OutputRetention::unsettle_excessive_pins(Time now) {
+  // Behind a backlog every pin is old, and each message would repeat the check.
+  next_excess_check_ = now + kLazyAckDelay;
   const bool was_settled = is_settled();
   pinned_inputs_.visit_indexes([&](uint32_t index) {
     if (const Pin& pin = inputs_[index].front();

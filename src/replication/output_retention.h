@@ -77,8 +77,10 @@ class OutputRetention {
   // The same, and notes when all outputs are settled. Call it after each event while they are not,
   // or while holes are deferred.
   void update_settlement();
-  // If false, unsettle_excessive_pins() has nothing to do.
-  bool has_old_pins(Time now) const { return oldest_pin_time_ <= now - kFreeingTimeout; }
+  // Whether to call unsettle_excessive_pins().
+  bool has_old_pins(Time now) const {
+    return oldest_pin_time_ <= now - kFreeingTimeout && now >= next_excess_check_;
+  }
   // Returns true if it has unsettled the outputs of a pin that holds too much for too long.
   bool unsettle_excessive_pins(Time now);
   // For Scheduler::check_work().
@@ -164,6 +166,7 @@ class OutputRetention {
   std::unique_ptr<EditScan> scan_;
   // By link.
   std::vector<Output> outputs_;
+  Time next_excess_check_ = Time::min();
   // By link, while `deferred_` exists.
   std::vector<uint64_t> deferred_input_offsets_;
   // The bytes of literals since the outputs were settled, and their limit in this round.

@@ -12,14 +12,17 @@ bool can_return_packets(const proto::FunctionSpec& function) {
 
 }  // namespace
 
-uint32_t WatermarkTracker::get_max_cycle_hop_count(uint32_t port) const {
-  if (port == links_.get_port_count()) {
-    return 0;
+void WatermarkTracker::read_config() {
+  const proto::VSwitchConfig& config = log_.get_state().get_config();
+  ports_.assign(config.ports_size() + 1, {});
+  for (int index = 0; index < config.ports_size(); ++index) {
+    if (const proto::Port& port = config.ports(index); port.closes_cycle()) {
+      ports_[index].max_cycle_hop_count =
+          std::clamp(port.cycle_port_count(), 2U, Watermarks::kMaxPassageCount);
+    }
   }
-  const proto::Port& config = log_.get_state().get_config().ports(static_cast<int>(port));
-  return config.closes_cycle()
-             ? std::clamp(config.cycle_port_count(), 2U, Watermarks::kMaxPassageCount)
-             : 0;
+  can_return_packets_ = std::ranges::any_of(config.functions(), can_return_packets);
+  config_version_ = config.version();
 }
 
 Time WatermarkTracker::compute_input_watermark(const LinkGroup& group, size_t cycle_hop_count,
@@ -58,32 +61,31 @@ WatermarkTracker::Minima WatermarkTracker::compute_minima(size_t cycle_hop_count
 }
 
 bool WatermarkTracker::is_returning(uint32_t input_port, uint32_t port) const {
-  const ReplicaState& state = log_.get_state();
   if (input_port == links_.get_port_count()) {
     return links_.get_siblings().get_size() != 0;
   }
   // A gateway has no entries that wait for a watermark.
   const LinkGroup& group = links_.get_group(input_port);
-  return input_port == port && group.get_size() != 0 && !links_[group.begin]->is_peer_gateway() &&
-         std::ranges::any_of(state.get_config().functions(), can_return_packets);
+  return can_return_packets_ && input_port == port && group.get_size() != 0 &&
+         !links_[group.begin]->is_peer_gateway();
 }
 
 Time WatermarkTracker::get_returning_watermark(uint32_t port, size_t cycle_hop_count) const {
-  return cycle_hop_count == 0 || port >= returning_.size()
+  return cycle_hop_count == 0
              ? kNever
-             : returning_[port][std::min(cycle_hop_count, kReturnPassageCount) - 1];
+             : ports_[port]
+                   .returning_watermarks[std::min(cycle_hop_count, kReturnPassageCount) - 1];
 }
 
 void WatermarkTracker::read_returning_watermarks(Time now) {
   const uint32_t sibling_port = links_.get_port_count();
-  returning_.resize(sibling_port + 1);
   for (size_t count = 0; count < kReturnPassageCount; ++count) {
     const Time sibling_watermark = is_returning(sibling_port, sibling_port)
                                        ? compute_input_watermark(links_.get_siblings(), count, now)
                                        : kNever;
-    returning_[sibling_port][count] = sibling_watermark;
+    ports_[sibling_port].returning_watermarks[count] = sibling_watermark;
     for (uint32_t port = 0; port < sibling_port; ++port) {
-      returning_[port][count] =
+      ports_[port].returning_watermarks[count] =
           is_returning(port, port)
               ? std::min(sibling_watermark,
                          compute_input_watermark(links_.get_group(port), count, now))
@@ -94,6 +96,9 @@ void WatermarkTracker::read_returning_watermarks(Time now) {
 
 void WatermarkTracker::read_watermarks(Time now) {
   next_update_ = now + kUpdateInterval;
+  if (config_version_ != log_.get_state().get_config().version()) {
+    read_config();
+  }
   complete_ = compute_minima(SIZE_MAX, now);
   watermark_ = std::max(
       watermark_,
@@ -105,9 +110,8 @@ void WatermarkTracker::read_watermarks(Time now) {
       partial_.push_back(compute_minima(partial_.size(), now));
     }
   }
-  output_watermarks_.resize(links_.get_port_count() + 1);
-  for (uint32_t port = 0; port < output_watermarks_.size(); ++port) {
-    output_watermarks_[port] = compute_output_watermark(port);
+  for (uint32_t port = 0; port <= links_.get_port_count(); ++port) {
+    ports_[port].output_watermark = compute_output_watermark(port);
   }
 }
 

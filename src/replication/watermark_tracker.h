@@ -30,9 +30,9 @@ class WatermarkTracker {
 
   Time get_watermark() const { return watermark_; }
   // The lowest of the inputs whose packets may leave by `port`.
-  Time get_output_watermark(uint32_t port) const { return output_watermarks_[port]; }
+  Time get_output_watermark(uint32_t port) const { return ports_[port].output_watermark; }
 
-  void list_hot_members(WorkingSet& set) const { set.add_members(*this, output_watermarks_); }
+  void list_hot_members(WorkingSet& set) const { set.add_members(*this, ports_); }
 
  private:
   // The complete watermark of an output covers the packets that return with fewer passages.
@@ -52,9 +52,16 @@ class WatermarkTracker {
     Time lowest_outside_rings{};
   };
 
-  // The passages that the complete watermark of the output covers, or zero if `port` closes no
-  // cycle. A packet with more has left by one port twice, and so is in a routing loop.
-  uint32_t get_max_cycle_hop_count(uint32_t port) const;
+  struct Port {
+    Time output_watermark = Time::min();
+    // By the passages before the return. They are kNever without returning inputs.
+    std::array<Time, kReturnPassageCount> returning_watermarks{kNever, kNever};
+    // The passages that the complete watermark of the output covers, or zero if the port closes no
+    // cycle. A packet with more has left by one port twice, and so is in a routing loop.
+    uint32_t max_cycle_hop_count = 0;
+  };
+
+  uint32_t get_max_cycle_hop_count(uint32_t port) const { return ports_[port].max_cycle_hop_count; }
   const Minima& get_minima(size_t cycle_hop_count) const {
     return cycle_hop_count < partial_.size() ? partial_[cycle_hop_count] : complete_;
   }
@@ -67,6 +74,7 @@ class WatermarkTracker {
   Watermarks get_output_watermarks(uint32_t port) const;
   Time compute_input_watermark(const LinkGroup& group, size_t cycle_hop_count, Time now) const;
   Minima compute_minima(size_t cycle_hop_count, Time now) const;
+  void read_config();
   void read_watermarks(Time now);
   void answer_queries(Time now);
 
@@ -76,13 +84,15 @@ class WatermarkTracker {
   Time next_query_ = Time::min();
   // Unlike `complete_.lowest`, it does not decrease when a link is added.
   Time watermark_ = Time::min();
-  // By port, with the sibling port.
-  absl::InlinedVector<Time, 3> output_watermarks_;
+  // The last is the sibling port.
+  absl::InlinedVector<Port, 3> ports_;
+  // Whether a function can send a packet back by its input port.
+  bool can_return_packets_ = false;
+  // Of the configuration that the last two members are from.
+  std::optional<uint64_t> config_version_;
   // See Watermarks.
   Minima complete_;
   std::vector<Minima> partial_;
-  // By output port, and by the passages before the return. It is kNever without returning inputs.
-  std::vector<std::array<Time, kReturnPassageCount>> returning_;
 };
 
 }  // namespace zinnia
