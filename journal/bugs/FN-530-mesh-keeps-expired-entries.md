@@ -10,3 +10,9 @@ The watermark's lag then grew faster than the wait, until the interval reached i
 **Cost.** Behind a silent neighbor, the checks slow to one a second after 256 s instead of 16 s. Each link still gets at most ten queries a second.
 
 **Test.** `ExpiryBoundTest.AnEntryExpiresSoonIfTheWatermarkLagsByOneCheckForEachPassageOfAMesh` fails without the fix.
+
+## It is not fixed
+
+With 20 routers on a heavily loaded machine, the entries stayed for 9, 7 and 30 s, and beyond 41 s in a fourth run. They match no packet, and `zinnia flows` omits them.
+From the source: the complete watermark needs up to 64 passages in sequence, each link sends at most one query per interval, and a repeated query ends the reports of partial watermarks. The interval of the checks is therefore not the only delay.
+A mesh that has no packet in flight could prove that in one round, with each link's counts of sent and read bytes. That was not built.
