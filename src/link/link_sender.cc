@@ -6,6 +6,9 @@ namespace {
 // How much is sent above a hole until the receiver has said whether it lacks that hole.
 constexpr uint64_t kMaxBytesAboveHole = uint64_t{16} << 10;
 
+// Half of the initial window of a path.
+constexpr uint64_t kMaxResentBytes = uint64_t{1} << 20;
+
 // From this many unanswered probes on, each one also asks the receiver's other replicas.
 constexpr uint32_t kMinQueryProbeCount = 2;
 
@@ -166,7 +169,7 @@ void LinkSender::assume_in_flight(uint64_t offset) {
 
 void LinkSender::inherit_bottleneck(const Bottleneck& bottleneck) {
   inherited_bottleneck_ =
-      bottleneck.window == 0 ? nullptr : std::make_unique<Bottleneck>(bottleneck);
+      bottleneck.is_empty() ? nullptr : std::make_unique<Bottleneck>(bottleneck);
   has_destination_ = false;
 }
 
@@ -207,9 +210,11 @@ void LinkSender::follow_location() {
     if (peer_.view.epoch != 0) {
       slice_.moves.report_move();
       // What the former receiver held without committing it may be gone. After a handoff it is
-      // relayed. Sending it again is faster, unless the path is the bottleneck.
-      inherit_bottleneck(find_bottleneck());
-      const bool is_congested = inherited_bottleneck_ != nullptr || has_backlog();
+      // relayed. Sending it again is faster, unless later packets would wait for that.
+      const Bottleneck bottleneck = find_bottleneck();
+      inherit_bottleneck(bottleneck);
+      const bool is_congested = bottleneck.window != 0 || has_backlog() ||
+                                stream_.get_next_offset() > peer_received_ + kMaxResentBytes;
       const uint64_t relayed_end = is_congested ? find_transmitted_end() : foreign_end_;
       foreign_end_ = peer.view.term == 1 ? relayed_end : 0;
       foreign_deadline_ = kNever;
@@ -265,6 +270,11 @@ void LinkSender::handle_ack(const LinkAckHeader& header, Ack ack, Time now) {
   if (header.link.from_view == peer_.view && header.link.to_view == end_.view) {
     if (foreign_end_ != 0 && (ack.header.received > peer_received_ || !has_peer_answered_)) {
       foreign_deadline_ = now + 2 * (slice_.estimate_rtt(peer_.address) + kMinRetryInterval);
+    }
+    // A failover leaves no record of the former path, but what it has delivered shows its rate.
+    if (!has_peer_answered_ && peer_received_ < std::min(ack.header.received, inherited_end_)) {
+      slice_.local.outbox.get_tunnel(peer_.address)
+          .path.inherit_flight(std::min(ack.header.received, inherited_end_) - peer_received_);
     }
     peer_received_ = std::max(peer_received_, ack.header.received);
     // Behind a backlog, the packets would have waited without the gap too.

@@ -24,7 +24,7 @@ void Path::save_state(proto::SavedPath& saved) const {
   saved.set_incarnation_hash(next_ack_.incarnation_hash);
   saved.set_highest_number(next_ack_.highest_number);
   saved.set_missing_count(next_ack_.missing_count);
-  if (const Bottleneck bottleneck = find_bottleneck(true); bottleneck.window != 0) {
+  if (const Bottleneck bottleneck = find_bottleneck(true); !bottleneck.is_empty()) {
     saved.set_bottleneck(&bottleneck, sizeof(bottleneck));
   }
 }
@@ -36,9 +36,11 @@ void Path::restore_state(const proto::SavedPath& saved) {
     incarnation_ = load<Incarnation>(view_string(saved.peer_incarnation()).data());
   }
   next_ack_ = {saved.incarnation_hash(), saved.highest_number(), saved.missing_count()};
-  if (saved.bottleneck().size() == sizeof(Bottleneck)) {
-    interactive_control_.inherit_state(load<Bottleneck>(view_string(saved.bottleneck()).data()),
-                                       last_ack_time_);
+  if (const Bottleneck bottleneck = Bottleneck::parse_bytes(view_string(saved.bottleneck()));
+      bottleneck.window != 0) {
+    interactive_control_.inherit_state(bottleneck, last_ack_time_);
+  } else {
+    expect_rate(1000.0 * bottleneck.carried_bytes_per_ms);
   }
 }
 

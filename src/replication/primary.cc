@@ -134,8 +134,7 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
     sender.set_hole_state(HoleState::kOpen);
     if (handoff != nullptr && std::cmp_less(index, handoff->bottlenecks_size())) {
       sender.inherit_bottleneck(
-          ByteReader(view_string(handoff->bottlenecks(static_cast<int>(index))))
-              .read_object<Bottleneck>());
+          Bottleneck::parse_bytes(view_string(handoff->bottlenecks(static_cast<int>(index)))));
     }
     if (handoff != nullptr && std::cmp_less(index, handoff->reserve_extension_uses_size())) {
       sender.get_reserve().inherit_extension_use(

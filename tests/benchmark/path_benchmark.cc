@@ -42,6 +42,7 @@ std::vector<std::pair<std::string, PathConditions>> list_cases() {
       {"noise/receiver_stalls_short_runs",
        {.loss_ratio = 0.003, .max_receiver_stall = 50ms, .mean_run_duration = 4ms}},
       {"noise/drift_20ms", {.loss_ratio = 0.003, .max_drift = 20ms}},
+      {"noise/drift_20ms_loss_3%", {.loss_ratio = 0.03, .max_drift = 20ms}},
       {"noise/drift_50ms", {.loss_ratio = 0.003, .max_drift = 50ms}},
       {"noise/drift_50ms_rare", {.loss_ratio = 0.003, .max_drift = 50ms, .drift_interval = 1s}},
       {"noise/drift_30ms_smooth",

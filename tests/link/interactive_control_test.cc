@@ -71,8 +71,11 @@ TEST_F(InteractiveControlTest, QueueReducesTheWindowAndAStalledReceiverDoesNot) 
   const uint64_t window = control.get_window();
   deliver_windows(5, 50ms, 1);
   EXPECT_GE(control.get_window(), window);
-  deliver_windows(20, 50ms, 50);
-  EXPECT_LT(control.get_window(), window);
+  // The link carries half of `window` in 20 ms, and the rest waits in its queue.
+  for (int index = 0; index < 20; ++index) {
+    deliver_windows(1, std::max<Duration>(20ms, 40'000'000ns * control.get_window() / window), 50);
+  }
+  EXPECT_LT(control.get_window(), window * 3 / 4);
 }
 
 TEST_F(InteractiveControlTest, RecoversFromADelayThatItDoesNotCause) {

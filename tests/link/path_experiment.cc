@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <random>
+#include <ranges>
 #include <vector>
 
 #include "link/test_stream.h"
@@ -54,6 +55,9 @@ class PathExperiment {
     for (Source& source : sources_) {
       set_rate(source, &source == &sources_.front() ? conditions_.bits_per_s
                                                     : conditions_.neighbor_bits_per_s);
+    }
+    for (Source& neighbor : sources_ | std::views::drop(1)) {
+      neighbor.next_record_time += scale_duration(1s, draw_uniform(0, 1));
     }
     start_noise();
     run_for(conditions_.settling_duration);

@@ -18,7 +18,7 @@ struct PathConditions {
   // The measured stream. It sends `initial_share` of its rate during the warm-up.
   double bits_per_s = 300e6;
   double initial_share = 1;
-  // Streams on paths of their own, which start after the warm-up.
+  // Streams on paths of their own, which start within a second after the warm-up.
   int neighbor_count = 0;
   double neighbor_bits_per_s = 0;
 

@@ -15,6 +15,8 @@ class ReplayWindow {
   // Returns false if `nonce` was accepted before or is older than every remembered range.
   bool accept_nonce(uint64_t nonce) {
     if (nonce < floor_ || nonce == UINT64_MAX) {
+      // The path may reorder more datagrams than the ranges cover.
+      min_range_count_ = std::min(min_range_count_ * 9 / 8, kMaxRangeCount / 2);
       return false;
     }
     const auto next = ranges_.empty() || nonce >= ranges_.back().end
@@ -28,15 +30,15 @@ class ReplayWindow {
       return true;
     }
     ranges_.insert(next, {nonce, nonce + 1});
-    if (ranges_.size() == 2 * kMinRangeCount) {
-      floor_ = ranges_[kMinRangeCount - 1].end;
-      ranges_.erase(ranges_.begin(), ranges_.begin() + kMinRangeCount);
+    if (ranges_.size() == 2 * size_t{min_range_count_}) {
+      floor_ = ranges_[min_range_count_ - 1].end;
+      ranges_.erase(ranges_.begin(), ranges_.begin() + min_range_count_);
     }
     return true;
   }
 
  private:
-  static constexpr size_t kMinRangeCount = 128;
+  static constexpr uint32_t kMaxRangeCount = 4096;
 
   struct Range {
     uint64_t begin;
@@ -45,6 +47,8 @@ class ReplayWindow {
 
   std::vector<Range> ranges_;
   uint64_t floor_;
+  // The latest ranges that are always remembered.
+  uint32_t min_range_count_ = 128;
 };
 
 }  // namespace zinnia

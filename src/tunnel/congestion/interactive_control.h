@@ -1,14 +1,20 @@
 #pragma once
 
+#include "base/bytes.h"
 #include "tunnel/congestion/congestion_control.h"
+#include "tunnel/congestion/delay_noise_estimator.h"
 #include "tunnel/congestion/random_loss_estimator.h"
 
 namespace zinnia {
 
-// What a congested path has learned of its bottleneck, for the path that takes over one of its
-// streams. A handoff record holds these bytes.
+// What a path has learned of its capacity, for the path that takes over one of its streams. A
+// handoff record holds these bytes.
 struct Bottleneck {
-  // Zero if no bottleneck is known.
+  // The fields that `bytes` lacks are zero.
+  static Bottleneck parse_bytes(Bytes bytes);
+  bool is_empty() const { return window == 0 && carried_bytes_per_ms == 0; }
+
+  // This and the next six fields are zero unless the path is congested.
   uint32_t window = 0;
   uint32_t loss_floor = 0;
   uint32_t loss_ppm = 0;
@@ -16,6 +22,8 @@ struct Bottleneck {
   uint32_t base_rtt_us = 0;
   uint32_t smoothed_rtt_us = 0;
   uint32_t rtt_variation_us = 0;
+  // The recent delivery rate of a path that is not congested.
+  uint32_t carried_bytes_per_ms = 0;
 };
 
 // The congestion control of a path's packets and logs. Their rate is policed at ingress, so the
@@ -26,7 +34,8 @@ struct Bottleneck {
 // one window per RTT. See journal/backlog-after-an-outage.md.
 class InteractiveControl final : public CongestionControl {
  public:
-  using CongestionControl::CongestionControl;
+  // Needless repairs widen the reordering margin of `rtt`.
+  explicit InteractiveControl(RttEstimator& rtt) : CongestionControl(rtt), mutable_rtt_(rtt) {}
 
   void handle_delivery(const Delivery& delivery, Time now) override;
   void handle_loss(uint64_t byte_count, Time sent_at, Time now) override;
@@ -34,7 +43,10 @@ class InteractiveControl final : public CongestionControl {
   void handle_transmission(uint64_t byte_count, Time now) override;
   // Takes each acknowledgement's counts of all the path's datagrams. See LossMeter.
   void add_datagrams(int64_t total_count, int64_t lost_count, Time now);
-  void set_host_stall(Duration stall) { random_loss_.set_host_stall(stall); }
+  // The longest recent stalls of this switch's thread and of the peer's. See StallMeter.
+  void set_host_stalls(Duration local_stall, Duration peer_stall);
+  // Raises the window for a rate that a proof or a predecessor has shown the route to carry.
+  void expect_rate(double bytes_per_s);
   uint64_t get_validated_window() const { return validated_window_; }
   double get_random_loss_ratio() const { return random_loss_.get_ratio(); }
   bool is_window_reduced() const { return window_ < kWindowAfterOutage; }
@@ -77,26 +89,53 @@ class InteractiveControl final : public CongestionControl {
     // Of all the path's datagrams.
     int64_t total_count = 0;
     int64_t lost_count = 0;
+    // The most that one acknowledgement has reported as lost.
+    int64_t max_burst_count = 0;
+    // Less the datagrams that have arrived late.
+    int64_t net_lost_count = 0;
     bool has_reordering = false;
   };
 
+  void grow_window(double byte_count, Duration rtt);
+  void end_fast_growth();
   void finish_round(Time now);
-  Duration get_base_rtt() const { return std::max(get_rtt().get_minimum(), raised_base_rtt_); }
+  // The share of the round's bytes whose loss may show congestion.
+  double compute_loss_ratio(const Round& round) const;
+  void reduce_for_delay(const Round& round, double target_window);
+  Duration get_base_rtt() const {
+    return std::max(std::min(get_rtt().get_minimum(), max_base_rtt_), raised_base_rtt_);
+  }
   Duration get_target_delay() const;
   // The part of the RTT that stalls of either switch explain. Zero if the target delay absorbs it.
   Duration estimate_stall_delay() const;
+  // The longest RTT without a queue.
+  Duration get_unloaded_rtt() const;
   Duration get_target_rtt() const;
+  bool has_queue() const;
   Duration get_pacing_period() const;
   void reduce_for_loss(const Round& round, double target_window);
   void set_window(double byte_count);
 
+  RttEstimator& mutable_rtt_;
   uint64_t window_ = kInitialWindow;
+  // Waits for the first RTT sample.
+  double expected_bytes_per_s_ = 0;
+  // The window doubles per round trip after this many further rounds without a queue.
+  int slow_round_count_ = 0;
+  // The window at the start of the previous round and of the current one.
+  std::array<uint64_t, 2> round_windows_{kInitialWindow, kInitialWindow};
+  Duration local_stall_{};
+  // The delivery rate of the previous round.
+  double former_bytes_per_s_ = 0;
   // Loss reduces the window only this far. It falls while the loss exceeds kHeavyLossRatio.
   double loss_floor_ = kMinWindowWithoutQueue;
   // The largest window that a measured delivery rate has justified since the last reduction.
   uint64_t validated_window_ = 0;
   // The least RTT since a queue outlasted the reduction to kMinWindow.
   Duration raised_base_rtt_{};
+  // A standing queue raises the path's minimum RTT too. The base follows that slowly, and a longer
+  // route counts as noise meanwhile.
+  Duration max_base_rtt_ = Duration::max();
   // The moving mean of the rounds' shares of lost bytes.
   double loss_ratio_ = 0;
   // The loss of an earlier transmission is ignored.
@@ -106,6 +145,7 @@ class InteractiveControl final : public CongestionControl {
   // The remaining rounds in which the queue counts as short.
   int overflow_round_count_ = 0;
   Round round_;
+  DelayNoiseEstimator noise_;
   RandomLossEstimator random_loss_{get_rtt()};
 };
 

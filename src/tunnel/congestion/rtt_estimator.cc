@@ -45,6 +45,7 @@ void RttEstimator::add_sample(Duration rtt, Duration ack_delay, Time now) {
   if (!has_sample() || (now >= window_end_ && 2 * ack_delay <= rtt)) {
     minimums_ = {rtt, minimums_.front()};
     window_end_ = now + kMinimumWindow;
+    reordering_margin_ /= 2;
   }
   minimums_.front() = std::min(minimums_.front(), rtt);
   const Duration former = std::exchange(latest_, std::max(rtt - ack_delay, get_minimum()));
@@ -64,6 +65,10 @@ void RttEstimator::inherit_estimates(Duration minimum, Duration smoothed, Durati
   variation_ = variation;
 }
 
+void RttEstimator::widen_reordering_margin() {
+  reordering_margin_ = std::min(reordering_margin_ + smoothed_ / 8, smoothed_);
+}
+
 Duration RttEstimator::get_ack_margin() const { return std::max(4 * variation_, kMinAckMargin); }
 
 bool RttEstimator::has_queue() const {
@@ -73,8 +78,9 @@ bool RttEstimator::has_queue() const {
 Duration RttEstimator::get_loss_delay() const {
   const Duration rtt = std::max(smoothed_, limit_sample(latest_, smoothed_));
   const bool is_reordering = reordering_time_ + 2 * kMinimumWindow > window_end_;
-  return rtt + std::max({rtt / 8, kMinReorderingMargin,
-                         is_reordering ? std::min(4 * variation_, rtt) : Duration{}});
+  return rtt + reordering_margin_ +
+         std::max({rtt / 8, kMinReorderingMargin,
+                   is_reordering ? std::min(4 * variation_, rtt) : Duration{}});
 }
 
 }  // namespace zinnia

@@ -18,6 +18,8 @@ class RttEstimator {
   void inherit_estimates(Duration minimum, Duration smoothed, Duration variation);
   // A datagram has arrived after a later one.
   void handle_reordering(Time now) { reordering_time_ = now; }
+  // A round trip has repaired datagrams that were only late. See RFC 8985, section 6.2.
+  void widen_reordering_margin();
 
   bool has_sample() const { return window_end_ != Time::min(); }
   // Of the last 10 to 20 s. Each of the four is zero without a sample.
@@ -51,6 +53,8 @@ class RttEstimator {
   Duration variation_{};
   Duration latest_{};
   Time reordering_time_ = Time::min();
+  // Halves with each window of the minimum.
+  Duration reordering_margin_{};
   // A decaying count of the samples that fell abruptly to under half of the mean delay.
   double jitter_score_ = 0;
 };

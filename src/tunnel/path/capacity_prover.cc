@@ -332,6 +332,8 @@ void CapacityProver::judge_round(const Round& round, const CapacityReport& repor
 void CapacityProver::record_proof(double bytes_per_s, Time now) {
   proven_bytes_per_s_ = bytes_per_s;
   proof_expiry_ = now + kProofLifetime;
+  // A shared rate includes the traffic of other paths.
+  tunnel_.path.expect_rate(std::min(bytes_per_s, kProofMargin * get_required_bytes_per_s(0)));
   attempt_.score = attempt_.failure_count = 0;
 }
 

@@ -16,6 +16,11 @@ constexpr Duration kMaxCleanRtt = 1ms;
 constexpr Duration kMinCleanDuration = 1s;
 // A longer silence is an outage, whose losses show no congestion.
 constexpr Duration kMinOutageDuration = 100ms;
+// Lets a new path catch up with the backlog of a handoff or a failover.
+constexpr double kInheritedRateMargin = 1.25;
+// On a shorter path, most bytes in flight wait for a commit or an acknowledgement, and the window
+// grows quickly enough.
+constexpr Duration kMinInheritedFlightRtt = 16ms;
 
 uint32_t hash_incarnation(const Incarnation& incarnation) {
   constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
@@ -186,10 +191,29 @@ void Path::report_delivery(const SentDatagram& sum, Delivery delivery, Time now)
 Bottleneck Path::find_bottleneck(bool has_backlog) const {
   const bool is_congested = interactive_control_.is_window_reduced() &&
                             (has_backlog || rtt_.get_minimum() > kMaxCleanRtt);
-  return is_congested ? interactive_control_.describe_bottleneck() : Bottleneck{};
+  return is_congested
+             ? interactive_control_.describe_bottleneck()
+             : Bottleneck{.carried_bytes_per_ms = static_cast<uint32_t>(get_bytes_per_s() / 1000)};
+}
+
+void Path::inherit_rate(double bytes_per_s) {
+  // The predecessor's rate does not outrank this path's own congestion.
+  if (!interactive_control_.is_window_reduced()) {
+    expect_rate(kInheritedRateMargin * bytes_per_s);
+  }
+}
+
+void Path::inherit_flight(uint64_t byte_count) {
+  if (rtt_.get_minimum() >= kMinInheritedFlightRtt) {
+    inherit_rate(static_cast<double>(byte_count) * (1.0s / rtt_.get_minimum()));
+  }
 }
 
 void Path::inherit_bottleneck(const Bottleneck& bottleneck) {
+  if (bottleneck.window == 0) {
+    inherit_rate(1000.0 * bottleneck.carried_bytes_per_ms);
+    return;
+  }
   // Other streams may be measuring this path already.
   if (!rtt_.has_sample() ||
       2 * get_budget(TrafficClass::kPackets).get_bytes_in_flight() >= bottleneck.window) {

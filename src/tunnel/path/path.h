@@ -81,12 +81,14 @@ class Path {
   // The rate at which logs and packets have arrived in the 50 to 100 ms before update_rate().
   uint64_t get_bytes_per_s() const { return rate_.get_bytes_per_s(); }
   void update_rate(Time now) { rate_.add_sample(delivered_bytes_, 50ms, now); }
-  // Empty unless congestion limits packets. On a short path only a backlog shows that, because a
-  // busy host reduces the window too.
+  // Has a window only if congestion limits packets. On a short path only a backlog shows that,
+  // because a busy host reduces the window too.
   Bottleneck find_bottleneck(bool has_backlog) const;
   // A stream arrives from a path that probably has the same bottleneck. This path's window may be
   // outdated, or never have been tested.
   void inherit_bottleneck(const Bottleneck& bottleneck);
+  // The former sender of a stream had `byte_count` bytes in flight to the same peer.
+  void inherit_flight(uint64_t byte_count);
   // Counts stream bytes in the latest datagram, and requests its acknowledgement.
   void add_stream_bytes(TrafficClass traffic_class, size_t byte_count, Time now);
   // Queues the task `task_id` in the SendBudget.
@@ -110,8 +112,11 @@ class Path {
 
   const RttEstimator& get_rtt() const { return rtt_; }
   MtuSearch& get_mtu_search() { return mtu_search_; }
-  // See RandomLossEstimator.
-  void set_host_stall(Duration stall) { interactive_control_.set_host_stall(stall); }
+  // See InteractiveControl.
+  void set_host_stalls(Duration local_stall, Duration peer_stall) {
+    interactive_control_.set_host_stalls(local_stall, peer_stall);
+  }
+  void expect_rate(double bytes_per_s) { interactive_control_.expect_rate(bytes_per_s); }
   double get_random_loss_ratio() const { return interactive_control_.get_random_loss_ratio(); }
   bool is_degraded() const { return send_loss_.is_lossy() || receive_loss_.is_lossy(); }
   // See LossMeter.
@@ -159,6 +164,7 @@ class Path {
   SentDatagram remove_datagrams(size_t remaining_count);
   void report_delivery(const SentDatagram& sum, Delivery delivery, Time now);
 
+  void inherit_rate(double bytes_per_s);
   void record_arrival(const DatagramHeader& header, const Incarnation& sender, Time now);
   void handle_ack(const DatagramHeader& header, const Incarnation& sender, Time now);
 

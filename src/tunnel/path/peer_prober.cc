@@ -57,8 +57,7 @@ void PeerProber::handle_header(const DatagramSummary& datagram, Time now) {
   const bool is_same_process = path_.get_incarnation() == datagram.incarnation;
   path_.handle_header(datagram.header, datagram.incarnation, now);
   peer_stall_ = datagram.header.stall_us * 1us;
-  // One round trip may include a stall of each switch.
-  path_.set_host_stall(switch_stalls_.local.get_stall() + peer_stall_);
+  path_.set_host_stalls(switch_stalls_.local.get_stall(), peer_stall_);
   if (datagram.has_messages && now != last_message_time_) {
     const bool is_steady = last_message_time_ > now - kDefaultFailureTimeout;
     steady_batch_count_ = is_steady ? std::min(steady_batch_count_ + 1, kSteadyBatchCount) : 0;
@@ -309,7 +308,8 @@ Time PeerProber::probe_full_size(Time now) {
       (rtt.has_sample() ? rtt.get_smoothed() + rtt.get_ack_margin() : kDefaultFailureTimeout) +
       kProofBackoffPerByte * static_cast<int64_t>(size * unanswered_proof_count_);
   const Time probe_time = last_proof_probe_time_ + retry_interval;
-  if (now < probe_time) {
+  // A new request need not wait if the latest probe was answered.
+  if (now < probe_time && proof_time_ < last_proof_probe_time_) {
     return probe_time;
   }
   if (tunnel_.has_confirmed_session()) {

@@ -1,7 +1,5 @@
 // Loss and jitter that no sender causes must not throttle a slice below its contracted rate.
 
-#include <gtest/gtest-spi.h>
-
 #include <memory>
 
 #include "simulation/scenarios/scenario.h"
@@ -113,14 +111,14 @@ TEST_P(LossWithStallsOfTheReceiver, DropsNoPacket) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LossWithStallsOfTheReceiver, ::testing::Values(2, 9, 58, 81));
 
-// About one seed in ten loses packets.
-TEST(LossWithStallsOfTheSender, KnownBugCostsPackets) {
-  uint64_t lost_count = 0;
-  for (uint64_t seed = 1; seed <= 100 && lost_count == 0; ++seed) {
-    lost_count = count_lost_packets_with_stalls(StalledSwitch::kSender, seed);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0) << "MOV-29", "MOV-29");
+// MOV-29
+using LossWithStallsOfTheSender = ::testing::TestWithParam<uint64_t>;
+
+TEST_P(LossWithStallsOfTheSender, DropsNoPacket) {
+  EXPECT_EQ(count_lost_packets_with_stalls(StalledSwitch::kSender, GetParam()), 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LossWithStallsOfTheSender, ::testing::Range<uint64_t>(1, 21));
 
 TEST(HeavyLoss, MovesThePrimaryInEachOfSeveralBursts) {
   Scenario scenario({.host_sites = {0, 0, 0}, .profile = {.burst_loss_probability = 0.7}});
