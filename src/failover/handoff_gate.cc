@@ -8,6 +8,22 @@ constexpr Duration kProvenCheckDelay = 400ms;
 // After this long, a move that restores a backup accepts a longer pause. A barrier on a saturated
 // path takes so long that allowed_lag_ would not reach it before the controller aborts the move.
 constexpr Duration kRepairBarrierTimeout = 1s;
+// A barrier may take one further round trip for each such interval since the first, up to
+// kMaxBarrierRepairCount. Behind lost datagrams, learners lag by that much without a backlog, and
+// on a long path there is no time to wait for a barrier that meets no loss.
+constexpr Duration kBarrierRepairInterval = 400ms;
+constexpr double kMaxBarrierRepairCount = 3;
+// On a longer path, an RTT above the minimum may be a queue that a handoff must not wait behind.
+constexpr Duration kMaxLocalBarrierRtt = 1ms;
+
+// On a local path, includes the batches of both switches, which no further barrier avoids.
+Duration estimate_barrier_rtt(const SliceContext& slice, const proto::Member& member) {
+  const Address address{member.address()};
+  const Duration minimum = slice.estimate_rtt(address);
+  return minimum < kMaxLocalBarrierRtt
+             ? std::max(minimum, slice.local.monitor.get_smoothed_rtt(address))
+             : minimum;
+}
 
 }  // namespace
 
@@ -122,6 +138,17 @@ Duration HandoffGate::compute_repair_margin(Time now) const {
                          : Duration{};
 }
 
+Duration HandoffGate::estimate_commit_duration(const LogShipper& shipper) const {
+  std::optional<Duration> fastest;
+  for (const proto::Member& member : log_.get_state().get_replica_set().members()) {
+    if (member.replica_id() != source_id_) {
+      fastest =
+          std::min(fastest.value_or(Duration::max()), estimate_barrier_rtt(context_.slice, member));
+    }
+  }
+  return std::max(fastest.value_or(Duration{}), shipper.get_commit_rtt().value_or(Duration{}));
+}
+
 HandoffGate::Action HandoffGate::get_action(const LogShipper& shipper, Time now) {
   const Members& members = pending_.members();
   const proto::Member* target = find_member(members, pending_.planned_primary_id());
@@ -142,10 +169,14 @@ HandoffGate::Action HandoffGate::get_action(const LogShipper& shipper, Time now)
     if (!has_applied(shipper, *target, barrier_position_ + 1) || backup == members.end()) {
       return Action::kWait;
     }
-    const Duration rtt = std::max(context_.slice.estimate_rtt(Address{target->address()}),
-                                  context_.slice.estimate_rtt(Address{backup->address()})) +
-                         shipper.get_commit_rtt().value_or(Duration{});
-    if (now - barrier_time_ <= rtt + allowed_lag_ + compute_repair_margin(now) +
+    const Duration rtt = std::max(estimate_barrier_rtt(context_.slice, *target),
+                                  estimate_barrier_rtt(context_.slice, *backup)) +
+                         estimate_commit_duration(shipper);
+    const auto repair_delay = std::chrono::duration_cast<Duration>(
+        rtt * std::min(1.0 * (now - first_barrier_time_) / kBarrierRepairInterval,
+                       kMaxBarrierRepairCount));
+    if (now - barrier_time_ <= rtt + std::max(allowed_lag_, repair_delay) +
+                                   compute_repair_margin(now) +
                                    context_.slice.local.get_contention_margin() / 2) {
       return Action::kHandOff;
     }

@@ -11,7 +11,7 @@ namespace zinnia {
 // Each new member must reach the new set and every neighbor that the primary reaches, and the new
 // paths of a planned move must carry the present traffic. The pause lasts as long as the target
 // needs to reach the handoff, so the gate then times a barrier record: if the target and one of its
-// backups apply it in little more than a round trip, they have no backlog.
+// backups apply it in little more than the usual round trip, they have no backlog.
 class HandoffGate {
  public:
   enum class Action { kWait, kAppendBarrier, kHandOff };
@@ -54,6 +54,7 @@ class HandoffGate {
   bool accepts_any_pause() const;
   // A move that has to replace a failed member waits for no verdict that is still open.
   bool lacks_capacity() const;
+  Duration estimate_commit_duration(const LogShipper& shipper) const;
   // What a move that restores a backup adds to allowed_lag_. Requires an earlier barrier.
   Duration compute_repair_margin(Time now) const;
 

@@ -7,6 +7,8 @@ namespace {
 constexpr size_t kMaxAddressesPerRequest = 40;
 // A path that carries only datagrams smaller than its proofs for this long is unusable.
 constexpr Duration kProofTimeout = 2 * kMaxUsableRtt;
+// The primary's repetitions get the answers to further requests.
+constexpr size_t kMaxOpenRequestCount = 16;
 
 }  // namespace
 
@@ -69,31 +71,49 @@ PathState prove_path(const SliceContext& slice, Address address, Time start_time
 void CheckResponder::handle_request(const ReplicaHeader& header, ByteReader reader, Address sender,
                                     Time now) {
   const auto check = reader.read_object<CheckHeader>();
-  const Time series_time =
-      series_times_.try_emplace({header.view, check.series}, now).first->second;
+  Request request{header, check, sender,
+                  series_times_.try_emplace({header.view, check.series}, now).first->second};
   expiry_ = now + kRestorationDelay;
-  std::vector<Address> addresses;
   while (reader.get_remaining().size() >= sizeof(Address)) {
-    addresses.push_back(reader.read_object<Address>());
+    request.addresses.push_back(reader.read_object<Address>());
   }
   std::vector<Address> watched = watches_.get_addresses();
-  watched.insert(watched.end(), addresses.begin(), addresses.end());
+  watched.insert(watched.end(), request.addresses.begin(), request.addresses.end());
   watches_.set_addresses(std::move(watched));
 
+  send_reply(request, now);
+  std::erase_if(open_requests_, [&](const Request& other) {
+    return other.check.series == check.series && other.addresses == request.addresses;
+  });
+  if (find_unproven_address(request).has_value() && open_requests_.size() < kMaxOpenRequestCount) {
+    open_requests_.push_back(std::move(request));
+  }
+}
+
+std::optional<Address> CheckResponder::find_unproven_address(const Request& request) const {
+  const SwitchContext& local = context_.slice.local;
+  const auto unproven = std::ranges::find_if(request.addresses, [&](Address address) {
+    return address != local.address && local.monitor.get_proof_time(address) < request.series_time;
+  });
+  return unproven == request.addresses.end() ? std::nullopt : std::optional(*unproven);
+}
+
+void CheckResponder::send_reply(const Request& request, Time now) {
   PeerMonitor& monitor = context_.slice.local.monitor;
   ByteVector body;
-  append_object(body, check);
-  for (const Address address : addresses) {
-    PathState state = prove_path(context_.slice, address, series_time, now);
-    if (address != context_.slice.local.address && check.needs_low_loss != 0) {
+  append_object(body, request.check);
+  for (const Address address : request.addresses) {
+    PathState state = prove_path(context_.slice, address, request.series_time, now);
+    if (address != context_.slice.local.address && request.check.needs_low_loss != 0) {
       monitor.measure_loss(address, now);
       state = monitor.has_low_loss(address) ? state : std::max(state, PathState::kDegraded);
     }
     append_object(body, CheckResult{address, static_cast<uint64_t>(state)});
   }
+  const ReplicaHeader& header = request.header;
   const ReplicaHeader reply{context_.id, header.from_replica, header.to_replica, header.view};
-  context_.slice.get_writer(sender).send_message(MessageType::kCheckReply, view_object(reply),
-                                                 body);
+  context_.slice.get_writer(request.sender)
+      .send_message(MessageType::kCheckReply, view_object(reply), body);
 }
 
 Time CheckResponder::run(Epoch log_epoch, Time now) {
@@ -104,8 +124,18 @@ Time CheckResponder::run(Epoch log_epoch, Time now) {
   if (now >= expiry_ || is_outdated) {
     expiry_ = kNever;
     series_times_.clear();
+    open_requests_.clear();
     watches_.set_addresses({});
   }
+  std::erase_if(open_requests_, [&](const Request& request) {
+    const std::optional<Address> address = find_unproven_address(request);
+    if (address.has_value()) {
+      context_.slice.local.monitor.notify_on_proof(*address, request.series_time);
+    } else {
+      send_reply(request, now);
+    }
+    return !address.has_value();
+  });
   return expiry_;
 }
 

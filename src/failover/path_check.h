@@ -40,11 +40,12 @@ class PathCheck {
 // result is kUnknown while that is outstanding.
 PathState prove_path(const SliceContext& slice, Address address, Time start_time, Time now);
 
+// Answers each request at once, and again as soon as the last of its proofs has arrived.
 class CheckResponder {
  public:
   explicit CheckResponder(const VSwitchContext& context) : context_(context), watches_(context) {}
 
-  // `reader` is behind the ReplicaHeader.
+  // `reader` is behind the ReplicaHeader. The control task must call run() afterwards.
   void handle_request(const ReplicaHeader& header, ByteReader reader, Address sender, Time now);
 
   // Stops probing when the questions have ended, or are all of an epoch before `log_epoch`. Returns
@@ -52,10 +53,22 @@ class CheckResponder {
   Time run(Epoch log_epoch, Time now);
 
  private:
+  struct Request {
+    ReplicaHeader header;
+    CheckHeader check;
+    Address sender;
+    Time series_time;
+    std::vector<Address> addresses{};
+  };
+
+  std::optional<Address> find_unproven_address(const Request& request) const;
+  void send_reply(const Request& request, Time now);
+
   const VSwitchContext& context_;
   PeerWatches watches_;
   // When each series began. A primary runs up to two at once.
   std::map<std::pair<View, uint64_t>, Time> series_times_;
+  std::vector<Request> open_requests_;
   Time expiry_ = kNever;
 };
 

@@ -52,6 +52,8 @@ struct PeerMonitor::Peer {
   Address relay;
   Status status;
   std::vector<Task*> listeners;
+  // The proof time for which each task waits.
+  std::map<TaskId, Time> proof_listeners;
   Time deadline = kNever;
   Time receive_time = Time::min();
   Task task;
@@ -150,6 +152,12 @@ Time PeerMonitor::get_proof_time(Address address) const {
   return peer == nullptr ? Time::min() : peer->prober.get_proof_time();
 }
 
+void PeerMonitor::notify_on_proof(Address address, Time min_time) {
+  if (Peer* peer = find_peer(address)) {
+    peer->proof_listeners[scheduler_.get_running_task_id()] = min_time;
+  }
+}
+
 CapacityVerdict PeerMonitor::add_demand(const CapacityQuery& query, Time now,
                                         std::span<const Address> parallel_peers) {
   Peer* peer = find_peer(outbox_.get_tunnel(query.to).address);
@@ -197,6 +205,11 @@ std::optional<Duration> PeerMonitor::get_rtt(Address address) const {
   return peer->tunnel.path.get_rtt().get_minimum();
 }
 
+Duration PeerMonitor::get_smoothed_rtt(Address address) const {
+  const Peer* peer = find_peer(address);
+  return peer == nullptr ? Duration{} : peer->tunnel.path.get_rtt().get_smoothed();
+}
+
 std::optional<Duration> PeerMonitor::get_direct_rtt(Address address) const {
   const Peer* peer = find_peer(address);
   const bool is_relayed = peer != nullptr && peer->route_selector != nullptr &&
@@ -221,6 +234,15 @@ void PeerMonitor::handle_datagram(Address sender, const DatagramSummary& datagra
   if (peer.tunnel.detour.has_value()) [[unlikely]] {
     peer.route_selector->handle_datagram(now);
     peer.task.wake();
+  }
+  if (datagram.probe.has_value() && datagram.probe->type == PeerProbe::Type::kProofReply) {
+    std::erase_if(peer.proof_listeners, [&](const auto& listener) {
+      const bool is_proven = peer.prober.get_proof_time() >= listener.second;
+      if (is_proven) {
+        scheduler_.wake_task(listener.first);
+      }
+      return is_proven;
+    });
   }
   if (datagram.probe.has_value() && datagram.probe->type >= PeerProbe::Type::kCapacityLoad) {
     peer.get_capacity_prover(outbox_).handle_probe(datagram, now);

@@ -53,6 +53,8 @@ class PeerMonitor {
   void request_proof(Address address, Time min_time);
   // When the latest answered full-size probe was sent, or Time::min(). A change wakes no listener.
   Time get_proof_time(Address address) const;
+  // Wakes the running task once, when get_proof_time() reaches `min_time`.
+  void notify_on_proof(Address address, Time min_time);
 
   // See CapacityProver.
   CapacityVerdict add_demand(const CapacityQuery& query, Time now,
@@ -71,6 +73,8 @@ class PeerMonitor {
   std::optional<double> get_mean_loss_ratio(Address address) const;
 
   std::optional<Duration> get_rtt(Address address) const;
+  // Zero without a sample.
+  Duration get_smoothed_rtt(Address address) const;
   // Absent also if a detour may have affected it. Placement must not depend on one.
   std::optional<Duration> get_direct_rtt(Address address) const;
   // The same, or zero, for the watched peers that have answered, in no particular order.
