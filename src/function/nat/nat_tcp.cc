@@ -80,12 +80,13 @@ bool NatTcpConnection::track_segment(const PacketView& segment, Side side) {
   const bool has_syn = (flags & kTcpSyn) != 0;
   const bool is_new_syn = has_syn && !(is_synchronized && sequence == sequences[index]);
   // The subscriber is trusted with its own session, and so can always restart it.
-  if (is_initial_syn(flags) &&
+  const bool opens_connection =
+      is_initial_syn(flags) &&
       (phase == NatTcpState::Phase::kClosing ||
-       (is_inside && is_new_syn && (is_synchronized || state.acknowledging_sides != 0)))) {
-    *this = {};
-  } else if (state.reset_sides != 0 && is_inside && is_synchronized && !is_near) {
-    // The RST has ended another connection than the one that the subscriber continues.
+       (is_inside && is_new_syn && (is_synchronized || state.acknowledging_sides != 0)));
+  // The RST has ended another connection than the one that the subscriber continues.
+  const bool outlives_reset = state.reset_sides != 0 && is_inside && is_synchronized && !is_near;
+  if (opens_connection || outlives_reset) {
     *this = {};
   } else if (phase == NatTcpState::Phase::kClosing && is_new_syn && !is_inside &&
              get_tcp_acknowledgement(segment) == sequences[1 - index] + 1) {
