@@ -16,3 +16,15 @@ The first attempt took the phase from the outside port, and aligned it with the 
 The phase now comes from the flow's own addresses and ports, and is subtracted from the latest deadline.
 
 A primary of release 0.3.1 rewrites such a deadline at the flow's next packet, and this release accepts its exact ones, so no feature level is needed.
+
+## Instructions
+
+Callgrind's totals within `Pipeline::process_frames` for whole runs of `function_benchmark`, with their setup, before and after this change together with the corrections of [TCP tracking](linux-comparison.md).
+These runs hardly advance the clock, so they show that nothing got more expensive, not the gain. The rate from end to end was not measured.
+
+| Benchmark | Before | After |
+|---|---|---|
+| `measure_nat/0/0` | 14,110M | 13,422M |
+| `measure_nat/1/0` | 17,961M | 17,368M |
+| `measure_load_balancer/8192/0` | 4,048M | 4,032M |
+| `measure_known_flows/1/0` (firewall) | 6,639M | 6,637M |
