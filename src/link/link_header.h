@@ -63,26 +63,36 @@ class EncodedLinkHeader {
   std::array<uint8_t, sizeof(LinkHeaderSizes) + sizeof(LinkHeader)> bytes_;
 };
 
+// By the number of omitted bytes. A table takes fewer instructions than a shift.
+inline constexpr std::array<uint64_t, 8> kWordSizes{8, 7, 6, 5, 4, 3, 2, 1};
+inline constexpr std::array<uint64_t, 8> kWordMasks{
+    UINT64_MAX,       UINT64_MAX >> 8,  UINT64_MAX >> 16, UINT64_MAX >> 24,
+    UINT64_MAX >> 32, UINT64_MAX >> 40, UINT64_MAX >> 48, UINT64_MAX >> 56};
+
 // Returns false unless a whole word can be read at each word's start, as in every link message.
 inline bool read_link_header(ByteReader& reader, LinkHeader& header) {
   const auto sizes = reader.read_object<LinkHeaderSizes>();
   const Bytes bytes = reader.get_remaining();
-  size_t size = 0;
+  if (bytes.size() < sizeof(uint64_t)) {
+    return false;
+  }
+  const size_t max_offset = bytes.size() - sizeof(uint64_t);
+  size_t offset = 0;
 #pragma GCC unroll 16
   for (size_t index = 0; index < LinkHeaderWords().size(); ++index) {
     if (is_word_omitted(sizes, index)) {
       header.stream_clock_us = 0;
       break;
     }
-    if (size + sizeof(uint64_t) > bytes.size()) {
+    if (offset > max_offset) {
       return false;
     }
     const unsigned omitted_count = (sizes >> (index * kBitsPerWordSize)) % sizeof(uint64_t);
     store(reinterpret_cast<uint8_t*>(&header) + index * sizeof(uint64_t),
-          load<uint64_t>(&bytes[size]) & (UINT64_MAX >> (8 * omitted_count)));
-    size += sizeof(uint64_t) - omitted_count;
+          load<uint64_t>(&bytes[offset]) & kWordMasks[omitted_count]);
+    offset += kWordSizes[omitted_count];
   }
-  reader.read_bytes(size);
+  reader.read_bytes(offset);
   return true;
 }
 

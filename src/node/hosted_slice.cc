@@ -34,16 +34,6 @@ HostedSlice::HostedSlice(SwitchContext& switch_context, SliceId id) : context_(s
   });
 }
 
-HostedVSwitch* HostedSlice::find_vswitch(EndpointId id) const {
-  const auto entry = vswitches_.find(id);
-  return entry == vswitches_.end() ? nullptr : entry->second.get();
-}
-
-Attachment* HostedSlice::find_attachment(EndpointId id) const {
-  const auto entry = attachments_.find(id);
-  return entry == attachments_.end() ? nullptr : entry->second.get();
-}
-
 Attachment* HostedSlice::find_link_attachment(EndpointId id) const {
   if (Attachment* attachment = find_attachment(id)) {
     return attachment;
@@ -77,7 +67,31 @@ bool HostedSlice::handle_messages(Bytes messages, Address sender, Time now) {
   return are_valid;
 }
 
-bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, Time now) {
+inline bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, Time now) {
+  switch (type) {
+    case MessageType::kLinkAck:
+    case MessageType::kLinkData:
+    case MessageType::kLinkSkip:
+    case MessageType::kWatermarkQuery:
+    case MessageType::kWatermarkReport:
+      return handle_link_message(type, body, now);
+    case MessageType::kLogAck:
+    case MessageType::kLogStart:
+    case MessageType::kLogData:
+    case MessageType::kVote:
+    case MessageType::kCheckRequest:
+    case MessageType::kCheckReply: {
+      ByteReader reader(body);
+      HostedVSwitch* vswitch = find_vswitch(reader.read_object<EndpointId>());
+      return vswitch == nullptr ? !reader.has_failed()
+                                : vswitch->handle_replica_message(type, body, sender, now);
+    }
+    default:
+      return handle_control_message(type, body, sender, now);
+  }
+}
+
+bool HostedSlice::handle_control_message(MessageType type, Bytes body, Address sender, Time now) {
   ByteReader reader(body);
   switch (type) {
     case MessageType::kRedirect:
@@ -103,26 +117,10 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
       return handle_location_query(reader, now);
     case MessageType::kGateway:
       return handle_gateway_message(body, now);
-    case MessageType::kLinkAck:
-    case MessageType::kLinkData:
-    case MessageType::kLinkSkip:
-    case MessageType::kWatermarkQuery:
-    case MessageType::kWatermarkReport:
-      return handle_link_message(type, body, now);
     case MessageType::kRangeRequest:
     case MessageType::kRangeData:
     case MessageType::kRangeAck:
       return handle_range_message(type, reader, sender, now);
-    case MessageType::kLogAck:
-    case MessageType::kLogStart:
-    case MessageType::kLogData:
-    case MessageType::kVote:
-    case MessageType::kCheckRequest:
-    case MessageType::kCheckReply: {
-      HostedVSwitch* vswitch = find_vswitch(reader.read_object<EndpointId>());
-      return vswitch == nullptr ? !reader.has_failed()
-                                : vswitch->handle_replica_message(type, body, sender, now);
-    }
     case MessageType::kSnapshotRequest:
     case MessageType::kSnapshotData:
     case MessageType::kSnapshotAck: {
@@ -130,20 +128,21 @@ bool HostedSlice::handle_message(MessageType type, Bytes body, Address sender, T
       return vswitch == nullptr ? !reader.has_failed()
                                 : vswitch->handle_snapshot_message(type, body, now);
     }
+    default:
+      return false;
   }
-  return false;
 }
 
-bool HostedSlice::handle_link_message(MessageType type, Bytes body, Time now) {
+inline bool HostedSlice::handle_link_message(MessageType type, Bytes body, Time now) {
   LinkMessage message;
   if (!parse_link_message(type, body, message)) {
     return false;
   }
   has_packets_ |= type == MessageType::kLinkData;
-  if (Attachment* attachment = find_link_attachment(message.header.to_endpoint)) {
-    attachment->handle_link_message(message, now);
-  } else if (HostedVSwitch* vswitch = find_vswitch(message.header.to_endpoint)) {
+  if (HostedVSwitch* vswitch = find_vswitch(message.header.to_endpoint)) {
     vswitch->handle_link_message(message, now);
+  } else if (Attachment* attachment = find_link_attachment(message.header.to_endpoint)) {
+    attachment->handle_link_message(message, now);
   }
   return true;
 }

@@ -21,8 +21,8 @@ class HostedSlice {
   RangeFetches& get_transfers() { return transfers_; }
   VSwitches& get_vswitches() { return vswitches_; }
   Attachments& get_attachments() { return attachments_; }
-  HostedVSwitch* find_vswitch(EndpointId id) const;
-  Attachment* find_attachment(EndpointId id) const;
+  HostedVSwitch* find_vswitch(EndpointId id) const { return find_endpoint(vswitches_, id); }
+  Attachment* find_attachment(EndpointId id) const { return find_endpoint(attachments_, id); }
   bool is_empty() const { return vswitches_.empty() && attachments_.empty(); }
 
   void update_keys(const proto::SliceKeys& keys);
@@ -36,11 +36,23 @@ class HostedSlice {
   void record_input() { context_.local.activity.add_slice(activity_window_); }
 
  private:
+  // A switch has few endpoints of one slice.
+  template <typename Map>
+  static Map::mapped_type::pointer find_endpoint(const Map& endpoints, EndpointId id) {
+    for (const auto& [endpoint_id, endpoint] : endpoints) {
+      if (endpoint_id == id) {
+        return endpoint.get();
+      }
+    }
+    return nullptr;
+  }
+
   void prefetch_state();
   void update_working_sets();
   // `id` is that of an attachment, or of its lane.
   Attachment* find_link_attachment(EndpointId id) const;
   bool handle_message(MessageType type, Bytes body, Address sender, Time now);
+  bool handle_control_message(MessageType type, Bytes body, Address sender, Time now);
   bool handle_link_message(MessageType type, Bytes body, Time now);
   bool handle_gateway_message(Bytes body, Time now);
   bool handle_location_query(ByteReader reader, Time now);

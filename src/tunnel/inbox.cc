@@ -135,13 +135,9 @@ void Inbox::handle_sections(SliceId frame_slice_id, const SectionOrigin& origin,
   }
 }
 
-bool Inbox::authorize_section(const SliceCipher& cipher, const SectionOrigin& origin) {
-  if (origin.session_id == 0 || cipher.get_binding(origin.sender).session_id == origin.session_id) {
-    return true;
-  }
+void Inbox::request_proof(const SliceCipher& cipher, Address sender) {
   drops_.count_drop(proto::DROP_REASON_TUNNEL_UNKNOWN_KEY);
-  outbox_.append_offer(origin.sender, cipher);
-  return false;
+  outbox_.append_offer(sender, cipher);
 }
 
 }  // namespace zinnia

@@ -39,11 +39,19 @@ class Inbox {
 
   // Returns true if `origin` has proved that it serves the slice of `cipher`. Otherwise it asks for
   // the proof.
-  bool authorize_section(const SliceCipher& cipher, const SectionOrigin& origin);
+  bool authorize_section(const SliceCipher& cipher, const SectionOrigin& origin) {
+    if (origin.session_id == 0 || cipher.get_binding(origin.sender).session_id == origin.session_id)
+        [[likely]] {
+      return true;
+    }
+    request_proof(cipher, origin.sender);
+    return false;
+  }
 
   Time get_relay_time() const { return relay_.get_forward_time(); }
 
  private:
+  void request_proof(const SliceCipher& cipher, Address sender);
   // Returns whether any frame is authentic and new.
   bool handle_frames(MutableBytes datagram, Time now, Time arrival_time);
   // `datagram` starts with a RelayHeader. Returns DROP_REASON_UNSPECIFIED if that is accepted.

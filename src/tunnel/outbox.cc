@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/udp_segmentation.h"
 
 namespace zinnia {
@@ -67,20 +68,25 @@ bool Outbox::can_use_session(const SliceBinding& binding) const {
          binding.address == address_;
 }
 
+[[gnu::noinline]] void Outbox::reserve_frame(const SliceBinding& binding, const SliceCipher& cipher,
+                                             size_t size) {
+  const DatagramBatch& batch = binding.tunnel->batch;
+  if (can_use_session(binding)) {
+    reserve_session_frame(*binding.tunnel, size);
+  } else if (batch.get_frame_slice_id() != cipher.get_slice_id() || batch.get_room() < size) {
+    start_slice_frame(binding, cipher, size, true);
+  }
+  // The caller would write past the datagram, into another slice's bytes.
+  ZINNIA_CHECK(batch.get_room() >= size);
+}
+
 MutableBytes Outbox::append_message(Address destination, const SliceCipher& cipher,
                                     MessageType type, size_t min_size, size_t max_size) {
   const SliceBinding& binding = get_binding(destination, cipher);
   DatagramBatch& batch = binding.tunnel->batch;
-  const size_t needed_size = kMessageOverhead + min_size;
-  if (can_use_session(binding)) {
-    reserve_session_frame(*binding.tunnel, needed_size);
-  } else if (batch.get_frame_slice_id() != cipher.get_slice_id() ||
-             batch.get_room() < needed_size) {
-    start_slice_frame(binding, cipher, needed_size, true);
-  }
-  if (batch.get_room() < needed_size) {
-    // The caller would write past the datagram, into another slice's bytes.
-    std::abort();
+  if (batch.get_frame_slice_id() != kAnySlice || batch.get_room() < kMessageOverhead + min_size ||
+      !can_use_session(binding)) {
+    reserve_frame(binding, cipher, kMessageOverhead + min_size);
   }
   const size_t size = std::min(max_size, batch.get_room() - kMessageOverhead);
   binding.tunnel->has_filled_datagram |= size < max_size;

@@ -131,7 +131,8 @@ class Outbox {
   void start_batch(Tunnel& tunnel, size_t datagram_size);
   void start_datagram(Tunnel& tunnel);
   void start_session_frame(Tunnel& tunnel);
-  // Both leave an open frame with `size` free bytes.
+  // These leave an open frame with `size` free bytes.
+  void reserve_frame(const SliceBinding& binding, const SliceCipher& cipher, size_t size);
   void reserve_session_frame(Tunnel& tunnel, size_t size);
   void start_slice_frame(const SliceBinding& binding, const SliceCipher& cipher, size_t size,
                          bool needs_reply);

@@ -96,17 +96,6 @@ std::shared_ptr<const FrameKey> share_frame_key(const FrameKey& key) {
   return key.shared_from_this();
 }
 
-FrameHeader read_frame_header(ByteReader& reader) {
-  FrameHeader header{reader.read_object<uint64_t>(), reader.read_object<FrameHeader::Type>(),
-                     reader.read_object<uint16_t>()};
-  if (header.type == FrameHeader::Type::kSlice) {
-    header.key_id = reader.read_object<uint32_t>();
-    header.slice_id = reader.read_object<SliceId>();
-    header.incarnation = reader.read_object<Incarnation>();
-  }
-  return header;
-}
-
 void encrypt_frame(const FrameKey& key, Address destination, const DatagramHeader& datagram,
                    MutableBytes frame) {
   ByteReader reader(frame);
