@@ -5,8 +5,13 @@
 #include <algorithm>
 #include <span>
 
+#include "base/check.h"
+
 namespace zinnia {
 namespace {
+
+// A notification costs about as much CPU time as this many checks of unchanged memory.
+constexpr uint32_t kMaxEmptyCheckCount = 256;
 
 timespec convert_timeout(Duration timeout) {
   timeout = std::max(timeout, Duration::zero());
@@ -17,6 +22,7 @@ timespec convert_timeout(Duration timeout) {
 
 Poller::Handler::~Handler() {
   if (poller_ != nullptr) {
+    poller_->stop_polling(*this);
     poller_->handlers_.erase(id_);
   }
 }
@@ -47,7 +53,58 @@ void Poller::unwatch_descriptor(const FileDescriptor& descriptor) {
   retained_events_.clear();
 }
 
+void Poller::poll_memory(Handler& handler, size_t group, MemoryCheck check) {
+  ZINNIA_CHECK(handler.poller_ == this);
+  if (!std::exchange(handler.is_polled_, true)) {
+    polled_memory_.push_back({&handler, group, std::move(check)});
+  }
+}
+
+void Poller::stop_polling(Handler& handler) {
+  if (std::exchange(handler.is_polled_, false)) {
+    std::erase_if(polled_memory_,
+                  [&](const PolledMemory& memory) { return memory.handler == &handler; });
+  }
+}
+
+bool Poller::is_deferred(const epoll_event& event, size_t group, GroupSet deferred_groups) const {
+  return event.events == EPOLLIN && deferred_groups[group] &&
+         std::ranges::none_of(retained_events_, [&](const epoll_event& other) {
+           return other.data.u64 == event.data.u64;
+         });
+}
+
+Duration Poller::check_memory(Duration timeout, GroupSet deferred_groups) {
+  memory_events_.clear();
+  const bool may_sleep = timeout > Duration::zero();
+  for (PolledMemory& memory : polled_memory_) {
+    const MemoryState state =
+        memory.check(may_sleep || ++memory.empty_check_count >= kMaxEmptyCheckCount);
+    if (state.events == 0) {
+      timeout = std::min(timeout, state.max_sleep.value_or(timeout));
+      if (!state.max_sleep.has_value()) {
+        std::exchange(memory.handler, nullptr)->is_polled_ = false;
+      }
+      continue;
+    }
+    memory.empty_check_count = 0;
+    timeout = Duration::zero();
+    const epoll_event event{.events = state.events, .data = {.u64 = memory.handler->id_}};
+    if (!is_deferred(event, memory.group, deferred_groups)) {
+      memory_events_.push_back(event);
+    }
+  }
+  std::erase_if(polled_memory_,
+                [](const PolledMemory& memory) { return memory.handler == nullptr; });
+  return timeout;
+}
+
 bool Poller::wait_for_events(Duration timeout, GroupSet deferred_groups) {
+  // Notifications are requested only if the thread will sleep.
+  check_memory(Duration::zero(), deferred_groups);
+  timeout = memory_events_.empty() && timeout > Duration::zero()
+                ? check_memory(timeout, deferred_groups)
+                : Duration::zero();
   if (has_remaining_events_) {
     events_.resize(2 * events_.size());
   }
@@ -60,13 +117,13 @@ bool Poller::wait_for_events(Duration timeout, GroupSet deferred_groups) {
   for (epoll_event event : std::span(events_).first(ready_count)) {
     const size_t group = event.data.u64 % deferred_groups.size();
     event.data.u64 -= group;
-    const auto has_same_handler = [&](const epoll_event& other) {
-      return other.data.u64 == event.data.u64;
-    };
-    if (event.events != EPOLLIN || !deferred_groups[group] ||
-        std::ranges::any_of(retained_events_, has_same_handler)) {
+    if (!is_deferred(event, group, deferred_groups)) {
       events_[event_count_++] = event;
     }
+  }
+  events_.resize(std::max(events_.size(), event_count_ + memory_events_.size()));
+  for (const epoll_event& event : memory_events_) {
+    events_[event_count_++] = event;
   }
   retained_events_.clear();
   return event_count_ > 0;

@@ -5,6 +5,7 @@
 
 #include <bitset>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/time.h"
@@ -34,9 +35,21 @@ class Poller {
     std::function<void(uint32_t events)> callback_;
     Poller* poller_ = nullptr;
     uint64_t id_ = 0;
+    bool is_polled_ = false;
   };
   // Indexed by the `group` of watch_descriptor(), which shares a word with the handler's ID.
   using GroupSet = std::bitset<8>;
+
+  // The result of checking shared memory for events.
+  struct MemoryState {
+    // An epoll event mask.
+    uint32_t events = 0;
+    // Without events, the longest sleep before the next check. Absent if a descriptor will report
+    // the next event, which ends the polling.
+    std::optional<Duration> max_sleep;
+  };
+  // With `should_notify` and no event, it must ask its peer to report events through a descriptor.
+  using MemoryCheck = std::function<MemoryState(bool should_notify)>;
 
   Poller();
   Poller(const Poller&) = delete;
@@ -47,6 +60,11 @@ class Poller {
                                 size_t group = 0);
   // For a descriptor that outlives its handler.
   void unwatch_descriptor(const FileDescriptor& descriptor);
+
+  // Makes each wait_for_events() call `check`, whose events go to `handler`, until it ends the
+  // polling. `handler` must have watched a descriptor. A repeated call has no effect.
+  void poll_memory(Handler& handler, size_t group, MemoryCheck check);
+  void stop_polling(Handler& handler);
 
   // Waits for at most `timeout`, with nanosecond resolution. Returns whether any event is ready.
   // It ignores a descriptor of `deferred_groups` that is only readable and has no retained event.
@@ -65,7 +83,20 @@ class Poller {
   bool has_remaining_events() const { return has_remaining_events_; }
 
  private:
+  struct PolledMemory {
+    Handler* handler;
+    size_t group;
+    MemoryCheck check;
+    uint32_t empty_check_count = 0;
+  };
+
+  bool is_deferred(const epoll_event& event, size_t group, GroupSet deferred_groups) const;
+  // Sets `memory_events_`, and returns the longest sleep up to `timeout` that the checks allow.
+  Duration check_memory(Duration timeout, GroupSet deferred_groups);
+
   FileDescriptor epoll_;
+  std::vector<PolledMemory> polled_memory_;
+  std::vector<epoll_event> memory_events_;
   std::vector<epoll_event> events_{128};
   size_t event_count_ = 0;
   std::vector<epoll_event> retained_events_;

@@ -24,19 +24,27 @@ bool is_deleted_by_event(const Scenario& scenario, const std::string& slice) {
   });
 }
 
+// See TrafficPath.
+std::string format_socket(const proto::StreamAttachment& stream, const proto::Tenant& tenant) {
+  const std::string& listen = stream.listen();
+  const std::string prefix = tenant.memif_ethernet_mode() ? "memif-ethernet" : "memif";
+  return stream.memif() ? prefix + listen.substr(listen.find(':')) : listen;
+}
+
 // Returns the socket of each gateway of `attachment`, separated by commas.
-std::string list_sockets(const proto::AttachmentSpec& attachment,
+std::string list_sockets(const proto::AttachmentSpec& attachment, const proto::Tenant& tenant,
                          const std::vector<NodeSpec>& nodes) {
   std::vector<std::string> sockets;
   for (const NodeSpec& node : nodes) {
     if (node.kind == NodeSpec::Kind::kGateway &&
         (node.site == attachment.site() ||
          std::ranges::count(attachment.gateways(), node.name) != 0)) {
-      sockets.push_back(localize_spec(attachment, node.name).stream().listen());
+      sockets.push_back(format_socket(localize_spec(attachment, node.name).stream(), tenant));
     }
   }
   const std::string prefix(attachment.all_active() ? traffic::kLanesPrefix : "");
-  return sockets.empty() ? attachment.stream().listen() : prefix + absl::StrJoin(sockets, ",");
+  return sockets.empty() ? format_socket(attachment.stream(), tenant)
+                         : prefix + absl::StrJoin(sockets, ",");
 }
 
 proto::TenantTraffic make_tenant_traffic(uint32_t id, const proto::Tenant& tenant,
@@ -44,7 +52,7 @@ proto::TenantTraffic make_tenant_traffic(uint32_t id, const proto::Tenant& tenan
                                          const std::vector<NodeSpec>& nodes) {
   const auto find_socket = [&](const std::string& name) {
     return list_sockets(*std::ranges::find(slice.attachments(), name, &proto::AttachmentSpec::name),
-                        nodes);
+                        tenant, nodes);
   };
   proto::TenantTraffic traffic;
   traffic.set_id(id);

@@ -387,6 +387,10 @@ absl::StatusOr<AttachmentClaim> parse_claim(const proto::AttachmentSpec& spec) {
   if (const auto peers = parse_stream_peers(spec.stream()); !peers.ok()) {
     return peers.status();
   }
+  if (spec.stream().memif() && address->unix_path.empty()) {
+    return make_error("stream.memif", fmt::format("needs a Unix socket, but stream.listen is {:?}",
+                                                  spec.stream().listen()));
+  }
   return AttachmentClaim{.stream = *address};
 }
 

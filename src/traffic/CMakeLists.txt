@@ -1,1 +1,1 @@
-zinnia_add_library(traffic zinnia_base Threads::Threads)
+zinnia_add_library(traffic zinnia_base zinnia_memif Threads::Threads)

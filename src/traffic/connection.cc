@@ -23,6 +23,11 @@ constexpr size_t kMaxLaneCount = 8;
 constexpr int kKeepaliveIntervalS = 1;
 // The kernel's maximum, so that a connection outlasts a short partition.
 constexpr int kKeepaliveCount = 127;
+constexpr auto kUnixPrefixes =
+    std::to_array<std::pair<std::string_view, std::optional<memif::Mode>>>(
+        {{"unix:", std::nullopt},
+         {"memif:", memif::Mode::kPacked},
+         {"memif-ethernet:", memif::Mode::kEthernet}});
 
 // A client sends nothing else to a standby, and would never notice a half-open connection.
 void enable_keepalive(int descriptor) {
@@ -37,13 +42,17 @@ void enable_keepalive(int descriptor) {
 
 absl::StatusOr<SocketAddress> resolve_attachment(const std::string& text) {
   SocketAddress address = {.text = text};
-  if (constexpr std::string_view kPrefix = "unix:"; text.starts_with(kPrefix)) {
+  for (const auto& [prefix, memif_mode] : kUnixPrefixes) {
+    if (!text.starts_with(prefix)) {
+      continue;
+    }
+    address.memif_mode = memif_mode;
     sockaddr_un local = {.sun_family = AF_UNIX};
-    if (text.size() - kPrefix.size() >= sizeof(local.sun_path)) {
+    if (text.size() - prefix.size() >= sizeof(local.sun_path)) {
       return absl::InvalidArgumentError(fmt::format("the path of attachment {} exceeds {} bytes",
                                                     text, sizeof(local.sun_path) - 1));
     }
-    text.copy(local.sun_path, std::string::npos, kPrefix.size());
+    text.copy(local.sun_path, std::string::npos, prefix.size());
     address.size = sizeof(local);
     std::memcpy(&address.storage, &local, address.size);
     return address;
@@ -86,8 +95,29 @@ Connection::~Connection() {
   }
 }
 
+ssize_t Connection::Socket::send_bytes(Bytes bytes) const {
+  if (ring_client == nullptr) {
+    return send(descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  }
+  const std::optional<size_t> size = get_channel()->send_bytes(bytes);
+  errno = size.has_value() ? EAGAIN : EPIPE;
+  return size.value_or(0) != 0 ? static_cast<ssize_t>(*size) : -1;
+}
+
+ssize_t Connection::Socket::receive_bytes(MutableBytes space) const {
+  if (ring_client == nullptr) {
+    return recv(descriptor, space.data(), space.size(), 0);
+  }
+  const std::optional<size_t> size = get_channel()->receive_bytes(space);
+  errno = EAGAIN;
+  return size == 0 ? -1 : static_cast<ssize_t>(size.value_or(0));
+}
+
 void Connection::watch_socket(Socket& socket, int operation, bool is_blocked) {
   socket.is_blocked = is_blocked;
+  if (socket.get_channel() != nullptr) {
+    return;
+  }
   epoll_event event = {.events = is_blocked ? EPOLLIN | EPOLLOUT : EPOLLIN,
                        .data = {.u64 = socket.epoll_key}};
   if (epoll_ctl(epoll_descriptor_, operation, socket.descriptor, &event) != 0) {
@@ -97,8 +127,10 @@ void Connection::watch_socket(Socket& socket, int operation, bool is_blocked) {
 
 void Connection::open_socket(Socket& socket, Time now) {
   socket.connect_time = now + kConnectInterval;
+  const std::optional<memif::Mode> memif_mode = socket.address.memif_mode;
+  const int type = memif_mode.has_value() ? SOCK_SEQPACKET : SOCK_STREAM;
   socket.descriptor =
-      ::socket(socket.address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+      ::socket(socket.address.storage.ss_family, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (socket.descriptor < 0) {
     socket.last_error = errno;
     return;
@@ -118,7 +150,10 @@ void Connection::open_socket(Socket& socket, Time now) {
     close_socket(socket, errno);
     return;
   }
-  watch_socket(socket, EPOLL_CTL_ADD, true);
+  if (memif_mode.has_value()) {
+    socket.ring_client = std::make_unique<memif::Client>(socket.descriptor, *memif_mode);
+  }
+  watch_socket(socket, EPOLL_CTL_ADD, !memif_mode.has_value());
 }
 
 void Connection::close_socket(Socket& socket, int error) {
@@ -127,6 +162,13 @@ void Connection::close_socket(Socket& socket, int error) {
   }
   // A child process that is between fork and exec would keep the registration alive.
   epoll_ctl(epoll_descriptor_, EPOLL_CTL_DEL, socket.descriptor, nullptr);
+  socket.ring_error.clear();
+  if (const memif::Channel* channel = socket.get_channel()) {
+    epoll_ctl(epoll_descriptor_, EPOLL_CTL_DEL,
+              socket.ring_client->get_input_interrupt().get_value(), nullptr);
+    socket.ring_error = std::string(channel->get_status().message());
+  }
+  socket.ring_client.reset();
   close(socket.descriptor);
   socket.descriptor = -1;
   socket.last_error = error;
@@ -153,10 +195,14 @@ void Connection::read_remaining_frames(const Socket& socket, ByteVector& buffer,
   const StreamBuffer& input = socket.input;
   buffer.assign(input.bytes.get() + input.offset, input.bytes.get() + input.size);
   int queued_size = 0;
-  ioctl(socket.descriptor, FIONREAD, &queued_size);
+  if (socket.ring_client != nullptr) {
+    queued_size = static_cast<int>(socket.ring_client->get_layout().regions.front().size());
+  } else {
+    ioctl(socket.descriptor, FIONREAD, &queued_size);
+  }
   const size_t read_size = buffer.size();
   buffer.resize(read_size + queued_size);
-  const ssize_t received = recv(socket.descriptor, buffer.data() + read_size, queued_size, 0);
+  const ssize_t received = socket.receive_bytes(MutableBytes(buffer).subspan(read_size));
   buffer.resize(read_size + std::max<ssize_t>(received, 0));
   for (Bytes records = buffer; records.size() >= kRecordHeaderSize;) {
     const size_t size = load_be32(records.data());
@@ -200,6 +246,38 @@ void Connection::handle_stop_record(Socket& socket) {
   append_object(socket.final_output, uint32_t{0});
 }
 
+void Connection::handle_connection(Socket& socket) {
+  socket.is_connected = true;
+  active_ = is_movable_ ? active_ : &socket;
+  if (lanes_ != nullptr) {
+    lanes_->handle_connection(&socket - sockets_.data());
+  }
+}
+
+void Connection::continue_handshake(Socket& socket) {
+  absl::Status status = socket.ring_client->continue_handshake();
+  if (status.ok() && socket.get_channel() != nullptr) {
+    epoll_event event = {.events = EPOLLIN, .data = {.u64 = socket.epoll_key}};
+    if (epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD,
+                  socket.ring_client->get_input_interrupt().get_value(), &event) == 0) {
+      handle_connection(socket);
+    } else {
+      status = make_errno_status("epoll_ctl");
+    }
+  }
+  if (!status.ok()) {
+    close_socket(socket, ECONNREFUSED);
+    socket.ring_error = std::string(status.message());
+  }
+}
+
+Poller::MemoryState Connection::check_rings(size_t socket_index, bool should_notify) {
+  const Socket& socket = sockets_[socket_index];
+  memif::Channel* channel = socket.get_channel();
+  return channel != nullptr ? channel->get_rings().check_events(should_notify, socket.is_blocked)
+                            : Poller::MemoryState{};
+}
+
 void Connection::handle_writable(size_t socket_index) {
   Socket& socket = sockets_[socket_index];
   if (socket.descriptor < 0) {
@@ -213,17 +291,13 @@ void Connection::handle_writable(size_t socket_index) {
       close_socket(socket, error);
       return;
     }
-    socket.is_connected = true;
-    active_ = is_movable_ ? active_ : &socket;
-    if (lanes_ != nullptr) {
-      lanes_->handle_connection(socket_index);
-    }
+    handle_connection(socket);
   }
   watch_socket(socket, EPOLL_CTL_MOD, false);
 }
 
 size_t Connection::send_bytes(Socket& socket, Bytes bytes) {
-  const ssize_t written = send(socket.descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  const ssize_t written = socket.send_bytes(bytes);
   if (written < 0 && errno != EAGAIN && lanes_ != nullptr) {
     close_socket(socket, errno);
   } else if (written < 0 && errno != EAGAIN) {
@@ -293,7 +367,7 @@ void Connection::write_lane(size_t socket_index) {
   FrameQueue& queue = lanes_->get_output(socket_index);
   while (socket.is_connected && !socket.is_blocked && !queue.peek_bytes().empty()) {
     const Bytes bytes = queue.peek_bytes();
-    const ssize_t written = send(socket.descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    const ssize_t written = socket.send_bytes(bytes);
     if (written < 0) {
       return;
     }
@@ -309,7 +383,7 @@ void Connection::receive_frames(size_t socket_index, std::vector<Bytes>& frames)
 bool Connection::read_socket(size_t socket_index) {
   Socket& socket = sockets_[socket_index];
   StreamBuffer& input = socket.input;
-  if (socket.descriptor < 0) {
+  if (socket.descriptor < 0 || (socket.ring_client != nullptr && !socket.is_connected)) {
     return false;
   }
   uint8_t* bytes = input.bytes.get();
@@ -317,10 +391,12 @@ bool Connection::read_socket(size_t socket_index) {
   std::memmove(bytes, bytes + input.offset, input.size);
   input.offset = 0;
   const ssize_t received =
-      recv(socket.descriptor, bytes + input.size, StreamBuffer::kCapacity - input.size, 0);
+      socket.receive_bytes({bytes + input.size, StreamBuffer::kCapacity - input.size});
   input.size += std::max<ssize_t>(received, 0);
   socket.read_error = received == 0 ? ECONNRESET : received < 0 && errno != EAGAIN ? errno : 0;
-  return input.size == StreamBuffer::kCapacity;
+  // A ring yields only whole buffers.
+  return input.size + (socket.ring_client != nullptr ? kMaxPacketSize : 0) >=
+         StreamBuffer::kCapacity;
 }
 
 void Connection::parse_input(size_t socket_index, std::vector<Bytes>& frames) {
@@ -330,6 +406,9 @@ void Connection::parse_input(size_t socket_index, std::vector<Bytes>& frames) {
   takeover_index_.reset();
   if (const int error = std::exchange(socket.read_error, 0)) {
     close_socket(socket, error);
+  }
+  if (socket.ring_client != nullptr && !socket.is_connected) {
+    continue_handshake(socket);
   }
   const uint8_t* bytes = input.bytes.get();
   while (input.size - input.offset >= kRecordHeaderSize) {
@@ -362,7 +441,9 @@ std::string Connection::describe_failure() const {
   failures.reserve(sockets_.size());
   for (const Socket& socket : sockets_) {
     const int error = socket.last_error == 0 ? ETIMEDOUT : socket.last_error;
-    failures.push_back(socket.address.text + ": " + std::generic_category().message(error));
+    failures.push_back(
+        socket.address.text + ": " +
+        (socket.ring_error.empty() ? std::generic_category().message(error) : socket.ring_error));
   }
   return fmt::format("{}", fmt::join(failures, "; "));
 }

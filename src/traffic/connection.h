@@ -13,6 +13,7 @@
 #include "base/bytes.h"
 #include "base/protocol.h"
 #include "base/time.h"
+#include "memif/client.h"
 #include "traffic/frame_queue.h"
 #include "traffic/lane_client.h"
 #include "zinnia/traffic.pb.h"
@@ -23,9 +24,10 @@ struct SocketAddress {
   std::string text;
   sockaddr_storage storage{};
   socklen_t size = 0;
+  std::optional<memif::Mode> memif_mode;
 };
 
-// Resolves HOST:PORT or unix:PATH.
+// Resolves HOST:PORT, unix:PATH, memif:PATH (packed mode) or memif-ethernet:PATH.
 absl::StatusOr<SocketAddress> resolve_attachment(const std::string& text);
 
 // A non-blocking client of one stream attachment. Frames queue while the socket is full or
@@ -58,6 +60,9 @@ class Connection {
   // Connects if get_connect_time() has come, then writes what the socket accepts.
   void flush_output(Time now);
   void handle_writable(size_t socket_index);
+  // For a memif connection, whose events arise in shared memory. See Poller::MemoryCheck.
+  Poller::MemoryState check_rings(size_t socket_index, bool should_notify);
+  bool has_rings() const { return sockets_.front().address.memif_mode.has_value(); }
   // Reads once and replaces `frames`, which are valid until the next call. A length above
   // kMaxPacketSize yields one empty frame and ends the connection.
   void receive_frames(size_t socket_index, std::vector<Bytes>& frames);
@@ -84,10 +89,22 @@ class Connection {
 
  private:
   struct Socket {
+    // Null unless a memif handshake is complete.
+    memif::Channel* get_channel() const {
+      return ring_client != nullptr ? ring_client->get_channel() : nullptr;
+    }
+    // Like send() and recv().
+    ssize_t send_bytes(Bytes bytes) const;
+    ssize_t receive_bytes(MutableBytes space) const;
+
     SocketAddress address;
     uint64_t epoll_key = 0;
     int descriptor = -1;
+    // Set while a memif address has a descriptor.
+    std::unique_ptr<memif::Client> ring_client;
     int last_error = 0;
+    // Why the last memif connection ended.
+    std::string ring_error;
     // Of the last read_socket().
     int read_error = 0;
     bool is_connected = false;
@@ -105,6 +122,8 @@ class Connection {
   void open_socket(Socket& socket, Time now);
   void close_socket(Socket& socket, int error);
   void watch_socket(Socket& socket, int operation, bool is_blocked);
+  void handle_connection(Socket& socket);
+  void continue_handshake(Socket& socket);
   // Returns the number of bytes written.
   size_t send_bytes(Socket& socket, Bytes bytes);
   void send_queue(Socket& socket, FrameQueue& queue);

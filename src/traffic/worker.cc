@@ -55,6 +55,9 @@ absl::StatusOr<std::unique_ptr<Worker>> Worker::create(std::vector<PortPlan> pla
     for (const PortPlan& plan : plans) {
       self->ports_.push_back(
           std::make_unique<Port>(plan, seed, self->epoll_descriptor_, self->ports_.size()));
+      if (self->ports_.back()->connection.has_rings()) {
+        self->ring_port_indexes_.push_back(self->ports_.size() - 1);
+      }
       rate += plan.get_packet_rate();
     }
     self->deadlines_.resize(plans.size());
@@ -164,7 +167,39 @@ void Worker::flush_port(size_t index, Time now) {
   }
 }
 
+void Worker::handle_events(size_t index, size_t socket_index, uint32_t events) {
+  if ((events & EPOLLOUT) != 0) {
+    ports_[index]->connection.handle_writable(socket_index);
+  }
+  const bool is_readable = (events & ~EPOLLOUT) != 0;
+  if (is_readable && parallel_port_) {
+    readable_socket_indexes_.push_back(socket_index);
+    return;
+  }
+  if (is_readable) {
+    ports_[index]->connection.receive_frames(socket_index, frames_);
+    ports_[index]->check_frames(frames_, socket_index, get_time());
+  }
+  flush_port(index, get_time());
+}
+
+Duration Worker::poll_rings(Duration timeout) {
+  for (const size_t index : ring_port_indexes_) {
+    Connection& connection = ports_[index]->connection;
+    for (size_t socket_index = 0; socket_index < connection.count_sockets(); ++socket_index) {
+      const Poller::MemoryState state = connection.check_rings(socket_index, timeout > 0s);
+      timeout = std::min(timeout, state.max_sleep.value_or(timeout));
+      if (state.events != 0) {
+        timeout = 0s;
+        handle_events(index, socket_index, state.events);
+      }
+    }
+  }
+  return timeout;
+}
+
 void Worker::wait_for_events(Duration timeout) {
+  timeout = poll_rings(timeout);
   if (timeout > 0s) {
     // epoll_wait has a resolution of 1 ms.
     pollfd descriptor = {.fd = epoll_descriptor_, .events = POLLIN};
@@ -178,23 +213,9 @@ void Worker::wait_for_events(Duration timeout) {
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
     if (event.data.u64 == kWakeKey) {
       run_tasks();
-      continue;
+    } else {
+      handle_events(event.data.u64 & UINT32_MAX, event.data.u64 >> 32, event.events);
     }
-    const size_t index = event.data.u64 & UINT32_MAX;
-    const size_t socket_index = event.data.u64 >> 32;
-    if ((event.events & EPOLLOUT) != 0) {
-      ports_[index]->connection.handle_writable(socket_index);
-    }
-    const bool is_readable = (event.events & ~EPOLLOUT) != 0;
-    if (is_readable && parallel_port_) {
-      readable_socket_indexes_.push_back(socket_index);
-      continue;
-    }
-    if (is_readable) {
-      ports_[index]->connection.receive_frames(socket_index, frames_);
-      ports_[index]->check_frames(frames_, socket_index, get_time());
-    }
-    flush_port(index, get_time());
   }
   if (!readable_socket_indexes_.empty()) {
     parallel_port_->receive_packets(readable_socket_indexes_);

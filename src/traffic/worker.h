@@ -42,6 +42,10 @@ class Worker {
   // Returns the earliest time at which a port has more work.
   Time send_due_packets(Time now);
   void wait_for_events(Duration timeout);
+  // Handles the events of memif connections. Returns the longest sleep up to `timeout` that they
+  // allow, and before a sleep enables their interrupts.
+  Duration poll_rings(Duration timeout);
+  void handle_events(size_t index, size_t socket_index, uint32_t events);
   void run_tasks();
   void flush_port(size_t index, Time now);
 
@@ -52,6 +56,8 @@ class Worker {
   Duration send_interval_{};
   std::vector<std::unique_ptr<Port>> ports_;
   std::vector<Time> deadlines_;
+  // The indexes of the ports with memif connections.
+  std::vector<size_t> ring_port_indexes_;
   std::vector<Bytes> frames_;
   ThreadPool pool_;
   // Of the only port, if the pool has threads.

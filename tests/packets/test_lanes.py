@@ -23,7 +23,7 @@ FRAMES = [serialize_frame(IP(src=f"10.0.0.{index + 1}", dst="192.0.2.1") / UDP()
 class Tenant:
     """Sends on every flow in both directions whenever it waits, and checks their order."""
 
-    def __init__(self, cluster, shard_count):
+    def __init__(self, cluster, shard_count, client_class=LaneClient, **stream):
         self.cluster = cluster
         vswitch = {"name": "edge", "functions": [{"meter": {}}]}
         if shard_count > 1:
@@ -32,13 +32,13 @@ class Tenant:
             "name": "lanes",
             "attachments": [
                 {"name": side, "gateways": GATEWAYS, "all_active": True,
-                 "stream": {"listen": f"unix:{cluster.directory}/{side}-{{gateway}}"}}
+                 "stream": {"listen": f"unix:{cluster.directory}/{side}-{{gateway}}", **stream}}
                 for side in ("lan", "wan")],
             "vswitches": [vswitch],
             "links": [{"from": "lan", "to": "edge.inside"}, {"from": "edge.outside", "to": "wan"}]}
         cluster.call_api("PUT", "slices/lanes", self.spec)
         self.clients = {
-            side: LaneClient({name: f"{cluster.directory}/{side}-{name}" for name in GATEWAYS})
+            side: client_class({name: f"{cluster.directory}/{side}-{name}" for name in GATEWAYS})
             for side in ("lan", "wan")}
         self.sent_count = self.lost_count = 0
         self.received_ends = {(side, index): 0
@@ -60,14 +60,17 @@ class Tenant:
         for side, client in self.clients.items():
             for index, frame in enumerate(FRAMES if sends_frames else []):
                 client.send_frame(index, frame + TRAILER.pack(index, self.sent_count))
-            for gateway, frame in client.poll_connections():
-                index, sequence = TRAILER.unpack(frame[-TRAILER.size:])
-                assert frame[:-TRAILER.size] == FRAMES[index]
-                assert sequence >= self.received_ends[side, index], "duplicated or reordered"
-                self.lost_count += sequence - self.received_ends[side, index]
-                self.received_ends[side, index] = sequence + 1
-                self.counts_by_gateway[gateway] += 1
+            self.receive_frames(side)
         self.sent_count += sends_frames
+
+    def receive_frames(self, side):
+        for gateway, frame in self.clients[side].poll_connections():
+            index, sequence = TRAILER.unpack(frame[-TRAILER.size:])
+            assert frame[:-TRAILER.size] == FRAMES[index]
+            assert sequence >= self.received_ends[side, index], "duplicated or reordered"
+            self.lost_count += sequence - self.received_ends[side, index]
+            self.received_ends[side, index] = sequence + 1
+            self.counts_by_gateway[gateway] += 1
 
     def wait_for_delivery(self):
         self.exchange_frames()

@@ -33,6 +33,18 @@ class FeatureLevelTest : public FakeCluster {
   }
 };
 
+// A gateway of level 4 would open a stream socket, and could not inherit the rings.
+TEST_F(FeatureLevelTest, RingsNeedLevel5) {
+  proto::SliceSpec spec = make_spec();
+  spec.mutable_attachments(1)->mutable_stream()->set_listen("unix:/run/ring");
+  spec.mutable_attachments(1)->mutable_stream()->set_memif(true);
+  EXPECT_THAT(std::string(send_request(ApplySliceRequest{spec}).status.message()),
+              ::testing::HasSubstr("attachments[1].stream.memif: needs feature level 5, but the "
+                                   "cluster runs at level 4; run `zinnia upgrade finalize`"));
+  ASSERT_EQ(finalize_upgrade(), "");
+  EXPECT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
+}
+
 using NewClusterTest = FakeCluster;
 
 TEST_F(NewClusterTest, StartsAtTheHighestLevel) {

@@ -140,6 +140,8 @@ TEST(SliceValidation, AttachmentErrorsNameFieldAndCause) {
       {tap, "stream: {listen: '10.0.0.1:1'}", "stream.peers: required, because any host"},
       {tap, "stream: {listen: '10.0.0.1:1', peers: 10.0.0.2}", ""},
       {tap, "stream: {listen: '127.1.2.3:1'}", ""},
+      {tap, "stream: {listen: '127.1.2.3:1', memif: true}", "stream.memif: needs a Unix socket"},
+      {tap, "stream: {listen: 'unix:/run/ring', memif: true}", ""},
       {tap, vxlan + ", addresses: 10.0.0.1", "addresses[0]: expected a unicast ADDRESS/LENGTH"},
       {tap, vxlan + ", next_hops: 10.0.0.1", "addresses: next_hops, proxy_prefixes, mac_address"},
       {tap, routed + "next_hops: [10.0.0.2, '::/0 via fe80::1']", ""},

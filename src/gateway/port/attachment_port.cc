@@ -71,7 +71,7 @@ absl::StatusOr<std::unique_ptr<AttachmentPort>> create_attachment(const proto::A
                                                                   bool was_open,
                                                                   const InheritedPort* inherited) {
   if (spec.has_stream()) {
-    return create_stream_attachment(spec.stream(), context, std::move(handlers), inherited);
+    return create_stream_attachment(spec, context, std::move(handlers), inherited);
   }
   if (spec.has_tap()) {
     return create_tap_attachment(spec.tap(), context, std::move(handlers), was_open, inherited);

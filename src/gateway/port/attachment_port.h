@@ -20,6 +20,7 @@
 #include "io/restart_channel.h"
 #include "io/task_queue.h"
 #include "io/tunnel_socket.h"
+#include "memif/interrupt_sender.h"
 #include "node/host.h"
 #include "transport/cpu_affinity.h"
 #include "transport/event_loop.h"
@@ -159,6 +160,8 @@ class AttachmentContext {
   EgressWindows egress_windows;
   // Open once a port has a floating or an anycast address.
   SendFence send_fence;
+  // Open once a port has `stream.memif`.
+  memif::InterruptSender memif_interrupts;
 
  private:
   void run_address_tasks();

@@ -30,6 +30,7 @@ using google::protobuf::util::MessageDifferencer;
 // Each takeover adds one to the epoch and the generation. The controller skips this many values, to
 // supersede the takeovers that it has not observed.
 constexpr uint32_t kUnobservedTakeoverLimit = 1024;
+constexpr FeatureLevel kMemifLevel = 5;
 constexpr Duration kClaimRetryInterval = 1s;
 constexpr Duration kMemberRetryInterval = 50ms;
 
@@ -37,6 +38,12 @@ absl::Status check_attachment(const ClusterState& state, const proto::SliceRecor
                               int index) {
   const StoreCache& store = state.store;
   const proto::AttachmentSpec& spec = slice.spec().attachments(index);
+  if (spec.stream().memif() && state.get_feature_level() < kMemifLevel) {
+    return absl::FailedPreconditionError(
+        fmt::format("attachments[{}].stream.memif: needs feature level {}, but the cluster runs at "
+                    "level {}; run `zinnia upgrade finalize`",
+                    index, kMemifLevel, state.get_feature_level()));
+  }
   const std::vector<std::string> names = list_allowed_gateways(store, spec);
   if (names.empty()) {
     absl::Status status = check_site_name(store, spec.site());

@@ -16,7 +16,7 @@
 namespace zinnia {
 namespace {
 
-constexpr int kSocketType = SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
+constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kSocketBufferSize = 8 << 20;
 constexpr int kBacklog = 16;
 // The umask may restrict it further.
@@ -102,8 +102,10 @@ absl::StatusOr<std::unique_ptr<StreamListener>> StreamListener::open_listener(
     }
     return listener;
   }
-  absl::Status status = parsed->unix_path.empty() ? listener->bind_tcp_socket(parsed->tcp_address)
-                                                  : listener->bind_unix_socket(parsed->unix_path);
+  absl::Status status = parsed->unix_path.empty()
+                            ? listener->bind_tcp_socket(parsed->tcp_address)
+                            : listener->bind_unix_socket(
+                                  parsed->unix_path, spec.memif() ? SOCK_SEQPACKET : SOCK_STREAM);
   if (status.ok() && listen(listener->socket_.get_value(), kBacklog) != 0) {
     status = make_errno_status("listen");
   }
@@ -144,7 +146,7 @@ void StreamListener::update_path(const std::string& listen) {
   }
 }
 
-absl::Status StreamListener::bind_unix_socket(const std::string& path) {
+absl::Status StreamListener::bind_unix_socket(const std::string& path, int type) {
   // The controller has not checked whether the real path is another slice's socket.
   if (const std::optional<std::string> real_path = find_real_path(path)) {
     return absl::FailedPreconditionError(
@@ -156,7 +158,7 @@ absl::Status StreamListener::bind_unix_socket(const std::string& path) {
   if (is_stale_socket(address)) {
     unlink(path.c_str());
   }
-  socket_ = FileDescriptor(socket(AF_UNIX, kSocketType, 0));
+  socket_ = FileDescriptor(socket(AF_UNIX, type | kSocketFlags, 0));
   struct stat file{};
   if (!socket_.is_open() || fchmod(socket_.get_value(), kSocketFileMode) != 0 ||
       bind(socket_.get_value(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) != 0 ||
@@ -171,7 +173,7 @@ absl::Status StreamListener::bind_unix_socket(const std::string& path) {
 
 absl::Status StreamListener::bind_tcp_socket(Address address) {
   const sockaddr_in local = convert_address(address);
-  socket_ = FileDescriptor(socket(AF_INET, kSocketType, 0));
+  socket_ = FileDescriptor(socket(AF_INET, SOCK_STREAM | kSocketFlags, 0));
   if (!socket_.is_open() || !set_socket_option(socket_, SOL_SOCKET, SO_REUSEADDR, 1) ||
       bind(socket_.get_value(), reinterpret_cast<const sockaddr*>(&local), sizeof(local)) != 0) {
     return make_errno_status("bind");

@@ -57,7 +57,7 @@ class StreamListener {
  private:
   static constexpr int kMaxUnansweredCount = 2;
 
-  absl::Status bind_unix_socket(const std::string& path);
+  absl::Status bind_unix_socket(const std::string& path, int type);
   absl::Status bind_tcp_socket(Address address);
   bool admit_peer(uint32_t ip_address);
   // Returns `device_`, or reads it from `path_` if it is unknown. Zero on failure.

@@ -3,34 +3,39 @@
 #include <sys/socket.h>
 #include <sys/timerfd.h>
 
+#include "gateway/port/stream/memif_connection.h"
+#include "gateway/port/stream/socket_connection.h"
 #include "gateway/port/stream/stream_listener.h"
 
 namespace zinnia {
 namespace {
 
 static_assert(kAttachmentBufferSize > 2 * kMaxStreamRecordSize);
+static_assert(memif::kMaxChainSize == kMaxStreamRecordSize);
 
 // A new client waits for at most this many reads while the previous client has input left.
 constexpr size_t kMaxReadsBeforeReplacement = 256;
 // About what the default buffer of a Unix socket holds of full-size frames.
-constexpr ssize_t kMinBlockingReadSize = ssize_t{128} * 1024;
+constexpr size_t kMinBlockingReadSize = size_t{128} * 1024;
 
 class StreamPort final : public AttachmentPort {
  public:
-  StreamPort(std::unique_ptr<StreamListener> listener, AttachmentContext& context,
-             AttachmentHandlers handlers)
+  StreamPort(const proto::AttachmentSpec& spec, std::unique_ptr<StreamListener> listener,
+             AttachmentContext& context, AttachmentHandlers handlers)
       : poller_(context.poller),
         buffer_(context.buffer),
         switch_drop_counts_(context.drop_counts),
+        memif_interrupts_(context.memif_interrupts),
+        is_memif_(spec.stream().memif()),
+        is_movable_(is_movable(spec)),
         handlers_(std::move(handlers)),
         listener_handler_([this](uint32_t /*events*/) { accept_client(); }),
         client_handler_([this](uint32_t events) { serve_client(events); }),
         listener_(std::move(listener)) {}
   // During a restart in place another process has the sockets too, so closing does not unwatch.
   ~StreamPort() override {
-    StreamListener::reset_probe_interval(client_);
     poller_.unwatch_descriptor(listener_->get_descriptor());
-    poller_.unwatch_descriptor(client_);
+    take_candidate();
     poller_.unwatch_descriptor(probe_timer_);
   }
 
@@ -49,24 +54,25 @@ class StreamPort final : public AttachmentPort {
   }
 
   EgressResult write_egress(Bytes records) override {
-    if (!client_.is_open()) {
-      // A client that has connected is accepted only in the next ingress period.
-      is_awaiting_accept_ =
-          listener_events_ == EPOLLIN && wait_until_readable(listener_->get_descriptor(), {});
+    if (client_ == nullptr) {
+      // A client that has connected is accepted only in the next ingress period. A memif client
+      // knows that it is not connected before the handshake ends.
+      is_awaiting_accept_ = !is_memif_ && listener_events_ == EPOLLIN &&
+                            wait_until_readable(listener_->get_descriptor(), {});
       return is_awaiting_accept_ ? EgressResult::kBlocked : EgressResult::kDown;
     }
     if (!output_.empty() && !send_output()) {
       return EgressResult::kBlocked;
     }
-    const ssize_t size = send_bytes(records);
-    if (size < 0) {
+    const std::optional<size_t> size = client_->send_bytes(records);
+    if (!size.has_value()) {
       // The poller reports the error too; the client is closed after its remaining input.
       return EgressResult::kDown;
     }
-    if (static_cast<size_t>(size) < records.size()) {
+    if (*size < records.size()) {
       output_.assign(records.begin(), records.end());
-      output_offset_ = size;
-      watch_client(EPOLLIN | EPOLLOUT).IgnoreError();
+      output_offset_ = *size;
+      client_->watch_events(true).IgnoreError();
     }
     return EgressResult::kWritten;
   }
@@ -89,13 +95,13 @@ class StreamPort final : public AttachmentPort {
     }
   }
 
-  void set_socket_options() override { StreamListener::reset_probe_interval(client_); }
+  void set_socket_options() override { StreamListener::reset_probe_interval(get_client_socket()); }
 
   void update_spec(const proto::AttachmentSpec& spec) override {
     listener_->update_path(spec.stream().listen());
-    if (!listener_->update_peers(spec.stream(), client_)) {
+    if (!listener_->update_peers(spec.stream(), get_client_socket())) {
       // The poller reports the end of the connection. No handler may run here.
-      shutdown(client_.get_value(), SHUT_RDWR);
+      shutdown(get_client_socket().get_value(), SHUT_RDWR);
     }
   }
 
@@ -104,17 +110,20 @@ class StreamPort final : public AttachmentPort {
   }
 
   PortState get_state() const override {
-    return {
-        .client_serial = client_.is_open() ? client_serial_ : 0,
-        .is_settled = output_.empty() && unanswered_stop_count_ == 0 && !is_stop_deferred_,
-        .path_proof_time = listener_->read_proof_time(client_),
-        .backlog_size = output_.size() - output_offset_ + listener_->read_backlog_size(client_)};
+    return {.client_serial = client_ != nullptr ? client_serial_ : 0,
+            .is_settled = output_.empty() && unanswered_stop_count_ == 0 && !is_stop_deferred_,
+            .path_proof_time = listener_->read_proof_time(get_client_socket()),
+            .backlog_size = output_.size() - output_offset_ +
+                            (client_ != nullptr ? client_->read_backlog_size() : 0)};
   }
 
   void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const override {
     listener_->save_state(saved, descriptors);
-    if (client_.is_open()) {
-      saved.add_descriptors(descriptors.add_descriptor(client_));
+    if (client_ != nullptr) {
+      client_->save_state(saved, descriptors);
+    }
+    if (candidate_.has_value()) {
+      save_handshake(*candidate_, *saved.mutable_memif_candidate(), descriptors);
     }
     saved.mutable_partial_input()->assign(partial_record_.begin(), partial_record_.end());
     saved.mutable_output()->assign(output_.begin(), output_.end());
@@ -128,21 +137,41 @@ class StreamPort final : public AttachmentPort {
 
   absl::Status restore_state(const InheritedPort& inherited) {
     const proto::SavedPort& saved = inherited.saved;
-    partial_record_.assign(saved.partial_input().begin(), saved.partial_input().end());
-    output_.assign(saved.output().begin(), saved.output().end());
-    output_offset_ = saved.output_offset();
+    if (saved.has_memif_candidate()) {
+      watch_candidate(
+          restore_handshake(saved.memif_candidate(), inherited.descriptors, is_movable_));
+    }
+    if (saved.has_memif_client()) {
+      if (auto handshake =
+              restore_handshake(saved.memif_client(), inherited.descriptors, is_movable_)) {
+        client_ = create_memif_connection(*std::move(handshake), memif_interrupts_,
+                                          get_event_target(), saved.memif_client().buffer_count());
+      }
+    } else if (saved.descriptors_size() > 1) {
+      client_ =
+          create_socket_connection(inherited.take_descriptor(1), *listener_, get_event_target());
+    }
     if (saved.has_started_epoch()) {
       started_view_ = View{saved.started_epoch(), saved.started_term()};
     }
-    unanswered_stop_count_ = saved.unanswered_stop_count();
-    if (saved.descriptors_size() == 1) {
+    if (client_ == nullptr) {
       return absl::OkStatus();
     }
-    client_ = inherited.take_descriptor(1);
-    return watch_client(output_.empty() ? EPOLLIN : EPOLLIN | EPOLLOUT);
+    partial_record_.assign(saved.partial_input().begin(), saved.partial_input().end());
+    output_.assign(saved.output().begin(), saved.output().end());
+    output_offset_ = saved.output_offset();
+    unanswered_stop_count_ = saved.unanswered_stop_count();
+    return client_->watch_events(!output_.empty());
   }
 
  private:
+  EventTarget get_event_target() { return {poller_, client_handler_, handlers_.ingress_group}; }
+
+  const FileDescriptor& get_client_socket() const {
+    static const FileDescriptor kNoSocket;
+    return client_ != nullptr ? client_->get_socket() : kNoSocket;
+  }
+
   // It also clears the timer's event.
   void schedule_probe() {
     const itimerspec setting{.it_value = {.tv_sec = StreamListener::kKeepaliveIntervalS}};
@@ -151,7 +180,7 @@ class StreamPort final : public AttachmentPort {
 
   // Queues a start record, which holds the view, or else an empty stop record.
   void send_control_record() {
-    if (!client_.is_open()) {
+    if (client_ == nullptr) {
       return;
     }
     const auto append_be32 = [&](uint64_t value) {
@@ -166,7 +195,7 @@ class StreamPort final : public AttachmentPort {
       append_be32(0);
       ++unanswered_stop_count_;
     }
-    watch_client(EPOLLIN | EPOLLOUT).IgnoreError();
+    client_->watch_events(true).IgnoreError();
   }
 
   // Removes the answers to stop records.
@@ -185,27 +214,25 @@ class StreamPort final : public AttachmentPort {
     }
   }
 
-  // Changing the events of a watched descriptor cannot fail.
-  absl::Status watch_client(uint32_t events) {
-    return poller_.watch_descriptor(client_, events, client_handler_, handlers_.ingress_group);
+  // Reads the current client's input. Returns whether a new client must wait for more of it.
+  bool must_defer_replacement() {
+    return client_ != nullptr && read_input() &&
+           ++replacement_read_count_ < kMaxReadsBeforeReplacement;
   }
 
-  // Returns the number of bytes written, or -1 if the connection has failed.
-  ssize_t send_bytes(Bytes bytes) {
-    const ssize_t size = send(client_.get_value(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-    return size < 0 && errno == EAGAIN ? 0 : size;
+  void count_refused_client() {
+    ++switch_drop_counts_["stream_client_refused"];
+    replacement_read_count_ = 0;
   }
 
   void accept_client() {
-    if (client_.is_open() && read_input() &&
-        ++replacement_read_count_ < kMaxReadsBeforeReplacement) {
+    if (!is_memif_ && must_defer_replacement()) {
       return;
     }
-    FileDescriptor client = listener_->accept_client(client_);
+    FileDescriptor client = listener_->accept_client(get_client_socket());
     const int error = client.is_open() ? 0 : errno;
     if (error == EACCES) {
-      ++switch_drop_counts_["stream_client_refused"];
-      replacement_read_count_ = 0;
+      count_refused_client();
     }
     // After a failure such as EMFILE the listener stays readable; wait for the next client instead
     // of spinning.
@@ -215,26 +242,66 @@ class StreamPort final : public AttachmentPort {
       watch_listener(events).IgnoreError();
     }
     const bool was_awaited = std::exchange(is_awaiting_accept_, false);
+    if (client.is_open() && is_memif_) {
+      // It replaces an incomplete handshake. The send fails only if the client has closed.
+      memif::ServerHandshake handshake(std::move(client), is_movable_);
+      handshake.send_hello().IgnoreError();
+      watch_candidate(std::move(handshake));
+      return;
+    }
     if (client.is_open()) {
-      close_client();
-      client_ = std::move(client);
-      if (!watch_client(EPOLLIN).ok()) {
-        close_client();
-      }
-      ++client_serial_;
-      is_stop_deferred_ = false;
-      started_view_.reset();
+      replace_client(create_socket_connection(std::move(client), *listener_, get_event_target()));
     }
     if (error == 0 || was_awaited) {
       handlers_.on_egress_resumed();
     }
   }
 
+  std::optional<memif::ServerHandshake> take_candidate() {
+    if (candidate_.has_value()) {
+      poller_.unwatch_descriptor(candidate_->get_socket());
+    }
+    return std::exchange(candidate_, std::nullopt);
+  }
+
+  void watch_candidate(std::optional<memif::ServerHandshake> handshake) {
+    take_candidate();
+    if (handshake.has_value() &&
+        poller_.watch_descriptor(handshake->get_socket(), EPOLLIN, candidate_handler_).ok()) {
+      candidate_ = std::move(handshake);
+    }
+  }
+
+  void serve_candidate() {
+    if (!candidate_.has_value() || must_defer_replacement()) {
+      return;
+    }
+    if (const absl::Status status = candidate_->continue_handshake(); !status.ok()) {
+      take_candidate();
+      count_refused_client();
+    } else if (candidate_->is_complete()) {
+      replace_client(
+          create_memif_connection(*take_candidate(), memif_interrupts_, get_event_target()));
+      handlers_.on_egress_resumed();
+    }
+  }
+
+  void replace_client(std::unique_ptr<StreamConnection> client) {
+    close_client();
+    client_ = std::move(client);
+    if (!client_->watch_events(false).ok()) {
+      close_client();
+    }
+    ++client_serial_;
+    is_stop_deferred_ = false;
+    started_view_.reset();
+  }
+
   void serve_client(uint32_t events) {
-    if (client_.is_open() && (events & EPOLLOUT) != 0) {
+    if (client_ != nullptr && (events & EPOLLOUT) != 0) {
       flush_output();
     }
-    if (client_.is_open() && (events & ~EPOLLOUT) != 0) {
+    if (client_ != nullptr && (events & ~EPOLLOUT) != 0) {
       read_input();
     }
   }
@@ -242,15 +309,16 @@ class StreamPort final : public AttachmentPort {
   // Returns whether it read anything and the client is still connected.
   bool read_input() {
     std::ranges::copy(partial_record_, buffer_.begin());
-    const MutableBytes space = buffer_.subspan(partial_record_.size());
-    const ssize_t size = recv(client_.get_value(), space.data(), space.size(), 0);
-    if (size <= 0) {
-      if (size == 0 || errno != EAGAIN) {
-        close_client();
-      }
+    const std::optional<size_t> result =
+        client_->receive_bytes(buffer_.subspan(partial_record_.size()));
+    if (!result.has_value()) {
+      close_client();
+    }
+    const size_t size = result.value_or(0);
+    if (size == 0) {
       return false;
     }
-    if (std::cmp_greater_equal(size, kMinHeavyReadSize)) {
+    if (size >= kMinHeavyReadSize) {
       poller_.retain_event(size >= kMinBlockingReadSize);
     }
     const Bytes input = buffer_.first(partial_record_.size() + size);
@@ -269,21 +337,21 @@ class StreamPort final : public AttachmentPort {
     deliver_records(input.first(end));
     if (record_size > kMaxStreamRecordSize) {
       close_client();
-    } else if (size >= kMinBlockingReadSize && wait_until_readable(client_, {})) {
+    } else if (size >= kMinBlockingReadSize && client_->has_input()) {
       handlers_.on_unread_ingress();
     }
-    return client_.is_open();
+    return client_ != nullptr;
   }
 
   // Returns whether all of `output_` is written.
   bool send_output() {
-    const ssize_t size = send_bytes(Bytes(output_).subspan(output_offset_));
-    if (size < 0) {
+    const std::optional<size_t> size = client_->send_bytes(Bytes(output_).subspan(output_offset_));
+    if (!size.has_value()) {
       // A client that has shut down only its input causes no hang-up. Its frames stay readable.
-      shutdown(client_.get_value(), SHUT_RDWR);
+      shutdown(client_->get_socket().get_value(), SHUT_RDWR);
       return false;
     }
-    output_offset_ += size;
+    output_offset_ += *size;
     if (output_offset_ == output_.size()) {
       output_.clear();
       output_offset_ = 0;
@@ -293,7 +361,7 @@ class StreamPort final : public AttachmentPort {
 
   void flush_output() {
     if (send_output()) {
-      watch_client(EPOLLIN).IgnoreError();
+      client_->watch_events(false).IgnoreError();
       handlers_.on_egress_resumed();
     }
   }
@@ -301,15 +369,14 @@ class StreamPort final : public AttachmentPort {
   // Counts the records that were partly read or not completely written, so that the next client's
   // stream starts at a record boundary.
   void close_client() {
-    if (!client_.is_open()) {
+    if (client_ == nullptr) {
       return;
     }
-    StreamListener::reset_probe_interval(client_);
-    poller_.unwatch_descriptor(client_);
-    client_ = FileDescriptor();
+    const bool has_protocol_error = client_->has_protocol_error();
+    client_.reset();
     unanswered_stop_count_ = 0;
     replacement_read_count_ = 0;
-    if (!partial_record_.empty()) {
+    if (!partial_record_.empty() || has_protocol_error) {
       partial_record_.clear();
       handlers_.on_drop(proto::DROP_REASON_MALFORMED);
     }
@@ -328,19 +395,26 @@ class StreamPort final : public AttachmentPort {
   Poller& poller_;
   MutableBytes buffer_;
   std::map<std::string_view, uint64_t>& switch_drop_counts_;
+  memif::InterruptSender& memif_interrupts_;
+  bool is_memif_;
+  // Its client must understand start and stop records.
+  bool is_movable_;
   AttachmentHandlers handlers_;
   Poller::Handler listener_handler_;
   Poller::Handler client_handler_;
   std::unique_ptr<StreamListener> listener_;
   FileDescriptor probe_timer_;
   Poller::Handler probe_handler_{[this](uint32_t /*events*/) {
-    listener_->probe_client(client_);
+    listener_->probe_client(get_client_socket());
     schedule_probe();
   }};
   uint32_t listener_events_ = 0;
   // Egress is blocked for a connection in the listener's queue.
   bool is_awaiting_accept_ = false;
-  FileDescriptor client_;
+  // A memif connection whose handshake is incomplete.
+  std::optional<memif::ServerHandshake> candidate_;
+  Poller::Handler candidate_handler_{[this](uint32_t /*events*/) { serve_candidate(); }};
+  std::unique_ptr<StreamConnection> client_;
   uint64_t client_serial_ = 1;
   size_t replacement_read_count_ = 0;
   ByteVector partial_record_;
@@ -358,14 +432,19 @@ class StreamPort final : public AttachmentPort {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<AttachmentPort>> create_stream_attachment(
-    const proto::StreamAttachment& spec, AttachmentContext& context, AttachmentHandlers handlers,
+    const proto::AttachmentSpec& spec, AttachmentContext& context, AttachmentHandlers handlers,
     const InheritedPort* inherited) {
-  auto listener = StreamListener::open_listener(spec, inherited);
+  if (absl::Status status =
+          spec.stream().memif() ? context.memif_interrupts.open_context() : absl::OkStatus();
+      !status.ok()) {
+    return status;
+  }
+  auto listener = StreamListener::open_listener(spec.stream(), inherited);
   if (!listener.ok()) {
     return listener.status();
   }
   auto attachment =
-      std::make_unique<StreamPort>(*std::move(listener), context, std::move(handlers));
+      std::make_unique<StreamPort>(spec, *std::move(listener), context, std::move(handlers));
   absl::Status status = attachment->watch_listener(EPOLLIN);
   status.Update(attachment->start_probe_timer());
   if (inherited != nullptr) {

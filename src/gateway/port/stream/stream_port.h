@@ -9,9 +9,10 @@ namespace zinnia {
 inline constexpr size_t kMaxStreamRecordSize = 65536 + 4096;
 
 // A listening socket with at most one client, which exchanges Ethernet frames as records. A new
-// client that StreamListener admits replaces the previous one.
+// client that StreamListener admits replaces the previous one, with `stream.memif` once its
+// handshake is complete.
 absl::StatusOr<std::unique_ptr<AttachmentPort>> create_stream_attachment(
-    const proto::StreamAttachment& spec, AttachmentContext& context, AttachmentHandlers handlers,
+    const proto::AttachmentSpec& spec, AttachmentContext& context, AttachmentHandlers handlers,
     const InheritedPort* inherited = nullptr);
 
 }  // namespace zinnia

@@ -1,0 +1,110 @@
+#include "gateway/port/stream/memif_connection.h"
+
+#include "base/check.h"
+
+namespace zinnia {
+namespace {
+
+class MemifConnection final : public StreamConnection {
+ public:
+  MemifConnection(memif::ServerHandshake handshake, memif::InterruptSender& interrupts,
+                  EventTarget target, uint32_t buffer_count)
+      : handshake_(std::move(handshake)),
+        channel_(handshake_.create_channel(
+            [&interrupts](int event_descriptor) { interrupts.send_interrupt(event_descriptor); },
+            buffer_count)),
+        target_(target) {}
+  ~MemifConnection() override {
+    target_.poller.stop_polling(target_.handler);
+    target_.poller.unwatch_descriptor(get_socket());
+    target_.poller.unwatch_descriptor(handshake_.get_input_interrupt());
+  }
+
+  const FileDescriptor& get_socket() const override { return handshake_.get_socket(); }
+
+  absl::Status watch_events(bool awaits_space) override {
+    awaits_space_ = awaits_space;
+    if (!std::exchange(is_watched_, true)) {
+      for (const FileDescriptor* descriptor : {&get_socket(), &handshake_.get_input_interrupt()}) {
+        if (absl::Status status = target_.poller.watch_descriptor(*descriptor, EPOLLIN,
+                                                                  target_.handler, target_.group);
+            !status.ok()) {
+          return status;
+        }
+      }
+    }
+    start_polling();
+    return absl::OkStatus();
+  }
+
+  std::optional<size_t> receive_bytes(MutableBytes space) override {
+    start_polling();
+    return channel_.receive_bytes(space);
+  }
+
+  std::optional<size_t> send_bytes(Bytes bytes) override { return channel_.send_bytes(bytes); }
+  bool has_input() const override { return channel_.get_rings().has_input(); }
+  bool has_protocol_error() const override {
+    return absl::IsInvalidArgument(channel_.get_status());
+  }
+  size_t read_backlog_size() const override { return channel_.get_rings().measure_backlog(); }
+
+  void save_state(proto::SavedPort& saved, DescriptorList& descriptors) const override {
+    save_handshake(handshake_, *saved.mutable_memif_client(), descriptors);
+    saved.mutable_memif_client()->set_buffer_count(channel_.get_rings().get_buffer_count());
+  }
+
+ private:
+  void start_polling() {
+    target_.poller.poll_memory(target_.handler, target_.group, [this](bool should_notify) {
+      return channel_.get_rings().check_events(should_notify, awaits_space_);
+    });
+  }
+
+  memif::ServerHandshake handshake_;
+  memif::Channel channel_;
+  EventTarget target_;
+  bool is_watched_ = false;
+  bool awaits_space_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<StreamConnection> create_memif_connection(memif::ServerHandshake handshake,
+                                                          memif::InterruptSender& interrupts,
+                                                          EventTarget target,
+                                                          uint32_t buffer_count) {
+  return std::make_unique<MemifConnection>(std::move(handshake), interrupts, target, buffer_count);
+}
+
+void save_handshake(const memif::ServerHandshake& handshake, proto::SavedPort::MemifClient& saved,
+                    DescriptorList& descriptors) {
+  saved.add_descriptors(descriptors.add_descriptor(handshake.get_socket()));
+  for (const memif::ReceivedMessage& received : handshake.get_messages()) {
+    saved.add_messages(&received.message, sizeof(received.message));
+    if (memif::has_descriptor(received.message.type)) {
+      saved.add_descriptors(descriptors.add_descriptor(received.descriptor));
+    }
+  }
+}
+
+std::optional<memif::ServerHandshake> restore_handshake(const proto::SavedPort::MemifClient& saved,
+                                                        std::vector<FileDescriptor>& descriptors,
+                                                        bool needs_packed_mode) {
+  int position = 0;
+  const auto take_descriptor = [&] {
+    return std::move(descriptors.at(saved.descriptors().at(position++)));
+  };
+  memif::ServerHandshake handshake(take_descriptor(), needs_packed_mode);
+  bool is_valid = true;
+  for (const std::string& bytes : saved.messages()) {
+    ZINNIA_CHECK(bytes.size() == sizeof(memif::Message));
+    const auto message = load<memif::Message>(view_string(bytes).data());
+    memif::ReceivedMessage received{
+        message, memif::has_descriptor(message.type) ? take_descriptor() : FileDescriptor()};
+    is_valid = is_valid && handshake.accept_message(std::move(received)).ok();
+  }
+  return is_valid ? std::optional(std::move(handshake)) : std::nullopt;
+}
+
+}  // namespace zinnia

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+
+#include "gateway/port/stream/stream_connection.h"
+#include "memif/interrupt_sender.h"
+#include "memif/server_handshake.h"
+
+namespace zinnia {
+
+// A connection whose bytes pass through the rings of a complete `handshake`. See memif::RingPair
+// for `buffer_count`.
+std::unique_ptr<StreamConnection> create_memif_connection(memif::ServerHandshake handshake,
+                                                          memif::InterruptSender& interrupts,
+                                                          EventTarget target,
+                                                          uint32_t buffer_count = 0);
+
+void save_handshake(const memif::ServerHandshake& handshake, proto::SavedPort::MemifClient& saved,
+                    DescriptorList& descriptors);
+// Absent if the client has made its memory invalid since the handshake. That ends its connection,
+// and must not prevent the restart.
+std::optional<memif::ServerHandshake> restore_handshake(const proto::SavedPort::MemifClient& saved,
+                                                        std::vector<FileDescriptor>& descriptors,
+                                                        bool needs_packed_mode);
+
+}  // namespace zinnia

@@ -1,0 +1,1 @@
+zinnia_add_library(memif zinnia_io)
