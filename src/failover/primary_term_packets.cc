@@ -10,8 +10,8 @@ void PrimaryTerm::handle_link_message(const LinkMessage& message, Time now) {
   }
   primary_->handle_message(message, now);
   schedule_work(now);
-  // A turn enqueues it too.
-  if (!is_turn_queued()) {
+  // It relays the input of a handoff.
+  if (is_ending_) [[unlikely]] {
     transmission_.enqueue_work();
   }
 }
@@ -84,6 +84,9 @@ Time PrimaryTerm::run_turn(Time now) {
   if (is_ending_) {
     context_.task.wake();
   }
+  if (primary_->is_blocked()) [[unlikely]] {
+    primary_->watch_capacity(turn_.get_id());
+  }
   return primary_->get_turn_deadline();
 }
 
@@ -101,13 +104,12 @@ Time PrimaryTerm::transmit_log(Time now) {
 
 Time PrimaryTerm::transmit_streams(Time now) {
   const Time log_deadline = transmit_log(now);
-  const Time link_deadline = is_sole_member_ ? kNever : primary_->transmit(now);
   if (const proto::Handoff* handoff = is_ending_ ? log_.get_undecided_handoff() : nullptr) {
     relay_input(handoff->replica_set());
   }
-  // Either may have made room.
+  // The log may have room now.
   schedule_turn(now);
-  return std::min(log_deadline, link_deadline);
+  return log_deadline;
 }
 
 bool PrimaryTerm::has_due_transmission(Time now) const {

@@ -248,7 +248,7 @@ bool Replica::has_due_log_work(Time now) const {
 Time Replica::drain_former_role(Time now) {
   const Time deadline = ship_handoff(now);
   if (draining_primary_ != nullptr && now < drain_deadline_) {
-    return std::min({deadline, drain_deadline_, draining_primary_->transmit(now)});
+    return std::min(deadline, drain_deadline_);
   }
   draining_primary_.reset();
   return deadline;

@@ -247,8 +247,8 @@ Time Link::transmit(Time now) {
     sender_.was_stalled_ = sender_.is_stalled_;
     stall_listener_();
   }
-  if (capacity_watcher_id_ != kNoTask) [[unlikely]] {
-    slice_.local.scheduler.wake_task(std::exchange(capacity_watcher_id_, kNoTask));
+  if (watcher_id_ != kNoTask && (!is_capacity_awaited_ || sender_.has_capacity())) [[unlikely]] {
+    slice_.local.scheduler.wake_task(std::exchange(watcher_id_, kNoTask));
   }
   return is_acknowledging_
              ? std::min(deadline, receiver_.send_acks(now, sender_.stream_.get_serial() != serial))

@@ -101,9 +101,16 @@ class Link {
   void stop_acknowledging() { is_acknowledging_ = false; }
   // `listener` runs after each change of LinkSender::is_stalled(). It must only schedule work.
   void set_stall_listener(std::function<void()> listener) { stall_listener_ = std::move(listener); }
-  // Enqueues the item `id` once, after the link has next transmitted or received an
-  // acknowledgement. Only those give it room.
-  void watch_capacity(TaskId id) { capacity_watcher_id_ = id; }
+  // Each enqueues the item `id` once, and replaces an earlier call: after the link has next
+  // transmitted or received an acknowledgement, or only once LinkSender::has_capacity() holds then.
+  void watch_transmission(TaskId id) {
+    watcher_id_ = id;
+    is_capacity_awaited_ = false;
+  }
+  void watch_capacity(TaskId id) {
+    watcher_id_ = id;
+    is_capacity_awaited_ = true;
+  }
 
   // The link's work item. Sends released packets and acknowledgements, and returns its deadline.
   Time transmit(Time now);
@@ -145,7 +152,8 @@ class Link {
   WorkItem transmission_;
   PeerAdmission admission_;
   View committed_view_;
-  TaskId capacity_watcher_id_ = kNoTask;
+  TaskId watcher_id_ = kNoTask;
+  bool is_capacity_awaited_ = false;
   bool is_peer_gateway_ = false;
   bool is_suspected_ = false;
   bool is_acknowledging_ = true;

@@ -35,6 +35,7 @@ LinkSender::LinkSender(SliceContext& slice, EndpointCounters& counters, const Li
       counters_(counters) {
   slice_.moves.add_link(end_);
   slice_.forwarding.get_watchers().add_item(transmission_);
+  queue_->get_watchers().add_item(transmission_);
   if (inherited_end_ != 0) {
     slice_.moves.report_move();
   }
@@ -42,6 +43,7 @@ LinkSender::LinkSender(SliceContext& slice, EndpointCounters& counters, const Li
 
 LinkSender::~LinkSender() {
   slice_.forwarding.get_watchers().remove_item(transmission_);
+  queue_->get_watchers().remove_item(transmission_);
   slice_.moves.remove_link(end_);
   slice_.backlog_size -= backlog_size_;
 }
@@ -489,7 +491,7 @@ void LinkSender::send_location_query() const {
 void LinkSender::list_hot_members(WorkingSet& set) const {
   set.add_members(*this, count_marks_);
   set.add_range(&reserve_, kCacheLineSize / 4);
-  set.add_range(queue_.get(), sizeof(SparseQueue));
+  set.add_range(queue_.get(), sizeof(SparseQueue) - sizeof(Watchers));
   stream_.list_hot_memory(set);
 }
 

@@ -35,9 +35,8 @@ class BatchProcessor {
   Time process_turn(Time now);
 
   // The last turn left input unread for lack of room, and there is room now.
-  bool is_unblocked() const {
-    return (is_blocked_[0] || is_blocked_[1]) && has_regained_capacity();
-  }
+  bool is_unblocked() const { return is_blocked() && has_regained_capacity(); }
+  bool is_blocked() const { return is_blocked_[0] || is_blocked_[1]; }
   // For Scheduler::check_work(). True only if a turn would read a packet or run a timer.
   bool has_due_work(Time now) const;
 

@@ -356,6 +356,9 @@ void Primary::update_links(Time now) {
                                         link.cursors.input, link.outputs)
                : former_links.take_link(former_index));
     link_port.set_end(end);
+    // Nothing in a set of one is on two machines, so its neighbors hear nothing.
+    link_port.set_transmission_held(state.get_replica_set().members_size() == 1);
+    link_port.set_stall_listener([this] { context_.control_task.wake(); });
     // A successor on another machine inherits the time records in this link's queue.
     link_port.get_sender().set_clock_offset(state.get_clock(now) - now);
     link_port.set_limits(get_link_limits(config, link.port));
@@ -617,11 +620,11 @@ void Primary::redirect_senders() {
 }
 
 void Primary::stop_receiving() {
-  is_receiving_ = false;
   recovery_.reset();
   // The successor's records add holes to the queues, and those must not be skipped.
   for (const auto& link_port : links_) {
     link_port->get_sender().set_hole_state(HoleState::kOpen);
+    link_port->stop_acknowledging();
   }
 }
 

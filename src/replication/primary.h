@@ -12,8 +12,8 @@ namespace zinnia {
 // The links of a primary, and the records that change them. Outputs and acknowledgements of inputs
 // leave only when commit_records() reaches their record.
 //
-// Its owner calls run_turn() at get_turn_deadline(), transmit() after each event, and
-// restore_outputs() after each event while needs_control() holds.
+// Its owner calls run_turn() at get_turn_deadline(), and restore_outputs() after each event while
+// needs_control() holds. The links transmit by themselves.
 class Primary {
  public:
   // The caller then calls start_term().
@@ -77,8 +77,11 @@ class Primary {
   // For all links. See LaneArbiter::report_outage().
   bool is_input_held() const { return processor_.is_input_held(); }
   void set_input_held(bool is_held) {
-    processor_.set_input_held(is_held);
-    request_turn();
+    if (is_held != is_input_held()) {
+      processor_.set_input_held(is_held);
+      request_turn();
+      context_.task.wake();
+    }
   }
   bool is_input_pinned(size_t link_index) const { return retention_.is_input_pinned(link_index); }
   bool uses_literal_policy() const { return processor_.uses_literal_policy(); }
@@ -92,6 +95,11 @@ class Primary {
   Time get_turn_deadline() const {
     return processor_.is_unblocked() ? Time::min() : turn_deadline_;
   }
+
+  // The last turn left input unread for lack of room.
+  bool is_blocked() const { return processor_.is_blocked(); }
+  // Enqueues the item `id` once, when a link without room has some.
+  void watch_capacity(TaskId id);
 
   // Commits the log up to `log_position`, and releases the outputs and inputs of those records.
   void commit_records(uint64_t log_position);
@@ -122,13 +130,11 @@ class Primary {
 
   // Fills the holes of the output queues, and settles the outputs. Returns the next deadline.
   Time restore_outputs(Time now);
-  // Sends released outputs and acknowledgements. Returns the next deadline.
-  Time transmit(Time now);
 
   // After a handoff: passes the unread input to the successor in the forwarding table.
   void redirect_senders();
   // Leaves only the transmission of released outputs running. The log then has the successor's
-  // state, so only transmit() and handle_draining_ack() may follow, which do not read it.
+  // state, so only handle_draining_ack() may follow, which does not read it.
   void stop_receiving();
   void handle_draining_ack(const LinkMessage& message, Time now);
 
@@ -207,7 +213,6 @@ class Primary {
   ReplicaLog& log_;
   Time turn_deadline_ = Time::min();
   bool has_peer_change_ = false;
-  bool is_receiving_ = true;
   bool is_backup_over_capacity_ = false;
   // Whether `barriers_` has an element.
   bool has_barriers_ = false;

@@ -1,4 +1,4 @@
-// The part of Primary that each packet passes: messages, turns, commits and transmissions.
+// The part of Primary that each packet passes: messages, turns and commits.
 #include <absl/strings/str_cat.h>
 
 #include "replication/primary.h"
@@ -106,16 +106,12 @@ void Primary::commit_records(uint64_t log_position) {
   }
 }
 
-Time Primary::transmit(Time now) {
-  Time deadline = kNever;
+void Primary::watch_capacity(TaskId id) {
   for (const auto& link : links_) {
-    deadline =
-        std::min(deadline, is_receiving_ ? link->transmit(now) : link->transmit_outputs(now));
-    if (link->get_sender().take_stall_change()) {
-      context_.control_task.wake();
+    if (!link->get_sender().has_capacity()) {
+      link->watch_capacity(id);
     }
   }
-  return deadline;
 }
 
 absl::Status Primary::check_state() const {

@@ -40,6 +40,9 @@ void SparseQueue::truncate(uint64_t offset) {
 }
 
 void SparseQueue::remove_holes(ByteRange range) {
+  if (!holes_.empty()) {
+    watchers_.enqueue_items();
+  }
   auto* first = std::ranges::upper_bound(holes_, range.begin, {}, &ByteRange::end);
   if (first != holes_.end() && first->begin < range.begin) {
     const ByteRange above{range.end, std::exchange(first->end, range.begin)};

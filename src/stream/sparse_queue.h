@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "runtime/watchers.h"
 #include "stream/byte_queue.h"
 #include "tunnel/wire.h"
 
@@ -55,6 +56,9 @@ class SparseQueue {
   uint64_t get_edit_end() const { return std::min(edit_end_, get_end()); }
   void raise_edit_end(uint64_t offset) { edit_end_ = std::max(edit_end_, offset); }
 
+  // They are enqueued whenever a part of a hole is filled or freed.
+  Watchers& get_watchers() { return watchers_; }
+
  private:
   void append_hole(uint64_t end);
   void remove_holes(ByteRange range);
@@ -62,6 +66,7 @@ class SparseQueue {
   ByteQueue bytes_;
   absl::InlinedVector<ByteRange, 1> holes_;
   uint64_t edit_end_ = 0;
+  Watchers watchers_;
 };
 
 }  // namespace zinnia

@@ -67,15 +67,6 @@ class StreamSender {
   // The receiver has consumed everything that was transmitted.
   bool is_idle() const { return segments_.empty(); }
 
-  void restart(uint64_t begin) { restart_stream(begin); }
-  bool transmit(const StreamRoute& route, uint64_t limit, Time now) {
-    set_destination(route);
-    release_output(limit);
-    return transmit_stream(now);
-  }
-  Time get_deadline(uint64_t /*limit*/, Time now) const { return std::max(get_due_time(), now); }
-  bool is_idle(uint64_t limit) const { return consumed_ >= limit && is_idle(); }
-
   uint64_t get_released() const { return released_; }
   uint64_t get_consumed() const { return consumed_; }
   // The first byte that was neither transmitted nor acknowledged.
