@@ -1,0 +1,16 @@
+# MOV-1603: drifting delay, reordering and bursts of loss counted as congestion
+
+**Symptom.** `varying-delay.yaml` lost about 375,000 packets on an empty link. In virtual time, a drift of 20 ms cut 300 Mbit/s to between 34 and 78.
+
+| Cause | Fix |
+|---|---|
+| Every round above the least RTT plus 10 ms reduced the window. | `DelayNoiseEstimator` raises the target by the delay that no smaller window removes. |
+| The reordering margin followed the RTT's variation. Samples are of the highest datagram, so they hardly show the jitter, and 48 to 70% of the bytes were sent again. | A round with needless repairs widens the margin by an eighth of the RTT. |
+| The replay window remembered 128 to 256 ranges. With 20 ms of jitter it refused 8% of the authentic datagrams, which was real loss. | Each nonce below its floor enlarges it by an eighth, up to 4,096 ranges. |
+| One lost send of 44 datagrams exceeded a round's limit of 3%. | Without a queue, a round's largest burst of 8 to 64 datagrams does not count. |
+
+[noise-or-congestion.md](../noise-or-congestion.md) has the options, the figures and the costs.
+
+**Tests.** `NoisyPath.*`, `FullLink.KeepsAShortQueueInADeepBuffer` and `ReplayWindow.AdaptsToDeepReorderingAndAcceptsNoNonceTwice`.
+
+`InteractiveControlTest.QueueReducesTheWindowAndAStalledReceiverDoesNot` modelled a queue by an RTT that did not depend on the window, which is the definition of noise. Its RTT now follows the window, and it expects a larger reduction.
