@@ -45,6 +45,7 @@ class LinkReceiver {
 
   // The end of the consumed packets.
   uint64_t get_cursor() const { return stream_.get_position(); }
+  uint64_t get_committed() const { return committed_; }
   bool has_unread_packet() const { return stream_.has_whole_record(); }
   uint64_t count_unread_bytes() const { return stream_.get_received() - get_cursor(); }
   // There are unread bytes, or an abandoned gap.

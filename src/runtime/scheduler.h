@@ -177,6 +177,7 @@ class Task {
        TaskGroup* group = nullptr);
 
   void wake() { item_.enqueue_work(); }
+  bool is_queued() const { return item_.is_queued(); }
   void set_deadline(Time deadline) { item_.set_deadline(deadline); }
 
  private:

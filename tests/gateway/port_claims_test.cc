@@ -12,7 +12,8 @@ TEST(SourcePortOwnership, NoFrameOvertakesTheClaimOfAnExpiredPort) {
   constexpr uint16_t kPort = 50000;
   TestGateway gateway(/*is_all_active=*/true);
   TestSlice slice(gateway.network, 1);
-  AttachmentLinks links(slice.context, slice.counters);
+  Task task(slice.context.local.scheduler, Priority::kControl, [](Time) { return kNever; });
+  AttachmentLinks links(slice.context, slice.counters, task);
   LinkEnd end;
   end.id = 1;
   end.peer_id = 2;

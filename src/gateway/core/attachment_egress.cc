@@ -1,15 +1,11 @@
-// The part of Attachment that opens the port, and writes the links' packets to it.
-#include "gateway/core/attachment.h"
-#include "gateway/core/attachment_role.h"
-#include "gateway/core/stream_lane.h"
-#include "gateway/core/vxlan_lane.h"
+#include "gateway/core/attachment_egress.h"
+
+#include "gateway/core/attachment_kind.h"
 #include "gateway/protocol/records.h"
-#include "spec/attachment_spec.h"
 
 namespace zinnia {
 namespace {
 
-constexpr Duration kOpenRetryInterval = 1s;
 // Linux reports a Unix socket as writable only when three quarters of its buffer are free. The link
 // of a slow reader must not look stalled until then.
 constexpr Duration kEgressRetryInterval = kLinkStallTimeout / 8;
@@ -21,116 +17,45 @@ constexpr Duration kBacklogCheckInterval = 20ms;
 
 }  // namespace
 
-void Attachment::resume_egress() {
-  if (role_ != nullptr) {
-    role_->handle_port_change();
-  } else if (stream_lane_ != nullptr && needs_close_) {
-    // An inherited port accepts clients before open_port() has run.
-    stream_lane_->set_client(host_.get_port_state(id_).client_serial);
-  }
-  update_port_error(open_error_);
-  is_egress_blocked_ = false;
-  task_.wake();
+void AttachmentEgress::block_port(Time now) {
+  is_blocked_ = true;
+  retry_time_ = context_.get_port_state().backlog_size != 0 ? now + kEgressRetryInterval : kNever;
 }
 
-void Attachment::reopen_port() {
-  is_open_ = false;
-  // The host may replace the port, which then never reports that it has room.
-  is_egress_blocked_ = false;
-  next_open_time_ = Time::min();
-  task_.wake();
+void AttachmentEgress::record_frames(Bytes records, size_t frame_count, Time now) {
+  context_.captures.record_frames(records, true, now);
+  context_.counters.packets_out += frame_count;
+  context_.counters.bytes_out += records.size() - frame_count * kRecordHeaderSize;
 }
 
-void Attachment::close_port() {
-  if (std::exchange(needs_close_, false)) {
-    host_.close_attachment(id_);
+inline bool AttachmentEgress::write_records(Bytes records, size_t frame_count,
+                                            std::optional<size_t> index, Time now) {
+  EgressResult result = EgressResult::kDown;
+  if (context_.is_port_open) {
+    context_.kind->prepare_write(index, now);
+    result = context_.host.write_egress(context_.id, records);
   }
-  if (stream_lane_ != nullptr) {
-    stream_lane_->set_client(0);
+  if (result == EgressResult::kWritten) {
+    record_frames(records, frame_count, now);
+  } else if (result == EgressResult::kDown) {
+    context_.counters.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN, frame_count);
+  } else if (result == EgressResult::kBlocked) {
+    block_port(now);
   }
-  is_open_ = false;
-  is_egress_blocked_ = false;
-  next_open_time_ = Time::min();
+  return result != EgressResult::kBlocked;
 }
 
-void Attachment::update_port_error(std::string error) {
-  if (is_open_ && spec_.has_vxlan()) {
-    const PortState port = get_port_state();
-    error = port.is_flushing ? kPortOpeningMessage : port.underlay_error;
-    if (vxlan_lane_ != nullptr) {
-      vxlan_lane_->set_port_state(port);
-      if (!vxlan_lane_->get_path_blocker().empty()) {
-        error = vxlan_lane_->get_path_blocker();
-      }
-    }
-  }
-  is_report_due_ |= std::exchange(open_error_, error) != error;
-}
-
-Time Attachment::open_port(Time now) {
-  if (!is_open_ && now >= next_open_time_) {
-    const absl::Status status = host_.open_attachment(id_, spec_);
-    needs_close_ = true;
-    is_open_ = status.ok();
-    if (role_ != nullptr) {
-      role_->handle_port_opened();
-    } else if (stream_lane_ != nullptr) {
-      stream_lane_->set_client(get_port_state().client_serial);
-    } else if (vxlan_lane_ != nullptr) {
-      vxlan_lane_->get_tenant_state().restore_port_state();
-    }
-    if (is_open_ && interface_.has_value()) {
-      interface_->announce_addresses();
-    }
-    update_port_error(std::string(status.message()));
-    next_open_time_ = now + kOpenRetryInterval;
-  }
-  return is_open_ ? kNever : next_open_time_;
-}
-
-void Attachment::block_egress(Time now) {
-  is_egress_blocked_ = true;
-  egress_retry_time_ = get_port_state().backlog_size != 0 ? now + kEgressRetryInterval : kNever;
-}
-
-bool Attachment::write_records(Bytes records, std::optional<size_t> link_index, Time now) {
-  if (records.empty()) {
-    return true;
-  }
-  if (vxlan_lane_ != nullptr && is_open_) {
-    vxlan_lane_->prepare_write(link_index, now);
-  }
-  const EgressResult result = is_open_ ? host_.write_egress(id_, records) : EgressResult::kDown;
-  if (result == EgressResult::kBlocked) {
-    block_egress(now);
-    return false;
-  }
-  if (result == EgressResult::kDown) {
-    counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN, count_records(records));
-  } else if (result == EgressResult::kWritten) {
-    record_egress(records, now);
-  }
-  return true;
-}
-
-void Attachment::record_egress(Bytes records, Time now) {
-  const size_t count = count_records(records);
-  captures_.record_frames(records, true, now);
-  counters_.packets_out += count;
-  counters_.bytes_out += records.size() - count * kRecordHeaderSize;
-}
-
-void Attachment::check_port_backlog(Time now) {
+void AttachmentEgress::check_port_backlog(Time now) {
   if (now < next_backlog_check_time_) {
     return;
   }
   next_backlog_check_time_ = now + kBacklogCheckInterval;
-  if (get_port_state().backlog_size == 0) {
+  if (context_.get_port_state().backlog_size == 0) {
     port_empty_time_ = now;
   } else if (neighbor_wait_end_.has_value()) {
     neighbor_wait_end_ = now + kNeighborWaitTimeout;
   }
-  interface_->get_neighbors().set_delivery_time(port_empty_time_);
+  context_.interface->get_neighbors().set_delivery_time(port_empty_time_);
   if (neighbor_wait_end_ <= now) {
     neighbor_wait_end_.reset();
   }
@@ -138,22 +63,19 @@ void Attachment::check_port_backlog(Time now) {
 
 // The wait costs little while the client has many other frames to read, or has yet to read the
 // requests.
-bool Attachment::must_wait_for_neighbors(Time now) {
-  if (!interface_.has_value()) {
-    were_neighbors_half_full_ = false;
-    return false;
-  }
-  NeighborCache& neighbors = interface_->get_neighbors();
-  neighbors.record_request_offset(counters_.bytes_out);
+bool AttachmentEgress::must_wait_for_neighbors(Time now) {
+  NeighborCache& neighbors = context_.interface->get_neighbors();
+  neighbors.record_request_offset(context_.counters.bytes_out);
   const bool were_half_full = std::exchange(were_neighbors_half_full_, neighbors.is_half_full());
   if (!were_neighbors_half_full_) {
     return false;
   }
   // One wait while the cache stays half full: its backlog would cause the next one's requests.
   has_waited_for_requests_ &= were_half_full;
-  if (!were_half_full || (!has_kernel_port_ && !has_waited_for_requests_)) {
-    const uint64_t backlog_size = get_port_state().backlog_size;
-    const uint64_t read_offset = counters_.bytes_out - std::min(counters_.bytes_out, backlog_size);
+  if (!were_half_full || (!context_.has_kernel_port && !has_waited_for_requests_)) {
+    const uint64_t backlog_size = context_.get_port_state().backlog_size;
+    const uint64_t read_offset =
+        context_.counters.bytes_out - std::min(context_.counters.bytes_out, backlog_size);
     if (neighbors.take_unread_requests(read_offset) ||
         (!were_half_full && backlog_size > kEgressBytesPerTurn)) {
       has_waited_for_requests_ = true;
@@ -163,94 +85,138 @@ bool Attachment::must_wait_for_neighbors(Time now) {
   return neighbor_wait_end_.has_value();
 }
 
-bool Attachment::write_pending_output(Time now) {
-  if (interface_.has_value()) {
-    if ((vxlan_lane_ != nullptr && !vxlan_lane_->may_write_output(now)) ||
-        !write_records(interface_->get_output(), std::nullopt, now)) {
-      return false;
-    }
-    interface_->get_output() = {};
-    if (!interface_->has_addresses()) {
-      interface_.reset();
-    }
-  }
-  if (stream_lane_ != nullptr && !stream_lane_->get_output().empty()) {
-    if (!is_open_ ||
-        host_.write_egress(id_, stream_lane_->get_output()) == EgressResult::kBlocked) {
-      block_egress(now);
-      return false;
-    }
-    stream_lane_->get_output().clear();
-  }
-  return true;
-}
-
-bool Attachment::peek_egress(size_t index, size_t max_count, RecordBatch& batch, Time now) {
-  LinkReceiver& receiver = links_[index].get_receiver();
-  if (interface_.has_value()) {
-    max_count = std::min(max_count, NeighborCache::kMaxUnresolvedCount / 2);
-  }
-  if (lane_ != nullptr) {
-    return lane_->may_read_link(index, now) && !must_wait_for_neighbors(now) &&
-           receiver.peek_records(max_count, batch);
-  }
-  return (role_ == nullptr || role_->may_take_egress()) && !must_wait_for_neighbors(now) &&
-         peek_link(links_[index], max_count, batch, now);
-}
-
-bool Attachment::write_batch(size_t index, const RecordBatch& batch, Time now) {
-  if (lane_ != nullptr && is_control_record(batch.bodies[0].size())) {
-    lane_->handle_marker(index, batch.bodies[0]);
-    // The flows behind a marker may need many neighbors at once.
-    neighbor_wait_end_ = now + kNeighborWaitTimeout;
-  } else if (vxlan_lane_ != nullptr &&
-             !vxlan_lane_->get_tenant_state().prepare_egress(index, batch.bytes)) {
+bool AttachmentEgress::write_routed_output(Time now) {
+  ByteVector& output = context_.interface->get_output();
+  if (!context_.kind->may_write_output(now) ||
+      (!output.empty() && !write_records(output, count_records(output), std::nullopt, now))) {
     return false;
-  } else if (lane_ != nullptr && !lane_->is_serving()) {
-    counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN, batch.bodies.size());
-  } else if (interface_.has_value()) {
-    // Routing has effects, so the batch is consumed even if the host blocks.
-    const Bytes records = interface_->route_egress(batch.bytes, now);
-    if (!write_records(records, index, now)) {
-      append_bytes(interface_->get_output(), records);
-    }
-    for (const ByteVector& error : interface_->take_errors()) {
-      offer_ingress(error, now);
-    }
-  } else {
-    return write_records(batch.bytes, index, now);
+  }
+  output = {};
+  if (!context_.interface->has_addresses()) {
+    context_.interface.reset();
   }
   return true;
+}
+
+inline bool AttachmentEgress::write_pending_output(Time now) {
+  if (context_.interface.has_value() && !write_routed_output(now)) {
+    return false;
+  }
+  if (ByteVector* output = context_.kind->find_client_output();
+      output != nullptr && !output->empty()) [[unlikely]] {
+    if (!context_.is_port_open ||
+        context_.host.write_egress(context_.id, *output) == EgressResult::kBlocked) {
+      block_port(now);
+      return false;
+    }
+    output->clear();
+  }
+  return true;
+}
+
+inline bool AttachmentEgress::peek_link(size_t index, size_t max_count, RecordBatch& batch,
+                                        Time now) {
+  Link& link = context_.links[index];
+  if (!context_.interface.has_value()) {
+    were_neighbors_half_full_ = false;
+    if (!link.get_receiver().has_input() || !context_.kind->may_read_link(index, now)) {
+      return false;
+    }
+  } else if (context_.kind->may_read_link(index, now) && !must_wait_for_neighbors(now)) {
+    max_count = std::min(max_count, NeighborCache::kMaxUnresolvedCount / 2);
+  } else {
+    return false;
+  }
+  // A lane reads the markers itself.
+  return context_.kind->get_type() == AttachmentKind::Type::kLane
+             ? link.get_receiver().peek_records(max_count, batch)
+             : drain_.peek_packets(link, max_count, batch, now);
+}
+
+// Routing has effects, so the batch is consumed even if the host blocks.
+void AttachmentEgress::write_routed_batch(size_t index, const RecordBatch& batch, Time now) {
+  const Bytes records = context_.interface->route_egress(batch.bytes, now);
+  if (!records.empty() && !write_records(records, count_records(records), index, now)) {
+    append_bytes(context_.interface->get_output(), records);
+  }
+  for (const ByteVector& error : context_.interface->take_errors()) {
+    ingress_.offer_frame(error, now);
+  }
+}
+
+inline bool AttachmentEgress::write_batch(size_t index, const RecordBatch& batch, Time now) {
+  using enum AttachmentKind::BatchAction;
+  if (const auto action = context_.kind->filter_batch(index, batch, now); action != kWrite) {
+    return action == kDiscard;
+  }
+  if (context_.interface.has_value()) {
+    write_routed_batch(index, batch, now);
+    return true;
+  }
+  return write_records(batch.bytes, batch.bodies.size(), index, now);
 }
 
 // The links take turns, one batch each, so none waits for another's backlog.
-bool Attachment::write_egress(Time now) {
-  // A movable attachment has its lease now, and a takeover follows that by kMaxGatewayStall.
-  if (role_ != nullptr && spec_.has_vxlan() && is_open_) {
-    host_.set_egress_deadline(id_, now + kMaxGatewayStall - kMaxUnderlaySkew);
-  }
-  RecordBatch& batch = slice_.local.batch;
+inline bool AttachmentEgress::write_packets(Time now) {
+  RecordBatch& batch = context_.slice.local.batch;
+  const size_t link_count = context_.links.size();
   size_t byte_count = 0;
-  size_t frame_budget = has_kernel_port_ ? kKernelFramesPerTurn : SIZE_MAX;
+  size_t frame_budget = context_.has_kernel_port ? kKernelFramesPerTurn : SIZE_MAX;
   size_t empty_link_count = 0;
-  while (!is_egress_blocked_ && byte_count < kEgressBytesPerTurn && frame_budget > 0 &&
-         empty_link_count < links_.size() && write_pending_output(now)) {
-    const size_t index = egress_index_ < links_.size() ? egress_index_ : 0;
-    if (!peek_egress(index, frame_budget, batch, now)) {
+  while (empty_link_count < link_count && !is_blocked_ && write_pending_output(now)) {
+    const uint32_t index = next_index_ < link_count ? next_index_ : 0;
+    if (!peek_link(index, frame_budget, batch, now)) {
       ++empty_link_count;
     } else if (write_batch(index, batch, now)) {
       empty_link_count = 0;
       byte_count += batch.bytes.size();
       frame_budget -= batch.bodies.size();
-      slice_.local.activity.add_packets(batch.bodies.size(), batch.bytes.size());
-      slice_.tasks.add_cost(batch.bodies.size(), batch.bytes.size());
-      links_[index].get_receiver().consume_batch(batch);
+      context_.slice.local.activity.add_packets(batch.bodies.size(), batch.bytes.size());
+      context_.slice.tasks.add_cost(batch.bodies.size(), batch.bytes.size());
+      context_.links[index].get_receiver().consume_batch(batch);
     } else {
       break;
     }
-    egress_index_ = index + 1;
+    next_index_ = index + 1;
+    if (byte_count >= kEgressBytesPerTurn || frame_budget == 0) {
+      return true;
+    }
   }
-  return byte_count >= kEgressBytesPerTurn || frame_budget == 0;
+  return false;
+}
+
+Time AttachmentEgress::run_turn(Time now) {
+  const bool may_write = context_.kind->start_egress(now);
+  if (context_.interface.has_value()) {
+    check_port_backlog(now);
+    context_.interface->run_timers(now);
+  }
+  is_blocked_ = is_blocked_ && now < retry_time_;
+  if (may_write && write_packets(now)) {
+    return now;
+  }
+  const Time retry_time = is_blocked_ ? retry_time_ : kNever;
+  return context_.interface.has_value()
+             ? std::min({retry_time, context_.interface->get_deadline(),
+                         neighbor_wait_end_.has_value() ? next_backlog_check_time_ : kNever})
+             : retry_time;
+}
+
+bool AttachmentEgress::has_writable_packet(Time now) const {
+  if (is_blocked_ || (context_.interface.has_value() && neighbor_wait_end_.has_value()) ||
+      !context_.kind->may_write_frames(now)) {
+    return false;
+  }
+  ByteVector body;
+  for (size_t index = 0; index < context_.links.size(); ++index) {
+    const LinkReceiver& receiver = context_.links[index].get_receiver();
+    if (uint64_t offset = receiver.get_cursor(); context_.kind->may_read_link(index, now) &&
+                                                 receiver.copy_record(offset, body) &&
+                                                 !is_control_record(body.size())) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace zinnia

@@ -24,7 +24,7 @@ Time AttachmentRole::compute_target_lease_end(int64_t state_sent_at_ns, Address 
 void AttachmentRole::ping_remote(EchoSender sender) {
   if (is_floating()) {
     echo_move_id_ = sender.move_id;
-    echo_state_ = attachment_.host_.ping_remote(id_, sender);
+    echo_state_ = context_.host.ping_remote(id_, sender);
   }
 }
 
@@ -41,7 +41,7 @@ SourcePath AttachmentRole::build_source_path(const PortState& port) const {
           .required_mtu = port.required_mtu,
           .has_underlay_error = !port.underlay_error.empty(),
           .echo = get_echo_state(move_id),
-          .last_ingress_time = attachment_.last_ingress_time_,
+          .last_ingress_time = ingress_.get_last_read_time(),
           .is_last_candidate = std::ranges::all_of(
               standby_leases_.list_successors(last_move_request_time_), is_target_or_refused)};
 }
@@ -104,21 +104,21 @@ void AttachmentRole::end_announcement(Time now) {
   for (Bytes records = announcement.has_value() ? announcement->held_records : Bytes();
        !records.empty();) {
     const Bytes frame = take_record(records);
-    if (!attachment_.is_active()) {
-      attachment_.counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
-    } else if (attachment_.filter_ingress(frame, now)) {
+    if (!context_.is_active()) {
+      context_.counters.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
+    } else if (ingress_.filter_frame(frame, now)) {
       // hold_frame() has admitted it, whatever the backlog of the source.
-      attachment_.record_pause({announcement->first_arrival, now});
-      attachment_.queue_ingress(frame, now);
+      ingress_.record_pause({announcement->first_arrival, now});
+      ingress_.queue_frame(frame, now);
     }
   }
 }
 
 void AttachmentRole::hold_frame(Bytes frame, Time now) {
   if (!announcement_.has_value()) {
-    attachment_.counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
-  } else if (announcement_->held_records.size() > get_retention_limit(attachment_.limits_)) {
-    attachment_.counters_.drops.count_drop(proto::DROP_REASON_QUEUE_FULL);
+    context_.counters.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN);
+  } else if (announcement_->held_records.size() > get_retention_limit(context_.limits)) {
+    context_.counters.drops.count_drop(proto::DROP_REASON_QUEUE_FULL);
   } else {
     if (announcement_->held_records.empty()) {
       announcement_->is_ingress_notice_due = true;
@@ -167,11 +167,11 @@ void AttachmentRole::handle_state(const GatewayMessage& message, Time now) {
   }
   if (move_.has_value() && message.state().move_id() == move_->get_request().id()) {
     move_->handle_state(message);
-    move_->set_min_path_mtu(attachment_.host_.get_min_path_mtu(id_));
+    move_->set_min_path_mtu(context_.host.get_min_path_mtu(id_));
     if (move_->get_stage() <= AttachmentMove::Stage::kAnnouncing) {
       ping_remote({message.state().move_id(), false});
     }
-    const PortState port = attachment_.get_port_state();
+    const PortState port = context_.get_port_state();
     if (message.state().lacks_tenant_path() || message.state().lacks_bgp_session() ||
         message.state().path().underlay_mtu() < port.required_mtu ||
         now < port.remote_queue_expiry) {
@@ -204,7 +204,7 @@ void AttachmentRole::replace_partner() {
 }
 
 Time AttachmentRole::run_move(Time now) {
-  if (!move_.has_value() || attachment_.has_drain_state() || is_fetching() ||
+  if (!move_.has_value() || attachment_.drain_.has_local_state() || is_fetching() ||
       !is_handoff_confirmed()) {
     return kNever;
   }
@@ -212,15 +212,15 @@ Time AttachmentRole::run_move(Time now) {
   if (const uint64_t move_id = move_->get_request().id(); move_id != echo_move_id_) {
     ping_remote({move_id, false});
   }
-  std::optional<RoutedInterface>& interface = attachment_.interface_;
+  std::optional<RoutedInterface>& interface = context_.interface;
   const AttachmentMove::Stage stage = move_->get_stage();
-  const PortState port = attachment_.get_port_state();
+  const PortState port = context_.get_port_state();
   if (has_route_trial() && port.underlay_error.empty()) {
     move_->cancel_move();
   }
   const bool may_share_route = stage == AttachmentMove::Stage::kAnnouncing &&
                                move_->get_target_state().has_held_ingress() &&
-                               !attachment_.host_.has_route_left(id_);
+                               !context_.host.has_route_left(id_);
   Time deadline =
       move_->run({.port = port,
                   .has_unwritten_frames = interface.has_value() && !interface->get_output().empty(),
@@ -231,14 +231,14 @@ Time AttachmentRole::run_move(Time now) {
                   .traffic = traffic_},
                  now);
   if (!is_floating() && move_->get_stage() == AttachmentMove::Stage::kDraining) {
-    attachment_.credit_pause({move_->get_stage_start(), now});
+    ingress_.credit_pause({move_->get_stage_start(), now});
     // No frame is written behind the stop record, so the slice's queues need their reserve.
     slice_.moves.report_move();
     deadline = std::min(deadline, now + kMaxRetryInterval);
   }
-  attachment_.is_report_due_ |= move_->get_stage() != stage;
+  context_.is_report_due |= move_->get_stage() != stage;
   if (const uint64_t move_id = move_->get_request().id(); move_->has_replaced_target()) {
-    attachment_.is_report_due_ |= std::exchange(takeover_move_id_, move_id) != move_id;
+    context_.is_report_due |= std::exchange(takeover_move_id_, move_id) != move_id;
   }
   if (move_->get_stage() == AttachmentMove::Stage::kReady) {
     if (has_route_trial()) {
@@ -250,7 +250,7 @@ Time AttachmentRole::run_move(Time now) {
     refused_targets_.insert(Address{move_->get_request().target().address()});
     if (has_route_trial()) {
       move_.reset();
-      apply_update(attachment_.last_update_);
+      follow_move_request(attachment_.last_update_);
       return now;
     }
   }
@@ -260,7 +260,7 @@ Time AttachmentRole::run_move(Time now) {
 Time AttachmentRole::finish_route_trial(Time now) {
   // The takeover discards the link's ingress.
   const Time deadline = move_->get_stage_start() + kPortDrainTimeout;
-  if (!attachment_.get_link().get_sender().is_drained() && now < deadline) {
+  if (!get_link().get_sender().is_drained() && now < deadline) {
     return deadline;
   }
   takeover_holddown_end_ = now + kMaxGatewayLeaseTime;
@@ -275,15 +275,15 @@ void AttachmentRole::start_handoff(Time now) {
   attachment_.save_tenant_state(saved);
   pending.neighbors = saved.SerializeAsString();
   // Its waiting frames must not count as drops.
-  attachment_.interface_.reset();
+  context_.interface.reset();
   GatewayMessage::Handoff& handoff = *pending.message.mutable_handoff();
   handoff.set_token(target_state.token());
   handoff.set_state_sent_at_ns(target_state.sent_at_ns());
   handoff.set_move_id(move_->get_request().id());
   former_link_ = step_down();
   // Releases the tenant's last frames.
-  former_link_->stage_cursors(0);
-  former_link_->commit(0);
+  former_link_->get_sender().release_output(former_link_->get_sender().get_cursor());
+  former_link_->stop_acknowledging();
   const LinkEnd& end = former_link_->get_end();
   handoff.set_version(attachment_.port_version_);
   handoff.mutable_port()->set_link_id(end.link_id);
@@ -295,17 +295,15 @@ void AttachmentRole::start_handoff(Time now) {
   handoff.set_ingress_begin(former_link_->get_sender().get_queue().get_begin());
   handoff.set_ingress_committed(former_link_->get_sender().get_peer_committed());
   handoff.set_ingress_end(former_link_->get_sender().get_cursor());
-  if (target_state.confirms_handoff()) {
-    const View vswitch_view = slice_.forwarding.get_location(end.peer_id).view;
-    GatewayMessage::AbandonedHandoff& report = pending.report.emplace();
-    report.set_link_id(end.link_id);
-    report.set_epoch(end.view.epoch);
-    report.set_term(end.view.term);
-    report.set_egress_cursor(handoff.egress_cursor());
-    report.set_vswitch_epoch(vswitch_view.epoch);
-    report.set_vswitch_term(vswitch_view.term);
-    report.set_vswitch_generation(end.peer_generation);
-  }
+  const View vswitch_view = slice_.forwarding.get_location(end.peer_id).view;
+  GatewayMessage::AbandonedHandoff& report = pending.report;
+  report.set_link_id(end.link_id);
+  report.set_epoch(end.view.epoch);
+  report.set_term(end.view.term);
+  report.set_egress_cursor(handoff.egress_cursor());
+  report.set_vswitch_epoch(vswitch_view.epoch);
+  report.set_vswitch_term(vswitch_view.term);
+  report.set_vswitch_generation(end.peer_generation);
   unconfirmed_handoff_ = std::move(pending);
 }
 
@@ -357,15 +355,15 @@ void AttachmentRole::accept_handoff(const GatewayMessage& message, Time now) {
       std::make_shared<SparseQueue>(slice_.local.allocator, handoff.ingress_begin());
   ingress->extend(handoff.ingress_end());
   attachment_.set_port(handoff.port(), handoff.version());
-  attachment_.links_.take_links();
-  attachment_.links_.adopt_link(
-      std::make_unique<Link>(slice_, attachment_.counters_, end,
+  context_.links.take_links();
+  context_.links.adopt_link(
+      std::make_unique<Link>(slice_, context_.counters, end,
                              PeerAdmission{{handoff.fence_version(), link.fence_epoch()},
                                            {link.accepted_epoch(), link.accepted_term()}},
                              handoff.egress_cursor(), ingress));
-  attachment_.get_link().get_sender().inherit_peer_committed(handoff.ingress_committed());
+  get_link().get_sender().inherit_peer_committed(handoff.ingress_committed());
   if (handoff.has_stream_clock_ns()) {
-    attachment_.get_link().get_sender().set_clock_offset(
+    get_link().get_sender().set_clock_offset(
         std::clamp(Time(handoff.stream_clock_ns()), Time{}, kMaxStreamClock) +
         slice_.estimate_rtt(Address{message.origin()}) / 2 - now);
   }
@@ -376,10 +374,10 @@ void AttachmentRole::accept_handoff(const GatewayMessage& message, Time now) {
     confirmation_.require_reply(-now);
   }
   if (!is_floating() && proof_move_id_ == handoff.move_id()) {
-    attachment_.credit_pause({proof_request_time_, now});
+    ingress_.credit_pause({proof_request_time_, now});
   }
 
-  fetcher_ = std::make_unique<RangeClient>(transfers_, ingress, LogPrefix{}, attachment_.task_);
+  fetcher_ = std::make_unique<RangeClient>(transfers_, ingress, LogPrefix{}, context_.task);
   fetched_stream_ = end.get_output_id();
   predecessor_ = Address{message.origin()};
   if (proto::SavedAttachment saved; saved.ParseFromString(std::exchange(received_neighbors_, {}))) {
@@ -389,14 +387,13 @@ void AttachmentRole::accept_handoff(const GatewayMessage& message, Time now) {
 }
 
 void AttachmentRole::finish_fetch() {
-  attachment_.get_link().get_sender().set_hole_state(HoleState::kAbandoned);
+  get_link().get_sender().set_hole_state(HoleState::kAbandoned);
   fetcher_.reset();
-  attachment_.is_report_due_ = true;
+  context_.is_report_due = true;
 }
 
 Time AttachmentRole::report_lost_ingress(Time now) {
-  if (!attachment_.is_active() ||
-      attachment_.get_link().get_sender().get_queue().get_holes().empty()) {
+  if (!context_.is_active() || get_link().get_sender().get_queue().get_holes().empty()) {
     return kNever;
   }
   if (now >= next_loss_report_time_) {
@@ -431,8 +428,7 @@ Time AttachmentRole::run_fetcher(Time now) {
     return get_move_peer() == Address{} ? report_lost_ingress(now) : kNever;
   }
   const Time deadline = fetcher_->run(fetched_stream_, predecessor_, now);
-  if (fetcher_->is_exhausted() ||
-      attachment_.get_link().get_sender().get_queue().get_holes().empty()) {
+  if (fetcher_->is_exhausted() || get_link().get_sender().get_queue().get_holes().empty()) {
     finish_fetch();
     return deadline;
   }

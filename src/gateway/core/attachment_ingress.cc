@@ -1,9 +1,7 @@
-// The part of Attachment that takes the tenant's frames from the port to the links.
-#include "gateway/core/attachment.h"
-#include "gateway/core/attachment_role.h"
+#include "gateway/core/attachment_ingress.h"
+
+#include "gateway/core/attachment_kind.h"
 #include "gateway/core/control_frame.h"
-#include "gateway/core/stream_lane.h"
-#include "gateway/core/vxlan_lane.h"
 #include "gateway/protocol/records.h"
 
 namespace zinnia {
@@ -13,121 +11,162 @@ namespace {
 constexpr size_t kMinBacklogReadSize = 32 * 1024;
 // The backlog of an overloaded gateway may never end. IngressPolicer keeps the credit for the rest.
 constexpr Duration kMaxLoweredLimitDelay = 1s;
+// Exceeds the ingress of one turn, so the held frames run out.
+constexpr size_t kReleasedBytesPerTurn = size_t{1} << 20;
 
 }  // namespace
 
-void Attachment::update_limits(const proto::SliceLimits& limits, bool is_first_update) {
-  limits_ = limits;
+void AttachmentIngress::update_limits(bool is_first_update) {
   if (is_first_update) {
-    policer_.set_limits(limits_);
+    policer_.set_limits(context_.limits);
     return;
   }
-  policer_.raise_limits(limits_);
-  limits_update_time_ = slice_.local.outbox.get_time();
+  policer_.raise_limits(context_.limits);
+  limits_update_time_ = context_.slice.local.outbox.get_time();
   apply_lowered_limits(limits_update_time_);
 }
 
-Time Attachment::apply_lowered_limits(Time now) {
+Time AttachmentIngress::apply_lowered_limits(Time now) {
   if (get_earliest_arrival(now) < limits_update_time_ &&
       now < limits_update_time_ + kMaxLoweredLimitDelay) {
     return now + PauseDetector::kBacklogDuration;
   }
-  policer_.set_limits(limits_);
+  policer_.set_limits(context_.limits);
   limits_update_time_ = kNever;
   return kNever;
 }
 
-void Attachment::handle_ingress(Bytes records, Time now) {
-  task_.wake();
-  last_ingress_time_ = now;
-  const bool is_backlog = records.size() >= kMinBacklogReadSize;
+void AttachmentIngress::set_queue_delay(Duration delay) {
+  // A queue keeps its target, and without one the next frames would overtake it.
+  if (std::exchange(queue_delay_, delay) != delay) {
+    flush_scheduled_frames();
+  }
+  policer_.set_priority_class(delay != Duration{});
+}
+
+inline Time AttachmentIngress::get_pause_begin(Time now) const {
+  return std::min(
+      context_.slice.local.pauses.get_receipt_time(now).earliest,
+      now < last_pause_.end + PauseDetector::kBacklogDuration ? last_pause_.start : now);
+}
+
+Time AttachmentIngress::get_earliest_arrival(Time now) const {
+  return std::min(
+      {get_pause_begin(now), backlog_.get_earliest_arrival(now), context_.kind->get_hold_time()});
+}
+
+void AttachmentIngress::start_read(size_t byte_count, Time now) {
+  last_read_time_ = now;
+  const bool is_backlog = byte_count >= kMinBacklogReadSize;
   // After a lane change, the client may have held these frames since it began.
   backlog_.start_read(
       std::min(get_pause_begin(now), is_backlog ? policer_.get_retention_start(now) : now), now);
   if (is_backlog) {
     backlog_.report_unread_input();
   }
-  if (lane_ == nullptr) {
-    admit_frames(records, now);
-    return;
-  }
-  const size_t control_size = vxlan_lane_ != nullptr ? kSourcePortRecordSize : kLaneRecordSize;
-  size_t frames_size = 0;
-  while (frames_size < records.size()) {
-    const size_t body_size = load_be32(&records[frames_size]);
-    if (body_size != control_size) [[likely]] {
-      frames_size += kRecordHeaderSize + body_size;
+}
+
+inline IngressUsage AttachmentIngress::police_frames(Bytes records, Time now, auto is_selected,
+                                                     auto handle_run) {
+  context_.captures.record_frames(records, false, now);
+  policer_.refill_tokens(now);
+  size_t run_begin = 0;
+  size_t run_count = 0;
+  size_t frame_count = 0;
+  IngressUsage refused;
+  for (size_t offset = 0; offset < records.size(); ++frame_count) {
+    const size_t record_begin = offset;
+    ZINNIA_CHECK(records.size() - offset >= kRecordHeaderSize);
+    const size_t size = load_be32(&records[offset]);
+    offset += kRecordHeaderSize + size;
+    ZINNIA_CHECK(offset <= records.size());
+    const Bytes frame = records.subspan(offset - size, size);
+    const bool is_valid = size >= kMinPacketSize && size <= kMaxPacketSize;
+    if (!is_valid || !policer_.admit_frame(frame)) [[unlikely]] {
+      context_.counters.drops.count_drop(is_valid ? proto::DROP_REASON_RATE_LIMIT
+                                                  : proto::DROP_REASON_MALFORMED);
+      policer_.report_drop();
+      ++refused.packet_count;
+      refused.byte_count += size;
+    } else if (is_selected(frame)) [[likely]] {
+      ++run_count;
       continue;
     }
-    admit_lane_frames(records.first(frames_size), now);
-    records = records.subspan(std::exchange(frames_size, 0));
-    if (vxlan_lane_ != nullptr) {
-      vxlan_lane_->set_source_port(load_be16(take_record(records).data()));
-    } else {
-      stream_lane_->handle_client_record(take_record(records));
-      follow_lane_session();
+    if (run_count != 0) {
+      handle_run(records.subspan(run_begin, record_begin - run_begin), std::exchange(run_count, 0));
     }
+    run_begin = offset;
   }
-  admit_lane_frames(records, now);
+  if (run_count != 0) {
+    handle_run(records.subspan(run_begin), run_count);
+  }
+  const size_t byte_count = records.size() - frame_count * kRecordHeaderSize;
+  context_.counters.packets_in += frame_count;
+  context_.counters.bytes_in += byte_count;
+  context_.slice.local.activity.add_packets(frame_count, byte_count);
+  return {frame_count - refused.packet_count, byte_count - refused.byte_count};
 }
 
-void Attachment::admit_lane_frames(Bytes records, Time now) {
-  if (records.empty()) {
+IngressUsage AttachmentIngress::admit_frames(Bytes records, Time now) {
+  return police_frames(
+      records, now,
+      [&, is_bridged = !is_routed()](Bytes frame) {
+        return is_bridged || filter_frame(frame, now);
+      },
+      [&](Bytes run, size_t frame_count) { offer_run(run, frame_count, now); });
+}
+
+IngressUsage AttachmentIngress::admit_frames(Bytes records, Time now,
+                                             absl::FunctionRef<void(Bytes)> handle_frame) {
+  const auto pass_frame = [&](Bytes frame) {
+    handle_frame(frame);
+    return false;
+  };
+  return police_frames(records, now, pass_frame, [](Bytes, size_t) {});
+}
+
+inline void AttachmentIngress::repay_control_bytes(size_t byte_count) {
+  if (excess_control_bytes_ != 0) [[unlikely]] {
+    excess_control_bytes_ -=
+        std::min(excess_control_bytes_, byte_count / (kControlShareDivisor - 1));
+  }
+}
+
+inline bool AttachmentIngress::bypasses_queue(const LinkSender& sender) const {
+  return queue_delay_ == Duration{} || (queues_.empty() && !IngressQueue::is_link_busy(sender));
+}
+
+inline void AttachmentIngress::queue_arrival_time(LinkSender& sender, Time now) {
+  if (now > sender.get_last_arrival().latest) {
+    const Time earliest = get_earliest_arrival(now);
+    sender.queue_time_record(
+        {{earliest, now + kArrivalResolution}, std::min(earliest, shared_watermark_)});
+  }
+}
+
+// A run that one link takes as a whole needs one copy.
+void AttachmentIngress::offer_run(Bytes records, size_t frame_count, Time now) {
+  LinkSender& sender = context_.links[0].get_sender();
+  if (context_.links.size() == 1 && !is_held() && bypasses_queue(sender) &&
+      sender.can_retain(records.size() + sizeof(EncodedTimeRecord))) [[likely]] {
+    repay_control_bytes(records.size() - frame_count * kRecordHeaderSize);
+    queue_arrival_time(sender, now);
+    sender.queue_records(records, frame_count);
     return;
   }
-  if (vxlan_lane_ != nullptr ? vxlan_lane_->accept_ingress(now) : lane_->is_serving()) {
-    lane_->share_usage(admit_frames(records, now), policer_);
-    return;
-  }
-  const size_t count = count_records(records);
-  counters_.packets_in += count;
-  counters_.bytes_in += records.size() - count * kRecordHeaderSize;
-  counters_.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN, count);
-  if (stream_lane_ != nullptr) {
-    stream_lane_->report_dropped_ingress();
+  while (!records.empty()) {
+    offer_frame(take_record(records), now);
   }
 }
 
-IngressUsage Attachment::admit_frames(Bytes records, Time now) {
-  for (const auto& link : links_) {
-    link->get_sender().get_queue().get_bytes().prefetch_tail(records.size());
-  }
-  IngressUsage usage;
-  captures_.record_frames(records, false, now);
-  policer_.refill_tokens(now);
-  for (ByteReader reader(records); !reader.is_empty();) {
-    const Bytes frame = reader.read_bytes(__builtin_bswap32(reader.read_object<uint32_t>()));
-    ++counters_.packets_in;
-    slice_.local.activity.add_packets(1, frame.size());
-    counters_.bytes_in += frame.size();
-    if (frame.size() < kMinPacketSize || frame.size() > kMaxPacketSize) {
-      counters_.drops.count_drop(proto::DROP_REASON_MALFORMED);
-      policer_.report_drop();
-    } else if (!policer_.admit_frame(frame)) {
-      counters_.drops.count_drop(proto::DROP_REASON_RATE_LIMIT);
-    } else {
-      ++usage.packet_count;
-      usage.byte_count += frame.size();
-      if (links_.empty()) {
-        role_->hold_frame(frame, now);
-      } else if (filter_ingress(frame, now) &&
-                 (vxlan_lane_ == nullptr || vxlan_lane_->admit_frame(frame, now))) {
-        offer_ingress(frame, now);
-      }
-    }
-  }
-  return usage;
-}
-
-void Attachment::offer_ingress(Bytes frame, Time now) {
-  LinkSender& sender = links_.select_link(frame).get_sender();
-  if (is_ingress_held()) [[unlikely]] {
-    hold_ingress(frame);
-  } else if (queue_delay_ != Duration{} && schedule_ingress(sender, frame, now)) {
+void AttachmentIngress::offer_frame(Bytes frame, Time now) {
+  LinkSender& sender = context_.links.select_link(frame).get_sender();
+  if (is_held()) [[unlikely]] {
+    hold_frame(frame);
+  } else if (!bypasses_queue(sender) && schedule_frame(sender, frame, now)) {
     return;
   } else if (sender.can_retain(frame.size())) [[likely]] {
-    excess_control_bytes_ -=
-        std::min(excess_control_bytes_, frame.size() / (kControlShareDivisor - 1));
+    repay_control_bytes(frame.size());
     enter_link(sender, frame, now);
   } else if (excess_control_bytes_ < kMaxExcessControlBytes && is_control_frame(frame)) {
     excess_control_bytes_ += frame.size();
@@ -137,80 +176,74 @@ void Attachment::offer_ingress(Bytes frame, Time now) {
   }
 }
 
-bool Attachment::may_schedule_ingress() const {
-  return drain_ == nullptr && (role_ == nullptr || !role_->is_moving());
-}
-
-bool Attachment::schedule_ingress(LinkSender& sender, Bytes frame, Time now) {
-  IngressQueue* queue = find_ingress_queue(sender);
-  if (queue == nullptr ? !IngressQueue::is_link_busy(sender) : queue->may_bypass()) [[likely]] {
-    return false;
-  }
-  if (!may_schedule_ingress()) {
-    flush_scheduled_ingress();
-    return false;
-  }
-  if (queue == nullptr) {
-    queue = &create_ingress_queue(sender, now);
-  }
-  const Time earliest = get_earliest_arrival(now);
-  queue->add_frame(frame, {earliest, now});
-  shared_watermark_ = links_.size() > 1 ? std::min(shared_watermark_, earliest) : kNever;
-  return true;
-}
-
-void Attachment::release_scheduled_ingress(Time now) {
-  std::erase_if(ingress_queues_, [&](const auto& queue) {
-    if (slice_.moves.is_move_recent()) {
-      queue->exempt_move(now);
-    }
-    queue->release_frames(now);
-    return queue->is_idle(now);
-  });
-  update_shared_watermark(now);
-}
-
-void Attachment::flush_scheduled_ingress() {
-  for (const auto& queue : std::exchange(ingress_queues_, {})) {
-    queue->flush_frames();
-  }
-}
-
-IngressQueue& Attachment::create_ingress_queue(LinkSender& sender, Time now) {
-  return *ingress_queues_.emplace_back(std::make_unique<IngressQueue>(
-      sender, counters_.drops, shared_watermark_, queue_delay_, now));
-}
-
-IngressQueue* Attachment::find_ingress_queue(const LinkSender& sender) const {
-  const auto queue = std::ranges::find(ingress_queues_, &sender, &IngressQueue::get_sender);
-  return queue == ingress_queues_.end() ? nullptr : queue->get();
-}
-
-Time Attachment::get_watermark(const LinkSender& sender, Time now) const {
-  const IngressQueue* queue = find_ingress_queue(sender);
-  return std::min({shared_watermark_,
-                   is_ingress_held() ? drain_->hold_start_time : get_earliest_arrival(now),
-                   queue == nullptr ? kNever : queue->find_earliest_arrival()});
-}
-
-void Attachment::enter_link(LinkSender& sender, Bytes frame, Time now) {
-  if (now > sender.get_last_arrival().latest) {
-    const Time earliest = get_earliest_arrival(now);
-    sender.queue_time_record(
-        {{earliest, now + kArrivalResolution}, std::min(earliest, shared_watermark_)});
-  }
+void AttachmentIngress::enter_link(LinkSender& sender, Bytes frame, Time now) {
+  queue_arrival_time(sender, now);
   sender.queue_packet(frame);
 }
 
-Time Attachment::get_earliest_arrival(Time now) const {
-  return std::min({get_pause_begin(now), backlog_.get_earliest_arrival(now),
-                   vxlan_lane_ != nullptr ? vxlan_lane_->get_hold_time() : now});
+Time AttachmentIngress::get_watermark(const LinkSender& sender, Time now) const {
+  const IngressQueue* queue = find_queue(sender);
+  return std::min({shared_watermark_, is_held() ? hold_->start_time : get_earliest_arrival(now),
+                   queue == nullptr ? kNever : queue->find_earliest_arrival()});
 }
 
-Time Attachment::get_pause_begin(Time now) const {
-  return std::min(
-      slice_.local.pauses.get_receipt_time(now).earliest,
-      now < last_pause_.end + PauseDetector::kBacklogDuration ? last_pause_.start : now);
+void AttachmentIngress::start_hold(Time now) {
+  if (!is_held()) {
+    hold_ = std::make_unique<Hold>();
+  }
+  hold_->start_time = std::min(hold_->start_time, get_earliest_arrival(now));
+}
+
+void AttachmentIngress::hold_frame(Bytes frame) {
+  const uint64_t limit = context_.slice.local.allocator.is_over_capacity()
+                             ? kMinRetention
+                             : get_retention_limit(context_.limits);
+  if (hold_->byte_count > QueueReserve::kMaxFactor * limit) {
+    context_.counters.drops.count_drop(proto::DROP_REASON_QUEUE_FULL);
+    return;
+  }
+  std::deque<ByteVector>& batches = hold_->batches;
+  if (batches.empty() || batches.back().size() >= kReleasedBytesPerTurn) {
+    batches.emplace_back();
+  }
+  append_record(batches.back(), frame);
+  hold_->byte_count += kRecordHeaderSize + frame.size();
+  ++hold_->frame_count;
+}
+
+void AttachmentIngress::queue_recalled_frame(Bytes frame, Time now) {
+  if (!is_held()) {
+    queue_frame(frame, now);
+    return;
+  }
+  // It precedes the held frames. The vswitch's `fragment_bytes` bounds the total size.
+  append_record(hold_->batches.emplace_front(), frame);
+  hold_->byte_count += kRecordHeaderSize + frame.size();
+  ++hold_->frame_count;
+}
+
+void AttachmentIngress::release_held_frames(Time now) {
+  std::deque<ByteVector>& batches = hold_->batches;
+  if (!batches.empty()) {
+    record_pause({hold_->start_time, now});
+  }
+  for (size_t size = 0; size < kReleasedBytesPerTurn && !batches.empty(); batches.pop_front()) {
+    for (Bytes records = batches.front(); !records.empty(); --hold_->frame_count) {
+      queue_frame(take_record(records), now);
+    }
+    size += batches.front().size();
+    hold_->byte_count -= batches.front().size();
+  }
+  if (batches.empty()) {
+    hold_.reset();
+  }
+}
+
+void AttachmentIngress::drop_held_frames() {
+  if (is_held()) {
+    context_.counters.drops.count_drop(proto::DROP_REASON_ATTACHMENT_DOWN, hold_->frame_count);
+    hold_.reset();
+  }
 }
 
 }  // namespace zinnia

@@ -20,10 +20,13 @@ std::vector<LinkEnd> list_ends(const LinkEnd& port, const proto::EndpointGroup& 
 
 }  // namespace
 
-Link* AttachmentLinks::find_link(LinkId link_id) const {
-  const auto link = std::ranges::find(links_, link_id,
-                                      [](const auto& other) { return other->get_end().link_id; });
-  return link == links_.end() ? nullptr : link->get();
+void AttachmentLinks::adopt_link(std::unique_ptr<Link> link) {
+  link->set_transmission_held(false);
+  link->set_stall_listener([this] {
+    has_stall_change_ = true;
+    status_task_.wake();
+  });
+  links_.push_back(std::move(link));
 }
 
 size_t AttachmentLinks::find_index(EndpointId peer_id) const {
@@ -70,6 +73,9 @@ void AttachmentLinks::update_links(const LinkEnd& port, const proto::EndpointGro
     links_.back()->set_end(end);
     links_.back()->set_limits(limits);
     links_.back()->follow_fence();
+    // Without a log, the link's end needs no commit.
+    links_.back()->stage_cursors(0);
+    links_.back()->commit(0);
   }
   for (const auto& link : former_links) {
     link->get_sender().count_reset_drops();
@@ -98,23 +104,16 @@ bool AttachmentLinks::is_ingress_freed() const {
   });
 }
 
-Time AttachmentLinks::transmit_links(Time now) {
-  has_passed_barrier_ |= barrier_.is_waiting() && barrier_.release_target();
-  Time deadline = kNever;
-  for (const auto& link : links_) {
-    link->stage_cursors(0);
-    link->commit(0);
-    deadline = std::min(deadline, link->transmit_coalesced(now));
-  }
-  return deadline;
+bool AttachmentLinks::has_released_cursors() const {
+  return std::ranges::all_of(links_, [](const auto& link) {
+    return link->get_sender().get_range_source().limit == link->get_sender().get_cursor() &&
+           link->get_receiver().get_committed() == link->get_receiver().get_cursor();
+  });
 }
 
-bool AttachmentLinks::take_status_change() {
-  bool has_change = std::exchange(has_passed_barrier_, false);
-  for (const auto& link : links_) {
-    has_change |= link->get_sender().take_stall_change();
-  }
-  return has_change;
+bool AttachmentLinks::update_status() {
+  const bool has_passed_barrier = barrier_.is_waiting() && barrier_.release_target();
+  return std::exchange(has_stall_change_, false) || has_passed_barrier;
 }
 
 void AttachmentLinks::watch_peers(EndpointId peer_id) {
@@ -139,8 +138,7 @@ void AttachmentLinks::add_status(proto::AttachmentStatus& status) const {
   }
 }
 
-void AttachmentLinks::list_hot_members(WorkingSet& set) const {
-  set.add_members(links_, selector_);
+void AttachmentLinks::list_hot_memory(WorkingSet& set) const {
   for (const auto& link : links_) {
     set.add_owned(link);
   }

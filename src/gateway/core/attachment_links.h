@@ -9,8 +9,9 @@ namespace zinnia {
 // in the order of their group. A standby has none.
 class AttachmentLinks {
  public:
-  AttachmentLinks(SliceContext& slice, EndpointCounters& counters)
-      : slice_(slice), counters_(counters) {}
+  // A change of a link's stall wakes `status_task`.
+  AttachmentLinks(SliceContext& slice, EndpointCounters& counters, Task& status_task)
+      : slice_(slice), counters_(counters), status_task_(status_task) {}
 
   size_t size() const { return links_.size(); }
   bool empty() const { return links_.empty(); }
@@ -18,7 +19,14 @@ class AttachmentLinks {
   auto end() const { return links_.end(); }
   Link& operator[](size_t index) const { return *links_[index]; }
   // Returns null if no link has `link_id`.
-  Link* find_link(LinkId link_id) const;
+  Link* find_link(LinkId link_id) const {
+    for (const auto& link : links_) {
+      if (link->get_end().link_id == link_id) {
+        return link.get();
+      }
+    }
+    return nullptr;
+  }
   // Returns size() if no link leads to `peer_id`.
   size_t find_index(EndpointId peer_id) const;
   // Returns the link to the shard that owns the tenant's `frame`.
@@ -34,7 +42,7 @@ class AttachmentLinks {
   bool keeps_link(const LinkEnd& former, const LinkEnd& port,
                   const proto::EndpointGroup& shards) const;
   // For a link that another process has begun. update_links() must follow.
-  void adopt_link(std::unique_ptr<Link> link) { links_.push_back(std::move(link)); }
+  void adopt_link(std::unique_ptr<Link> link);
   LinkPointers take_links() {
     barrier_ = {};
     return std::exchange(links_, {});
@@ -48,16 +56,24 @@ class AttachmentLinks {
   // Whether no peer can need any ingress again.
   bool is_ingress_freed() const;
 
-  // Releases and sends the queued ingress, and acknowledges the consumed egress. Returns the next
-  // deadline.
-  Time transmit_links(Time now);
-  // Returns true once after each change of a link's stall, and after the wait of a RouteBarrier.
-  bool take_status_change();
+  // Lets the links send the queued ingress, and acknowledge the consumed egress.
+  void release_cursors() const {
+    for (const auto& link : links_) {
+      link->get_sender().release_output(link->get_sender().get_cursor());
+      link->get_receiver().commit_input(link->get_receiver().get_cursor());
+    }
+  }
+  bool has_released_cursors() const;
+  // While this holds, update_status() must follow each acknowledgement.
+  bool awaits_barrier() const { return barrier_.is_waiting(); }
+  // Ends the wait of a RouteBarrier if it can. Returns true once after that, and after each change
+  // of a link's stall.
+  bool update_status();
   // Monitors the paths to the peers, or without links the path to `peer_id`.
   void watch_peers(EndpointId peer_id);
 
   void add_status(proto::AttachmentStatus& status) const;
-  void list_hot_members(WorkingSet& set) const;
+  void list_hot_memory(WorkingSet& set) const;
 
   void save_state(proto::SavedAttachment& saved) const;
   // Takes the arguments of update_links(), which must follow.
@@ -66,13 +82,14 @@ class AttachmentLinks {
 
  private:
   LinkPointers links_;
-  RouteBarrier barrier_;
-  bool has_passed_barrier_ = false;
-  uint64_t shard_map_version_ = 0;
   // Null unless the peer is sharded.
   std::unique_ptr<ShardSelector> selector_;
+  RouteBarrier barrier_;
+  bool has_stall_change_ = false;
+  uint64_t shard_map_version_ = 0;
   SliceContext& slice_;
   EndpointCounters& counters_;
+  Task& status_task_;
   std::vector<PeerMonitor::Watch> watches_;
 };
 

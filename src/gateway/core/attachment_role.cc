@@ -13,18 +13,19 @@ using proto::GatewayMessage;
 constexpr Duration kMoveRequestTimeout = 1s;
 // The longest outage before a takeover for which the policer admits a stream client's backlog.
 constexpr Duration kMaxCreditedOutage = 10s;
+constexpr Duration kTrafficSampleInterval = kTrafficInterval / 8;
 
 }  // namespace
 
 AttachmentRole::AttachmentRole(Attachment& attachment, RangeFetches& transfers, uint64_t version)
-    : attachment_(attachment),
-      slice_(attachment.slice_),
+    : AttachmentKind(attachment, Type::kMovable),
+      slice_(context_.slice),
       transfers_(transfers),
-      id_(attachment.id_),
+      id_(context_.id),
       token_(load<uint64_t>(slice_.local.incarnation.data()) + version),
-      standby_updates_(slice_, attachment.host_, id_) {}
+      standby_updates_(slice_, context_.host, id_) {}
 
-bool AttachmentRole::is_floating() const { return attachment_.spec_.has_vxlan(); }
+bool AttachmentRole::is_floating() const { return context_.spec.has_vxlan(); }
 
 bool AttachmentRole::is_outdated() const {
   const SpecRevision latest = slice_.forwarding.get_spec_revision(id_);
@@ -47,7 +48,7 @@ void AttachmentRole::request_path_proof(uint64_t move_id, Time now) {
   if (std::exchange(proof_move_id_, move_id) != move_id) {
     proof_request_time_ = now;
   }
-  attachment_.host_.probe_tenant_path(id_, proof_request_time_);
+  context_.host.probe_tenant_path(id_, proof_request_time_);
 }
 
 bool AttachmentRole::has_path_proof(const PortState& port, uint64_t move_id) const {
@@ -76,7 +77,59 @@ void AttachmentRole::handle_port_opened() {
   handle_port_change();
 }
 
+void AttachmentRole::handle_ingress(Bytes records, Time now) {
+  if (context_.is_active()) {
+    ingress_.admit_frames(records, now);
+  } else {
+    ingress_.admit_frames(records, now, [&](Bytes frame) { hold_frame(frame, now); });
+  }
+}
+
+bool AttachmentRole::start_egress(Time now) {
+  if (!may_write_frames(now)) {
+    return false;
+  }
+  // The gateway has its lease now, and a takeover follows that by kMaxGatewayStall.
+  if (is_floating() && context_.is_port_open) {
+    context_.host.set_egress_deadline(id_, now + kMaxGatewayStall - kMaxUnderlaySkew);
+  }
+  return true;
+}
+
+// The source's part ends when it learns of the target's view, so the two overlap by one message.
+bool AttachmentRole::is_paused(Time now) const {
+  return slice_.forwarding.get_location(id_).address == slice_.local.address &&
+         !(context_.is_active() && may_write_frames(now) && may_read_link(0, now));
+}
+
+// A move and the handover after an underlay error wait for the link. Otherwise only the traffic's
+// rate does.
+Time AttachmentRole::get_poll_time() const {
+  return !context_.is_active() || is_moving() || move_.has_value() ||
+                 !attachment_.open_error_.empty()
+             ? Time::min()
+             : traffic_sample_time_ + kTrafficSampleInterval;
+}
+
+std::optional<RangeSource> AttachmentRole::find_outputs(const LinkStreamId& stream) const {
+  if (is_fetching()) {
+    return std::nullopt;
+  }
+  return find_link_outputs(context_.is_active() ? &get_link() : former_link_.get(), stream);
+}
+
 void AttachmentRole::apply_update(const proto::AttachmentUpdate& update) {
+  if (!update.is_observed() && attachment_.may_start_view({update.epoch(), update.term()}) &&
+      std::ranges::equal(view_string(update.incarnation()), slice_.local.incarnation)) {
+    AttachmentKind::apply_update(update);
+  } else if (context_.is_active()) {
+    attachment_.update_links();
+  }
+  follow_location();
+  follow_move_request(update);
+}
+
+void AttachmentRole::follow_move_request(const proto::AttachmentUpdate& update) {
   standby_updates_.set_spec_digest(update.spec_digest());
   const proto::AttachmentMove& request = update.move();
   // The target of a route trial may hold frames, so a requested move waits for its end.
@@ -86,7 +139,7 @@ void AttachmentRole::apply_update(const proto::AttachmentUpdate& update) {
           : move_.has_value() && move_->get_request().id() != request.id()) {
     move_.reset();
   }
-  if (!move_.has_value() && attachment_.is_active() &&
+  if (!move_.has_value() && context_.is_active() &&
       View{request.source_epoch(), request.source_term()} == attachment_.end_.view) {
     move_.emplace(slice_, id_, request, update.version(), is_floating());
   }
@@ -118,10 +171,10 @@ std::unique_ptr<Link> AttachmentRole::step_down() {
   fetcher_.reset();
   unconfirmed_handoff_.reset();
   retry_ = {};
-  if (!attachment_.is_active()) {
+  if (!context_.is_active()) {
     return nullptr;
   }
-  accepted_view_ = std::max(accepted_view_, attachment_.get_link().get_admission().accepted_view);
+  accepted_view_ = std::max(accepted_view_, get_link().get_admission().accepted_view);
   return std::move(attachment_.take_links().front());
 }
 
@@ -132,13 +185,13 @@ void AttachmentRole::abandon_link() {
 }
 
 bool AttachmentRole::can_take_over() const {
-  const PortState port = attachment_.get_port_state();
-  return attachment_.is_open_ && has_path_proof(port, 0) && !port.lacks_bgp_session &&
+  const PortState port = context_.get_port_state();
+  return context_.is_port_open && has_path_proof(port, 0) && !port.lacks_bgp_session &&
          !is_outdated() && slice_.local.monitor.get_state(get_primary()) != PathState::kUnreachable;
 }
 
 void AttachmentRole::set_requested_move_targets(std::vector<Address> targets) {
-  attachment_.is_report_due_ |= requested_move_targets_ != targets;
+  context_.is_report_due |= requested_move_targets_ != targets;
   requested_move_targets_ = std::move(targets);
   if (requested_move_targets_.empty()) {
     route_trial_time_ = kNever;
@@ -154,7 +207,7 @@ Time AttachmentRole::request_move(Time now) {
   }
   // The lease shows that a primary can decide the takeover. Only a routed move takes no silence for
   // a proof.
-  if (now >= route_trial_time_ && lease_.is_valid(now) && attachment_.get_port_state().is_routed) {
+  if (now >= route_trial_time_ && lease_.is_valid(now) && context_.get_port_state().is_routed) {
     const Address target =
         requested_move_targets_[route_trial_count_++ % requested_move_targets_.size()];
     const auto& members = attachment_.last_update_.members();
@@ -175,13 +228,13 @@ Time AttachmentRole::handle_underlay_error(Time now) {
   if (attachment_.open_error_.empty()) {
     refused_targets_.clear();
   }
-  if (attachment_.open_error_.empty() || !attachment_.is_active() || is_moving() ||
-      attachment_.get_port_state().underlay_error.empty()) {
+  if (attachment_.open_error_.empty() || !context_.is_active() || is_moving() ||
+      context_.get_port_state().underlay_error.empty()) {
     set_requested_move_targets({});
     ingress_drain_deadline_ = kNever;
     return kNever;
   }
-  if (attachment_.get_port_state().is_underlay_error_suspected) {
+  if (context_.get_port_state().is_underlay_error_suspected) {
     ingress_drain_deadline_ = kNever;
     return request_move(now);
   }
@@ -190,7 +243,7 @@ Time AttachmentRole::handle_underlay_error(Time now) {
   ingress_drain_deadline_ =
       lease_.is_valid(now) ? std::min(ingress_drain_deadline_, now + kPortDrainTimeout) : kNever;
   if (standby_leases_.has_successor(now) && lease_.is_valid(now) &&
-      (attachment_.get_link().get_sender().is_drained() || now >= ingress_drain_deadline_)) {
+      (get_link().get_sender().is_drained() || now >= ingress_drain_deadline_)) {
     takeover_holddown_end_ = now + kMaxGatewayLeaseTime;
     abandon_link();
     return now;
@@ -200,16 +253,16 @@ Time AttachmentRole::handle_underlay_error(Time now) {
 
 void AttachmentRole::handle_port_change() {
   has_port_change_ = true;
-  const PortState port = attachment_.get_port_state();
+  const PortState port = context_.get_port_state();
   is_port_route_unknown_ = is_floating() && port.is_route_unknown;
   const bool has_client = !is_floating() && port.has_client();
-  attachment_.is_report_due_ |= std::exchange(has_client_, has_client) != has_client;
+  context_.is_report_due |= std::exchange(has_client_, has_client) != has_client;
 }
 
 void AttachmentRole::update_route_status() {
   const bool is_unknown =
       is_port_route_unknown_ || (move_.has_value() && move_->is_route_unknown());
-  attachment_.is_report_due_ |= std::exchange(is_route_unknown_, is_unknown) != is_unknown;
+  context_.is_report_due |= std::exchange(is_route_unknown_, is_unknown) != is_unknown;
 }
 
 void AttachmentRole::follow_location() {
@@ -225,6 +278,7 @@ void AttachmentRole::follow_location() {
 }
 
 void AttachmentRole::handle_message(const GatewayMessage& message, Time now) {
+  context_.task.wake();
   const EndpointId vswitch_id = attachment_.end_.peer_id;
   switch (message.kind_case()) {
     case GatewayMessage::kQuery:
@@ -274,19 +328,19 @@ void AttachmentRole::handle_message(const GatewayMessage& message, Time now) {
 }
 
 GatewayMessage AttachmentRole::build_state(uint64_t move_id, Time now) const {
-  const PortState port = attachment_.get_port_state();
+  const PortState port = context_.get_port_state();
   GatewayMessage message;
   GatewayMessage::State& state = *message.mutable_state();
   state.set_move_id(move_id);
   state.set_token(token_);
   state.set_sent_at_ns(now.count());
-  state.set_is_standby(!attachment_.is_active() && !unconfirmed_handoff_.has_value());
-  state.set_is_open(attachment_.is_open_ && (move_id != 0 || now >= takeover_holddown_end_));
+  state.set_is_standby(!context_.is_active() && !unconfirmed_handoff_.has_value());
+  state.set_is_open(context_.is_port_open && (move_id != 0 || now >= takeover_holddown_end_));
   state.set_is_outdated(is_outdated());
   state.set_confirms_handoff(true);
-  state.set_lacks_link(!attachment_.is_active() && former_link_ == nullptr);
-  if (abandoned_handoff_.has_value() && abandoned_handoff_->report.has_value()) {
-    *state.mutable_abandoned_handoff() = *abandoned_handoff_->report;
+  state.set_lacks_link(!context_.is_active() && former_link_ == nullptr);
+  if (abandoned_handoff_.has_value()) {
+    *state.mutable_abandoned_handoff() = abandoned_handoff_->report;
   }
   // After a takeover the client closes its connection to the deposed gateway, and a partition
   // delays that. The connection counts again only when the client has answered its stop record.
@@ -337,9 +391,9 @@ void AttachmentRole::accept_takeover(const GatewayMessage::Takeover& takeover, T
                                       saved.ParseFromString(handoff->neighbors)) {
       attachment_.restore_tenant_state(saved, now);
     }
-    attachment_.neighbor_wait_end_ = now + kNeighborWaitTimeout;
+    egress_.start_neighbor_wait(now);
     if (!is_floating()) {
-      attachment_.credit_pause(
+      ingress_.credit_pause(
           {std::min({now - kLocationCheckInterval - kDisputedTakeoverDelay, failure_time,
                      handoff.has_value() ? handoff->start_time : now}),
            now});
@@ -348,7 +402,7 @@ void AttachmentRole::accept_takeover(const GatewayMessage::Takeover& takeover, T
   }
 }
 
-void AttachmentRole::handle_link_message(const LinkMessage& message, Time now) {
+void AttachmentRole::handle_standby_message(const LinkMessage& message, Time now) {
   if (!std::holds_alternative<Ack>(message.content)) {
     if (slice_.forwarding.get_location(id_).view > message.header.to_view) {
       slice_.send_redirect(message.header.origin, id_);
@@ -359,17 +413,16 @@ void AttachmentRole::handle_link_message(const LinkMessage& message, Time now) {
 }
 
 Time AttachmentRole::run_standby(Time now) {
-  const Time deadline = former_link_ != nullptr ? former_link_->get_sender().transmit(now) : kNever;
   if (slice_.forwarding.get_location(id_).address != slice_.local.address) {
     // An announcement must end soon after a takeover, which the source may not know of.
     const Duration interval =
         announcement_.has_value() ? kLeaseRenewalInterval : kLocationCheckInterval;
     if (now >= location_check_time_ + interval) {
       location_check_time_ = now;
-      attachment_.host_.probe_tenant_path(id_, Time::min());
+      context_.host.probe_tenant_path(id_, Time::min());
       send_state({attachment_.end_.peer_id, get_primary()}, 0, now);
     }
-    return std::min(deadline, location_check_time_ + interval);
+    return location_check_time_ + interval;
   }
   // No later view is known, so either the target confirms the handoff or the vswitch must choose.
   if (retry_.is_due(now)) {
@@ -381,21 +434,21 @@ Time AttachmentRole::run_standby(Time now) {
       send_to_members(slice_, id_, attachment_.end_.peer_id, build_state(0, now));
     }
   }
-  return std::min(deadline, retry_.get_deadline());
+  return retry_.get_deadline();
 }
 
 void AttachmentRole::apply_min_path_mtu(uint32_t mtu) {
   proto::SavedAttachment learned;
   learned.set_min_path_mtu(mtu);
-  attachment_.host_.restore_learned_state(id_, learned);
+  context_.host.restore_learned_state(id_, learned);
 }
 
 void AttachmentRole::set_port_mode(PortMode mode, Time now) {
   port_mode_ = {mode, attachment_.end_.view};
   has_inherited_address_ = false;
   next_refresh_time_ = now + kAddressRefreshInterval;
-  attachment_.host_.set_port_mode(id_, mode, attachment_.end_.view);
-  attachment_.is_egress_blocked_ = false;
+  context_.host.set_port_mode(id_, mode, attachment_.end_.view);
+  egress_.unblock_port();
 }
 
 Time AttachmentRole::retain_address(PortMode mode, Time now) {
@@ -409,7 +462,7 @@ Time AttachmentRole::retain_address(PortMode mode, Time now) {
 }
 
 Time AttachmentRole::update_port_mode(Time now) {
-  const bool is_active = attachment_.is_active();
+  const bool is_active = context_.is_active();
   PortMode mode = PortMode::kStandby;
   if (is_active) {
     mode = move_.has_value() ? move_->get_port_mode() : PortMode::kActive;
@@ -422,35 +475,36 @@ Time AttachmentRole::update_port_mode(Time now) {
   const std::pair setting(mode, attachment_.end_.view);
   if (!is_authorized && mode != PortMode::kStandby && mode != PortMode::kDraining) {
     const bool has_address =
-        is_floating() && attachment_.is_open_ &&
+        is_floating() && context_.is_port_open &&
         (port_mode_.has_value() ? port_mode_->first != PortMode::kStandby : has_inherited_address_);
     return is_active && has_address ? retain_address(mode, now) : kNever;
   }
   const bool needs_refresh = is_floating() && is_authorized;
-  if (attachment_.is_open_ &&
+  if (context_.is_port_open &&
       (port_mode_ != setting || (needs_refresh && now >= next_refresh_time_))) {
     set_port_mode(mode, now);
   }
-  return needs_refresh && attachment_.is_open_ ? next_refresh_time_ : kNever;
+  return needs_refresh && context_.is_port_open ? next_refresh_time_ : kNever;
 }
 
 Time AttachmentRole::run_confirmation(Time now) {
   if (std::exchange(has_port_change_, false) &&
-      confirmation_.set_client(attachment_.get_port_state().client_serial, now)) {
+      confirmation_.set_client(context_.get_port_state().client_serial, now)) {
     port_mode_.reset();
   }
   const LinkEnd& end = attachment_.end_;
   const std::optional<uint32_t> generation =
-      attachment_.is_active() ? std::optional(end.generation) : std::nullopt;
+      context_.is_active() ? std::optional(end.generation) : std::nullopt;
   return std::min(confirmation_.run(slice_, id_, end.peer_id, generation, now),
                   handoff_confirmation_.run(slice_, id_, end.peer_id, generation, now));
 }
 
-Time AttachmentRole::run(Time now) {
+Time AttachmentRole::run_first_steps(Time now) {
   run_announcement(now);
-  if (attachment_.is_active()) {
+  if (context_.is_active()) {
     standby_updates_.send_updates(now);
-    traffic_.add_sample(attachment_.get_link(), now);
+    traffic_.add_sample(get_link(), now);
+    traffic_sample_time_ = now;
   }
   Time deadline = run_fetcher(now);
   deadline = std::min(deadline, run_move(now));
@@ -460,7 +514,7 @@ Time AttachmentRole::run(Time now) {
       {deadline, run_confirmation(now),
        move_peer_monitor_.run(slice_, id_, attachment_.end_.peer_id, get_move_peer(), now)});
   deadline =
-      std::min(deadline, attachment_.is_active()
+      std::min(deadline, context_.is_active()
                              ? lease_.run(slice_, id_, attachment_.end_.peer_id, is_floating(), now)
                              : run_standby(now));
   return std::min(deadline, update_port_mode(now));
@@ -479,7 +533,7 @@ void AttachmentRole::record_takeover(Epoch epoch) {
 }
 
 void AttachmentRole::add_status(proto::AttachmentStatus& status) const {
-  if (!attachment_.is_active()) {
+  if (!context_.is_active()) {
     // A link that starts here later obeys the same fence.
     const LinkEnd& end = attachment_.end_;
     *status.mutable_link() = build_link_status(

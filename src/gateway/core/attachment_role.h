@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/core/attachment_kind.h"
 #include "gateway/core/attachment_lease.h"
 #include "gateway/core/attachment_move.h"
 #include "gateway/core/client_confirmation.h"
@@ -10,50 +11,43 @@
 
 namespace zinnia {
 
-class Attachment;
-
 // Decides when a gateway is the active one of a movable attachment. The active gateway has the
 // attachment's link, and a standby only its port. Each view is started once, by one gateway:
 //
 // - A handoff starts the next term. The link keeps its generation and its offsets.
 // - A takeover, which GatewayArbiter decides, or the controller starts an epoch and a generation.
-class AttachmentRole {
+class AttachmentRole final : public AttachmentKind {
  public:
   AttachmentRole(Attachment& attachment, RangeFetches& transfers, uint64_t version);
 
-  void apply_update(const proto::AttachmentUpdate& update);
-  void handle_message(const proto::GatewayMessage& message, Time now);
-  // For a gateway that is not active.
-  void handle_link_message(const LinkMessage& message, Time now);
-  void hold_frame(Bytes frame, Time now);
+  void handle_ingress(Bytes records, Time now) override;
+  bool start_egress(Time now) override;
+  bool may_write_frames(Time now) const override;
+  bool may_read_link(size_t /*index*/, Time /*now*/) const override {
+    return !move_.has_value() || !move_->has_stopped_egress();
+  }
+  Time run_first_steps(Time now) override;
+  Time get_poll_time() const override;
 
-  // Starts a view at this gateway. The attachment has the view's link.
-  void handle_activation();
+  void apply_update(const proto::AttachmentUpdate& update) override;
+  void handle_message(const proto::GatewayMessage& message, Time now) override;
+  void handle_standby_message(const LinkMessage& message, Time now) override;
+  void handle_activation() override;
   // Ends the gateway's view if the forwarding table has a later one.
-  void follow_location();
-  void handle_port_opened();
-  // The host's PortState may have changed.
-  void handle_port_change();
+  void follow_location() override;
+  void handle_port_opened() override;
+  void handle_port_change() override;
 
-  bool may_write_frames(Time now) const;
-  bool may_take_egress() const { return !move_.has_value() || !move_->has_stopped_egress(); }
-  // The ingress that a handoff passed on is still being fetched.
-  bool is_fetching() const { return fetcher_ != nullptr; }
-  // The link as the last handoff left it, or null.
-  const Link* get_former_link() const { return former_link_.get(); }
-  void add_status(proto::AttachmentStatus& status) const;
-
-  // Returns the next deadline.
-  Time run(Time now);
-
-  // A restart in place must wait while this holds.
-  bool is_moving() const {
+  bool is_moving() const override {
     return move_id_ != 0 || has_route_trial() || is_fetching() ||
            unconfirmed_handoff_.has_value() ||
            (announcement_.has_value() && !announcement_->is_expired) || !is_handoff_confirmed();
   }
-  void save_state(proto::SavedAttachment& saved) const;
-  void restore_state(const proto::SavedAttachment& saved);
+  bool is_paused(Time now) const override;
+  std::optional<RangeSource> find_outputs(const LinkStreamId& stream) const override;
+  void add_status(proto::AttachmentStatus& status) const override;
+  bool save_state(proto::SavedAttachment& saved) const override;
+  void restore_progress(const proto::SavedAttachment& saved, Time now) override;
 
  private:
   // The part of a move's target while it attracts a floating address. It lasts until the outcome of
@@ -93,12 +87,17 @@ class AttachmentRole {
     size_t acked_size = 0;
     size_t sent_size = 0;
     uint32_t attempt_count = 0;
-    // Absent if the target may deliver packets without the vswitch's confirmation.
-    std::optional<proto::GatewayMessage::AbandonedHandoff> report;
+    proto::GatewayMessage::AbandonedHandoff report;
     Time start_time{};
   };
 
+  // The only link of the active gateway.
+  Link& get_link() const { return context_.links[0]; }
+  // The ingress that a handoff passed on is still being fetched.
+  bool is_fetching() const { return fetcher_ != nullptr; }
   bool is_floating() const;
+  void follow_move_request(const proto::AttachmentUpdate& update);
+  void hold_frame(Bytes frame, Time now);
   // See GatewayMessage.State.
   bool is_outdated() const;
   Address get_primary() const;
@@ -173,7 +172,6 @@ class AttachmentRole {
   Time retain_address(PortMode mode, Time now);
   void set_port_mode(PortMode mode, Time now);
 
-  Attachment& attachment_;
   SliceContext& slice_;
   RangeFetches& transfers_;
   const EndpointId id_;
@@ -208,6 +206,7 @@ class AttachmentRole {
   AttachmentLease lease_;
   ClientConfirmation handoff_confirmation_;
   LinkRateMeter traffic_;
+  Time traffic_sample_time_{};
   std::optional<AttachmentMove> move_;
   std::unique_ptr<RangeClient> fetcher_;
   LinkStreamId fetched_stream_{};

@@ -1,13 +1,12 @@
 // An attachment's part of a restart in place.
 #include "gateway/core/attachment.h"
 #include "gateway/core/attachment_role.h"
-#include "gateway/core/vxlan_lane.h"
 #include "gateway/protocol/records.h"
 #include "zinnia/restart.pb.h"
 
 namespace zinnia {
 
-void AttachmentRole::save_state(proto::SavedAttachment& saved) const {
+bool AttachmentRole::save_state(proto::SavedAttachment& saved) const {
   saved.set_token(token_);
   if (announcement_.has_value() && !announcement_->held_records.empty()) {
     proto::SavedAttachment::RouteAnnouncement& announcement = *saved.mutable_announcement();
@@ -19,9 +18,10 @@ void AttachmentRole::save_state(proto::SavedAttachment& saved) const {
     announcement.set_held_records(announcement_->held_records.data(),
                                   announcement_->held_records.size());
   }
+  return true;
 }
 
-void AttachmentRole::restore_state(const proto::SavedAttachment& saved) {
+void AttachmentRole::restore_progress(const proto::SavedAttachment& saved, Time /*now*/) {
   token_ = saved.token();
   has_inherited_address_ = saved.has_link() && saved.has_port();
   if (saved.has_announcement()) {
@@ -38,78 +38,73 @@ void AttachmentRole::restore_state(const proto::SavedAttachment& saved) {
 }
 
 void Attachment::save_tenant_state(proto::SavedAttachment& saved) {
-  host_.save_learned_state(id_, saved);
+  context_.host.save_learned_state(context_.id, saved);
   // A queue that is not full discards the value.
-  for (const auto& link : links_) {
+  for (const auto& link : context_.links) {
     saved.set_reserve_extension_use(std::max(
         saved.reserve_extension_use(), link->get_sender().get_reserve().estimate_extension_use()));
   }
-  if (interface_.has_value()) {
-    interface_->get_neighbors().save_state(saved, vxlan_lane_ != nullptr);
-    saved.mutable_routed_output()->assign(interface_->get_output().begin(),
-                                          interface_->get_output().end());
+  if (context_.interface.has_value()) {
+    context_.interface->get_neighbors().save_state(saved, context_.kind->shares_neighbors());
+    saved.mutable_routed_output()->assign(context_.interface->get_output().begin(),
+                                          context_.interface->get_output().end());
   }
 }
 
 void Attachment::restore_tenant_state(const proto::SavedAttachment& saved, Time now) {
-  if (vxlan_lane_ != nullptr) {
-    vxlan_lane_->get_tenant_state().merge_path_mtus(saved);
-  } else {
-    host_.restore_learned_state(id_, saved);
-  }
-  for (const auto& link : links_) {
+  context_.kind->restore_learned_state(saved);
+  for (const auto& link : context_.links) {
     link->get_sender().get_reserve().inherit_extension_use(saved.reserve_extension_use());
   }
-  if (!interface_.has_value() && !saved.routed_output().empty()) {
-    interface_.emplace(RoutingConfig{}, counters_.drops);
+  if (!context_.interface.has_value() && !saved.routed_output().empty()) {
+    context_.interface.emplace(RoutingConfig{}, context_.counters.drops);
   }
-  if (interface_.has_value()) {
-    append_bytes(interface_->get_output(), get_whole_frames(view_string(saved.routed_output())));
-    interface_->get_neighbors().restore_state(saved, now);
+  if (context_.interface.has_value()) {
+    append_bytes(context_.interface->get_output(),
+                 get_whole_frames(view_string(saved.routed_output())));
+    context_.interface->get_neighbors().restore_state(saved, now);
   }
 }
 
 bool Attachment::announce_restart(Time now) {
   // Nothing replaces the gateway of a fixed attachment.
-  if (role_ == nullptr && lane_ == nullptr) {
+  if (context_.kind->get_type() == AttachmentKind::Type::kFixed) {
     return true;
   }
   task_.wake();
-  return restart_announcement_.request_pause(slice_, links_, now);
+  return restart_announcement_.request_pause(context_.slice, context_.links, now);
 }
 
 bool Attachment::save_state(proto::SavedAttachment& saved) {
-  flush_scheduled_ingress();
-  if (has_peer_change_ || has_drain_state() || (role_ != nullptr && role_->is_moving()) ||
-      (is_active() && !get_link().get_sender().get_queue().get_holes().empty())) {
+  ingress_.flush_scheduled_frames();
+  context_.links.release_cursors();
+  if (has_peer_change_ || drain_.has_local_state() || context_.kind->is_moving() ||
+      (context_.is_active() && !context_.links[0].get_sender().get_queue().get_holes().empty())) {
     return false;
   }
   proto::AttachmentUpdate& update = *saved.mutable_update();
   update = last_update_;
-  *update.mutable_keys() = slice_.cipher.get_keys();
+  *update.mutable_keys() = context_.slice.cipher.get_keys();
   update.mutable_port()->set_link_id(end_.link_id);
   update.mutable_port()->set_peer_id(end_.peer_id);
   saved.set_port_version(port_version_);
   update.clear_neighbors();
-  for (const EndpointId endpoint_id : {id_, end_.peer_id}) {
-    *update.add_neighbors() = slice_.forwarding.build_entry(endpoint_id);
+  for (const EndpointId endpoint_id : {context_.id, end_.peer_id}) {
+    *update.add_neighbors() = context_.slice.forwarding.build_entry(endpoint_id);
   }
-  for (const auto& link : links_) {
+  for (const auto& link : context_.links) {
     if (link->get_end().peer_id != end_.peer_id) {
-      *update.add_neighbors() = slice_.forwarding.build_entry(link->get_end().peer_id);
+      *update.add_neighbors() = context_.slice.forwarding.build_entry(link->get_end().peer_id);
     }
   }
   saved.set_epoch(end_.view.epoch);
   saved.set_term(end_.view.term);
   saved.set_generation(end_.generation);
-  if (role_ != nullptr) {
-    role_->save_state(saved);
-  }
-  if (lane_ != nullptr && !lane_->save_state(*saved.mutable_lane())) {
+  if (!context_.kind->save_state(saved)) {
     return false;
   }
-  links_.save_state(saved);
-  policer_.save_state(saved);
+  context_.links.save_state(saved);
+  ingress_.get_policer().save_state(saved);
   save_tenant_state(saved);
   return true;
 }
@@ -120,25 +115,17 @@ void Attachment::restore_state(const proto::SavedAttachment& saved, Time now) {
   port_version_ = saved.port_version();
   end_.view = {saved.epoch(), saved.term()};
   end_.generation = saved.generation();
-  if (lane_ != nullptr) {
-    lane_->restore_session(saved.lane());
-  }
+  context_.kind->restore_session(saved);
   if (saved.has_link()) {
-    links_.restore_state(saved, build_link_end(), get_shards());
+    context_.links.restore_state(saved, build_link_end(), get_shards());
     start_view(end_.view, end_.generation);
   }
-  if (lane_ != nullptr) {
-    lane_->restore_progress(saved.lane(), now);
-    follow_lane_session();
-  }
-  if (role_ != nullptr) {
-    role_->restore_state(saved);
-  }
+  context_.kind->restore_progress(saved, now);
   restore_tenant_state(saved, now);
-  policer_.restore_state(saved, now);
+  ingress_.get_policer().restore_state(saved, now);
   // The pause lasts until the first poll, however long the rest of the state takes to load.
-  slice_.local.pauses.record_poll(now - kMaxTakeoverWait, Time::min());
-  if (role_ != nullptr || lane_ != nullptr) {
+  context_.slice.local.pauses.record_poll(now - kMaxTakeoverWait, Time::min());
+  if (context_.kind->get_type() != AttachmentKind::Type::kFixed) {
     restart_announcement_.end_pause();
   }
   needs_close_ = saved.has_port();

@@ -26,6 +26,12 @@ class StreamLane final : public Lane {
   // Lane records for the client.
   ByteVector& get_output() { return connection_.output; }
 
+  // Whether run_session() depends on the links' acknowledgements, or on dropped ingress.
+  bool awaits_links() const {
+    return state_ != Status::STATE_STARTED || !connection_.started_flushes.empty() ||
+           !connection_.queued_flushes.empty();
+  }
+
   void follow_links() override;
   bool may_read_link(size_t index, Time /*now*/) const override {
     return shards_[index].is_marker_released() || !is_serving();
