@@ -109,12 +109,11 @@ void ArrivalTracker::start_turn(Time now) {
   }
   batch_time_ = build_time(oldest_arrival_, now);
   turn_expiry_clock_ = batch_time_.expiry_clock;
-  batch_time_.runs = {&run_, 1};
 }
 
 BatchTime ArrivalTracker::build_time(Time oldest_arrival, Time now) const {
   const ReplicaState& state = log_.get_state();
-  BatchTime time(state.get_clock(now), state.get_clock(oldest_arrival), {});
+  BatchTime time(state.get_clock(now), state.get_clock(oldest_arrival));
   // The same for all ports, because a policer's limit assumes one entry count for every bucket.
   // The last lane of an attachment can get the held frames of a drained one.
   time.may_be_merged = links_.size() > 2 || links_.has_lanes() ||
@@ -129,11 +128,11 @@ BatchTime ArrivalTracker::build_time(Time oldest_arrival, Time now) const {
   return time;
 }
 
-const BatchTime& ArrivalTracker::compute_batch_time(uint32_t link_index, size_t packet_count,
+const BatchTime& ArrivalTracker::compute_batch_time(uint32_t link_index,
                                                     Time now) {
-  run_ = {packet_count, find_arrival(*links_[link_index], now) + (batch_time_.clock - now)};
+  batch_time_.arrival = find_arrival(*links_[link_index], now) + (batch_time_.clock - now);
   batch_time_.expiry_clock =
-      std::max(std::min(turn_expiry_clock_, run_.arrival.earliest), batch_time_.watermark);
+      std::max(std::min(turn_expiry_clock_, batch_time_.arrival.earliest), batch_time_.watermark);
   return batch_time_;
 }
 

@@ -21,8 +21,8 @@ class ArrivalTracker {
   void start_turn(Time now);
   // Call after them if input stays unread because its output has no room.
   void record_backpressure(Time now) { backpressure_begin_ = now; }
-  // For `packet_count` packets at the cursor of that link. The result is valid until the next call.
-  const BatchTime& compute_batch_time(uint32_t link_index, size_t packet_count, Time now);
+  // For the packets at the cursor of that link. The result is valid until the next call.
+  const BatchTime& compute_batch_time(uint32_t link_index, Time now);
   // Call after the batches. Returns the argument for compute_timer_time().
   Time finish_batches(Time now);
   BatchTime compute_timer_time(Time oldest_arrival, Time now) const;
@@ -42,7 +42,7 @@ class ArrivalTracker {
   void inherit_input_records(Time inherited_arrival, const proto::Handoff* handoff, Time now);
   // No packet that is known to wait for this vswitch arrived before the result.
   Time find_oldest_arrival(Time now) const;
-  // Converts `oldest_arrival` and `now` to the vswitch's clock. The result has no runs.
+  // Converts `oldest_arrival` and `now` to the vswitch's clock.
   BatchTime build_time(Time oldest_arrival, Time now) const;
 
   const VSwitchContext& context_;
@@ -54,7 +54,6 @@ class ArrivalTracker {
   // expiry clock of a batch that has not waited.
   BatchTime batch_time_{Time{}};
   Time turn_expiry_clock_{};
-  BatchTime::Run run_;
   // Until `outage_end_`, senders may still supply packets that are as old as `outage_begin_`.
   Time outage_begin_{};
   Time outage_end_ = Time::min();

@@ -269,7 +269,7 @@ bool BatchProcessor::process_batch(uint32_t link_index, uint32_t port, RecordBat
     }
     has_forwarded_packets = !forwarded_.empty();
   }
-  const BatchTime& time = arrivals_.compute_batch_time(link_index, batch.bodies.size(), now);
+  const BatchTime& time = arrivals_.compute_batch_time(link_index, now);
   // Whether `batch.bytes` has more than the bodies and their record headers.
   const bool has_gaps = has_forwarded_packets || port != links_.get_port(link_index);
   const std::optional<GuardedPipeline::BatchResult> result = pipeline_.process_batch(

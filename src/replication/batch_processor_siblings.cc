@@ -62,7 +62,7 @@ bool BatchProcessor::process_sibling_batch(uint32_t link_index, RecordBatch& bat
   return is_sibling_record<SiblingStageRecord>(first)
              ? transfer_->accept_stage_record(first)
              : transfer_->accept_entries(
-                   first, arrivals_.compute_batch_time(link_index, 1, now).get_arrival().latest,
+                   first, arrivals_.compute_batch_time(link_index, now).arrival.latest,
                    now);
 }
 

@@ -16,8 +16,9 @@ class ArrivalTimeTest : public testing::Test {
   }
   // The same for packets that arrived at unknown times within `arrival`, as at a paused gateway.
   int count_interval_drops(TimeInterval arrival, int packet_count, const FrameSpec& spec = {}) {
-    const BatchTime::Run run{1, arrival};
-    const BatchTime time(vswitch.clock, arrival.earliest, {&run, 1});
+    BatchTime time(vswitch.clock, arrival.earliest);
+    time.arrival = arrival;
+    time.may_be_merged = true;
     int drop_count = 0;
     for (int index = 0; index < packet_count; ++index) {
       ByteVector frame = build_frame(spec);

@@ -132,20 +132,16 @@ class PipelineGroup {
     advance_random_transfers();
     for (uint32_t index = 0; index < pipelines_.size(); ++index) {
       std::vector<MutableBytes> shard_frames;
-      std::vector<BatchTime::Run> runs;
       for (size_t order = 0; order < frames.size(); ++order) {
         if (index == 0) {
           selected_shards_.push_back(select_shard(port, frames[order]));
         }
         if (selected_shards_[order] == index) {
           shard_frames.push_back(frames[order]);
-          runs.push_back({shard_frames.size(), time.get_arrival(order)});
         }
       }
-      BatchTime shard_time = time;
-      shard_time.runs = runs;
       if (!shard_frames.empty()) {
-        process_in_shard(index, port, shard_frames, shard_time);
+        process_in_shard(index, port, shard_frames, time);
       }
     }
     exchange_values();
@@ -270,11 +266,7 @@ class PipelineGroup {
   static std::invoke_result_t<Call, BatchTime> call_with_shard_time(uint32_t index, BatchTime time,
                                                                     Call call) {
     const Duration offset = get_clock_offset(index);
-    std::vector<BatchTime::Run> runs;
-    for (const BatchTime::Run& run : time.runs) {
-      runs.push_back({run.end, run.arrival + offset});
-    }
-    time.runs = runs;
+    time.arrival = time.arrival + offset;
     for (Time* member : {&time.clock, &time.oldest_arrival, &time.expiry_clock, &time.watermark}) {
       *member += offset;
     }

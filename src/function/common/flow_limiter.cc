@@ -112,7 +112,7 @@ proto::DropReason FlowLimiter::admit_flow(FlowCounter count_flows, const BatchTi
   if (new_flow_tokens_) {
     new_flow_rate_.count_demand(1);
     // The flow takes its token at the earliest time at which it may have arrived and had one.
-    const TimeInterval arrival = time.get_arrival();
+    const TimeInterval arrival = time.arrival;
     if (arrival.earliest > refill_time_) {
       refill_tokens(arrival.earliest);
     } else if (consume_idle_time(arrival)) {

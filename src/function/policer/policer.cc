@@ -290,7 +290,7 @@ proto::DropReason Policer::police_packet(const PacketBatch& batch, const Packet&
     key = make_shared_key(side);
     entry = buckets_.find_stored_entry(key);
   }
-  TimeInterval arrival = batch.get_time().get_arrival(packet.order);
+  TimeInterval arrival = batch.get_time().arrival;
   const Time clock = batch.get_clock();
   const auto read_bucket = [&](Reference stored) {
     Bucket value = stored ? stored->value : Bucket{arrival.earliest.count()};

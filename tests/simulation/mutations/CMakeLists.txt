@@ -1,7 +1,7 @@
 # Each NAME.mutation gives a program with one deliberate fault. With a `scenario`, it is a variant of
 # the scripted tests, or of those in the directory `suite`, and that test must fail. Otherwise it is a
 # variant of the simulator, which runs seeds, with `options` if there are any, until one fails with
-# the `expected` violation.
+# the `expected` violation. A `scenario` with `expected` must abort in that ZINNIA_CHECK.
 file(GLOB mutations CONFIGURE_DEPENDS *.mutation)
 add_custom_target(mutated_simulators)
 foreach(mutation IN LISTS mutations)
@@ -16,8 +16,13 @@ foreach(mutation IN LISTS mutations)
   if(scenario)
     zinnia_add_mutant(${name} ${mutation} $<TARGET_PROPERTY:${suite}_test,LINK_LIBRARIES>)
     target_sources(${name} PRIVATE $<TARGET_OBJECTS:${suite}_test>)
-    add_test(NAME simulation.Mutation.${name} COMMAND ${name} --gtest_filter=${scenario})
+    # The shell keeps CTest from counting an abort as the failure of this test.
+    add_test(NAME simulation.Mutation.${name}
+             COMMAND sh -c [["$0" "$1" || true]] $<TARGET_FILE:${name}> --gtest_filter=${scenario})
     set(failure "FAILED +. ${scenario}")
+    if(expected)
+      set(failure "Assertion .*${expected}")
+    endif()
   else()
     zinnia_add_mutant(${name} ${mutation} zinnia_simulation_main)
     set(failure "failed: ${expected}")
