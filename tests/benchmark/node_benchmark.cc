@@ -20,6 +20,8 @@ constexpr Duration kRepairDuration = 50ms;
 // Ethernet, IPv4 and UDP.
 constexpr size_t kHeaderSize = 42;
 
+using Layout = WideFabric::Layout;
+
 struct Workload {
   size_t slice_count;
   int64_t packets_per_s;
@@ -30,7 +32,7 @@ struct Workload {
   double zipf_exponent = 0;
   // Of each port.
   uint32_t link_count = 1;
-  bool has_learner = false;
+  Layout layout = Layout::kOneFirewall;
   double loss_probability = 0;
 };
 
@@ -42,8 +44,9 @@ constexpr Workload kLonePackets{200, 100'000, 40us, 40us, kSmallFrames};
 // As in scenarios/thin-slices.yaml.
 constexpr Workload kThinSlices{200, 800'000, 1ms, 50us, kImix, 0.7};
 constexpr Workload kThinSteered{200, 800'000, 1ms, 50us, kImix, 0.7, 4};
-constexpr Workload kThinMoving{200, 800'000, 1ms, 50us, kImix, 0.7, 1, true};
-constexpr Workload kThinLossy{200, 800'000, 1ms, 50us, kImix, 0.7, 1, false, 0.001};
+constexpr Workload kThinMoving{200, 800'000, 1ms, 50us, kImix, 0.7, 1, Layout::kMovingFirewall};
+constexpr Workload kThinChains{100, 400'000, 1ms, 50us, kImix, 0.7, 1, Layout::kChain};
+constexpr Workload kThinLossy{200, 800'000, 1ms, 50us, kImix, 0.7, 1, Layout::kOneFirewall, 0.001};
 constexpr Workload kBulk{1, 800'000, 100us, 50us, kLargeFrames};
 // One of four shards at 10M packets/s, without and with steering of its outputs.
 constexpr Workload kBusy{1, 2'500'000, 100us, 50us, kSmallFrames};
@@ -134,7 +137,7 @@ struct Recording {
 
 Recording record_workload(WideFabric::NodeIndex node, const Workload& workload) {
   WideFabric fabric(workload.slice_count, get_allocator(), node, workload.link_count,
-                    workload.has_learner);
+                    workload.layout);
   fabric.turn_duration = workload.poll_interval;
   open_flows(fabric, workload.slice_count);
   const size_t setup_turn_count = fabric.recorded_turns.size();
@@ -212,7 +215,7 @@ void measure_node(benchmark::State& state, WideFabric::NodeIndex node, const Wor
   std::vector<double> costs_ns;
   while (state.KeepRunning()) {
     WideFabric::Machine machine(node, workload.slice_count, get_allocator(), workload.link_count,
-                                workload.has_learner);
+                                workload.layout);
     machine.is_output_discarded = true;
     replay_turns(machine.node, turns.first(setup_turn_count));
     CALLGRIND_START_INSTRUMENTATION;
@@ -248,6 +251,8 @@ BENCHMARK_CAPTURE(measure_node, thin_backup, WideFabric::kBackup, kThinSlices)
 BENCHMARK_CAPTURE(measure_node, thin_gateway, WideFabric::kInside, kThinSlices)
     ->Apply(set_replay_count);
 BENCHMARK_CAPTURE(measure_node, thin_learner, WideFabric::kPrimary, kThinMoving)
+    ->Apply(set_replay_count);
+BENCHMARK_CAPTURE(measure_node, thin_chain, WideFabric::kPrimary, kThinChains)
     ->Apply(set_replay_count);
 BENCHMARK_CAPTURE(measure_node, thin_loss, WideFabric::kPrimary, kThinLossy)
     ->Apply(set_replay_count);

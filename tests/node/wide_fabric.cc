@@ -11,8 +11,11 @@
 namespace zinnia {
 namespace {
 
+using Layout = WideFabric::Layout;
+
 // A slice's IDs are consecutive: its own, two attachments, the vswitch, two links, three replicas,
-// six further attachments and a learner.
+// six further attachments and a learner. A chain has its second vswitch and its third link in the
+// place of those attachments.
 constexpr uint64_t kIdsPerSlice = 16;
 
 SliceId get_slice_id(size_t slice) { return (slice + 1) * kIdsPerSlice; }
@@ -23,6 +26,13 @@ EndpointId get_member_id(size_t slice, size_t side, uint32_t member_index) {
                            : get_slice_id(slice) + 8 + 3 * side + member_index;
 }
 LinkId get_link_id(size_t slice, size_t side) { return get_slice_id(slice) + 4 + side; }
+// The vswitch that is next to the gateway of `side`.
+EndpointId get_vswitch_id(size_t slice, size_t side, Layout layout) {
+  return layout == Layout::kChain && side == WideFabric::kOutside
+             ? get_slice_id(slice) + 9
+             : get_endpoint_id(slice, WideFabric::kPrimary);
+}
+LinkId get_chain_link_id(size_t slice) { return get_slice_id(slice) + 10; }
 Address get_address(size_t node) { return Address::from_parts(0x7f000001, node + 1); }
 std::string get_incarnation(size_t node) {
   return static_cast<char>(node + 1) + std::string(15, '\0');
@@ -30,7 +40,7 @@ std::string get_incarnation(size_t node) {
 
 // Adds what attachments and vswitches have in common.
 template <typename Update>
-void add_keys_and_neighbors(size_t slice, Update& update) {
+void add_keys_and_neighbors(size_t slice, Layout layout, Update& update) {
   proto::SliceKeys& keys = *update.mutable_keys();
   keys.set_version(1);
   keys.set_send_key_id(1);
@@ -45,13 +55,17 @@ void add_keys_and_neighbors(size_t slice, Update& update) {
     entry.set_generation(1);
     entry.set_address(get_address(node).value);
   }
+  if (layout == Layout::kChain) {
+    (*update.add_neighbors() = update.neighbors(WideFabric::kPrimary))
+        .set_endpoint_id(get_vswitch_id(slice, WideFabric::kOutside, layout));
+  }
 }
 
-proto::ControllerMessage create_attachment_message(size_t slice, size_t side,
-                                                   uint32_t member_index) {
+proto::ControllerMessage create_attachment_message(size_t slice, size_t side, uint32_t member_index,
+                                                   Layout layout) {
   proto::ControllerMessage message;
   proto::AttachmentUpdate& update = *message.add_attachments();
-  add_keys_and_neighbors(slice, update);
+  add_keys_and_neighbors(slice, layout, update);
   update.set_version(1);
   update.set_generation(1);
   update.set_epoch(1);
@@ -59,7 +73,7 @@ proto::ControllerMessage create_attachment_message(size_t slice, size_t side,
   update.set_attachment_id(get_member_id(slice, side, member_index));
   update.set_incarnation(get_incarnation(side));
   update.mutable_port()->set_link_id(derive_link_id(get_link_id(slice, side), member_index));
-  update.mutable_port()->set_peer_id(get_endpoint_id(slice, WideFabric::kPrimary));
+  update.mutable_port()->set_peer_id(get_vswitch_id(slice, side, layout));
   return message;
 }
 
@@ -92,16 +106,17 @@ void add_learner(size_t slice, proto::Placement& placement) {
   *pending.mutable_members(0) = member;
 }
 
-proto::ControllerMessage create_vswitch_message(size_t slice, uint32_t link_count,
-                                                bool has_learner) {
+// For the vswitch that is next to the gateway of `gateway_side`.
+proto::ControllerMessage create_vswitch_message(size_t slice, size_t gateway_side,
+                                                uint32_t link_count, Layout layout) {
   proto::ControllerMessage message;
   proto::VSwitchUpdate& update = *message.add_vswitches();
-  add_keys_and_neighbors(slice, update);
+  add_keys_and_neighbors(slice, layout, update);
   proto::Placement& placement = *update.mutable_placement();
   placement.set_version(1);
   placement.set_generation(1);
   placement.set_slice_id(get_slice_id(slice));
-  placement.set_vswitch_id(get_endpoint_id(slice, WideFabric::kPrimary));
+  placement.set_vswitch_id(get_vswitch_id(slice, gateway_side, layout));
   placement.mutable_current()->set_epoch(1);
   for (size_t node = WideFabric::kPrimary; node < WideFabric::kNodeCount; ++node) {
     proto::Member& member = *placement.mutable_current()->add_members();
@@ -111,7 +126,7 @@ proto::ControllerMessage create_vswitch_message(size_t slice, uint32_t link_coun
   }
   placement.mutable_current()->set_term(1);
   placement.mutable_current()->set_planned_primary_id(placement.current().members(0).replica_id());
-  if (has_learner) {
+  if (layout == Layout::kMovingFirewall) {
     add_learner(slice, placement);
   }
   proto::VSwitchConfig& config = *update.mutable_config();
@@ -122,8 +137,10 @@ proto::ControllerMessage create_vswitch_message(size_t slice, uint32_t link_coun
   for (const size_t side : {WideFabric::kInside, WideFabric::kOutside}) {
     proto::Port& port = *config.add_ports();
     port.set_name(side == WideFabric::kInside ? "inside" : "outside");
-    port.set_link_id(get_link_id(slice, side));
-    port.set_peer_id(get_endpoint_id(slice, side));
+    const bool is_chain_link = layout == Layout::kChain && side != gateway_side;
+    port.set_link_id(is_chain_link ? get_chain_link_id(slice) : get_link_id(slice, side));
+    port.set_peer_id(is_chain_link ? get_vswitch_id(slice, side, layout)
+                                   : get_endpoint_id(slice, side));
     if (link_count > 1) {
       add_group(slice, side, link_count, update);
     }
@@ -134,7 +151,7 @@ proto::ControllerMessage create_vswitch_message(size_t slice, uint32_t link_coun
 }  // namespace
 
 WideFabric::Machine::Machine(size_t index, size_t slice_count, PageAllocator& allocator,
-                             uint32_t link_count, bool has_learner)
+                             uint32_t link_count, Layout layout)
     : node({.address = get_address(index),
             .incarnation = {static_cast<uint8_t>(index + 1)},
             .machine = std::to_string(index)},
@@ -142,10 +159,13 @@ WideFabric::Machine::Machine(size_t index, size_t slice_count, PageAllocator& al
       delivered(slice_count) {
   for (size_t slice = 0; slice < slice_count; ++slice) {
     for (uint32_t member_index = 0; index < kPrimary && member_index < link_count; ++member_index) {
-      node.handle_control(create_attachment_message(slice, index, member_index), 1s);
+      node.handle_control(create_attachment_message(slice, index, member_index, layout), 1s);
     }
-    if (index >= kPrimary || (index == kInside && has_learner)) {
-      node.handle_control(create_vswitch_message(slice, link_count, has_learner), 1s);
+    if (index >= kPrimary || (index == kInside && layout == Layout::kMovingFirewall)) {
+      node.handle_control(create_vswitch_message(slice, kInside, link_count, layout), 1s);
+    }
+    if (index >= kPrimary && layout == Layout::kChain) {
+      node.handle_control(create_vswitch_message(slice, kOutside, link_count, layout), 1s);
     }
   }
 }
@@ -167,11 +187,11 @@ EgressResult WideFabric::Machine::write_egress(EndpointId id, Bytes records) {
 }
 
 WideFabric::WideFabric(size_t slice_count, PageAllocator& allocator, NodeIndex recorded_node,
-                       uint32_t link_count, bool has_learner)
-    : recorded_node(recorded_node), link_count_(link_count), has_learner_(has_learner) {
+                       uint32_t link_count, Layout layout)
+    : recorded_node(recorded_node), link_count_(link_count), layout_(layout) {
   sent_counts_.fill(std::vector<uint32_t>(slice_count));
   for (size_t index = 0; index < kNodeCount; ++index) {
-    machines.emplace_back(index, slice_count, allocator, link_count, has_learner);
+    machines.emplace_back(index, slice_count, allocator, link_count, layout);
   }
   run_until_idle();
 }
@@ -229,13 +249,13 @@ void WideFabric::run_until_idle() {
 }
 
 void WideFabric::delete_vswitch(size_t node, size_t slice) {
-  proto::ControllerMessage message = create_vswitch_message(slice, link_count_, has_learner_);
+  proto::ControllerMessage message = create_vswitch_message(slice, kInside, link_count_, layout_);
   message.mutable_vswitches(0)->mutable_placement()->set_deleted(true);
   machines[node].node.handle_control(message, now_);
 }
 
 void WideFabric::replace_key(size_t node, size_t slice) {
-  proto::ControllerMessage message = create_vswitch_message(slice, link_count_, has_learner_);
+  proto::ControllerMessage message = create_vswitch_message(slice, kInside, link_count_, layout_);
   proto::SliceKeys& keys = *message.mutable_vswitches(0)->mutable_keys();
   keys.set_version(2);
   keys.set_send_key_id(2);

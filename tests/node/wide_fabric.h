@@ -16,10 +16,18 @@ class WideFabric {
   // The first two are also the sides of a slice.
   enum NodeIndex : size_t { kInside, kOutside, kPrimary, kBackup, kSecondBackup, kNodeCount };
 
+  enum class Layout {
+    kOneFirewall,
+    // It stays in the copy phase of a move to kInside.
+    kMovingFirewall,
+    // Two in series, on the same nodes. Each port has one link.
+    kChain
+  };
+
   // A node whose output stays in these members.
   struct Machine final : Host {
     Machine(size_t index, size_t slice_count, PageAllocator& allocator, uint32_t link_count = 1,
-            bool has_learner = false);
+            Layout layout = Layout::kOneFirewall);
 
     void send_datagrams(Address destination, Bytes datagrams, size_t datagram_size) override;
     absl::Status open_attachment(EndpointId, const proto::AttachmentSpec&) override { return {}; }
@@ -44,9 +52,9 @@ class WideFabric {
   };
 
   // The firewall steers the outputs of each port to `link_count` attachments, as if they were up
-  // to 4 shards. With `has_learner`, each firewall stays in the copy phase of a move to kInside.
+  // to 4 shards.
   WideFabric(size_t slice_count, PageAllocator& allocator, NodeIndex recorded_node = kPrimary,
-             uint32_t link_count = 1, bool has_learner = false);
+             uint32_t link_count = 1, Layout layout = Layout::kOneFirewall);
 
   // Passes the next numbered packet of this side and slice to the gateway in the next turn.
   void send_packet(size_t side, size_t slice, uint32_t flow, size_t payload_size = 22);
@@ -69,7 +77,7 @@ class WideFabric {
 
  private:
   uint32_t link_count_;
-  bool has_learner_;
+  Layout layout_;
   std::mt19937 random_{1};
   Time now_ = 1s;
   std::array<Turn, kNodeCount> next_turns_{};

@@ -21,7 +21,7 @@ struct Message {
 };
 
 // The third member never answers, so each commit needs the backup.
-class LogMessages : public testing::Test {
+class LogMessages : public ::testing::Test {
  protected:
   LogMessages() {
     desired.placement.set_generation(1);
