@@ -128,8 +128,7 @@ BatchTime ArrivalTracker::build_time(Time oldest_arrival, Time now) const {
   return time;
 }
 
-const BatchTime& ArrivalTracker::compute_batch_time(uint32_t link_index,
-                                                    Time now) {
+const BatchTime& ArrivalTracker::compute_batch_time(uint32_t link_index, Time now) {
   batch_time_.arrival = find_arrival(*links_[link_index], now) + (batch_time_.clock - now);
   batch_time_.expiry_clock =
       std::max(std::min(turn_expiry_clock_, batch_time_.arrival.earliest), batch_time_.watermark);

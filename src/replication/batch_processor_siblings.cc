@@ -62,8 +62,7 @@ bool BatchProcessor::process_sibling_batch(uint32_t link_index, RecordBatch& bat
   return is_sibling_record<SiblingStageRecord>(first)
              ? transfer_->accept_stage_record(first)
              : transfer_->accept_entries(
-                   first, arrivals_.compute_batch_time(link_index, now).arrival.latest,
-                   now);
+                   first, arrivals_.compute_batch_time(link_index, now).arrival.latest, now);
 }
 
 bool BatchProcessor::process_forwarded_frames(uint32_t link_index, LinkId port_link_id,
