@@ -3,6 +3,7 @@
 #include <absl/status/status.h>
 
 #include <functional>
+#include <memory>
 #include <optional>
 
 #include "memif/ring_pair.h"
@@ -25,7 +26,8 @@ class Channel {
  public:
   using InterruptFunction = std::function<void(int event_descriptor)>;
 
-  Channel(RingPair rings, ChannelDescriptors descriptors, InterruptFunction send_interrupt)
+  Channel(std::unique_ptr<RingPair> rings, ChannelDescriptors descriptors,
+          InterruptFunction send_interrupt)
       : rings_(std::move(rings)),
         descriptors_(descriptors),
         send_interrupt_(std::move(send_interrupt)) {}
@@ -37,14 +39,14 @@ class Channel {
   // Why the connection has ended.
   const absl::Status& get_status() const { return status_; }
 
-  RingPair& get_rings() { return rings_; }
-  const RingPair& get_rings() const { return rings_; }
+  RingPair& get_rings() { return *rings_; }
+  const RingPair& get_rings() const { return *rings_; }
 
  private:
   // Ends the connection after an error of `rings_`.
   void report_ring_error();
 
-  RingPair rings_;
+  std::unique_ptr<RingPair> rings_;
   ChannelDescriptors descriptors_;
   InterruptFunction send_interrupt_;
   absl::Status status_;

@@ -8,24 +8,36 @@
 namespace zinnia::memif {
 namespace {
 
-// DPDK's default.
+// DPDK's defaults.
 constexpr uint8_t kLog2EthernetRingSize = 10;
+constexpr uint32_t kEthernetBufferSize = 2048;
 // 512 KiB.
-constexpr uint8_t kLog2PackedRingSize = 8;
+constexpr uint8_t kLog2PackedRingSize = 19;
 
 // HELLO, and the answers to INIT, ADD_REGION, two of ADD_RING, and CONNECT.
 constexpr std::array kServerMessageTypes{MessageType::kHello, MessageType::kAck,
                                          MessageType::kAck,   MessageType::kAck,
                                          MessageType::kAck,   MessageType::kConnected};
 
+// The buffers of the Ethernet mode start at `offset`.
+void assign_buffers(const RingLayout& layout, uint32_t offset) {
+  for (const Ring& ring : {layout.input, layout.output}) {
+    for (uint32_t index = 0; index < ring.get_size(); ++index, offset += kEthernetBufferSize) {
+      ring.get_descriptor(index) = {.length = kEthernetBufferSize, .offset = offset};
+    }
+  }
+  layout.input.header->head = layout.input.get_size();
+}
+
 }  // namespace
 
 absl::Status Client::create_rings(const Hello& hello) {
+  const bool is_packed = mode_ == Mode::kPacked;
   const uint8_t log2_size =
-      std::min(hello.max_log2_ring_size,
-               mode_ == Mode::kPacked ? kLog2PackedRingSize : kLog2EthernetRingSize);
-  const size_t ring_byte_count = get_ring_byte_count(log2_size);
-  const size_t size = 2 * (ring_byte_count + (size_t{kBufferSize} << log2_size));
+      is_packed ? kLog2PackedRingSize : std::min(hello.max_log2_ring_size, kLog2EthernetRingSize);
+  const uint32_t buffer_size = is_packed ? 0 : kEthernetBufferSize;
+  const size_t ring_byte_count = get_ring_byte_count(mode_, log2_size);
+  const size_t size = 2 * (ring_byte_count + (size_t{buffer_size} << log2_size));
   absl::StatusOr<FileDescriptor> memory = create_sealed_memory(size);
   absl::StatusOr<Region> region = memory.ok() ? Region::map_memory(*memory, size) : memory.status();
   if (!region.ok()) {
@@ -37,15 +49,11 @@ absl::Status Client::create_rings(const Hello& hello) {
              .regions = {bytes},
              .input = {reinterpret_cast<RingHeader*>(bytes.data()), log2_size},
              .output = {reinterpret_cast<RingHeader*>(&bytes[ring_byte_count]), log2_size},
-             .client_buffer_size = kBufferSize};
-  auto offset = static_cast<uint32_t>(2 * ring_byte_count);
-  for (const Ring& ring : {layout_.input, layout_.output}) {
-    ring.header->cookie = kCookie;
-    for (uint16_t index = 0; index < ring.get_size(); ++index, offset += kBufferSize) {
-      ring.get_descriptor(index) = {.length = kBufferSize, .offset = offset};
-    }
+             .client_buffer_size = buffer_size};
+  layout_.input.header->cookie = layout_.output.header->cookie = kCookie;
+  if (!is_packed) {
+    assign_buffers(layout_, 2 * ring_byte_count);
   }
-  layout_.input.header->head = layout_.input.get_size();
   for (FileDescriptor* interrupt : {&input_interrupt_, &output_interrupt_}) {
     *interrupt = FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
     if (!interrupt->is_open()) {
@@ -53,7 +61,7 @@ absl::Status Client::create_rings(const Hello& hello) {
     }
   }
   // The server may write frames before CONNECTED is read.
-  rings_.emplace(layout_);
+  rings_ = create_ring_pair(layout_);
   return absl::OkStatus();
 }
 
@@ -95,7 +103,7 @@ absl::Status Client::continue_handshake() {
       return send_message(socket_, make_message(Connect{}));
     default:
       channel_.emplace(
-          *std::move(rings_),
+          std::move(rings_),
           ChannelDescriptors{socket_, input_interrupt_.get_value(), output_interrupt_.get_value()},
           [](int event_descriptor) { eventfd_write(event_descriptor, 1); });
       return absl::OkStatus();

@@ -12,8 +12,6 @@ namespace zinnia::memif {
 // The client's side of one connection: it creates the memory, and has one ring in each direction.
 class Client {
  public:
-  static constexpr uint32_t kBufferSize = 2048;
-
   // `socket` is a connected SOCK_SEQPACKET socket that outlives the client.
   Client(int socket, Mode mode) : socket_(socket), mode_(mode) {}
 
@@ -38,7 +36,7 @@ class Client {
   FileDescriptor output_interrupt_;
   RingLayout layout_;
   // Until `channel_` takes them.
-  std::optional<RingPair> rings_;
+  std::unique_ptr<RingPair> rings_;
   std::optional<Channel> channel_;
 };
 

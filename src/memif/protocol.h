@@ -17,14 +17,16 @@ namespace zinnia::memif {
 
 inline constexpr uint16_t kVersion = 0x0200;
 inline constexpr uint32_t kCookie = 0x03e31f20;
-// Ring indexes have 16 bits.
+// In slots. Their indexes have 16 bits.
 inline constexpr uint8_t kMaxLog2RingSize = 14;
+// In bytes.
+inline constexpr uint8_t kMaxLog2PackedRingSize = 24;
 
 enum class Mode : uint8_t {
   // A chain of buffers holds one frame.
   kEthernet = 0,
-  // Zinnia's extension. The buffers hold the byte stream of a stream attachment, with its control
-  // records, so a batch of frames needs one descriptor per buffer instead of one per frame.
+  // Zinnia's extension. A ring has no descriptors, and holds the byte stream of a stream attachment
+  // with its control records. See journal/ring-attachments.md.
   kPacked = 128,
 };
 
@@ -141,8 +143,8 @@ absl::StatusOr<std::optional<ReceivedMessage>> receive_message(int socket);
 // Sends the start of `reason` and shuts the socket down.
 void send_disconnect(int socket, std::string_view reason);
 
-// The descriptors of a ring follow it. The client advances `head` and the server `tail`: from the
-// client, `head` publishes frames, and towards the client it publishes empty buffers.
+// In the Ethernet mode, the ring's descriptors follow it. The client advances `head` and the server
+// `tail`: from the client, `head` publishes frames, and towards the client empty buffers.
 struct RingHeader {
   // The reader sets it while it polls.
   static constexpr uint16_t kMaskInterruptFlag = 1;
@@ -168,8 +170,18 @@ struct Descriptor {
   uint32_t metadata;
 };
 
-constexpr size_t get_ring_byte_count(uint8_t log2_size) {
-  return sizeof(RingHeader) + (sizeof(Descriptor) << log2_size);
+// In the packed mode it follows a RingHeader, whose `head` and `tail` are unused, and precedes the
+// ring's bytes. The offsets count bytes modulo 2^32.
+struct PackedOffsets {
+  uint32_t write_offset;
+  std::array<uint8_t, 124> write_padding;
+  uint32_t read_offset;
+  std::array<uint8_t, 124> read_padding;
+};
+
+constexpr size_t get_ring_byte_count(Mode mode, uint8_t log2_size) {
+  return sizeof(RingHeader) + (mode == Mode::kPacked ? sizeof(PackedOffsets) + (1U << log2_size)
+                                                     : sizeof(Descriptor) << log2_size);
 }
 
 }  // namespace zinnia::memif

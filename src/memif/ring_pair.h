@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -11,14 +12,21 @@
 
 namespace zinnia::memif {
 
-// The limit of a frame, and in the packed mode of one buffer's content.
+// The limit of a frame in the Ethernet mode.
 inline constexpr size_t kMaxChainSize = 65536 + 4096;
 
-// A ring whose header and descriptors lie within a region.
+// A ring whose get_ring_byte_count() bytes lie within a region.
 struct Ring {
-  uint16_t get_size() const { return 1U << log2_size; }
+  // In slots, or in the packed mode in bytes.
+  uint32_t get_size() const { return 1U << log2_size; }
+  // For the Ethernet mode.
   Descriptor& get_descriptor(uint16_t index) const {
     return reinterpret_cast<Descriptor*>(header + 1)[index & (get_size() - 1)];
+  }
+  // For the packed mode.
+  PackedOffsets& get_offsets() const { return *reinterpret_cast<PackedOffsets*>(header + 1); }
+  MutableBytes get_bytes() const {
+    return {reinterpret_cast<uint8_t*>(&get_offsets() + 1), get_size()};
   }
 
   RingHeader* header = nullptr;
@@ -30,7 +38,8 @@ struct RingLayout {
   std::vector<MutableBytes> regions;
   Ring input;
   Ring output;
-  // The capacity of each buffer for the client, which owns them. Zero for the server.
+  // In the Ethernet mode, each buffer's capacity for the client, which owns them. Zero for the
+  // server.
   uint32_t client_buffer_size = 0;
 };
 
@@ -41,18 +50,16 @@ struct RingLayout {
 // into a copy that is checked and then used, and the own indexes are never loaded again.
 class RingPair {
  public:
-  // It continues at the indexes in the rings, and writes nothing to them. `buffer_count` is
-  // get_buffer_count() of a preceding process.
-  explicit RingPair(RingLayout layout, uint32_t buffer_count = 0);
+  virtual ~RingPair() = default;
 
   // These two return the number of copied bytes, which in the Ethernet mode are whole records.
   // `space` must exceed kMaxChainSize by a record header.
-  size_t read_records(MutableBytes space);
-  size_t write_records(Bytes records);
+  virtual size_t read_records(MutableBytes space) = 0;
+  virtual size_t write_records(Bytes records) = 0;
   // How the peer has violated the protocol, or empty. Nothing is copied afterwards.
   const std::string& get_error() const { return error_; }
 
-  bool has_input() const { return load_input_end() != read_index_; }
+  virtual bool has_input() const = 0;
   // Whether the peer needs an interrupt for the preceding write_records().
   bool needs_interrupt() const;
   // Returns whether they were enabled.
@@ -61,32 +68,33 @@ class RingPair {
   Poller::MemoryState check_events(bool should_notify, bool awaits_space);
 
   // The written bytes that the peer has not read.
-  size_t measure_backlog() const;
-  // The most empty output buffers that the peer has offered at once.
-  uint32_t get_buffer_count() const { return buffer_count_; }
+  virtual size_t measure_backlog() const = 0;
+  // In the Ethernet mode, the most empty output buffers that the peer has offered at once.
+  virtual uint32_t get_buffer_count() const { return 0; }
 
- private:
-  bool is_client() const { return layout_.client_buffer_size != 0; }
-  // The indexes up to which the peer has published full and empty buffers.
-  uint16_t load_input_end() const;
-  uint16_t load_output_end() const;
-  // These two set `error_` if they return false or null.
-  bool check_range(uint16_t begin, uint16_t end, const Ring& ring);
-  uint8_t* find_buffer(const Descriptor& descriptor);
-  // Returns the input buffers from `begin` to `read_index_` to the peer.
-  void release_input(uint16_t begin);
-  // Copies the start of `bytes` to the output buffer at `index`, and returns the remainder.
-  Bytes fill_buffer(uint16_t index, Bytes bytes);
+ protected:
+  explicit RingPair(RingLayout layout) : layout_(std::move(layout)) {}
+
+  // The index up to which the peer allows writing.
+  virtual uint32_t load_output_end() const = 0;
+  // Returns whether there is no error, and sets one if the peer's index exceeds the own by more
+  // than the ring's size.
+  bool check_distance(uint32_t distance, const Ring& ring);
+  // Follows each write, for which load_output_end() was `end`.
+  void record_write(bool is_complete, uint32_t end);
 
   RingLayout layout_;
-  uint16_t read_index_;
-  uint16_t write_index_;
-  uint32_t buffer_count_;
+  std::string error_;
+
+ private:
   // The output end that was insufficient for the last write, and since when.
-  std::optional<uint16_t> full_end_;
+  std::optional<uint32_t> full_end_;
   Time full_time_{};
   Time unmask_time_{};
-  std::string error_;
 };
+
+// It continues at the indexes in the rings, and writes nothing to them yet. `buffer_count` is
+// get_buffer_count() of a preceding process.
+std::unique_ptr<RingPair> create_ring_pair(RingLayout layout, uint32_t buffer_count = 0);
 
 }  // namespace zinnia::memif

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <atomic>
 #include <filesystem>
 
 #include "base/check.h"
+#include "memif/shared_access.h"
 
 namespace zinnia::memif {
 namespace {
@@ -117,9 +117,10 @@ absl::Status ServerHandshake::accept_ring(const AddRing& request, const FileDesc
     return make_client_error("only one ring in each direction is supported, with index 0");
   }
   const uint8_t log2_size = request.log2_size;
-  if (log2_size > kMaxLog2RingSize) {
-    return make_client_error("log2_ring_size is {}, expected at most {}", log2_size,
-                             kMaxLog2RingSize);
+  if (const uint8_t limit =
+          layout_.mode == Mode::kPacked ? kMaxLog2PackedRingSize : kMaxLog2RingSize;
+      log2_size > limit) {
+    return make_client_error("log2_ring_size is {}, expected at most {}", log2_size, limit);
   }
   if (const size_t size = request.private_header_size; size != 0) {
     return make_client_error("private_hdr_size is {}, expected 0", size);
@@ -127,7 +128,8 @@ absl::Status ServerHandshake::accept_ring(const AddRing& request, const FileDesc
   const size_t region_index = request.region_index;
   const size_t offset = request.offset;
   if (region_index >= regions_.size() || offset % alignof(RingHeader) != 0 ||
-      offset + get_ring_byte_count(log2_size) > layout_.regions[region_index].size()) {
+      offset + get_ring_byte_count(layout_.mode, log2_size) >
+          layout_.regions[region_index].size()) {
     return make_client_error("the ring at offset {} is misaligned or not within region {}", offset,
                              region_index);
   }
@@ -144,7 +146,7 @@ absl::Status ServerHandshake::accept_connect() {
     return make_client_error("CONNECT needs a ring in each direction");
   }
   for (const Ring& ring : {layout_.input, layout_.output}) {
-    if (const uint32_t cookie = std::atomic_ref(ring.header->cookie).load(); cookie != kCookie) {
+    if (const uint32_t cookie = load_shared(ring.header->cookie); cookie != kCookie) {
       return make_client_error("a ring's cookie is {:#x}, expected {:#x}", cookie, kCookie);
     }
   }
@@ -159,7 +161,7 @@ const FileDescriptor& ServerHandshake::get_input_interrupt() const {
 Channel ServerHandshake::create_channel(Channel::InterruptFunction send_interrupt,
                                         uint32_t buffer_count) const {
   ZINNIA_CHECK(is_complete_);
-  return {RingPair(layout_, buffer_count),
+  return {create_ring_pair(layout_, buffer_count),
           {socket_.get_value(), get_input_interrupt().get_value(),
            messages_[output_message_index_].descriptor.get_value()},
           std::move(send_interrupt)};

@@ -34,7 +34,7 @@ class ServerHandshake {
 
   // These two need a complete handshake.
   const FileDescriptor& get_input_interrupt() const;
-  // See RingPair for `buffer_count`.
+  // See create_ring_pair() for `buffer_count`.
   Channel create_channel(Channel::InterruptFunction send_interrupt, uint32_t buffer_count) const;
 
  private:

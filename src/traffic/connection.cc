@@ -394,7 +394,7 @@ bool Connection::read_socket(size_t socket_index) {
       socket.receive_bytes({bytes + input.size, StreamBuffer::kCapacity - input.size});
   input.size += std::max<ssize_t>(received, 0);
   socket.read_error = received == 0 ? ECONNRESET : received < 0 && errno != EAGAIN ? errno : 0;
-  // A ring yields only whole buffers.
+  // memif's Ethernet mode yields only whole frames.
   return input.size + (socket.ring_client != nullptr ? kMaxPacketSize : 0) >=
          StreamBuffer::kCapacity;
 }

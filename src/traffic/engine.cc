@@ -25,6 +25,8 @@ constexpr double kPacketRatePerThread = 1e6;
 constexpr size_t kPortsPerThread = 200;
 // With CPUs to spare. A pass over 200 ports takes a millisecond, which counts as delay.
 constexpr size_t kPortsPerPinnedThread = 64;
+// With CPUs to spare, for rings, whose gateways are fast enough to expose a nearly full thread.
+constexpr double kRingPacketRatePerPinnedThread = 5e5;
 constexpr int kMaxPathCount = 256;
 
 absl::Status validate_tenant(const proto::TenantTraffic& tenant) {
@@ -142,9 +144,11 @@ std::vector<std::vector<PortPlan>> assign_ports(std::map<std::string, PortPlan> 
                                                 size_t thread_count, size_t pinned_cpu_count) {
   std::multimap<double, PortPlan, std::greater<>> ports_by_rate;
   double total_rate = 0;
+  double ring_rate = 0;
   for (auto& [address, port] : ports) {
     const double rate = port.get_packet_rate() * find_peak_factor(port) + 1;
     total_rate += rate;
+    ring_rate += port.addresses.front().memif_mode.has_value() ? rate : 0;
     ports_by_rate.emplace(rate, std::move(port));
   }
   if (thread_count == 0) {
@@ -152,8 +156,10 @@ std::vector<std::vector<PortPlan>> assign_ports(std::map<std::string, PortPlan> 
         std::clamp<size_t>(std::max<size_t>(std::ceil(total_rate / kPacketRatePerThread),
                                             (ports.size() + kPortsPerThread - 1) / kPortsPerThread),
                            1, std::max(1U, std::thread::hardware_concurrency() / 2));
-    thread_count =
-        std::max(thread_count, std::min(ports.size() / kPortsPerPinnedThread, pinned_cpu_count));
+    const size_t pinned_thread_count =
+        std::max<size_t>(ports.size() / kPortsPerPinnedThread,
+                         std::ceil(ring_rate / kRingPacketRatePerPinnedThread));
+    thread_count = std::max(thread_count, std::min(pinned_thread_count, pinned_cpu_count));
   }
   std::vector<std::vector<PortPlan>> plans(std::min(thread_count, ports.size()));
   std::vector<double> loads(plans.size());

@@ -62,7 +62,11 @@ absl::StatusOr<std::unique_ptr<Worker>> Worker::create(std::vector<PortPlan> pla
     }
     self->deadlines_.resize(plans.size());
     self->is_polling_ = rate >= (is_pinned ? kPinnedPollingRate : kHighRate);
-    self->send_interval_ = rate >= kHighRate ? kShortSendInterval : kLongSendInterval;
+    // A write to a ring needs no system call.
+    const bool has_only_rings = self->ring_port_indexes_.size() == plans.size();
+    self->send_interval_ = rate >= kHighRate || (self->is_polling_ && has_only_rings)
+                               ? kShortSendInterval
+                               : kLongSendInterval;
     if (!self->pool_.get_threads().empty()) {
       self->parallel_port_.emplace(*self->ports_.front(), self->pool_, self->origin_);
       self->send_interval_ = std::max(self->send_interval_, kParallelSendInterval);

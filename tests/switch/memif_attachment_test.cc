@@ -310,16 +310,15 @@ TEST_P(MemifModeTest, ARestartDropsAClientThatHasOverwrittenItsCookie) {
   EXPECT_THAT(read_disconnect_reason(tenant->socket), HasSubstr("closed"));
 }
 
-TEST_P(MemifModeTest, AnInvalidInputRingEndsTheConnectionAfterItsValidFrames) {
+TEST_F(MemifTest, AnInvalidInputDescriptorEndsTheConnectionAfterTheValidFrames) {
+  auto tenant = connect_tenant(Mode::kEthernet);
   using Corruption = std::function<void(const memif::Ring&, memif::Descriptor&)>;
-  std::vector<std::pair<Corruption, std::string>> cases = {
+  const std::vector<std::pair<Corruption, std::string>> cases = {
       {[](auto&, auto& descriptor) { descriptor.region_index = 1; }, "is not within region 1"},
       {[](auto&, auto& descriptor) { descriptor.offset = UINT32_MAX - 10; }, "offset 4294967285"},
       {[](auto&, auto& descriptor) { descriptor.length = UINT32_MAX; }, "length 4294967295"},
-      {[](auto&, auto& descriptor) { descriptor.length = 70'000; }, "exceeds 69632 bytes"}};
-  if (GetParam() == Mode::kEthernet) {
-    cases.emplace_back([](auto&, auto& descriptor) { descriptor.flags = 1; }, "the flag NEXT");
-  }
+      {[](auto&, auto& descriptor) { descriptor.length = 70'000; }, "exceeds 69632 bytes"},
+      {[](auto&, auto& descriptor) { descriptor.flags = 1; }, "the flag NEXT"}};
   for (const auto& [corrupt_ring, expected] : cases) {
     tenant->send_records(make_record(60, 1));
     tenant->send_records(make_record(60, 2));
@@ -328,34 +327,74 @@ TEST_P(MemifModeTest, AnInvalidInputRingEndsTheConnectionAfterItsValidFrames) {
     EXPECT_EQ(std::exchange(ingress, {}), make_record(60, 1));
     EXPECT_THAT(std::exchange(drops, {}), ElementsAre(proto::DROP_REASON_MALFORMED));
     EXPECT_THAT(read_disconnect_reason(tenant->socket), HasSubstr(expected));
-    tenant = connect_tenant(GetParam());
+    tenant = connect_tenant(Mode::kEthernet);
   }
-  tenant->get_output_ring().header->head = tenant->get_output_ring().get_size() + 1;
-  dispatch_ready_events();
-  EXPECT_THAT(ingress, IsEmpty());
-  EXPECT_THAT(read_disconnect_reason(tenant->socket), HasSubstr("is not within"));
 }
 
-TEST_P(MemifModeTest, AnInvalidOutputRingEndsTheConnection) {
-  std::vector<std::pair<std::function<void(const memif::Ring&)>, std::string>> cases = {
-      {[](auto& ring) { ++ring.header->head; }, "slots after index 0"},
-      {[](auto& ring) { ring.get_descriptor(0).region_index = 9; }, "is not within region 9"},
-      {[](auto& ring) { ring.get_descriptor(0).offset = UINT32_MAX; }, "offset 4294967295"}};
-  if (GetParam() == Mode::kEthernet) {
-    const auto shrink_buffers = [](const memif::Ring& ring) {
-      for (uint16_t index = 0; index < ring.get_size(); ++index) {
-        ring.get_descriptor(index).length = 1;
-      }
-    };
-    cases.emplace_back(shrink_buffers, "cannot hold a frame of 1500 bytes");
+TEST_P(MemifModeTest, AnIndexBeyondTheRingEndsTheConnection) {
+  const bool is_packed = GetParam() == Mode::kPacked;
+  const uint32_t size = tenant->get_output_ring().get_size();
+  const std::string expected = "a ring's indexes allow " + std::to_string(size + 1) +
+                               " entries, but its size is " + std::to_string(size);
+  if (const memif::Ring& ring = tenant->get_output_ring(); is_packed) {
+    ring.get_offsets().write_offset = size + 1;
+  } else {
+    ring.header->head = size + 1;
   }
+  dispatch_ready_events();
+  EXPECT_THAT(ingress, IsEmpty());
+  EXPECT_EQ(read_disconnect_reason(tenant->socket), expected);
+
+  tenant = connect_tenant(GetParam());
+  if (const memif::Ring& ring = tenant->get_input_ring(); is_packed) {
+    ++ring.get_offsets().read_offset;
+  } else {
+    ++ring.header->head;
+  }
+  EXPECT_EQ(port->write_egress(make_record(60, 1)), EgressResult::kDown);
+  dispatch_ready_events();
+  EXPECT_EQ(read_disconnect_reason(tenant->socket), expected);
+  EXPECT_THAT(drops, ElementsAre(proto::DROP_REASON_MALFORMED, proto::DROP_REASON_MALFORMED));
+}
+
+TEST_F(MemifTest, PackedOffsetsWrap) {
+  Tenant tenant(path, Mode::kPacked);
+  dispatch_ready_events();
+  ASSERT_EQ(tenant.client.continue_handshake(), absl::OkStatus());
+  for (const memif::Ring& ring : {tenant.get_input_ring(), tenant.get_output_ring()}) {
+    ring.get_offsets().read_offset = ring.get_offsets().write_offset = UINT32_MAX - 1000;
+  }
+  const auto rings = memif::create_ring_pair(tenant.client.get_layout());
+  ASSERT_EQ(complete_handshake(tenant), "");
+  const ByteVector records = make_records(3, 700);
+  EXPECT_EQ(rings->write_records(records), records.size());
+  dispatch_ready_events();
+  EXPECT_EQ(ingress, records);
+  port->write_egress(records);
+  EXPECT_EQ(port->get_state().backlog_size, records.size());
+  ByteVector buffer(kAttachmentBufferSize);
+  buffer.resize(rings->read_records(buffer));
+  EXPECT_EQ(buffer, records);
+}
+
+TEST_F(MemifTest, AnInvalidOutputDescriptorEndsTheConnection) {
+  auto tenant = connect_tenant(Mode::kEthernet);
+  const auto shrink_buffers = [](const memif::Ring& ring) {
+    for (uint32_t index = 0; index < ring.get_size(); ++index) {
+      ring.get_descriptor(index).length = 1;
+    }
+  };
+  const std::vector<std::pair<std::function<void(const memif::Ring&)>, std::string>> cases = {
+      {[](auto& ring) { ring.get_descriptor(0).region_index = 9; }, "is not within region 9"},
+      {[](auto& ring) { ring.get_descriptor(0).offset = UINT32_MAX; }, "offset 4294967295"},
+      {shrink_buffers, "cannot hold a frame of 1500 bytes"}};
   for (const auto& [corrupt_ring, expected] : cases) {
     corrupt_ring(tenant->get_input_ring());
     EXPECT_EQ(port->write_egress(make_record(1500, 1)), EgressResult::kDown);
     dispatch_ready_events();
     EXPECT_FALSE(port->get_state().has_client());
     EXPECT_THAT(read_disconnect_reason(tenant->socket), HasSubstr(expected));
-    tenant = connect_tenant(GetParam());
+    tenant = connect_tenant(Mode::kEthernet);
   }
 }
 
@@ -368,13 +407,11 @@ TEST_P(MemifModeTest, AnInvalidOutputRingEndsTheConnection) {
   }
 }
 
-TEST_P(MemifModeTest, ALengthThatChangesConcurrentlyIsUsedAsItWasChecked) {
+TEST_F(MemifTest, ALengthThatChangesConcurrentlyIsUsedAsItWasChecked) {
   for (int connection_count = 0; connection_count < 200; ++connection_count) {
+    const auto tenant = connect_tenant(Mode::kEthernet);
     const memif::Ring ring = tenant->get_output_ring();
-    const ByteVector record = make_record(60, 1);
-    const MutableBytes region = tenant->client.get_layout().regions.front();
-    for (uint16_t index = 0; index < ring.get_size(); ++index) {
-      std::ranges::copy(record, &region[ring.get_descriptor(index).offset]);
+    for (uint32_t index = 0; index < ring.get_size(); ++index) {
       ring.get_descriptor(index).length = 64;
     }
     {
@@ -385,10 +422,9 @@ TEST_P(MemifModeTest, ALengthThatChangesConcurrentlyIsUsedAsItWasChecked) {
       }
     }
     for (Bytes records = ingress; !records.empty();) {
-      ASSERT_EQ(take_record(records).size(), GetParam() == Mode::kPacked ? 60 : 64);
+      ASSERT_EQ(take_record(records).size(), 64);
     }
     ingress.clear();
-    tenant = connect_tenant(GetParam());
   }
 }
 
@@ -559,6 +595,9 @@ TEST_F(InvalidHandshakeTest, RefusesInvalidRings) {
   expect_ring_refusal({.log2_size = 8}, "not within region 0");
   expect_ring_refusal({.offset = UINT32_MAX - 63}, "not within region 0");
   expect_refusal({init, region, {AddRing{}, &memory}}, "not an eventfd");
+  const Request packed_init{memif::Init{.mode = Mode::kPacked}};
+  expect_refusal({packed_init, region, {AddRing{.log2_size = 25}, &interrupt}}, "at most 24");
+  expect_refusal({packed_init, region, {AddRing{.log2_size = 12}, &interrupt}}, "not within");
   expect_refusal({init, region, AddRing{}}, "not an eventfd");
   const Request output_ring{AddRing{}, &interrupt};
   const Request input_ring{AddRing{.flags = AddRing::kClientToServerFlag}, &interrupt};

@@ -3,3 +3,8 @@ set_target_properties(traffic_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PR
 target_include_directories(traffic_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_compile_options(traffic_benchmark PRIVATE ${ZINNIA_WARNINGS})
 target_link_libraries(traffic_benchmark PRIVATE zinnia_traffic)
+
+add_executable(ring_benchmark ring_benchmark.cc)
+set_target_properties(ring_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_compile_options(ring_benchmark PRIVATE ${ZINNIA_WARNINGS})
+target_link_libraries(ring_benchmark PRIVATE zinnia_memif Threads::Threads)

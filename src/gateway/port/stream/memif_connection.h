@@ -8,8 +8,8 @@
 
 namespace zinnia {
 
-// A connection whose bytes pass through the rings of a complete `handshake`. See memif::RingPair
-// for `buffer_count`.
+// A connection whose bytes pass through the rings of a complete `handshake`. See
+// memif::create_ring_pair() for `buffer_count`.
 std::unique_ptr<StreamConnection> create_memif_connection(memif::ServerHandshake handshake,
                                                           memif::InterruptSender& interrupts,
                                                           EventTarget target,
