@@ -107,7 +107,7 @@ class OutdatedStoreTest : public FakeCluster {
     return spec;
   }
   // Takes a backup, deletes acme while `disconnected_names` miss that, gives its VNI to beta at
-  // gw3, and restarts gw2, where acme had it.
+  // gw3, and restarts gw2, where acme had it. If gw1 misses the deletion, the release is forced.
   void reassign_vni(const std::vector<std::string>& disconnected_names) {
     restart_switch("gw3");
     create_slice(make_spec_with_vni("acme", "gw2"));
@@ -115,10 +115,18 @@ class OutdatedStoreTest : public FakeCluster {
     backup = store;
     set_connected(disconnected_names, false);
     delete_slice();
-    if (!get_core().list_reservations().reservations().empty()) {
-      ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
+    const bool has_missed_deletion = std::ranges::count(disconnected_names, "gw1") != 0;
+    if (has_missed_deletion) {
+      run_for(10s);
+      proto::OperationRequest request;
+      request.set_delete_switch("gw1");
+      ASSERT_EQ(wait_for_operation(start_operation(request)).state(),
+                OperationView::STATE_SUCCEEDED);
     }
-    ASSERT_EQ(apply_spec(make_spec_with_vni("beta", "gw3")), absl::OkStatus());
+    ASSERT_EQ(release_addresses("acme", /*force=*/has_missed_deletion), absl::OkStatus());
+    proto::SliceSpec spec = make_spec_with_vni("beta", "gw3");
+    spec.mutable_attachments(0)->set_gateway(has_missed_deletion ? "gw3" : "gw1");
+    ASSERT_EQ(apply_spec(spec), absl::OkStatus());
     restart_switch("gw2");
   }
   void restore_after_missed_deletion() {
@@ -264,6 +272,31 @@ TEST_F(OutdatedStoreTest, ReplicasThatMissedADeletionReopenNoAddress) {
   restore_store(backup);
   set_connected(west_switches, true);
   EXPECT_FALSE(list_sockets("gw1").contains(read_slice().attachment_ids(0)));
+  EXPECT_THAT(list_sockets("gw2"), IsEmpty());
+}
+
+TEST_F(OutdatedStoreTest, GatewayThatMissedADeletionReopensNoClaimedAddress) {
+  const std::vector<std::string> names{"w1", "w2", "w3", "gw1"};
+  reassign_vni(names);
+  restore_store(backup);
+  set_connected(names, true);
+  EXPECT_THAT(get_core().get_slice("acme")->attachments(1).detail(),
+              ::testing::AllOf(HasSubstr("another attachment has its address"),
+                               ::testing::Not(HasSubstr("beta"))));
+  EXPECT_THAT(apply_spec(make_spec_with_vni("acme", "gw2")).ToString(), HasSubstr("beta/wan"));
+  EXPECT_THAT(list_sockets("gw2"), IsEmpty());
+}
+
+TEST_F(OutdatedStoreTest, GatewayThatMissedADeletionReopensNoUnreportedAddress) {
+  const std::vector<std::string> names{"w1", "w2", "w3", "gw1"};
+  reassign_vni(names);
+  start_switch("gw3");
+  restore_store(backup);
+  set_connected(names, true);
+  ASSERT_THAT(list_sockets("gw3"), IsEmpty());
+  EXPECT_THAT(list_sockets("gw2"), IsEmpty());
+  rebuild_store();
+  restart_switch("gw2");
   EXPECT_THAT(list_sockets("gw2"), IsEmpty());
 }
 
