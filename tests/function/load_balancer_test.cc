@@ -342,6 +342,51 @@ TEST_F(LoadBalancerTest, ServicesWithASharedAffinitySelectOneBackendAddress) {
   EXPECT_NE(hosts[500], hosts[80]);
 }
 
+class SharedAffinityTest : public LoadBalancerTest {
+ protected:
+  // Opens one flow for each of 100 clients, and returns the last address byte and the port of each
+  // flow's backend.
+  std::vector<std::pair<int, int>> open_flows(uint16_t service_port) {
+    std::vector<std::pair<int, int>> backends;
+    ++source_port_;
+    for (int client = 1; client <= 100; ++client) {
+      FrameSpec request = make_request(source_port_);
+      request.source = fmt::format("198.51.100.{}", client);
+      request.destination_port = service_port;
+      const ByteVector frame = process_frame(vswitch_, kOutside, build_frame(request)).at(0).second;
+      backends.emplace_back(frame[33], load_be16(&frame[36]));
+    }
+    return backends;
+  }
+
+ private:
+  uint16_t source_port_ = 1000;
+};
+
+// FN-1700
+TEST_F(SharedAffinityTest, AShorterTimeoutOfAnotherServiceEndsNoAffinity) {
+  const std::string settings = fmt::format("{} shared_affinity: true", kTwoBackends);
+  configure(make_service(settings + " affinity_timeout_s: 600", 500) +
+            make_service(settings + " affinity_timeout_s: 10", 4500));
+  const auto backends = open_flows(500);
+  for (int round = 0; round < 2; ++round) {
+    advance_clock(20s);
+    open_flows(4500);
+  }
+  EXPECT_EQ(open_flows(500), backends);
+}
+
+// FN-1700
+TEST_F(SharedAffinityTest, AFlowOfAnotherServiceKeepsTheBackendPort) {
+  const std::string settings =
+      fmt::format("{} shared_affinity: true affinity_timeout_s: 600", kTwoBackends);
+  configure(make_service(settings + " backends {address: '10.0.0.1' port: 501}", 500) +
+            make_service(settings, 4500));
+  const auto backends = open_flows(500);
+  open_flows(4500);
+  EXPECT_EQ(open_flows(500), backends);
+}
+
 TEST_F(LoadBalancerTest, ErrorsNameTheField) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"services {protocol: 'sctp'}", "services[0].protocol: protocol is \"sctp\""},

@@ -46,15 +46,19 @@ void ClientAffinity::record_backend(const ServiceSettings& service, Bytes client
   }
   for (const BackendPool::Service& other : pool.get_services()) {
     const ServiceSettings& sibling = other.settings;
-    if (sibling.id == service.id || !sibling.shares_affinity ||
-        !sibling.address.has_address(service.address.get_address())) {
+    if (sibling.id == service.id || !sibling.shares_affinity_with(service)) {
       continue;
     }
-    const auto match =
-        std::ranges::find_if(sibling.backends, [&](const BackendSettings& candidate) {
-          return candidate.address.has_address(backend.address.get_address());
-        });
-    if (match != sibling.backends.end()) {
+    // One address may have several backends, with different ports. The client keeps its own.
+    const auto entry = backend_ids_.find_stored_entry(make_key(sibling, client));
+    const BackendSettings* match = nullptr;
+    for (const BackendSettings& candidate : sibling.backends) {
+      if (!candidate.is_draining && candidate.address.has_address(backend.address.get_address()) &&
+          (match == nullptr || (entry && entry->value.backend_id == candidate.id))) {
+        match = &candidate;
+      }
+    }
+    if (match != nullptr) {
       write_affinity(sibling, client, match->id, is_hairpin, clock);
     }
   }

@@ -191,6 +191,12 @@ std::optional<FunctionError> parse_services(const proto::LoadBalancerSpec& spec,
       error->path = fmt::format("load_balancer.services[{}].{}", index, error->path);
       return error;
     }
+    for (ServiceSettings& other : services) {
+      if (other.shares_affinity_with(service)) {
+        other.affinity_timeout = service.affinity_timeout =
+            std::max(other.affinity_timeout, service.affinity_timeout);
+      }
+    }
     services.push_back(std::move(service));
   }
   return std::nullopt;

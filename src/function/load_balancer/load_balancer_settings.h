@@ -76,10 +76,15 @@ struct ServiceSettings {
   std::optional<HealthCheckSettings> health_check;
   bool rejects_when_all_down = false;
   Duration drain_timeout{};
-  // Zero disables client affinity.
+  // Zero disables client affinity. Services that share an affinity have their longest timeout.
   Duration affinity_timeout{};
   // With the other services of `address` that have it.
   bool shares_affinity = false;
+
+  bool shares_affinity_with(const ServiceSettings& other) const {
+    return shares_affinity && other.shares_affinity &&
+           address.has_address(other.address.get_address());
+  }
 };
 
 inline Duration get_udp_timeout(const proto::LoadBalancerSpec& spec) {
