@@ -7,7 +7,7 @@
 #include <new>
 #include <utility>
 
-#include "base/page_layout.h"
+#include "switch/page_arena.h"
 
 namespace zinnia {
 namespace {
@@ -30,7 +30,7 @@ void retain_freed_heap() {
 
 PacketHeap::PacketHeap() {
   void* block = operator new(kReservedBytes);
-  begin_ = reinterpret_cast<uintptr_t>(block) / kHugePageSize * kHugePageSize;
+  begin_ = reinterpret_cast<uintptr_t>(block) / PageArena::kHugePageSize * PageArena::kHugePageSize;
   operator delete(block);
 }
 
@@ -41,12 +41,12 @@ void PacketHeap::prefault_pages() const {
 bool PacketHeap::has_uncollapsed_pages() const { return collapsed_bytes_ < kReservedBytes; }
 
 uintptr_t PacketHeap::take_uncollapsed_page() {
-  return begin_ + std::exchange(collapsed_bytes_, collapsed_bytes_ + kHugePageSize);
+  return begin_ + std::exchange(collapsed_bytes_, collapsed_bytes_ + PageArena::kHugePageSize);
 }
 
 void PacketHeap::collapse_huge_page(uintptr_t address) {
-  advise_kernel(address, kHugePageSize, MADV_POPULATE_WRITE);
-  advise_kernel(address, kHugePageSize, MADV_COLLAPSE);
+  advise_kernel(address, PageArena::kHugePageSize, MADV_POPULATE_WRITE);
+  advise_kernel(address, PageArena::kHugePageSize, MADV_COLLAPSE);
 }
 
 }  // namespace zinnia

@@ -10,7 +10,8 @@
 namespace zinnia {
 namespace {
 
-constexpr uint32_t kAllPagesFree = (uint32_t{1} << kPagesPerHugePage) - 1;
+constexpr uint32_t kAllPagesFree = ~uint32_t{0};
+static_assert(std::popcount(kAllPagesFree) == PageArena::kPagesPerHugePage);
 
 constexpr size_t kKernelPageSize = 4096;
 constexpr std::align_val_t kHeapPageAlignment{64};
@@ -44,12 +45,11 @@ PageList PageArena::prepare_pages(size_t max_count) {
   releasable_indexes_.erase(index);
   PageList pages;
   for (; mask != 0 && pages.size() < max_count; mask &= mask - 1) {
-    uint8_t* page = base_ + index * kHugePageSize + std::countr_zero(mask) * kPageStride;
+    uint8_t* page = base_ + index * kHugePageSize + std::countr_zero(mask) * kPageSize;
     // A write fault locks only this mapping, whereas MADV_POPULATE_WRITE locks all of them.
     for (size_t offset = 0; offset < kPageSize; offset += kKernelPageSize) {
       page[offset] = 0;
     }
-    page[kPageSize - 1] = 0;
     pages.push_back(page);
   }
   if (mask == 0) {
@@ -66,7 +66,7 @@ void PageArena::return_pages(std::span<uint8_t* const> pages) {
       continue;
     }
     uint32_t& mask = free_masks_[offset / kHugePageSize];
-    mask |= uint32_t{1} << (offset % kHugePageSize / kPageStride);
+    mask |= uint32_t{1} << (offset % kHugePageSize / kPageSize);
     if (mask == kAllPagesFree) {
       releasable_indexes_.insert(offset / kHugePageSize);
     }

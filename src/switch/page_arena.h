@@ -3,7 +3,6 @@
 #include <map>
 #include <set>
 
-#include "base/page_layout.h"
 #include "switch/page_pool.h"
 
 namespace zinnia {
@@ -13,6 +12,9 @@ namespace zinnia {
 // control messages are served in between. Not thread-safe.
 class PageArena {
  public:
+  static constexpr size_t kHugePageSize = size_t{2} << 20;
+  static constexpr size_t kPagesPerHugePage = kHugePageSize / kPageSize;
+
   // Reserves address space for the machine's physical memory, so that no later call changes the
   // process's mappings: that would take a lock which the packet thread's heap also needs.
   PageArena();

@@ -8,7 +8,6 @@
 #include <string>
 #include <vector>
 
-#include "base/page_layout.h"
 #include "function/pipeline.h"
 #include "state/section_codec.h"
 #include "state/table.h"
@@ -20,12 +19,11 @@ class PrefaultedAllocator final : public PageAllocator {
  public:
   PrefaultedAllocator() {
     constexpr size_t kSize = size_t{3} << 29;
-    auto* memory = static_cast<uint8_t*>(std::aligned_alloc(kHugePageSize, kSize));
+    auto* memory = static_cast<uint8_t*>(std::aligned_alloc(2 << 20, kSize));
     madvise(memory, kSize, MADV_HUGEPAGE);
     std::memset(memory, 1, kSize);
-    for (size_t index = kSize / kHugePageSize * kPagesPerHugePage; index-- != 0;) {
-      pages_.push_back(memory + index / kPagesPerHugePage * kHugePageSize +
-                       index % kPagesPerHugePage * kPageStride);
+    for (size_t end = kSize; end != 0; end -= kPageSize) {
+      pages_.push_back(memory + end - kPageSize);
     }
   }
 

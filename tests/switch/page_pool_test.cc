@@ -4,9 +4,9 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <set>
-#include <vector>
 
 #include "switch/page_arena.h"
 
@@ -14,9 +14,8 @@ namespace zinnia::page_pool_test {
 namespace {
 
 bool is_resident(uint8_t* page) {
-  const size_t offset = reinterpret_cast<uintptr_t>(page) % 4096;
-  std::vector<unsigned char> flags((offset + kPageSize + 4095) / 4096);
-  return mincore(page - offset, offset + kPageSize, flags.data()) == 0 &&
+  std::array<unsigned char, kPageSize / 4096> flags{};
+  return mincore(page, kPageSize, flags.data()) == 0 &&
          std::ranges::all_of(flags, [](unsigned char flag) { return (flag & 1) != 0; });
 }
 
