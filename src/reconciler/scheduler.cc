@@ -128,6 +128,36 @@ void Scheduler::mark_gateway_group_dirty(const proto::AttachmentSpec& spec) {
   }
 }
 
+void Scheduler::mark_copying_vswitches_dirty(const std::vector<EndpointId>& ids) {
+  for (const EndpointId id : ids) {
+    const proto::VSwitchRecord* vswitch = state_.store.find_vswitch(id);
+    if (vswitch != nullptr && vswitch->placement().phase() == proto::Placement::PHASE_COPYING) {
+      mark_dirty(make_key(kVSwitchPrefix, id));
+    }
+  }
+}
+
+void Scheduler::mark_executor_dirty() {
+  if (!state_.store.get_indexes().running_planned_operation_ids.empty()) {
+    mark_dirty(kExecutorKey);
+  }
+}
+
+void Scheduler::handle_placement_change(const proto::Placement& before,
+                                        const proto::VSwitchRecord& after) {
+  // Adjacent endpoints hand off in turn.
+  if (is_handoff_possible(before) && !is_handoff_possible(after.placement()) &&
+      state_.store.find_slice(after.slice_name()) != nullptr) {
+    mark_copying_vswitches_dirty(list_peer_ids(state_.store, after));
+  }
+  // The end of a copy frees bandwidth, and that of a retirement may empty a switch.
+  if ((before.phase() == proto::Placement::PHASE_COPYING &&
+       after.placement().phase() != before.phase()) ||
+      after.placement().retiring_size() < before.retiring_size()) {
+    mark_executor_dirty();
+  }
+}
+
 void Scheduler::handle_record_change(const RecordChange& change) {
   const StoreIndexes& indexes = state_.store.get_indexes();
   mark_dirty(change.key);
@@ -156,7 +186,13 @@ void Scheduler::handle_record_change(const RecordChange& change) {
     // Continuous rebalancing must notice even an operation that is shorter than its timer.
     mark_dirty(kPeaksKey);
   }
-  if (record.has_slice()) {
+  if (change.before && record.has_vswitch()) {
+    handle_placement_change(change.before->vswitch().placement(), record.vswitch());
+  } else if (change.before && record.has_attachment()) {
+    if (change.before->attachment().update().has_move()) {
+      mark_copying_vswitches_dirty(list_peer_ids(state_.store, record.attachment()));
+    }
+  } else if (record.has_slice()) {
     for (const EndpointId id : list_shard_ids(record.slice())) {
       mark_dirty(make_key(kVSwitchPrefix, id));
     }
@@ -204,6 +240,9 @@ void Scheduler::handle_report(const proto::SwitchMessage& message) {
     }
   }
   for (const proto::VSwitchStatus& status : message.vswitches()) {
+    if (status.removed()) {
+      mark_executor_dirty();
+    }
     if (const proto::VSwitchRecord* vswitch = state_.store.find_vswitch(status.vswitch_id())) {
       mark_dirty(make_key(kVSwitchPrefix, status.vswitch_id()));
       mark_slice_if_waiting(state_.store.get_slice_of(*vswitch), status);

@@ -59,6 +59,9 @@ class Scheduler {
   };
 
   void mark_vswitches_dirty(const std::set<EndpointId>& ids);
+  void mark_copying_vswitches_dirty(const std::vector<EndpointId>& ids);
+  void mark_executor_dirty();
+  void handle_placement_change(const proto::Placement& before, const proto::VSwitchRecord& after);
   void mark_gateway_group_dirty(const proto::AttachmentSpec& spec);
   void mark_moves_dirty(const proto::OperationRecord& operation);
   void evaluate_vswitch(const VSwitchStep& vswitch);

@@ -59,19 +59,35 @@ void record_election(const VSwitchStep& vswitch) {
   }
 }
 
+// `record` is the cached or the edited one. Returns whether it has freed them.
+bool free_retiring_members(const VSwitchStep& vswitch, const proto::VSwitchRecord& record) {
+  if (!is_current_set_independent(vswitch.state, record.placement()) ||
+      !are_senders_updated(vswitch.state, record)) {
+    return false;
+  }
+  vswitch.edit_placement().clear_retiring();
+  vswitch.edit_placement().clear_unfenced_replica_ids();
+  vswitch.edit_record().clear_previous_set();
+  return true;
+}
+
+// The reports that show a handoff usually show too that the former members are no longer needed.
+void record_handoff_and_free_members(const VSwitchStep& vswitch) {
+  record_handoff(vswitch);
+  if (vswitch.step.has_writes() && !is_recovering(vswitch.placement) &&
+      !vswitch.edit_placement().retiring().empty()) {
+    free_retiring_members(vswitch, vswitch.edit_record());
+  }
+}
+
 void remove_retired_members(const VSwitchStep& vswitch) {
   const ClusterState& state = vswitch.state;
   const auto& retiring = vswitch.placement.retiring();
   const auto is_gone = [&](const proto::Member& member) { return is_proved_gone(state, member); };
-  if (retiring.empty()) {
+  if (retiring.empty() || free_retiring_members(vswitch, vswitch.record)) {
     return;
   }
-  if (is_current_set_independent(state, vswitch.placement) &&
-      are_senders_updated(state, vswitch.record)) {
-    vswitch.edit_placement().clear_retiring();
-    vswitch.edit_placement().clear_unfenced_replica_ids();
-    vswitch.edit_record().clear_previous_set();
-  } else if (std::ranges::any_of(retiring, is_gone)) {
+  if (std::ranges::any_of(retiring, is_gone)) {
     auto& members = *vswitch.edit_placement().mutable_retiring();
     members.erase(std::remove_if(members.begin(), members.end(), is_gone), members.end());
   } else {
@@ -104,9 +120,9 @@ void reconcile_vswitch(const VSwitchStep& vswitch) {
   }
   // In order of precedence: what the replicas have decided is recorded before anything else.
   for (const auto apply_rule :
-       {adopt_lost_recovery, record_handoff, record_election, advance_recovery, drop_needless_copy,
-        preempt_move, remove_failed_backup, advance_move, stop_queued_moves, remove_retired_members,
-        clear_copy_failures, maintain_remote_replica}) {
+       {adopt_lost_recovery, record_handoff_and_free_members, record_election, advance_recovery,
+        drop_needless_copy, preempt_move, remove_failed_backup, advance_move, stop_queued_moves,
+        remove_retired_members, clear_copy_failures, maintain_remote_replica}) {
     apply_rule(vswitch);
     if (vswitch.step.has_writes()) {
       return;

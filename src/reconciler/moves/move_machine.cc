@@ -258,10 +258,15 @@ void advance_copying(const VSwitchStep& vswitch, const proto::MoveRecord& move) 
   if (placement.tentative_term() != 0) {
     return;
   }
-  const auto addresses =
-      are_siblings_ready(state, move) ? require_stationary_neighbors(vswitch) : std::nullopt;
-  if (!addresses) {
+  if (!are_siblings_ready(state, move)) {
     vswitch.step.schedule_retry(kSiblingPollInterval);
+    return;
+  }
+  const auto addresses = require_stationary_neighbors(vswitch);
+  if (!addresses) {
+    // The end of the neighbor's handoff triggers an evaluation, but the loss of its source does
+    // not.
+    vswitch.step.schedule_retry(kMemberFailureTimeout);
   } else if (std::ranges::none_of(placement.pending().members(), [&](const proto::Member& member) {
                return vswitch.timers.unreachable_since.contains(member.replica_id());
              })) {

@@ -615,7 +615,9 @@ proto::OperationView build_operation_view(const ClusterState& state,
       *view.add_moves() = build_move_view(state, move);
     }
   }
-  add_operation_timing(view);
+  if (is_finished(operation)) {
+    add_operation_timing(view);
+  }
   update_verdict(state, view);
   view.set_pending_move_count(count_pending_moves(state.store, operation));
   if (view.request().has_drain() && !is_finished(operation)) {
