@@ -6,6 +6,7 @@
 #include "reconciler/attachments/gateway_groups.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/claims/claims.h"
+#include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/registration.h"
 #include "reconciler/fleet/switch_stop.h"
 #include "reconciler/membership/repair.h"
@@ -155,6 +156,9 @@ void Scheduler::handle_placement_change(const proto::Placement& before,
        after.placement().phase() != before.phase()) ||
       after.placement().retiring_size() < before.retiring_size()) {
     mark_executor_dirty();
+    if (!repair_ids_.empty()) {
+      mark_dirty(kRepairsKey);
+    }
   }
 }
 
@@ -293,6 +297,16 @@ void Scheduler::evaluate_vswitch(const VSwitchStep& vswitch) {
 // Reservations on one switch conflict, so separate transactions would run one after another.
 void Scheduler::start_repairs(Step& step) {
   ReplicaSelector selector(state_);
+  const proto::PlannerSettings settings = get_settings(state_.store);
+  CopyBudget copy_budget(settings);
+  for (const EndpointId id : state_.store.get_indexes().moving_vswitch_ids) {
+    const proto::VSwitchRecord& record = *state_.store.find_vswitch(id);
+    const proto::MoveRecord* move =
+        record.move_ids().empty() ? nullptr : state_.store.find_move(record.move_ids(0));
+    if (move != nullptr && move->view().operation_id() == 0) {
+      copy_budget.reserve_bandwidth(state_, record.placement());
+    }
+  }
   size_t repair_count = 0;
   const std::vector<EndpointId> ids = list_largest_first(state_, repair_ids_);
   const TurnBudget budget(state_.store);
@@ -309,15 +323,16 @@ void Scheduler::start_repairs(Step& step) {
     if (dirty_keys_.has_value(key)) {
       continue;
     }
-    bool has_started = false;
+    RepairOutcome outcome = RepairOutcome::kImpossible;
     if (const proto::VSwitchRecord* record = state_.store.find_vswitch(id)) {
       const VSwitchStep vswitch(step, *record, tasks_[key].vswitch_timers);
-      const std::optional<RepairNeed> need = find_repair_need(vswitch);
-      has_started = need && start_repair(vswitch, *need, selector);
+      if (const std::optional<RepairNeed> need = find_repair_need(vswitch)) {
+        outcome = start_repair(vswitch, *need, selector, copy_budget);
+      }
     }
-    if (!has_started) {
+    if (outcome == RepairOutcome::kImpossible) {
       repair_ids_.erase(id);
-    } else if (++repair_count == kMaxRepairsPerTransaction) {
+    } else if (outcome == RepairOutcome::kStarted && ++repair_count == kMaxRepairsPerTransaction) {
       return;
     }
   }

@@ -65,6 +65,30 @@ TEST_F(MoveAdmissionTest, MovesThatWaitForRoundTripsShareALink) {
   EXPECT_EQ(count_admitted_moves(), 40);
 }
 
+TEST_F(MoveAdmissionTest, RepairsShareTheBandwidthUnlessTheirSetHasNoBackup) {
+  create_vswitches(10);
+  proto::SliceSpec spec = make_spec(1, "single");
+  spec.set_backups(1);
+  spec.mutable_vswitches(0)->mutable_initial_backups()->RemoveLast();
+  set_copies_finish(true);
+  ASSERT_EQ(send_request(ApplySliceRequest{spec}).status, absl::OkStatus());
+  set_state_bytes(10'000'000'000);
+  switches["s4"].finishes_copies = switches["s3"].finishes_copies = false;
+  start_switch("s2").finishes_copies = false;
+  run_for(2s);
+  const proto::MoveList list = get_core().list_moves();
+  const auto count_copying = [&](const std::string& slice) {
+    return std::ranges::count_if(list.moves(), [&](const MoveView& move) {
+      return move.slice() == slice && move.state() == MoveView::STATE_COPYING;
+    });
+  };
+  EXPECT_EQ(count_copying("acme"), 4);
+  EXPECT_EQ(count_copying("single"), 1);
+  set_copies_finish(true);
+  // Without an event, each of the two further rounds would wait for 300 ms.
+  EXPECT_TRUE(run_until([&] { return count_moves(MoveView::STATE_COMMITTED) == 11; }, 500ms));
+}
+
 TEST_F(MoveAdmissionTest, TheEstimateFollowsTheLowestLimit) {
   create_vswitches(20);
   set_state_bytes(10'000'000);

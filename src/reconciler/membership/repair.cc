@@ -266,12 +266,20 @@ std::optional<RepairNeed> find_repair_need(const VSwitchStep& vswitch) {
                                                              : std::nullopt;
 }
 
-bool start_repair(const VSwitchStep& vswitch, const RepairNeed& need, ReplicaSelector& selector) {
+RepairOutcome start_repair(const VSwitchStep& vswitch, const RepairNeed& need,
+                           ReplicaSelector& selector, CopyBudget& budget) {
   const std::vector<std::string> names = plan_repair(vswitch, need, selector);
-  if (!names.empty()) {
-    start_planned_repair(vswitch, need, names);
+  if (names.empty()) {
+    return RepairOutcome::kImpossible;
   }
-  return !names.empty();
+  const MoveCost cost =
+      predict_move_cost(vswitch.state, budget.get_settings(), vswitch.record, names, 0);
+  if (need.usable_count != 0 && !is_recovering(vswitch.placement) && !budget.admit_move(cost)) {
+    return RepairOutcome::kAwaitsBandwidth;
+  }
+  budget.reserve_bandwidth(cost);
+  start_planned_repair(vswitch, need, names);
+  return RepairOutcome::kStarted;
 }
 
 void preempt_move(const VSwitchStep& vswitch) {

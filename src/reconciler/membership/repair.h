@@ -2,6 +2,7 @@
 
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/membership/vswitch_step.h"
+#include "reconciler/moves/copy_budget.h"
 
 namespace zinnia::reconciler {
 
@@ -21,9 +22,13 @@ struct RepairNeed {
 // Empty unless backups have failed, are missing, misplaced or in excess, and a move can start.
 std::optional<RepairNeed> find_repair_need(const VSwitchStep& vswitch);
 
-// Starts a move with the primary unchanged, ahead of any queued move, and returns whether it did. A
-// backup that may come back is dropped only together with gaining a new one.
-bool start_repair(const VSwitchStep& vswitch, const RepairNeed& need, ReplicaSelector& selector);
+enum class RepairOutcome : uint8_t { kStarted, kAwaitsBandwidth, kImpossible };
+
+// Starts a move with the primary unchanged, ahead of any queued move. A backup that may come back
+// is dropped only together with gaining a new one. `budget` holds the other repairs, and delays
+// this one only if its set still has a backup.
+RepairOutcome start_repair(const VSwitchStep& vswitch, const RepairNeed& need,
+                           ReplicaSelector& selector, CopyBudget& budget);
 
 // Starts a repair ahead of a move that would delay it. A started move ends its attempt.
 void preempt_move(const VSwitchStep& vswitch);

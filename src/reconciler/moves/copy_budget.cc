@@ -124,4 +124,11 @@ void CopyBudget::reserve_bandwidth(const MoveCost& cost) {
   }
 }
 
+void CopyBudget::reserve_bandwidth(const ClusterState& state, const proto::Placement& placement) {
+  if (placement.phase() == proto::Placement::PHASE_COPYING) {
+    reserve_bandwidth(compute_move_cost(state, settings_, placement, placement.learners(),
+                                        placement.copy_bytes_per_s()));
+  }
+}
+
 }  // namespace zinnia::reconciler

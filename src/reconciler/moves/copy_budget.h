@@ -50,10 +50,13 @@ class CopyBudget {
  public:
   explicit CopyBudget(const proto::PlannerSettings& settings) : settings_(settings) {}
 
+  const proto::PlannerSettings& get_settings() const { return settings_; }
   // A resource without reservations admits any move. One that refuses a move refuses all later ones
   // too, so that small moves cannot starve a large one.
   bool admit_move(const MoveCost& cost);
   void reserve_bandwidth(const MoveCost& cost);
+  // For a move that has started. It reserves nothing once it is armed.
+  void reserve_bandwidth(const ClusterState& state, const proto::Placement& placement);
 
  private:
   const proto::PlannerSettings& settings_;

@@ -105,11 +105,7 @@ class Dispatcher {
     }
     for (auto id = ids.begin(); free_slot_count_ > 0 && id != ids.end(); ++id) {
       const proto::Placement& placement = step.store.find_vswitch(*id)->placement();
-      // An armed move has finished its copies.
-      if (placement.phase() == proto::Placement::PHASE_COPYING) {
-        budget_.reserve_bandwidth(compute_move_cost(
-            step.state, settings_, placement, placement.learners(), placement.copy_bytes_per_s()));
-      }
+      budget_.reserve_bandwidth(step.state, placement);
       for (const proto::Member* member : list_replicas(placement)) {
         ++move_counts_[member->switch_name()];
       }
