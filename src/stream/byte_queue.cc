@@ -28,6 +28,15 @@ inline uint8_t* ByteQueue::ensure_page(uint64_t offset) {
 }
 
 void ByteQueue::write_pages(uint64_t offset, Bytes bytes) {
+  // The input queue of a link is empty between its turns.
+  if (pages_.empty() && offset == origin_ && end_ == origin_ && !bytes.empty() &&
+      bytes.size() < kPageSize) {
+    tail_page_ = allocator_.allocate_page();
+    pages_.push_back(tail_page_);
+    end_ += bytes.size();
+    std::memcpy(tail_page_, bytes.data(), bytes.size());
+    return;
+  }
   while (!bytes.empty()) {
     uint8_t* page = ensure_page(offset);
     const size_t size = std::min(bytes.size(), kPageSize - get_page_offset(offset));
@@ -84,10 +93,11 @@ void ByteQueue::trim_pages(uint64_t offset) {
     tail_page_ = nullptr;
     origin_ = end_ = offset;
   }
-  for (; page_count > 0 && !pages_.empty(); --page_count) {
-    free_page(pages_.front());
-    pages_.pop_front();
+  page_count = std::min(page_count, pages_.size());
+  for (uint8_t* page : std::span(pages_.begin(), page_count)) {
+    free_page(page);
   }
+  pages_.pop_front(static_cast<uint32_t>(page_count));
   begin_ = offset;
 }
 

@@ -11,7 +11,7 @@ namespace zinnia {
 inline constexpr size_t kMaxAckRanges = 32;
 inline constexpr Duration kLazyAckDelay = 8ms;
 
-// How long the receiver of a stream on the clean `path` may hold its acknowledgement.
+// How long the receiver of a stream on `path` may hold its acknowledgement.
 inline Duration get_lazy_ack_delay(const Path& path) {
   return path.is_cpu_contended() ? kDeferredAckDelay : kLazyAckDelay;
 }
@@ -46,22 +46,48 @@ inline std::optional<Segment> parse_segment(ByteReader reader) {
   }
   return Segment{header, bytes};
 }
-std::optional<Ack> parse_ack(ByteReader reader);
+inline std::optional<Ack> parse_ack(ByteReader reader) {
+  const auto header = reader.read_object<AckHeader>();
+  if (reader.has_failed() || header.received > kMaxStreamOffset ||
+      header.consumed > header.received ||
+      reader.get_remaining().size() > kMaxAckRanges * sizeof(AckRange) ||
+      reader.get_remaining().size() % sizeof(AckRange) != 0) {
+    return std::nullopt;
+  }
+  return Ack{header, reader.get_remaining()};
+}
 std::optional<Skip> parse_skip(ByteReader reader);
 
 enum class SegmentMode {
   kNormal,
-  // The acknowledgement may wait for get_lazy_ack_delay().
-  kLazyAck,
   // Avoids a split, because the loss of either part would need the whole segment again.
   kRepair,
 };
 
 // Appends a segment message with room for up to `max_size` stream bytes, and returns that room.
 // `record` is the offset of the first record that starts at or above `offset`, if that is known.
-MutableBytes append_segment(const StreamRoute& route, uint64_t offset, uint64_t max_size,
-                            uint32_t serial, uint64_t record,
-                            SegmentMode mode = SegmentMode::kNormal);
+// The receiver may hold its acknowledgement for `lazy_ack_delay`.
+inline MutableBytes append_segment(const StreamRoute& route, uint64_t offset, uint64_t max_size,
+                                   uint32_t serial, uint64_t record,
+                                   SegmentMode mode = SegmentMode::kNormal,
+                                   Duration lazy_ack_delay = {}) {
+  // A shorter remainder of a datagram is not worth another message header.
+  constexpr uint64_t kMinSplitSize = 64;
+  const uint64_t min_size =
+      mode == SegmentMode::kRepair
+          ? kMaxUnsplitMessageSize - route.header.size() - sizeof(SegmentHeader)
+          : kMinSplitSize;
+  const MutableBytes body = route.writer.append_message(
+      route.type, route.header, sizeof(SegmentHeader) + std::min(max_size, min_size),
+      sizeof(SegmentHeader) + max_size);
+  const MutableBytes room = body.subspan(sizeof(SegmentHeader));
+  const bool has_record = record >= offset && record - offset < room.size();
+  store(body.data(), SegmentHeader{offset, serial,
+                                   has_record ? static_cast<uint16_t>(record - offset)
+                                              : SegmentHeader::kNoRecord,
+                                   static_cast<uint16_t>(lazy_ack_delay / 1ms)});
+  return room;
+}
 
 // Sends `segment` again, split as the datagram size requires.
 void forward_segment(const StreamRoute& route, const Segment& segment);

@@ -21,6 +21,9 @@ constexpr uint64_t kMinStreamWindow = uint64_t{128} * 1024;
 // The boundaries of the original segments are unknown, so a repair exceeds its gap by up to twice
 // this.
 constexpr uint64_t kAdoptedSegmentSize = 512;
+// On a shorter path, a further round trip delays packets less than a move does.
+constexpr Duration kMinDuplicationRtt = 16ms;
+constexpr int kPacketRepairCopyCount = 2;
 constexpr Duration kMaxProbeInterval = 100ms;
 // Probes back off only to this interval while a backlog of more than a window waits.
 constexpr Duration kBacklogProbeInterval = 20ms;
@@ -56,6 +59,15 @@ void StreamSender::set_destination(const StreamRoute& route) {
   }
 }
 
+inline StreamSender::SentSegment& StreamSender::add_segment(uint64_t end, uint64_t record,
+                                                            uint32_t serial, Time now) {
+  const uint64_t size = end - next_offset_;
+  segments_.push_back({end, now, serial, static_cast<uint16_t>(size),
+                       static_cast<uint16_t>(std::min(record - next_offset_, size))});
+  bytes_in_flight_ += size;
+  return segments_.back();
+}
+
 void StreamSender::adopt_bytes(uint64_t end, Time now) {
   adopted_end_ = end;
   due_time_ = Time::min();
@@ -63,14 +75,12 @@ void StreamSender::adopt_bytes(uint64_t end, Time now) {
   probe_timer_start_ = now;
   while (next_offset_ < end) {
     const uint64_t segment_end = std::min(next_offset_ + kAdoptedSegmentSize, end);
-    segments_.push_back({next_offset_, segment_end, next_record_, now, serial_ + 1});
-    segments_.back().is_adopted = true;
-    bytes_in_flight_ += segment_end - next_offset_;
+    add_segment(segment_end, next_record_, serial_ + 1, now).is_adopted = true;
     advance_next_offset(segment_end);
   }
 }
 
-void StreamSender::advance_next_offset(uint64_t offset) {
+inline void StreamSender::advance_next_offset(uint64_t offset) {
   next_offset_ = std::max(next_offset_, offset);
   while (next_record_ < next_offset_) {
     next_record_ += queue_.read_record_size(next_record_);
@@ -112,8 +122,8 @@ void StreamSender::handle_consumed(uint64_t offset) {
   due_time_ = Time::min();
 }
 
-uint64_t StreamSender::mark_received(SentSegment& segment) {
-  const uint64_t byte_count = segment.is_received ? 0 : segment.end - segment.begin;
+inline uint64_t StreamSender::mark_received(SentSegment& segment) {
+  const uint64_t byte_count = segment.is_received ? 0 : segment.size;
   segment.is_received = true;
   bytes_in_flight_ -= byte_count;
   return byte_count;
@@ -123,28 +133,31 @@ uint64_t StreamSender::advance_received(uint64_t offset) {
   offset = std::max(consumed_, std::min(offset, limit_));
   next_record_ = std::max(next_record_, consumed_);
   uint64_t byte_count = 0;
-  while (!segments_.empty() && segments_.front().end <= offset) {
-    byte_count += mark_received(segments_.front());
-    segments_.pop_front();
+  SentSegment* segment = segments_.begin();
+  const SentSegment* const end = segments_.end();
+  for (; segment != end && segment->end <= offset; ++segment) {
+    byte_count += segment->is_received ? 0 : segment->size;
   }
-  if (!segments_.empty() && segments_.front().begin < consumed_) {
-    SentSegment& segment = segments_.front();
-    bytes_in_flight_ -= segment.is_received ? 0 : consumed_ - segment.begin;
-    segment.begin = segment.record = consumed_;
+  bytes_in_flight_ -= byte_count;
+  if (segment != end && segment->get_begin() < consumed_) [[unlikely]] {
+    bytes_in_flight_ -= segment->is_received ? 0 : consumed_ - segment->get_begin();
+    segment->size = static_cast<uint16_t>(segment->end - consumed_);
+    segment->record_index = 0;
   }
+  segments_.pop_front(static_cast<uint32_t>(segment - segments_.begin()));
   // A relay or a former sender may have supplied bytes that this sender has not transmitted.
   advance_next_offset(offset);
   return byte_count;
 }
 
-uint64_t StreamSender::mark_ranges(const Ack& ack) {
+inline uint64_t StreamSender::mark_ranges(const Ack& ack) {
   uint64_t byte_count = 0;
   uint64_t range_end = ack.header.received;
   for (ByteReader reader(ack.ranges); !reader.is_empty();) {
     const auto range = reader.read_object<AckRange>();
     range_end = ack.header.received + range.end;
     for (auto segment = std::ranges::lower_bound(segments_, ack.header.received + range.begin, {},
-                                                 &SentSegment::begin);
+                                                 &SentSegment::get_begin);
          segment != segments_.end() && segment->end <= range_end; ++segment) {
       byte_count += mark_received(*segment);
     }
@@ -153,7 +166,7 @@ uint64_t StreamSender::mark_ranges(const Ack& ack) {
   return byte_count;
 }
 
-bool StreamSender::transmit_stream(Time now) {
+[[gnu::flatten]] bool StreamSender::transmit_stream(Time now) {
   follow_path();
   limit_ = std::max(limit_, released_);
   const uint32_t former_serial = serial_;
@@ -180,6 +193,11 @@ bool StreamSender::has_due_work(Time now) const {
          lacks_probe_timer || (loss_check_time_ <= now && waiter_ == nullptr);
 }
 
+[[gnu::noinline]] void StreamSender::join_clean_period() {
+  path_->notify_on_loss(task_id_);
+  clean_period_ = path_->get_clean_period();
+}
+
 inline void StreamSender::follow_path() {
   if (const TaskId task_id = path_->get_running_task_id();
       task_id != task_id_ && task_id != kNoTask) [[unlikely]] {
@@ -191,8 +209,7 @@ inline void StreamSender::follow_path() {
     clean_period_ = 0;
     // A receiver that has accepted nothing yet may drop what the path delivers.
     if (path_->is_clean() && has_progressed_ && task_id_ != kNoTask) {
-      path_->notify_on_loss(task_id_);
-      clean_period_ = path_->get_clean_period();
+      join_clean_period();
     }
   }
 }
@@ -235,7 +252,9 @@ inline bool StreamSender::send_due_bytes(Time now) {
 
 inline uint64_t StreamSender::write_segment(uint64_t begin, uint64_t end, uint64_t& record,
                                             SegmentMode mode, Time now) {
-  const MutableBytes room = append_segment(*route_, begin, end - begin, ++serial_, record, mode);
+  const MutableBytes room = append_segment(
+      *route_, begin, end - begin, ++serial_, record, mode,
+      expects_lazy_ack_ && mode == SegmentMode::kNormal ? get_lazy_ack_delay(*path_) : Duration{});
   path_->add_stream_bytes(traffic_class_, room.size(), now);
   queue_.read(begin, room);
   const uint64_t segment_end = begin + room.size();
@@ -250,28 +269,27 @@ inline uint64_t StreamSender::write_segment(uint64_t begin, uint64_t end, uint64
 
 inline uint64_t StreamSender::send_new_bytes(uint64_t budget, Time now) {
   const uint64_t first_offset = next_offset_;
-  const bool allows_lazy_ack = traffic_class_ == TrafficClass::kPackets && is_path_clean() &&
-                               released_ <= consumed_ + kMaxLazyBytes &&
-                               consumed_ >= prompt_ack_end_;
+  if (budget == 0) {
+    return 0;
+  }
+  expects_lazy_ack_ = traffic_class_ == TrafficClass::kPackets && is_path_clean() &&
+                      released_ <= consumed_ + kMaxLazyBytes && consumed_ >= prompt_ack_end_;
   // The bytes outside the queue may belong to another slice.
-  ZINNIA_CHECK(budget == 0 ||
-               (first_offset >= queue_.get_begin() && released_ <= queue_.get_end()));
-  while (next_offset_ - first_offset < budget) {
+  ZINNIA_CHECK(first_offset >= queue_.get_begin() && released_ <= queue_.get_end());
+  do {
     const uint64_t record = next_record_;
     const uint64_t end =
-        write_segment(next_offset_, released_, next_record_,
-                      allows_lazy_ack ? SegmentMode::kLazyAck : SegmentMode::kNormal, now);
-    segments_.push_back({next_offset_, end, record, now, serial_});
+        write_segment(next_offset_, released_, next_record_, SegmentMode::kNormal, now);
+    add_segment(end, record, serial_, now);
     if (end + kMinPrefetchedBacklog < released_) {
       queue_.prefetch_range(end, std::min(released_, 2 * end - next_offset_));
     }
-    bytes_in_flight_ += end - next_offset_;
     next_offset_ = end;
-  }
+  } while (next_offset_ - first_offset < budget);
   return next_offset_ - first_offset;
 }
 
-uint64_t StreamSender::repair_losses(uint64_t budget, Time now) {
+[[gnu::noinline]] uint64_t StreamSender::repair_losses(uint64_t budget, Time now) {
   const Duration loss_delay = get_loss_delay();
   const uint64_t window = get_window();
   uint64_t byte_count = 0;
@@ -279,7 +297,7 @@ uint64_t StreamSender::repair_losses(uint64_t budget, Time now) {
   loss_check_time_ = kNever;
   for (auto iterator = segments_.begin(); iterator != segments_.end(); ++iterator) {
     SentSegment& segment = *iterator;
-    if (segment.begin >= reported_end_ || repairs_in_flight >= window) {
+    if (segment.get_begin() >= reported_end_ || repairs_in_flight >= window) {
       break;
     }
     if (segment.is_received) {
@@ -295,62 +313,75 @@ uint64_t StreamSender::repair_losses(uint64_t budget, Time now) {
       const auto run_end =
           std::find_if(iterator + 1, segments_.end(), [&](const SentSegment& next) {
             return next.end > adopted_end_ || next.is_received || next.serial != segment.serial ||
-                   byte_count + next.begin - segment.begin >= budget;
+                   byte_count + next.get_begin() - segment.get_begin() >= budget;
           });
-      SentSegment run = segment;
-      run.end = (run_end - 1)->end;
-      if (!run.is_adopted) {
+      if (!segment.is_adopted) {
         path_->get_budget(traffic_class_)
             .get_control()
-            .handle_loss(run.end - run.begin, run.sent_at, now);
+            .handle_loss((run_end - 1)->end - segment.get_begin(), segment.sent_at, now);
       }
-      byte_count += retransmit(run, now);
-      std::for_each(iterator, run_end, [&](SentSegment& part) {
-        part.serial = run.serial;
-        part.sent_at = now;
-        part.is_adopted = false;
-      });
+      byte_count += retransmit({iterator, run_end}, count_repair_copies(segment), now);
     }
-    repairs_in_flight += segment.end - segment.begin;
+    repairs_in_flight += segment.size;
   }
   return byte_count;
 }
 
 // The copies count against the window, so they add no load to a full path.
-int StreamSender::count_repair_copies() const {
+int StreamSender::count_log_copies() const {
   return traffic_class_ == TrafficClass::kLog
              ? count_copies(
                    std::max(path_->get_random_loss_ratio(), estimate_persistent_loss_ratio(*path_)))
              : 1;
 }
 
-uint64_t StreamSender::retransmit(SentSegment& segment, Time now) {
-  const int copy_count = count_repair_copies();
+// Every later packet of a link waits a further round trip for a lost repair. Adopted bytes, a queue
+// and a backlog each suggest a full path instead of random loss.
+int StreamSender::count_repair_copies(const SentSegment& segment) const {
+  const RttEstimator& rtt = path_->get_rtt();
+  const bool is_duplicated = traffic_class_ == TrafficClass::kPackets &&
+                             rtt.get_minimum() >= kMinDuplicationRtt && !rtt.has_queue() &&
+                             segment.end > adopted_end_ &&
+                             released_ <= next_offset_ + get_window() / 2;
+  return is_duplicated ? kPacketRepairCopyCount : count_log_copies();
+}
+
+uint64_t StreamSender::retransmit(std::span<SentSegment> segments, int copy_count, Time now) {
+  const ByteRange range{segments.front().get_begin(), segments.back().end};
+  const auto with_record = std::ranges::find_if(
+      segments, [](const SentSegment& segment) { return segment.record_index < segment.size; });
   for (int index = 0; index < copy_count; ++index) {
     // The datagrams of one send tend to be lost together.
     if (index > 0) {
       route_->writer.flush();
     }
-    uint64_t record = segment.record;
-    for (uint64_t offset = segment.begin; offset < segment.end;) {
-      offset = write_segment(offset, segment.end, record, SegmentMode::kRepair, now);
+    uint64_t record = with_record != segments.end() ? with_record->get_record() : range.end;
+    for (uint64_t offset = range.begin; offset < range.end;) {
+      offset = write_segment(offset, range.end, record, SegmentMode::kRepair, now);
     }
   }
-  segment.serial = serial_;
-  segment.sent_at = now;
-  segment.is_adopted = false;
-  const uint64_t byte_count = copy_count * (segment.end - segment.begin);
+  for (SentSegment& segment : segments) {
+    segment.serial = serial_;
+    segment.sent_at = now;
+    segment.is_adopted = false;
+  }
+  const uint64_t byte_count = copy_count * (range.end - range.begin);
   retransmitted_bytes_ += byte_count;
   return byte_count;
 }
 
-void StreamSender::send_probe(Time now) {
-  const auto missing = std::ranges::find(segments_, false, &SentSegment::is_received);
+[[gnu::noinline]] void StreamSender::send_empty_segment(Time now) {
+  append_segment(*route_, next_offset_, 0, ++serial_, UINT64_MAX);
+  path_->add_stream_bytes(traffic_class_, 0, now);
+}
+
+[[gnu::noinline]] void StreamSender::send_probe(Time now) {
+  SentSegment* missing = std::ranges::find(segments_, false, &SentSegment::is_received);
   if (missing == segments_.end()) {
-    append_segment(*route_, next_offset_, 0, ++serial_, UINT64_MAX);
-    path_->add_stream_bytes(traffic_class_, 0, now);
+    send_empty_segment(now);
   } else {
-    path_->get_budget(traffic_class_).finish_transmission(retransmit(*missing, now), now);
+    path_->get_budget(traffic_class_)
+        .finish_transmission(retransmit({missing, 1}, count_log_copies(), now), now);
   }
   ++probe_count_;
   ++unanswered_probe_count_;

@@ -57,7 +57,10 @@ class StreamSender {
   void set_traffic_class(TrafficClass traffic_class) { traffic_class_ = traffic_class; }
 
   // No segment allows a lazy acknowledgement until the receiver has consumed `offset`.
-  void set_prompt_ack_end(uint64_t offset) { prompt_ack_end_ = offset; }
+  void set_prompt_ack_end(uint64_t offset) {
+    prompt_ack_end_ = offset;
+    due_time_ = Time::min();
+  }
 
   void handle_ack(const Ack& ack, Time now);
 
@@ -73,7 +76,7 @@ class StreamSender {
   uint64_t get_next_offset() const { return next_offset_; }
   // Those that the receiver holds and cannot read until a repair arrives.
   uint64_t count_bytes_above_gaps() const {
-    return segments_.empty() ? 0 : next_offset_ - segments_.front().begin - bytes_in_flight_;
+    return segments_.empty() ? 0 : next_offset_ - segments_.front().get_begin() - bytes_in_flight_;
   }
   // The number of probes sent since the last acknowledgement.
   uint32_t get_unanswered_probe_count() const { return unanswered_probe_count_; }
@@ -106,18 +109,25 @@ class StreamSender {
   static constexpr uint32_t kMaxBytesPerUs = 1000;
 
   struct SentSegment {
-    uint64_t begin;
+    uint64_t get_begin() const { return end - size; }
+    uint64_t get_record() const { return get_begin() + record_index; }
+
     uint64_t end;
-    // The first record boundary at or above `begin`.
-    uint64_t record;
     Time sent_at;
     uint32_t serial;
+    uint16_t size;
+    // Of the first record that starts in it, or `size`.
+    uint16_t record_index;
     bool is_received = false;
     // This sender has not transmitted it, so its loss says nothing about this path.
     bool is_adopted = false;
   };
+  static_assert(sizeof(SentSegment) == 32);
 
+  // Appends the bytes from next_offset_ to `end`. `record` is the first boundary from there on.
+  SentSegment& add_segment(uint64_t end, uint64_t record, uint32_t serial, Time now);
   void follow_path();
+  void join_clean_period();
   // Returns whether bytes remain that the path's budget has held back.
   bool send_due_bytes(Time now);
   // Returns the end of the segment.
@@ -125,8 +135,11 @@ class StreamSender {
                          Time now);
   uint64_t send_new_bytes(uint64_t budget, Time now);
   uint64_t repair_losses(uint64_t budget, Time now);
-  int count_repair_copies() const;
-  uint64_t retransmit(SentSegment& segment, Time now);
+  int count_log_copies() const;
+  int count_repair_copies(const SentSegment& segment) const;
+  // Sends the adjacent `segments` in `copy_count` copies. Returns the bytes of all copies.
+  uint64_t retransmit(std::span<SentSegment> segments, int copy_count, Time now);
+  void send_empty_segment(Time now);
   void send_probe(Time now);
   void advance_next_offset(uint64_t offset);
   uint64_t mark_received(SentSegment& segment);
@@ -171,6 +184,8 @@ class StreamSender {
   uint32_t probe_count_ = 0;
   uint32_t unanswered_probe_count_ = 0;
   TrafficClass traffic_class_;
+  // The latest new segment allowed one.
+  bool expects_lazy_ack_ = false;
   // Since the start or restart_stream().
   bool has_progressed_ = false;
   // In stream order, from the first that the receiver lacks up to next_offset_.

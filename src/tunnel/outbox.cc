@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kSessionFrameOverhead = offsetof(FrameHeader, key_id) + kTagSize;
 constexpr size_t kSliceFrameOverhead = sizeof(FrameHeader) + sizeof(SessionOffer) + kTagSize;
-constexpr size_t kMessageOverhead = sizeof(SliceSectionHeader) + sizeof(MessageHeader);
 constexpr size_t kMinProbeSize =
     sizeof(DatagramHeader) + kSessionFrameOverhead + sizeof(SliceSectionHeader) + sizeof(PeerProbe);
 
@@ -62,14 +61,7 @@ Tunnel& Outbox::get_tunnel(Address address) {
   return *tunnel;
 }
 
-bool Outbox::can_use_session(const SliceBinding& binding) const {
-  return (binding.is_confirmed && binding.session_id == binding.tunnel->session->id &&
-          binding.tunnel->session->is_confirmed) ||
-         binding.address == address_;
-}
-
-[[gnu::noinline]] void Outbox::reserve_frame(const SliceBinding& binding, const SliceCipher& cipher,
-                                             size_t size) {
+void Outbox::reserve_frame(const SliceBinding& binding, const SliceCipher& cipher, size_t size) {
   const DatagramBatch& batch = binding.tunnel->batch;
   if (can_use_session(binding)) {
     reserve_session_frame(*binding.tunnel, size);
@@ -78,22 +70,6 @@ bool Outbox::can_use_session(const SliceBinding& binding) const {
   }
   // The caller would write past the datagram, into another slice's bytes.
   ZINNIA_CHECK(batch.get_room() >= size);
-}
-
-MutableBytes Outbox::append_message(Address destination, const SliceCipher& cipher,
-                                    MessageType type, size_t min_size, size_t max_size) {
-  const SliceBinding& binding = get_binding(destination, cipher);
-  DatagramBatch& batch = binding.tunnel->batch;
-  if (batch.get_frame_slice_id() != kAnySlice || batch.get_room() < kMessageOverhead + min_size ||
-      !can_use_session(binding)) {
-    reserve_frame(binding, cipher, kMessageOverhead + min_size);
-  }
-  const size_t size = std::min(max_size, batch.get_room() - kMessageOverhead);
-  binding.tunnel->has_filled_datagram |= size < max_size;
-  const MutableBytes message =
-      batch.append_to_section(cipher.get_slice_id(), sizeof(MessageHeader) + size);
-  store(message.data(), MessageHeader{type, static_cast<uint16_t>(size)});
-  return message.last(size);
 }
 
 void Outbox::append_offer(Address destination, const SliceCipher& cipher) {

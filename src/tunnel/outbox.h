@@ -15,6 +15,8 @@
 
 namespace zinnia {
 
+inline constexpr size_t kMessageOverhead = sizeof(SliceSectionHeader) + sizeof(MessageHeader);
+
 // What all slices share for one peer address. It lasts as long as the Outbox.
 struct Tunnel {
   Tunnel(Address address, const Incarnation& local_incarnation, size_t max_datagram_size)
@@ -73,7 +75,21 @@ class Outbox {
   // has between `min_size` and `max_size` bytes: as many as fit in the datagram. `min_size` is at
   // most kMaxUnsplitMessageSize. Until flush(), messages may join a frame under an earlier key.
   MutableBytes append_message(Address destination, const SliceCipher& cipher, MessageType type,
-                              size_t min_size, size_t max_size);
+                              size_t min_size, size_t max_size) {
+    const SliceBinding& binding = get_binding(destination, cipher);
+    Tunnel& tunnel = *binding.tunnel;
+    const size_t needed_size = kMessageOverhead + min_size;
+    if (tunnel.batch.get_frame_slice_id() != kAnySlice || tunnel.batch.get_room() < needed_size ||
+        !can_use_session(binding)) {
+      reserve_frame(binding, cipher, needed_size);
+    }
+    const size_t size = std::min(max_size, tunnel.batch.get_room() - kMessageOverhead);
+    tunnel.has_filled_datagram |= size < max_size;
+    const MutableBytes message =
+        tunnel.batch.append_to_section(cipher.get_slice_id(), sizeof(MessageHeader) + size);
+    store(message.data(), MessageHeader{type, static_cast<uint16_t>(size)});
+    return message.last(size);
+  }
 
   // Appends a SessionOffer under the key of `cipher`, which the peer answers.
   void append_offer(Address destination, const SliceCipher& cipher);
@@ -127,7 +143,11 @@ class Outbox {
   void restore_state(const proto::SavedGateway& saved);
 
  private:
-  bool can_use_session(const SliceBinding& binding) const;
+  bool can_use_session(const SliceBinding& binding) const {
+    return (binding.is_confirmed && binding.session_id == binding.tunnel->session->id &&
+            binding.tunnel->session->is_confirmed) ||
+           binding.address == address_;
+  }
   void start_batch(Tunnel& tunnel, size_t datagram_size);
   void start_datagram(Tunnel& tunnel);
   void start_session_frame(Tunnel& tunnel);

@@ -59,10 +59,8 @@ TEST_F(QueueShareTest, AStalledSliceLeavesMemoryForAnother) {
 }
 
 TEST_F(QueueShareTest, ConcurrentBacklogsGetEqualSharesAndLeaveOneFree) {
-  std::vector<LinkSender*> senders;
-  for (int index = 0; index < 7; ++index) {
-    senders.push_back(&add_sender(add_slice()));
-  }
+  std::vector<LinkSender*> senders(7);
+  std::ranges::generate(senders, [&] { return &add_sender(add_slice()); });
   offer_bytes(senders, kCapacity);
   for (const LinkSender* sender : senders) {
     EXPECT_NEAR(sender->get_cursor(), kCapacity / 8.0, kMebibyte);
