@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "reconciler/fleet/registration.h"
+#include "reconciler/switches/registration.h"
 
 namespace zinnia {
 namespace {

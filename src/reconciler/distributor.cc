@@ -2,17 +2,18 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
-#include "reconciler/fleet/registration.h"
 #include "reconciler/fleet/site_traffic.h"
-#include "reconciler/fleet/upgrade.h"
+#include "reconciler/fleet/written_levels.h"
 #include "reconciler/restore/adoption.h"
-#include "reconciler/restore/attachment_adoption.h"
 #include "reconciler/restore/slice_adoption.h"
-#include "reconciler/slices/deletions.h"
 #include "reconciler/slices/shards.h"
-#include "reconciler/slices/slice_reports.h"
+#include "reconciler/state/attachment_records.h"
+#include "reconciler/state/deletions.h"
 #include "reconciler/state/endpoint_groups.h"
+#include "reconciler/state/slice_reports.h"
+#include "reconciler/state/switch_records.h"
 #include "reconciler/state/turn_budget.h"
+#include "reconciler/switches/registration.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {

@@ -6,10 +6,11 @@
 
 #include "planner/primary_balance.h"
 #include "reconciler/fleet/fleet_policy.h"
-#include "reconciler/fleet/placement_problems.h"
-#include "reconciler/fleet/planning.h"
-#include "reconciler/moves/dispatch.h"
-#include "reconciler/requests/operations.h"
+#include "reconciler/health/placement_problems.h"
+#include "reconciler/operations/operations.h"
+#include "reconciler/operations/planning.h"
+#include "reconciler/state/operation_records.h"
+#include "reconciler/state/settings.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {

@@ -5,14 +5,14 @@
 #include "reconciler/attachments/lanes.h"
 #include "reconciler/claims/claim_releases.h"
 #include "reconciler/claims/claims.h"
-#include "reconciler/fleet/executor.h"
-#include "reconciler/membership/vswitch_step.h"
 #include "reconciler/moves/move_traffic.h"
-#include "reconciler/moves/resharding_machine.h"
+#include "reconciler/operations/executor.h"
 #include "reconciler/periodic_tasks.h"
-#include "reconciler/slices/key_rotation.h"
+#include "reconciler/replicas/vswitch_step.h"
+#include "reconciler/sharding/resharding_machine.h"
 #include "reconciler/state/committer.h"
 #include "reconciler/state/pass_queue.h"
+#include "reconciler/updates/key_rotation.h"
 
 namespace zinnia::reconciler {
 

@@ -1,5 +1,5 @@
 #include "reconciler/claims_fixture.h"
-#include "reconciler/slices/tenant_policy.h"
+#include "reconciler/updates/tenant_policy.h"
 
 namespace zinnia::testing::gateway_groups_test {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "reconciler/sharding/bucket_plan.h"
 #include "reconciler/shards_fixture.h"
+#include "reconciler/slices/bucket_plan.h"
 
 namespace zinnia::testing {
 

@@ -2,9 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "reconciler/attachments/gateways.h"
 #include "reconciler/claims/held_claim.h"
-#include "reconciler/restore/attachment_adoption.h"
+#include "reconciler/state/attachment_records.h"
 #include "reconciler/state/claim_keys.h"
 #include "spec/attachment_spec.h"
 

@@ -4,6 +4,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "planner/policy.h"
+#include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/gateway_groups.h"
 #include "reconciler/attachments/lanes.h"
 #include "reconciler/attachments/takeovers.h"
@@ -14,10 +15,11 @@
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/name_checks.h"
-#include "reconciler/fleet/upgrade.h"
-#include "reconciler/restore/attachment_adoption.h"
-#include "reconciler/slices/slice_reports.h"
+#include "reconciler/fleet/written_levels.h"
+#include "reconciler/state/attachment_records.h"
 #include "reconciler/state/endpoint_groups.h"
+#include "reconciler/state/settings.h"
+#include "reconciler/state/slice_reports.h"
 #include "reconciler/timeouts.h"
 #include "spec/attachment_spec.h"
 #include "spec/router_proxy.h"
@@ -296,19 +298,6 @@ void follow_gateway_restart(Step& step, const proto::AttachmentRecord& attachmen
 
 }  // namespace
 
-bool may_open_address(const ClusterState& state, const proto::SliceRecord& slice,
-                      const proto::AttachmentSpec& spec, const proto::Hello& standby) {
-  const bool is_in_active_site = standby.site() == state.get_identity(spec.gateway()).site();
-  // The `apply` and check_relocation() have checked the reservations at named gateways, and those
-  // of the whole cluster.
-  return check_claims(state, slice, spec, {standby.name()},
-                      is_in_active_site ? ClaimScope::kMachine : ClaimScope::kSite)
-             .ok() &&
-         (spec.site().empty() || spec.has_vxlan() || standby.name() == spec.gateway() ||
-          (check_reservations(state, slice, spec, {standby.name()}).ok() &&
-           !has_unknown_scope(state, slice.id(), spec, standby.name())));
-}
-
 bool is_later(const proto::AttachmentStatus& status, const proto::AttachmentUpdate& update) {
   return View{status.epoch(), status.term()} > View{update.epoch(), update.term()};
 }
@@ -465,28 +454,6 @@ void force_takeover(Step& step, const proto::AttachmentRecord& attachment,
   bind_attachment(step, *step.store.find_slice(attachment.slice_name()), edited);
 }
 
-std::vector<std::string> list_gateways(const StoreCache& store) {
-  std::vector<std::string> gateways;
-  for (const auto& [site, names] : store.get_indexes().gateways_by_site.get_entries()) {
-    gateways.insert(gateways.end(), names.begin(), names.end());
-  }
-  return gateways;
-}
-
-std::vector<std::string> list_allowed_gateways(const StoreCache& store,
-                                               const proto::AttachmentSpec& spec) {
-  if (spec.site().empty()) {
-    return list_named_gateways(spec);
-  }
-  const std::set<std::string>& names = store.get_indexes().gateways_by_site.get_values(spec.site());
-  return {names.begin(), names.end()};
-}
-
-bool is_gateway_allowed(const proto::AttachmentSpec& spec, const proto::Hello& gateway) {
-  return spec.site().empty() ? std::ranges::count(list_named_gateways(spec), gateway.name()) != 0
-                             : spec.site() == gateway.site();
-}
-
 std::vector<std::string> list_ready_standbys(const ClusterState& state,
                                              const proto::AttachmentRecord& attachment) {
   std::vector<std::string> names;
@@ -508,10 +475,6 @@ std::vector<const proto::AttachmentRecord*> list_active_attachments(const StoreC
     attachments.push_back(store.find_attachment(id));
   }
   return attachments;
-}
-
-std::string get_full_name(const proto::AttachmentRecord& attachment) {
-  return attachment.slice_name() + "/" + attachment.update().spec().name();
 }
 
 }  // namespace zinnia::reconciler

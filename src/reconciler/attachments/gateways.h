@@ -3,18 +3,13 @@
 // Which gateways hold an attachment. For a movable one the controller chooses the standbys and the
 // first active gateway, and afterwards records which one reports being active.
 
-#include "reconciler/slices/slice_compiler.h"
+#include "reconciler/state/slice_records.h"
 #include "reconciler/state/step.h"
 
 namespace zinnia::reconciler {
 
 // Checks attachment `index` of `slice` against the fleet, and writes its record if it has changed.
 absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index);
-
-// A gateway that registered after the `apply` may put two claims into one scope. A conflict in the
-// active gateway's site exists without this standby too.
-bool may_open_address(const ClusterState& state, const proto::SliceRecord& slice,
-                      const proto::AttachmentSpec& spec, const proto::Hello& standby);
 
 // Whether the gateway is active in a later view than that of `update`.
 bool is_later(const proto::AttachmentStatus& status, const proto::AttachmentUpdate& update);
@@ -34,22 +29,11 @@ void supersede_takeovers(Step& step, const proto::VSwitchRecord& vswitch);
 void force_takeover(Step& step, const proto::AttachmentRecord& attachment,
                     const std::string& standby);
 
-// Every registered gateway.
-std::vector<std::string> list_gateways(const StoreCache& store);
-
-// The gateways that `spec` names, or the registered ones of its site.
-std::vector<std::string> list_allowed_gateways(const StoreCache& store,
-                                               const proto::AttachmentSpec& spec);
-bool is_gateway_allowed(const proto::AttachmentSpec& spec, const proto::Hello& gateway);
-
 // The standbys that are connected and have the port open.
 std::vector<std::string> list_ready_standbys(const ClusterState& state,
                                              const proto::AttachmentRecord& attachment);
 
 std::vector<const proto::AttachmentRecord*> list_active_attachments(const StoreCache& store,
                                                                     const std::string& gateway);
-
-// Returns SLICE/ATTACHMENT.
-std::string get_full_name(const proto::AttachmentRecord& attachment);
 
 }  // namespace zinnia::reconciler

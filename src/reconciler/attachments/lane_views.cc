@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/attachments/gateway_groups.h"
-#include "reconciler/attachments/gateways.h"
-#include "reconciler/membership/stalled_links.h"
-#include "reconciler/restore/attachment_adoption.h"
+#include "reconciler/replicas/stalled_links.h"
+#include "reconciler/state/attachment_records.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "spec/attachment_spec.h"
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "reconciler/attachments/gateways.h"
+#include "reconciler/state/attachment_records.h"
 
 namespace zinnia::reconciler {
 

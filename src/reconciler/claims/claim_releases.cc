@@ -1,9 +1,9 @@
 #include "reconciler/claims/claim_releases.h"
 
 #include "base/quarantine_time.h"
-#include "reconciler/attachments/gateways.h"
 #include "reconciler/claims/claims.h"
 #include "reconciler/claims/held_claim.h"
+#include "reconciler/state/attachment_records.h"
 
 namespace zinnia::reconciler {
 namespace {

@@ -2,11 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "reconciler/attachments/gateways.h"
 #include "reconciler/claims/claim_releases.h"
 #include "reconciler/claims/unknown_claims.h"
-#include "reconciler/restore/attachment_adoption.h"
-#include "reconciler/slices/deletions.h"
+#include "reconciler/state/attachment_records.h"
+#include "reconciler/state/deletions.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia::reconciler {

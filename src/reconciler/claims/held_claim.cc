@@ -3,10 +3,9 @@
 #include <absl/strings/match.h>
 #include <fmt/format.h>
 
-#include "reconciler/attachments/gateways.h"
-#include "reconciler/restore/attachment_adoption.h"
-#include "reconciler/slices/slice_reports.h"
+#include "reconciler/state/attachment_records.h"
 #include "reconciler/state/claim_keys.h"
+#include "reconciler/state/slice_reports.h"
 
 namespace zinnia::reconciler {
 namespace {

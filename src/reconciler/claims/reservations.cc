@@ -4,16 +4,16 @@
 
 #include <ranges>
 
-#include "reconciler/attachments/gateways.h"
 #include "reconciler/claims/claim_releases.h"
 #include "reconciler/claims/claims.h"
 #include "reconciler/claims/held_claim.h"
 #include "reconciler/claims/socket_files.h"
 #include "reconciler/claims/unknown_claims.h"
-#include "reconciler/fleet/registration.h"
-#include "reconciler/slices/deletions.h"
-#include "reconciler/slices/slice_reports.h"
+#include "reconciler/state/attachment_records.h"
+#include "reconciler/state/deletions.h"
 #include "reconciler/state/record_scan.h"
+#include "reconciler/state/slice_reports.h"
+#include "reconciler/state/switch_records.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -728,6 +728,19 @@ ViewBuilder<proto::ReservationList> scan_reservations(const ClusterState& state)
     }
     return list;
   };
+}
+
+bool may_open_address(const ClusterState& state, const proto::SliceRecord& slice,
+                      const proto::AttachmentSpec& spec, const proto::Hello& standby) {
+  const bool is_in_active_site = standby.site() == state.get_identity(spec.gateway()).site();
+  // The `apply` and check_relocation() have checked the reservations at named gateways, and those
+  // of the whole cluster.
+  return check_claims(state, slice, spec, {standby.name()},
+                      is_in_active_site ? ClaimScope::kMachine : ClaimScope::kSite)
+             .ok() &&
+         (spec.site().empty() || spec.has_vxlan() || standby.name() == spec.gateway() ||
+          (check_reservations(state, slice, spec, {standby.name()}).ok() &&
+           !has_unknown_scope(state, slice.id(), spec, standby.name())));
 }
 
 }  // namespace zinnia::reconciler

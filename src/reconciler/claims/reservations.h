@@ -48,4 +48,9 @@ absl::StatusOr<uint32_t> release_reservations(Step& step, const proto::ReleaseRe
 
 ViewBuilder<proto::ReservationList> scan_reservations(const ClusterState& state);
 
+// A gateway that registered after the `apply` may put two claims into one scope. A conflict in the
+// active gateway's site exists without this standby too.
+bool may_open_address(const ClusterState& state, const proto::SliceRecord& slice,
+                      const proto::AttachmentSpec& spec, const proto::Hello& standby);
+
 }  // namespace zinnia::reconciler

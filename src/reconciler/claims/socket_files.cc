@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "reconciler/attachments/gateways.h"
 #include "reconciler/claims/held_claim.h"
+#include "reconciler/state/attachment_records.h"
 
 namespace zinnia::reconciler {
 namespace {

@@ -2,13 +2,12 @@
 
 #include <fmt/format.h>
 
-#include "reconciler/attachments/gateways.h"
 #include "reconciler/claims/claims.h"
 #include "reconciler/claims/reservations.h"
-#include "reconciler/fleet/registration.h"
-#include "reconciler/restore/attachment_adoption.h"
-#include "reconciler/slices/deletions.h"
-#include "reconciler/slices/slice_reports.h"
+#include "reconciler/state/attachment_records.h"
+#include "reconciler/state/deletions.h"
+#include "reconciler/state/slice_reports.h"
+#include "reconciler/state/switch_records.h"
 
 namespace zinnia::reconciler {
 namespace {

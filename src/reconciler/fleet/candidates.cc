@@ -9,7 +9,8 @@
 #include "reconciler/fleet/copy_failures.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/name_checks.h"
-#include "reconciler/fleet/upgrade.h"
+#include "reconciler/fleet/written_levels.h"
+#include "reconciler/state/settings.h"
 
 namespace zinnia::reconciler {
 namespace {

@@ -15,7 +15,6 @@ namespace {
 
 using NameList = google::protobuf::RepeatedPtrField<std::string>;
 
-constexpr uint32_t kMaxConcurrentMoves = 1024;
 constexpr int kMaxSiteRttCount = 20'000;
 // CPU load is noisy and not additive, so its limit is this far below max_utilization.
 constexpr double kCpuMargin = 0.1;
@@ -166,25 +165,6 @@ absl::Status check_not_vacating(const StoreCache& store, std::span<const std::st
   return absl::OkStatus();
 }
 
-proto::PlannerSettings apply_default_settings(const proto::PlannerSettings& overrides) {
-  proto::PlannerSettings settings;
-  settings.set_max_concurrent_moves(kMaxConcurrentMoves);
-  settings.set_max_moves_per_switch(kMaxConcurrentMoves);
-  settings.set_switch_copy_bytes_per_s(1'000'000'000);
-  settings.set_machine_copy_bytes_per_s(2'000'000'000);
-  settings.set_link_copy_bytes_per_s(1'000'000'000);
-  settings.set_max_utilization(0.8);
-  settings.set_hot_utilization(0.85);
-  settings.set_peak_window_s(86'400);
-  settings.set_consolidate_at("");
-  settings.set_spread_at("");
-  settings.set_auto_return(true);
-  settings.set_auto_balance(true);
-  settings.set_rebalance_interval_s(0);
-  settings.MergeFrom(overrides);
-  return settings;
-}
-
 // Erases the cordons that `uncordon` of `selector` ends. It selects the switches `names`.
 // `CordonLists` is proto::FleetRecord or proto::Cordons.
 template <typename CordonLists>
@@ -217,10 +197,6 @@ proto::Cordons subtract_ended_cordons(const ClusterState& state, proto::Cordons 
 }
 
 }  // namespace
-
-proto::PlannerSettings get_settings(const StoreCache& store) {
-  return apply_default_settings(store.get_fleet().settings());
-}
 
 planner::Load get_utilization_limits(const proto::PlannerSettings& settings) {
   const double limit = settings.max_utilization();

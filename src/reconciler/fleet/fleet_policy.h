@@ -6,8 +6,6 @@
 
 namespace zinnia::reconciler {
 
-// With defaults applied.
-proto::PlannerSettings get_settings(const StoreCache& store);
 // The usable share of each resource. That of the CPU is lower than max_utilization.
 planner::Load get_utilization_limits(const proto::PlannerSettings& settings);
 // Merges `changes` into the stored settings, unless the result is invalid.

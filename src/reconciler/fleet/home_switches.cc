@@ -1,6 +1,6 @@
 #include "reconciler/fleet/home_switches.h"
 
-#include "reconciler/fleet/return_rollback.h"
+#include "reconciler/state/operation_records.h"
 
 namespace zinnia::reconciler {
 namespace {

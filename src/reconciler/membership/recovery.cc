@@ -7,12 +7,13 @@
 #include "reconciler/fleet/copy_failures.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/home_switches.h"
-#include "reconciler/fleet/planning.h"
 #include "reconciler/fleet/site_selection.h"
-#include "reconciler/membership/remote_replicas.h"
-#include "reconciler/membership/state_loss_counts.h"
-#include "reconciler/membership/survivor_rules.h"
+#include "reconciler/health/remote_replicas.h"
 #include "reconciler/moves/move_machine.h"
+#include "reconciler/operations/planning.h"
+#include "reconciler/replicas/state_loss_counts.h"
+#include "reconciler/replicas/survivor_rules.h"
+#include "reconciler/replicas/vswitch_step.h"
 #include "reconciler/restore/adoption.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/timeouts.h"
@@ -39,19 +40,6 @@ using Action = RecoveryDecision::Action;
 
 constexpr const char* kMajorityLost = "the replica set lost its majority";
 constexpr int kMaxDiscardedViewRanges = 8;
-
-// A controller replica that hears no gateway of the slice may be cut off itself, together with a
-// member that would be a useless survivor.
-bool reaches_any_gateway(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
-  const auto is_responsive = std::bind_front(&ClusterState::is_responsive, &state);
-  return std::ranges::any_of(
-      state.store.get_slice_of(vswitch).attachment_ids(), [&](EndpointId id) {
-        const proto::AttachmentRecord* attachment = state.store.find_attachment(id);
-        return attachment != nullptr &&
-               (is_responsive(make_gateway_member(*attachment)) ||
-                std::ranges::any_of(attachment->update().members(), is_responsive));
-      });
-}
 
 // Whether this controller replica lacks the survivor's reports, and another has them together with
 // those of `successor` or of the repair's members. A fence would end a copy that may succeed.
@@ -523,29 +511,6 @@ absl::Status refuse_unconfirmed_recovery() {
   return absl::InvalidArgumentError(
       "a forced recovery may discard flow state; confirm it with --accept-state-loss "
       "(accept_state_loss in the API)");
-}
-
-void fence_replicas(const VSwitchStep& vswitch, std::string_view reason) {
-  Placement& edited = vswitch.edit_placement();
-  vswitch.edit_record().set_former_fence_epoch(edited.fence_epoch());
-  edited.set_fence_epoch(vswitch.allocate_epoch());
-  edited.clear_survivor_id();
-  vswitch.log_event(fmt::format("fenced at epoch {}: {}", edited.fence_epoch(), reason));
-}
-
-bool can_depose_primary(const ClusterState& state, const proto::VSwitchRecord& vswitch) {
-  if (state.has_partial_view || !is_confirmed(state.store, vswitch.placement()) ||
-      state.is_reachable_only_elsewhere({&state.get_acting_primary(vswitch.placement())})) {
-    return false;
-  }
-  const RecoveryDecision prediction = decide_recovery(state, vswitch, Evidence::kPredicted);
-  std::vector<proto::Member> peers = state.list_senders(vswitch);
-  std::ranges::copy_if(vswitch.placement().current().members(), std::back_inserter(peers),
-                       std::bind_front(&ClusterState::is_responsive, &state));
-  return prediction.action == Action::kContinue && reaches_any_gateway(state, vswitch) &&
-         std::ranges::none_of(peers, [&](const proto::Member& peer) {
-           return state.is_path_broken(peer, *prediction.survivor);
-         });
 }
 
 void advance_recovery(const VSwitchStep& vswitch) {

@@ -3,15 +3,9 @@
 // Recovery of a vswitch without a majority. One transaction fences the replicas, and a second names
 // the survivor, which a repair then gives its backups. survivor_rules.h makes the decisions.
 
-#include "reconciler/membership/vswitch_step.h"
+#include "reconciler/replicas/vswitch_step.h"
 
 namespace zinnia::reconciler {
-
-// Raises the fence to a new epoch.
-void fence_replicas(const VSwitchStep& vswitch, std::string_view reason);
-
-// Whether the backups could continue without a primary that no controller replica reaches.
-bool can_depose_primary(const ClusterState& state, const proto::VSwitchRecord& vswitch);
 
 // Fences, names a survivor or withdraws the fence, if one of these is due.
 void advance_recovery(const VSwitchStep& vswitch);

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "reconciler/fleet/candidates.h"
-#include "reconciler/membership/vswitch_step.h"
 #include "reconciler/moves/copy_budget.h"
+#include "reconciler/replicas/vswitch_step.h"
 
 namespace zinnia::reconciler {
 

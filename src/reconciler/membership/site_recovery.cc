@@ -5,10 +5,11 @@
 #include "reconciler/fleet/name_checks.h"
 #include "reconciler/membership/recovery.h"
 #include "reconciler/membership/site_check.h"
+#include "reconciler/replicas/majority_reports.h"
 #include "reconciler/restore/adoption.h"
 #include "reconciler/restore/slice_adoption.h"
-#include "reconciler/slices/deletions.h"
-#include "reconciler/slices/slice_reports.h"
+#include "reconciler/state/deletions.h"
+#include "reconciler/state/slice_reports.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {

@@ -3,15 +3,15 @@
 #include <algorithm>
 
 #include "reconciler/fleet/copy_failures.h"
-#include "reconciler/fleet/registration.h"
-#include "reconciler/membership/health.h"
+#include "reconciler/health/health.h"
+#include "reconciler/health/remote_replicas.h"
 #include "reconciler/membership/recovery.h"
-#include "reconciler/membership/remote_replicas.h"
 #include "reconciler/membership/repair.h"
-#include "reconciler/membership/stalled_links.h"
 #include "reconciler/moves/move_machine.h"
+#include "reconciler/replicas/stalled_links.h"
 #include "reconciler/restore/adoption.h"
 #include "reconciler/state/retirement.h"
+#include "reconciler/state/switch_records.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {

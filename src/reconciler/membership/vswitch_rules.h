@@ -1,6 +1,6 @@
 #pragma once
 
-#include "reconciler/membership/vswitch_step.h"
+#include "reconciler/replicas/vswitch_step.h"
 
 namespace zinnia::reconciler {
 

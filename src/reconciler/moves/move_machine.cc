@@ -10,9 +10,10 @@
 #include "reconciler/fleet/home_switches.h"
 #include "reconciler/moves/move_failure.h"
 #include "reconciler/moves/snapshot_sources.h"
-#include "reconciler/sharding/shard_maps.h"
 #include "reconciler/state/endpoint_groups.h"
+#include "reconciler/state/operation_records.h"
 #include "reconciler/state/relocation.h"
+#include "reconciler/state/slice_records.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -435,18 +436,6 @@ void start_move(const VSwitchStep& vswitch, proto::MoveRecord& move,
   view.clear_detail();
   vswitch.log_event(fmt::format("move {} is copying: from {} to replica set {}", view.id(),
                                 view.source(), fmt::join(switch_names, ", ")));
-}
-
-void set_final_state(Step& step, uint64_t move_id, MoveView::State state, const std::string& detail,
-                     std::optional<double> time_s) {
-  MoveView& view = *step.edit_move(move_id).mutable_view();
-  view.set_state(state);
-  view.set_detail(detail);
-  view.set_finished_at_s(
-      std::max({time_s.value_or(step.unix_time_s), view.started_at_s(), view.armed_at_s()}));
-  step.events.push_back(fmt::format("{}/{}: move {} {}{}", view.slice(), view.vswitch(), move_id,
-                                    state == MoveView::STATE_COMMITTED ? "committed" : "stopped",
-                                    detail.empty() ? "" : ": " + detail));
 }
 
 void finish_move(const VSwitchStep& vswitch, const proto::MoveRecord& move, MoveView::State state,

@@ -2,7 +2,7 @@
 
 // The state machine of one move: queued, copying, armed, and then committed or aborted.
 
-#include "reconciler/membership/vswitch_step.h"
+#include "reconciler/replicas/vswitch_step.h"
 
 namespace zinnia::reconciler {
 
@@ -12,10 +12,6 @@ proto::MoveRecord& enqueue_move(Step& step, const proto::VSwitchRecord& vswitch,
 // Starts copying to `switch_names`: the pending primary, then its backups.
 void start_move(const VSwitchStep& vswitch, proto::MoveRecord& move,
                 const std::vector<std::string>& switch_names);
-// Records the final state of a move, at `time_s` or else the step's time, but not before its
-// earlier steps. The caller updates the vswitch.
-void set_final_state(Step& step, uint64_t move_id, proto::MoveView::State state,
-                     const std::string& detail, std::optional<double> time_s = std::nullopt);
 // Records the final state of a move and removes it from the queue.
 void finish_move(const VSwitchStep& vswitch, const proto::MoveRecord& move,
                  proto::MoveView::State state, const std::string& detail);

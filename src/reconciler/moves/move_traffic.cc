@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "reconciler/slices/slice_reports.h"
 #include "reconciler/state/endpoint_groups.h"
+#include "reconciler/state/slice_reports.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <optional>
 
-#include "reconciler/moves/dispatch.h"
 #include "reconciler/moves/move_machine.h"
+#include "reconciler/state/operation_records.h"
 
 namespace zinnia::reconciler {
 namespace {

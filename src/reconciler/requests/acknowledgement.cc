@@ -1,6 +1,6 @@
 #include "reconciler/requests/acknowledgement.h"
 
-#include "reconciler/slices/slices.h"
+#include "reconciler/state/slice_records.h"
 
 namespace zinnia::reconciler {
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "reconciler/attachments/excluded_gateways.h"
 #include "reconciler/membership/site_check.h"
-#include "reconciler/slices/link_closures.h"
 #include "reconciler/state/committer.h"
+#include "reconciler/updates/excluded_gateways.h"
+#include "reconciler/updates/link_closures.h"
 
 namespace zinnia::reconciler {
 

@@ -4,14 +4,14 @@
 
 #include <algorithm>
 
-#include "reconciler/attachments/gateways.h"
-#include "reconciler/membership/recovery.h"
-#include "reconciler/moves/move_machine.h"
-#include "reconciler/restore/attachment_adoption.h"
+#include "reconciler/replicas/majority_reports.h"
+#include "reconciler/replicas/vswitch_step.h"
 #include "reconciler/restore/map_adoption.h"
 #include "reconciler/restore/slice_adoption.h"
-#include "reconciler/slices/slice_reports.h"
+#include "reconciler/state/attachment_records.h"
 #include "reconciler/state/endpoint_groups.h"
+#include "reconciler/state/operation_records.h"
+#include "reconciler/state/slice_reports.h"
 #include "reconciler/timeouts.h"
 
 namespace zinnia::reconciler {
@@ -32,29 +32,6 @@ bool is_superseded(const ClusterState& state, const Placement& placement) {
                return status != nullptr && status->slice_id() == placement.slice_id() &&
                       status->placement_version() > placement.version();
              });
-}
-
-Epoch get_latest_epoch(const Placement& placement) {
-  return std::max({placement.current().epoch(), placement.pending().epoch(),
-                   placement.fence_epoch(), placement.resumption_set().epoch()});
-}
-
-// A replica can learn of an epoch from the log, without the placement that announced it.
-bool has_unknown_epoch(const ClusterState& state, const Placement& placement) {
-  const Epoch latest_epoch = get_latest_epoch(placement);
-  return std::ranges::any_of(list_replicas(placement), [&](const proto::Member* member) {
-    const proto::ReplicaStatus& status = state.get_replica_status(placement, *member);
-    return std::max(status.log_epoch(), status.undecided_epoch()) > latest_epoch;
-  });
-}
-
-// A majority stores each handoff, so one of two members would report it. They can miss a recovery.
-bool is_set_unchanged(const ClusterState& state, const Placement& placement,
-                      const proto::ReplicaSet& set) {
-  return 2 <= std::ranges::count_if(set.members(), [&](const proto::Member& member) {
-           return state.is_reachable(member) &&
-                  state.get_replica_status(placement, member).replica_id() != 0;
-         });
 }
 
 // Whether a chain of reported links leads from a connected gateway to vswitch `id`. A neighbor may
@@ -216,13 +193,6 @@ void replace_placement(const VSwitchStep& vswitch, const Placement& newest,
 }
 
 }  // namespace
-
-bool is_reported_by_majority(const ClusterState& state, const Placement& placement) {
-  return !has_unknown_epoch(state, placement) &&
-         is_set_unchanged(state, placement, placement.current()) &&
-         (!is_handoff_possible(placement) ||
-          is_set_unchanged(state, placement, placement.pending()));
-}
 
 bool is_state_loss_accepted(const StoreCache& store, const proto::VSwitchRecord& vswitch) {
   return vswitch.state_loss_accepted() &&

@@ -5,12 +5,9 @@
 // confirmed against the switches' reports.
 
 #include "base/state_loss_count.h"
-#include "reconciler/membership/vswitch_step.h"
+#include "reconciler/replicas/vswitch_step.h"
 
 namespace zinnia::reconciler {
-
-// Whether two members of each set that may commit in `placement` report it, and no later epoch.
-bool is_reported_by_majority(const ClusterState& state, const proto::Placement& placement);
 
 // Whether an operator's request for a forced recovery is pending. One from before a loss of writes
 // does not count, because its recovery may have ended.

@@ -4,14 +4,14 @@
 
 #include <algorithm>
 
-#include "reconciler/moves/move_machine.h"
 #include "reconciler/restore/adoption.h"
 #include "reconciler/restore/slice_adoption.h"
-#include "reconciler/sharding/shard_maps.h"
-#include "reconciler/slices/deletions.h"
-#include "reconciler/slices/slice_reports.h"
+#include "reconciler/slices/shard_maps.h"
 #include "reconciler/slices/vswitch_creation.h"
+#include "reconciler/state/deletions.h"
 #include "reconciler/state/endpoint_groups.h"
+#include "reconciler/state/operation_records.h"
+#include "reconciler/state/slice_reports.h"
 
 namespace zinnia::reconciler {
 namespace {

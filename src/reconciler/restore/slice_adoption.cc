@@ -4,14 +4,15 @@
 
 #include <algorithm>
 
-#include "reconciler/attachments/gateways.h"
+#include "reconciler/attachments/attachment_adoption.h"
 #include "reconciler/fleet/home_switches.h"
+#include "reconciler/replicas/majority_reports.h"
 #include "reconciler/restore/adoption.h"
-#include "reconciler/restore/attachment_adoption.h"
 #include "reconciler/restore/map_adoption.h"
-#include "reconciler/slices/deletions.h"
-#include "reconciler/slices/slice_reports.h"
+#include "reconciler/state/attachment_records.h"
+#include "reconciler/state/deletions.h"
 #include "reconciler/state/endpoint_groups.h"
+#include "reconciler/state/slice_reports.h"
 #include "reconciler/timeouts.h"
 #include "spec/link_end.h"
 

@@ -4,16 +4,15 @@
 
 #include <algorithm>
 
-#include "reconciler/membership/state_loss_counts.h"
-#include "reconciler/sharding/bucket_plan.h"
-#include "reconciler/sharding/shard_maps.h"
+#include "reconciler/replicas/state_loss_counts.h"
 #include "reconciler/sharding/transfer_reports.h"
+#include "reconciler/slices/bucket_plan.h"
+#include "reconciler/slices/shard_maps.h"
 #include "reconciler/slices/shards.h"
-#include "reconciler/slices/slice_compiler.h"
-#include "reconciler/slices/slice_reports.h"
-#include "reconciler/slices/slices.h"
 #include "reconciler/slices/vswitch_creation.h"
 #include "reconciler/state/endpoint_groups.h"
+#include "reconciler/state/slice_records.h"
+#include "reconciler/state/slice_reports.h"
 #include "spec/request_text.h"
 #include "spec/shard_names.h"
 
@@ -134,25 +133,6 @@ std::string describe_plan(Step& step, const proto::SliceRecord& slice, const pro
 }
 
 }  // namespace
-
-absl::Status check_no_resharding(const StoreCache& store, const proto::SliceRecord& slice) {
-  if (const proto::MoveRecord* move = store.find_move(slice.resharding_move_id())) {
-    const proto::MoveView& view = move->view();
-    return absl::FailedPreconditionError(fmt::format(
-        "vswitch {}/{} is in a {}; wait for operation {} or cancel it. It will leave {}{}",
-        view.slice(), view.vswitch(), get_move_kind(view), view.operation_id(),
-        format_shard_count(view.resharding().shard_count()),
-        view.reason().empty() ? "" : ", and the controller started it: " + view.reason()));
-  }
-  for (const proto::SliceRecord::VSwitch& entry : slice.vswitches()) {
-    if (!is_shard_map_stable(entry.shards())) {
-      return absl::AbortedError(
-          fmt::format("vswitch {}/{} is still ending an interrupted split or merge; try again",
-                      slice.spec().name(), entry.config().name()));
-    }
-  }
-  return absl::OkStatus();
-}
 
 Resources sum_demand(const ClusterState& state, const proto::SliceRecord::VSwitch& entry) {
   Resources total;

@@ -6,9 +6,6 @@
 
 namespace zinnia::reconciler {
 
-// Fails while `slice` has a resharding, and with kAborted for what a restore has left of one.
-absl::Status check_no_resharding(const StoreCache& store, const proto::SliceRecord& slice);
-
 // The sum over the shards.
 Resources sum_demand(const ClusterState& state, const proto::SliceRecord::VSwitch& entry);
 

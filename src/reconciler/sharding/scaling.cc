@@ -7,11 +7,12 @@
 
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
-#include "reconciler/requests/operations.h"
 #include "reconciler/sharding/resharding_start.h"
-#include "reconciler/sharding/shard_maps.h"
-#include "reconciler/slices/slice_reports.h"
+#include "reconciler/slices/shard_maps.h"
 #include "reconciler/state/endpoint_groups.h"
+#include "reconciler/state/operation_records.h"
+#include "reconciler/state/settings.h"
+#include "reconciler/state/slice_reports.h"
 #include "spec/request_text.h"
 #include "spec/shard_names.h"
 

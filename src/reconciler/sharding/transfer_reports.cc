@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "base/narrow_path.h"
-#include "reconciler/membership/health.h"
-#include "reconciler/membership/survivor_rules.h"
-#include "reconciler/sharding/bucket_plan.h"
+#include "reconciler/health/health.h"
+#include "reconciler/replicas/survivor_rules.h"
+#include "reconciler/slices/bucket_plan.h"
 #include "reconciler/state/endpoint_groups.h"
 
 namespace zinnia::reconciler {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "reconciler/slices/slice_reports.h"
+#include "reconciler/state/slice_reports.h"
 
 namespace zinnia::reconciler {
 namespace {

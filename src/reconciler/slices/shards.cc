@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "function/sharding/steering_derivation.h"
-#include "reconciler/sharding/resharding_start.h"
+#include "reconciler/slices/shard_maps.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "shard/shard_map.h"
 #include "spec/slice_validation.h"

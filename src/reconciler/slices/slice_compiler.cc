@@ -9,6 +9,7 @@
 #include "reconciler/slices/function_matching.h"
 #include "reconciler/slices/shards.h"
 #include "reconciler/state/endpoint_groups.h"
+#include "reconciler/state/slice_records.h"
 #include "spec/link_end.h"
 
 namespace zinnia::reconciler {
@@ -130,10 +131,6 @@ proto::EndpointGroup allocate_shards(Step& step, EndpointId vswitch_id, uint32_t
 }
 
 }  // namespace
-
-uint64_t allocate_endpoint_id(Step& step) {
-  return step.allocate_id() + step.store.get_meta().endpoint_id_offset();
-}
 
 CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
                             const proto::SliceRecord& previous) {

@@ -1,15 +1,9 @@
 #pragma once
 
+#include "reconciler/state/slice_records.h"
 #include "reconciler/state/step.h"
 
 namespace zinnia::reconciler {
-
-// A slice with its names resolved to IDs.
-struct CompiledSlice {
-  proto::SliceRecord record;
-  // In the order of spec.attachments.
-  std::vector<proto::Port> attachment_ports;
-};
 
 // Compiles a valid `spec` with defaults applied. Endpoints and functions keep the IDs that they
 // have in `previous` under the same name, and a link keeps its ID while both its ends stay the
@@ -17,8 +11,5 @@ struct CompiledSlice {
 // a new slice.
 CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
                             const proto::SliceRecord& previous);
-
-// Also for links.
-uint64_t allocate_endpoint_id(Step& step);
 
 }  // namespace zinnia::reconciler

@@ -6,8 +6,8 @@
 #include "reconciler/fleet/chains.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/site_selection.h"
-#include "reconciler/membership/state_loss_counts.h"
-#include "reconciler/moves/move_machine.h"
+#include "reconciler/replicas/state_loss_counts.h"
+#include "reconciler/replicas/vswitch_step.h"
 #include "reconciler/state/endpoint_groups.h"
 
 namespace zinnia::reconciler {

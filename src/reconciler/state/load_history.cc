@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "reconciler/fleet/fleet_policy.h"
+#include "reconciler/state/settings.h"
 
 namespace zinnia::reconciler {
 namespace {
