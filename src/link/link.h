@@ -114,8 +114,6 @@ class Link {
 
   // The link's work item. Sends released packets and acknowledgements, and returns its deadline.
   Time transmit(Time now);
-  Time transmit_outputs(Time now) { return sender_.transmit(now); }
-  Time transmit_coalesced(Time now) { return transmit(now); }
 
   void list_hot_members(WorkingSet& set) const;
 

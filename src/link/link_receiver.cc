@@ -120,12 +120,19 @@ bool LinkReceiver::peek_records(size_t max_count, RecordBatch& batch) {
 }
 
 void LinkReceiver::consume_control_records() {
-  RecordBatch& batch = slice_.local.batch;
-  while (!is_paused_ && count_unread_bytes() >= kRecordHeaderSize &&
-         is_control_record(queue_.read_record_size(get_cursor()) - kRecordHeaderSize) &&
-         stream_.peek_records(1, batch) && !parse_marker<RecallMarker>(batch.bodies[0])) {
-    times_.handle_control_record(batch.bodies[0]);
-    consume_batch(batch);
+  while (!is_paused_ && count_unread_bytes() >= kRecordHeaderSize) {
+    const uint64_t size = queue_.read_record_size(get_cursor());
+    if (!is_control_record(size - kRecordHeaderSize) || size > count_unread_bytes()) {
+      return;
+    }
+    std::array<uint8_t, kMinPacketSize> buffer;
+    const MutableBytes body = MutableBytes(buffer).first(size - kRecordHeaderSize);
+    queue_.read(get_cursor() + kRecordHeaderSize, body);
+    if (parse_marker<RecallMarker>(body).has_value()) {
+      return;
+    }
+    times_.handle_control_record(body);
+    consume_bytes(size);
   }
 }
 
@@ -149,6 +156,7 @@ void LinkReceiver::enqueue_acks() {
         .schedule_ack(size < kPromptFreeAckSize ? kFreeAckDelay : kAckDelay, now);
   }
   const Time deadline = stream_.report_consumed(committed_, now);
+  lazy_ack_time_ = stream_.get_lazy_ack_time();
   deadline <= now ? transmission_.enqueue_work() : transmission_.enqueue_work(deadline);
 }
 
@@ -162,6 +170,7 @@ bool LinkReceiver::has_due_ack(Time now) const {
 }
 
 Time LinkReceiver::send_due_acks(Time now, bool has_reverse_data) {
+  lazy_ack_time_ = Time::min();
   const uint64_t freed = get_freed();
   const auto send_ack = [&](const ReceiveStream::Sender& sender, Bytes ack) {
     if (sender.epoch + 1 < sender_count_) {

@@ -28,10 +28,7 @@ class LinkReceiver {
   bool peek_packets(size_t max_count, RecordBatch& batch);
   // The same, but a control record forms a batch of its own.
   bool peek_records(size_t max_count, RecordBatch& batch);
-  void consume_batch(const RecordBatch& batch) {
-    stream_.consume_batch(batch);
-    queue_.trim(get_cursor());
-  }
+  void consume_batch(const RecordBatch& batch) { consume_bytes(batch.bytes.size()); }
 
   // Passes over the control records at the cursor, up to a RecallMarker.
   void consume_control_records();
@@ -61,7 +58,7 @@ class LinkReceiver {
   // The sender must retain the committed packets from `offset` on. There is no limit at first.
   void set_free_limit(uint64_t offset) {
     if (std::exchange(free_limit_, offset) < std::min(offset, committed_)) {
-      enqueue_acks();
+      report_progress();
     }
   }
   // While it is paused, peek_packets() returns nothing. Returns whether that has changed.
@@ -72,7 +69,7 @@ class LinkReceiver {
     ZINNIA_CHECK(offset <= get_cursor());
     if (offset > committed_) {
       committed_ = offset;
-      enqueue_acks();
+      report_progress();
     }
   }
   // For a checkpoint: commit_input() of the present cursor follows when `log_position` commits.
@@ -104,6 +101,15 @@ class LinkReceiver {
   // Returns false if the segments of `header` are ignored.
   bool admit_sender(const LinkHeader& header);
   uint64_t get_freed() const { return std::max(acked_freed_, std::min(committed_, free_limit_)); }
+  void consume_bytes(uint64_t byte_count) {
+    stream_.consume_bytes(byte_count);
+    queue_.trim(get_cursor());
+  }
+  void report_progress() {
+    if (slice_.local.outbox.get_time() >= lazy_ack_time_) {
+      enqueue_acks();
+    }
+  }
   void enqueue_acks();
   Time send_due_acks(Time now, bool has_reverse_data);
   void relay_input(const Location& successor);
@@ -113,6 +119,8 @@ class LinkReceiver {
   const LinkEnd& end_;
   uint64_t committed_ = 0;
   uint64_t free_limit_ = UINT64_MAX;
+  // Until then, a scheduled lazy acknowledgement covers any progress.
+  Time lazy_ack_time_ = Time::min();
   uint64_t acked_freed_ = 0;
   uint64_t unprotected_end_ = 0;
   // Gaps below this offset are abandoned.

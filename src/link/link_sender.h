@@ -144,8 +144,6 @@ class LinkSender {
   const SparseQueue& get_queue() const { return *queue_; }
   RangeSource get_range_source() const { return {queue_, released_}; }
   bool is_stalled() const { return is_stalled_; }
-  // Returns true once after each change of is_stalled().
-  bool take_stall_change() { return std::exchange(was_stalled_, is_stalled_) != is_stalled_; }
   // The receiver has committed every released packet.
   bool is_drained() const { return std::max(peer_committed_, queue_->get_begin()) >= released_; }
 

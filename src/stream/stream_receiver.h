@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include "base/check.h"
 #include "base/saved_state.h"
 #include "base/time.h"
 #include "stream/byte_queue.h"
@@ -47,8 +48,9 @@ class StreamReceiver {
       const Duration lazy_delay = lazy_ack_delay_ms * 1ms;
       return ack_deadline <= now + (has_reverse_data
                                         ? std::max(lazy_delay - kLazyAckDelay / 2, Duration{})
-                                        : lazy_ack_delay_ms * 250us);
+                                        : get_lead());
     }
+    Duration get_lead() const { return lazy_ack_delay_ms * 250us; }
     bool lacks_consumed(uint64_t consumed) const {
       return acked_consumed < std::min(consumed, end);
     }
@@ -80,7 +82,12 @@ class StreamReceiver {
   // Fills `batch` with up to `max_count` records from the read position; false if there is none.
   // A record whose body is shorter than `min_body_size` is a batch by itself.
   bool peek_records(size_t max_count, RecordBatch& batch, size_t min_body_size = 0) const;
-  void consume_batch(const RecordBatch& batch) { position_ += batch.bytes.size(); }
+  void consume_batch(const RecordBatch& batch) { consume_bytes(batch.bytes.size()); }
+  // They are whole records.
+  void consume_bytes(uint64_t byte_count) {
+    position_ += byte_count;
+    ZINNIA_CHECK(position_ <= received_);
+  }
 
   // Abandons the partial record before the first gap, and resumes at the next record held above it
   // or at `limit`, whichever is lower. Every whole record must have been consumed.
@@ -110,9 +117,17 @@ class StreamReceiver {
     }
     return deadline;
   }
-  // Does the same, and calls `send` for each sender that is due an acknowledgement, with the
-  // encoded AckHeader and ranges. Returns the next deadline. `has_reverse_data` tells that the
-  // caller has just sent data to the senders.
+  // Before this time report_consumed() changes nothing, unless a segment arrives or an
+  // acknowledgement leaves.
+  Time get_lazy_ack_time() const {
+    return senders_.size() == 1 && senders_[0].lazy_ack_delay_ms != 0 &&
+                   senders_[0].ack_deadline != kNever
+               ? senders_[0].ack_deadline - senders_[0].get_lead()
+               : Time::min();
+  }
+  // Does the same as report_consumed(), and calls `send` for each sender that is due an
+  // acknowledgement, with the encoded AckHeader and ranges. Returns the next deadline.
+  // `has_reverse_data` tells that the caller has just sent data to the senders.
   Time send_acks(uint64_t consumed, Time now, absl::FunctionRef<void(const Sender&, Bytes)> send,
                  bool has_reverse_data = false);
 

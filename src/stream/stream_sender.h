@@ -97,7 +97,7 @@ class StreamSender {
     return path_ == nullptr ? Duration{} : path_->get_rtt().get_smoothed();
   }
 
-  void prefetch_next_segment() const { prefetch_bytes(segments_.end(), 2 * sizeof(SentSegment)); }
+  void prefetch_next_segment() const { __builtin_prefetch(segments_.end()); }
   void list_hot_memory(WorkingSet& set) const { set.add_storage(segments_); }
 
   // Of the latest transmission. A sender that replaces another in the same view continues it.
