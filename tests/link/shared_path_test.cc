@@ -209,6 +209,24 @@ TEST_F(SharedPathTest, CopyThatToleratesALargeDriftStillYieldsToPackets) {
   }
 }
 
+// The receiver reads its socket every 2 ms, and other traffic waits there for up to 6 ms.
+TEST_F(SharedPathTest, BatchesOfABusyPeerDoNotStarveALocalCopy) {
+  create_link(100us, 10e9);
+  TestStream& copy = add_stream(TrafficClass::kSnapshot);
+  add_thin_stream();
+  const PeerMonitor::Watch watch = (*network)[1].watch_peer(0, 1);
+  TestNetwork::Direction& link = network->directions[0];
+  link.is_ordered = true;
+  copy.queue_bytes(30'000'000);
+  const Time start = network->now;
+  for (int index = 0; !copy.is_delivered() && network->now < start + 20s; ++index) {
+    link.latency = base_latency + 200us * std::abs(index % 60 - 30);
+    network->pause_switch(1, 2ms);
+    network->run_for(2ms + 10us);
+  }
+  EXPECT_LT((network->now - start) / 1ms, 2500);
+}
+
 TEST_F(SharedPathTest, ReorderingDoesNotStarveACopy) {
   EXPECT_LT(measure_noisy_copy(10ms, 30'000'000, {.jitter = 4ms}), 3);
 }

@@ -23,6 +23,8 @@ constexpr Duration kFlowScalingDelay = 3ms;
 constexpr Duration kQueueingDelayPerRtt = 400us;
 // On a shorter path the window grows quickly enough without bursts.
 constexpr Duration kMinLongRtt = 4ms;
+// A longer path may be narrow.
+constexpr Duration kMaxBatchWindowRtt = 1ms;
 constexpr Duration kMinLongPathSchedulingDelay = 8ms;
 constexpr int kSlowRoundCount = 16;
 // Long enough to regain half of the window.
@@ -136,6 +138,13 @@ Duration BackgroundControl::get_max_queueing_delay() const {
          2 * get_scheduling_delay();
 }
 
+uint64_t BackgroundControl::get_batch_window() const {
+  if (has_seen_loss_ || get_rtt().get_minimum() >= kMaxBatchWindowRtt) {
+    return 0;
+  }
+  return std::min<uint64_t>(kWindowPerMillisecondOfDelay * (host_stall_ / 1ms), kMaxBatchWindow);
+}
+
 bool BackgroundControl::is_probing() const {
   return slow_round_count_ == 0 && is_long_path() && get_scheduling_delay() == Duration{};
 }
@@ -155,7 +164,8 @@ uint64_t BackgroundControl::get_window() const {
   const bool is_saturated =
       !has_seen_loss_ && (!is_long_path() || get_scheduling_delay() >= kMinLongPathSchedulingDelay);
   const uint64_t delay_ms = is_saturated ? get_scheduling_delay() / 1ms : 0;
-  return std::max(window, std::min(kWindowPerMillisecondOfDelay * delay_ms, kMaxSchedulingWindow));
+  return std::max({window, get_batch_window(),
+                   std::min(kWindowPerMillisecondOfDelay * delay_ms, kMaxSchedulingWindow)});
 }
 
 void BackgroundControl::handle_transmission(uint64_t byte_count, Time now) {
@@ -177,7 +187,7 @@ uint64_t BackgroundControl::get_burst_size() const {
   if (is_probing() && probe_.is_due()) {
     return get_probe_burst_size();
   }
-  if (get_scheduling_delay() > Duration{}) {
+  if (get_scheduling_delay() > Duration{} || static_cast<double>(get_batch_window()) > window_) {
     return kMaxBurst;
   }
   const double share = 1.0 * kBackgroundPacingInterval /

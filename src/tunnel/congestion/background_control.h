@@ -17,6 +17,8 @@ class BackgroundControl final : public CongestionControl {
   void handle_delivery(const Delivery& delivery, Time now) override;
   void handle_loss(uint64_t byte_count, Time sent_at, Time now) override;
   void handle_transmission(uint64_t byte_count, Time now) override;
+  // `stall` is the sum of the longest recent stalls of both switches' threads. See StallMeter.
+  void set_host_stall(Duration stall) { host_stall_ = stall; }
   uint64_t get_window() const override;
   uint64_t get_burst_size() const override;
 
@@ -26,6 +28,7 @@ class BackgroundControl final : public CongestionControl {
   static constexpr uint64_t kMinBurst = kKibibyte;
   static constexpr uint64_t kMaxBurst = 56 * kKibibyte;
   static constexpr uint64_t kWindowPerMillisecondOfDelay = 64 * kKibibyte;
+  static constexpr uint64_t kMaxBatchWindow = 256 * kKibibyte;
   static constexpr uint64_t kMaxSchedulingWindow = 1024 * kKibibyte;
 
   void finish_round(Time now);
@@ -35,10 +38,13 @@ class BackgroundControl final : public CongestionControl {
   void set_window(double byte_count);
   bool is_long_path() const;
   Duration get_max_queueing_delay() const;
+  // The least window on a path whose delay is that of the two switches' batches.
+  uint64_t get_batch_window() const;
   bool is_probing() const;
   uint64_t get_probe_burst_size() const;
 
   double window_ = kMinInitialWindow;
+  Duration host_stall_{};
   Time last_send_time_ = Time::min();
   QueueEstimator queue_{get_rtt()};
   Time round_end_ = Time::min();

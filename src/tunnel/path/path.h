@@ -115,6 +115,7 @@ class Path {
   // See InteractiveControl.
   void set_host_stalls(Duration local_stall, Duration peer_stall) {
     interactive_control_.set_host_stalls(local_stall, peer_stall);
+    background_control_.set_host_stall(local_stall + peer_stall);
   }
   void expect_rate(double bytes_per_s) { interactive_control_.expect_rate(bytes_per_s); }
   double get_random_loss_ratio() const { return interactive_control_.get_random_loss_ratio(); }
