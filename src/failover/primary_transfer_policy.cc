@@ -6,6 +6,32 @@ namespace {
 // A member that is further behind would prolong the pause of a transfer.
 constexpr uint64_t kMaxSuccessorLag = uint64_t{1} << 20;
 constexpr int kStoppingCost = 1 << 30;
+// In least failure timeouts. One stall at most doubles the measure, so this takes four in a row,
+// and an overloaded thread's batches are shorter.
+constexpr double kMaxPrimaryStallRatio = 8;
+constexpr double kMaxFailbackStallRatio = 1;
+
+// Both conditions are relative too, because contention that all members share must move no primary.
+// Their factors differ, so that no failback follows a transfer.
+bool is_much_steadier(const SliceContext& slice, const proto::Member& member) {
+  const PeerMonitor& monitor = slice.local.monitor;
+  return Address{member.address()} != slice.local.address &&
+         get_path_state(slice, member) == PathState::kReachable &&
+         monitor.get_local_stall_ratio() >
+             std::max(kMaxPrimaryStallRatio, 4 * monitor.get_peer_stall_ratio({member.address()}));
+}
+
+bool is_steady_enough(const SliceContext& slice, const proto::Member& member) {
+  const PeerMonitor& monitor = slice.local.monitor;
+  return monitor.get_peer_stall_ratio({member.address()}) <=
+         std::max(kMaxFailbackStallRatio, 2 * monitor.get_local_stall_ratio());
+}
+
+bool has_steadier_member(const SliceContext& slice, const proto::ReplicaSet& replica_set) {
+  return std::ranges::any_of(replica_set.members(), [&](const proto::Member& member) {
+    return is_much_steadier(slice, member);
+  });
+}
 
 int get_path_cost(PathState state) {
   return state == PathState::kReachable ? 0 : state == PathState::kDegraded ? 1 : 2;
@@ -51,6 +77,7 @@ std::pair<ReplicaId, Duration> PrimaryTransferPolicy::choose_candidate(
       });
   std::pair<ReplicaId, Duration> best;
   int best_cost = own_cost;
+  const bool is_stalling = has_steadier_member(context_.slice, log_.get_state().get_replica_set());
   for (const proto::Member& member : log_.get_state().get_replica_set().members()) {
     const ReplicaId id = member.replica_id();
     const PathState state = get_path_state(context_.slice, member);
@@ -63,6 +90,7 @@ std::pair<ReplicaId, Duration> PrimaryTransferPolicy::choose_candidate(
     int cost = compute_port_cost(context_.slice, log_.get_state(), [&](Address peer) {
       return check_->get_state(id, peer) <= PathState::kDegraded;
     });
+    cost += is_stalling && !is_much_steadier(context_.slice, member) ? 1 : 0;
     for (const Address neighbor : neighbors) {
       // A neighbor on this switch has the same bad paths, and would otherwise hold both here.
       if (own_cost == 0 || neighbor != context_.slice.local.address) {
@@ -101,13 +129,15 @@ Time PrimaryTransferPolicy::run(const LogShipper& shipper, bool may_restore, Tim
     own_cost += state == PathState::kUnknown ? 0 : get_path_cost(state);
     is_degraded |= state == PathState::kDegraded;
   }
+  own_cost += has_steadier_member(context_.slice, replica_set) ? 1 : 0;
   // Any member is better than one that is about to exit.
   own_cost += context_.slice.local.is_stopping ? kStoppingCost : 0;
   const proto::Member* planned =
       find_member(replica_set.members(), replica_set.planned_primary_id());
   const bool is_restoring = may_restore && !is_degraded && planned != nullptr &&
                             planned->replica_id() != header_.from_replica &&
-                            get_path_state(context_.slice, *planned) == PathState::kReachable;
+                            get_path_state(context_.slice, *planned) == PathState::kReachable &&
+                            is_steady_enough(context_.slice, *planned);
   successor_id_ = 0;
   if (own_cost == 0 && !is_restoring) {
     check_.reset();

@@ -6,7 +6,7 @@
 namespace zinnia {
 
 // Decides when a primary hands over to another member of its set: to one that reaches the neighbors
-// better, or to the planned primary once that is healthy.
+// better or whose thread stalls far less, or to the planned primary once that is healthy.
 class PrimaryTransferPolicy {
  public:
   // `header` is for the check's requests. `last_series` is shared with other checks of the term.

@@ -30,9 +30,12 @@ void StallMeter::add_wrong_suspicion(Time now) {
 
 void ContentionMeter::add_stall(Address peer, Duration stall, Duration timeout, bool was_suspected,
                                 Time now) {
-  if (std::exchange(last_peer_, peer).value_or(peer) == peer) {
+  const bool is_simultaneous = std::exchange(machine_stall_end_, now) > now - stall / 2;
+  if (machine_peers_.empty() || is_simultaneous || machine_peers_.contains(peer)) {
+    machine_peers_.insert(peer);
     return;
   }
+  machine_peers_ = {peer};
   if (was_suspected) {
     meter_.add_wrong_suspicion(now);
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
+#include <set>
 
 #include "base/address.h"
 #include "tunnel/path/path_timeouts.h"
@@ -46,8 +46,9 @@ class StallMeter {
   Time count_change_time_ = Time::min();
 };
 
-// The stalls that the paths to several peers have in common. Their cause is contention for a CPU or
-// a link, so they predict stalls of every other path.
+// The stalls that the paths to several machines have in common. Their cause is contention for CPUs
+// or links, so they predict stalls of every other path. Peers that stall together count as one
+// machine.
 class ContentionMeter {
  public:
   // `timeout` is the failure timeout that the stall met.
@@ -59,7 +60,9 @@ class ContentionMeter {
 
  private:
   StallMeter meter_;
-  std::optional<Address> last_peer_;
+  // The peers on the machine that has stalled last, and the end of that stall.
+  std::set<Address> machine_peers_;
+  Time machine_stall_end_ = Time::min();
   // The stalls that end before `stall_end_` have one cause, and together double
   // `stall_timeout_` only once.
   Time stall_end_ = Time::min();

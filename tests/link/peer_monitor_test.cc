@@ -144,6 +144,50 @@ TEST_F(PeerMonitorTest, AdaptsToAHostWhoseProcessesWaitForACpu) {
   EXPECT_LE(suspicion_count, 4);
 }
 
+// MOV-1630: switches 1 and 3 are on one machine, and switch 5 is on another.
+TEST(PeerMonitor, StallsOfOneMachineRaiseNoOtherTimeout) {
+  TestNetwork network(6);
+  std::vector<PeerMonitor::Watch> watches;
+  for (const size_t index : {1, 3, 5}) {
+    watches.push_back(network[0].watch_peer(index, 1));
+  }
+  network.run_for(5s);
+  Task traffic(network[0].scheduler, Priority::kForeground, [&](Time now) {
+    for (const size_t index : {1, 3, 5}) {
+      network[0].send_message(index, 1);
+      network[0].monitor.expect_reply(TestNetwork::get_address(index), now);
+    }
+    return now + 1ms;
+  });
+  traffic.wake();
+  for (int round = 0; round < 8; ++round) {
+    network.pause_switch(1, 200ms);
+    network.pause_switch(3, 200ms);
+    network.run_for(1300ms);
+  }
+  network.pause_switch(5, 1s);
+  const auto is_suspected = [&] { return network[0].get_state(5) == PathState::kUnreachable; };
+  EXPECT_LT(network.run_until(is_suspected, 1s) / 1ms, 13);
+}
+
+TEST_F(PeerMonitorTest, WakesATaskWhenItsProofArrives) {
+  network.set_rtt(10ms);
+  const Time request_time = network.now;
+  Time proof_seen_at = kNever;
+  Task checker(network[0].scheduler, Priority::kForeground, [&](Time now) {
+    if (monitor.get_proof_time(peer) >= request_time) {
+      proof_seen_at = now;
+    } else {
+      monitor.request_proof(peer, request_time);
+      monitor.notify_on_proof(peer, request_time);
+    }
+    return kNever;
+  });
+  checker.wake();
+  network.run_for(100ms);
+  EXPECT_EQ((proof_seen_at - request_time) / 1ms, 10);
+}
+
 TEST_F(PeerMonitorTest, OneWayCutIsUnreachableAtBothEndsUntilItHeals) {
   const PeerMonitor::Watch reverse_watch = network[1].watch_peer(0, 1);
   start_traffic();

@@ -227,6 +227,11 @@ std::vector<std::pair<Address, Duration>> PeerMonitor::list_rtts() const {
   return rtts;
 }
 
+double PeerMonitor::get_peer_stall_ratio(Address address) const {
+  const Peer* peer = find_peer(address);
+  return peer == nullptr ? 0 : convert_to_ratio(peer->prober.get_peer_stall());
+}
+
 void PeerMonitor::handle_datagram(Address sender, const DatagramSummary& datagram, Time now) {
   Peer& peer = *find_peer(sender);
   peer.receive_time = now;

@@ -79,6 +79,10 @@ class PeerMonitor {
   std::optional<Duration> get_direct_rtt(Address address) const;
   // The same, or zero, for the watched peers that have answered, in no particular order.
   std::vector<std::pair<Address, Duration>> list_rtts() const;
+  // The longest recent stall of this switch's thread, and what a peer reports of its own, in units
+  // of the least failure timeout. A change wakes no listener.
+  double get_local_stall_ratio() const { return convert_to_ratio(stalls_.local.get_stall()); }
+  double get_peer_stall_ratio(Address address) const;
   // The watched peers that are kUnreachable.
   const std::set<Address>& get_suspects() const { return suspects_; }
   // Returns true once after each change of get_suspects() or list_detours().
@@ -104,6 +108,9 @@ class PeerMonitor {
   struct Peer;
 
   Peer* find_peer(Address address) const;
+  double convert_to_ratio(Duration stall) const {
+    return std::chrono::duration<double>(stall) / failure_timeout_;
+  }
   Time run_prober(Peer& peer, Time now);
   void publish_state(Peer& peer);
   void publish_route(Peer& peer);

@@ -75,10 +75,13 @@ void PeerProber::handle_header(const DatagramSummary& datagram, Time now) {
     }
     return;
   }
-  if (is_same_process) {
-    record_stall(now - std::min(overdue_time, now), now);
-  } else {
+  if (!is_same_process) {
     path_stalls_ = {};
+  } else if (overdue_time == kNever) {
+    path_stalls_.apply_decay(now);
+  } else {
+    // The time beyond the next probe's deadline is this thread's own stall.
+    record_stall(std::max(std::min(now, next_probe_time_), overdue_time) - overdue_time, now);
   }
   liveness_ = PathState::kReachable;
   has_unverified_process_ = false;
@@ -188,9 +191,10 @@ PathState PeerProber::get_state() const {
 }
 
 Duration PeerProber::get_failure_timeout() const {
-  const Duration stall =
-      std::max({switch_stalls_.local.get_stall(), switch_stalls_.contention.get_stall(),
-                peer_stall_, path_stalls_.get_stall()});
+  // A peer on a machine that is as busy reports its own stalls, but only after the first.
+  const Duration local_stall = std::min(switch_stalls_.local.get_stall(), min_timeout_ * 4 / 3);
+  const Duration stall = std::max(
+      {local_stall, switch_stalls_.contention.get_stall(), peer_stall_, path_stalls_.get_stall()});
   return std::max({min_timeout_, StallMeter::compute_timeout(stall),
                    path_.is_cpu_contended() ? kContendedFailureTimeout : Duration{}});
 }

@@ -73,6 +73,7 @@ class PeerProber {
   }
   Time get_proof_time() const { return proof_time_; }
   Duration get_failure_timeout() const;
+  Duration get_peer_stall() const { return peer_stall_; }
 
  private:
   // The MTU probe in flight.

@@ -1,0 +1,52 @@
+// MOV-1630: a switch that keeps stalling must not keep its primaries.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace zinnia::simulation::stalling_switch_test {
+namespace {
+
+void pause_repeatedly(Scenario& scenario, size_t host_index, Duration duration, int count) {
+  for (int index = 0; index < count; ++index) {
+    scenario.start_fault(create_pause(scenario.get_host(host_index)), duration);
+    scenario.run_for(duration + 2500ms);
+  }
+}
+
+bool is_primary_on_first_host(Scenario& scenario) {
+  return scenario.get_vswitch_view().primary() == scenario.get_host(0).name;
+}
+
+// Each pause is far enough from the next for a failback.
+TEST(StallingSwitch, GetsNoFailbackUntilItIsSteady) {
+  Scenario scenario({.host_sites = {0, 0, 0}});
+  scenario.start_traffic(1ms);
+  pause_repeatedly(scenario, 0, 200ms, 15);
+  EXPECT_FALSE(is_primary_on_first_host(scenario));
+  EXPECT_TRUE(scenario.run_until([&] { return is_primary_on_first_host(scenario); }, 30s));
+  scenario.expect_no_loss(50ms);
+}
+
+TEST(StallingSwitch, DoesNotDelayTheElectionAfterAnotherCrash) {
+  Scenario scenario({.host_sites = {0, 0, 0}});
+  scenario.start_traffic(1ms);
+  pause_repeatedly(scenario, 1, 200ms, 15);
+  scenario.crash_processes(scenario.list_hosts({0}), 2s);
+  scenario.run_for(1s);
+  scenario.expect_no_loss(50ms);
+}
+
+// Each pause raises the failure timeout enough for the next, so none causes an election.
+TEST(StallingSwitch, TransfersItsPrimary) {
+  Scenario scenario({.host_sites = {0, 0, 0}});
+  scenario.start_traffic(1ms);
+  for (Duration duration = 6ms; duration < 150ms; duration += duration / 8) {
+    scenario.start_fault(create_pause(scenario.get_host(0)), duration);
+    scenario.run_for(duration + 20ms);
+  }
+  scenario.run_for(2s);
+  EXPECT_FALSE(is_primary_on_first_host(scenario));
+  scenario.expect_no_loss(150ms);
+}
+
+}  // namespace
+}  // namespace zinnia::simulation::stalling_switch_test
