@@ -91,7 +91,7 @@ PrimaryTerm::PrimaryTerm(const VSwitchContext& context, const DesiredVSwitch& de
   apply_instructions(now);
   drain_closing_links(now);
   update_term_end();
-  schedule_work(now);
+  schedule_turn(now);
   transmission_.enqueue_work();
 }
 

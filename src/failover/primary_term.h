@@ -68,9 +68,12 @@ class PrimaryTerm {
   Time transmit_streams(Time now);
   Time transmit_log(Time now);
   bool is_turn_queued() const { return turn_.is_queued() && !turn_.is_held(); }
-  // Enqueues what the last event has made due, except the transmission.
-  void schedule_work(Time now);
+  // Call after a step that may have changed the turn's deadline.
   void schedule_turn(Time now);
+  // Call when the log may have room again.
+  void retry_held_turn(Time now);
+  // Call after each message.
+  void wake_control_steps(Time now);
   bool has_log_capacity(Time now) const {
     return shipper_->has_capacity() && !shipper_->is_commit_overdue(now);
   }

@@ -3,13 +3,31 @@
 
 namespace zinnia {
 
+inline void PrimaryTerm::retry_held_turn(Time now) {
+  if (turn_.has_hold(TurnHold::kLogBacklog) && has_log_capacity(now)) {
+    turn_.set_hold(TurnHold::kLogBacklog, false);
+  }
+}
+
+inline void PrimaryTerm::wake_control_steps(Time now) {
+  if (primary_->get_ports().has_lanes()) [[unlikely]] {
+    lane_arbiter_.detect_pause(*primary_, now);
+  }
+  if (is_ending_ || primary_->needs_control()) [[unlikely]] {
+    context_.task.wake();
+  }
+}
+
 void PrimaryTerm::handle_link_message(const LinkMessage& message, Time now) {
   // Nothing in a set of one is on two machines, so its neighbors hear nothing.
   if (is_sole_member_) {
     return;
   }
   primary_->handle_message(message, now);
-  schedule_work(now);
+  if (primary_->is_turn_requested() && !turn_.is_held()) {
+    turn_.enqueue_work();
+  }
+  wake_control_steps(now);
   // It relays the input of a handoff.
   if (is_ending_) [[unlikely]] {
     transmission_.enqueue_work();
@@ -30,28 +48,17 @@ void PrimaryTerm::handle_log_ack(const LogAckHeader& header, const Ack& ack, Tim
     }
     primary_->commit_records(position);
   }
-  schedule_work(now);
+  retry_held_turn(now);
+  wake_control_steps(now);
   transmission_.enqueue_work();
 }
 
 void PrimaryTerm::schedule_turn(Time now) {
-  if (turn_.has_hold(TurnHold::kLogBacklog) && has_log_capacity(now)) {
-    turn_.set_hold(TurnHold::kLogBacklog, false);
-  }
+  retry_held_turn(now);
   if (const Time deadline = primary_->get_turn_deadline(); deadline > now) {
     turn_.enqueue_work(deadline);
   } else if (!turn_.is_held()) {
     turn_.enqueue_work();
-  }
-}
-
-void PrimaryTerm::schedule_work(Time now) {
-  if (primary_->get_ports().has_lanes()) {
-    lane_arbiter_.detect_pause(*primary_, now);
-  }
-  schedule_turn(now);
-  if (is_ending_ || primary_->needs_control()) [[unlikely]] {
-    context_.task.wake();
   }
 }
 
@@ -107,8 +114,7 @@ Time PrimaryTerm::transmit_streams(Time now) {
   if (const proto::Handoff* handoff = is_ending_ ? log_.get_undecided_handoff() : nullptr) {
     relay_input(handoff->replica_set());
   }
-  // The log may have room now.
-  schedule_turn(now);
+  retry_held_turn(now);
   return log_deadline;
 }
 

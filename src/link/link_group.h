@@ -3,6 +3,8 @@
 // A *port* is what the functions and the configuration see. Its peer may be a group of endpoints,
 // and the port then has one *link* to each member. See journal/link-groups.md.
 
+#include <ranges>
+
 #include "base/index_set.h"
 #include "link/lane_selector.h"
 #include "link/link.h"
@@ -117,6 +119,15 @@ class LinkSet {
   // second those whose cursors or freed offset may differ from the log's.
   IndexSet& get_readable_links() { return readable_links_; }
   const IndexSet& get_readable_links() const { return readable_links_; }
+  // For a port with a readable link.
+  size_t count_readable_links(uint32_t port) const {
+    const LinkGroup& group = groups_[port];
+    return group.get_size() == 1 ? 1
+                                 : std::ranges::count_if(std::views::iota(group.begin, group.end),
+                                                         [&](uint32_t index) {
+                                                           return readable_links_.contains(index);
+                                                         });
+  }
   IndexSet& get_changed_links() { return changed_links_; }
 
  private:

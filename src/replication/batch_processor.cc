@@ -49,8 +49,12 @@ Time BatchProcessor::process_turn(Time now) {
     has_more_input = retention_.select_edits(local.edits);
   }
   links_.get_readable_links().visit_indexes([&](uint32_t index) {
-    links_[index]->get_receiver().consume_control_records();
+    LinkReceiver& receiver = links_[index]->get_receiver();
+    receiver.consume_control_records();
     links_.get_changed_links().insert(index);
+    if (!receiver.has_input()) {
+      links_.get_readable_links().erase(index);
+    }
   });
   arrivals_.start_turn(now);
   is_blocked_ = {!has_capacity_for(0), !has_capacity_for(1)};
@@ -151,36 +155,23 @@ void BatchProcessor::update_turn_budget() {
 }
 
 bool BatchProcessor::process_links(Time now) {
-  IndexSet& readable_links = links_.get_readable_links();
-  absl::InlinedVector<uint32_t, kMaxGroupSize> indexes;
-  readable_links.visit_indexes([&](uint32_t index) {
-    const LinkReceiver& receiver = links_[index]->get_receiver();
-    if (!receiver.has_input()) {
-      readable_links.erase(index);
-    } else if (transfer_ != nullptr && !transfer_->may_read_link(index)) [[unlikely]] {
-      return;
-    } else if (const uint32_t port = links_.get_port(index); port >= 2 || !is_blocked_[port]) {
-      indexes.push_back(index);
-    } else if (receiver.has_unread_packet()) {
-      arrivals_.record_backpressure(now);
-    }
-  });
-  if (first_link_index_ != 0) [[unlikely]] {
-    std::ranges::rotate(indexes,
-                        std::ranges::lower_bound(indexes, std::exchange(first_link_index_, 0)));
-  }
   bool has_more_input = false;
-  for (const uint32_t index : indexes) {
-    const LinkGroup& group = links_.get_group(links_.get_port(index));
-    const size_t link_count =
-        group.get_size() == 1
-            ? 1
-            : std::ranges::count_if(indexes, [&](uint32_t other) { return group.contains(other); });
-    has_more_input |= process_link(index, link_count, now);
-    if (is_turn_exhausted_) {
-      first_link_index_ = index + 1;
-      break;
-    }
+  uint32_t begin = std::exchange(first_link_index_, 0);
+  for (uint32_t end = UINT32_MAX; end != 0; end = std::exchange(begin, 0)) {
+    links_.get_readable_links().visit_indexes([&](uint32_t index) {
+      if (index < begin || index >= end ||
+          (transfer_ != nullptr && !transfer_->may_read_link(index))) {
+        return;
+      }
+      if (const uint32_t port = links_.get_port(index); port < 2 && is_blocked_[port]) {
+        if (links_[index]->get_receiver().has_unread_packet()) {
+          arrivals_.record_backpressure(now);
+        }
+      } else if (!is_turn_exhausted_) {
+        has_more_input |= process_link(index, links_.count_readable_links(port), now);
+        first_link_index_ = is_turn_exhausted_ ? index + 1 : 0;
+      }
+    });
   }
   return has_more_input;
 }

@@ -96,6 +96,9 @@ class Primary {
     return processor_.is_unblocked() ? Time::min() : turn_deadline_;
   }
 
+  // An event has made that deadline Time::min().
+  bool is_turn_requested() const { return turn_deadline_ == Time::min(); }
+
   // The last turn left input unread for lack of room.
   bool is_blocked() const { return processor_.is_blocked(); }
   // Enqueues the item `id` once, when a link without room has some.

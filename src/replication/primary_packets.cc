@@ -17,7 +17,9 @@ void Primary::handle_message(const LinkMessage& message, Time now) {
     return;
   }
   Link& link = *links_[index];
-  has_peer_change_ |= message.header.from_view > link.get_admission().accepted_view;
+  if (message.header.from_view != link.get_admission().accepted_view) [[unlikely]] {
+    has_peer_change_ |= message.header.from_view > link.get_admission().accepted_view;
+  }
   if (std::holds_alternative<Ack>(message.content)) {
     handle_ack(index, message, now);
   } else {
