@@ -58,11 +58,10 @@ PrimaryTerm::PrimaryTerm(const VSwitchContext& context, const DesiredVSwitch& de
       primary_(std::move(primary)),
       shipper_(std::make_unique<LogShipper>(context, replica_set.members(0).replica_id(), log,
                                             View{replica_set.epoch(), replica_set.term()})),
-      turn_(
-          context.slice.local.scheduler, Priority::kForeground,
-          bind_work<&PrimaryTerm::run_turn, &PrimaryTerm::has_due_turn, &PrimaryTerm::check_state>(
-              *this),
-          &context.slice.tasks),
+      turn_(context.slice.local.scheduler, Priority::kForeground,
+            bind_work<&PrimaryTerm::run_turn, &PrimaryTerm::has_due_turn, &PrimaryTerm::check_state,
+                      &PrimaryTerm::prefetch_tables>(*this),
+            &context.slice.tasks),
       transmission_(
           context.slice.local.scheduler, Priority::kSend,
           bind_work<&PrimaryTerm::transmit_streams, &PrimaryTerm::has_due_transmission>(*this)),
@@ -523,12 +522,6 @@ void PrimaryTerm::add_status(proto::ReplicaStatus& status) const {
   if (status.has_bucket_transfer()) {
     transfer_proof_.add_status(*status.mutable_bucket_transfer());
   }
-}
-
-void PrimaryTerm::list_hot_members(WorkingSet& set) const {
-  set.add_members(*this, transmission_);
-  set.add_owned(shipper_);
-  set.add_owned(primary_);
 }
 
 }  // namespace zinnia

@@ -53,8 +53,6 @@ class PrimaryTerm {
   std::unique_ptr<Primary> take_primary() { return std::move(primary_); }
   std::unique_ptr<LogShipper> take_shipper() { return std::move(shipper_); }
 
-  void list_hot_members(WorkingSet& set) const;
-
  private:
   // Why no turn runs.
   enum class TurnHold {
@@ -65,6 +63,8 @@ class PrimaryTerm {
   };
 
   Time run_turn(Time now);
+  // Starts to load the functions and tables that the next turn reads.
+  void prefetch_tables();
   Time transmit_streams(Time now);
   Time transmit_log(Time now);
   bool is_turn_queued() const { return turn_.is_queued() && !turn_.is_held(); }
@@ -125,6 +125,8 @@ class PrimaryTerm {
   Time config_deadline_ = kNever;
   WorkItem turn_;
   WorkItem transmission_;
+  uint32_t prefetch_count_ = 0;
+  WorkingSet working_set_;
   // Without an addressee.
   ReplicaHeader header_;
   bool has_settled_ = false;

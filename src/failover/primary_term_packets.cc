@@ -2,6 +2,12 @@
 #include "failover/primary_term.h"
 
 namespace zinnia {
+namespace {
+
+// Listing a working set costs more than prefetching it.
+constexpr uint32_t kPrefetchesPerListing = 128;
+
+}  // namespace
 
 inline void PrimaryTerm::retry_held_turn(Time now) {
   if (turn_.has_hold(TurnHold::kLogBacklog) && has_log_capacity(now)) {
@@ -60,6 +66,15 @@ void PrimaryTerm::schedule_turn(Time now) {
   } else if (!turn_.is_held()) {
     turn_.enqueue_work();
   }
+}
+
+void PrimaryTerm::prefetch_tables() {
+  if (prefetch_count_++ % kPrefetchesPerListing == 0) {
+    working_set_.clear();
+    log_.get_state().list_hot_memory(working_set_);
+    log_.get_state().get_pipeline().list_hot_memory(working_set_);
+  }
+  working_set_.prefetch_lines();
 }
 
 Time PrimaryTerm::run_turn(Time now) {

@@ -328,18 +328,4 @@ void Replica::update_watches() {
   watches_.set_addresses(std::move(addresses));
 }
 
-void Replica::list_hot_members(WorkingSet& set) const {
-  set.add_members(*this, role_);
-  log_.list_hot_members(set);
-  set.add_members(term_, followed_view_);
-  if (term_ == nullptr) {
-    set.add_members(follower_, snapshots_);
-    set.add_members(desired_, desired_);
-    log_.get_state().list_hot_memory(set);
-  } else {
-    set.add_members(snapshots_, snapshots_);
-    set.add_owned(term_);
-  }
-}
-
 }  // namespace zinnia

@@ -52,8 +52,6 @@ class Replica {
   // Of a remote replica: how long ago its last record was appended. Zero for any other.
   Duration get_copy_age() const;
 
-  void list_hot_members(WorkingSet& set) const;
-
  private:
   bool is_complete() const { return snapshots_.is_complete() && !follower_.has_failed(); }
   bool is_member() const;

@@ -6,9 +6,6 @@
 namespace zinnia {
 namespace {
 
-// Listing a working set costs more than prefetching it.
-constexpr uint32_t kPrefetchesPerListing = 128;
-
 // A primary that a recovery has deposed keeps announcing itself while no controller reaches it, and
 // its fenced backups do not answer. It learns of its successor from this reply.
 void handle_redirect(SliceContext& slice, const Redirect& redirect, Address sender) {
@@ -22,9 +19,7 @@ void handle_redirect(SliceContext& slice, const Redirect& redirect, Address send
 }  // namespace
 
 HostedSlice::HostedSlice(SwitchContext& switch_context, SliceId id) : context_(switch_context, id) {
-  context_.tasks.set_prefetcher([this] { prefetch_state(); });
   context_.forwarding.set_listener([this](EndpointId endpoint_id) {
-    prefetch_count_ = 0;
     for (const auto& [vswitch_id, vswitch] : vswitches_) {
       vswitch->handle_forwarding_change(endpoint_id);
     }
@@ -138,7 +133,6 @@ inline bool HostedSlice::handle_link_message(MessageType type, Bytes body, Time 
   if (!parse_link_message(type, body, message)) {
     return false;
   }
-  has_packets_ |= type == MessageType::kLinkData;
   if (HostedVSwitch* vswitch = find_vswitch(message.header.to_endpoint)) {
     vswitch->handle_link_message(message, now);
   } else if (Attachment* attachment = find_link_attachment(message.header.to_endpoint)) {
@@ -214,34 +208,6 @@ bool HostedSlice::handle_range_message(MessageType type, ByteReader reader, Addr
     transfers_.handle_request(header, vswitch->find_outputs(header, prefix), sender);
   }
   return !reader.has_failed();
-}
-
-void HostedSlice::prefetch_state() {
-  common_set_.prefetch_lines();
-  if (std::exchange(has_packets_, false)) {
-    input_set_.prefetch_lines();
-  }
-  if (prefetch_count_++ % kPrefetchesPerListing == 0) {
-    update_working_sets();
-  }
-}
-
-void HostedSlice::update_working_sets() {
-  WorkingSet& set = common_set_;
-  set.clear();
-  input_set_.clear();
-  context_.list_hot_members(set);
-  set.add_members(vswitches_, attachments_);
-  for (const auto& [id, vswitch] : vswitches_) {
-    set.add_owned(vswitch);
-    if (const Replica* replica = vswitch->get_replica();
-        replica != nullptr && replica->get_term() != nullptr) {
-      replica->get_term()->get_primary().list_input_memory(input_set_);
-    }
-  }
-  for (const auto& [id, attachment] : attachments_) {
-    set.add_owned(attachment);
-  }
 }
 
 }  // namespace zinnia

@@ -47,8 +47,6 @@ class HostedSlice {
     return nullptr;
   }
 
-  void prefetch_state();
-  void update_working_sets();
   // `id` is that of an attachment, or of its lane.
   Attachment* find_link_attachment(EndpointId id) const;
   bool handle_message(MessageType type, Bytes body, Address sender, Time now);
@@ -60,17 +58,10 @@ class HostedSlice {
 
   // See ActivityMeter::add_slice().
   Time activity_window_ = Time::min();
-  // Since an endpoint of the slice last moved.
-  uint32_t prefetch_count_ = 0;
-  // Since the last prefetch.
-  bool has_packets_ = false;
   SliceContext context_;
   RangeFetches transfers_{context_};
   VSwitches vswitches_;
   Attachments attachments_;
-  // What every turn reads, and what only the functions of a primary read.
-  WorkingSet common_set_;
-  WorkingSet input_set_;
 };
 
 }  // namespace zinnia

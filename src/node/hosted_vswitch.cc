@@ -317,12 +317,4 @@ void HostedVSwitch::add_statistics(proto::EndpointStatistics& statistics) const 
   }
 }
 
-void HostedVSwitch::list_hot_members(WorkingSet& set) const {
-  set.add_members(*this, replicas_);
-  set.add_range(&context_.counters, offsetof(EndpointCounters, drops));
-  for (const auto& replica : replicas_) {
-    set.add_owned(replica);
-  }
-}
-
 }  // namespace zinnia

@@ -52,8 +52,6 @@ class HostedVSwitch {
   uint64_t get_config_bytes() const;
   void add_statistics(proto::EndpointStatistics& statistics) const;
 
-  void list_hot_members(WorkingSet& set) const;
-
  private:
   void remove_obsolete_configs();
   void update_replicas(Time now);

@@ -33,11 +33,6 @@ class ArrivalTracker {
   // For the time records of the outputs of a batch from that link, on the local clock.
   TimeInterval get_output_arrival(uint32_t link_index, Time now) const;
 
-  void list_hot_members(WorkingSet& set) const {
-    set.add_members(*this, expiry_hold_end_);
-    watermarks_.list_hot_members(set);
-  }
-
  private:
   void inherit_input_records(Time inherited_arrival, const proto::Handoff* handoff, Time now);
   // No packet that is known to wait for this vswitch arrived before the result.

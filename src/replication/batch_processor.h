@@ -49,11 +49,6 @@ class BatchProcessor {
   bool uses_literal_policy() const { return links_.get_port_count() > 2; }
   ArrivalTracker& get_arrivals() { return arrivals_; }
 
-  void list_hot_members(WorkingSet& set) const {
-    set.add_members(*this, is_input_held_);
-    arrivals_.list_hot_members(set);
-    pipeline_.list_hot_members(set);
-  }
   // A turn reads no further batch from a port whose literals exceed `byte_count`. A record commits
   // only as a whole, so it must not occupy a narrow path for long. See also LiteralPolicy.
   void limit_literals(uint64_t byte_count, bool has_unsent_log) {

@@ -50,8 +50,6 @@ class GuardedPipeline {
 
   uint64_t get_fault_count() const { return fault_count_; }
 
-  void list_hot_members(WorkingSet& set) const { set.add_members(*this, fault_count_); }
-
  private:
   static constexpr uint32_t kNoLink = UINT32_MAX;
 

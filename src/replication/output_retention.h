@@ -97,14 +97,6 @@ class OutputRetention {
   void stage_literals();
   void commit_literals(uint64_t log_position);
 
-  void list_hot_members(WorkingSet& set) const {
-    set.add_members(*this, scan_);
-    set.add_storage(inputs_);
-    for (const Pins& pins : inputs_) {
-      set.add_storage(pins);
-    }
-  }
-
  private:
   struct Pin {
     uint64_t input_offset;

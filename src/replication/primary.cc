@@ -628,18 +628,4 @@ void Primary::stop_receiving() {
   }
 }
 
-void Primary::list_hot_members(WorkingSet& set) const {
-  set.add_members(*this, links_);
-  retention_.list_hot_members(set);
-  processor_.list_hot_members(set);
-  for (const auto& link_port : links_) {
-    set.add_owned(link_port);
-  }
-}
-
-void Primary::list_input_memory(WorkingSet& set) const {
-  log_.get_state().list_hot_memory(set);
-  log_.get_state().get_pipeline().list_hot_memory(set);
-}
-
 }  // namespace zinnia

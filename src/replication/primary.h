@@ -159,10 +159,6 @@ class Primary {
   }
   bool has_backlog() const;
 
-  void list_hot_members(WorkingSet& set) const;
-  // What only run_turn() reads.
-  void list_input_memory(WorkingSet& set) const;
-
   // Counts the packets that are lost with the vswitch.
   void count_deletion_drops();
 

@@ -32,8 +32,6 @@ class WatermarkTracker {
   // The lowest of the inputs whose packets may leave by `port`.
   Time get_output_watermark(uint32_t port) const { return ports_[port].output_watermark; }
 
-  void list_hot_members(WorkingSet& set) const { set.add_members(*this, ports_); }
-
  private:
   // The complete watermark of an output covers the packets that return with fewer passages.
   static constexpr size_t kReturnPassageCount = 2;

@@ -8,9 +8,6 @@ namespace {
 
 // The fixed cost of a turn, in the unit of TaskGroup::add_cost().
 constexpr size_t kCostPerItem = 2048;
-// A group counts as evicted after this many prefetches of others, or after this time.
-constexpr size_t kCachedGroupCount = 32;
-constexpr Duration kCacheLifetime = 1ms;
 
 constexpr WorkBinding::Handlers kCallbackHandlers{
     [](void* callback, Time now) {
@@ -72,13 +69,9 @@ void Scheduler::run_tasks(Priority priority, Time now, size_t max_count) {
   }
 }
 
-inline void Scheduler::prefetch_group(const WorkItem* item, Time now) {
-  TaskGroup* group = item != nullptr ? item->group_ : nullptr;
-  if (group != nullptr && (now >= group->cache_expiry_ ||
-                           prefetch_count_ - group->prefetch_serial_ >= kCachedGroupCount)) {
-    group->prefetch_serial_ = ++prefetch_count_;
-    group->cache_expiry_ = now + kCacheLifetime;
-    group->prefetcher_();
+inline void Scheduler::prefetch_item(const WorkItem* item) {
+  if (item != nullptr && item->binding_.handlers->prefetch_memory != nullptr) {
+    item->binding_.handlers->prefetch_memory(item->binding_.owner);
   }
 }
 
@@ -104,10 +97,10 @@ bool Scheduler::run_round(std::vector<WorkItem*>& queue, size_t max_count, Time 
   size_t deferred_count = 0;
   size_t index = 0;
   ++round_;
-  prefetch_group(queue[0], now);
+  prefetch_item(queue[0]);
   for (size_t used_count = 0; index < item_count && used_count < max_count; ++index) {
     if (index + 1 < item_count) {
-      prefetch_group(queue[index + 1], now);
+      prefetch_item(queue[index + 1]);
     }
     WorkItem* item = queue[index];
     if (item == nullptr) {

@@ -53,9 +53,6 @@ class TaskGroup {
     deficit_ -= static_cast<int64_t>(std::min(cost, kMaxTurnCost));
   }
 
-  // `prefetcher` starts to load the group's memory while the item before one of its own runs.
-  void set_prefetcher(std::function<void()> prefetcher) { prefetcher_ = std::move(prefetcher); }
-
  private:
   friend class Scheduler;
 
@@ -67,10 +64,6 @@ class TaskGroup {
 
   int64_t deficit_ = 0;
   uint64_t round_ = 0;
-  // Of the latest prefetch: its number among those of all groups, and the end of its effect.
-  uint64_t prefetch_serial_ = 0;
-  Time cache_expiry_ = Time::min();
-  std::function<void()> prefetcher_ = [] {};
 };
 
 // The result of bind_work().
@@ -79,6 +72,7 @@ struct WorkBinding {
     Time (*run_work)(void* owner, Time now);
     // `is_idle` is false if the item is queued, held or has an expired deadline.
     absl::Status (*check_work)(const void* owner, bool is_idle, Time now);
+    void (*prefetch_memory)(void* owner) = nullptr;
   };
 
   void* owner;
@@ -86,7 +80,7 @@ struct WorkBinding {
 };
 
 // Selects the functions of a WorkItem. Each is a method of `owner`, or takes it as the first
-// argument. Only Scheduler::check_work() calls the last two, so they may be slow.
+// argument. Only Scheduler::check_work() calls the second and third, so they may be slow.
 //
 //   Time kRunWork(Time now) does a bounded amount of work and returns the next deadline. Returning
 //     `now` queues the item behind the other ready ones. It must not destroy its own item.
@@ -94,7 +88,9 @@ struct WorkBinding {
 //     whether kRunWork would do anything.
 //   absl::Status kCheckState(Time now) const compares what the owner stores, such as an encoded
 //     header or a hold, with its recomputation.
-template <auto kRunWork, auto kHasDueWork, auto kCheckState = nullptr, typename Owner>
+//   void kPrefetchMemory() starts to load what kRunWork reads, before the previous item runs.
+template <auto kRunWork, auto kHasDueWork, auto kCheckState = nullptr,
+          auto kPrefetchMemory = nullptr, typename Owner>
 WorkBinding bind_work(Owner& owner) {
   static constexpr WorkBinding::Handlers kHandlers{
       [](void* pointer, Time now) -> Time {
@@ -110,7 +106,16 @@ WorkBinding bind_work(Owner& owner) {
           return std::invoke(kCheckState, checked_owner, now);
         }
         return absl::OkStatus();
-      }};
+      },
+      [] {
+        void (*prefetch_memory)(void*) = nullptr;
+        if constexpr (!std::is_null_pointer_v<decltype(kPrefetchMemory)>) {
+          prefetch_memory = [](void* pointer) {
+            std::invoke(kPrefetchMemory, *static_cast<Owner*>(pointer));
+          };
+        }
+        return prefetch_memory;
+      }()};
   return {&owner, &kHandlers};
 }
 
@@ -222,7 +227,7 @@ class Scheduler {
   friend class WorkItem;
 
   void expire_timers(Time now);
-  void prefetch_group(const WorkItem* item, Time now);
+  static void prefetch_item(const WorkItem* item);
   void run_item(WorkItem& item, Time now);
   bool run_round(std::vector<WorkItem*>& queue, size_t max_count, Time now);
   std::vector<WorkItem*>& get_queue(Priority priority) {
@@ -237,7 +242,6 @@ class Scheduler {
   TaskId running_task_id_ = kNoTask;
   bool is_cpu_contended_ = false;
   uint64_t round_ = 0;
-  uint64_t prefetch_count_ = 0;
   Duration scheduling_delay_{};
 };
 
