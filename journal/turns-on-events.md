@@ -1,0 +1,75 @@
+# A primary's turns on events
+
+## Problem
+
+Every message for a primary ran all of `PrimaryTerm::run`: 3.3 times per log record, it polled the peers, the lanes, bucket transfers,
+the handoff gates, each active link's pins and each stream. A turn also built its times once per batch and once for the timers, and asked
+every table for its next expiry three times. `thin_primary` took 7,776 instructions and 103 data misses per packet, at 4.4 packets per record.
+
+## Design
+
+| Event | Work |
+|---|---|
+| A segment | Marks its link *readable*, and enqueues the turn |
+| A turn | Reads the readable links, and logs the *changed* ones. It asks once for the earliest timer, and computes the timers' clocks only if that is due. |
+| A log acknowledgement | Releases the outputs and inputs of the links that the committed records list |
+| A freed offset | Releases the pins of the *pinned* inputs. The edit floor is a stored minimum. |
+| Any of them, while a handoff is armed, outputs are unsettled, or a transfer or recovery runs | Also wakes `PrimaryTerm::run`, which has only those steps |
+
+Two *holds* stop turns: the end of the log (an undecided handoff, or a chosen successor), and a log that waits for its path or a late commit.
+The turn belongs to the term, so none can run after it. The plan's separate `EndpointEntry` was not needed: the work item and three bit sets are its fields.
+
+Two checks stay inside the turn as one branch. A packet must follow the checkpoint with its sender's view, and a transfer's source must log a loss of
+state first. As holds that the control step clears, they would give a shard in a transfer a turn only in every second poll.
+
+The check for excessive pins has no timer. A neighbor whose packets are pinned keeps probing, and each probe is an event.
+
+The simulator checks after each poll that no readable packet, due timer, secured pin or ended hold is left without a queued item.
+The mutations `keep_pins_after_ack`, `no_turn_for_timers`, `no_turn_after_fault`, `end_all_turn_holds`, `pin_without_free_limit` and
+`expire_flow_of_waiting_packet` show that it, or a test, catches each. Random seeds did not catch the fourth within 100 s, nor an existing scenario the fifth, so each got a test.
+
+## Each change's gain
+
+Instructions and misses per packet of `thin_primary`, from `tests/benchmark/count_instructions.py`. Other work landed between the rows.
+
+| Change | Before | After |
+|---|---|---|
+| Redelivery and arrival notices deleted; turns, commits and pins on events; times and timers once per turn | 7,773 / 105 | 7,239 / 100 |
+@ROWS@
+
+The first row was planned as a step without a change of behavior and a second one. They landed together, because the first alone would have been
+rewritten at once, so the simulator's digest changed. Its figure includes the first steps of the streams and the log, of which one added 67 instructions.
+Links still were polled then, and the log acknowledgement still woke the control step.
+
+## Loading the input
+
+On saturated hosts, 7.9% of the time was one load in `peek_records`: each record's length locates the next, and its prefetch covered one line in six.
+It now loads every line, 4 KiB ahead. That costs 33 instructions per packet. `thin_primary` with bursts every 20 ms, in five simultaneous pairs on a
+shared machine, took 333, 366, 457, 483 and 501 ns per packet, against 360, 477, 518, 566 and 588. With bursts every 1 ms there was no difference.
+
+## Prefetch lists
+
+@PREFETCH@
+
+## What did not pay
+
+| Attempt | Result |
+|---|---|
+| GCC's link-time optimization | About 7,200 instructions fell to 6,719, with equal misses |
+| The same with a profile of four `node_benchmark` cases | 6,264, and `thin_steering`, which was not in the profile, 10,331 to 9,810. The best times of three runs were 914 and 923 ns per packet, against about 1,000 and a noise of 30%. The build would take twice as long. |
+| A gap of 2,112 bytes between pages, so that the queues' first bytes use different cache sets | No difference on Zen 5 |
+| Taking a new term's input before its first commit | It already does. A handoff adds two hops in virtual time (`HandoffDelayTest`). Its real time was not measured again. |
+
+## Failures
+
+- **The log's timer ran before the turn of the same poll.** With a packet every 2 ms, each record then just missed the deferred backup's send, which stayed one
+  record behind. The log now waits for a queued turn.
+- **Three scripted tests depend on their seed**, and this change made them fail. With 30 other seeds, before and after:
+  `RouteCapacity.AGatewayWithdrawsOnlyIfTheOthersCarryTheIngressOfAllAttachments` failed 28 and 28 times,
+  `Router.PacketsThatUseOneLinkOfARingAreNotSentToBackups` 4 and 6 times, and `InheritedPins.KeepTheInputForASuccessor` 5 and 5 times.
+  In the last two, a backup behind the saturated link campaigned without a suspicion, presumably because congestion loss made the path count as degraded.
+
+## What remains
+
+A chain on one switch makes three records where two vswitches on their own make two, because the second's input arrives only after the first's commit.
+The primary's own code takes about 900 instructions per packet, in 40 functions of which none exceeds 80. A message follows six pointers to its link.
