@@ -19,7 +19,7 @@ class IndexSet {
 
   // Calls `visit` with each index in ascending order. It may erase that index.
   template <typename Visitor>
-  void visit_indexes(Visitor visit) const {
+  [[gnu::always_inline]] void visit_indexes(Visitor visit) const {
     uint64_t word = first_word_;
     for (uint32_t word_index = 0;; word = later_words_[word_index++]) {
       for (; word != 0; word &= word - 1) {

@@ -112,7 +112,7 @@ Time PrimaryTerm::run_turn(Time now) {
   return primary_->get_turn_deadline();
 }
 
-Time PrimaryTerm::transmit_log(Time now) {
+inline Time PrimaryTerm::transmit_log(Time now) {
   // One send then takes the next record too.
   if (!std::exchange(follows_turn_, false) && is_turn_queued()) {
     return kNever;

@@ -47,6 +47,8 @@ class LinkSet {
     bool is_sibling = false;
   };
 
+  static constexpr uint32_t kNoLink = UINT32_MAX;
+
   size_t size() const { return links_.size(); }
   bool empty() const { return links_.empty(); }
   auto begin() const { return links_.begin(); }
@@ -58,14 +60,18 @@ class LinkSet {
     return std::ranges::find(entries_, link_id, &Entry::link_id) - entries_.begin();
   }
 
-  // The same unless `header` is of one of the links.
+  // Returns kNoLink unless `header` is of one of the links.
   uint32_t find_receiving_link(const LinkHeader& header) const {
-    const uint32_t index = find_index(header.link_id);
-    // A removed lane may have had the same link ID.
-    return index < size() && entries_[index].lane_address != Address() &&
-                   header.origin != entries_[index].lane_address
-               ? size()
-               : index;
+    uint32_t index = 0;
+    for (const Entry& entry : entries_) {
+      // A removed lane may have had the same link ID.
+      if (entry.link_id == header.link_id &&
+          (entry.lane_address == Address() || entry.lane_address == header.origin)) {
+        return index;
+      }
+      ++index;
+    }
+    return kNoLink;
   }
   // Returns size() if no link has `serial`.
   uint32_t find_serial(uint32_t serial) const {

@@ -141,8 +141,13 @@ void HostedVSwitch::handle_link_closure(const proto::LinkClosure& closure, Time 
 void HostedVSwitch::handle_link_message(const LinkMessage& message, Time now) {
   if (PrimaryTerm* term = replicas_.empty() ? nullptr : replicas_.back()->get_term()) [[likely]] {
     term->handle_link_message(message, now);
-    return;
+  } else {
+    handle_follower_link_message(message, now);
   }
+}
+
+[[gnu::noinline]] void HostedVSwitch::handle_follower_link_message(const LinkMessage& message,
+                                                                   Time now) {
   task_.wake();
   if (const auto* segment = std::get_if<Segment>(&message.content)) {
     const Location location = context_.slice.forwarding.get_location(context_.id);

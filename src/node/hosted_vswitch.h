@@ -55,6 +55,7 @@ class HostedVSwitch {
  private:
   void remove_obsolete_configs();
   void update_replicas(Time now);
+  void handle_follower_link_message(const LinkMessage& message, Time now);
   void relay_segment(LinkHeader header, const Segment& segment, const Location& location, Time now);
   Time run(Time now);
   Time run_control(Time now);

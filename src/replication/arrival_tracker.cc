@@ -15,7 +15,7 @@ constexpr Duration kClockRecordInterval = 1s;
 constexpr Duration kMaxExpiryHold = 300s;
 
 // Of the packets at the cursor of `link`. Those without a time record count as new.
-TimeInterval find_arrival(Link& link, Time now) {
+inline TimeInterval find_arrival(Link& link, Time now) {
   const std::optional<TimeRecord>& record = link.get_receiver().get_times().get_record();
   return record.has_value() ? TimeInterval{std::min(record->arrival.earliest, now),
                                            std::min(record->arrival.latest, now)}
@@ -81,7 +81,7 @@ void ArrivalTracker::fill_handoff(proto::Handoff& handoff, Time now) {
   handoff.set_max_packet_age_us(std::min<int64_t>((now - oldest) / 1us, UINT32_MAX));
 }
 
-Time ArrivalTracker::find_oldest_arrival(Time now) const {
+[[gnu::always_inline]] inline Time ArrivalTracker::find_oldest_arrival(Time now) const {
   Time oldest = context_.slice.local.pauses.get_receipt_time(now).earliest;
   links_.get_readable_links().visit_indexes([&](uint32_t index) {
     if (links_[index]->get_receiver().has_unread_packet()) {
@@ -111,7 +111,8 @@ void ArrivalTracker::start_turn(Time now) {
   turn_expiry_clock_ = batch_time_.expiry_clock;
 }
 
-BatchTime ArrivalTracker::build_time(Time oldest_arrival, Time now) const {
+[[gnu::always_inline]] inline BatchTime ArrivalTracker::build_time(Time oldest_arrival,
+                                                                   Time now) const {
   const ReplicaState& state = log_.get_state();
   BatchTime time(state.get_clock(now), state.get_clock(oldest_arrival));
   // The same for all ports, because a policer's limit assumes one entry count for every bucket.
@@ -157,13 +158,6 @@ bool ArrivalTracker::request_watermarks(const BatchTime& time, Time now) {
   }
   watermarks_.send_queries(now);
   return std::min(time.clock - time.watermark, state.get_record_age(now)) >= kClockRecordInterval;
-}
-
-TimeInterval ArrivalTracker::get_output_arrival(uint32_t link_index, Time now) const {
-  // Unlike a BatchTime, the record does not change between turns.
-  const std::optional<TimeRecord>& record =
-      links_[link_index]->get_receiver().get_times().get_record();
-  return record.has_value() ? record->arrival : TimeInterval{now, now};
 }
 
 }  // namespace zinnia

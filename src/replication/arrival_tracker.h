@@ -31,7 +31,12 @@ class ArrivalTracker {
   bool request_watermarks(const BatchTime& time, Time now);
   WatermarkTracker& get_watermarks() { return watermarks_; }
   // For the time records of the outputs of a batch from that link, on the local clock.
-  TimeInterval get_output_arrival(uint32_t link_index, Time now) const;
+  TimeInterval get_output_arrival(uint32_t link_index, Time now) const {
+    // Unlike a BatchTime, the record does not change between turns.
+    const std::optional<TimeRecord>& record =
+        links_[link_index]->get_receiver().get_times().get_record();
+    return record.has_value() ? record->arrival : TimeInterval{now, now};
+  }
 
  private:
   void inherit_input_records(Time inherited_arrival, const proto::Handoff* handoff, Time now);

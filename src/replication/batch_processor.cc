@@ -116,8 +116,8 @@ Time BatchProcessor::finish_transfer_turn(UndoLog::Mark mark, bool has_more_inpu
   return transfer_->get_turn_deadline();
 }
 
-void BatchProcessor::charge_slice(const TrafficCounts& former_traffic,
-                                  uint64_t former_position) const {
+[[gnu::always_inline]] inline void BatchProcessor::charge_slice(const TrafficCounts& former_traffic,
+                                                                uint64_t former_position) const {
   const TrafficCounts traffic = traffic_ - former_traffic;
   context_.slice.local.activity.add_packets(traffic.packets_in, traffic.bytes_in);
   context_.slice.tasks.add_cost(traffic.packets_in,
@@ -148,13 +148,13 @@ bool BatchProcessor::has_regained_capacity() const {
   return (is_blocked_[0] && has_capacity_for(0)) || (is_blocked_[1] && has_capacity_for(1));
 }
 
-void BatchProcessor::update_turn_budget() {
+inline void BatchProcessor::update_turn_budget() {
   guarded_time_ = context_.slice.local.guard->get_guarded_time();
   is_turn_exhausted_ = traffic_.bytes_out >= output_byte_limit_ ||
                        guarded_time_ - initial_guarded_time_ >= kFunctionTimePerTurn;
 }
 
-bool BatchProcessor::process_links(Time now) {
+[[gnu::always_inline]] inline bool BatchProcessor::process_links(Time now) {
   bool has_more_input = false;
   uint32_t begin = std::exchange(first_link_index_, 0);
   for (uint32_t end = UINT32_MAX; end != 0; end = std::exchange(begin, 0)) {
@@ -221,7 +221,8 @@ bool BatchProcessor::has_congested_output() const {
                              [](const auto& link) { return is_congested(link->get_sender()); });
 }
 
-bool BatchProcessor::is_batch_literal(uint32_t link_index, Time now) const {
+[[gnu::always_inline]] inline bool BatchProcessor::is_batch_literal(uint32_t link_index,
+                                                                    Time now) const {
   const LinkReceiver& receiver = links_[link_index]->get_receiver();
   const SwitchContext& local = context_.slice.local;
   const size_t max_literal_bytes = local.scheduler.is_cpu_contended()
@@ -349,9 +350,8 @@ void BatchProcessor::queue_link_literal(uint32_t link_index, Bytes frame, const 
   add_literal(link_index, begin);
 }
 
-inline BatchProcessor::LinkOutput BatchProcessor::open_output(uint32_t link_index,
-                                                              size_t max_byte_count,
-                                                              const Input& input) {
+[[gnu::always_inline]] inline BatchProcessor::LinkOutput BatchProcessor::open_output(
+    uint32_t link_index, size_t max_byte_count, const Input& input) {
   LinkSender& sender = select_sender(link_index);
   const uint32_t port = links_.get_port(link_index);
   const bool may_overflow = !has_backpressure(input.port, link_index);
@@ -365,8 +365,9 @@ inline BatchProcessor::LinkOutput BatchProcessor::open_output(uint32_t link_inde
   return {&sender, edit, sender.get_cursor(), link_index, links_.get_serial(link_index)};
 }
 
-inline void BatchProcessor::append_output(const LinkOutput& output, Bytes records,
-                                          size_t record_count, const Input& input) {
+[[gnu::always_inline]] inline void BatchProcessor::append_output(const LinkOutput& output,
+                                                                 Bytes records, size_t record_count,
+                                                                 const Input& input) {
   if (output.sender == nullptr) [[unlikely]] {
     for (ByteReader reader(records); !reader.is_empty();) {
       queue_literal(links_.get_port(output.link_index),
@@ -385,7 +386,8 @@ inline void BatchProcessor::append_output(const LinkOutput& output, Bytes record
   traffic_.bytes_out += records.size() - record_count * kRecordHeaderSize;
 }
 
-inline void BatchProcessor::close_output(const LinkOutput& output, const Input& input, Time now) {
+[[gnu::always_inline]] inline void BatchProcessor::close_output(const LinkOutput& output,
+                                                                const Input& input, Time now) {
   if (output.edit != nullptr) {
     retention_.add_pin(input.link_index, input.offset, output.link_index,
                        output.sender->get_cursor(), now);
@@ -394,8 +396,9 @@ inline void BatchProcessor::close_output(const LinkOutput& output, const Input& 
   }
 }
 
-void BatchProcessor::queue_run(uint32_t port, Bytes records, size_t record_count,
-                               const Input& input, Time now) {
+[[gnu::always_inline]] inline void BatchProcessor::queue_run(uint32_t port, Bytes records,
+                                                             size_t record_count,
+                                                             const Input& input, Time now) {
   if (const LinkGroup& group = links_.get_group(port);
       group.get_size() == 1 && !links_.has_lanes(port)) {
     const LinkOutput output = open_output(group.begin, records.size(), input);
@@ -431,12 +434,9 @@ void BatchProcessor::steer_run(uint32_t port, Bytes records, const Input& input,
   }
 }
 
-void BatchProcessor::queue_time_record(uint32_t link_index, const TimeInterval& arrival,
-                                       EditWriter* edit) {
+void BatchProcessor::append_time_record(uint32_t link_index, const TimeInterval& arrival,
+                                        EditWriter* edit) {
   LinkSender& sender = links_[link_index]->get_sender();
-  if (arrival == sender.get_last_arrival() || !links_[link_index]->needs_time_records()) {
-    return;
-  }
   const uint64_t begin = sender.get_cursor();
   const EncodedTimeRecord record = sender.queue_time_record(
       {arrival, arrivals_.get_watermarks().get_output_watermark(links_.get_port(link_index))});
@@ -464,7 +464,7 @@ void BatchProcessor::add_literal(uint32_t link_index, uint64_t begin) {
   }
 }
 
-void BatchProcessor::append_record(Time now) {
+[[gnu::always_inline]] inline void BatchProcessor::append_record(Time now) {
   absl::InlinedVector<LinkUpdate, 4> updates;
   links_.get_changed_links().visit_indexes([&](uint32_t index) {
     links_.get_changed_links().erase(index);

@@ -137,7 +137,14 @@ class BatchProcessor {
   void forward_packets(uint32_t port, const TimeInterval& arrival);
   void exchange_shared_values(Time now);
   // Precedes each output. Without `edit`, a new time record is logged literally.
-  void queue_time_record(uint32_t link_index, const TimeInterval& arrival, EditWriter* edit);
+  void queue_time_record(uint32_t link_index, const TimeInterval& arrival, EditWriter* edit) {
+    if (const Link& link = *links_[link_index]; !link.is_peer_gateway() &&
+                                                arrival != link.get_sender().get_last_arrival() &&
+                                                link.needs_time_records()) {
+      append_time_record(link_index, arrival, edit);
+    }
+  }
+  void append_time_record(uint32_t link_index, const TimeInterval& arrival, EditWriter* edit);
   // Runs a bounded step. Returns true once the link's port has no waiting fragment.
   bool answer_recall(uint32_t link_index);
   void add_literal(uint32_t link_index, uint64_t begin);

@@ -64,8 +64,9 @@ GuardedPipeline::Outputs GuardedPipeline::run_timers(const BatchTime& time) {
   return {};
 }
 
-bool GuardedPipeline::run_or_undo(uint32_t link_index, const ByteRange& range,
-                                  absl::FunctionRef<void()> call) {
+[[gnu::always_inline]] inline bool GuardedPipeline::run_or_undo(uint32_t link_index,
+                                                                const ByteRange& range,
+                                                                absl::FunctionRef<void()> call) {
   FunctionGuard& guard = *context_.slice.local.guard;
   DropCounters& drops = state_.get_unlogged_drops();
   if (drops.get_total() != former_drops_.get_total()) {

@@ -258,9 +258,8 @@ void EditWriter::finish_edit() {
   header_.run_count = runs_.size();
   header_.is_indexed = run_indexes_.empty() ? 0 : 1;
   store(&output_[begin_], header_);
-  for (const EditRun& run : runs_) {
-    append_object(output_, run);
-  }
+  append_bytes(output_,
+               {reinterpret_cast<const uint8_t*>(runs_.data()), std::span(runs_).size_bytes()});
   if (!run_indexes_.empty()) {
     append_object(output_, static_cast<uint16_t>(run_indexes_.size()));
     append_bytes(output_, run_indexes_);

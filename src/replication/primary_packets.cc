@@ -13,7 +13,7 @@ constexpr size_t kTypicalRecordSize = 192;
 
 void Primary::handle_message(const LinkMessage& message, Time now) {
   const uint32_t index = links_.find_receiving_link(message.header);
-  if (index == links_.size()) {
+  if (index == LinkSet::kNoLink) {
     return;
   }
   Link& link = *links_[index];
@@ -59,7 +59,8 @@ void Primary::handle_ack(uint32_t link_index, const LinkMessage& message, Time n
 }
 
 void Primary::handle_draining_ack(const LinkMessage& message, Time now) {
-  if (const uint32_t index = links_.find_receiving_link(message.header); index < links_.size()) {
+  if (const uint32_t index = links_.find_receiving_link(message.header);
+      index != LinkSet::kNoLink) {
     links_[index]->handle_message(message, now);
     release_barriers();
   }
