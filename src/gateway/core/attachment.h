@@ -56,8 +56,6 @@ class Attachment {
     return context_.kind->find_outputs(stream);
   }
 
-  void list_hot_members(WorkingSet& set) const;
-
   // See Node.
   bool announce_restart(Time now);
   // For a restart in place. save_state() returns false during a move or a change of the link.

@@ -95,8 +95,6 @@ class AttachmentIngress {
   // Counts them as drops, and ends the hold.
   void drop_held_frames();
 
-  void list_hot_members(WorkingSet& set) const { set.add_members(*this, policer_); }
-
  private:
   struct Hold {
     // No held frame has arrived before this.

@@ -138,12 +138,6 @@ void AttachmentLinks::add_status(proto::AttachmentStatus& status) const {
   }
 }
 
-void AttachmentLinks::list_hot_memory(WorkingSet& set) const {
-  for (const auto& link : links_) {
-    set.add_owned(link);
-  }
-}
-
 void AttachmentLinks::save_state(proto::SavedAttachment& saved) const {
   for (const auto& link : links_) {
     link->save_state(link == links_.front() ? *saved.mutable_link() : *saved.add_shard_links());

@@ -73,7 +73,6 @@ class AttachmentLinks {
   void watch_peers(EndpointId peer_id);
 
   void add_status(proto::AttachmentStatus& status) const;
-  void list_hot_memory(WorkingSet& set) const;
 
   void save_state(proto::SavedAttachment& saved) const;
   // Takes the arguments of update_links(), which must follow.

@@ -79,11 +79,4 @@ absl::Status Attachment::check_state(Time /*now*/) const {
              : absl::InternalError("an attachment has not released the cursors of a link");
 }
 
-void Attachment::list_hot_members(WorkingSet& set) const {
-  set.add_members(context_.slice, fixed_kind_);
-  ingress_.list_hot_members(set);
-  set.add_range(&context_.counters, offsetof(EndpointCounters, drops));
-  context_.links.list_hot_memory(set);
-}
-
 }  // namespace zinnia
