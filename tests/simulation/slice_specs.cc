@@ -20,7 +20,7 @@ void draw_edge_functions(Random& random, proto::VSwitchSpec& vswitch) {
                          services { name: "web" protocol: "udp" address: "192.0.2.1" port: 80
                                     backends { address: "192.0.2.11" }
                                     backends { address: "192.0.2.12" port: 8080 } } })",
-      R"(nat { pool: "203.0.113.0/30" timeouts { udp_s: 86400 } })",
+      R"(nat { pool: "203.0.113.0/30" separate_vlans: true timeouts { udp_s: 86400 } })",
       R"(router { ports { name: "inside" addresses: "10.255.255.254/8" }
                   ports { name: "outside" addresses: "192.0.2.254/24" }
                   routes { prefixes: "203.0.113.0/24" port: "inside" } })"};
