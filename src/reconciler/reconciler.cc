@@ -582,7 +582,7 @@ absl::StatusOr<proto::SliceView> Reconciler::get_slice(const std::string& name) 
     return slice.status();
   }
   proto::SliceView view = build_slice_view(components_->state, **slice);
-  *view.mutable_spec() = (*slice)->spec();
+  *view.mutable_spec() = build_spec_view(**slice);
   return view;
 }
 

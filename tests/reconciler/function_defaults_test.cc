@@ -88,6 +88,19 @@ TEST_F(UpgradedDefaultsTest, AStoredNatKeepsItsVlanBehaviorUntilItsFileSetsTrue)
   EXPECT_TRUE(separates_vlans(0));
 }
 
+// OPS-1701
+TEST_F(UpgradedDefaultsTest, TheExportOfAStoredNatKeepsItsVlanBehavior) {
+  create_slice(make_nat_spec());
+  finalize_upgrade();
+  const proto::SliceSpec exported = get_core().get_slice("acme")->spec();
+  EXPECT_EQ(apply_spec(exported), ApplyReply::OUTCOME_UNCHANGED);
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  run_for(1s);
+  ASSERT_EQ(release_addresses("acme"), absl::OkStatus());
+  create_slice(exported);
+  EXPECT_FALSE(separates_vlans());
+}
+
 TEST_F(UpgradedDefaultsTest, ASharedAffinityNeedsTheFinalization) {
   const proto::SliceSpec spec = make_function_spec(
       "load_balancer {services {protocol: 'udp' address: '192.0.2.1' port: 500 backends {address: "

@@ -93,7 +93,7 @@ proto::SliceView build_applied_view(const ClusterState& state, const proto::Slic
     return view;
   }
   view = build_slice_view(state, *slice, planned);
-  *view.mutable_spec() = slice->spec();
+  *view.mutable_spec() = build_spec_view(*slice);
   return view;
 }
 

@@ -492,6 +492,18 @@ proto::VSwitchView build_vswitch_view(const ClusterState& state,
   return view;
 }
 
+proto::SliceSpec build_spec_view(const proto::SliceRecord& slice) {
+  proto::SliceSpec spec = slice.spec();
+  for (proto::VSwitchSpec& vswitch : *spec.mutable_vswitches()) {
+    for (proto::FunctionSpec& function : *vswitch.mutable_functions()) {
+      if (function.has_nat()) {
+        function.mutable_nat()->set_separate_vlans(function.nat().separate_vlans());
+      }
+    }
+  }
+  return spec;
+}
+
 proto::SliceView build_slice_view(const ClusterState& state, const proto::SliceRecord& slice,
                                   const Step* planned) {
   proto::SliceView view;

@@ -12,6 +12,9 @@ proto::VSwitchView build_vswitch_view(const ClusterState& state,
 // The writes of `planned`, a dry run, take precedence over the cached endpoints.
 proto::SliceView build_slice_view(const ClusterState& state, const proto::SliceRecord& slice,
                                   const Step* planned = nullptr);
+// The stored specification, with an explicit `separate_vlans: false` for each NAT without the key,
+// which would mean true in a new slice.
+proto::SliceSpec build_spec_view(const proto::SliceRecord& slice);
 proto::AttachmentView build_attachment_view(const ClusterState& state,
                                             const proto::AttachmentRecord& attachment);
 proto::SwitchView build_switch_view(const ClusterState& state, const proto::Hello& identity);
