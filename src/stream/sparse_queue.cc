@@ -19,6 +19,7 @@ ByteRange SparseQueue::find_known_range(uint64_t offset) const {
 void SparseQueue::append_hole(uint64_t end) {
   if (!holes_.empty() && holes_.back().end == get_end()) {
     holes_.back().end = end;
+    watchers_.enqueue_items();
   } else {
     holes_.push_back({get_end(), end});
   }

@@ -56,7 +56,7 @@ class SparseQueue {
   uint64_t get_edit_end() const { return std::min(edit_end_, get_end()); }
   void raise_edit_end(uint64_t offset) { edit_end_ = std::max(edit_end_, offset); }
 
-  // They are enqueued whenever a part of a hole is filled or freed.
+  // They are enqueued whenever a hole grows, or a part of one is filled or freed.
   Watchers& get_watchers() { return watchers_; }
 
  private:
