@@ -61,6 +61,7 @@ class PrimaryBalance {
     }
     std::ranges::for_each(vswitches_, [&](Index index) { join_chain(index); });
     std::vector<Move> joined;
+    joined.reserve(vswitches_.size());
     for (const Index index : vswitches_) {
       joined.push_back({index, assignment_.get_replicas(index)});
     }

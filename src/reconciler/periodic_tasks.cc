@@ -278,7 +278,7 @@ void run_periodic_tasks(Step& step, PeriodicTimers& timers, bool is_elected) {
       if (settings.auto_return()) {
         start_automatic_return(step, timers);
       }
-      if (settings.auto_balance()) {
+      if (settings.auto_balance() && step.state.get_feature_level() >= 5) {
         start_automatic_balance(step, timers);
       }
     }

@@ -76,7 +76,7 @@ TEST_F(ChainPlacementTest, AMovedVSwitchLeavesItsNeighborUnchangedAndStays) {
   EXPECT_EQ(read_members(1).front(), target);
 }
 
-TEST_F(ChainPlacementTest, TheRolesThatAFailoverHasPiledUpSpreadWithoutARequest) {
+TEST_F(ChainPlacementTest, PrimariesThatAFailoverHasConcentratedSpreadWithoutARequest) {
   create_slice(make_spec(24));
   start_traffic();
   // `initial_switch` holds them.
@@ -103,6 +103,16 @@ TEST_F(ChainPlacementTest, TheRolesThatAFailoverHasPiledUpSpreadWithoutARequest)
 
 TEST_F(ChainPlacementTest, OnlyARebalanceTakesPrimariesOnly) {
   EXPECT_THAT(get_refusal("primaries_only: true spread {}"), HasSubstr("needs rebalance"));
+}
+
+class UnfinalizedBalanceTest : public FleetTest {
+ protected:
+  UnfinalizedBalanceTest() : FleetTest(4) {}
+};
+
+// A controller of level 4 would continue the operation as a whole rebalance.
+TEST_F(UnfinalizedBalanceTest, PrimariesOnlyNeedsFeatureLevel5) {
+  EXPECT_THAT(get_refusal("primaries_only: true rebalance {}"), HasSubstr("finalize"));
 }
 
 }  // namespace

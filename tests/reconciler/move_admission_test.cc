@@ -43,6 +43,14 @@ TEST_F(MoveAdmissionTest, ASwitchAdmitsMovesUntilTheirBytesFillItsBandwidth) {
   EXPECT_EQ(count_admitted_moves(), 4);
 }
 
+TEST_F(MoveAdmissionTest, MovesWithoutBytesAreBoundedByCount) {
+  for (const char* name : {"other1", "other2"}) {
+    ASSERT_EQ(send_request(ApplySliceRequest{make_spec(64, name)}).status, absl::OkStatus());
+  }
+  create_vswitches(8);
+  EXPECT_EQ(count_admitted_moves(), 128);
+}
+
 TEST_F(MoveAdmissionTest, AMachinesLimitCoversAllItsSwitches) {
   start_switch("s6").hello.set_machine(switches["s4"].hello.machine());
   create_vswitches(24);

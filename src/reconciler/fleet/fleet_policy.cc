@@ -15,6 +15,7 @@ namespace {
 
 using NameList = google::protobuf::RepeatedPtrField<std::string>;
 
+constexpr uint32_t kMaxConcurrentMoves = 1024;
 constexpr int kMaxSiteRttCount = 20'000;
 // CPU load is noisy and not additive, so its limit is this far below max_utilization.
 constexpr double kCpuMargin = 0.1;

@@ -169,6 +169,10 @@ absl::StatusOr<uint64_t> create_operation(Step& step, const proto::OperationRequ
   if (request.primaries_only() && !request.has_rebalance()) {
     return absl::InvalidArgumentError("primaries_only needs rebalance");
   }
+  if (absl::Status status = step.state.check_feature_level(5, "`rebalance --primaries-only`");
+      request.primaries_only() && !status.ok()) {
+    return status;
+  }
   proto::OperationRecord& operation = add_operation_record(step, request);
   operation.mutable_excluded_sites()->Assign(excluded_sites.begin(), excluded_sites.end());
   OperationView& view = *operation.mutable_view();

@@ -4,8 +4,10 @@ namespace zinnia::reconciler {
 
 proto::PlannerSettings apply_default_settings(const proto::PlannerSettings& overrides) {
   proto::PlannerSettings settings;
-  settings.set_max_concurrent_moves(kMaxConcurrentMoves);
-  settings.set_max_moves_per_switch(kMaxConcurrentMoves);
+  // Even a move without bytes has proofs and reports. With 1,024 on one switch, they exceeded the
+  // moves' timeouts. See journal/move-admission.md.
+  settings.set_max_concurrent_moves(256);
+  settings.set_max_moves_per_switch(128);
   settings.set_switch_copy_bytes_per_s(1'000'000'000);
   settings.set_machine_copy_bytes_per_s(2'000'000'000);
   settings.set_link_copy_bytes_per_s(1'000'000'000);

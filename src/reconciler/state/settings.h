@@ -6,8 +6,6 @@
 
 namespace zinnia::reconciler {
 
-inline constexpr uint32_t kMaxConcurrentMoves = 1024;
-
 proto::PlannerSettings apply_default_settings(const proto::PlannerSettings& overrides);
 // With defaults applied.
 proto::PlannerSettings get_settings(const StoreCache& store);
