@@ -23,8 +23,6 @@ class PrimaryTransferPolicy {
   // member can catch up.
   ReplicaId get_successor_id() const { return successor_id_; }
 
-  void list_hot_members(WorkingSet& set) const { set.add_members(successor_id_, successor_id_); }
-
  private:
   // Returns the member that is better than this replica, and for how long it must stay so.
   std::pair<ReplicaId, Duration> choose_candidate(const LogShipper& shipper,

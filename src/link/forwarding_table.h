@@ -65,8 +65,6 @@ class ForwardingTable {
   // They are enqueued after each change of a location.
   Watchers& get_watchers() { return watchers_; }
 
-  void list_hot_members(WorkingSet& set) const { set.add_members(*this, change_count_); }
-
  private:
   struct Membership {
     Fence fence;

@@ -268,10 +268,4 @@ absl::Status Link::check_state(Time /*now*/) const {
              : absl::InternalError("the stored header of a link differs from its ends");
 }
 
-void Link::list_hot_members(WorkingSet& set) const {
-  set.add_members(*this, pending_query_);
-  sender_.list_hot_members(set);
-  receiver_.list_hot_members(set);
-}
-
 }  // namespace zinnia

@@ -115,8 +115,6 @@ class Link {
   // The link's work item. Sends released packets and acknowledgements, and returns its deadline.
   Time transmit(Time now);
 
-  void list_hot_members(WorkingSet& set) const;
-
   // For an attachment's restart in place. The sender's queue must have no holes.
   void save_state(proto::SavedLink& saved) const;
   static std::unique_ptr<Link> restore_link(SliceContext& slice, EndpointCounters& counters,

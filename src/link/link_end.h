@@ -85,8 +85,6 @@ class CommitCursor {
 
   uint64_t get_committed() const { return committed_; }
 
-  void list_hot_memory(WorkingSet& set) const { set.add_storage(staged_); }
-
  private:
   struct Step {
     uint64_t offset;

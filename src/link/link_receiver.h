@@ -92,8 +92,6 @@ class LinkReceiver {
   // Relays the other unread bytes to this endpoint's new primary and redirects the sender to it.
   void hand_off();
 
-  void list_hot_members(WorkingSet& set) const { set.add_members(*this, times_); }
-
  private:
   // Saves and restores the stream.
   friend class Link;

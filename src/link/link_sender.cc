@@ -488,11 +488,4 @@ void LinkSender::send_location_query() const {
   }
 }
 
-void LinkSender::list_hot_members(WorkingSet& set) const {
-  set.add_members(*this, count_marks_);
-  set.add_range(&reserve_, kCacheLineSize / 4);
-  set.add_range(queue_.get(), sizeof(SparseQueue) - sizeof(Watchers));
-  stream_.list_hot_memory(set);
-}
-
 }  // namespace zinnia

@@ -186,7 +186,6 @@ class LinkSender {
     queue_->get_bytes().prefetch_range(stream_.get_next_offset(), released_);
     stream_.prefetch_next_segment();
   }
-  void list_hot_members(WorkingSet& set) const;
 
  private:
   // Saves and restores the stream.

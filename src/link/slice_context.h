@@ -91,12 +91,6 @@ struct SliceContext {
     return entry == quarantines.end() ? ByteRange{} : entry->second;
   }
 
-  void list_hot_members(WorkingSet& set) const {
-    set.add_members(*this, quarantines);
-    forwarding.list_hot_members(set);
-    cipher.list_hot_members(set);
-  }
-
   SwitchContext& local;
   TaskGroup tasks;
   MoveNotifier moves{*this};

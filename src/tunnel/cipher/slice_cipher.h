@@ -55,11 +55,6 @@ class SliceCipher {
     return binding != bindings_.end() ? *binding : bindings_.emplace_back(SliceBinding{address});
   }
 
-  void list_hot_members(WorkingSet& set) const {
-    set.add_members(*this, keys_version_);
-    set.add_storage(bindings_);
-  }
-
  private:
   // Returns nullopt if the slice has no key `key_id`.
   std::optional<Secret> derive_sender_secret(uint32_t key_id, const Incarnation& sender) const;
