@@ -18,10 +18,12 @@ constexpr double kDefaultMaxP99Ms = 5;
 Scenario make_trial(Scenario scenario, double rate) {
   const bool sets_packets = scenario.file.search().rate() == proto::RateSearch::RATE_PACKETS_PER_S;
   for (proto::Tenant& tenant : scenario.tenants) {
+    const auto share = scenario.traffic_shares.find(tenant.slice().name());
+    const double tenant_rate = share != scenario.traffic_shares.end() ? rate * share->second : rate;
     if (tenant.has_traffic() && sets_packets) {
-      tenant.mutable_traffic()->set_packets_per_s(rate);
+      tenant.mutable_traffic()->set_packets_per_s(tenant_rate);
     } else if (tenant.has_traffic()) {
-      tenant.mutable_traffic()->set_new_flows_per_s(rate);
+      tenant.mutable_traffic()->set_new_flows_per_s(tenant_rate);
     }
   }
   return scenario;

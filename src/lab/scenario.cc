@@ -134,7 +134,8 @@ absl::Status resolve_paths(proto::Tenant& tenant, const std::string& path) {
 }
 
 absl::Status add_tenants(const proto::Tenant& group, const std::string& path,
-                         PatternResolver& resolver, std::vector<proto::Tenant>& tenants) {
+                         PatternResolver& resolver, Scenario& scenario) {
+  std::vector<proto::Tenant>& tenants = scenario.tenants;
   const size_t count = std::max(group.count(), 1U);
   if (tenants.size() + count > kMaxTenantCount) {
     return make_field_error(path, absl::StrCat("the limit is ", kMaxTenantCount, " tenants"));
@@ -157,8 +158,9 @@ absl::Status add_tenants(const proto::Tenant& group, const std::string& path,
     if (tenant.has_traffic()) {
       ZINNIA_RETURN_IF_ERROR(resolve_paths(tenant, path));
       if (group.has_zipf_exponent()) {
-        *tenant.mutable_traffic() = traffic::scale_profile(
-            group.traffic(), traffic::compute_zipf_share(copy, count, group.zipf_exponent()));
+        const double share = traffic::compute_zipf_share(copy, count, group.zipf_exponent());
+        scenario.traffic_shares[slice.name()] = share;
+        *tenant.mutable_traffic() = traffic::scale_profile(group.traffic(), share);
       }
       ZINNIA_RETURN_IF_ERROR(
           nest_field_error(path + ".traffic", traffic::validate_profile(tenant.traffic())));
@@ -188,8 +190,8 @@ absl::Status expand_scenario(Scenario& scenario) {
 
   PatternResolver resolver(scenario.nodes);
   for (int index = 0; index < file.tenants_size(); ++index) {
-    ZINNIA_RETURN_IF_ERROR(add_tenants(file.tenants(index), absl::StrCat("tenants[", index, "]"),
-                                       resolver, scenario.tenants));
+    ZINNIA_RETURN_IF_ERROR(
+        add_tenants(file.tenants(index), absl::StrCat("tenants[", index, "]"), resolver, scenario));
   }
   for (int index = 0; index < file.events_size(); ++index) {
     if (file.events(index).has_update()) {

@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,6 +20,8 @@ struct Scenario {
   std::vector<NodeSpec> nodes;
   // One per slice, with `links` and `paths` filled in. Sockets depend on the cluster and are not.
   std::vector<proto::Tenant> tenants;
+  // By slice name, for the tenants with a `zipf_exponent`: their share of their group's traffic.
+  std::map<std::string, double> traffic_shares;
   std::vector<int> traffic_cpus;
   // For the lab's other threads. Empty leaves them unrestricted.
   std::vector<int> shared_cpus;

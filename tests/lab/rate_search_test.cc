@@ -42,6 +42,37 @@ TEST(RateSearchTest, LossDelayAndAnInvalidRunEachBoundTheRate) {
   }
 }
 
+TEST(RateSearchTest, ZipfTenantsShareTheRate) {
+  const Scenario scenario = parse_scenario(R"(
+topology:
+  sites:
+    - name: core
+      machines:
+        - {name: host, count: 3, switches: [{name: s}]}
+        - {name: edge, switches: [{name: gw, gateway: true}]}
+tenants:
+  - count: 2
+    zipf_exponent: 1
+    traffic: {packets_per_s: 30, persistent_flows: 30}
+    slice:
+      name: acme
+      attachments: [{name: lan, gateway: gw}, {name: wan, gateway: gw}]
+      vswitches: [{name: edge, functions: [{meter: {}}]}]
+duration_s: 1
+search: {rate: packets_per_s, minimum: 3000, maximum: 6000, trials: 1}
+)",
+                                           "search.yaml")
+                                .value();
+  std::vector<double> rates;
+  search_rate(scenario, [&](const Scenario& trial) {
+    for (const proto::Tenant& tenant : trial.tenants) {
+      rates.push_back(tenant.traffic().packets_per_s());
+    }
+    return proto::Report();
+  });
+  EXPECT_THAT(rates, testing::ElementsAre(testing::DoubleEq(2000), testing::DoubleEq(1000)));
+}
+
 TEST(RateSearchTest, ADuplicateUnderOverloadFailsTheSearch) {
   const proto::Report report = search_with_overload([](proto::Report& overloaded) {
     overloaded.mutable_packets()->set_duplicated(1);
