@@ -28,6 +28,9 @@ class ServerHandshake {
   // The same for a message that a preceding process has answered. It sends nothing.
   absl::Status accept_message(ReceivedMessage received);
 
+  // Only the destructor may follow.
+  void close_socket() { socket_ = {}; }
+
   bool is_complete() const { return is_complete_; }
   const FileDescriptor& get_socket() const { return socket_; }
   const std::vector<ReceivedMessage>& get_messages() const { return messages_; }

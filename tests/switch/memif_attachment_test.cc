@@ -10,6 +10,7 @@
 #include "gateway/port/stream/stream_port.h"
 #include "gateway/protocol/records.h"
 #include "memif/client.h"
+#include "memif/shared_access.h"
 #include "switch/stream_client.h"
 #include "transport/loop_runner.h"
 
@@ -398,12 +399,10 @@ TEST_F(MemifTest, AnInvalidOutputDescriptorEndsTheConnection) {
   }
 }
 
-// The race is the subject of this test.
-[[gnu::no_sanitize("thread")]] void change_lengths(const memif::Ring& ring,
-                                                   const std::stop_token& stop_token) {
+void change_lengths(const memif::Ring& ring, const std::stop_token& stop_token) {
   for (uint32_t count = 0; !stop_token.stop_requested(); ++count) {
-    volatile uint32_t& length = ring.get_descriptor(count).length;
-    length = count / ring.get_size() % 64 == 0 ? 1U << 30 : 64;
+    memif::store_shared(ring.get_descriptor(count).length,
+                        count / ring.get_size() % 64 == 0 ? 1U << 30 : 64);
   }
 }
 

@@ -1,5 +1,6 @@
 // Prints the gateway's time per packet for reading and writing memif rings, in each mode. A client
 // on another thread sends IMIX for 60 tenants with Zipf rates, and the gateway returns every frame.
+// Usage: ring_benchmark [GATEWAY_CPU CLIENT_CPU]. The result depends on whether they share a cache.
 
 #include <fmt/format.h>
 #include <sys/socket.h>
@@ -15,6 +16,7 @@
 #include "gateway/protocol/records.h"
 #include "memif/client.h"
 #include "memif/server_handshake.h"
+#include "transport/cpu_affinity.h"
 
 namespace zinnia::memif {
 namespace {
@@ -23,7 +25,7 @@ constexpr size_t kTenantCount = 60;
 constexpr int64_t kPacketRate = 500'000;
 constexpr Duration kSendInterval = 20us;
 constexpr Duration kReadInterval = 200us;
-constexpr int kReadCount = 10'000;
+constexpr int kReadCount = 5000;
 constexpr size_t kBufferSize = size_t{256} * 1024;
 constexpr std::array<size_t, 12> kFrameSizes{64, 64, 64, 64, 64, 64, 64, 594, 594, 594, 594, 1514};
 
@@ -78,16 +80,20 @@ void run_client(std::deque<Tenant>& tenants, const std::stop_token& stop_token) 
 }
 
 // The median of the reads, in nanoseconds per packet.
-double measure_mode(Mode mode) {
+double measure_mode(Mode mode, int client_cpu) {
   std::deque<Tenant> tenants;
   for (size_t index = 0; index < kTenantCount; ++index) {
     tenants.emplace_back(mode);
   }
-  const std::jthread client([&](const std::stop_token& token) { run_client(tenants, token); });
+  const std::jthread client([&](const std::stop_token& token) {
+    set_thread_cpus({client_cpu});
+    run_client(tenants, token);
+  });
   const double mean_record_size =
       kRecordHeaderSize +
       std::reduce(kFrameSizes.begin(), kFrameSizes.end(), 0.0) / kFrameSizes.size();
   ByteVector buffer(kBufferSize);
+  std::vector<RingPair*> ready_rings;
   std::vector<double> costs;
   for (Time start = read_clock(); std::ssize(costs) < kReadCount;) {
     if (read_clock() < start + kReadInterval) {
@@ -95,10 +101,16 @@ double measure_mode(Mode mode) {
     }
     start = read_clock();
     size_t total_size = 0;
+    // Like Poller, it checks all rings before it reads any.
+    ready_rings.clear();
     for (Tenant& tenant : tenants) {
-      if (RingPair& rings = tenant.server->get_rings(); rings.has_input()) {
-        total_size += rings.write_records(Bytes(buffer).first(rings.read_records(buffer)));
+      if (RingPair& rings = tenant.server->get_rings();
+          rings.check_events(false, false).events != 0) {
+        ready_rings.push_back(&rings);
       }
+    }
+    for (RingPair* rings : ready_rings) {
+      total_size += rings->write_records(Bytes(buffer).first(rings->read_records(buffer)));
     }
     if (total_size > 0) {
       costs.push_back(static_cast<double>((read_clock() - start) / 1ns) * mean_record_size /
@@ -112,9 +124,11 @@ double measure_mode(Mode mode) {
 }  // namespace
 }  // namespace zinnia::memif
 
-int main() {
+int main(int argument_count, char** arguments) {
   using zinnia::memif::measure_mode;
   using zinnia::memif::Mode;
+  zinnia::set_thread_cpus({argument_count == 3 ? std::stoi(arguments[1]) : 0});
+  const int client_cpu = argument_count == 3 ? std::stoi(arguments[2]) : 2;
   fmt::print("ns per packet: Ethernet mode {:.0f}, packed mode {:.0f}\n",
-             measure_mode(Mode::kEthernet), measure_mode(Mode::kPacked));
+             measure_mode(Mode::kEthernet, client_cpu), measure_mode(Mode::kPacked, client_cpu));
 }

@@ -7,17 +7,21 @@ namespace {
 
 class MemifConnection final : public StreamConnection {
  public:
-  MemifConnection(memif::ServerHandshake handshake, memif::InterruptSender& interrupts,
-                  EventTarget target, uint32_t buffer_count)
+  MemifConnection(memif::ServerHandshake handshake, AttachmentContext& context, EventTarget target,
+                  uint32_t buffer_count)
       : handshake_(std::move(handshake)),
         channel_(handshake_.create_channel(
-            [&interrupts](int event_descriptor) { interrupts.send_interrupt(event_descriptor); },
+            [&context](int event_descriptor) {
+              context.memif_interrupts.send_interrupt(event_descriptor);
+            },
             buffer_count)),
+        context_(context),
         target_(target) {}
   ~MemifConnection() override {
     target_.poller.stop_polling(target_.handler);
     target_.poller.unwatch_descriptor(get_socket());
     target_.poller.unwatch_descriptor(handshake_.get_input_interrupt());
+    close_handshake(std::move(handshake_), context_);
   }
 
   const FileDescriptor& get_socket() const override { return handshake_.get_socket(); }
@@ -63,6 +67,7 @@ class MemifConnection final : public StreamConnection {
 
   memif::ServerHandshake handshake_;
   memif::Channel channel_;
+  AttachmentContext& context_;
   EventTarget target_;
   bool is_watched_ = false;
   bool awaits_space_ = false;
@@ -71,10 +76,16 @@ class MemifConnection final : public StreamConnection {
 }  // namespace
 
 std::unique_ptr<StreamConnection> create_memif_connection(memif::ServerHandshake handshake,
-                                                          memif::InterruptSender& interrupts,
+                                                          AttachmentContext& context,
                                                           EventTarget target,
                                                           uint32_t buffer_count) {
-  return std::make_unique<MemifConnection>(std::move(handshake), interrupts, target, buffer_count);
+  return std::make_unique<MemifConnection>(std::move(handshake), context, target, buffer_count);
+}
+
+void close_handshake(memif::ServerHandshake handshake, AttachmentContext& context) {
+  handshake.close_socket();
+  const auto shared = std::make_shared<std::optional<memif::ServerHandshake>>(std::move(handshake));
+  context.get_setup_thread().post_task([shared] { shared->reset(); });
 }
 
 void save_handshake(const memif::ServerHandshake& handshake, proto::SavedPort::MemifClient& saved,

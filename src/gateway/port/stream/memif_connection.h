@@ -3,7 +3,6 @@
 #include <memory>
 
 #include "gateway/port/stream/stream_connection.h"
-#include "memif/interrupt_sender.h"
 #include "memif/server_handshake.h"
 
 namespace zinnia {
@@ -11,9 +10,13 @@ namespace zinnia {
 // A connection whose bytes pass through the rings of a complete `handshake`. See
 // memif::create_ring_pair() for `buffer_count`.
 std::unique_ptr<StreamConnection> create_memif_connection(memif::ServerHandshake handshake,
-                                                          memif::InterruptSender& interrupts,
+                                                          AttachmentContext& context,
                                                           EventTarget target,
                                                           uint32_t buffer_count = 0);
+
+// Closes the socket, and releases the client's memory on the setup thread: the last reference to a
+// region frees its pages, which can take milliseconds.
+void close_handshake(memif::ServerHandshake handshake, AttachmentContext& context);
 
 void save_handshake(const memif::ServerHandshake& handshake, proto::SavedPort::MemifClient& saved,
                     DescriptorList& descriptors);

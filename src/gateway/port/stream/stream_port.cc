@@ -24,8 +24,7 @@ class StreamPort final : public AttachmentPort {
              AttachmentContext& context, AttachmentHandlers handlers)
       : poller_(context.poller),
         buffer_(context.buffer),
-        switch_drop_counts_(context.drop_counts),
-        memif_interrupts_(context.memif_interrupts),
+        context_(context),
         is_memif_(spec.stream().memif()),
         is_movable_(is_movable(spec)),
         handlers_(std::move(handlers)),
@@ -35,7 +34,7 @@ class StreamPort final : public AttachmentPort {
   // During a restart in place another process has the sockets too, so closing does not unwatch.
   ~StreamPort() override {
     poller_.unwatch_descriptor(listener_->get_descriptor());
-    take_candidate();
+    close_candidate();
     poller_.unwatch_descriptor(probe_timer_);
   }
 
@@ -144,8 +143,8 @@ class StreamPort final : public AttachmentPort {
     if (saved.has_memif_client()) {
       if (auto handshake =
               restore_handshake(saved.memif_client(), inherited.descriptors, is_movable_)) {
-        client_ = create_memif_connection(*std::move(handshake), memif_interrupts_,
-                                          get_event_target(), saved.memif_client().buffer_count());
+        client_ = create_memif_connection(*std::move(handshake), context_, get_event_target(),
+                                          saved.memif_client().buffer_count());
       }
     } else if (saved.descriptors_size() > 1) {
       client_ =
@@ -221,7 +220,7 @@ class StreamPort final : public AttachmentPort {
   }
 
   void count_refused_client() {
-    ++switch_drop_counts_["stream_client_refused"];
+    ++context_.drop_counts["stream_client_refused"];
     replacement_read_count_ = 0;
   }
 
@@ -257,15 +256,19 @@ class StreamPort final : public AttachmentPort {
     }
   }
 
-  std::optional<memif::ServerHandshake> take_candidate() {
+  memif::ServerHandshake take_candidate() {
+    poller_.unwatch_descriptor(candidate_->get_socket());
+    return *std::exchange(candidate_, std::nullopt);
+  }
+
+  void close_candidate() {
     if (candidate_.has_value()) {
-      poller_.unwatch_descriptor(candidate_->get_socket());
+      close_handshake(take_candidate(), context_);
     }
-    return std::exchange(candidate_, std::nullopt);
   }
 
   void watch_candidate(std::optional<memif::ServerHandshake> handshake) {
-    take_candidate();
+    close_candidate();
     if (handshake.has_value() &&
         poller_.watch_descriptor(handshake->get_socket(), EPOLLIN, candidate_handler_).ok()) {
       candidate_ = std::move(handshake);
@@ -277,11 +280,10 @@ class StreamPort final : public AttachmentPort {
       return;
     }
     if (const absl::Status status = candidate_->continue_handshake(); !status.ok()) {
-      take_candidate();
+      close_candidate();
       count_refused_client();
     } else if (candidate_->is_complete()) {
-      replace_client(
-          create_memif_connection(*take_candidate(), memif_interrupts_, get_event_target()));
+      replace_client(create_memif_connection(take_candidate(), context_, get_event_target()));
       handlers_.on_egress_resumed();
     }
   }
@@ -394,8 +396,7 @@ class StreamPort final : public AttachmentPort {
 
   Poller& poller_;
   MutableBytes buffer_;
-  std::map<std::string_view, uint64_t>& switch_drop_counts_;
-  memif::InterruptSender& memif_interrupts_;
+  AttachmentContext& context_;
   bool is_memif_;
   // Its client must understand start and stop records.
   bool is_movable_;
