@@ -101,6 +101,18 @@ TEST_F(ChainPlacementTest, PrimariesThatAFailoverHasConcentratedSpreadWithoutARe
             "rebalance --primaries-only");
 }
 
+TEST_F(ChainPlacementTest, AMoveToThePresentSwitchKeepsAPrimaryOutOfTheBalance) {
+  create_chains(1);
+  for (auto& [name, fake] : switches) {
+    fake.primary_cpu = 0.3;
+  }
+  run_operation("configure { auto_balance: false }");
+  run_for(10s);
+  ASSERT_THAT(run_dry("primaries_only: true rebalance {}").moves(), SizeIs(1));
+  wait_for_operation(start_operation(make_move(read_members().front())));
+  EXPECT_THAT(run_dry("primaries_only: true rebalance {}").moves(), IsEmpty());
+}
+
 TEST_F(ChainPlacementTest, OnlyARebalanceTakesPrimariesOnly) {
   EXPECT_THAT(get_refusal("primaries_only: true spread {}"), HasSubstr("needs rebalance"));
 }

@@ -133,6 +133,12 @@ void update_home_switches(const StoreCache& store, const proto::MoveRecord& move
 
 void confirm_home_switches(Step& step, const proto::VSwitchRecord& record,
                            const google::protobuf::RepeatedPtrField<std::string>& backups) {
+  if (!record.has_requested_primary()) {
+    // The placement keeps its version.
+    step.edit_record(make_key(kVSwitchPrefix, record.placement().vswitch_id()))
+        .mutable_vswitch()
+        ->set_has_requested_primary(true);
+  }
   const std::vector<std::string> names = list_switch_names(record.placement().current());
   const auto& home = record.home_switches();
   if (!home.empty() && home[0] == names.front() &&

@@ -14,7 +14,7 @@ constexpr double kRoundTripsPerMove = 30;
 // One snapshot may use this share of the lowest limit on its way.
 constexpr double kMaxCopyShare = 0.25;
 // What a packet thread scans or inserts beside its packets, and what the controllers finish.
-constexpr double kExpectedCopyBytesPerS = 200e6;
+constexpr double kExpectedCopyBytesPerS = 150e6;
 constexpr double kExpectedMovesPerS = 500;
 
 double get_copy_limit(const proto::PlannerSettings& settings, ResourceKind kind) {
