@@ -35,7 +35,11 @@ Instructions and misses per packet of `thin_primary`, from `tests/benchmark/coun
 | Change | Before | After |
 |---|---|---|
 | Redelivery and arrival notices deleted; turns, commits and pins on events; times and timers once per turn | 7,773 / 105 | 7,239 / 100 |
-@ROWS@
+| Only the next turn's functions and tables are prefetched, and a message schedules only what it can make due | 5,207 / 93 | 4,909 / 90 |
+| The same in `thin_chain`, which has two firewalls in series | 13,444 / 234 | 11,566 / 225 |
+| A turn's small steps are inlined | 4,909 / 90 | 4,834 / 90 |
+
+In the second row the lists account for 227 of the 298 instructions, and in the third for 1,666 of 1,878.
 
 The first row was planned as a step without a change of behavior and a second one. They landed together, because the first alone would have been
 rewritten at once, so the simulator's digest changed. Its figure includes the first steps of the streams and the log, of which one added 67 instructions.
@@ -49,7 +53,22 @@ shared machine, took 333, 366, 457, 483 and 501 ns per packet, against 360, 477,
 
 ## Prefetch lists
 
-@PREFETCH@
+Each slice listed the memory of all its endpoints, and each turn loaded that list, in a chain also the other vswitch's part. Since messages are
+dispatched on arrival, most of it had just been read. Now a primary lists only its functions, tables and logged links, and nothing else has a list.
+
+Replays on a shared Zen 5, in ns per packet: the best and the median of seven alternating runs.
+
+| Case | A list per slice | A list per primary |
+|---|---|---|
+| `thin_primary` | 908, 1,073 | 919, 1,140 |
+| `thin_chain` | 2,103, 2,467 | 1,913, 2,053 |
+| `thin_gateway` | 221, 303 | 190, 252 |
+| `thin_backup` | 88, 95 | 97, 117 |
+
+The medians of five earlier runs of `thin_chain` were 2,414 with the list per slice, 2,766 without any, 2,639 with all of one primary's memory, and 2,514 with
+its functions and tables. All of these differences are near the noise. On Zen 3, `thin_primary` took 2,635 with the list per slice, 2,621 without any and 2,396
+with functions and tables, but `thin_gateway` took 446 with its list and 642 (419 to 705) without. **The saturated rate of a real cluster was not compared.**
+A replay's memory fits the last-level cache, so gateways and backups should be checked there.
 
 ## What did not pay
 
@@ -68,8 +87,9 @@ shared machine, took 333, 366, 457, 483 and 501 ns per packet, against 360, 477,
   `RouteCapacity.AGatewayWithdrawsOnlyIfTheOthersCarryTheIngressOfAllAttachments` failed 28 and 28 times,
   `Router.PacketsThatUseOneLinkOfARingAreNotSentToBackups` 4 and 6 times, and `InheritedPins.KeepTheInputForASuccessor` 5 and 5 times.
   In the last two, a backup behind the saturated link campaigned without a suspicion, presumably because congestion loss made the path count as degraded.
+- **A draining primary's link missed a wake-up** when its successor's record grew a hole in their shared queue. The simulator's check reported it in one seed in six.
 
 ## What remains
 
 A chain on one switch makes three records where two vswitches on their own make two, because the second's input arrives only after the first's commit.
-The primary's own code takes about 900 instructions per packet, in 40 functions of which none exceeds 80. A message follows six pointers to its link.
+The primary's own code took about 1,000 instructions per packet before the last row, in 40 functions of which none exceeds 80. A message follows six pointers to its link.

@@ -87,3 +87,7 @@ The skip is needed only for a predecessor that always logs edits. Such a release
 `OverloadedRouterAtLevel2.WaitsForThePacketsOfAGatewayThatReturns` is the former expected failure. It was not run on real processes.
 
 The successor of a primary of 0.2 keeps the remainder above: waiting there would bring back MOV-4 for every router that has not been upgraded yet.
+
+## Closed in 0.4.0
+
+No primary of 0.2 can precede one of 0.4.0, which upgrades only from feature level 4. The skip, the redelivery and their tests are deleted, so a router always waits.
