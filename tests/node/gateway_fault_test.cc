@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "attachment/frames.h"
 #include "base/gateway_timeouts.h"
 #include "link/link_end.h"
 #include "node/test_fabric.h"
@@ -325,6 +326,60 @@ TEST_F(GatewayFaultTest, AGatewayThatResumesTakesOverAtOnceIfItsSuccessorWasRemo
     has_started |= node == 0 && id == kStreamId && mode == PortMode::kActive;
   };
   EXPECT_TRUE(fabric.run_until([&] { return has_started; }, 3 * kGatewayLeaseTime));
+}
+
+// A packet for each attachment waits in the socket of the paused gateway, the floating one's first.
+// No later datagram arrives there.
+class PendingEgressTest : public GatewayFaultTest {
+ protected:
+  PendingEgressTest() {
+    fabric.egress_observer = [this](EndpointId id, Bytes /*frame*/) { ++write_counts[id]; };
+    for (const EndpointId id : {kStreamId, kFloatingId}) {
+      fabric.inject_frame(build_frame({}), id);
+      fabric.run_for(20us);
+    }
+    fabric.is_paused[0] = true;
+    fabric.run_for(500us);
+    isolate_nodes({0});
+  }
+
+  void resume_gateway() {
+    fabric.is_paused[0] = false;
+    fabric.run_for(1ms);
+  }
+
+  std::map<EndpointId, int> write_counts;
+};
+
+TEST_F(PendingEgressTest, IsWrittenAfterAShortPause) {
+  ASSERT_TRUE(write_counts.empty());
+  resume_gateway();
+  EXPECT_EQ(write_counts[kFloatingId], 1);
+  EXPECT_EQ(write_counts[kStreamId], 1);
+}
+
+TEST_F(PendingEgressTest, IsNotWrittenToAFloatingAddressAfterItsTakeover) {
+  ASSERT_TRUE(fabric.run_until([&] { return fabric.get_gateway(kFloatingId) != 0; }));
+  write_counts.clear();
+  resume_gateway();
+  EXPECT_EQ(write_counts[kFloatingId], 0);
+}
+
+TEST_F(PendingEgressTest, IsNotWrittenToAClientThatConnectsWhileTheTurnIsQueued) {
+  fabric.egress_observer = [this](EndpointId id, Bytes /*frame*/) {
+    if (++write_counts[id] == 1 && id == kFloatingId) {
+      fabric.edit_port_state = [](size_t, EndpointId, PortMode, PortState& state) {
+        state.client_serial *= 2;
+      };
+      fabric.resume_egress(kStreamId);
+    }
+  };
+  resume_gateway();
+  EXPECT_EQ(write_counts[kStreamId], 0);
+  // The vswitch now confirms the connection.
+  fabric.filter = nullptr;
+  fabric.run_for(100ms);
+  EXPECT_EQ(write_counts[kStreamId], 1);
 }
 
 // The ingress moves while the vswitch holds a backlog of it.
