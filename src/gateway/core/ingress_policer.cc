@@ -31,10 +31,10 @@ void IngressPolicer::set_limits(const proto::SliceLimits& limits) {
     return rate == 0 ? Limit{}
                      : Limit{.tokens_per_s = rate,
                              .bucket = TokenBucket(rate, burst),
+                             .burst = burst,
                              .control_bucket = TokenBucket(rate / kControlShareDivisor,
                                                            std::min(burst, max_debt)),
-                             .priority_bucket = TokenBucket(rate, burst),
-                             .burst = burst};
+                             .priority_bucket = TokenBucket(rate, burst)};
   };
   const auto update_limit = [](Limit& limit, Limit next, uint64_t& unshared_usage) {
     if (next.tokens_per_s == limit.tokens_per_s) {
@@ -196,6 +196,10 @@ void IngressPolicer::charge_usage(const IngressUsage& usage, Time now) {
 bool IngressPolicer::borrow_tokens(Bytes frame) {
   for (const auto& [limit, tokens] :
        {std::pair(&packets_, 1.0), {&bytes_, double{kMaxPacketSize}}}) {
+    if (limit->bucket.has_value()) {
+      limit->control_bucket->refill_tokens(refill_time_);
+      limit->priority_bucket->refill_tokens(refill_time_);
+    }
     if (limit->priority_credit > 0 && !limit->priority_bucket->has_tokens()) {
       limit->priority_credit -= tokens;
       limit->priority_bucket->consume_tokens(-tokens);
@@ -243,14 +247,11 @@ void IngressPolicer::refill_tokens(Time now) {
       limit->credit += limit->backlog_credit - unused;
       refill_bucket(*limit, wait, now);
     }
-    if (limit->control_bucket.has_value()) {
-      limit->control_bucket->refill_tokens(now);
-      limit->priority_bucket->refill_tokens(now);
-    }
     limit->credit = now < credit_expiry_ ? limit->credit : limit->backlog_credit;
     limit->priority_credit = now < credit_expiry_ ? limit->priority_credit : 0;
     limit->unshared_credit = now < credit_expiry_ ? limit->unshared_credit : 0;
   }
+  refill_time_ = now;
   has_unread_input_ = has_dropped_frame_ = false;
 }
 

@@ -85,10 +85,6 @@ class IngressPolicer {
     double tokens_per_s = 0;
     // Absent without a limit.
     std::optional<TokenBucket> bucket;
-    // Limits the tokens that control frames take on debt. Present if `bucket` is.
-    std::optional<TokenBucket> control_bucket;
-    // The same for frames with a priority DSCP.
-    std::optional<TokenBucket> priority_bucket;
     double credit = 0;
     // The tokens of pauses, which enter `priority_bucket` when it is empty.
     double priority_credit = 0;
@@ -100,6 +96,10 @@ class IngressPolicer {
     // See retain_unused_tokens().
     double retained_tokens = 0;
     double burst = 0;
+    // Limits the tokens that control frames take on debt. Present if `bucket` is.
+    std::optional<TokenBucket> control_bucket;
+    // The same for frames with a priority DSCP. Only borrow_tokens() refills these two.
+    std::optional<TokenBucket> priority_bucket;
   };
 
   // Returns true if `frame` is a control or priority frame that may take its tokens on debt, which
@@ -110,6 +110,7 @@ class IngressPolicer {
 
   Limit packets_;
   Limit bytes_;
+  Time refill_time_{};
   Time credited_until_{};
   Time credit_expiry_{};
   Duration node_delay_{};
