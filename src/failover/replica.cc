@@ -1,6 +1,8 @@
 // Replica: the changes of role.
 #include "failover/replica.h"
 
+#include "link/gateway_message.h"
+
 namespace zinnia {
 namespace {
 
@@ -169,6 +171,28 @@ void Replica::announce_location(Time now) {
   announcement_deadline_ = now + kAnnouncementInterval;
 }
 
+// A backup to which no record was sent lately has no unanswered message, and the neighbors get
+// their answers. Without this report it would notice the partition only at its next idle probe.
+Time Replica::report_isolation(Time now) {
+  const Members& members = log_.get_state().get_replica_set().members();
+  // A set of two cannot elect.
+  if (members.size() < 3 || has_majority(context_.slice, log_.get_state())) {
+    return kNever;
+  }
+  if (now >= isolation_report_time_) {
+    isolation_report_time_ = now + kMaxRetryInterval;
+    proto::GatewayMessage message;
+    message.mutable_suspicion()->set_suspect(context_.slice.local.address.value);
+    for (const Address relay : list_neighbor_addresses(context_.slice, log_.get_state())) {
+      for (const proto::Member& member : members) {
+        send_gateway_message(context_.slice, context_.id, {context_.id, {member.address()}, relay},
+                             message);
+      }
+    }
+  }
+  return isolation_report_time_;
+}
+
 void Replica::start_term(const proto::ReplicaSet& replica_set, uint32_t generation,
                          std::unique_ptr<Primary> primary, Time now) {
   follower_.send_acks(true, now);
@@ -301,7 +325,12 @@ Time Replica::run_control(Time now) {
     if (now >= announcement_deadline_) {
       announce_location(now);
     }
-    return std::min({deadline, announcement_deadline_, term_->run_control(now)});
+    const Time term_deadline = term_->run_control(now);
+    // A successor needs the whole log.
+    if (!term_->may_append_barrier()) {
+      term_->get_shipper().set_hedging(false);
+    }
+    return std::min({deadline, announcement_deadline_, term_deadline, report_isolation(now)});
   }
   return std::min(deadline, may_campaign() ? election_.run(now) : kNever);
 }

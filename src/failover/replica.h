@@ -88,6 +88,9 @@ class Replica {
   void become_primary(std::unique_ptr<Primary> primary, Time now);
   void become_survivor(const proto::Member& member, Time now);
   void announce_location(Time now);
+  // Tells the backups, through the neighbors, if the primary reaches none. Returns the next
+  // deadline.
+  Time report_isolation(Time now);
   void start_term(const proto::ReplicaSet& replica_set, uint32_t generation,
                   std::unique_ptr<Primary> primary, Time now);
   void step_down();
@@ -131,6 +134,7 @@ class Replica {
   View authored_view_;
   Time drain_deadline_{};
   Time announcement_deadline_{};
+  Time isolation_report_time_{};
   PeerWatches watches_;
   CheckResponder responder_;
   // Link data for a later view, one message per record.

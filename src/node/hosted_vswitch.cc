@@ -170,6 +170,9 @@ void HostedVSwitch::handle_gateway_message(const proto::GatewayMessage& message,
     grant_lease_without_standby(context_.slice, desired_.placement.current(), message);
   } else if (replicas_.back()->get_term() != nullptr) {
     replicas_.back()->get_term()->handle_gateway_message(message, now);
+  } else if (message.has_suspicion() && message.suspicion().suspect() == message.origin()) {
+    // See Replica::report_isolation().
+    check_primary(now);
   }
 }
 

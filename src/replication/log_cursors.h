@@ -65,6 +65,8 @@ struct LogCursors {
   // After the last applied record, and after the last that is known to be committed.
   LogPoint end;
   LogPoint committed;
+  // The end of the last checkpoint that this replica has appended.
+  uint64_t checkpoint_end = 0;
   // The records between the two, and their links and details in the same order.
   InlineQueue<PendingRecord, 2> pending_records;
   InlineQueue<PendingLink, 4> pending_links;

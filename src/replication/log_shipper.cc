@@ -6,6 +6,11 @@ namespace {
 // A deferred voter gets one send per interval, or one whenever this many bytes nearly fill it.
 constexpr Duration kDeferredSendInterval = 1ms;
 constexpr uint64_t kMaxDeferredBytes = 48 << 10;
+// Below this packet rate the threads sleep between records. A send then costs two wake-ups, and the
+// round trips vary more. See journal/logs-on-events.md.
+constexpr int64_t kMinAwakePacketRate = 1000;
+constexpr Duration kThinSendInterval = 200ms;
+constexpr Duration kThinCommitMargin = 1ms;
 // Among many slices, each send and its acknowledgement cost a visit, and backups answer in batches.
 constexpr Duration kSharedDeferredSendInterval = 8ms;
 constexpr Duration kSharedCommitMargin = 2ms;
@@ -36,9 +41,10 @@ HedgingDelays get_hedging_delays(const SwitchContext& local) {
   if (local.scheduler.is_cpu_contended()) {
     return {kContendedLogInterval, kContendedAckMargin};
   }
-  return local.activity.is_shared()
-             ? HedgingDelays{kSharedDeferredSendInterval, kSharedCommitMargin}
-             : HedgingDelays{kDeferredSendInterval, {}};
+  if (local.activity.is_shared()) {
+    return {kSharedDeferredSendInterval, kSharedCommitMargin};
+  }
+  return {kDeferredSendInterval, {}};
 }
 
 }  // namespace
@@ -184,7 +190,8 @@ inline void LogShipper::update_commit_deadline(Time now) {
     timed_position_ = log_.get_position();
     commit_deadline_ = timed_position_ > commit_position_
                            ? now + fastest_voter_->stream.get_loss_delay() +
-                                 get_hedging_delays(context_.slice.local).commit_margin
+                                 std::max(get_hedging_delays(context_.slice.local).commit_margin,
+                                          is_thin_ ? kThinCommitMargin : 0ms)
                            : kNever;
   }
 }
@@ -197,7 +204,12 @@ inline Time LogShipper::get_release_time(const Follower& follower, Time time) co
   if (&follower == fastest_voter_ || !is_hedging_ || end - follower.limit >= kMaxDeferredBytes) {
     return Time::min();
   }
-  return follower.is_voter() ? std::min(time, commit_deadline_) : time;
+  if (!follower.is_voter()) {
+    return time;
+  }
+  // The controller waits for checkpoints.
+  const bool is_thin = is_thin_ && follower.limit >= log_.get_checkpoint_end();
+  return std::min(is_thin ? std::max(time, follower.thin_release_time) : time, commit_deadline_);
 }
 
 inline void LogShipper::release_records(Follower& follower, Time now) {
@@ -211,6 +223,7 @@ inline void LogShipper::release_records(Follower& follower, Time now) {
   follower.release_time = now + interval;
   // The next record normally comes first, and saves a wake-up.
   follower.release_deadline = now + 2 * interval;
+  follower.thin_release_time = now + kThinSendInterval;
 }
 
 Time LogShipper::send_start(Follower& follower, Time now) {
@@ -272,6 +285,13 @@ inline bool LogShipper::is_lagging(const Follower& follower) const {
 }
 
 Time LogShipper::transmit(Time now) {
+  // A voter without a steady stream notices a failure later, by round trips that must be short.
+  is_thin_ = context_.slice.local.activity.get_packet_rate() < kMinAwakePacketRate &&
+             std::ranges::all_of(
+                 followers_,
+                 [](const auto& follower) {
+                   return !follower->is_voter() || follower->stream.get_min_rtt() < kMinDistantRtt;
+                 });
   update_commit_deadline(now);
   Time deadline = kNever;
   for (const auto& pointer : followers_) {
@@ -417,13 +437,6 @@ uint64_t LogShipper::get_backup_lag() const {
     }
   }
   return lag;
-}
-
-void LogShipper::list_hot_memory(WorkingSet& set) const {
-  for (const auto& follower : followers_) {
-    set.add_range(follower.get(), sizeof(Follower));
-    follower->stream.list_hot_memory(set);
-  }
 }
 
 }  // namespace zinnia

@@ -100,8 +100,6 @@ class LogShipper {
   // Followers that need a part of the log which is no longer held.
   const std::vector<ReplicaId>& get_lagging_ids() const { return lagging_ids_; }
 
-  void list_hot_memory(WorkingSet& set) const;
-
  private:
   // Input waits at its sender once a commit is this much later than two round trips, which bounds
   // what a deposed primary must undo.
@@ -119,18 +117,20 @@ class LogShipper {
     // does so at `release_deadline`.
     Time release_time = Time::min();
     Time release_deadline = Time::min();
+    // Neither applies before this time while `is_thin_` holds.
+    Time thin_release_time = Time::min();
     // Until the first acknowledgement, the position is the beginning of the log.
     Progress progress;
     bool needs_start = true;
     // Its `limit` stays. See update_holds().
     bool is_held = false;
     bool is_remote = false;
-    bool is_over_capacity = false;
     uint32_t session = 0;
     LogStart start;
     SendStream stream;
     // As in the last message. `stream` refers to it.
     LogDataHeader header{};
+    bool is_over_capacity = false;
     ReplicaId id;
     Address address;
     RetryTimer start_timer{};
@@ -179,6 +179,8 @@ class LogShipper {
   Time commit_deadline_ = Time::min();
   View view_;
   bool is_hedging_ = false;
+  // At the last transmit(), the switch had little traffic and all voters were near.
+  bool is_thin_ = false;
   bool is_tentative_ = false;
   bool are_learners_held_ = false;
   // Some follower has reported FollowerStatus::State::kOverCapacity in this view.

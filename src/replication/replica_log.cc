@@ -134,6 +134,7 @@ bool ReplicaLog::append_checkpoint(proto::Checkpoint checkpoint, Time now) {
   PendingRecord& record = begin_record(RecordType::kCheckpoint, body.size(), now);
   record.details->former_metadata = std::move(former_metadata);
   record.is_watched = true;
+  cursors_.checkpoint_end = get_position();
   add_all_links(record);
   bytes_.append(view_string(body));
   return true;
@@ -335,16 +336,20 @@ bool ReplicaLog::undo_conflicts(std::span<const ViewStart> history) {
   return true;
 }
 
+// `cursors_.end` is already before `record`, which is the last pending one.
+void ReplicaLog::undo_changes(const PendingRecord& record) {
+  for (const PendingLink& change : std::span(cursors_.pending_links).last(record.link_count)) {
+    state_.set_link_cursors(change.link_index, change.before);
+  }
+  state_.undo_changes(cursors_.end.undo_mark, record.get_former_metadata());
+}
+
 void ReplicaLog::undo_records(uint64_t position) {
   while (get_position() > position) {
     const PendingRecord& record = cursors_.pending_records.back();
-    for (uint32_t count = record.link_count; count > 0; --count) {
-      const PendingLink& change = cursors_.pending_links.back();
-      state_.set_link_cursors(change.link_index, change.before);
-      cursors_.pending_links.pop_back();
-    }
     cursors_.end = get_record_begin(cursors_.pending_records.size() - 1);
-    state_.undo_changes(cursors_.end.undo_mark, record.get_former_metadata());
+    undo_changes(record);
+    cursors_.pending_links.resize(cursors_.pending_links.size() - record.link_count);
     if (record.details != nullptr) {
       cursors_.pending_details.pop_back();
     }
@@ -352,13 +357,6 @@ void ReplicaLog::undo_records(uint64_t position) {
     bytes_.truncate(get_position());
     cursors_.pending_records.pop_back();
   }
-}
-
-void ReplicaLog::list_hot_members(WorkingSet& set) const {
-  set.add_members(*this, history_);
-  set.add_storage(cursors_.pending_records);
-  set.add_storage(cursors_.pending_links);
-  set.add_range(&state_.get_store(), sizeof(StateStore));
 }
 
 }  // namespace zinnia

@@ -36,6 +36,8 @@ class ReplicaLog {
   // The ends of the last applied record, and of the last that is known to be committed.
   uint64_t get_position() const { return cursors_.end.position; }
   uint64_t get_commit_position() const { return cursors_.committed.position; }
+  // See LogCursors.
+  uint64_t get_checkpoint_end() const { return cursors_.checkpoint_end; }
   LogPrefix get_prefix() const { return {get_view(), get_position()}; }
   // When the first uncommitted record was appended, or kNever.
   Time get_uncommitted_since() const {
@@ -88,9 +90,6 @@ class ReplicaLog {
   // one of them is committed or the logs have no view in common.
   bool undo_conflicts(std::span<const ViewStart> history);
 
-  // Without the links and tables of the state.
-  void list_hot_members(WorkingSet& set) const;
-
  private:
   // Appends the headers of a record. The caller appends its `body_size` other bytes.
   template <typename... Header>
@@ -107,6 +106,7 @@ class ReplicaLog {
   }
   bool apply_checkpoint(proto::Checkpoint checkpoint);
   void apply_handoff(const proto::Handoff& handoff);
+  void undo_changes(const PendingRecord& record);
   void undo_records(uint64_t position);
 
   const VSwitchContext& context_;

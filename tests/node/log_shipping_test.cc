@@ -60,14 +60,52 @@ TEST(HedgedLog, LosingTheFastestBackupDelaysPacketsByUnderHalfAMillisecond) {
   }
 }
 
-TEST(HedgedLog, SparseRecordsGoToBothBackupsAtOnce) {
+TEST(HedgedLog, TheSlowerBackupGetsSparseRecordsEvery200Milliseconds) {
   TestFabric fabric;
-  fabric.packet_interval = 2ms;
-  fabric.run_for(10ms);
-  for (int step = 0; step < 200; ++step) {
-    fabric.run_for(20us);
-    ASSERT_EQ(fabric.get_statistics(2).entry_count(), fabric.get_statistics(3).entry_count());
+  fabric.packet_interval = 20ms;
+  fabric.run_for(100ms);
+  const auto count_entries = [&] {
+    return std::minmax(
+        {fabric.get_statistics(2).entry_count(), fabric.get_statistics(3).entry_count()});
+  };
+  std::set<uint64_t> slower_counts;
+  for (int step = 0; step < 100; ++step) {
+    fabric.run_for(10ms);
+    const auto [slower_count, faster_count] = count_entries();
+    ASSERT_GE(faster_count + 1, fabric.sent_count);
+    ASSERT_LE(faster_count - slower_count, 200ms / fabric.packet_interval);
+    slower_counts.insert(slower_count);
   }
+  EXPECT_LE(slower_counts.size(), 1s / 200ms + 1);
+  fabric.packets_per_interval = 0;
+  fabric.run_for(201ms);
+  EXPECT_EQ(count_entries().first, fabric.sent_count);
+}
+
+TEST(HedgedLog, LosingTheFastestBackupDelaysASparsePacketByUnderTwoMilliseconds) {
+  TestFabric fabric;
+  fabric.packet_interval = 20ms;
+  fabric.run_for(110ms);
+  fabric.is_paused.at(fabric.get_statistics(2).entry_count() == fabric.sent_count ? 2 : 3) = true;
+  const size_t sent_count = fabric.sent_count;
+  ASSERT_TRUE(fabric.run_until([&] { return fabric.sent_count > sent_count; }));
+  fabric.run_for(2ms);
+  EXPECT_EQ(fabric.delivered.size(), fabric.sent_count);
+}
+
+TEST(HedgedLog, TheNearerBackupCommitsSparseRecordsAgainAfterItsPause) {
+  TestFabric fabric;
+  fabric.packet_interval = 20ms;
+  fabric.extra_latencies[3] = 2ms;
+  fabric.run_for(30s);
+  fabric.is_paused[2] = true;
+  fabric.run_for(30ms);
+  fabric.is_paused[2] = false;
+  fabric.run_for(50ms);
+  const size_t sent_count = fabric.sent_count;
+  ASSERT_TRUE(fabric.run_until([&] { return fabric.sent_count > sent_count; }));
+  fabric.run_for(1ms);
+  EXPECT_EQ(fabric.delivered.size(), fabric.sent_count);
 }
 
 TEST(HedgedLog, BothBackupsGetEveryRecordAtOnceWhileAMoveIsArmed) {

@@ -205,6 +205,17 @@ TEST(Partition, PrimaryLosesOnlyItsBackups) {
   scenario.expect_no_loss(kMaxPartitionOutage);
 }
 
+// The backups have no unanswered message, and the gateways get their answers.
+TEST(Partition, IdlePrimaryLosesOnlyItsBackups) {
+  Scenario scenario;
+  scenario.isolate_controllers(4s);
+  scenario.run_for(300ms);
+  scenario.cut_paths(scenario.list_hosts({0}), scenario.list_hosts({1, 2}), 3s);
+  scenario.start_traffic(1ms);
+  scenario.run_for(1s);
+  scenario.expect_no_loss(kMaxPartitionOutage);
+}
+
 // The next three are the partial-connectivity cases of Omni-Paxos, reduced to three members.
 // Here the backups still hear the primary, which can no longer commit.
 TEST(Partition, QuorumLoss) {
