@@ -34,7 +34,7 @@ No order of admission changes that; a copy off the packet thread would. The thir
 
 ## Wrong guess: bandwidth is the only bound
 
-Without a count, the drain of `many-slices.yaml` started 1,024 moves on one switch. Their proofs and reports starved each other, 591 timed out while armed, and it took 69 s. With 64 and with 128 per switch it took 10 s,
+Without a count, the drain of `many-slices.yaml` started 1,024 moves on one switch. Their proofs and reports starved each other, 591 timed out while armed, and it took 69 s. With 64 and with 128 per switch it took 10 s, and once 26 s with 32,
 on the same loaded machine. The counts therefore stay, as bounds on CPU time: 128 per switch and 256 in the cluster. The second was not measured, and neither was a consolidation at full size or `nightly.yaml`.
 
 ## What a plan copies
