@@ -1,7 +1,5 @@
 #include "runtime/timer_heap.h"
 
-#include <bit>
-
 namespace zinnia {
 
 TimerHeap::TimerId TimerHeap::add_timer() {
@@ -21,58 +19,15 @@ void TimerHeap::remove_timer(TimerId id) {
 
 void TimerHeap::advance_entry(TimerId id) {
   Timer& timer = timers_[id];
-  timer.key = timer.deadline;
-  if (timer.index < kInBucket) {
-    replace_entry(timer.index, {timer.key, id});
-    return;
-  }
-  drained_number_ = get_bucket_number(get_earliest_deadline());
-  insert_entry(id);
-}
-
-void TimerHeap::insert_entry(TimerId id) {
-  Timer& timer = timers_[id];
-  const int64_t number = get_bucket_number(timer.key);
-  if (timer.key == kNever) {
-    timer.index = kStopped;
-  } else if (number > drained_number_ && number < drained_number_ + kBucketCount) {
-    timer.index = kInBucket;
-    buckets_[get_slot(number)].push_back(id);
-    used_slots_ |= uint64_t{1} << get_slot(number);
-  } else {
+  if (timer.index == kStopped) {
+    timer.index = static_cast<uint32_t>(entries_.size());
     entries_.emplace_back();
-    replace_entry(entries_.size() - 1, {timer.key, id});
   }
+  timer.key = timer.deadline;
+  replace_entry(timer.index, {timer.key, id});
 }
 
 void TimerHeap::update_root() {
-  remove_outdated_roots();
-  while (used_slots_ != 0) {
-    const int64_t first_number = drained_number_ + 1;
-    const int64_t number =
-        first_number + std::countr_zero(std::rotr(used_slots_, get_slot(first_number)));
-    if (number > get_bucket_number(get_earliest_deadline())) {
-      return;
-    }
-    drain_bucket(number);
-  }
-}
-
-void TimerHeap::drain_bucket(int64_t number) {
-  const int slot = get_slot(number);
-  drained_number_ = number;
-  for (const TimerId id : buckets_[slot]) {
-    Timer& timer = timers_[id];
-    if (timer.index == kInBucket && get_slot(get_bucket_number(timer.key)) == slot) {
-      timer.key = timer.deadline;
-      insert_entry(id);
-    }
-  }
-  buckets_[slot].clear();
-  used_slots_ &= ~(uint64_t{1} << slot);
-}
-
-void TimerHeap::remove_outdated_roots() {
   while (!entries_.empty()) {
     const TimerId id = entries_[0].id;
     Timer& timer = timers_[id];
