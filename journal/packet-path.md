@@ -1,0 +1,91 @@
+# The packet path on events
+
+## Problem
+
+At cf275972, eight cores carried the 120 tenants of `site-sockets.yaml` with a p99 under 10 ms only up to about 0.5M packets/s.
+A prototype with the same replication and encryption carries 5.35M at a p99 of 2 ms on the machine below. The targets are a quarter of that
+through sockets, and half through rings. This file has the measure, the loop and the sums. [turns-on-events.md](turns-on-events.md) has the primary's steps.
+
+Timed figures are from an idle 32-core Zen 3 virtual machine, a new one for each group of runs. *Short* runs open their flows at 500,000 per second
+and measure for 3 s. **Each is a single run, and the p99 of equal runs differs by a factor of 3 or more near saturation.**
+
+## The measure
+
+`tests/benchmark/count_instructions.py` replays one node's input under Callgrind. Cells are instructions / data misses per packet.
+
+| Case | Start | Dispatch and turns | Links, logs and attachments on events | Now | The plan's aim after the second period |
+|---|---|---|---|---|---|
+| `thin_primary` | 7,776 / 103 | 6,899 / 108 | 5,211 / 93 | 4,622 / 89 | **4,300 / 60, missed** |
+| `thin_learner` | 8,567 / 120 | | | 4,912 / 97 | 4,700 |
+| `thin_loss` | 9,224 / 126 | | | 5,467 / 97 | 5,100 |
+| `thin_steering` | 12,075 / 193 | | | 5,641 / 119 | 6,000 |
+| `thin_chain` | | | 13,446 / 234 | 11,008 / 222 | |
+| `lone_primary` | 23,713 / 147 | | | 14,116 / 116 | 12,500 |
+| `thin_backup` | 969 / 2 | | | 518 / 1 | 600 |
+| `thin_gateway` | 2,304 / 20 | | 1,427 / 18 | 1,247 / 17 | 1,700 |
+| `lone_gateway` | 5,740 / 8 | | | 3,229 / 4 | |
+| `busy_primary` | 700 / 0 | | | 659 / 0 | 650 |
+
+The starting counts are within 0.4% of the rounded ones from an Intel machine. Valgrind presents one virtual CPU on every machine with AVX2.
+A CPU without it selects other code, and was not tried. Callgrind ignores prefetches, so it counts their instructions and none of their benefit.
+
+| Change to the loop | `thin_primary` before | After |
+|---|---|---|
+| Work items with holds, and timers that are postponed in a field | 7,776 | 7,773 |
+| Dispatch on arrival, without `SectionQueue` | 7,773 / 105 | 6,959 / 112 |
+| Inlined lookups, and tables for the link header | | About 100 fewer, summed from the profile |
+
+## Real processes
+
+Median and p99 in ms, in short runs.
+
+| State | Sockets, 1M | Sockets, 1.3M or 1.4M | Rings, 1M | Rings, 1.8M |
+|---|---|---|---|---|
+| cf275972 (2 s of warm-up) | 8.9, 34 | 1.4M: 14, 889 | | |
+| Dispatch on arrival (the same) | 8.7, 111 | 1.4M: 6.7, 48 | | |
+| And turns on events, and slack in deadlines | 4.7, 11.5 | 1.4M: 4.5, 30 | | |
+| And links, logs and attachments on events, and chains on one switch | | 1.3M: 4.3, 8.9 | 3.4, 6.0 | 3.5, 18 |
+
+## Decisions
+
+- **Work items are members of their owners**, instead of indexes with a generation. A destructor removes the queue entry and the timer, so no stale
+  identifier exists, and running an item needs no lookup.
+- **A message still passes its slice, vswitch, replica, term and primary.** A table from the header to the link would skip about 100 instructions, but
+  the primary's state has to be touched anyway, to enqueue its turn.
+- **A poll's turns are limited by their cost**, since a core has no clock.
+- **Staggered ingress stays**, against the plan. Without it and with one interval per read, the sites did not change (sockets at 1.3M: 4.6 and 8.9 ms;
+  rings at 1M: 3.5 and 7.1), and `thin-slices` went from a p99 of 336 ms to 6.4 s.
+- **The batch intervals do not set the median.** Rings at 1M had 3.4 ms with them, 3.4 with 100 us at gateways and none at hosts, and 2.9 with none
+  and 32 turns per poll, where the p99 was 39. A host that does not wait fills its core with smaller records, and a packet waits for several rounds over its slices.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Pages 2,112 bytes apart, so that their starts use different cache sets | Misses 112.6 to 113.1, and 2,583 to 2,635 ns in the replay. Reverted. |
+| Sending after each turn; prefetching a slice on arrival; 256 cached input pages | 2,729, 2,601 and 2,523 ns against 2,635, with 11 replays at once and ranges of 12% |
+| No prefetch of the slice's common list | 2,621 ns. The list has been deleted since. |
+| Unsorted buckets of 524 us for timers, so that stopped ones never enter the heap | 4,622 to 4,607 instructions, and 11,008 to 10,978 in `thin_chain`. Reverted. |
+| Four times the quantum | No effect above the noise. At 1.8M through sockets, the largest tenant still had a p99 above 1 s. |
+| 32 or 512 turns per poll instead of 128 | The hosts' kernel share was 27% or 15% instead of 18%. Neither was clearly better. |
+| The lab's search of cf275972 | It gave each Zipf tenant the whole rate, so its first trial always failed. |
+
+## Where the time goes
+
+Hosts with rings at 1.8M packets/s, in one overloaded run:
+
+| Share | Part |
+|---|---|
+| 20% | Kernel, of which 6% are copies of datagrams |
+| 11% | Copies into the input queue, the output queue and the datagram |
+| 8% | AES-GCM |
+| 5% | Waiting for table entries |
+| 4% | Loading and prefetching input and state |
+| 52% | Functions, logs, links and dispatch. Only applying the log exceeds 2%. |
+
+Gateways with sockets spend 67% of their time in the kernel, mostly on the generator's socket buffers. With rings they are 60% busy, so
+**the four host threads set the limit**. Placement does not know the tenants' rates, and the largest tenant alone is 19% of the load, on one host.
+In the overloaded runs, one of the three largest tenants had the tail.
+
+What stands in the way of 2.8M is the cost per record, spread over dozens of functions and their cache misses, and that imbalance. The median of 0.5 ms
+needs hosts that are not saturated by single-packet records, which is about a fifth of today's cost per record (estimated).
