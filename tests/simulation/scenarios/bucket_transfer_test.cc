@@ -13,7 +13,8 @@ using proto::TransferState;
 
 void add_nat(proto::VSwitchSpec& vswitch) {
   vswitch.mutable_functions()->DeleteSubrange(3, vswitch.functions_size() - 3);
-  add_function(vswitch, "nat { pool: '203.0.113.0/28' timeouts { udp_s: 86400 } }");
+  add_function(vswitch,
+               "nat { pool: '203.0.113.0/28' separate_vlans: true timeouts { udp_s: 86400 } }");
   add_static_mappings(*vswitch.mutable_functions(3)->mutable_nat());
 }
 

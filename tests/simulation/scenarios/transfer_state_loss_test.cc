@@ -59,7 +59,9 @@ TEST(MergeAfterAStateLoss, IsNotAwaitedWhileTheNatRefusesIt) {
            [](proto::SliceSpec& spec) {
              proto::VSwitchSpec& vswitch = *spec.mutable_vswitches(0);
              vswitch.mutable_functions()->DeleteSubrange(3, vswitch.functions_size() - 3);
-             add_function(vswitch, "nat { pool: '203.0.113.0/30' timeouts { udp_s: 86400 } }");
+             add_function(
+                 vswitch,
+                 "nat { pool: '203.0.113.0/30' separate_vlans: true timeouts { udp_s: 86400 } }");
              allow_resharding(vswitch);
            },
        .host_sites = std::vector<size_t>(12),
