@@ -14,13 +14,12 @@ inline constexpr size_t kCacheLineSize = 64;
 // Starts to load the beginning of a range. The CPU's own prefetcher takes over on a longer one.
 void prefetch_bytes(const void* begin, size_t size);
 
-// The addresses that one packet's processing reads. Code finds them by following pointers, one
+// The addresses that a turn's functions read. Code finds them by following pointers, one
 // cache miss after another; a flat list loads them in parallel. The addresses are never
 // dereferenced, so an outdated or incomplete list costs only time. See journal/thin-slices.md.
 //
 // A class takes part with a method `list_hot_memory(WorkingSet&) const`, which adds the heap blocks
-// that the object owns. The object's own bytes are added by its owner. A class with many members
-// that no packet reads has `list_hot_members` instead, which adds the other members too.
+// that the object owns. The object's own bytes are added by its owner.
 class WorkingSet {
  public:
   // Limit the cost of prefetch_lines(). Later additions are ignored.
@@ -32,25 +31,14 @@ class WorkingSet {
 
   void add_range(const void* begin, size_t size);
 
-  // Adds two members of an object, and those that are declared between them.
-  template <typename First, typename Last>
-  void add_members(const First& first, const Last& last) {
-    add_range(static_cast<const void*>(&first),
-              reinterpret_cast<uintptr_t>(&last + 1) - reinterpret_cast<uintptr_t>(&first));
-  }
-
   // Adds the object that `pointer` owns, if any, and its heap blocks.
   template <typename Pointer>
   void add_owned(const Pointer& pointer) {
     if (pointer == nullptr || is_full()) {
       return;
     }
-    if constexpr (requires { pointer->list_hot_members(*this); }) {
-      pointer->list_hot_members(*this);
-    } else {
-      add_range(&*pointer, sizeof(*pointer));
-      pointer->list_hot_memory(*this);
-    }
+    add_range(&*pointer, sizeof(*pointer));
+    pointer->list_hot_memory(*this);
   }
 
   // Adds the start of a vector's storage, which an empty vector is about to use.
@@ -69,8 +57,6 @@ class WorkingSet {
     }
   }
 
-  // Loads what prefetch_lines() itself reads of a typical set.
-  void prefetch_list() const { prefetch_bytes(this, 3 * kCacheLineSize); }
   void prefetch_lines() const;
 
  private:
