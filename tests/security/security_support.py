@@ -33,7 +33,7 @@ def encode_field(number, value):
     return bytes([number << 3 | 2, len(value)]) + value
 
 
-def encode_hello(name, incarnation=bytes(16), version=4):
+def encode_hello(name, incarnation=bytes(16), version=5):
     hello = (bytes([1 << 3, version]) + encode_field(2, name.encode())
              + encode_field(5, incarnation) + bytes([6 << 3 | 1]) + struct.pack("<Q", 1))
     envelope = encode_field(1, encode_field(1, hello))

@@ -71,7 +71,7 @@ def test_switch_can_act_only_as_itself(cluster):
     assert b"incarnation is not" in send_hello("switch", "x", encode_hello("x", incarnation))
     # The same Hello passes both checks with the certificate of s1.
     assert b"s1 is already running" in send_hello("switch", "s1", hello)
-    assert b"protocol version 99; the controller requires 2" in send_hello(
+    assert b"protocol version 99; the controller requires 4 to 5" in send_hello(
         "switch", "x", encode_hello("x", version=99))
     assert all(switch["connected"] for switch in cluster.get_switches())
 

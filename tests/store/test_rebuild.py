@@ -2,6 +2,7 @@
 
 import json
 import os
+import pathlib
 import re
 import shutil
 import subprocess
@@ -12,8 +13,8 @@ import pytest
 
 from controller_group import NAMES, ControllerGroup, encode_bytes
 from harness import start_child, wait_until
-from test_restore import RELEASED_DATA
 
+RELEASED_DATA = pathlib.Path(__file__).parent / "data-0.2.0.tar.xz"
 # In RELEASED_DATA.
 SLICE_KEY = "/zinnia/state/slices/fixed"
 
