@@ -87,9 +87,12 @@ A replay's memory fits the last-level cache, so gateways and backups should be c
   `RouteCapacity.AGatewayWithdrawsOnlyIfTheOthersCarryTheIngressOfAllAttachments` failed 28 and 28 times,
   `Router.PacketsThatUseOneLinkOfARingAreNotSentToBackups` 4 and 6 times, and `InheritedPins.KeepTheInputForASuccessor` 5 and 5 times.
   In the last two, a backup behind the saturated link campaigned without a suspicion, presumably because congestion loss made the path count as degraded.
+  `HeavyLoss.BetweenSitesReplacesTheBackupOnlyOnce` depends on its seed too: 3 of 30 failed before the packet path changed, and 7 after all of its changes.
 - **A draining primary's link missed a wake-up** when its successor's record grew a hole in their shared queue. The simulator's check reported it in one seed in six.
 
 ## What remains
+
+With the changes of the streams, the log and the loop, `thin_primary` takes 4,614 instructions and 89 misses, and `thin_chain` 11,015 and 222. The goal was 4,300.
 
 A chain on one switch makes three records where two vswitches on their own make two, because the second's input arrives only after the first's commit.
 The primary's own code took about 1,000 instructions per packet before the last row, in 40 functions of which none exceeds 80. A message follows six pointers to its link.
