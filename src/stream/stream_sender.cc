@@ -56,13 +56,14 @@ void StreamSender::set_destination(const StreamRoute& route) {
     waiter_.reset();
     clean_period_ = 0;
     due_time_ = Time::min();
+    forget_lazy_segments();
   }
 }
 
 inline StreamSender::SentSegment& StreamSender::add_segment(uint64_t end, uint64_t record,
                                                             uint32_t serial, Time now) {
   const uint64_t size = end - next_offset_;
-  segments_.push_back({end, now, serial, static_cast<uint16_t>(size),
+  segments_.push_back({end, now, serial, 0, static_cast<uint16_t>(size),
                        static_cast<uint16_t>(std::min(record - next_offset_, size))});
   bytes_in_flight_ += size;
   return segments_.back();
@@ -171,6 +172,14 @@ inline uint64_t StreamSender::mark_ranges(const Ack& ack) {
   limit_ = std::max(limit_, released_);
   const uint32_t former_serial = serial_;
   const bool had_bytes_in_flight = bytes_in_flight_ > 0;
+  // The answer shows the gap, if there is one.
+  if (is_loss_suspected()) [[unlikely]] {
+    forget_lazy_segments();
+    send_empty_segment(now);
+    probe_count_ = std::max(probe_count_, 1U);
+    probe_timer_start_ = now;
+  }
+  known_interval_count_ = path_->get_loss_locator().get_lossy_interval_count();
   const bool has_remaining_bytes = send_due_bytes(now);
   if (!had_bytes_in_flight && bytes_in_flight_ > 0) {
     probe_timer_start_ = now;
@@ -184,6 +193,20 @@ inline uint64_t StreamSender::mark_ranges(const Ack& ack) {
     due_time_ = has_remaining_bytes ? now : std::min(due_time_, loss_check_time_);
   }
   return serial_ != former_serial;
+}
+
+[[gnu::noinline]] bool StreamSender::has_suspected_segment() const {
+  return std::ranges::any_of(segments_, [&](const SentSegment& segment) {
+    return segment.is_lazy && !segment.is_received &&
+           path_->get_loss_locator().may_be_lost(segment.datagram_number, known_interval_count_);
+  });
+}
+
+[[gnu::noinline]] void StreamSender::forget_lazy_segments() {
+  expects_lazy_ack_ = false;
+  for (SentSegment& segment : segments_) {
+    segment.is_lazy = false;
+  }
 }
 
 bool StreamSender::has_due_work(Time now) const {
@@ -202,6 +225,7 @@ inline void StreamSender::follow_path() {
   if (const TaskId task_id = path_->get_running_task_id();
       task_id != task_id_ && task_id != kNoTask) [[unlikely]] {
     task_id_ = task_id;
+    forget_lazy_segments();
     waiter_.reset();
     clean_period_ = 0;
   }
@@ -272,7 +296,10 @@ inline uint64_t StreamSender::send_new_bytes(uint64_t budget, Time now) {
   if (budget == 0) {
     return 0;
   }
-  expects_lazy_ack_ = traffic_class_ == TrafficClass::kPackets && is_path_clean() &&
+  // A receiver that has accepted nothing yet may drop what the path delivers.
+  LossLocator& locator = path_->get_loss_locator();
+  expects_lazy_ack_ = traffic_class_ == TrafficClass::kPackets && locator.is_usable() &&
+                      has_progressed_ && task_id_ != kNoTask &&
                       released_ <= consumed_ + kMaxLazyBytes && consumed_ >= prompt_ack_end_;
   // The bytes outside the queue may belong to another slice.
   ZINNIA_CHECK(first_offset >= queue_.get_begin() && released_ <= queue_.get_end());
@@ -280,7 +307,12 @@ inline uint64_t StreamSender::send_new_bytes(uint64_t budget, Time now) {
     const uint64_t record = next_record_;
     const uint64_t end =
         write_segment(next_offset_, released_, next_record_, SegmentMode::kNormal, now);
-    add_segment(end, record, serial_, now);
+    SentSegment& segment = add_segment(end, record, serial_, now);
+    if (expects_lazy_ack_) {
+      segment.is_lazy = true;
+      segment.datagram_number = static_cast<uint32_t>(path_->get_sent_number());
+      locator.add_send(segment.datagram_number, task_id_);
+    }
     if (end + kMinPrefetchedBacklog < released_) {
       queue_.prefetch_range(end, std::min(released_, 2 * end - next_offset_));
     }
@@ -363,7 +395,7 @@ uint64_t StreamSender::retransmit(std::span<SentSegment> segments, int copy_coun
   for (SentSegment& segment : segments) {
     segment.serial = serial_;
     segment.sent_at = now;
-    segment.is_adopted = false;
+    segment.is_lazy = segment.is_adopted = false;
   }
   const uint64_t byte_count = copy_count * (range.end - range.begin);
   retransmitted_bytes_ += byte_count;
@@ -393,7 +425,8 @@ inline Time StreamSender::get_probe_time() const {
     return kNever;
   }
   const Duration timeout = path_->get_rtt().get_smoothed() + path_->get_rtt().get_ack_margin();
-  if (probe_count_ == 0 && is_path_clean()) {
+  if (probe_count_ == 0 &&
+      (is_path_clean() || (expects_lazy_ack_ && consumed_ >= prompt_ack_end_))) {
     return probe_timer_start_ + timeout + get_lazy_ack_delay(*path_) + kLazyAckDelay;
   }
   Duration interval =

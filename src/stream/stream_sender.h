@@ -38,7 +38,9 @@ class StreamSender {
   // When transmit_stream() has work.
   Time get_due_time() const {
     const bool has_grant = waiter_ != nullptr && waiter_->granted_bytes != 0;
-    return has_grant || (clean_period_ != 0 && !is_path_clean()) ? Time::min() : due_time_;
+    return has_grant || (clean_period_ != 0 && !is_path_clean()) || is_loss_suspected()
+               ? Time::min()
+               : due_time_;
   }
   // The same for the checker of lost wake-ups, derived from the offsets.
   bool has_due_work(Time now) const;
@@ -115,9 +117,12 @@ class StreamSender {
     uint64_t end;
     Time sent_at;
     uint32_t serial;
+    // Of its datagram, if `is_lazy`.
+    uint32_t datagram_number;
     uint16_t size;
     // Of the first record that starts in it, or `size`.
     uint16_t record_index;
+    bool is_lazy = false;
     bool is_received = false;
     // This sender has not transmitted it, so its loss says nothing about this path.
     bool is_adopted = false;
@@ -139,6 +144,15 @@ class StreamSender {
   int count_repair_copies(const SentSegment& segment) const;
   // Sends the adjacent `segments` in `copy_count` copies. Returns the bytes of all copies.
   uint64_t retransmit(std::span<SentSegment> segments, int copy_count, Time now);
+  // Whether the path has reported a loss near a lazily acknowledged segment.
+  bool is_loss_suspected() const {
+    return expects_lazy_ack_ &&
+           known_interval_count_ != path_->get_loss_locator().get_lossy_interval_count() &&
+           has_suspected_segment();
+  }
+  bool has_suspected_segment() const;
+  // The path will not report their loss.
+  void forget_lazy_segments();
   void send_empty_segment(Time now);
   void send_probe(Time now);
   void advance_next_offset(uint64_t offset);
@@ -183,8 +197,10 @@ class StreamSender {
   // Probes since the last progress; each doubles the interval.
   uint32_t probe_count_ = 0;
   uint32_t unanswered_probe_count_ = 0;
+  // LossLocator::get_lossy_interval_count() at the last transmission.
+  uint32_t known_interval_count_ = 0;
   TrafficClass traffic_class_;
-  // The latest new segment allowed one.
+  // The latest new segment allowed one, so `path_` locates the stream's losses.
   bool expects_lazy_ack_ = false;
   // Since the start or restart_stream().
   bool has_progressed_ = false;

@@ -9,8 +9,6 @@ namespace {
 
 // This many datagrams are acknowledged without a delay.
 constexpr uint32_t kMaxUnackedCount = 32;
-// Bounds the memory for a peer that never answers. It exceeds the largest window.
-constexpr size_t kMaxTrackedCount = 1 << 17;
 // On a longer path, learning of a loss from the path would delay its repair by round trips.
 constexpr Duration kMaxCleanRtt = 1ms;
 constexpr Duration kMinCleanDuration = 1s;
@@ -34,27 +32,6 @@ uint32_t hash_incarnation(const Incarnation& incarnation) {
 Path::Path(const Incarnation& local_incarnation, size_t max_datagram_size)
     : mtu_search_(max_datagram_size),
       local_incarnation_hash_(hash_incarnation(local_incarnation)) {}
-
-uint64_t Path::add_datagram(Time now) {
-  if (sent_datagrams_.size() == kMaxTrackedCount) {
-    report_delivery(remove_datagrams(kMaxTrackedCount - 1), {.arrived_share = 0}, now);
-  }
-  sent_datagrams_.push_back({now});
-  return ++sent_number_;
-}
-
-void Path::request_ack(AckRequest request, Time now) {
-  // The first sample of the round-trip time must not include a delay.
-  next_request_ = rtt_.has_sample() ? std::max(next_request_, request) : AckRequest::kImmediate;
-  OutstandingRequest& outstanding =
-      request == AckRequest::kDeferred ? deferred_request_ : prompt_request_;
-  if (std::exchange(outstanding.number, sent_number_) <= acked_number_) {
-    outstanding.sent_at = now;
-    if (task_ != nullptr) {
-      task_->wake();
-    }
-  }
-}
 
 void Path::complete_header(DatagramHeader& header, Time now) {
   header.ack_request = std::exchange(next_request_, AckRequest::kNone);
@@ -102,7 +79,7 @@ void Path::handle_route_change(Time now) {
   mtu_search_.restart_search();
   send_loss_ = receive_loss_ = {};
   interactive_control_.handle_outage_end(now);
-  end_clean_period(now);
+  handle_outage(now);
 }
 
 void Path::reset_rtt(Duration rtt, Time now) {
@@ -161,6 +138,15 @@ void Path::handle_ack(const DatagramHeader& header, const Incarnation& sender, T
     }
     end_clean_period(now);
   }
+  if (!is_local()) {
+    loss_locator_.handle_interval(ack.highest_number, count, lost_count > 0,
+                                  rtt_.has_sample() && rtt_.get_minimum() <= kMaxCleanRtt,
+                                  *scheduler_, now);
+  }
+  // A queue that has overflowed will lose more.
+  if (lost_count > 0 && rtt_.has_queue()) {
+    handle_outage(now);
+  }
   is_clean_ |= rtt_.has_sample() && last_loss_time_ < now - kMinCleanDuration;
   if (is_clean_ && rtt_.get_minimum() > kMaxCleanRtt) {
     end_clean_period(now);
@@ -168,13 +154,15 @@ void Path::handle_ack(const DatagramHeader& header, const Incarnation& sender, T
 }
 
 Path::SentDatagram Path::remove_datagrams(size_t remaining_count) {
-  SentDatagram sum{kNever};
-  for (; sent_datagrams_.size() > remaining_count; sent_datagrams_.pop_front()) {
-    const SentDatagram& datagram = sent_datagrams_.front();
-    sum.sent_at = datagram.sent_at;
-    std::ranges::transform(sum.byte_counts, datagram.byte_counts, sum.byte_counts.begin(),
-                           std::plus());
+  if (sent_datagrams_.size() <= remaining_count) {
+    return {kNever};
   }
+  const auto count = static_cast<uint32_t>(sent_datagrams_.size() - remaining_count);
+  SentDatagram sum{sent_datagrams_[count - 1].sent_at};
+  std::ranges::transform(
+      remaining_count == 0 ? sent_byte_counts_ : sent_datagrams_[count].byte_counts,
+      sent_datagrams_.front().byte_counts, sum.byte_counts.begin(), std::minus());
+  sent_datagrams_.pop_front(count);
   return sum;
 }
 
@@ -231,18 +219,6 @@ void Path::inherit_bottleneck(const Bottleneck& bottleneck) {
   }
 }
 
-void Path::add_stream_bytes(TrafficClass traffic_class, size_t byte_count, Time now) {
-  if (is_local()) {
-    return;
-  }
-  sent_datagrams_.back().byte_counts[get_budget_index(traffic_class)] += byte_count;
-  get_budget(traffic_class).add_bytes_in_flight(byte_count);
-  // A snapshot's window has no room for a delay.
-  const AckRequest request =
-      is_clean_ && is_cpu_contended() ? AckRequest::kDeferred : AckRequest::kDelayed;
-  request_ack(traffic_class == TrafficClass::kSnapshot ? AckRequest::kImmediate : request, now);
-}
-
 std::shared_ptr<SendBudget::Waiter> Path::add_waiter(TrafficClass traffic_class, TaskId task_id) {
   task_->wake();
   return get_budget(traffic_class).add_waiter(traffic_class, task_id);
@@ -255,6 +231,15 @@ Time Path::wake_streams(Time now) {
     deadline = std::min(deadline, budget.wake_waiters(*scheduler_, now));
   }
   return deadline;
+}
+
+void Path::handle_outage(Time now) {
+  end_clean_period(now);
+  if (!is_local()) {
+    loss_locator_.handle_outage(static_cast<uint32_t>(sent_number_),
+                                static_cast<uint32_t>(sent_number_ - acked_number_), *scheduler_,
+                                now);
+  }
 }
 
 void Path::end_clean_period(Time now) {

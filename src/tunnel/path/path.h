@@ -2,9 +2,9 @@
 
 #include <absl/container/btree_set.h>
 
-#include <deque>
 #include <optional>
 
+#include "base/inline_queue.h"
 #include "base/saved_state.h"
 #include "runtime/cpu_contention.h"
 #include "runtime/rate_meter.h"
@@ -12,6 +12,7 @@
 #include "tunnel/congestion/interactive_control.h"
 #include "tunnel/congestion/rtt_estimator.h"
 #include "tunnel/congestion/send_budget.h"
+#include "tunnel/path/loss_locator.h"
 #include "tunnel/path/loss_meter.h"
 #include "tunnel/path/mtu_search.h"
 #include "tunnel/wire.h"
@@ -39,11 +40,28 @@ class Path {
   bool is_local() const { return task_ == nullptr; }
 
   // Returns the number of a new datagram.
-  uint64_t add_datagram(Time now);
+  uint64_t add_datagram(Time now) {
+    if (sent_datagrams_.size() == kMaxTrackedCount) [[unlikely]] {
+      report_delivery(remove_datagrams(kMaxTrackedCount - 1), {.arrived_share = 0}, now);
+    }
+    sent_datagrams_.push_back({now, sent_byte_counts_});
+    return ++sent_number_;
+  }
   // The latest datagrams exceed kMinDatagramSize, so their loss may show a lower MTU.
   void mark_large_datagrams() { last_large_number_ = sent_number_; }
   // Makes the peer acknowledge the latest datagram, which has not left yet.
-  void request_ack(AckRequest request, Time now);
+  void request_ack(AckRequest request, Time now) {
+    // The first sample of the round-trip time must not include a delay.
+    next_request_ = rtt_.has_sample() ? std::max(next_request_, request) : AckRequest::kImmediate;
+    OutstandingRequest& outstanding =
+        request == AckRequest::kDeferred ? deferred_request_ : prompt_request_;
+    if (std::exchange(outstanding.number, sent_number_) <= acked_number_) {
+      outstanding.sent_at = now;
+      if (task_ != nullptr) {
+        task_->wake();
+      }
+    }
+  }
   // Sets `ack` and `ack_request` for datagrams that leave now.
   void complete_header(DatagramHeader& header, Time now);
 
@@ -90,7 +108,17 @@ class Path {
   // The former sender of a stream had `byte_count` bytes in flight to the same peer.
   void inherit_flight(uint64_t byte_count);
   // Counts stream bytes in the latest datagram, and requests its acknowledgement.
-  void add_stream_bytes(TrafficClass traffic_class, size_t byte_count, Time now);
+  void add_stream_bytes(TrafficClass traffic_class, size_t byte_count, Time now) {
+    if (is_local()) {
+      return;
+    }
+    sent_byte_counts_[get_budget_index(traffic_class)] += byte_count;
+    get_budget(traffic_class).add_bytes_in_flight(byte_count);
+    // A snapshot's window has no room for a delay.
+    const AckRequest request =
+        is_clean_ && is_cpu_contended() ? AckRequest::kDeferred : AckRequest::kDelayed;
+    request_ack(traffic_class == TrafficClass::kSnapshot ? AckRequest::kImmediate : request, now);
+  }
   // Queues the task `task_id` in the SendBudget.
   std::shared_ptr<SendBudget::Waiter> add_waiter(TrafficClass traffic_class, TaskId task_id);
   // Wakes the waiting streams that may send. Returns the next deadline.
@@ -99,15 +127,17 @@ class Path {
     return is_local() ? kNoTask : scheduler_->get_running_task_id();
   }
 
-  // True if the path is short and has lost nothing for a while. Its streams then need no prompt
-  // acknowledgements of their own to detect a loss.
+  // True if the path is short and has lost nothing for a while. A late acknowledgement of a stream
+  // is then probably not lost.
   bool is_clean() const { return is_clean_; }
   bool is_cpu_contended() const { return !is_local() && scheduler_->is_cpu_contended(); }
   // Changes whenever is_clean() turns false.
   uint64_t get_clean_period() const { return clean_period_; }
   // Wakes the task `task_id` at the end of the current clean period.
   void notify_on_loss(TaskId task_id) { loss_listener_ids_.insert(task_id); }
-  void end_clean_period(Time now);
+  // Any datagram in flight may be lost.
+  void handle_outage(Time now);
+  LossLocator& get_loss_locator() { return loss_locator_; }
   Time get_last_loss_time() const { return last_loss_time_; }
 
   const RttEstimator& get_rtt() const { return rtt_; }
@@ -146,10 +176,16 @@ class Path {
   void restore_state(const proto::SavedPath& saved);
 
  private:
+  // Bounds the memory for a peer that never answers. It exceeds the largest window.
+  static constexpr size_t kMaxTrackedCount = 1 << 17;
+
+  // Stream bytes, indexed like `budgets_`. They wrap around.
+  using ByteCounts = std::array<uint32_t, 2>;
+
   struct SentDatagram {
     Time sent_at;
-    // Stream bytes, indexed like `budgets_`.
-    std::array<uint32_t, 2> byte_counts{};
+    // In `sent_datagrams_`, those of all earlier datagrams.
+    ByteCounts byte_counts{};
   };
 
   struct OutstandingRequest {
@@ -166,6 +202,7 @@ class Path {
   void report_delivery(const SentDatagram& sum, Delivery delivery, Time now);
 
   void inherit_rate(double bytes_per_s);
+  void end_clean_period(Time now);
   void record_arrival(const DatagramHeader& header, const Incarnation& sender, Time now);
   void handle_ack(const DatagramHeader& header, const Incarnation& sender, Time now);
 
@@ -186,9 +223,11 @@ class Path {
   uint64_t clean_period_ = 1;
   Time last_loss_time_ = Time::min();
   absl::btree_set<TaskId> loss_listener_ids_;
+  LossLocator loss_locator_;
 
   // The latest unacknowledged datagrams, up to `sent_number_`.
-  std::deque<SentDatagram> sent_datagrams_;
+  InlineQueue<SentDatagram, 1> sent_datagrams_;
+  ByteCounts sent_byte_counts_{};
   uint64_t sent_number_ = 0;
   uint64_t acked_number_ = 0;
   uint64_t last_large_number_ = 0;

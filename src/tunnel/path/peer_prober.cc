@@ -280,7 +280,7 @@ Time PeerProber::probe_liveness(Time now) {
     last_probe_time_ = now;
     ++probe_count_;
     if (liveness_ == PathState::kUnreachable) {
-      path_.end_clean_period(now);
+      path_.handle_outage(now);
     }
   }
   return next_probe_time_;

@@ -14,7 +14,8 @@ TEST(HandoffState, DrainingSourceAbandonsNoHole) {
   // As after a double fault.
   sender.set_hole_state(HoleState::kAbandoned);
   scenario.start_traffic(1ms);
-  scenario.request_move({1, 0, 2});
+  // A target that is a backup could depose the source before the commit, which destroys `sender`.
+  scenario.request_move({3, 0, 2});
   ASSERT_TRUE(scenario.run_until([&] { return source.get_term() == nullptr; }, 1s));
   EXPECT_EQ(sender.get_hole_state(), HoleState::kOpen);
   scenario.expect_no_loss(10ms);
