@@ -7,6 +7,8 @@
 **Fix.** The bytes that have waited behind a gap do not count until they are committed, up to four minimum round trips at the contracted rate. The receiver's window, which discards what lies beyond it, grew by the same for the longest usable path.
 The smoothed round trip was not used: a queue raises it, and would then be allowed to grow.
 
+Repairs on a long path without a queue are also sent twice, which shortens the worst delay.
+
 **First attempt.** Adding the four round trips unconditionally also lengthened the queue of every overload behind a long path, from 16.8 to 26.2 MB with a move's reserve. Four tests of the reserve failed.
 Two still did when every gap counted, because an overloaded link loses datagrams too. A gap now counts only while the link has no backlog.
 
