@@ -258,7 +258,7 @@ TEST_F(ScenarioTest, GatewayDrain) {
   EXPECT_EQ(report.faults().injected(), 3);
 }
 
-TEST_F(ScenarioTest, Rings) { EXPECT_EQ(expect_lossless_run("rings.yaml").moves().committed(), 5); }
+TEST_F(ScenarioTest, Rings) { EXPECT_EQ(expect_lossless_run("rings.yaml").moves().committed(), 6); }
 
 // Each crash requires traffic before its gateway returns.
 TEST_F(ScenarioTest, GatewayCrash) {
