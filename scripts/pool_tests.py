@@ -12,7 +12,7 @@ from typing import Any
 # The pool has this many of ctest's slots per core. A system test starts a cluster of processes,
 # which uses about one core on average, and more in bursts.
 SLOTS_PER_CORE = 3
-SLOTS_PER_SYSTEM_TEST = 4
+SLOTS_PER_SYSTEM_TEST = 5
 
 
 def quote_value(value: object) -> str:
