@@ -202,8 +202,20 @@ std::optional<TransferAgent::Step> TransferAgent::take_step(const OutputState& o
   if (action == CutOverGate::Action::kWait) {
     return std::nullopt;
   }
+  send_neighbor_locations();
   return action == CutOverGate::Action::kCutOver ? Step{build_state(State::STAGE_CUT_OVER, now)}
                                                  : Step{.marks_lanes = true};
+}
+
+// A target without traffic may not know that a neighbor has restarted, and would queue the buckets'
+// packets on the link to its former generation.
+void TransferAgent::send_neighbor_locations() const {
+  const Address target = context_.slice.forwarding.get_location(peer_id_).address;
+  for (const ReplicaState::Link& link : log_.get_state().get_links()) {
+    if (target != Address{} && !link.is_lane() && link.end.peer_id != peer_id_) {
+      context_.slice.send_redirect(target, link.end.peer_id);
+    }
+  }
 }
 
 TransferAgent::State TransferAgent::build_state(TransferStage stage, Time now) const {

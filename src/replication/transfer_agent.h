@@ -98,6 +98,7 @@ class TransferAgent {
   bool has_finished_forwarding() const;
   TransferStage select_source_stage();
   TransferStage select_target_stage();
+  void send_neighbor_locations() const;
   State build_state(TransferStage stage, Time now) const;
   void scan_entries(uint64_t step_count, Time now);
   void erase_entries(uint64_t step_count);

@@ -292,6 +292,24 @@ TEST(BucketTransfer, ABlockedReceiverDelaysTheCutOverAndNotTheOtherDirection) {
   scenario.expect_no_loss(4s);
 }
 
+// MOV-1770. The target has no traffic and no controller, so only the source can tell it.
+TEST(BucketTransfer, TheTargetLearnsOfARestartedGatewayBeforeTheCutOver) {
+  Scenario scenario(create_options());
+  scenario.start_traffic(1ms, kMinFrameSize);
+  scenario.start_fault(create_blocked_egress(scenario.get_gateway(0)), 1500ms);
+  request_shards(scenario, 2);
+  ASSERT_NE(wait_for_stage(scenario, 0, TransferState::STAGE_READY), nullptr);
+  scenario.run_for(300ms);
+  scenario.cut_paths({&scenario.cluster.get_switch(scenario.get_vswitch_view(1).primary())},
+                     scenario.cluster.list_controllers(), 5s);
+  scenario.crash_processes({&scenario.get_gateway(1)}, 50ms);
+  scenario.run_for(1s);
+  ASSERT_NE(wait_for_stage(scenario, 0, TransferState::STAGE_CUT_OVER), nullptr);
+  scenario.run_for(4s);
+  EXPECT_TRUE(scenario.wait_for_move());
+  scenario.expect_no_violation();
+}
+
 // Each host of `lan` sends to the static mapping of each host.
 class HairpinTenant : public Observer {
  public:
