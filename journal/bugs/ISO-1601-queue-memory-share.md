@@ -17,3 +17,5 @@ N backlogs that grow together get 1/(N + 1) each, and one such share stays free.
 **Cost.** A lone backlog gets half of the free memory instead of all. A later backlog's share is smaller than that of an earlier one which has stalled: a quarter beside a half. A queue under 4 MiB now needs one comparison per packet.
 
 **Tests.** The three of `QueueShareTest`, which all failed before.
+
+**On real processes.** In one run of the scenario on a busy machine, `steady` lost nothing, with a p99 of 109 ms.

@@ -16,3 +16,5 @@ Two still did when every gap counted, because an overloaded link loses datagrams
 
 **Test.** `LossyLongPath.LosesNothingWithinTheContractedRate`. With 1% and 2% of loss the simulator lost nothing in 10 s without the fix, so it uses 2.5%, which lost 1,644 packets.
 At 250 ms and 1%, the first attempt cut the losses from 22,164 to 3,091. Those were the same at every loss ratio, so they belong to the slow start of the path (MOV-1600).
+
+**On real processes.** In one run of the scenario on a busy machine, nothing was lost. The worst delay was 656 ms, against a target of 650, and the p99 495 ms. A third copy of each repair would presumably meet it.
