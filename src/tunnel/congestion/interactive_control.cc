@@ -185,7 +185,7 @@ void InteractiveControl::finish_round(Time now) {
   if (!round.has_reordering) {
     late_count_ /= 2;
   } else if (static_cast<double>(round.lost_bytes) >
-             delivered_bytes *
+             (delivered_bytes + static_cast<double>(round.lost_bytes)) *
                  (kMaxSpuriousRepairRatio +
                   2.0 * static_cast<double>(std::max<int64_t>(round.net_lost_count, 0)) /
                       static_cast<double>(round.total_count))) {
