@@ -2,7 +2,7 @@
 
 ## Problem
 
-At cf275972, eight cores carried the 120 tenants of `site-sockets.yaml` with a p99 under 10 ms only up to about 0.5M packets/s.
+At cf275972, eight cores carried the 120 tenants of `site-sockets.yaml` with a p99 of 18 ms even at 0.5M packets/s.
 A prototype with the same replication and encryption carries 5.35M at a p99 of 2 ms on the machine below. The targets are a quarter of that
 through sockets, and half through rings. This file has the measure, the loop and the sums. [turns-on-events.md](turns-on-events.md) has the primary's steps.
 
@@ -15,16 +15,16 @@ and measure for 3 s. **Each is a single run, and the p99 of equal runs differs b
 
 | Case | Start | Dispatch and turns | Links, logs and attachments on events | Now | The plan's aim after the second period |
 |---|---|---|---|---|---|
-| `thin_primary` | 7,776 / 103 | 6,899 / 108 | 5,211 / 93 | 4,622 / 89 | **4,300 / 60, missed** |
-| `thin_learner` | 8,567 / 120 | | | 4,912 / 97 | 4,700 |
-| `thin_loss` | 9,224 / 126 | | | 5,467 / 97 | 5,100 |
-| `thin_steering` | 12,075 / 193 | | | 5,641 / 119 | 6,000 |
-| `thin_chain` | | | 13,446 / 234 | 11,008 / 222 | |
-| `lone_primary` | 23,713 / 147 | | | 14,116 / 116 | 12,500 |
-| `thin_backup` | 969 / 2 | | | 518 / 1 | 600 |
-| `thin_gateway` | 2,304 / 20 | | 1,427 / 18 | 1,247 / 17 | 1,700 |
-| `lone_gateway` | 5,740 / 8 | | | 3,229 / 4 | |
-| `busy_primary` | 700 / 0 | | | 659 / 0 | 650 |
+| `thin_primary` | 7,776 / 103 | 6,899 / 108 | 5,211 / 93 | 4,592 / 89 | **4,300 / 60, missed** |
+| `thin_learner` | 8,567 / 120 | | | 4,898 / 98 | 4,700 |
+| `thin_loss` | 9,224 / 126 | | | 4,848 / 93 | 5,100 |
+| `thin_steering` | 12,075 / 193 | | | 5,706 / 121 | 6,000 |
+| `thin_chain` | | | 13,446 / 234 | 10,973 / 225 | |
+| `lone_primary` | 23,713 / 147 | | | 14,387 / 117 | 12,500 |
+| `thin_backup` | 969 / 2 | | | 517 / 2 | 600 |
+| `thin_gateway` | 2,304 / 20 | | 1,427 / 18 | 1,242 / 16 | 1,700 |
+| `lone_gateway` | 5,740 / 8 | | | 3,289 / 3 | |
+| `busy_primary` | 700 / 0 | | | 656 / 0 | 650 |
 
 The starting counts are within 0.4% of the rounded ones from an Intel machine. Valgrind presents one virtual CPU on every machine with AVX2.
 A CPU without it selects other code, and was not tried. Callgrind ignores prefetches, so it counts their instructions and none of their benefit.
@@ -37,7 +37,17 @@ A CPU without it selects other code, and was not tried. Callgrind ignores prefet
 
 ## Real processes
 
-Median and p99 in ms, in short runs.
+Trials of the scenarios' full length, with median and p99 in ms. A *lossless* trial has a p99 under 10 ms. **Both targets, 1.34M and 2.68M, are missed.**
+
+| Packets/s | cf275972, sockets, once | Now, sockets, three times | Now, rings, twice |
+|---|---|---|---|
+| 0.5M | 11, 18 | | |
+| 0.7M | 19, 35 | | |
+| 0.9M | 16, 520 | Lossless | Lossless |
+| 1.22M | | p99 58, 11, 13 | Lossless |
+| 1.64M | | p99 1,711, 1,476, 264 | p99 12, 369 |
+
+Short runs gave lower delays than those, for an unknown reason, so they compare only with each other:
 
 | State | Sockets, 1M | Sockets, 1.3M or 1.4M | Rings, 1M | Rings, 1.8M |
 |---|---|---|---|---|
