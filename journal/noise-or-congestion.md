@@ -58,6 +58,7 @@ A rise to 600 Mbit/s into a link of 400 Mbit/s and 150 ms therefore overflows on
 | A backoff of 64 rounds between verdicts, against MOV-1700 | The queue was still 76 to 338 ms, and a gradual drift had a p99 of 3 s. |
 | Halving the estimate at 3% of loss | With that much random loss and a drift, one seed had a p99 of 2.6 s. It now takes 6%. |
 | Ending the doubling at 12% of a partial round's datagrams | 20 µs of jitter ended it at once. It now allows for 64 late datagrams. |
+| Comparing needless repairs with the *delivered* bytes | 45% of real loss widened the reordering margin to a whole RTT, which delayed the log's repairs. |
 | Lowering the least window at once after an overflow | No effect on the needless elections behind a saturated link, because a base that light traffic has raised hides the queue. |
 | Ending such a base at 1.5% of mean loss | Those elections fell from 3 to 0 of 20 seeds of a router's test, and the overflow of twenty senders halved. But a backlog behind a shallow queue took 2.5 s against a limit of 1.6, and a repair stalled. At 6% it changed neither. |
 

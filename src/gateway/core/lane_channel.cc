@@ -54,7 +54,10 @@ bool LaneChannel::fill_segment(proto::LaneSegment& segment, Duration rtt, Time n
   if (has_timed_out || (retry_.get_attempt_count() == 0 && !output_.empty())) {
     retry_.record_attempt(now);
   }
-  const bool has_capacity = sent_size_ < (retry_.get_attempt_count() > 1 ? 1 : kWindowSize);
+  const bool awaits_more_items =
+      is_congested_ && sent_size_ > 0 && output_.size() - sent_size_ < kMaxContentSize;
+  const bool has_capacity =
+      !awaits_more_items && sent_size_ < (retry_.get_attempt_count() > 1 ? 1 : kWindowSize);
   segment.set_offset(acknowledged_offset_ + sent_size_);
   segment.set_content(output_.substr(sent_size_, has_capacity ? kMaxContentSize : 0));
   segment.set_acknowledged_offset(received_offset_);

@@ -12,6 +12,9 @@ namespace zinnia {
 // behind a loss, and has a fixed window.
 class LaneChannel {
  public:
+  // The headers of a segment for each item can fill a narrow link. On a congested path, a partial
+  // segment therefore waits for the acknowledgement of the former ones (Nagle's algorithm).
+  void set_congested(bool is_congested) { is_congested_ = is_congested; }
   void queue_item(const proto::LaneItem& item);
   // Returns the items that `segment` completes. It skips malformed ones.
   std::vector<proto::LaneItem> handle_segment(const proto::LaneSegment& segment);
@@ -37,6 +40,7 @@ class LaneChannel {
   std::string input_;
   uint64_t received_offset_ = 0;
   bool is_acknowledgement_due_ = false;
+  bool is_congested_ = false;
 };
 
 }  // namespace zinnia

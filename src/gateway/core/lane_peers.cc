@@ -280,7 +280,11 @@ Time LanePeers::send_segments(const proto::LanePresence& presence, std::span<con
   Time deadline = kNever;
   proto::LaneSegment segment;
   for (auto& [lane_id, peer] : peers_) {
-    const Duration rtt = slice_.estimate_rtt(peer.address);
+    // Retransmissions of segments that only wait in a queue would keep it full.
+    const Duration rtt = std::max(slice_.estimate_rtt(peer.address),
+                                  slice_.local.monitor.get_smoothed_rtt(peer.address));
+    peer.channel.set_congested(
+        slice_.local.outbox.get_tunnel(peer.address).path.get_rtt().has_queue());
     peer.heartbeat_time = has_changed ? now : peer.heartbeat_time;
     while (peer.channel.fill_segment(segment, rtt, now) || now >= peer.heartbeat_time) {
       send_segment(lane_id, segment, relays, now);
