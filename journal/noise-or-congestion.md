@@ -76,3 +76,16 @@ Sending each repair twice, measured with everything else in place. Cells are the
 | 1% in bursts of 16 | 94; 1% | 65 to 100; 2% |
 
 No parity code was built. As an ideal model at 1% of independent loss, one parity per 16 datagrams gave the same p99 for 6%, and eight per 100 gave 23 ms for 8%. Neither helped against bursts of 16.
+
+## Real processes
+
+One run each, on 32 shared cores at a load average of about 50, with all of the release's changes. **They show the end of the losses, and not whether the delay targets hold on idle cores.** Times are in ms.
+
+| Scenario | 0.3.1, on idle cores | After | Target |
+|---|---|---|---|
+| `distant-gateway-drain` | About 3,000 lost | None lost; the drain adds 236 | 160 |
+| `stalled-gateway` | About 60,000 lost | None lost; p99 231, worst 289 | 300, 500 |
+| `varying-delay` | About 375,000 lost | None lost; p99 411, worst 438 | 400, 500 |
+| `lossy-distant-move` | Aborts | Commits in 6.1 s | 5 s |
+
+At load averages of 120 to 245, the first and the third lost packets, and the last once failed its capacity proof. A trace of the third then showed a window of four times its use, so the CPUs were the limit.
