@@ -17,3 +17,5 @@
 **Not built.** A quantile of the stalls in place of their maximum. The controller does not know of a stalling machine, so it still places replicas there and `zinnia status` does not show it.
 
 **Tests.** `StallingSwitch.*` had outages of 168 and 200 ms against 50, and kept the primary. `PeerMonitor.StallsOfOneMachineRaiseNoOtherTimeout` took 291 ms against 13.
+
+On real processes, one run of the scenario on shared cores at a load average of 50 had a longest outage of 165 ms. The target of 50 ms was not checked on idle cores.
