@@ -88,6 +88,7 @@ A replay's memory fits the last-level cache, so gateways and backups should be c
   `Router.PacketsThatUseOneLinkOfARingAreNotSentToBackups` 4 and 6 times, and `InheritedPins.KeepTheInputForASuccessor` 5 and 5 times.
   In the last two, a backup behind the saturated link campaigned without a suspicion, presumably because congestion loss made the path count as degraded.
   `HeavyLoss.BetweenSitesReplacesTheBackupOnlyOnce` depends on its seed too: 3 of 30 failed before the packet path changed, and 7 after all of its changes.
+- **The mutation `forget_scanned_pins` escaped** its scenario, whose elections depend on the seed. It now has one that compares retained input with unsettled outputs.
 - **A draining primary's link missed a wake-up** when its successor's record grew a hole in their shared queue. The simulator's check reported it in one seed in six.
 
 ## What remains

@@ -1,6 +1,7 @@
 // After a change of its term, a primary pins only the input that its edits need.
 
 #include "base/failover_timeouts.h"
+#include "failover/replica.h"
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -69,6 +70,40 @@ TEST(InheritedPins, KeepTheInputForASuccessor) {
   scenario.crash_processes(scenario.list_hosts({0}));
   scenario.expect_no_violation();
   EXPECT_EQ(scenario.count_lost_packets(), 0);
+}
+
+// The successor's backup is distant, so its outputs are still unsettled when it replaces the
+// provisional pins. Each output has the size of its input.
+TEST(InheritedPins, KeepTheInputOfEveryUnsettledOutput) {
+  Scenario scenario({.chain = {.vswitch_count = 2, .bits_per_s = 400'000'000},
+                     .host_sites = {0, 0, 0, 0, 0, 0, 1},
+                     .profile = {.wan_delay = 20ms}});
+  scenario.start_fault(create_blocked_egress(scenario.get_gateway(1)), 2s);
+  scenario.tenants[0].tenant.send_packets(0, 2000, 1400);
+  scenario.run_for(40ms);
+  const Replica& sender = *scenario.get_host(0).find_replica(scenario.get_vswitch_view(0).id());
+  const EndpointId id = scenario.get_vswitch_view(1).id();
+  // A repair's learner would unsettle the outputs that the backup already has.
+  scenario.isolate_controllers(1100ms);
+  scenario.crash_processes(scenario.list_hosts({4}));
+  Duration unsettled_duration{};
+  for (Duration time{}; time < 1s; time += 1ms) {
+    scenario.run_for(1ms);
+    for (const size_t host_index : {5, 6}) {
+      if (const PrimaryTerm* term = scenario.get_host(host_index).find_replica(id)->get_term()) {
+        const Primary& primary = term->get_primary();
+        const uint64_t retained_size =
+            primary.get_ports()[0]->get_receiver().get_cursor() -
+            sender.get_log().get_state().get_links()[1].outputs->get_begin();
+        // The count includes the few probes of the opposite direction.
+        ASSERT_GE(retained_size + 1024, primary.count_unsettled_bytes())
+            << "after " << time / 1ms << " ms";
+        unsettled_duration += primary.count_unsettled_bytes() != 0 ? 1ms : 0ms;
+      }
+    }
+  }
+  EXPECT_GE(unsettled_duration, 2 * kFreeingTimeout);
+  scenario.expect_no_violation();
 }
 
 }  // namespace
