@@ -8,6 +8,7 @@
 #include "base/suggestion.h"
 #include "reconciler/fleet/name_checks.h"
 #include "reconciler/fleet/uncordon_requests.h"
+#include "reconciler/state/settings.h"
 #include "spec/slice_validation.h"
 
 namespace zinnia::reconciler {

@@ -182,7 +182,7 @@ proto::ReplicaSet allocate_replica_set(const ClusterState& state, proto::VSwitch
 }
 
 void fence_replicas(const VSwitchStep& vswitch, std::string_view reason) {
-  Placement& edited = vswitch.edit_placement();
+  proto::Placement& edited = vswitch.edit_placement();
   vswitch.edit_record().set_former_fence_epoch(edited.fence_epoch());
   edited.set_fence_epoch(vswitch.allocate_epoch());
   edited.clear_survivor_id();
