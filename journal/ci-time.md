@@ -31,7 +31,7 @@ Single runs on a 32-core Zen 5 virtual machine.
 
 - Under ASan, GCC had not finished the batch with `connection_filter.cc` after 11 CPU minutes. Its `flatten` attribute inlines whatever the batch
   defines, which is the inferred cause. The sanitizer builds compile that file alone.
-- 24 system tests at once, with the longest Python tests first, beside other builds at a load of 320: etcd lost its quorum, 13 tests failed and two hung.
+- 24 system tests at once, with the longest Python tests first, beside other builds at a load of 320: etcd lost its quorum, 14 tests failed and two hung.
   All passed on the same programs at a load of 30. The pool now runs 19.
 - A textual rename of the class `VxlanAttachment` also changed three strings that name the schema's message. A test caught one table; the other,
   in `update_effects.cc`, was found only by a search.
