@@ -172,6 +172,18 @@ TEST_F(IngressQueueTest, ASparseFlowPassesBulkFlows) {
   EXPECT_EQ(flows[0].delivered_count, flows[0].send_times.size());
 }
 
+TEST_F(IngressQueueTest, ABurstThatDrainsSteadilyLosesNothing) {
+  start_fabric();
+  flows = {{.frames_per_tick = 1}};
+  // The first burst creates the queue, which measures the egress.
+  flows[0].credit = 1000;
+  run_traffic(3s);
+  // The egress needs over 200 ms for these frames, twice the interval of a standing queue.
+  flows[0].credit = 4000;
+  run_traffic(1s);
+  EXPECT_EQ(count_lost_frames(), 0);
+}
+
 TEST_F(IngressQueueTest, ATargetOfZeroSelectsOneQueueWithoutDrops) {
   start_fabric(0);
   add_bulk_flows(0);

@@ -70,8 +70,16 @@ void IngressQueue::update_excess(Time now) {
   excess_size_ = backlog - min_backlog_;
   const bool has_excess =
       is_saturated() && excess_size_ > window_.estimate_byte_count(target_delay_);
-  excess_start_offset_ = excess_start_time_ == kNever ? freed_offset_ : excess_start_offset_;
-  excess_start_time_ = has_excess ? std::min(excess_start_time_, now) : kNever;
+  // A burst that drains is no standing queue, so its interval starts again.
+  const bool is_draining =
+      excess_start_time_ > now - FlowQueues::kInterval && excess_size_ < excess_start_size_ / 4 * 3;
+  if (!has_excess) {
+    excess_start_time_ = kNever;
+  } else if (excess_start_time_ == kNever || is_draining) {
+    excess_start_time_ = now;
+    excess_start_offset_ = freed_offset_;
+    excess_start_size_ = excess_size_;
+  }
 }
 
 // A backlog drains in steps, and a wrong verdict exposes all of it to drops. A larger one therefore

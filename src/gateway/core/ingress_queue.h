@@ -91,6 +91,7 @@ class IngressQueue {
   // Since when the excess has been over the target.
   Time excess_start_time_ = kNever;
   uint64_t excess_start_offset_ = 0;
+  uint64_t excess_start_size_ = 0;
   FlowQueues flows_;
 };
 
