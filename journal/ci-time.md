@@ -38,4 +38,6 @@ Single runs on a 32-core Zen 5 virtual machine.
 
 ## Open
 
-`control.proto` is not divided, so an edit of it still rebuilds most units.
+- `control.proto` is not divided, so an edit of it still rebuilds most units.
+- The pool takes over 15 minutes, so the warm aim is missed. The simulator's sweeps under ASan need two cores' slots at once, get them only when
+  nothing smaller is left, and then form a tail of several minutes.
