@@ -55,6 +55,7 @@ std::unique_ptr<Function> create_function(const proto::FunctionSpec& spec, State
       return std::make_unique<Router>();
     case proto::FunctionSpec::kLoadBalancer:
       return std::make_unique<LoadBalancer>(store, spec.id());
+    case proto::FunctionSpec::kProgram:
     case proto::FunctionSpec::KIND_NOT_SET:
       break;
   }

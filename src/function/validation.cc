@@ -66,6 +66,8 @@ std::optional<FunctionError> validate_function(const proto::FunctionSpec& spec) 
       return error ? error
                    : validate_timeouts(spec.load_balancer().timeouts(), "load_balancer.timeouts");
     }
+    case proto::FunctionSpec::kProgram:
+      return FunctionError{"program", "this build cannot run programs"};
     case proto::FunctionSpec::KIND_NOT_SET:
       break;
   }
