@@ -45,6 +45,7 @@ class Replica {
   ReplicaId get_id() const { return id_; }
   Role get_role() const { return role_; }
   const ReplicaLog& get_log() const { return log_; }
+  Pipeline& get_pipeline() { return log_.get_state().get_pipeline(); }
   const SnapshotExchange& get_snapshots() const { return snapshots_; }
   // Null unless the role is primary.
   PrimaryTerm* get_term() const { return term_.get(); }

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "function/packet_batch.h"
+#include "function/port_ledger.h"
 #include "function/sharding/table_owner.h"
 #include "zinnia/slice.pb.h"
 
@@ -43,6 +44,11 @@ class Function : public TableOwner {
   // passes the result of the first to the second, before its configure(). Neither writes entries.
   virtual std::any save_for_successor() const { return {}; }
   virtual void inherit_from_predecessor(const std::any& /*saved*/) {}
+
+  // Follows each configure() and each Pipeline::set_port_ledger(). `ledger` outlives the function.
+  virtual void use_port_ledger(const PortLedger& /*ledger*/) {}
+  // Null if the function has no claim, or has not determined it since that call.
+  virtual const proto::PortClaim* find_port_claim() const { return nullptr; }
 
   // A function may return false only if it changes no byte of a packet that it receives.
   virtual bool edits_frames() const { return true; }

@@ -123,6 +123,7 @@ void Pipeline::install_config(ConfigPointer compiled) {
     function->use_shard(shard);
     function->use_compiled(*compiled->functions[index]);
     function->configure(config.functions(index), config);
+    function->use_port_ledger(port_ledger_);
     functions.push_back(function.get());
     functions_with_ids.emplace_back(stages_[index].id, function.get());
   }
@@ -148,6 +149,22 @@ void Pipeline::recreate_functions(DropCounters& drops) {
   stages_.clear();
   chain_ = std::make_unique<FunctionChain>(store_, drops);
   install_config(config_);
+}
+
+void Pipeline::set_port_ledger(PortLedger ledger) {
+  port_ledger_ = std::move(ledger);
+  for (const Stage& stage : stages_) {
+    stage.function->use_port_ledger(port_ledger_);
+  }
+}
+
+void Pipeline::add_port_claims(google::protobuf::RepeatedPtrField<proto::PortClaim>& claims) const {
+  for (const Stage& stage : stages_) {
+    if (const proto::PortClaim* claim = stage.function->find_port_claim();
+        claim != nullptr && store_.get_feature_level() >= kPortClaimLevel) {
+      *claims.Add() = *claim;
+    }
+  }
 }
 
 void Pipeline::set_bucket_owners(std::string_view owners) {

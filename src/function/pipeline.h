@@ -13,6 +13,7 @@
 #include "base/drop_counters.h"
 #include "function/batch_time.h"
 #include "function/compiled_config.h"
+#include "function/port_ledger.h"
 #include "function/sharding/entry_copier.h"
 #include "function/timeout_raises.h"
 #include "packet/frame_edit.h"
@@ -54,6 +55,11 @@ class Pipeline {
   // Replaces everything but the tables, after a call that did not finish. `config` is the current
   // configuration.
   void recreate_functions(DropCounters& drops);
+
+  // For each change of the quarantines, and whenever this replica becomes the primary.
+  void set_port_ledger(PortLedger ledger);
+  // For the primary.
+  void add_port_claims(google::protobuf::RepeatedPtrField<proto::PortClaim>& claims) const;
 
   // Null unless the configuration is that of a shard.
   const Shard* get_shard() const { return shard_.get(); }
@@ -133,6 +139,7 @@ class Pipeline {
   std::unique_ptr<Shard> shard_;
   TimeoutRaises timeout_raises_{store_};
   EntryCopier copier_{store_, timeout_raises_};
+  PortLedger port_ledger_;
 };
 
 }  // namespace zinnia

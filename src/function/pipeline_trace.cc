@@ -60,6 +60,7 @@ absl::Status Pipeline::trace_frame(const proto::TraceQuery& query, Time clock,
   StateStore overlay(allocator, store_);
   DropCounters drops;
   Pipeline copy(overlay, drops);
+  copy.set_port_ledger({port_ledger_.quarantines});
   copy.install_config(config_);
   if (shard_ != nullptr) {
     copy.shard_->copy_bucket_owners(*shard_);

@@ -67,6 +67,11 @@ void HostedVSwitch::apply_update(const proto::VSwitchUpdate& update, ConfigPoint
   if (update.placement().version() != desired_.placement.version() ||
       update.placement().outline().slice_generation() >=
           desired_.placement.outline().slice_generation()) {
+    if (!std::ranges::equal(
+            desired_.placement.port_quarantines(), update.placement().port_quarantines(), {},
+            &proto::PortQuarantine::SerializeAsString, &proto::PortQuarantine::SerializeAsString)) {
+      port_ledger_owner_ = {};
+    }
     desired_.placement = update.placement();
   }
   desired_.drain_fence = std::max(desired_.drain_fence, update.drain_fence());
@@ -263,8 +268,20 @@ Time HostedVSwitch::run_control(Time now) {
   }
   if (!replicas_.empty()) {
     move_meter_.update_meter(desired_.placement, *replicas_.back(), context_.counters, report_);
+    update_port_ledger();
   }
   return deadline;
+}
+
+void HostedVSwitch::update_port_ledger() {
+  Replica& replica = *replicas_.back();
+  const std::pair owner(replica.get_id(),
+                        replica.get_term() != nullptr ? replica.get_log().get_view() : View{});
+  if (std::exchange(port_ledger_owner_, owner) != owner) {
+    replica.get_pipeline().set_port_ledger(
+        {desired_.placement.port_quarantines(), [this] { control_task_.wake(); }});
+    task_.wake();
+  }
 }
 
 void HostedVSwitch::schedule_status(Time now) {
@@ -289,6 +306,9 @@ void HostedVSwitch::report_status(Time now) {
   status_.set_keys_version(context_.slice.cipher.get_keys_version());
   for (const auto& replica : replicas_) {
     *status_.add_replicas() = replica->build_status();
+    if (replica->get_term() != nullptr) {
+      replica->get_pipeline().add_port_claims(*status_.mutable_port_claims());
+    }
   }
   if (std::string key = encode_status_key(status_); key != status_key_) {
     status_key_ = std::move(key);

@@ -59,6 +59,7 @@ class HostedVSwitch {
   void relay_segment(LinkHeader header, const Segment& segment, const Location& location, Time now);
   Time run(Time now);
   Time run_control(Time now);
+  void update_port_ledger();
   void schedule_status(Time now);
   // Calls run_control(), and adds the status to `report_` if it has changed.
   void report_status(Time now);
@@ -80,6 +81,8 @@ class HostedVSwitch {
   // One redirect answers a whole burst of misdirected messages.
   std::pair<Address, Time> last_redirect_;
   VSwitchMoveMeter move_meter_;
+  // The newest replica's ID, and its view if it is the primary, when it last got the quarantines.
+  std::pair<ReplicaId, View> port_ledger_owner_;
 };
 
 }  // namespace zinnia
