@@ -253,20 +253,21 @@ Time Replica::apply_log(Time now) {
     return now + kReservePollInterval;
   }
   const uint64_t position = log_.get_position();
-  const bool has_more_records =
-      follower_.apply_records(snapshots_.is_complete() ? kApplyBytesPerTurn : kLearnBytesPerTurn);
-  context_.slice.tasks.add_cost(0, log_.get_position() - position);
+  const Time apply_deadline = follower_.apply_due_records(
+      snapshots_.is_complete() ? kApplyBytesPerTurn : kLearnBytesPerTurn, now);
+  if (log_.get_position() != position) {
+    context_.slice.tasks.add_cost(0, log_.get_position() - position);
+  }
   if (!snapshots_.is_complete()) [[unlikely]] {
     snapshots_.update_learning();
   }
   const Time ack_deadline = follower_.send_acks(snapshots_.is_complete(), now);
   follow_log(now);
-  return has_more_records ? now : ack_deadline;
+  return std::min(apply_deadline, ack_deadline);
 }
 
 bool Replica::has_due_log_work(Time now) const {
-  return follower_.has_due_ack(now) ||
-         (snapshots_.is_complete() && follower_.has_committed_record());
+  return follower_.has_due_ack(now) || (snapshots_.is_complete() && follower_.has_due_record(now));
 }
 
 Time Replica::drain_former_role(Time now) {
@@ -281,6 +282,7 @@ Time Replica::drain_former_role(Time now) {
 Time Replica::run(Time now) {
   if (term_ == nullptr) {
     // The placement, the snapshot or the awaited status may have changed.
+    follower_.end_deferral();
     log_work_.enqueue_work();
     return drain_former_role(now);
   }
@@ -303,6 +305,11 @@ Time Replica::run(Time now) {
 Time Replica::run_control(Time now) {
   const proto::Placement& placement = desired_.placement;
   snapshots_.drop_former_learners();
+  // A status and a request for votes describe only the applied log.
+  if (term_ == nullptr && follower_.has_deferred_bytes()) {
+    follower_.end_deferral();
+    log_work_.enqueue_work(apply_log(now));
+  }
   if (is_fenced()) {
     follower_.apply_committed_records();
     follow_log(now);

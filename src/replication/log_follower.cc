@@ -4,6 +4,18 @@
 #include "stream/redundancy.h"
 
 namespace zinnia {
+namespace {
+
+constexpr Duration kApplyInterval = 8ms;
+// The next segment normally comes within this time, and saves a wake-up and an acknowledgement.
+constexpr Duration kApplyTimerMargin = 4ms;
+// The primary probes a follower that has not applied its log for longer.
+static_assert(kApplyInterval + kApplyTimerMargin < 2 * kLazyAckDelay);
+// More would leave the cache, and delay the other slices of the switch.
+constexpr uint64_t kMaxUnappliedBytes = uint64_t{16} << 10;
+constexpr size_t kRecordsPerStep = 64;
+
+}  // namespace
 
 LogFollower::LogFollower(const VSwitchContext& context, ReplicaId replica_id, ReplicaLog& log)
     : context_(context), replica_id_(replica_id), log_(log) {}
@@ -55,11 +67,28 @@ void LogFollower::handle_segment(const ReplicaHeader& header, const LogProgress&
   commit_position_ = std::max(commit_position_, progress.commit_position);
   tail_ = std::max(tail_, progress.tail);
   context_.slice.local.activity.add_log_input(LoadLevel{progress.load_level});
+  // A probe or a repair shows that the primary waits.
+  if (progress.may_defer_records == 0 || segment.header.offset != former_end ||
+      segment.bytes.empty() || now >= apply_deadline_ - kApplyTimerMargin ||
+      stream_->get_received() - stream_->get_position() >= kMaxUnappliedBytes) {
+    end_deferral();
+  }
 }
 
-bool LogFollower::has_committed_record() const {
-  return stream_.has_value() && !has_failed_ && log_.get_position() < get_apply_limit() &&
-         stream_->has_whole_record();
+Time LogFollower::apply_due_records(uint64_t max_bytes, Time now) {
+  if (now < apply_deadline_) {
+    return has_deferred_bytes() ? apply_deadline_ : kNever;
+  }
+  if (apply_records(max_bytes)) {
+    return now;
+  }
+  apply_deadline_ = now + kApplyInterval + kApplyTimerMargin;
+  return kNever;
+}
+
+bool LogFollower::has_due_record(Time now) const {
+  return stream_.has_value() && !has_failed_ && apply_deadline_ <= now &&
+         log_.get_position() < get_apply_limit() && stream_->has_whole_record();
 }
 
 bool LogFollower::has_due_ack(Time now) const {
@@ -77,9 +106,16 @@ bool LogFollower::apply_records(uint64_t max_bytes) {
   const uint64_t budget_end = log_.get_position() + max_bytes;
   RecordBatch& batch = context_.slice.local.batch;
   const uint64_t end = std::min({limit, budget_end, stream_->get_received()});
-  while (!has_failed_ && log_.get_position() < end && stream_->peek_records(1, batch)) {
-    has_failed_ = !log_.apply_record(batch.bodies.front(), latest_append_time_);
-    stream_->consume_batch(batch);
+  while (!has_failed_ && log_.get_position() < end &&
+         stream_->peek_records(kRecordsPerStep, batch)) {
+    size_t record_count = 0;
+    uint64_t size = 0;
+    for (; record_count < batch.bodies.size() && log_.get_position() + size < end; ++record_count) {
+      size += kRecordHeaderSize + batch.bodies[record_count].size();
+    }
+    has_failed_ =
+        !log_.apply_records(std::span(batch.bodies).first(record_count), latest_append_time_);
+    stream_->consume_bytes(size);
   }
   if (const uint64_t tail = std::min({tail_, log_.get_edit_floor(), log_.get_commit_position()});
       tail > log_.get_bytes().get_begin()) {

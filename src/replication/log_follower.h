@@ -25,12 +25,20 @@ class LogFollower {
   void handle_segment(const ReplicaHeader& header, const LogProgress& progress,
                       const Segment& segment, Address sender, Time now);
 
-  // Whether apply_records() or send_acks() has work. See bind_work().
-  bool has_committed_record() const;
+  // Whether apply_due_records() or send_acks() has work. See bind_work().
+  bool has_due_record(Time now) const;
   bool has_due_ack(Time now) const;
 
-  // Applies records until they exceed `max_bytes`. Returns true if more may be ready.
-  bool apply_records(uint64_t max_bytes);
+  // Applies records until they exceed `max_bytes`, and returns the next deadline. If the primary
+  // allows it, that happens at most once in 8 ms, which saves most of the records' cache misses.
+  // See journal/deferred-log-application.md.
+  Time apply_due_records(uint64_t max_bytes, Time now);
+  bool has_deferred_bytes() const {
+    return apply_deadline_ != Time{} && stream_.has_value() &&
+           stream_->get_received() > stream_->get_position();
+  }
+  // Makes every received record due.
+  void end_deferral() { apply_deadline_ = Time{}; }
   void apply_committed_records() { apply_records(log_.get_bytes().get_size()); }
 
   // Leaves get_view(), and discards the bytes that were not applied. No primary has counted them.
@@ -54,6 +62,8 @@ class LogFollower {
     // The primary and one voter are a majority.
     return stream_->get_received() >= sync_position_ ? UINT64_MAX : commit_position_;
   }
+  // Returns true if more records may be ready.
+  bool apply_records(uint64_t max_bytes);
   void send_ack(const ReplicaHeader& header, FollowerStatus::State state, Bytes ack,
                 Address destination) const;
 
@@ -62,7 +72,7 @@ class LogFollower {
   ReplicaLog& log_;
   View view_;
   // The keys of its senders are replica IDs.
-  std::optional<ReceiveStream> stream_;
+  std::optional<StreamReceiver> stream_;
   uint32_t session_ = 0;
   uint64_t sync_position_ = LogStart::kNone;
   uint64_t commit_position_ = 0;
@@ -71,6 +81,8 @@ class LogFollower {
   Time last_message_time_ = Time::min();
   // The log is kept from here on, in case this replica becomes the primary.
   uint64_t tail_ = 0;
+  // No received record is due before this time.
+  Time apply_deadline_{};
   bool has_failed_ = false;
   // Null unless the status is awaited.
   std::unique_ptr<RetryTimer> status_timer_;

@@ -24,6 +24,8 @@ constexpr uint64_t kUnsentLogDivisor = 4;
 constexpr uint64_t kLogFlightFactor = 4;
 constexpr uint64_t kMinLogFlight = uint64_t{128} << 10;
 constexpr Duration kMinLogFlightRtt = 25ms;
+// See LogProgress::may_defer_records.
+constexpr FeatureLevel kDeferralLevel = 5;
 
 // Each round trip of validation quadruples the limit, and input waits meanwhile. Twice the `rtt`
 // therefore starts one such step further.
@@ -58,7 +60,7 @@ void LogShipper::add_follower(const proto::Member& member, uint64_t position,
   Follower& follower = *followers_.emplace_back(
       new Follower{.progress = {log_.get_bytes().get_begin()},
                    .start = start,
-                   .stream = SendStream(log_.get_bytes(), position, TrafficClass::kLog),
+                   .stream = StreamSender(log_.get_bytes(), position, TrafficClass::kLog),
                    .header = {{context_.id, member.replica_id(), replica_id_, view_}},
                    .id = member.replica_id(),
                    .address = {member.address()}});
@@ -75,6 +77,9 @@ void LogShipper::add_remote_follower(const proto::Member& member, uint64_t posit
 }
 
 void LogShipper::update_holds() {
+  has_learner_ = std::ranges::any_of(followers_, [](const auto& follower) {
+    return !follower->is_voter() && !follower->is_remote;
+  });
   for (const auto& follower : followers_) {
     // A learner may not exist yet. The retransmissions to all learners of a drain would fill a
     // link.
@@ -94,6 +99,7 @@ void LogShipper::remove_followers(absl::FunctionRef<bool(const Follower&)> is_re
   followers_.erase(std::remove_if(followers_.begin(), followers_.end(),
                                   [&](const auto& follower) { return is_removed(*follower); }),
                    followers_.end());
+  update_holds();
 }
 
 LogShipper::Follower* LogShipper::find_follower(ReplicaId replica_id) const {
@@ -258,16 +264,24 @@ inline void LogShipper::select_traffic_class(Follower& follower) const {
                                                                            : TrafficClass::kLog);
 }
 
+// The other voter gets its records together anyway. The controller waits for checkpoints.
+inline bool LogShipper::may_defer_records(const Follower& follower) const {
+  const SwitchContext& local = context_.slice.local;
+  return &follower == fastest_voter_ && allows_deferral() && local.activity.is_shared() &&
+         follower.progress.position >= log_.get_checkpoint_end() &&
+         local.outbox.get_feature_level() >= kDeferralLevel;
+}
+
 Time LogShipper::transmit_to(Follower& follower, Time now) {
-  const bool needs_commit = awaits_commit(follower);
-  follower.header.progress = {
-      get_apply_limit(follower), log_.get_bytes().get_begin(),
-      static_cast<uint64_t>(context_.slice.local.activity.get_load_level())};
+  const bool needs_progress = awaits_progress(follower);
+  follower.header.progress = {get_apply_limit(follower), log_.get_bytes().get_begin(),
+                              static_cast<uint32_t>(context_.slice.local.activity.get_load_level()),
+                              may_defer_records(follower) ? 1U : 0U};
   const Time start_deadline = follower.needs_start ? send_start(follower, now) : kNever;
   select_traffic_class(follower);
   if (follower.stream.transmit_stream(now)) {
     context_.counters.retransmitted_bytes += follower.stream.take_retransmitted_bytes();
-  } else if (needs_commit) {
+  } else if (needs_progress) {
     append_segment({context_.slice.get_writer(follower.address), MessageType::kLogData,
                     view_object(follower.header)},
                    0, 0, 0, UINT64_MAX);
@@ -311,7 +325,7 @@ Time LogShipper::transmit(Time now) {
       release_records(follower, now);
     } else {
       deadline = std::min(deadline, release_time);
-      if (!follower.needs_start && !awaits_commit(follower)) {
+      if (!follower.needs_start && !awaits_progress(follower)) {
         due_time = follower.stream.get_due_time();
       }
     }
@@ -323,7 +337,7 @@ Time LogShipper::transmit(Time now) {
 bool LogShipper::has_due_work(Time now) const {
   return std::ranges::any_of(followers_, [&](const auto& follower) {
     return get_release_time(*follower, follower->release_deadline) <= now ||
-           awaits_commit(*follower);
+           awaits_progress(*follower);
   });
 }
 
@@ -373,7 +387,7 @@ bool LogShipper::has_voter_with_capacity() const {
   const uint64_t position = log_.get_position();
   const uint64_t flight_size = position - log_.get_commit_position();
   return std::ranges::any_of(followers_, [&](const auto& follower) {
-    const SendStream& stream = follower->stream;
+    const StreamSender& stream = follower->stream;
     return follower->is_voter() &&
            (position <= stream.get_next_offset() ||
             position <= stream.get_next_offset() + stream.get_window() / kUnsentLogDivisor) &&

@@ -127,7 +127,7 @@ class LogShipper {
     bool is_remote = false;
     uint32_t session = 0;
     LogStart start;
-    SendStream stream;
+    StreamSender stream;
     // As in the last message. `stream` refers to it.
     LogDataHeader header{};
     bool is_over_capacity = false;
@@ -148,11 +148,17 @@ class LogShipper {
   }
   // When `follower.limit` is to advance, given that `time` applies to a deferred follower.
   Time get_release_time(const Follower& follower, Time time) const;
-  // A follower that is no voter has been sent records that it does not know to be committed.
-  bool awaits_commit(const Follower& follower) const {
-    return !follower.is_voter() && follower.header.progress.commit_position <
-                                       std::min(get_apply_limit(follower), follower.limit);
+  // Whether the follower needs a new LogProgress even without a record. One that is no voter must
+  // learn of a commit, and a voter that its deferred records are awaited.
+  bool awaits_progress(const Follower& follower) const {
+    const LogProgress& progress = follower.header.progress;
+    return follower.is_voter()
+               ? !allows_deferral() && progress.may_defer_records != 0
+               : progress.commit_position < std::min(get_apply_limit(follower), follower.limit);
   }
+  // A handoff waits for the applied log, and so does a learner at the source of its snapshot.
+  bool allows_deferral() const { return is_hedging_ && !has_learner_; }
+  bool may_defer_records(const Follower& follower) const;
   bool is_lateness_unexplained(Time now) const;
   bool has_voter_with_capacity() const;
   bool is_lagging(const Follower& follower) const;
@@ -182,6 +188,8 @@ class LogShipper {
   // At the last transmit(), the switch had little traffic and all voters were near.
   bool is_thin_ = false;
   bool is_tentative_ = false;
+  // Some follower is neither a voter nor a remote replica.
+  bool has_learner_ = false;
   bool are_learners_held_ = false;
   // Some follower has reported FollowerStatus::State::kOverCapacity in this view.
   bool has_capacity_report_ = false;

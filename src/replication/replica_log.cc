@@ -285,9 +285,26 @@ void ReplicaLog::apply_handoff(const proto::Handoff& handoff) {
   context_.control_task.wake();
 }
 
-bool ReplicaLog::apply_record(Bytes record, Time latest_append_time) {
+bool ReplicaLog::apply_records(std::span<const MutableBytes> records, Time latest_append_time) {
   commit_records(get_position());
   state_.get_store().set_undo_recording(false);
+  ByteVector& staged_changes = context_.slice.local.edits;
+  staged_changes.clear();
+  const bool are_valid = std::ranges::all_of(records, [&](Bytes record) {
+    return stage_record(record, staged_changes, latest_append_time);
+  });
+  apply_staged_changes(staged_changes);
+  return are_valid;
+}
+
+void ReplicaLog::apply_staged_changes(ByteVector& staged_changes) {
+  if (!staged_changes.empty()) {
+    state_.get_store().apply_valid_changes(staged_changes);
+    staged_changes.clear();
+  }
+}
+
+bool ReplicaLog::stage_record(Bytes record, ByteVector& staged_changes, Time latest_append_time) {
   ByteReader reader(record);
   const auto header = reader.read_object<RecordHeader>();
   const Time clock(int64_t{header.clock_ns});
@@ -299,11 +316,12 @@ bool ReplicaLog::apply_record(Bytes record, Time latest_append_time) {
   if (header.type == RecordType::kBatch) {
     const std::optional<BatchRecord> batch = parse_batch(reader);
     if (!batch.has_value() || batch->edit_distance > get_position() ||
-        !state_.apply_batch(*batch)) {
+        !state_.apply_batch(*batch, staged_changes)) {
       return false;
     }
     end.edit_floor = get_position() - batch->edit_distance;
   } else if (header.type == RecordType::kCheckpoint) {
+    apply_staged_changes(staged_changes);
     proto::Checkpoint checkpoint;
     if (!parse_message(reader.get_remaining(), checkpoint) ||
         !apply_checkpoint(std::move(checkpoint))) {

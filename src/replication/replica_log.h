@@ -82,9 +82,9 @@ class ReplicaLog {
   // get_position(). The commit of a checkpoint or a handoff always does.
   void watch_commit(uint64_t position);
 
-  // Follower side: applies the committed `record`, which follows get_position(). Returns false if
-  // it is malformed.
-  bool apply_record(Bytes record, Time latest_append_time);
+  // Follower side: applies the committed `records`, which follow get_position(). Stops and returns
+  // false at one that is malformed.
+  bool apply_records(std::span<const MutableBytes> records, Time latest_append_time);
 
   // Undoes the records that the log with `history` lacks. Returns false, and changes nothing, if
   // one of them is committed or the logs have no view in common.
@@ -104,6 +104,10 @@ class ReplicaLog {
   const LogPoint& get_record_begin(size_t index) const {
     return index == 0 ? cursors_.committed : cursors_.pending_records[index - 1].end;
   }
+  // Leaves a batch's table changes in `staged_changes`, so that those of several records are
+  // applied together.
+  bool stage_record(Bytes record, ByteVector& staged_changes, Time latest_append_time);
+  void apply_staged_changes(ByteVector& staged_changes);
   bool apply_checkpoint(proto::Checkpoint checkpoint);
   void apply_handoff(const proto::Handoff& handoff);
   void undo_changes(const PendingRecord& record);

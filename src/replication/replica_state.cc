@@ -235,7 +235,7 @@ bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
   return true;
 }
 
-bool ReplicaState::apply_batch(const BatchRecord& batch) {
+bool ReplicaState::apply_batch(const BatchRecord& batch, ByteVector& staged_changes) {
   for (size_t offset = 0; offset < batch.link_updates.size(); offset += sizeof(LinkUpdate)) {
     const auto update = load<LinkUpdate>(&batch.link_updates[offset]);
     if (!is_valid_update(update)) {
@@ -255,9 +255,15 @@ bool ReplicaState::apply_batch(const BatchRecord& batch) {
     }
     outputs.fill(header.offset, records);
   }
+  if (batch.changes.empty()) {
+    return true;
+  }
   ByteVector& sections = context_.slice.local.record;
-  return batch.changes.empty() ||
-         (decompress_sections(batch.changes, sections) && store_->apply_changes(sections));
+  if (!decompress_sections(batch.changes, sections) || !store_->validate_changes(sections)) {
+    return false;
+  }
+  append_bytes(staged_changes, sections);
+  return true;
 }
 
 void ReplicaState::undo_changes(UndoLog::Mark mark, const Metadata* former_metadata) {

@@ -138,7 +138,8 @@ class ReplicaState {
 
   // These return false if their input is malformed. apply_checkpoint() then changes nothing.
   bool apply_checkpoint(proto::Checkpoint checkpoint);
-  bool apply_batch(const BatchRecord& batch);
+  // Only appends the table changes to `staged_changes`, for StateStore::apply_valid_changes().
+  bool apply_batch(const BatchRecord& batch, ByteVector& staged_changes);
   // `update` is valid.
   void apply_link_update(const LinkUpdate& update) {
     Link& link = metadata_.links[update.link_index];

@@ -1,1 +1,1 @@
-zinnia_add_core(state zinnia_base absl::function_ref)
+zinnia_add_core(state zinnia_base absl::function_ref absl::inlined_vector)

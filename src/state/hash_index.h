@@ -132,6 +132,15 @@ class HashIndex {
     return next;
   }
 
+  // Starts loading the buckets of the next split. Their prefetch by an earlier one does not last
+  // between rare insertions.
+  [[gnu::always_inline]] void prefetch_next_split() const {
+    if (const uint32_t length = buckets_.get_length(); length != 0) {
+      __builtin_prefetch(&buckets_[length - std::bit_floor(length)]);
+      __builtin_prefetch(&buckets_[length - 1] + 1);
+    }
+  }
+
   size_t get_memory_bytes() const {
     return buckets_.get_memory_bytes() + overflow_.get_memory_bytes();
   }

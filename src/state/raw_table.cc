@@ -7,9 +7,6 @@
 namespace zinnia {
 namespace {
 
-// Cache misses of this many changes overlap.
-constexpr size_t kApplyBatchSize = HashIndex::kMaxPrefetchCount / 2;
-
 constexpr Duration kSweepInterval = 1s;
 // A sweep is spread over this time, because a burst of steps overloads a busy primary.
 constexpr Duration kSweepDuration = kSweepInterval * 7 / 8;
@@ -260,11 +257,22 @@ bool RawTable::is_valid_section(const TableSection& section) const {
 }
 
 void RawTable::apply_section(const TableSection& section, Source source) {
+  IndexUpdates updates;
+  prefetch_section(section);
+  apply_prefetched_section(section, source, updates);
+  updates.apply_updates();
+}
+
+void RawTable::apply_prefetched_section(const TableSection& section, Source source,
+                                        IndexUpdates& updates) {
   mark_used();
   for (size_t begin = 0; begin < section.get_length(); begin += kApplyBatchSize) {
     const size_t end = std::min(begin + kApplyBatchSize, section.get_length());
+    if (begin != 0) {
+      prefetch_range(section, begin, end);
+    }
     section.refreshed_deadline ? apply_refreshes(section, begin, end, source)
-                               : apply_range(section, begin, end, source);
+                               : apply_range(section, begin, end, source, updates);
   }
 }
 
@@ -272,7 +280,6 @@ void RawTable::apply_refreshes(const TableSection& section, size_t begin, size_t
                                Source source) {
   SlotArray& slots = storage_->slots;
   const Tick deadline = section.refreshed_deadline.value_or(0);
-  prefetch_range(section, begin, end);
   for (size_t position = begin; position < end; ++position) {
     const Slot slot = section.get_slot(position);
     if (slots.is_occupied(slot)) {
@@ -290,7 +297,7 @@ Tick RawTable::find_uncopied_deadline(Slot slot) const {
   return page == uncopied_deadlines_.end() ? 0 : page->second[slot - get_first_slot(page->first)];
 }
 
-inline void RawTable::prefetch_range(const TableSection& section, size_t begin, size_t end) {
+void RawTable::prefetch_range(const TableSection& section, size_t begin, size_t end) {
   SlotArray& slots = storage_->slots;
   for (size_t position = begin; position < end; ++position) {
     const Slot slot = section.get_slot(position);
@@ -302,24 +309,12 @@ inline void RawTable::prefetch_range(const TableSection& section, size_t begin, 
   }
 }
 
-// Three passes, each of which prefetches for the next: locate the entries, change them, and update
-// the index. The index is never searched by key here, so a key may be in two slots meanwhile.
+// The index is never searched by key here, so a key may be in two slots meanwhile.
 [[gnu::flatten]] void RawTable::apply_range(const TableSection& section, size_t begin, size_t end,
-                                            Source source) {
+                                            Source source, IndexUpdates& updates) {
   SlotArray& slots = storage_->slots;
-  HashIndex& index = storage_->index;
-  prefetch_range(section, begin, end);
-
-  struct IndexUpdate {
-    Slot slot;
-    bool is_insertion;
-  };
-  std::array<IndexUpdate, 2 * kApplyBatchSize> updates;
-  size_t update_count = 0;
-  std::array<uint32_t, updates.size()> hashes;
   const auto queue_update = [&](Slot slot, const uint8_t* entry, bool is_insertion) {
-    hashes[update_count] = hash_entry(entry);
-    updates[update_count++] = {slot, is_insertion};
+    updates.add_update(storage_->index, hash_entry(entry), slot, is_insertion);
   };
   for (size_t position = begin; position < end; ++position) {
     const Slot slot = section.get_slot(position);
@@ -349,15 +344,6 @@ inline void RawTable::prefetch_range(const TableSection& section, size_t begin, 
     record_deadline(slot, get_deadline(entry));
     if (const Tick deadline = source == Source::kSnapshot ? find_uncopied_deadline(slot) : 0) {
       set_deadline(slot, deadline);
-    }
-  }
-
-  index.prefetch_chains(std::span(hashes).first(update_count));
-  for (size_t position = 0; position < update_count; ++position) {
-    if (updates[position].is_insertion) {
-      index.insert_slot(hashes[position], updates[position].slot);
-    } else {
-      index.erase_slot(hashes[position], updates[position].slot);
     }
   }
 }

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "state/deadline.h"
-#include "state/hash_index.h"
+#include "state/index_updates.h"
 #include "state/key_hasher.h"
 #include "state/slot_array.h"
 #include "state/table_section.h"
@@ -121,6 +121,13 @@ class RawTable {
   bool is_valid_section(const TableSection& section) const;
 
   void apply_section(const TableSection& section, Source source);
+  // The same in two steps, so that the cache misses of several sections overlap. The first loads
+  // what the first kApplyBatchSize changes write.
+  static constexpr size_t kApplyBatchSize = HashIndex::kMaxPrefetchCount / 2;
+  void prefetch_section(const TableSection& section) {
+    prefetch_range(section, 0, std::min(section.get_length(), kApplyBatchSize));
+  }
+  void apply_prefetched_section(const TableSection& section, Source source, IndexUpdates& updates);
   void finish_learning() { uncopied_deadlines_.clear(); }
 
   // Calls `visit(slot, entry)` for at most `max_count` entries, in a bounded number of groups from
@@ -254,7 +261,8 @@ class RawTable {
   void write_dirty_slots(ByteVector& output);
   void write_refreshes(ByteVector& output);
   void apply_refreshes(const TableSection& section, size_t begin, size_t end, Source source);
-  void apply_range(const TableSection& section, size_t begin, size_t end, Source source);
+  void apply_range(const TableSection& section, size_t begin, size_t end, Source source,
+                   IndexUpdates& updates);
   void run_sweep_step(Tick now);
   uint64_t find_expired_slots(Slot first_slot, Tick now);
   void expire_slots(std::span<const SlotSet> sets, Tick now);

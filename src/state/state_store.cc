@@ -1,5 +1,7 @@
 #include "state/state_store.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -9,6 +11,7 @@ namespace zinnia {
 namespace {
 
 constexpr int kMaxFreedPagesPerStep = 32;
+constexpr size_t kMaxPrefetchedSectionCount = 64;
 constexpr size_t kIndexBytesPerEntry = 16;
 
 // However much is due, packets are served between two steps.
@@ -136,15 +139,32 @@ bool StateStore::validate_sections(Bytes sections, bool is_snapshot) const {
 }
 
 bool StateStore::apply_changes(Bytes changes) {
-  if (!validate_sections(changes, false)) {
-    return false;
+  const bool is_valid = validate_changes(changes);
+  if (is_valid) {
+    apply_valid_changes(changes);
   }
+  return is_valid;
+}
+
+void StateStore::apply_valid_changes(Bytes changes) {
   const auto source = learning_ ? RawTable::Source::kLogWhileLearning : RawTable::Source::kLog;
-  for (ByteReader reader(changes); !reader.is_empty();) {
-    const TableSection section = *read_section(reader);
-    find_table(section.table)->apply_section(section, source);
+  IndexUpdates updates;
+  absl::InlinedVector<std::pair<RawTable*, TableSection>, kMaxPrefetchedSectionCount> sections;
+  for (ByteReader reader(changes); !reader.is_empty(); sections.clear()) {
+    for (size_t change_count = 0; !reader.is_empty() && change_count < RawTable::kApplyBatchSize &&
+                                  sections.size() < kMaxPrefetchedSectionCount;) {
+      const TableSection section = *read_section(reader);
+      sections.emplace_back(find_table(section.table), section);
+      change_count += section.get_length();
+    }
+    for (const auto& [table, section] : sections) {
+      table->prefetch_section(section);
+    }
+    for (const auto& [table, section] : sections) {
+      table->apply_prefetched_section(section, source, updates);
+    }
   }
-  return true;
+  updates.apply_updates();
 }
 
 bool StateStore::read_snapshot(SnapshotCursor& cursor, size_t max_bytes, ByteVector& output) const {

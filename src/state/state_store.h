@@ -94,6 +94,10 @@ class StateStore {
   // Applies the output of one write_changes() call and keeps the indexes current. Returns false,
   // and changes nothing, if `changes` is malformed or names an unknown table.
   bool apply_changes(Bytes changes);
+  // The same in two steps. The second takes any number of consecutive valid outputs, and is faster
+  // than a call for each.
+  bool validate_changes(Bytes changes) const { return validate_sections(changes, false); }
+  void apply_valid_changes(Bytes changes);
 
   // Appends one chunk, which may be empty, and returns true when the scan is finished. The chunk
   // exceeds `max_bytes` only if one entry does. Works on a primary and on a complete follower.

@@ -352,7 +352,9 @@ struct LogProgress {
   // No successor needs the log below this record boundary.
   uint64_t tail;
   // The LoadLevel of the primary's switch.
-  uint64_t load_level;
+  uint32_t load_level;
+  // From feature level 5 on, 1 if the primary waits only for the receipt of the records so far.
+  uint32_t may_defer_records;
 };
 
 struct LogDataHeader {

@@ -27,6 +27,10 @@ void promote_replica(Pipeline& pipeline, uint8_t selector, Time clock) {
   inspect_and_expire(pipeline, clock);
 }
 
+bool apply_record(ReplicaLog& log, ByteVector record) {
+  return log.apply_records(std::array{MutableBytes(record)}, 0s);
+}
+
 void apply_edits(Bytes record) {
   ByteReader reader(record);
   reader.read_object<RecordHeader>();
@@ -49,7 +53,7 @@ void run_log_input(Bytes input) {
     selector = step.control;
     const uint64_t digest = follower.state.get_store().compute_digest();
     const uint64_t version = follower.state.get_config().version();
-    if (!follower.log.apply_record(step.bytes, 0s)) {
+    if (!apply_record(follower.log, step.bytes)) {
       check_invariant(digest == follower.state.get_store().compute_digest() &&
                           version == follower.state.get_config().version(),
                       "a refused record changes no table");
@@ -116,7 +120,7 @@ ByteVector make_log_seed(uint8_t selector, uint8_t conversation_index) {
     const uint64_t position = follower.log.get_position();
     ByteVector record(primary.log.get_bytes().read_record_size(position) - kRecordHeaderSize);
     primary.log.get_bytes().read(position + kRecordHeaderSize, record);
-    check_invariant(follower.log.apply_record(record, 0s), "a follower accepts a primary's record");
+    check_invariant(apply_record(follower.log, record), "a follower accepts a primary's record");
     append_step(input, conversation_index, record);
   }
   return input;

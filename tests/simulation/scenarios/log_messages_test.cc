@@ -129,6 +129,52 @@ class LogMessages : public ::testing::Test {
   std::map<ReplicaId, std::vector<Message>> inboxes;
 };
 
+// The same on a switch with many active slices.
+class DeferredRecords : public LogMessages {
+ protected:
+  DeferredRecords() {
+    outbox.raise_feature_level(kMaxFeatureLevel);
+    for (int index = 0; index < 100; ++index) {
+      Time last_window = Time::min();
+      local.activity.add_slice(last_window);
+    }
+    local.activity.update_window(kNow);
+    EXPECT_TRUE(try_commit(append_record()));
+  }
+
+  bool is_log_applied() const {
+    return backup->get_log().get_position() == primary->get_log().get_position();
+  }
+};
+
+TEST_F(DeferredRecords, CommitAtOnceAndAreAppliedByATimer) {
+  EXPECT_FALSE(is_log_applied());
+  scheduler.run_tasks(Priority::kRelease, kNow + 7ms);
+  EXPECT_FALSE(is_log_applied());
+  scheduler.run_tasks(Priority::kRelease, kNow + 12ms);
+  EXPECT_TRUE(is_log_applied());
+}
+
+TEST_F(DeferredRecords, AreAppliedWhenThePrimaryEndsHedging) {
+  ASSERT_FALSE(is_log_applied());
+  primary->get_term()->get_shipper().set_hedging(false);
+  task.wake();
+  EXPECT_TRUE(try_commit(take_messages(kBackupId)));
+  EXPECT_TRUE(is_log_applied());
+}
+
+TEST_F(DeferredRecords, AreAppliedBeforeAControlStep) {
+  ASSERT_FALSE(is_log_applied());
+  backup->run_control(kNow);
+  EXPECT_TRUE(is_log_applied());
+}
+
+TEST_F(DeferredRecords, CountInAVote) {
+  ASSERT_FALSE(is_log_applied());
+  request_vote();
+  EXPECT_EQ(take_vote().kind, Vote::Kind::kRefusal);
+}
+
 TEST_F(LogMessages, BackupCommitsARecordOfItsTerm) {
   ASSERT_TRUE(is_log_committed());
   const std::vector<Message> record = append_record();
