@@ -93,6 +93,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.slice }}/{{ $labels.vswitch }} lost its state."
+      - alert: ZinniaContractAtRisk
+        expr: max by (kind, name) (zinnia_contract_at_risk) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The contracts on {{ $labels.kind }} {{ $labels.name }} exceed its capacity."
       - alert: ZinniaAttachmentDown
         expr: >-
           max by (slice, attachment)

@@ -252,6 +252,10 @@ absl::Status ApiClient::delete_slice(std::string_view name) {
   return send_request("DELETE", get_slice_target(name)).status();
 }
 
+absl::StatusOr<proto::CapacityList> ApiClient::list_capacity() {
+  return parse_reply<proto::CapacityList>(send_request("GET", "/v1/capacity"));
+}
+
 absl::StatusOr<proto::SiteList> ApiClient::list_sites() {
   return parse_reply<proto::SiteList>(send_request("GET", "/v1/sites"));
 }

@@ -62,6 +62,7 @@ class ApiClient {
                                                 bool allows_packet_loss = false);
   absl::Status delete_slice(std::string_view name);
   absl::StatusOr<proto::SiteList> list_sites();
+  absl::StatusOr<proto::CapacityList> list_capacity();
   absl::StatusOr<proto::GatewayGroupList> list_gateway_groups();
   absl::StatusOr<proto::ReservationList> list_reservations();
   absl::StatusOr<proto::ReleaseReply> release_addresses(const proto::ReleaseRequest& request);

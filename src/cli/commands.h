@@ -77,6 +77,7 @@ void add_export_command(CommandTable& commands);
 void add_get_commands(CommandTable& commands);
 void add_gateway_groups_command(CommandTable& commands, CLI::App& get_group);
 void add_sites_command(CommandTable& commands, CLI::App& get_group);
+void add_capacity_command(CommandTable& commands, CLI::App& get_group);
 void add_reservation_commands(CommandTable& commands, CLI::App& get_group);
 void add_operation_commands(CommandTable& commands);
 void add_fleet_commands(CommandTable& commands);

@@ -132,7 +132,7 @@ void add_move_commands(CommandTable& commands, CLI::App& get_group, CLI::App& de
 
 void add_get_commands(CommandTable& commands) {
   CLI::App& get = commands.add_group(
-      "get", "List slices, switches, sites, gateway groups, moves, operations or reservations");
+      "get", "List slices, switches, sites, capacity, gateway groups, moves, operations or reservations");
   CLI::App& describe = commands.add_group("describe", "Show a slice, switch, move or operation");
   add_resource<std::string_view, proto::SliceView, proto::SliceList>(
       commands, get, describe,
@@ -148,6 +148,7 @@ void add_get_commands(CommandTable& commands) {
       {"operation", "operations", &ApiClient::get_operation, &ApiClient::list_operations,
        &proto::OperationList::operations, make_describer(print_operation_details)});
   add_sites_command(commands, get);
+  add_capacity_command(commands, get);
   add_gateway_groups_command(commands, get);
   add_reservation_commands(commands, get);
 }

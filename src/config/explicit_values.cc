@@ -23,7 +23,7 @@ std::string_view find_omission_effect(const FieldDescriptor& field) {
 // Such a key has no value when its last limit is commented out.
 bool is_limit_message(const FieldDescriptor& field) {
   const auto* type = field.message_type();
-  return type != nullptr && (type->name() == "PolicerLimit" || type->name() == "SliceLimits");
+  return type != nullptr && (type->name() == "PolicerLimit" || type->name() == "SliceLimits" || type->name() == "Contract");
 }
 
 absl::Status make_value_error(const FieldDescriptor& field, std::string_view value) {
@@ -55,6 +55,11 @@ const std::map<std::string_view, std::string_view>& get_omission_effects() {
       {"AttachmentSpec.addresses", "bridge every frame"},
       {"AttachmentSpec.mac_address", kUseDefault},
       {"AttachmentSpec.mtu", kUseDefault},
+      {"Contract.committed_bits_per_s", "derive it from committed_packets_per_s"},
+      {"Contract.committed_packets_per_s", "derive it from committed_bits_per_s"},
+      {"Contract.peak_bits_per_s", "use limits.bits_per_s"},
+      {"Contract.weight", kUseDefault},
+      {"Contract.max_delay_ms", kSetNoLimit},
       {"StreamAttachment.peers", "accept the first client of a loopback socket"},
       {"VxlanAttachment.listen", "listen on every address"},
       {"VxlanAttachment.mtu", kUseDefault},
@@ -77,6 +82,8 @@ const std::map<std::string_view, std::string_view>& get_omission_effects() {
       {"ConsolidateRequest.site", "select every site"},
       {"PlannerSettings.SiteRtt.rtt_ms", "remove the entry"},
       {"PlannerSettings.site_rtts", "keep the entries"},
+      {"PlannerSettings.SiteLink.bits_per_s", "remove the entry"},
+      {"PlannerSettings.site_links", "keep the entries"},
       {"CaptureRequest.attachment", "select every attachment"},
       {"CaptureRequest.snap_length", "keep whole frames"},
       {"CliConfig.tls_directory", kUseDefault},

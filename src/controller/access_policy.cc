@@ -32,6 +32,7 @@ constexpr Rule kRules[] = {
     {"GET", "/v1/settings", kToReadOnly},
     {"GET", "/v1/gateway-groups", kToReadOnly},
     {"GET", "/v1/sites", kToReadOnly},
+    {"GET", "/v1/capacity", kToReadOnly},
     {"GET", "/v1/slices", kToReadOnly | kToTenant},
     {"GET", "/v1/slices/*", kToReadOnly | kToTenant},
     {"PUT", "/v1/slices/*", kToTenant},

@@ -113,6 +113,16 @@ void add_site(const proto::SiteView& view, FamilySet& set) {
   }
 }
 
+void add_capacity(const proto::CapacityView& view, FamilySet& set) {
+  const Labels labels = {{"kind", view.kind()}, {"name", view.name()}};
+  set.add_sample("capacity_committed", "What contracts reserve: bits/s of a link, or packets/s of a switch.",
+                 labels, static_cast<double>(view.committed()));
+  set.add_sample("capacity_reservable", "What contracts may reserve, in the same unit.", labels,
+                 static_cast<double>(view.reservable()));
+  set.add_sample("contract_at_risk", "Whether the commitments exceed what the resource guarantees.",
+                 labels, view.is_at_risk());
+}
+
 void add_switch(const proto::SwitchView& view, FamilySet& set) {
   const Labels labels = {{"switch", view.name()}, {"site", view.site()}};
   set.add_sample("switch_connected", "Whether the switch reports to the scraped controller.",
@@ -294,6 +304,10 @@ std::string format_metrics(EventLoop& loop, Controller& controller,
   const proto::SiteList sites = build_view_on_loop(loop, [&] { return reconciler.scan_sites(); });
   for (const proto::SiteView& view : sites.sites()) {
     add_site(view, set);
+  }
+  const proto::CapacityList capacity = run_on_loop(loop, [&] { return reconciler.list_capacity(); });
+  for (const proto::CapacityView& view : capacity.resources()) {
+    add_capacity(view, set);
   }
   for (int index = 0; index < snapshot.slices.slices_size(); ++index) {
     add_slice(snapshot.slices.slices(index), snapshot.flow_limits[index], snapshot, set);

@@ -84,7 +84,21 @@ absl::StatusOr<std::unique_ptr<Lab>> Lab::start_lab(Scenario scenario, ClusterOp
           lab->wait_until([&] { return lab->check_controller(node.name); }, 100ms));
     }
   }
+  ZINNIA_RETURN_IF_ERROR(lab->declare_site_links());
   return lab;
+}
+
+absl::Status Lab::declare_site_links() {
+  proto::OperationRequest request;
+  for (const auto& [sites, bits_per_s] : scenario_.network.declared_bits_per_s) {
+    proto::PlannerSettings::SiteLink& link = *request.mutable_configure()->add_site_links();
+    link.set_from(sites.first);
+    link.set_to(sites.second);
+    link.set_bits_per_s(bits_per_s);
+  }
+  return request.has_configure()
+             ? fetch_value([&](ApiClient& api) { return api.start_operation(request); }).status()
+             : absl::OkStatus();
 }
 
 ApiClient& Lab::get_api(const std::string& controller) {

@@ -63,6 +63,7 @@ class Lab {
  private:
   explicit Lab(Scenario scenario) : scenario_(std::move(scenario)) {}
   absl::Status check_controller(const std::string& name);
+  absl::Status declare_site_links();
 
   const Scenario scenario_;
   std::unique_ptr<Cluster> cluster_;

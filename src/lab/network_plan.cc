@@ -31,7 +31,10 @@ using RulesBySitePair = std::map<std::pair<std::string, std::string>, NetworkRul
 
 absl::Status add_link(const proto::Topology::Link& link, const std::string& path,
                       const std::map<std::string, NodeNames>& nodes_by_site,
-                      RulesBySitePair& rules) {
+                      RulesBySitePair& rules, NetworkPlan& plan) {
+  if (link.declared() && link.bits_per_s() == 0) {
+    return make_field_error(path + ".declared", "needs bits_per_s");
+  }
   if (link.sites_size() != 2) {
     return make_field_error(path, "expected two sites");
   }
@@ -52,6 +55,11 @@ absl::Status add_link(const proto::Topology::Link& link, const std::string& path
                                                        .destinations = second_nodes,
                                                        .is_symmetric = true,
                                                        .impairment = impairment};
+        if (link.declared()) {
+          plan.declared_bits_per_s[std::minmax(first_site, second_site)] = link.bits_per_s();
+        } else {
+          plan.declared_bits_per_s.erase(std::minmax(first_site, second_site));
+        }
         has_matched = true;
       }
     }
@@ -163,7 +171,7 @@ absl::StatusOr<NetworkPlan> plan_network(const proto::Scenario& file,
   RulesBySitePair rules;
   for (int index = 0; index < topology.links_size(); ++index) {
     ZINNIA_RETURN_IF_ERROR(add_link(
-        topology.links(index), absl::StrCat("topology.links[", index, "]"), nodes_by_site, rules));
+        topology.links(index), absl::StrCat("topology.links[", index, "]"), nodes_by_site, rules, plan));
   }
   for (auto& [sites, rule] : rules) {
     plan.rules.push_back(std::move(rule));

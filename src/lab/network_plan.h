@@ -19,6 +19,8 @@ struct NetworkPlan {
   std::map<proto::Channel, NodeNames> proxied_nodes;
   // One for each pair of sites that has a link.
   std::vector<NetworkRule> rules;
+  // The rate of each pair of sites whose link is `declared`.
+  std::map<std::pair<std::string, std::string>, uint64_t> declared_bits_per_s;
   std::vector<int> cpus;
   uint64_t seed = 0;
 };

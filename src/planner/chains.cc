@@ -74,6 +74,7 @@ MergedFleet::MergedFleet(const Fleet& fleet)
     VSwitch& merged = merged_.vswitches[merged_indexes[index]];
     merged.primary_load = merged.primary_load + vswitch.primary_load;
     merged.backup_load = merged.backup_load + vswitch.backup_load;
+    std::ranges::copy(vswitch.ids, std::back_inserter(merged.ids));
     std::ranges::copy(vswitch.chain, std::back_inserter(merged.chain));
     std::ranges::copy(vswitch.neighbors, std::back_inserter(merged.neighbors));
   }

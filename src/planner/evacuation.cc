@@ -10,6 +10,7 @@
 #include "planner/defragmentation.h"
 #include "planner/delay.h"
 #include "planner/machine_loss.h"
+#include "planner/slice_filter.h"
 
 namespace zinnia::planner {
 namespace {
@@ -36,6 +37,7 @@ class Evacuation {
         target_sites_(options.target_sites),
         full_utilization_(options.allow_overload ? kOverloadUtilization : kFullUtilization),
         assignment_(fleet),
+        slice_filter_(fleet.slice_filter),
         is_evacuated_(fleet.switches.size()),
         sites_by_distance_(fleet.site_rtts_ms.size()) {
     for (const Index host : evacuated_switches) {
@@ -170,13 +172,9 @@ class Evacuation {
     sort_by_key(indexes, [&](Index index) { return -fleet_.attachments[index].load[kPackets]; });
     for (const Index index : indexes) {
       const Attachment& attachment = fleet_.attachments[index];
-      const std::vector<Index> gateways = list_valid_gateways(index);
-      if (gateways.empty()) {
-        plan.unplaced_attachments.push_back(index);
-        continue;
-      }
+      std::vector<Index> gateways = list_valid_gateways(index);
       const Index origin = get_site(attachment.gateways.front());
-      const Index target = std::ranges::min(gateways, {}, [&](Index gateway) {
+      sort_by_key(gateways, [&](Index gateway) {
         const Index site = get_site(gateway);
         const Fit fit = assignment_.classify_fit(gateway, attachment.load);
         return std::tuple(
@@ -185,8 +183,16 @@ class Evacuation {
             std::floor(assignment_.predict_utilization(gateway, attachment.load) / kLevelWidth),
             counts[gateway]);
       });
-      ++counts[target];
-      assignment_.set_gateways(index, {target});
+      const auto target = std::ranges::find_if(gateways, [&](Index gateway) {
+        assignment_.set_gateways(index, {gateway});
+        return admit_slice(fleet_, assignment_, attachment.slice, slice_filter_);
+      });
+      if (target != gateways.end()) {
+        ++counts[*target];
+      } else {
+        assignment_.set_gateways(index, attachment.gateways);
+        plan.unplaced_attachments.push_back(index);
+      }
     }
   }
 
@@ -342,9 +348,18 @@ class Evacuation {
            (!may_stay && place_in_site(index, shape, origin));
   }
 
-  // Gives up headroom if nothing else fits, or if that lowers the rack risk. Restores the present
-  // replicas if it fails.
+  // Restores the present replicas if it fails.
   bool place_in_site(Index index, SetShape shape, Index site) {
+    if (choose_switches(index, shape, site) &&
+        admit_slice(fleet_, assignment_, fleet_.vswitches[index].slice, slice_filter_)) {
+      return true;
+    }
+    assignment_.set_replicas(index, fleet_.vswitches[index].replicas);
+    return false;
+  }
+
+  // Gives up headroom if nothing else fits, or if that lowers the rack risk.
+  bool choose_switches(Index index, SetShape shape, Index site) {
     const VSwitch& vswitch = fleet_.vswitches[index];
     if (place_replicas(index, shape, site, fleet_.max_utilization, vswitch.avoided_switches)) {
       const std::vector<Index> replicas = assignment_.get_replicas(index);
@@ -356,11 +371,7 @@ class Evacuation {
       }
       return true;
     }
-    if (place_without_headroom(index, shape, site)) {
-      return true;
-    }
-    assignment_.set_replicas(index, vswitch.replicas);
-    return false;
+    return place_without_headroom(index, shape, site);
   }
 
   // Admits avoided switches as needed, those with the fewest failures first.
@@ -461,6 +472,7 @@ class Evacuation {
   std::vector<Index> target_sites_;
   Load full_utilization_;
   Assignment assignment_;
+  SliceFilter slice_filter_;
   std::vector<bool> is_evacuated_;
   // Each is filled on first use.
   std::vector<std::vector<Index>> sites_by_distance_;

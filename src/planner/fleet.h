@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <limits>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -100,6 +101,8 @@ struct VSwitch {
   std::vector<Index> chain;
   // An operator has chosen the switch of its primary, so plan_primary_balance() keeps it there.
   bool has_requested_primary = false;
+  // For the SliceFilter. A merged chain has several.
+  std::vector<uint64_t> ids;
 
   const Load& get_load(size_t replica_index) const {
     return replica_index == 0 ? primary_load : backup_load;
@@ -121,6 +124,8 @@ struct Attachment {
   bool is_in_cooldown = false;
   Index slice = 0;
   std::vector<Endpoint> neighbors;
+  // For the SliceFilter.
+  uint64_t id = 0;
 };
 
 struct Slice {
@@ -129,6 +134,16 @@ struct Slice {
   std::vector<Index> vswitches;
   std::vector<Index> attachments;
 };
+
+struct EndpointPlacement {
+  uint64_t id = 0;
+  // The replicas, or the gateways.
+  std::span<const Index> switches;
+};
+
+// Returns whether a slice may have these placements. It remembers those that it accepts, so each
+// plan needs its own copy.
+using SliceFilter = std::function<bool(Index slice, std::span<const EndpointPlacement>)>;
 
 struct Fleet {
   std::vector<Switch> switches;
@@ -139,6 +154,8 @@ struct Fleet {
   std::vector<std::vector<double>> site_rtts_ms;
   // The usable share of each capacity. The rest is headroom for failover.
   Load max_utilization{{0.8, 0.8, 0.8, 0.7}};
+  // Restricts evacuations and returns. May be empty.
+  SliceFilter slice_filter;
 
   // Whether the vswitch is not pinned and all its switches are available.
   bool can_move(Index vswitch) const;

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "planner/delay.h"
+#include "planner/slice_filter.h"
 
 namespace zinnia::planner {
 namespace {
@@ -212,6 +213,19 @@ bool undo_partial_returns(const Fleet& fleet, const Slice& slice, Assignment& as
   return has_changed;
 }
 
+void undo_returns(const Fleet& fleet, const Slice& slice, Assignment& assignment, Plan& plan) {
+  for (const Index index : slice.vswitches) {
+    if (std::erase(plan.returned_vswitches, index) != 0) {
+      assignment.set_replicas(index, fleet.vswitches[index].replicas);
+    }
+  }
+  for (const Index index : slice.attachments) {
+    if (std::erase(plan.returned_attachments, index) != 0) {
+      assignment.set_gateways(index, fleet.attachments[index].gateways);
+    }
+  }
+}
+
 // Returns whether it has moved a backup.
 bool separate_racks(const Fleet& fleet, Index index, Index site, Assignment& assignment) {
   const std::vector<Index>& replicas = assignment.get_replicas(index);
@@ -253,8 +267,13 @@ void return_endpoints(const Fleet& fleet, Index site, Assignment& assignment, Pl
       plan.returned_attachments.push_back(index);
     }
   }
-  for (const Slice& slice : fleet.slices) {
+  SliceFilter filter = fleet.slice_filter;
+  for (Index index = 0; index < fleet.slices.size(); ++index) {
+    const Slice& slice = fleet.slices[index];
     while (slice.max_rtt_ms != kInfinity && undo_partial_returns(fleet, slice, assignment, plan)) {
+    }
+    if (!admit_slice(fleet, assignment, index, filter)) {
+      undo_returns(fleet, slice, assignment, plan);
     }
   }
   for (Index index = 0; index < fleet.vswitches.size(); ++index) {

@@ -32,6 +32,7 @@
 #include "reconciler/updates/key_rotation.h"
 #include "reconciler/updates/orphaned_drains.h"
 #include "reconciler/updates/tenant_policy.h"
+#include "reconciler/contracts/capacity_views.h"
 
 namespace zinnia {
 
@@ -526,6 +527,8 @@ ViewBuilder<proto::SwitchList> Reconciler::scan_switches() const {
 ViewBuilder<proto::SiteList> Reconciler::scan_sites() const {
   return reconciler::scan_sites(components_->state);
 }
+
+proto::CapacityList Reconciler::list_capacity() const { return build_capacity_list(components_->state); }
 
 const proto::Hello* Reconciler::find_identity(const std::string& switch_name) const {
   const proto::SwitchRecord* record = components_->state.store.find_switch(switch_name);

@@ -16,6 +16,7 @@
 #include "spec/attachment_spec.h"
 #include "spec/link_end.h"
 #include "spec/slice_defaults.h"
+#include "spec/contract.h"
 
 namespace zinnia {
 namespace {
@@ -88,9 +89,9 @@ class SliceValidator {
     check_maximum("attachments", slice_.attachments_size(), kMaxAttachmentsPerSlice, " items");
     check_maximum("vswitches", slice_.vswitches_size(), kMaxVSwitchesPerSlice, " items");
     // The API returns the slice with its defaults, and must accept that again.
-    proto::SliceSpec stored = slice_;
-    apply_defaults(stored);
-    check_maximum("slice", stored.ByteSizeLong(), kMaxSliceBytes, " encoded bytes");
+    with_defaults_ = slice_;
+    apply_defaults(with_defaults_);
+    check_maximum("slice", with_defaults_.ByteSizeLong(), kMaxSliceBytes, " encoded bytes");
     if (slice_.vswitches().empty()) {
       add_error("vswitches", "a slice needs at least one vswitch");
     }
@@ -183,6 +184,9 @@ class SliceValidator {
       add_field_error(conflict->description);
     }
     if (const absl::Status status = require_stream_peers(attachment.stream()); !status.ok()) {
+      add_field_error(std::string(status.message()));
+    }
+    if (const absl::Status status = attachment.has_contract() ? validate_contract(with_defaults_, attachment) : absl::OkStatus(); !status.ok()) {
       add_field_error(std::string(status.message()));
     }
     if (const auto routing = parse_routing_config(attachment, 0); !routing.ok()) {
@@ -391,6 +395,7 @@ class SliceValidator {
   }
 
   const proto::SliceSpec& slice_;
+  proto::SliceSpec with_defaults_;
   absl::Status status_;
   int route_prefix_count_ = 0;
   uint64_t extra_shard_count_ = 0;

@@ -16,6 +16,7 @@
 #include "reconciler/state/slice_reports.h"
 #include "reconciler/timeouts.h"
 #include "spec/attachment_spec.h"
+#include "reconciler/contracts/admission.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -256,6 +257,12 @@ absl::Status start_requested_move(Step& step, const proto::AttachmentRecord& att
   if (!blocker.empty()) {
     return defer_refusal(step.state, absl::FailedPreconditionError(fmt::format(
                                          "attachment {} cannot move: {}", name, blocker)));
+  }
+  MoveAdmission admission(step, operation.view().request());
+  absl::Status status = admission.admit_move(attachment.slice_name(), update.attachment_id(), {&request.to(), 1});
+  status.Update(admission.check_delays(attachment.slice_name()));
+  if (!status.ok()) {
+    return status;
   }
   if (!require_stationary_endpoint(step, update.port().peer_id(), request.to())) {
     return absl::AbortedError(fmt::format("the neighbor of attachment {} is handing off", name));

@@ -23,6 +23,8 @@
 #include "reconciler/timeouts.h"
 #include "spec/attachment_spec.h"
 #include "spec/router_proxy.h"
+#include "spec/contract.h"
+#include "reconciler/state/committed_packets.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -98,8 +100,16 @@ absl::Status check_attachment(const ClusterState& state, const proto::SliceRecor
 planner::Fit classify_gateway(const ClusterState& state, const std::string& name) {
   const proto::Hello& identity = state.get_identity(name);
   const Session* session = state.observations.find_session(identity.incarnation());
+  uint64_t committed_packets_per_s = 0;
+  if (!state.store.get_indexes().contract_slice_ids.empty()) {
+    for (const proto::AttachmentRecord* attachment : list_active_attachments(state.store, name)) {
+      committed_packets_per_s += sum_committed_packets(attachment->update());
+    }
+  }
+  Resources usage = session != nullptr ? sum_usage(*session) : Resources();
+  usage.raise_to(get_committed_demand(committed_packets_per_s, identity));
   return planner::classify_fit(
-      convert_usage(session != nullptr ? sum_usage(*session) : Resources()),
+      convert_usage(usage),
       convert_capacity(get_capacity(identity)), get_utilization_limits(get_settings(state.store)));
 }
 
@@ -335,6 +345,8 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
   }
   const proto::AttachmentUpdate& previous = record.update();
   proto::AttachmentSpec spec = add_router_proxy_prefixes(slice_spec, slice_spec.attachments(index));
+  const proto::SliceLimits limits = get_attachment_limits(slice_spec, spec);
+  spec.clear_contract();
   const std::vector<std::string> names = list_allowed_gateways(step.store, spec);
   if (!record.unconfirmed_gateways().empty()) {
     guard_claims(step, spec);
@@ -353,7 +365,7 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
   spec.set_gateway(*gateway);
   if (!MessageDifferencer::Equals(previous.spec(), spec)) {
     guard_claims(step, spec);
-  } else if (MessageDifferencer::Equals(previous.limits(), slice_spec.limits()) &&
+  } else if (MessageDifferencer::Equals(previous.limits(), limits) &&
              MessageDifferencer::Equals(previous.port(), slice.attachment_ports[index])) {
     return absl::OkStatus();
   }
@@ -389,7 +401,7 @@ absl::Status write_attachment(Step& step, const CompiledSlice& slice, int index)
     attachment.set_home_gateway(is_evacuated ? names.front() : spec.gateway());
   }
   *update.mutable_spec() = std::move(spec);
-  *update.mutable_limits() = slice_spec.limits();
+  *update.mutable_limits() = limits;
   *update.mutable_port() = slice.attachment_ports[index];
   if (stored != nullptr) {
     begin_claim_releases(step, *stored, &update);

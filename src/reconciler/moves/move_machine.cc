@@ -15,6 +15,7 @@
 #include "reconciler/state/relocation.h"
 #include "reconciler/state/slice_records.h"
 #include "reconciler/timeouts.h"
+#include "reconciler/contracts/admission.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -207,12 +208,18 @@ void advance_queued(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
   const auto names = selector.select_move_replicas(
       vswitch.record, target,
       move.rollback() ? list_usable_backups(vswitch, move, selector) : move.backups());
-  if (names.ok()) {
+  absl::Status status = names.status();
+  if (status.ok() && !move.rollback() && move.view().operation_id() != 0) {
+    const auto* operation = vswitch.state.store.find_operation(move.view().operation_id());
+    status = MoveAdmission(vswitch.step, operation != nullptr ? operation->view().request() : proto::OperationRequest())
+                 .admit_move(vswitch.record.slice_name(), move.vswitch_id(), *names);
+  }
+  if (status.ok()) {
     start_move(vswitch, vswitch.step.edit_move(move.view().id()), *names);
   } else if (!vswitch.state.has_partial_view &&
              vswitch.step.has_elapsed(vswitch.timers.phase_started_at,
                                       move.rollback() ? kRollbackStartTimeout : kStartTimeout)) {
-    finish_move(vswitch, move, MoveView::STATE_ABORTED, std::string(names.status().message()));
+    finish_move(vswitch, move, MoveView::STATE_ABORTED, std::string(status.message()));
   } else {
     vswitch.step.schedule_retry(kStartTimeout / 10);
   }

@@ -11,6 +11,7 @@
 #include "reconciler/moves/move_machine.h"
 #include "reconciler/state/operation_records.h"
 #include "reconciler/state/settings.h"
+#include "reconciler/contracts/admission.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -94,6 +95,7 @@ class Dispatcher {
         operation_(operation),
         settings_(get_settings(step.store)),
         selector_(step.state),
+        admission_(step, operation.view().request()),
         budget_(settings_),
         changes_sites_serially_(must_change_sites_serially(step.store, operation)),
         has_site_change_(changes_sites_serially_ && has_active_site_change(step.state, operation)) {
@@ -159,7 +161,8 @@ class Dispatcher {
              .select_replicas(*vswitch, {.primary = names.front(),
                                          .required_backups = {names.begin() + 1, names.end()},
                                          .backup_count = names.size() - 1})
-             .ok()) {
+             .ok() ||
+        !admission_.admit_move(vswitch->slice_name(), planned.vswitch_id(), names).ok()) {
       return Outcome::kBlocked;
     }
     proto::MoveRecord& move = enqueue_move(step_, *vswitch, operation_.view().id(), names.front());
@@ -207,12 +210,14 @@ class Dispatcher {
         update.has_lanes() ? describe_lane_blocker(step_.state, *attachment,
                                                    list_lane_targets(*attachment, operation_))
                            : describe_blocker(step_.state, *attachment, planned.switches(0));
-    if (!blocker.empty()) {
+    const std::span target(&planned.switches(0), 1);
+    if (!blocker.empty() || !admission_.check_move(attachment->slice_name(), planned.attachment_id(), target).ok()) {
       return Outcome::kBlocked;
     }
     if (!start_planned_move(step_, *attachment, operation_, planned)) {
       return Outcome::kAwaitsNeighbor;
     }
+    admission_.admit_move(attachment->slice_name(), planned.attachment_id(), target).IgnoreError();
     if (operation_.view().request().has_rebalance()) {
       step_.edit_attachment(planned.attachment_id()).set_rebalanced_at_s(step_.unix_time_s);
     }
@@ -224,6 +229,7 @@ class Dispatcher {
   const proto::OperationRecord& operation_;
   const proto::PlannerSettings settings_;
   ReplicaSelector selector_;
+  MoveAdmission admission_;
   CopyBudget budget_;
   const bool changes_sites_serially_;
   // Whether a move to another site is active, or is next. Only with `changes_sites_serially_`.

@@ -16,6 +16,7 @@
 #include "reconciler/state/settings.h"
 #include "reconciler/switches/registration.h"
 #include "spec/request_text.h"
+#include "reconciler/contracts/site_links.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -180,7 +181,8 @@ absl::Status start_fleet_operation(Step& step, proto::OperationRecord& operation
   }
   view.set_state(OperationView::STATE_SUCCEEDED);
   if (request.has_configure()) {
-    return update_settings(step, request.configure());
+    const absl::Status status = update_settings(step, request.configure());
+    return status.ok() ? merge_site_links(step.state, request.configure(), *step.edit_record(kFleetKey).mutable_fleet()->mutable_settings()) : status;
   }
   if (request.kind_case() == OperationRequest::kDeleteSwitch) {
     view.set_detail(fmt::format("deletes switch {}", request.delete_switch()));

@@ -17,6 +17,7 @@
 #include "reconciler/timeouts.h"
 #include "spec/request_text.h"
 #include "spec/shard_names.h"
+#include "reconciler/contracts/admission.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -59,6 +60,7 @@ absl::Status enqueue_requested_moves(Step& step, proto::OperationRecord& operati
     }
   }
   ReplicaSelector selector(step.state);
+  MoveAdmission admission(step, operation.view().request());
   std::map<EndpointId, uint64_t> move_ids;
   for (const proto::VSwitchRecord* vswitch : *vswitches) {
     const EndpointId vswitch_id = vswitch->placement().vswitch_id();
@@ -73,9 +75,12 @@ absl::Status enqueue_requested_moves(Step& step, proto::OperationRecord& operati
                                                       step.store.get_full_name(*vswitch),
                                                       vswitch->move_ids_size()));
     }
-    if (const auto names = selector.select_move_replicas(*vswitch, request.to(), request.backups());
-        !names.ok()) {
+    const auto names = selector.select_move_replicas(*vswitch, request.to(), request.backups());
+    if (!names.ok()) {
       return defer_refusal(step.state, names.status());
+    }
+    if (absl::Status status = admission.admit_move(request.slice(), vswitch_id, *names); !status.ok()) {
+      return status;
     }
     proto::MoveRecord& move = enqueue_move(step, *vswitch, operation.view().id(), request.to());
     *move.mutable_backups() = request.backups();
@@ -88,7 +93,7 @@ absl::Status enqueue_requested_moves(Step& step, proto::OperationRecord& operati
     move_ids[vswitch_id] = move.view().id();
     operation.add_move_ids(move.view().id());
   }
-  return absl::OkStatus();
+  return admission.check_delays(request.slice());
 }
 
 // A finished move is never written again, so revisions order the ends without any clock.

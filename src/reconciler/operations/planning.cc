@@ -78,6 +78,11 @@ class FleetSnapshot {
       slices_.add_slices(unix_time_s_);
     }
     add_site_rtts();
+    if (chooses_sites() && !request_.drain().allow_overload()) {
+      slices_.add_contracts([this](const std::string& first, const std::string& second) {
+        return fleet_.site_rtts_ms[find_index(sites_, first)][find_index(sites_, second)];
+      });
+    }
     if (request_.has_rebalance()) {
       add_background_cpu_load();
     }
@@ -242,7 +247,8 @@ class FleetSnapshot {
           fmt::format("vswitch {}: no switch in service has the capacity, machine, site and RTT "
                       "that it needs{}",
                       state_.store.get_full_name(*vswitches_[vswitch]),
-                      needs_target_sites ? "; --to-sites overrides its `site`" : ""));
+                      needs_target_sites ? "; --to-sites overrides its `site`" : "") +
+          slices_.describe_contract_refusal(fleet_.vswitches[vswitch].slice));
     }
     for (const planner::Index host : plan.remaining_hotspots) {
       result.blockers.push_back(
@@ -342,7 +348,9 @@ class FleetSnapshot {
     for (const std::string& name : record.home_switches()) {
       vswitch.home.push_back(find_index(hosts_, name));
     }
+    vswitch.ids = {placement.vswitch_id()};
     Resources demand = state_.get_demand(placement);
+    demand.raise_to(state_.get_commitment(placement));
     if (request_.has_consolidate()) {
       Resources peak = state_.load_history.get_peak(state_.store, placement.vswitch_id());
       peak.cpu = 0;
@@ -450,7 +458,7 @@ class FleetSnapshot {
       const Session* session = state_.observations.find_session(identities_[host]->incarnation());
       if (session != nullptr) {
         fleet_.switches[host].background[planner::kCpu] +=
-            get_cpu_load(*session, settings_.hot_utilization()) -
+            std::max(get_cpu_load(*session, settings_.hot_utilization()), slices_.get_committed_share(*identities_[host])) -
             assignment.get_usage(host)[planner::kCpu];
       }
     }

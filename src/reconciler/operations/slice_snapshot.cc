@@ -12,6 +12,7 @@
 #include "reconciler/state/attachment_records.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "spec/attachment_spec.h"
+#include "reconciler/state/committed_packets.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -42,6 +43,31 @@ void SliceSnapshot::add_slices(double unix_time_s) {
     add_attachment(record, unix_time_s);
   }
   add_links();
+}
+
+void SliceSnapshot::add_contracts(SliceCommitments::RttLookup get_rtt_ms) {
+  if (context_.state.store.get_indexes().contract_slice_names.empty()) {
+    return;
+  }
+  const auto& vacated = context_.operation.vacated_switches();
+  contracts_ = std::make_shared<ContractFilter::Context>(
+      ContractFilter::Context{.ledger = CapacityLedger(context_.state),
+                              .slice_names = slice_names_,
+                              .vacated_switches = {vacated.begin(), vacated.end()},
+                              .get_rtt_ms = std::move(get_rtt_ms)});
+  for (const proto::Hello* identity : context_.identities) {
+    contracts_->locations.push_back({identity->name(), identity->site()});
+  }
+  context_.fleet.slice_filter = ContractFilter(contracts_);
+}
+
+double SliceSnapshot::get_committed_share(const proto::Hello& identity) const {
+  return contracts_ ? get_committed_demand(contracts_->ledger.get_total({identity.name(), ""}), identity).cpu : 0;
+}
+
+std::string SliceSnapshot::describe_contract_refusal(planner::Index slice) const {
+  const std::string* refusal = contracts_ ? find_value(contracts_->refusals, slice) : nullptr;
+  return refusal != nullptr ? fmt::format("; {}; --allow-overload overrides contracts", *refusal) : "";
 }
 
 planner::Index SliceSnapshot::intern_slice(const std::string& name) {
@@ -88,7 +114,8 @@ void SliceSnapshot::add_attachment(const RecordPointer& record, double unix_time
   planner::Fleet& fleet = context_.fleet;
   planner::Attachment attachment{
       .is_in_cooldown = is_in_cooldown(stored.rebalanced_at_s(), unix_time_s),
-      .slice = intern_slice(stored.slice_name())};
+      .slice = intern_slice(stored.slice_name()),
+      .id = update.attachment_id()};
   for (const proto::Member& gateway : list_active_gateways(stored)) {
     const planner::Index host = context_.intern_switch(
         update.has_move() ? update.move().target().switch_name() : gateway.switch_name());
@@ -96,9 +123,11 @@ void SliceSnapshot::add_attachment(const RecordPointer& record, double unix_time
     if (update.has_lanes()) {
       planner::Load& load = fleet.switches[host].background;
       load = load + get_lane_load(context_.state, update.attachment_id(), gateway);
-    } else if (const Resources* rates =
-                   context_.state.observations.find_primary_rates(update.attachment_id())) {
-      attachment.load = convert_usage(*rates);
+    } else {
+      Resources demand = get_committed_demand(sum_committed_packets(update), *context_.identities[host]);
+      const Resources* rates = context_.state.observations.find_primary_rates(update.attachment_id());
+      demand.raise_to(rates != nullptr ? *rates : Resources());
+      attachment.load = convert_usage(demand);
     }
   }
   if (update.has_lanes()) {
@@ -293,6 +322,9 @@ void SliceSnapshot::insert_moves(const planner::Plan& plan, OperationPlan& resul
 
 std::string SliceSnapshot::describe_unplaced_attachment(planner::Index index) const {
   const planner::Attachment& attachment = context_.fleet.attachments[index];
+  if (const std::string refusal = describe_contract_refusal(attachment.slice); !refusal.empty()) {
+    return format_blocker(attachments_[index]->attachment(), "no other gateway can take it" + refusal);
+  }
   const auto& to_sites = context_.operation.view().request().drain().to_sites();
   std::set<std::string> sites;
   for (const planner::Index gateway : attachment.targets) {

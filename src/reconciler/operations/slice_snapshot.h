@@ -1,5 +1,6 @@
 #pragma once
 
+#include "reconciler/contracts/plan_filter.h"
 #include "reconciler/operations/planning.h"
 
 namespace zinnia::reconciler {
@@ -23,6 +24,12 @@ class SliceSnapshot {
 
   // Call once the fleet has its vswitches.
   void add_slices(double unix_time_s);
+  // Call once the fleet has all its switches. `get_rtt_ms` is called by the planner.
+  void add_contracts(SliceCommitments::RttLookup get_rtt_ms);
+  // The share of a switch that contracts have reserved.
+  double get_committed_share(const proto::Hello& identity) const;
+  // A clause to append to a blocker, or empty.
+  std::string describe_contract_refusal(planner::Index slice) const;
   // Adds the moves and blockers of attachments, and the delay changes. `result` must already have
   // the moves of vswitches.
   void convert_plan(const planner::Plan& plan, OperationPlan& result) const;
@@ -50,6 +57,8 @@ class SliceSnapshot {
   // They leave the planner no choice.
   std::vector<proto::PlannedMove> lane_drains_;
   std::vector<std::string> blockers_;
+  // Null if contracts do not restrict the plan.
+  std::shared_ptr<ContractFilter::Context> contracts_;
 };
 
 }  // namespace zinnia::reconciler

@@ -33,6 +33,7 @@
 #include "reconciler/state/switch_records.h"
 #include "spec/attachment_spec.h"
 #include "spec/request_text.h"
+#include "reconciler/contracts/capacity_views.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -372,8 +373,9 @@ class StatusScan {
     size_t problem_count = status_.problems_size();
     std::vector<std::string> conflicts = claims_.list_conflicts();
     std::vector<std::string> placement_problems = placements_.list_problems();
+    std::vector<std::string> contract_problems = list_contract_problems(state_);
     for (const auto* problems :
-         {&outages_, &conflicts, &minor_problems_, &past_problems_, &placement_problems}) {
+         {&outages_, &conflicts, &contract_problems, &minor_problems_, &past_problems_, &placement_problems}) {
       problem_count += problems->size();
       status_.mutable_problems()->Add(
           problems->begin(),

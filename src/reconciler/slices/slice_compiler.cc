@@ -11,6 +11,7 @@
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/state/slice_records.h"
 #include "spec/link_end.h"
+#include "spec/contract.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -86,9 +87,11 @@ std::map<ResolvedEnd, proto::Port> compile_links(Step& step, proto::SliceRecord&
   for (int index = 0; index < previous.link_ids_size(); ++index) {
     previous_ids[resolve_link(previous, previous.spec().links(index))] = previous.link_ids(index);
   }
+  const std::vector<proto::Commitment> commitments =
+      has_contract(slice.spec()) ? compute_link_commitments(slice.spec()) : std::vector<proto::Commitment>();
   std::map<ResolvedEnd, proto::Port> ports;
-  for (const proto::LinkSpec& link : slice.spec().links()) {
-    const EndPair ends = resolve_link(slice, link);
+  for (int index = 0; index < slice.spec().links_size(); ++index) {
+    const EndPair ends = resolve_link(slice, slice.spec().links(index));
     const LinkId* previous_id = find_value(previous_ids, ends);
     const LinkId link_id = previous_id != nullptr ? *previous_id : allocate_endpoint_id(step);
     slice.add_link_ids(link_id);
@@ -97,6 +100,9 @@ std::map<ResolvedEnd, proto::Port> compile_links(Step& step, proto::SliceRecord&
       port.set_name(local.second);
       port.set_link_id(link_id);
       port.set_peer_id(remote.first);
+      if (!commitments.empty()) {
+        *port.mutable_commitment() = commitments[index];
+      }
     }
   }
   return ports;

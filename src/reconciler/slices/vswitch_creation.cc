@@ -9,15 +9,10 @@
 #include "reconciler/replicas/state_loss_counts.h"
 #include "reconciler/replicas/vswitch_step.h"
 #include "reconciler/state/endpoint_groups.h"
+#include "reconciler/state/committed_packets.h"
 
 namespace zinnia::reconciler {
 namespace {
-
-// The record as it is once `step` commits.
-RecordPointer find_written_record(const Step& step, const std::string& key) {
-  const auto* write = find_value(step.writes, key);
-  return write != nullptr ? *write : step.store.find_record(key);
-}
 
 absl::Status check_initial_switches(const ClusterState& state, const proto::VSwitchSpec& spec,
                                     const std::string& path) {
@@ -47,7 +42,7 @@ std::vector<std::string> list_chain_replicas(const Step& step, const proto::Slic
                                              EndpointId id, const std::string& primary) {
   const auto list_replica_names = [&](EndpointId vswitch_id) {
     std::vector<std::string> names;
-    if (const auto record = find_written_record(step, make_key(kVSwitchPrefix, vswitch_id))) {
+    if (const auto record = step.find_written_record(make_key(kVSwitchPrefix, vswitch_id))) {
       for (const proto::Member& member : record->vswitch().placement().current().members()) {
         names.push_back(member.switch_name());
       }
@@ -80,7 +75,7 @@ std::string get_preferred_site(const Step& step, const proto::SliceRecord& slice
   }
   // The first gateway's site adds no WAN hop to the slice's path.
   const RecordPointer record =
-      find_written_record(step, make_key(kAttachmentPrefix, slice.attachment_ids(0)));
+      step.find_written_record(make_key(kAttachmentPrefix, slice.attachment_ids(0)));
   return step.state.get_identity(record->attachment().update().spec().gateway()).site();
 }
 
@@ -93,7 +88,7 @@ void assign_home_in_evacuated_site(const Step& step, const proto::SliceRecord& s
   }
   const ClusterState& state = step.state;
   const RecordPointer attachment =
-      find_written_record(step, make_key(kAttachmentPrefix, slice.attachment_ids(0)));
+      step.find_written_record(make_key(kAttachmentPrefix, slice.attachment_ids(0)));
   // An attachment with lanes has no home gateway.
   const proto::AttachmentSpec& spec = attachment->attachment().update().spec();
   const std::string& site = state
@@ -138,6 +133,8 @@ absl::Status create_shard(Step& step, ReplicaSelector& selector, const proto::Sl
   PlacementRequest request{.demand = demand,
                            .backup_count = slice.spec().backups(),
                            .site_diversity = slice.spec().site_diversity()};
+  request.demand.raise_to({.cpu = get_committed_demand(
+      sum_committed_packets(slice.vswitches(index).config()), {}).cpu});
   if (id == slice.vswitches(index).id()) {
     if (absl::Status status = check_initial_switches(step.state, spec, path); !status.ok()) {
       return status;
@@ -146,7 +143,7 @@ absl::Status create_shard(Step& step, ReplicaSelector& selector, const proto::Sl
     request.required_backups = {spec.initial_backups().begin(), spec.initial_backups().end()};
   }
   for (const EndpointId sibling_id : list_shard_ids(slice.vswitches(index))) {
-    if (const auto sibling = find_written_record(step, make_key(kVSwitchPrefix, sibling_id))) {
+    if (const auto sibling = step.find_written_record(make_key(kVSwitchPrefix, sibling_id))) {
       request.sibling_primaries.push_back(
           get_primary(sibling->vswitch().placement().current()).switch_name());
     }

@@ -6,6 +6,7 @@
 
 #include "base/address.h"
 #include "reconciler/state/endpoint_groups.h"
+#include "reconciler/state/committed_packets.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -318,7 +319,20 @@ Resources ClusterState::get_demand(const proto::Placement& placement) const {
       (is_reachable(get_primary(placement.current())) || 2 * reachable_count >= members.size())) {
     demand.raise_to(*rates);
   }
+  // Only the CPU share, which never prevents a repair or a recovery.
+  demand.cpu = std::max(demand.cpu, get_commitment(placement).cpu);
   return demand;
+}
+
+Resources ClusterState::get_commitment(const proto::Placement& placement) const {
+  const proto::VSwitchRecord* vswitch =
+      store.get_indexes().contract_slice_ids.contains(placement.slice_id())
+          ? store.find_vswitch(placement.vswitch_id())
+          : nullptr;
+  return vswitch == nullptr
+             ? Resources()
+             : get_committed_demand(sum_committed_packets(store.get_config(*vswitch)),
+                                    get_identity(get_primary(placement.current()).switch_name()));
 }
 
 uint64_t ClusterState::count_copied_entries(const proto::Placement& placement, bool total) const {

@@ -111,7 +111,10 @@ struct ClusterState {
   bool is_backup_healthy(const proto::Placement& placement, const proto::Member& backup) const;
 
   // The highest load that a member reports, because a new primary's report may predate the move.
+  // The CPU share is at least that of get_commitment().
   Resources get_demand(const proto::Placement& placement) const;
+  // What the contracts of its slice commit of the primary's switch.
+  Resources get_commitment(const proto::Placement& placement) const;
   // The highest snapshot progress among the learners, or their sum if `total`.
   uint64_t count_copied_entries(const proto::Placement& placement, bool total) const;
   // The gateways and primaries that send packets to the vswitch.

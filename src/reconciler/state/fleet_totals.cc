@@ -51,6 +51,11 @@ void FleetTotals::handle_record_change(const RecordChange& change) {
   const RecordPointer& record = change.before ? change.before : change.after;
   if (record && record->has_vswitch()) {
     invalid_vswitch_ids_.insert(record->vswitch().placement().vswitch_id());
+  } else if (record && record->has_slice()) {
+    // Its contracts are part of the demands.
+    for (const proto::SliceRecord::VSwitch& entry : record->slice().vswitches()) {
+      invalid_vswitch_ids_.insert(entry.id());
+    }
   } else if (record && record->has_switch_record()) {
     const proto::Hello& identity = record->switch_record().identity();
     unreachable_hosts_.erase({identity.site(), identity.name()});

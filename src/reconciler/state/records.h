@@ -18,6 +18,7 @@ inline constexpr const char* kMetaKey = "meta";
 inline constexpr const char* kFleetKey = "fleet";
 inline constexpr const char* kExecutorKey = "executor";
 inline constexpr const char* kPeaksKey = "peaks";
+inline constexpr const char* kContractsKey = "contracts";
 inline constexpr std::string_view kBarrierPrefix = "barriers/";
 inline constexpr std::string_view kSwitchPrefix = "switches/";
 inline constexpr std::string_view kSlicePrefix = "slices/";

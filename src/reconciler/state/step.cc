@@ -21,6 +21,11 @@ void Step::require_unchanged(const std::string& key) {
   comparisons[key] = store.get_mod_revision(key);
 }
 
+RecordPointer Step::find_written_record(const std::string& key) const {
+  const auto* write = find_value(writes, key);
+  return write != nullptr ? *write : store.find_record(key);
+}
+
 proto::StoreRecord& Step::edit_record(const std::string& key) {
   std::shared_ptr<proto::StoreRecord>& record = writes[key];
   if (!record) {

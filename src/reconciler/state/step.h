@@ -19,6 +19,8 @@ class Step {
   void schedule_retry(Duration delay) { wakeup = std::min(wakeup, now + delay); }
   uint64_t allocate_id() { return next_id++; }
 
+  // The record as it is once the step commits.
+  RecordPointer find_written_record(const std::string& key) const;
   // Each returns the value to be written: at first, a copy of the cached record or an empty one.
   proto::StoreRecord& edit_record(const std::string& key);
   // Raises the placement's version.

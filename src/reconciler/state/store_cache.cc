@@ -5,6 +5,7 @@
 #include "reconciler/state/claim_keys.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "spec/attachment_spec.h"
+#include "spec/contract.h"
 
 namespace zinnia::reconciler {
 
@@ -83,6 +84,10 @@ void StoreCache::update_indexes(const std::string& key, const proto::StoreRecord
     const SliceSize size = measure_slice(record.slice());
     update_count(indexes_.total_slice_size.endpoint_count, size.endpoint_count);
     update_count(indexes_.total_slice_size.spec_bytes, size.spec_bytes);
+    if (has_contract(record.slice().spec())) {
+      update_set(indexes_.contract_slice_names, record.slice().spec().name());
+      update_set(indexes_.contract_slice_ids, record.slice().id());
+    }
   } else if (record.has_reservation()) {
     for (int index = 0; index < record.reservation().entries_size(); ++index) {
       const proto::ReservationRecord::Entry& entry = record.reservation().entries(index);

@@ -48,6 +48,9 @@ struct StoreIndexes {
   Index<IncarnationId, EndpointId> vswitches_by_incarnation;
   Index<uint64_t, EndpointId> vswitches_by_address;
   SliceSize total_slice_size;
+  // The slices with a contract.
+  std::set<std::string> contract_slice_names;
+  std::set<SliceId> contract_slice_ids;
   size_t vswitch_count = 0;
   size_t confirmed_vswitch_count = 0;
   // Standbys included.

@@ -32,6 +32,8 @@
 #include "spec/attachment_spec.h"
 #include "spec/shard_names.h"
 #include "spec/slice_defaults.h"
+#include "spec/contract.h"
+#include "reconciler/contracts/admission.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -242,6 +244,10 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
       !status.ok() && has_shared_affinity(spec)) {
     return status;
   }
+  if (absl::Status status = step.state.check_feature_level(5, "`contract`");
+      !status.ok() && has_contract(spec)) {
+    return status;
+  }
   if (absl::Status status = check_nat_updates(step, spec, previous); !status.ok()) {
     return status;
   }
@@ -282,6 +288,10 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
   step.events.push_back(
       fmt::format("slice {} is at generation {}", spec.name(), slice.generation()));
   *step.edit_record(make_key(kSlicePrefix, spec.name())).mutable_slice() = std::move(slice);
+  // An adopted slice already runs with its contracts.
+  if (absl::Status status = running->placements.empty() ? admit_slice(step, spec.name()) : absl::OkStatus(); !status.ok()) {
+    return status;
+  }
   return existing == nullptr ? proto::ApplyReply::OUTCOME_CREATED
                              : proto::ApplyReply::OUTCOME_UPDATED;
 }
