@@ -132,7 +132,8 @@ void add_move_commands(CommandTable& commands, CLI::App& get_group, CLI::App& de
 
 void add_get_commands(CommandTable& commands) {
   CLI::App& get = commands.add_group(
-      "get", "List slices, switches, sites, capacity, gateway groups, moves, operations or reservations");
+      "get",
+      "List slices, switches, sites, capacity, gateway groups, moves, operations or reservations");
   CLI::App& describe = commands.add_group("describe", "Show a slice, switch, move or operation");
   add_resource<std::string_view, proto::SliceView, proto::SliceList>(
       commands, get, describe,

@@ -23,7 +23,8 @@ std::string_view find_omission_effect(const FieldDescriptor& field) {
 // Such a key has no value when its last limit is commented out.
 bool is_limit_message(const FieldDescriptor& field) {
   const auto* type = field.message_type();
-  return type != nullptr && (type->name() == "PolicerLimit" || type->name() == "SliceLimits" || type->name() == "Contract");
+  return type != nullptr && (type->name() == "PolicerLimit" || type->name() == "SliceLimits" ||
+                             type->name() == "Contract");
 }
 
 absl::Status make_value_error(const FieldDescriptor& field, std::string_view value) {

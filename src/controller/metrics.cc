@@ -115,8 +115,9 @@ void add_site(const proto::SiteView& view, FamilySet& set) {
 
 void add_capacity(const proto::CapacityView& view, FamilySet& set) {
   const Labels labels = {{"kind", view.kind()}, {"name", view.name()}};
-  set.add_sample("capacity_committed", "What contracts reserve: bits/s of a link, or packets/s of a switch.",
-                 labels, static_cast<double>(view.committed()));
+  set.add_sample("capacity_committed",
+                 "What contracts reserve: bits/s of a link, or packets/s of a switch.", labels,
+                 static_cast<double>(view.committed()));
   set.add_sample("capacity_reservable", "What contracts may reserve, in the same unit.", labels,
                  static_cast<double>(view.reservable()));
   set.add_sample("contract_at_risk", "Whether the commitments exceed what the resource guarantees.",
@@ -305,7 +306,8 @@ std::string format_metrics(EventLoop& loop, Controller& controller,
   for (const proto::SiteView& view : sites.sites()) {
     add_site(view, set);
   }
-  const proto::CapacityList capacity = run_on_loop(loop, [&] { return reconciler.list_capacity(); });
+  const proto::CapacityList capacity =
+      run_on_loop(loop, [&] { return reconciler.list_capacity(); });
   for (const proto::CapacityView& view : capacity.resources()) {
     add_capacity(view, set);
   }

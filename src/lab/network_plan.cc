@@ -30,8 +30,8 @@ absl::Status validate_mtu(const std::string& path, uint32_t mtu) {
 using RulesBySitePair = std::map<std::pair<std::string, std::string>, NetworkRule>;
 
 absl::Status add_link(const proto::Topology::Link& link, const std::string& path,
-                      const std::map<std::string, NodeNames>& nodes_by_site,
-                      RulesBySitePair& rules, NetworkPlan& plan) {
+                      const std::map<std::string, NodeNames>& nodes_by_site, RulesBySitePair& rules,
+                      NetworkPlan& plan) {
   if (link.declared() && link.bits_per_s() == 0) {
     return make_field_error(path + ".declared", "needs bits_per_s");
   }
@@ -170,8 +170,9 @@ absl::StatusOr<NetworkPlan> plan_network(const proto::Scenario& file,
   }
   RulesBySitePair rules;
   for (int index = 0; index < topology.links_size(); ++index) {
-    ZINNIA_RETURN_IF_ERROR(add_link(
-        topology.links(index), absl::StrCat("topology.links[", index, "]"), nodes_by_site, rules, plan));
+    ZINNIA_RETURN_IF_ERROR(add_link(topology.links(index),
+                                    absl::StrCat("topology.links[", index, "]"), nodes_by_site,
+                                    rules, plan));
   }
   for (auto& [sites, rule] : rules) {
     plan.rules.push_back(std::move(rule));

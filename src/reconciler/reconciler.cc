@@ -8,6 +8,7 @@
 #include "base/refusals.h"
 #include "reconciler/attachments/lane_views.h"
 #include "reconciler/claims/reservations.h"
+#include "reconciler/contracts/capacity_views.h"
 #include "reconciler/distributor.h"
 #include "reconciler/fleet/detours.h"
 #include "reconciler/fleet/name_checks.h"
@@ -32,7 +33,6 @@
 #include "reconciler/updates/key_rotation.h"
 #include "reconciler/updates/orphaned_drains.h"
 #include "reconciler/updates/tenant_policy.h"
-#include "reconciler/contracts/capacity_views.h"
 
 namespace zinnia {
 
@@ -528,7 +528,9 @@ ViewBuilder<proto::SiteList> Reconciler::scan_sites() const {
   return reconciler::scan_sites(components_->state);
 }
 
-proto::CapacityList Reconciler::list_capacity() const { return build_capacity_list(components_->state); }
+proto::CapacityList Reconciler::list_capacity() const {
+  return build_capacity_list(components_->state);
+}
 
 const proto::Hello* Reconciler::find_identity(const std::string& switch_name) const {
   const proto::SwitchRecord* record = components_->state.store.find_switch(switch_name);

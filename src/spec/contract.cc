@@ -102,16 +102,17 @@ absl::Status validate_contract(const proto::SliceSpec& slice,
         "commitments are not divided among shards and lanes");
   }
   if (!(contract.max_delay_ms() >= 0 && contract.max_delay_ms() <= kMaxDelayMs)) {
-    return absl::InvalidArgumentError(fmt::format(
-        "contract.max_delay_ms: {} is not from 0 to {}", contract.max_delay_ms(), kMaxDelayMs));
+    return absl::InvalidArgumentError(fmt::format("contract.max_delay_ms: {} is not from 0 to {}",
+                                                  contract.max_delay_ms(), kMaxDelayMs));
   }
   const proto::SliceLimits& limits = slice.limits();
   absl::Status status = check_rate("weight", contract.weight(), "the maximum", kMaxWeight);
   status.Update(check_rate("peak_bits_per_s", contract.peak_bits_per_s(), "limits.bits_per_s",
                            limits.bits_per_s()));
-  status.Update(check_rate("committed_bits_per_s", contract.committed_bits_per_s(),
-                           contract.peak_bits_per_s() != 0 ? "peak_bits_per_s" : "limits.bits_per_s",
-                           get_attachment_limits(slice, attachment).bits_per_s()));
+  status.Update(
+      check_rate("committed_bits_per_s", contract.committed_bits_per_s(),
+                 contract.peak_bits_per_s() != 0 ? "peak_bits_per_s" : "limits.bits_per_s",
+                 get_attachment_limits(slice, attachment).bits_per_s()));
   status.Update(check_rate("committed_packets_per_s", contract.committed_packets_per_s(),
                            "limits.packets_per_s", limits.packets_per_s()));
   return status;

@@ -1,6 +1,7 @@
 #pragma once
 
-// What the contracts of a slice's attachments commit on each of its links. See journal/contracts.md.
+// What the contracts of a slice's attachments commit on each of its links. See
+// journal/contracts.md.
 
 #include <absl/status/status.h>
 

@@ -14,9 +14,9 @@
 #include "function/validation.h"
 #include "shard/steering.h"
 #include "spec/attachment_spec.h"
+#include "spec/contract.h"
 #include "spec/link_end.h"
 #include "spec/slice_defaults.h"
-#include "spec/contract.h"
 
 namespace zinnia {
 namespace {
@@ -186,7 +186,10 @@ class SliceValidator {
     if (const absl::Status status = require_stream_peers(attachment.stream()); !status.ok()) {
       add_field_error(std::string(status.message()));
     }
-    if (const absl::Status status = attachment.has_contract() ? validate_contract(with_defaults_, attachment) : absl::OkStatus(); !status.ok()) {
+    if (const absl::Status status = attachment.has_contract()
+                                        ? validate_contract(with_defaults_, attachment)
+                                        : absl::OkStatus();
+        !status.ok()) {
       add_field_error(std::string(status.message()));
     }
     if (const auto routing = parse_routing_config(attachment, 0); !routing.ok()) {

@@ -6,6 +6,7 @@
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/attachments/lanes.h"
 #include "reconciler/attachments/takeovers.h"
+#include "reconciler/contracts/admission.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/moves/move_machine.h"
@@ -16,7 +17,6 @@
 #include "reconciler/state/slice_reports.h"
 #include "reconciler/timeouts.h"
 #include "spec/attachment_spec.h"
-#include "reconciler/contracts/admission.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -259,7 +259,8 @@ absl::Status start_requested_move(Step& step, const proto::AttachmentRecord& att
                                          "attachment {} cannot move: {}", name, blocker)));
   }
   MoveAdmission admission(step, operation.view().request());
-  absl::Status status = admission.admit_move(attachment.slice_name(), update.attachment_id(), {&request.to(), 1});
+  absl::Status status =
+      admission.admit_move(attachment.slice_name(), update.attachment_id(), {&request.to(), 1});
   status.Update(admission.check_delays(attachment.slice_name()));
   if (!status.ok()) {
     return status;

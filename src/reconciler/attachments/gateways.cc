@@ -17,14 +17,14 @@
 #include "reconciler/fleet/name_checks.h"
 #include "reconciler/fleet/written_levels.h"
 #include "reconciler/state/attachment_records.h"
+#include "reconciler/state/committed_packets.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/state/settings.h"
 #include "reconciler/state/slice_reports.h"
 #include "reconciler/timeouts.h"
 #include "spec/attachment_spec.h"
-#include "spec/router_proxy.h"
 #include "spec/contract.h"
-#include "reconciler/state/committed_packets.h"
+#include "spec/router_proxy.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -108,9 +108,8 @@ planner::Fit classify_gateway(const ClusterState& state, const std::string& name
   }
   Resources usage = session != nullptr ? sum_usage(*session) : Resources();
   usage.raise_to(get_committed_demand(committed_packets_per_s, identity));
-  return planner::classify_fit(
-      convert_usage(usage),
-      convert_capacity(get_capacity(identity)), get_utilization_limits(get_settings(state.store)));
+  return planner::classify_fit(convert_usage(usage), convert_capacity(get_capacity(identity)),
+                               get_utilization_limits(get_settings(state.store)));
 }
 
 // Absent if no allowed gateway may open the address. `previous` is the attachment's last update.

@@ -26,8 +26,9 @@ absl::Status check_measured_delays(const ClusterState& state, const SliceCommitm
         awaits_rtt |= rtt_ms == planner::kInfinity && state.load_history.has_pending_rtt(first);
         return rtt_ms;
       });
-  return !status.ok() && awaits_rtt ? absl::AbortedError("the RTTs between sites are being measured")
-                                    : status;
+  return !status.ok() && awaits_rtt
+             ? absl::AbortedError("the RTTs between sites are being measured")
+             : status;
 }
 
 // Whether an update keeps everything on which the delays and their bounds depend.
@@ -50,8 +51,8 @@ absl::Status admit_slice(Step& step, const std::string& slice_name) {
   if (slice.endpoints.empty()) {
     return absl::OkStatus();
   }
-  absl::Status status = reserve_capacity(step, CapacityLedger(step.state), slice,
-                                         CapacityLedger::Limit::kReservable);
+  absl::Status status =
+      reserve_capacity(step, CapacityLedger(step.state), slice, CapacityLedger::Limit::kReservable);
   // A delay that has risen by itself must not prevent a change of a firewall's rules.
   if (!has_same_paths(slice, read_slice_commitments(step.state, slice_name))) {
     status.Update(check_measured_delays(step.state, slice));
@@ -59,8 +60,8 @@ absl::Status admit_slice(Step& step, const std::string& slice_name) {
   return status;
 }
 
-std::optional<SliceCommitments> MoveAdmission::plan_move(const std::string& slice_name, EndpointId id,
-                                       std::span<const std::string> switch_names) {
+std::optional<SliceCommitments> MoveAdmission::plan_move(
+    const std::string& slice_name, EndpointId id, std::span<const std::string> switch_names) {
   if (is_exempt_ || !step_.store.get_indexes().contract_slice_names.contains(slice_name)) {
     return std::nullopt;
   }
@@ -75,7 +76,8 @@ std::optional<SliceCommitments> MoveAdmission::plan_move(const std::string& slic
 absl::Status MoveAdmission::check_move(const std::string& slice_name, EndpointId id,
                                        std::span<const std::string> switch_names) {
   const std::optional<SliceCommitments> changed = plan_move(slice_name, id, switch_names);
-  return changed ? ledger_->check_slice(*changed, CapacityLedger::Limit::kGuaranteed).status() : absl::OkStatus();
+  return changed ? ledger_->check_slice(*changed, CapacityLedger::Limit::kGuaranteed).status()
+                 : absl::OkStatus();
 }
 
 absl::Status MoveAdmission::admit_move(const std::string& slice_name, EndpointId id,

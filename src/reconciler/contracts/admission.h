@@ -1,7 +1,7 @@
 #pragma once
 
-// An update or a planned move reserves its commitments in the transaction that stores it. Failovers,
-// repairs and rollbacks never wait for capacity. See journal/contracts.md.
+// An update or a planned move reserves its commitments in the transaction that stores it.
+// Failovers, repairs and rollbacks never wait for capacity. See journal/contracts.md.
 
 #include <memory>
 #include <optional>

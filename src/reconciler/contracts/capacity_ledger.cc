@@ -97,9 +97,9 @@ void CapacityLedger::replace_slice(SliceCommitments changed) {
 
 std::string CapacityLedger::describe_shortage(const CapacityKey& key, uint64_t total,
                                               Limit limit) const {
-  const std::string need = fmt::format("{} {} needs {} committed {}", get_kind(key),
-                                       format_capacity_key(key), total,
-                                       key.is_link() ? "bits/s" : "packets/s");
+  const std::string need =
+      fmt::format("{} {} needs {} committed {}", get_kind(key), format_capacity_key(key), total,
+                  key.is_link() ? "bits/s" : "packets/s");
   return key.is_link() && get_capacity(key) == 0
              ? need + ", and is not declared in the setting `site_links`"
              : fmt::format("{}, and may reserve {} of its capacity of {}", need,

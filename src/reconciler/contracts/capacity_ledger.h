@@ -27,8 +27,8 @@ class CapacityLedger {
   // `link`, `gateway` or `switch`.
   std::string_view get_kind(const CapacityKey& key) const;
 
-  // Refuses `changed`, a version of one slice, if it raises a total above `limit`. Otherwise returns
-  // whether it raises any.
+  // Refuses `changed`, a version of one slice, if it raises a total above `limit`. Otherwise
+  // returns whether it raises any.
   absl::StatusOr<bool> check_slice(const SliceCommitments& changed, Limit limit) const;
   void replace_slice(SliceCommitments changed);
 

@@ -105,7 +105,9 @@ proto::CapacityList build_capacity_list(const ClusterState& state) {
     }
     view.set_committed_after_failure(view.committed() + largest_change);
   }
-  std::ranges::sort(*list.mutable_resources(), {}, [](const proto::CapacityView& view) { return std::tie(view.kind(), view.name()); });
+  std::ranges::sort(*list.mutable_resources(), {}, [](const proto::CapacityView& view) {
+    return std::tie(view.kind(), view.name());
+  });
   return list;
 }
 

@@ -95,7 +95,8 @@ std::vector<double> compute_delays_ms(const SliceCommitments& slice, size_t orig
   delays_ms[origin] = 0;
   const auto relax_link = [&](size_t from, size_t to) {
     const Locations& source = slice.endpoints[from].get_final_locations();
-    double commit_ms = slice.endpoints[from].is_attachment || source.size() == 1 ? 0 : planner::kInfinity;
+    double commit_ms =
+        slice.endpoints[from].is_attachment || source.size() == 1 ? 0 : planner::kInfinity;
     for (const Location& backup : std::span(source).subspan(1)) {
       commit_ms = std::min(commit_ms, get_distance_ms(source.front(), backup));
     }

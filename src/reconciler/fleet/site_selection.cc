@@ -13,7 +13,8 @@ std::set<std::string> list_gateway_sites(const ClusterState& state, const proto:
   std::set<std::string> sites;
   for (const EndpointId id : slice.attachment_ids()) {
     const std::string key = make_key(kAttachmentPrefix, id);
-    if (const RecordPointer record = step != nullptr ? step->find_written_record(key) : state.store.find_record(key)) {
+    if (const RecordPointer record =
+            step != nullptr ? step->find_written_record(key) : state.store.find_record(key)) {
       for (const proto::Member& gateway : list_active_gateways(record->attachment())) {
         sites.insert(state.get_identity(gateway.switch_name()).site());
       }

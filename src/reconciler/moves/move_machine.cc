@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "reconciler/contracts/admission.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/copy_failures.h"
 #include "reconciler/fleet/fleet_policy.h"
@@ -15,7 +16,6 @@
 #include "reconciler/state/relocation.h"
 #include "reconciler/state/slice_records.h"
 #include "reconciler/timeouts.h"
-#include "reconciler/contracts/admission.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -211,7 +211,8 @@ void advance_queued(const VSwitchStep& vswitch, const proto::MoveRecord& move) {
   absl::Status status = names.status();
   if (status.ok() && !move.rollback() && move.view().operation_id() != 0) {
     const auto* operation = vswitch.state.store.find_operation(move.view().operation_id());
-    status = MoveAdmission(vswitch.step, operation != nullptr ? operation->view().request() : proto::OperationRequest())
+    status = MoveAdmission(vswitch.step, operation != nullptr ? operation->view().request()
+                                                              : proto::OperationRequest())
                  .admit_move(vswitch.record.slice_name(), move.vswitch_id(), *names);
   }
   if (status.ok()) {

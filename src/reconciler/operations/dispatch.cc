@@ -7,11 +7,11 @@
 #include "base/narrow_path.h"
 #include "reconciler/attachments/attachment_moves.h"
 #include "reconciler/attachments/lanes.h"
+#include "reconciler/contracts/admission.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/moves/move_machine.h"
 #include "reconciler/state/operation_records.h"
 #include "reconciler/state/settings.h"
-#include "reconciler/contracts/admission.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -211,7 +211,8 @@ class Dispatcher {
                                                    list_lane_targets(*attachment, operation_))
                            : describe_blocker(step_.state, *attachment, planned.switches(0));
     const std::span target(&planned.switches(0), 1);
-    if (!blocker.empty() || !admission_.check_move(attachment->slice_name(), planned.attachment_id(), target).ok()) {
+    if (!blocker.empty() ||
+        !admission_.check_move(attachment->slice_name(), planned.attachment_id(), target).ok()) {
       return Outcome::kBlocked;
     }
     if (!start_planned_move(step_, *attachment, operation_, planned)) {

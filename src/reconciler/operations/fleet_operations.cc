@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "reconciler/attachments/attachment_moves.h"
+#include "reconciler/contracts/site_links.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/fleet/name_checks.h"
@@ -16,7 +17,6 @@
 #include "reconciler/state/settings.h"
 #include "reconciler/switches/registration.h"
 #include "spec/request_text.h"
-#include "reconciler/contracts/site_links.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -182,7 +182,10 @@ absl::Status start_fleet_operation(Step& step, proto::OperationRecord& operation
   view.set_state(OperationView::STATE_SUCCEEDED);
   if (request.has_configure()) {
     const absl::Status status = update_settings(step, request.configure());
-    return status.ok() ? merge_site_links(step.state, request.configure(), *step.edit_record(kFleetKey).mutable_fleet()->mutable_settings()) : status;
+    return status.ok()
+               ? merge_site_links(step.state, request.configure(),
+                                  *step.edit_record(kFleetKey).mutable_fleet()->mutable_settings())
+               : status;
   }
   if (request.kind_case() == OperationRequest::kDeleteSwitch) {
     view.set_detail(fmt::format("deletes switch {}", request.delete_switch()));

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "reconciler/attachments/attachment_moves.h"
+#include "reconciler/contracts/admission.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/home_switches.h"
 #include "reconciler/moves/move_machine.h"
@@ -17,7 +18,6 @@
 #include "reconciler/timeouts.h"
 #include "spec/request_text.h"
 #include "spec/shard_names.h"
-#include "reconciler/contracts/admission.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -79,7 +79,8 @@ absl::Status enqueue_requested_moves(Step& step, proto::OperationRecord& operati
     if (!names.ok()) {
       return defer_refusal(step.state, names.status());
     }
-    if (absl::Status status = admission.admit_move(request.slice(), vswitch_id, *names); !status.ok()) {
+    if (absl::Status status = admission.admit_move(request.slice(), vswitch_id, *names);
+        !status.ok()) {
       return status;
     }
     proto::MoveRecord& move = enqueue_move(step, *vswitch, operation.view().id(), request.to());

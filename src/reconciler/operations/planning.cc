@@ -458,7 +458,8 @@ class FleetSnapshot {
       const Session* session = state_.observations.find_session(identities_[host]->incarnation());
       if (session != nullptr) {
         fleet_.switches[host].background[planner::kCpu] +=
-            std::max(get_cpu_load(*session, settings_.hot_utilization()), slices_.get_committed_share(*identities_[host])) -
+            std::max(get_cpu_load(*session, settings_.hot_utilization()),
+                     slices_.get_committed_share(*identities_[host])) -
             assignment.get_usage(host)[planner::kCpu];
       }
     }

@@ -10,9 +10,9 @@
 #include "reconciler/attachments/lanes.h"
 #include "reconciler/operations/switch_stop.h"
 #include "reconciler/state/attachment_records.h"
+#include "reconciler/state/committed_packets.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "spec/attachment_spec.h"
-#include "reconciler/state/committed_packets.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -62,12 +62,16 @@ void SliceSnapshot::add_contracts(SliceCommitments::RttLookup get_rtt_ms) {
 }
 
 double SliceSnapshot::get_committed_share(const proto::Hello& identity) const {
-  return contracts_ ? get_committed_demand(contracts_->ledger.get_total({identity.name(), ""}), identity).cpu : 0;
+  return contracts_
+             ? get_committed_demand(contracts_->ledger.get_total({identity.name(), ""}), identity)
+                   .cpu
+             : 0;
 }
 
 std::string SliceSnapshot::describe_contract_refusal(planner::Index slice) const {
   const std::string* refusal = contracts_ ? find_value(contracts_->refusals, slice) : nullptr;
-  return refusal != nullptr ? fmt::format("; {}; --allow-overload overrides contracts", *refusal) : "";
+  return refusal != nullptr ? fmt::format("; {}; --allow-overload overrides contracts", *refusal)
+                            : "";
 }
 
 planner::Index SliceSnapshot::intern_slice(const std::string& name) {
@@ -124,8 +128,10 @@ void SliceSnapshot::add_attachment(const RecordPointer& record, double unix_time
       planner::Load& load = fleet.switches[host].background;
       load = load + get_lane_load(context_.state, update.attachment_id(), gateway);
     } else {
-      Resources demand = get_committed_demand(sum_committed_packets(update), *context_.identities[host]);
-      const Resources* rates = context_.state.observations.find_primary_rates(update.attachment_id());
+      Resources demand =
+          get_committed_demand(sum_committed_packets(update), *context_.identities[host]);
+      const Resources* rates =
+          context_.state.observations.find_primary_rates(update.attachment_id());
       demand.raise_to(rates != nullptr ? *rates : Resources());
       attachment.load = convert_usage(demand);
     }
@@ -323,7 +329,8 @@ void SliceSnapshot::insert_moves(const planner::Plan& plan, OperationPlan& resul
 std::string SliceSnapshot::describe_unplaced_attachment(planner::Index index) const {
   const planner::Attachment& attachment = context_.fleet.attachments[index];
   if (const std::string refusal = describe_contract_refusal(attachment.slice); !refusal.empty()) {
-    return format_blocker(attachments_[index]->attachment(), "no other gateway can take it" + refusal);
+    return format_blocker(attachments_[index]->attachment(),
+                          "no other gateway can take it" + refusal);
   }
   const auto& to_sites = context_.operation.view().request().drain().to_sites();
   std::set<std::string> sites;

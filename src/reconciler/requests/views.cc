@@ -12,6 +12,7 @@
 #include "reconciler/claims/claims.h"
 #include "reconciler/claims/reservations.h"
 #include "reconciler/claims/unknown_claims.h"
+#include "reconciler/contracts/capacity_views.h"
 #include "reconciler/fleet/detours.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/health/blockers.h"
@@ -33,7 +34,6 @@
 #include "reconciler/state/switch_records.h"
 #include "spec/attachment_spec.h"
 #include "spec/request_text.h"
-#include "reconciler/contracts/capacity_views.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -374,8 +374,8 @@ class StatusScan {
     std::vector<std::string> conflicts = claims_.list_conflicts();
     std::vector<std::string> placement_problems = placements_.list_problems();
     std::vector<std::string> contract_problems = list_contract_problems(state_);
-    for (const auto* problems :
-         {&outages_, &conflicts, &contract_problems, &minor_problems_, &past_problems_, &placement_problems}) {
+    for (const auto* problems : {&outages_, &conflicts, &contract_problems, &minor_problems_,
+                                 &past_problems_, &placement_problems}) {
       problem_count += problems->size();
       status_.mutable_problems()->Add(
           problems->begin(),

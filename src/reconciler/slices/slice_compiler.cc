@@ -10,8 +10,8 @@
 #include "reconciler/slices/shards.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/state/slice_records.h"
-#include "spec/link_end.h"
 #include "spec/contract.h"
+#include "spec/link_end.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -87,8 +87,9 @@ std::map<ResolvedEnd, proto::Port> compile_links(Step& step, proto::SliceRecord&
   for (int index = 0; index < previous.link_ids_size(); ++index) {
     previous_ids[resolve_link(previous, previous.spec().links(index))] = previous.link_ids(index);
   }
-  const std::vector<proto::Commitment> commitments =
-      has_contract(slice.spec()) ? compute_link_commitments(slice.spec()) : std::vector<proto::Commitment>();
+  const std::vector<proto::Commitment> commitments = has_contract(slice.spec())
+                                                         ? compute_link_commitments(slice.spec())
+                                                         : std::vector<proto::Commitment>();
   std::map<ResolvedEnd, proto::Port> ports;
   for (int index = 0; index < slice.spec().links_size(); ++index) {
     const EndPair ends = resolve_link(slice, slice.spec().links(index));

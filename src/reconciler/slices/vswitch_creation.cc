@@ -8,8 +8,8 @@
 #include "reconciler/fleet/site_selection.h"
 #include "reconciler/replicas/state_loss_counts.h"
 #include "reconciler/replicas/vswitch_step.h"
-#include "reconciler/state/endpoint_groups.h"
 #include "reconciler/state/committed_packets.h"
+#include "reconciler/state/endpoint_groups.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -133,8 +133,9 @@ absl::Status create_shard(Step& step, ReplicaSelector& selector, const proto::Sl
   PlacementRequest request{.demand = demand,
                            .backup_count = slice.spec().backups(),
                            .site_diversity = slice.spec().site_diversity()};
-  request.demand.raise_to({.cpu = get_committed_demand(
-      sum_committed_packets(slice.vswitches(index).config()), {}).cpu});
+  request.demand.raise_to(
+      {.cpu =
+           get_committed_demand(sum_committed_packets(slice.vswitches(index).config()), {}).cpu});
   if (id == slice.vswitches(index).id()) {
     if (absl::Status status = check_initial_switches(step.state, spec, path); !status.ok()) {
       return status;

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/address.h"
-#include "reconciler/state/endpoint_groups.h"
 #include "reconciler/state/committed_packets.h"
+#include "reconciler/state/endpoint_groups.h"
 
 namespace zinnia::reconciler {
 namespace {

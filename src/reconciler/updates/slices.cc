@@ -12,6 +12,7 @@
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/claims/claim_releases.h"
 #include "reconciler/claims/reservations.h"
+#include "reconciler/contracts/admission.h"
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/home_switches.h"
 #include "reconciler/fleet/name_checks.h"
@@ -30,10 +31,9 @@
 #include "reconciler/state/slice_reports.h"
 #include "reconciler/updates/key_rotation.h"
 #include "spec/attachment_spec.h"
+#include "spec/contract.h"
 #include "spec/shard_names.h"
 #include "spec/slice_defaults.h"
-#include "spec/contract.h"
-#include "reconciler/contracts/admission.h"
 
 namespace zinnia::reconciler {
 namespace {
@@ -289,7 +289,9 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
       fmt::format("slice {} is at generation {}", spec.name(), slice.generation()));
   *step.edit_record(make_key(kSlicePrefix, spec.name())).mutable_slice() = std::move(slice);
   // An adopted slice already runs with its contracts.
-  if (absl::Status status = running->placements.empty() ? admit_slice(step, spec.name()) : absl::OkStatus(); !status.ok()) {
+  if (absl::Status status =
+          running->placements.empty() ? admit_slice(step, spec.name()) : absl::OkStatus();
+      !status.ok()) {
     return status;
   }
   return existing == nullptr ? proto::ApplyReply::OUTCOME_CREATED
