@@ -245,6 +245,7 @@ TEST_F(ContractsTest, AShrunkenLinkPutsContractsAtRiskAndBlocksOnlyIncreases) {
   EXPECT_EQ(apply_spec(make_contract_spec(60)), "OK");
   EXPECT_THAT(apply_spec(make_contract_spec(61)), HasSubstr("do not fit"));
   EXPECT_EQ(apply_spec(make_contract_spec(40)), "OK");
+  run_for(1s);
   EXPECT_THAT(list_problems(), IsEmpty());
 }
 
