@@ -42,14 +42,16 @@ class ContractsTest : public SitesTest {
     spec.mutable_attachments(0)->mutable_contract()->set_committed_packets_per_s(packets_per_s);
     return spec;
   }
+  // Raises only the gateways' capacity, because s1 to s5 declare the default one.
   void start_large_gateways() {
-    for (const char* name : {"gw1", "gw2"}) {
-      FakeSwitch& gateway = start_switch(name);
+    expect_success("configure { committable_packets_per_s: 10000000 }");
+    for (const char* name : {"s1", "s2", "s3", "s4", "s5"}) {
+      FakeSwitch& host = start_switch(name);
       disconnect_switch(name);
-      gateway.hello.mutable_capacity()->set_packets_per_s(10'000'000);
+      host.hello.mutable_capacity()->set_packets_per_s(400'000);
       connect_switch(name);
     }
-    run_for(1s);
+    run_for(3s);
   }
   std::string apply_spec(const proto::SliceSpec& spec, size_t replica_index = 0) {
     return send_request(ApplySliceRequest{spec}, replica_index).status.ToString();

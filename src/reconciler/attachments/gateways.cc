@@ -107,7 +107,7 @@ planner::Fit classify_gateway(const ClusterState& state, const std::string& name
     }
   }
   Resources usage = session != nullptr ? sum_usage(*session) : Resources();
-  usage.raise_to(get_committed_demand(committed_packets_per_s, identity));
+  usage.raise_to(get_committed_demand(state.store, committed_packets_per_s, identity));
   return planner::classify_fit(convert_usage(usage), convert_capacity(get_capacity(identity)),
                                get_utilization_limits(get_settings(state.store)));
 }

@@ -31,7 +31,7 @@ CapacityLedger::CapacityLedger(const ClusterState& state) {
   }
   for (const proto::StoreRecord* record : state.store.list_records(kSwitchPrefix)) {
     const proto::Hello& identity = record->switch_record().identity();
-    capacities_[{identity.name(), ""}] = get_committable_packets(identity);
+    capacities_[{identity.name(), ""}] = get_committable_packets(state.store, identity);
     if (identity.gateway()) {
       gateway_names_.insert(identity.name());
     }

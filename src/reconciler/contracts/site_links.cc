@@ -36,10 +36,10 @@ absl::Status check_site_link(const ClusterState& state,
 
 absl::Status merge_site_links(const ClusterState& state, const proto::PlannerSettings& changes,
                               proto::PlannerSettings& settings) {
-  if (changes.site_links().empty()) {
+  if (changes.site_links().empty() && !changes.has_committable_packets_per_s()) {
     return absl::OkStatus();
   }
-  if (absl::Status status = state.check_feature_level(5, "`site_links`"); !status.ok()) {
+  if (absl::Status status = state.check_feature_level(5, changes.site_links().empty() ? "`committable_packets_per_s`" : "`site_links`"); !status.ok()) {
     return status;
   }
   for (const proto::PlannerSettings::SiteLink& link : changes.site_links()) {

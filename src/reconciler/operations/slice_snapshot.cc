@@ -63,7 +63,7 @@ void SliceSnapshot::add_contracts(SliceCommitments::RttLookup get_rtt_ms) {
 
 double SliceSnapshot::get_committed_share(const proto::Hello& identity) const {
   return contracts_
-             ? get_committed_demand(contracts_->ledger.get_total({identity.name(), ""}), identity)
+             ? get_committed_demand(context_.state.store, contracts_->ledger.get_total({identity.name(), ""}), identity)
                    .cpu
              : 0;
 }
@@ -129,7 +129,7 @@ void SliceSnapshot::add_attachment(const RecordPointer& record, double unix_time
       load = load + get_lane_load(context_.state, update.attachment_id(), gateway);
     } else {
       Resources demand =
-          get_committed_demand(sum_committed_packets(update), *context_.identities[host]);
+          get_committed_demand(context_.state.store, sum_committed_packets(update), *context_.identities[host]);
       const Resources* rates =
           context_.state.observations.find_primary_rates(update.attachment_id());
       demand.raise_to(rates != nullptr ? *rates : Resources());

@@ -331,7 +331,7 @@ Resources ClusterState::get_commitment(const proto::Placement& placement) const 
           : nullptr;
   return vswitch == nullptr
              ? Resources()
-             : get_committed_demand(sum_committed_packets(store.get_config(*vswitch)),
+             : get_committed_demand(store, sum_committed_packets(store.get_config(*vswitch)),
                                     get_identity(get_primary(placement.current()).switch_name()));
 }
 

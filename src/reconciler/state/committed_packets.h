@@ -3,7 +3,7 @@
 // What contracts commit of a packet thread.
 
 #include "planner/placement.h"
-#include "zinnia/control.pb.h"
+#include "reconciler/state/store_cache.h"
 
 namespace zinnia::reconciler {
 
@@ -11,10 +11,10 @@ namespace zinnia::reconciler {
 uint64_t sum_committed_packets(const proto::VSwitchConfig& config);
 uint64_t sum_committed_packets(const proto::AttachmentUpdate& update);
 
-// The switch's packet capacity, or a default if it declares none.
-uint64_t get_committable_packets(const proto::Hello& identity);
+// The setting `committable_packets_per_s`, or the switch's packet capacity if that is lower.
+uint64_t get_committable_packets(const StoreCache& store, const proto::Hello& identity);
 
 // What `packets_per_s` use of a switch like `identity`. Plans count at least that for an endpoint.
-Resources get_committed_demand(uint64_t packets_per_s, const proto::Hello& identity);
+Resources get_committed_demand(const StoreCache& store, uint64_t packets_per_s, const proto::Hello& identity);
 
 }  // namespace zinnia::reconciler

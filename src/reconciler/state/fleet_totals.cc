@@ -45,6 +45,10 @@ void update_switch(SwitchTotals& totals, const IncarnationId& incarnation,
   }
 }
 
+uint64_t get_committable_setting(const RecordPointer& fleet) {
+  return fleet ? fleet->fleet().settings().committable_packets_per_s() : 0;
+}
+
 }  // namespace
 
 void FleetTotals::handle_record_change(const RecordChange& change) {
@@ -55,6 +59,10 @@ void FleetTotals::handle_record_change(const RecordChange& change) {
     // Its contracts are part of the demands.
     for (const proto::SliceRecord::VSwitch& entry : record->slice().vswitches()) {
       invalid_vswitch_ids_.insert(entry.id());
+    }
+  } else if (record && record->has_fleet() && get_committable_setting(change.before) != get_committable_setting(change.after)) {
+    for (const auto& [id, contribution] : contributions_) {
+      invalid_vswitch_ids_.insert(id);
     }
   } else if (record && record->has_switch_record()) {
     const proto::Hello& identity = record->switch_record().identity();

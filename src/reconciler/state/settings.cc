@@ -19,6 +19,7 @@ proto::PlannerSettings apply_default_settings(const proto::PlannerSettings& over
   settings.set_auto_return(true);
   settings.set_auto_balance(true);
   settings.set_rebalance_interval_s(0);
+  settings.set_committable_packets_per_s(kDefaultCommittablePackets);
   settings.MergeFrom(overrides);
   return settings;
 }
