@@ -8,6 +8,8 @@ namespace {
 
 // The fixed cost of a turn, in the unit of TaskGroup::add_cost().
 constexpr size_t kCostPerItem = 2048;
+// An item is read one step ahead of its run, to prefetch its owner's memory.
+constexpr size_t kItemPrefetchDistance = 3;
 
 constexpr WorkBinding::Handlers kCallbackHandlers{
     [](void* callback, Time now) {
@@ -47,21 +49,19 @@ Task::Task(Scheduler& scheduler, Priority priority, std::function<Time(Time)> ca
     : item_(scheduler, priority, {&callback_, &kCallbackHandlers}, group),
       callback_(std::move(callback)) {}
 
-void Scheduler::expire_timers(Time now) {
+void Scheduler::enqueue_expired_items(std::span<const TimerWheel::Expiry> expiries, Time now) {
   // The limit keeps one stall, or one deadline that was set in the past, from counting as load.
   const Time earliest = now - 4 * scheduling_delay_ - 1ms;
-  const Duration lateness = now - std::max(timers_.get_earliest_deadline(), earliest);
+  const Duration lateness = now - std::max(expiries.front().deadline, earliest);
   scheduling_delay_ += (lateness - scheduling_delay_) / 8;
-  while (timers_.get_earliest_deadline() <= now) {
-    WorkItem* item = items_[timers_.get_earliest_id()];
-    item->set_deadline(kNever);
-    item->enqueue_work();
+  for (const TimerWheel::Expiry& expiry : expiries) {
+    items_[expiry.id]->enqueue_work();
   }
 }
 
 void Scheduler::run_tasks(Priority priority, Time now, size_t max_count) {
-  if (timers_.get_earliest_deadline() <= now) {
-    expire_timers(now);
+  if (const std::span expiries = timers_.expire_timers(now); !expiries.empty()) {
+    enqueue_expired_items(expiries, now);
   }
   std::vector<WorkItem*>& queue = get_queue(priority);
   // A round in which every item is deferred must not cost the caller another poll.
@@ -99,6 +99,9 @@ bool Scheduler::run_round(std::vector<WorkItem*>& queue, size_t max_count, Time 
   ++round_;
   prefetch_item(queue[0]);
   for (size_t used_count = 0; index < item_count && used_count < max_count; ++index) {
+    if (index + kItemPrefetchDistance < item_count) {
+      __builtin_prefetch(queue[index + kItemPrefetchDistance]);
+    }
     if (index + 1 < item_count) {
       prefetch_item(queue[index + 1]);
     }
@@ -128,11 +131,11 @@ bool Scheduler::run_round(std::vector<WorkItem*>& queue, size_t max_count, Time 
   return deferred_count < index;
 }
 
-Time Scheduler::get_next_deadline(Time now) const {
+Time Scheduler::get_next_deadline(Time now) {
   if (!std::ranges::all_of(queues_, &std::vector<WorkItem*>::empty)) {
     return now;
   }
-  return timers_.get_earliest_deadline();
+  return timers_.find_earliest_deadline();
 }
 
 absl::Status Scheduler::check_work(Time now) const {

@@ -9,14 +9,14 @@
 #include <vector>
 
 #include "base/check.h"
-#include "runtime/timer_heap.h"
+#include "runtime/timer_wheel.h"
 
 namespace zinnia {
 
 class Scheduler;
 
 // Refers to a WorkItem without owning it. A later item may reuse the ID, and then runs needlessly.
-using TaskId = TimerHeap::TimerId;
+using TaskId = TimerWheel::TimerId;
 inline constexpr TaskId kNoTask = UINT32_MAX;
 
 // The stages of a poll. The output of kRelease and kForeground is sent before the next stage.
@@ -135,7 +135,7 @@ class WorkItem {
   void enqueue_work();
   // Makes it run no later than `deadline`. An earlier deadline stays.
   void enqueue_work(Time deadline);
-  // Replaces the deadline. Postponing it, or cancelling it with kNever, leaves the heap unchanged.
+  // Replaces the deadline. Postponing it, or cancelling it with kNever, changes only a field.
   void set_deadline(Time deadline);
 
   // A held item does not run, and loses its deadline. The end of its last hold enqueues it.
@@ -210,7 +210,7 @@ class Scheduler {
   }
 
   // Returns `now` if an item is queued, or else the earliest deadline.
-  Time get_next_deadline(Time now) const;
+  Time get_next_deadline(Time now);
 
   // For tests, after a poll. Fails if an item has due work but would not run in the next poll, or
   // if its owner has outdated state. See bind_work().
@@ -226,7 +226,7 @@ class Scheduler {
  private:
   friend class WorkItem;
 
-  void expire_timers(Time now);
+  void enqueue_expired_items(std::span<const TimerWheel::Expiry> expiries, Time now);
   static void prefetch_item(const WorkItem* item);
   void run_item(WorkItem& item, Time now);
   bool run_round(std::vector<WorkItem*>& queue, size_t max_count, Time now);
@@ -236,7 +236,7 @@ class Scheduler {
 
   // A destroyed item leaves a null entry.
   std::array<std::vector<WorkItem*>, kPriorities.size()> queues_;
-  TimerHeap timers_;
+  TimerWheel timers_;
   // Indexed by ID.
   std::vector<WorkItem*> items_;
   TaskId running_task_id_ = kNoTask;
