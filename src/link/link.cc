@@ -14,36 +14,6 @@ constexpr Duration kWatermarkQueryInterval = 100ms;
 
 }  // namespace
 
-bool parse_link_message(MessageType type, Bytes body, LinkMessage& message) {
-  ByteReader reader(body);
-  if (!read_link_header(reader, message.header)) {
-    return false;
-  }
-  message.body = body;
-  message.freed = type == MessageType::kLinkAck ? reader.read_object<uint64_t>() : 0;
-  const auto set_content = [&](const auto& content) {
-    if (content.has_value()) {
-      message.content = *content;
-    }
-    return content.has_value();
-  };
-  switch (type) {
-    case MessageType::kLinkData:
-      return set_content(parse_segment(reader));
-    case MessageType::kWatermarkQuery:
-      message.content = reader.read_object<WatermarkQuery>();
-      return !reader.has_failed();
-    case MessageType::kWatermarkReport:
-      message.content = reader.read_object<WatermarkReport>();
-      message.partial_watermarks = reader.get_remaining();
-      return !reader.has_failed();
-    case MessageType::kLinkAck:
-      return set_content(parse_ack(reader));
-    default:
-      return set_content(parse_skip(reader));
-  }
-}
-
 proto::LinkStatus build_link_status(const ForwardingTable& forwarding, const LinkEnd& end,
                                     const PeerAdmission& admission) {
   const Location peer = forwarding.get_location(end.peer_id);
@@ -63,7 +33,8 @@ Link::Link(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
            std::shared_ptr<SparseQueue> outputs)
     : slice_(slice),
       transmission_(slice.local.scheduler, Priority::kSend,
-                    bind_work<&Link::transmit, &Link::has_due_work, &Link::check_state>(*this)),
+                    bind_work<&Link::transmit, &Link::has_due_work, &Link::check_state,
+                              &Link::prefetch_transmission>(*this)),
       admission_(admission),
       sender_(slice, counters, end, std::move(outputs), transmission_),
       receiver_(slice, counters, sender_.get_end(), input_cursor, transmission_) {
@@ -71,10 +42,7 @@ Link::Link(SliceContext& slice, EndpointCounters& counters, const LinkEnd& end,
   follow_fence();
 }
 
-bool Link::needs_time_records() const {
-  if (is_peer_gateway_) {
-    return false;
-  }
+bool Link::may_peer_be_vswitch() const {
   return slice_.forwarding.is_vswitch(get_end().peer_id) ||
          slice_.forwarding.get_location(get_end().peer_id).view.epoch == 0;
 }
@@ -107,12 +75,12 @@ void Link::handle_message(const LinkMessage& message, Time now) {
     return;
   }
   admission_.accepted_view = std::max(admission_.accepted_view, header.from_view);
-  is_peer_gateway_ = header.origin_machine_id != 0;
+  peer_kind_ = header.origin_machine_id != 0 ? PeerKind::kGateway : PeerKind::kVSwitch;
   if (const auto* segment = std::get_if<Segment>(&message.content)) {
     receiver_.handle_segment(header, *segment, now);
   } else if (const auto* ack = std::get_if<Ack>(&message.content)) {
     const bool may_be_discarded =
-        get_end().is_replicated && !is_peer_gateway_ && header.from_view > committed_view_;
+        get_end().is_replicated && !is_peer_gateway() && header.from_view > committed_view_;
     if (may_be_discarded) {
       deferred_freed_ = std::max(deferred_freed_, message.freed);
     }
@@ -253,6 +221,11 @@ Time Link::transmit(Time now) {
   return is_acknowledging_
              ? std::min(deadline, receiver_.send_acks(now, sender_.stream_.get_serial() != serial))
              : deadline;
+}
+
+void Link::prefetch_transmission() const {
+  const auto* begin = reinterpret_cast<const uint8_t*>(&transmission_);
+  prefetch_bytes(begin, reinterpret_cast<const uint8_t*>(&sender_.reserve_) - begin + 1);
 }
 
 bool Link::has_due_work(Time now) const {

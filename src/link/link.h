@@ -1,7 +1,5 @@
 #pragma once
 
-#include <variant>
-
 #include "link/link_receiver.h"
 #include "link/link_sender.h"
 
@@ -9,21 +7,6 @@ namespace zinnia {
 
 // How long the packets that a gateway takes over may have waited for it.
 inline constexpr Duration kMaxTakeoverWait = 250ms;
-
-// A parsed kLinkData, kLinkAck or kLinkSkip message.
-struct LinkMessage {
-  LinkHeader header;
-  std::variant<Segment, Ack, Skip, WatermarkQuery, WatermarkReport> content;
-  // The encoded message, from the header on.
-  Bytes body;
-  // Of a WatermarkReport.
-  Bytes partial_watermarks;
-  // See LinkAckHeader.
-  uint64_t freed = 0;
-};
-
-// Returns false if `body` is malformed.
-bool parse_link_message(MessageType type, Bytes body, LinkMessage& message);
 
 // What one end of a link knows about its peer's primaries. A recovery of the peer without a
 // majority depends on it.
@@ -53,13 +36,15 @@ class Link {
   const LinkEnd& get_end() const { return sender_.get_end(); }
   const PeerAdmission& get_admission() const { return admission_; }
   // False until a message of the peer has been accepted.
-  bool is_peer_gateway() const { return is_peer_gateway_; }
+  bool is_peer_gateway() const { return peer_kind_ == PeerKind::kGateway; }
   // A suspected lane must not stop the others. Its outputs cause no backpressure, and wait in a
   // bounded queue. They and the results of its input are logged literally, and so pin nothing.
   bool is_suspected() const { return is_suspected_; }
   void set_suspected(bool is_suspected) { is_suspected_ = is_suspected; }
   // Only a vswitch reads them.
-  bool needs_time_records() const;
+  bool needs_time_records() const {
+    return peer_kind_ == PeerKind::kUnknown ? may_peer_be_vswitch() : !is_peer_gateway();
+  }
   LinkSender& get_sender() { return sender_; }
   const LinkSender& get_sender() const { return sender_; }
   LinkReceiver& get_receiver() { return receiver_; }
@@ -122,6 +107,7 @@ class Link {
 
  private:
   enum class Hold { kOwner };
+  enum class PeerKind : uint8_t { kUnknown, kGateway, kVSwitch };
 
   struct PendingQuery {
     WatermarkQuery query;
@@ -141,6 +127,8 @@ class Link {
   // the peer has yet to commit. A busy peer then receives fewer and larger sends, and an idle link
   // has no delay. Returns the end of that wait, or Time::min(). See journal/send-coalescing.md.
   Time get_coalescing_end() const;
+  bool may_peer_be_vswitch() const;
+  void prefetch_transmission() const;
   bool has_due_work(Time now) const;
   absl::Status check_state(Time now) const;
 
@@ -150,7 +138,8 @@ class Link {
   View committed_view_;
   TaskId watcher_id_ = kNoTask;
   bool is_capacity_awaited_ = false;
-  bool is_peer_gateway_ = false;
+  // From the latest accepted message.
+  PeerKind peer_kind_ = PeerKind::kUnknown;
   bool is_suspected_ = false;
   bool is_acknowledging_ = true;
   // The sender's released offset and the time when an attachment last let new packets go.

@@ -61,7 +61,7 @@ void LinkReceiver::handle_segment(const LinkHeader& header, const Segment& segme
   if (end_.is_replicated) {
     times_.handle_segment(header, slice_, now);
   }
-  ReceiveStream::Sender& sender =
+  StreamReceiver::Sender& sender =
       stream_.get_sender(sender_count_ - (is_former_sender ? 1 : 0), header.origin);
   const Time former_deadline = sender.ack_deadline;
   stream_.receive_segment(sender, segment, kAckDelay, now);
@@ -161,7 +161,7 @@ void LinkReceiver::enqueue_acks() {
 }
 
 bool LinkReceiver::has_due_ack(Time now) const {
-  return std::ranges::any_of(stream_.get_senders(), [&](const ReceiveStream::Sender& sender) {
+  return std::ranges::any_of(stream_.get_senders(), [&](const StreamReceiver::Sender& sender) {
     const bool lacks_freed =
         sender.epoch == sender_count_ && sender_view_.epoch != 0 && acked_freed_ < get_freed();
     return sender.ack_deadline <= now ||
@@ -172,7 +172,7 @@ bool LinkReceiver::has_due_ack(Time now) const {
 Time LinkReceiver::send_due_acks(Time now, bool has_reverse_data) {
   lazy_ack_time_ = Time::min();
   const uint64_t freed = get_freed();
-  const auto send_ack = [&](const ReceiveStream::Sender& sender, Bytes ack) {
+  const auto send_ack = [&](const StreamReceiver::Sender& sender, Bytes ack) {
     if (sender.epoch + 1 < sender_count_) {
       return;
     }

@@ -79,7 +79,7 @@ class LinkReceiver {
     commit_input(staged_.get_committed());
   }
 
-  // See ReceiveStream.
+  // See StreamReceiver.
   Time send_acks(Time now, bool has_reverse_data = false) {
     const Time deadline = stream_.report_consumed(committed_, now, has_reverse_data);
     return deadline > now ? deadline : send_due_acks(now, has_reverse_data);
@@ -131,7 +131,7 @@ class LinkReceiver {
   bool is_former_input_protected_ = false;
   bool is_paused_ = false;
   ByteQueue queue_;
-  ReceiveStream stream_;
+  StreamReceiver stream_;
   InputTimes times_;
 
   // No packet reads the members from here on.

@@ -222,6 +222,8 @@ void LinkSender::follow_location() {
       foreign_deadline_ = kNever;
     }
     peer_ = peer;
+    is_peer_local_ = peer.address == slice_.local.address && end_.peer_id != end_.id &&
+                     slice_.local_primaries != nullptr;
     peer_received_ = peer_committed_;
     has_destination_ = has_peer_answered_ = false;
     probe_timer_ = {};
@@ -385,6 +387,14 @@ inline void LinkSender::update_destination(Time now) {
   }
 }
 
+bool LinkSender::deliver_locally(Time now) {
+  LocalPrimaries& primaries = *slice_.local_primaries;
+  const auto deliver_segment = [&](const Segment& segment) {
+    primaries.handle_local_message({build_header((now + clock_offset_) / 1us), segment}, now);
+  };
+  return primaries.has_primary(end_.peer_id) && stream_.deliver_locally(deliver_segment, now);
+}
+
 Time LinkSender::transmit(Time now) {
   if (!reserve_.is_dormant()) [[unlikely]] {
     update_reserve(now);
@@ -407,7 +417,7 @@ Time LinkSender::transmit(Time now) {
   stream_.release_output(std::max(get_send_limit(), range_.begin));
   if (stream_.get_due_time() <= now) {
     update_destination(now);
-    if (stream_.transmit_stream(now)) {
+    if ((is_peer_local_ && deliver_locally(now)) || stream_.transmit_stream(now)) {
       transmitted_end_ = std::max(transmitted_end_, stream_.get_next_offset());
     }
     if (const uint64_t byte_count = stream_.take_retransmitted_bytes(); byte_count != 0) {

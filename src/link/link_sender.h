@@ -133,6 +133,8 @@ class LinkSender {
   // The end of the queued packets.
   uint64_t get_cursor() const { return queue_->get_end(); }
   uint64_t get_peer_committed() const { return peer_committed_; }
+  // It need not be a record boundary, and falls when the receiver moves.
+  uint64_t get_peer_received() const { return peer_received_; }
   uint64_t count_uncommitted_bytes() const { return get_cursor() - peer_committed_; }
   // Takes a predecessor's value, below which the queue does not count against the retention limit.
   void inherit_peer_committed(uint64_t offset) {
@@ -236,6 +238,8 @@ class LinkSender {
   bool may_transmit() const { return is_end_committed_ && !is_held_ && is_peer_known_; }
   LinkHeader build_header(uint64_t stream_clock_us) const;
   void update_destination(Time now);
+  // Returns false unless the peer is a primary on this switch, and has taken new bytes.
+  bool deliver_locally(Time now);
   Time send_probes(Time now);
   StreamRoute get_route() const;
   void query_location(uint32_t unanswered_count);
@@ -276,6 +280,8 @@ class LinkSender {
   bool is_peer_known_ = false;
   // `stream_` has `header_` and the address for `end_` and `peer_`.
   bool has_destination_ = false;
+  // `peer_` is another endpoint on this switch.
+  bool is_peer_local_ = false;
   bool has_peer_answered_ = false;
   bool is_suspended_ = false;
   bool is_held_ = false;
@@ -285,7 +291,7 @@ class LinkSender {
   bool was_stalled_ = false;
   bool is_backup_over_capacity_ = false;
   EncodedLinkHeader header_{{}};
-  SendStream stream_;
+  StreamSender stream_;
   LinkEnd end_;
   Location peer_;
   // The same as `inherited_end_` until the receiver has said how many of those packets it has

@@ -5,6 +5,7 @@
 #include "base/drop_counters.h"
 #include "base/function_guard.h"
 #include "link/forwarding_table.h"
+#include "link/link_message.h"
 #include "link/move_notifier.h"
 #include "link/restart_notices.h"
 #include "link/time/time_record.h"
@@ -93,6 +94,8 @@ struct SliceContext {
 
   SwitchContext& local;
   TaskGroup tasks;
+  // Without it, messages within this switch are encoded like all others.
+  LocalPrimaries* local_primaries = nullptr;
   MoveNotifier moves{*this};
   // The latest Quarantine of each stream.
   std::map<LinkStreamId, ByteRange> quarantines;

@@ -19,6 +19,7 @@ void handle_redirect(SliceContext& slice, const Redirect& redirect, Address send
 }  // namespace
 
 HostedSlice::HostedSlice(SwitchContext& switch_context, SliceId id) : context_(switch_context, id) {
+  context_.local_primaries = this;
   context_.forwarding.set_listener([this](EndpointId endpoint_id) {
     for (const auto& [vswitch_id, vswitch] : vswitches_) {
       vswitch->handle_forwarding_change(endpoint_id);
@@ -27,6 +28,19 @@ HostedSlice::HostedSlice(SwitchContext& switch_context, SliceId id) : context_(s
       attachment->handle_forwarding_change(endpoint_id);
     }
   });
+}
+
+inline PrimaryTerm* HostedSlice::find_term(EndpointId id) const {
+  const HostedVSwitch* vswitch = find_vswitch(id);
+  const Replica* replica = vswitch != nullptr ? vswitch->get_replica() : nullptr;
+  return replica != nullptr ? replica->get_term() : nullptr;
+}
+
+bool HostedSlice::has_primary(EndpointId id) const { return find_term(id) != nullptr; }
+
+void HostedSlice::handle_local_message(const LinkMessage& message, Time now) {
+  record_input();
+  find_term(message.header.to_endpoint)->handle_link_message(message, now);
 }
 
 Attachment* HostedSlice::find_link_attachment(EndpointId id) const {

@@ -10,7 +10,7 @@ namespace zinnia {
 
 // The endpoints of one slice on one switch. A message is dispatched only within the slice whose key
 // authenticated it, so no message can reach another tenant's endpoint.
-class HostedSlice {
+class HostedSlice final : private LocalPrimaries {
  public:
   using VSwitches = boost::container::small_flat_map<EndpointId, std::unique_ptr<HostedVSwitch>, 2>;
   using Attachments = boost::container::small_flat_map<EndpointId, std::unique_ptr<Attachment>, 2>;
@@ -46,6 +46,10 @@ class HostedSlice {
     }
     return nullptr;
   }
+
+  PrimaryTerm* find_term(EndpointId id) const;
+  bool has_primary(EndpointId id) const override;
+  void handle_local_message(const LinkMessage& message, Time now) override;
 
   // `id` is that of an attachment, or of its lane.
   Attachment* find_link_attachment(EndpointId id) const;

@@ -79,6 +79,11 @@ class ByteQueue {
   void trim(uint64_t offset) {
     if (offset < end_ && offset < origin_ + kPageSize) {
       begin_ = std::max(begin_, offset);
+    } else if (offset == end_ && pages_.size() == 1 && tail_page_ != nullptr) {
+      // The input queue of a link is emptied in each turn.
+      allocator_.free_page(std::exchange(tail_page_, nullptr));
+      pages_.pop_front();
+      origin_ = begin_ = offset;
     } else {
       trim_pages(offset);
     }

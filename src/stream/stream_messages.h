@@ -64,9 +64,17 @@ enum class SegmentMode {
   kRepair,
 };
 
-// Appends a segment message with room for up to `max_size` stream bytes, and returns that room.
 // `record` is the offset of the first record that starts at or above `offset`, if that is known.
 // The receiver may hold its acknowledgement for `lazy_ack_delay`.
+inline SegmentHeader build_segment_header(uint64_t offset, uint64_t size, uint32_t serial,
+                                          uint64_t record, Duration lazy_ack_delay) {
+  const bool has_record = record >= offset && record - offset < size;
+  return {offset, serial,
+          has_record ? static_cast<uint16_t>(record - offset) : SegmentHeader::kNoRecord,
+          static_cast<uint16_t>(lazy_ack_delay / 1ms)};
+}
+
+// Appends a segment message with room for up to `max_size` stream bytes, and returns that room.
 inline MutableBytes append_segment(const StreamRoute& route, uint64_t offset, uint64_t max_size,
                                    uint32_t serial, uint64_t record,
                                    SegmentMode mode = SegmentMode::kNormal,
@@ -81,11 +89,7 @@ inline MutableBytes append_segment(const StreamRoute& route, uint64_t offset, ui
       route.type, route.header, sizeof(SegmentHeader) + std::min(max_size, min_size),
       sizeof(SegmentHeader) + max_size);
   const MutableBytes room = body.subspan(sizeof(SegmentHeader));
-  const bool has_record = record >= offset && record - offset < room.size();
-  store(body.data(), SegmentHeader{offset, serial,
-                                   has_record ? static_cast<uint16_t>(record - offset)
-                                              : SegmentHeader::kNoRecord,
-                                   static_cast<uint16_t>(lazy_ack_delay / 1ms)});
+  store(body.data(), build_segment_header(offset, room.size(), serial, record, lazy_ack_delay));
   return room;
 }
 

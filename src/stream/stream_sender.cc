@@ -10,6 +10,9 @@ namespace {
 
 // A sender that retains more wants prompt acknowledgements.
 constexpr uint64_t kMaxLazyBytes = uint64_t{32} * 1024;
+// Bounds the time of one run. It is what a turn of the receiver reads.
+constexpr uint64_t kMaxLocalDeliverySize = uint64_t{256} * 1024;
+constexpr uint64_t kMaxSegmentSize = SegmentHeader::kNoRecord - 1;
 // Of a typical lazy acknowledgement.
 constexpr size_t kSegmentsPerAck = 12;
 // The owner has loaded a shorter one when it released it.
@@ -195,6 +198,36 @@ inline uint64_t StreamSender::mark_ranges(const Ack& ack) {
   return serial_ != former_serial;
 }
 
+// A receiver that has accepted nothing yet may drop what the path delivers.
+inline bool StreamSender::allows_lazy_ack() const {
+  return traffic_class_ == TrafficClass::kPackets && has_progressed_ &&
+         released_ <= consumed_ + kMaxLazyBytes && consumed_ >= prompt_ack_end_;
+}
+
+bool StreamSender::deliver_locally(absl::FunctionRef<void(const Segment&)> handler, Time now) {
+  const uint64_t end = next_offset_ + std::min(count_sendable_bytes(), kMaxLocalDeliverySize);
+  if (end == next_offset_) {
+    return false;
+  }
+  // The bytes outside the queue may belong to another slice.
+  ZINNIA_CHECK(next_offset_ >= queue_.get_begin() && end <= queue_.get_end());
+  limit_ = std::max(limit_, released_);
+  probe_timer_start_ = bytes_in_flight_ == 0 ? now : probe_timer_start_;
+  expects_lazy_ack_ = allows_lazy_ack();
+  const Duration lazy_ack_delay = expects_lazy_ack_ ? kLazyAckDelay : Duration{};
+  while (next_offset_ < end) {
+    const Bytes bytes =
+        queue_.get_contiguous(next_offset_, std::min(end, next_offset_ + kMaxSegmentSize));
+    handler(
+        {build_segment_header(next_offset_, bytes.size(), ++serial_, next_record_, lazy_ack_delay),
+         bytes});
+    add_segment(next_offset_ + bytes.size(), next_record_, serial_, now);
+    advance_next_offset(next_offset_ + bytes.size());
+  }
+  due_time_ = count_sendable_bytes() != 0 ? now : std::min(get_probe_time(), loss_check_time_);
+  return true;
+}
+
 [[gnu::noinline]] bool StreamSender::has_suspected_segment() const {
   return std::ranges::any_of(segments_, [&](const SentSegment& segment) {
     return segment.is_lazy && !segment.is_received &&
@@ -296,11 +329,8 @@ inline uint64_t StreamSender::send_new_bytes(uint64_t budget, Time now) {
   if (budget == 0) {
     return 0;
   }
-  // A receiver that has accepted nothing yet may drop what the path delivers.
   LossLocator& locator = path_->get_loss_locator();
-  expects_lazy_ack_ = traffic_class_ == TrafficClass::kPackets && locator.is_usable() &&
-                      has_progressed_ && task_id_ != kNoTask &&
-                      released_ <= consumed_ + kMaxLazyBytes && consumed_ >= prompt_ack_end_;
+  expects_lazy_ack_ = allows_lazy_ack() && locator.is_usable() && task_id_ != kNoTask;
   // The bytes outside the queue may belong to another slice.
   ZINNIA_CHECK(first_offset >= queue_.get_begin() && released_ <= queue_.get_end());
   do {

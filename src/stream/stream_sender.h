@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 
 #include "stream/byte_queue.h"
@@ -35,6 +37,9 @@ class StreamSender {
   }
   // Sends repairs, released bytes or a probe. Returns true if it sent anything.
   bool transmit_stream(Time now);
+  // For a receiver on this switch: passes released bytes to `handler` in place, instead of sending
+  // them. Repairs and probes remain for transmit_stream(). Returns true if it passed any.
+  bool deliver_locally(absl::FunctionRef<void(const Segment&)> handler, Time now);
   // When transmit_stream() has work.
   Time get_due_time() const {
     const bool has_grant = waiter_ != nullptr && waiter_->granted_bytes != 0;
@@ -100,7 +105,6 @@ class StreamSender {
   }
 
   void prefetch_next_segment() const { __builtin_prefetch(segments_.end()); }
-  void list_hot_memory(WorkingSet& set) const { set.add_storage(segments_); }
 
   // Of the latest transmission. A sender that replaces another in the same view continues it.
   uint32_t get_serial() const { return serial_; }
@@ -131,6 +135,8 @@ class StreamSender {
 
   // Appends the bytes from next_offset_ to `end`. `record` is the first boundary from there on.
   SentSegment& add_segment(uint64_t end, uint64_t record, uint32_t serial, Time now);
+  // Whether a new segment may be acknowledged lazily, if its loss would be noticed.
+  bool allows_lazy_ack() const;
   void follow_path();
   void join_clean_period();
   // Returns whether bytes remain that the path's budget has held back.
@@ -200,7 +206,7 @@ class StreamSender {
   // LossLocator::get_lossy_interval_count() at the last transmission.
   uint32_t known_interval_count_ = 0;
   TrafficClass traffic_class_;
-  // The latest new segment allowed one, so `path_` locates the stream's losses.
+  // The latest new segment allowed one, so `path_` locates the stream's losses or has none.
   bool expects_lazy_ack_ = false;
   // Since the start or restart_stream().
   bool has_progressed_ = false;
