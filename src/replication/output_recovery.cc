@@ -82,19 +82,23 @@ bool OutputRecovery::fills_hole(const OutputEdit& edit, uint32_t link_serial) co
   });
 }
 
-uint64_t OutputRecovery::get_urgent_offset(size_t index) const {
-  const uint64_t committed = links_[index]->get_sender().get_peer_committed();
+uint64_t OutputRecovery::get_urgent_offset(size_t index, uint64_t peer_offset) const {
   const auto output = outputs_.find(log_.get_state().get_links()[index].serial);
   return output == outputs_.end() || output->second.requested_offset == 0
-             ? committed
-             : std::min(committed, output->second.requested_offset);
+             ? peer_offset
+             : std::min(peer_offset, output->second.requested_offset);
 }
 
 bool OutputRecovery::is_urgent(const OutputEdit& edit) const {
   return std::ranges::any_of(edit.runs, [&](const EditRun& run) {
     const ReplicaState::Link* link = log_.get_state().find_link(run.link_serial);
-    return link != nullptr && run.output_offset + run.size >
-                                  get_urgent_offset(link - log_.get_state().get_links().data());
+    if (link == nullptr) {
+      return false;
+    }
+    // The receiver may hold a backlog that it has not committed, and waits only for what follows.
+    const size_t index = link - log_.get_state().get_links().data();
+    return run.output_offset + run.size >
+           get_urgent_offset(index, links_[index]->get_sender().get_peer_received());
   });
 }
 
@@ -227,7 +231,9 @@ Time OutputRecovery::fetch_outputs(size_t index, Duration elapsed, Time now) {
     RangeClient& client =
         output.clients.try_emplace(holder, context_.transfers, link.outputs, prefix_, context_.task)
             .first->second;
-    client.set_urgent_offset(get_urgent_offset(index));
+    // A request must start at a record boundary, which the received offset is not.
+    client.set_urgent_offset(
+        get_urgent_offset(index, links_[index]->get_sender().get_peer_committed()));
     deadline = std::min(deadline, client.run(link.end.get_output_id(), holder, now));
     if (client.take_progress()) {
       has_progress = true;

@@ -78,8 +78,9 @@ class OutputRecovery {
   bool has_open_holes(size_t index) const;
   // A `link_serial` of zero stands for every link.
   bool fills_hole(const OutputEdit& edit, uint32_t link_serial) const;
-  // The outputs from here on are those that the receiver, or one further on, lacks.
-  uint64_t get_urgent_offset(size_t index) const;
+  // The outputs from here on are those that the receiver, or one further on, lacks. The receiver
+  // has those below `peer_offset`.
+  uint64_t get_urgent_offset(size_t index, uint64_t peer_offset) const;
   // Whether a receiver lacks one of the outputs of `edit`.
   bool is_urgent(const OutputEdit& edit) const;
   void collect_edits();

@@ -289,7 +289,7 @@ TEST_F(AdjacentSuccessors, FirstRebuildWhatTheNextVSwitchLacks) {
   };
   const LinkReceiver& receiver = get_ports(scenario.get_host(8), 2)[0]->get_receiver();
   const uint64_t received_end = receiver.get_cursor() + receiver.count_unread_bytes();
-  scenario.run_for(600ms);
+  scenario.run_for(300ms);
   const bool is_host_5_primary =
       scenario.get_vswitch_view(1).primary() == scenario.get_host(5).name;
   const LinkSender& sender =
@@ -297,7 +297,8 @@ TEST_F(AdjacentSuccessors, FirstRebuildWhatTheNextVSwitchLacks) {
   // The receiver's window is full, so only the sender's queue shows the rebuilt bytes.
   ASSERT_GT(sender.get_cursor(), received_end);
   EXPECT_FALSE(sender.get_queue().overlaps_hole({received_end, received_end + 1}));
-  EXPECT_GE(sender.find_transmitted_end(), received_end);
+  EXPECT_GE(sender.get_cursor() - sender.count_unsent_bytes(), received_end);
+  scenario.run_for(300ms);
   scenario.expect_no_loss(3100ms);
 }
 
