@@ -34,6 +34,11 @@ void print_flows(const proto::FlowList& list, Console& console) {
   std::vector<Row> rows{{"VSWITCH", "FUNCTION", "PROTOCOL", "SOURCE", "DESTINATION", "STATE",
                          "EXPIRES", "PACKETS", "BYTES", "OUTSIDE"}};
   for (const proto::Flow& flow : list.flows()) {
+    if (!flow.table().empty()) {
+      rows.push_back(
+          {flow.vswitch(), flow.function(), "", "", "", "map " + flow.table(), "", "", "", ""});
+      continue;
+    }
     rows.push_back({flow.vswitch(), flow.function(), flow.protocol(),
                     format_socket(flow.source(), flow.source_port()),
                     format_socket(flow.destination(), flow.destination_port()) +

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <map>
 
+#include "bpf_linker/program_files.h"
 #include "config/yaml_message.h"
 #include "spec/attachment_spec.h"
 #include "spec/slice_validation.h"
@@ -50,7 +51,13 @@ absl::Status append_documents(const std::string& path, std::vector<SliceDocument
   auto sources = parse_yaml_documents(*text, path == "-" ? "<stdin>" : path,
                                       [&documents] { return &documents.emplace_back().spec; });
   for (size_t index = 0; sources.ok() && index < sources->size(); ++index) {
-    documents[first_index + index].source = std::move((*sources)[index]);
+    SliceDocument& document = documents[first_index + index];
+    document.source = std::move((*sources)[index]);
+    if (const absl::Status status =
+            bpf::embed_modules(std::filesystem::path(path).parent_path(), document.spec);
+        !status.ok()) {
+      return document.source.locate_error(status);
+    }
   }
   return sources.status();
 }

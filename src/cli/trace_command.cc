@@ -107,6 +107,9 @@ void print_hop(const proto::TraceHop& hop, Console& console) {
                                  hop.switch_name(), hop.input().summary()));
   std::vector<Row> rows;
   for (const proto::TraceStage& stage : hop.stages()) {
+    for (const std::string& note : stage.notes()) {
+      rows.push_back({stage.function(), "run", note});
+    }
     if (!stage.drops().empty()) {
       rows.push_back({stage.function(), "drop", format_counters(stage.drops())});
     }

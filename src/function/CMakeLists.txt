@@ -4,5 +4,6 @@ if(ZINNIA_SANITIZERS)
   # In a batch, its flattened functions inline so much instrumented code that GCC needs over 10 minutes.
   set_source_files_properties(common/connection_filter.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 endif()
-zinnia_add_core(function zinnia_shard absl::flat_hash_map absl::flat_hash_set
+find_library(libsodium sodium REQUIRED)
+zinnia_add_core(function zinnia_bpf zinnia_shard ${libsodium} absl::flat_hash_map absl::flat_hash_set
                 absl::function_ref absl::inlined_vector)

@@ -9,6 +9,7 @@
 #include "function/load_balancer/backend_pool.h"
 #include "function/nat/nat_settings.h"
 #include "function/nat/sharded_pool.h"
+#include "function/program/program_config.h"
 #include "function/reassembler.h"
 #include "function/router/router.h"
 #include "function/router/router_settings.h"
@@ -101,6 +102,11 @@ std::any compile_function(const proto::FunctionSpec& spec, const proto::VSwitchC
   if (spec.has_load_balancer()) {
     return BackendPool::compile_services(spec.load_balancer());
   }
+  if (spec.has_program()) {
+    LoadedProgram program;
+    load_program(spec.program(), program);
+    return program;
+  }
   return {};
 }
 
@@ -143,6 +149,9 @@ absl::StatusOr<ConfigPointer> compile_config(proto::VSwitchConfig spec, Function
   config->memory_bytes += 3 * spec.route_table().ByteSizeLong();
   config->serialized_spec = spec.SerializeAsString();
   config->spec = std::move(spec);
+  if (absl::Status status = validate_program_config(*config); !status.ok()) {
+    return status;
+  }
   return config;
 }
 

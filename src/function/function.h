@@ -50,6 +50,14 @@ class Function : public TableOwner {
   // Null if the function has no claim, or has not determined it since that call.
   virtual const proto::PortClaim* find_port_claim() const { return nullptr; }
 
+  // Follows configure(). Appends the parts that keep tables under IDs of their own. They get no
+  // packets, and are valid until the next configure().
+  using TableOwners = std::vector<std::pair<uint64_t, Function*>>;
+  virtual void list_table_owners(TableOwners& /*owners*/) {}
+
+  // For a trace. From now on, the function may append what it does with each packet to `notes`.
+  virtual void record_notes(std::vector<std::string>* /*notes*/) {}
+
   // A function may return false only if it changes no byte of a packet that it receives.
   virtual bool edits_frames() const { return true; }
   // A function may return true only if it calls PacketBatch::report_edit() for each change of a

@@ -99,6 +99,15 @@ class PacketBatch {
     has_removed_packets_ = true;
   }
 
+  // For a packet that a function has made, and does not send.
+  void count_drop(proto::DropReason reason) { drops_.count_drop(reason); }
+
+  // Keeps `frame` as long as the outputs, so that a packet's view can point to it instead of to its
+  // input. The packet's `edit_index` is then 0.
+  MutableBytes keep_frame(ByteVector frame) {
+    return originated_frames_.emplace_back(std::move(frame));
+  }
+
   // Sends `frame` as if it came from `side`, through the functions after the calling one in that
   // direction. If that is the batch's direction, it follows `cause`, which may be null.
   void originate_packet(ByteVector frame, Side side, const Packet* cause = nullptr);

@@ -10,6 +10,8 @@
 #include "function/meter/meter.h"
 #include "function/nat/nat.h"
 #include "function/policer/policer.h"
+#include "function/program/program_function.h"
+#include "function/program/program_limits.h"
 #include "function/router/router.h"
 #include "function/sharding/shard.h"
 
@@ -31,8 +33,12 @@ constexpr Duration kMinExpiryPollInterval = 20ms;
 constexpr Duration kMaxExpiryPollInterval = 1s;
 
 // The batch sizes allow for fragments of 512 bytes of data, after an IPv4 header of up to 60.
-size_t compute_fragment_factor(const proto::VSwitchConfig& config) {
-  size_t factor = 1;
+size_t compute_batch_divisor(const proto::VSwitchConfig& config) {
+  size_t factor = find_program(config.functions()) == nullptr
+                      ? 1
+                      : (kMaxBatchSize * get_packet_budget(config.limits()) - 1) /
+                                kProgramInstructionsPerBatch +
+                            1;
   for (const proto::FunctionSpec& function : config.functions()) {
     for (const proto::RouterPort& port : function.router().ports()) {
       factor = std::max<size_t>(factor, port.mtu() == 0 ? 1 : 512 / (port.mtu() - 60));
@@ -56,6 +62,7 @@ std::unique_ptr<Function> create_function(const proto::FunctionSpec& spec, State
     case proto::FunctionSpec::kLoadBalancer:
       return std::make_unique<LoadBalancer>(store, spec.id());
     case proto::FunctionSpec::kProgram:
+      return std::make_unique<ProgramFunction>(store, spec.id());
     case proto::FunctionSpec::KIND_NOT_SET:
       break;
   }
@@ -101,6 +108,7 @@ void Pipeline::install_config(ConfigPointer compiled) {
       store_.drop_tables(stage.id);
     }
   }
+  ProgramFunction::drop_removed_tables(config_->spec, config, store_);
   if (config.has_shard() && shard_ == nullptr) {
     shard_ = std::make_unique<Shard>(store_, config.shard());
   } else if (config.has_shard()) {
@@ -126,6 +134,7 @@ void Pipeline::install_config(ConfigPointer compiled) {
     function->use_port_ledger(port_ledger_);
     functions.push_back(function.get());
     functions_with_ids.emplace_back(stages_[index].id, function.get());
+    function->list_table_owners(functions_with_ids);
   }
   std::array<uint32_t, 2> side_ports = {kNoPort, kNoPort};
   for (int index = 0; index < config.ports_size(); ++index) {
@@ -141,7 +150,7 @@ void Pipeline::install_config(ConfigPointer compiled) {
   if (shard == nullptr) {
     shard_.reset();
   }
-  fragment_factor_ = compute_fragment_factor(config);
+  batch_divisor_ = compute_batch_divisor(config);
   config_ = std::move(compiled);
 }
 
@@ -209,7 +218,7 @@ size_t Pipeline::get_batch_limit() const {
   const size_t limit = chain_->get_reassembler().count_chunk_bytes() > kMaxFragmentBytesOfFullBatch
                            ? kReassemblyBatchSize
                            : kMaxBatchSize;
-  return std::max<size_t>(limit / fragment_factor_, 1);
+  return std::max<size_t>(limit / batch_divisor_, 1);
 }
 
 std::vector<ByteVector> Pipeline::take_fragments(uint32_t port, Slot& cursor) {
@@ -277,7 +286,13 @@ void Pipeline::read_statistics(
     proto::FunctionStatistics& entry = *statistics.Add();
     entry.set_name(stage.name);
     stage.function->read_statistics(entry);
-    entry.set_state_bytes(store_.get_memory_bytes(stage.id));
+    entry.set_state_bytes(entry.state_bytes() + store_.get_memory_bytes(stage.id));
+  }
+}
+
+void Pipeline::record_notes(std::vector<std::string>* notes) {
+  for (const Stage& stage : stages_) {
+    stage.function->record_notes(notes);
   }
 }
 

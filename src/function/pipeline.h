@@ -119,6 +119,9 @@ class Pipeline {
   // Fills in the stages, outputs and drops of `hop`.
   absl::Status trace_frame(const proto::TraceQuery& query, Time clock, proto::TraceHop& hop) const;
 
+  // See Function::record_notes().
+  void record_notes(std::vector<std::string>* notes);
+
   void list_hot_memory(WorkingSet& set) const;
 
  private:
@@ -134,8 +137,9 @@ class Pipeline {
   ConfigPointer config_ = std::make_shared<CompiledConfig>();
   std::vector<Stage> stages_;
   std::unique_ptr<FunctionChain> chain_;
-  // By how much a router's smallest MTU can multiply the fragments of a batch.
-  size_t fragment_factor_ = 1;
+  // By how much a router's smallest MTU can multiply the fragments of a batch, or a program's
+  // budget its time.
+  size_t batch_divisor_ = 1;
   std::unique_ptr<Shard> shard_;
   TimeoutRaises timeout_raises_{store_};
   EntryCopier copier_{store_, timeout_raises_};

@@ -1,5 +1,6 @@
 // The flow scan of a Pipeline. A cursor is the number of a table, and a slot in its low 32 bits.
 #include <map>
+#include <tuple>
 
 #include "function/function.h"
 #include "function/pipeline.h"
@@ -20,15 +21,20 @@ uint16_t get_table_number(TableId id) { return id.function_id * 8 + id.index; }
 uint64_t Pipeline::read_flows(uint64_t cursor, size_t limit, Time clock,
                               google::protobuf::RepeatedPtrField<proto::Flow>& flows) const {
   cursor &= ~kFlowCursorIdFlag;
-  std::map<uint64_t, std::vector<std::pair<const Stage*, const RawTable*>>> tables_by_number;
+  std::map<uint64_t, std::vector<std::tuple<const Stage*, const Function*, const RawTable*>>>
+      tables_by_number;
   for (const Stage& stage : stages_) {
-    for (uint8_t index = 0; index < kFirstAuxiliaryTableIndex; ++index) {
-      const RawTable* table = store_.find_next_table({stage.id, index});
-      if (table == nullptr || table->get_id() >= TableId{stage.id, kFirstAuxiliaryTableIndex}) {
-        break;
+    Function::TableOwners owners = {{stage.id, stage.function.get()}};
+    stage.function->list_table_owners(owners);
+    for (const auto& [id, owner] : owners) {
+      for (uint8_t index = 0; index < kFirstAuxiliaryTableIndex; ++index) {
+        const RawTable* table = store_.find_next_table({id, index});
+        if (table == nullptr || table->get_id() >= TableId{id, kFirstAuxiliaryTableIndex}) {
+          break;
+        }
+        index = table->get_id().index;
+        tables_by_number[get_table_number(table->get_id())].emplace_back(&stage, owner, table);
       }
-      index = table->get_id().index;
-      tables_by_number[get_table_number(table->get_id())].emplace_back(&stage, table);
     }
   }
   // Outdated tables can hold the entries of buckets that have left since.
@@ -48,17 +54,17 @@ uint64_t Pipeline::read_flows(uint64_t cursor, size_t limit, Time clock,
     }
     const size_t share = std::max<size_t>(remaining / tables.size(), 1);
     Slot end = kNoSlot;
-    for (const auto& [stage, table] : tables) {
+    for (const auto& [stage, owner, table] : tables) {
       end = std::min(end, table->scan_entries(begin, share, [](Slot, const uint8_t*) {}));
     }
-    for (const auto& [stage, table] : tables) {
+    for (const auto& [stage, owner, table] : tables) {
       table->scan_entries(begin, share, [&](Slot slot, const uint8_t* entry) {
         remaining -= std::min<size_t>(remaining, 1);
         const Tick deadline = table->get_extended_deadline(entry);
         proto::Flow flow;
         if (slot < end && deadline > get_tick(clock) && !table->is_foreign(entry) &&
             !(has_lost_state && copier_.is_entry_foreign(table->get_id(), entry)) &&
-            stage->function->describe_entry(table->get_id().index, entry, flow)) {
+            owner->describe_entry(table->get_id().index, entry, flow)) {
           flow.set_function(stage->name);
           flow.set_expires_in_s(
               std::chrono::duration<double>(get_tick_time(deadline) - clock).count());

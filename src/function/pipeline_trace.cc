@@ -68,9 +68,12 @@ absl::Status Pipeline::trace_frame(const proto::TraceQuery& query, Time clock,
   }
   const proto::VSwitchConfig& config = config_->spec;
   std::vector<proto::FunctionStatistics> statistics(stages_.size());
+  std::vector<std::string> notes;
   const auto record_stage = [&](size_t index, auto packets, auto originated, auto returned) {
     proto::TraceStage& stage = *hop.add_stages();
     stage.set_function(stages_[index].name);
+    stage.mutable_notes()->Add(notes.begin(), notes.end());
+    notes.clear();
     append_packets(packets, *stage.mutable_forwarded());
     append_packets(originated, *stage.mutable_forwarded());
     append_packets(returned, *stage.mutable_returned());
@@ -79,6 +82,7 @@ absl::Status Pipeline::trace_frame(const proto::TraceQuery& query, Time clock,
     record_changes(*copy.stages_[index].function, statistics[index], stage);
   };
   const auto start_recording = [&] {
+    copy.record_notes(&notes);
     for (size_t index = 0; index < stages_.size(); ++index) {
       stages_[index].function->read_statistics(statistics[index]);
       proto::TraceStage earlier_changes;

@@ -20,6 +20,8 @@ constexpr uint64_t kFreeBytesPerFunction = 1 << 20;
 constexpr uint64_t kBytesPerItem = 640;
 // A prefix or a port range, as a string and parsed.
 constexpr uint64_t kBytesPerValue = 160;
+// Each byte of a program's module, decoded and as machine code.
+constexpr uint64_t kBytesPerModuleByte = 8;
 
 }  // namespace
 
@@ -37,6 +39,10 @@ uint64_t estimate_compiled_bytes(const proto::FunctionSpec& function) {
   for (const auto& service : function.load_balancer().services()) {
     bytes +=
         MaglevTable::kSlotCount * sizeof(uint16_t) + (1 + service.backends_size()) * kBytesPerItem;
+  }
+  bytes += function.program().module().size() * kBytesPerModuleByte;
+  for (const proto::ProgramTableSpec& table : function.program().tables()) {
+    bytes += table.entries_size() * kBytesPerItem;
   }
   return bytes;
 }

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "bpf_linker/program_files.h"
 #include "config/yaml_message.h"
 #include "lab/cpu_reservation.h"
 #include "lab/event_validation.h"
@@ -170,6 +171,22 @@ absl::Status add_tenants(const proto::Tenant& group, const std::string& path,
   return absl::OkStatus();
 }
 
+absl::Status embed_programs(const std::filesystem::path& directory, proto::Scenario& file) {
+  for (int index = 0; index < file.tenants_size(); ++index) {
+    ZINNIA_RETURN_IF_ERROR(nest_field_error(
+        absl::StrCat("tenants[", index, "].slice"),
+        bpf::embed_modules(directory, *file.mutable_tenants(index)->mutable_slice())));
+  }
+  for (int index = 0; index < file.events_size(); ++index) {
+    if (file.events(index).has_update()) {
+      ZINNIA_RETURN_IF_ERROR(nest_field_error(
+          absl::StrCat("events[", index, "].update"),
+          bpf::embed_modules(directory, *file.mutable_events(index)->mutable_update())));
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status expand_scenario(Scenario& scenario) {
   proto::Scenario& file = scenario.file;
   ZINNIA_RETURN_IF_ERROR(validate_seconds("warmup_s", file.warmup_s()));
@@ -219,6 +236,8 @@ absl::StatusOr<Scenario> parse_scenario(std::string_view text, const std::string
   Scenario scenario;
   ZINNIA_ASSIGN_OR_RETURN(const SourceMap lines,
                           parse_yaml_message(text, file_name, scenario.file));
+  ZINNIA_RETURN_IF_ERROR(lines.locate_error(
+      embed_programs(std::filesystem::path(file_name).parent_path(), scenario.file)));
   ZINNIA_RETURN_IF_ERROR(lines.locate_error(expand_scenario(scenario)));
   return scenario;
 }

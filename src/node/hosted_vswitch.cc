@@ -1,4 +1,5 @@
 #include "node/hosted_vswitch.h"
+#include "function/program/program_config.h"
 #include "gateway/core/standby_leases.h"
 
 namespace zinnia {
@@ -81,6 +82,9 @@ void HostedVSwitch::apply_update(const proto::VSwitchUpdate& update, ConfigPoint
   }
   if (config != nullptr && config->spec.version() > known_version) {
     context_.desired_config_version = config->spec.version();
+    for (const auto& replica : replicas_) {
+      share_machine_code(*config, *replica->get_log().get_state().get_metadata().config);
+    }
     context_.configs.push_back(std::move(config));
   }
   update_replicas(now);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "function/program/program_config.h"
+
 namespace zinnia {
 
 std::vector<ConfigPointer> ConfigCompiler::take_configs(proto::ControllerMessage& message) {
@@ -25,6 +27,14 @@ ConfigPointer ConfigCompiler::find_or_compile(EndpointId id, proto::VSwitchConfi
                   std::string(config.status().message()));
     return nullptr;
   }
+  if (const LoadedProgram* program = find_loaded_program(**config)) {
+    if (const auto code = programs_.compile_code(*program->code); code.ok()) {
+      program->machine_code = *code;
+    } else {
+      spdlog::error("interpreting the program of vswitch {}: {}", id,
+                    std::string(code.status().message()));
+    }
+  }
   configs_.emplace((*config)->serialized_spec, *config);
   return *config;
 }
@@ -33,6 +43,7 @@ size_t ConfigCompiler::free_unused_configs() {
   const size_t former_count = configs_.size();
   absl::erase_if(configs_, [](const auto& entry) { return entry.second.use_count() == 1; });
   std::erase_if(functions_, [](const auto& entry) { return entry.second.expired(); });
+  programs_.free_unused_code();
   return former_count - configs_.size();
 }
 

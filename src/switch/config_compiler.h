@@ -4,6 +4,7 @@
 
 #include "base/protocol.h"
 #include "function/compiled_config.h"
+#include "jit/program_compiler.h"
 #include "zinnia/control.pb.h"
 
 namespace zinnia {
@@ -24,6 +25,7 @@ class ConfigCompiler {
   // By CompiledConfig::serialized_spec.
   absl::flat_hash_map<std::string_view, ConfigPointer> configs_;
   FunctionCache functions_;
+  bpf::ProgramCompiler programs_;
 };
 
 }  // namespace zinnia

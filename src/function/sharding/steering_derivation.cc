@@ -5,6 +5,7 @@
 #include <bitset>
 
 #include "function/nat/nat_settings.h"
+#include "function/program/program_sharding.h"
 #include "packet/ip_address.h"
 #include "shard/steering.h"
 
@@ -18,6 +19,9 @@ constexpr std::string_view kReplacementAdvice =
 
 // Returns nothing if `function` accepts every key.
 std::optional<Key> get_required_key(const proto::FunctionSpec& function) {
+  if (const std::optional<proto::Steering> steering = make_program_steering(function.program())) {
+    return steering->key();
+  }
   if (function.has_load_balancer()) {
     return function.load_balancer().backend_port() == "outside"
                ? proto::Steering::KEY_INSIDE_ADDRESS
@@ -159,6 +163,11 @@ std::optional<FunctionError> check_steering(const FunctionSpecs& functions,
                         "shards enforce a rate for all traffic together only approximately; set "
                         "approximate: true or per_subscriber: true, or put the policer in an "
                         "unsharded vswitch");
+    }
+    if (function.has_program()) {
+      if (const auto error = check_program_sharding(functions, index, steering)) {
+        return make_error(index, "." + error->path, error->message);
+      }
     }
     if (function.has_nat()) {
       if (auto error = check_nat(functions, index, Steering(steering))) {

@@ -9,6 +9,7 @@
 #include "reconciler/replicas/majority_reports.h"
 #include "reconciler/restore/adoption.h"
 #include "reconciler/restore/map_adoption.h"
+#include "reconciler/slices/program_updates.h"
 #include "reconciler/state/attachment_records.h"
 #include "reconciler/state/deletions.h"
 #include "reconciler/state/endpoint_groups.h"
@@ -311,6 +312,8 @@ proto::VSwitchMetadata make_outline(const StoreCache& store, const proto::VSwitc
       nat.mutable_pool()->DeleteSubrange(entry_count, nat.pool_size() - entry_count);
       nat.clear_static_mappings();
       nat.clear_exemptions();
+    } else if (function.has_program()) {
+      *stub.mutable_program() = make_program_outline(function.program());
     }
   }
   for (const proto::Port& port : config.ports()) {

@@ -1,0 +1,1 @@
+zinnia_add_core(bpf zinnia_packet absl::strings)
