@@ -14,7 +14,19 @@ inline constexpr size_t kCacheLineSize = 64;
 // Starts to load the beginning of a range. The CPU's own prefetcher takes over on a longer one.
 void prefetch_bytes(const void* begin, size_t size);
 
-// The addresses that a turn's functions read. Code finds them by following pointers, one
+// The same for the members of one object from `first` to `last`.
+template <typename First, typename Last>
+[[gnu::always_inline]] inline void prefetch_members(const First& first, const Last& last) {
+  const auto* end = reinterpret_cast<const uint8_t*>(&last + 1);
+#pragma GCC unroll 16
+  for (const auto* line = reinterpret_cast<const uint8_t*>(&first); line < end;
+       line += kCacheLineSize) {
+    __builtin_prefetch(line);
+  }
+  __builtin_prefetch(end - 1);
+}
+
+// The addresses that a turn or a commit reads. Code finds them by following pointers, one
 // cache miss after another; a flat list loads them in parallel. The addresses are never
 // dereferenced, so an outdated or incomplete list costs only time. See journal/thin-slices.md.
 //
@@ -30,6 +42,16 @@ class WorkingSet {
   bool is_full() const { return line_count_ == kMaxLineCount || range_count_ == kMaxRangeCount; }
 
   void add_range(const void* begin, size_t size);
+
+  // Adds the members of one object from `first` to `last`.
+  template <typename First, typename Last>
+  void add_members(const First& first, const Last& last) {
+    add_range(&first, reinterpret_cast<uintptr_t>(&last + 1) - reinterpret_cast<uintptr_t>(&first));
+  }
+  template <typename T>
+  void add_object(const T& object) {
+    add_range(&object, sizeof(object));
+  }
 
   // Adds the object that `pointer` owns, if any, and its heap blocks.
   template <typename Pointer>

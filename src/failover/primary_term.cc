@@ -60,7 +60,7 @@ PrimaryTerm::PrimaryTerm(const VSwitchContext& context, const DesiredVSwitch& de
                                             View{replica_set.epoch(), replica_set.term()})),
       turn_(context.slice.local.scheduler, Priority::kForeground,
             bind_work<&PrimaryTerm::run_turn, &PrimaryTerm::has_due_turn, &PrimaryTerm::check_state,
-                      &PrimaryTerm::prefetch_tables>(*this),
+                      &PrimaryTerm::prefetch_turn>(*this),
             &context.slice.tasks),
       transmission_(
           context.slice.local.scheduler, Priority::kSend,

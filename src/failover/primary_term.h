@@ -63,8 +63,9 @@ class PrimaryTerm {
   };
 
   Time run_turn(Time now);
-  // Starts to load the functions and tables that the next turn reads.
-  void prefetch_tables();
+  // Starts to load what the next turn reads.
+  void prefetch_turn();
+  void list_hot_memory();
   Time transmit_streams(Time now);
   Time transmit_log(Time now);
   bool is_turn_queued() const { return turn_.is_queued() && !turn_.is_held(); }
@@ -126,7 +127,9 @@ class PrimaryTerm {
   WorkItem turn_;
   WorkItem transmission_;
   uint32_t prefetch_count_ = 0;
-  WorkingSet working_set_;
+  // What both a turn and its commit read, and what only the turn does.
+  WorkingSet log_memory_;
+  WorkingSet turn_memory_;
   // Without an addressee.
   ReplicaHeader header_;
   bool has_settled_ = false;

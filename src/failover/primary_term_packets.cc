@@ -41,6 +41,7 @@ void PrimaryTerm::handle_link_message(const LinkMessage& message, Time now) {
 }
 
 void PrimaryTerm::handle_log_ack(const LogAckHeader& header, const Ack& ack, Time now) {
+  log_memory_.prefetch_lines();
   const uint64_t former_position = shipper_->get_commit_position();
   shipper_->handle_ack(header, ack, now);
   primary_->set_backup_over_capacity(shipper_->has_voter_over_capacity());
@@ -68,13 +69,21 @@ void PrimaryTerm::schedule_turn(Time now) {
   }
 }
 
-void PrimaryTerm::prefetch_tables() {
+[[gnu::noinline]] void PrimaryTerm::list_hot_memory() {
+  log_memory_.clear();
+  shipper_->list_hot_memory(log_memory_);
+  log_.list_hot_memory(log_memory_);
+  primary_->list_commit_memory(log_memory_);
+  turn_memory_.clear();
+  primary_->list_turn_memory(turn_memory_);
+}
+
+void PrimaryTerm::prefetch_turn() {
   if (prefetch_count_++ % kPrefetchesPerListing == 0) {
-    working_set_.clear();
-    log_.get_state().list_hot_memory(working_set_);
-    log_.get_state().get_pipeline().list_hot_memory(working_set_);
+    list_hot_memory();
   }
-  working_set_.prefetch_lines();
+  log_memory_.prefetch_lines();
+  turn_memory_.prefetch_lines();
 }
 
 Time PrimaryTerm::run_turn(Time now) {

@@ -17,10 +17,10 @@ constexpr Duration kAnnouncementInterval = 1s;
 
 Replica::Replica(const VSwitchContext& context, const DesiredVSwitch& desired, ReplicaId id,
                  bool is_learner, Time now)
-    : context_(context),
+    : log_(context, now),
+      context_(context),
       desired_(desired),
       id_(id),
-      log_(context, now),
       follower_(context, id, log_),
       snapshots_(context, id, log_, desired.placement, is_learner),
       election_(context, id, log_),

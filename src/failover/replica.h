@@ -108,11 +108,12 @@ class Replica {
   Time drain_former_role(Time now);
   void update_watches();
 
+  ReplicaLog log_;
+  // Each message of the log reads the members from here to `follower_`.
   const VSwitchContext& context_;
   const DesiredVSwitch& desired_;
   ReplicaId id_;
   Role role_ = proto::ReplicaStatus::ROLE_LEARNER;
-  ReplicaLog log_;
   std::unique_ptr<PrimaryTerm> term_;
   // Passes a committed handoff on, until the new epoch's primary is heard.
   std::unique_ptr<LogShipper> handoff_shipper_;

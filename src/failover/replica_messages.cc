@@ -90,6 +90,8 @@ bool Replica::handle_log_start(ByteReader reader, Address sender, Time now) {
 }
 
 bool Replica::handle_log_data(ByteReader reader, Address sender, Time now) {
+  prefetch_members(follower_, snapshots_);
+  log_.prefetch_cursors();
   const auto [header, progress] = reader.read_object<LogDataHeader>();
   const std::optional<Segment> segment = parse_segment(reader);
   if (!segment.has_value() || header.view.epoch == 0) {

@@ -38,6 +38,11 @@ class ArrivalTracker {
     return record.has_value() ? record->arrival : TimeInterval{now, now};
   }
 
+  void list_hot_memory(WorkingSet& set) const {
+    set.add_members(oldest_arrival_, expiry_hold_end_);
+    watermarks_.list_hot_memory(set);
+  }
+
  private:
   void inherit_input_records(Time inherited_arrival, const proto::Handoff* handoff, Time now);
   // No packet that is known to wait for this vswitch arrived before the result.

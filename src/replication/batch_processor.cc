@@ -144,6 +144,14 @@ bool BatchProcessor::has_due_work(Time now) const {
   return pipeline_.get_next_timer(time) <= time.clock;
 }
 
+void BatchProcessor::list_hot_memory(WorkingSet& set) const {
+  set.add_members(literals_, is_input_held_);
+  arrivals_.list_hot_memory(set);
+  pipeline_.list_hot_memory(set);
+  set.add_range(&context_.link_closures, 1);
+  set.add_object(context_.slice.quarantines);
+}
+
 bool BatchProcessor::has_regained_capacity() const {
   return (is_blocked_[0] && has_capacity_for(0)) || (is_blocked_[1] && has_capacity_for(1));
 }

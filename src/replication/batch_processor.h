@@ -56,6 +56,8 @@ class BatchProcessor {
     has_unsent_log_ = has_unsent_log;
   }
 
+  void list_hot_memory(WorkingSet& set) const;
+
  private:
   // The batch whose records an output may be one of.
   struct Input {

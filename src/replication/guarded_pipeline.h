@@ -50,6 +50,14 @@ class GuardedPipeline {
 
   uint64_t get_fault_count() const { return fault_count_; }
 
+  void list_hot_memory(WorkingSet& set) const {
+    set.add_members(retry_ends_, fault_count_);
+    // Its total comes first.
+    set.add_range(&former_drops_, 1);
+    state_.get_pipeline().list_hot_memory(set);
+    state_.get_store().list_hot_memory(set);
+  }
+
  private:
   static constexpr uint32_t kNoLink = UINT32_MAX;
 

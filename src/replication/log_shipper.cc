@@ -443,6 +443,13 @@ LogShipper::Progress LogShipper::get_progress(ReplicaId replica_id) const {
   return follower == nullptr || follower->session == 0 ? Progress{} : follower->progress;
 }
 
+void LogShipper::list_hot_memory(WorkingSet& set) const {
+  set.add_members(followers_, has_capacity_report_);
+  for (const auto& follower : followers_) {
+    set.add_members(follower->limit, follower->id);
+  }
+}
+
 uint64_t LogShipper::get_backup_lag() const {
   uint64_t lag = 0;
   for (const auto& follower : followers_) {

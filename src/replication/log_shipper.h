@@ -97,6 +97,8 @@ class LogShipper {
     return has_capacity_report_ && std::ranges::any_of(followers_, &Follower::limits_memory);
   }
 
+  void list_hot_memory(WorkingSet& set) const;
+
   // Followers that need a part of the log which is no longer held.
   const std::vector<ReplicaId>& get_lagging_ids() const { return lagging_ids_; }
 

@@ -97,6 +97,11 @@ class OutputRetention {
   void stage_literals();
   void commit_literals(uint64_t log_position);
 
+  void list_hot_memory(WorkingSet& set) const {
+    set.add_members(inputs_, scan_);
+    set.add_storage(inputs_);
+  }
+
  private:
   struct Pin {
     uint64_t input_offset;

@@ -213,7 +213,8 @@ void Primary::append_checkpoint(proto::Checkpoint checkpoint, Time now,
         (lane != lanes.end() ? link.end.peer_generation != lane->second.session
                              : link.end.is_reset_by(peer_generation))) {
       checkpoint.set_last_link_serial(checkpoint.last_link_serial() + 1);
-      link = {checkpoint.last_link_serial(), link.end, link.admission};
+      link = {
+          .serial = checkpoint.last_link_serial(), .end = link.end, .admission = link.admission};
       link.cursors.output = identity.peer_id == reset.peer_id ? reset.output_size : 0;
     }
     proto::Checkpoint::Link& entry = *checkpoint.add_links();
@@ -379,7 +380,7 @@ void Primary::update_links(Time now) {
     reset_position_ = log_.get_position();
     former_links.empty() ? retention_.reset_pins(now) : retention_.update_links(new_indexes, now);
   }
-  processor_.get_arrivals().get_watermarks().request_update();
+  processor_.get_arrivals().get_watermarks().handle_checkpoint();
   request_turn();
 }
 

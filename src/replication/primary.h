@@ -159,6 +159,10 @@ class Primary {
   }
   bool has_backlog() const;
 
+  // What both a turn and its commit read, and what only the turn does. Neither lists the log.
+  void list_commit_memory(WorkingSet& set) const;
+  void list_turn_memory(WorkingSet& set) const;
+
   // Counts the packets that are lost with the vswitch.
   void count_deletion_drops();
 

@@ -12,6 +12,7 @@ constexpr size_t kTypicalRecordSize = 192;
 }  // namespace
 
 void Primary::handle_message(const LinkMessage& message, Time now) {
+  prefetch_members(turn_deadline_, links_);
   const uint32_t index = links_.find_receiving_link(message.header);
   if (index == LinkSet::kNoLink) {
     return;
@@ -107,6 +108,16 @@ void Primary::commit_records(uint64_t log_position) {
     }
     retention_.release_pins();
   }
+}
+
+void Primary::list_commit_memory(WorkingSet& set) const {
+  set.add_members(turn_deadline_, links_);
+  set.add_members(context_.counters.packets_in, context_.counters.bytes_out);
+}
+
+void Primary::list_turn_memory(WorkingSet& set) const {
+  retention_.list_hot_memory(set);
+  processor_.list_hot_memory(set);
 }
 
 void Primary::watch_capacity(TaskId id) {

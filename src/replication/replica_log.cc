@@ -362,6 +362,13 @@ void ReplicaLog::undo_changes(const PendingRecord& record) {
   state_.undo_changes(cursors_.end.undo_mark, record.get_former_metadata());
 }
 
+void ReplicaLog::list_hot_memory(WorkingSet& set) const {
+  set.add_members(undecided_handoff_, cursors_.pending_links);
+  state_.list_hot_memory(set);
+  set.add_storage(cursors_.pending_records);
+  set.add_storage(cursors_.pending_links);
+}
+
 void ReplicaLog::undo_records(uint64_t position) {
   while (get_position() > position) {
     const PendingRecord& record = cursors_.pending_records.back();

@@ -90,6 +90,11 @@ class ReplicaLog {
   // one of them is committed or the logs have no view in common.
   bool undo_conflicts(std::span<const ViewStart> history);
 
+  // Starts to load what the receipt of a record reads.
+  void prefetch_cursors() const { prefetch_members(bytes_, cursors_.committed); }
+  // What a record and its commit read, without the functions.
+  void list_hot_memory(WorkingSet& set) const;
+
  private:
   // Appends the headers of a record. The caller appends its `body_size` other bytes.
   template <typename... Header>
@@ -114,11 +119,11 @@ class ReplicaLog {
   void undo_records(uint64_t position);
 
   const VSwitchContext& context_;
-  LogCursors cursors_;
-  ByteQueue bytes_;
   std::unique_ptr<proto::Handoff> undecided_handoff_;
   // The processed traffic as of the last record.
   TrafficCounts logged_traffic_;
+  ByteQueue bytes_;
+  LogCursors cursors_;
   ReplicaState state_;
   ViewHistory history_;
   proto::Handoff last_handoff_;

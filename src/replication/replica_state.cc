@@ -36,8 +36,8 @@ ReplicaState::ReplicaState(const VSwitchContext& context, Time now)
     : context_(context),
       store_(std::make_shared<StateStore>(context.slice.local.allocator,
                                           load<uint64_t>(context.slice.local.incarnation.data()))),
-      pipeline_(*store_, unlogged_drops_),
-      clock_offset_(-now) {}
+      clock_offset_(-now),
+      pipeline_(*store_, unlogged_drops_) {}
 
 ReplicaState::~ReplicaState() {
   store_->commit_changes(store_->get_undo_mark());
@@ -194,16 +194,16 @@ bool ReplicaState::apply_checkpoint(proto::Checkpoint checkpoint) {
     const LinkIdentity& identity = identities[links.size()];
     const Link* former = find_link(entry.serial());
     links.push_back({entry.serial(),
-                     {identity.link_id, context_.id, identity.peer_id, entry.peer_generation(),
-                      checkpoint.generation()},
-                     {{entry.fence_version(), entry.fence_epoch()},
-                      {entry.accepted_epoch(), entry.accepted_term()}},
+                     identity.port,
                      {entry.input_cursor(), entry.output_cursor()},
                      entry.freed(),
                      former != nullptr ? former->outputs
                                        : std::make_shared<SparseQueue>(
-                                             context_.slice.local.allocator, entry.freed())});
-    links.back().port = identity.port;
+                                             context_.slice.local.allocator, entry.freed()),
+                     {identity.link_id, context_.id, identity.peer_id, entry.peer_generation(),
+                      checkpoint.generation()},
+                     {{entry.fence_version(), entry.fence_epoch()},
+                      {entry.accepted_epoch(), entry.accepted_term()}}});
     links.back().outputs->extend(entry.output_cursor());
     links.back().outputs->fill(entry.output_cursor() - entry.markers().size(),
                                view_string(entry.markers()));
@@ -286,10 +286,14 @@ void ReplicaState::undo_changes(UndoLog::Mark mark, const Metadata* former_metad
 }
 
 void ReplicaState::list_hot_memory(WorkingSet& set) const {
-  store_->list_hot_memory(set);
-  set.add_storage(metadata_.links);
+  set.add_members(store_, processed_traffic_);
+  // Its total comes first.
+  set.add_range(&unlogged_drops_, 1);
+  set.add_object(metadata_.links);
+  set.add_object(store_->get_undo_log());
   for (const Link& link : metadata_.links) {
-    set.add_range(link.outputs.get(), sizeof(SparseQueue));
+    set.add_members(link.serial, link.outputs);
+    set.add_object(*link.outputs);
   }
 }
 

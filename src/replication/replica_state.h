@@ -43,20 +43,21 @@ void set_primary(proto::ReplicaSet& replica_set, ReplicaId primary_id);
 // ReplicaLog decides when it changes.
 class ReplicaState {
  public:
-  struct Link {
+  struct alignas(kCacheLineSize) Link {
     bool is_lane() const { return lane_address != Address{}; }
 
+    // Each record reads the members up to `outputs`.
     uint32_t serial = 0;
-    // Without a view.
-    LinkEnd end;
-    PeerAdmission admission;
+    // Index into the result of list_ports().
+    uint32_t port = 0;
     LinkCursors cursors;
     // The beginning of `outputs` in the latest record.
     uint64_t logged_freed = 0;
     // A backup has holes for the outputs that the log holds as edits.
     std::shared_ptr<SparseQueue> outputs;
-    // Index into the result of list_ports().
-    uint32_t port = 0;
+    // Without a view.
+    LinkEnd end;
+    PeerAdmission admission;
     // The gateway of a lane. `end.peer_generation` is then its admitted session, or zero.
     Address lane_address;
   };
@@ -70,6 +71,8 @@ class ReplicaState {
     // Returns the group of this shard, or null.
     const proto::EndpointGroup* find_shards() const;
 
+    // See Checkpoint.
+    std::vector<Link> links;
     ConfigPointer config = std::make_shared<CompiledConfig>();
     // Its first member wrote the last record, or after a handoff is the planned primary.
     proto::ReplicaSet replica_set;
@@ -81,8 +84,6 @@ class ReplicaState {
     uint32_t state_loss_count = 0;
     // See Checkpoint.confirmation_epoch.
     View confirmation_view;
-    // See Checkpoint.
-    std::vector<Link> links;
     PeerGroups peer_groups;
     // For those of `peer_groups` that are lanes.
     std::map<EndpointId, proto::LaneMap> lane_maps;
@@ -173,16 +174,16 @@ class ReplicaState {
   // Returns null if `serialized_spec` is invalid.
   ConfigPointer resolve_config(const std::string& serialized_spec) const;
 
-  DropCounters unlogged_drops_;
-  TrafficCounts processed_traffic_;
   const VSwitchContext& context_;
   std::shared_ptr<StateStore> store_;
-  Pipeline pipeline_;
-  Metadata metadata_;
   Duration clock_offset_;
   // Of the last record.
   std::optional<Time> record_clock_;
   bool owns_buckets_ = true;
+  TrafficCounts processed_traffic_;
+  DropCounters unlogged_drops_;
+  Pipeline pipeline_;
+  Metadata metadata_;
 };
 
 }  // namespace zinnia

@@ -96,7 +96,8 @@ void WatermarkTracker::read_returning_watermarks(Time now) {
 
 void WatermarkTracker::read_watermarks(Time now) {
   next_update_ = now + kUpdateInterval;
-  if (config_version_ != log_.get_state().get_config().version()) {
+  if (std::exchange(has_new_checkpoint_, false) &&
+      config_version_ != log_.get_state().get_config().version()) {
     read_config();
   }
   complete_ = compute_minima(SIZE_MAX, now);

@@ -16,8 +16,13 @@ class WatermarkTracker {
  public:
   WatermarkTracker(const ReplicaLog& log, const LinkSet& links) : log_(log), links_(links) {}
 
-  // Call when a link has received a query or a report, and when the links have changed.
+  // Call when a link has received a query or a report.
   void request_update() { next_update_ = Time::min(); }
+  // Call when the links or the configuration may have changed.
+  void handle_checkpoint() {
+    has_new_checkpoint_ = true;
+    request_update();
+  }
   // Call between batches. Reads the links' watermarks, and answers queries.
   void update_watermarks(Time now) {
     if (now >= next_update_) {
@@ -31,6 +36,8 @@ class WatermarkTracker {
   Time get_watermark() const { return watermark_; }
   // The lowest of the inputs whose packets may leave by `port`.
   Time get_output_watermark(uint32_t port) const { return ports_[port].output_watermark; }
+
+  void list_hot_memory(WorkingSet& set) const { set.add_members(next_update_, ports_); }
 
  private:
   // The complete watermark of an output covers the packets that return with fewer passages.
@@ -86,7 +93,8 @@ class WatermarkTracker {
   absl::InlinedVector<Port, 3> ports_;
   // Whether a function can send a packet back by its input port.
   bool can_return_packets_ = false;
-  // Of the configuration that the last two members are from.
+  bool has_new_checkpoint_ = true;
+  // Of the configuration that `ports_` and `can_return_packets_` are from.
   std::optional<uint64_t> config_version_;
   // See Watermarks.
   Minima complete_;

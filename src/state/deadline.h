@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <limits>
@@ -52,6 +53,15 @@ class DeadlineRange {
         width_(get_tick(clock + timeout + timeout / 32) + 1 - earliest_),
         period_(std::min(get_tick(timeout / 32), width_) + 1) {}
 
+  // Before the result, a later clock gives an equal range.
+  static Time get_next_change(Time clock, Duration timeout) {
+    constexpr int64_t kTickMask = (int64_t{1} << kTickShift) - 1;
+    const int64_t elapsed = std::max((clock + timeout).count() & kTickMask,
+                                     (clock + timeout + timeout / 32).count() & kTickMask);
+    return clock + Duration(kTickMask + 1 - elapsed);
+  }
+
+  bool operator==(const DeadlineRange&) const = default;
   bool contains(Tick deadline) const { return deadline - earliest_ <= width_; }
   Tick get_latest() const { return earliest_ + width_; }
   // A deadline in the range, for an extension. Entries that were written together would otherwise
@@ -68,6 +78,40 @@ class DeadlineRange {
   Tick width_ = 0;
   // Unlike width_, it does not depend on the rounding of the clock.
   Tick period_ = 1;
+};
+
+// The DeadlineRange of each of a function's timeouts. They change only when one of their bounds
+// reaches the next tick, so most batches compute none.
+template <size_t kCount>
+class DeadlineRanges {
+ public:
+  using Timeouts = std::array<Duration, kCount>;
+
+  void set_timeouts(const Timeouts& timeouts) {
+    timeouts_ = timeouts;
+    end_ = begin_;
+  }
+  void set_clock(Time clock) {
+    if (clock < begin_ || clock >= end_) [[unlikely]] {
+      compute_ranges(clock);
+    }
+  }
+  const DeadlineRange& operator[](size_t index) const { return ranges_[index]; }
+
+ private:
+  [[gnu::noinline]] void compute_ranges(Time clock) {
+    begin_ = clock;
+    end_ = kNever;
+    for (size_t index = 0; index < kCount; ++index) {
+      ranges_[index] = DeadlineRange(clock, timeouts_[index]);
+      end_ = std::min(end_, DeadlineRange::get_next_change(clock, timeouts_[index]));
+    }
+  }
+
+  Time begin_{};
+  Time end_{};
+  std::array<DeadlineRange, kCount> ranges_;
+  Timeouts timeouts_{};
 };
 
 }  // namespace zinnia

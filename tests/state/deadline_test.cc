@@ -18,6 +18,23 @@ TEST(DeadlineRangeTest, StaggeredDeadlineIsWithinTheRange) {
   }
 }
 
+TEST(DeadlineRangeTest, CachedRangesEqualComputedOnes) {
+  DeadlineRanges<3> ranges;
+  Time clock = 1s;
+  for (const auto& timeouts : {DeadlineRanges<3>::Timeouts{1ms, 30s, 120h}, {7s, 120s, 600s}}) {
+    ranges.set_timeouts(timeouts);
+    for (int step = 1; step <= 100'000; ++step) {
+      ranges.set_clock(clock);
+      for (size_t index = 0; index < timeouts.size(); ++index) {
+        ASSERT_EQ(ranges[index], DeadlineRange(clock, timeouts[index])) << "step " << step;
+      }
+      // A successor's clock may be earlier.
+      clock += step % 1000 == 1 ? -100ms : 137us;
+    }
+    ranges.set_clock(clock);
+  }
+}
+
 TEST(DeadlineRangeTest, BusyEntriesWrittenTogetherAreExtendedAtAnEvenRate) {
   constexpr Duration kTimeout = 120s;
   constexpr int kEntryCount = 5600;

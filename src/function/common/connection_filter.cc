@@ -51,9 +51,7 @@ std::optional<size_t> ConnectionFilter::find_timeout_index(int table_offset, con
 
 template <IpVersions kVersions>
 void ConnectionFilter::filter_batch(PacketBatch& batch, size_t other_flow_count) {
-  std::ranges::transform(list_timeouts(), deadlines_.begin(), [&](Duration timeout) {
-    return DeadlineRange(batch.get_clock(), timeout);
-  });
+  deadlines_.set_clock(batch.get_clock());
   flows_.set_other_flow_count(other_flow_count);
   const size_t ip_packet_count =
       flows_.visit_flows<kVersions>(batch, [&](Packet& packet, auto& lookup) {

@@ -36,7 +36,10 @@ class ConnectionFilter {
         tcp_tracker_(store, first_table.function_id),
         policy_(std::move(policy)) {}
 
-  void set_settings(const Settings& settings) { settings_ = settings; }
+  void set_settings(const Settings& settings) {
+    settings_ = settings;
+    deadlines_.set_timeouts(list_timeouts());
+  }
   FlowLimiter& get_limiter() { return flows_.get_limiter(); }
   size_t get_flow_count() const { return flows_.get_flow_count(); }
   uint64_t get_created_flow_count() const { return created_flow_count_; }
@@ -89,9 +92,9 @@ class ConnectionFilter {
   const DeadlineRange& get_deadlines(const PacketView& view, ConnectionState state) const;
 
   FlowTable<TrackedConnection> flows_;
-  Settings settings_;
   // The ranges of list_timeouts() for the current batch's clock.
-  std::array<DeadlineRange, 10> deadlines_;
+  DeadlineRanges<10> deadlines_;
+  Settings settings_;
   // Counts this replica's time as primary only.
   uint64_t created_flow_count_ = 0;
   TcpTracker tcp_tracker_;

@@ -101,6 +101,9 @@ void Nat::configure(const proto::FunctionSpec& /*spec*/, const proto::VSwitchCon
   ipv6_filter_.set_settings(settings_.make_filter_settings());
   mappings_.get_log().set_growth_limit(
       compute_max_log_records(config.limits(), config.functions()));
+  deadlines_.set_timeouts({settings_.tcp_opening_timeout, settings_.tcp_established_timeout,
+                           settings_.tcp_closing_timeout, settings_.udp_timeout,
+                           settings_.icmp_timeout});
   remote_masks_ = {get_remote_mask(settings_.filtering),
                    get_remote_mask(proto::NatSpec::FILTERING_ADDRESS_AND_PORT_DEPENDENT)};
   sweep_cursor_ = 0;
@@ -183,9 +186,9 @@ std::optional<uint32_t> Nat::find_bucket_address(uint32_t address, uint16_t port
 
 inline const DeadlineRange& Nat::get_deadlines(uint8_t protocol, NatTcpState state) const {
   if (protocol == kProtocolTcp) {
-    return tcp_deadlines_[static_cast<size_t>(state.get_phase())];
+    return deadlines_[static_cast<size_t>(state.get_phase())];
   }
-  return protocol == kProtocolUdp ? steady_deadlines_[0] : icmp_deadlines_;
+  return deadlines_[protocol == kProtocolUdp ? kUdpTimeout : kIcmpTimeout];
 }
 
 [[gnu::always_inline]] inline bool Nat::is_steady(const PacketView& view, Side side,
@@ -194,8 +197,10 @@ inline const DeadlineRange& Nat::get_deadlines(uint8_t protocol, NatTcpState sta
   const uint32_t tcp_changes =
       get_unusual_tcp_flags(view) | entry.value.tcp_state.get_unestablished_bits() |
       (get_tcp_sequence(view) - entry.value.tcp_sequence) / NatTcpConnection::kSequenceStep;
+  constexpr auto kEstablishedTimeout = static_cast<uint32_t>(NatTcpState::Phase::kEstablished);
+  const uint32_t port_timeout = kUdpTimeout ^ ((kUdpTimeout ^ kEstablishedTimeout) & tcp_mask);
   const DeadlineRange& deadlines =
-      view.has_ports() ? steady_deadlines_[tcp_mask & 1] : icmp_deadlines_;
+      deadlines_[view.has_ports() ? port_timeout : uint32_t{kIcmpTimeout}];
   // Inbound UDP and ICMP do not refresh, so a remote host cannot keep a mapping alive.
   const uint32_t refresh_mask = side == Side::kInside ? 1 : tcp_mask;
   return ((tcp_changes & tcp_mask) |
@@ -218,12 +223,7 @@ void Nat::process_batch(PacketBatch& batch) {
   batch_ = &batch;
   clock_ = batch.get_clock();
   mappings_.start_batch(clock_);
-  tcp_deadlines_ = {DeadlineRange(clock_, settings_.tcp_opening_timeout),
-                    DeadlineRange(clock_, settings_.tcp_established_timeout),
-                    DeadlineRange(clock_, settings_.tcp_closing_timeout)};
-  steady_deadlines_ = {DeadlineRange(clock_, settings_.udp_timeout),
-                       tcp_deadlines_[static_cast<size_t>(NatTcpState::Phase::kEstablished)]};
-  icmp_deadlines_ = DeadlineRange(clock_, settings_.icmp_timeout);
+  deadlines_.set_clock(clock_);
   size_t ipv4_count = 0;
   batch.visit_chunks(kMaxProbeCount, [&](std::span<Packet> packets) {
     ipv4_count += batch.get_side() == Side::kInside

@@ -138,10 +138,8 @@ class Nat final : public Function {
 
   // For the current batch.
   const PacketBatch* batch_ = nullptr;
-  std::array<DeadlineRange, 3> tcp_deadlines_;
-  // For UDP, and for established TCP.
-  std::array<DeadlineRange, 2> steady_deadlines_;
-  DeadlineRange icmp_deadlines_;
+  // Those of NatTcpState::Phase, of UDP and of ICMP.
+  DeadlineRanges<5> deadlines_;
   // Counts this replica's time as primary only.
   uint64_t created_session_count_ = 0;
   // Its limiter also admits the sessions. Last, because established IPv4 packets do not read it.
