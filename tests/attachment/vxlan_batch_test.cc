@@ -38,6 +38,13 @@ TEST(VxlanBatchTest, AFrameOvertakesOnlyOtherFlows) {
               ElementsAre(1, 2, 1));
 }
 
+TEST(VxlanBatchTest, AFragmentOfAnUnknownFlowKeepsItsPositionAmongAllFrames) {
+  const OuterFields known{1 << 24};
+  const OuterFields unknown{.flow_hash = 200U << 24, .has_unknown_flow = true};
+  EXPECT_THAT(count_frames({{64, unknown}, {64, known}, {64, unknown}, {64, known}}),
+              ElementsAre(1, 1, 1, 1));
+}
+
 TEST(VxlanBatchTest, RandomFramesFormValidSendsAndKeepTheOrderOfEachFlow) {
   constexpr size_t kFrameCount = 512;
   constexpr std::array<size_t, 4> kSizes{64, 1464, 590, 9000};

@@ -147,6 +147,34 @@ TEST_F(VxlanAttachmentTest, AnIcmpErrorCostsNoLaterFrame) {
   EXPECT_THAT(send_frames({frame}), SizeIs(1));
 }
 
+TEST_F(VxlanAttachmentTest, ConnectionsOfTwoHostsUseAllSourcePortsAndEachOneWithItsFragments) {
+  for (const bool is_ipv6 : {false, true}) {
+    FrameSpec spec = is_ipv6 ? FrameSpec{kProtocolTcp, "fd00::1", "fd00::2"} : FrameSpec{kProtocolTcp};
+    spec.payload_size = 4;
+    std::set<uint16_t> source_ports;
+    for (spec.source_port = 1; spec.source_port <= 64; ++spec.source_port) {
+      // The payload of the last fragment starts with other bytes than the ports.
+      FrameSpec first = spec;
+      FrameSpec last = spec;
+      last.source_port += 1000;
+      if (is_ipv6) {
+        first.extensions = {{kIpv6Fragment, 1}};
+        last.extensions = {{kIpv6Fragment, 24}};
+      } else {
+        first.fragment_field = 0x2000;
+        last.fragment_field = 3;
+      }
+      const Frames frames{build_frame(spec), build_frame(first), build_frame(last),
+                          build_frame(spec)};
+      const auto received = send_frames(frames);
+      ASSERT_THAT(received, SizeIs(1));
+      EXPECT_EQ(received.begin()->second, frames);
+      source_ports.insert(received.begin()->first);
+    }
+    EXPECT_THAT(source_ports, SizeIs(kVxlanSourcePortCount));
+  }
+}
+
 TEST_F(VxlanAttachmentTest, FragmentsUseTheSourcePortOfTheirFlow) {
   std::set<uint16_t> source_ports;
   for (int host = 1; host <= 64; ++host) {

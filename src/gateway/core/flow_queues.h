@@ -11,7 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/time_interval.h"
-#include "gateway/core/flow_classifier.h"
+#include "gateway/protocol/flow_classifier.h"
 
 namespace zinnia {
 

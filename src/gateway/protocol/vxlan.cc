@@ -217,7 +217,13 @@ OuterFields VxlanCodec::inspect_frame(Bytes frame, std::optional<uint8_t> fixed_
   learn_path_mtu(view);
   const uint8_t inner = get_traffic_class(view);
   const uint8_t dscp = fixed_dscp.value_or(inner >> 2 < kMinNetworkControlDscp ? inner >> 2 : 0);
-  return {hash_addresses(view), static_cast<uint8_t>(dscp << 2 | (inner & kEcnMask))};
+  const auto traffic_class = static_cast<uint8_t>(dscp << 2 | (inner & kEcnMask));
+  if (view.get_protocol() != kProtocolTcp) {
+    return {hash_addresses(view), traffic_class};
+  }
+  const FlowQueueKey key = classifier_.classify_packet(view);
+  const bool is_unknown = key.flow_hash == FlowQueueKey::kUnknownFlow;
+  return {is_unknown ? key.host_hash : key.flow_hash, traffic_class, is_unknown};
 }
 
 void VxlanCodec::append_datagram(Bytes frame, ByteVector& datagrams) const {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/saved_state.h"
+#include "gateway/protocol/flow_classifier.h"
 #include "packet/packet_view.h"
 #include "zinnia/function.pb.h"
 
@@ -39,9 +40,11 @@ inline constexpr size_t kVxlanSourcePortCount = 8;
 struct OuterFields {
   size_t get_source_port_index() const { return uint64_t{flow_hash} * kVxlanSourcePortCount >> 32; }
 
-  // Of the two IP addresses, because any flow may have fragments, which lack the ports.
+  // Of the two IP addresses, and for TCP of the ports, which a later fragment takes from the first.
   uint32_t flow_hash = 0;
   uint8_t traffic_class = 0;
+  // A TCP fragment whose first fragment is unknown. It may belong to any connection of its hosts.
+  bool has_unknown_flow = false;
 };
 
 // Translates between the frames of a virtual link and the packets of one VNI.
@@ -104,6 +107,7 @@ class VxlanCodec {
   // By their hash, those whose SYN has last passed. The MSS options of other connections do not
   // apply to them. Empty until the first use.
   std::vector<Connection> connections_;
+  FlowClassifier classifier_;
   // restore_state() has provided the entries for the SYNs that passed another codec.
   bool has_restored_state_ = false;
   uint16_t min_learned_mtu_ = mtu_;

@@ -31,6 +31,10 @@ void VxlanBatch::clear_frames() {
 }
 
 void VxlanBatch::add_frame(Bytes frame, OuterFields fields, bool may_aggregate) {
+  if (fields.has_unknown_flow) {
+    // It passes no frame, and none passes it.
+    flow_indexes_.fill(count_);
+  }
   std::vector<uint32_t>& indexes = port_indexes_[fields.get_source_port_index()];
   uint32_t& flow_index = flow_indexes_[fields.flow_hash >> 24];
   const auto candidates =
