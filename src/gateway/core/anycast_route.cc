@@ -37,6 +37,15 @@ bool has_more_leases(std::span<const RouteVote> votes, Address gateway) {
   return has_further_lease;
 }
 
+// Whether an announcement would take frames from a gateway that delivers them, and drop them. A
+// controller that lacks that gateway's reports permits it.
+bool lacks_started_lane(const RouteVote& vote) {
+  return vote.is_new && vote.lease_mask == 0 &&
+         std::ranges::any_of(std::views::values(vote.presences), [](const Presence& presence) {
+           return presence.is_announced() && presence.lease_mask() != 0;
+         });
+}
+
 // A change that follows a fault waits for no proof.
 std::vector<IngressDemand> list_demands(std::span<const RouteVote> votes, bool is_withdrawn) {
   std::vector<IngressDemand> demands;
@@ -122,10 +131,12 @@ bool AnycastRoute::is_preceded(std::span<const RouteVote> votes, bool includes_c
 }
 
 // A claim orders only one change of a flow's lane, so the underlay must follow each change first.
-// Before a withdrawal, the claims with a higher rank need time to end.
+// Before a withdrawal, the claims with a higher rank must end.
 bool AnycastRoute::has_turn(std::span<const RouteVote> votes, Time now) const {
-  return now - kNoticeTime >= waiting_since_ &&
-         (expiry_ == Time::min() || now - kNoticeTime / 2 >= leaving_since_) &&
+  const bool is_ready =
+      expiry_ == Time::min() || (now - kNoticeTime / 2 >= leaving_since_ &&
+                                 std::ranges::none_of(votes, &RouteVote::has_joining_claim));
+  return is_ready && now - kNoticeTime >= waiting_since_ &&
          !is_preceded(votes, /*includes_converged=*/true);
 }
 
@@ -167,7 +178,7 @@ Time AnycastRoute::run(Time now) {
   inferior_since_ = has_lower_connectivity(votes) ? std::min(inferior_since_, now) : kNever;
   is_justified_ = intent_ == Intent::kAnnounce && inferior_since_ == kNever;
   const bool is_withdrawn = expiry_ == Time::min();
-  const bool intends_change = is_withdrawn ? is_justified_ : intent_ == Intent::kWithdraw;
+  const bool intends_change = is_withdrawn ? is_justified_ && std::ranges::none_of(votes, lacks_started_lane) : intent_ == Intent::kWithdraw;
   const bool has_capacity =
       proof_.prove_demands(intends_change && has_other_announcer ? list_demands(votes, is_withdrawn)
                                                                  : std::vector<IngressDemand>(),

@@ -82,8 +82,7 @@ class VxlanLaneKind final : public LaneKind {
   void prepare_write(std::optional<size_t> index, Time now) override {
     vxlan_lane_.prepare_write(index, now);
   }
-  // Any frame may start a claim, or produce an item for the other lanes.
-  Time get_poll_time() const override { return Time::min(); }
+  Time get_poll_time() const override { return vxlan_lane_.get_poll_time(); }
 
   void apply_update(const proto::AttachmentUpdate& update) override {
     // The controller has validated the specification.
@@ -128,18 +127,29 @@ class VxlanLaneKind final : public LaneKind {
   }
 
   std::optional<IngressUsage> admit_frames(Bytes records, Time now) override {
-    if (!vxlan_lane_.accept_ingress(now)) {
-      return std::nullopt;
+    std::optional<IngressUsage> usage;
+    if (vxlan_lane_.accept_ingress(now)) {
+      usage = ingress_.admit_frames(records, now, [&](Bytes frame) {
+        if (ingress_.filter_frame(frame, now) && vxlan_lane_.admit_frame(frame, now)) {
+          ingress_.offer_frame(frame, now);
+        }
+      });
     }
-    return ingress_.admit_frames(records, now, [&](Bytes frame) {
-      if (ingress_.filter_frame(frame, now) && vxlan_lane_.admit_frame(frame, now)) {
-        ingress_.offer_frame(frame, now);
-      }
-    });
+    schedule_session();
+    return usage;
   }
 
   bool prepare_egress(size_t index, MutableBytes records) override {
-    return vxlan_lane_.get_tenant_state().prepare_egress(index, records);
+    const bool may_write = vxlan_lane_.get_tenant_state().prepare_egress(index, records);
+    schedule_session();
+    return may_write;
+  }
+
+  // Any frame may start a claim, or produce an item for the other lanes.
+  void schedule_session() {
+    if (vxlan_lane_.has_due_work()) [[unlikely]] {
+      context_.task.wake();
+    }
   }
 
   void offer_frame(Bytes frame, Time now) {

@@ -107,6 +107,7 @@ bool LanePeers::is_admitted_anywhere(EndpointId lane_id) const {
 void LanePeers::send_item(EndpointId lane_id, const proto::LaneItem& item) {
   if (has_channel(lane_id)) {
     peers_.at(lane_id).channel.queue_item(item);
+    has_new_items_ = true;
   }
 }
 
@@ -261,6 +262,7 @@ void LanePeers::send_segment(EndpointId lane_id, proto::LaneSegment& segment,
 
 Time LanePeers::send_segments(const proto::LanePresence& presence, std::span<const Address> relays,
                               Time now) {
+  has_new_items_ = false;
   if (session_ == 0) {
     presence_ = presence;
     return kNever;

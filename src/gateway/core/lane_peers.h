@@ -53,6 +53,8 @@ class LanePeers {
   // These skip the lanes without a channel.
   void send_item(EndpointId lane_id, const proto::LaneItem& item);
   void broadcast_item(const proto::LaneItem& item, uint64_t max_backlog_size = UINT64_MAX);
+  // Whether an item is newer than the last send_segments().
+  bool has_new_items() const { return has_new_items_; }
   // is_delivered() is false until the lanes that a shard admits have all items before this call.
   void await_delivery();
   bool is_delivered(size_t index) const;
@@ -120,6 +122,7 @@ class LanePeers {
   uint64_t serial_ = 0;
   // No later segment has had LanePresence.keeps_route.
   uint64_t kept_route_serial_ = 0;
+  bool has_new_items_ = false;
   proto::LanePresence presence_;
   std::map<EndpointId, Peer> peers_;
   std::vector<Shard> shards_;

@@ -43,6 +43,17 @@ void SourcePortOwnership::handle_link_reset(size_t index, bool is_new_shard) {
   }
 }
 
+bool SourcePortOwnership::awaits_links() const {
+  const auto has_due_answer = [](const Answers& answers) {
+    return answers.sent_number < answers.next_number;
+  };
+  return has_due_work() ||
+         std::ranges::any_of(std::views::values(peer_states_), [&](const Peer& peer) {
+           return !peer.claims.empty() ||
+                  std::ranges::any_of(std::views::values(peer.answers), has_due_answer);
+         });
+}
+
 SourcePortOwnership::Claim& SourcePortOwnership::open_claim(Time now) {
   if (!std::exchange(has_unsent_claim_, true)) {
     Claim& claim = claims_[++clock_];

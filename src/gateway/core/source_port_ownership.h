@@ -41,6 +41,14 @@ class SourcePortOwnership {
     return owned_ports_[port] || admit_unowned_frame(port, frame, now);
   }
   bool has_claims() const { return !claims_.empty(); }
+  bool has_joining_claims() const {
+    return has_claims() && rank_ == proto::LaneItem::Claim::RANK_JOINING;
+  }
+  // Whether run() must follow a read of the port. Before a change of the routes, it ends the
+  // ownership of idle ports.
+  bool has_due_work() const { return has_unsent_claim_ || needs_flush_ || is_route_change_pending_; }
+  // Whether run() depends on the links' acknowledgements, or on reads of the port.
+  bool awaits_links() const;
   // No waiting frame was read before the result.
   Time get_hold_time() const { return claims_.empty() ? kNever : claims_.begin()->second.time; }
   void set_rank(Rank rank);

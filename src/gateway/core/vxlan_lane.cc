@@ -305,6 +305,19 @@ void VxlanLane::handle_message(const proto::GatewayMessage& message, Time now) {
   peers_.handle_message(message, now);
 }
 
+Time VxlanLane::get_poll_time() const {
+  if (state_ != Status::STATE_STARTED || is_draining_ || has_due_work() ||
+      claims_->awaits_links()) {
+    return Time::min();
+  }
+  Time time = kNever;
+  for (const LinkState& link : link_states_) {
+    time = std::min(time,
+                    link.marker_stage == MarkerStage::kConfirmed ? link.lease_expiry : Time::min());
+  }
+  return time;
+}
+
 // The learned state precedes the answer that lets the other lane start.
 void VxlanLane::open_channel(EndpointId lane_id, Time now) {
   tenant_state_.open_channel(lane_id, now);
@@ -371,6 +384,9 @@ RouteVote VxlanLane::build_vote(Time now) const {
                  .presences = peers_.list_presences(now),
                  .is_new = is_new_,
                  .is_draining = is_draining_ && is_serving()};
+  // An unavailable shard must not keep the route of all tenants.
+  vote.has_joining_claim = std::cmp_equal(std::popcount(vote.lease_mask), link_states_.size()) &&
+                           claims_ != nullptr && claims_->has_joining_claims();
   if (now < removed_lease_end_) {
     for (proto::LanePresence& other : std::views::values(vote.presences)) {
       other.set_lease_mask(other.lease_mask() & ((uint64_t{1} << link_states_.size()) - 1));

@@ -57,6 +57,12 @@ class VxlanLane final : public Lane {
   // interface's output.
   void prepare_write(std::optional<size_t> index, Time now);
   void handle_message(const proto::GatewayMessage& message, Time now);
+  // Whether a read or a write of the port has left work for run_session().
+  bool has_due_work() const {
+    return peers_.has_new_items() || (claims_ != nullptr && claims_->has_due_work());
+  }
+  // From this time on, run_session() must follow each event of a packet.
+  Time get_poll_time() const;
 
   void set_group(const proto::EndpointGroup& group) override;
   void follow_links() override;
