@@ -52,14 +52,9 @@ class StreamPort:
         if time.monotonic() >= self._next_connect_time:
             self._next_connect_time = time.monotonic() + RECONNECT_INTERVAL_S
             for index in set(range(len(self._addresses))) - self._sockets.keys():
-                stream = self._sockets[index] = socket.socket()
-                stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                if len(self._addresses) > 1:
-                    enable_keepalive(stream)
-                stream.setblocking(False)
-                stream.bind(self._source_address)
-                stream.connect_ex(self._addresses[index])
-                self._connecting.add(index)
+                if stream := self._connect_stream(index):
+                    self._sockets[index] = stream
+                    self._connecting.add(index)
         return list(self._sockets.values()), [
             stream for index, stream in self._sockets.items()
             if self._output[index] or index in self._connecting]
@@ -77,9 +72,21 @@ class StreamPort:
                     self._connecting.discard(index)
                 if stream in readable:
                     frames += self._receive_records(index)
+            except BlockingIOError:
+                continue
             except OSError:
                 self._close_connection(index)
         return frames
+
+    def _connect_stream(self, index: int) -> socket.socket | None:
+        stream = socket.socket()
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if len(self._addresses) > 1:
+            enable_keepalive(stream)
+        stream.setblocking(False)
+        stream.bind(self._source_address)
+        stream.connect_ex(self._addresses[index])
+        return stream
 
     def _close_connection(self, index: int) -> None:
         self._sockets.pop(index).close()

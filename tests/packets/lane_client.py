@@ -81,12 +81,17 @@ class LaneClient:
                 else:
                     yield name, body
 
-    def open_connection(self, name):
-        address = self.addresses[name]
+    def connect_stream(self, address):
+        """Returns None if the gateway is not available."""
         stream = socket.socket(socket.AF_INET if isinstance(address, tuple) else socket.AF_UNIX)
         stream.setblocking(False)
         if stream.connect_ex(address) not in (0, errno.EINPROGRESS):
             stream.close()
+            return None
+        return stream
+
+    def open_connection(self, name):
+        if not (stream := self.connect_stream(self.addresses[name])):
             return
         self.connections[name] = Connection(stream)
         for body in (LANE_RECORD.pack(OPEN, 0, 1), *self.unanswered_losses):

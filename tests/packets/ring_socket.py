@@ -1,5 +1,6 @@
 """A memif client in the packed mode of docs/rings.md, with the interface of a stream socket."""
 
+import contextlib
 import fcntl
 import mmap
 import os
@@ -9,6 +10,7 @@ import struct
 import time
 
 from harness import TIMEOUT_S, Attachment, wait_until
+from lane_client import LaneClient
 
 ACK, HELLO, INIT, ADD_REGION, ADD_RING, CONNECT, CONNECTED = range(1, 8)
 PACKED_MODE = 128
@@ -20,6 +22,8 @@ WRITE_OFFSET_INDEX, READ_OFFSET_INDEX = 32, 64
 HEADER_SIZE = 384
 RING_SIZE = HEADER_SIZE + CAPACITY
 OFFSET_COUNT = 1 << 32
+HANDSHAKE_TIMEOUT_S = 0.2
+HANDSHAKE_RETRY_INTERVAL_S = 0.5
 
 
 class Ring:
@@ -91,6 +95,13 @@ class RingSocket:
         if (message := self.control.recv(128))[:2] != struct.pack("<H", expected_type):
             raise ConnectionRefusedError(message)
 
+    def fileno(self):
+        """Is readable after the gateway has written."""
+        return self.input.interrupt
+
+    def is_closed(self):
+        return bool(select.select([self.control], [], [], 0)[0])
+
     def send(self, data):
         if size := self.output.write_bytes(data):
             # Python has no memory fence for a load of the mask.
@@ -105,7 +116,9 @@ class RingSocket:
 
     def recv(self, _max_size):
         """Returns all input. Like a non-blocking socket, it raises an error without any."""
-        is_closed = select.select([self.control], [], [], 0)[0]
+        with contextlib.suppress(BlockingIOError):
+            os.eventfd_read(self.input.interrupt)
+        is_closed = self.is_closed()
         data = self.input.peek_bytes()
         self.input.advance_offset(READ_OFFSET_INDEX, len(data))
         if not data and not is_closed:
@@ -122,8 +135,6 @@ class RingSocket:
             except BlockingIOError:
                 ready = select.select([self.input.interrupt, self.control], [], [], TIMEOUT_S)[0]
                 assert ready, "no interrupt"
-                if self.input.interrupt in ready:
-                    os.eventfd_read(self.input.interrupt)
         data, self.unread_bytes = self.unread_bytes[:size], self.unread_bytes[size:]
         return data
 
@@ -134,6 +145,32 @@ class RingSocket:
         self.control.close()
         for ring in (self.input, self.output):
             os.close(ring.interrupt)
+
+
+class RingConnector:
+    """Connects rarely and briefly, because the handshake with a paused gateway blocks."""
+
+    def __init__(self):
+        self.retry_times = {}
+
+    def connect_socket(self, path):
+        """Returns None if the gateway is not available."""
+        if time.monotonic() < self.retry_times.get(path, 0):
+            return None
+        try:
+            return RingSocket(path, HANDSHAKE_TIMEOUT_S)
+        except OSError:
+            self.retry_times[path] = time.monotonic() + HANDSHAKE_RETRY_INTERVAL_S
+            return None
+
+
+class RingLaneClient(LaneClient):
+    def __init__(self, addresses):
+        super().__init__(addresses)
+        self.connector = RingConnector()
+
+    def connect_stream(self, address):
+        return self.connector.connect_socket(address)
 
 
 class RingAttachment(Attachment):

@@ -10,8 +10,8 @@ from scapy.layers.inet import IP, UDP
 
 import test_lanes
 from harness import Cluster, serialize_frame, wait_until
-from lane_client import LANE_RECORD, OPEN, STOP, Connection, LaneClient
-from ring_socket import CAPACITY, RingAttachment, RingSocket
+from lane_client import LANE_RECORD, STOP
+from ring_socket import CAPACITY, RingAttachment, RingLaneClient
 from test_gateway_moves import build_spec, pause_switch
 from test_gateway_restart import Gateway, check_lossless_traffic
 
@@ -148,16 +148,6 @@ def test_an_update_keeps_the_rings(tenant):
         tenant.cluster.call_api("PUT", "slices/mobile", {**tenant.spec, "limits": {"flows": 5000}})
         wait_until(lambda: tenant.get_view()["health"] == "HEALTH_PROTECTED", "HEALTH_PROTECTED")
     assert tenant.list_drops() == []
-
-
-class RingLaneClient(LaneClient):
-    def open_connection(self, name):
-        try:
-            self.connections[name] = Connection(RingSocket(self.addresses[name], timeout_s=0.2))
-        except OSError:
-            return
-        for body in (LANE_RECORD.pack(OPEN, 0, 1), *self.unanswered_losses):
-            self.connections[name].queue_body(body)
 
 
 @pytest.fixture(name="lanes")

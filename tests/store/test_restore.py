@@ -13,6 +13,7 @@ from scapy.layers.inet import IP, UDP
 
 from controller_group import NAMES, build_faketime_preload, encode_bytes
 from harness import wait_until
+from ring_socket import RingAttachment
 from switch_group import SPARE_NAMES, SWITCH_NAMES, SwitchGroup, build_spec
 
 PACKET = IP(src="10.0.0.1", dst="192.0.2.1") / UDP(sport=5000, dport=6000)
@@ -60,6 +61,37 @@ def test_restore_keeps_a_reassigned_socket_and_a_rotated_key(fabric):
     for index, (wan, lan) in enumerate(clients):
         lan.send_packets(PACKET / bytes([index]))
         wan.expect_packets(PACKET / bytes([index]))
+
+
+def test_restore_keeps_the_rings_of_a_stored_and_of_an_adopted_slice(fabric):
+    specs = [build_spec(name, f"{name}-lan") for name in ("stored", "adopted")]
+    for attachment in (attachment for spec in specs for attachment in spec["attachments"]):
+        attachment["stream"]["memif"] = True
+    fabric.apply_slice(specs[0])
+    backup = fabric.write_backup()
+    fabric.apply_slice(specs[1])
+    clients = [[RingAttachment(fabric.directory / f"{spec['name']}-{side}")
+                for side in ("lan", "wan")] for spec in specs]
+    # Each stays unread in the ring of `wan` until the end.
+    packets = [PACKET / step for step in (b"before", b"restored", b"applied")]
+
+    def send_packet(packet):
+        for lan, _ in clients:
+            lan.send_packets(packet)
+
+    send_packet(packets[0])
+    fabric.restart_with_empty_disks("--store-restore", backup)
+    fabric.wait_for_switches()
+    send_packet(packets[1])
+    for spec in specs:
+        fabric.apply_slice(spec)
+    send_packet(packets[2])
+    for lan, wan in clients:
+        wan.expect_packets(*packets)
+        wan.send_packets(PACKET)
+        lan.expect_packets(PACKET)
+        lan.close_socket()
+        wan.close_socket()
 
 
 def test_apply_adopts_shards_that_the_backup_lacks(fabric):

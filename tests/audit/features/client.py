@@ -1,11 +1,13 @@
 """A tenant's traffic in a process of its own, which the audit controls through shared memory."""
 import ctypes
+import os
 import time
 from functools import partial
 from pathlib import Path
 
 from features.cluster import PROCESS_CONTEXT
-from features.tenant_ports import RouterPorts, StreamLanePort, VxlanLanePort, increment_ttl
+from features.tenant_ports import (RingPort, RouterPorts, StreamLanePort, VxlanLanePort,
+                                   increment_ttl)
 from features.tenants import CLIENT_ADDRESS_COUNT, FeatureTenant
 from layout import Layout
 from ports import StreamPort
@@ -71,7 +73,8 @@ class FeatureTraffic(TenantTraffic):
 
     def _open_attachment(self, index: int):
         if self._tenant.kind == "stream":
-            return StreamPort(self._layout, self._tenant, index,
+            port_class = RingPort if self._tenant.has_rings else StreamPort
+            return port_class(self._layout, self._tenant, index,
                               partial(self._record_activation, index))
         if self._tenant.kind == "stream_lanes":
             return StreamLanePort(self._layout, self._tenant, index)
@@ -129,6 +132,9 @@ class FeatureTraffic(TenantTraffic):
 
 def run_traffic(layout: Layout, tenant: FeatureTenant, path: Path, controls: Controls,
                 stop_event) -> None:
+    # The absolute path of a ring could exceed the size limit of a Unix socket address.
+    path = path.resolve()
+    os.chdir(path.parent)
     FeatureTraffic(layout, tenant, path, controls).run(stop_event)
 
 

@@ -104,6 +104,18 @@ def audit_standbys(audit: Audit, duration_s: float) -> None:
 
 
 @register_case(ONE_SITE)
+def audit_rings(audit: Audit, duration_s: float) -> None:
+    audit.start_tenants(
+        build_tenant(0, "ga1 ga2 ga3", "ga2 ga3 ga1", has_rings=True),
+        build_tenant(1, ALL_GATEWAYS, ALL_GATEWAYS, kind="stream_lanes", sharding=MANUAL_SHARDING,
+                     has_rings=True))
+    run_rounds(audit, duration_s, LANE_REQUESTS,
+               [faults.crash_host, faults.crash_gateway, faults.silence_gateway,
+                faults.restart_gateway_in_place, faults.restore_store],
+               updates=(None, updates.change_rules))
+
+
+@register_case(ONE_SITE)
 def audit_backlogs(audit: Audit, duration_s: float) -> None:
     audit.start_tenants(
         build_tenant(0, "ga1", "ga2", "ga3", sharding=MANUAL_SHARDING),

@@ -1,13 +1,15 @@
 """The tenant's ends of lanes and of a router's attachments, with the interface of StreamPort."""
 import socket
 import struct
+from typing import Callable
 
 from features.network import ANYCAST_ADDRESS, CLIENT_ADDRESS
-from features.tenants import ROUTED_ADDRESSES, FeatureTenant
+from features.tenants import ROUTED_ADDRESSES, FeatureTenant, get_ring_path
 from frames import ETHERNET_HEADER, sum_words
 from lane_client import LaneClient
 from layout import Layout, get_vxlan_remote_port
 from ports import RECEIVE_BUFFER_BYTES, SO_RCVBUFFORCE, StreamPort
+from ring_socket import RingConnector, RingLaneClient, RingSocket
 
 FLOW_CLASS_COUNT = 16
 VXLAN_PORT = 4789
@@ -21,10 +23,34 @@ def get_flow_class(frame: bytes) -> int:
     return (frame[29] + frame[33] + frame[35] + frame[37]) % FLOW_CLASS_COUNT
 
 
+class RingPort(StreamPort):
+    def __init__(self, layout: Layout, tenant: FeatureTenant, index: int,
+                 record_activation: Callable[[int], None]):
+        super().__init__(layout, tenant, index, record_activation)
+        self._paths = [get_ring_path(tenant, index, name) for name in tenant.list_gateways(index)]
+        self._connector = RingConnector()
+
+    def _connect_stream(self, index: int) -> RingSocket | None:
+        return self._connector.connect_socket(self._paths[index])
+
+    def prepare_poll(self) -> tuple[list, list]:
+        """memif has no event for free space."""
+        return super().prepare_poll()[0], []
+
+    def exchange_frames(self, _readable: list, _writable: list) -> list[bytes]:
+        rings = list(self._sockets.values())
+        return super().exchange_frames(rings, rings)
+
+
 class StreamLanePort:
     def __init__(self, layout: Layout, tenant: FeatureTenant, index: int):
-        self._client = LaneClient({name: (layout.machines[name].address, tenant.ports[index])
-                                   for name in tenant.list_gateways(index)})
+        gateways = tenant.list_gateways(index)
+        if tenant.has_rings:
+            self._client = RingLaneClient({name: get_ring_path(tenant, index, name)
+                                           for name in gateways})
+        else:
+            self._client = LaneClient({name: (layout.machines[name].address, tenant.ports[index])
+                                       for name in gateways})
         self.is_ready = False
 
     def send_frame(self, frame: bytes) -> None:

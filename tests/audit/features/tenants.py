@@ -25,6 +25,8 @@ class FeatureTenant(Tenant):
     # Of VXLAN attachments. Above 0 it permits drops, also after a stall of this machine.
     queue_delay_ms: int = 0
     packets_per_s: int = 1000
+    # Its stream attachments use memif.
+    has_rings: bool = False
 
     def has_router(self) -> bool:
         return len(self.gateways) == len(ATTACHMENT_NAMES)
@@ -45,12 +47,20 @@ def build_tenant(number: int, *gateway_lists: str, **fields) -> FeatureTenant:
         standbys=[gateways[1:] for gateways in names], **fields)
 
 
+def get_ring_path(tenant: FeatureTenant, index: int, gateway: str) -> str:
+    """The result is relative to the directory of the case."""
+    return f"ring{tenant.ports[index]}-{gateway}"
+
+
 def build_attachment_spec(tenant: FeatureTenant, index: int) -> dict:
     gateways, port = tenant.list_gateways(index), tenant.ports[index]
     spec = {"name": ATTACHMENT_NAMES[index],
             **({"gateways": gateways} if gateways[1:] else {"gateway": gateways[0]})}
     if tenant.has_lanes():
         spec["all_active"] = True
+    if tenant.has_rings:
+        listen = f"unix:./{get_ring_path(tenant, index, '{gateway}')}"
+        return {**spec, "stream": {"listen": listen, "memif": True}}
     if tenant.kind.startswith("stream"):
         return {**spec, "stream": {"listen": f"0.0.0.0:{port}", "peers": ["10.0.0.0/8"]}}
     if tenant.kind == "routed_vxlan_lanes":
