@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <fstream>
 #include <system_error>
 
 #include "base/time_slice.h"
@@ -19,16 +20,22 @@ namespace zinnia::traffic {
 namespace {
 
 constexpr uint64_t kWakeKey = UINT64_MAX;
-// A worker with at least this many packets per second polls, and sends at the short interval.
-constexpr double kHighRate = 400e3;
-// A pinned worker polls from this rate on, because waking an idle virtual CPU can take
-// milliseconds.
-constexpr double kPinnedPollingRate = 10e3;
-// The least time between two rounds of scheduled packets. It bounds the system calls on both ends
-// of the socket, and adds half its length to the mean delay.
-constexpr Duration kShortSendInterval = 20us;
-constexpr Duration kParallelSendInterval = 100us;
-constexpr Duration kLongSendInterval = 250us;
+
+// The time that the calling thread has been runnable without a CPU, or zero on a kernel without
+// CONFIG_SCHED_INFO.
+Duration read_cpu_wait_time() {
+  int64_t run_ns = 0;
+  int64_t wait_ns = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> run_ns >> wait_ns;
+  return Duration(wait_ns);
+}
+
+// Returns whether `descriptor` is readable. epoll_wait has a resolution of 1 ms.
+bool poll_descriptor(int descriptor, Duration timeout) {
+  pollfd request = {.fd = descriptor, .events = POLLIN};
+  const timespec limit = {.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  return ppoll(&request, 1, &limit, nullptr) > 0;
+}
 
 }  // namespace
 
@@ -61,16 +68,13 @@ absl::StatusOr<std::unique_ptr<Worker>> Worker::create(std::vector<PortPlan> pla
       rate += plan.get_packet_rate();
     }
     self->deadlines_.resize(plans.size());
-    self->is_polling_ = rate >= (is_pinned ? kPinnedPollingRate : kHighRate);
-    // A write to a ring needs no system call.
-    const bool has_only_rings = self->ring_port_indexes_.size() == plans.size();
-    self->send_interval_ = rate >= kHighRate || (self->is_polling_ && has_only_rings)
-                               ? kShortSendInterval
-                               : kLongSendInterval;
     if (!self->pool_.get_threads().empty()) {
       self->parallel_port_.emplace(*self->ports_.front(), self->pool_, self->origin_);
-      self->send_interval_ = std::max(self->send_interval_, kParallelSendInterval);
     }
+    self->policy_ = RoundPolicy({.packets_per_s = rate,
+                                 .is_pinned = is_pinned,
+                                 .has_only_rings = self->ring_port_indexes_.size() == plans.size(),
+                                 .has_thread_pool = self->parallel_port_.has_value()});
     self->run_loop(stop_token);
   });
   pthread_setname_np(worker->thread_.native_handle(), "traffic");
@@ -129,17 +133,36 @@ void Worker::run_loop(const std::stop_token& stop_token) {
   prctl(PR_SET_TIMERSLACK, 1000);
   shorten_time_slice();
   Time next_round{};
+  Time next_sample_time{};
+  Time input_time{};
   while (!stop_token.stop_requested()) {
     Time now = get_time();
+    if (now >= next_sample_time) {
+      next_sample_time = now + RoundPolicy::kSampleInterval;
+      policy_.add_sample(now, read_cpu_wait_time());
+    }
     Time deadline = std::ranges::min(deadlines_);
     if (std::max(deadline, next_round) <= now) {
       deadline = send_due_packets(now);
-      next_round = deadline <= now ? now : now + send_interval_;
+      next_round = deadline <= now ? now : now + policy_.get_interval();
       now = get_time();
     }
-    const Duration timeout = std::clamp<Duration>(std::max(deadline, next_round) - now, 0s, 10s);
-    wait_for_events(is_polling_ && timeout < 1ms ? 0s : timeout);
+    const Time wake_time = std::clamp(std::max(deadline, next_round), now, now + 10s);
+    const Time batch_end = std::min(wake_time, input_time + policy_.get_interval());
+    if (policy_.is_contended() && now < batch_end) {
+      // One pass may leave input, so only an empty one permits the sleep.
+      if (!wait_for_events(0s)) {
+        wait_for_task(batch_end);
+      }
+    } else if (wait_for_events(policy_.is_spinning() && wake_time - now < 1ms ? 0s
+                                                                             : wake_time - now)) {
+      input_time = get_time();
+    }
   }
+}
+
+void Worker::wait_for_task(Time end) {
+  poll_descriptor(wake_descriptor_, std::max<Duration>(end - get_time(), 0s));
 }
 
 Time Worker::send_due_packets(Time now) {
@@ -187,7 +210,8 @@ void Worker::handle_events(size_t index, size_t socket_index, uint32_t events) {
   flush_port(index, get_time());
 }
 
-Duration Worker::poll_rings(Duration timeout) {
+bool Worker::poll_rings(Duration& timeout) {
+  bool has_events = false;
   for (const size_t index : ring_port_indexes_) {
     Connection& connection = ports_[index]->connection;
     for (size_t socket_index = 0; socket_index < connection.count_sockets(); ++socket_index) {
@@ -195,22 +219,18 @@ Duration Worker::poll_rings(Duration timeout) {
       timeout = std::min(timeout, state.max_sleep.value_or(timeout));
       if (state.events != 0) {
         timeout = 0s;
+        has_events = true;
         handle_events(index, socket_index, state.events);
       }
     }
   }
-  return timeout;
+  return has_events;
 }
 
-void Worker::wait_for_events(Duration timeout) {
-  timeout = poll_rings(timeout);
-  if (timeout > 0s) {
-    // epoll_wait has a resolution of 1 ms.
-    pollfd descriptor = {.fd = epoll_descriptor_, .events = POLLIN};
-    const timespec limit = {.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
-    if (ppoll(&descriptor, 1, &limit, nullptr) <= 0) {
-      return;
-    }
+bool Worker::wait_for_events(Duration timeout) {
+  const bool has_ring_events = poll_rings(timeout);
+  if (timeout > 0s && !poll_descriptor(epoll_descriptor_, timeout)) {
+    return false;
   }
   std::array<epoll_event, 64> events;
   const int count = epoll_wait(epoll_descriptor_, events.data(), events.size(), 0);
@@ -226,6 +246,7 @@ void Worker::wait_for_events(Duration timeout) {
     readable_socket_indexes_.clear();
     flush_port(0, get_time());
   }
+  return has_ring_events || count > 0;
 }
 
 }  // namespace zinnia::traffic

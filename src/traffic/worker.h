@@ -13,6 +13,7 @@
 #include "base/clock.h"
 #include "traffic/parallel_port.h"
 #include "traffic/port.h"
+#include "traffic/round_policy.h"
 #include "traffic/thread_pool.h"
 
 namespace zinnia::traffic {
@@ -41,10 +42,13 @@ class Worker {
   void run_loop(const std::stop_token& stop_token);
   // Returns the earliest time at which a port has more work.
   Time send_due_packets(Time now);
-  void wait_for_events(Duration timeout);
-  // Handles the events of memif connections. Returns the longest sleep up to `timeout` that they
-  // allow, and before a sleep enables their interrupts.
-  Duration poll_rings(Duration timeout);
+  // Returns whether it has handled any.
+  bool wait_for_events(Duration timeout);
+  // Sleeps until `end`, unless a task arrives.
+  void wait_for_task(Time end);
+  // Handles the events of memif connections, and returns whether there were any. Lowers `timeout`
+  // to the longest sleep that they allow, and before a sleep enables their interrupts.
+  bool poll_rings(Duration& timeout);
   void handle_events(size_t index, size_t socket_index, uint32_t events);
   void run_tasks();
   void flush_port(size_t index, Time now);
@@ -52,8 +56,7 @@ class Worker {
   Time origin_;
   int epoll_descriptor_;
   int wake_descriptor_;
-  bool is_polling_ = false;
-  Duration send_interval_{};
+  RoundPolicy policy_;
   std::vector<std::unique_ptr<Port>> ports_;
   std::vector<Time> deadlines_;
   // The indexes of the ports with memif connections.
