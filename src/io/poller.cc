@@ -34,13 +34,12 @@ Poller::Poller() : epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll
 }
 
 absl::Status Poller::watch_descriptor(const FileDescriptor& descriptor, uint32_t events,
-                                      Handler& handler, size_t group) {
+                                      Handler& handler) {
   if (std::exchange(handler.poller_, this) == nullptr) {
-    last_handler_id_ += GroupSet().size();
-    handler.id_ = last_handler_id_;
+    handler.id_ = ++last_handler_id_;
     handlers_[handler.id_] = &handler;
   }
-  epoll_event event{.events = events, .data = {.u64 = handler.id_ + group}};
+  epoll_event event{.events = events, .data = {.u64 = handler.id_}};
   if (epoll_ctl(epoll_.get_value(), EPOLL_CTL_MOD, descriptor.get_value(), &event) != 0 &&
       epoll_ctl(epoll_.get_value(), EPOLL_CTL_ADD, descriptor.get_value(), &event) != 0) {
     return make_errno_status("epoll_ctl");
@@ -53,10 +52,10 @@ void Poller::unwatch_descriptor(const FileDescriptor& descriptor) {
   retained_events_.clear();
 }
 
-void Poller::poll_memory(Handler& handler, size_t group, MemoryCheck check) {
+void Poller::poll_memory(Handler& handler, MemoryCheck check) {
   ZINNIA_CHECK(handler.poller_ == this);
   if (!std::exchange(handler.is_polled_, true)) {
-    polled_memory_.push_back({&handler, group, std::move(check)});
+    polled_memory_.push_back({&handler, std::move(check)});
   }
 }
 
@@ -67,14 +66,7 @@ void Poller::stop_polling(Handler& handler) {
   }
 }
 
-bool Poller::is_deferred(const epoll_event& event, size_t group, GroupSet deferred_groups) const {
-  return event.events == EPOLLIN && deferred_groups[group] &&
-         std::ranges::none_of(retained_events_, [&](const epoll_event& other) {
-           return other.data.u64 == event.data.u64;
-         });
-}
-
-Duration Poller::check_memory(Duration timeout, GroupSet deferred_groups) {
+Duration Poller::check_memory(Duration timeout) {
   memory_events_.clear();
   const bool may_sleep = timeout > Duration::zero();
   for (PolledMemory& memory : polled_memory_) {
@@ -89,21 +81,18 @@ Duration Poller::check_memory(Duration timeout, GroupSet deferred_groups) {
     }
     memory.empty_check_count = 0;
     timeout = Duration::zero();
-    const epoll_event event{.events = state.events, .data = {.u64 = memory.handler->id_}};
-    if (!is_deferred(event, memory.group, deferred_groups)) {
-      memory_events_.push_back(event);
-    }
+    memory_events_.push_back({.events = state.events, .data = {.u64 = memory.handler->id_}});
   }
   std::erase_if(polled_memory_,
                 [](const PolledMemory& memory) { return memory.handler == nullptr; });
   return timeout;
 }
 
-bool Poller::wait_for_events(Duration timeout, GroupSet deferred_groups) {
+bool Poller::wait_for_events(Duration timeout) {
   // Notifications are requested only if the thread will sleep.
-  check_memory(Duration::zero(), deferred_groups);
+  check_memory(Duration::zero());
   timeout = memory_events_.empty() && timeout > Duration::zero()
-                ? check_memory(timeout, deferred_groups)
+                ? check_memory(timeout)
                 : Duration::zero();
   if (has_remaining_events_) {
     events_.resize(2 * events_.size());
@@ -113,14 +102,7 @@ bool Poller::wait_for_events(Duration timeout, GroupSet deferred_groups) {
   const size_t ready_count = std::max(
       0, epoll_pwait2(epoll_.get_value(), events_.data(), events_.size(), &limit, nullptr));
   has_remaining_events_ = ready_count == events_.size();
-  event_count_ = 0;
-  for (epoll_event event : std::span(events_).first(ready_count)) {
-    const size_t group = event.data.u64 % deferred_groups.size();
-    event.data.u64 -= group;
-    if (!is_deferred(event, group, deferred_groups)) {
-      events_[event_count_++] = event;
-    }
-  }
+  event_count_ = ready_count;
   events_.resize(std::max(events_.size(), event_count_ + memory_events_.size()));
   for (const epoll_event& event : memory_events_) {
     events_[event_count_++] = event;

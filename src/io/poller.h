@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 #include <sys/epoll.h>
 
-#include <bitset>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -37,8 +36,6 @@ class Poller {
     uint64_t id_ = 0;
     bool is_polled_ = false;
   };
-  // Indexed by the `group` of watch_descriptor(), which shares a word with the handler's ID.
-  using GroupSet = std::bitset<8>;
 
   // The result of checking shared memory for events.
   struct MemoryState {
@@ -56,19 +53,17 @@ class Poller {
   Poller& operator=(const Poller&) = delete;
 
   // Adds `descriptor`, or changes its event mask. Closing the descriptor removes it.
-  absl::Status watch_descriptor(const FileDescriptor& descriptor, uint32_t events, Handler& handler,
-                                size_t group = 0);
+  absl::Status watch_descriptor(const FileDescriptor& descriptor, uint32_t events, Handler& handler);
   // For a descriptor that outlives its handler.
   void unwatch_descriptor(const FileDescriptor& descriptor);
 
   // Makes each wait_for_events() call `check`, whose events go to `handler`, until it ends the
   // polling. `handler` must have watched a descriptor. A repeated call has no effect.
-  void poll_memory(Handler& handler, size_t group, MemoryCheck check);
+  void poll_memory(Handler& handler, MemoryCheck check);
   void stop_polling(Handler& handler);
 
   // Waits for at most `timeout`, with nanosecond resolution. Returns whether any event is ready.
-  // It ignores a descriptor of `deferred_groups` that is only readable and has no retained event.
-  bool wait_for_events(Duration timeout, GroupSet deferred_groups = {});
+  bool wait_for_events(Duration timeout);
   // Runs the handlers of the events that the last wait returned. Without a wait since the last
   // dispatch, it runs those that called retain_event() in that one.
   void dispatch_events();
@@ -85,14 +80,12 @@ class Poller {
  private:
   struct PolledMemory {
     Handler* handler;
-    size_t group;
     MemoryCheck check;
     uint32_t empty_check_count = 0;
   };
 
-  bool is_deferred(const epoll_event& event, size_t group, GroupSet deferred_groups) const;
   // Sets `memory_events_`, and returns the longest sleep up to `timeout` that the checks allow.
-  Duration check_memory(Duration timeout, GroupSet deferred_groups);
+  Duration check_memory(Duration timeout);
 
   FileDescriptor epoll_;
   std::vector<PolledMemory> polled_memory_;

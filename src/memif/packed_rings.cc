@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/copy_bytes.h"
 #include "memif/shared_access.h"
 
 namespace zinnia::memif {
@@ -39,7 +40,7 @@ size_t PackedRings::read_records(MutableBytes space) {
   }
   const size_t size = std::min<size_t>(available_size, space.size());
   const auto [first, second] = split_range(layout_.input, read_offset_, size);
-  std::ranges::copy(second, std::ranges::copy(first, space.begin()).out);
+  copy_bytes(second, copy_bytes(first, space.data()));
   read_offset_ += size;
   store_shared(layout_.input.get_offsets().read_offset, read_offset_, std::memory_order_release);
   return size;
@@ -54,8 +55,8 @@ size_t PackedRings::write_records(Bytes records) {
   }
   const size_t size = std::min<size_t>(output_end_ - write_offset_, records.size());
   const auto [first, second] = split_range(layout_.output, write_offset_, size);
-  std::ranges::copy(records.first(first.size()), first.begin());
-  std::ranges::copy(records.subspan(first.size(), second.size()), second.begin());
+  copy_bytes(records.first(first.size()), first.data());
+  copy_bytes(records.subspan(first.size(), second.size()), second.data());
   write_offset_ += size;
   // It must precede the load in needs_interrupt().
   store_shared(layout_.output.get_offsets().write_offset, write_offset_, std::memory_order_seq_cst);

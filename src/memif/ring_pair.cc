@@ -61,16 +61,18 @@ bool RingPair::mask_interrupts() {
   return true;
 }
 
-Poller::MemoryState RingPair::check_events(bool should_notify, bool awaits_space) {
+Poller::MemoryState RingPair::check_events(uint32_t events, bool should_notify) {
+  const bool awaits_input = (events & EPOLLIN) != 0;
+  const bool awaits_space = (events & EPOLLOUT) != 0;
   Poller::MemoryState state;
-  state.events |= has_input() ? uint32_t{EPOLLIN} : 0;
+  state.events |= awaits_input && has_input() ? uint32_t{EPOLLIN} : 0;
   state.events |= awaits_space && full_end_ != load_output_end() ? uint32_t{EPOLLOUT} : 0;
   if (state.events != 0 || !should_notify) {
     state.max_sleep = Duration::zero();
     return state;
   }
   const Time now = read_clock();
-  if (is_masked(layout_.input)) {
+  if (awaits_input && is_masked(layout_.input)) {
     // It must precede the load in has_input().
     store_shared(layout_.input.header->flags, 0, std::memory_order_seq_cst);
     unmask_time_ = now;

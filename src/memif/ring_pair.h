@@ -64,8 +64,8 @@ class RingPair {
   bool needs_interrupt() const;
   // Returns whether they were enabled.
   bool mask_interrupts();
-  // See Poller::MemoryCheck. EPOLLOUT is reported only with `awaits_space`.
-  Poller::MemoryState check_events(bool should_notify, bool awaits_space);
+  // See Poller::MemoryCheck. It reports those of EPOLLIN and EPOLLOUT that `events` has.
+  Poller::MemoryState check_events(uint32_t events, bool should_notify);
 
   // The written bytes that the peer has not read.
   virtual size_t measure_backlog() const = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/copy_bytes.h"
 #include "state/changed_words.h"
 #include "state/table_section.h"
 
@@ -19,26 +20,21 @@ std::array<ArrayLayout, 2> get_array_layouts(const SectionHeader& header) {
            {header.deletion_count * sizeof(Slot), kWordVectorSize}}};
 }
 
-// Returns the end of the output. GCC 12 compiles std::ranges::copy to a loop over the bytes.
-uint8_t* write_bytes(Bytes bytes, uint8_t* output) {
-  return std::copy(bytes.begin(), bytes.end(), output);
-}
-
 // Returns the end of the output.
 [[gnu::target("sse4.2")]] uint8_t* compress_array(Bytes rows, size_t row_size, uint8_t* output) {
   size_t offset = std::min(row_size, rows.size());
-  output = write_bytes(rows.first(offset), output);
+  output = copy_bytes(rows.first(offset), output);
   for (; offset + kWordVectorSize <= rows.size(); offset += kWordVectorSize) {
     uint8_t& mask = *output++;
     mask = gather_changed_words(&rows[offset], &rows[offset - row_size], output);
   }
-  return write_bytes(rows.subspan(offset), output);
+  return copy_bytes(rows.subspan(offset), output);
 }
 
 [[gnu::target("sse4.2")]] void decompress_array(ByteReader& reader, size_t row_size,
                                                 MutableBytes rows) {
   size_t offset = std::min(row_size, rows.size());
-  write_bytes(reader.read_bytes(offset), rows.data());
+  copy_bytes(reader.read_bytes(offset), rows.data());
   const Bytes remaining = reader.get_remaining();
   size_t input_size = 0;
   std::array<uint8_t, 1 + kWordVectorSize> padded{};
@@ -46,7 +42,7 @@ uint8_t* write_bytes(Bytes bytes, uint8_t* output) {
        offset += kWordVectorSize) {
     const uint8_t* begin = remaining.data() + input_size;
     if (remaining.size() - input_size < padded.size()) [[unlikely]] {
-      write_bytes(remaining.subspan(input_size), padded.data());
+      copy_bytes(remaining.subspan(input_size), padded.data());
       begin = padded.data();
     }
     const uint8_t* end = begin + 1;
@@ -54,7 +50,7 @@ uint8_t* write_bytes(Bytes bytes, uint8_t* output) {
     input_size += end - begin;
   }
   reader.read_bytes(input_size);
-  write_bytes(reader.read_bytes(rows.size() - offset), rows.data() + offset);
+  copy_bytes(reader.read_bytes(rows.size() - offset), rows.data() + offset);
 }
 
 }  // namespace
@@ -65,7 +61,7 @@ Bytes compress_sections(ByteVector& buffer) {
   uint8_t* end = buffer.data() + size;
   for (ByteReader reader(Bytes(buffer).first(size)); !reader.is_empty();) {
     const auto header = reader.read_object<SectionHeader>();
-    end = write_bytes(view_object(header), end);
+    end = copy_bytes(view_object(header), end);
     for (const ArrayLayout& layout : get_array_layouts(header)) {
       end = compress_array(reader.read_bytes(layout.size), layout.row_size, end);
     }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/protocol.h"
+#include "gateway/port/ingress_scheduler.h"
 #include "runtime/activity_meter.h"
 #include "runtime/cpu_contention.h"
 
@@ -14,8 +14,6 @@ namespace zinnia {
 // that is where packets wait longest. See journal/ingress-moderation.md.
 class BatchPolicy {
  public:
-  static constexpr int64_t kGroupCount = 7;
-
   BatchPolicy(Duration interval, bool is_gateway) : interval_(interval), is_gateway_(is_gateway) {}
 
   void set_cpu_contended(bool is_contended) { is_cpu_contended_ = is_contended; }
@@ -63,37 +61,17 @@ class BatchPolicy {
       return kContendedIngressPeriod - unix_time % kContendedIngressPeriod;
     }
     const auto interval_count =
-        is_staggered(activity)
-            ? 1
-            : std::max<uint64_t>(count_bulk_intervals(activity), count_shared_intervals(activity));
+        std::max<uint64_t>(count_bulk_intervals(activity), count_shared_intervals(activity));
     const Duration period = interval_ * static_cast<int64_t>(std::bit_floor(interval_count));
     return is_gateway_ && period > Duration{} ? period - unix_time % period : Duration{};
   }
 
-  // A gateway with very many slices staggers its reads: one group of slices in each interval. A
-  // slice then has fewer and larger batches, and its primary no bursts. The result is from 1 to
-  // kGroupCount, and the same on every gateway. See journal/slice-visits.md.
-  static size_t get_ingress_group(SliceId slice_id) {
-    // Slice IDs are often an arithmetic progression.
-    constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
-    const uint64_t product = slice_id * kMultiplier;
-    return 1 + (((product ^ (product >> 32)) * kMultiplier) >> 32) % kGroupCount;
-  }
-
-  // A bit for each ingress group that a read at `unix_time` skips, because the group's turn has not
-  // come since the read at `previous_time`. Group 0, of shared descriptors, keeps the usual period.
-  uint64_t get_deferred_groups(const ActivityMeter& activity, Duration previous_time,
-                               Duration unix_time) const {
-    if (!is_staggered(activity) || unix_time < previous_time) {
-      return 0;
+  // A gateway with many busy slices polls their ports, each with its own period.
+  IngressPolicy get_ingress_policy(const ActivityMeter& activity) const {
+    if (interval_ == Duration{} || is_cpu_contended_ || count_shared_intervals(activity) == 0) {
+      return {.tick = interval_};
     }
-    const int64_t previous_turn = previous_time / interval_;
-    const int64_t current_turn = unix_time / interval_;
-    uint64_t groups = previous_turn / kMaxIntervalCount == current_turn / kMaxIntervalCount ? 1 : 0;
-    for (int64_t turn = current_turn + 1; turn <= previous_turn + kGroupCount; ++turn) {
-      groups |= uint64_t{2} << (turn % kGroupCount);
-    }
-    return groups;
+    return {.delay_per_read = kDelayPerRead, .tick = interval_};
   }
 
  private:
@@ -104,13 +82,7 @@ class BatchPolicy {
   // Or else this many packets per second.
   static constexpr int64_t kBulkPacketRate = 100'000;
   static constexpr int64_t kMaxIntervalCount = 4;
-  static constexpr int64_t kMinStaggeredSliceCount = 48;
-  static constexpr int64_t kMinStaggeredPacketRate = 150'000;
-
-  bool is_staggered(const ActivityMeter& activity) const {
-    return interval_ > Duration{} && activity.get_active_slice_count() >= kMinStaggeredSliceCount &&
-           activity.get_packet_rate() >= kMinStaggeredPacketRate;
-  }
+  static constexpr Duration kDelayPerRead = 8ms;
 
   static int64_t count_shared_intervals(const ActivityMeter& activity) {
     return std::min({kMaxIntervalCount, activity.get_active_slice_count() / kSlicesPerInterval,

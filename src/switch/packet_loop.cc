@@ -31,7 +31,6 @@ constexpr Duration kMaxClockLag = 100us;
 constexpr Duration kMinPacingSleep = 20us;
 // Between the reads of an attachment whose socket buffer could fill within an ingress period.
 constexpr Duration kHeavyIngressInterval = 300us;
-static_assert(BatchPolicy::kGroupCount < Poller::GroupSet().size());
 
 constexpr Duration kFaultLogInterval = 1s;
 // The send buffer usage from which an unreachable peer gets no datagram. Dead machines keep the
@@ -132,9 +131,21 @@ void PacketLoop::read_tunnel() {
   }
 }
 
+void PacketLoop::dispatch_input() {
+  if (!attachment_context_.has_value()) {
+    poller_.dispatch_events();
+    return;
+  }
+  IngressScheduler& scheduler = attachment_context_->ingress_scheduler;
+  scheduler.poll_sources(batch_policy_.get_ingress_policy(node_.get_activity()), now_,
+                         now_ + (read_unix_time() - read_clock()));
+  poller_.dispatch_events();
+  next_port_poll_time_ = scheduler.get_deadline();
+}
+
 Time PacketLoop::process_batch() {
   read_tunnel();
-  poller_.dispatch_events();
+  dispatch_input();
   const bool has_tasks = tasks_.run_tasks(kMaxTasksPerBatch);
   const Time deadline = node_.poll(now_);
   if (now_ >= closed_ports_.get_deadline()) {
@@ -149,7 +160,7 @@ Time PacketLoop::process_batch() {
   }
   return has_tasks || poller_.has_remaining_input() || poller_.has_remaining_events()
              ? now_
-             : std::min({deadline, next_tick_time_, closed_ports_.get_deadline()});
+             : std::min({deadline, next_port_poll_time_, next_tick_time_, closed_ports_.get_deadline()});
 }
 
 void PacketLoop::run_tick() {
@@ -165,8 +176,8 @@ void PacketLoop::run_tick() {
 
 Time PacketLoop::pace_batches(Time now, Time deadline) {
   const Duration remainder =
-      std::min(next_ingress_time_,
-               batch_policy_.get_next_start(node_.get_activity(), batch_start_, deadline)) -
+      std::min({next_ingress_time_, next_port_poll_time_,
+               batch_policy_.get_next_start(node_.get_activity(), batch_start_, deadline)}) -
       now;
   if (remainder < kMinPacingSleep || drain_time_ != now_ || deadline <= now_) {
     return now;
@@ -225,13 +236,8 @@ void PacketLoop::wait_with_moderation(Time now, Time deadline) {
     now = read_clock();
   }
   if (now >= next_ingress_time_ || poller_.has_remaining_events()) {
-    const Duration previous_time = std::exchange(ingress_unix_time_, read_unix_time());
-    const Poller::GroupSet deferred_groups =
-        batch_policy_.get_deferred_groups(node_.get_activity(), previous_time, ingress_unix_time_);
-    poller_.wait_for_events(Duration::zero(), deferred_groups);
-    if (!deferred_groups[0]) {
-      vxlan_read_time_ = now;
-    }
+    poller_.wait_for_events(Duration::zero());
+    ingress_time_ = now;
     schedule_ingress();
   }
 }
@@ -348,7 +354,7 @@ absl::Status PacketLoop::create_port(EndpointId id, const proto::AttachmentSpec&
           .on_sent = [this, id](Bytes records) { node_.record_egress(id, records, now_); },
           .on_egress_resumed = [this, id] { node_.resume_egress(id); },
           .on_status_changed = [this, id] { node_.reopen_attachment(id); },
-          .ingress_group = BatchPolicy::get_ingress_group(node_.get_slice_id(id)),
+          .slice_id = node_.get_slice_id(id),
       },
       spec.has_tap() && opened_tap_names_[id] == spec.tap().name(), inherited);
   if (!attachment.ok()) {
@@ -486,7 +492,7 @@ bool PacketLoop::is_egress_flushed(EndpointId id) {
 
 PortState PacketLoop::get_port_state(EndpointId id) const {
   PortState state = attachments_.at(id)->get_state();
-  state.unread_since = next_ingress_time_ == kNever ? kNever : vxlan_read_time_;
+  state.unread_since = next_ingress_time_ == kNever ? kNever : ingress_time_;
   return state;
 }
 

@@ -73,6 +73,7 @@ class PacketLoop final : private Host {
   void read_tunnel();
   // Processes one batch of input. Returns the next deadline.
   Time process_batch();
+  void dispatch_input();
   void run_tick();
   // Sleeps until the BatchPolicy allows the next batch. Returns the time afterwards.
   Time pace_batches(Time now, Time deadline);
@@ -133,10 +134,10 @@ class PacketLoop final : private Host {
   bool has_dedicated_cpu_;
   // kNever while attachments are read as their input arrives.
   Time next_ingress_time_ = kNever;
+  // See IngressScheduler::get_deadline().
+  Time next_port_poll_time_ = kNever;
   // Of the latest moderated read.
-  Duration ingress_unix_time_{};
-  // Of the latest one that included the poller's group 0, which has the VXLAN sockets.
-  Time vxlan_read_time_{};
+  Time ingress_time_{};
   Time batch_start_{};
   Time now_{};
   // When the tunnel socket was last empty.

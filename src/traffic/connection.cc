@@ -274,7 +274,8 @@ void Connection::continue_handshake(Socket& socket) {
 Poller::MemoryState Connection::check_rings(size_t socket_index, bool should_notify) {
   const Socket& socket = sockets_[socket_index];
   memif::Channel* channel = socket.get_channel();
-  return channel != nullptr ? channel->get_rings().check_events(should_notify, socket.is_blocked)
+  const uint32_t events = socket.is_blocked ? EPOLLIN | EPOLLOUT : EPOLLIN;
+  return channel != nullptr ? channel->get_rings().check_events(events, should_notify)
                             : Poller::MemoryState{};
 }
 

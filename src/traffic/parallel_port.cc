@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/clock.h"
+#include "base/copy_bytes.h"
 
 namespace zinnia::traffic {
 namespace {
@@ -78,7 +79,7 @@ void ParallelPort::write_frames() {
   bool has_frames = false;
   for (const std::unique_ptr<Peer>& peer : port_.peers) {
     peer->get_stage().take_frames([&](Bytes frame, uint32_t flow) {
-      std::ranges::copy(frame, port_.connection.append_record(frame.size(), flow));
+      copy_bytes(frame, port_.connection.append_record(frame.size(), flow));
       has_frames = true;
     });
   }

@@ -52,39 +52,14 @@ TEST(BatchPolicyTest, IngressTimesAreMultiplesOfThePeriod) {
   EXPECT_EQ(policy.get_ingress_delay(create_activity(16, 10'000), 12s + 1100us), 100us);
 }
 
-TEST(BatchPolicyTest, StaggeredReadsServeEachGroupOncePerPeriod) {
-  const BatchPolicy policy(300us, true);
-  const ActivityMeter activity = create_activity(48, 10'000);
-  std::array<int, BatchPolicy::kGroupCount + 1> read_counts{};
-  for (Duration time = 12s; time < 12s + 28 * 300us;) {
-    const Duration previous_time =
-        std::exchange(time, time + policy.get_ingress_delay(activity, time));
-    const uint64_t deferred_groups = policy.get_deferred_groups(activity, previous_time, time);
-    EXPECT_EQ(std::popcount(deferred_groups >> 1), BatchPolicy::kGroupCount - 1);
-    for (size_t group = 0; group < read_counts.size(); ++group) {
-      read_counts[group] += (deferred_groups >> group) % 2 == 0 ? 1 : 0;
-    }
-  }
-  EXPECT_EQ(read_counts, (std::array{7, 4, 4, 4, 4, 4, 4, 4}));
-}
-
-TEST(BatchPolicyTest, ALateReadServesTheGroupsThatItMissed) {
-  const BatchPolicy policy(300us, true);
-  const ActivityMeter activity = create_activity(48, 10'000);
-  EXPECT_EQ(std::popcount(policy.get_deferred_groups(activity, 12s, 12s + 900us) >> 1), 4);
-  EXPECT_EQ(policy.get_deferred_groups(activity, 12s, 13s), 0);
-  EXPECT_EQ(policy.get_deferred_groups(activity, 13s, 12s), 0);
-  EXPECT_EQ(policy.get_deferred_groups(create_activity(47, 10'000), 12s, 12s), 0);
-}
-
-TEST(BatchPolicyTest, EvenlySpacedSliceIdsFillEveryIngressGroup) {
-  for (SliceId step = 1; step < 30; ++step) {
-    std::array<int, BatchPolicy::kGroupCount> slice_counts{};
-    for (SliceId index = 1; index <= 700; ++index) {
-      ++slice_counts.at(BatchPolicy::get_ingress_group(index * step) - 1);
-    }
-    EXPECT_LT(std::ranges::max(slice_counts), 140) << "step " << step;
-  }
+TEST(BatchPolicyTest, OnlyManyBusySlicesMakeAGatewayPollItsPorts) {
+  BatchPolicy policy(300us, true);
+  EXPECT_GT(policy.get_ingress_policy(create_activity(8, 500)).delay_per_read, 0us);
+  EXPECT_EQ(policy.get_ingress_policy(create_activity(7, 10'000)).delay_per_read, 0us);
+  EXPECT_EQ(policy.get_ingress_policy(create_activity(200, 499)).delay_per_read, 0us);
+  EXPECT_EQ(BatchPolicy(0us, true).get_ingress_policy(create_activity(8, 500)).delay_per_read, 0us);
+  policy.set_cpu_contended(true);
+  EXPECT_EQ(policy.get_ingress_policy(create_activity(8, 500)).delay_per_read, 0us);
 }
 
 TEST(BatchPolicyTest, OnlyDenseInputMakesASharedSwitchTimerDriven) {

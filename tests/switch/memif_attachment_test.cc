@@ -227,6 +227,35 @@ TEST_P(MemifModeTest, AQuietRingIsNotPolledByAThreadThatNeverSleeps) {
   EXPECT_TRUE(tenant->client.get_channel()->get_rings().needs_interrupt());
 }
 
+TEST_P(MemifModeTest, APolledRingCausesNoEventUntilItHasBeenIdle) {
+  const ByteVector records = make_records(10, 60);
+  PollingClock clock(context.ingress_scheduler);
+  for (int count = 0; count < 100 && !clock.has_polled_port(); ++count) {
+    tenant->send_records(records);
+    clock.run_batch();
+    dispatch_ready_events();
+  }
+  ingress.clear();
+  EXPECT_FALSE(poller.wait_for_events(1ms));
+  EXPECT_FALSE(tenant->client.get_channel()->get_rings().needs_interrupt());
+  tenant->send_records(records);
+  EXPECT_FALSE(poller.wait_for_events(0s));
+  clock.run_batch();
+  EXPECT_EQ(std::exchange(ingress, {}), records);
+
+  const ByteVector accepted = write_until_blocked();
+  tenant->read_input();
+  dispatch_ready_events();
+  EXPECT_TRUE(tenant->read_input() == accepted);
+
+  clock.run_batch(1s);
+  EXPECT_FALSE(clock.has_polled_port());
+  EXPECT_FALSE(poller.wait_for_events(1ms));
+  tenant->send_records(records);
+  dispatch_ready_events();
+  EXPECT_EQ(ingress, records);
+}
+
 TEST_P(MemifModeTest, InterruptsOnlyAClientThatDoesNotPoll) {
   const FileDescriptor& interrupt = tenant->client.get_input_interrupt();
   // More than the AIO context holds.
@@ -237,7 +266,7 @@ TEST_P(MemifModeTest, InterruptsOnlyAClientThatDoesNotPoll) {
     port->write_egress(make_record(60, 1));
     ASSERT_FALSE(wait_until_readable(interrupt, 0s));
     tenant->read_input();
-    tenant->client.get_channel()->get_rings().check_events(true, false);
+    tenant->client.get_channel()->get_rings().check_events(EPOLLIN, true);
   }
 }
 

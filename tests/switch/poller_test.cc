@@ -43,31 +43,6 @@ TEST_F(PollerTest, AWaitReplacesRetainedEvents) {
   EXPECT_EQ(call_count_, 1);
 }
 
-TEST_F(PollerTest, ADeferredGroupGetsOnlyRetainedEventsAndThoseOtherThanInput) {
-  constexpr size_t kGroup = 7;
-  const Poller::GroupSet deferred_groups = Poller::GroupSet().set(kGroup);
-  ASSERT_TRUE(poller_.watch_descriptor(descriptor_, EPOLLIN, handler_, kGroup).ok());
-  EXPECT_TRUE(poller_.wait_for_events(0s, deferred_groups));
-  poller_.dispatch_events();
-  EXPECT_EQ(call_count_, 2);
-  EXPECT_FALSE(poller_.wait_for_events(0s, deferred_groups));
-  EXPECT_TRUE(poller_.wait_for_events(0s, ~deferred_groups));
-  ASSERT_TRUE(poller_.watch_descriptor(descriptor_, EPOLLIN | EPOLLOUT, handler_, kGroup).ok());
-  EXPECT_TRUE(poller_.wait_for_events(0s, deferred_groups));
-}
-
-TEST_F(PollerTest, ManyDeferredDescriptorsDoNotKeepEventsRemaining) {
-  std::vector<FileDescriptor> descriptors;
-  while (descriptors.size() < 300) {
-    descriptors.emplace_back(eventfd(1, EFD_CLOEXEC));
-    ASSERT_TRUE(poller_.watch_descriptor(descriptors.back(), EPOLLIN, handler_, 1).ok());
-  }
-  for (int wait = 0; wait < 3; ++wait) {
-    poller_.wait_for_events(0s, Poller::GroupSet().set(1));
-  }
-  EXPECT_FALSE(poller_.has_remaining_events());
-}
-
 TEST_F(PollerTest, AnUnwatchedHandlerIsNotDispatched) {
   poller_.unwatch_descriptor(descriptor_);
   poller_.dispatch_events();

@@ -83,6 +83,59 @@ TEST_F(StreamAttachmentTest, DeliversOnlyWholeRecords) {
   EXPECT_EQ(ingress, record);
 }
 
+class PolledSocketTest : public StreamAttachmentTest {
+ protected:
+  void SetUp() override {
+    for (int count = 0; count < 100 && !clock.has_polled_port(); ++count) {
+      for (int index = 0; index < 10; ++index) {
+        client->send_bytes(record);
+      }
+      clock.run_batch();
+      dispatch_ready_events();
+    }
+    ASSERT_TRUE(clock.has_polled_port());
+    ingress.clear();
+  }
+
+  const ByteVector record = make_record(60, 1);
+  std::unique_ptr<AttachmentPort> attachment = open_attachment().value();
+  std::optional<StreamClient> client{address};
+  PollingClock clock{context.ingress_scheduler};
+};
+
+TEST_F(PolledSocketTest, InputCausesNoEventUntilTheSocketHasBeenIdle) {
+  client->send_bytes(record);
+  EXPECT_FALSE(poller.wait_for_events(0s));
+  clock.run_batch();
+  EXPECT_EQ(std::exchange(ingress, {}), record);
+  clock.run_batch(1s);
+  EXPECT_FALSE(clock.has_polled_port());
+  client->send_bytes(record);
+  dispatch_ready_events();
+  EXPECT_EQ(ingress, record);
+}
+
+TEST_F(PolledSocketTest, BlockedOutputResumes) {
+  const ByteVector accepted = write_until_blocked(*attachment);
+  ASSERT_TRUE(dispatch_until([&] { return client->read_input().size() == accepted.size(); }));
+  EXPECT_TRUE(client->read_input() == accepted);
+  EXPECT_TRUE(clock.has_polled_port());
+}
+
+TEST_F(PolledSocketTest, AClosedClientIsReadToItsEndAndItsSuccessorIsWatched) {
+  client->send_bytes(record);
+  client.reset();
+  clock.run_batch();
+  clock.run_batch();
+  EXPECT_EQ(std::exchange(ingress, {}), record);
+  EXPECT_FALSE(attachment->get_state().has_client());
+  EXPECT_FALSE(clock.has_polled_port());
+  client.emplace(address);
+  client->send_bytes(record);
+  dispatch_ready_events();
+  EXPECT_EQ(ingress, record);
+}
+
 TEST_F(StreamAttachmentTest, AClientThatRefusesOutputIsClosedAfterItsInput) {
   const auto attachment = open_attachment().value();
   StreamClient client(address);

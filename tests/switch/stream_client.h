@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/protocol.h"
+#include "gateway/port/ingress_scheduler.h"
 #include "io/file_descriptor.h"
 #include "spec/listen_address.h"
 
@@ -33,6 +34,22 @@ inline ByteVector make_record(size_t frame_size, uint8_t fill_value) {
   store_be32(record.data(), frame_size);
   return record;
 }
+
+// Runs the batches of a gateway that polls its busy ports, in virtual time.
+class PollingClock {
+ public:
+  explicit PollingClock(IngressScheduler& scheduler) : scheduler_(scheduler) {}
+
+  void run_batch(Duration elapsed = 1ms) {
+    now_ += elapsed;
+    scheduler_.poll_sources({.delay_per_read = 2ms, .tick = 100us}, now_, now_);
+  }
+  bool has_polled_port() const { return scheduler_.get_deadline() != kNever; }
+
+ private:
+  IngressScheduler& scheduler_;
+  Time now_{};
+};
 
 // A tenant's end of a stream attachment.
 class StreamClient {

@@ -10,6 +10,7 @@
 #include <optional>
 #include <thread>
 
+#include "gateway/port/ingress_scheduler.h"
 #include "gateway/port/underlay/arrival_filter.h"
 #include "gateway/port/underlay/egress_window.h"
 #include "gateway/port/underlay/gso_monitor.h"
@@ -94,14 +95,14 @@ struct AttachmentHandlers {
   std::function<void()> on_egress_resumed;
   // May also run from a task of AttachmentContext::tasks.
   std::function<void()> on_status_changed;
-  // For Poller::watch_descriptor(), if a descriptor carries the input of this attachment alone.
-  size_t ingress_group = 0;
+  // For IngressScheduler::Source.
+  SliceId slice_id = 0;
 };
 
 // The size of the buffer that all attachments of a gateway read into, which bounds the work per
 // attachment and dispatch.
 inline constexpr size_t kAttachmentBufferSize = size_t{256} * 1024;
-// After reading this much, an attachment calls Poller::retain_event().
+// After reading this much, an attachment that is not polled calls Poller::retain_event().
 inline constexpr size_t kMinHeavyReadSize = size_t{64} * 1024;
 
 class VxlanSocket;
@@ -141,6 +142,7 @@ class AttachmentContext {
 
   Poller& poller;
   TaskQueue& tasks;
+  IngressScheduler ingress_scheduler;
   // See SwitchOptions.
   std::optional<uint8_t> vxlan_dscp;
   // Scratch space, valid within one handler or one write.

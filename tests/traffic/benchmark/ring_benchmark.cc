@@ -105,7 +105,7 @@ double measure_mode(Mode mode, int client_cpu) {
     ready_rings.clear();
     for (Tenant& tenant : tenants) {
       if (RingPair& rings = tenant.server->get_rings();
-          rings.check_events(false, false).events != 0) {
+          rings.check_events(EPOLLIN, false).events != 0) {
         ready_rings.push_back(&rings);
       }
     }

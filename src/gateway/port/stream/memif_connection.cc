@@ -26,19 +26,23 @@ class MemifConnection final : public StreamConnection {
 
   const FileDescriptor& get_socket() const override { return handshake_.get_socket(); }
 
-  absl::Status watch_events(bool awaits_space) override {
-    awaits_space_ = awaits_space;
-    if (!std::exchange(is_watched_, true)) {
-      for (const FileDescriptor* descriptor : {&get_socket(), &handshake_.get_input_interrupt()}) {
-        if (absl::Status status = target_.poller.watch_descriptor(*descriptor, EPOLLIN,
-                                                                  target_.handler, target_.group);
-            !status.ok()) {
-          return status;
-        }
-      }
+  absl::Status watch_events(uint32_t events) override {
+    Poller& poller = target_.poller;
+    absl::Status status;
+    if (!events_.has_value()) {
+      status = poller.watch_descriptor(get_socket(), EPOLLIN, target_.handler);
     }
-    start_polling();
-    return absl::OkStatus();
+    const uint32_t changes = std::exchange(events_, events).value_or(0) ^ events;
+    if ((changes & events & EPOLLIN) != 0) {
+      status.Update(
+          poller.watch_descriptor(handshake_.get_input_interrupt(), EPOLLIN, target_.handler));
+    } else if ((changes & EPOLLIN) != 0) {
+      poller.unwatch_descriptor(handshake_.get_input_interrupt());
+    }
+    if (status.ok()) {
+      start_polling();
+    }
+    return status;
   }
 
   std::optional<size_t> receive_bytes(MutableBytes space) override {
@@ -48,6 +52,8 @@ class MemifConnection final : public StreamConnection {
 
   std::optional<size_t> send_bytes(Bytes bytes) override { return channel_.send_bytes(bytes); }
   bool has_input() const override { return channel_.get_rings().has_input(); }
+  // The socket stays watched, for the end of the connection.
+  bool may_have_input() const override { return has_input(); }
   bool has_protocol_error() const override {
     return absl::IsInvalidArgument(channel_.get_status());
   }
@@ -60,17 +66,19 @@ class MemifConnection final : public StreamConnection {
 
  private:
   void start_polling() {
-    target_.poller.poll_memory(target_.handler, target_.group, [this](bool should_notify) {
-      return channel_.get_rings().check_events(should_notify, awaits_space_);
-    });
+    if (events_ != 0) {
+      target_.poller.poll_memory(target_.handler, [this](bool should_notify) {
+        return channel_.get_rings().check_events(events_.value_or(0), should_notify);
+      });
+    }
   }
 
   memif::ServerHandshake handshake_;
   memif::Channel channel_;
   AttachmentContext& context_;
   EventTarget target_;
-  bool is_watched_ = false;
-  bool awaits_space_ = false;
+  // Absent before the first watch_events().
+  std::optional<uint32_t> events_;
 };
 
 }  // namespace

@@ -18,9 +18,13 @@ class SocketConnection final : public StreamConnection {
 
   const FileDescriptor& get_socket() const override { return socket_; }
 
-  absl::Status watch_events(bool awaits_space) override {
-    return target_.poller.watch_descriptor(socket_, awaits_space ? EPOLLIN | EPOLLOUT : EPOLLIN,
-                                           target_.handler, target_.group);
+  absl::Status watch_events(uint32_t events) override {
+    if (events != 0) {
+      return target_.poller.watch_descriptor(socket_, events, target_.handler);
+    }
+    // Each write to a socket in an epoll set takes the set's lock, whatever the event mask.
+    target_.poller.unwatch_descriptor(socket_);
+    return absl::OkStatus();
   }
 
   std::optional<size_t> receive_bytes(MutableBytes space) override {

@@ -10,7 +10,6 @@ namespace zinnia {
 struct EventTarget {
   Poller& poller;
   Poller::Handler& handler;
-  size_t group;
 };
 
 // The transport between a stream attachment and its client: a non-blocking byte stream of records.
@@ -20,14 +19,17 @@ class StreamConnection {
   virtual ~StreamConnection() = default;
 
   virtual const FileDescriptor& get_socket() const = 0;
-  // The handler gets EPOLLIN for input and for the end of the connection, and with `awaits_space`
-  // EPOLLOUT. Only the first call can fail.
-  virtual absl::Status watch_events(bool awaits_space) = 0;
+  // `events` has EPOLLIN for input, and EPOLLOUT for space. With EPOLLIN, the handler also gets the
+  // end of the connection.
+  virtual absl::Status watch_events(uint32_t events) = 0;
 
   // Both return the number of bytes, or nothing once the connection has ended.
   virtual std::optional<size_t> receive_bytes(MutableBytes space) = 0;
   virtual std::optional<size_t> send_bytes(Bytes bytes) = 0;
   virtual bool has_input() const = 0;
+  // For a connection that is not watched for EPOLLIN. It makes no system call, and returns false
+  // only if receive_bytes() would have nothing to report.
+  virtual bool may_have_input() const { return true; }
   // Whether the connection has ended because the client violated the transport's protocol.
   virtual bool has_protocol_error() const { return false; }
   // See PortState::backlog_size.

@@ -71,7 +71,7 @@ class StreamPort final : public AttachmentPort {
     if (*size < records.size()) {
       output_.assign(records.begin(), records.end());
       output_offset_ = *size;
-      client_->watch_events(true).IgnoreError();
+      watch_client().IgnoreError();
     }
     return EgressResult::kWritten;
   }
@@ -160,11 +160,30 @@ class StreamPort final : public AttachmentPort {
     output_.assign(saved.output().begin(), saved.output().end());
     output_offset_ = saved.output_offset();
     unanswered_stop_count_ = saved.unanswered_stop_count();
-    return client_->watch_events(!output_.empty());
+    return watch_client();
   }
 
  private:
-  EventTarget get_event_target() { return {poller_, client_handler_, handlers_.ingress_group}; }
+  EventTarget get_event_target() { return {poller_, client_handler_}; }
+
+  absl::Status watch_client() {
+    return client_->watch_events((ingress_source_.is_polled() ? 0 : uint32_t{EPOLLIN}) |
+                                 (output_.empty() ? 0 : uint32_t{EPOLLOUT}));
+  }
+
+  void update_watch() {
+    if (!watch_client().ok()) {
+      close_client();
+    }
+  }
+
+  void poll_client() {
+    if (client_->may_have_input()) {
+      read_input();
+    } else {
+      ingress_source_.record_read(0, 0, false);
+    }
+  }
 
   const FileDescriptor& get_client_socket() const {
     static const FileDescriptor kNoSocket;
@@ -194,7 +213,7 @@ class StreamPort final : public AttachmentPort {
       append_be32(0);
       ++unanswered_stop_count_;
     }
-    client_->watch_events(true).IgnoreError();
+    watch_client().IgnoreError();
   }
 
   // Removes the answers to stop records.
@@ -291,9 +310,7 @@ class StreamPort final : public AttachmentPort {
   void replace_client(std::unique_ptr<StreamConnection> client) {
     close_client();
     client_ = std::move(client);
-    if (!client_->watch_events(false).ok()) {
-      close_client();
-    }
+    update_watch();
     ++client_serial_;
     is_stop_deferred_ = false;
     started_view_.reset();
@@ -315,17 +332,20 @@ class StreamPort final : public AttachmentPort {
         client_->receive_bytes(buffer_.subspan(partial_record_.size()));
     if (!result.has_value()) {
       close_client();
-    }
-    const size_t size = result.value_or(0);
-    if (size == 0) {
       return false;
     }
-    if (size >= kMinHeavyReadSize) {
+    const size_t size = *result;
+    if (size == 0) {
+      ingress_source_.record_read(0, 0, false);
+      return false;
+    }
+    if (size >= kMinHeavyReadSize && !ingress_source_.is_polled()) {
       poller_.retain_event(size >= kMinBlockingReadSize);
     }
     const Bytes input = buffer_.first(partial_record_.size() + size);
     size_t end = 0;
     size_t record_size = 0;
+    size_t record_count = 0;
     while (input.size() - end >= kRecordHeaderSize) {
       record_size = load_be32(&input[end]);
       if (record_size > kMaxStreamRecordSize ||
@@ -333,15 +353,20 @@ class StreamPort final : public AttachmentPort {
         break;
       }
       end += kRecordHeaderSize + record_size;
+      ++record_count;
     }
     const Bytes remainder = input.subspan(end);
     partial_record_.assign(remainder.begin(), remainder.end());
     deliver_records(input.first(end));
     if (record_size > kMaxStreamRecordSize) {
       close_client();
-    } else if (size >= kMinBlockingReadSize && client_->has_input()) {
+      return false;
+    }
+    const bool has_remaining_input = size >= kMinBlockingReadSize && client_->has_input();
+    if (has_remaining_input) {
       handlers_.on_unread_ingress();
     }
+    ingress_source_.record_read(record_count, size, has_remaining_input);
     return client_ != nullptr;
   }
 
@@ -363,7 +388,7 @@ class StreamPort final : public AttachmentPort {
 
   void flush_output() {
     if (send_output()) {
-      client_->watch_events(false).IgnoreError();
+      watch_client().IgnoreError();
       handlers_.on_egress_resumed();
     }
   }
@@ -376,6 +401,7 @@ class StreamPort final : public AttachmentPort {
     }
     const bool has_protocol_error = client_->has_protocol_error();
     client_.reset();
+    ingress_source_.stop_polling();
     unanswered_stop_count_ = 0;
     replacement_read_count_ = 0;
     if (!partial_record_.empty() || has_protocol_error) {
@@ -416,6 +442,11 @@ class StreamPort final : public AttachmentPort {
   std::optional<memif::ServerHandshake> candidate_;
   Poller::Handler candidate_handler_{[this](uint32_t /*events*/) { serve_candidate(); }};
   std::unique_ptr<StreamConnection> client_;
+  IngressScheduler::Source ingress_source_{
+      context_.ingress_scheduler,
+      handlers_.slice_id,
+      {std::bind_front(&StreamPort::poll_client, this),
+       std::bind_front(&StreamPort::update_watch, this)}};
   uint64_t client_serial_ = 1;
   size_t replacement_read_count_ = 0;
   ByteVector partial_record_;

@@ -10,6 +10,7 @@
 #include "gateway/port/tap/tap_writer.h"
 #include "gateway/port/underlay/netlink.h"
 #include "gateway/protocol/offload.h"
+#include "gateway/protocol/records.h"
 #include "spec/attachment_spec.h"
 
 namespace zinnia {
@@ -161,8 +162,7 @@ class TapPort final : public AttachmentPort {
     const absl::StatusOr<FileDescriptor>& descriptor = device_->descriptor;
     const bool is_down = descriptor.ok() && must_be_up && !is_device_up(*descriptor);
     status_ = descriptor.ok() ? context_.poller.watch_descriptor(
-                                    *descriptor, is_down ? EPOLLIN | EPOLLOUT : EPOLLIN, handler_,
-                                    handlers_.ingress_group)
+                                    *descriptor, is_down ? EPOLLIN | EPOLLOUT : EPOLLIN, handler_)
                               : descriptor.status();
     is_watched_ = status_.ok();
     is_opening_ = is_watched_ && is_down;
@@ -184,13 +184,17 @@ class TapPort final : public AttachmentPort {
         [device = device_, size] { device->set_buffer_size(size); });
   }
 
-  // If this fails, the writer's timer resumes the output.
   void watch_writability(bool is_enabled) {
+    awaits_space_ = is_enabled;
+    update_watch();
+  }
+
+  // It only changes an event mask, which cannot fail.
+  void update_watch() {
+    const uint32_t events = (ingress_source_.is_polled() ? 0 : uint32_t{EPOLLIN}) |
+                            (awaits_space_ || is_opening_ ? uint32_t{EPOLLOUT} : 0);
     if (is_watched_) {
-      context_.poller
-          .watch_descriptor(*device_->descriptor, is_enabled ? EPOLLIN | EPOLLOUT : EPOLLIN,
-                            handler_, handlers_.ingress_group)
-          .IgnoreError();
+      context_.poller.watch_descriptor(*device_->descriptor, events, handler_).IgnoreError();
     }
   }
 
@@ -219,6 +223,7 @@ class TapPort final : public AttachmentPort {
         if (errno == EBADFD) {
           context_.poller.unwatch_descriptor(*device_->descriptor);
           is_watched_ = is_opening_ = false;
+          ingress_source_.stop_polling();
           status_ = absl::UnavailableError(fmt::format("TAP device {} was deleted", name_));
           // The writes fail, which counts the waiting output as dropped.
           writer_->resume_output();
@@ -233,10 +238,15 @@ class TapPort final : public AttachmentPort {
         handlers_.on_drop(*reason);
       }
     }
-    if (is_watched_ && (!is_drained || records.size() >= kMinHeavyReadSize)) {
-      context_.poller.retain_event(!is_drained);
+    if (is_watched_) {
+      if (!ingress_source_.is_polled() && (!is_drained || records.size() >= kMinHeavyReadSize)) {
+        context_.poller.retain_event(!is_drained);
+      }
+      ingress_source_.record_read(count_records(records), records.size(), !is_drained);
     }
-    handlers_.on_ingress(records);
+    if (!records.empty()) {
+      handlers_.on_ingress(records);
+    }
     if (!is_drained) {
       handlers_.on_unread_ingress();
     }
@@ -249,6 +259,11 @@ class TapPort final : public AttachmentPort {
   absl::Status status_;
   bool is_opening_ = true;
   bool is_watched_ = false;
+  bool awaits_space_ = false;
+  IngressScheduler::Source ingress_source_{context_.ingress_scheduler,
+                                           handlers_.slice_id,
+                                           {std::bind_front(&TapPort::read_packets, this),
+                                            std::bind_front(&TapPort::update_watch, this)}};
   std::shared_ptr<Device> device_;
   // Present once the device has been watched.
   std::optional<TapWriter> writer_;

@@ -1,0 +1,107 @@
+#include "gateway/port/ingress_scheduler.h"
+
+#include <algorithm>
+#include <bit>
+#include <chrono>
+#include <cmath>
+#include <numbers>
+#include <utility>
+
+namespace zinnia {
+namespace {
+
+// Holds a few periods of the slowest polled port.
+constexpr Duration kRateWindow = 20ms;
+
+// Slice IDs are often an arithmetic progression.
+uint32_t hash_slice_id(SliceId slice_id) {
+  constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+  const uint64_t product = slice_id * kMultiplier;
+  return ((product ^ (product >> 32)) * kMultiplier) >> 32;
+}
+
+}  // namespace
+
+IngressScheduler::Source::Source(IngressScheduler& scheduler, SliceId slice_id, Handlers handlers)
+    : scheduler_(scheduler),
+      timer_id_(scheduler.timers_.add_timer()),
+      slice_hash_(hash_slice_id(slice_id)),
+      handlers_(std::move(handlers)) {
+  scheduler_.sources_.resize(std::max<size_t>(scheduler_.sources_.size(), timer_id_ + 1));
+  scheduler_.sources_[timer_id_] = this;
+}
+
+IngressScheduler::Source::~Source() {
+  scheduler_.sources_[timer_id_] = nullptr;
+  scheduler_.timers_.remove_timer(timer_id_);
+}
+
+Duration IngressScheduler::Source::compute_period(Duration window) const {
+  using Nanoseconds = std::chrono::duration<double, std::nano>;
+  const IngressPolicy& policy = scheduler_.policy_;
+  if (policy.delay_per_read == Duration{} || frame_count_ == 0) {
+    return {};
+  }
+  const Nanoseconds frame_interval = Nanoseconds(window) / frame_count_;
+  const Nanoseconds best_period(
+      std::sqrt(2 * Nanoseconds(policy.delay_per_read).count() * frame_interval.count()));
+  // The factor selects the nearest power of two.
+  const Nanoseconds limit = std::min({best_period * std::numbers::sqrt2, Nanoseconds(kMaxPeriod),
+                                      Nanoseconds(window) * kMaxBytesPerPeriod / byte_count_});
+  const auto tick_count = std::max<uint64_t>(1, static_cast<uint64_t>(limit / policy.tick));
+  const Duration period = policy.tick * static_cast<int64_t>(std::bit_floor(tick_count));
+  // A client that awaits each reply sends one frame per period, and gains nothing from a wait.
+  return period > frame_interval ? period : Duration{};
+}
+
+void IngressScheduler::Source::record_read(size_t frame_count, size_t byte_count,
+                                           bool has_remaining_input) {
+  const Time now = scheduler_.now_;
+  frame_count_ += frame_count;
+  byte_count_ += byte_count;
+  const bool was_polled = is_polled();
+  if (const Duration window = now - window_start_;
+      window >= kRateWindow || (was_polled && byte_count > 2 * kMaxBytesPerPeriod)) {
+    period_ = compute_period(window);
+    window_start_ = now;
+    frame_count_ = byte_count_ = 0;
+  }
+  if (is_polled()) {
+    scheduler_.timers_.set_deadline(
+        timer_id_, has_remaining_input ? now : scheduler_.get_next_read_time(*this));
+  } else if (was_polled) {
+    stop_polling();
+  }
+  if (is_polled() != was_polled) {
+    handlers_.update_watch();
+  }
+}
+
+void IngressScheduler::Source::stop_polling() {
+  period_ = {};
+  scheduler_.timers_.set_deadline(timer_id_, kNever);
+}
+
+Time IngressScheduler::get_next_read_time(const Source& source) const {
+  const Duration offset = policy_.tick * source.slice_hash_;
+  return now_ + source.period_ - (unix_time_ + offset) % source.period_;
+}
+
+void IngressScheduler::poll_sources(const IngressPolicy& policy, Time now, Duration unix_time) {
+  policy_ = policy;
+  now_ = now;
+  unix_time_ = unix_time;
+  due_ids_.clear();
+  while (timers_.get_earliest_deadline() <= now) {
+    due_ids_.push_back(timers_.get_earliest_id());
+    timers_.set_deadline(due_ids_.back(), kNever);
+  }
+  // A read may destroy another port.
+  for (const TimerHeap::TimerId id : due_ids_) {
+    if (Source* source = sources_[id]; source != nullptr && source->is_polled()) {
+      source->handlers_.read_input();
+    }
+  }
+}
+
+}  // namespace zinnia
