@@ -91,9 +91,8 @@ Duration Poller::check_memory(Duration timeout) {
 bool Poller::wait_for_events(Duration timeout) {
   // Notifications are requested only if the thread will sleep.
   check_memory(Duration::zero());
-  timeout = memory_events_.empty() && timeout > Duration::zero()
-                ? check_memory(timeout)
-                : Duration::zero();
+  timeout = memory_events_.empty() && timeout > Duration::zero() ? check_memory(timeout)
+                                                                 : Duration::zero();
   if (has_remaining_events_) {
     events_.resize(2 * events_.size());
   }

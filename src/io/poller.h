@@ -53,7 +53,8 @@ class Poller {
   Poller& operator=(const Poller&) = delete;
 
   // Adds `descriptor`, or changes its event mask. Closing the descriptor removes it.
-  absl::Status watch_descriptor(const FileDescriptor& descriptor, uint32_t events, Handler& handler);
+  absl::Status watch_descriptor(const FileDescriptor& descriptor, uint32_t events,
+                                Handler& handler);
   // For a descriptor that outlives its handler.
   void unwatch_descriptor(const FileDescriptor& descriptor);
 

@@ -160,7 +160,8 @@ Time PacketLoop::process_batch() {
   }
   return has_tasks || poller_.has_remaining_input() || poller_.has_remaining_events()
              ? now_
-             : std::min({deadline, next_port_poll_time_, next_tick_time_, closed_ports_.get_deadline()});
+             : std::min(
+                   {deadline, next_port_poll_time_, next_tick_time_, closed_ports_.get_deadline()});
 }
 
 void PacketLoop::run_tick() {
@@ -177,7 +178,7 @@ void PacketLoop::run_tick() {
 Time PacketLoop::pace_batches(Time now, Time deadline) {
   const Duration remainder =
       std::min({next_ingress_time_, next_port_poll_time_,
-               batch_policy_.get_next_start(node_.get_activity(), batch_start_, deadline)}) -
+                batch_policy_.get_next_start(node_.get_activity(), batch_start_, deadline)}) -
       now;
   if (remainder < kMinPacingSleep || drain_time_ != now_ || deadline <= now_) {
     return now;

@@ -155,7 +155,7 @@ void Worker::run_loop(const std::stop_token& stop_token) {
         wait_for_task(batch_end);
       }
     } else if (wait_for_events(policy_.is_spinning() && wake_time - now < 1ms ? 0s
-                                                                             : wake_time - now)) {
+                                                                              : wake_time - now)) {
       input_time = get_time();
     }
   }

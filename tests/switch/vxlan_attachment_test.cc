@@ -149,7 +149,8 @@ TEST_F(VxlanAttachmentTest, AnIcmpErrorCostsNoLaterFrame) {
 
 TEST_F(VxlanAttachmentTest, ConnectionsOfTwoHostsUseAllSourcePortsAndEachOneWithItsFragments) {
   for (const bool is_ipv6 : {false, true}) {
-    FrameSpec spec = is_ipv6 ? FrameSpec{kProtocolTcp, "fd00::1", "fd00::2"} : FrameSpec{kProtocolTcp};
+    FrameSpec spec =
+        is_ipv6 ? FrameSpec{kProtocolTcp, "fd00::1", "fd00::2"} : FrameSpec{kProtocolTcp};
     spec.payload_size = 4;
     std::set<uint16_t> source_ports;
     for (spec.source_port = 1; spec.source_port <= 64; ++spec.source_port) {

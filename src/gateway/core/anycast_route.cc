@@ -178,7 +178,9 @@ Time AnycastRoute::run(Time now) {
   inferior_since_ = has_lower_connectivity(votes) ? std::min(inferior_since_, now) : kNever;
   is_justified_ = intent_ == Intent::kAnnounce && inferior_since_ == kNever;
   const bool is_withdrawn = expiry_ == Time::min();
-  const bool intends_change = is_withdrawn ? is_justified_ && std::ranges::none_of(votes, lacks_started_lane) : intent_ == Intent::kWithdraw;
+  const bool intends_change = is_withdrawn
+                                  ? is_justified_ && std::ranges::none_of(votes, lacks_started_lane)
+                                  : intent_ == Intent::kWithdraw;
   const bool has_capacity =
       proof_.prove_demands(intends_change && has_other_announcer ? list_demands(votes, is_withdrawn)
                                                                  : std::vector<IngressDemand>(),

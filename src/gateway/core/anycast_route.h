@@ -40,7 +40,8 @@ struct RouteVote {
   bool is_new = false;
   // It also still has its session.
   bool is_draining = false;
-  // Frames wait for a claim with RANK_JOINING, which the later claims of other lanes would overtake.
+  // Frames wait for a claim with RANK_JOINING, which the later claims of other lanes would
+  // overtake.
   bool has_joining_claim = false;
   // What the announcement or the withdrawal that the lane votes for would move.
   std::vector<IngressDemand> demands;

@@ -46,7 +46,9 @@ class SourcePortOwnership {
   }
   // Whether run() must follow a read of the port. Before a change of the routes, it ends the
   // ownership of idle ports.
-  bool has_due_work() const { return has_unsent_claim_ || needs_flush_ || is_route_change_pending_; }
+  bool has_due_work() const {
+    return has_unsent_claim_ || needs_flush_ || is_route_change_pending_;
+  }
   // Whether run() depends on the links' acknowledgements, or on reads of the port.
   bool awaits_links() const;
   // No waiting frame was read before the result.
