@@ -9,7 +9,6 @@ import socket
 import struct
 import time
 
-from harness import TIMEOUT_S, Attachment, wait_until
 from lane_client import LaneClient
 
 ACK, HELLO, INIT, ADD_REGION, ADD_RING, CONNECT, CONNECTED = range(1, 8)
@@ -22,6 +21,7 @@ WRITE_OFFSET_INDEX, READ_OFFSET_INDEX = 32, 64
 HEADER_SIZE = 384
 RING_SIZE = HEADER_SIZE + CAPACITY
 OFFSET_COUNT = 1 << 32
+TIMEOUT_S = 60
 HANDSHAKE_TIMEOUT_S = 0.2
 HANDSHAKE_RETRY_INTERVAL_S = 0.5
 
@@ -138,9 +138,6 @@ class RingSocket:
         data, self.unread_bytes = self.unread_bytes[:size], self.unread_bytes[size:]
         return data
 
-    def wait_for_unread_input(self, size):
-        wait_until(lambda: self.input.count_unread_bytes() >= size, f"{size} unread bytes")
-
     def close(self):
         self.control.close()
         for ring in (self.input, self.output):
@@ -171,12 +168,3 @@ class RingLaneClient(LaneClient):
 
     def connect_stream(self, address):
         return self.connector.connect_socket(address)
-
-
-class RingAttachment(Attachment):
-    def __init__(self, path):
-        self.gateway_addresses = set()
-        self.socket = self.reader = RingSocket(path)
-
-    def close_socket(self):
-        self.socket.close()

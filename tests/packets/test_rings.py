@@ -11,7 +11,8 @@ from scapy.layers.inet import IP, UDP
 import test_lanes
 from harness import Cluster, serialize_frame, wait_until
 from lane_client import LANE_RECORD, STOP
-from ring_socket import CAPACITY, RingAttachment, RingLaneClient
+from ring_attachment import RingAttachment
+from ring_socket import CAPACITY, RingLaneClient
 from test_gateway_moves import build_spec, pause_switch
 from test_gateway_restart import Gateway, check_lossless_traffic
 
@@ -74,7 +75,7 @@ def create_ring_slice(cluster):
 def test_a_move_loses_no_frame_in_a_ring(tenant, frame_count):
     egress, ingress = make_frames("egress", frame_count), make_frames("ingress")
     tenant.wan.send_packets(*egress)
-    tenant.lan.socket.wait_for_unread_input(min(frame_count * RECORD_SIZE, CAPACITY))
+    tenant.lan.wait_for_unread_input(min(frame_count * RECORD_SIZE, CAPACITY))
     request = {"move": {"slice": "mobile", "vswitch": "lan", "to": "gw2"}}
     operation_id = tenant.cluster.call_api("POST", "operations", request)["id"]
 
@@ -83,7 +84,7 @@ def test_a_move_loses_no_frame_in_a_ring(tenant, frame_count):
 
     # The stop record enters a half-full ring, and waits behind a full one.
     if frame_count == HALF_FULL_COUNT:
-        tenant.lan.socket.wait_for_unread_input(frame_count * RECORD_SIZE + 4)
+        tenant.lan.wait_for_unread_input(frame_count * RECORD_SIZE + 4)
     else:
         wait_until(lambda: get_move()["state"] == "STATE_ARMED", "the stop of the source")
     frames = list(iter(tenant.lan.receive_frame, b""))
@@ -101,7 +102,7 @@ def test_a_move_loses_no_frame_in_a_ring(tenant, frame_count):
 def test_a_takeover_keeps_the_frames_in_the_ring_of_a_killed_gateway(tenant):
     egress = make_frames("egress")
     tenant.wan.send_packets(*egress)
-    tenant.lan.socket.wait_for_unread_input(len(egress) * RECORD_SIZE)
+    tenant.lan.wait_for_unread_input(len(egress) * RECORD_SIZE)
     tenant.cluster.gateways[0] = Gateway(tenant.cluster, "gw1",
                                          tenant.cluster.gateways[0].original_program)
     tenant.lan.expect_packets(*egress)
@@ -128,7 +129,7 @@ def test_a_deposed_gateway_forwards_nothing_from_its_ring(tenant):
 def test_a_restart_in_place_keeps_unread_output(tenant, frame_count):
     egress = make_frames("egress", frame_count)
     tenant.wan.send_packets(*egress)
-    tenant.lan.socket.wait_for_unread_input(min(frame_count * RECORD_SIZE, CAPACITY))
+    tenant.lan.wait_for_unread_input(min(frame_count * RECORD_SIZE, CAPACITY))
     tenant.cluster.gateways[0].restart_in_place()
     tenant.wan.send_packets(HEADERS)
     tenant.lan.expect_packets(*egress, HEADERS)

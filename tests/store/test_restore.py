@@ -13,7 +13,7 @@ from scapy.layers.inet import IP, UDP
 
 from controller_group import NAMES, build_faketime_preload, encode_bytes
 from harness import wait_until
-from ring_socket import RingAttachment
+from ring_attachment import RingAttachment
 from switch_group import SPARE_NAMES, SWITCH_NAMES, SwitchGroup, build_spec
 
 PACKET = IP(src="10.0.0.1", dst="192.0.2.1") / UDP(sport=5000, dport=6000)
