@@ -195,7 +195,7 @@ std::vector<HttpRoute> Api::create_routes() {
                                          [](auto& views, auto&) { return views.scan_sites(); }),
       create_view_route<proto::CapacityList>(
           "/v1/capacity", "List what contracts reserve of links and switches",
-          [](auto& views, auto&) { return views.list_capacity(); }),
+          [](auto& views, auto&) { return views.scan_capacity(); }),
       create_view_route<proto::SwitchView>(
           "/v1/switches/*", "Get a switch",
           [](auto& views, auto& request) { return views.get_switch(request.path_parameter); }),

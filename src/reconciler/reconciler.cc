@@ -212,6 +212,7 @@ struct Reconciler::Components {
 
   void handle_changes(std::span<const RecordChange> changes) {
     for (const RecordChange& change : changes) {
+      state.ledger.handle_record_change(change);
       if (change.key.starts_with(kSwitchPrefix)) {
         handle_switch_change(change);
       } else if (change.key == kMetaKey) {
@@ -322,6 +323,7 @@ void Reconciler::handle_store_snapshot(std::span<const StateEvent> entries, int6
   core.store_error = staged->error;
   std::swap(core.state.store, staged->store);
   core.state.totals = {};
+  core.state.ledger = {};
   const std::vector<RecordChange> changes = std::move(staged->changes);
   // Freeing the former cache takes about as long as loading it.
   core.jobs.push_back({.run = [staged = std::move(staged)] { staged->store = StoreCache(); }});
@@ -465,7 +467,9 @@ ReconcilerOutput Reconciler::poll(Time now) {
     core.state.totals.handle_liveness_changes(core.state, liveness_changes);
     core.state.totals.apply_changes(core.state);
     ZINNIA_CHECK(!core.options.verifies_totals ||
-                 core.state.totals.matches_recomputation(core.state));
+                 (core.state.totals.matches_recomputation(core.state) &&
+                  (core.state.store.get_indexes().contract_slice_names.empty() ||
+                   core.state.get_ledger().matches_recomputation(core.state))));
     core.scheduler.handle_liveness_changes(liveness_changes);
     core.committer.release_transactions(core.time);
     core.connection_exchange.exchange_records(core.time, !liveness_changes.incarnations.empty());
@@ -528,8 +532,8 @@ ViewBuilder<proto::SiteList> Reconciler::scan_sites() const {
   return reconciler::scan_sites(components_->state);
 }
 
-proto::CapacityList Reconciler::list_capacity() const {
-  return build_capacity_list(components_->state);
+ViewBuilder<proto::CapacityList> Reconciler::scan_capacity() const {
+  return reconciler::scan_capacity(components_->state);
 }
 
 const proto::Hello* Reconciler::find_identity(const std::string& switch_name) const {

@@ -118,7 +118,8 @@ class Reconciler {
   ViewBuilder<proto::SwitchList> scan_switches() const;
   ViewBuilder<proto::SliceList> scan_slices() const;
   ViewBuilder<proto::SiteList> scan_sites() const;
-  proto::CapacityList list_capacity() const;
+  ViewBuilder<proto::CapacityList> scan_capacity() const;
+  proto::CapacityList list_capacity() const { return complete_view(scan_capacity()); }
   ViewBuilder<proto::GatewayGroupList> scan_gateway_groups() const;
   ViewBuilder<proto::ReservationList> scan_reservations() const;
   ViewBuilder<std::vector<proto::AttachmentView>> scan_attachments() const;

@@ -57,7 +57,7 @@ class ContractsTest : public SitesTest {
     return send_request(ApplySliceRequest{spec}, replica_index).status.ToString();
   }
   proto::CapacityView read_capacity(const std::string& name) {
-    const proto::CapacityList list = get_core().list_capacity();
+    const proto::CapacityList list = complete_view(get_core().scan_capacity());
     const auto view = std::ranges::find(list.resources(), name, &proto::CapacityView::name);
     return view != list.resources().end() ? *view : proto::CapacityView();
   }
@@ -309,6 +309,25 @@ TEST_F(ContractsTest, ReservationsSurviveTheRestartOfAllControllers) {
   }
   run_for(5s);
   EXPECT_THAT(apply_spec(make_contract_spec(11, "other")), HasSubstr("needs 91125000"));
+}
+
+TEST_F(ContractsTest, ARestoreAdoptsARunningContractThatNoLongerFits) {
+  create_slice(make_contract_spec(10));
+  declare_link("east", "core", 50);
+  const FakeStore backup = store;
+  declare_link("east", "core", 100);
+  create_slice(make_contract_spec(70));
+  run_for(2s);
+  store = backup;
+  store.generation = 1'800'000'000;
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    start_replica(index);
+  }
+  run_for(10s);
+  EXPECT_EQ(apply_spec(make_contract_spec(70)), "OK");
+  ASSERT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
+  EXPECT_EQ(read_capacity("east->core").committed(), 78'750'000);
+  EXPECT_THAT(list_problems(), Contains(StartsWith("ContractAtRisk: link east->core")));
 }
 
 class ContractsAtLevel4Test : public SitesTest {

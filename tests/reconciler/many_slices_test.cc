@@ -106,6 +106,24 @@ TEST_F(ManySlicesTest, EvaluationOfAllRecordsSpansSeveralTurns) {
   EXPECT_GT(total_read_count, kMaxReadCount);
 }
 
+TEST_F(ManySlicesTest, AdmissionOfAContractDoesNotGrowWithTheContracts) {
+  const auto count_admission_reads = [&] {
+    proto::SliceSpec spec = make_next_spec();
+    spec.mutable_attachments(0)->mutable_contract()->set_committed_packets_per_s(10);
+    return count_request_reads(ApplySliceRequest{spec});
+  };
+  count_admission_reads();
+  const uint64_t first_read_count = count_admission_reads();
+  uint64_t lowest_read_count = UINT64_MAX;
+  while (slice_count < 300) {
+    const uint64_t read_count = count_admission_reads();
+    if (slice_count > 290) {
+      lowest_read_count = std::min(lowest_read_count, read_count);
+    }
+  }
+  EXPECT_LE(lowest_read_count, 2 * first_read_count);
+}
+
 TEST_F(ManySlicesTest, ViewsOfTheWholeClusterTakeBoundedTurns) {
   create_slices(300);
   create_slices(600);

@@ -7,7 +7,7 @@
 namespace zinnia::reconciler {
 namespace {
 
-absl::Status reserve_capacity(Step& step, const CapacityLedger& ledger,
+absl::Status reserve_capacity(Step& step, const TentativeLedger& ledger,
                               const SliceCommitments& changed, CapacityLedger::Limit limit) {
   const absl::StatusOr<bool> raises_total = ledger.check_slice(changed, limit);
   if (raises_total.value_or(false)) {
@@ -51,8 +51,8 @@ absl::Status admit_slice(Step& step, const std::string& slice_name) {
   if (slice.endpoints.empty()) {
     return absl::OkStatus();
   }
-  absl::Status status =
-      reserve_capacity(step, CapacityLedger(step.state), slice, CapacityLedger::Limit::kReservable);
+  absl::Status status = reserve_capacity(step, TentativeLedger(step.state.get_ledger()), slice,
+                                         CapacityLedger::Limit::kReservable);
   // A delay that has risen by itself must not prevent a change of a firewall's rules.
   if (!has_same_paths(slice, read_slice_commitments(step.state, slice_name))) {
     status.Update(check_measured_delays(step.state, slice));
@@ -62,13 +62,11 @@ absl::Status admit_slice(Step& step, const std::string& slice_name) {
 
 std::optional<SliceCommitments> MoveAdmission::plan_move(
     const std::string& slice_name, EndpointId id, std::span<const std::string> switch_names) {
-  if (is_exempt_ || !step_.store.get_indexes().contract_slice_names.contains(slice_name)) {
+  const SliceCommitments* slice = is_exempt_ ? nullptr : ledger_.find_slice(slice_name);
+  if (slice == nullptr) {
     return std::nullopt;
   }
-  if (!ledger_) {
-    ledger_ = std::make_unique<CapacityLedger>(step_.state);
-  }
-  SliceCommitments changed = ledger_->get_slices().at(slice_name);
+  SliceCommitments changed = *slice;
   changed.plan_move(id, list_locations(step_.state, switch_names));
   return changed;
 }
@@ -76,7 +74,7 @@ std::optional<SliceCommitments> MoveAdmission::plan_move(
 absl::Status MoveAdmission::check_move(const std::string& slice_name, EndpointId id,
                                        std::span<const std::string> switch_names) {
   const std::optional<SliceCommitments> changed = plan_move(slice_name, id, switch_names);
-  return changed ? ledger_->check_slice(*changed, CapacityLedger::Limit::kGuaranteed).status()
+  return changed ? ledger_.check_slice(*changed, CapacityLedger::Limit::kGuaranteed).status()
                  : absl::OkStatus();
 }
 
@@ -87,15 +85,15 @@ absl::Status MoveAdmission::admit_move(const std::string& slice_name, EndpointId
     return absl::OkStatus();
   }
   const absl::Status status =
-      reserve_capacity(step_, *ledger_, *changed, CapacityLedger::Limit::kGuaranteed);
+      reserve_capacity(step_, ledger_, *changed, CapacityLedger::Limit::kGuaranteed);
   if (status.ok()) {
-    ledger_->replace_slice(*std::move(changed));
+    ledger_.replace_slice(*std::move(changed));
   }
   return status;
 }
 
 absl::Status MoveAdmission::check_delays(const std::string& slice_name) const {
-  const SliceCommitments* slice = ledger_ ? find_value(ledger_->get_slices(), slice_name) : nullptr;
+  const SliceCommitments* slice = ledger_.find_slice(slice_name);
   // A slice beyond its bound may need several moves to return within it.
   if (slice == nullptr ||
       !check_measured_delays(step_.state, read_slice_commitments(step_.state, slice_name)).ok()) {

@@ -3,10 +3,10 @@
 // An update or a planned move reserves its commitments in the transaction that stores it.
 // Failovers, repairs and rollbacks never wait for capacity. See journal/contracts.md.
 
-#include <memory>
 #include <optional>
 
-#include "reconciler/contracts/capacity_ledger.h"
+#include "reconciler/contracts/tentative_ledger.h"
+#include "reconciler/state/step.h"
 
 namespace zinnia::reconciler {
 
@@ -17,7 +17,9 @@ absl::Status admit_slice(Step& step, const std::string& slice_name);
 class MoveAdmission {
  public:
   MoveAdmission(Step& step, const proto::OperationRequest& request)
-      : step_(step), is_exempt_(request.drain().allow_overload()) {}
+      : step_(step),
+        is_exempt_(request.drain().allow_overload()),
+        ledger_(step.state.get_ledger()) {}
 
   // `switch_names` are the new primary and its backups, or the new gateway.
   absl::Status admit_move(const std::string& slice_name, EndpointId id,
@@ -35,8 +37,7 @@ class MoveAdmission {
 
   Step& step_;
   const bool is_exempt_;
-  // Built for the first move of a slice with contracts.
-  std::unique_ptr<CapacityLedger> ledger_;
+  TentativeLedger ledger_;
 };
 
 }  // namespace zinnia::reconciler

@@ -4,14 +4,14 @@
 
 #include <algorithm>
 
-#include "reconciler/contracts/capacity_ledger.h"
+#include "reconciler/state/record_scan.h"
 
 namespace zinnia::reconciler {
 namespace {
 
 using Limit = CapacityLedger::Limit;
 
-constexpr size_t kMaxListedSlices = 10;
+constexpr ptrdiff_t kMaxListedSlices = 10;
 
 std::string get_failure_domain(const ClusterState& state, const Location& location) {
   const proto::Hello& identity = state.get_identity(location.switch_name);
@@ -56,88 +56,93 @@ void add_failure_changes(const ClusterState& state, const SliceCommitments& slic
   }
 }
 
-std::map<CapacityKey, std::vector<std::string>> list_slices_by_resource(
-    const CapacityLedger& ledger) {
-  std::map<CapacityKey, std::vector<std::string>> names;
-  for (const auto& [key, total] : ledger.get_totals()) {
-    names[key];
-  }
-  for (const auto& [name, slice] : ledger.get_slices()) {
-    for (const auto& [key, rate] : slice.sum_rates()) {
-      names[key].push_back(name);
-    }
-  }
-  return names;
+bool is_at_risk(const CapacityLedger& ledger, const CapacityKey& key) {
+  return ledger.get_resource(key).total > ledger.get_limit(key, Limit::kGuaranteed);
 }
 
-bool is_at_risk(const CapacityLedger& ledger, const CapacityKey& key) {
-  return ledger.get_total(key) > ledger.get_limit(key, Limit::kGuaranteed);
+proto::CapacityView build_capacity_view(const CapacityLedger& ledger, const CapacityKey& key,
+                                        const std::map<std::string, int64_t>& changes_by_domain) {
+  const CapacityLedger::Resource& resource = ledger.get_resource(key);
+  proto::CapacityView view;
+  view.set_kind(std::string(ledger.get_kind(key)));
+  view.set_name(format_capacity_key(key));
+  view.set_capacity(resource.capacity);
+  view.set_reservable(ledger.get_limit(key, Limit::kReservable));
+  view.set_committed(resource.total);
+  view.set_is_at_risk(is_at_risk(ledger, key));
+  view.mutable_slices()->Assign(resource.slice_names.begin(), resource.slice_names.end());
+  int64_t largest_change = 0;
+  for (const auto& [domain, change] : changes_by_domain) {
+    if (change > largest_change) {
+      largest_change = change;
+      view.set_largest_failure(domain);
+    }
+  }
+  view.set_committed_after_failure(resource.total + largest_change);
+  return view;
 }
 
 }  // namespace
 
-proto::CapacityList build_capacity_list(const ClusterState& state) {
-  const CapacityLedger ledger(state);
-  FailureChanges changes;
-  for (const auto& [name, slice] : ledger.get_slices()) {
-    add_failure_changes(state, slice, changes);
-  }
-  std::map<CapacityKey, std::vector<std::string>> slice_names = list_slices_by_resource(ledger);
-  for (const auto& [key, by_domain] : changes) {
-    slice_names[key];
-  }
-  proto::CapacityList list;
-  for (const auto& [key, names] : slice_names) {
-    proto::CapacityView& view = *list.add_resources();
-    view.set_kind(std::string(ledger.get_kind(key)));
-    view.set_name(format_capacity_key(key));
-    view.set_capacity(ledger.get_capacity(key));
-    view.set_reservable(ledger.get_limit(key, Limit::kReservable));
-    view.set_committed(ledger.get_total(key));
-    view.set_is_at_risk(is_at_risk(ledger, key));
-    view.mutable_slices()->Assign(names.begin(), names.end());
-    int64_t largest_change = 0;
-    for (const auto& [domain, change] : changes[key]) {
-      if (change > largest_change) {
-        largest_change = change;
-        view.set_largest_failure(domain);
+ViewBuilder<proto::CapacityList> scan_capacity(const ClusterState& state) {
+  return [&state, scan = RecordScan(kSlicePrefix),
+          changes = FailureChanges()]() mutable -> std::optional<proto::CapacityList> {
+    const CapacityLedger& ledger = state.get_ledger();
+    if (!scan.visit_records(state.store, TurnBudget(state.store), [&](const RecordPointer& record) {
+          if (const SliceCommitments* slice = ledger.find_slice(record->slice().spec().name())) {
+            add_failure_changes(state, *slice, changes);
+          }
+        })) {
+      return std::nullopt;
+    }
+    for (const auto& [key, resource] : ledger.get_resources()) {
+      if (key.is_link() || resource.total != 0) {
+        changes[key];
       }
     }
-    view.set_committed_after_failure(view.committed() + largest_change);
-  }
-  std::ranges::sort(*list.mutable_resources(), {}, [](const proto::CapacityView& view) {
-    return std::tie(view.kind(), view.name());
-  });
-  return list;
+    proto::CapacityList list;
+    for (const auto& [key, changes_by_domain] : changes) {
+      *list.add_resources() = build_capacity_view(ledger, key, changes_by_domain);
+    }
+    std::sort(list.mutable_resources()->pointer_begin(), list.mutable_resources()->pointer_end(),
+              [](const proto::CapacityView* first, const proto::CapacityView* second) {
+                return std::tie(first->kind(), first->name()) <
+                       std::tie(second->kind(), second->name());
+              });
+    return list;
+  };
 }
 
-std::vector<std::string> list_contract_problems(const ClusterState& state) {
-  if (state.store.get_indexes().contract_slice_names.empty()) {
-    return {};
-  }
-  const CapacityLedger ledger(state);
+std::vector<std::string> list_capacity_problems(const ClusterState& state) {
+  const CapacityLedger& ledger = state.get_ledger();
   std::vector<std::string> problems;
-  for (const auto& [key, names] : list_slices_by_resource(ledger)) {
+  for (const auto& [key, resource] : ledger.get_resources()) {
     if (is_at_risk(ledger, key)) {
+      const std::set<std::string>& names = resource.slice_names;
       problems.push_back(fmt::format(
           "ContractAtRisk: {}; slices: {}{}",
-          ledger.describe_shortage(key, ledger.get_total(key), Limit::kGuaranteed),
-          fmt::join(std::span(names).first(std::min(names.size(), kMaxListedSlices)), ", "),
-          names.size() > kMaxListedSlices ? ", and others" : ""));
-    }
-  }
-  for (const auto& [name, slice] : ledger.get_slices()) {
-    const absl::Status status = slice.check_delays([&](const auto& first, const auto& second) {
-      // A controller that has just started knows no RTT.
-      const double rtt_ms = state.load_history.get_site_rtt_ms(state.store, first, second);
-      return rtt_ms != planner::kInfinity ? rtt_ms : 0;
-    });
-    if (!status.ok()) {
-      problems.push_back(
-          fmt::format("ContractAtRisk: in slice {}, {}", name, std::string(status.message())));
+          ledger.describe_shortage(key, resource.total, Limit::kGuaranteed),
+          fmt::join(names.begin(), std::ranges::next(names.begin(), kMaxListedSlices, names.end()),
+                    ", "),
+          std::ssize(names) > kMaxListedSlices ? ", and others" : ""));
     }
   }
   return problems;
+}
+
+std::string describe_delay_problem(const ClusterState& state, const std::string& slice_name) {
+  const SliceCommitments* slice = state.get_ledger().find_slice(slice_name);
+  if (slice == nullptr) {
+    return "";
+  }
+  const absl::Status status = slice->check_delays([&](const auto& first, const auto& second) {
+    // A controller that has just started knows no RTT.
+    const double rtt_ms = state.load_history.get_site_rtt_ms(state.store, first, second);
+    return rtt_ms != planner::kInfinity ? rtt_ms : 0;
+  });
+  return status.ok() ? ""
+                     : fmt::format("ContractAtRisk: in slice {}, {}", slice_name,
+                                   std::string(status.message()));
 }
 
 }  // namespace zinnia::reconciler

@@ -5,9 +5,12 @@
 namespace zinnia::reconciler {
 
 // The declared links, and every link and switch with a commitment.
-proto::CapacityList build_capacity_list(const ClusterState& state);
+ViewBuilder<proto::CapacityList> scan_capacity(const ClusterState& state);
 
-// A line for each resource whose commitments exceed it, and for each exceeded `max_delay_ms`.
-std::vector<std::string> list_contract_problems(const ClusterState& state);
+// A line for each resource whose commitments exceed it.
+std::vector<std::string> list_capacity_problems(const ClusterState& state);
+
+// Returns a line if the slice exceeds a `max_delay_ms`, and otherwise an empty string.
+std::string describe_delay_problem(const ClusterState& state, const std::string& slice_name);
 
 }  // namespace zinnia::reconciler

@@ -4,13 +4,9 @@ namespace zinnia::reconciler {
 
 bool ContractFilter::operator()(planner::Index slice,
                                 std::span<const planner::EndpointPlacement> placements) {
-  const SliceCommitments* original =
-      find_value(context_->ledger.get_slices(), context_->slice_names[slice]);
+  const SliceCommitments* original = context_->ledger.find_slice(context_->slice_names[slice]);
   if (original == nullptr) {
     return true;
-  }
-  if (!ledger_) {
-    ledger_ = context_->ledger;
   }
   SliceCommitments changed = *original;
   for (const planner::EndpointPlacement& placement : placements) {
@@ -20,9 +16,9 @@ bool ContractFilter::operator()(planner::Index slice,
     }
     changed.plan_move(placement.id, std::move(locations));
   }
-  SliceCommitments accepted = ledger_->get_slices().at(original->name);
-  ledger_->replace_slice(*original);
-  absl::Status status = ledger_->check_slice(changed, CapacityLedger::Limit::kGuaranteed).status();
+  SliceCommitments accepted = *ledger_.find_slice(original->name);
+  ledger_.replace_slice(*original);
+  absl::Status status = ledger_.check_slice(changed, CapacityLedger::Limit::kGuaranteed).status();
   status.Update(check_delays(*original, changed));
   if (status.ok()) {
     accepted = std::move(changed);
@@ -33,7 +29,7 @@ bool ContractFilter::operator()(planner::Index slice,
   } else {
     context_->refusals.try_emplace(slice, status.message());
   }
-  ledger_->replace_slice(std::move(accepted));
+  ledger_.replace_slice(std::move(accepted));
   return status.ok();
 }
 

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "planner/slice_filter.h"
-#include "reconciler/contracts/capacity_ledger.h"
+#include "reconciler/contracts/tentative_ledger.h"
 
 namespace zinnia::reconciler {
 
@@ -25,7 +25,8 @@ class ContractFilter {
     std::map<planner::Index, std::string> refusals;
   };
 
-  explicit ContractFilter(std::shared_ptr<Context> context) : context_(std::move(context)) {}
+  explicit ContractFilter(std::shared_ptr<Context> context)
+      : context_(std::move(context)), ledger_(context_->ledger) {}
 
   bool operator()(planner::Index slice, std::span<const planner::EndpointPlacement> placements);
 
@@ -33,8 +34,8 @@ class ContractFilter {
   absl::Status check_delays(const SliceCommitments& original, SliceCommitments changed) const;
 
   std::shared_ptr<Context> context_;
-  // With the placements that this copy has accepted. Copied from the context on first use.
-  std::optional<CapacityLedger> ledger_;
+  // With the placements that this copy has accepted.
+  TentativeLedger ledger_;
 };
 
 }  // namespace zinnia::reconciler

@@ -39,7 +39,9 @@ absl::Status merge_site_links(const ClusterState& state, const proto::PlannerSet
   if (changes.site_links().empty() && !changes.has_committable_packets_per_s()) {
     return absl::OkStatus();
   }
-  if (absl::Status status = state.check_feature_level(5, changes.site_links().empty() ? "`committable_packets_per_s`" : "`site_links`"); !status.ok()) {
+  if (absl::Status status = state.check_feature_level(
+          5, changes.site_links().empty() ? "`committable_packets_per_s`" : "`site_links`");
+      !status.ok()) {
     return status;
   }
   for (const proto::PlannerSettings::SiteLink& link : changes.site_links()) {

@@ -85,7 +85,8 @@ absl::Status validate_settings(const proto::PlannerSettings& settings) {
         std::pair("link_copy_bytes_per_s", settings.link_copy_bytes_per_s())}) {
     status.Update(check_range(field, static_cast<double>(value), 1e6, 1e12));
   }
-  status.Update(check_range("committable_packets_per_s", static_cast<double>(settings.committable_packets_per_s()), 1000, 1e9));
+  status.Update(check_range("committable_packets_per_s",
+                            static_cast<double>(settings.committable_packets_per_s()), 1000, 1e9));
   status.Update(check_range("max_utilization", settings.max_utilization(), 0.2, 0.99));
   status.Update(check_range("hot_utilization", settings.hot_utilization(), 0.2, 1));
   status.Update(check_range("peak_window_s", settings.peak_window_s(), 1, 31 * 86'400));

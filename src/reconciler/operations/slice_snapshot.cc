@@ -51,7 +51,7 @@ void SliceSnapshot::add_contracts(SliceCommitments::RttLookup get_rtt_ms) {
   }
   const auto& vacated = context_.operation.vacated_switches();
   contracts_ = std::make_shared<ContractFilter::Context>(
-      ContractFilter::Context{.ledger = CapacityLedger(context_.state),
+      ContractFilter::Context{.ledger = context_.state.get_ledger(),
                               .slice_names = slice_names_,
                               .vacated_switches = {vacated.begin(), vacated.end()},
                               .get_rtt_ms = std::move(get_rtt_ms)});
@@ -62,10 +62,11 @@ void SliceSnapshot::add_contracts(SliceCommitments::RttLookup get_rtt_ms) {
 }
 
 double SliceSnapshot::get_committed_share(const proto::Hello& identity) const {
-  return contracts_
-             ? get_committed_demand(context_.state.store, contracts_->ledger.get_total({identity.name(), ""}), identity)
-                   .cpu
-             : 0;
+  return contracts_ ? get_committed_demand(
+                          context_.state.store,
+                          contracts_->ledger.get_resource({identity.name(), ""}).total, identity)
+                          .cpu
+                    : 0;
 }
 
 std::string SliceSnapshot::describe_contract_refusal(planner::Index slice) const {
@@ -128,8 +129,8 @@ void SliceSnapshot::add_attachment(const RecordPointer& record, double unix_time
       planner::Load& load = fleet.switches[host].background;
       load = load + get_lane_load(context_.state, update.attachment_id(), gateway);
     } else {
-      Resources demand =
-          get_committed_demand(context_.state.store, sum_committed_packets(update), *context_.identities[host]);
+      Resources demand = get_committed_demand(context_.state.store, sum_committed_packets(update),
+                                              *context_.identities[host]);
       const Resources* rates =
           context_.state.observations.find_primary_rates(update.attachment_id());
       demand.raise_to(rates != nullptr ? *rates : Resources());

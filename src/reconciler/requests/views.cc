@@ -373,7 +373,7 @@ class StatusScan {
     size_t problem_count = status_.problems_size();
     std::vector<std::string> conflicts = claims_.list_conflicts();
     std::vector<std::string> placement_problems = placements_.list_problems();
-    std::vector<std::string> contract_problems = list_contract_problems(state_);
+    std::vector<std::string> contract_problems = list_capacity_problems(state_);
     for (const auto* problems : {&outages_, &conflicts, &contract_problems, &minor_problems_,
                                  &past_problems_, &placement_problems}) {
       problem_count += problems->size();
@@ -396,6 +396,10 @@ class StatusScan {
 
   void add_slice(const proto::SliceRecord& slice) {
     status_.set_slice_count(status_.slice_count() + 1);
+    if (std::string problem = describe_delay_problem(state_, slice.spec().name());
+        !problem.empty()) {
+      minor_problems_.push_back(std::move(problem));
+    }
     status_.set_active_move_count(status_.active_move_count() +
                                   (slice.resharding_move_id() != 0 ? 1 : 0));
   }

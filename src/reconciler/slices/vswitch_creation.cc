@@ -134,8 +134,9 @@ absl::Status create_shard(Step& step, ReplicaSelector& selector, const proto::Sl
                            .backup_count = slice.spec().backups(),
                            .site_diversity = slice.spec().site_diversity()};
   request.demand.raise_to(
-      {.cpu =
-           get_committed_demand(step.store, sum_committed_packets(slice.vswitches(index).config()), {}).cpu});
+      {.cpu = get_committed_demand(step.store,
+                                   sum_committed_packets(slice.vswitches(index).config()), {})
+                  .cpu});
   if (id == slice.vswitches(index).id()) {
     if (absl::Status status = check_initial_switches(step.state, spec, path); !status.ok()) {
       return status;

@@ -2,6 +2,7 @@
 
 #include <absl/status/status.h>
 
+#include "reconciler/state/capacity_ledger.h"
 #include "reconciler/state/fleet_totals.h"
 #include "reconciler/state/load_history.h"
 #include "reconciler/state/observations.h"
@@ -33,6 +34,8 @@ struct ClusterState {
   LoadHistory load_history;
   // As of the start of the last poll.
   FleetTotals totals;
+  // Read it through get_ledger().
+  mutable CapacityLedger ledger;
   // The live controller replicas other than this one.
   std::vector<std::string> other_replica_names;
   // One of them reaches every switch that this replica reaches, and more.
@@ -46,6 +49,12 @@ struct ClusterState {
   // Forgets the processes that are neither connected nor registered. A snapshot of the store does
   // not tell which registrations it has replaced.
   void erase_unregistered_sessions();
+
+  // Unlike `totals`, it always matches `store`, because admission relies on the cached revisions.
+  const CapacityLedger& get_ledger() const {
+    ledger.apply_changes(*this);
+    return ledger;
+  }
 
   FeatureLevel get_feature_level() const { return store.get_feature_level(); }
   // Refuses `feature`, a singular noun phrase, while a level below `level` is active.

@@ -15,6 +15,7 @@ uint64_t sum_committed_packets(const proto::AttachmentUpdate& update);
 uint64_t get_committable_packets(const StoreCache& store, const proto::Hello& identity);
 
 // What `packets_per_s` use of a switch like `identity`. Plans count at least that for an endpoint.
-Resources get_committed_demand(const StoreCache& store, uint64_t packets_per_s, const proto::Hello& identity);
+Resources get_committed_demand(const StoreCache& store, uint64_t packets_per_s,
+                               const proto::Hello& identity);
 
 }  // namespace zinnia::reconciler

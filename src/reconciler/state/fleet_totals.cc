@@ -60,7 +60,8 @@ void FleetTotals::handle_record_change(const RecordChange& change) {
     for (const proto::SliceRecord::VSwitch& entry : record->slice().vswitches()) {
       invalid_vswitch_ids_.insert(entry.id());
     }
-  } else if (record && record->has_fleet() && get_committable_setting(change.before) != get_committable_setting(change.after)) {
+  } else if (record && record->has_fleet() &&
+             get_committable_setting(change.before) != get_committable_setting(change.after)) {
     for (const auto& [id, contribution] : contributions_) {
       invalid_vswitch_ids_.insert(id);
     }

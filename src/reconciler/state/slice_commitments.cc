@@ -1,10 +1,11 @@
-#include "reconciler/contracts/slice_commitments.h"
+#include "reconciler/state/slice_commitments.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "reconciler/state/committed_packets.h"
+#include "reconciler/state/step.h"
 #include "spec/contract.h"
 
 namespace zinnia::reconciler {

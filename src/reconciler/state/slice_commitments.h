@@ -2,11 +2,18 @@
 
 // Where the endpoints of one slice with contracts are, and what they reserve there.
 
-#include <functional>
+#include <absl/status/status.h>
 
-#include "reconciler/state/step.h"
+#include <functional>
+#include <map>
+#include <span>
+
+#include "reconciler/state/records.h"
 
 namespace zinnia::reconciler {
+
+struct ClusterState;
+class Step;
 
 // One direction of the link between two sites, or a switch.
 struct CapacityKey {
