@@ -29,6 +29,14 @@ Port::Port(const PortPlan& plan, uint64_t seed, int epoll_descriptor, uint64_t e
   }
 }
 
+Time Port::get_next_send_time() const {
+  Time time = kNever;
+  for (const std::unique_ptr<Peer>& peer : peers) {
+    time = std::min(time, peer->get_next_send_time());
+  }
+  return time;
+}
+
 void Port::parse_frame(Bytes frame, ParsedFrame& parsed) const {
   const auto path_count = static_cast<uint32_t>(peer_indexes.size());
   parsed.status = traffic::parse_frame(frame, parsed.packet);

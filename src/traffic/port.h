@@ -37,6 +37,8 @@ struct Port {
 
   Port(const PortPlan& plan, uint64_t seed, int epoll_descriptor, uint64_t epoll_key);
 
+  Time get_next_send_time() const;
+
   void parse_frame(Bytes frame, ParsedFrame& parsed) const;
   // Passes frames of the socket `socket_index` to their peers. `group` has at most kGroupSize.
   void check_group(std::span<const ParsedFrame> group, size_t socket_index, Time now) const;

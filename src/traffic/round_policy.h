@@ -22,6 +22,12 @@ class RoundPolicy {
     bool has_thread_pool = false;
   };
 
+  // The least time between two rounds of one port, whichever other ports share its thread. Each
+  // write to a socket costs both ends a microsecond or more.
+  static Duration get_port_interval(double packets_per_s, bool has_rings) {
+    return has_rings || packets_per_s >= kHighRate ? Duration{} : kLongInterval;
+  }
+
   RoundPolicy() = default;
   explicit RoundPolicy(const Load& load)
       : is_pinned_(load.is_pinned),

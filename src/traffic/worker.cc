@@ -66,8 +66,11 @@ absl::StatusOr<std::unique_ptr<Worker>> Worker::create(std::vector<PortPlan> pla
         self->ring_port_indexes_.push_back(self->ports_.size() - 1);
       }
       rate += plan.get_packet_rate();
+      self->round_intervals_.push_back(RoundPolicy::get_port_interval(
+          plan.get_packet_rate(), self->ports_.back()->connection.has_rings()));
     }
     self->deadlines_.resize(plans.size());
+    self->next_round_times_.resize(plans.size());
     if (!self->pool_.get_threads().empty()) {
       self->parallel_port_.emplace(*self->ports_.front(), self->pool_, self->origin_);
     }
@@ -177,6 +180,8 @@ Time Worker::send_due_packets(Time now) {
         peer->send_due_packets(now);
       }
     }
+    const bool has_backlog = ports_[index]->get_next_send_time() <= now;
+    next_round_times_[index] = has_backlog ? now : now + round_intervals_[index];
     flush_port(index, now);
   }
   return std::ranges::min(deadlines_);
@@ -188,10 +193,8 @@ void Worker::flush_port(size_t index, Time now) {
     parallel_port_->write_frames();
   }
   port.connection.flush_output(now);
-  deadlines_[index] = port.connection.get_connect_time();
-  for (const std::unique_ptr<Peer>& peer : port.peers) {
-    deadlines_[index] = std::min(deadlines_[index], peer->get_next_send_time());
-  }
+  deadlines_[index] = std::min(port.connection.get_connect_time(),
+                               std::max(port.get_next_send_time(), next_round_times_[index]));
 }
 
 void Worker::handle_events(size_t index, size_t socket_index, uint32_t events) {

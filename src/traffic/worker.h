@@ -58,7 +58,11 @@ class Worker {
   int wake_descriptor_;
   RoundPolicy policy_;
   std::vector<std::unique_ptr<Port>> ports_;
+  // By port: when it has more work, the earliest time of its next round, and the least time between
+  // two of those.
   std::vector<Time> deadlines_;
+  std::vector<Time> next_round_times_;
+  std::vector<Duration> round_intervals_;
   // The indexes of the ports with memif connections.
   std::vector<size_t> ring_port_indexes_;
   std::vector<Bytes> frames_;

@@ -19,6 +19,12 @@ TEST(RoundPolicyTest, AThreadThatWaitsForACpuStopsSpinningAndLengthensItsRounds)
   }
 }
 
+TEST(RoundPolicyTest, OnlyASocketBelowTheHighRateHasAnIntervalOfItsOwn) {
+  EXPECT_EQ(RoundPolicy::get_port_interval(399e3, /*has_rings=*/false), 250us);
+  EXPECT_EQ(RoundPolicy::get_port_interval(400e3, /*has_rings=*/false), 0us);
+  EXPECT_EQ(RoundPolicy::get_port_interval(1e3, /*has_rings=*/true), 0us);
+}
+
 TEST(RoundPolicyTest, APinnedThreadKeepsItsRounds) {
   RoundPolicy policy({.packets_per_s = 20e3, .is_pinned = true});
   policy.add_sample(100ms, 90ms);
