@@ -1,54 +1,47 @@
 #include "base/working_set.h"
 
 #include <span>
+#include <utility>
 
 namespace zinnia {
 namespace {
 
 constexpr size_t kMaxPrefetchBytes = 4096;
+constexpr intptr_t kOffsetUnit = 8;
 
-uintptr_t get_line_begin(uintptr_t address) { return address - address % kCacheLineSize; }
-
-uintptr_t get_range_end(uintptr_t range) {
-  return get_line_begin(range) + range % kCacheLineSize * kCacheLineSize;
-}
-
-[[gnu::always_inline]] inline void prefetch_addresses(uintptr_t begin, uintptr_t end) {
-  for (begin = get_line_begin(begin); begin < end; begin += kCacheLineSize) {
-    // GCC removes the calls of a function that contains only __builtin_prefetch().
-    asm volatile("prefetcht0 (%0)" : : "r"(begin));
-  }
+uintptr_t get_line_begin(const void* pointer) {
+  return reinterpret_cast<uintptr_t>(pointer) / kCacheLineSize * kCacheLineSize;
 }
 
 }  // namespace
 
 void prefetch_bytes(const void* begin, size_t size) {
-  const auto address = reinterpret_cast<uintptr_t>(begin);
-  prefetch_addresses(address, address + std::min(size, kMaxPrefetchBytes));
+  const uintptr_t end = reinterpret_cast<uintptr_t>(begin) + std::min(size, kMaxPrefetchBytes);
+  for (uintptr_t line = get_line_begin(begin); line < end; line += kCacheLineSize) {
+    // GCC removes the calls of a function that contains only __builtin_prefetch().
+    asm volatile("prefetcht0 (%0)" : : "r"(line));
+  }
 }
 
 void WorkingSet::add_range(const void* begin, size_t size) {
-  uintptr_t first_line = get_line_begin(reinterpret_cast<uintptr_t>(begin));
   const uintptr_t end = reinterpret_cast<uintptr_t>(begin) + size;
-  if (size == 0 || is_full()) {
-    return;
-  }
-  // Consecutive additions often share a line.
-  if (const uintptr_t last = range_count_ > 0 ? ranges_[range_count_ - 1] : 0;
-      first_line >= get_line_begin(last)) {
-    first_line = std::max(first_line, get_range_end(last));
-  }
-  if (first_line < end) {
-    const size_t count = std::min({(end - first_line + kCacheLineSize - 1) / kCacheLineSize,
-                                   kCacheLineSize - 1, kMaxLineCount - line_count_});
-    ranges_[range_count_++] = first_line + count;
-    line_count_ += count;
+  for (uintptr_t line = get_line_begin(begin);
+       size != 0 && line < end && line_count_ < kMaxLineCount; line += kCacheLineSize) {
+    const intptr_t offset = static_cast<intptr_t>(line - get_line_begin(this)) / kOffsetUnit;
+    // Consecutive additions often share a line.
+    if (std::in_range<int32_t>(offset) &&
+        (line_count_ == 0 || offsets_[line_count_ - 1] != offset)) {
+      offsets_[line_count_++] = static_cast<int32_t>(offset);
+    }
   }
 }
 
 void WorkingSet::prefetch_lines() const {
-  for (const uintptr_t range : std::span(ranges_).first(range_count_)) {
-    prefetch_addresses(range, get_range_end(range));
+  for (size_t group = 0; group < line_count_; group += kGroupSize) {
+#pragma GCC unroll 4
+    for (const intptr_t offset : std::span(offsets_).subspan(group).first<kGroupSize>()) {
+      asm volatile("prefetcht0 (%0,%1,%c2)" : : "r"(this), "r"(offset), "i"(kOffsetUnit));
+    }
   }
 }
 

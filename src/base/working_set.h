@@ -30,16 +30,14 @@ template <typename First, typename Last>
 // cache miss after another; a flat list loads them in parallel. The addresses are never
 // dereferenced, so an outdated or incomplete list costs only time. See journal/thin-slices.md.
 //
-// A class takes part with a method `list_hot_memory(WorkingSet&) const`, which adds the heap blocks
-// that the object owns. The object's own bytes are added by its owner.
+// A class takes part with a method `list_hot_memory(WorkingSet&) const`, which adds the members and
+// heap blocks that each turn reads.
 class WorkingSet {
  public:
-  // Limit the cost of prefetch_lines(). Later additions are ignored.
-  static constexpr size_t kMaxLineCount = 512;
-  static constexpr size_t kMaxRangeCount = 63;
+  // Limits the cost of prefetch_lines(). Later additions are ignored.
+  static constexpr size_t kMaxLineCount = 188;
 
-  void clear() { range_count_ = line_count_ = 0; }
-  bool is_full() const { return line_count_ == kMaxLineCount || range_count_ == kMaxRangeCount; }
+  void clear() { line_count_ = 0; }
 
   void add_range(const void* begin, size_t size);
 
@@ -53,13 +51,10 @@ class WorkingSet {
     add_range(&object, sizeof(object));
   }
 
-  // Adds the object that `pointer` owns, if any, and its heap blocks.
+  // Adds the object that `pointer` owns and its heap blocks.
   template <typename Pointer>
   void add_owned(const Pointer& pointer) {
-    if (pointer == nullptr || is_full()) {
-      return;
-    }
-    add_range(&*pointer, sizeof(*pointer));
+    add_object(*pointer);
     pointer->list_hot_memory(*this);
   }
 
@@ -84,10 +79,13 @@ class WorkingSet {
  private:
   static constexpr size_t kMaxStorageBytes = 6 * kCacheLineSize;
 
-  alignas(kCacheLineSize) uint32_t range_count_ = 0;
-  uint32_t line_count_ = 0;
-  // Each is the address of a cache line plus a number of lines, which is below kCacheLineSize.
-  std::array<uintptr_t, kMaxRangeCount> ranges_{};
+  // prefetch_lines() takes this many lines per iteration.
+  static constexpr size_t kGroupSize = 4;
+  static_assert(kMaxLineCount % kGroupSize == 0);
+
+  alignas(kCacheLineSize) uint32_t line_count_ = 0;
+  // From this object, in units of 8 bytes. A line that is too distant for that is omitted.
+  std::array<int32_t, kMaxLineCount> offsets_{};
 };
 
 }  // namespace zinnia

@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "base/working_set.h"
 #include "function/packet_batch.h"
 #include "function/port_ledger.h"
 #include "function/sharding/table_owner.h"
@@ -66,6 +67,10 @@ class Function : public TableOwner {
 
   // Forwards every packet that it does not drop or consume.
   virtual void process_batch(PacketBatch& batch) = 0;
+
+  // Adds what a batch of established flows reads, and returns true. Otherwise the beginning of the
+  // object is prefetched.
+  virtual bool list_hot_memory(WorkingSet& /*set*/) const { return false; }
 
   // Runs with an empty batch once the clock reaches get_next_timer(), to originate packets.
   virtual void run_timer(PacketBatch& /*batch*/) {}

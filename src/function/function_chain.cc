@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/protocol.h"
 #include "packet/rewrite.h"
 
@@ -14,9 +15,9 @@ constexpr int kMaxReversalCount = 4;
 
 }  // namespace
 
-void FunctionChain::configure(std::vector<Function*> functions, uint32_t inside_port,
+void FunctionChain::configure(const std::vector<Function*>& functions, uint32_t inside_port,
                               uint32_t outside_port) {
-  functions_ = std::move(functions);
+  functions_.assign(functions.begin(), functions.end());
   side_ports_ = {inside_port, outside_port};
   edits_frames_ = std::ranges::any_of(functions_, &Function::edits_frames);
   reports_edits_ = edits_frames_ && std::ranges::all_of(functions_, &Function::reports_edits);
@@ -110,7 +111,11 @@ std::span<const PipelineOutput> FunctionChain::run_timers(const BatchTime& time)
   return outputs_;
 }
 
-void FunctionChain::begin_call(const BatchTime& time, bool is_from_timer) {
+inline void FunctionChain::begin_call(const BatchTime& time, bool is_from_timer) {
+  // They would be another slice's.
+  ZINNIA_CHECK(reversed_batches_.empty() && batch_.forward_packets_.empty() &&
+               batch_.reverse_packets_.empty() && batch_.reentering_packets_.empty());
+  batch_.drops_ = &drops_;
   outputs_.clear();
   batch_.originated_frames_.clear();
   batch_.time_ = time;
@@ -178,7 +183,7 @@ void FunctionChain::append_outputs() {
   for (const Packet& packet : batch_.packets_) {
     const uint32_t port = get_output_port(packet);
     if (port == kNoPort) [[unlikely]] {
-      batch_.drops_.count_drop(proto::DROP_REASON_NO_ROUTE);
+      batch_.count_drop(proto::DROP_REASON_NO_ROUTE);
     } else if (packet.max_fragment_size == 0) [[likely]] {
       *next++ = {packet.view.get_frame(), port};
     } else {
@@ -226,7 +231,7 @@ void FunctionChain::run_reversed_batches() {
   for (size_t index = 0; index < reversed_batches_.size(); ++index) {
     const ReversedBatch reversed = std::move(reversed_batches_[index]);
     if (reversed.reversal_count > kMaxReversalCount) {
-      batch_.drops_.count_drop(proto::DROP_REASON_NO_ROUTE, reversed.packets.size());
+      batch_.count_drop(proto::DROP_REASON_NO_ROUTE, reversed.packets.size());
       continue;
     }
     batch_.side_ = reversed.side;
@@ -241,12 +246,8 @@ void FunctionChain::run_reversed_batches() {
 }
 
 void FunctionChain::list_hot_memory(WorkingSet& set) const {
-  set.add_storage(functions_);
+  set.add_members(functions_, step_observer_);
   reassembler_.list_hot_memory(set);
-  set.add_storage(batch_.packets_);
-  if (edits_frames_) {
-    set.add_storage(batch_.edits_);
-  }
 }
 
 }  // namespace zinnia

@@ -1,12 +1,14 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <functional>
 #include <span>
 #include <vector>
 
+#include "function/chain_scratch.h"
 #include "function/function.h"
-#include "function/pipeline.h"
 #include "function/reassembler.h"
 #include "shard/steering.h"
 
@@ -16,8 +18,13 @@ namespace zinnia {
 // see whole datagrams: fragments are reassembled before the first and made again after the last.
 class FunctionChain {
  public:
-  FunctionChain(StateStore& store, DropCounters& drops)
-      : batch_(drops), reassembler_(store, drops) {}
+  // The results of a call are valid until the next call of any chain with this `scratch`.
+  FunctionChain(StateStore& store, DropCounters& drops, ChainScratch& scratch)
+      : drops_(drops),
+        batch_(scratch.batch),
+        reversed_batches_(scratch.reversed_batches),
+        outputs_(scratch.outputs),
+        reassembler_(store, drops) {}
 
   Reassembler& get_reassembler() { return reassembler_; }
 
@@ -28,7 +35,8 @@ class FunctionChain {
   void set_step_observer(StepObserver observer) { step_observer_ = std::move(observer); }
 
   // A side without a port has kNoPort.
-  void configure(std::vector<Function*> functions, uint32_t inside_port, uint32_t outside_port);
+  void configure(const std::vector<Function*>& functions, uint32_t inside_port,
+                 uint32_t outside_port);
   // Follows configure(). `shard` may be null. Both arguments outlive their use.
   void use_shard(Shard* shard, const proto::VSwitchConfig& config);
 
@@ -47,19 +55,19 @@ class FunctionChain {
     return reports_edits_ ? std::span(batch_.edits_).subspan(1) : std::span<const FrameEdit>();
   }
   std::span<const PipelineOutput> run_timers(const BatchTime& time);
+  // The earliest of the functions and the reassembler.
+  Time get_next_timer() const {
+    Time next = reassembler_.get_next_expiry();
+    for (const Function* function : functions_) {
+      next = std::min(next, function->get_next_timer());
+    }
+    return next;
+  }
 
   void list_hot_memory(WorkingSet& set) const;
 
  private:
-  // Packets that a function originated against the direction of its batch.
-  struct ReversedBatch {
-    std::vector<Packet> packets;
-    Side side;
-    size_t first_step;
-    int reversal_count;
-    // The function of `first_step` has reversed the packets, and not the one before it.
-    bool repeats_function = false;
-  };
+  using ReversedBatch = ChainScratch::ReversedBatch;
 
   void begin_call(const BatchTime& time, bool is_from_timer);
   // Replaces `packet`, a fragment, with its datagram. Returns false if that is not complete yet.
@@ -89,18 +97,19 @@ class FunctionChain {
   void process_sibling_records(std::span<const MutableBytes> records);
   void add_sibling_packet(MutableBytes record, uint16_t order);
 
-  std::vector<Function*> functions_;
+  absl::InlinedVector<Function*, 2> functions_;
   // Indexed by Side.
   std::array<uint32_t, 2> side_ports_{kNoPort, kNoPort};
   bool edits_frames_ = false;
   bool reports_edits_ = false;
   uint32_t sibling_port_ = kNoPort;
   Shard* shard_ = nullptr;
-  PacketBatch batch_;
-  Reassembler reassembler_;
-  std::vector<ReversedBatch> reversed_batches_;
-  std::vector<PipelineOutput> outputs_;
+  DropCounters& drops_;
+  PacketBatch& batch_;
+  std::vector<ReversedBatch>& reversed_batches_;
+  std::vector<PipelineOutput>& outputs_;
   StepObserver step_observer_;
+  Reassembler reassembler_;
   const proto::VSwitchConfig* config_ = nullptr;
   // Of the function that has_bucket_addresses(), or the function count.
   size_t translator_index_ = 0;

@@ -18,7 +18,7 @@ Bucket FunctionChain::find_bucket(const PacketView& view, Side side, size_t firs
 
 bool FunctionChain::check_steering(const PacketView& view) {
   if (!shard_->owns_bucket(shard_->get_steering().get_bucket(view, batch_.side_))) [[unlikely]] {
-    batch_.drops_.count_drop(proto::DROP_REASON_WRONG_SHARD);
+    batch_.count_drop(proto::DROP_REASON_WRONG_SHARD);
     return false;
   }
   return true;
@@ -78,7 +78,7 @@ void FunctionChain::process_sibling_records(std::span<const MutableBytes> record
     } else if (record.empty() ||
                static_cast<SiblingRecordType>(record[0]) != SiblingRecordType::kReport ||
                !shard_->get_values().apply_report(record)) {
-      batch_.drops_.count_drop(proto::DROP_REASON_MALFORMED);
+      batch_.count_drop(proto::DROP_REASON_MALFORMED);
     }
   }
 }
@@ -92,7 +92,7 @@ void FunctionChain::add_sibling_packet(MutableBytes record, uint16_t order) {
         std::ranges::find(config_->functions(), header.function_id, &proto::FunctionSpec::id) -
         config_->functions().begin();
     if (index == functions_.size()) {
-      batch_.drops_.count_drop(proto::DROP_REASON_NO_ROUTE);
+      batch_.count_drop(proto::DROP_REASON_NO_ROUTE);
       return;
     }
     first_step = convert_step(index, side) + (header.has_passed_function != 0 ? 1 : 0);
@@ -106,7 +106,7 @@ void FunctionChain::add_sibling_packet(MutableBytes record, uint16_t order) {
   // The sender may have other static mappings, until both have applied an update.
   if (packet.view.is_fragment() ||
       !shard_->owns_bucket(find_bucket(packet.view, side, first_step))) {
-    batch_.drops_.count_drop(proto::DROP_REASON_WRONG_SHARD);
+    batch_.count_drop(proto::DROP_REASON_WRONG_SHARD);
     return;
   }
   const auto port = std::ranges::find(

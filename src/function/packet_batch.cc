@@ -68,10 +68,10 @@ void PacketBatch::answer_packet(Packet& packet, ByteVector reply) {
 
 void PacketBatch::count_parse_failure(ParseResult result) {
   if (result == ParseResult::kBadHeaderChecksum) {
-    drops_.count_drop(proto::DROP_REASON_BAD_CHECKSUM);
+    drops_->count_drop(proto::DROP_REASON_BAD_CHECKSUM);
   } else {
-    drops_.count_drop(result == ParseResult::kUnsupported ? proto::DROP_REASON_UNSUPPORTED_HEADER
-                                                          : proto::DROP_REASON_MALFORMED);
+    drops_->count_drop(result == ParseResult::kUnsupported ? proto::DROP_REASON_UNSUPPORTED_HEADER
+                                                           : proto::DROP_REASON_MALFORMED);
   }
 }
 

@@ -85,7 +85,7 @@ class PacketBatch {
   }
 
   void drop_packet(Packet& packet, proto::DropReason reason) {
-    drops_.count_drop(reason);
+    drops_->count_drop(reason);
     if (is_from_timer_) [[unlikely]] {
       report_refusal(packet, reason);
     }
@@ -99,8 +99,10 @@ class PacketBatch {
     has_removed_packets_ = true;
   }
 
-  // For a packet that a function has made, and does not send.
-  void count_drop(proto::DropReason reason) { drops_.count_drop(reason); }
+  // For packets that are not in the batch.
+  void count_drop(proto::DropReason reason, uint64_t count = 1) {
+    drops_->count_drop(reason, count);
+  }
 
   // Keeps `frame` as long as the outputs, so that a packet's view can point to it instead of to its
   // input. The packet's `edit_index` is then 0.
@@ -126,8 +128,6 @@ class PacketBatch {
  private:
   friend class FunctionChain;
 
-  explicit PacketBatch(DropCounters& drops) : drops_(drops) {}
-
   // Parses `frame` into `packet`. If it is not well-formed, counts a drop and returns false.
   [[gnu::always_inline]] bool parse_packet(MutableBytes frame, uint16_t order, Packet& packet) {
     const ParseResult result = packet.view.parse_frame(frame);
@@ -140,7 +140,7 @@ class PacketBatch {
   void count_parse_failure(ParseResult result);
   void report_refusal(const Packet& packet, proto::DropReason reason);
 
-  DropCounters& drops_;
+  DropCounters* drops_ = nullptr;
   Side side_ = Side::kInside;
   uint32_t outside_port_ = kNoPort;
   BatchTime time_{Time{}};

@@ -71,8 +71,14 @@ std::unique_ptr<Function> create_function(const proto::FunctionSpec& spec, State
 
 }  // namespace
 
-Pipeline::Pipeline(StateStore& store, DropCounters& drops)
-    : store_(store), chain_(std::make_unique<FunctionChain>(store, drops)) {
+std::shared_ptr<ChainScratch> Pipeline::create_scratch() {
+  return std::make_shared<ChainScratch>();
+}
+
+Pipeline::Pipeline(StateStore& store, DropCounters& drops, std::shared_ptr<ChainScratch> scratch)
+    : store_(store),
+      scratch_(std::move(scratch)),
+      chain_(std::make_unique<FunctionChain>(store, drops, *scratch_)) {
   // A vswitch keeps that table's entries when it loses its `sharding`.
   SharedValues::open_table(store);
 }
@@ -143,7 +149,7 @@ void Pipeline::install_config(ConfigPointer compiled) {
     }
   }
   chain_->get_reassembler().configure(config);
-  chain_->configure(std::move(functions), side_ports[0], side_ports[1]);
+  chain_->configure(functions, side_ports[0], side_ports[1]);
   chain_->use_shard(shard, config);
   timeout_raises_.configure(functions_with_ids, config.version());
   copier_.configure(std::move(functions_with_ids), chain_->get_reassembler(), shard);
@@ -156,7 +162,8 @@ void Pipeline::install_config(ConfigPointer compiled) {
 
 void Pipeline::recreate_functions(DropCounters& drops) {
   stages_.clear();
-  chain_ = std::make_unique<FunctionChain>(store_, drops);
+  *scratch_ = {};
+  chain_ = std::make_unique<FunctionChain>(store_, drops, *scratch_);
   install_config(config_);
 }
 
@@ -263,10 +270,7 @@ Time Pipeline::get_next_timer(const BatchTime& time) const {
     next = std::max(next, time.clock + std::min(lag, interval));
     next = std::min(next, store_.get_next_expiry(time.watermark));
   }
-  next = std::min({next, chain_->get_reassembler().get_next_expiry(), copier_.get_next_erasure()});
-  for (const Stage& stage : stages_) {
-    next = std::min(next, stage.function->get_next_timer());
-  }
+  next = std::min({next, chain_->get_next_timer(), copier_.get_next_erasure()});
   return std::max(next, time.clock);
 }
 
@@ -297,11 +301,17 @@ void Pipeline::record_notes(std::vector<std::string>* notes) {
 }
 
 void Pipeline::list_hot_memory(WorkingSet& set) const {
-  set.add_owned(chain_);
-  set.add_storage(stages_);
+  set.add_range(this, 1);
+  set.add_members(chain_, shard_);
+  set.add_range(&timeout_raises_, 1);
+  copier_.list_hot_memory(set);
+  chain_->list_hot_memory(set);
   for (const Stage& stage : stages_) {
-    set.add_range(stage.function.get(), kHotFunctionBytes);
+    if (!stage.function->list_hot_memory(set)) {
+      set.add_range(stage.function.get(), kHotFunctionBytes);
+    }
   }
+  store_.list_hot_memory(set);
 }
 
 }  // namespace zinnia

@@ -22,6 +22,7 @@
 
 namespace zinnia {
 
+struct ChainScratch;
 class Function;
 class FunctionChain;
 class NatLog;
@@ -41,7 +42,11 @@ class Pipeline {
  public:
   using Output = PipelineOutput;
 
-  Pipeline(StateStore& store, DropCounters& drops);
+  // Pipelines of one thread may share a `scratch`. A call of one then ends the validity of the
+  // others' results.
+  static std::shared_ptr<ChainScratch> create_scratch();
+  Pipeline(StateStore& store, DropCounters& drops,
+           std::shared_ptr<ChainScratch> scratch = create_scratch());
   Pipeline(const Pipeline&) = delete;
   Pipeline& operator=(const Pipeline&) = delete;
   ~Pipeline();
@@ -133,6 +138,7 @@ class Pipeline {
   };
 
   StateStore& store_;
+  std::shared_ptr<ChainScratch> scratch_;
   // The functions refer to its parts.
   ConfigPointer config_ = std::make_shared<CompiledConfig>();
   std::vector<Stage> stages_;

@@ -73,7 +73,11 @@ class Reassembler final : public TableOwner {
   // At least the size of the waiting fragments.
   size_t count_chunk_bytes() const { return chunks_.get_entry_count() * kChunkSize; }
 
-  void list_hot_memory(WorkingSet& set) const { datagrams_.list_hot_memory(set); }
+  void list_hot_memory(WorkingSet& set) const {
+    set.add_members(datagrams_, chunks_);
+    datagrams_.list_count_memory(set);
+    chunks_.list_count_memory(set);
+  }
 
  private:
   static constexpr size_t kChunkSize = 520;

@@ -17,6 +17,7 @@
 namespace zinnia {
 
 class CapacityCheck;
+struct ChainScratch;
 
 // What all endpoints on a switch share.
 struct SwitchContext {
@@ -54,6 +55,8 @@ struct SwitchContext {
   RecordBatch batch;
   ByteVector record;
   ByteVector edits;
+  // Null until the switch has a replica.
+  std::shared_ptr<ChainScratch> chain_scratch;
 };
 
 // What the endpoints of one slice on a switch share. An endpoint can reach no other slice's key or

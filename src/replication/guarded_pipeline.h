@@ -55,7 +55,6 @@ class GuardedPipeline {
     // Its total comes first.
     set.add_range(&former_drops_, 1);
     state_.get_pipeline().list_hot_memory(set);
-    state_.get_store().list_hot_memory(set);
   }
 
  private:

@@ -13,6 +13,13 @@ namespace {
 constexpr int kDriftDivisor = 1000;
 constexpr Duration kMaxDriftCorrection = 100ms;
 
+std::shared_ptr<ChainScratch> get_chain_scratch(SwitchContext& local) {
+  if (local.chain_scratch == nullptr) {
+    local.chain_scratch = Pipeline::create_scratch();
+  }
+  return local.chain_scratch;
+}
+
 bool are_valid_markers(const proto::Checkpoint::Link& link) {
   Bytes records = view_string(link.markers());
   while (records.size() >= kRecordHeaderSize &&
@@ -37,7 +44,7 @@ ReplicaState::ReplicaState(const VSwitchContext& context, Time now)
       store_(std::make_shared<StateStore>(context.slice.local.allocator,
                                           load<uint64_t>(context.slice.local.incarnation.data()))),
       clock_offset_(-now),
-      pipeline_(*store_, unlogged_drops_) {}
+      pipeline_(*store_, unlogged_drops_, get_chain_scratch(context.slice.local)) {}
 
 ReplicaState::~ReplicaState() {
   store_->commit_changes(store_->get_undo_mark());

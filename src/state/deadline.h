@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "base/time.h"
+#include "base/working_set.h"
 #include "state/table_id.h"
 
 namespace zinnia {
@@ -97,6 +98,8 @@ class DeadlineRanges {
     }
   }
   const DeadlineRange& operator[](size_t index) const { return ranges_[index]; }
+
+  void list_hot_memory(WorkingSet& set) const { set.add_members(begin_, ranges_); }
 
  private:
   [[gnu::noinline]] void compute_ranges(Time clock) {

@@ -181,9 +181,8 @@ class Table {
     return next;
   }
 
-  // StateStore lists the tables that have had an entry. This adds what get_entry_count() reads of
-  // any other.
-  void list_hot_memory(WorkingSet& set) const { set.add_range(&table_, 1); }
+  // What get_entry_count() reads of a table that has never had an entry.
+  void list_count_memory(WorkingSet& set) const { set.add_range(&table_, 1); }
 
  private:
   friend class BatchLookup<Key, Value>;

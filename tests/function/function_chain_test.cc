@@ -67,7 +67,8 @@ class FunctionChainTest : public testing::Test {
   DropCounters drops;
   HeapPageAllocator allocator;
   StateStore store{allocator};
-  FunctionChain chain{store, drops};
+  ChainScratch scratch;
+  FunctionChain chain{store, drops, scratch};
 };
 
 TEST_F(FunctionChainTest, FunctionsRedirectConsumeAndOriginate) {

@@ -61,6 +61,11 @@ class ConnectionFilter {
   static std::optional<size_t> find_timeout_index(int table_offset, const uint8_t* entry);
   static void describe_entry(uint8_t table_offset, const uint8_t* entry, proto::Flow& flow);
 
+  void list_hot_memory(WorkingSet& set) const {
+    flows_.list_hot_memory(set);
+    deadlines_.list_hot_memory(set);
+  }
+
  private:
   // True if the packet is admitted and changes nothing.
   bool is_steady(const PacketView& view, Side side, const TrackedConnection& connection,

@@ -123,6 +123,8 @@ class FlowTable {
     return table_offset == 0 ? describe_family<4>(entry, flow) : describe_family<16>(entry, flow);
   }
 
+  void list_hot_memory(WorkingSet& set) const { set.add_members(ipv4_table_, batch_); }
+
  private:
   bool admit_flow() {
     const proto::DropReason reason =
@@ -181,11 +183,11 @@ class FlowTable {
 
   Table<FlowKey<4>, Value> ipv4_table_;
   Table<FlowKey<16>, Value> ipv6_table_;
-  FlowLimiter limiter_;
   size_t other_flow_count_ = 0;
   // Valid during visit_flows().
   const PacketBatch* batch_ = nullptr;
   proto::DropReason refusal_reason_ = proto::DROP_REASON_TABLE_FULL;
+  FlowLimiter limiter_;
 };
 
 }  // namespace zinnia

@@ -44,7 +44,16 @@ void Firewall::configure(const proto::FunctionSpec& spec, const proto::VSwitchCo
 
 void Firewall::process_batch(PacketBatch& batch) {
   filter_.filter_batch<IpVersions::kBoth>(batch, 0);
-  rule_counters_.write_counts(classifier_->get_rules());
+  if (rule_counters_.has_pending_counts()) {
+    rule_counters_.write_counts(classifier_->get_rules());
+  }
+}
+
+bool Firewall::list_hot_memory(WorkingSet& set) const {
+  set.add_range(this, 1);
+  filter_.list_hot_memory(set);
+  rule_counters_.list_hot_memory(set);
+  return true;
 }
 
 void Firewall::run_timer(PacketBatch& batch) {

@@ -18,6 +18,7 @@ class Firewall final : public Function {
   void use_compiled(const std::any& compiled) override;
   bool edits_frames() const override { return false; }
   void process_batch(PacketBatch& batch) override;
+  bool list_hot_memory(WorkingSet& set) const override;
   void run_timer(PacketBatch& batch) override;
   Time get_next_timer() const override {
     return rule_counters_.is_current() ? kNever : next_counter_update_;

@@ -26,6 +26,7 @@ class RuleCounters {
     }
     ++pending_counts_.back().packet_count;
   }
+  bool has_pending_counts() const { return !pending_counts_.empty(); }
   void write_counts(std::span<const Rule> rules);
   void read_counts(std::span<const Rule> rules, proto::FunctionStatistics& statistics) const;
 
@@ -38,6 +39,8 @@ class RuleCounters {
   // See TableOwner::take_unsharded_state().
   Slot take_counts(Slot cursor, TableOwner::ResidueSink emit);
   void import_count(Bytes record, const Classifier& classifier);
+
+  void list_hot_memory(WorkingSet& set) const { set.add_members(table_, update_cursor_); }
 
  private:
   struct [[gnu::packed]] Count {

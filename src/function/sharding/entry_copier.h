@@ -99,6 +99,8 @@ class EntryCopier {
   // malformed or a table is full.
   bool apply_entries(Bytes records, const ImportTime& time);
 
+  void list_hot_memory(WorkingSet& set) const { set.add_object(outdated_cursor_); }
+
  private:
   using Kind = CopiedEntryHeader::Kind;
 
