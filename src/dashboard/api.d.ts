@@ -23,8 +23,12 @@ interface VSwitchView {
 
 interface SliceView {
   name: string; health: string; packets_per_s: number; vswitches: VSwitchView[];
-  attachments: { name: string; gateway: string; standbys: string[]; lanes: { gateway: string; state: string }[]; health: string; detail: string }[];
+  attachments: { name: string; gateway: string; standbys: string[]; lanes: LaneView[]; health: string; detail: string }[];
   spec?: { description: string; links: { from: string; to: string }[] };
+}
+
+interface LaneView {
+  gateway: string; state: string; ingress_packets_per_s?: number; egress_packets_per_s?: number;
 }
 
 interface MoveView {

@@ -23,7 +23,10 @@ export function createPredicates(filterText, switches, slices) {
   const namedSwitches = switches.filter((view) => matchesText(view.name, view.site, view.rack ?? "", view.machine));
   /** @type {Set<string | undefined>} */
   const switchNames = new Set(namedSwitches.map((view) => view.name));
-  const hostNames = new Set(slices.filter((view) => matchesText(view.name)).flatMap(listSwitchNames));
+  /** @param {SliceView} slice */
+  const isSliceNamed = (slice) => matchesText(slice.name) || (pattern.includes("/") &&
+    matchesText(...[...slice.vswitches.flatMap(listShards), ...slice.attachments].map((view) => `${slice.name}/${view.name}`)));
+  const hostNames = new Set(slices.filter(isSliceNamed).flatMap(listSwitchNames));
   /** @param {(string | undefined)[]} names */
   const includesSwitch = (names) => names.some((name) => switchNames.has(name));
   /** @param {SwitchSelector | undefined} selector */
@@ -34,7 +37,7 @@ export function createPredicates(filterText, switches, slices) {
     /** @param {SwitchView} view */
     matchesSwitch: (view) => switchNames.has(view.name) || hostNames.has(view.name),
     /** @param {SliceView} view */
-    matchesSlice: (view) => matchesText(view.name) || includesSwitch(listSwitchNames(view)),
+    matchesSlice: (view) => isSliceNamed(view) || includesSwitch(listSwitchNames(view)),
     /** @param {ClusterEvent} event The marker of a gap has no type. */
     matchesEvent: (event) => event.type === "" || matchesText(event.type, event.message) ||
       includesSwitch([event.switch_name, event.former_switch_name]),
@@ -43,7 +46,7 @@ export function createPredicates(filterText, switches, slices) {
       includesSwitch([...view.safe_to_stop, ...view.standby_switches]) ||
       selectsSwitch(view.request.drain?.of ?? view.request.cordon ?? view.request.uncordon),
     /** @param {MoveView} view */
-    matchesMove: (view) => matchesText(view.slice) ||
+    matchesMove: (view) => matchesText(pattern.includes("/") ? `${view.slice}/${view.vswitch}` : view.slice) ||
       includesSwitch([...view.source.split(","), ...view.target.split(","), ...view.backups, ...view.former_backups]),
   };
 }

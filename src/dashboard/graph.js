@@ -1,6 +1,6 @@
 // A slice's graph. Columns are distances from the first attachment, and each site is a horizontal band.
 
-import { createSvgElement, formatEnum } from "./elements.js";
+import { createSvgElement, formatCount, formatEnum } from "./elements.js";
 import { listShards } from "./filter.js";
 
 const NODE_HEIGHT = 42;
@@ -18,6 +18,7 @@ const MARGIN = 10;
  * @property {string} name
  * @property {string} host The gateway or the primary.
  * @property {string} state
+ * @property {string} caption The second line.
  * @property {number} radius
  * @property {number} x
  * @property {number} y
@@ -27,25 +28,35 @@ const MARGIN = 10;
 function listNodes(slice) {
   return [
     ...slice.attachments.flatMap((view) => view.lanes.length === 0
-      ? [{ name: view.name, host: view.gateway, state: view.health }]
-      : view.lanes.map((lane) => ({ name: `${view.name}:${lane.gateway}`, host: lane.gateway, state: lane.state })),
+      ? [{ name: view.name, host: view.gateway, state: view.health, caption: view.gateway }]
+      : view.lanes.map((lane) => ({
+        name: `${view.name}:${lane.gateway}`, host: lane.gateway, state: lane.state,
+        caption: `${formatEnum(lane.state)}, ${formatCount(lane.ingress_packets_per_s ?? 0)}/s in, ` +
+          `${formatCount(lane.egress_packets_per_s ?? 0)}/s out`,
+      })),
     ).map((node) => ({ ...node, state: formatEnum(node.state), radius: NODE_HEIGHT / 2, x: 0, y: 0 })),
     ...slice.vswitches.flatMap(listShards).map((view) => ({
-      name: view.name, host: view.primary,
+      name: view.name, host: view.primary, caption: view.primary,
       state: formatEnum(view.health), radius: 4, x: 0, y: 0,
     })),
   ];
 }
 
+/** @param {GraphNode} node */
+function getEndpointName(node) {
+  return node.name.split(":")[0];
+}
+
 /**
- * Returns each node's distance from the first of its component.
+ * Returns each node's distance from the first endpoint of its component, with all its lanes or shards.
  * @param {GraphNode[]} nodes @param {GraphNode[][]} links
  */
 function computeDistances(nodes, links) {
   /** @type {Map<GraphNode, number>} */
   const distances = new Map();
   for (const root of nodes) {
-    const queue = distances.has(root) ? [] : [{ node: root, distance: 0 }];
+    const queue = nodes.filter((node) => !distances.has(root) && getEndpointName(node) === getEndpointName(root))
+      .map((node) => ({ node, distance: 0 }));
     for (const { node, distance } of queue) {
       if (!distances.has(node)) {
         distances.set(node, distance);
@@ -69,25 +80,25 @@ function computeNodeWidth(labels) {
 }
 
 /** @param {GraphNode} node @param {number} width */
-function createNode({ name, host, state, radius, x, y }, width) {
+function createNode({ name, host, state, caption, radius, x, y }, width) {
   const centered = { x: width / 2, "text-anchor": "middle" };
   return createSvgElement("g", { class: `node ${state}`, transform: `translate(${x} ${y})` },
     createSvgElement("title", {}, `${name} on ${host}: ${state}`),
     createSvgElement("rect", { width, height: NODE_HEIGHT, rx: radius }),
     createSvgElement("text", { ...centered, y: 17, class: "name" }, name),
-    createSvgElement("text", { ...centered, y: 33, class: "muted" }, host));
+    createSvgElement("text", { ...centered, y: 33, class: "muted" }, caption));
 }
 
 /** @param {SliceView} slice @param {SwitchView[]} switches */
 export function renderGraph(slice, switches) {
   const nodes = listNodes(slice);
   /** @param {string} end */
-  const findNodes = (end) => nodes.filter((node) => node.name.split(":")[0] === end.split(".")[0]);
+  const findNodes = (end) => nodes.filter((node) => getEndpointName(node) === end.split(".")[0]);
   const links = (slice.spec?.links ?? []).flatMap((link) =>
     findNodes(link.from).flatMap((from) => findNodes(link.to).map((to) => [from, to])));
   const distances = computeDistances(nodes, links);
   const sites = new Map(switches.map((view) => [view.name, view.site]));
-  const nodeWidth = computeNodeWidth(nodes.flatMap((node) => [node.name, node.host]));
+  const nodeWidth = computeNodeWidth(nodes.flatMap((node) => [node.name, node.caption]));
   const width = Math.max(0, ...distances.values()) * (nodeWidth + COLUMN_GAP) + nodeWidth + 2 * MARGIN;
   const bands = [];
   let height = 0;

@@ -58,11 +58,18 @@ async function loadReply(subject, path, store) {
 
 // A valid name has no character that a URL encodes.
 function getSelectedName() {
-  return location.hash.slice(1) || state.slices[0]?.name;
+  const name = location.hash.slice(1) || state.slices[0]?.name;
+  if (filter.value.trim() === "") {
+    return name;
+  }
+  // The placement follows a filter that hides the selected slice.
+  const matches = state.slices.filter(createPredicates(filter.value, state.switches, state.slices).matchesSlice);
+  return matches.some((slice) => slice.name === name) ? name : matches[0]?.name ?? name;
 }
 
 function isSelectedSliceListed() {
-  return state.slices.some((slice) => slice.name === getSelectedName());
+  const name = getSelectedName();
+  return state.slices.some((slice) => slice.name === name);
 }
 
 async function loadSelectedSlice() {

@@ -139,6 +139,18 @@ function formatChange(view) {
     .filter(Boolean).join("; ") || `renew the backups of ${view.source}`;
 }
 
+/**
+ * An attachment's two counts are those of opposite directions, so they need not be equal.
+ * @param {MoveView} view
+ */
+function formatTraffic({ traffic, is_attachment: isAttachment }) {
+  if (traffic === undefined) {
+    return "";
+  }
+  const { packets_entered: entered, packets_left: left, packets_dropped: dropped } = traffic;
+  return isAttachment ? `${entered} from the tenant / ${left} to it / ${dropped}` : `${entered} / ${left} / ${dropped}`;
+}
+
 /** @param {MoveView[]} moves */
 export function renderMoves(moves) {
   return createTable(
@@ -156,10 +168,7 @@ export function renderMoves(moves) {
       view.started_at_s > 0 && view.finished_at_s > 0
         ? `${(view.finished_at_s - view.started_at_s).toFixed(2)} s` : "",
       view.pause_s > 0 ? `${(view.pause_s * 1000).toFixed(2)} ms` : "",
-      view.traffic
-        ? [view.traffic.packets_entered, view.traffic.packets_left, view.traffic.packets_dropped]
-          .join(" / ")
-        : "",
+      formatTraffic(view),
       [view.reason || `operation ${view.operation_id}`, view.detail].filter(Boolean).join(": "),
     ]));
 }

@@ -41,6 +41,21 @@ TEST_F(ShardsTest, PrimariesSpreadEvenIfOtherSwitchesHaveMorePrimaries) {
   EXPECT_THAT(list_primaries(), SizeIs(5));
 }
 
+// OPS-1646.
+TEST_F(ShardsTest, TheLoadOfAShardWithoutAConnectedReplicaIsUnknown) {
+  create_slice(make_sharded_spec());
+  set_flow_counts(10);
+  const proto::VSwitchView shard = read_shard(0);
+  disconnect_switch(shard.primary());
+  disconnect_switch(shard.backups(0));
+  run_for(100ms);
+  EXPECT_FALSE(read_shard(0).is_load_incomplete());
+  disconnect_switch(shard.backups(1));
+  run_for(100ms);
+  EXPECT_TRUE(read_shard(0).is_load_incomplete());
+  EXPECT_TRUE(read_vswitch().is_load_incomplete());
+}
+
 TEST_F(ShardsTest, ViewHasTheSumsAndNamesTheWorstShard) {
   create_slice(make_sharded_spec());
   set_flow_counts(10);

@@ -148,6 +148,30 @@ def test_each_lane_is_drawn_on_its_gateway(browser, cluster, create_slice):
     assert titles[:2] == ["lan:gw1 on gw1: failed", "lan:gw2 on gw2: active"]
 
 
+def test_all_lanes_of_an_attachment_share_a_column_and_show_their_state(browser, cluster,
+                                                                        create_slice):
+    """OPS-1646."""
+    replace_slice_view(browser, create_slice(), lambda view: view["attachments"][0].update(lanes=[
+        {"gateway": "gw1", "state": "STATE_FAILED"},
+        {"gateway": "gw2", "state": "STATE_ACTIVE", "ingress_packets_per_s": 2000}]))
+    open_dashboard(browser, cluster)
+    wait_for_text(browser, "slice", "active, 2K/s in, 0/s out")
+    columns = browser.execute_script("""return [...document.querySelectorAll("#slice .node")].map(
+        (node) => node.getBoundingClientRect().left)""")
+    assert columns[0] == columns[1] < min(columns[2:])
+
+
+def test_the_placement_follows_a_filter_with_a_vswitch(browser, cluster, create_slice):
+    """OPS-1646."""
+    for name in ("first", "second"):
+        create_slice({"meter": {}}, name=name)
+    browser.get(f"{cluster.url}/#first")
+    wait_for_text(browser, "slice", "first")
+    browser.find_element(By.ID, "filter").send_keys("second/edge")
+    wait_for_text(browser, "slice", "second")
+    assert "second" in get_text(browser, "slices") and "first" not in get_text(browser, "slices")
+
+
 def test_an_incomplete_flow_count_is_unknown(browser, cluster, create_slice):
     """OPS-540."""
     replace_slice_view(browser, create_slice(), lambda view: view["vswitches"][0].update(

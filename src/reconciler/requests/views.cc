@@ -271,8 +271,10 @@ proto::VSwitchView build_sharded_view(const ClusterState& state, const proto::Sl
     }));
   }
   for (proto::VSwitchView& shard : *view.mutable_shards()) {
-    shard.set_is_load_incomplete(view.is_load_incomplete());
+    shard.set_is_load_incomplete(shard.is_load_incomplete() || view.is_load_incomplete());
   }
+  view.set_is_load_incomplete(
+      std::ranges::any_of(view.shards(), &proto::VSwitchView::is_load_incomplete));
   if (std::string change = describe_pending_sharding(state.store, slice, entry);
       !change.empty() && view.health() == proto::HEALTH_PROTECTED) {
     view.set_health(proto::HEALTH_STARTING);
@@ -490,6 +492,8 @@ proto::VSwitchView build_vswitch_view(const ClusterState& state,
   view.set_health(diagnosis.health);
   view.set_detail(std::move(diagnosis.detail));
   const Resources demand = state.get_demand(placement);
+  view.set_is_load_incomplete(std::ranges::none_of(
+      set.members(), [&](const proto::Member& member) { return state.is_reachable(member); }));
   view.set_flow_count(demand.flows);
   view.set_state_bytes(demand.memory_bytes);
   view.set_packets_per_s(static_cast<double>(demand.packets_per_s));
