@@ -9,7 +9,7 @@ rule_files:
 scrape_configs:
   - job_name: zinnia
     scheme: https
-    # From `zinnia pki issue read-only prometheus DIRECTORY --ca CA_DIRECTORY`.
+    # From `zinnia pki issue metrics prometheus DIRECTORY --ca CA_DIRECTORY`.
     tls_config:
       ca_file: /etc/prometheus/zinnia/ca.crt
       cert_file: /etc/prometheus/zinnia/tls.crt

@@ -48,9 +48,9 @@ absl::Status run_init(const PkiOptions& options, ApiClient& /*client*/, Console&
 absl::StatusOr<Principal> parse_principal(const PkiOptions& options) {
   const std::optional<Role> role = parse_role(options.role);
   if (!role) {
-    return absl::InvalidArgumentError(
-        fmt::format("ROLE must be controller, switch, operator, read-only or tenant, not \"{}\"",
-                    options.role));
+    return absl::InvalidArgumentError(fmt::format(
+        "ROLE must be controller, switch, operator, read-only, metrics or tenant, not \"{}\"",
+        options.role));
   }
   return Principal{*role, options.name};
 }
@@ -195,7 +195,9 @@ void add_pki_commands(CommandTable& commands) {
   CLI::App& revoke =
       add_command("revoke", "Revoke all certificates issued so far to a name", run_revoke);
   for (CLI::App* command : {&issue, &revoke}) {
-    command->add_option("role", options->role, "controller, switch, operator, read-only or tenant")
+    command
+        ->add_option("role", options->role,
+                     "controller, switch, operator, read-only, metrics or tenant")
         ->required();
     command
         ->add_option("name", options->name, "The daemon's --name, the user, or the tenant's slice")

@@ -11,6 +11,7 @@ enum Grant : uint8_t {
   kToReadOnly = 1,
   // If the path names the tenant's slice, or names no slice; the handler then filters its reply.
   kToTenant = 2,
+  kToMetrics = 4,
 };
 
 struct Rule {
@@ -21,7 +22,7 @@ struct Rule {
 
 // A route that is not listed is for operators only.
 constexpr Rule kRules[] = {
-    {"GET", "/metrics", kToReadOnly},
+    {"GET", "/metrics", kToReadOnly | kToMetrics},
     {"GET", "/v1/events", kToReadOnly | kToTenant},
     {"GET", "/v1/moves", kToReadOnly | kToTenant},
     {"GET", "/v1/moves/*", kToReadOnly | kToTenant},
@@ -39,7 +40,7 @@ constexpr Rule kRules[] = {
     {"POST", "/v1/slices/*/check", kToTenant},
     {"GET", "/v1/slices/*/flows", kToReadOnly | kToTenant},
     {"GET", "/v1/slices/*/keys", kToReadOnly | kToTenant},
-    {"GET", "/v1/slices/*/mappings", kToReadOnly | kToTenant},
+    {"GET", "/v1/slices/*/mappings", kToTenant},
     {"GET", "/v1/slices/*/statistics", kToReadOnly | kToTenant},
     {"POST", "/v1/slices/*/trace", kToReadOnly | kToTenant},
     {"GET", "/v1/status", kToReadOnly},
@@ -67,7 +68,8 @@ ClientLimits get_client_limits(Role role) {
   if (role == Role::kOperator) {
     return {5000, 4096};
   }
-  return role == Role::kReadOnly ? ClientLimits{200, 128} : ClientLimits{20, 16};
+  return role == Role::kReadOnly || role == Role::kMetrics ? ClientLimits{200, 128}
+                                                           : ClientLimits{20, 16};
 }
 
 }  // namespace
@@ -75,7 +77,8 @@ ClientLimits get_client_limits(Role role) {
 absl::Status check_access(const HttpRoute& route, const HttpRequest& request) {
   const auto& [role, name] = request.principal;
   const int grants = get_grants(route);
-  if (role == Role::kOperator || (role == Role::kReadOnly && (grants & kToReadOnly) != 0)) {
+  if (role == Role::kOperator || (role == Role::kReadOnly && (grants & kToReadOnly) != 0) ||
+      (role == Role::kMetrics && (grants & kToMetrics) != 0)) {
     return absl::OkStatus();
   }
   if (role != Role::kTenant || (grants & kToTenant) == 0) {

@@ -163,8 +163,8 @@ HttpReply dispatch_request(const std::vector<HttpRoute>& routes, const Principal
 struct HttpServer::State {
   State(std::vector<HttpRoute> served_routes, TlsIdentityPointer identity)
       : routes(std::move(served_routes)), tls(std::move(identity)) {
-    for (const Role role :
-         {Role::kController, Role::kSwitch, Role::kOperator, Role::kReadOnly, Role::kTenant}) {
+    for (const Role role : {Role::kController, Role::kSwitch, Role::kOperator, Role::kReadOnly,
+                            Role::kTenant, Role::kMetrics}) {
       for (const bool is_query : {false, true}) {
         handler_pools.try_emplace({role, is_query}, kHttpThreadCount);
       }

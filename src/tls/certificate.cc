@@ -11,8 +11,8 @@
 namespace zinnia {
 namespace {
 
-constexpr std::array<std::string_view, 5> kRoleNames = {"controller", "switch", "operator",
-                                                        "read-only", "tenant"};
+constexpr std::array<std::string_view, 6> kRoleNames = {"controller", "switch", "operator",
+                                                        "read-only",  "tenant", "metrics"};
 
 template <typename Object, typename Reader>
 absl::StatusOr<OpenSslPointer<Object>> read_pem_file(const std::filesystem::path& path,

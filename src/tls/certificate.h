@@ -22,7 +22,7 @@ inline constexpr char kClientCrlFile[] = "client-ca.crl";
 inline constexpr char kCertificateFile[] = "tls.crt";
 inline constexpr char kPrivateKeyFile[] = "tls.key";
 
-enum class Role { kController, kSwitch, kOperator, kReadOnly, kTenant };
+enum class Role { kController, kSwitch, kOperator, kReadOnly, kTenant, kMetrics };
 
 std::string_view get_role_name(Role role);
 std::optional<Role> parse_role(std::string_view name);

@@ -35,7 +35,7 @@ class Prometheus:
         config["rule_files"] = [str(EXAMPLE_DIRECTORY / name) for name in config["rule_files"]]
         (job,) = config["scrape_configs"]
         job["static_configs"] = [{"targets": get_endpoints(cluster)}]
-        tls_directory = cluster.issue_certificate("read-only", "prometheus")
+        tls_directory = cluster.issue_certificate("metrics", "prometheus")
         job["tls_config"] = {key: str(tls_directory / pathlib.Path(path).name)
                              for key, path in job["tls_config"].items()}
         (directory / "prometheus.yml").write_text(yaml.safe_dump(config))
@@ -126,8 +126,10 @@ def test_pause_histogram_equals_the_moves(cluster, prometheus, create_slice):
 def test_promtool_accepts_the_metrics_and_the_rules_use_them(cluster, prometheus, create_slice):
     service = {"protocol": "udp", "address": "192.0.2.9", "port": 53,
                "backends": [{"address": "10.0.0.9"}]}
-    tenant = create_slice({"load_balancer": {"services": [service]}}, FIREWALL, NAT)
+    tenant = create_slice({"load_balancer": {"services": [service]}}, FIREWALL, NAT, attachments=[
+        {"name": "lan", "contract": {"committed_packets_per_s": 100}}, {"name": "wan"}])
     tenant.wan.send_packets(IP(src="192.0.2.1", dst="203.0.113.1") / UDP(sport=1, dport=1))
+    prometheus.wait_for_value('zinnia_capacity_committed{name="gw1"}', 200)
     for name in ("zinnia_drops_total", "zinnia_backend_healthy"):
         prometheus.wait_for_value(f'{name}{{slice="{tenant.spec["name"]}"}}', 1)
     text = read_url(f"{cluster.url}/metrics", cluster.ssl_context)

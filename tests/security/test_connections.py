@@ -47,7 +47,7 @@ def test_listener_requires_a_valid_certificate(cluster, other_ca, flag, role):
     run_program("zinnia", "pki", "renew", expired, "--ca", cluster.ca_directory).check_returncode()
     assert accepts_directory(expired)
     if role == "controller":
-        for other_role in ("switch", "operator", "read-only", "tenant"):
+        for other_role in ("switch", "operator", "read-only", "metrics", "tenant"):
             assert not accepts_directory(cluster.issue_certificate(other_role, "c2")), other_role
 
 

@@ -82,6 +82,17 @@ def test_read_only_changes_nothing_and_a_switch_reaches_nothing(cluster, create_
             assert call(method, path) == 403, path
 
 
+def test_metrics_reaches_no_route_of_the_api_and_read_only_no_mapping_log(cluster, create_slice):
+    """SEC-1641."""
+    tenant = create_slice({"nat": {"pool": ["203.0.113.1"], "log_records": 16}})
+    call = create_caller(cluster, "metrics", "prometheus")
+    for method, path in list_routes(cluster, tenant.spec["name"]):
+        assert call(method, path) == 403, path
+    path = f"{tenant.path}/mappings?vswitch=edge"
+    assert create_caller(cluster, "read-only", "monitor")("GET", path) == 403
+    assert create_caller(cluster, "tenant", tenant.spec["name"])("GET", path) == 200
+
+
 @pytest.mark.parametrize("headers", [
     {"Origin": "https://example.test"}, {"Origin": "null"}, {"Sec-Fetch-Site": "same-site"}])
 def test_another_site_cannot_use_an_operators_browser(cluster, headers):
