@@ -24,18 +24,25 @@ CLIENT_CPU, SERVER_CPU, LAN_CPU, WAN_CPU, PRIMARY_CPU, BACKUP_CPU = range(6)
 SENDER_CPUS = [6, 7, 8]
 SERVER_ADDRESS = "192.0.2.11"
 OFFERED_RATES = [100e3, 130e3, 160e3, 200e3, 250e3, 330e3, 450e3, 600e3]
-# Takes a duration and a packet rate. The kernel splits each send into 64 frames of 64 bytes.
-SENDER = f"""
-import socket, sys, time
-senders = [socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in range(16)]
-for sender in senders:
+SWITCH_OPTIONS = "--site core --controllers 172.30.0.1:7481"
+# The underlay then carries MTU-sized packets, as a physical network does.
+SEGMENTATION_COMMAND = "ethtool -K underlay tx-udp_tnl-segmentation off " \
+                       "tx-udp_tnl-csum-segmentation off"
+# Takes a duration, a packet rate, and the two addresses of each flow in JSON. The kernel splits
+# each send into 64 frames of 64 bytes.
+SENDER = """
+import json, socket, sys, time
+flows = json.loads(sys.argv[3])
+senders = [socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in flows]
+for sender, (source, _) in zip(senders, flows):
+    sender.bind((source, 0))
     sender.setsockopt(socket.SOL_UDP, 103, 22)  # UDP_SEGMENT
     sender.setsockopt(socket.SOL_SOCKET, 32, 1 << 26)  # SO_SNDBUFFORCE
 next_time = time.monotonic()
 deadline = next_time + float(sys.argv[1])
 while time.monotonic() < deadline:
-    for sender in senders:
-        sender.sendto(bytes(22 * 64), ("{SERVER_ADDRESS}", 9000))
+    for sender, (_, destination) in zip(senders, flows):
+        sender.sendto(bytes(22 * 64), (destination, 9000))
         next_time += 64 / float(sys.argv[2])
         while time.monotonic() < next_time:
             pass
@@ -75,9 +82,7 @@ def create_host(vni: int, cpu_index: int, address: str, next_hop: str) -> lab.Ho
         link add eth0 up type vxlan id {vni} dstport 4789 dev underlay remote 172.16.{vni}.100
         address add {address}/24 dev eth0
         route add default via {next_hop}""")
-    # The underlay then carries MTU-sized packets, as a physical network does.
-    host.run_command(
-        "ethtool -K underlay tx-udp_tnl-segmentation off tx-udp_tnl-csum-segmentation off")
+    host.run_command(SEGMENTATION_COMMAND)
     return host
 
 
@@ -114,20 +119,34 @@ def build_slice() -> lab.Spec:
             "links": [{"from": "lan", "to": "edge.inside"}, {"from": "edge.outside", "to": "wan"}]}
 
 
-def start_zinnia(binary_directory: pathlib.Path, directory: pathlib.Path) -> lab.Host:
-    """Returns like start_linux_router(). The daemons end with the sandbox."""
-    def start_daemon(prefix: list[str], program: str, name: str, options: str) -> None:
-        with (directory / f"{name}.log").open("wb") as log:
-            subprocess.Popen([*prefix, binary_directory / program, "--name", name, "--insecure",
-                              *options.split()], stdout=log, stderr=log)
+def start_daemon(prefix: list[str], program: pathlib.Path, directory: pathlib.Path, name: str,
+                 options: str) -> None:
+    """The daemon ends with the sandbox."""
+    with (directory / f"{name}.log").open("wb") as log:
+        subprocess.Popen([*prefix, program, "--name", name, "--insecure", *options.split()],
+                         stdout=log, stderr=log)
 
+
+def start_controller(binary_directory: pathlib.Path, directory: pathlib.Path) -> None:
     lab.run_command("ip address add 172.30.0.1/24 dev fabric".split())
-    start_daemon(["nice"], "zinnia-controller", "c1", f"--data-directory {directory}/c1 "
-                 "--cluster c1=127.0.0.1:7483 --switch-listen 172.30.0.1:7481")
-    options = "--site core --controllers 172.30.0.1:7481"
+    start_daemon(["nice"], binary_directory / "zinnia-controller", directory, "c1",
+                 f"--data-directory {directory}/c1 --cluster c1=127.0.0.1:7483 "
+                 "--switch-listen 172.30.0.1:7481")
+
+
+def apply_slice(binary_directory: pathlib.Path, switch_names: list[str], spec: lab.Spec) -> None:
+    command = [str(binary_directory / "zinnia"), "--insecure", "--endpoints", "127.0.0.1:7480"]
+    lab.run_command([*command, "wait", "switches", *switch_names])
+    lab.run_command([*command, *"apply --wait -f -".split()], json.dumps(spec))
+
+
+def start_zinnia(binary_directory: pathlib.Path, directory: pathlib.Path) -> lab.Host:
+    """Returns like start_linux_router()."""
+    start_controller(binary_directory, directory)
+    program = binary_directory / "zinnia-switch"
     for number, cpu_index in enumerate([PRIMARY_CPU, BACKUP_CPU, BACKUP_CPU], 1):
-        start_daemon(["taskset", "-c", str(get_cpu(cpu_index))], "zinnia-switch", f"s{number}",
-                     f"{options} --machine host{number} --listen 172.30.0.1:740{number}")
+        start_daemon(["taskset", "-c", str(get_cpu(cpu_index))], program, directory, f"s{number}",
+                     f"{SWITCH_OPTIONS} --machine host{number} --listen 172.30.0.1:740{number}")
     gateways = []
     for number, (vni, device, cpu_index) in enumerate(
             [(1, "lanu", LAN_CPU), (2, "wanu", WAN_CPU)] * 2, 1):
@@ -136,12 +155,11 @@ def start_zinnia(binary_directory: pathlib.Path, directory: pathlib.Path) -> lab
         connect_bridge(host, "fabric", "fabric", f"172.30.0.1{number}", None)
         host.run_command(f"sysctl -q net.ipv4.conf.{device}.arp_ignore=1 "
                          f"net.ipv4.conf.{device}.arp_announce=2")
-        start_daemon(host.prefix, "zinnia-switch", f"gw{number}",
-                     f"{options} --gateway --machine gw{number} --listen 172.30.0.1{number}:7400")
+        start_daemon(host.prefix, program, directory, f"gw{number}",
+                     f"{SWITCH_OPTIONS} --gateway --machine gw{number} "
+                     f"--listen 172.30.0.1{number}:7400")
         gateways.append(host)
-    command = [str(binary_directory / "zinnia"), "--insecure", "--endpoints", "127.0.0.1:7480"]
-    lab.run_command([*command, *"wait switches s1 s2 s3 gw1 gw2 gw3 gw4".split()])
-    lab.run_command([*command, *"apply --wait -f -".split()], json.dumps(build_slice()))
+    apply_slice(binary_directory, "s1 s2 s3 gw1 gw2 gw3 gw4".split(), build_slice())
     return gateways[1]
 
 
@@ -161,12 +179,22 @@ def measure_tcp(client: lab.Host, server: lab.Host, directory: pathlib.Path, war
     return rate / 1e9, statistics.median(map(float, re.findall(r"time=([\d.]+)", replies)))
 
 
+def prepare_packet_rate(client: lab.Host, server: lab.Host) -> None:
+    # Otherwise the VXLAN device would hand over 64 packets as one.
+    client.run_command("ethtool -K eth0 tx-udp-segmentation off")
+    # Dropping the packets on the sending CPU is cheaper than an interrupt for each.
+    server.run_command("nft", SINK_RULES)
+    server.run_command("sh -c", "echo 0 > /sys/class/net/underlay/queues/rx-0/rps_cpus")
+
+
 def measure_packet_rate(client: lab.Host, server: lab.Host, directory: pathlib.Path,
+                        flows_by_cpu: dict[int, list[tuple[str, str]]],
                         offered_rate: float) -> float:
-    """Returns the M packets/s that arrive."""
+    """Returns the M packets/s that arrive. A flow is a source and a destination address."""
     senders = [client.start_process(
         directory / "sender.log", f"taskset -c {get_cpu(cpu_index)}", sys.executable, "-c", SENDER,
-        "1.6", str(offered_rate / len(SENDER_CPUS))) for cpu_index in SENDER_CPUS]
+        "1.6", str(offered_rate / len(flows_by_cpu)), json.dumps(flows))
+        for cpu_index, flows in flows_by_cpu.items()]
     time.sleep(0.3)
     first_count, start_time = server.read_received_count(), time.monotonic()
     time.sleep(1)
@@ -176,13 +204,17 @@ def measure_packet_rate(client: lab.Host, server: lab.Host, directory: pathlib.P
     return rate / 1e6
 
 
-def measure_system(options: argparse.Namespace, directory: pathlib.Path) -> dict[str, float]:
+def create_bridges(names: list[str]) -> None:
     # These exist only with the module br_netfilter, and belong to the sandbox's namespace.
     lab.run_command("sysctl -qe net.bridge.bridge-nf-call-iptables=0 "
                     "net.bridge.bridge-nf-call-arptables=0".split())
-    for number, bridge in enumerate(["segment1", "segment2", "fabric"]):
+    for number, bridge in enumerate(names):
         lab.run_command(
             f"ip link add {bridge} address 02:00:00:00:30:0{number} up type bridge".split())
+
+
+def measure_system(options: argparse.Namespace, directory: pathlib.Path) -> dict[str, float]:
+    create_bridges(["segment1", "segment2", "fabric"])
     client = create_host(1, CLIENT_CPU, "10.0.0.2", "10.0.0.1")
     server = create_host(2, SERVER_CPU, SERVER_ADDRESS, "192.0.2.1")
     egress_host = (start_linux_router() if options.system == "linux" else
@@ -197,12 +229,9 @@ def measure_system(options: argparse.Namespace, directory: pathlib.Path) -> dict
         client, server, directory, 5, 3)
     egress_host.run_command("tc qdisc delete dev wanu root")
 
-    # Otherwise the VXLAN device would hand over 64 packets as one.
-    client.run_command("ethtool -K eth0 tx-udp-segmentation off")
-    # Dropping the packets on the sending CPU is cheaper than an interrupt for each.
-    server.run_command("nft", SINK_RULES)
-    server.run_command("sh -c", "echo 0 > /sys/class/net/underlay/queues/rx-0/rps_cpus")
-    figures["udp_mpps"] = max(measure_packet_rate(client, server, directory, rate)
+    prepare_packet_rate(client, server)
+    flows_by_cpu = dict.fromkeys(SENDER_CPUS, [("10.0.0.2", SERVER_ADDRESS)] * 16)
+    figures["udp_mpps"] = max(measure_packet_rate(client, server, directory, flows_by_cpu, rate)
                               for rate in OFFERED_RATES)
     return figures
 

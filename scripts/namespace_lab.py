@@ -56,10 +56,11 @@ def restart_gateway(process_id: int, log_path: pathlib.Path) -> None:
     wait_until(lambda: log_path.read_text().count(message) > former_count, "restart in place")
 
 
-def steer_received_packets(namespace: str, device: str, cpu: int) -> None:
-    """Makes `cpu` process what `device` receives, instead of the CPU that sent it."""
+def steer_received_packets(namespace: str, device: str, *cpus: int) -> None:
+    """Makes `cpus` process what `device` receives, instead of the CPU that sent it."""
+    bits = sum(1 << cpu for cpu in set(cpus))
     # The mask is written in groups of 32 bits.
-    mask = f"{1 << cpu % 32:x}" + ",00000000" * (cpu // 32)
+    mask = ",".join(f"{bits >> shift & 0xffffffff:x}" for shift in range(max(cpus) & -32, -1, -32))
     run_command(["ip", "netns", "exec", namespace, "tee",
                  f"/sys/class/net/{device}/queues/rx-0/rps_cpus"], mask)
 
