@@ -72,7 +72,12 @@ class EditWriter {
   EditWriter(ByteVector& output, uint32_t link_serial, uint64_t input_offset, Bytes input,
              Bytes original, const ReportedEdits& reported = {});
 
-  void add_run(const EditRun& run) { runs_.push_back(run); }
+  // A copy of the whole `run` would load what separate stores have just written. It would then wait
+  // for all earlier stores, which miss the cache in the output queues.
+  [[gnu::always_inline]] void add_run(const EditRun& run) {
+    runs_.emplace_back(uint64_t{run.output_offset}, uint32_t{run.link_serial},
+                       uint32_t{run.input_index}, uint32_t{run.size});
+  }
 
   void add_control_record(uint64_t output_offset, uint32_t link_serial, Bytes record);
 
