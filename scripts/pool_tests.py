@@ -13,6 +13,8 @@ from typing import Any
 # which uses about one core on average, and more in bursts.
 SLOTS_PER_CORE = 3
 SLOTS_PER_SYSTEM_TEST = 5
+# These unit tests take minutes under the sanitizers.
+LONG_TEST_PREFIXES = ("function.transfers", "function.sharded", "fuzz.", "node.Backlog.")
 
 
 def quote_value(value: object) -> str:
@@ -20,8 +22,13 @@ def quote_value(value: object) -> str:
     return f"[====[{text}]====]"
 
 
-def estimate_cost(test: dict[str, Any], is_system_test: bool) -> int:
+def estimate_cost(test: dict[str, Any], is_system_test: bool, core_count: int) -> int:
     """Returns a rank by typical duration. Ctest starts the tests with the highest cost first."""
+    # Ctest fills freed slots with smaller tests, so one with several cores starts first or last.
+    if core_count > 1:
+        return 5
+    if test["name"].startswith(LONG_TEST_PREFIXES):
+        return 4
     if is_system_test:
         return 3 if any(argument.endswith(".py") for argument in test["command"]) else 2
     return 1 if test["name"].startswith("simulation.") else 0
@@ -30,9 +37,10 @@ def estimate_cost(test: dict[str, Any], is_system_test: bool) -> int:
 def format_test(test: dict[str, Any], name_prefix: str) -> str:
     properties = {entry["name"]: entry["value"] for entry in test["properties"]}
     is_system_test = "system" in properties.get("LABELS", [])
+    core_count = 1 if is_system_test else properties.get("PROCESSORS", 1)
     properties["PROCESSORS"] = (SLOTS_PER_SYSTEM_TEST if is_system_test
-                                else SLOTS_PER_CORE * properties.get("PROCESSORS", 1))
-    properties["COST"] = estimate_cost(test, is_system_test)
+                                else SLOTS_PER_CORE * core_count)
+    properties["COST"] = estimate_cost(test, is_system_test, core_count)
     name = quote_value(name_prefix + test["name"])
     command = " ".join(map(quote_value, test["command"]))
     settings = " ".join(f"{key} {quote_value(value)}" for key, value in properties.items())
