@@ -18,7 +18,9 @@ install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(FILES sysusers.conf RENAME zinnia.conf DESTINATION lib/sysusers.d)
 install(DIRECTORY config ../scenarios DESTINATION ${data_directory})
 install(DIRECTORY prometheus DESTINATION ${data_directory} OPTIONAL)
-install(DIRECTORY ../examples DESTINATION ${data_directory} FILES_MATCHING PATTERN *.yaml)
+install(DIRECTORY ../examples DESTINATION ${data_directory} FILES_MATCHING PATTERN *.yaml
+        REGEX "programs/.*\\.[ch]$")
+install(FILES ../src/bpf_linker/include/zinnia.h TYPE INCLUDE)
 install(FILES ../README.md TYPE DOC)
 install(DIRECTORY ../docs TYPE DOC)
 
@@ -33,5 +35,7 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server, procps, systemd | systemd-standalone-sysusers")
+# `zinnia` compiles a program's C source with these.
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "clang-19, libbpf-dev")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst)
 include(CPack)

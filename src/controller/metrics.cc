@@ -202,6 +202,12 @@ void add_function(const Labels& labels, const proto::FunctionStatistics& functio
                      append_label(labels, "state", state), counters.at(name));
     }
   }
+  if (counters.contains("run traps")) {
+    for (const auto& [name, count] : counters) {
+      set.add_sample("program_counter_total", "A counter of a tenant's program.",
+                     append_label(labels, "counter", name), count);
+    }
+  }
   // Unnamed TCP and UDP services on one address have equal labels, and share a series.
   std::map<std::pair<std::string, std::string>, bool> is_unhealthy;
   for (const proto::BackendStatistics& backend : function.backends()) {
