@@ -157,3 +157,16 @@ zinnia_add_model_test(shards TRANSFER_FROM_LANES
   EXCHANGE_MAPS_ONLY=is_flow_in_order
   READMISSION_DROPS_FOR_ONE_SHARD=is_flow_in_order)
 zinnia_add_model_test(shards TRANSFER_BETWEEN_LANES)
+
+zinnia_add_model_test(fork SPLIT
+  START_ON_UNCOMMITTED_FORK=is_only_owner
+  PROCESS_AFTER_FORK=is_release_consistent
+  FORK_IGNORES_REFUSAL=is_abort_final
+  ABORT_WITHOUT_REFUSAL=is_abort_final
+  FORK_BEFORE_COPY=can_continue_split
+  FREE_LOG_AT_FORK=can_continue_split
+  FORK_BEFORE_OUTPUTS_LEAVE=is_flow_in_order
+  CLONE_KEEPS_OUTPUTS=is_flow_in_order
+  CLONE_RELEASES_ALONE=is_release_consistent
+  ERASE_BEFORE_NEW_SET_COMMITS=is_release_consistent
+  FOLLOW_BEYOND_FORK=is_state_exact)
