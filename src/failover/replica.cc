@@ -248,7 +248,7 @@ void Replica::drain_outputs(std::unique_ptr<Primary> primary, Time now) {
 }
 
 Time Replica::apply_log(Time now) {
-  if (awaits_page_reserve()) [[unlikely]] {
+  if (!snapshots_.accepts_changes()) [[unlikely]] {
     follower_.send_acks(false, now);
     return now + kReservePollInterval;
   }

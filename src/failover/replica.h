@@ -97,10 +97,6 @@ class Replica {
   void step_down();
   void drain_outputs(std::unique_ptr<Primary> primary, Time now);
   void publish_location();
-  // The log touches pages all over a learner's empty tables, and no commit waits for a learner.
-  bool awaits_page_reserve() const {
-    return !snapshots_.is_complete() && !context_.slice.local.allocator.has_reserve();
-  }
   // These two are the functions of `log_work_`.
   Time apply_log(Time now);
   bool has_due_log_work(Time now) const;

@@ -2,6 +2,8 @@
 
 #include <sys/eventfd.h>
 
+#include "base/clock.h"
+
 namespace zinnia {
 
 TaskQueue::TaskQueue(Poller& poller)
@@ -11,34 +13,28 @@ TaskQueue::TaskQueue(Poller& poller)
 }
 
 void TaskQueue::post_task(Task task) {
-  {
-    const std::lock_guard lock(mutex_);
-    posted_.push_back(std::move(task));
-    has_posted_tasks_ = true;
-  }
+  posted_.add_value(std::move(task));
   eventfd_write(event_.get_value(), 1);
 }
 
 void TaskQueue::collect_tasks() {
   eventfd_t count = 0;
   eventfd_read(event_.get_value(), &count);
-  std::vector<Task> tasks;
-  {
-    const std::lock_guard lock(mutex_);
-    tasks.swap(posted_);
-    has_posted_tasks_ = false;
-  }
-  std::ranges::move(tasks, std::back_inserter(collected_));
+  posted_.take_values(collected_);
 }
 
-bool TaskQueue::run_tasks(size_t limit) {
-  if (has_posted_tasks_) {
+bool TaskQueue::run_tasks(Duration max_duration) {
+  if (!posted_.is_empty()) {
     collect_tasks();
   }
-  for (size_t count = 0; count < limit && !collected_.empty(); ++count) {
+  if (collected_.empty()) {
+    return false;
+  }
+  const Time end = read_clock() + max_duration;
+  do {
     collected_.front()();
     collected_.pop_front();
-  }
+  } while (!collected_.empty() && read_clock() < end);
   return !collected_.empty();
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <atomic>
 #include <deque>
 #include <functional>
-#include <mutex>
 
+#include "base/time.h"
+#include "io/concurrent_inbox.h"
 #include "io/poller.h"
 
 namespace zinnia {
@@ -19,20 +19,17 @@ class TaskQueue {
   // Thread-safe. Wakes the poller.
   void post_task(Task task);
 
-  // Runs, in order, at most `limit` of the posted tasks, with or without a dispatch of the poller.
-  // They run here and not in the dispatch because they may destroy handlers. Returns whether more
-  // remain.
-  bool run_tasks(size_t limit);
+  // Runs, in order, the posted tasks until `max_duration` has passed, with or without a dispatch of
+  // the poller. They run here and not in the dispatch because they may destroy handlers. Returns
+  // whether more remain.
+  bool run_tasks(Duration max_duration);
 
  private:
   void collect_tasks();
 
   Poller::Handler handler_;
   FileDescriptor event_;
-  // Never held across a system call or a task.
-  std::mutex mutex_;
-  std::vector<Task> posted_;
-  std::atomic<bool> has_posted_tasks_ = false;
+  ConcurrentInbox<Task> posted_;
   std::deque<Task> collected_;
 };
 

@@ -18,8 +18,13 @@ proto::EndpointStatistics EndpointRegistry::CounterRecord::build_statistics(Endp
   return statistics;
 }
 
-EndpointRegistry::EndpointRegistry(SwitchContext& context, Host& host, proto::SwitchMessage& report)
-    : context_(context), host_(host), report_(report), reclaimer_(context.scheduler) {}
+EndpointRegistry::EndpointRegistry(SwitchContext& context, Host& host, proto::SwitchMessage& report,
+                                   CopyWorker* copy_worker)
+    : context_(context),
+      host_(host),
+      report_(report),
+      reclaimer_(context.scheduler),
+      copy_worker_(copy_worker) {}
 
 HostedSlice* EndpointRegistry::find_slice_of(EndpointId id) const {
   const auto entry = slices_by_endpoint_.find(id);
@@ -131,9 +136,9 @@ void EndpointRegistry::apply_update(const proto::VSwitchUpdate& update, Time now
     status.set_removed(true);
   } else if (HostedSlice* slice = open_slice(slice_id, id, update)) {
     if (slice->find_vswitch(id) == nullptr) {
-      slice->get_vswitches()[id] =
-          std::make_unique<HostedVSwitch>(slice->get_context(), slice->get_transfers(), id,
-                                          register_endpoint(id, slice_id), reclaimer_, report_);
+      slice->get_vswitches()[id] = std::make_unique<HostedVSwitch>(
+          slice->get_context(), slice->get_transfers(), id, register_endpoint(id, slice_id),
+          reclaimer_, copy_worker_, report_);
     }
     slice->find_vswitch(id)->apply_update(update, std::move(config), now);
   }

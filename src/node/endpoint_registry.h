@@ -30,7 +30,8 @@ class EndpointRegistry {
   static constexpr size_t kMaxFormerEndpoints = 1024;
 
   // Changes of status are appended to `report`.
-  EndpointRegistry(SwitchContext& context, Host& host, proto::SwitchMessage& report);
+  EndpointRegistry(SwitchContext& context, Host& host, proto::SwitchMessage& report,
+                   CopyWorker* copy_worker = nullptr);
 
   void apply_update(const proto::VSwitchUpdate& update, Time now, ConfigPointer config = nullptr);
   void apply_update(const proto::AttachmentUpdate& update);
@@ -68,6 +69,7 @@ class EndpointRegistry {
   Host& host_;
   proto::SwitchMessage& report_;
   StateReclaimer reclaimer_;
+  CopyWorker* copy_worker_;
   AnycastRoutes anycast_routes_;
   ServedAddresses served_addresses_;
   // Never forgotten, so that a late update cannot recreate an endpoint. Never iterated.

@@ -38,11 +38,11 @@ std::string encode_status_key(proto::VSwitchStatus status) {
 
 HostedVSwitch::HostedVSwitch(SliceContext& slice, RangeFetches& transfers, EndpointId id,
                              EndpointCounters& counters, StateReclaimer& reclaimer,
-                             proto::SwitchMessage& report)
+                             CopyWorker* copy_worker, proto::SwitchMessage& report)
     : task_(
           slice.local.scheduler, Priority::kForeground, [this](Time now) { return run(now); },
           &slice.tasks),
-      context_{slice, transfers, id, counters, reclaimer, task_, control_task_},
+      context_{slice, transfers, id, counters, reclaimer, task_, control_task_, copy_worker},
       // At this priority, the packets of a poll leave first.
       control_task_(slice.local.scheduler, Priority::kControl,
                     [this](Time now) {

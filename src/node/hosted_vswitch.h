@@ -12,7 +12,7 @@ class HostedVSwitch {
  public:
   // Changes of status are appended to `report`.
   HostedVSwitch(SliceContext& slice, RangeFetches& transfers, EndpointId id,
-                EndpointCounters& counters, StateReclaimer& reclaimer,
+                EndpointCounters& counters, StateReclaimer& reclaimer, CopyWorker* copy_worker,
                 proto::SwitchMessage& report);
 
   // True if `placement` gives this process any role.

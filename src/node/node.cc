@@ -69,7 +69,7 @@ class Node::Implementation {
                  options.max_literal_batch_bytes,
                  &host,
                  input_pages_},
-        endpoints_(context_, host, report_),
+        endpoints_(context_, host, report_, options.copy_worker),
         rtt_prober_(scheduler_, monitor_, options.incarnation, report_),
         dispatcher_(context_, endpoints_, rtt_prober_, drops_) {
     context_.activity.set_bulk_packet_rate(options.bulk_packet_rate);

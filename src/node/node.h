@@ -14,6 +14,7 @@
 namespace zinnia {
 
 class Attachment;
+class CopyWorker;
 class FullReport;
 class HostedVSwitch;
 
@@ -36,6 +37,8 @@ struct NodeOptions {
   size_t max_literal_batch_bytes = 128;
   // Until a controller sends the cluster's level.
   FeatureLevel feature_level = kMaxFeatureLevel;
+  // If it is null, the node builds the tables of its learners itself.
+  CopyWorker* copy_worker = nullptr;
 };
 
 // The data plane of one switch, without I/O or threads.

@@ -6,22 +6,23 @@ namespace zinnia {
 namespace {
 
 constexpr uint64_t kWindow = uint64_t{128} << 20;
-constexpr int kChunksPerTurn = 4;
+// A turn only copies them.
+constexpr int kMaxChunksPerTurn = 32;
 
 }  // namespace
 
-SnapshotClient::SnapshotClient(const VSwitchContext& context, StateStore& store,
+SnapshotClient::SnapshotClient(const VSwitchContext& context, TableBuilder& builder,
                                const SnapshotHeader& header, const SnapshotRequest& request,
                                proto::Member source)
     : context_(context),
-      store_(store),
+      builder_(builder),
       header_(header),
       request_(request),
       source_(std::move(source)),
       queue_(context.slice.local.allocator, 0),
       stream_(queue_, kWindow),
       task_(context.slice.local.scheduler, Priority::kBackground,
-            [this](Time now) { return run(now); }),
+            [this](Time now) { return receive_snapshot(now); }),
       watch_(context.slice.watch_peer(Address{source_.address()}, &task_)) {
   task_.wake();
 }
@@ -35,7 +36,7 @@ void SnapshotClient::handle_segment(const SnapshotHeader& header, const Segment&
   }
 }
 
-Time SnapshotClient::run(Time now) {
+Time SnapshotClient::receive_snapshot(Time now) {
   const MessageWriter writer = context_.slice.get_writer(Address{source_.address()});
   if (stream_.get_senders().empty()) {
     const Duration rtt = context_.slice.estimate_first_contact_rtt(Address{source_.address()});
@@ -47,43 +48,31 @@ Time SnapshotClient::run(Time now) {
     return retry_.get_deadline(rtt);
   }
   watch_.reset();
-  const Time deadline = apply_chunks(now);
+  const Time deadline = forward_chunks(now);
   stream_.send_acks(stream_.get_position(), now, [&](const StreamReceiver::Sender&, Bytes ack) {
     writer.send_message(MessageType::kSnapshotAck, view_object(header_), ack);
   });
   return deadline;
 }
 
-Time SnapshotClient::apply_chunks(Time now) {
+Time SnapshotClient::forward_chunks(Time now) {
   RecordBatch& batch = context_.slice.local.batch;
-  for (int index = 0; index < kChunksPerTurn; ++index) {
-    if (has_failed_ || end_position_.has_value() || !stream_.peek_records(1, batch)) {
+  for (int index = 0; index < kMaxChunksPerTurn; ++index) {
+    if (has_failed_ || !stream_.peek_records(1, batch) || !builder_.request_chunk_space()) {
       return kNever;
     }
-    if (!context_.slice.local.allocator.has_reserve()) {
-      return now + kReservePollInterval;
+    ByteReader reader(batch.bodies.front());
+    const auto header = reader.read_object<SnapshotRecordHeader>();
+    has_failed_ = reader.has_failed();
+    if (has_failed_) {
+      context_.counters.drops.count_drop(proto::DROP_REASON_TUNNEL_MALFORMED);
+    } else {
+      builder_.add_chunk({header_.attempt, header.end_position}, reader.get_remaining());
     }
-    has_failed_ = !apply_chunk(batch.bodies.front());
     stream_.consume_batch(batch);
     queue_.trim(stream_.get_position());
   }
   return now;
-}
-
-bool SnapshotClient::apply_chunk(Bytes record) {
-  ByteReader reader(record);
-  const auto header = reader.read_object<SnapshotRecordHeader>();
-  const std::optional<size_t> entry_count = store_.apply_snapshot(reader.get_remaining());
-  if (reader.has_failed() || !entry_count.has_value()) {
-    context_.counters.drops.count_drop(proto::DROP_REASON_TUNNEL_MALFORMED);
-    return false;
-  }
-  entry_count_ += *entry_count;
-  if (header.end_position != 0) {
-    end_position_ = header.end_position;
-    context_.task.wake();
-  }
-  return true;
 }
 
 }  // namespace zinnia

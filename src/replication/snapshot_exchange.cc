@@ -12,6 +12,7 @@ SnapshotExchange::SnapshotExchange(const VSwitchContext& context, ReplicaId repl
       is_complete_(!is_learner) {
   if (is_learner) {
     log.get_state().get_store().begin_learning();
+    builder_ = std::make_unique<TableBuilder>(context, log.get_state().get_store(), placement);
   }
 }
 
@@ -31,8 +32,8 @@ void SnapshotExchange::update_learning() {
   if (is_complete_ || log_.get_view().epoch == 0) {
     return;
   }
-  if (client_ != nullptr && client_->get_end_position().has_value()) {
-    if (log_.get_commit_position() >= *client_->get_end_position()) {
+  if (const std::optional<uint64_t> end_position = builder_->get_end_position()) {
+    if (log_.get_commit_position() >= *end_position) {
       log_.get_state().get_store().finish_learning();
       is_complete_ = true;
       context_.control_task.wake();
@@ -43,8 +44,7 @@ void SnapshotExchange::update_learning() {
   if (learner != nullptr &&
       (client_ == nullptr || client_->get_source_id() != learner->snapshot_source().replica_id())) {
     client_ = std::make_unique<SnapshotClient>(
-        context_, log_.get_state().get_store(),
-        SnapshotHeader{context_.id, replica_id_, ++attempt_},
+        context_, *builder_, SnapshotHeader{context_.id, replica_id_, ++attempt_},
         SnapshotRequest{log_.get_view().epoch, log_.get_position()}, learner->snapshot_source());
   }
 }

@@ -17,6 +17,9 @@ class SnapshotExchange {
 
   bool is_complete() const { return is_complete_; }
 
+  // See TableBuilder.
+  bool accepts_changes() const { return is_complete_ || builder_->accepts_changes(); }
+
   // Starts, restarts or completes this learner's copy.
   void update_learning();
 
@@ -37,7 +40,7 @@ class SnapshotExchange {
   // Takes a kSnapshotRequest, kSnapshotData or kSnapshotAck. Returns false if it is malformed.
   bool handle_message(MessageType type, Bytes body, Time now);
 
-  uint64_t get_copied_entry_count() const { return client_ ? client_->get_entry_count() : 0; }
+  uint64_t get_copied_entry_count() const { return builder_ ? builder_->get_entry_count() : 0; }
   uint64_t get_copied_byte_count() const { return client_ ? client_->get_byte_count() : 0; }
 
  private:
@@ -51,6 +54,8 @@ class SnapshotExchange {
   bool is_complete_;
   uint64_t attempt_ = 0;
   Term primary_term_ = 0;
+  // Null unless this replica began as a learner.
+  std::unique_ptr<TableBuilder> builder_;
   // Stays after completion, to acknowledge retransmissions.
   std::unique_ptr<SnapshotClient> client_;
   std::map<ReplicaId, std::unique_ptr<SnapshotServer>> servers_;

@@ -1,5 +1,7 @@
 #include "replication/snapshot_server.h"
 
+#include "state/snapshot_chunk.h"
+
 namespace zinnia {
 namespace {
 
@@ -19,7 +21,8 @@ bool has_lossy_only_backup(const SwitchContext& local, const proto::ReplicaSet& 
          });
 }
 
-// Whether the copy restores a vswitch's protection, and so must not yield to packets.
+}  // namespace
+
 bool is_repair(const SwitchContext& local, const proto::Placement& placement) {
   const proto::ReplicaSet& current = placement.current();
   // Also covers the return to site diversity.
@@ -32,8 +35,6 @@ bool is_repair(const SwitchContext& local, const proto::Placement& placement) {
            return local.get_path_state(member) == PathState::kUnreachable;
          });
 }
-
-}  // namespace
 
 SnapshotServer::SnapshotServer(const VSwitchContext& context, const ReplicaLog& log,
                                const SnapshotHeader& header, Address learner,
@@ -50,7 +51,7 @@ SnapshotServer::SnapshotServer(const VSwitchContext& context, const ReplicaLog& 
               is_repair(context.slice.local, placement) ? TrafficClass::kPackets
                                                         : TrafficClass::kSnapshot),
       task_(context.slice.local.scheduler, Priority::kBackground,
-            [this](Time now) { return run(now); }) {
+            [this](Time now) { return serve_snapshot(now); }) {
   stream_.set_destination(
       {context.slice.get_writer(learner), MessageType::kSnapshotData, view_object(header_)});
   // A move's cap does not apply to the copy of a remote replica beside it.
@@ -84,7 +85,7 @@ void SnapshotServer::handle_log_change() {
   }
 }
 
-Time SnapshotServer::run(Time now) {
+Time SnapshotServer::serve_snapshot(Time now) {
   const Time scan_deadline = scan_tables(now);
   // A narrow link drops most of the first window, and the background one must not repair that.
   if (stream_.get_consumed() > kMaxPriorityBytes) {
@@ -96,7 +97,9 @@ Time SnapshotServer::run(Time now) {
 }
 
 Time SnapshotServer::scan_tables(Time now) {
+  ByteVector& section = context_.slice.local.edits;
   ByteVector& record = context_.slice.local.record;
+  const ReplicaState& state = log_.get_state();
   for (int index = 0; index < kChunksPerTurn; ++index) {
     // The queue includes what the learner has not applied yet, so this also limits its backlog.
     if (is_scan_finished_ || queue_.get_size() > stream_.get_window() +
@@ -113,14 +116,18 @@ Time SnapshotServer::scan_tables(Time now) {
     if (!is_tentative_ && log_.get_commit_position() < log_.get_position()) {
       uncommitted_.push_back({log_.get_position(), queue_.get_end(), cursor_});
     }
-    record.resize(sizeof(SnapshotRecordHeader));
-    is_scan_finished_ = log_.get_state().get_store().read_snapshot(cursor_, kChunkSize, record);
-    if (is_scan_finished_ || record.size() > sizeof(SnapshotRecordHeader)) {
-      store(record.data(), SnapshotRecordHeader{is_scan_finished_ ? log_.get_position() : 0});
-      queue_.append_record(record);
-    }
+    section.clear();
+    is_scan_finished_ = state.get_store().read_snapshot(cursor_, kChunkSize, section);
+    // The limit applies before compression, like the planner's estimates.
     if (rate_limit_.has_value()) {
-      rate_limit_->consume_tokens(static_cast<double>(record.size()));
+      rate_limit_->consume_tokens(
+          static_cast<double>(sizeof(SnapshotRecordHeader) + section.size()));
+    }
+    if (is_scan_finished_ || !section.empty()) {
+      record.resize(sizeof(SnapshotRecordHeader));
+      store(record.data(), SnapshotRecordHeader{is_scan_finished_ ? log_.get_position() : 0});
+      append_chunk(state.get_store(), section, state.get_feature_level(), record);
+      queue_.append_record(record);
     }
   }
   return now;

@@ -12,6 +12,10 @@ struct SnapshotRecordHeader {
   uint64_t end_position;
 };
 
+// Whether the copies of `placement` restore a vswitch's protection, and so must not yield to
+// packets.
+bool is_repair(const SwitchContext& local, const proto::Placement& placement);
+
 // Scans a complete replica's tables for one learner, in the background. The replica is normally a
 // backup, which keeps the copy off the loaded primary. A learner cannot undo a chunk, so each is
 // sent only when the state that it shows is committed, unless the copy is tentative.
@@ -35,7 +39,7 @@ class SnapshotServer {
     SnapshotCursor cursor;
   };
 
-  Time run(Time now);
+  Time serve_snapshot(Time now);
   Time scan_tables(Time now);
 
   const VSwitchContext& context_;

@@ -7,6 +7,8 @@
 
 namespace zinnia {
 
+class CopyWorker;
+
 // What the parts of one vswitch on one switch share.
 struct VSwitchContext {
   SliceContext& slice;
@@ -18,6 +20,8 @@ struct VSwitchContext {
   Task& task;
   // Changes roles and reports the status. It is woken by whatever may affect either.
   Task& control_task;
+  // Null if the packet thread builds the tables of learners.
+  CopyWorker* copy_worker = nullptr;
   // Of the last of `configs`, or zero.
   uint64_t desired_config_version = 0;
   // From the controller, ascending by version: the newest, and those that the log may still bring.

@@ -11,6 +11,24 @@ constinit const HashIndex::Bucket kEmptyBucket;
 
 constinit HashIndex::Bucket* const HashIndex::kEmptyPage = const_cast<Bucket*>(&kEmptyBucket);
 
+bool HashIndex::extend_buckets(uint32_t pair_count) {
+  constexpr uint32_t kBucketsPerPage = kPageSize / sizeof(Bucket);
+  const uint32_t length = buckets_.get_length();
+  // A source's count changes with each chunk, and insertions make up for a few buckets.
+  if (length + kBucketsPerPage > pair_count / kMeanBucketLoad) {
+    return false;
+  }
+  for (uint32_t index = length; index < length + kBucketsPerPage; ++index) {
+    if (index > 0 && buckets_[index - std::bit_floor(index)].count > 0) {
+      split_bucket();
+    } else {
+      buckets_[buckets_.append_element()] = Bucket{};
+    }
+  }
+  mask_ = std::bit_ceil(buckets_.get_length()) - 1;
+  return true;
+}
+
 void HashIndex::erase_from_chain(Bucket& head, Slot slot) {
   Bucket* previous = &head;
   while (overflow_[previous->next].next != kNoBucket) {

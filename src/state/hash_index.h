@@ -81,6 +81,15 @@ class HashIndex {
 
   explicit HashIndex(PageAllocator& allocator) : buckets_(allocator), overflow_(allocator) {}
 
+  void set_allocator(PageAllocator& allocator) {
+    buckets_.set_allocator(allocator);
+    overflow_.set_allocator(allocator);
+  }
+
+  // Adds at most a page of buckets, so that `pair_count` pairs need no split. Returns false if it
+  // had enough.
+  bool extend_buckets(uint32_t pair_count);
+
   void insert_slot(uint32_t hash, Slot slot) {
     if (buckets_.get_length() == 0) [[unlikely]] {
       buckets_[buckets_.append_element()] = Bucket{};

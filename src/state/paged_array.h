@@ -21,6 +21,9 @@ class PagedArray {
     }
   }
 
+  // `allocator` must accept the present pages.
+  void set_allocator(PageAllocator& allocator) { allocator_ = &allocator; }
+
   T& operator[](uint32_t index) const { return get_element(pages_.data(), index); }
   // Valid until the array grows.
   T* const* get_pages() const { return pages_.data(); }

@@ -521,6 +521,17 @@ std::unique_ptr<TableStorage> RawTable::detach_storage() {
   return std::exchange(storage_, std::make_unique<TableStorage>(allocator_, entry_size_));
 }
 
+void RawTable::take_entries(RawTable& source) {
+  ZINNIA_CHECK(get_entry_count() == 0 && source.entry_size_ == entry_size_);
+  if (source.is_used_) {
+    mark_used();
+    earliest_deadline_ = source.earliest_deadline_;
+    storage_ = source.detach_storage();
+    storage_->slots.set_allocator(allocator_);
+    storage_->index.set_allocator(allocator_);
+  }
+}
+
 void RawTable::list_hot_memory(WorkingSet& set) const {
   set.add_owned(storage_);
   set.add_storage(dirty_slots_);

@@ -128,6 +128,11 @@ class RawTable {
     prefetch_range(section, 0, std::min(section.get_length(), kApplyBatchSize));
   }
   void apply_prefetched_section(const TableSection& section, Source source, IndexUpdates& updates);
+  // See HashIndex::extend_buckets().
+  bool extend_index(uint32_t entry_count) { return storage_->index.extend_buckets(entry_count); }
+  // Takes the entries of `source`, which has the same layout and hasher. This table must be empty,
+  // and its allocator must accept their pages.
+  void take_entries(RawTable& source);
   void finish_learning() { uncopied_deadlines_.clear(); }
 
   // Calls `visit(slot, entry)` for at most `max_count` entries, in a bounded number of groups from

@@ -3,7 +3,7 @@
 namespace zinnia {
 
 SlotArray::SlotArray(PageAllocator& allocator, size_t entry_size)
-    : allocator_(allocator), entry_size_(entry_size), slots_per_page_(kPageSize / entry_size) {}
+    : allocator_(&allocator), entry_size_(entry_size), slots_per_page_(kPageSize / entry_size) {}
 
 SlotArray::~SlotArray() {
   while (free_last_page()) {
@@ -56,7 +56,7 @@ void SlotArray::create_metadata(uint32_t page_number) {
 }
 
 void SlotArray::free_entries(Page& page) {
-  allocator_.free_page(page.entries);
+  allocator_->free_page(page.entries);
   page.entries = nullptr;
   page.earliest_deadline = kNoDeadline;
   memory_bytes_ -= kPageSize;

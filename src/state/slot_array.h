@@ -52,6 +52,9 @@ class SlotArray {
   SlotArray& operator=(const SlotArray&) = delete;
   ~SlotArray();
 
+  // `allocator` must accept the present pages.
+  void set_allocator(PageAllocator& allocator) { allocator_ = &allocator; }
+
   bool is_valid_slot(Slot slot) const {
     return get_page_number(slot) < kMaxPageCount && get_index(slot) < slots_per_page_;
   }
@@ -98,7 +101,7 @@ class SlotArray {
     const uint32_t page_number = get_page_number(slot);
     Page& page = pages_[page_number];
     if (page.entries == nullptr) [[unlikely]] {
-      page.entries = allocator_.allocate_page();
+      page.entries = allocator_->allocate_page();
       memory_bytes_ += kPageSize;
     }
     get_group(slot).occupied |= get_slot_bit(slot);
@@ -163,7 +166,7 @@ class SlotArray {
   void create_metadata(uint32_t page_number);
   void free_entries(Page& page);
 
-  PageAllocator& allocator_;
+  PageAllocator* allocator_;
   uint32_t entry_size_;
   uint32_t slots_per_page_;
   std::vector<Page> pages_;

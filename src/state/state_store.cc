@@ -44,8 +44,17 @@ RawTable& StateStore::open_table(TableId id, size_t key_size, size_t entry_size)
     if (base_ != nullptr && base_->tables_.contains(id)) {
       table->set_base(*base_->tables_.at(id));
     }
+    if (mirror_ != nullptr) {
+      mirror_->open_table(id, key_size, entry_size);
+    }
   }
   return *table;
+}
+
+void StateStore::register_function(uint64_t function_id) {
+  if (function_ids_.insert(function_id).second && mirror_ != nullptr) {
+    mirror_->register_function(function_id);
+  }
 }
 
 const RawTable* StateStore::find_next_table(TableId id) const {
@@ -54,6 +63,9 @@ const RawTable* StateStore::find_next_table(TableId id) const {
 }
 
 void StateStore::drop_tables(uint64_t function_id) {
+  if (mirror_ != nullptr) {
+    mirror_->drop_tables(function_id);
+  }
   function_ids_.erase(function_id);
   auto table = tables_.lower_bound({function_id, 0});
   while (table != tables_.end() && table->first.function_id == function_id) {
@@ -147,6 +159,10 @@ bool StateStore::apply_changes(Bytes changes) {
 }
 
 void StateStore::apply_valid_changes(Bytes changes) {
+  if (mirror_ != nullptr) [[unlikely]] {
+    mirror_->apply_valid_changes(changes);
+    return;
+  }
   const auto source = learning_ ? RawTable::Source::kLogWhileLearning : RawTable::Source::kLog;
   IndexUpdates updates;
   absl::InlinedVector<std::pair<RawTable*, TableSection>, kMaxPrefetchedSectionCount> sections;
@@ -222,6 +238,26 @@ void StateStore::finish_learning() {
   learning_ = false;
   for (RawTable* table : used_tables_) {
     table->finish_learning();
+  }
+}
+
+void StateStore::set_mirror(Mirror* mirror) {
+  mirror_ = mirror;
+  if (mirror == nullptr) {
+    return;
+  }
+  for (const uint64_t function_id : function_ids_) {
+    mirror->register_function(function_id);
+  }
+  for (const auto& [id, table] : tables_) {
+    mirror->open_table(id, table->get_key_size(), table->get_entry_size());
+  }
+}
+
+void StateStore::take_tables(StateStore& source) {
+  ZINNIA_CHECK(source.hash_seed_ == hash_seed_ && source.tables_.size() == tables_.size());
+  for (const auto& [id, table] : source.tables_) {
+    tables_.at(id)->take_entries(*table);
   }
 }
 

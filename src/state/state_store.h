@@ -32,6 +32,17 @@ struct SnapshotCursor {
 // All tables of one replica. It does no I/O, reads no clock and is deterministic.
 class StateStore {
  public:
+  // Builds a store's tables elsewhere. Its methods follow those of StateStore.
+  class Mirror {
+   public:
+    virtual ~Mirror() = default;
+
+    virtual void open_table(TableId id, size_t key_size, size_t entry_size) = 0;
+    virtual void register_function(uint64_t function_id) = 0;
+    virtual void drop_tables(uint64_t function_id) = 0;
+    virtual void apply_valid_changes(Bytes changes) = 0;
+  };
+
   // `hash_seed` keys the hash indexes. Indexes are local, so replicas may use different seeds.
   explicit StateStore(PageAllocator& allocator, uint64_t hash_seed = 0);
   // An overlay: lookups and counts include the entries of `base`, and writes stay here. `base` must
@@ -47,7 +58,7 @@ class StateStore {
   // RawTable describes the sizes; functions use the typed Table instead.
   RawTable& open_table(TableId id, size_t key_size, size_t entry_size);
   // Declares that the function exists, with or without tables, until drop_tables().
-  void register_function(uint64_t function_id) { function_ids_.insert(function_id); }
+  void register_function(uint64_t function_id);
   // Null if there is no such table.
   RawTable* find_table(TableId id) const;
   // Returns the table with the lowest ID that is not below `id`, or null.
@@ -110,6 +121,12 @@ class StateStore {
   // has an unknown table of an existing function, or the store is not learning.
   std::optional<size_t> apply_snapshot(Bytes chunk);
   void finish_learning();
+  // Unless it is null, `mirror` is told of all present and later tables and functions, and gets
+  // the changes instead of this store.
+  void set_mirror(Mirror* mirror);
+  // Takes the entries of `source`, which a mirror has built with get_hash_seed().
+  void take_tables(StateStore& source);
+  uint64_t get_hash_seed() const { return hash_seed_; }
 
   // Precedes each batch. See ExpiryTimes. While the allocator is over its capacity, an entry stays
   // overdue for at most two periods of 2^20 insertions, whatever `watermark` is.
@@ -156,6 +173,7 @@ class StateStore {
   const StateStore* base_ = nullptr;
   FeatureLevel feature_level_ = kMaxFeatureLevel;
   bool learning_ = false;
+  Mirror* mirror_ = nullptr;
   Time next_expiry_step_ = Time::min();
   ExpiryTimes times_;
   // When the previous and the current period of insertions began.

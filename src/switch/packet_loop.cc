@@ -17,7 +17,8 @@ namespace {
 
 constexpr Duration kTickInterval = 1s;
 constexpr Duration kTickStepInterval = 1ms;
-constexpr size_t kMaxTasksPerBatch = 8;
+// A drain sends a switch hundreds of updates at once, and every packet waits for several batches.
+constexpr Duration kMaxTaskTimePerBatch = 100us;
 constexpr size_t kAggregatesPerRead = 32;
 // A batch reads on until it has this much. A limit on the count alone would leave a standing queue
 // in the socket when peers send small datagrams more often than this thread polls.
@@ -146,7 +147,7 @@ void PacketLoop::dispatch_input() {
 Time PacketLoop::process_batch() {
   read_tunnel();
   dispatch_input();
-  const bool has_tasks = tasks_.run_tasks(kMaxTasksPerBatch);
+  const bool has_tasks = tasks_.run_tasks(kMaxTaskTimePerBatch);
   const Time deadline = node_.poll(now_);
   if (now_ >= closed_ports_.get_deadline()) {
     proto::SwitchMessage report;

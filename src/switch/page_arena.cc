@@ -35,6 +35,18 @@ uint8_t* PageArena::allocate_heap_page() {
 }
 
 PageList PageArena::prepare_pages(size_t max_count) {
+  PageList pages = take_pages(max_count);
+  for (uint8_t* page : pages) {
+    // A write fault locks only this mapping, whereas MADV_POPULATE_WRITE locks all of them.
+    for (size_t offset = 0; offset < kPageSize; offset += kKernelPageSize) {
+      page[offset] = 0;
+    }
+  }
+  return pages;
+}
+
+PageList PageArena::take_pages(size_t max_count) {
+  const std::lock_guard lock(mutex_);
   if (free_masks_.empty()) {
     if (huge_page_count_ == size_ / kHugePageSize) {
       return {allocate_heap_page()};
@@ -45,12 +57,7 @@ PageList PageArena::prepare_pages(size_t max_count) {
   releasable_indexes_.erase(index);
   PageList pages;
   for (; mask != 0 && pages.size() < max_count; mask &= mask - 1) {
-    uint8_t* page = base_ + index * kHugePageSize + std::countr_zero(mask) * kPageSize;
-    // A write fault locks only this mapping, whereas MADV_POPULATE_WRITE locks all of them.
-    for (size_t offset = 0; offset < kPageSize; offset += kKernelPageSize) {
-      page[offset] = 0;
-    }
-    pages.push_back(page);
+    pages.push_back(base_ + index * kHugePageSize + std::countr_zero(mask) * kPageSize);
   }
   if (mask == 0) {
     free_masks_.erase(free_masks_.begin());
@@ -59,6 +66,7 @@ PageList PageArena::prepare_pages(size_t max_count) {
 }
 
 void PageArena::return_pages(std::span<uint8_t* const> pages) {
+  const std::lock_guard lock(mutex_);
   for (uint8_t* page : pages) {
     const size_t offset = reinterpret_cast<uintptr_t>(page) - reinterpret_cast<uintptr_t>(base_);
     if (offset >= size_) {
@@ -74,6 +82,7 @@ void PageArena::return_pages(std::span<uint8_t* const> pages) {
 }
 
 bool PageArena::release_huge_page() {
+  const std::lock_guard lock(mutex_);
   if (releasable_indexes_.empty()) {
     return false;
   }

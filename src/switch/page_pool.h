@@ -36,6 +36,14 @@ class PagePool final : public PageAllocator {
   // The reserve covers a sudden growth to `page_count` pages in use.
   void set_expected_page_count(size_t page_count);
 
+  // Counts `page_count` pages that a CopyThread has taken from the arena, and that free_page() may
+  // get. It is negative if that thread has returned more.
+  void adopt_pages(int64_t page_count) {
+    used_count_ += page_count;
+    // They predict no demand for the reserve.
+    min_used_count_ = std::min(used_count_, min_used_count_ + std::max<int64_t>(page_count, 0));
+  }
+
   void add_pages(std::span<uint8_t* const> pages);
 
   // Call about once a second. Removes the pages that exceed the reserve and have stayed free since

@@ -22,6 +22,7 @@
 #include "runtime/cpu_contention.h"
 #include "switch/config_compiler.h"
 #include "switch/controller_session.h"
+#include "switch/copy_thread.h"
 #include "switch/gateway_restart.h"
 #include "switch/message_parts.h"
 #include "switch/packet_heap.h"
@@ -135,11 +136,12 @@ proto::SwitchEnvelope wrap_report(proto::SwitchMessage report,
   return envelope;
 }
 
-// Joins the two threads, which share nothing but their task queues. Both queues are FIFO, so each
-// controller receives reports, its hello among them, in the order in which the node produced them.
+// Joins the control and packet threads, which share nothing but their task queues. Both queues are
+// FIFO, so each controller receives reports, its hello among them, in the order in which the node
+// produced them.
 class SwitchDaemon {
  public:
-  SwitchDaemon(const SwitchOptions& options, const NodeOptions& node_options, TunnelSocket tunnel)
+  SwitchDaemon(const SwitchOptions& options, NodeOptions node_options, TunnelSocket tunnel)
       : hello_(build_hello(options, node_options, tunnel.get_address())),
         packet_cpu_(options.packet_cpu),
         stop_timeout_(options.stop_timeout_s * 1s),
@@ -151,6 +153,9 @@ class SwitchDaemon {
     if (options.is_gateway) {
       mount_monitor_.emplace(control_loop_, [this] { report_mount_table(); });
     }
+    node_options.copy_worker = &copy_thread_.emplace(arena_, pool_, [this] {
+      packet_loop_->post_task([this] { copy_thread_->collect_jobs(); });
+    });
     packet_loop_.emplace(
         options, node_options, std::move(tunnel), pool_,
         PacketLoop::Handlers{
@@ -224,6 +229,7 @@ class SwitchDaemon {
       control_loop_.run();
     }
     stop_packet_thread();
+    copy_thread_.reset();
     packet_loop_.reset();
     arena_.return_pages(pool_.take_free_pages());
   }
@@ -401,9 +407,12 @@ class SwitchDaemon {
   void post_message(size_t session_index, ConnectionId id, proto::ControllerMessage message) {
     auto configs = compiler_.take_configs(message);
     const auto queries = std::move(*message.mutable_queries());
-    packet_loop_->post_task([this, message = std::move(message), configs = std::move(configs)] {
-      handle_message(message, configs);
-    });
+    packet_loop_->post_task(
+        [this, message = std::move(message), configs = std::move(configs)]() mutable {
+          handle_message(message, configs);
+          // Freeing another thread's allocations takes about as long as the update.
+          control_loop_.post_task([message = std::move(message)] {});
+        });
     for (const proto::Query& query : queries) {
       post_query(session_index, id, query);
     }
@@ -511,6 +520,7 @@ class SwitchDaemon {
   proto::LoadReport partial_load_;
   EndpointId next_load_id_ = 0;
   std::optional<PacketLoop> packet_loop_;
+  std::optional<CopyThread> copy_thread_;
 };
 
 }  // namespace

@@ -42,11 +42,28 @@ const Replica* SimulatedSwitch::find_replica(EndpointId vswitch_id) const {
   return vswitch != nullptr ? vswitch->get_replica() : nullptr;
 }
 
+// The packet thread takes over for a part of each copy. These two draw no random number, so the
+// rest of a seed's run does not depend on the number of jobs.
+bool SimulatedSwitch::is_available() const { return (read_clock() / 7ms) % 4 != 0; }
+
+void SimulatedSwitch::start_job(Job job) {
+  const uint64_t number = ++copy_job_count_;
+  copy_jobs_.emplace(number, std::move(job));
+  start_timer(number % 64 == 0 ? 3ms : 20us * static_cast<int64_t>(number % 8), [this, number] {
+    if (const auto entry = copy_jobs_.extract(number)) {
+      entry.mapped().run_work(cluster_.allocator);
+      entry.mapped().handle_completion();
+      ++environment_.counters["copy_jobs"];
+    }
+  });
+}
+
 void SimulatedSwitch::create_node() {
   NodeOptions options{.address = get_address(),
                       .datagram_size = environment_.profile.datagram_size,
                       .machine = format_machine_name(machine),
-                      .feature_level = kMinFeatureLevel};
+                      .feature_level = kMinFeatureLevel,
+                      .copy_worker = this};
   std::ranges::copy(environment_.random.draw_bytes(options.session_secret.size()),
                     options.session_secret.begin());
   // As in zinnia-switch, the relay secret outlasts a restart.
@@ -55,6 +72,7 @@ void SimulatedSwitch::create_node() {
     incarnation_ = environment_.random.draw_bytes(options.incarnation.size());
   }
   std::ranges::copy(incarnation_, options.incarnation.begin());
+  copy_jobs_.clear();
   node_ = std::make_unique<Node>(options, static_cast<Host&>(*this), cluster_.allocator);
 }
 
@@ -95,6 +113,7 @@ void SimulatedSwitch::handle_crash(bool is_silent) {
   if (anycast_ports != nullptr && is_silent) {
     anycast_ports->handle_power_loss();
   }
+  copy_jobs_.clear();
   node_.reset();
   for (size_t controller_index = 0; controller_index < kControllerCount; ++controller_index) {
     const ConnectionId connection = std::exchange(connections_[controller_index], 0);

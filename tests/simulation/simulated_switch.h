@@ -4,6 +4,7 @@
 
 #include "node/node.h"
 #include "reconciler/interface.h"
+#include "runtime/copy_worker.h"
 #include "simulation/process.h"
 
 namespace zinnia {
@@ -21,7 +22,7 @@ class AnycastPorts : public PortHost {
 };
 
 // A production Node with the part of the switch daemon that surrounds it.
-class SimulatedSwitch : public Process, private Host {
+class SimulatedSwitch : public Process, private Host, private CopyWorker {
  public:
   SimulatedSwitch(Cluster& cluster, size_t index);
 
@@ -106,6 +107,9 @@ class SimulatedSwitch : public Process, private Host {
   void save_learned_state(EndpointId id, proto::SavedAttachment& saved) const override;
   void restore_learned_state(EndpointId id, const proto::SavedAttachment& saved) override;
 
+  bool is_available() const override;
+  void start_job(Job job) override;
+
   void create_node();
   void receive_datagram(ByteVector datagram);
   void schedule_connection(size_t controller_index);
@@ -123,6 +127,9 @@ class SimulatedSwitch : public Process, private Host {
   // The ports outlast the node.
   bool is_restarting_ = false;
   std::unique_ptr<Node> node_;
+  // The jobs of `node_` that are not complete, by number.
+  std::map<uint64_t, Job> copy_jobs_;
+  uint64_t copy_job_count_ = 0;
 };
 
 }  // namespace zinnia::simulation

@@ -18,7 +18,7 @@ class FloatingAddressTest : public testing::Test {
   bool wait_for_attempt(const FloatingAddress& address) {
     for (const Time deadline = read_clock() + kTestTimeout; read_clock() < deadline;) {
       poller_.wait_for_events(10ms);
-      tasks_.run_tasks(SIZE_MAX);
+      tasks_.run_tasks(1h);
       if (address.get_status().message().find(config_.floating_interface) != std::string::npos) {
         return true;
       }

@@ -23,8 +23,8 @@ TEST(TaskQueue, WakesPollerAndRunsBoundedBatchesInOrder) {
     ASSERT_TRUE(has_tasks || poller.wait_for_events(kTestTimeout));
     poller.dispatch_events();
     const int previous_count = run_count;
-    has_tasks = queue.run_tasks(3);
-    ASSERT_LE(run_count - previous_count, 3);
+    has_tasks = queue.run_tasks(Duration{});
+    ASSERT_LE(run_count - previous_count, 1);
   }
 }
 
