@@ -8,6 +8,14 @@ namespace {
 // No slice has more vswitches, so a longer chain of waits is a cycle.
 constexpr uint64_t kMaxWaitHopCount = 64;
 
+// A receiver with an uncommitted backlog waits only for the outputs behind it. Literals start at
+// the backlog, so their protection waits for its rebuild. The shorter of the two ranges goes first.
+uint64_t select_rebuild_start(const LinkSender& sender) {
+  const uint64_t received = sender.get_peer_received();
+  const uint64_t committed = sender.get_peer_committed();
+  return 2 * received >= committed + sender.get_cursor() ? received : committed;
+}
+
 }  // namespace
 
 OutputRecovery::OutputRecovery(const VSwitchContext& context, ReplicaLog& log, const LinkSet& links,
@@ -95,10 +103,9 @@ bool OutputRecovery::is_urgent(const OutputEdit& edit) const {
     if (link == nullptr) {
       return false;
     }
-    // The receiver may hold a backlog that it has not committed, and waits only for what follows.
     const size_t index = link - log_.get_state().get_links().data();
     return run.output_offset + run.size >
-           get_urgent_offset(index, links_[index]->get_sender().get_peer_received());
+           get_urgent_offset(index, select_rebuild_start(links_[index]->get_sender()));
   });
 }
 
