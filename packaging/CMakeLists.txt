@@ -23,6 +23,9 @@ install(DIRECTORY ../examples DESTINATION ${data_directory} FILES_MATCHING PATTE
 install(FILES ../src/bpf_linker/include/zinnia.h TYPE INCLUDE)
 install(FILES ../README.md TYPE DOC)
 install(DIRECTORY ../docs TYPE DOC)
+install(CODE "set(SOURCE_DIRECTORY [[${PROJECT_SOURCE_DIR}]])
+              set(DOC_DIRECTORY \${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_DOCDIR})")
+install(SCRIPT install_linked_files.cmake)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -313,7 +313,7 @@ std::string format_metrics(EventLoop& loop, Controller& controller,
     add_site(view, set);
   }
   const proto::CapacityList capacity =
-      run_on_loop(loop, [&] { return reconciler.list_capacity(); });
+      build_view_on_loop(loop, [&] { return reconciler.scan_capacity(); });
   for (const proto::CapacityView& view : capacity.resources()) {
     add_capacity(view, set);
   }

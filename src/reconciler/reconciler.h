@@ -119,7 +119,6 @@ class Reconciler {
   ViewBuilder<proto::SliceList> scan_slices() const;
   ViewBuilder<proto::SiteList> scan_sites() const;
   ViewBuilder<proto::CapacityList> scan_capacity() const;
-  proto::CapacityList list_capacity() const { return complete_view(scan_capacity()); }
   ViewBuilder<proto::GatewayGroupList> scan_gateway_groups() const;
   ViewBuilder<proto::ReservationList> scan_reservations() const;
   ViewBuilder<std::vector<proto::AttachmentView>> scan_attachments() const;

@@ -50,6 +50,15 @@ def test_package_declares_its_dependencies(package):
     assert all(name in dependencies for name in ("etcd-server", "libipsec-mb1", "libprotobuf"))
 
 
+def test_every_link_of_the_installed_manual_has_its_target(prefix):
+    """OPS-1645."""
+    directory = prefix / "share/doc/zinnia"
+    links = [(page, target) for page in [directory / "README.md", *directory.glob("docs/**/*.md")]
+             for target in re.findall(r"\]\(([^)#:]+)[)#]", page.read_text())]
+    assert len(links) > 100
+    assert [link for link in links if not (link[0].parent / link[1]).exists()] == []
+
+
 def test_cmake_installs_the_same_files(prefix, tmp_path):
     run_program("cmake", "--install", BUILD_DIRECTORY, "--prefix", tmp_path)
     assert list_files(tmp_path) == list_files(prefix)
