@@ -72,8 +72,12 @@ TEST_F(InteractiveControlTest, QueueReducesTheWindowAndAStalledReceiverDoesNot) 
   deliver_windows(5, 50ms, 1);
   EXPECT_GE(control.get_window(), window);
   // The link carries half of `window` in 20 ms, and the rest waits in its queue.
-  for (int index = 0; index < 20; ++index) {
-    deliver_windows(1, std::max<Duration>(20ms, 40'000'000ns * control.get_window() / window), 50);
+  Duration rtt = 50ms;
+  for (int index = 0; index < 20 * 50; ++index) {
+    // A queue changes gradually.
+    rtt += (std::max<Duration>(20ms, 40'000'000ns * control.get_window() / window) - rtt) / 25;
+    now += rtt / 50;
+    control.handle_delivery({control.get_window() / 50, rtt, true, true}, now);
   }
   EXPECT_LT(control.get_window(), window * 3 / 4);
 }

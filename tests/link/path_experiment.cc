@@ -126,7 +126,7 @@ class PathExperiment {
     has_noise_ = true;
     for (TestNetwork::Direction& direction : network_.directions) {
       direction.jitter = conditions_.jitter;
-      direction.is_ordered = conditions_.jitter == Duration{};
+      direction.is_ordered = conditions_.jitter == Duration{} && !conditions_.is_drift_reordering;
     }
     network_.filter = [this](size_t from, size_t /*to*/, Bytes /*datagram*/) {
       int& remaining_count = noises_[from % 2].remaining_loss_count;
@@ -146,7 +146,8 @@ class PathExperiment {
     const Duration max_change = scale_duration(kExperimentStep, conditions_.max_drift_slope);
     noise.drift += std::clamp(noise.target_drift - noise.drift, -max_change, max_change);
     network_.directions[site].latency =
-        conditions_.rtt / 2 + noise.drift + (site == 1 ? conditions_.added_delay : Duration{});
+        conditions_.rtt / 2 + noise.drift +
+        (site == 1 ? conditions_.added_delay : conditions_.added_forward_delay);
     const Duration max_stall =
         site == 0 ? conditions_.max_sender_stall : conditions_.max_receiver_stall;
     if (max_stall > Duration{} && network_.now >= noise.next_stall_time) {

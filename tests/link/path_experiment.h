@@ -33,8 +33,11 @@ struct PathConditions {
   Duration max_drift{};
   Duration drift_interval = 20ms;
   double max_drift_slope = 1e6;
-  // A constant further delay of the acknowledgements.
+  // A constant further delay of the acknowledgements, or of the streams' own datagrams.
   Duration added_delay{};
+  Duration added_forward_delay{};
+  // Whether a decrease of the delay reorders datagrams, as it does in the lab.
+  bool is_drift_reordering = false;
   // A switch alternates runs of `mean_run_duration` with stalls of a tenth of its limit or more.
   Duration max_sender_stall{};
   Duration max_receiver_stall{};

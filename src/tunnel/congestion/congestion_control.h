@@ -18,6 +18,8 @@ struct Delivery {
   bool was_limited;
   // Bytes also waited for the window or for pacing.
   bool was_blocked = false;
+  // Nearly the whole window was in flight. A single stream then stops without waiting for the path.
+  bool was_full = false;
   // Datagrams that have arrived, per datagram that it covers.
   double arrived_share = 1;
 };

@@ -32,7 +32,8 @@ constexpr int64_t kMaxLossBurstCount = 64;
 constexpr int64_t kMinLossBurstCount = 8;
 // More needless repairs than this share of the bytes widen the reordering margin.
 constexpr double kMaxSpuriousRepairRatio = 0.01;
-// Far longer than the reductions of the window need to drain a queue.
+// The base RTT at most doubles in this time, which is far longer than the reductions of the window
+// need to drain a queue.
 constexpr Duration kBaseRttRiseDuration = 20s;
 constexpr Duration kMinRoundDuration = 5ms;
 constexpr Duration kPacingInterval = 500us;
@@ -89,11 +90,12 @@ void InteractiveControl::handle_delivery(const Delivery& delivery, Time now) {
   round_.batch_bytes = (is_same_batch ? round_.batch_bytes : 0) + byte_count;
   round_.max_batch_bytes = std::max(round_.max_batch_bytes, round_.batch_bytes);
   // A saturated host has so much pacing credit that a stream reaches its own limit of one window
-  // without waiting for the path.
+  // without waiting for the path. So it does if noise makes the RTT longer than the pacing period.
   const bool was_blocked =
-      delivery.was_blocked ||
+      delivery.was_blocked || (delivery.was_full && noise_.get_noise() > kTargetDelay) ||
       (delivery.was_limited && (get_scheduling_delay() > Duration{} || local_stall_ > Duration{}));
   round_.was_blocked |= was_blocked;
+  round_.was_full |= delivery.was_full;
   round_.delivered_bytes += byte_count;
   round_.was_limited |= delivery.was_limited;
   if (!delivery.rtt.has_value()) {
@@ -164,8 +166,8 @@ double InteractiveControl::compute_loss_ratio(const Round& round) const {
   double loss_ratio = is_light ? 0 : lost_bytes / (delivered_bytes + lost_bytes);
   // A stream also retransmits datagrams that are only late.
   if (round.has_reordering) {
-    loss_ratio = std::min(
-        loss_ratio, static_cast<double>(round.lost_count) / static_cast<double>(round.total_count));
+    loss_ratio = std::min(loss_ratio, static_cast<double>(round.net_lost_count) /
+                                          static_cast<double>(round.total_count));
   }
   // A policer or a short queue keeps dropping datagrams throughout a round.
   if (round.lost_count > 0 && !has_queue()) {
@@ -181,7 +183,8 @@ void InteractiveControl::finish_round(Time now) {
   const auto delivered_bytes = static_cast<double>(round.delivered_bytes);
   const double bytes_per_s = delivered_bytes * (1.0s / (now - round.start_time));
   const double loss_ratio = compute_loss_ratio(round);
-  noise_.finish_round(bytes_per_s, now - round.start_time);
+  noise_.finish_round({now - round.start_time, bytes_per_s, round.min_rtt - get_base_rtt(),
+                       round.was_blocked || round.was_full});
   if (!round.has_reordering) {
     late_count_ /= 2;
   } else if (static_cast<double>(round.lost_bytes) >
@@ -200,7 +203,7 @@ void InteractiveControl::finish_round(Time now) {
   }
   max_base_rtt_ = std::min(max_base_rtt_, get_rtt().get_minimum());
   max_base_rtt_ += std::chrono::duration_cast<Duration>(
-      (get_rtt().get_minimum() - max_base_rtt_) *
+      std::min(get_rtt().get_minimum() - max_base_rtt_, max_base_rtt_) *
       std::min(1.0, 1.0 * (now - round.start_time) / kBaseRttRiseDuration));
   const Duration target_rtt = get_target_rtt();
   const auto compute_window = [&](double rate) {
@@ -365,11 +368,15 @@ void InteractiveControl::handle_loss(uint64_t byte_count, Time sent_at, Time /*n
 
 void InteractiveControl::handle_outage_end(Time now) {
   window_ = std::min(window_, std::max(validated_window_, kWindowAfterOutage));
-  max_base_rtt_ = Duration::max();
   loss_horizon_ = now;
   loss_ratio_ = 0;
   random_loss_.cancel_probe();
   round_ = {.start_time = now};
+}
+
+void InteractiveControl::handle_route_change(Time now) {
+  max_base_rtt_ = Duration::max();
+  handle_outage_end(now);
 }
 
 void InteractiveControl::handle_transmission(uint64_t byte_count, Time now) {

@@ -41,6 +41,8 @@ class InteractiveControl final : public CongestionControl {
   void handle_loss(uint64_t byte_count, Time sent_at, Time now) override;
   void handle_outage_end(Time now) override;
   void handle_transmission(uint64_t byte_count, Time now) override;
+  // The base RTT of the former route does not apply.
+  void handle_route_change(Time now);
   // Takes each acknowledgement's counts of all the path's datagrams. See LossMeter.
   void add_datagrams(int64_t total_count, int64_t lost_count, Time now);
   // The longest recent stalls of this switch's thread and of the peer's. See StallMeter.
@@ -86,6 +88,7 @@ class InteractiveControl final : public CongestionControl {
     uint64_t max_batch_bytes = 0;
     bool was_limited = false;
     bool was_blocked = false;
+    bool was_full = false;
     // Of all the path's datagrams.
     int64_t total_count = 0;
     int64_t lost_count = 0;

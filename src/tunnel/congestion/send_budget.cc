@@ -71,6 +71,7 @@ Time SendBudget::wake_waiters(Scheduler& scheduler, Time now) {
 void SendBudget::finish_transmission(uint64_t byte_count, Time now) {
   control_.handle_transmission(byte_count, now);
   is_window_limited_ = 2 * bytes_in_flight_ >= control_.get_window();
+  is_window_full_ = bytes_in_flight_ >= control_.get_window() - control_.get_window() / 16;
 }
 
 void SendBudget::handle_delivery(Delivery delivery, Time now) {
@@ -80,6 +81,7 @@ void SendBudget::handle_delivery(Delivery delivery, Time now) {
   bytes_in_flight_ -= delivery.byte_count;
   delivery.was_limited = is_window_limited_;
   delivery.was_blocked = is_window_limited_ && !(log_waiters_.empty() && other_waiters_.empty());
+  delivery.was_full = is_window_full_;
   control_.handle_delivery(delivery, now);
 }
 

@@ -38,7 +38,7 @@ class SendBudget {
   // For each segment, and then once for all that a stream has sent together.
   void add_bytes_in_flight(uint64_t byte_count) { bytes_in_flight_ += byte_count; }
   void finish_transmission(uint64_t byte_count, Time now);
-  // Sets `was_limited` and `was_blocked` itself.
+  // Sets `was_limited`, `was_blocked` and `was_full` itself.
   void handle_delivery(Delivery delivery, Time now);
 
   uint64_t get_bytes_in_flight() const { return bytes_in_flight_; }
@@ -53,6 +53,7 @@ class SendBudget {
   CongestionControl& control_;
   uint64_t bytes_in_flight_ = 0;
   bool is_window_limited_ = false;
+  bool is_window_full_ = false;
   uint32_t log_waiter_count_ = 0;
   WaitQueue log_waiters_;
   WaitQueue other_waiters_;

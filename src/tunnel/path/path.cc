@@ -78,7 +78,7 @@ void Path::record_arrival(const DatagramHeader& header, const Incarnation& sende
 void Path::handle_route_change(Time now) {
   mtu_search_.restart_search();
   send_loss_ = receive_loss_ = {};
-  interactive_control_.handle_outage_end(now);
+  interactive_control_.handle_route_change(now);
   handle_outage(now);
 }
 
