@@ -1,5 +1,7 @@
 #include "link/link.h"
 
+#include "base/reserved_rates.h"
+
 namespace zinnia {
 namespace {
 
@@ -51,6 +53,10 @@ void Link::set_limits(const proto::SliceLimits& limits) {
   sender_.set_retention_limit(get_retention_limit(limits));
   sender_.set_contracted_backlog(get_contracted_backlog(limits));
   receiver_.set_retention_limit(get_retention_limit(limits));
+}
+
+void Link::set_commitment(const proto::Commitment& commitment) {
+  sender_.set_committed_rate(compute_reserved_link_bits_per_s(commitment.bits_per_s()) / 8);
 }
 
 void Link::set_end(const LinkEnd& end) { sender_.set_end(end); }

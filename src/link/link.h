@@ -50,6 +50,7 @@ class Link {
   LinkReceiver& get_receiver() { return receiver_; }
 
   void set_limits(const proto::SliceLimits& limits);
+  void set_commitment(const proto::Commitment& commitment);
 
   // `end` may have a later view, and a peer generation if there was none.
   void set_end(const LinkEnd& end);

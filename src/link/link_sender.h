@@ -42,6 +42,7 @@ class LinkSender {
   // Record headers and time records may exceed the retention limit while the frames total at most
   // `byte_count`.
   void set_contracted_backlog(uint64_t byte_count) { contracted_backlog_ = byte_count; }
+  void set_committed_rate(uint64_t bytes_per_s) { stream_.set_committed_rate(bytes_per_s); }
 
   // The stream below the record boundary `offset` is on its way by another route. Later packets do
   // not wait for it, and only its losses are sent again.

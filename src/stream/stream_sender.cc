@@ -63,6 +63,17 @@ void StreamSender::set_destination(const StreamRoute& route) {
   }
 }
 
+void StreamSender::set_committed_rate(uint64_t bytes_per_s) {
+  if (bytes_per_s == 0) {
+    committed_rate_.reset();
+    return;
+  }
+  if (committed_rate_ == nullptr) {
+    committed_rate_ = std::make_unique<CommittedRate>();
+  }
+  committed_rate_->set_rate(bytes_per_s);
+}
+
 inline StreamSender::SentSegment& StreamSender::add_segment(uint64_t end, uint64_t record,
                                                             uint32_t serial, Time now) {
   const uint64_t size = end - next_offset_;
@@ -79,7 +90,7 @@ void StreamSender::adopt_bytes(uint64_t end, Time now) {
   probe_timer_start_ = now;
   while (next_offset_ < end) {
     const uint64_t segment_end = std::min(next_offset_ + kAdoptedSegmentSize, end);
-    add_segment(segment_end, next_record_, serial_ + 1, now).is_adopted = true;
+    add_segment(segment_end, next_record_, serial_ + 1, now).is_outside_window = true;
     advance_next_offset(segment_end);
   }
 }
@@ -183,6 +194,7 @@ inline uint64_t StreamSender::mark_ranges(const Ack& ack) {
     probe_timer_start_ = now;
   }
   known_interval_count_ = path_->get_loss_locator().get_lossy_interval_count();
+  const Time token_time = committed_rate_ == nullptr ? kNever : send_committed_bytes(now);
   const bool has_remaining_bytes = send_due_bytes(now);
   if (!had_bytes_in_flight && bytes_in_flight_ > 0) {
     probe_timer_start_ = now;
@@ -194,6 +206,8 @@ inline uint64_t StreamSender::mark_ranges(const Ack& ack) {
   }
   if (waiter_ == nullptr) {
     due_time_ = has_remaining_bytes ? now : std::min(due_time_, loss_check_time_);
+  } else {
+    due_time_ = std::min(due_time_, token_time);
   }
   return serial_ != former_serial;
 }
@@ -307,12 +321,31 @@ inline bool StreamSender::send_due_bytes(Time now) {
   return due_bytes != 0;
 }
 
+[[gnu::noinline]] Time StreamSender::send_committed_bytes(Time now) {
+  if (!path_->allows_committed_bytes(now)) {
+    return kNever;
+  }
+  const uint64_t allowance = committed_rate_->update_allowance(path_->get_local_stall(), now);
+  const size_t former_count = segments_.size();
+  is_sending_committed_ = true;
+  uint64_t byte_count = now >= loss_check_time_ ? repair_losses(allowance, now) : 0;
+  byte_count += send_new_bytes(
+      std::min(allowance - std::min(allowance, byte_count), count_sendable_bytes()), now);
+  is_sending_committed_ = false;
+  for (SentSegment& segment : std::span(segments_.begin() + former_count, segments_.end())) {
+    segment.is_outside_window = true;
+  }
+  committed_rate_->consume_tokens(byte_count);
+  path_->count_committed_bytes(byte_count);
+  return committed_rate_->get_next_send_time();
+}
+
 inline uint64_t StreamSender::write_segment(uint64_t begin, uint64_t end, uint64_t& record,
                                             SegmentMode mode, Time now) {
   const MutableBytes room = append_segment(
       *route_, begin, end - begin, ++serial_, record, mode,
       expects_lazy_ack_ && mode == SegmentMode::kNormal ? get_lazy_ack_delay(*path_) : Duration{});
-  path_->add_stream_bytes(traffic_class_, room.size(), now);
+  path_->add_stream_bytes(traffic_class_, is_sending_committed_ ? 0 : room.size(), now);
   queue_.read(begin, room);
   const uint64_t segment_end = begin + room.size();
   while (record + kRecordHeaderSize <= segment_end) {
@@ -353,7 +386,7 @@ inline uint64_t StreamSender::send_new_bytes(uint64_t budget, Time now) {
 
 [[gnu::noinline]] uint64_t StreamSender::repair_losses(uint64_t budget, Time now) {
   const Duration loss_delay = get_loss_delay();
-  const uint64_t window = get_window();
+  const uint64_t window = get_window() + get_committed_window();
   uint64_t byte_count = 0;
   uint64_t repairs_in_flight = 0;
   loss_check_time_ = kNever;
@@ -377,7 +410,7 @@ inline uint64_t StreamSender::send_new_bytes(uint64_t budget, Time now) {
             return next.end > adopted_end_ || next.is_received || next.serial != segment.serial ||
                    byte_count + next.get_begin() - segment.get_begin() >= budget;
           });
-      if (!segment.is_adopted) {
+      if (!segment.is_outside_window) {
         path_->get_budget(traffic_class_)
             .get_control()
             .handle_loss((run_end - 1)->end - segment.get_begin(), segment.sent_at, now);
@@ -425,7 +458,8 @@ uint64_t StreamSender::retransmit(std::span<SentSegment> segments, int copy_coun
   for (SentSegment& segment : segments) {
     segment.serial = serial_;
     segment.sent_at = now;
-    segment.is_lazy = segment.is_adopted = false;
+    segment.is_lazy = false;
+    segment.is_outside_window = is_sending_committed_;
   }
   const uint64_t byte_count = copy_count * (range.end - range.begin);
   retransmitted_bytes_ += byte_count;
@@ -494,7 +528,7 @@ inline uint64_t StreamSender::count_sendable_bytes() const {
           kMinReceiverBacklog + max_bytes_per_us_ * (path_->get_rtt().get_minimum() / 1us)) {
     return 0;
   }
-  const uint64_t window = get_window();
+  const uint64_t window = get_window() + get_committed_window();
   const uint64_t own_bytes = std::min(bytes_in_flight_, next_offset_ - adopted_end_);
   const uint64_t stream_window = std::max(window, kMinStreamWindow);
   return std::min({released_ - next_offset_, stream_window - std::min(stream_window, own_bytes),

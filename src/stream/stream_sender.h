@@ -6,6 +6,7 @@
 
 #include "stream/byte_queue.h"
 #include "stream/stream_messages.h"
+#include "tunnel/congestion/committed_rate.h"
 
 namespace zinnia {
 
@@ -59,6 +60,9 @@ class StreamSender {
     max_bytes_per_us_ =
         static_cast<uint32_t>(std::min<uint64_t>(bytes_per_s / 1'000'000, kMaxBytesPerUs));
   }
+
+  // Bytes within this rate, repairs included, do not wait for the path's window or pacing.
+  void set_committed_rate(uint64_t bytes_per_s);
 
   // Changes between kLog and kPackets, which share one window.
   void set_traffic_class(TrafficClass traffic_class) { traffic_class_ = traffic_class; }
@@ -128,8 +132,8 @@ class StreamSender {
     uint16_t record_index;
     bool is_lazy = false;
     bool is_received = false;
-    // This sender has not transmitted it, so its loss says nothing about this path.
-    bool is_adopted = false;
+    // It was adopted or sent within the committed rate, so its loss does not reduce the window.
+    bool is_outside_window = false;
   };
   static_assert(sizeof(SentSegment) == 32);
 
@@ -141,6 +145,11 @@ class StreamSender {
   void join_clean_period();
   // Returns whether bytes remain that the path's budget has held back.
   bool send_due_bytes(Time now);
+  // Returns when the committed rate allows further bytes.
+  Time send_committed_bytes(Time now);
+  uint64_t get_committed_window() const {
+    return committed_rate_ == nullptr ? 0 : committed_rate_->get_window(path_->get_rtt().get_smoothed());
+  }
   // Returns the end of the segment.
   uint64_t write_segment(uint64_t begin, uint64_t end, uint64_t& record, SegmentMode mode,
                          Time now);
@@ -176,6 +185,8 @@ class StreamSender {
   // zero from the next transmission on.
   uint64_t clean_period_ = 0;
   Path* path_ = nullptr;
+  // Null without a committed rate.
+  std::unique_ptr<CommittedRate> committed_rate_;
   uint64_t released_;
   uint64_t next_offset_;
   uint64_t consumed_;
@@ -210,6 +221,8 @@ class StreamSender {
   bool expects_lazy_ack_ = false;
   // Since the start or restart_stream().
   bool has_progressed_ = false;
+  // During send_committed_bytes().
+  bool is_sending_committed_ = false;
   // In stream order, from the first that the receiver lacks up to next_offset_.
   InlineQueue<SentSegment, 2> segments_;
 };

@@ -84,6 +84,15 @@ std::vector<std::pair<std::string, PathConditions>> list_cases() {
         .initial_share = 0.05,
         .duration = 5s}},
   };
+  for (const int neighbor_count : {1, 3, 20}) {
+    cases.emplace_back("committed/" + std::to_string(neighbor_count) + "_neighbors",
+                       PathConditions{.rtt = 10ms,
+                                      .link_bits_per_s = 100e6,
+                                      .bits_per_s = 65e6,
+                                      .committed_bits_per_s = 70e6 * 9 / 8,
+                                      .neighbor_count = neighbor_count,
+                                      .neighbor_bits_per_s = 120e6 / neighbor_count});
+  }
   for (const auto& [rtt, link_bits_per_s] :
        {std::pair{10ms, 100e6}, std::pair{40ms, 300e6}, std::pair{150ms, 300e6}}) {
     const std::string prefix = "full/" + std::to_string(rtt.count()) + "ms_";

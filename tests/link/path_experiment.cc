@@ -46,6 +46,8 @@ class PathExperiment {
     for (int index = 0; index <= conditions.neighbor_count; ++index) {
       sources_.emplace_back(network_, 2 * index);
     }
+    sources_.front().stream.get_sender().set_committed_rate(
+        static_cast<uint64_t>(conditions.committed_bits_per_s / 8));
   }
 
   PathResults measure_streams() {

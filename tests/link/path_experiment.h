@@ -18,6 +18,8 @@ struct PathConditions {
   // The measured stream. It sends `initial_share` of its rate during the warm-up.
   double bits_per_s = 300e6;
   double initial_share = 1;
+  // Its StreamSender::set_committed_rate().
+  double committed_bits_per_s = 0;
   // Streams on paths of their own, which start within a second after the warm-up.
   int neighbor_count = 0;
   double neighbor_bits_per_s = 0;

@@ -91,6 +91,7 @@ void Attachment::apply_update(const proto::AttachmentUpdate& update) {
     context_.limits = update.limits();
     ingress_.update_limits(is_first_update);
   }
+  commitment_ = update.port().commitment();
   select_kind(update);
   set_port(update.port(), version_);
   context_.kind->apply_update(update);
@@ -175,6 +176,9 @@ void Attachment::update_links() {
       ingress_.take_rerouted_frames(build_link_end(), get_shards(), now);
   context_.is_report_due = true;
   context_.links.update_links(build_link_end(), get_shards(), context_.limits);
+  for (const auto& link : context_.links) {
+    link->set_commitment(commitment_);
+  }
   ingress_.add_rerouted_frames(std::move(rerouted), get_shards(), now);
   context_.kind->follow_links();
 }

@@ -116,6 +116,7 @@ class Attachment {
   // With the latest view in which this gateway was active, and without the peer's generation.
   LinkEnd end_;
   uint64_t port_version_ = 0;
+  proto::Commitment commitment_;
   std::unique_ptr<MoveMeter> move_meter_;
   RestartAnnouncement restart_announcement_;
   bool has_peer_change_ = false;

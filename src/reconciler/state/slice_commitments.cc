@@ -4,17 +4,13 @@
 
 #include <algorithm>
 
+#include "base/reserved_rates.h"
 #include "reconciler/state/committed_packets.h"
 #include "reconciler/state/step.h"
 #include "spec/contract.h"
 
 namespace zinnia::reconciler {
 namespace {
-
-// A link reserves 1/8 more than its commitment, for headers and repairs.
-constexpr uint64_t kOverheadDivisor = 8;
-// What a packet adds to the log of each backup.
-constexpr uint64_t kLogBitsPerPacket = uint64_t{64} * 8;
 
 Locations list_member_locations(const ClusterState& state, const proto::ReplicaSet& set) {
   if (set.members().empty()) {
@@ -78,7 +74,7 @@ CommittedRates sum_endpoint_rates(const SliceCommitments::Endpoint& endpoint,
   }
   for (size_t index = 1; !endpoint.is_attachment && index < locations.size(); ++index) {
     add_stream(rates, locations.front(), locations[index],
-               endpoint.packets_per_s * kLogBitsPerPacket);
+               compute_reserved_log_bits_per_s(endpoint.packets_per_s));
   }
   return rates;
 }
@@ -140,7 +136,7 @@ CommittedRates SliceCommitments::sum_rates() const {
     add_rates(rates, highest);
   }
   for (const Link& link : links) {
-    const uint64_t bits_per_s = link.bits_per_s + link.bits_per_s / kOverheadDivisor;
+    const uint64_t bits_per_s = compute_reserved_link_bits_per_s(link.bits_per_s);
     const Endpoint& first = endpoints[link.first];
     const Endpoint& second = endpoints[link.second];
     CommittedRates highest;

@@ -49,6 +49,7 @@ class InteractiveControl final : public CongestionControl {
   void set_host_stalls(Duration local_stall, Duration peer_stall);
   // Raises the window for a rate that a proof or a predecessor has shown the route to carry.
   void expect_rate(double bytes_per_s);
+  Duration get_local_stall() const { return local_stall_; }
   uint64_t get_validated_window() const { return validated_window_; }
   double get_random_loss_ratio() const { return random_loss_.get_ratio(); }
   bool is_window_reduced() const { return window_ < kWindowAfterOutage; }

@@ -19,6 +19,8 @@ constexpr double kInheritedRateMargin = 1.25;
 // On a shorter path, most bytes in flight wait for a commit or an acknowledgement, and the window
 // grows quickly enough.
 constexpr Duration kMinInheritedFlightRtt = 16ms;
+// How long a path whose queue keeps overflowing sends nothing outside its windows.
+constexpr Duration kCommittedRateSuspension = 10s;
 
 uint32_t hash_incarnation(const Incarnation& incarnation) {
   constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
@@ -129,6 +131,9 @@ void Path::handle_ack(const DatagramHeader& header, const Incarnation& sender, T
                   now);
   send_loss_.add_datagrams(count, rtt_.get_latest() > kMaxUsableRtt ? int64_t{count} : lost_count,
                            rtt_.get_minimum(), now, rtt_.has_standing_queue());
+  if (send_loss_.is_lossy() && rtt_.has_standing_queue()) {
+    committed_resume_time_ = now + kCommittedRateSuspension;
+  }
   interactive_control_.add_datagrams(count, lost_count, now);
   if (lost_count < 0) {
     rtt_.handle_reordering(now);

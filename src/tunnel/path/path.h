@@ -119,6 +119,13 @@ class Path {
         is_clean_ && is_cpu_contended() ? AckRequest::kDeferred : AckRequest::kDelayed;
     request_ack(traffic_class == TrafficClass::kSnapshot ? AckRequest::kImmediate : request, now);
   }
+  // Counts bytes that were sent within a CommittedRate, and take no part of a window.
+  void count_committed_bytes(uint64_t byte_count) { delivered_bytes_ += byte_count; }
+  // False for a while after a lasting overflow, which shows less capacity than was committed.
+  bool allows_committed_bytes(Time now) const {
+    return !is_local() && now >= committed_resume_time_;
+  }
+  Duration get_local_stall() const { return interactive_control_.get_local_stall(); }
   // Queues the task `task_id` in the SendBudget.
   std::shared_ptr<SendBudget::Waiter> add_waiter(TrafficClass traffic_class, TaskId task_id);
   // Wakes the waiting streams that may send. Returns the next deadline.
@@ -218,6 +225,7 @@ class Path {
   MtuSearch mtu_search_;
   LossMeter send_loss_;
   LossMeter receive_loss_;
+  Time committed_resume_time_ = Time::min();
 
   bool is_clean_ = false;
   uint64_t clean_period_ = 1;
