@@ -245,6 +245,7 @@ void PrimaryTerm::update_config(Time now) {
       return;
     }
     primary_->apply_config(*context_.configs.back(), now, desired_.placement.state_loss_count());
+    shipper_->update_committed_rate();
   } else if (logged_version != 0 && is_committed && log_.get_undecided_handoff() == nullptr &&
              lacks_state_loss_count(log_.get_state().get_metadata(), desired_.placement)) {
     primary_->apply_config(*log_.get_state().get_metadata().config, now,

@@ -1,5 +1,7 @@
 #include "replication/log_shipper.h"
 
+#include "base/reserved_rates.h"
+
 namespace zinnia {
 namespace {
 
@@ -67,12 +69,26 @@ void LogShipper::add_follower(const proto::Member& member, uint64_t position,
   follower.stream.set_destination({context_.slice.get_writer(follower.address),
                                    MessageType::kLogData, view_object(follower.header)});
   update_holds();
+  update_committed_rate();
+}
+
+void LogShipper::update_committed_rate() {
+  uint64_t packets_per_s = 0;
+  for (const proto::Port& port : log_.get_state().get_config().ports()) {
+    packets_per_s += port.commitment().packets_per_s();
+  }
+  // Nothing is reserved for a remote replica.
+  for (const auto& follower : followers_) {
+    follower->stream.set_committed_rate(
+        follower->is_remote ? 0 : compute_reserved_log_bits_per_s(packets_per_s) / 8);
+  }
 }
 
 void LogShipper::add_remote_follower(const proto::Member& member, uint64_t position,
                                      const LogStart& start) {
   add_follower(member, position, start);
   followers_.back()->is_remote = true;
+  update_committed_rate();
   update_holds();
 }
 

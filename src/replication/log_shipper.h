@@ -44,6 +44,9 @@ class LogShipper {
   // Continues in term 0 of the epoch that the committed handoff has started, also to its members.
   void pass_on_handoff();
 
+  // Follows the commitments in the log's configuration.
+  void update_committed_rate();
+
   // Off at first. A handoff needs it off, because it waits for particular followers.
   void set_hedging(bool is_hedging) { is_hedging_ = is_hedging; }
 
