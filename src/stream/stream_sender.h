@@ -148,7 +148,9 @@ class StreamSender {
   // Returns when the committed rate allows further bytes.
   Time send_committed_bytes(Time now);
   uint64_t get_committed_window() const {
-    return committed_rate_ == nullptr ? 0 : committed_rate_->get_window(path_->get_rtt().get_smoothed());
+    return committed_rate_ == nullptr
+               ? 0
+               : committed_rate_->get_window(path_->get_rtt().get_smoothed());
   }
   // Returns the end of the segment.
   uint64_t write_segment(uint64_t begin, uint64_t end, uint64_t& record, SegmentMode mode,

@@ -19,8 +19,7 @@ class CommittedRate {
   // has stalled for up to `host_stall` loses no tokens.
   uint64_t update_allowance(Duration host_stall, Time now) {
     empty_time_ = std::max(empty_time_, now - kBucketDepth - host_stall);
-    return now < get_next_send_time() ? 0
-                                      : std::min(count_bytes(now - empty_time_) + 1, kMaxBurst);
+    return now < get_next_send_time() ? 0 : std::min(count_bytes(now - empty_time_) + 1, kMaxBurst);
   }
   // `byte_count` may exceed the allowance by one segment and the copies of a repair.
   void consume_tokens(uint64_t byte_count) {

@@ -37,9 +37,9 @@ constexpr Duration kMaxLoadDelay = 750us;
 // The pause after a failed round is its duration, or kMinPause, times the count of failures.
 constexpr Duration kMinPause = 2ms;
 constexpr Duration kMaxPause = 200ms;
-// On a narrow path, the padding takes this share of the required rate, but pauses at most this
-// long.
-constexpr double kNarrowPaddingShare = 1.0 / 32;
+// On a narrow path, the padding takes this share of the measured rate, but pauses at most this
+// long. Several paths may prove their capacity over one link.
+constexpr double kNarrowPaddingShare = 1.0 / 64;
 constexpr Duration kMaxNarrowPause = 1s;
 
 // How much later than an answer is due a request is repeated.
@@ -318,7 +318,8 @@ void CapacityProver::judge_round(const Round& round, const CapacityReport& repor
     if (attempt_.failure_count >= kNarrowFailureCount && attempt_.max_train_bytes_per_s > 0 &&
         attempt_.max_train_bytes_per_s < required) {
       const auto pause = std::chrono::duration_cast<Duration>(
-          1.0s * (round.load_bytes + round.train_bytes) / (kNarrowPaddingShare * required));
+          1.0s * (round.load_bytes + round.train_bytes) /
+          (kNarrowPaddingShare * attempt_.max_train_bytes_per_s));
       attempt_.next_send_time =
           std::max(attempt_.next_send_time, now + std::min(pause, kMaxNarrowPause));
     }

@@ -1,5 +1,7 @@
 // A move commits only if its new paths carry the slice's present traffic.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace zinnia::simulation::capacity_proof_test {
@@ -174,6 +176,25 @@ TEST(SlicesOnASharedLinkWithANarrowPath, TheAbortingMoveDelaysPacketsByUnderHalf
     scenario.run_for(5s);
     EXPECT_LT(scenario.tenants[0].delivery.get_worst_delay() / 1ms, 500) << "seed " << seed;
   }
+}
+
+// The first slice nearly fills the link, so each loss that the padding causes leaves a backlog.
+TEST(SlicesOnASharedLinkWithANarrowPath, KnownBugAFailingProofDelaysTheOtherSlice) {
+  const auto measure_worst_delay = [](bool has_second_move) {
+    ScenarioOptions options = create_options();
+    options.slice_count = 2;
+    Scenario scenario(options);
+    start_two_way_traffic(scenario, 7);
+    scenario.submit_move(make_move_request(scenario, 0));
+    EXPECT_TRUE(scenario.wait_for_move());
+    if (has_second_move) {
+      scenario.submit_move(make_move_request(scenario, 1));
+    }
+    scenario.run_for(10s);
+    return scenario.tenants[0].delivery.get_worst_delay();
+  };
+  const int64_t added_ms = (measure_worst_delay(true) - measure_worst_delay(false)) / 1ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(added_ms, 25) << "MOV-1762", "MOV-1762");
 }
 
 // Together they would use 90% of the link.

@@ -1,5 +1,7 @@
 // Routers with three or more ports, whose queues drop what overflows.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/mesh_specs.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -66,7 +68,7 @@ TEST(Router, RingWithDistantBackupsDropsNothing) {
 }
 
 // The WAN could not carry a copy of the traffic to each backup.
-void expect_no_transit_literals(size_t router_count) {
+ScenarioOptions create_narrow_wan_options(size_t router_count) {
   const auto set_topology = [router_count](proto::SliceSpec& spec) {
     set_mesh_topology(spec, {.router_count = router_count});
     // With two routers, this lists the unused link between them before the used one.
@@ -75,9 +77,13 @@ void expect_no_transit_literals(size_t router_count) {
     insert_vswitch(spec, 0);
     insert_vswitch(spec, 1);
   };
-  Scenario scenario({.edit_spec = set_topology,
-                     .host_sites = {0, 1, 1, 0, 0, 1, 1, 0, 0, 1, 1, 0, 0, 1, 1},
-                     .profile = {.wan_delay = 5ms, .wan_bytes_per_s = 2'500'000}});
+  return {.edit_spec = set_topology,
+          .host_sites = {0, 1, 1, 0, 0, 1, 1, 0, 0, 1, 1, 0, 0, 1, 1},
+          .profile = {.wan_delay = 5ms, .wan_bytes_per_s = 2'500'000}};
+}
+
+void expect_no_transit_literals(size_t router_count) {
+  Scenario scenario(create_narrow_wan_options(router_count));
   scenario.mesh_tenants[0].start_flow(0, 1, 9000, 1500us, 4s);
   scenario.run_for(4s);
   scenario.expect_no_violation();
@@ -87,6 +93,22 @@ void expect_no_transit_literals(size_t router_count) {
 TEST(Router, TransitRouterOutsideARingSendsNoPacketsToItsBackups) { expect_no_transit_literals(1); }
 
 TEST(Router, PacketsThatUseOneLinkOfARingAreNotSentToBackups) { expect_no_transit_literals(2); }
+
+TEST(Router, KnownBugPathsThatStartTogetherOnANarrowLinkCauseElections) {
+  uint64_t election_count = 0;
+  for (uint64_t seed = 1; seed <= 12 && election_count == 0; ++seed) {
+    ScenarioOptions options = create_narrow_wan_options(2);
+    options.seed = seed;
+    Scenario scenario(options);
+    scenario.mesh_tenants[0].start_flow(0, 1, 9000, 1500us, 4s);
+    scenario.run_for(4s);
+    const proto::SliceView slice = scenario.get_slice_view();
+    for (const proto::VSwitchView& vswitch : slice.vswitches()) {
+      election_count += vswitch.term() - 1;
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(election_count, 0) << "MOV-1761", "MOV-1761");
+}
 
 // The target cannot reach gateway 1, which stalls while gateway 0 is down.
 TEST(Router, DeadNeighborDoesNotWaiveTheProofOfAnother) {
