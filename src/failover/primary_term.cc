@@ -193,10 +193,12 @@ void PrimaryTerm::add_remote_followers(uint64_t first_position, Time now) {
 bool PrimaryTerm::awaits_remote_replica(const proto::ReplicaSet& pending, Time now) const {
   return pending.planned_primary_id() != header_.from_replica &&
          now < learner_time_ + kMaxUsableRtt &&
-         std::ranges::any_of(desired_.placement.remote_replicas(), [&](const auto& remote) {
-           return shipper_->get_progress(remote.member().replica_id()).position <=
-                  learner_position_;
-         });
+         std::ranges::any_of(
+             desired_.placement.remote_replicas(),
+             [&](const auto& remote) {
+               return shipper_->get_progress(remote.member().replica_id()).position <=
+                      learner_position_;
+             });
 }
 
 Time PrimaryTerm::append_heartbeat(Time now) {

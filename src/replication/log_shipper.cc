@@ -317,9 +317,11 @@ inline bool LogShipper::is_lagging(const Follower& follower) const {
 Time LogShipper::transmit(Time now) {
   // A voter without a steady stream notices a failure later, by round trips that must be short.
   is_thin_ = context_.slice.local.activity.get_packet_rate() < kMinAwakePacketRate &&
-             std::ranges::all_of(followers_, [](const auto& follower) {
-               return !follower->is_voter() || follower->stream.get_min_rtt() < kMinDistantRtt;
-             });
+             std::ranges::all_of(
+                 followers_,
+                 [](const auto& follower) {
+                   return !follower->is_voter() || follower->stream.get_min_rtt() < kMinDistantRtt;
+                 });
   update_commit_deadline(now);
   Time deadline = kNever;
   for (const auto& pointer : followers_) {
