@@ -36,7 +36,7 @@ The 64 bytes of log for each packet are an estimate, and were not measured for e
 | Split, lanes | Refused with a contract | `Contract.ShardsAreRefused` |
 | Failover | Proceeds, and may put contracts at risk | `AFailoverAndItsRepairExceedTheCapacityAsPredicted` |
 | Update | Only increases are checked. No link drains. | `AShrunkenLinkPutsContractsAtRiskAndBlocksOnlyIncreases`, `ContractTest.IsAddedMovedAndRemovedUnderTraffic` |
-| Restart in place | The port is part of the saved configuration (inferred). | None |
+| Restart in place | The commitment is part of the port's configuration. | The feature audit's case `contracts`, for packets and flows |
 | Restore | A running slice is adopted without admission. | `ARestoreAdoptsARunningContractThatNoLongerFits` |
 | Upgrade | Needs level 5 | `ContractsAtLevel4Test` |
 

@@ -116,6 +116,19 @@ def audit_rings(audit: Audit, duration_s: float) -> None:
 
 
 @register_case(ONE_SITE)
+def audit_contracts(audit: Audit, duration_s: float) -> None:
+    audit.start_tenants(
+        build_tenant(0, "ga1 ga2 ga3", "ga2 ga3 ga1", "ga3 ga1 ga2",
+                     contract={"committed_packets_per_s": 10_000, "weight": 4}),
+        build_tenant(1, ALL_GATEWAYS, ALL_GATEWAYS, contract={"committed_packets_per_s": 500}),
+        build_tenant(2, "ga1 ga2 ga3", "ga2 ga3 ga1"))
+    run_rounds(audit, duration_s, [build_attachment_move, build_gateway_drain, build_move],
+               HOST_FAULTS + [faults.crash_gateway, faults.restart_gateway_in_place,
+                              faults.restore_store],
+               updates=(None, updates.change_rules))
+
+
+@register_case(ONE_SITE)
 def audit_backlogs(audit: Audit, duration_s: float) -> None:
     audit.start_tenants(
         build_tenant(0, "ga1", "ga2", "ga3", sharding=MANUAL_SHARDING),

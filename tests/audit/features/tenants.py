@@ -27,6 +27,8 @@ class FeatureTenant(Tenant):
     packets_per_s: int = 1000
     # Its stream attachments use memif.
     has_rings: bool = False
+    # Of its first attachment.
+    contract: dict | None = None
 
     def has_router(self) -> bool:
         return len(self.gateways) == len(ATTACHMENT_NAMES)
@@ -56,6 +58,8 @@ def build_attachment_spec(tenant: FeatureTenant, index: int) -> dict:
     gateways, port = tenant.list_gateways(index), tenant.ports[index]
     spec = {"name": ATTACHMENT_NAMES[index],
             **({"gateways": gateways} if gateways[1:] else {"gateway": gateways[0]})}
+    if tenant.contract and index == 0:
+        spec["contract"] = tenant.contract
     if tenant.has_lanes():
         spec["all_active"] = True
     if tenant.has_rings:
