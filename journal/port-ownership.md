@@ -1,44 +1,61 @@
-# Durable ownership of a pool's ports (a design; nothing is built)
+# Durable ownership of a pool's ports
 
 A reply must reach the subscriber who asked, or nobody. After a loss of state, a rename of its vswitch or a new creation, a NAT does not know which ports its predecessor had mapped
-([FN-540](bugs/FN-540-replies-reach-another-subscriber.md), [FN-1403](bugs/FN-1403-outline-truncates-the-pool.md)). Alternating ranges, recovery ports and counts of losses all estimate them, per vswitch.
+([FN-540](bugs/FN-540-replies-reach-another-subscriber.md)). Alternating ranges, recovery ports and counts of losses estimated them, per vswitch. With default settings, a rename sent 316 of 3,000 replies to another subscriber.
 
 ## Requirements
 
-1. Ownership belongs to the slice and the pool address, not to a function's or a vswitch's name.
+1. Ownership belongs to the slice's name and the pool address, not to a function's or a vswitch's name.
 2. New flows continue without a quorum of controllers, for as long as the pool lasts.
 3. Port blocks per subscriber (RFC 6888) fit in.
 
-## Why leases alone fail
+## Options
 
-If the store leases blocks ahead of demand, a NAT without a quorum stops at the end of its leases. If it leases the whole pool at once, a loss quarantines the whole pool, and the successor has no port.
-So the record of *use* must be written without the controllers, and outlive the vswitch's replicas. Only the gateways have both properties: every translated packet leaves through one.
+| Option | Verdict |
+|---|---|
+| The store leases blocks ahead of demand | On paper: without a quorum the NAT stops at the end of its leases. If it leases everything, a loss quarantines everything. |
+| Claims travel in the packet stream, and the gateways keep them | The first design, not built. It is exact without a quorum, unless the gateway is lost too, as in a power failure. It needs new records on every link, routing of claims through routers, copies at standbys and lanes, and the store's copy in addition. |
+| **The primary reports its claim and does not wait** | Built. It is the store's half of that design. |
+| Claims in the configuration | On paper: each loss and each expiry would change the versions that a restore compares. |
+| A claim per NAT instead of per address | On paper: one subscriber who fills an address would leave the whole pool without ports after a loss. |
+| A claim per address | Up to 196,608 lists. Addresses with the same last byte share one instead, which is exact for up to 256 consecutive addresses. |
+| Fall back to quarantined ports when the rest is full | That is the reuse which this removes. `recovery_ports: 0` selects it. |
 
 ## Design
 
-The unit is the allocator's existing block of one address and protocol. A subscriber's port block is an aligned part of one.
+- **Tiers** (`NatOpenPorts`). An address has 7/16 of its ports open, which is level 4's first range, and opens another eighth when they are full. Beside a quarantine, the first tier is an eighth too.
+  Each idle generation thus takes an eighth of what is left: the unit test has 30 losses in one period, with 50 mappings each.
+- **The claim** (`NatPortClaim`) is the open ports, plus the closed ones that are in use. A scan of the allocator's bitmaps finds those at each new primary, configuration and cut-over. It needs no table and no log record,
+  so mappings from before an upgrade are covered. While the claim exceeds the first tier, the tiers close and the scan repeats every 60 s. Closed ports are exact up to 512 ranges per list; beyond that the smallest gaps are filled.
+  With whole blocks instead, about 300 scattered long-lived mappings would claim most of an address for good (computed).
+- **The store** (`port_quarantines.h`) keeps each function's last claim. A new generation, a removed function or address, and a deleted slice turn it into quarantines, one for each protocol. They travel in the placement,
+  so a restore adopts them from the switches. Those without a vswitch wait in a record under the slice's name.
+- **Opposite ends.** A claim is reported about 3 ms after it grows, and stored when there is a quorum. The successor opens its tiers from the other end, so it takes an unreported tier last.
+- **A load balancer** claims the backends for which it holds a port, and holds the whole conflict range only for quarantined ones.
 
-1. **A claim precedes the first packet.** When a NAT first allocates from a block, it emits a claim (slice, address, protocol, block, owner) in the output stream, before the packet. The owner is the function's ID and its vswitch's generation.
-   The stream is ordered and survives moves and failovers, so no packet leaves whose claim its gateway lacks, and no round trip is added. A release follows the hold of the block's last port.
-2. **The gateway keeps the claims**, as bitmaps, passes them to its standbys and lanes, and reports them to the controller, which stores them by slice and address. That copy may lag.
-3. **A NAT that starts empty asks first.** It allocates nothing until it has the claims of its outside gateways, or of the store for a gateway that is gone. Blocks of another owner are quarantined for the protocol's
-   timeout plus `port_hold_s`, from the end of that owner. Repeated losses need no further rule.
-4. **Allocation is dense.** The NAT fills its claimed blocks to a threshold before it claims another, at random. A loss then quarantines about what was in use, instead of half of every address.
-5. **If a gateway and the state are lost together**, the store's copy may miss claims. The NAT therefore takes blocks in an order that the store knows, and the controller records how far ahead it may go unreported.
-   Beyond that mark it continues, and only the gateway knows. A successor without that gateway quarantines up to the mark, and goes through the remaining blocks in reverse order.
+| Event | Claims and quarantines |
+|---|---|
+| Move, failover | The new primary scans, and reports nothing until then. The stored claim stays. |
+| Split, merge | The target gets the source's quarantines with the start of the transfer, and scans after the cut-over. |
+| Update | Quarantines have their own ports and end, so `ports` and timeouts may change. |
+| Restore | The switches return quarantines and claims. If they are lost too, the backup's claim applies, and a load balancer holds all its UDP backends. |
+| Upgrade | Below level 5, the parity of the number of losses selects the end. That is weaker than 0.3.1 for a second loss within 420 s, and for a merge after a loss, until the finalization. |
 
-A full or fully quarantined address refuses flows, and counts them. That is the choice between reuse and an outage, which today's ranges make for reuse.
+It replaced the alternating ranges, the repeat counts, and the refusals of merges and updates during a recovery period. A remote replica's recovery ports stay, because a site that is cut off reports nothing for as long as it runs.
 
-## What it replaces
+## Port blocks
 
-`recovery_ports` without `remote_replica`, the alternating ranges, the repeat counts, the refusals of updates and merges during a recovery period, and the pool in a vswitch's outline.
+A subscriber's block is an aligned part of a segment of `NatOpenPorts`. Claims are ranges of ports, so they need no change. The tiers' sizes would be rounded to the block size.
 
-A load balancer's replaced ports ([FN-841](bugs/FN-841-removed-backend-ends-the-range-hold.md), [FN-1611](bugs/FN-1611-balancer-drops-one-way-udp.md)) can use the same claim, of a backend's address:
-after a loss, only backends that had a conflict would have their range held, removed ones included.
+## Cost
 
-## Open questions
+- An address that was full has no port for the quarantine: 126 minutes for TCP. Before, it had 28,224 that might be in use.
+- During a quarantine a port has about 12 bits of entropy instead of 14.8.
+- One write to the store for each new NAT or load balancer and each new tier, and at most about one a minute for a shrinking claim.
 
-- Claims must pass other vswitches between the NAT and the gateway, and a router may have several exits. The link's control records can carry them, but each function's output port decides where.
-- Dense blocks lower a port's entropy from 15 bits to about that of the claimed blocks.
-- Step 5 can still reuse a port if the predecessor had passed the mark and the two orders meet. That takes a lost quorum, a lost gateway and a lost state.
-- The claims need a feature level, and mappings from before it must be claimed by a scan.
+## What remains
+
+- FN-1801: a claim that grew while no controller could store it, followed by the loss of all replicas. `NatQuarantineTest.ASuccessorTakesUnreportedTiersLast` shows both the protection and its end. Only the gateways' copy would close that.
+- FN-1800: nothing drops late replies once a load balancer is removed without a successor.
+- By inference, a backup that is cut off from the controllers and becomes the primary lacks the quarantines that were added since.
+- A TCP quarantine could be as short as a UDP one if a new session admitted no payload before its handshake. That was not built, because the tracker deliberately continues connections whose SYN was an old duplicate.

@@ -1,4 +1,4 @@
-# FN-1403: after a restore, a renamed NAT is matched by part of its pool (partly fixed)
+# FN-1403: after a restore, a renamed NAT is matched by part of its pool
 
 **Found by** a model tester of [FN-540](FN-540-replies-reach-another-subscriber.md)'s fix for renames. The first `apply` after a restore renamed a NAT and removed the first of two pool entries. All 500 mappings were discarded, as `apply` reported.
 
@@ -9,3 +9,8 @@
 **Cost.** Up to 31 further prefixes for each NAT in a placement.
 
 **Test.** `RenamedNatTest.ALaterPoolEntryCountsAfterARestore` fails without the fix. `KnownBugAnOutlineOmitsPoolEntriesBeyond32` shows the remainder.
+
+## The remainder
+
+Such a NAT still starts empty, as `apply` reports, but reuses no port: its predecessor's primary reports a [claim](../port-ownership.md) with the whole pool.
+`RestoredNatTest.ARenamedNatWithOtherFirstPoolEntriesAvoidsItsFormerPorts` replaces the expected failure.

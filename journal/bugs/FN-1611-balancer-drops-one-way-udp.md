@@ -1,4 +1,4 @@
-# FN-1611: a load balancer drops a backend's one-way UDP (fixed for upgrades; open after a loss of state)
+# FN-1611: a load balancer drops a backend's one-way UDP
 
 **How it showed.** From the rollout of 0.3.1 until an hour after its finalization, a backend's datagrams to client ports 24576 to 32767 were dropped, as RTP sends them.
 
@@ -18,3 +18,9 @@ These options were reasoned, and none was built:
 | No replacement: reply as the address that was asked last | Concurrent requests to both addresses lose replies. |
 
 **Test.** `DirectFlowTest.OneWayDatagramsPassBeforeAndAfterAnUpgradeWhileReplacedPortsStayHeld` guards the supported upgrade, which never had the fault. `KnownBugOneWayDatagramsAreDroppedAfterALossOfState` is an expected failure.
+
+## After a loss of state
+
+From feature level 5 on, the store [keeps the backends that had a conflict](../port-ownership.md), and only their range is held, also beyond 65,536 holds. Every other backend's datagrams pass.
+For a backend with a conflict in the last hour, the two kinds of datagram still look the same, and dropping is the safe answer. The service address as the source was reconsidered: it makes the load balancer a NAT,
+whose own ports could then be reused between clients. `DirectFlowTest.AfterALossOfStateOnlyBackendsWithAConflictAreHeld`, `ConflictsBeyondTheLimitOfHoldsAffectNoOtherBackend` and `test_port_claims.py` replace the expected failure.

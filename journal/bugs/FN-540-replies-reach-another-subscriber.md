@@ -46,3 +46,8 @@ So can a TCP mapping after two losses within its period, by a connection to the 
 **Cost.** For the recovery period, a NAT has 28,224 ports per address instead of 64,512. A port has 1.2 bits less entropy. One client address has 8,192 ports for conflicts with one UDP backend.
 
 **Test.** `ConflictingPortTest.RepliesToExpiredFlowsReachNobody`, `EmptyRestartTest.*` and `RemoteReplica.WithoutItEmptyRestartsAlternateBetweenTwoPortRanges` fail without the fix.
+
+## The fix of its cause
+
+All of the above estimated which ports were in use. From feature level 5 on, the store [keeps them](../port-ownership.md), and the alternating ranges and their refusals are gone.
+`test_port_claims.py` ends a NAT with more mappings than its first range three times, by a loss of state, a rename of its vswitch or a new creation. `NatQuarantineTest.*` and `NatStateLossTest.*` cover the two halves.

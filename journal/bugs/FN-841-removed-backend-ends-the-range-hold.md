@@ -1,4 +1,4 @@
-# FN-841: a removed backend's late replies pass the hold of the whole range (partly fixed)
+# FN-841: a removed backend's late replies pass the hold of the whole range
 
 **Found by** a model tester of FN-800's fix.
 
@@ -21,3 +21,8 @@ The controller would have to change configurations by a timer, which also change
 **Cost.** 32 bytes for each removed backend, of at most 65,536. FN-604's drops also apply to such a backend.
 
 **Test.** `DirectFlowTest.TheHoldOfAllPorts*` fail without the fix. `DirectFlowTest.KnownBugABackendFromBeforeAnEmptyRestartPassesTheHold` shows the remainder.
+
+## The remainder
+
+From feature level 5 on, the load balancer [claims](../port-ownership.md) each backend for which it holds a port, configured or not. The claim is part of the placement's quarantines, so no configuration changes.
+`DirectFlowTest.AfterALossOfStateOnlyBackendsWithAConflictAreHeld` and `test_port_claims.py` replace the expected failure.

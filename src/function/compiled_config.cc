@@ -84,9 +84,7 @@ std::any compile_function(const proto::FunctionSpec& spec, const proto::VSwitchC
   if (spec.has_nat()) {
     NatSettings settings;
     parse_nat_settings(spec.nat(), settings);
-    if (!config.has_remote_replica()) {
-      settings.use_alternating_ports();
-    }
+    settings.reserves_recovery_ports = config.has_remote_replica();
     if (config.has_shard()) {
       settings.sharded_pool =
           std::make_shared<ShardedPool>(settings.pool, config.shard().steering());

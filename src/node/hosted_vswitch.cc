@@ -272,20 +272,26 @@ Time HostedVSwitch::run_control(Time now) {
   }
   if (!replicas_.empty()) {
     move_meter_.update_meter(desired_.placement, *replicas_.back(), context_.counters, report_);
-    update_port_ledger();
+    deadline = std::min(deadline, update_port_ledger(now));
   }
   return deadline;
 }
 
-void HostedVSwitch::update_port_ledger() {
+Time HostedVSwitch::update_port_ledger(Time now) {
   Replica& replica = *replicas_.back();
-  const std::pair owner(replica.get_id(),
-                        replica.get_term() != nullptr ? replica.get_log().get_view() : View{});
-  if (std::exchange(port_ledger_owner_, owner) != owner) {
-    replica.get_pipeline().set_port_ledger(
-        {desired_.placement.port_quarantines(), [this] { control_task_.wake(); }});
-    task_.wake();
+  PrimaryTerm* term = replica.get_term();
+  const std::pair owner(replica.get_id(), term != nullptr ? replica.get_log().get_view() : View{});
+  if (std::exchange(port_ledger_owner_, owner) == owner) {
+    return kNever;
   }
+  replica.get_pipeline().set_port_ledger(
+      {desired_.placement.port_quarantines(), [this] { control_task_.wake(); }});
+  if (term == nullptr) {
+    return kNever;
+  }
+  // The functions' timers are due now.
+  term->get_primary().request_turn();
+  return replica.run_control(now);
 }
 
 void HostedVSwitch::schedule_status(Time now) {

@@ -59,7 +59,8 @@ class HostedVSwitch {
   void relay_segment(LinkHeader header, const Segment& segment, const Location& location, Time now);
   Time run(Time now);
   Time run_control(Time now);
-  void update_port_ledger();
+  // Returns the next deadline of run_control().
+  Time update_port_ledger(Time now);
   void schedule_status(Time now);
   // Calls run_control(), and adds the status to `report_` if it has changed.
   void report_status(Time now);

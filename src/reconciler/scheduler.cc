@@ -12,6 +12,7 @@
 #include "reconciler/membership/vswitch_rules.h"
 #include "reconciler/operations/operations.h"
 #include "reconciler/operations/switch_stop.h"
+#include "reconciler/replicas/port_quarantines.h"
 #include "reconciler/replicas/stalled_links.h"
 #include "reconciler/restore/adoption.h"
 #include "reconciler/slices/cycle_ports.h"
@@ -361,6 +362,8 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
     finish_claim_releases(step, name, task.release_times);
     record_mount_table(step, name, task.mount_table_write);
     reconcile_switch_stop(step, name);
+  } else if (key.starts_with(kQuarantinePrefix)) {
+    erase_ended_quarantine_record(step, key);
   } else if (key.starts_with(kMovePrefix)) {
     move_traffic_.reconcile_move(step, key);
   } else if (record && record->has_vswitch()) {

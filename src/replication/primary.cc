@@ -111,12 +111,9 @@ void Primary::start_term(const proto::ReplicaSet& replica_set, uint32_t generati
     // the store generation, which is the upper half of an epoch.
     const int64_t former_generation =
         std::max<int64_t>(checkpoint.generation(), static_cast<uint32_t>(view_.epoch >> 32));
-    StateLossCount count = StateLossCount::decode_count(checkpoint.state_loss_count());
-    count.total += static_cast<uint32_t>(std::max<int64_t>(generation - former_generation, 1));
-    // These flags describe only the losses that a new shard has inherited.
-    count.has_udp_period_ended = false;
-    count.has_period_ended = false;
-    checkpoint.set_state_loss_count(count.encode_count());
+    checkpoint.set_state_loss_count(
+        StateLossCount::decode_count(checkpoint.state_loss_count()).total +
+        static_cast<uint32_t>(std::max<int64_t>(generation - former_generation, 1)));
   }
   checkpoint.set_generation(generation);
   append_checkpoint(std::move(checkpoint), now);

@@ -96,6 +96,7 @@ class Primary {
     return processor_.is_unblocked() ? Time::min() : turn_deadline_;
   }
 
+  void request_turn() { turn_deadline_ = Time::min(); }
   // An event has made that deadline Time::min().
   bool is_turn_requested() const { return turn_deadline_ == Time::min(); }
 
@@ -181,7 +182,6 @@ class Primary {
     uint64_t offset;
   };
 
-  void request_turn() { turn_deadline_ = Time::min(); }
   void handle_ack(uint32_t link_index, const LinkMessage& message, Time now);
   void unsettle_excessive_pins(Time now);
   void commit_deferred_inputs();

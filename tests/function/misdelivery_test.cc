@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 #include <gtest/gtest-spi.h>
 
-#include "base/state_loss_count.h"
 #include "function/forwarding_fixture.h"
 
 namespace zinnia::misdelivery_test {
@@ -39,6 +38,25 @@ size_t count_delivered_replies(TestVSwitch& vswitch, const std::vector<ByteVecto
     const auto outputs = process_frame(vswitch, kOutside, make_reply(request));
     return !outputs.empty() && outputs[0].first == kInside;
   });
+}
+
+// As a controller does when the functions of `vswitch` end.
+void quarantine_claims(TestVSwitch& vswitch, PortLedger& ledger) {
+  vswitch.advance_clock(100ms);
+  google::protobuf::RepeatedPtrField<proto::PortClaim> claims;
+  for (uint32_t index = 0; index < vswitch.shard_count; ++index) {
+    vswitch.pipeline.get_shard(index).add_port_claims(claims);
+  }
+  ASSERT_FALSE(claims.empty());
+  for (const proto::PortClaim& claim : claims) {
+    *ledger.quarantines.Add()->mutable_claim() = claim;
+  }
+}
+
+void set_ledger(TestVSwitch& vswitch, const PortLedger& ledger) {
+  for (uint32_t index = 0; index < vswitch.shard_count; ++index) {
+    vswitch.pipeline.get_shard(index).set_port_ledger(ledger);
+  }
 }
 
 std::string make_balancer(std::string_view backend_address, int udp_s = 2, int id = 2) {
@@ -96,6 +114,9 @@ TEST_F(ConflictingPortTest, LateRepliesDoNotReachTheNewFlowsOfThePortsOwners) {
 
 // A renamed function has another ID.
 TEST_F(ConflictingPortTest, LateRepliesReachNobodyAfterTheBalancerIsRenamed) {
+  PortLedger ledger;
+  quarantine_claims(vswitch, ledger);
+  set_ledger(vswitch, ledger);
   for (const auto& [id, backend] :
        {std::pair(3, "192.0.2.2"), {4, "192.0.2.3"}, {5, "192.0.2.3"}}) {
     ASSERT_EQ(vswitch.configure("functions {id: 1 nat {pool: '203.0.113.1'}} " +
@@ -177,12 +198,55 @@ TEST_F(DirectFlowTest, OneWayDatagramsPassBeforeAndAfterAnUpgradeWhileReplacedPo
   }
 }
 
-// FN-1611: the backend's datagram might be the reply to a lost flow with a replaced port.
-TEST_F(DirectFlowTest, KnownBugOneWayDatagramsAreDroppedAfterALossOfState) {
-  vswitch.store.set_state_loss(Time{}, 1);
+// FN-1611
+TEST_F(DirectFlowTest, AfterALossOfStateOnlyBackendsWithAConflictAreHeld) {
+  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.3")), absl::OkStatus());
+  send_requests(vswitch, 0, 1, {.destination = "192.0.2.3"});
+  const std::vector<ByteVector> requests = send_requests(vswitch, 0, 1);
   ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
-  const size_t datagram_count = count_delivered_replies(vswitch, {build_frame(direct_request)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(datagram_count, 1) << "FN-1611", "FN-1611");
+  send_requests(vswitch, 1, 100);
+  PortLedger ledger;
+  quarantine_claims(vswitch, ledger);
+  TestVSwitch restarted{.shard_count = 1};
+  restarted.store.set_state_loss(Time{}, 1);
+  set_ledger(restarted, ledger);
+  ASSERT_EQ(restarted.configure(make_balancer("192.0.2.2")), absl::OkStatus());
+  EXPECT_EQ(count_delivered_replies(restarted, {build_frame(direct_request)}), 1);
+  // FN-841: that backend was removed before the loss.
+  EXPECT_EQ(count_delivered_replies(restarted, requests), 0);
+}
+
+TEST_F(DirectFlowTest, ANewPrimaryClaimsABackendUntilItsLastHoldEnds) {
+  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
+  send_conflicting_requests(2000);
+  vswitch.pipeline.recreate_functions(vswitch.drops);
+  for (const auto& [duration, backend_count] : {std::pair(0s, 1), {3590s, 1}, {140s, 0}}) {
+    vswitch.advance_clock(duration);
+    PortLedger ledger;
+    quarantine_claims(vswitch, ledger);
+    EXPECT_EQ(ledger.quarantines[0].claim().backends_size(), backend_count);
+  }
+}
+
+// FN-1611
+TEST_F(DirectFlowTest, ConflictsBeyondTheLimitOfHoldsAffectNoOtherBackend) {
+  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
+  for (const uint16_t source_port : {1000, 1001, 1002}) {
+    send_conflicting_requests(33'000, source_port);
+  }
+  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.3")), absl::OkStatus());
+  const FrameSpec request{.destination = "192.0.2.3", .source_port = 30000};
+  EXPECT_EQ(count_delivered_replies(vswitch, {build_frame(request)}), 1);
+}
+
+// FN-1800: no function is left to drop them.
+TEST_F(ConflictingPortTest, KnownBugLateRepliesReachOtherSubscribersOnceTheBalancerIsRemoved) {
+  PortLedger ledger;
+  quarantine_claims(vswitch, ledger);
+  set_ledger(vswitch, ledger);
+  ASSERT_EQ(vswitch.configure("functions {id: 1 nat {pool: '203.0.113.1'}}"), absl::OkStatus());
+  const size_t reply_count = count_delivered_replies(vswitch, requests);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_count, 0) << "FN-1800", "FN-1800");
 }
 
 TEST_F(DirectFlowTest, ARaisedTimeoutExtendsAHold) {
@@ -193,7 +257,13 @@ TEST_F(DirectFlowTest, ARaisedTimeoutExtendsAHold) {
   EXPECT_EQ(count_delivered_replies(vswitch, requests), 0);
 }
 
-TEST_F(DirectFlowTest, AfterALossOfStateRepliesToAllConflictPortsAreDropped) {
+// During an upgrade, the controllers keep no claims.
+class UnclaimedPortTest : public DirectFlowTest {
+ protected:
+  UnclaimedPortTest() { vswitch.store.set_feature_level(kPortClaimLevel - 1); }
+};
+
+TEST_F(UnclaimedPortTest, AfterALossOfStateRepliesToAllConflictPortsAreDropped) {
   ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
   const std::vector<ByteVector> requests = {build_frame(direct_request)};
   vswitch.store.set_state_loss(Time{}, 1);
@@ -203,7 +273,7 @@ TEST_F(DirectFlowTest, AfterALossOfStateRepliesToAllConflictPortsAreDropped) {
   EXPECT_EQ(count_delivered_replies(vswitch, requests), 1);
 }
 
-TEST_F(DirectFlowTest, ARenamedBalancerHoldsAllPortsOnlyWhileItsPredecessorWouldHoldOne) {
+TEST_F(UnclaimedPortTest, ARenamedBalancerHoldsAllPortsOnlyWhileItsPredecessorWouldHoldOne) {
   const std::vector<ByteVector> requests = {build_frame(direct_request)};
   for (const int id : {2, 3}) {
     ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2", 2, id)), absl::OkStatus());
@@ -218,7 +288,7 @@ TEST_F(DirectFlowTest, ARenamedBalancerHoldsAllPortsOnlyWhileItsPredecessorWould
 }
 
 // FN-841
-TEST_F(DirectFlowTest, TheHoldOfAllPortsAfterALossOfStateCoversARemovedBackend) {
+TEST_F(UnclaimedPortTest, TheHoldOfAllPortsAfterALossOfStateCoversARemovedBackend) {
   ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
   vswitch.store.set_state_loss(Time{}, 1);
   vswitch.advance_clock(1s);
@@ -247,8 +317,9 @@ TEST_F(DirectFlowTest, TheHoldOfAllPortsBeyondTheLimitCoversARemovedBackendInANe
 }
 
 // FN-945
-TEST_F(DirectFlowTest, TheHoldOfAllPortsAfterALossOfStateFollowsItsBuckets) {
+TEST_F(UnclaimedPortTest, TheHoldOfAllPortsAfterALossOfStateFollowsItsBuckets) {
   TestVSwitch shards{.shard_count = 2, .has_transfers = false};
+  shards.store.set_feature_level(kPortClaimLevel - 1);
   ASSERT_EQ(shards.configure(make_balancer("192.0.2.2")), absl::OkStatus());
   shards.store.set_state_loss(Time{}, 1);
   shards.advance_clock(1s);
@@ -261,23 +332,10 @@ TEST_F(DirectFlowTest, TheHoldOfAllPortsAfterALossOfStateFollowsItsBuckets) {
   EXPECT_EQ(count_delivered_replies(shards, requests), 1);
 }
 
-// FN-841: an empty restart knows only the configured backends.
-TEST_F(DirectFlowTest, KnownBugABackendFromBeforeAnEmptyRestartPassesTheHold) {
-  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.2")), absl::OkStatus());
-  const std::vector<ByteVector> requests = send_conflicting_requests(1);
-  ASSERT_EQ(vswitch.configure(make_balancer("192.0.2.3")), absl::OkStatus());
-  vswitch.advance_clock(1s);
-  TestVSwitch restarted{.shard_count = 1};
-  restarted.store.set_state_loss(Time{}, 1);
-  ASSERT_EQ(restarted.configure(make_balancer("192.0.2.3")), absl::OkStatus());
-  const size_t reply_count = count_delivered_replies(restarted, requests);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_count, 0) << "FN-841", "FN-841");
-}
-
 constexpr std::string_view kSmallNat =
     "functions {id: 1 nat {pool: '203.0.113.1' ports: '1024-2047'}}";
 
-TEST(EmptyRestartTest, RepliesToLostMappingsReachNobody) {
+TEST(EmptyRestartTest, WithoutAClaimConsecutiveGenerationsStartAtOppositeEnds) {
   std::vector<ByteVector> lost_requests;
   for (uint32_t loss_count = 0; loss_count < 8; ++loss_count) {
     TestVSwitch vswitch{.shard_count = 1};
@@ -291,103 +349,147 @@ TEST(EmptyRestartTest, RepliesToLostMappingsReachNobody) {
   }
 }
 
-// Configures kSmallNat after `loss_count` losses of state within one recovery period.
-void configure_after_losses(TestVSwitch& vswitch, uint32_t loss_count) {
-  vswitch.store.set_state_loss(
-      Time{}, StateLossCount{loss_count, std::max(loss_count, 1U) - 1}.encode_count());
-  ASSERT_EQ(vswitch.configure(std::string(kSmallNat)), absl::OkStatus());
-}
-
-// The NAT loses its state after each element of `request_counts`. Returns how many replies to lost
-// mappings it delivers.
-size_t count_misdelivered_replies(std::initializer_list<int> request_counts) {
-  std::vector<ByteVector> lost_requests;
-  size_t reply_count = 0;
-  uint32_t loss_count = 0;
-  for (const int request_count : request_counts) {
-    TestVSwitch vswitch{.shard_count = 1};
-    configure_after_losses(vswitch, loss_count);
+// Each generation starts empty, with the quarantines of all earlier ones.
+class NatQuarantineTest : public testing::Test {
+ protected:
+  TestVSwitch& start_generation(std::string_view config = kSmallNat) {
+    if (vswitch_.has_value()) {
+      quarantine_claims(*vswitch_, ledger);
+      lost_requests_.insert(lost_requests_.end(), requests_.begin(), requests_.end());
+      requests_.clear();
+    }
+    TestVSwitch& vswitch = vswitch_.emplace(1, false);
+    set_ledger(vswitch, ledger);
+    EXPECT_EQ(vswitch.configure(std::string(config)), absl::OkStatus());
+    return vswitch;
+  }
+  // Returns how many of `count` new subscribers get a mapping.
+  size_t open_mappings(int count, const FrameSpec& spec = {}) {
     const std::vector<ByteVector> requests =
-        send_requests(vswitch, static_cast<int>(loss_count++) * 400, request_count);
-    reply_count += count_delivered_replies(vswitch, lost_requests);
-    lost_requests.insert(lost_requests.end(), requests.begin(), requests.end());
+        send_requests(*vswitch_, subscriber_count_, count, spec);
+    subscriber_count_ += count;
+    requests_.insert(requests_.end(), requests.begin(), requests.end());
+    return requests.size();
   }
-  return reply_count;
-}
+  size_t count_misdelivered_replies() { return count_delivered_replies(*vswitch_, lost_requests_); }
 
-TEST(EmptyRestartTest, RepliesFromBeforeRepeatedLossesReachNobody) {
-  EXPECT_EQ(count_misdelivered_replies({400, 400, 400, 14, 2}), 0);
-}
+  PortLedger ledger;
 
-// FN-540: the third loss leaves 14 recovery ports, so the NAT also uses an alternating range.
-TEST(EmptyRestartTest, KnownBugRepliesReachOtherSubscribersOnceTheRecoveryPortsAreFull) {
-  const size_t reply_count = count_misdelivered_replies({400, 400, 400, 400});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_count, 0) << "FN-540", "FN-540");
-}
+ private:
+  std::optional<TestVSwitch> vswitch_;
+  int subscriber_count_ = 0;
+  std::vector<ByteVector> requests_;
+  std::vector<ByteVector> lost_requests_;
+};
 
-// The mappings of the first restart stay in use until a loss, which another follows at once.
-TEST(EmptyRestartTest, ALongLivedMappingOnARecoveryPortIsNotReusedAfterTwoFurtherLosses) {
-  std::vector<ByteVector> lost_requests;
-  for (uint32_t loss_count = 2; loss_count < 10; loss_count += 2) {
-    TestVSwitch vswitch{.shard_count = 1};
-    vswitch.store.set_state_loss(Time{}, StateLossCount{loss_count, 1}.encode_count());
-    ASSERT_EQ(vswitch.configure(std::string(kSmallNat)), absl::OkStatus());
-    std::vector<ByteVector> requests =
-        send_requests(vswitch, static_cast<int>(loss_count) * 56, 56);
-    EXPECT_EQ(requests.size(), 56);
-    EXPECT_EQ(count_delivered_replies(vswitch, lost_requests), 0);
-    lost_requests = std::move(requests);
+// FN-540
+TEST_F(NatQuarantineTest, RepeatedLossesReuseNoPortAndRefuseFlowsOnlyOnceNoneIsLeft) {
+  for (const int expected_count : {400, 400, 144, 0}) {
+    start_generation();
+    EXPECT_EQ(open_mappings(400), expected_count);
+    EXPECT_EQ(count_misdelivered_replies(), 0);
   }
+  set_ledger(start_generation(), {});
+  EXPECT_EQ(open_mappings(1100), 1024);
 }
 
-// FN-540: a NAT that is removed and added again has another ID, and its vswitch counts no loss.
-TEST(EmptyRestartTest, KnownBugARecreatedNatReusesThePortsOfItsPredecessor) {
-  TestVSwitch vswitch{.shard_count = 1};
-  ASSERT_EQ(vswitch.configure(std::string(kSmallNat)), absl::OkStatus());
-  const std::vector<ByteVector> lost_requests = send_requests(vswitch, 0, 200);
-  ASSERT_EQ(vswitch.configure("functions {id: 2 nat {pool: '203.0.113.1' ports: '1024-2047'}}"),
+TEST_F(NatQuarantineTest, ThirtyLossesOfALightlyLoadedNatLeavePorts) {
+  for (int loss_count = 0; loss_count <= 30; ++loss_count) {
+    start_generation("functions {id: 1 nat {pool: '203.0.113.1'}}");
+    ASSERT_EQ(open_mappings(50), 50);
+  }
+  EXPECT_EQ(count_misdelivered_replies(), 0);
+}
+
+// FN-540
+TEST_F(NatQuarantineTest, MappingsBeyondTheFirstTierAreClaimed) {
+  start_generation();
+  EXPECT_EQ(open_mappings(700), 700);
+  start_generation();
+  EXPECT_EQ(open_mappings(1024), 1024 - 448 - 2 * 128);
+  EXPECT_EQ(count_misdelivered_replies(), 0);
+}
+
+TEST_F(NatQuarantineTest, AFullAddressCostsNoOtherAddressOrProtocolAPort) {
+  constexpr std::string_view kConfig =
+      "functions {id: 1 nat {pool: '203.0.113.0/31' ports: '1024-2047'}}";
+  TestVSwitch& vswitch = start_generation(kConfig);
+  for (uint16_t port = 1; port <= 1024; ++port) {
+    ASSERT_EQ(send_requests(vswitch, 60'000, 1, {.source_port = port}).size(), 1);
+  }
+  start_generation(kConfig);
+  EXPECT_EQ(open_mappings(2048), 576);
+  EXPECT_EQ(open_mappings(2048, {.protocol = kProtocolTcp, .flags = kTcpSyn}), 2 * 576);
+}
+
+TEST_F(NatQuarantineTest, AClaimShrinksToTheMappingsThatOutlastAPeak) {
+  TestVSwitch& vswitch = start_generation();
+  send_requests(vswitch, 50'000, 1004);
+  ASSERT_EQ(open_mappings(20), 20);
+  for (int minute = 0; minute < 10; ++minute) {
+    vswitch.advance_clock(60s);
+    ASSERT_EQ(send_requests(vswitch, 0, 20).size(), 20);
+  }
+  start_generation();
+  EXPECT_EQ(open_mappings(1024), 576 - 20);
+  EXPECT_EQ(count_misdelivered_replies(), 0);
+}
+
+TEST_F(NatQuarantineTest, ANewPrimaryClaimsTheMappingsOfFormerSettings) {
+  TestVSwitch& vswitch = start_generation();
+  ASSERT_EQ(open_mappings(600), 600);
+  ASSERT_EQ(vswitch.configure("functions {id: 1 nat {pool: '198.51.100.7' ports: '5000-5999'}}"),
             absl::OkStatus());
-  send_requests(vswitch, 200, 200);
-  const size_t reply_count = count_delivered_replies(vswitch, lost_requests);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_count, 0) << "FN-540", "FN-540");
+  vswitch.pipeline.recreate_functions(vswitch.drops);
+  start_generation();
+  EXPECT_EQ(open_mappings(1024), 1024 - 600);
+  EXPECT_EQ(count_misdelivered_replies(), 0);
 }
 
-TEST(EmptyRestartTest, RepeatedLossesNeverLeaveTheNatWithoutPorts) {
-  for (uint32_t loss_count = 0; loss_count < 10; ++loss_count) {
-    TestVSwitch vswitch{.shard_count = 1};
-    configure_after_losses(vswitch, loss_count);
-    EXPECT_EQ(send_requests(vswitch, 0, 400).size(), loss_count == 2 ? 112 : 400);
-    vswitch.advance_clock(432s);
-    EXPECT_EQ(send_requests(vswitch, 0, 1024).size(), 1024);
+TEST_F(NatQuarantineTest, AClaimOfScatteredMappingsIsBoundedAndCoversThemAll) {
+  TestVSwitch& vswitch = start_generation("functions {id: 1 nat {pool: '203.0.113.1'}}");
+  ASSERT_EQ(open_mappings(5000), 5000);
+  ASSERT_EQ(vswitch.configure("functions {id: 1 nat {pool: '203.0.113.1' ports: '65000-65535'}}"),
+            absl::OkStatus());
+  start_generation("functions {id: 1 nat {pool: '203.0.113.1' ports: '1024-29247'}}");
+  EXPECT_LT(ledger.quarantines[0].ByteSizeLong(), 4096);
+  EXPECT_GT(open_mappings(30'000), 5000);
+  EXPECT_EQ(count_misdelivered_replies(), 0);
+}
+
+TEST_F(NatQuarantineTest, ASuccessorTakesUnreportedTiersLast) {
+  TestVSwitch& vswitch = start_generation();
+  PortLedger early_ledger;
+  quarantine_claims(vswitch, early_ledger);
+  ASSERT_EQ(open_mappings(700), 700);
+  set_ledger(start_generation(), early_ledger);
+  EXPECT_EQ(open_mappings(288), 288);
+  EXPECT_EQ(count_misdelivered_replies(), 0);
+  // FN-1801
+  open_mappings(288);
+  const size_t reply_count = count_misdelivered_replies();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_count, 0) << "FN-1801", "FN-1801");
+}
+
+TEST_F(NatQuarantineTest, AQuarantineAppliesOnlyToItsAddressesAndNotWithoutRecoveryPorts) {
+  start_generation();
+  for (const std::string_view settings :
+       {"pool: '203.0.114.1'", "pool: '203.0.113.1' recovery_ports: 0"}) {
+    start_generation(fmt::format("functions {{id: 1 nat {{ports: '1024-2047' {}}}}}", settings));
+    EXPECT_EQ(open_mappings(1024), 1024);
   }
 }
 
-TEST(EmptyRestartTest, AllPortsAreAvailableAfterTheRecoveryPeriod) {
-  TestVSwitch vswitch{.shard_count = 1};
-  vswitch.store.set_state_loss(Time{}, 1);
-  ASSERT_EQ(vswitch.configure(std::string(kSmallNat)), absl::OkStatus());
-  EXPECT_EQ(send_requests(vswitch, 0, 1024).size(), 448);
-  vswitch.advance_clock(432s);
-  EXPECT_EQ(send_requests(vswitch, 0, 1024).size(), 1024);
-}
-
-// FN-1122: a merge relies on this margin.
-TEST(EmptyRestartTest, TheRangeOutlastsTheRecoveryPeriodByASixtyFourth) {
-  TestVSwitch vswitch{.shard_count = 1};
-  configure_after_losses(vswitch, 1);
-  vswitch.advance_clock(426s);
-  EXPECT_EQ(send_requests(vswitch, 0, 1024).size(), 448);
-}
-
-// FN-947
-TEST(EmptyRestartTest, ANewShardHasAllPortsIfThePeriodHasEnded) {
-  TestVSwitch vswitch{.shard_count = 1};
-  vswitch.store.set_state_loss(
-      Time{}, StateLossCount{.total = 1, .has_udp_period_ended = true}.encode_count());
-  ASSERT_EQ(vswitch.configure(std::string(kSmallNat)), absl::OkStatus());
-  EXPECT_EQ(send_requests(vswitch, 0, 1024).size(), 1024);
-  EXPECT_EQ(send_requests(vswitch, 0, 1024, {.protocol = kProtocolTcp, .flags = kTcpSyn}).size(),
-            448);
+TEST_F(NatQuarantineTest, EachNewTierIsReportedBeforeTimePasses) {
+  int report_count = 0;
+  ledger.report_claim_change = [&] { ++report_count; };
+  TestVSwitch& vswitch = start_generation();
+  for (const auto& [mapping_count, expected_count] :
+       {std::pair(448, 1), {1, 2}, {127, 2}, {1, 3}}) {
+    open_mappings(mapping_count);
+    vswitch.advance_clock(0s);
+    EXPECT_EQ(report_count, expected_count);
+  }
 }
 
 // FN-1227. Each pool address has the ports 2000 and 2001, and a static mapping for the first.

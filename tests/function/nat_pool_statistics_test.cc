@@ -5,9 +5,14 @@ namespace {
 
 // OPS-941: the alert for exhausted ports compares these two counters.
 TEST(NatPoolStatisticsTest, AnExhaustedNatHasAMappingForEachPortOfItsPool) {
-  for (const uint32_t loss_count : {0, 1}) {
+  for (const bool has_quarantine : {false, true}) {
     TestVSwitch vswitch{.shard_count = 1};
-    vswitch.store.set_state_loss(Time{}, loss_count);
+    if (has_quarantine) {
+      PortLedger ledger;
+      *ledger.quarantines.Add() = parse_message<proto::PortQuarantine>(
+          "claim {address_bounds: [0, 0xffffffff] ports {protocol: 17 port_bounds: [1100, 1500]}}");
+      vswitch.pipeline.get_shard(0).set_port_ledger(ledger);
+    }
     ASSERT_EQ(vswitch.configure("functions {id: 1 nat {pool: '203.0.113.1' ports: '1024-2047'}}"),
               absl::OkStatus());
     for (uint16_t port = 2000; port < 3100; ++port) {

@@ -1,5 +1,3 @@
-#include "base/state_loss_count.h"
-
 #include <gtest/gtest.h>
 
 #include "failover/replica.h"
@@ -21,13 +19,10 @@ TEST(StateLossCountTest, APrimaryLogsThePlacementsCountWithoutAnUpdate) {
   }
 }
 
-// FN-1080: the flags of an inherited count describe only the losses before the shard's creation.
-TEST(StateLossCountTest, ARecoveryClearsTheFlagsOfEndedPeriods) {
+TEST(StateLossCountTest, ARecoveryClearsTheFlagsOfRelease031) {
   TestFabric fabric;
   fabric.run_for(100ms);
-  const StateLossCount inherited{
-      .total = 1, .has_udp_period_ended = true, .has_period_ended = true};
-  fabric.placement.set_state_loss_count(inherited.encode_count());
+  fabric.placement.set_state_loss_count(1 | 3 << 22);
   fabric.publish_placement();
   fabric.run_for(100ms);
   fabric.placement.set_state_loss_count(2);

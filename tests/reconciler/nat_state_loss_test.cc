@@ -1,9 +1,14 @@
-// The counts that select a NAT's ports stay right through splits, merges and updates.
-#include "base/state_loss_count.h"
+// The claims of a NAT and a load balancer become quarantines when the function ends.
+#include "function/common/range_set.h"
+#include "packet/packet_view.h"
 #include "reconciler/resharding_fixture.h"
 
 namespace zinnia::testing::nat_state_loss_test {
 namespace {
+
+constexpr uint32_t kPoolAddress = 0xcb007100;
+using Bounds = std::vector<uint32_t>;
+using ::testing::ElementsAre, ::testing::IsEmpty;
 
 // The recovery period is 21 s for UDP and ICMP, and 61 s for TCP.
 class NatStateLossTest : public ReshardingTest {
@@ -32,6 +37,12 @@ class NatStateLossTest : public ReshardingTest {
     return *slice.mutable_vswitches(0)->mutable_functions(0)->mutable_nat();
   }
 
+  // Also for a vswitch without `sharding`.
+  proto::VSwitchView read_shard(int index) {
+    const proto::VSwitchView view = get_core().get_slice("acme")->vswitches(0);
+    return view.shards().empty() ? view : view.shards(index);
+  }
+
   // Each of the first three shards gets two switches of its own.
   void separate_shards() {
     for (int index = 0; index < read_map().members_size(); ++index) {
@@ -43,11 +54,6 @@ class NatStateLossTest : public ReshardingTest {
     run_for(2s);
   }
 
-  void lose_state(int index) {
-    separate_shards();
-    restart_replicas(index);
-  }
-
   void restart_replicas(int index) {
     const proto::VSwitchView shard = read_shard(index);
     start_switch(shard.primary());
@@ -57,232 +63,189 @@ class NatStateLossTest : public ReshardingTest {
     run_for(3s);
   }
 
-  StateLossCount read_count(int index) {
+  // The primary of shard `index` claims the UDP ports from 1536 to `last_port`.
+  void report_claim(int index, uint32_t last_port, uint32_t duration_s = 61) {
     const proto::VSwitchView shard = read_shard(index);
-    return StateLossCount::decode_count(
-        switches.at(shard.primary()).placements.at(shard.id()).state_loss_count());
+    FakeSwitch& primary = switches.at(shard.primary());
+    auto& claims = *primary.statuses.at(shard.id()).mutable_port_claims();
+    claims.Clear();
+    proto::PortClaim& claim = *claims.Add();
+    claim.set_function_id(primary.configs.at(shard.id()).functions(0).id());
+    *claim.mutable_address_bounds() =
+        format_bounds(RangeSet(make_closed_range(kPoolAddress, kPoolAddress + 255)));
+    proto::PortClaim::Ports& ports = *claim.add_ports();
+    ports.set_protocol(kProtocolUdp);
+    *ports.mutable_port_bounds() = format_bounds(RangeSet(make_closed_range(1536, last_port)));
+    claim.add_reply_periods()->set_protocol(kProtocolUdp);
+    claim.mutable_reply_periods(0)->set_duration_s(duration_s);
+    run_for(1s);
+  }
+
+  const auto& read_quarantines(int index) {
+    const proto::VSwitchView shard = read_shard(index);
+    return switches.at(shard.primary()).placements.at(shard.id()).port_quarantines();
+  }
+
+  Bounds read_quarantined_ports(int index) {
+    RangeSet ports;
+    for (const proto::PortQuarantine& quarantine : read_quarantines(index)) {
+      for (const proto::PortClaim::Ports& entry : quarantine.claim().ports()) {
+        ports += parse_bounds(entry.port_bounds());
+      }
+    }
+    const RangeBounds bounds = format_bounds(ports);
+    return {bounds.begin(), bounds.end()};
+  }
+
+  void update_slice(const proto::SliceSpec& updated) {
+    ASSERT_EQ(apply_spec(updated), "");
+    run_for(1s);
+  }
+
+  proto::SliceSpec make_spec_without_nat() const {
+    proto::SliceSpec updated = spec;
+    updated.mutable_vswitches(0)->mutable_functions(0)->mutable_meter();
+    return updated;
   }
 
   proto::SliceSpec spec = make_elastic_spec();
 };
 
-// FN-947
-TEST_F(NatStateLossTest, ANewShardStartsNoPeriodThatHasEnded) {
-  lose_state(0);
-  run_resharding("split", 2);
-  EXPECT_FALSE(read_count(1).has_udp_period_ended);
-  run_for(21s);
-  run_resharding("split", 3);
-  EXPECT_TRUE(read_count(2).has_udp_period_ended);
-  EXPECT_FALSE(read_count(2).has_period_ended);
-  run_resharding("merge", 2);
-  run_for(40s);
-  run_resharding("split", 3);
-  EXPECT_TRUE(read_count(2).has_period_ended);
-  lose_state(2);
-  EXPECT_EQ(read_count(2).total, 2U);
-  EXPECT_FALSE(read_count(2).has_udp_period_ended || read_count(2).has_period_ended);
+TEST_F(NatStateLossTest, EachLossQuarantinesTheLatestClaimForItsPeriod) {
+  report_claim(0, 1600);
+  report_claim(0, 1700);
+  EXPECT_THAT(read_quarantines(0), IsEmpty());
+  restart_replicas(0);
+  EXPECT_EQ(read_quarantined_ports(0), (Bounds{1536, 1700}));
+  run_for(30s);
+  report_claim(0, 1550);
+  restart_replicas(0);
+  EXPECT_EQ(read_quarantined_ports(0), (Bounds{1536, 1700}));
+  run_for(30s);
+  EXPECT_EQ(read_quarantined_ports(0), (Bounds{1536, 1550}));
+  run_for(30s);
+  EXPECT_THAT(read_quarantines(0), IsEmpty());
 }
 
-// FN-945
-TEST_F(NatStateLossTest, AMergeWaitsForTheRecoveryPeriodOfItsSource) {
-  run_resharding("split", 2);
-  lose_state(1);
-  const auto request_merge = [&] {
-    return send_request(parse_request("merge { slice: 'acme' shards: 1 }")).status.ToString();
-  };
-  EXPECT_THAT(request_merge(), HasSubstr("shard 1 has lost its state"));
-  run_resharding("split", 3);
-  EXPECT_EQ(read_count(2).total, 1U);
-  EXPECT_THAT(request_merge(), HasSubstr("shard 1 has lost its state"));
-  run_for(61s);
-  run_resharding("merge", 1);
-}
-
-// FN-1081
-TEST_F(NatStateLossTest, AMergeWaitsIfThePeriodOfItsTargetEndsEarlier) {
-  run_resharding("split", 2);
-  lose_state(0);
-  run_for(21s);
-  lose_state(1);
-  ASSERT_EQ(read_count(0).total, read_count(1).total);
-  EXPECT_THAT(send_request(parse_request("merge { slice: 'acme' shards: 1 }")).status.ToString(),
-              HasSubstr("shard 1 has lost its state"));
-  run_resharding("split", 3);
-  run_for(61s);
-  run_resharding("merge", 1);
-}
-
-TEST_F(NatStateLossTest, AMergeProceedsIfThePeriodOfItsTargetEndsLater) {
-  run_resharding("split", 2);
-  lose_state(1);
-  lose_state(0);
-  run_resharding("merge", 1);
-}
-
-// FN-1122
-TEST_F(NatStateLossTest, AMergeProceedsAfterOneOutageOfAllShards) {
-  run_resharding("split", 2);
-  separate_shards();
-  for (const char* name : {"s1", "s2", "s3", "s4"}) {
-    disconnect_switch(name);
+TEST_F(NatStateLossTest, AClaimOutlivesEveryProcess) {
+  report_claim(0, 1700);
+  const proto::VSwitchView shard = read_shard(0);
+  disconnect_switch(shard.primary());
+  disconnect_switch(shard.backups(0));
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    start_replica(index);
   }
-  // Both shards have stopped before either loss is recorded.
-  for (const char* name : {"s1", "s2", "s3", "s4"}) {
-    start_switch(name);
-    run_for(20ms);
-  }
+  start_switch(shard.primary());
+  start_switch(shard.backups(0));
   run_for(10s);
-  ASSERT_GT(read_shard(0).state_lost_at_s(), 0);
-  ASSERT_NEAR(read_shard(0).state_lost_at_s(), read_shard(1).state_lost_at_s(), 0.1);
-  ASSERT_EQ(read_count(0).total, read_count(1).total);
-  run_resharding("merge", 1);
+  EXPECT_EQ(read_quarantined_ports(0), (Bounds{1536, 1700}));
 }
 
-// FN-1461
-TEST_F(NatStateLossTest, AMergeOfOtherShardsDoesNotExtendTheTargetsPeriod) {
-  start_switch("s7");
-  start_switch("s8");
-  run_resharding("split", 4);
-  separate_shards();
-  const auto restart_switches = [&](const std::vector<std::string>& names) {
-    for (const std::string& name : names) {
-      disconnect_switch(name);
-    }
-    for (const std::string& name : names) {
-      start_switch(name);
-      run_for(20ms);
-    }
-    run_for(10s);
-  };
-  restart_switches({"s7", "s8", "s1", "s2"});
-  restart_switches({"s3", "s4", "s5", "s6"});
-  ASSERT_GT(read_shard(2).state_lost_at_s(), read_shard(1).state_lost_at_s());
-  run_resharding("merge", 2);
-  EXPECT_THAT(send_request(parse_request("merge { slice: 'acme' shards: 1 }")).status.ToString(),
-              HasSubstr("has lost its state"));
-  run_for(61s);
-  run_resharding("merge", 1);
-}
-
-// FN-1463
-TEST_F(NatStateLossTest, AMergeWaitsIfARestoreHasLostTheStartOfItsTargetsPeriod) {
+// FN-945, FN-1081
+TEST_F(NatStateLossTest, AQuarantineFollowsItsBucketsThroughSplitsAndMerges) {
   run_resharding("split", 2);
   separate_shards();
-  const FakeStore backup = store;
-  restart_replicas(0);
-  run_for(21s);
+  report_claim(1, 1700);
   restart_replicas(1);
-  // The target is adopted last, so its loss gets the later time.
-  disconnect_switch("s1");
-  disconnect_switch("s2");
-  restore_store(backup);
-  connect_switch("s1");
-  connect_switch("s2");
-  run_for(5s);
-  ASSERT_GE(read_shard(0).state_lost_at_s(), read_shard(1).state_lost_at_s());
-  EXPECT_THAT(send_request(parse_request("merge { slice: 'acme' shards: 1 }")).status.ToString(),
-              HasSubstr("has lost its state"));
-  run_for(61s);
+  EXPECT_THAT(read_quarantines(0), IsEmpty());
+  const double ends_at_s = read_quarantines(1).at(0).ends_at_s();
+  run_resharding("split", 3);
+  EXPECT_EQ(read_quarantined_ports(2), (Bounds{1536, 1700}));
   run_resharding("merge", 1);
+  ASSERT_THAT(read_quarantines(0), SizeIs(1));
+  EXPECT_EQ(read_quarantines(0)[0].ends_at_s(), ends_at_s);
 }
 
-TEST_F(NatStateLossTest, ASplitAbortsIfASourceLosesItsStateAfterTheTargetsCreation) {
+TEST_F(NatStateLossTest, AMergeQuarantinesNothing) {
   run_resharding("split", 2);
-  lose_state(1);
-  set_switch_flags(&FakeSwitch::copies_buckets, false);
-  const uint64_t id = start_resharding("split", 3);
-  ASSERT_TRUE(wait_for_transfer_phase(proto::BucketTransfer::PHASE_COPYING));
-  restart_replicas(0);
-  ASSERT_EQ(read_count(0).total, read_count(2).total);
-  set_switch_flags(&FakeSwitch::copies_buckets, true);
-  EXPECT_THAT(wait_for_operation(id).detail(), HasSubstr("shard 0 has lost its state"));
-}
-
-// FN-1084
-TEST_F(NatStateLossTest, AMergeOfANewShardWaitsAfterItsSiblingsSecondLoss) {
-  run_resharding("split", 2);
-  lose_state(1);
-  run_resharding("split", 3);
-  lose_state(1);
-  ASSERT_EQ(read_count(1).repeat_count, 1U);
-  EXPECT_THAT(send_request(parse_request("merge { slice: 'acme' shards: 2 }")).status.ToString(),
-              HasSubstr("shard 1 has lost its state"));
-  run_for(61s);
-  run_resharding("merge", 2);
-}
-
-TEST_F(NatStateLossTest, ASecondLossDoesNotHideTheInheritedTcpPeriod) {
-  run_resharding("split", 2);
-  lose_state(1);
-  run_resharding("split", 3);
-  run_for(21s);
-  lose_state(1);
-  const auto request_merge = [&] {
-    return send_request(parse_request("merge { slice: 'acme' shards: 2 }")).status.ToString();
-  };
-  EXPECT_THAT(request_merge(), HasSubstr("avoids the ports of the lost mappings"));
-  // The period of the first loss has ended, and that of the second has not.
-  run_for(40s);
-  run_resharding("merge", 2);
-}
-
-TEST_F(NatStateLossTest, AConsolidationSkipsThatMerge) {
-  run_resharding("split", 2);
-  spec.mutable_vswitches(0)->mutable_sharding()->set_automatic(true);
-  lose_state(1);
-  ASSERT_EQ(apply_spec(spec), "");
-  EXPECT_EQ(wait_for_operation(start_operation(parse_request("consolidate {}"))).state(),
-            OperationView::STATE_SUCCEEDED);
-  EXPECT_THAT(read_map().members(), SizeIs(2));
-}
-
-// FN-944
-TEST_F(NatStateLossTest, ALossCountsAsRepeatedAfterAMergeOfBothRanges) {
-  run_resharding("split", 2);
-  lose_state(1);
-  run_for(61s);
+  report_claim(1, 1700);
   run_resharding("merge", 1);
-  lose_state(0);
-  EXPECT_EQ(read_count(0).repeat_count, 1U);
-  run_for(61s);
-  lose_state(0);
-  EXPECT_EQ(read_count(0).repeat_count, 0U);
-}
-
-TEST_F(NatStateLossTest, ALossCountsAsRepeatedAfterASplitOfBothRanges) {
-  run_resharding("split", 2);
-  lose_state(1);
-  run_for(61s);
-  run_resharding("split", 3);
-  lose_state(2);
-  EXPECT_EQ(read_count(2).repeat_count, 1U);
+  EXPECT_THAT(read_quarantines(0), IsEmpty());
 }
 
 // FN-946
-TEST_F(NatStateLossTest, AnUpdateCannotSelectOtherRangesDuringThePeriod) {
-  lose_state(0);
-  std::array changed = {spec, spec, spec};
-  get_nat(changed[0]).set_ports("1024-2559");
-  get_nat(changed[1]).set_recovery_ports(512);
-  get_nat(changed[2]).mutable_timeouts()->set_udp_s(5);
-  for (const proto::SliceSpec& update : changed) {
-    EXPECT_THAT(apply_spec(update), HasSubstr("after its loss of state"));
-  }
-  get_nat(spec).add_pool("198.51.100.0/24");
-  EXPECT_EQ(apply_spec(spec), "");
-  run_for(61s);
+TEST_F(NatStateLossTest, AnUpdateOfPortsOrTimeoutsKeepsTheQuarantine) {
+  report_claim(0, 1700);
+  restart_replicas(0);
   get_nat(spec).set_ports("1024-2559");
-  EXPECT_EQ(apply_spec(spec), "");
+  get_nat(spec).mutable_timeouts()->set_udp_s(5);
+  update_slice(spec);
+  run_for(50s);
+  EXPECT_EQ(read_quarantined_ports(0), (Bounds{1536, 1700}));
 }
 
-TEST_F(NatStateLossTest, ARenameDoesNotBypassThatRule) {
-  lose_state(0);
+TEST_F(NatStateLossTest, AnUpdateThatKeepsTheNatAndItsAddressesQuarantinesNothing) {
+  report_claim(0, 1700);
   spec.mutable_vswitches(0)->mutable_functions(0)->set_name("renamed");
-  proto::SliceSpec changed = spec;
-  get_nat(changed).set_ports("1024-2559");
-  EXPECT_THAT(apply_spec(changed), HasSubstr("after its loss of state"));
-  EXPECT_EQ(apply_spec(spec), "");
+  get_nat(spec).add_pool("198.51.100.0/24");
+  update_slice(spec);
+  EXPECT_THAT(read_quarantines(0), IsEmpty());
+}
+
+// FN-540
+TEST_F(NatStateLossTest, ANatThatIsAddedAgainAvoidsThePortsOfItsPredecessor) {
+  report_claim(0, 1700);
+  update_slice(make_spec_without_nat());
+  update_slice(spec);
+  EXPECT_EQ(read_quarantined_ports(0), (Bounds{1536, 1700}));
+}
+
+// FN-540
+TEST_F(NatStateLossTest, ASliceThatIsCreatedAgainAvoidsThePortsOfItsPredecessors) {
+  report_claim(0, 1700);
+  restart_replicas(0);
+  report_claim(0, 1600);
+  ASSERT_EQ(send_request(DeleteSliceRequest{"acme"}).status, absl::OkStatus());
+  run_for(5s);
+  proto::ReleaseRequest release;
+  release.set_slice("acme");
+  ASSERT_EQ(send_request(release).status, absl::OkStatus());
+  update_slice(spec);
+  EXPECT_EQ(read_quarantined_ports(0), (Bounds{1536, 1700}));
+  const std::string key = fmt::format("{}quarantines/acme", kStateKeyPrefix);
+  EXPECT_TRUE(store.entries.contains(key));
+  run_for(61s);
+  EXPECT_THAT(read_quarantines(0), IsEmpty());
+  EXPECT_FALSE(store.entries.contains(key));
+}
+
+TEST_F(NatStateLossTest, AnAddressThatLeavesThePoolIsQuarantinedForItsNextNat) {
+  spec.mutable_vswitches(0)->clear_sharding();
+  update_slice(spec);
+  report_claim(0, 1700);
+  get_nat(spec).set_pool(0, "203.0.113.0/25");
+  update_slice(spec);
+  EXPECT_THAT(read_quarantines(0), IsEmpty());
+  get_nat(spec).set_pool(0, "203.0.113.0/24");
+  update_slice(spec);
+  ASSERT_THAT(read_quarantines(0), SizeIs(1));
+  EXPECT_THAT(read_quarantines(0)[0].claim().address_bounds(),
+              ElementsAre(kPoolAddress + 128, kPoolAddress + 255));
+}
+
+TEST_F(NatStateLossTest, RepeatedUpdatesKeepTheQuarantinesBoundedAndComplete) {
+  for (uint32_t last_port = 2000; last_port > 1800; --last_port) {
+    report_claim(0, last_port, 3600);
+    update_slice(make_spec_without_nat());
+    update_slice(spec);
+  }
+  EXPECT_LE(read_quarantines(0).size(), 128);
+  EXPECT_EQ(read_quarantined_ports(0), (Bounds{1536, 2000}));
+}
+
+TEST_F(NatStateLossTest, ABalancerWithoutAClaimQuarantinesItsUdpBackends) {
+  spec.mutable_vswitches(0)->clear_sharding();
+  update_slice(spec);
+  proto::Service& service =
+      *spec.mutable_vswitches(0)->mutable_functions(0)->mutable_load_balancer()->add_services();
+  service.set_protocol("udp");
+  service.set_address("192.0.2.1");
+  service.set_port(53);
+  service.add_backends()->set_address("10.0.0.2");
+  update_slice(spec);
+  restart_replicas(0);
+  ASSERT_THAT(read_quarantines(0), SizeIs(1));
+  EXPECT_THAT(read_quarantines(0)[0].claim().backends(), SizeIs(1));
 }
 
 // The running `ports` differ from the backup's, and the NAT has lost its state since the update.
@@ -291,7 +254,9 @@ class RestoredNatTest : public NatStateLossTest {
   RestoredNatTest() : backup(store) {
     get_nat(spec).set_ports("1024-2559");
     EXPECT_EQ(apply_spec(spec), "");
-    lose_state(0);
+    run_for(1s);
+    report_claim(0, 1700);
+    restart_replicas(0);
   }
 
   void restore_backup() {
@@ -309,9 +274,29 @@ class RestoredNatTest : public NatStateLossTest {
   FakeStore backup;
 };
 
-TEST_F(RestoredNatTest, TheRunningSpecificationIsAccepted) {
+TEST_F(RestoredNatTest, TheRunningSpecificationIsAcceptedAndKeepsItsQuarantine) {
   restore_backup();
-  EXPECT_EQ(apply_spec(spec), "");
+  update_slice(spec);
+  run_for(5s);
+  EXPECT_EQ(read_quarantined_ports(0), (Bounds{1536, 1700}));
+}
+
+// FN-1403: the outline has only the first 32 entries, so the renamed NAT starts empty.
+TEST_F(RestoredNatTest, ARenamedNatWithOtherFirstPoolEntriesAvoidsItsFormerPorts) {
+  proto::SliceSpec running = spec;
+  get_nat(running).clear_pool();
+  for (int index = 0; index < 32; ++index) {
+    get_nat(running).add_pool(fmt::format("198.51.{}.0/24", index));
+  }
+  get_nat(running).add_pool("203.0.113.0/24");
+  update_slice(running);
+  run_for(61s);
+  report_claim(0, 1800);
+  restore_backup();
+  spec.mutable_vswitches(0)->mutable_functions(0)->set_name("renamed");
+  update_slice(spec);
+  run_for(5s);
+  EXPECT_EQ(read_quarantined_ports(0), (Bounds{1536, 1800}));
 }
 
 }  // namespace

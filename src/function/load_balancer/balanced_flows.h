@@ -8,6 +8,7 @@
 #include "function/common/identification_allocator.h"
 #include "function/common/tcp_tracker.h"
 #include "function/load_balancer/backend_pool.h"
+#include "function/load_balancer/balancer_port_claim.h"
 #include "function/load_balancer/client_affinity.h"
 #include "function/load_balancer/client_mac_addresses.h"
 #include "state/batch_lookup.h"
@@ -25,7 +26,8 @@ struct BalancerContext {
         mac_addresses(store, {function_id, kBalancerMacAddresses},
                       {function_id, kBalancerIdentifications}),
         tcp_tracker(store, function_id),
-        limiter(store, function_id) {}
+        limiter(store, function_id),
+        port_claim(function_id) {}
 
   void set_clock(const BatchTime& time) {
     clock = time.clock;
@@ -53,10 +55,8 @@ struct BalancerContext {
   // These count this replica's time as primary only.
   uint64_t created_flow_count = 0;
   uint64_t ended_flow_count = 0;
+  BalancerPortClaim port_claim;
 };
-
-// How long before `clock` a loss of state may have taken holds of ports, or kNever.
-Duration get_lost_holds_age(const StateStore& store, Time clock);
 
 // The flows of one IP version. A flow has one entry per direction, with equal state and deadline,
 // so that a packet needs one lookup. Each entry holds the key of the other, and a packet is
@@ -93,6 +93,8 @@ class BalancedFlows {
   bool has_port_holds() const { return port_holds_.get_entry_count() != 0; }
   // For unknown flows that end by `flow_end`.
   void hold_conflict_ports(Time flow_end) { write_port_hold(Key{}, flow_end); }
+  // Adds the backends of a bounded number of holds to the claim. Returns the next cursor.
+  Slot scan_port_holds(Slot cursor) const;
   EntryScope get_hold_scope(const uint8_t* bytes, const EntrySteering& steering) const;
   // Returns false if this shard's hold with the same key ends later.
   bool import_hold(const uint8_t* bytes) const;
@@ -134,6 +136,8 @@ class BalancedFlows {
     }
     // Converts between a client's key and that of its suspended flow, which no packet has.
     Key toggle_suspension() const { return {source, destination, transport ^ uint64_t{1} << 41}; }
+    // For the key of a reply. See PortHolds.
+    Key make_backend_hold() const { return {source, {}, uint64_t{get_source_port()} << 16}; }
     // Unlike the table's own hash, it is the same on all replicas.
     uint32_t compute_hash(uint64_t seed) const {
       return KeyHasher(seed).compute_hash(view_object(*this).data(), sizeof(Key));
@@ -169,8 +173,8 @@ class BalancedFlows {
   using Entry = typename Flows::Entry;
   using Reference = typename Flows::Reference;
   using Lookups = BatchLookup<Key, Value>;
-  // By the key of the backend's replies. The value is unused. Key{} stands for the holds that the
-  // table lacks.
+  // By the key of the backend's replies. The value is unused. A key without a protocol stands for
+  // the holds that the table lacks: those of one backend, or with Key{} those of all backends.
   using PortHolds = Table<Key, uint32_t>;
 
   static Key make_key(const PacketView& view, Side side);

@@ -1,5 +1,4 @@
 // The holds of the client ports that BalancedFlows has replaced.
-#include "base/state_loss_count.h"
 #include "function/load_balancer/balanced_flows.h"
 
 namespace zinnia {
@@ -7,16 +6,9 @@ namespace {
 
 // For each IP version.
 constexpr size_t kMaxPortHoldCount = 65536;
+constexpr size_t kHoldsPerScanStep = 512;
 
 }  // namespace
-
-Duration get_lost_holds_age(const StateStore& store, Time clock) {
-  const auto count = StateLossCount::decode_count(store.get_state_loss_count());
-  // The clock starts at an empty restart. A new shard gets the hold of all ports by its transfer.
-  return count.total != 0 && !count.has_period_ended
-             ? std::min(store.get_state_loss_age(clock), clock)
-             : kNever;
-}
 
 template <size_t kAddressSize>
 void BalancedFlows<kAddressSize>::hold_replaced_port(const Entry& entry) {
@@ -31,7 +23,22 @@ void BalancedFlows<kAddressSize>::hold_replaced_port(const Entry& entry) {
   }
   const bool has_capacity =
       port_holds_.get_entry_count() < kMaxPortHoldCount || port_holds_.find_stored_entry(reply_key);
-  write_port_hold(has_capacity ? reply_key : Key{}, get_tick_time(entry.deadline));
+  const Key range_key =
+      store_.get_feature_level() >= kPortClaimLevel ? reply_key.make_backend_hold() : Key{};
+  write_port_hold(has_capacity ? reply_key : range_key, get_tick_time(entry.deadline));
+  context_.port_claim.add_backend(SocketAddress(reply_key.source, reply_key.get_source_port()));
+}
+
+template <size_t kAddressSize>
+Slot BalancedFlows<kAddressSize>::scan_port_holds(Slot cursor) const {
+  return port_holds_.scan_entries(cursor, kHoldsPerScanStep, [&](const auto& hold) {
+    const Key key = hold.key;
+    for (const SocketAddress& backend :
+         key == Key{} ? context_.pool.list_udp_backends()
+                      : std::vector{SocketAddress(key.source, key.get_source_port())}) {
+      context_.port_claim.add_backend(backend);
+    }
+  });
 }
 
 template <size_t kAddressSize>
@@ -57,19 +64,22 @@ bool BalancedFlows<kAddressSize>::may_reply_to_replaced_port(const Key& key) con
   if (key.get_side() != context_.backend_side || key.get_protocol() != kProtocolUdp) {
     return false;
   }
-  const bool may_have_lost_holds = get_lost_holds_age(store_, context_.clock) <
-                                   context_.timeouts[BalancerContext::kUdp] + kReplacedPortHold;
-  const bool may_lack_holds = may_have_lost_holds || has_port_hold(Key{});
+  if (has_port_hold(key)) {
+    return true;
+  }
   const SocketAddress sender(key.source, key.get_source_port());
-  return has_port_hold(key) ||
-         (may_lack_holds && key.get_destination_port() >= kUdpConflictPorts.first &&
-          key.get_destination_port() <= kUdpConflictPorts.last &&
-          (context_.pool.is_backend_endpoint(sender, kProtocolUdp) ||
-           context_.pool.get_former_backends().contains_backend(sender, context_.expiry_tick)));
+  return key.get_destination_port() >= kUdpConflictPorts.first &&
+         key.get_destination_port() <= kUdpConflictPorts.last &&
+         (context_.port_claim.is_quarantined(sender) || has_port_hold(key.make_backend_hold()) ||
+          (has_port_hold(Key{}) &&
+           (context_.pool.is_backend_endpoint(sender, kProtocolUdp) ||
+            context_.pool.get_former_backends().contains_backend(sender, context_.expiry_tick))));
 }
 
 template void BalancedFlows<4>::hold_replaced_port(const Entry&);
 template void BalancedFlows<16>::hold_replaced_port(const Entry&);
+template Slot BalancedFlows<4>::scan_port_holds(Slot) const;
+template Slot BalancedFlows<16>::scan_port_holds(Slot) const;
 template void BalancedFlows<4>::write_port_hold(const Key&, Time);
 template void BalancedFlows<16>::write_port_hold(const Key&, Time);
 template bool BalancedFlows<4>::has_port_hold(const Key&) const;

@@ -72,17 +72,21 @@ void LoadBalancer::inherit_from_predecessor(const std::any& saved) {
 
 void LoadBalancer::check_port_holds(Time clock) {
   has_checked_port_holds_ = true;
+  const std::vector<Predecessor> predecessors = std::exchange(predecessors_, {});
+  if (store_.get_feature_level() >= kPortClaimLevel) {
+    return;
+  }
   const auto hold_conflict_ports = [&](Duration flow_lifetime) {
     ipv4_flows_.hold_conflict_ports(clock + flow_lifetime);
     ipv6_flows_.hold_conflict_ports(clock + flow_lifetime);
   };
   // The count of losses stays in this shard, whereas a transfer copies the hold.
   const Duration udp_timeout = context_.timeouts[BalancerContext::kUdp];
-  if (const Duration age = get_lost_holds_age(store_, clock);
-      age < udp_timeout + kReplacedPortHold) {
+  // The clock starts at an empty restart.
+  if (const Duration age = std::min(store_.get_state_loss_age(clock), clock);
+      store_.get_state_loss_count() != 0 && age < udp_timeout + kReplacedPortHold) {
     hold_conflict_ports(udp_timeout - age - kPortHoldSlack);
   }
-  const std::vector<Predecessor> predecessors = std::exchange(predecessors_, {});
   // A former primary has done the rest, if it has created the records.
   if (context_.pool.has_records()) {
     return;
@@ -112,14 +116,42 @@ void LoadBalancer::process_batch(PacketBatch& batch) {
 }
 
 void LoadBalancer::run_timer(PacketBatch& batch) {
-  const bool checks_port_holds = !has_checked_port_holds_;
-  if (checks_port_holds) {
-    check_port_holds(batch.get_clock());
+  const Time clock = batch.get_clock();
+  if (!has_checked_port_holds_) {
+    check_port_holds(clock);
   }
-  if (context_.pool.get_next_timer() <= batch.get_clock()) {
+  if (get_next_claim_step() <= clock) {
+    run_claim_step(clock);
+  }
+  if (context_.pool.get_next_timer() <= clock) {
     context_.pool.run_timer(batch);
-  } else if (!checks_port_holds) {
+  } else if (get_next_sweep_step() <= clock) {
     run_sweep_step(batch);
+  }
+}
+
+Time LoadBalancer::get_next_claim_step() const {
+  const BalancerPortClaim& claim = context_.port_claim;
+  return next_hold_scan_step_ == kNever && claim.has_unpublished_backend()
+             ? Time::min()
+             : std::min(claim.get_next_scan(), next_hold_scan_step_);
+}
+
+void LoadBalancer::run_claim_step(Time clock) {
+  if (context_.port_claim.get_next_scan() <= clock) {
+    context_.port_claim.start_scan();
+    hold_cursors_ = {};
+  }
+  if (hold_cursors_[0] != kNoSlot) {
+    hold_cursors_[0] = ipv4_flows_.scan_port_holds(hold_cursors_[0]);
+  }
+  if (hold_cursors_[1] != kNoSlot) {
+    hold_cursors_[1] = ipv6_flows_.scan_port_holds(hold_cursors_[1]);
+  }
+  const bool is_finished = hold_cursors_ == std::array{kNoSlot, kNoSlot};
+  next_hold_scan_step_ = is_finished ? kNever : clock + kSweepStepInterval;
+  if (is_finished) {
+    context_.port_claim.publish_claim(clock, context_.timeouts[BalancerContext::kUdp]);
   }
 }
 
@@ -144,9 +176,13 @@ Time LoadBalancer::get_next_timer() const {
   if (!has_checked_port_holds_) {
     return Time::zero();
   }
-  const bool is_sweeping =
-      !swept_backends_.empty() || !context_.pool.get_backends_to_sweep().empty();
-  return std::min(context_.pool.get_next_timer(), is_sweeping ? next_sweep_step_ : kNever);
+  return std::min({context_.pool.get_next_timer(), get_next_sweep_step(), get_next_claim_step()});
+}
+
+Time LoadBalancer::get_next_sweep_step() const {
+  return swept_backends_.empty() && context_.pool.get_backends_to_sweep().empty()
+             ? kNever
+             : next_sweep_step_;
 }
 
 bool LoadBalancer::describe_entry(uint8_t table_index, const uint8_t* entry,

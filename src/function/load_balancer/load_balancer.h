@@ -27,6 +27,12 @@ class LoadBalancer final : public Function {
     context_.pool.use_shard(shard);
     context_.identifications.use_shard(shard);
   }
+  void use_port_ledger(const PortLedger& ledger) override {
+    context_.port_claim.use_ledger(ledger);
+  }
+  const proto::PortClaim* find_port_claim() const override {
+    return context_.port_claim.find_claim();
+  }
   std::any save_for_successor() const override;
   void inherit_from_predecessor(const std::any& saved) override;
   IdleTimeouts list_timeouts() const override;
@@ -62,8 +68,11 @@ class LoadBalancer final : public Function {
     std::vector<SocketAddress> backends;
   };
 
-  // Holds all ports that a lost state or a predecessor may have replaced.
+  // Below kPortClaimLevel, holds all ports that a lost state or a predecessor may have replaced.
   void check_port_holds(Time clock);
+  Time get_next_claim_step() const;
+  void run_claim_step(Time clock);
+  Time get_next_sweep_step() const;
   void run_sweep_step(PacketBatch& batch);
 
   const StateStore& store_;
@@ -78,6 +87,9 @@ class LoadBalancer final : public Function {
   std::vector<uint64_t> swept_backends_;
   std::array<Slot, 2> sweep_cursors_{};
   Time next_sweep_step_{};
+  // The scan of the port holds, for the claim.
+  std::array<Slot, 2> hold_cursors_{kNoSlot, kNoSlot};
+  Time next_hold_scan_step_ = kNever;
   // Until check_port_holds().
   std::vector<Predecessor> predecessors_;
 };

@@ -39,7 +39,7 @@ struct SocketAddress {
   bool has_address(Bytes address) const { return std::ranges::equal(get_address(), address); }
   // ADDRESS:PORT, or [ADDRESS]:PORT for IPv6.
   std::string format_text() const;
-  bool operator==(const SocketAddress&) const = default;
+  auto operator<=>(const SocketAddress&) const = default;
 
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const SocketAddress& address) {

@@ -42,14 +42,14 @@ template <size_t kAddressSize>
 EntryScope BalancedFlows<kAddressSize>::get_hold_scope(const uint8_t* bytes,
                                                        const EntrySteering& steering) const {
   const auto key = load<Key>(bytes);
-  return key == Key{} ? kCommonScope : steering.get_address_scope(key.destination);
+  return key.get_protocol() == 0 ? kCommonScope : steering.get_address_scope(key.destination);
 }
 
 template <size_t kAddressSize>
 bool BalancedFlows<kAddressSize>::import_hold(const uint8_t* bytes) const {
   const auto hold = load<typename PortHolds::Entry>(bytes);
   const auto own = port_holds_.find_stored_entry(hold.key);
-  return hold.key != Key{} || !own || own->deadline < hold.deadline;
+  return hold.key.get_protocol() != 0 || !own || own->deadline < hold.deadline;
 }
 
 EntryScope LoadBalancer::get_entry_scope(uint8_t table_index, const uint8_t* entry,
@@ -119,6 +119,7 @@ void LoadBalancer::handle_cut_over() {
   // A sweep in progress has skipped their flows.
   sweep_cursors_ = {};
   context_.pool.handle_cut_over();
+  context_.port_claim.discard_claim();
 }
 
 }  // namespace zinnia

@@ -580,11 +580,16 @@ Time Nat::get_next_timer() const {
   if (!due_errors_.empty() || !has_updated_static_ports_) {
     return Time::min();
   }
-  return sweep_cursor_ == kNoSlot ? kNever : next_sweep_step_;
+  return std::min(sweep_cursor_ == kNoSlot ? kNever : next_sweep_step_,
+                  mappings_.get_allocator().get_claim().get_next_step());
 }
 
 void Nat::run_timer(PacketBatch& batch) {
   update_static_ports(batch.get_clock());
+  if (NatPortClaim& claim = mappings_.get_allocator().get_claim();
+      claim.get_next_step() <= batch.get_clock()) {
+    claim.run_step(batch.get_clock());
+  }
   if (sweep_cursor_ != kNoSlot) {
     sweep_cursor_ = sessions_.erase_obsolete_sessions(sweep_cursor_, batch.get_clock());
     next_sweep_step_ = batch.get_clock() + kSweepStepInterval;

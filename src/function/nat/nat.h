@@ -27,6 +27,12 @@ class Nat final : public Function {
     shard_ = shard;
     mappings_.use_shard(shard);
   }
+  void use_port_ledger(const PortLedger& ledger) override {
+    mappings_.get_allocator().get_claim().use_ledger(ledger);
+  }
+  const proto::PortClaim* find_port_claim() const override {
+    return mappings_.get_allocator().get_claim().find_claim();
+  }
   IdleTimeouts list_timeouts() const override;
   std::optional<uint64_t> find_timeout_id(uint8_t table_index, const uint8_t* entry) const override;
   void share_values(SharedValues& values, Time clock) override;
@@ -47,6 +53,7 @@ class Nat final : public Function {
   void handle_cut_over() override {
     sweep_cursor_ = 0;
     has_updated_static_ports_ = false;
+    mappings_.get_allocator().get_claim().discard_claim();
   }
   bool reports_edits() const override { return true; }
   void process_batch(PacketBatch& batch) override;

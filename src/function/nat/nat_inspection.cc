@@ -1,4 +1,6 @@
 // The flow list and the statistics of a Nat.
+#include <cmath>
+
 #include "function/common/protocol_names.h"
 #include "function/nat/nat.h"
 #include "function/nat/sharded_pool.h"
@@ -38,12 +40,9 @@ void Nat::read_statistics(proto::FunctionStatistics& statistics) const {
   const uint64_t address_count = shard_ != nullptr
                                      ? settings_.sharded_pool->count_addresses(*shard_)
                                      : settings_.pool.get_address_count();
-  uint64_t port_count = UINT64_MAX;
-  for (const uint8_t protocol : {kProtocolTcp, kProtocolUdp, kProtocolIcmp}) {
-    const std::optional<PortRange> ports = mappings_.get_allocator().get_usable_ports(protocol);
-    port_count = std::min<uint64_t>(port_count, ports ? ports->last - ports->first + 1 : 0);
-  }
-  counters["pool_ports"] = address_count * port_count;
+  counters["pool_ports"] =
+      std::llround(static_cast<double>(address_count) *
+                   mappings_.get_allocator().get_open_ports().get_usable_port_count());
   mappings_.read_counters(counters);
 }
 

@@ -40,6 +40,7 @@ class NatMappings {
   }
 
   void use_shard(const Shard* shard) { shard_ = shard; }
+  NatPortAllocator& get_allocator() { return allocator_; }
   const NatPortAllocator& get_allocator() const { return allocator_; }
   void start_batch(Time clock) { allocator_.start_batch(clock); }
   // Starts loading what acquire_mapping() reads for at most kMaxProbeCount inside `endpoints`, and

@@ -4,13 +4,12 @@
 #include <array>
 #include <optional>
 
-#include "function/nat/nat_settings.h"
-#include "state/table.h"
+#include "function/nat/nat_port_claim.h"
 
 namespace zinnia {
 
-// Replicated bitmaps of the outside ports that are mapped or held. A search reads at most 128
-// bitmaps per address, however full the address is.
+// Replicated bitmaps of the outside ports that are mapped or held. A search reads each segment
+// of an address's open ports at most twice, however full the address is.
 class NatPortAllocator {
  public:
   NatPortAllocator(StateStore& store, uint64_t function_id, const NatSettings& settings);
@@ -25,10 +24,9 @@ class NatPortAllocator {
   // a later time and needs the same ports.
   void start_batch(Time clock) {
     ++batch_count_;
-    // The clock starts at an empty restart.
-    state_loss_age_ = std::min(store_.get_state_loss_age(clock), clock);
+    claim_.update_open_ports(clock);
   }
-  // Takes a random free port that no static mapping reserves.
+  // Takes a random free, open port that no static mapping reserves.
   std::optional<NatEndpoint> allocate_port(const Request& request);
   // The endpoint that allocate_port() takes if it is free. It is a keyed hash of `request`, so that
   // the entries of a batch's new mappings can be loaded ahead.
@@ -38,41 +36,33 @@ class NatPortAllocator {
   // Returns false if `outside` is used or reserved, or if the table is full.
   bool take_port(NatEndpoint outside);
   void free_port(NatEndpoint outside);
-  // After a state loss, any other free port may have an unknown mapping.
-  std::optional<PortRange> get_usable_ports(uint8_t protocol) const;
+
+  const NatOpenPorts& get_open_ports() const { return open_ports_; }
+  NatPortClaim& get_claim() { return claim_; }
+  const NatPortClaim& get_claim() const { return claim_; }
 
  private:
-  // A block without used ports has no entry.
-  struct [[gnu::packed]] Block {
-    PortBitmap used_bits;
-    uint32_t used_count;
-  };
-
-  bool is_in_recovery_period(uint8_t protocol) const;
-  // Zero unless the lost mappings of `protocol` can be in both alternating ranges.
-  uint32_t get_repeat_count(uint8_t protocol) const;
-  // The ports to allocate first: part of the usable ones, or recovery ports above them.
-  std::optional<PortRange> get_preferred_ports(uint8_t protocol) const;
-  // A random one of `ports` that is not in `excluded_ports`, which are some of them.
-  uint16_t draw_other_port(PortRange ports, PortRange excluded_ports);
   // The pool addresses that `subscriber` may use.
   uint32_t count_addresses(uint32_t subscriber) const;
-  std::optional<NatEndpoint> allocate_from_candidate(NatEndpoint candidate, PortRange ports);
-  std::optional<NatEndpoint> allocate_in_block(NatEndpoint first, PortRange ports);
+  // Takes another port of the address of `candidate`, and opens further tiers if necessary.
+  std::optional<NatEndpoint> allocate_beside(NatEndpoint candidate);
+  // Both use the address and the protocol of `candidate`. The first starts at a random segment.
+  std::optional<NatEndpoint> allocate_in_segments(NatEndpoint candidate,
+                                                  NatOpenPorts::Segments segments);
+  std::optional<NatEndpoint> allocate_in_segment(NatEndpoint candidate, PortRange segment);
   // A keyed hash of `nonce`, whose size is a multiple of 8, scaled to [0, bound).
   uint32_t draw_below(uint32_t bound, Bytes nonce) const;
 
-  const StateStore& store_;
   const NatSettings& settings_;
-  // The key is the block's first endpoint.
-  Table<NatEndpoint, Block> blocks_;
+  NatPortBlocks blocks_;
   // Each replica has its own secret, since only the chosen port affects later packets.
   KeyHasher random_hasher_;
   // The same on every replica, so that a traced address still applies after a move.
   KeyHasher address_hasher_;
   uint64_t draw_count_ = 0;
   uint64_t batch_count_ = 0;
-  Duration state_loss_age_ = kNever;
+  NatOpenPorts open_ports_;
+  NatPortClaim claim_;
 };
 
 }  // namespace zinnia

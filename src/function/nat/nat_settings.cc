@@ -221,6 +221,28 @@ bool AddressPool::overlaps_pool(const AddressPool& other) const {
   });
 }
 
+google::protobuf::RepeatedField<uint32_t> AddressPool::list_bounds() const {
+  google::protobuf::RepeatedField<uint32_t> bounds;
+  for (const Range& range : ranges_) {
+    bounds.Add(range.first);
+    bounds.Add(range.last);
+  }
+  return bounds;
+}
+
+PortBitmap make_port_bitmap(PortRange ports) {
+  PortBitmap bits;
+  for (int word = 0; word < int{kWordsPerBlock}; ++word) {
+    // The bits of the word's ports that are below `port`.
+    const auto make_mask_below = [&](int port) {
+      const int count = std::clamp(port - (ports.first & -int{kPortsPerBlock}) - word * 64, 0, 64);
+      return count == 64 ? ~uint64_t{0} : (uint64_t{1} << count) - 1;
+    };
+    bits[word] = make_mask_below(ports.last + 1) & ~make_mask_below(ports.first);
+  }
+  return bits;
+}
+
 bool AddressPool::search_ranges(uint32_t address) const {
   return std::ranges::lower_bound(ranges_, address, {}, &Range::last)->first <= address;
 }
@@ -272,31 +294,10 @@ Duration NatSettings::get_recovery_period(uint8_t protocol) const {
 }
 
 std::optional<PortRange> NatSettings::get_allocatable_ports(uint32_t loss_count) const {
-  if (recovery_port_count == 0) {
+  if (!reserves_recovery_ports || recovery_port_count == 0) {
     return ports;
   }
   return select_ports(ports, recovery_port_count, loss_count);
-}
-
-std::optional<PortRange> NatSettings::get_ports_beyond_alternating(uint32_t loss_count) const {
-  return select_ports(ports, unreserved_port_count, loss_count);
-}
-
-std::optional<PortRange> NatSettings::get_alternating_ports(uint32_t loss_count) const {
-  if (alternating_port_count == 0) {
-    return std::nullopt;
-  }
-  const uint32_t first = ports.first + loss_count % 2 * alternating_port_count;
-  return PortRange{static_cast<uint16_t>(first),
-                   static_cast<uint16_t>(first + alternating_port_count - 1)};
-}
-
-void NatSettings::use_alternating_ports() {
-  // The ranges omit the recovery ports, so that those are free if the slice gets a remote replica.
-  if (recovery_port_count != 0) {
-    alternating_port_count = (ports.last - ports.first + 1 - recovery_port_count) / 2;
-    unreserved_port_count = std::exchange(recovery_port_count, 0);
-  }
 }
 
 ConnectionFilter::Settings NatSettings::make_filter_settings() const {

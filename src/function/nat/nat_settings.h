@@ -34,6 +34,8 @@ class AddressPool {
            search_ranges(address);
   }
   bool overlaps_pool(const AddressPool& other) const;
+  // The first and the last address of each range.
+  google::protobuf::RepeatedField<uint32_t> list_bounds() const;
 
  private:
   struct Range {
@@ -54,6 +56,9 @@ class AddressPool {
 inline constexpr uint32_t kPortsPerBlock = 512;
 inline constexpr uint32_t kWordsPerBlock = kPortsPerBlock / 64;
 using PortBitmap = std::array<uint64_t, kWordsPerBlock>;
+
+// `ports` is within one block.
+PortBitmap make_port_bitmap(PortRange ports);
 
 // Returns the first endpoint in the block of `outside`.
 inline NatEndpoint get_block_key(NatEndpoint outside) {
@@ -89,9 +94,6 @@ class StaticMappings {
 };
 
 inline constexpr uint32_t kDefaultLogRecordCount = 262144;
-// A NAT keeps its alternating range for this fraction of the recovery period longer, so that it can
-// take the buckets of a shard whose loss of state was that much later.
-inline constexpr int kRecoveryMarginDivisor = 64;
 
 // A parsed NatSpec.
 struct NatSettings {
@@ -104,17 +106,14 @@ struct NatSettings {
   bool is_exempt(NatEndpoint remote) const;
   // How long after a state loss an unknown mapping of `protocol` may exist or hold its port.
   Duration get_recovery_period(uint8_t protocol) const;
-  // The ports to allocate after `loss_count` state losses within each other's recovery periods. The
-  // ranges of different counts are disjoint: each loss takes seven eighths of the recovery ports
-  // that are left. Returns nothing once none are left.
+  // The ports to allocate after `loss_count` state losses within each other's recovery periods.
+  // With `reserves_recovery_ports`, the ranges of different counts are disjoint: each loss takes
+  // seven eighths of the recovery ports that are left. Returns nothing once none are left.
   std::optional<PortRange> get_allocatable_ports(uint32_t loss_count) const;
-  // The ports to allocate first after `loss_count` state losses in all. Consecutive counts have
-  // disjoint ranges. Returns nothing if `alternating_port_count` is zero.
-  std::optional<PortRange> get_alternating_ports(uint32_t loss_count) const;
-  // What get_allocatable_ports() would return with a remote replica, for `loss_count` above 0.
-  std::optional<PortRange> get_ports_beyond_alternating(uint32_t loss_count) const;
-  // For a vswitch without a remote replica, which reserves no ports.
-  void use_alternating_ports();
+  // The number of ports that an address without a quarantine has open at first.
+  uint32_t get_first_tier_size() const {
+    return (ports.last - ports.first + 2 - recovery_port_count) / 2;
+  }
   // For the filter of IPv6 flows.
   ConnectionFilter::Settings make_filter_settings() const;
 
@@ -124,12 +123,10 @@ struct NatSettings {
   // The pool and the outside addresses of static mappings.
   AddressPool own_addresses;
   PortRange ports{1024, 65535};
-  // At the end of `ports`, and fewer than those.
+  // At the end of `ports`, and fewer than those. Zero also disables the quarantines.
   uint32_t recovery_port_count = 0;
-  // The size of each of the two ranges of get_alternating_ports(), at the start of `ports`.
-  uint32_t alternating_port_count = 0;
-  // The recovery ports behind those ranges, which are not reserved.
-  uint32_t unreserved_port_count = 0;
+  // The vswitch has a remote replica.
+  bool reserves_recovery_ports = false;
   proto::NatSpec::Filtering filtering = proto::NatSpec::FILTERING_ENDPOINT_INDEPENDENT;
   uint32_t ports_per_subscriber = ~uint32_t{0};
   uint32_t sessions_per_subscriber = ~uint32_t{0};

@@ -8,7 +8,6 @@
 #include "reconciler/fleet/candidates.h"
 #include "reconciler/fleet/fleet_policy.h"
 #include "reconciler/moves/move_machine.h"
-#include "reconciler/replicas/state_loss_counts.h"
 #include "reconciler/restore/adoption.h"
 #include "reconciler/slices/function_matching.h"
 #include "reconciler/state/endpoint_groups.h"
@@ -142,28 +141,17 @@ absl::Status check_nat_update(const Step& step, const proto::VSwitchRecord& vswi
   }
   const std::optional<PortRange> ports = get_recovery_ports(current, had_remote_replica);
   const bool changes_ports = get_recovery_ports(updated, spec.remote_replica()) != ports;
-  const bool has_alternating_ranges = !had_remote_replica && current.recovery_port_count != 0;
-  const bool changes_ranges =
-      updated.ports != current.ports || updated.recovery_port_count != current.recovery_port_count;
   const std::string subject =
       fmt::format("the NAT of {}/{} {}", spec.name(), config.name(),
                   ports ? fmt::format("needs its recovery ports {}-{}", ports->first, ports->last)
                         : "cannot get recovery ports");
-  const double lost_at_s = has_unrecorded_state_loss(step.state, vswitch.placement())
-                               ? step.unix_time_s
-                               : get_latest_loss_time_s(vswitch);
+  const double lost_at_s =
+      has_unrecorded_state_loss(step.state, vswitch.placement())
+          ? step.unix_time_s
+          : std::max(vswitch.state_lost_at_s(), vswitch.acknowledged_state_lost_at_s());
   for (const uint8_t protocol : kNatProtocols) {
     const Duration period = current.get_recovery_period(protocol);
     const double remaining_s = lost_at_s + period / 1.0s - step.unix_time_s;
-    if (has_alternating_ranges && lost_at_s != 0 && remaining_s > 0 &&
-        (changes_ranges || updated.get_recovery_period(protocol) < period)) {
-      return absl::FailedPreconditionError(fmt::format(
-          "the NAT of {}/{} avoids the ports of lost mappings for {:.0f} s more after its loss of "
-          "state, so {}; to risk their reuse, first apply recovery_ports: 0",
-          spec.name(), config.name(), remaining_s,
-          changes_ranges ? "`ports` and `recovery_ports` cannot change"
-                         : "`timeouts` cannot shorten that time"));
-    }
     if (ports && lost_at_s != 0 && remaining_s > 0 &&
         (changes_ports || updated.get_recovery_period(protocol) < period)) {
       return absl::FailedPreconditionError(fmt::format(

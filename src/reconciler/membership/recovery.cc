@@ -11,7 +11,7 @@
 #include "reconciler/health/remote_replicas.h"
 #include "reconciler/moves/move_machine.h"
 #include "reconciler/operations/planning.h"
-#include "reconciler/replicas/state_loss_counts.h"
+#include "reconciler/replicas/port_quarantines.h"
 #include "reconciler/replicas/survivor_rules.h"
 #include "reconciler/replicas/vswitch_step.h"
 #include "reconciler/restore/adoption.h"
@@ -428,15 +428,13 @@ void restart_with_state_loss(const VSwitchStep& vswitch, const proto::Member* su
   vswitch.edit_placement().set_generation(
       vswitch.state.store.get_next_link_generation(vswitch.placement.generation()));
   vswitch.edit_placement().set_state_loss_count(
-      compute_next_state_loss_count(vswitch.step, vswitch.record));
+      StateLossCount::decode_count(vswitch.placement.state_loss_count()).total + 1);
   if (!may_have_flows(vswitch)) {
     vswitch.log_event("the shard has no bucket, and starts again without its former replicas");
     return;
   }
   vswitch.edit_record().set_state_lost_at_s(vswitch.step.unix_time_s);
-  if (survivor == nullptr) {
-    vswitch.edit_record().set_recovery_period_started_at_s(vswitch.step.unix_time_s);
-  }
+  quarantine_lost_ports(vswitch);
   vswitch.log_event(fmt::format(
       "StateLost: the replicas that may have held the last commits {}",
       vswitch.record.state_loss_accepted() ? "were abandoned by an operator" : "have restarted"));

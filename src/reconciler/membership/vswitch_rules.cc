@@ -8,6 +8,7 @@
 #include "reconciler/membership/recovery.h"
 #include "reconciler/membership/repair.h"
 #include "reconciler/moves/move_machine.h"
+#include "reconciler/replicas/port_quarantines.h"
 #include "reconciler/replicas/stalled_links.h"
 #include "reconciler/restore/adoption.h"
 #include "reconciler/state/retirement.h"
@@ -122,7 +123,7 @@ void reconcile_vswitch(const VSwitchStep& vswitch) {
   for (const auto apply_rule :
        {adopt_lost_recovery, record_handoff_and_free_members, record_election, advance_recovery,
         drop_needless_copy, preempt_move, remove_failed_backup, advance_move, stop_queued_moves,
-        remove_retired_members, clear_copy_failures, maintain_remote_replica}) {
+        remove_retired_members, clear_copy_failures, maintain_remote_replica, update_port_claims}) {
     apply_rule(vswitch);
     if (vswitch.step.has_writes()) {
       return;

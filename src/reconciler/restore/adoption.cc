@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "reconciler/replicas/majority_reports.h"
+#include "reconciler/replicas/port_quarantines.h"
 #include "reconciler/replicas/vswitch_step.h"
 #include "reconciler/restore/map_adoption.h"
 #include "reconciler/restore/slice_adoption.h"
@@ -152,6 +153,8 @@ void replace_placement(const VSwitchStep& vswitch, const Placement& newest,
   edited.set_version(version);
   edited.set_state_loss_count(state_loss_count);
   edited.clear_outline();
+  // An `apply` may have added some since the restore.
+  merge_port_quarantines(vswitch.placement.port_quarantines(), *edited.mutable_port_quarantines());
   if (newest.generation() > vswitch.placement.generation()) {
     vswitch.edit_record().set_state_lost_at_s(vswitch.step.unix_time_s);
     vswitch.edit_record().clear_lost_copy_age_s();

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "function/sharding/steering_derivation.h"
-#include "reconciler/replicas/state_loss_counts.h"
+#include "reconciler/replicas/port_quarantines.h"
 #include "reconciler/restore/map_adoption.h"
 #include "reconciler/sharding/scaling.h"
 #include "reconciler/sharding/transfer_reports.h"
@@ -126,15 +126,7 @@ class ReshardingStep {
   }
 
   void start_transfer(const PlannedTransfer& planned) {
-    const proto::SliceRecord::VSwitch& entry = slice_.vswitches(index_);
-    // A shard may have lost its state since the start.
-    if (const absl::Status status = check_transfer_after_loss(
-            step_, entry, planned.source, planned.target, move_->view().started_at_s());
-        !status.ok()) {
-      record_abort(std::string(status.message()));
-      return;
-    }
-    record_transferred_ranges(step_, entry, planned.source, planned.target);
+    transfer_port_quarantines(step_, get_placement(planned.source), get_placement(planned.target));
     proto::EndpointGroup& map = edit_map();
     BucketTransfer& transfer = *map.mutable_transfer();
     transfer.set_id(map.version());

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "reconciler/replicas/state_loss_counts.h"
 #include "reconciler/sharding/transfer_reports.h"
 #include "reconciler/slices/bucket_plan.h"
 #include "reconciler/slices/shard_maps.h"
@@ -167,13 +166,6 @@ absl::Status check_resharding(const Step& step, const proto::SliceRecord& slice,
   absl::Status status = check_slice_confirmed(state, slice);
   status.Update(check_no_resharding(state.store, slice));
   status.Update(check_transfer_allowed(slice.spec(), entry, shard_count));
-  if (status.ok()) {
-    for (const PlannedTransfer& planned :
-         plan_transfers(entry.shards().bucket_owners(), shard_count)) {
-      status.Update(
-          check_transfer_after_loss(step, entry, planned.source, planned.target, step.unix_time_s));
-    }
-  }
   return status.ok() ? check_target_capacity(state, entry.shards(), shard_count) : status;
 }
 

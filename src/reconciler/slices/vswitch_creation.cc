@@ -166,13 +166,9 @@ absl::Status create_shard(Step& step, ReplicaSelector& selector, const proto::Sl
   placement.set_slice_id(slice.id());
   placement.set_vswitch_id(id);
   placement.set_generation(1);
-  // Without a remote replica, it selects a NAT's ports. A new shard must avoid the same ones.
   if (!slice.spec().remote_replica()) {
     placement.set_state_loss_count(
         compute_inherited_state_loss_count(step, slice.vswitches(index)));
-  }
-  if (placement.state_loss_count() != 0) {
-    record.set_recovery_period_started_at_s(step.unix_time_s);
   }
   *placement.mutable_current() = allocate_replica_set(step.state, record, *names, {});
   if (spec.site().empty() && spec.initial_switch().empty()) {

@@ -25,6 +25,7 @@ inline constexpr std::string_view kSlicePrefix = "slices/";
 inline constexpr std::string_view kKnownSlicePrefix = "known_slices/";
 inline constexpr std::string_view kDeletionPrefix = "deletions/";
 inline constexpr std::string_view kReservationPrefix = "reservations/";
+inline constexpr std::string_view kQuarantinePrefix = "quarantines/";
 inline constexpr std::string_view kVSwitchPrefix = "vswitches/";
 inline constexpr std::string_view kAttachmentPrefix = "attachments/";
 inline constexpr std::string_view kOperationPrefix = "operations/";

@@ -17,6 +17,7 @@
 #include "reconciler/fleet/home_switches.h"
 #include "reconciler/fleet/name_checks.h"
 #include "reconciler/health/remote_replicas.h"
+#include "reconciler/replicas/port_quarantines.h"
 #include "reconciler/restore/map_adoption.h"
 #include "reconciler/restore/slice_adoption.h"
 #include "reconciler/slices/function_matching.h"
@@ -282,6 +283,7 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
   }
   erase_obsolete_endpoints(step, existing, previous, slice);
   update_reservations(step, previous, spec);
+  quarantine_removed_ports(step, previous, slice);
   if (previous.id() == 0) {
     add_slice_key(step.store, options, *slice.mutable_keys());
   }
@@ -327,6 +329,7 @@ absl::Status delete_slice(Step& step, const std::string& name) {
   proto::SliceSpec empty_spec;
   empty_spec.set_name(name);
   update_reservations(step, running->record, empty_spec);
+  quarantine_removed_ports(step, running->record, {});
   step.erase_record(make_key(kSlicePrefix, name));
   step.events.push_back(fmt::format("slice {} is deleted", name));
   return absl::OkStatus();

@@ -1,7 +1,5 @@
 #include "simulation/checkers/convergence.h"
 
-#include <absl/strings/match.h>
-
 #include "simulation/checkers/protection_tracker.h"
 
 namespace zinnia::simulation {
@@ -48,36 +46,6 @@ std::string find_misplaced_attachment(const Cluster& cluster, const Slice& slice
   return "";
 }
 
-// A merge is refused during the recovery period of a shard's NAT, which outlasts every run.
-bool awaits_refused_merge(const Reconciler& api, const std::string& slice_name,
-                          const proto::VSwitchView& vswitch) {
-  const proto::OperationList list = api.list_operations();
-  return vswitch.health() == proto::HEALTH_STARTING &&
-         vswitch.detail().starts_with("waiting for a merge") &&
-         std::ranges::any_of(list.operations(), [&](const proto::OperationView& operation) {
-           const proto::OperationRequest& request = operation.request();
-           return request.idempotency_key().starts_with("automatic-resharding") &&
-                  request.merge().slice() == slice_name &&
-                  request.merge().vswitch() == vswitch.name() &&
-                  absl::StrContains(operation.detail(), "its NAT avoids the ports");
-         });
-}
-
-// `view` is not flattened.
-bool has_final_health(const Reconciler& api, const proto::SliceView& view) {
-  const auto is_protected = [](const auto& endpoint) {
-    return endpoint.health() == proto::HEALTH_PROTECTED;
-  };
-  const auto awaits_merge = std::bind_front(awaits_refused_merge, std::cref(api), view.name());
-  return is_protected(view) ||
-         (view.health() == proto::HEALTH_STARTING &&
-          std::ranges::any_of(view.vswitches(), awaits_merge) &&
-          std::ranges::all_of(view.attachments(), is_protected) &&
-          std::ranges::all_of(view.vswitches(), [&](const proto::VSwitchView& vswitch) {
-            return is_protected(vswitch) || awaits_merge(vswitch);
-          }));
-}
-
 std::string find_unconverged_view(const Cluster& cluster, const Reconciler& api) {
   for (const auto& host : cluster.switches) {
     if (!is_registered(api, *host)) {
@@ -87,7 +55,6 @@ std::string find_unconverged_view(const Cluster& cluster, const Reconciler& api)
   for (const Slice& slice : cluster.slices) {
     proto::SliceView view = api.get_slice(slice.spec.name()).value_or(proto::SliceView());
     view.clear_spec();
-    const bool is_health_final = has_final_health(api, view);
     flatten_shards(view);
     const auto unsettled =
         std::ranges::max_element(view.vswitches(), {}, [](const proto::VSwitchView& vswitch) {
@@ -100,7 +67,7 @@ std::string find_unconverged_view(const Cluster& cluster, const Reconciler& api)
           unsettled->ShortDebugString(),
           api.get_move(unsettled->active_move_id()).value_or(proto::MoveView()).ShortDebugString());
     }
-    if (!is_health_final) {
+    if (view.health() != proto::HEALTH_PROTECTED) {
       return fmt::format("{} is not protected: {}", slice.spec.name(), view.ShortDebugString());
     }
     if (std::string problem = find_misplaced_attachment(cluster, slice, view); !problem.empty()) {

@@ -194,7 +194,7 @@ void restart_all_hosts(Scenario& scenario) {
   scenario.run_for(10s);
 }
 
-TEST(RemoteReplica, WithoutItEmptyRestartsAlternateBetweenTwoPortRanges) {
+TEST(RemoteReplica, WithoutItEachEmptyRestartAvoidsTheClaimsOfItsPeriod) {
   using ::testing::AllOf, ::testing::Each, ::testing::Ge, ::testing::Le;
   ScenarioOptions options = create_nat_options();
   options.edit_spec = [add_nat = options.edit_spec](proto::SliceSpec& spec) {
@@ -202,15 +202,18 @@ TEST(RemoteReplica, WithoutItEmptyRestartsAlternateBetweenTwoPortRanges) {
     spec.set_remote_replica(false);
   };
   Scenario scenario(options);
+  // Each takes an eighth of the ports that are left, at the other end.
   EXPECT_THAT(list_new_ports(scenario), Each(Le(29'247)));
   restart_all_hosts(scenario);
-  EXPECT_THAT(list_new_ports(scenario), Each(AllOf(Ge(29'248), Le(57'471))));
-  scenario.run_for(80s);
+  EXPECT_THAT(list_new_ports(scenario), Each(Ge(61'000)));
   restart_all_hosts(scenario);
-  EXPECT_THAT(list_new_ports(scenario), Each(Le(29'247)));
-  // Both ranges now have mappings that were lost within the period.
+  EXPECT_THAT(list_new_ports(scenario), Each(AllOf(Ge(29'248), Le(33'216))));
   restart_all_hosts(scenario);
-  EXPECT_THAT(list_new_ports(scenario), Each(AllOf(Ge(57'472), Le(64'527))));
+  EXPECT_THAT(list_new_ports(scenario), Each(AllOf(Ge(57'527), Le(60'999))));
+  // The quarantines have ended, and so has the period of the odd count.
+  scenario.run_for(200s);
+  restart_all_hosts(scenario);
+  EXPECT_THAT(list_new_ports(scenario), Each(Ge(29'248)));
 }
 
 TEST(RemoteReplica, ALateRecoveryKeepsSessionsWhoseTimeoutEndedDuringTheOutage) {

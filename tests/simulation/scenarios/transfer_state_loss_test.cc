@@ -52,8 +52,8 @@ TEST_P(TransferStateLoss, LeavesNoOtherForeignFlowsThanThoseOfAnOutdatedLog) {
   EXPECT_GT(state_loss_count, 0);
 }
 
-// The NAT's recovery period outlasts the run, so the vswitch stays `starting`.
-TEST(MergeAfterAStateLoss, IsNotAwaitedWhileTheNatRefusesIt) {
+// The NAT's quarantine outlasts the run.
+TEST(MergeAfterAStateLoss, ProceedsDuringAQuarantine) {
   Scenario scenario(
       {.edit_spec =
            [](proto::SliceSpec& spec) {
@@ -82,7 +82,7 @@ TEST(MergeAfterAStateLoss, IsNotAwaitedWhileTheNatRefusesIt) {
       [](const ApiResponse& response) { EXPECT_EQ(response.status, absl::OkStatus()); });
   scenario.run_for(1s);
   scenario.expect_no_violation();
-  EXPECT_EQ(scenario.get_slice_view().health(), proto::HEALTH_STARTING);
+  EXPECT_EQ(scenario.get_slice_view().health(), proto::HEALTH_PROTECTED);
 }
 
 // FN-711
