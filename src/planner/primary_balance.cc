@@ -6,7 +6,6 @@
 #include "base/sort_by_key.h"
 #include "planner/assignment.h"
 #include "planner/chains.h"
-#include "planner/placement.h"
 
 namespace zinnia::planner {
 namespace {
@@ -16,12 +15,18 @@ namespace {
 // packet up to a rate.
 constexpr double kPacketsPerRecordCost = 4;
 constexpr double kMaxRecordsPerS = 1000;
-// Roles change only if a switch above this multiple of the mean work loses this share of it.
-constexpr double kMinImbalance = 1.1;
+// A backup applies a busy primary's log in batches, and sees none of its packets.
+constexpr double kBackupWorkShare = 0.1;
+// Roles change only if a switch this share above the mean work loses the second share of its work.
+constexpr double kMinImbalance = 0.1;
 constexpr double kMinRelief = 0.07;
 // An exchange must lower the higher work of its two switches, and they must differ by this share of
 // the mean.
 constexpr double kMinExchangeGain = 0.05;
+// Near a thread's capacity, a few percent of work decide its delay. Above this mean work, those
+// three thresholds therefore shrink in proportion, to at least this share.
+constexpr double kMaxTolerantWork = 500'000;
+constexpr double kMinThresholdShare = 0.3;
 // A switch gains a primary up to this much CPU load above that of the former one.
 constexpr double kCpuTolerance = 0.1;
 // Whatever its CPU load, a chain stays on one switch if its roles are at most this share of the
@@ -73,8 +78,8 @@ class PrimaryBalance {
     };
     if (find_max_work(work_) > find_max_work(joined_work) ||
         std::ranges::none_of(hosts_, [&](Index host) {
-          return joined_work[host] > kMinImbalance * mean_work_ &&
-                 work_[host] < (1 - kMinRelief) * joined_work[host];
+          return joined_work[host] > (1 + scale_threshold(kMinImbalance)) * mean_work_ &&
+                 work_[host] < (1 - scale_threshold(kMinRelief)) * joined_work[host];
         })) {
       for (const Move& move : joined) {
         assignment_.set_replicas(move.vswitch, move.replicas);
@@ -84,6 +89,10 @@ class PrimaryBalance {
 
  private:
   using Group = std::vector<Index>;
+
+  double scale_threshold(double threshold) const {
+    return threshold * std::clamp(kMaxTolerantWork / mean_work_, kMinThresholdShare, 1.0);
+  }
 
   Index get_primary(Index index) const { return assignment_.get_replicas(index).front(); }
 
@@ -99,7 +108,7 @@ class PrimaryBalance {
   double compute_role_work(const Group& group) const {
     double work = 0;
     for (const Index index : group) {
-      work += (1 - kBackupCpuShare) * compute_work(fleet_.vswitches[index]);
+      work += (1 - kBackupWorkShare) * compute_work(fleet_.vswitches[index]);
     }
     return work;
   }
@@ -199,7 +208,7 @@ class PrimaryBalance {
       for (const Group& group : groups) {
         has_changed |=
             move_role(group, work_[get_primary(group.front())] - compute_role_work(group) -
-                                 kMinExchangeGain * mean_work_);
+                                 scale_threshold(kMinExchangeGain) * mean_work_);
       }
     }
   }
@@ -238,7 +247,7 @@ Plan plan_primary_balance(const Fleet& fleet, Index site) {
     const VSwitch& vswitch = fleet.vswitches[index];
     for (const Index host : vswitch.replicas) {
       work[host] +=
-          compute_work(vswitch) * (host == vswitch.replicas.front() ? 1 : kBackupCpuShare);
+          compute_work(vswitch) * (host == vswitch.replicas.front() ? 1 : kBackupWorkShare);
     }
     vswitches_by_site[fleet.switches[vswitch.replicas.front()].site].push_back(index);
   }

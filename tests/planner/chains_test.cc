@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "planner/consolidation.h"
 #include "planner/evacuation.h"
 #include "planner/primary_balance.h"
@@ -61,13 +63,13 @@ size_t count_divided_chains(const Fleet& fleet) {
 }
 
 // The highest packet load over the mean of `host_count` switches. A backup's packets count a
-// quarter.
+// tenth.
 double compute_packet_imbalance(const Fleet& fleet, int host_count) {
   std::vector<double> loads(fleet.switches.size());
   double total = 0;
   for (const VSwitch& vswitch : fleet.vswitches) {
     for (const Index host : vswitch.replicas) {
-      const double load = vswitch.primary_load[kPackets] / (host == vswitch.replicas[0] ? 1 : 4);
+      const double load = vswitch.primary_load[kPackets] / (host == vswitch.replicas[0] ? 1 : 10);
       loads[host] += load;
       total += load;
     }
@@ -146,6 +148,33 @@ TEST(PrimaryBalanceTest, EvensOutUnevenTenantsWithoutACopyOrADividedChain) {
   EXPECT_LT(compute_packet_imbalance(fleet, 4), 1.15);
   EXPECT_EQ(count_divided_chains(fleet), 0U);
   EXPECT_THAT(plan_primary_balance(fleet).moves, IsEmpty());
+}
+
+void scale_packet_rates(Fleet& fleet, double factor) {
+  for (VSwitch& vswitch : fleet.vswitches) {
+    vswitch.primary_load[kPackets] *= factor;
+  }
+}
+
+TEST(PrimaryBalanceTest, ToleratesLessImbalanceNearCapacityAndThenIgnoresNoise) {
+  Fleet fleet = make_zipf_site(4, 2.5);
+  scale_packet_rates(fleet, 0.2);
+  apply_plan(plan_primary_balance(fleet), fleet);
+  EXPECT_GT(compute_packet_imbalance(fleet, 4), 1.1);
+  scale_packet_rates(fleet, 12.5);
+  apply_plan(plan_primary_balance(fleet), fleet);
+  EXPECT_LT(compute_packet_imbalance(fleet, 4), 1.05);
+
+  std::mt19937 random(1);
+  for (int check = 0; check < 100; ++check) {
+    Fleet measured = fleet;
+    for (size_t index = 0; index < measured.vswitches.size(); index += 2) {
+      const double factor = std::uniform_real_distribution(0.97, 1.03)(random);
+      measured.vswitches[index].primary_load[kPackets] *= factor;
+      measured.vswitches[index + 1].primary_load[kPackets] *= factor;
+    }
+    ASSERT_THAT(plan_primary_balance(measured).moves, IsEmpty()) << "check " << check;
+  }
 }
 
 TEST(PrimaryBalanceTest, DividesOnlyAChainThatExceedsASwitchsShare) {
