@@ -92,6 +92,9 @@ std::vector<std::pair<std::string, PathConditions>> list_cases() {
                                       .committed_bits_per_s = 70e6 * 9 / 8,
                                       .neighbor_count = neighbor_count,
                                       .neighbor_bits_per_s = 120e6 / neighbor_count});
+    auto [name, conditions] = cases.back();
+    conditions.are_neighbors_yielding = true;
+    cases.emplace_back(name + "_yielding", conditions);
   }
   for (const auto& [rtt, link_bits_per_s] :
        {std::pair{10ms, 100e6}, std::pair{40ms, 300e6}, std::pair{150ms, 300e6}}) {

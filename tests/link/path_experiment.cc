@@ -44,7 +44,8 @@ class PathExperiment {
       direction.is_policer = conditions.is_policer;
     }
     for (int index = 0; index <= conditions.neighbor_count; ++index) {
-      sources_.emplace_back(network_, 2 * index);
+      const bool is_yielding = index > 0 && conditions.are_neighbors_yielding;
+      sources_.emplace_back(network_, 2 * index, is_yielding ? TrafficClass::kSnapshot : TrafficClass::kPackets);
     }
     sources_.front().stream.get_sender().set_committed_rate(
         static_cast<uint64_t>(conditions.committed_bits_per_s / 8));
@@ -98,7 +99,7 @@ class PathExperiment {
 
  private:
   struct Source {
-    Source(TestNetwork& network, size_t from) : stream(network, from, TrafficClass::kPackets) {
+    Source(TestNetwork& network, size_t from, TrafficClass traffic_class) : stream(network, from, traffic_class) {
       stream.ack_delay = 500us;
     }
 

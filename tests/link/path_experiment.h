@@ -23,6 +23,8 @@ struct PathConditions {
   // Streams on paths of their own, which start within a second after the warm-up.
   int neighbor_count = 0;
   double neighbor_bits_per_s = 0;
+  // They use the window of snapshots.
+  bool are_neighbors_yielding = false;
 
   // The noise starts after the warm-up. Each direction loses this share of its datagrams, in bursts
   // of `loss_burst_length`.
