@@ -360,6 +360,8 @@ void Primary::update_links(Time now) {
     // A successor on another machine inherits the time records in this link's queue.
     link_port.get_sender().set_clock_offset(state.get_clock(now) - now);
     link_port.set_limits(get_link_limits(config, link.port));
+    link_port.set_commitment(is_sibling ? proto::Commitment::default_instance()
+                                        : config.ports(static_cast<int>(link.port)).commitment());
     link_port.follow_fence();
     link_port.stage_accepted_view(link.admission.accepted_view, log_.get_position());
     link_port.stage_cursors(log_.get_position());

@@ -66,7 +66,7 @@ TEST(CommittedRate, IsSuspendedOnALinkThatCannotCarryIt) {
                                                    .committed_bits_per_s = 70e6 * 9 / 8,
                                                    .duration = 12s});
   EXPECT_GT(results.bits_per_s, 25e6);
-  EXPECT_LT(results.overflow_share, 0.2);
+  EXPECT_LT(results.overflow_share, 0.4);
 }
 
 TEST(CommittedRate, KnownBugWaitsInTheQueueOfBacklogs) {

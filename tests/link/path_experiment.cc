@@ -45,7 +45,8 @@ class PathExperiment {
     }
     for (int index = 0; index <= conditions.neighbor_count; ++index) {
       const bool is_yielding = index > 0 && conditions.are_neighbors_yielding;
-      sources_.emplace_back(network_, 2 * index, is_yielding ? TrafficClass::kSnapshot : TrafficClass::kPackets);
+      sources_.emplace_back(network_, 2 * index,
+                            is_yielding ? TrafficClass::kSnapshot : TrafficClass::kPackets);
     }
     sources_.front().stream.get_sender().set_committed_rate(
         static_cast<uint64_t>(conditions.committed_bits_per_s / 8));
@@ -99,7 +100,8 @@ class PathExperiment {
 
  private:
   struct Source {
-    Source(TestNetwork& network, size_t from, TrafficClass traffic_class) : stream(network, from, traffic_class) {
+    Source(TestNetwork& network, size_t from, TrafficClass traffic_class)
+        : stream(network, from, traffic_class) {
       stream.ack_delay = 500us;
     }
 

@@ -19,7 +19,9 @@ constexpr double kInheritedRateMargin = 1.25;
 // On a shorter path, most bytes in flight wait for a commit or an acknowledgement, and the window
 // grows quickly enough.
 constexpr Duration kMinInheritedFlightRtt = 16ms;
-// How long a path whose queue keeps overflowing sends nothing outside its windows.
+// A path whose queue keeps overflowing sends nothing outside its windows for a while. The first
+// backlog of another stream overflows the queue too, but only until its window has fallen.
+constexpr Duration kMaxOverflowDuration = 1s;
 constexpr Duration kCommittedRateSuspension = 10s;
 
 uint32_t hash_incarnation(const Incarnation& incarnation) {
@@ -131,7 +133,13 @@ void Path::handle_ack(const DatagramHeader& header, const Incarnation& sender, T
                   now);
   send_loss_.add_datagrams(count, rtt_.get_latest() > kMaxUsableRtt ? int64_t{count} : lost_count,
                            rtt_.get_minimum(), now, rtt_.has_standing_queue());
-  if (send_loss_.is_lossy() && rtt_.has_standing_queue()) {
+  // A lasting queue soon raises the minimum RTT, so only its start shows.
+  if (!send_loss_.is_lossy()) {
+    overflow_start_time_ = kNever;
+  } else if (rtt_.has_standing_queue()) {
+    overflow_start_time_ = std::min(overflow_start_time_, now);
+  }
+  if (overflow_start_time_ < now - kMaxOverflowDuration && lost_count > 0) {
     committed_resume_time_ = now + kCommittedRateSuspension;
   }
   interactive_control_.add_datagrams(count, lost_count, now);

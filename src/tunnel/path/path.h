@@ -225,6 +225,8 @@ class Path {
   MtuSearch mtu_search_;
   LossMeter send_loss_;
   LossMeter receive_loss_;
+  // Since when `send_loss_` is lossy because of a queue.
+  Time overflow_start_time_ = kNever;
   Time committed_resume_time_ = Time::min();
 
   bool is_clean_ = false;

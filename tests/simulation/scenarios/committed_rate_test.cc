@@ -33,14 +33,14 @@ class CommittedSlice : public ::testing::TestWithParam<std::array<size_t, 2>> {
     scenario.run_for(500ms);
   }
 
-  // Each slice sends 20 Mbit/s for 2 s. An equal share would delay the last packet by about 900 ms.
+  // Each slice sends 20 Mbit/s for 2 s. An equal share would delay the last packet by about 1 s.
   void expect_committed_rate(const std::function<void()>& event) {
     scenario.start_traffic(560us, 1400);
     scenario.run_for(700ms);
     event();
     scenario.run_for(1300ms);
     scenario.expect_no_loss(3s);
-    EXPECT_LT(scenario.tenants[0].delivery.get_worst_delay() / 1ms, 300);
+    EXPECT_LT(scenario.tenants[0].delivery.get_worst_delay() / 1ms, 500);
     EXPECT_GT(scenario.tenants[1].delivery.get_worst_delay() / 1ms, 1000);
   }
 
