@@ -12,6 +12,7 @@ namespace zinnia::bpf {
 namespace {
 
 constexpr size_t kMaxSymbolLength = 128;
+constexpr int kMaxVariableCount = 256;
 
 // Names reach terminals and the labels of metrics.
 bool is_valid_symbol(std::string_view name) {
@@ -33,7 +34,7 @@ bool is_valid_layout(const Layout& layout) {
     }
     end = uint64_t{field.offset()} + field.size();
   }
-  return end <= layout.size();
+  return end <= layout.size() && layout.fields_size() <= kMaxFieldCount;
 }
 
 bool are_valid_lines(const proto::ProgramModule::Lines& lines) {
@@ -79,6 +80,11 @@ absl::Status validate_declarations(const proto::ProgramModule& module) {
     return absl::InvalidArgumentError(
         fmt::format("the program has {} bytes of constants; the maximum is {}",
                     module.constants().size(), kMaxConstantBytes));
+  }
+  if (module.variables_size() > kMaxVariableCount) {
+    return absl::InvalidArgumentError(
+        fmt::format("the program has {} `const volatile` variables; the maximum is {}",
+                    module.variables_size(), kMaxVariableCount));
   }
   std::set<std::string_view> names;
   for (const TableDeclaration& table : module.tables()) {

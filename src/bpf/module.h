@@ -13,6 +13,7 @@ namespace zinnia::bpf {
 inline constexpr int kMaxTableCount = 32;
 inline constexpr uint32_t kMaxKeySize = 64;
 inline constexpr uint32_t kMaxValueSize = 256;
+inline constexpr int kMaxFieldCount = 256;
 inline constexpr size_t kMaxConstantBytes = 65536;
 // A program refers to the table with index `i` as `kFirstTableHandle + i`. No region has that
 // address, and a null pointer is no table.

@@ -111,7 +111,7 @@ std::string format_record(const Layout& layout, Bytes record) {
 
 absl::Status parse_record(const Layout& layout, std::string_view text, MutableBytes record) {
   const std::vector<std::string> items = absl::StrSplit(std::string(text), ' ', absl::SkipEmpty());
-  if (layout.fields_size() == 1 && text.find('=') == std::string_view::npos) {
+  if (layout.fields_size() == 1 && !items.empty() && text.find('=') == std::string_view::npos) {
     return parse_field(layout.fields(0), std::string(text), record);
   }
   for (const std::string& item : items) {

@@ -174,7 +174,7 @@ Layout TypeInfo::read_layout(uint32_t id) const {
   Layout layout;
   layout.set_size(compute_size(id, 0));
   add_fields(id, "", 0, 0, layout);
-  return layout;
+  return layout.fields_size() <= kMaxFieldCount ? layout : make_untyped_layout(layout.size());
 }
 
 TableDeclaration TypeInfo::read_table(const std::string& name) const {

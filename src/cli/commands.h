@@ -83,6 +83,8 @@ void add_operation_commands(CommandTable& commands);
 void add_fleet_commands(CommandTable& commands);
 void add_wait_commands(CommandTable& commands);
 void add_flows_command(CommandTable& commands);
+void add_program_commands(CommandTable& commands);
+void add_program_test_command(CommandTable& commands, CLI::App& group);
 void add_mappings_command(CommandTable& commands);
 void add_events_command(CommandTable& commands);
 void add_top_command(CommandTable& commands);

@@ -72,6 +72,7 @@ void add_commands(CommandTable& commands) {
   add_wait_commands(commands);
   add_flows_command(commands);
   add_mappings_command(commands);
+  add_program_commands(commands);
   add_events_command(commands);
   add_top_command(commands);
   add_trace_command(commands);

@@ -27,7 +27,11 @@ std::string format_value(const Message& message, const FieldDescriptor* field, i
     return "";
   }
   std::string text;
-  if (field->message_type() != nullptr) {
+  if (field->full_name() == "zinnia.proto.ProgramSpec.module") {
+    const std::string module = reflection.GetString(message, field);
+    text = fmt::format("{} bytes with hash {:08x}", module.size(),
+                       static_cast<uint32_t>(std::hash<std::string>()(module)));
+  } else if (field->message_type() != nullptr) {
     text = format_yaml_message(index < 0 ? reflection.GetMessage(message, field)
                                          : reflection.GetRepeatedMessage(message, field, index));
   } else if (field->enum_type() != nullptr && index < 0) {

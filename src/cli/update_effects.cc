@@ -68,6 +68,8 @@ void add_field_effects(const SpecChange& change, Diff::Slice& diff) {
   } else if (field == "NatSpec.filtering") {
     add_packet_reason(Diff::LOSS_UNKNOWN,
                       "a dependent mode drops inbound UDP and ICMP until the next outbound packet");
+  } else if (type == "ProgramSpec") {
+    add_packet_reason(Diff::LOSS_UNKNOWN, "the effect depends on the program");
   } else if (field == "StreamAttachment.peers") {
     add_packet_reason(Diff::LOSS_UNKNOWN, "the client is disconnected if it is now excluded");
   } else if (field == "StreamAttachment.listen" &&
@@ -212,7 +214,10 @@ Diff::Slice build_slice_diff(const proto::SliceView& current, const proto::Apply
     return diff;
   }
   for (const std::string& name : plan.discarded_functions()) {
-    add_reason(diff.mutable_state(), Diff::LOSS_YES, name, "the function is removed or renamed");
+    add_reason(diff.mutable_state(), Diff::LOSS_YES, name,
+               std::ranges::count(name, '/') == 1
+                   ? "the function is removed or renamed"
+                   : "the map is removed or renamed, or has another generation");
   }
   for (const SpecChange& change : list_spec_changes(current.spec(), spec)) {
     Diff::Change& output = *diff.add_changes();

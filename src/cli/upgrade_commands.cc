@@ -26,7 +26,7 @@ std::string describe_finalization(const proto::UpgradeStatus& status) {
   return status.blockers().empty() ? "ready; `zinnia upgrade finalize` ends rollbacks" : "blocked";
 }
 
-void print_status(const proto::UpgradeStatus& status, Console& console) {
+void print_upgrade_status(const proto::UpgradeStatus& status, Console& console) {
   console.print_table({{"Active level:", std::to_string(status.active_level())},
                        {"Target level:", std::to_string(status.target_level())},
                        {"Finalization:", describe_finalization(status)}});
@@ -67,8 +67,8 @@ absl::Status check_blockers(const proto::UpgradeStatus& status) {
                                                          fmt::join(status.blockers(), "; ")));
 }
 
-absl::Status run_status(ApiClient& client, Console& console) {
-  return console.print_reply(correct_target(client.get_upgrade_status()), print_status);
+absl::Status run_upgrade_status(ApiClient& client, Console& console) {
+  return console.print_reply(correct_target(client.get_upgrade_status()), print_upgrade_status);
 }
 
 absl::Status run_finalize(ApiClient& client, Console& console) {
@@ -91,7 +91,7 @@ absl::Status run_finalize(ApiClient& client, Console& console) {
 void add_upgrade_commands(CommandTable& commands) {
   CLI::App& group = commands.add_group("upgrade", "Show or raise the cluster's feature level");
   commands.add_command("status", "Show which feature levels the controllers and switches support",
-                       {run_status}, &group);
+                       {run_upgrade_status}, &group);
   commands.add_command("finalize",
                        "Activate the highest feature level; earlier programs then cannot return",
                        {run_finalize}, &group);

@@ -157,6 +157,7 @@ void Pipeline::install_config(ConfigPointer compiled) {
     shard_.reset();
   }
   batch_divisor_ = compute_batch_divisor(config);
+  has_program_ = find_program(config.functions()) != nullptr;
   config_ = std::move(compiled);
 }
 

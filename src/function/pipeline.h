@@ -86,6 +86,8 @@ class Pipeline {
   // The frame count up to which the outputs of one call stay far below the size limit of the log.
   size_t get_batch_limit() const;
 
+  bool has_program() const { return has_program_; }
+
   // The first half of process_frames(). Returns a port if the outputs are exactly `frames` and all
   // leave there, in which case collect_outputs() need not follow.
   std::optional<uint32_t> run_functions(uint32_t port, std::span<const MutableBytes> frames,
@@ -145,7 +147,8 @@ class Pipeline {
   std::unique_ptr<FunctionChain> chain_;
   // By how much a router's smallest MTU can multiply the fragments of a batch, or a program's
   // budget its time.
-  size_t batch_divisor_ = 1;
+  uint32_t batch_divisor_ = 1;
+  bool has_program_ = false;
   std::unique_ptr<Shard> shard_;
   TimeoutRaises timeout_raises_{store_};
   EntryCopier copier_{store_, timeout_raises_};

@@ -9,6 +9,7 @@
 #include "function/load_balancer/load_balancer_settings.h"
 #include "function/nat/nat_settings.h"
 #include "function/policer/policer.h"
+#include "function/program/loaded_program.h"
 #include "function/router/router_settings.h"
 
 namespace zinnia {
@@ -66,14 +67,16 @@ std::optional<FunctionError> validate_function(const proto::FunctionSpec& spec) 
       return error ? error
                    : validate_timeouts(spec.load_balancer().timeouts(), "load_balancer.timeouts");
     }
-    case proto::FunctionSpec::kProgram:
-      return FunctionError{"program", "this build cannot run programs"};
+    case proto::FunctionSpec::kProgram: {
+      LoadedProgram program;
+      return load_program(spec.program(), program);
+    }
     case proto::FunctionSpec::KIND_NOT_SET:
       break;
   }
-  return FunctionError{
-      "",
-      "the function has no kind: expected firewall, meter, nat, policer, router or load_balancer"};
+  return FunctionError{"",
+                       "the function has no kind: expected firewall, meter, nat, policer, router, "
+                       "load_balancer or program"};
 }
 
 }  // namespace zinnia

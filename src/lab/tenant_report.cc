@@ -99,7 +99,7 @@ void check_denial_counters(const Observations& observations, const TenantResult&
   const uint64_t denied = verdict.denied_sent - verdict.denied_delivered;
   uint64_t counted = 0;
   for (const char* reason : {"policy", "no_state", "malformed", "bad_checksum", "invalid_tcp",
-                             "nat_no_mapping", "no_service", "no_route"}) {
+                             "nat_no_mapping", "no_service", "no_route", "program_trap"}) {
     counted += get_drop_count(tenant, reason);
   }
   if (tenant.has_statistics && !has_fault && verdict.lost == 0 && verdict.state_lost == 0 &&

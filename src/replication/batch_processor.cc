@@ -59,6 +59,7 @@ Time BatchProcessor::process_turn(Time now) {
   arrivals_.start_turn(now);
   is_blocked_ = {!has_capacity_for(0), !has_capacity_for(1)};
   initial_guarded_time_ = guarded_time_ = local.guard->get_guarded_time();
+  guarded_time_limit_ = guarded_time_ + kFunctionTimePerTurn;
   output_byte_limit_ = traffic_.bytes_out + kOutputBytesPerTurn;
   is_turn_exhausted_ = false;
   const UndoLog::Mark mark = state.get_store().get_undo_mark();
@@ -67,7 +68,11 @@ Time BatchProcessor::process_turn(Time now) {
     if (!is_paused && (state.get_pipeline().get_shard() != nullptr || reporter_ != nullptr)) {
       exchange_shared_values(now);
     }
-    has_more_input |= !is_input_held_ && process_links(now);
+    if (state.get_pipeline().has_program()) [[unlikely]] {
+      deadline = std::min(deadline, process_throttled_links(now));
+    } else {
+      has_more_input |= !is_input_held_ && process_links(now);
+    }
   }
   const Time oldest_arrival = arrivals_.finish_batches(now);
   Time next_timer = pipeline_.get_earliest_timer(state.get_clock(now));
@@ -128,7 +133,7 @@ Time BatchProcessor::finish_transfer_turn(UndoLog::Mark mark, bool has_more_inpu
 bool BatchProcessor::has_due_work(Time now) const {
   // Each of these can leave whole packets unread.
   if (transfer_ != nullptr || !context_.link_closures.is_empty() || is_input_held_ ||
-      !log_.get_state().can_process_input()) {
+      now < throttle_.get_ready_time() || !log_.get_state().can_process_input()) {
     return false;
   }
   for (uint32_t index = 0; index < links_.size(); ++index) {
@@ -158,8 +163,8 @@ bool BatchProcessor::has_regained_capacity() const {
 
 inline void BatchProcessor::update_turn_budget() {
   guarded_time_ = context_.slice.local.guard->get_guarded_time();
-  is_turn_exhausted_ = traffic_.bytes_out >= output_byte_limit_ ||
-                       guarded_time_ - initial_guarded_time_ >= kFunctionTimePerTurn;
+  is_turn_exhausted_ =
+      traffic_.bytes_out >= output_byte_limit_ || guarded_time_ >= guarded_time_limit_;
 }
 
 [[gnu::always_inline]] inline bool BatchProcessor::process_links(Time now) {
@@ -182,6 +187,22 @@ inline void BatchProcessor::update_turn_budget() {
     });
   }
   return has_more_input;
+}
+
+[[gnu::noinline]] Time BatchProcessor::process_throttled_links(Time now) {
+  if (is_input_held_) {
+    return kNever;
+  }
+  if (now < throttle_.get_ready_time()) {
+    return throttle_.get_ready_time();
+  }
+  guarded_time_limit_ = guarded_time_ + ProgramThrottle::kMaxBurst;
+  const bool has_more_input = process_links(now);
+  if (context_.slice.local.activity.get_active_slice_count() > 1) {
+    throttle_.charge_turn(guarded_time_ - initial_guarded_time_,
+                          log_.get_state().get_config().limits().program_cpu(), now);
+  }
+  return has_more_input ? std::max(now, throttle_.get_ready_time()) : kNever;
 }
 
 bool BatchProcessor::process_link(uint32_t link_index, size_t link_count, Time now) {

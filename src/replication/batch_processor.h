@@ -7,6 +7,7 @@
 #include "replication/literal_policy.h"
 #include "replication/output_edit.h"
 #include "replication/output_retention.h"
+#include "replication/program_throttle.h"
 #include "replication/sibling_reporter.h"
 
 namespace zinnia {
@@ -115,6 +116,9 @@ class BatchProcessor {
   // Both return true if a budget has left input unread. `link_count` links share that of a port.
   bool process_links(Time now);
   bool process_link(uint32_t link_index, size_t link_count, Time now);
+  // process_links() for a vswitch with a program, within SliceLimits.program_cpu. Returns when it
+  // has more to do.
+  Time process_throttled_links(Time now);
   // These may shorten `batch`. They return false if it stays in the input.
   bool process_batch(uint32_t link_index, uint32_t port, RecordBatch& batch, Time now);
   bool process_sibling_batch(uint32_t link_index, RecordBatch& batch, Time now);
@@ -164,6 +168,8 @@ class BatchProcessor {
   // The guard's time at the start of the turn and after its last batch.
   Duration initial_guarded_time_{};
   Duration guarded_time_{};
+  // The guard's time that ends the turn.
+  Duration guarded_time_limit_{};
   // The value of the output counter that ends the turn.
   uint64_t output_byte_limit_ = 0;
   uint64_t max_port_literal_bytes_ = UINT64_MAX;
@@ -182,6 +188,7 @@ class BatchProcessor {
   std::vector<MutableBytes> forwarded_;
   // Only for more than two ports.
   LiteralPolicy literal_policy_;
+  ProgramThrottle throttle_;
   // By link serial, for the unfinished recalls. A successor repeats their scans.
   std::map<uint32_t, Slot> recall_cursors_;
 };

@@ -16,6 +16,7 @@
 #include "spec/attachment_spec.h"
 #include "spec/contract.h"
 #include "spec/link_end.h"
+#include "spec/program_validation.h"
 #include "spec/slice_defaults.h"
 
 namespace zinnia {
@@ -92,6 +93,7 @@ class SliceValidator {
     with_defaults_ = slice_;
     apply_defaults(with_defaults_);
     check_maximum("slice", with_defaults_.ByteSizeLong(), kMaxSliceBytes, " encoded bytes");
+    status_.Update(validate_program_limits(slice_));
     if (slice_.vswitches().empty()) {
       add_error("vswitches", "a slice needs at least one vswitch");
     }

@@ -23,6 +23,13 @@ target_include_directories(move_cost_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tes
 target_compile_options(move_cost_benchmark PRIVATE ${ZINNIA_WARNINGS})
 target_link_libraries(move_cost_benchmark PRIVATE zinnia_reconciler GTest::gmock GTest::gtest_main)
 
+add_executable(program_benchmark program_benchmark.cc)
+set_target_properties(program_benchmark PROPERTIES
+                      RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_compile_options(program_benchmark PRIVATE ${ZINNIA_WARNINGS})
+target_link_libraries(program_benchmark PRIVATE zinnia_bpf_linker zinnia_function zinnia_jit
+                      zinnia_test_paths benchmark::benchmark_main)
+
 add_executable(path_benchmark path_benchmark.cc ../link/path_experiment.cc ../link/test_network.cc)
 set_target_properties(path_benchmark PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

@@ -9,10 +9,12 @@ namespace zinnia::fuzz {
 
 std::span<const FuzzTarget* const> get_targets() {
   static constexpr std::array kTargets = {
-      &kHeadersTarget,  &kPacketsTarget,   &kAttachmentsTarget, &kStreamTarget, &kDatagramsTarget,
-      &kMessagesTarget, &kFailoversTarget, &kGatewaysTarget,    &kLogTarget,    &kSnapshotsTarget,
-      &kShardsTarget,   &kTimesTarget,     &kCapacityTarget,    &kLanesTarget,  &kVxlanLanesTarget,
-      &kEntriesTarget,  &kTransfersTarget, &kRelaysTarget};
+      &kHeadersTarget,   &kPacketsTarget,   &kAttachmentsTarget, &kStreamTarget,
+      &kDatagramsTarget, &kMessagesTarget,  &kFailoversTarget,   &kGatewaysTarget,
+      &kLogTarget,       &kSnapshotsTarget, &kShardsTarget,      &kTimesTarget,
+      &kCapacityTarget,  &kLanesTarget,     &kVxlanLanesTarget,  &kEntriesTarget,
+      &kTransfersTarget, &kRelaysTarget,    &kBpfCodeTarget,     &kBpfObjectsTarget,
+      &kBpfModulesTarget};
   return kTargets;
 }
 

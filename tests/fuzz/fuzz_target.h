@@ -38,6 +38,9 @@ extern const FuzzTarget kGatewaysTarget;
 extern const FuzzTarget kTimesTarget;
 extern const FuzzTarget kLogTarget;
 extern const FuzzTarget kSnapshotsTarget;
+extern const FuzzTarget kBpfCodeTarget;
+extern const FuzzTarget kBpfObjectsTarget;
+extern const FuzzTarget kBpfModulesTarget;
 
 std::span<const FuzzTarget* const> get_targets();
 

@@ -13,7 +13,7 @@ foreach(name real_traffic resharding gateway_restart rollout systemd_unit attach
                 floating_order route_lookup site_fault site_evacuation tap_reuse unprivileged_stream
                 stalled_thread tap_backlog tenant_path vni_release vxlan_backlog vxlan_isolation
                 underlay_fault underlay_link bgp_session_loss anycast_drain anycast_fault runbook
-                anycast_path egress_window underlay_isolation)
+                anycast_path program egress_window underlay_isolation)
   add_namespace_test(${name} ${name})
 endforeach()
 foreach(case leaf silent_endpoint spine ignored_metric known_bug)

@@ -3,7 +3,8 @@ list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
 zinnia_batch_sources(sources)
 add_library(zinnia_simulation STATIC ${sources})
 target_compile_options(zinnia_simulation PRIVATE ${ZINNIA_WARNINGS})
-target_link_libraries(zinnia_simulation PUBLIC zinnia_node zinnia_reconciler)
+target_link_libraries(zinnia_simulation PUBLIC zinnia_bpf_linker zinnia_node zinnia_reconciler
+                      zinnia_test_paths)
 target_include_directories(zinnia_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 # An object library, so that the mutated variants do not compile it again.
@@ -46,7 +47,9 @@ add_test(NAME simulation.SeededSampleWithTransfersAndRouters
          COMMAND zinnia-simulator --transfers --routers --seeds 8 --jobs ${job_count} --keep-going)
 add_test(NAME simulation.SeededSampleWithTransfersAndLanes
          COMMAND zinnia-simulator --transfers --lanes --seeds 20 --jobs ${job_count} --keep-going)
-set_tests_properties(simulation.SeededSampleWithTransfers
+add_test(NAME simulation.SeededSampleWithPrograms
+         COMMAND zinnia-simulator --programs --seeds 8 --jobs ${job_count} --keep-going)
+set_tests_properties(simulation.SeededSampleWithTransfers simulation.SeededSampleWithPrograms
                      simulation.SeededSampleWithTransfersAndRouters
                      simulation.SeededSampleWithTransfersAndLanes
                      simulation.SeededSampleWithLanes simulation.SeededSampleWithVxlanLanes

@@ -11,8 +11,8 @@ namespace {
 
 constexpr size_t kMaxListedSeeds = 10;
 // By RunVariant.
-constexpr std::array kVariantFlags{"",           " --standbys", " --managed-queues",
-                                   " --routers", " --lanes",    " --vxlan-lanes"};
+constexpr std::array kVariantFlags{"",         " --standbys",    " --managed-queues", " --routers",
+                                   " --lanes", " --vxlan-lanes", " --programs"};
 // By Sharding.
 constexpr std::array kShardingFlags{"", " --shards", " --transfers"};
 
@@ -153,6 +153,11 @@ int run_program(int argument_count, char** arguments) {
          "Like --standbys, with one flow and the default ingress queue of floating addresses")
       ->excludes("--compare-moves", "--standbys", "--routers", "--shards", "--transfers", "--lanes",
                  "--vxlan-lanes");
+  app.add_flag_callback(
+         "--programs", [&] { options.variant = RunVariant::kPrograms; },
+         "Count the flows with a tenant's program, and update it")
+      ->excludes("--compare-moves", "--standbys", "--routers", "--shards", "--transfers", "--lanes",
+                 "--vxlan-lanes", "--managed-queues");
   app.add_flag("--keep-going", options.run.continues_after_violation, "Continue after a violation");
   CLI11_PARSE(app, argument_count, arguments);
   // A child process must inherit no buffered output.

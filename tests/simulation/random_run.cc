@@ -1,5 +1,8 @@
 #include "simulation/random_run.h"
 
+#include "base/check.h"
+#include "bpf_linker/program_files.h"
+#include "paths/paths.h"
 #include "simulation/fault_injector.h"
 #include "simulation/mesh_specs.h"
 #include "simulation/mesh_workload.h"
@@ -66,6 +69,20 @@ void enable_managed_queues(Profile& profile) {
   }
 }
 
+void replace_exact_meters(Profile& profile) {
+  for (proto::SliceSpec& spec : profile.slice_specs) {
+    spec.mutable_limits()->set_program_cpu(0.5);
+    for (proto::VSwitchSpec& vswitch : *spec.mutable_vswitches()) {
+      proto::ProgramSpec& program = *vswitch.mutable_functions(0)->mutable_program();
+      program.set_file("flow_meter.c");
+      program.add_tables()->set_name("blocks");
+      program.add_constants()->set_name("misbehavior");
+      program.mutable_constants(0)->set_value("0");
+    }
+    ZINNIA_CHECK(bpf::embed_modules(get_source_path("scenarios/programs"), spec).ok());
+  }
+}
+
 // The moves of other slices would end the run after few transfers.
 void enable_transfers(Random& random, Profile& profile) {
   profile.has_transfers = true;
@@ -121,6 +138,8 @@ RunResult run_with_faults(const RunOptions& options, uint64_t move_count, RunVar
     if (sharding == Sharding::kSplitsAndMerges) {
       enable_transfers(random, profile);
     }
+  } else if (variant == RunVariant::kPrograms) {
+    replace_exact_meters(profile);
   } else if (options.seed % kUpgradeSeedPeriod == 0) {
     profile.initial_feature_level = kMinFeatureLevel;
     finalization_move_count = random.draw_integer(0, move_count);

@@ -24,6 +24,8 @@ enum class RunVariant {
   // See run_with_lanes().
   kLanes,
   kVxlanLanes,
+  // A tenant's program replaces each exact meter.
+  kPrograms,
 };
 
 enum class Sharding { kNone, kFixed, kSplitsAndMerges };

@@ -154,7 +154,12 @@ void draw_spec_change(Random& random, proto::SliceSpec& spec) {
   proto::VSwitchSpec& vswitch =
       *spec.mutable_vswitches(static_cast<int>(random.draw_index(spec.vswitches_size())));
   auto& functions = *vswitch.mutable_functions();
-  if (random.draw_boolean(0.3)) {
+  if (functions[0].has_program() && random.draw_boolean(0.7)) {
+    // Replaces the map `blocks`, which the program then fills or leaves empty.
+    proto::ProgramSpec& program = *functions[0].mutable_program();
+    program.mutable_tables(0)->set_generation(program.tables(0).generation() + 1);
+    program.mutable_constants(0)->set_value(random.draw_boolean(0.5) ? "3" : "0");
+  } else if (random.draw_boolean(0.3)) {
     functions[1].mutable_meter()->set_idle_timeout_s(draw_short_timeout_s(random));
   } else if (functions[2].name() == "optional") {
     functions.DeleteSubrange(2, 1);

@@ -137,6 +137,17 @@ TEST_F(ScenarioTest, HotTenantIsSplitAndMergedWithoutARequest) {
   EXPECT_EQ(report.placement().final_shards(), 1);
 }
 
+TEST_F(ScenarioTest, AProgramKeepsEveryCountThroughMovesAndFailovers) {
+  const proto::Report report = expect_lossless_run("hot-program.yaml");
+  EXPECT_EQ(report.faults().injected(), 2);
+  EXPECT_GE(report.moves().committed(), 4);
+  EXPECT_GE(report.flows().meter_checked(), 20'000);
+}
+
+TEST_F(ScenarioTest, HostileProgramsCostOtherTenantsNoPacket) {
+  EXPECT_GE(expect_lossless_run("program-isolation.yaml").flows().meter_checked(), 2'000);
+}
+
 TEST_F(DelayScenarioTest, RoutedSites) { expect_passing_run("routed-sites.yaml", 8); }
 
 TEST_F(DelayScenarioTest, HotFirewall) {

@@ -272,8 +272,10 @@ int64_t Invocation::resize_frame(int64_t head_delta, int64_t tail_delta) {
   }
   if (!is_resized_) {
     ZINNIA_CHECK(frame_.size() <= kMaxInputSize);
-    // A longer input is a reassembled datagram, which leaves in fragments.
-    max_frame_size_ = frame_.size() > kMaxPacketSize ? frame_.size() + kHeadroom : kMaxPacketSize;
+    // A longer input is a reassembled datagram, which leaves in fragments or may return.
+    max_frame_size_ = frame_.size() > kMaxPacketSize
+                          ? std::min(frame_.size() + kHeadroom, kMaxInputSize)
+                          : kMaxPacketSize;
   }
   const int64_t begin = is_resized_ ? frame_.data() - resize_buffer_.data() : int64_t{kHeadroom};
   const int64_t end = begin + std::ssize(frame_);

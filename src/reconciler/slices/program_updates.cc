@@ -69,10 +69,9 @@ std::string_view find_incompatibility(const ProgramTableSettings& former,
   return former.shard_key != table.shard_key ? "gets another `shard_key`" : "";
 }
 
-absl::Status check_program_update(const proto::ProgramSpec& former,
-                                  const proto::ProgramSpec& program, const std::string& path) {
-  const ProgramTables former_tables = load_program_tables(former);
-  for (const ProgramTableSettings& table : load_program_tables(program)) {
+absl::Status check_kept_tables(const ProgramTables& former_tables, const ProgramTables& tables,
+                               const std::string& path) {
+  for (const ProgramTableSettings& table : tables) {
     const ProgramTableSettings* same = find_same_table(former_tables, table);
     if (same == nullptr || same->constant_table) {
       continue;
@@ -89,13 +88,15 @@ absl::Status check_program_update(const proto::ProgramSpec& former,
 
 }  // namespace
 
-absl::Status check_program_updates(const Step& step, const proto::SliceSpec& spec,
-                                   const proto::SliceRecord& previous) {
+absl::StatusOr<std::vector<std::string>> check_program_updates(const Step& step,
+                                                               const proto::SliceSpec& spec,
+                                                               const proto::SliceRecord& previous) {
+  std::vector<std::string> discarded_names;
   const proto::SliceLimits& limits = spec.limits();
   // Each program needs the first of these.
   if (limits.program_cpu() == 0 && limits.program_instructions() == 0 &&
       limits.program_bytes() == 0) {
-    return absl::OkStatus();
+    return discarded_names;
   }
   absl::Status status = step.state.check_feature_level(5, "a limit for programs");
   for (const proto::SliceRecord::VSwitch& entry : previous.vswitches()) {
@@ -106,12 +107,23 @@ absl::Status check_program_updates(const Step& step, const proto::SliceSpec& spe
     }
     for (const auto& [index, former] :
          match_functions(entry.config().functions(), vswitch->functions())) {
-      status.Update(check_program_update(former->program(), vswitch->functions(index).program(),
-                                         fmt::format("vswitches[{}].functions[{}].program",
-                                                     vswitch - spec.vswitches().begin(), index)));
+      const ProgramTables former_tables = load_program_tables(former->program());
+      const ProgramTables tables = load_program_tables(vswitch->functions(index).program());
+      status.Update(check_kept_tables(former_tables, tables,
+                                      fmt::format("vswitches[{}].functions[{}].program",
+                                                  vswitch - spec.vswitches().begin(), index)));
+      for (const ProgramTableSettings& table : former_tables) {
+        if (!table.constant_table && find_same_table(tables, table) == nullptr) {
+          discarded_names.push_back(
+              fmt::format("{}/{}/{}", vswitch->name(), former->name(), table.declaration.name()));
+        }
+      }
     }
   }
-  return status;
+  if (!status.ok()) {
+    return status;
+  }
+  return discarded_names;
 }
 
 void assign_program_ids(const StoreCache& store, const ReconcilerOptions& options,
@@ -132,18 +144,6 @@ void assign_program_ids(const StoreCache& store, const ReconcilerOptions& option
     program.add_secret(
         load<uint64_t>(view_string(options.generate_random_bytes(sizeof(uint64_t))).data()));
   }
-}
-
-std::vector<std::string> list_discarded_tables(const proto::ProgramSpec& former,
-                                               const proto::ProgramSpec& program) {
-  const ProgramTables tables = load_program_tables(program);
-  std::vector<std::string> names;
-  for (const ProgramTableSettings& table : load_program_tables(former)) {
-    if (!table.constant_table && find_same_table(tables, table) == nullptr) {
-      names.push_back(table.declaration.name());
-    }
-  }
-  return names;
 }
 
 proto::ProgramSpec make_program_outline(const proto::ProgramSpec& program) {

@@ -7,6 +7,7 @@
 #include "function/router/router_settings.h"
 #include "reconciler/slices/cycle_ports.h"
 #include "reconciler/slices/function_matching.h"
+#include "reconciler/slices/program_updates.h"
 #include "reconciler/slices/shards.h"
 #include "reconciler/state/endpoint_groups.h"
 #include "reconciler/state/slice_records.h"
@@ -109,8 +110,9 @@ std::map<ResolvedEnd, proto::Port> compile_links(Step& step, proto::SliceRecord&
   return ports;
 }
 
-void compile_functions(const StoreCache& store, const proto::VSwitchSpec& spec,
-                       const VSwitchEntry& previous, VSwitchEntry& entry) {
+void compile_functions(const StoreCache& store, const ReconcilerOptions& options,
+                       const proto::VSwitchSpec& spec, const VSwitchEntry& previous,
+                       VSwitchEntry& entry) {
   entry.set_last_function_id(previous.last_function_id());
   const auto matches = match_functions(previous.config().functions(), spec.functions());
   for (int index = 0; index < spec.functions_size(); ++index) {
@@ -121,6 +123,11 @@ void compile_functions(const StoreCache& store, const proto::VSwitchSpec& spec,
     proto::FunctionSpec& compiled = *entry.mutable_config()->add_functions();
     compiled = spec.functions(index);
     compiled.set_id(kept == matches.end() ? entry.last_function_id() : kept->second->id());
+    if (compiled.has_program()) {
+      assign_program_ids(store, options,
+                         kept == matches.end() ? proto::ProgramSpec() : kept->second->program(),
+                         *compiled.mutable_program(), entry);
+    }
   }
 }
 
@@ -140,7 +147,7 @@ proto::EndpointGroup allocate_shards(Step& step, EndpointId vswitch_id, uint32_t
 }  // namespace
 
 CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
-                            const proto::SliceRecord& previous) {
+                            const proto::SliceRecord& previous, const ReconcilerOptions& options) {
   const auto keep_or_allocate = [&](uint64_t id) {
     return id != 0 ? id : allocate_endpoint_id(step);
   };
@@ -190,7 +197,7 @@ CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
     const proto::VSwitchSpec& vswitch = spec.vswitches(index);
     const VSwitchEntry& previous_entry = find_vswitch_entry(previous, vswitch.name());
     VSwitchEntry& entry = *slice.mutable_vswitches(index);
-    compile_functions(step.store, vswitch, previous_entry, entry);
+    compile_functions(step.store, options, vswitch, previous_entry, entry);
     proto::VSwitchConfig& config = *entry.mutable_config();
     *config.mutable_limits() = spec.limits();
     config.set_has_remote_replica(spec.remote_replica());

@@ -10,6 +10,6 @@ namespace zinnia::reconciler {
 // same. A configuration's version rises only if the configuration changes. `previous` is empty for
 // a new slice.
 CompiledSlice compile_slice(Step& step, const proto::SliceSpec& spec,
-                            const proto::SliceRecord& previous);
+                            const proto::SliceRecord& previous, const ReconcilerOptions& options);
 
 }  // namespace zinnia::reconciler

@@ -21,6 +21,7 @@
 #include "reconciler/restore/map_adoption.h"
 #include "reconciler/restore/slice_adoption.h"
 #include "reconciler/slices/function_matching.h"
+#include "reconciler/slices/program_updates.h"
 #include "reconciler/slices/shards.h"
 #include "reconciler/slices/slice_compiler.h"
 #include "reconciler/slices/vswitch_creation.h"
@@ -249,13 +250,16 @@ absl::StatusOr<proto::ApplyReply::Outcome> apply_slice(Step& step, const proto::
       !status.ok() && has_contract(spec)) {
     return status;
   }
+  if (const auto discarded = check_program_updates(step, spec, previous); !discarded.ok()) {
+    return discarded.status();
+  }
   if (absl::Status status = check_nat_updates(step, spec, previous); !status.ok()) {
     return status;
   }
   if (absl::Status status = check_sharding(step.state, spec, previous); !status.ok()) {
     return status;
   }
-  CompiledSlice compiled = compile_slice(step, spec, previous);
+  CompiledSlice compiled = compile_slice(step, spec, previous, options);
   proto::SliceRecord& slice = compiled.record;
   // An update that adopts a slice must precede the adoption of its shard maps.
   if (existing != nullptr && running->placements.empty() &&
@@ -305,7 +309,8 @@ std::vector<std::string> list_discarded_functions(const Step& step, const proto:
   if (!running.ok()) {
     return {};
   }
-  std::vector<std::string> names;
+  std::vector<std::string> names =
+      check_program_updates(step, spec, running->record).value_or(std::vector<std::string>());
   for (const proto::SliceRecord::VSwitch& entry : running->record.vswitches()) {
     const proto::VSwitchConfig& vswitch = entry.config();
     for (const proto::FunctionSpec& function : vswitch.functions()) {

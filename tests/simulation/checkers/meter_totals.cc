@@ -1,8 +1,24 @@
 #include "simulation/checkers/meter_totals.h"
 
+#include "packet/ip_address.h"
 #include "spec/shard_names.h"
 
 namespace zinnia::simulation {
+namespace {
+
+// Returns the source and the counts of an entry of scenarios/programs/flow_meter.c.
+proto::Flow decode_metered_entry(const proto::Flow& entry) {
+  const Bytes key = view_string(entry.key());
+  const Bytes value = view_string(entry.value());
+  proto::Flow flow;
+  flow.set_source(format_ip_address(key.first(4)));
+  flow.set_source_port(load_be16(&key[8]));
+  flow.set_packets(load<uint64_t>(value.data()));
+  flow.set_bytes(load<uint64_t>(&value[8]));
+  return flow;
+}
+
+}  // namespace
 
 std::vector<proto::Flow> list_function_flows(Cluster& cluster, const proto::VSwitchView& vswitch,
                                              std::string_view function_name) {
@@ -12,8 +28,13 @@ std::vector<proto::Flow> list_function_flows(Cluster& cluster, const proto::VSwi
   query.mutable_flows()->set_limit(256);
   do {
     const proto::QueryReply reply = cluster.get_switch(vswitch.primary()).answer_query(query);
-    std::ranges::copy_if(reply.flows(), std::back_inserter(flows),
-                         [&](const proto::Flow& flow) { return flow.function() == function_name; });
+    for (const proto::Flow& flow : reply.flows()) {
+      if (flow.function() == function_name && flow.table().empty()) {
+        flows.push_back(flow);
+      } else if (flow.function() == function_name && flow.table() == "metered_ipv4") {
+        flows.push_back(decode_metered_entry(flow));
+      }
+    }
     query.mutable_flows()->set_cursor(reply.next_cursor());
   } while (query.flows().cursor() != 0);
   return flows;

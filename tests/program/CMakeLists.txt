@@ -1,0 +1,2 @@
+zinnia_add_test(program unit zinnia_bpf_linker zinnia_jit zinnia_spec)
+zinnia_add_pytests(program)
