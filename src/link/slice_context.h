@@ -96,7 +96,7 @@ struct SliceContext {
   }
 
   SwitchContext& local;
-  TaskGroup tasks;
+  SliceAccount tasks;
   // Without it, messages within this switch are encoded like all others.
   LocalPrimaries* local_primaries = nullptr;
   MoveNotifier moves{*this};

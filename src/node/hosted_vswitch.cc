@@ -274,7 +274,22 @@ Time HostedVSwitch::run_control(Time now) {
     move_meter_.update_meter(desired_.placement, *replicas_.back(), context_.counters, report_);
     deadline = std::min(deadline, update_port_ledger(now));
   }
+  update_account();
   return deadline;
+}
+
+// Only a primary has turns. The configuration is in the log, so a successor needs no controller.
+void HostedVSwitch::update_account() const {
+  SliceAccount& account = context_.slice.tasks;
+  uint64_t packets_per_s = 0;
+  if (const Replica* replica = get_replica();
+      replica != nullptr && replica->get_term() != nullptr) {
+    for (const proto::Port& port : replica->get_log().get_state().get_config().ports()) {
+      packets_per_s += port.commitment().packets_per_s();
+      account.set_weight(port.commitment().weight());
+    }
+  }
+  account.set_committed_rate(context_.id, packets_per_s);
 }
 
 Time HostedVSwitch::update_port_ledger(Time now) {

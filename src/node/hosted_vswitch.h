@@ -61,6 +61,7 @@ class HostedVSwitch {
   Time run_control(Time now);
   // Returns the next deadline of run_control().
   Time update_port_ledger(Time now);
+  void update_account() const;
   void schedule_status(Time now);
   // Calls run_control(), and adds the status to `report_` if it has changed.
   void report_status(Time now);

@@ -143,6 +143,7 @@ class Node::Implementation {
   Outbox& get_outbox() { return outbox_; }
   EndpointRegistry& get_endpoints() { return endpoints_; }
   const ActivityMeter& get_activity() const { return context_.activity; }
+  PauseDetector& get_pauses() { return context_.pauses; }
   PeerMonitor& get_monitor() { return monitor_; }
   Time get_relay_time() { return dispatcher_.get_inbox().get_relay_time(); }
 
@@ -317,6 +318,10 @@ void Node::report_unread_ingress(EndpointId id) {
   }
 }
 
+void Node::report_waiting_port(Time read_time, Time now) {
+  implementation_->get_pauses().record_waiting_port(read_time, now);
+}
+
 void Node::count_ingress_drop(EndpointId id, proto::DropReason reason) {
   implementation_->get_endpoints().count_drop(id, reason);
 }
@@ -370,6 +375,16 @@ Time Node::get_peer_receive_time(Address address) const {
 SliceId Node::get_slice_id(EndpointId id) const {
   HostedSlice* slice = implementation_->get_endpoints().find_slice_of(id);
   return slice == nullptr ? 0 : slice->get_context().cipher.get_slice_id();
+}
+
+proto::Commitment Node::get_commitment(EndpointId id) const {
+  proto::Commitment commitment;
+  if (HostedSlice* slice = implementation_->get_endpoints().find_slice_of(id)) {
+    const SliceAccount& account = slice->get_context().tasks;
+    commitment.set_packets_per_s(account.get_committed_rate(id));
+    commitment.set_weight(account.get_weight());
+  }
+  return commitment;
 }
 
 void Node::set_cpu_contended(bool is_contended) {

@@ -71,6 +71,9 @@ class Node {
   // not charged for that wait.
   void report_unread_ingress(EndpointId id);
 
+  // Reports that a port which was last read at `read_time` is due, and waits for others.
+  void report_waiting_port(Time read_time, Time now);
+
   // Counts tenant input that the host dropped before handle_ingress().
   void count_ingress_drop(EndpointId id, proto::DropReason reason);
 
@@ -103,7 +106,9 @@ class Node {
   Time get_peer_receive_time(Address address) const;
   // Zero if the switch does not hold the endpoint.
   SliceId get_slice_id(EndpointId id) const;
-  // See link/cpu_contention.h.
+  // The packet rate and the weight with which the scheduler serves the endpoint.
+  proto::Commitment get_commitment(EndpointId id) const;
+  // See runtime/cpu_contention.h.
   void set_cpu_contended(bool is_contended);
 
   proto::QueryReply answer_query(const proto::Query& query, Time now);

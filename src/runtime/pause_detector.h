@@ -20,6 +20,14 @@ class PauseDetector {
     deadline_ = std::max(deadline, now);
   }
 
+  // A port that was last read at `read_time` is still waiting for its turn.
+  void record_waiting_port(Time read_time, Time now) {
+    if (now - kMinPause > read_time) {
+      pause_begin_ = read_time;
+      backlog_end_ = now + kBacklogDuration;
+    }
+  }
+
   // When the input that is read at `now` has reached the machine.
   TimeInterval get_receipt_time(Time now) const {
     return {std::min(is_overdue(now) ? estimate_pause_begin() : now,

@@ -6,8 +6,10 @@
 namespace zinnia {
 namespace {
 
-// The fixed cost of a turn, in the unit of TaskGroup::add_cost().
+// The fixed cost of a turn, in the unit of SliceAccount::add_cost().
 constexpr size_t kCostPerItem = 2048;
+// A cheaper turn that enqueues itself has no backlog, but waits for something.
+constexpr uint64_t kMinBacklogCost = SliceAccount::kQuantum / 16;
 // An item is read one step ahead of its run, to prefetch its owner's memory.
 constexpr size_t kItemPrefetchDistance = 3;
 
@@ -17,21 +19,20 @@ constexpr WorkBinding::Handlers kCallbackHandlers{
     },
     [](const void* /*callback*/, bool /*is_idle*/, Time /*now*/) { return absl::OkStatus(); }};
 
-}  // namespace
-
-bool TaskGroup::request_turn(uint64_t round) {
-  if (std::exchange(round_, round) != round) {
-    deficit_ = std::min(deficit_ + kQuantum, kQuantum);
-  }
-  return deficit_ > 0;
+std::vector<WorkItem*>::iterator get_iterator(std::vector<WorkItem*>& queue, size_t index) {
+  return queue.begin() + static_cast<ptrdiff_t>(index);
 }
 
-WorkItem::WorkItem(Scheduler& scheduler, Priority priority, WorkBinding binding, TaskGroup* group)
+}  // namespace
+
+WorkItem::WorkItem(Scheduler& scheduler, Priority priority, WorkBinding binding,
+                   SliceAccount* account)
     : scheduler_(scheduler),
       binding_(binding),
-      group_(group),
+      account_(account),
       id_(scheduler.timers_.add_timer()),
       priority_(priority) {
+  ZINNIA_CHECK(account == nullptr || priority == Priority::kForeground);
   scheduler.items_.resize(std::max<size_t>(scheduler.items_.size(), id_ + 1));
   scheduler.items_[id_] = this;
 }
@@ -41,12 +42,14 @@ WorkItem::~WorkItem() {
   scheduler_.timers_.remove_timer(id_);
   if (is_queued_) {
     std::ranges::replace(scheduler_.get_queue(priority_), this, nullptr);
+    std::ranges::replace(scheduler_.committed_queue_, this, nullptr);
+    std::ranges::replace(scheduler_.deferred_items_, this, nullptr);
   }
 }
 
 Task::Task(Scheduler& scheduler, Priority priority, std::function<Time(Time)> callback,
-           TaskGroup* group)
-    : item_(scheduler, priority, {&callback_, &kCallbackHandlers}, group),
+           SliceAccount* account)
+    : item_(scheduler, priority, {&callback_, &kCallbackHandlers}, account),
       callback_(std::move(callback)) {}
 
 void Scheduler::enqueue_expired_items(std::span<const TimerWheel::Expiry> expiries, Time now) {
@@ -63,15 +66,29 @@ void Scheduler::run_tasks(Priority priority, Time now, size_t max_count) {
   if (const std::span expiries = timers_.expire_timers(now); !expiries.empty()) {
     enqueue_expired_items(expiries, now);
   }
-  std::vector<WorkItem*>& queue = get_queue(priority);
-  // A round in which every item is deferred must not cost the caller another poll.
-  while (!queue.empty() && !run_round(queue, max_count, now)) {
+  if (priority != Priority::kForeground) {
+    run_items(get_queue(priority), max_count, now);
+    return;
   }
+  const size_t used_count = committed_queue_.empty() ? 0 : run_committed_turns(max_count, now);
+  const size_t remaining_count = max_count - std::min(used_count, max_count - max_count / 4);
+  run_weighted_turns(std::max<size_t>(remaining_count, 1), now);
 }
 
-inline void Scheduler::prefetch_item(const WorkItem* item) {
-  if (item != nullptr && item->binding_.handlers->prefetch_memory != nullptr) {
-    item->binding_.handlers->prefetch_memory(item->binding_.owner);
+inline void Scheduler::prefetch_items(const std::vector<WorkItem*>& queue, size_t index) {
+  const auto prefetch_owner = [](const WorkItem* item) {
+    if (item != nullptr && item->binding_.handlers->prefetch_memory != nullptr) {
+      item->binding_.handlers->prefetch_memory(item->binding_.owner);
+    }
+  };
+  if (index == 0) {
+    prefetch_owner(queue[0]);
+  }
+  if (index + kItemPrefetchDistance < queue.size()) {
+    __builtin_prefetch(queue[index + kItemPrefetchDistance]);
+  }
+  if (index + 1 < queue.size()) {
+    prefetch_owner(queue[index + 1]);
   }
 }
 
@@ -91,48 +108,107 @@ inline void Scheduler::run_item(WorkItem& item, Time now) {
   }
 }
 
-// Returns false if it deferred all items.
-bool Scheduler::run_round(std::vector<WorkItem*>& queue, size_t max_count, Time now) {
-  const size_t item_count = queue.size();
-  size_t deferred_count = 0;
+void Scheduler::run_items(std::vector<WorkItem*>& queue, size_t max_count, Time now) {
+  const size_t item_count = std::min(queue.size(), max_count);
+  for (size_t index = 0; index < item_count; ++index) {
+    prefetch_items(queue, index);
+    if (queue[index] != nullptr) {
+      run_item(*queue[index], now);
+    }
+  }
+  queue.erase(queue.begin(), get_iterator(queue, item_count));
+}
+
+inline size_t Scheduler::run_turn(WorkItem& item, Time now) {
+  item.account_->start_turn();
+  run_item(item, now);
+  return 1 + item.account_->turn_cost_ / kCostPerItem;
+}
+
+size_t Scheduler::run_committed_turns(size_t max_count, Time now) {
+  const size_t item_count = committed_queue_.size();
+  size_t used_count = 0;
   size_t index = 0;
-  ++round_;
-  prefetch_item(queue[0]);
-  for (size_t used_count = 0; index < item_count && used_count < max_count; ++index) {
-    if (index + kItemPrefetchDistance < item_count) {
-      __builtin_prefetch(queue[index + kItemPrefetchDistance]);
-    }
-    if (index + 1 < item_count) {
-      prefetch_item(queue[index + 1]);
-    }
-    WorkItem* item = queue[index];
+  for (; index < item_count && used_count < max_count; ++index) {
+    prefetch_items(committed_queue_, index);
+    WorkItem* item = committed_queue_[index];
     if (item == nullptr) {
       continue;
     }
-    TaskGroup* group = item->group_;
-    if (group == nullptr) {
-      run_item(*item, now);
-      ++used_count;
-    } else if (group->request_turn(round_)) {
-      const int64_t deficit = group->deficit_;
-      run_item(*item, now);
-      used_count += 1 + static_cast<size_t>(deficit - group->deficit_) / kCostPerItem;
+    if (item->account_->has_tokens(now)) {
+      used_count += run_turn(*item, now);
+      item->account_->charge_tokens(now);
     } else {
-      queue[deferred_count++] = item;
+      // At the end of the queue, it would miss the rounds in which it spends tokens.
+      std::vector<WorkItem*>& queue = get_queue(Priority::kForeground);
+      queue.insert(queue.begin(), item);
+      round_item_count_ += round_item_count_ != 0 ? 1 : 0;
     }
   }
-  // The deferred items follow those that this round has not reached, and precede those that ran.
-  const auto get_iterator = [&](size_t offset) {
-    return queue.begin() + static_cast<ptrdiff_t>(offset);
-  };
-  queue.erase(get_iterator(deferred_count), get_iterator(index));
-  std::rotate(queue.begin(), get_iterator(deferred_count),
-              get_iterator(deferred_count + item_count - index));
-  return deferred_count < index;
+  committed_queue_.erase(committed_queue_.begin(), get_iterator(committed_queue_, index));
+  return used_count;
+}
+
+void Scheduler::start_round(size_t item_count) {
+  round_end_ +=
+      std::max<int64_t>(std::exchange(next_round_length_, std::nullopt)
+                            .value_or(SliceAccount::kQuantum * SliceAccount::kVirtualTimeScale),
+                        1);
+  round_item_count_ = item_count;
+}
+
+inline size_t Scheduler::offer_turn(WorkItem& item, Time now) {
+  if (item.account_ == nullptr) {
+    run_item(item, now);
+    return 1;
+  }
+  SliceAccount& account = *item.account_;
+  size_t used_count = 0;
+  if (account.get_lead(round_end_) < 0) [[likely]] {
+    used_count = run_turn(item, now);
+    account.charge_share(round_end_);
+    if (!item.is_queued() || account.turn_cost_ < kMinBacklogCost) {
+      return used_count;
+    }
+  } else if (account.has_tokens(now)) {
+    used_count = run_turn(item, now);
+    account.charge_tokens(now);
+  } else {
+    deferred_items_.push_back(&item);
+  }
+  const int64_t length = account.get_lead(round_end_) + account.get_virtual_quantum();
+  next_round_length_ = std::min(next_round_length_.value_or(length), length);
+  return used_count;
+}
+
+void Scheduler::run_weighted_turns(size_t max_count, Time now) {
+  std::vector<WorkItem*>& queue = get_queue(Priority::kForeground);
+  size_t used_count = 0;
+  // A call in which every item is deferred must not cost the caller another poll.
+  for (size_t offer_count = queue.size();
+       !queue.empty() && used_count < max_count && (offer_count != 0 || used_count == 0);) {
+    if (round_item_count_ == 0) {
+      start_round(queue.size());
+    }
+    const size_t item_count =
+        std::min(round_item_count_, offer_count == 0 ? SIZE_MAX : offer_count);
+    size_t index = 0;
+    for (; index < item_count && used_count < max_count; ++index) {
+      prefetch_items(queue, index);
+      used_count += queue[index] != nullptr ? offer_turn(*queue[index], now) : 0;
+    }
+    queue.erase(queue.begin(), get_iterator(queue, index));
+    offer_count -= std::min(offer_count, index);
+    round_item_count_ -= index;
+    if (round_item_count_ == 0) {
+      queue.insert(queue.begin(), deferred_items_.begin(), deferred_items_.end());
+      deferred_items_.clear();
+    }
+  }
 }
 
 Time Scheduler::get_next_deadline(Time now) {
-  if (!std::ranges::all_of(queues_, &std::vector<WorkItem*>::empty)) {
+  if (!committed_queue_.empty() || !std::ranges::all_of(queues_, &std::vector<WorkItem*>::empty)) {
     return now;
   }
   return timers_.find_earliest_deadline();

@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <array>
 #include <functional>
+#include <optional>
 #include <source_location>
 #include <vector>
 
 #include "base/check.h"
+#include "runtime/slice_account.h"
 #include "runtime/timer_wheel.h"
 
 namespace zinnia {
@@ -37,34 +39,6 @@ enum class Priority : uint8_t {
 inline constexpr std::array kPriorities{Priority::kRelease, Priority::kForeground,
                                         Priority::kSend,    Priority::kPath,
                                         Priority::kControl, Priority::kBackground};
-
-// Tasks that take one share of the thread together, by deficit round robin. They are deferred while
-// their cost exceeds what the rounds so far have granted.
-class TaskGroup {
- public:
-  // The cost that each round grants.
-  static constexpr int64_t kQuantum = int64_t{256} * 1024;
-
-  // A unit of cost is about the time to process one byte of a packet, or a nanosecond. A turn whose
-  // functions took longer than its packets suggest costs `function_time`.
-  void add_cost(uint64_t packet_count, uint64_t byte_count, Duration function_time = {}) {
-    const auto cost =
-        std::max<uint64_t>(packet_count * kCostPerPacket + byte_count, function_time / 1ns);
-    deficit_ -= static_cast<int64_t>(std::min(cost, kMaxTurnCost));
-  }
-
- private:
-  friend class Scheduler;
-
-  static constexpr uint64_t kCostPerPacket = 128;
-  static constexpr uint64_t kMaxTurnCost = 8 * kQuantum;
-
-  // Grants the quantum of `round` once. Returns true if a task of the group may run.
-  bool request_turn(uint64_t round);
-
-  int64_t deficit_ = 0;
-  uint64_t round_ = 0;
-};
 
 // The result of bind_work().
 struct WorkBinding {
@@ -124,9 +98,9 @@ WorkBinding bind_work(Owner& owner) {
 // the timers, so neither can refer to a deleted slice.
 class WorkItem {
  public:
-  // An item without a `group` is never deferred.
+  // An item without an `account` is never deferred. Only Priority::kForeground allows one.
   WorkItem(Scheduler& scheduler, Priority priority, WorkBinding binding,
-           TaskGroup* group = nullptr);
+           SliceAccount* account = nullptr);
   WorkItem(const WorkItem&) = delete;
   WorkItem& operator=(const WorkItem&) = delete;
   ~WorkItem();
@@ -167,7 +141,7 @@ class WorkItem {
 
   Scheduler& scheduler_;
   WorkBinding binding_;
-  TaskGroup* group_;
+  SliceAccount* account_;
   TaskId id_;
   uint16_t holds_ = 0;
   Priority priority_;
@@ -179,7 +153,7 @@ class Task {
  public:
   // `callback` is as kRunWork of bind_work().
   Task(Scheduler& scheduler, Priority priority, std::function<Time(Time now)> callback,
-       TaskGroup* group = nullptr);
+       SliceAccount* account = nullptr);
 
   void wake() { item_.enqueue_work(); }
   bool is_queued() const { return item_.is_queued(); }
@@ -194,11 +168,13 @@ class Task {
 class Scheduler {
  public:
   // Runs once each item of `priority` that is queued or due, up to `max_count`. An item that adds
-  // cost to its group counts as several. The others are first in the next call.
+  // cost to its account counts as several. The others are first in the next call. Items within
+  // their committed rate run before all others, which still get a quarter of `max_count`.
   void run_tasks(Priority priority, Time now, size_t max_count = SIZE_MAX);
 
   size_t count_queued_items(Priority priority) const {
-    return queues_[static_cast<size_t>(priority)].size();
+    return queues_[static_cast<size_t>(priority)].size() +
+           (priority == Priority::kForeground ? committed_queue_.size() : 0);
   }
 
   // kNoTask outside items, and in those of Priority::kRelease, which keep no deadlines.
@@ -227,28 +203,45 @@ class Scheduler {
   friend class WorkItem;
 
   void enqueue_expired_items(std::span<const TimerWheel::Expiry> expiries, Time now);
-  static void prefetch_item(const WorkItem* item);
   void run_item(WorkItem& item, Time now);
-  bool run_round(std::vector<WorkItem*>& queue, size_t max_count, Time now);
+  static void prefetch_items(const std::vector<WorkItem*>& queue, size_t index);
+  void run_items(std::vector<WorkItem*>& queue, size_t max_count, Time now);
+  void run_weighted_turns(size_t max_count, Time now);
+  // These return the count of run_tasks() that they have used.
+  size_t run_committed_turns(size_t max_count, Time now);
+  size_t run_turn(WorkItem& item, Time now);
+  // Returns zero if it defers `item`.
+  size_t offer_turn(WorkItem& item, Time now);
+  void start_round(size_t item_count);
   std::vector<WorkItem*>& get_queue(Priority priority) {
     return queues_[static_cast<size_t>(priority)];
   }
 
   // A destroyed item leaves a null entry.
   std::array<std::vector<WorkItem*>, kPriorities.size()> queues_;
-  TimerWheel timers_;
+  // The items of Priority::kForeground whose account has a commitment start here.
+  std::vector<WorkItem*> committed_queue_;
   // Indexed by ID.
   std::vector<WorkItem*> items_;
   TaskId running_task_id_ = kNoTask;
   bool is_cpu_contended_ = false;
-  uint64_t round_ = 0;
+  // A *round* offers a turn to each item that was in the foreground's queue at its start. It ends
+  // one quantum behind the slice with a backlog that has had the least time for its weight.
+  SliceAccount::VirtualTime round_end_ = 0;
+  std::optional<int64_t> next_round_length_;
+  // The items at the head of the queue that the round has not reached.
+  size_t round_item_count_ = 0;
+  // They are first in the next round.
+  std::vector<WorkItem*> deferred_items_;
   Duration scheduling_delay_{};
+  TimerWheel timers_;
 };
 
 inline void WorkItem::enqueue_work() {
   if (!is_queued_) {
     is_queued_ = true;
-    scheduler_.get_queue(priority_).push_back(this);
+    const bool is_committed = account_ != nullptr && account_->has_commitment();
+    (is_committed ? scheduler_.committed_queue_ : scheduler_.get_queue(priority_)).push_back(this);
   }
 }
 

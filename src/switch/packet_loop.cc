@@ -142,6 +142,7 @@ void PacketLoop::dispatch_input() {
                          now_ + (read_unix_time() - read_clock()));
   poller_.dispatch_events();
   next_port_poll_time_ = scheduler.get_deadline();
+  node_.report_waiting_port(scheduler.find_oldest_read_time(), now_);
 }
 
 Time PacketLoop::process_batch() {
@@ -357,6 +358,7 @@ absl::Status PacketLoop::create_port(EndpointId id, const proto::AttachmentSpec&
           .on_egress_resumed = [this, id] { node_.resume_egress(id); },
           .on_status_changed = [this, id] { node_.reopen_attachment(id); },
           .slice_id = node_.get_slice_id(id),
+          .get_commitment = [this, id] { return node_.get_commitment(id); },
       },
       spec.has_tap() && opened_tap_names_[id] == spec.tap().name(), inherited);
   if (!attachment.ok()) {

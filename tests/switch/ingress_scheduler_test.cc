@@ -18,7 +18,8 @@ struct TestPort {
         frames_per_s(frames_per_s),
         frame_size(frame_size),
         source(scheduler, slice_id,
-               {[this] { read_input(); }, [this] { is_watched = !source.is_polled(); }}) {}
+               {[this] { read_input(); }, [this] { is_watched = !source.is_polled(); },
+                [this] { return commitment; }}) {}
 
   int64_t count_waiting_frames() const { return now * frames_per_s / 1s - read_frame_count; }
 
@@ -38,6 +39,7 @@ struct TestPort {
   bool is_watched = true;
   bool has_remaining_input = false;
   std::vector<Time> read_times;
+  proto::Commitment commitment;
   IngressScheduler::Source source;
 };
 
@@ -143,6 +145,35 @@ TEST(IngressSchedulerTest, EvenlySpacedSliceIdsAreReadAtDifferentTicks) {
     }
     EXPECT_LT(std::ranges::max(port_counts), 40) << "step " << step;
   }
+}
+
+TEST(IngressSchedulerTest, OnlyACommittedPortKeepsItsPeriodBesideFloods) {
+  TestGateway gateway;
+  // Each read of a flood takes a whole batch.
+  for (SliceId slice_id = 1; slice_id <= 100; ++slice_id) {
+    gateway.add_port(slice_id, 1'000'000, 1500).has_remaining_input = true;
+  }
+  TestPort& committed_port = gateway.add_port(101, 96'000);
+  committed_port.commitment.set_packets_per_s(96'000);
+  const TestPort& other_port = gateway.add_port(102, 96'000);
+  gateway.run_for(100ms);
+  EXPECT_EQ(committed_port.get_last_period(), 200us);
+  EXPECT_GT(other_port.get_last_period(), 300us);
+}
+
+TEST(IngressSchedulerTest, ReportsTheLastReadOfAPortThatWaitsForOthers) {
+  TestGateway gateway;
+  const TestPort& port = gateway.add_port(1, 96'000);
+  gateway.run_for(100ms);
+  EXPECT_EQ(gateway.scheduler.find_oldest_read_time(), kNever);
+  for (SliceId slice_id = 2; slice_id <= 100; ++slice_id) {
+    gateway.add_port(slice_id, 1'000'000, 1500).has_remaining_input = true;
+  }
+  gateway.run_for(100ms);
+  for (int step = 0; step < 1000 && gateway.now != port.read_times.back() + 300us; ++step) {
+    gateway.run_for(10us);
+  }
+  EXPECT_EQ(gateway.scheduler.find_oldest_read_time(), port.read_times.back());
 }
 
 TEST(IngressSchedulerTest, AReadMayDestroyAnotherDuePort) {

@@ -95,8 +95,9 @@ struct AttachmentHandlers {
   std::function<void()> on_egress_resumed;
   // May also run from a task of AttachmentContext::tasks.
   std::function<void()> on_status_changed;
-  // For IngressScheduler::Source.
+  // Both are for IngressScheduler::Source.
   SliceId slice_id = 0;
+  std::function<proto::Commitment()> get_commitment = [] { return proto::Commitment(); };
 };
 
 // The size of the buffer that all attachments of a gateway read into, which bounds the work per

@@ -12,6 +12,8 @@ namespace {
 
 // Holds a few periods of the slowest polled port.
 constexpr Duration kRateWindow = 20ms;
+// About 250 us, because a large read counts as several. See Scheduler::run_tasks().
+constexpr size_t kMaxReadsPerBatch = 128;
 
 // Slice IDs are often an arithmetic progression.
 uint32_t hash_slice_id(SliceId slice_id) {
@@ -24,16 +26,26 @@ uint32_t hash_slice_id(SliceId slice_id) {
 
 IngressScheduler::Source::Source(IngressScheduler& scheduler, SliceId slice_id, Handlers handlers)
     : scheduler_(scheduler),
-      timer_id_(scheduler.timers_.add_timer()),
       slice_hash_(hash_slice_id(slice_id)),
-      handlers_(std::move(handlers)) {
-  scheduler_.sources_.resize(std::max<size_t>(scheduler_.sources_.size(), timer_id_ + 1));
-  scheduler_.sources_[timer_id_] = this;
+      handlers_(std::move(handlers)),
+      task_(scheduler.reads_, Priority::kForeground, std::bind_front(&Source::run_read, this),
+            &account_) {
+  scheduler_.sources_.push_back(this);
 }
 
-IngressScheduler::Source::~Source() {
-  scheduler_.sources_[timer_id_] = nullptr;
-  scheduler_.timers_.remove_timer(timer_id_);
+IngressScheduler::Source::~Source() { std::erase(scheduler_.sources_, this); }
+
+Time IngressScheduler::Source::run_read(Time /*now*/) {
+  if (is_polled()) {
+    handlers_.read_input();
+  }
+  return kNever;
+}
+
+void IngressScheduler::Source::update_account() {
+  const proto::Commitment commitment = handlers_.get_commitment();
+  account_.set_committed_rate(0, commitment.packets_per_s());
+  account_.set_weight(commitment.weight());
 }
 
 Duration IngressScheduler::Source::compute_period(Duration window) const {
@@ -59,16 +71,19 @@ void IngressScheduler::Source::record_read(size_t frame_count, size_t byte_count
   const Time now = scheduler_.now_;
   frame_count_ += frame_count;
   byte_count_ += byte_count;
+  read_time_ = now;
+  has_remaining_input_ = has_remaining_input;
+  account_.add_cost(frame_count, byte_count);
   const bool was_polled = is_polled();
   if (const Duration window = now - window_start_;
       window >= kRateWindow || (was_polled && byte_count > 2 * kMaxBytesPerPeriod)) {
     period_ = compute_period(window);
+    update_account();
     window_start_ = now;
     frame_count_ = byte_count_ = 0;
   }
   if (is_polled()) {
-    scheduler_.timers_.set_deadline(
-        timer_id_, has_remaining_input ? now : scheduler_.get_next_read_time(*this));
+    has_remaining_input ? task_.wake() : task_.set_deadline(scheduler_.get_next_read_time(*this));
   } else if (was_polled) {
     stop_polling();
   }
@@ -79,7 +94,7 @@ void IngressScheduler::Source::record_read(size_t frame_count, size_t byte_count
 
 void IngressScheduler::Source::stop_polling() {
   period_ = {};
-  scheduler_.timers_.set_deadline(timer_id_, kNever);
+  task_.set_deadline(kNever);
 }
 
 Time IngressScheduler::get_next_read_time(const Source& source) const {
@@ -91,17 +106,20 @@ void IngressScheduler::poll_sources(const IngressPolicy& policy, Time now, Durat
   policy_ = policy;
   now_ = now;
   unix_time_ = unix_time;
-  due_ids_.clear();
-  while (timers_.get_earliest_deadline() <= now) {
-    due_ids_.push_back(timers_.get_earliest_id());
-    timers_.set_deadline(due_ids_.back(), kNever);
-  }
-  // A read may destroy another port.
-  for (const TimerHeap::TimerId id : due_ids_) {
-    if (Source* source = sources_[id]; source != nullptr && source->is_polled()) {
-      source->handlers_.read_input();
+  reads_.run_tasks(Priority::kForeground, now, kMaxReadsPerBatch);
+}
+
+Time IngressScheduler::find_oldest_read_time() const {
+  Time time = kNever;
+  if (reads_.count_queued_items(Priority::kForeground) != 0) {
+    for (const Source* source : sources_) {
+      // The backlog of a flood is no reason to doubt the arrival times of other ports.
+      if (source->task_.is_queued() && !source->has_remaining_input_) {
+        time = std::min(time, source->read_time_);
+      }
     }
   }
+  return time;
 }
 
 }  // namespace zinnia

@@ -4,7 +4,8 @@
 #include <vector>
 
 #include "base/protocol.h"
-#include "runtime/timer_heap.h"
+#include "runtime/scheduler.h"
+#include "zinnia/slice.pb.h"
 
 namespace zinnia {
 
@@ -23,6 +24,8 @@ struct IngressPolicy {
 //
 // Reads happen at multiples of the period in Unix time, offset by a hash of the slice. With
 // synchronized clocks, a vswitch therefore gets the input of all its gateways at once.
+//
+// A batch reads a bounded amount. When more is due, a SliceAccount for each port selects the next.
 class IngressScheduler {
  public:
   // Below the time from which a PauseDetector assumes that input has waited.
@@ -38,6 +41,8 @@ class IngressScheduler {
       std::function<void()> read_input;
       // is_polled() has changed, so the port must stop or resume watching for input.
       std::function<void()> update_watch;
+      // Is called whenever the port measures its rate.
+      std::function<proto::Commitment()> get_commitment = [] { return proto::Commitment(); };
     };
 
     Source(IngressScheduler& scheduler, SliceId slice_id, Handlers handlers);
@@ -56,23 +61,31 @@ class IngressScheduler {
 
     // Zero if the port is not to be polled.
     Duration compute_period(Duration window) const;
+    void update_account();
+    Time run_read(Time now);
 
     IngressScheduler& scheduler_;
-    TimerHeap::TimerId timer_id_;
     uint32_t slice_hash_;
     Duration period_{};
     // The input since `window_start_` gives the rate.
     Time window_start_{};
     size_t frame_count_ = 0;
     size_t byte_count_ = 0;
+    // Both describe the last read.
+    Time read_time_{};
+    bool has_remaining_input_ = false;
     Handlers handlers_;
+    SliceAccount account_;
+    Task task_;
   };
 
-  // Starts a batch of the packet thread, and reads each port that is due once. A change of `policy`
-  // reaches a port when it next measures its rate.
+  // Starts a batch of the packet thread, and reads ports that are due, each once. A change of
+  // `policy` reaches a port when it next measures its rate.
   void poll_sources(const IngressPolicy& policy, Time now, Duration unix_time);
   // When the next port is due, or kNever.
-  Time get_deadline() const { return timers_.get_earliest_deadline(); }
+  Time get_deadline() { return reads_.get_next_deadline(now_); }
+  // The earliest last read of the due ports that the batch has left, or kNever if it has left none.
+  Time find_oldest_read_time() const;
 
  private:
   // The first read of `source` after the start of this batch.
@@ -81,10 +94,8 @@ class IngressScheduler {
   IngressPolicy policy_;
   Time now_{};
   Duration unix_time_{};
-  TimerHeap timers_;
-  // By timer.
-  std::vector<Source*> sources_;
-  std::vector<TimerHeap::TimerId> due_ids_;
+  Scheduler reads_;
+  std::vector<const Source*> sources_;
 };
 
 }  // namespace zinnia

@@ -442,10 +442,11 @@ class StreamPort final : public AttachmentPort {
   std::optional<memif::ServerHandshake> candidate_;
   Poller::Handler candidate_handler_{[this](uint32_t /*events*/) { serve_candidate(); }};
   std::unique_ptr<StreamConnection> client_;
-  IngressScheduler::Source ingress_source_{context_.ingress_scheduler,
-                                           handlers_.slice_id,
-                                           {std::bind_front(&StreamPort::poll_client, this),
-                                            std::bind_front(&StreamPort::update_watch, this)}};
+  IngressScheduler::Source ingress_source_{
+      context_.ingress_scheduler,
+      handlers_.slice_id,
+      {std::bind_front(&StreamPort::poll_client, this),
+       std::bind_front(&StreamPort::update_watch, this), handlers_.get_commitment}};
   uint64_t client_serial_ = 1;
   size_t replacement_read_count_ = 0;
   ByteVector partial_record_;

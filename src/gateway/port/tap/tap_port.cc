@@ -260,10 +260,11 @@ class TapPort final : public AttachmentPort {
   bool is_opening_ = true;
   bool is_watched_ = false;
   bool awaits_space_ = false;
-  IngressScheduler::Source ingress_source_{context_.ingress_scheduler,
-                                           handlers_.slice_id,
-                                           {std::bind_front(&TapPort::read_packets, this),
-                                            std::bind_front(&TapPort::update_watch, this)}};
+  IngressScheduler::Source ingress_source_{
+      context_.ingress_scheduler,
+      handlers_.slice_id,
+      {std::bind_front(&TapPort::read_packets, this), std::bind_front(&TapPort::update_watch, this),
+       handlers_.get_commitment}};
   std::shared_ptr<Device> device_;
   // Present once the device has been watched.
   std::optional<TapWriter> writer_;
