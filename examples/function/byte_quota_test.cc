@@ -24,7 +24,8 @@ struct Replica {
   HeapPageAllocator allocator;
   StateStore store{allocator};
   DropCounters drops;
-  FunctionChain chain{store, drops};
+  ChainScratch scratch;
+  FunctionChain chain{store, drops, scratch};
   ByteQuota quota{store, 1};
 };
 

@@ -14,7 +14,7 @@ set_tests_properties(cores_do_no_io impure_core_fails impure_core_symbols_are_na
                      PROPERTIES LABELS unit)
 
 set(layer_checker ${CMAKE_CURRENT_SOURCE_DIR}/check_layers.sh ${PROJECT_SOURCE_DIR}/src/reconciler)
-set(layers state fleet claims replicas moves attachments slices restore health sharding switches
+set(layers state fleet contracts claims replicas moves attachments slices restore health sharding switches
            operations membership updates requests)
 add_test(NAME reconciler_is_layered COMMAND ${layer_checker} ${layers})
 list(REVERSE layers)
