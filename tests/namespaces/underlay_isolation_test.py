@@ -78,23 +78,45 @@ class DatagramHeaderTest(tenant_path_test.TenantPathBase):
         (route,) = json.loads(gateway.run_command("ip -json route get 172.17.0.2"))
         self.assertEqual(route["prefsrc"], self.get_underlay_address(gateway))
 
-    def test_no_aggregate_is_sent_if_its_datagrams_would_repeat_identifications(self):
+    def count_aggregates(self, frame_size):
+        """Returns those without and with the don't-fragment flag, of 1,000 frames to the tenant."""
         gateway = self.gateways["gw1"]
+        is_aggregate = f"udp dport 4789 udp length > {frame_size + 16}"
         # Like Linux 6.1.170, the first rule reserves one identification for a whole aggregate.
         gateway.run_command(
             "nft", "add table ip kernel; add chain ip kernel output "
             "{ type filter hook output priority 0; ip protocol udp ip daddr != 172.30.0.0/24 "
-            "ip id set numgen inc mod 65536; udp dport 4789 udp length > 80 counter; }")
+            f"ip id set numgen inc mod 65536; {is_aggregate} ip frag-off 0 counter; "
+            f"{is_aggregate} ip frag-off 0x4000 counter; }}")
         self.create_slice(self.floating_port, function={"meter": {}})
         traffic = TenantTraffic(self, "172.16.0.100")
         for first_number in range(0, 1000, 50):
             traffic.client.sendall(b"".join(
-                b"\0\0\0\x40" + (ETHERNET_HEADER + b"%d" % number).ljust(64)
+                frame_size.to_bytes(4, "big") + (ETHERNET_HEADER + b"%d" % number).ljust(frame_size)
                 for number in range(first_number, first_number + 50)))
             lab.wait_until(lambda: len(traffic.received["egress"]) == first_number + 50, "egress")
-        self.assertEqual(re.findall(r"packets (\d+)", gateway.run_command("nft list ruleset")),
-                         ["0"])
         self.assertIn("repeats the IPv4 identifications", (self.directory / "gw1.log").read_text())
+        return list(map(int, re.findall(r"packets (\d+)", gateway.run_command("nft list ruleset"))))
+
+    def route_through_gateway(self):
+        self.gateways["gw1"].configure_network(
+            f"route add {self.tenant_address} via {self.tenant_address} dev underlay onlink")
+
+    def check_aggregates_have_dont_fragment(self, frame_size):
+        fragmentable_count, unfragmentable_count = self.count_aggregates(frame_size)
+        self.assertEqual(fragmentable_count, 0)
+        self.assertGreater(unfragmentable_count, 0)
+
+    def test_aggregates_with_repeated_identifications_cannot_be_fragmented_on_a_link(self):
+        self.check_aggregates_have_dont_fragment(1400)
+
+    def test_small_frames_with_repeated_identifications_cannot_be_fragmented_by_a_router(self):
+        self.route_through_gateway()
+        self.check_aggregates_have_dont_fragment(64)
+
+    def test_no_large_aggregate_with_repeated_identifications_passes_a_router(self):
+        self.route_through_gateway()
+        self.assertEqual(self.count_aggregates(1400), [0, 0])
 
 
 if __name__ == "__main__":

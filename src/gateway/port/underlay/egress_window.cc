@@ -367,7 +367,9 @@ EgressWindows::Result EgressWindows::find_window(Address remote, uint32_t local_
     window = std::make_shared<EgressWindow>();
   }
   window->set_codel(queue.has_codel);
-  return {window, now + (is_pending ? kPendingRouteLifetime : kRouteLifetime)};
+  return {window, now + (is_pending ? kPendingRouteLifetime : kRouteLifetime),
+          route.has_value() && !route->attributes.contains(RTA_GATEWAY) &&
+              !route->attributes.contains(RTA_VIA)};
 }
 
 }  // namespace zinnia

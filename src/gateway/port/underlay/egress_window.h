@@ -136,6 +136,8 @@ class EgressWindows {
     std::shared_ptr<EgressWindow> window;
     // The lookup must be repeated then.
     Time expiry;
+    // The route has no gateway.
+    bool is_on_link = false;
   };
 
   // Returns the window of the interface whose queue the datagrams from `local_ip` to `remote`

@@ -76,18 +76,8 @@ bool accepts_aggregates(int interface_index) {
          has_udp_segmentation(interface_index);
 }
 
-// Blocks. Returns an empty string if the kernel numbers an aggregate's datagrams correctly and no
-// interface can split it.
-std::string describe_blocker(std::optional<bool>& has_unique_identifications) {
-  if (!has_unique_identifications.has_value()) {
-    has_unique_identifications = probe_segment_identifications();
-  }
-  if (!has_unique_identifications.has_value()) {
-    return "cannot read the IPv4 identifications of aggregates on the loopback interface";
-  }
-  if (!*has_unique_identifications) {
-    return "this kernel repeats the IPv4 identifications of aggregates";
-  }
+// Blocks. Returns an empty string if no interface can split an aggregate.
+std::string describe_blocker() {
   size_t qdisc_count = 0;
   std::string blocker;
   visit_objects<rtnl_tc>(open_netlink().get(), rtnl_qdisc_alloc_cache, [&](rtnl_tc* qdisc) {
@@ -104,6 +94,20 @@ std::string describe_blocker(std::optional<bool>& has_unique_identifications) {
 }
 
 }  // namespace
+
+void GsoMonitor::probe_identifications() {
+  if (has_probed_identifications_) {
+    return;
+  }
+  const std::optional<bool> result = probe_segment_identifications();
+  has_probed_identifications_ = result.has_value();
+  has_unique_identifications_ = result == true;
+  if (result == false) {
+    spdlog::info(
+        "this kernel repeats the IPv4 identifications of aggregates, so VXLAN datagrams that a "
+        "router may have to fragment are sent singly");
+  }
+}
 
 bool GsoMonitor::are_sends_atomic(EventLoop& worker) {
   if (!socket_.is_open()) {
@@ -127,7 +131,8 @@ bool GsoMonitor::are_sends_atomic(EventLoop& worker) {
     checked_count_ = change_count_;
     next_check_time_ = now + kCheckInterval;
     worker.post_task([this, count = change_count_] {
-      const std::string blocker = describe_blocker(has_unique_identifications_);
+      probe_identifications();
+      const std::string blocker = describe_blocker();
       approved_count_ = blocker.empty() ? count : 0;
       if (std::exchange(blocker_, blocker) != blocker && !blocker.empty()) {
         spdlog::info("sending single VXLAN datagrams: {}", blocker);

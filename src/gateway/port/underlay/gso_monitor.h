@@ -12,15 +12,19 @@ namespace zinnia {
 // qdisc such as tbf, or a device without a queue, splits the send: its result is then that of one
 // datagram, so the sender would lose or repeat others. Any interface of the network namespace
 // counts, because stacked devices and tc redirects can lead to it.
-//
-// It also forbids such sends on a kernel that repeats their IPv4 identifications.
 class GsoMonitor {
  public:
   // False from a change of a qdisc or an interface until `worker` has checked them again. This
   // object must outlive the worker's tasks.
   bool are_sends_atomic(EventLoop& worker);
+  // Valid while that is true. Without it, an aggregate's datagrams must not be fragmented, because
+  // later sends repeat their IPv4 identifications.
+  bool has_unique_identifications() const { return has_unique_identifications_; }
 
  private:
+  // For the worker.
+  void probe_identifications();
+
   // Receives the kernel's notifications from the first call on.
   FileDescriptor socket_;
   uint64_t change_count_ = 1;
@@ -29,9 +33,10 @@ class GsoMonitor {
   std::atomic<uint64_t> approved_count_ = 0;
   std::atomic<bool> is_checking_ = false;
   Time next_check_time_{};
+  std::atomic<bool> has_unique_identifications_ = false;
   // Of the last check. Only the worker uses them.
   std::string blocker_;
-  std::optional<bool> has_unique_identifications_;
+  bool has_probed_identifications_ = false;
 };
 
 }  // namespace zinnia

@@ -19,6 +19,8 @@ constexpr size_t kMinPollCount = 8;
 // With IP_RECVERR, an ICMP error for an earlier datagram fails one send.
 constexpr int kMaxSendAttemptCount = 4;
 constexpr size_t kMaxBatchFrameCount = 512;
+// Linux assumes no smaller path MTU (net.ipv4.route.min_pmtu).
+constexpr size_t kMinUnderlayMtu = 552;
 // While the next hop is down: the limit of the unsent records, and the range of poll intervals.
 constexpr size_t kMaxUnresolvedSize = 256 * 1024;
 constexpr Duration kMinPollInterval = 250us;
@@ -29,6 +31,13 @@ Bytes get_record(Bytes frame) {
 }
 
 size_t get_wire_size(Bytes frame) { return ETH_HLEN + kVxlanOverhead + frame.size(); }
+
+// Without the flag, routers may fragment the datagrams, but this machine does not (RFC 7348,
+// section 4.3). With it, the kernel refuses a send above a path MTU that it has learned.
+void set_dont_fragment(const TunnelSocket& socket, bool is_set) {
+  set_socket_option(socket.get_descriptor(), IPPROTO_IP, IP_MTU_DISCOVER,
+                    is_set ? IP_PMTUDISC_DO : IP_PMTUDISC_INTERFACE);
+}
 
 }  // namespace
 
@@ -42,10 +51,6 @@ VxlanSender::VxlanSender(std::vector<TunnelSocket> sockets, Address remote, Vxla
       timer_(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC)),
       window_(std::make_shared<EgressWindow>()) {
   busy_sockets_.set();
-  for (const TunnelSocket& socket : sockets_) {
-    // Routers may fragment the datagrams, but this machine does not (RFC 7348, section 4.3).
-    set_socket_option(socket.get_descriptor(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_INTERFACE);
-  }
 }
 
 VxlanSender::~VxlanSender() {
@@ -54,7 +59,9 @@ VxlanSender::~VxlanSender() {
 }
 
 void VxlanSender::set_socket_options() {
+  unfragmentable_sockets_.reset();
   for (const TunnelSocket& socket : sockets_) {
+    set_dont_fragment(socket, false);
     // Without it, a send that the qdisc refuses succeeds.
     set_socket_option(socket.get_descriptor(), IPPROTO_IP, IP_RECVERR, 1);
     NeighborQueueProbe::enable_timestamps(socket.get_descriptor());
@@ -112,9 +119,10 @@ uint64_t VxlanSender::measure_queue_size() {
 
 void VxlanSender::update_window() {
   if (read_clock() >= window_expiry_) {
-    auto [window, expiry] = context_.egress_windows.find_window(
+    auto [window, expiry, is_on_link] = context_.egress_windows.find_window(
         remote_, sockets_[0].get_address().get_ip(), context_.get_setup_thread());
     window_expiry_ = expiry;
+    is_on_link_ = is_on_link;
     if (window != window_) {
       std::exchange(window_, std::move(window))->remove_sender(window_sender_);
     }
@@ -149,13 +157,14 @@ void VxlanSender::send_frames(Bytes records) {
   ByteVector unsent;
   while (!records.empty() && unsent.empty()) {
     batch.clear_frames();
-    bool may_aggregate = false;
+    bool are_sends_atomic = false;
     for (size_t count = 0; count < kMaxBatchFrameCount && !records.empty(); ++count) {
       // A single frame needs no check.
-      may_aggregate |=
+      are_sends_atomic |=
           count == 1 && context_.gso_monitor.are_sends_atomic(context_.get_setup_thread());
       const Bytes frame = take_record(records);
-      batch.add_frame(frame, codec_.inspect_frame(frame, context_.vxlan_dscp), may_aggregate);
+      batch.add_frame(frame, codec_.inspect_frame(frame, context_.vxlan_dscp),
+                      are_sends_atomic && may_aggregate(frame.size()));
     }
     for (const VxlanBatch::Aggregate& aggregate : batch.get_aggregates()) {
       for (const Bytes frame :
@@ -167,6 +176,20 @@ void VxlanSender::send_frames(Bytes records) {
   append_bytes(unsent, records);
   buffer_ = std::move(unsent);
   unsent_records_ = buffer_;
+}
+
+// An aggregate with repeated identifications has the don't-fragment flag, so it must fit its path.
+bool VxlanSender::may_aggregate(size_t frame_size) const {
+  return context_.gso_monitor.has_unique_identifications() || is_on_link_ ||
+         kVxlanOverhead + frame_size <= kMinUnderlayMtu;
+}
+
+void VxlanSender::update_dont_fragment(size_t index, std::span<const Bytes> frames) {
+  const bool is_set = frames.size() > 1 && !context_.gso_monitor.has_unique_identifications();
+  if (unfragmentable_sockets_[index] != is_set) {
+    unfragmentable_sockets_[index] = is_set;
+    set_dont_fragment(sockets_[index], is_set);
+  }
 }
 
 size_t VxlanSender::count_allowed_frames(std::span<const Bytes> frames, bool may_wait) {
@@ -186,6 +209,7 @@ int VxlanSender::send_datagrams(std::span<const Bytes> frames, OuterFields field
     codec_.append_datagram(frame, datagrams);
   }
   TunnelSocket& socket = sockets_[fields.get_source_port_index()];
+  update_dont_fragment(fields.get_source_port_index(), frames);
   const auto send_to = [&](const sockaddr_in& destination) {
     return socket.send_datagrams(destination, datagrams, kVxlanHeaderSize + frames.front().size(),
                                  fields.traffic_class);

@@ -54,6 +54,10 @@ class VxlanSender {
   bool send_frame(Bytes frame, OuterFields fields, bool may_wait);
   // Each of `frames` is the body of a record. Returns zero or an errno value.
   int send_datagrams(std::span<const Bytes> frames, OuterFields fields);
+  // Whether frames of `frame_size` may share a send, given that GsoMonitor finds it atomic.
+  bool may_aggregate(size_t frame_size) const;
+  // Sets the flag for the next send of `frames` on the socket `index`.
+  void update_dont_fragment(size_t index, std::span<const Bytes> frames);
   // Follows a change of the route.
   void update_window();
   // How many of `frames` the next send may have.
@@ -83,6 +87,9 @@ class VxlanSender {
   std::shared_ptr<EgressWindow> window_;
   EgressWindow::Sender window_sender_{[this] { return measure_queue_size(); }};
   Time window_expiry_ = Time::min();
+  bool is_on_link_ = false;
+  // One bit for each socket that sets the don't-fragment flag.
+  std::bitset<kVxlanSourcePortCount> unfragmentable_sockets_;
   // One bit for each socket that may have datagrams in the kernel.
   std::bitset<kVxlanSourcePortCount> busy_sockets_;
   // Of the recent sends, with exponentially falling weights: their bytes on the wire, and about the
