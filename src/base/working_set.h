@@ -51,13 +51,6 @@ class WorkingSet {
     add_range(&object, sizeof(object));
   }
 
-  // Adds the object that `pointer` owns and its heap blocks.
-  template <typename Pointer>
-  void add_owned(const Pointer& pointer) {
-    add_object(*pointer);
-    pointer->list_hot_memory(*this);
-  }
-
   // Adds the start of a vector's storage, which an empty vector is about to use.
   template <typename Vector>
   void add_storage(const Vector& vector) {

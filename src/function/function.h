@@ -69,7 +69,7 @@ class Function : public TableOwner {
   virtual void process_batch(PacketBatch& batch) = 0;
 
   // Adds what a batch of established flows reads, and returns true. Otherwise the beginning of the
-  // object is prefetched.
+  // object and all its tables are prefetched.
   virtual bool list_hot_memory(WorkingSet& /*set*/) const { return false; }
 
   // Runs with an empty batch once the clock reaches get_next_timer(), to originate packets.

@@ -310,6 +310,7 @@ void Pipeline::list_hot_memory(WorkingSet& set) const {
   for (const Stage& stage : stages_) {
     if (!stage.function->list_hot_memory(set)) {
       set.add_range(stage.function.get(), kHotFunctionBytes);
+      store_.list_tables(stage.id, set);
     }
   }
   store_.list_hot_memory(set);

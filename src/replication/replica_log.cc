@@ -290,6 +290,11 @@ bool ReplicaLog::apply_records(std::span<const MutableBytes> records, Time lates
   state_.get_store().set_undo_recording(false);
   ByteVector& staged_changes = context_.slice.local.edits;
   staged_changes.clear();
+  // Some of several records probably change tables.
+  if (records.size() > 1) {
+    state_.prefetch_links();
+    state_.get_store().prefetch_tables();
+  }
   const bool are_valid = std::ranges::all_of(records, [&](Bytes record) {
     return stage_record(record, staged_changes, latest_append_time);
   });

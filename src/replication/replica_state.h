@@ -161,6 +161,12 @@ class ReplicaState {
   // discards the outputs above the links' cursors.
   void undo_changes(UndoLog::Mark mark, const Metadata* former_metadata);
 
+  // Starts to load what apply_link_update() reads of the first links.
+  [[gnu::always_inline]] void prefetch_links() const {
+    for (const Link& link : metadata_.links | std::views::take(4)) {
+      prefetch_members(*link.outputs, *link.outputs);
+    }
+  }
   void list_hot_memory(WorkingSet& set) const;
 
  private:

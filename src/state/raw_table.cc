@@ -41,18 +41,18 @@ template <typename Visitor>
 
 }  // namespace
 
-RawTable::RawTable(PageAllocator& allocator, UndoLog& undo_log, std::vector<RawTable*>& used_tables,
+RawTable::RawTable(PageAllocator& allocator, UndoLog& undo_log, TableSummary& summary,
                    ExpiryTimes& times, KeyHasher hasher, TableId id, size_t key_size,
                    size_t entry_size)
-    : allocator_(allocator),
-      undo_log_(undo_log),
-      used_tables_(used_tables),
-      times_(times),
-      hasher_(hasher),
+    : hasher_(hasher),
+      storage_(std::make_unique<TableStorage>(allocator, entry_size)),
       id_(id),
       key_size_(key_size),
       entry_size_(entry_size),
-      storage_(std::make_unique<TableStorage>(allocator, entry_size)) {}
+      undo_log_(undo_log),
+      summary_(summary),
+      times_(times),
+      allocator_(allocator) {}
 
 [[gnu::flatten]] Slot RawTable::insert_slot(uint32_t hash, Tick deadline) {
   const Slot slot = storage_->slots.allocate_slot();
@@ -130,6 +130,7 @@ bool RawTable::expire_or_hide_slot(Slot slot, uint32_t hash, Tick now) {
   if (deadline > now) {
     // A sweep may have taken the extended deadline as a lower bound, and an update can precede it.
     record_deadline(slot, get_deadline(entry));
+    summary_.next_expiry.reset();
     return false;
   }
   if (id_.index < kFirstAuxiliaryTableIndex && deadline > times_.watermark) {
@@ -266,6 +267,7 @@ void RawTable::apply_section(const TableSection& section, Source source) {
 void RawTable::apply_prefetched_section(const TableSection& section, Source source,
                                         IndexUpdates& updates) {
   mark_used();
+  summary_.next_expiry.reset();
   for (size_t begin = 0; begin < section.get_length(); begin += kApplyBatchSize) {
     const size_t end = std::min(begin + kApplyBatchSize, section.get_length());
     if (begin != 0) {
@@ -413,6 +415,7 @@ void RawTable::expire_slots(std::span<const SlotSet> sets, Tick now) {
     }
     slots.release_slots(set.first_slot, set.bits, slot_count);
     erase_count_ += slot_count;
+    summary_.record_change();
     dirty_slots_.push_back(set);
   }
 }
@@ -431,6 +434,7 @@ bool RawTable::reclaim_entries() {
 
 void RawTable::run_sweep_step(Tick now) {
   const Time clock = times_.clock;
+  summary_.next_expiry.reset();
   if (sweep_cursor_ == kNoSlot) {
     sweep_debt_ = 0;
     sweep_cursor_ = 0;
@@ -513,6 +517,7 @@ Slot RawTable::copy_base_entry(const uint8_t* key, uint32_t hash) {
 }
 
 std::unique_ptr<TableStorage> RawTable::detach_storage() {
+  summary_.next_expiry.reset();
   dirty_slots_.clear();
   refreshes_.clear();
   uncopied_deadlines_.clear();
@@ -525,6 +530,7 @@ void RawTable::take_entries(RawTable& source) {
   ZINNIA_CHECK(get_entry_count() == 0 && source.entry_size_ == entry_size_);
   if (source.is_used_) {
     mark_used();
+    summary_.next_expiry.reset();
     earliest_deadline_ = source.earliest_deadline_;
     storage_ = source.detach_storage();
     storage_->slots.set_allocator(allocator_);
@@ -532,8 +538,16 @@ void RawTable::take_entries(RawTable& source) {
   }
 }
 
+void RawTable::list_lookup_memory(WorkingSet& set) const {
+  if (get_entry_count() != 0) {
+    set.add_members(is_used_, base_);
+    storage_->list_hot_memory(set);
+  }
+}
+
 void RawTable::list_hot_memory(WorkingSet& set) const {
-  set.add_owned(storage_);
+  list_lookup_memory(set);
+  set.add_members(id_, next_step_);
   set.add_storage(dirty_slots_);
 }
 

@@ -13,17 +13,19 @@
 #include "state/key_hasher.h"
 #include "state/slot_array.h"
 #include "state/table_section.h"
+#include "state/table_summary.h"
 #include "state/undo_log.h"
 
 namespace zinnia {
 
 // The memory of a table, separate so that it can be detached and freed incrementally.
-struct TableStorage {
+struct alignas(kCacheLineSize) TableStorage {
   TableStorage(PageAllocator& allocator, size_t entry_size)
       : slots(allocator, entry_size), index(allocator) {}
 
   size_t get_memory_bytes() const { return slots.get_memory_bytes() + index.get_memory_bytes(); }
   void list_hot_memory(WorkingSet& set) const {
+    set.add_object(*this);
     slots.list_hot_memory(set);
     index.list_hot_memory(set);
   }
@@ -34,11 +36,11 @@ struct TableStorage {
 
 // A replicated table of untyped entries. An entry begins with its key, whose size is a multiple of
 // 8, ends with its deadline, and has between kMinEntrySize and kPageSize - 1 bytes.
-class RawTable {
+class alignas(kCacheLineSize) RawTable {
  public:
-  // The table adds itself to `used_tables` when it first gets an entry.
-  RawTable(PageAllocator& allocator, UndoLog& undo_log, std::vector<RawTable*>& used_tables,
-           ExpiryTimes& times, KeyHasher hasher, TableId id, size_t key_size, size_t entry_size);
+  // The table adds itself to `summary` when it first gets an entry.
+  RawTable(PageAllocator& allocator, UndoLog& undo_log, TableSummary& summary, ExpiryTimes& times,
+           KeyHasher hasher, TableId id, size_t key_size, size_t entry_size);
 
   TableId get_id() const { return id_; }
   size_t get_key_size() const { return key_size_; }
@@ -80,6 +82,7 @@ class RawTable {
   // The same if only the deadline changes.
   [[gnu::always_inline]] void prepare_refresh(Slot slot, Bytes entry, Tick deadline) {
     prepare_change(slot, entry, deadline);
+    summary_.record_change();
     refreshes_.push_back({deadline, slot});
   }
   void erase_slot(Slot slot, uint32_t hash);
@@ -184,18 +187,29 @@ class RawTable {
   void mark_used() {
     if (!is_used_) [[unlikely]] {
       is_used_ = true;
-      used_tables_.push_back(this);
+      summary_.used_tables.push_back(this);
+      // One that an undo has restored may have changes.
+      summary_.record_change();
     }
   }
   void mark_unused() {
     is_used_ = false;
-    std::erase(used_tables_, this);
+    std::erase(summary_.used_tables, this);
+    summary_.next_expiry.reset();
   }
 
   // Empties the table and returns the memory that it had.
   std::unique_ptr<TableStorage> detach_storage();
 
+  // What a lookup reads before it reaches the index and the entries, and what a change does too.
+  void list_lookup_memory(WorkingSet& set) const;
   void list_hot_memory(WorkingSet& set) const;
+  // Each starts to load a part of the latter, and reads what the one before it loads.
+  void prefetch_members() const { zinnia::prefetch_members(is_used_, next_step_); }
+  void prefetch_storage() const {
+    zinnia::prefetch_members(storage_->slots, storage_->index);
+    __builtin_prefetch(dirty_slots_.data());
+  }
 
  private:
   // Some slots of one group.
@@ -239,6 +253,7 @@ class RawTable {
   [[gnu::always_inline]] void mark_dirty(Slot slot) {
     const Slot first_slot = slot - slot % kSlotsPerGroup;
     if (dirty_slots_.empty() || dirty_slots_.back().first_slot != first_slot) {
+      summary_.record_change();
       dirty_slots_.emplace_back().first_slot = first_slot;
     }
     dirty_slots_.back().bits |= get_slot_bit(slot);
@@ -272,27 +287,25 @@ class RawTable {
   uint64_t find_expired_slots(Slot first_slot, Tick now);
   void expire_slots(std::span<const SlotSet> sets, Tick now);
 
-  // First, for Table::list_hot_memory().
+  // A lookup reads the members up to `base_`, and get_entry_count() begins with the first.
   bool is_used_ = false;
   bool has_hidden_entries_ = false;
   uint32_t foreign_count_ = 0;
-  PageAllocator& allocator_;
-  UndoLog& undo_log_;
-  std::vector<RawTable*>& used_tables_;
-  ExpiryTimes& times_;
   KeyHasher hasher_;
+  std::unique_ptr<TableStorage> storage_;
+  uint64_t erase_count_ = 0;
+  size_t uncopied_count_ = 0;
+  const RawTable* base_ = nullptr;
+
+  // A change reads those up to `next_step_`.
   TableId id_;
   uint32_t key_size_;
   uint32_t entry_size_;
-  std::unique_ptr<TableStorage> storage_;
+  UndoLog& undo_log_;
+  TableSummary& summary_;
+  ExpiryTimes& times_;
   std::vector<SlotSet> dirty_slots_;
   std::vector<Refresh> refreshes_;
-  uint64_t erase_count_ = 0;
-  const RawTable* base_ = nullptr;
-  size_t uncopied_count_ = 0;
-  std::vector<Slot> copied_base_slots_;
-  ExpiryHandler expiry_handler_;
-
   // A lower bound on all deadlines. During a sweep it covers only the part already swept.
   Tick earliest_deadline_ = kNoDeadline;
   // Raised by insertions during a sweep, and lowered by its steps.
@@ -302,6 +315,10 @@ class RawTable {
   // The watermark that the next sweep needs.
   Tick next_sweep_ = 0;
   Time next_step_ = Time::min();
+
+  PageAllocator& allocator_;
+  std::vector<Slot> copied_base_slots_;
+  ExpiryHandler expiry_handler_;
   // Of the latest sweep and of the one before, which predicts its length.
   int64_t step_count_ = 0;
   int64_t previous_step_count_ = 0;

@@ -26,12 +26,12 @@ StateStore::StateStore(PageAllocator& allocator, uint64_t hash_seed)
     : allocator_(allocator), hash_seed_(hash_seed) {}
 
 StateStore::StateStore(PageAllocator& allocator, const StateStore& base)
-    : allocator_(allocator),
-      hash_seed_(base.hash_seed_),
-      base_(&base),
+    : state_loss_clock_(base.state_loss_clock_),
+      state_loss_count_(base.state_loss_count_),
       feature_level_(base.feature_level_),
-      state_loss_clock_(base.state_loss_clock_),
-      state_loss_count_(base.state_loss_count_) {}
+      allocator_(allocator),
+      hash_seed_(base.hash_seed_),
+      base_(&base) {}
 
 StateStore::~StateStore() = default;
 
@@ -39,7 +39,7 @@ RawTable& StateStore::open_table(TableId id, size_t key_size, size_t entry_size)
   register_function(id.function_id);
   std::unique_ptr<RawTable>& table = tables_[id];
   if (table == nullptr) {
-    table = std::make_unique<RawTable>(allocator_, undo_log_, used_tables_, times_,
+    table = std::make_unique<RawTable>(allocator_, undo_log_, summary_, times_,
                                        KeyHasher(hash_seed_), id, key_size, entry_size);
     if (base_ != nullptr && base_->tables_.contains(id)) {
       table->set_base(*base_->tables_.at(id));
@@ -113,11 +113,15 @@ bool StateStore::run_maintenance() {
 }
 
 bool StateStore::has_changes() const {
-  return std::ranges::any_of(used_tables_, &RawTable::has_changes);
+  return summary_.may_have_changes &&
+         std::ranges::any_of(summary_.used_tables, &RawTable::has_changes);
 }
 
 void StateStore::write_changes(ByteVector& output) {
-  for (RawTable* table : used_tables_) {
+  if (!std::exchange(summary_.may_have_changes, false)) {
+    return;
+  }
+  for (RawTable* table : summary_.used_tables) {
     if (table->has_changes()) {
       table->write_changes(output);
     }
@@ -125,9 +129,9 @@ void StateStore::write_changes(ByteVector& output) {
 }
 
 RawTable* StateStore::find_table(TableId id) const {
-  // Unlike the nodes of the map, these are in the working set.
-  if (const auto used = std::ranges::find(used_tables_, id, &RawTable::get_id);
-      used != used_tables_.end()) {
+  // Unlike the nodes of the map, these can be loaded in parallel.
+  if (const auto used = std::ranges::find(summary_.used_tables, id, &RawTable::get_id);
+      used != summary_.used_tables.end()) {
     return *used;
   }
   const auto entry = tables_.find(id);
@@ -236,7 +240,7 @@ std::optional<size_t> StateStore::apply_snapshot(Bytes chunk) {
 
 void StateStore::finish_learning() {
   learning_ = false;
-  for (RawTable* table : used_tables_) {
+  for (RawTable* table : summary_.used_tables) {
     table->finish_learning();
   }
 }
@@ -276,9 +280,9 @@ void StateStore::set_times(Time clock, Time watermark) {
 
 void StateStore::expire_entries(Time clock, Time watermark) {
   set_times(clock, watermark);
-  // An expiry handler may add to used_tables_.
-  for (size_t index = 0; index < used_tables_.size(); ++index) {
-    RawTable* table = used_tables_[index];
+  // An expiry handler may add to summary_.used_tables.
+  for (size_t index = 0; index < summary_.used_tables.size(); ++index) {
+    RawTable* table = summary_.used_tables[index];
     if (table->get_next_expiry(times_.watermark) <= clock) {
       table->expire_entries();
       next_expiry_step_ = clock + kExpiryStepInterval;
@@ -288,38 +292,56 @@ void StateStore::expire_entries(Time clock, Time watermark) {
 }
 
 void StateStore::repay_sweep_debt() {
-  // An expiry handler may add to used_tables_.
-  for (size_t index = 0; index < used_tables_.size(); ++index) {
-    while (used_tables_[index]->is_sweep_behind()) {
-      used_tables_[index]->expire_entries();
+  if (get_earliest_expiry() != Time::min()) {
+    return;
+  }
+  // An expiry handler may add to summary_.used_tables.
+  for (size_t index = 0; index < summary_.used_tables.size(); ++index) {
+    while (summary_.used_tables[index]->is_sweep_behind()) {
+      summary_.used_tables[index]->expire_entries();
     }
   }
 }
 
 bool StateStore::reclaim_flows(std::optional<uint64_t> function_id) {
   bool has_run = false;
-  // An expiry handler may add to used_tables_.
-  for (size_t index = 0; index < used_tables_.size(); ++index) {
-    const TableId id = used_tables_[index]->get_id();
+  // An expiry handler may add to summary_.used_tables.
+  for (size_t index = 0; index < summary_.used_tables.size(); ++index) {
+    const TableId id = summary_.used_tables[index]->get_id();
     if (id.index < kFirstAuxiliaryTableIndex &&
         id.function_id == function_id.value_or(id.function_id)) {
-      has_run |= used_tables_[index]->reclaim_entries();
+      has_run |= summary_.used_tables[index]->reclaim_entries();
     }
   }
   return has_run;
 }
 
-Time StateStore::get_next_expiry(Time watermark) const {
+Time StateStore::find_next_expiry(Tick watermark) const {
   Time next = kNever;
-  for (RawTable* table : used_tables_) {
-    next = std::min(next, table->get_next_expiry(get_tick(std::max(watermark, min_watermark_))));
+  for (const RawTable* table : summary_.used_tables) {
+    next = std::min(next, table->get_next_expiry(watermark));
   }
-  return std::max(next, next_expiry_step_);
+  return next;
+}
+
+Time StateStore::update_earliest_expiry() const {
+  const Time next = find_next_expiry(get_tick(kNever));
+  if (!summary_.may_have_changes) {
+    summary_.next_expiry = next;
+  }
+  return next;
+}
+
+Time StateStore::get_next_expiry(Time watermark) const {
+  return std::max(watermark == kNever
+                      ? get_earliest_expiry()
+                      : find_next_expiry(get_tick(std::max(watermark, min_watermark_))),
+                  next_expiry_step_);
 }
 
 size_t StateStore::get_entry_count() const {
   size_t count = 0;
-  for (RawTable* table : used_tables_) {
+  for (RawTable* table : summary_.used_tables) {
     count += table->get_entry_count();
   }
   return count;
@@ -327,7 +349,7 @@ size_t StateStore::get_entry_count() const {
 
 size_t StateStore::get_flow_count() const {
   size_t count = 0;
-  for (RawTable* table : used_tables_) {
+  for (RawTable* table : summary_.used_tables) {
     count += table->get_id().index < kFirstAuxiliaryTableIndex ? table->get_own_entry_count() : 0;
   }
   return count;
@@ -335,7 +357,7 @@ size_t StateStore::get_flow_count() const {
 
 size_t StateStore::get_charged_bytes() const {
   size_t bytes = 0;
-  for (RawTable* table : used_tables_) {
+  for (RawTable* table : summary_.used_tables) {
     if (table->get_id().index < kFirstAuxiliaryTableIndex) {
       bytes += table->get_own_entry_count() * (table->get_entry_size() + kIndexBytesPerEntry);
     }
@@ -385,10 +407,26 @@ uint64_t StateStore::compute_digest() const {
 }
 
 void StateStore::list_hot_memory(WorkingSet& set) const {
-  set.add_storage(used_tables_);
-  for (const RawTable* table : used_tables_) {
-    set.add_owned(table);
+  set.add_members(undo_log_, times_.insertion_count);
+}
+
+void StateStore::list_tables(uint64_t function_id, WorkingSet& set) const {
+  for (const RawTable* table : summary_.used_tables) {
+    if (table->get_id().function_id == function_id) {
+      table->list_hot_memory(set);
+    }
   }
+}
+
+void StateStore::prefetch_tables() const {
+  for (const RawTable* table : summary_.used_tables) {
+    table->prefetch_members();
+  }
+  for (const RawTable* table : summary_.used_tables) {
+    table->prefetch_storage();
+  }
+  // Without a side effect, GCC would remove the calls of this function.
+  asm volatile("");
 }
 
 }  // namespace zinnia

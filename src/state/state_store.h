@@ -14,6 +14,7 @@
 #include "base/working_set.h"
 #include "state/deadline.h"
 #include "state/table_id.h"
+#include "state/table_summary.h"
 #include "state/undo_log.h"
 
 namespace zinnia {
@@ -64,7 +65,7 @@ class StateStore {
   // Returns the table with the lowest ID that is not below `id`, or null.
   const RawTable* find_next_table(TableId id) const;
   // The tables that have had an entry.
-  const std::vector<RawTable*>& get_used_tables() const { return used_tables_; }
+  const std::vector<RawTable*>& get_used_tables() const { return summary_.used_tables; }
   // Removes the tables of a function, with their unwritten changes.
   void drop_tables(uint64_t function_id);
   // Discards the contents of every table. References to tables stay valid.
@@ -163,30 +164,42 @@ class StateStore {
   // Equal for equal entries in equal slots. Scans everything, so it is for tests only.
   uint64_t compute_digest() const;
 
+  // What each batch reads of the store itself, and of all tables of a function.
   void list_hot_memory(WorkingSet& set) const;
+  void list_tables(uint64_t function_id, WorkingSet& set) const;
+  // Precedes changes of many tables, whose cache misses would otherwise follow each other.
+  void prefetch_tables() const;
 
  private:
   bool validate_sections(Bytes sections, bool is_snapshot) const;
 
-  PageAllocator& allocator_;
-  uint64_t hash_seed_;
-  const StateStore* base_ = nullptr;
-  FeatureLevel feature_level_ = kMaxFeatureLevel;
-  bool learning_ = false;
-  Mirror* mirror_ = nullptr;
+  // The earliest RawTable::get_next_expiry().
+  Time find_next_expiry(Tick watermark) const;
+  Time get_earliest_expiry() const {
+    return summary_.next_expiry.has_value() ? *summary_.next_expiry : update_earliest_expiry();
+  }
+  Time update_earliest_expiry() const;
+
+  // Each batch reads the members from here to the beginning of `times_`.
+  UndoLog undo_log_;
+  mutable TableSummary summary_;
   Time next_expiry_step_ = Time::min();
-  ExpiryTimes times_;
   // When the previous and the current period of insertions began.
   Time min_watermark_{};
   Time period_begin_{};
-  UndoLog undo_log_;
-  // Most tables of a vswitch never have an entry, and the work for each batch passes over those.
-  std::vector<RawTable*> used_tables_;
+  Time state_loss_clock_{};
+  uint32_t state_loss_count_ = 0;
+  FeatureLevel feature_level_ = kMaxFeatureLevel;
+  bool learning_ = false;
+  Mirror* mirror_ = nullptr;
+  ExpiryTimes times_;
+
+  PageAllocator& allocator_;
+  uint64_t hash_seed_;
+  const StateStore* base_ = nullptr;
   std::map<TableId, std::unique_ptr<RawTable>> tables_;
   std::vector<std::unique_ptr<TableStorage>> dropped_storage_;
   std::set<uint64_t> function_ids_;
-  Time state_loss_clock_{};
-  uint32_t state_loss_count_ = 0;
 };
 
 }  // namespace zinnia

@@ -183,6 +183,7 @@ class Table {
 
   // What get_entry_count() reads of a table that has never had an entry.
   void list_count_memory(WorkingSet& set) const { set.add_range(&table_, 1); }
+  void list_lookup_memory(WorkingSet& set) const { table_.list_lookup_memory(set); }
 
  private:
   friend class BatchLookup<Key, Value>;

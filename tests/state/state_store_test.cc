@@ -460,6 +460,36 @@ TEST(StateStoreTest, NextExpiryIsTheEarliestDeadline) {
   EXPECT_EQ(replica.store.get_next_expiry(), get_tick_time(2000));
 }
 
+TEST(StateStoreTest, CachedExpiryEqualsItsRecomputation) {
+  std::array<SmallReplica, 2> replicas;
+  auto& [primary, follower] = replicas;
+  primary.store.set_undo_recording(true);
+  std::mt19937 random(1);
+  Time clock{};
+  for (int step = 0; step < 50'000; ++step) {
+    const UndoLog::Mark mark = primary.store.get_undo_mark();
+    const uint32_t action = random() % 8;
+    if (action < 2) {
+      primary.put_value(random() % 8, step, get_tick(clock) + 1 + random() % 100);
+    } else if (action == 2) {
+      primary.erase_key(random() % 8);
+    } else if (action == 3) {
+      primary.store.expire_entries(clock += random() % 500 * 1ms);
+    } else {
+      ASSERT_TRUE(follower.store.apply_changes(primary.take_changes()));
+      ASSERT_EQ(primary.store.compute_digest(), follower.store.compute_digest());
+    }
+    if (action < 3 && random() % 4 == 0) {
+      primary.store.undo_changes(mark);
+    }
+    for (const SmallReplica& replica : replicas) {
+      // Any other watermark than kNever bypasses the cache.
+      ASSERT_EQ(replica.store.get_next_expiry(), replica.store.get_next_expiry(kNever - 1ns))
+          << "step " << step;
+    }
+  }
+}
+
 TEST(UndoLog, RestoresEveryUncommittedStateAfterRandomChanges) {
   constexpr uint64_t kKeyCount = 300;
   for (uint32_t seed = 0; seed < 20; ++seed) {

@@ -123,7 +123,11 @@ class FlowTable {
     return table_offset == 0 ? describe_family<4>(entry, flow) : describe_family<16>(entry, flow);
   }
 
-  void list_hot_memory(WorkingSet& set) const { set.add_members(ipv4_table_, batch_); }
+  void list_hot_memory(WorkingSet& set) const {
+    set.add_members(ipv4_table_, batch_);
+    ipv4_table_.list_lookup_memory(set);
+    ipv6_table_.list_lookup_memory(set);
+  }
 
  private:
   bool admit_flow() {
