@@ -35,7 +35,7 @@ template <typename First, typename Last>
 class WorkingSet {
  public:
   // Limits the cost of prefetch_lines(). Later additions are ignored.
-  static constexpr size_t kMaxLineCount = 188;
+  static constexpr size_t kMaxLineCount = 124;
 
   void clear() { line_count_ = 0; }
 

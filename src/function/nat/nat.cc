@@ -235,6 +235,18 @@ void Nat::process_batch(PacketBatch& batch) {
   }
 }
 
+bool Nat::list_hot_memory(WorkingSet& set) const {
+  set.add_range(this, 1);
+  settings_.list_hot_memory(set);
+  set.add_members(remote_masks_, clock_);
+  mappings_.get_allocator().list_hot_memory(set);
+  set.add_members(sessions_, due_errors_);
+  set.add_members(sweep_cursor_, batch_);
+  deadlines_.list_hot_memory(set);
+  sessions_.list_lookup_memory(set);
+  return true;
+}
+
 template <Side kSide>
 size_t Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
   BatchLookup lookups(sessions_.get_table(kSide));
@@ -257,6 +269,7 @@ size_t Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
   const Tick now = get_tick(batch_->get_expiry_clock());
   const bool has_static_mappings = !settings_.static_mappings.is_empty();
   PrefetchTrigger trigger;
+  bool has_prefetched_tables = false;
   for (size_t index = 0; index < count; ++index) {
     Packet& packet = *members[index];
     const Reference session = lookups.find_entry(index, now);
@@ -267,6 +280,10 @@ size_t Nat::process_packets(PacketBatch& batch, std::span<Packet> packets) {
         batch.translate_endpoint(packet, view, get_local_end(kSide),
                                  get_address_bytes(session->value), session->value.port);
       } else {
+        // A new session writes most of the tables.
+        if (!session && !std::exchange(has_prefetched_tables, true)) {
+          store_.prefetch_tables();
+        }
         if (trigger.count_slow_packet(index)) {
           prefetch_slow_path(kSide, lookups, members.data(), index);
         }

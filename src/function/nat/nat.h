@@ -57,6 +57,7 @@ class Nat final : public Function {
   }
   bool reports_edits() const override { return true; }
   void process_batch(PacketBatch& batch) override;
+  bool list_hot_memory(WorkingSet& set) const override;
   void run_timer(PacketBatch& batch) override;
   Time get_next_timer() const override;
   bool describe_entry(uint8_t table_index, const uint8_t* entry, proto::Flow& flow) const override;

@@ -60,6 +60,8 @@ class NatOpenPorts {
   // Adds the open ports and their direction.
   void add_to_claim(proto::PortClaim& claim) const;
 
+  void list_hot_memory(WorkingSet& set) const { set.add_members(valid_until_, state_loss_count_); }
+
  private:
   // The usable ports of some lists.
   struct Plan {

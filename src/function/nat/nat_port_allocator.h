@@ -41,6 +41,13 @@ class NatPortAllocator {
   NatPortClaim& get_claim() { return claim_; }
   const NatPortClaim& get_claim() const { return claim_; }
 
+  // What start_batch() and the claim's timer read.
+  void list_hot_memory(WorkingSet& set) const {
+    set.add_object(batch_count_);
+    open_ports_.list_hot_memory(set);
+    claim_.list_hot_memory(set);
+  }
+
  private:
   // The pool addresses that `subscriber` may use.
   uint32_t count_addresses(uint32_t subscriber) const;

@@ -41,6 +41,8 @@ class NatPortClaim {
   void run_step(Time clock);
   const proto::PortClaim* find_claim() const { return claim_ ? &*claim_ : nullptr; }
 
+  void list_hot_memory(WorkingSet& set) const { set.add_object(next_step_); }
+
  private:
   // By the first port of the block.
   using BitmapsByBlock = std::map<uint16_t, PortBitmap>;

@@ -72,6 +72,12 @@ class NatSessions {
   Reference insert_session(Side side, const NatMapping& mapping, NatEndpoint remote,
                            const NatTcpConnection& connection, Tick deadline, Time clock);
 
+  void list_lookup_memory(WorkingSet& set) const {
+    for (const SessionTable& table : tables_) {
+      table.list_lookup_memory(set);
+    }
+  }
+
  private:
   Reference find_opposite_entry(Side side, Reference session);
   void prefetch_releases(Side side, std::span<const uint8_t* const> entries);

@@ -34,6 +34,10 @@ class AddressPool {
            search_ranges(address);
   }
   bool overlaps_pool(const AddressPool& other) const;
+  void list_hot_memory(WorkingSet& set) const {
+    set.add_object(ranges_);
+    set.add_storage(ranges_);
+  }
   // The first and the last address of each range.
   google::protobuf::RepeatedField<uint32_t> list_bounds() const;
 
@@ -116,6 +120,12 @@ struct NatSettings {
   }
   // For the filter of IPv6 flows.
   ConnectionFilter::Settings make_filter_settings() const;
+  // What the packets of established sessions read.
+  void list_hot_memory(WorkingSet& set) const {
+    own_addresses.list_hot_memory(set);
+    set.add_object(static_mappings.get_translations(Side::kInside));
+    set.add_members(exemptions, separates_vlans);
+  }
 
   AddressPool pool;
   // Null unless the NAT is in a shard.
