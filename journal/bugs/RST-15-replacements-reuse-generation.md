@@ -1,6 +1,6 @@
 # RST-15: empty replacements reused a store generation
 
-**State.** Fixed, unless every process that outlives the rebuild was disconnected during the lost deletion.
+**State.** Fixed for gateways with a data directory.
 
 **Found by.** A model tester of backups and restores.
 
@@ -64,3 +64,7 @@ Expected failure: `OutdatedStoreTest.KnownBugProcessThatMissedADeletionVerifiesA
 `SwitchWithoutEndpointsDetectsARebuildThatLacksADeletion` fail without the fix. On real processes,
 `test_rebuild_from_three_old_disks_reopens_no_deleted_socket_after_every_switch_has_restarted` was an expected failure. Two tests of cold upgrades had required open ports
 without an `apply`, and now require closed ones before it and traffic after it.
+
+## Fourth attempt: the gateway's own disk
+
+That refusal stopped every cold start. [RST-1620](RST-1620-cold-start-opens-no-port.md) replaces it with the third rejected option, which also covers a process that missed the deletion.

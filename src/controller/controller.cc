@@ -12,6 +12,7 @@
 #include "controller/http_server.h"
 #include "controller/loop_call.h"
 #include "controller/random_bytes.h"
+#include "reconciler/state/switch_records.h"
 
 namespace zinnia {
 namespace {
@@ -119,8 +120,9 @@ SwitchServerHandlers Controller::create_switch_handlers() {
   return {.on_report =
               [this](ConnectionId id, const proto::SwitchMessage& report) {
                 if (const auto revision = reconciler_.find_outdated_meta_revision(report.hello())) {
-                  generation_monitor_.handle_outdated_meta(store_generation_, *revision,
-                                                           report.hello().registration());
+                  generation_monitor_.handle_outdated_meta(
+                      store_generation_, *revision,
+                      reconciler::get_last_registration(report.hello()));
                 } else {
                   generation_monitor_.handle_report(report);
                 }

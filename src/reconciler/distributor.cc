@@ -341,6 +341,15 @@ void Distributor::handle_switch_change(const RecordChange& change) {
       }
     }
   }
+  // The registration of each gateway has a digest of all of them.
+  if (registered.gateway() != get_or_empty(change.before).switch_record().identity().gateway() ||
+      !change.after) {
+    for (const auto& [incarnation, session] : state_.observations.get_sessions()) {
+      if (session.identity.gateway()) {
+        open_outbox(incarnation);
+      }
+    }
+  }
   for (const IncarnationId& incarnation : state_.observations.get_incarnations(registered.name())) {
     if (Outbox* outbox = open_outbox(incarnation)) {
       outbox->is_predecessor_due = true;

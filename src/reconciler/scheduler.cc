@@ -8,6 +8,7 @@
 #include "reconciler/attachments/gateway_groups.h"
 #include "reconciler/attachments/gateways.h"
 #include "reconciler/claims/claims.h"
+#include "reconciler/claims/unknown_claims.h"
 #include "reconciler/membership/repair.h"
 #include "reconciler/membership/vswitch_rules.h"
 #include "reconciler/operations/operations.h"
@@ -347,6 +348,7 @@ void Scheduler::evaluate_record(const std::string& key, Step& step, Task& task) 
     trim_deletions(step);
   } else if (key == kMetaKey) {
     record_empty_fabric(step);
+    release_recorded_addresses(step);
     finish_gateway_quarantines(step, task.deletion_times);
   } else if (key == kRepairsKey) {
     start_repairs(step);

@@ -74,6 +74,10 @@ void define_options(CLI::App& app, SwitchOptions& options) {
   add_tls_flags(app, options.tls);
   app.add_flag("--gateway", options.is_gateway,
                "Terminate attachments instead of hosting vswitches");
+  app.add_option("--data-directory", options.data_directory,
+                 "Where a gateway records its addresses, as evidence against an outdated store; "
+                 "created if missing")
+      ->type_name("PATH");
   add_integer_option(app, "--mtu", options.mtu, kMinPathMtu, 65000,
                      "Largest IP packet that path MTU discovery tries");
   constexpr int kMaxDscp = 63;

@@ -23,6 +23,7 @@
 #include "switch/config_compiler.h"
 #include "switch/controller_session.h"
 #include "switch/copy_thread.h"
+#include "switch/gateway_record.h"
 #include "switch/gateway_restart.h"
 #include "switch/message_parts.h"
 #include "switch/packet_heap.h"
@@ -191,6 +192,9 @@ class SwitchDaemon {
                     }
                     if (message.has_registration()) {
                       registration_ = message.registration();
+                      if (record_.has_value()) {
+                        record_->record_registration(registration_);
+                      }
                       is_replaced_ = false;
                     }
                     for (proto::ControllerMessage& part : split_message(std::move(message))) {
@@ -201,6 +205,14 @@ class SwitchDaemon {
           },
           tls));
     }
+  }
+
+  absl::Status open_gateway_record(const std::string& directory) {
+    absl::StatusOr<GatewayRecord> record = GatewayRecord::open_record(directory, hello_);
+    if (record.ok()) {
+      record_ = *std::move(record);
+    }
+    return record.status();
   }
 
   void enable_restart(GatewayRestart::Program program, const Incarnation& incarnation) {
@@ -278,6 +290,10 @@ class SwitchDaemon {
                 mount_monitor_->get_table();
           }
           *hello.mutable_report()->mutable_hello()->mutable_registration() = registration_;
+          if (record_.has_value()) {
+            record_->record_report(hello.report());
+            record_->complete_hello(*hello.mutable_report());
+          }
           sessions_[session_index]->send_hello(id, hello);
         });
   }
@@ -288,6 +304,9 @@ class SwitchDaemon {
     }
     control_loop_.post_task(
         [this, envelope = wrap_report(std::move(report), checked_socket_paths_)] {
+          if (record_.has_value()) {
+            record_->record_report(envelope.report());
+          }
           for (const auto& session : sessions_) {
             // The next load report supersedes this one, so a slow controller does without it.
             if (!envelope.report().has_load() || !session->is_backlogged()) {
@@ -501,6 +520,7 @@ class SwitchDaemon {
   // Empty unless the switch is a gateway.
   std::optional<GatewayRestart> restart_;
   std::optional<MountMonitor> mount_monitor_;
+  std::optional<GatewayRecord> record_;
   // Empty before SIGTERM.
   std::optional<StopSequence> stop_sequence_;
   Time reconnect_deadline_ = Time::min();
@@ -579,6 +599,15 @@ absl::Status run_switch(const SwitchOptions& options) {
   SwitchDaemon daemon(options, node_options, *std::move(tunnel));
   // The temporary process of a restart in place runs too briefly to need a controller.
   if (!predecessor.has_value() || predecessor->offer.temporary_process_id() != 0) {
+    if (options.is_gateway && !options.data_directory.empty()) {
+      // After a restart in place, an exit would lose the tenants' packets.
+      if (absl::Status status = daemon.open_gateway_record(options.data_directory);
+          !status.ok() && !predecessor.has_value()) {
+        return status;
+      } else if (!status.ok()) {
+        spdlog::warn("{}", std::string(status.message()));
+      }
+    }
     daemon.connect_to_controllers(options.controllers, *tls);
   }
   if (options.is_gateway) {

@@ -26,6 +26,8 @@ struct SwitchOptions {
   std::vector<HostPort> controllers;
   TlsFlags tls;
   bool is_gateway = false;
+  // Empty for a gateway that keeps no GatewayRecord.
+  std::string data_directory;
   size_t mtu = 1500;
   uint32_t tunnel_dscp = 0;
   std::optional<uint32_t> vxlan_dscp;

@@ -446,76 +446,15 @@ TEST_F(OutdatedStoreTest, LosslessRebuildReopensTheAddressesOfRestartedGateways)
   EXPECT_EQ(list_sockets(), sockets);
 }
 
-// Such a rebuild cannot be distinguished from one whose disks lack the slice's deletion.
-TEST_F(OutdatedStoreTest, OnlyAnOperatorOpensAddressesAfterARebuildThatNoProcessOutlives) {
+// RST-1620
+TEST_F(OutdatedStoreTest, AddressesOpenAfterARebuildThatNoProcessOutlives) {
   const auto sockets = list_sockets();
   for (const char* name : {"gw1", "gw2", "s1", "s2", "s3", "s4", "s5"}) {
     start_switch(name);
   }
-  // The processes that registered after the first rebuild prove nothing in the second.
-  for (const uint32_t rebuild_count : {1, 2}) {
-    store.generation = store.lossless_rebuild_count = rebuild_count;
-    restart_controllers();
-    ASSERT_THAT(list_sockets(), IsEmpty());
-  }
-  EXPECT_THAT(get_core().get_slice("acme")->attachments(0).detail(),
-              HasSubstr("apply the slice again"));
-  EXPECT_FALSE(
-      send_request(ApplySliceRequest{.spec = make_spec(), .is_by_tenant = true}).status.ok());
-  create_slice();
+  rebuild_store();
   EXPECT_EQ(list_sockets(), sockets);
-}
-
-TEST_F(OutdatedStoreTest, OneLateProcessThatOutlivesARebuildOpensTheAddresses) {
-  const auto sockets = list_sockets();
-  for (const char* name : {"gw1", "gw2", "s1", "s2", "s3", "s4"}) {
-    start_switch(name);
-  }
-  set_connected({"s5"}, false);
-  rebuild_store();
-  EXPECT_THAT(list_sockets(), IsEmpty());
-  set_connected({"s5"}, true);
-  EXPECT_EQ(list_sockets(), sockets);
-}
-
-TEST_F(OutdatedStoreTest, GatewayThatRestartsInPlaceDoesNotVerifyARebuild) {
-  restart_switch("gw3");
-  for (const char* name : {"gw1", "gw2", "s1", "s2", "s3", "s4", "s5"}) {
-    start_switch(name);
-  }
-  switches["gw3"].hello.set_execution_id(2);
-  switches["gw3"].hello.clear_registration();
-  rebuild_store();
-  EXPECT_THAT(list_sockets(), IsEmpty());
-  // The store now has that execution ID, and the Hello has a registration.
-  restart_controllers();
-  EXPECT_THAT(list_sockets(), IsEmpty());
-}
-
-TEST_F(OutdatedStoreTest, UnconfirmedGatewayThatRestartsInPlaceDoesNotVerifyARebuild) {
-  restart_switch("gw3");
-  set_connected({"gw3"}, false);
-  restore_store(FakeStore(store));
-  for (const char* name : {"gw1", "gw2", "s1", "s2", "s3", "s4", "s5"}) {
-    start_switch(name);
-  }
-  switches["gw3"].hello.set_execution_id(2);
-  connect_switch("gw3");
-  rebuild_store();
-  EXPECT_THAT(list_sockets(), IsEmpty());
-}
-
-// RST-15: the store and all messages are those of a history without the deletion.
-TEST_F(OutdatedStoreTest, KnownBugProcessThatMissedADeletionVerifiesARebuild) {
-  set_connected({"s5"}, false);
-  delete_slice();
-  for (const char* name : {"gw1", "gw2", "s1", "s2", "s3", "s4"}) {
-    start_switch(name);
-  }
-  connect_switch("s5");
-  store = backup;
-  rebuild_store();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_sockets(), IsEmpty()), "is empty");
+  EXPECT_TRUE(wait_for_health(proto::HEALTH_PROTECTED));
 }
 
 TEST_F(OutdatedStoreTest, SwitchWithoutEndpointsDetectsARebuildThatLacksADeletion) {

@@ -68,7 +68,7 @@ TEST_P(UpgradeTest, EverySliceRunsAgainOnceTheSwitchesHaveRestarted) {
     run_for(200ms);
   }
   run_for(5s);
-  if (GetParam() != 0) {
+  if (GetParam() == kRestoredGeneration) {
     for (const auto& [name, fake] : switches) {
       EXPECT_TRUE(fake.attachments.empty()) << name;
     }

@@ -30,6 +30,8 @@ class SwitchGroup(ControllerGroup):
         self.subnet = reserve_subnet()
         self.switches = {}
         self.switch_log = None
+        # The gateways that get a data directory.
+        self.recording_gateways: set[str] = set()
         self.callback(lambda: self.stop_switches(*self.switches))
 
     def get_site(self, _name):
@@ -51,8 +53,12 @@ class SwitchGroup(ControllerGroup):
                  "--site", self.get_site(name), "--machine", self.get_machine(name),
                  "--listen", f"{host}:7400", "--controllers", controllers,
                  "--poll-us", "0", "--failure-timeout-ms", str(failure_timeout_ms),
-                 *(["--gateway"] if name.startswith("gw") else [])], cwd=self.directory,
+                 *(["--gateway"] if name.startswith("gw") else []),
+                 *self.list_record_options(name)], cwd=self.directory,
                 stderr=self.switch_log)
+
+    def list_record_options(self, name: str) -> list[str]:
+        return ["--data-directory", "gateways"] if name in self.recording_gateways else []
 
     def stop_switches(self, *names):
         """Stops them without a drain."""

@@ -61,18 +61,20 @@ def test_data_opens_and_its_slices_start(group, version, source):
 
     group.start_switches(*SWITCH_NAMES)
 
-    # No gateway shows that the addresses still belong to these slices.
+    # After a restore, no gateway shows that the addresses still belong to these slices.
     def is_waiting_for_apply(name):
         view = group.get_resource(f"slices/{name}")
         return (all(vswitch["health"] == "HEALTH_PROTECTED" for vswitch in view["vswitches"])
                 and all("apply the slice again" in attachment["detail"]
                         for attachment in view["attachments"]))
 
-    wait_until(lambda: all(is_waiting_for_apply(view["name"]) for view in expected["slices"]),
-               "every slice runs and asks for an apply")
-    assert not [path for path in group.directory.iterdir() if path.is_socket()]
+    if source == "backup":
+        wait_until(lambda: all(is_waiting_for_apply(view["name"]) for view in expected["slices"]),
+                   "every slice runs and asks for an apply")
+        assert not [path for path in group.directory.iterdir() if path.is_socket()]
     for view in expected["slices"]:
-        group.apply_slice(view["spec"])
+        if source == "backup":
+            group.apply_slice(view["spec"])
         group.wait_for_health(view["name"])
     assert [(view["id"], view["state"]) for view in group.get_resource("operations")["operations"]
             ] == [(view["id"], view["state"]) for view in expected["operations"]]

@@ -472,6 +472,11 @@ def test_rebuild_from_snapshots_of_running_controllers_counts_as_a_restore(fabri
 
 def test_rebuild_from_three_old_disks_reopens_no_deleted_socket_after_every_switch_has_restarted(
         fabric):
+    fabric.recording_gateways = {"gw1"}
+    fabric.stop_switches("gw1")
+    fabric.start_switches("gw1")
+    fabric.wait_for_switches()
+    wait_until((fabric.directory / "port1").exists, "the restarted gateway's socket")
     lose_deletion(fabric)
     fabric.stop_switches(*SWITCH_NAMES)
     fabric.start_switches(*SWITCH_NAMES)

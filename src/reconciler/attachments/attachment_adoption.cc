@@ -43,40 +43,6 @@ bool may_have_lost_writes(const StoreCache& store, const proto::AttachmentRecord
          std::ranges::any_of(store.find_slice(attachment.slice_name())->vswitches(), is_restored);
 }
 
-// Whether the registered process of `hello` may have restarted in place since store `generation`,
-// and so lost its last revision. record_restart_in_place() leaves no trace of that in the record of
-// an unconfirmed gateway.
-bool may_have_restarted_in_place(const StoreCache& store, const proto::Hello& hello,
-                                 uint64_t generation) {
-  const proto::SwitchRecord* record = store.find_switch(hello.name());
-  return record == nullptr || hello.execution_id() != record->identity().execution_id() ||
-         (hello.gateway() &&
-          (!is_switch_confirmed(store, *record) || record->confirmed_generation() > generation));
-}
-
-// Only a process that has outlived a rebuild can show that all its disks were old, and may lack the
-// attachment's deletion. See has_seen_unknown_writes().
-bool is_rebuild_unverified(const ClusterState& state, const proto::AttachmentRecord& attachment) {
-  const uint64_t version = attachment.update().version();
-  if (state.store.is_current(version) || may_have_lost_writes(state.store, attachment)) {
-    return false;
-  }
-  for (const auto& [registration_version, incarnation] : state.store.get_indexes().registrations) {
-    if (registration_version >> 32 > version >> 32) {
-      break;
-    }
-    if (const Session* session = state.observations.find_session(incarnation);
-        session != nullptr && session->reachable &&
-        !may_have_restarted_in_place(state.store, session->identity, version >> 32) &&
-        !has_seen_unknown_writes(state.store, session->identity)) {
-      return false;
-    }
-  }
-  return list_attachment_reports(state, attachment.update().slice_id(),
-                                 attachment.update().attachment_id())
-      .empty();
-}
-
 std::string format_checked_gateway(const ClusterState& state, const std::string& name) {
   return fmt::format("{} {}", name, state.get_identity(name).machine());
 }
@@ -86,7 +52,7 @@ std::string format_checked_gateway(const ClusterState& state, const std::string&
 std::vector<std::string> list_unchecked_gateways(const ClusterState& state,
                                                  const proto::AttachmentRecord& attachment) {
   const proto::AttachmentSpec& spec = attachment.update().spec();
-  if (may_have_lost_writes(state.store, attachment) || is_rebuild_unverified(state, attachment)) {
+  if (may_have_lost_writes(state.store, attachment)) {
     const std::vector<std::string> names = list_allowed_gateways(state.store, spec);
     return names.empty() ? std::vector{spec.gateway()} : names;
   }
@@ -290,7 +256,7 @@ void confirm_attachment(Step& step, const proto::AttachmentRecord& attachment) {
       can_adopt_attachment(state, slice.id(), update.attachment_id()) &&
       !(update.has_lanes() && !step.store.is_lossless_since(update.version()) &&
         may_have_unreported_lane(state, slice)) &&
-      !is_slice_outdated(state, slice) && !is_rebuild_unverified(state, attachment)) {
+      !is_slice_outdated(state, slice)) {
     adopt_attachment(step, slice, update.attachment_id());
     confirm_gateways(step, attachment);
   } else {

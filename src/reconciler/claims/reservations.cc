@@ -626,7 +626,10 @@ void reserve_reported_addresses(Step& step, const std::string& gateway) {
                               status.slice_name() + "/" + status.spec().name(), step.unix_time_s));
     };
     std::ranges::for_each(session.attachments | std::views::values, add_status);
-    std::ranges::for_each(session.former_attachments, add_status);
+    // A restarted gateway repeats those of its predecessors.
+    if (record == nullptr || !is_address_history_read(step.store, *record, session.identity)) {
+      std::ranges::for_each(session.former_attachments, add_status);
+    }
   }
   for (const auto& [key, entries] : entries_by_key) {
     if (step.writes.size() < kMaxRecordsPerTransaction) {

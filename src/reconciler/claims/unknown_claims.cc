@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+
 #include "reconciler/claims/claims.h"
 #include "reconciler/claims/reservations.h"
 #include "reconciler/state/attachment_records.h"
@@ -11,6 +13,8 @@
 
 namespace zinnia::reconciler {
 namespace {
+
+constexpr Duration kHistoryCheckInterval = 1s;
 
 // Whether the address of attachment `id` may differ from the store's, if no gateway reports it.
 bool may_have_lost_address(const ClusterState& state, SliceId slice_id, EndpointId id) {
@@ -114,12 +118,17 @@ bool has_restored_scope(const StoreCache& store, const proto::SwitchRecord& reco
   return store.is_lossless_since(uint64_t{record.scope_generation()} << 32);
 }
 
+// The gateway's identity at the last loss of writes. Empty if it was added since.
+const proto::Hello& get_restored_identity(const StoreCache& store,
+                                          const proto::SwitchRecord& record) {
+  return has_restored_scope(store, record) ? record.restored_scope() : record.identity();
+}
+
 // Whether the socket or TAP name of `spec` is the same address at the gateway of `record` as it was
 // at the last loss of writes.
 bool keeps_restored_address(const ClusterState& state, const proto::AttachmentSpec& spec,
                             const proto::SwitchRecord& record) {
-  const proto::Hello& restored =
-      has_restored_scope(state.store, record) ? record.restored_scope() : record.identity();
+  const proto::Hello& restored = get_restored_identity(state.store, record);
   if (restored.name().empty()) {
     return false;
   }
@@ -128,6 +137,31 @@ bool keeps_restored_address(const ClusterState& state, const proto::AttachmentSp
       build_claim(spec, get_latest_identity(state, restored.name()), 0, "");
   // A specification that is invalid at the gateway has no address there.
   return !claim || (restored_claim && is_same_local_address(*claim, *restored_claim));
+}
+
+std::string encode_scope(const proto::Hello& gateway) {
+  proto::Hello scope = extract_scope_fields(gateway, {});
+  scope.set_working_directory(gateway.working_directory());
+  *scope.mutable_mount_table() = gateway.mount_table();
+  return scope.SerializeAsString();
+}
+
+// Whether the store has every address that the gateway of `record` has served in the lost writes.
+bool has_complete_history(const ClusterState& state, const proto::SwitchRecord& record) {
+  const StoreCache& store = state.store;
+  const Session* session = state.observations.find_session(record.identity().incarnation());
+  if (session == nullptr || !session->reachable || !is_switch_confirmed(store, record) ||
+      !is_address_history_read(store, record, session->identity)) {
+    return false;
+  }
+  const proto::Hello& restored = get_restored_identity(store, record);
+  // One that this store has sent would only repeat the store's own gateways.
+  const proto::Registration& seen = get_last_registration(session->identity);
+  return restored.address_history_id() == session->identity.address_history_id() &&
+         encode_scope(restored) == encode_scope(session->identity) &&
+         seen.store_id() == store.get_meta().slice_id_offset() &&
+         !store.is_lossless_since(seen.first_id()) &&
+         seen.gateway_digest() == compute_gateway_digest(store);
 }
 
 }  // namespace
@@ -159,6 +193,40 @@ uint32_t release_unknown_addresses(Step& step) {
   return 1;
 }
 
+void release_recorded_addresses(Step& step) {
+  if (!are_unknown_addresses_reserved(step.state)) {
+    return;
+  }
+  const std::vector<std::string> gateways = list_gateways(step.store);
+  const auto has_history = [&](const std::string& name) {
+    return get_restored_identity(step.store, *step.store.find_switch(name)).address_history_id() !=
+           0;
+  };
+  if (gateways.empty() || !std::ranges::all_of(gateways, has_history)) {
+    return;
+  }
+  if (std::ranges::all_of(gateways, [&](const std::string& name) {
+        return has_complete_history(step.state, *step.store.find_switch(name));
+      })) {
+    release_unknown_addresses(step);
+  } else {
+    step.schedule_retry(kHistoryCheckInterval);
+  }
+}
+
+uint64_t compute_gateway_digest(const StoreCache& store) {
+  return (store.get_indexes().gateway_name_hash ^
+          std::bit_cast<uint64_t>(store.get_meta().switch_deleted_at_s()) << 1) |
+         1;
+}
+
+bool is_address_history_read(const StoreCache& store, const proto::SwitchRecord& record,
+                             const proto::Hello& hello) {
+  return hello.address_history_id() != 0 &&
+         hello.address_history_id() == record.identity().address_history_id() &&
+         store.is_lossless_since(uint64_t{record.address_history_generation()} << 32);
+}
+
 void save_restored_scope(const StoreCache& store, proto::SwitchRecord& record) {
   if (has_restored_scope(store, record)) {
     return;
@@ -169,6 +237,7 @@ void save_restored_scope(const StoreCache& store, proto::SwitchRecord& record) {
     proto::Hello& scope = *record.mutable_restored_scope() = extract_scope_fields(identity, {});
     scope.set_working_directory(identity.working_directory());
     *scope.mutable_mount_table() = identity.mount_table();
+    scope.set_address_history_id(identity.address_history_id());
   }
 }
 

@@ -8,13 +8,23 @@
 
 namespace zinnia::reconciler {
 
-// True from a possible loss of writes until `zinnia release _unknown`. No set of reports can
-// replace that: the lost writes may have added a gateway that has stopped or restarted since.
+// True from a possible loss of writes until `zinnia release _unknown`, or until the gateways'
+// records show all addresses. The reports of processes alone cannot: the lost writes may have added
+// a gateway that has stopped or restarted since.
 bool are_unknown_addresses_reserved(const ClusterState& state);
 std::string describe_unknown_addresses();
 
 // Returns the number of reservations that it ends.
 uint32_t release_unknown_addresses(Step& step);
+
+// Does that once every gateway has returned an unbroken history that began before the loss, and
+// none has heard of another gateway.
+void release_recorded_addresses(Step& step);
+// Changes when a gateway is added or any switch is deleted. Never zero.
+uint64_t compute_gateway_digest(const StoreCache& store);
+// Whether the store has reserved the former addresses of `hello` since its last loss of writes.
+bool is_address_history_read(const StoreCache& store, const proto::SwitchRecord& record,
+                             const proto::Hello& hello);
 
 // Precedes each change of a gateway's identity in `record`. See SwitchRecord.restored_scope.
 void save_restored_scope(const StoreCache& store, proto::SwitchRecord& record);

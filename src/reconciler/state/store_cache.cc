@@ -1,5 +1,7 @@
 #include "reconciler/state/store_cache.h"
 
+#include <boost/crc.hpp>
+
 #include <algorithm>
 
 #include "reconciler/state/claim_keys.h"
@@ -98,8 +100,12 @@ void StoreCache::update_indexes(const std::string& key, const proto::StoreRecord
     }
   } else if (record.has_switch_record()) {
     const proto::Hello& identity = record.switch_record().identity();
-    update_set(indexes_.registrations,
-               std::pair(record.switch_record().registration_version(), identity.incarnation()));
+    if (identity.gateway()) {
+      // Unlike std::hash, it is the same in every release.
+      boost::crc_optimal<64, 0x42f0e1eba9ea3693, ~0ULL> hash;
+      hash.process_bytes(identity.name().data(), identity.name().size());
+      indexes_.gateway_name_hash += present ? hash.checksum() : -hash.checksum();
+    }
     indexes_.sites_by_address.update(identity.address(), {identity.site(), identity.name()},
                                      present);
     (identity.gateway() ? indexes_.gateways_by_site : indexes_.switches_by_site)

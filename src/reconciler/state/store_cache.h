@@ -65,8 +65,8 @@ struct StoreIndexes {
   Index<std::string, std::string> gateways_by_site;
   // Without gateways.
   Index<std::string, std::string> switches_by_site;
-  // The SwitchRecord.registration_version of each registered process.
-  std::set<std::pair<uint64_t, IncarnationId>> registrations;
+  // The sum of the hashes of all gateways' names.
+  uint64_t gateway_name_hash = 0;
   // The site and name of each switch, gateways included.
   Index<uint64_t, std::pair<std::string, std::string>> sites_by_address;
   Index<uint64_t, std::string> operation_keys_by_id;

@@ -14,8 +14,12 @@ bool has_lost_registration(const StoreCache& store, const proto::Hello& hello) {
                                        : store.get_meta().deleted_registration_version());
 }
 
+const proto::Registration& get_last_registration(const proto::Hello& hello) {
+  return hello.has_saved_registration() ? hello.saved_registration() : hello.registration();
+}
+
 bool has_seen_unknown_writes(const StoreCache& store, const proto::Hello& hello) {
-  const proto::Registration& seen = hello.registration();
+  const proto::Registration& seen = get_last_registration(hello);
   if (store.get_generation() == 0 || seen.store_id() != store.get_meta().slice_id_offset() ||
       seen.first_generation() != store.get_first_generation()) {
     return false;

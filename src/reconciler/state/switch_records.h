@@ -9,6 +9,9 @@ namespace zinnia::reconciler {
 // Whether the process of `hello` was registered by a write that the store has lost.
 bool has_lost_registration(const StoreCache& store, const proto::Hello& hello);
 
+// That of the process, or else the one that an earlier process of the gateway has saved.
+const proto::Registration& get_last_registration(const proto::Hello& hello);
+
 // Whether the process has seen writes that `store` lacks, although no restore or lossy rebuild has
 // followed them. Either every disk of a rebuild was old, or `store` lags.
 bool has_seen_unknown_writes(const StoreCache& store, const proto::Hello& hello);

@@ -178,21 +178,19 @@ void adopt_lost_cordon(Step& step, const std::string& name) {
   step.events.push_back(fmt::format("switch {} was cordoned after the backup, and stays so", name));
 }
 
-// It makes a gateway forget the last revision that it has received.
-void record_restart_in_place(Step& step, const std::string& name) {
-  const proto::Hello& stored = step.state.get_identity(name);
-  const uint64_t execution_id = get_latest_identity(step.state, name).execution_id();
-  if (!step.has_writes() && execution_id != stored.execution_id() &&
+// A restart in place can add a data directory, and a gateway starts a new history if it forgets an
+// address. After a loss of writes, the stored ID is first needed as evidence.
+void record_address_history(Step& step, const std::string& name) {
+  const proto::SwitchRecord* record = step.store.find_switch(name);
+  const uint64_t history_id = get_latest_identity(step.state, name).address_history_id();
+  if (!step.has_writes() && record != nullptr &&
+      history_id != record->identity().address_history_id() &&
+      is_switch_confirmed(step.store, *record) &&
       step.state.is_reachable(step.state.make_member(name))) {
-    proto::SwitchRecord& record =
+    proto::SwitchRecord& edited =
         *step.edit_record(make_key(kSwitchPrefix, name)).mutable_switch_record();
-    record.mutable_identity()->set_execution_id(execution_id);
-    // With an earlier version, it would count as having outlived the rebuild. An unconfirmed
-    // process keeps its version, which must not outrank that of a lost registration.
-    if (!step.store.is_current(record.registration_version()) &&
-        is_switch_confirmed(step.store, record)) {
-      assign_registration_version(step.store, get_latest_identity(step.state, name), record);
-    }
+    save_restored_scope(step.store, edited);
+    edited.mutable_identity()->set_address_history_id(history_id);
   }
 }
 
@@ -224,9 +222,12 @@ void confirm_switch(Step& step, const std::string& name) {
       std::ranges::all_of(session.attachments, [&](const auto& entry) {
         return store.is_current(entry.second.version());
       })) {
-    step.edit_record(make_key(kSwitchPrefix, name))
-        .mutable_switch_record()
-        ->set_confirmed_generation(store.get_generation());
+    proto::SwitchRecord& edited =
+        *step.edit_record(make_key(kSwitchPrefix, name)).mutable_switch_record();
+    edited.set_confirmed_generation(store.get_generation());
+    if (session.identity.address_history_id() != 0) {
+      edited.set_address_history_generation(store.get_generation());
+    }
   } else {
     step.schedule_retry(kMemberFailureTimeout);
   }
@@ -240,6 +241,9 @@ proto::Registration make_registration(const StoreCache& store, const proto::Swit
   registration.set_version(record.registration_version());
   registration.set_first_id(store.get_meta().first_id());
   registration.set_first_generation(store.get_first_generation());
+  if (record.identity().gateway() && store.get_feature_level() >= 5) {
+    registration.set_gateway_digest(compute_gateway_digest(store));
+  }
   const proto::Hello& identity = record.identity();
   // The cordon of a stopping process must not outlast it.
   registration.set_is_cordoned(!identity.is_stopping() && is_cordoned(store, identity));
@@ -273,7 +277,7 @@ absl::Status check_hello(const StoreCache& store, const proto::Hello& hello) {
   }
   if (has_seen_unknown_writes(store, hello)) {
     return absl::UnavailableError(fmt::format("the controller lacks writes of store generation {}",
-                                              hello.registration().first_id() >> 32));
+                                              get_last_registration(hello).first_id() >> 32));
   }
   const proto::SwitchRecord* record = store.find_switch(hello.name());
   if (record != nullptr && is_replaced(store, *record, hello)) {
@@ -352,8 +356,12 @@ void register_switch(Step& step, const std::string& name) {
     }
     trim_incarnations(former, kFormerIncarnationLimit);
     record.clear_confirmed_generation();
+    if (record.identity().address_history_id() != session.identity.address_history_id()) {
+      record.clear_address_history_generation();
+    }
     assign_registration_version(step.store, session.identity, record);
     *record.mutable_identity() = session.identity;
+    record.mutable_identity()->clear_saved_registration();
     exclude_finalization(step, session.identity);
     step.events.push_back(fmt::format("switch {} {} at {}", name,
                                       registered.empty() ? "registered" : "restarted",
@@ -363,7 +371,7 @@ void register_switch(Step& step, const std::string& name) {
   adopt_lost_cordon(step, name);
   update_registration_version(step, name);
   record_program_change(step, name);
-  record_restart_in_place(step, name);
+  record_address_history(step, name);
   record_relay_secret(step, name);
   confirm_switch(step, name);
   adopt_lost_fleet_cordons(step, name);
