@@ -12,6 +12,7 @@
 #include "packet/reply.h"
 #include "packet/rewrite.h"
 #include "state/batch_lookup.h"
+#include "state/learner_tables.h"
 
 namespace zinnia {
 namespace {
@@ -203,6 +204,50 @@ void measure_snapshot(benchmark::State& state) {
   timers[2].report_calls(state, "free", workload.flow_count);
 }
 BENCHMARK(measure_snapshot)->Arg(16 << 10)->Arg(32 << 10)->Iterations(1);
+
+// Argument: feature level. A copy of 2M entries in that level's chunks, without the tunnel. A
+// learner's packet thread only queues them, and its copy thread builds the tables.
+void measure_chunks(benchmark::State& state) {
+  Workload workload(1, false);
+  workload.open_flows(2'000'000, 0s);
+  const StateStore& source = workload.follower.store;
+  HeapPageAllocator allocator;
+  // The timers exclude page faults.
+  std::vector<uint8_t*> pages(2 * source.get_memory_bytes() / kPageSize);
+  std::ranges::generate(
+      pages, [&] { return std::fill_n(allocator.allocate_page(), kPageSize, 0) - kPageSize; });
+  std::ranges::for_each(pages, [&](uint8_t* page) { allocator.free_page(page); });
+  LearnerTables tables(allocator, 0);
+  for (const RawTable* table : source.get_used_tables()) {
+    tables.get_store().open_table(table->get_id(), table->get_key_size(), table->get_entry_size());
+  }
+  LearnerOperations operations;
+  std::array<CallTimer, 3> timers;
+  SnapshotCursor cursor;
+  ByteVector section;
+  ByteVector chunk;
+  double byte_count = 0;
+  while (state.KeepRunning()) {
+    for (bool is_finished = false; !is_finished; section.clear(), chunk.clear()) {
+      timers[0].time_call([&] {
+        is_finished = source.read_snapshot(cursor, 14 << 10, section);
+        append_chunk(source, section, state.range(0), chunk);
+      });
+      timers[1].time_call(
+          [&] { operations.add_operation(LearnerOperations::ApplyChunk{1}, chunk); });
+      timers[2].time_call([&] { tables.execute_operations(operations, SIZE_MAX, allocator); });
+      byte_count += static_cast<double>(chunk.size());
+    }
+  }
+  if (tables.get_store().compute_digest() != source.compute_digest()) {
+    state.SkipWithError("the learner differs from its source");
+  }
+  timers[0].report_calls(state, "read", workload.flow_count);
+  timers[1].report_calls(state, "queue", workload.flow_count);
+  timers[2].report_calls(state, "build", workload.flow_count);
+  state.counters["bytes"] = byte_count / workload.flow_count;
+}
+BENCHMARK(measure_chunks)->Arg(4)->Arg(5)->Iterations(1);
 
 // Opens 150,000 flows per simulated second, which expire after 30 s.
 void measure_expiry(benchmark::State& state) {

@@ -2,6 +2,7 @@
 #include "fuzz/pipelines.h"
 #include "replication/output_edit.h"
 #include "replication/replica_log.h"
+#include "state/snapshot_chunk.h"
 
 namespace zinnia::fuzz {
 namespace {
@@ -135,9 +136,11 @@ void run_snapshot_input(Bytes input) {
   learner.store.begin_learning();
   for (const Step& step : parse_steps(reader.get_remaining())) {
     const uint64_t digest = learner.store.compute_digest();
+    ByteVector buffer;
+    const std::optional<SnapshotChunk> chunk = parse_chunk(step.bytes, buffer);
     const bool is_accepted = step.control % 2 == 1
                                  ? learner.store.apply_changes(step.bytes)
-                                 : learner.store.apply_snapshot(step.bytes).has_value();
+                                 : chunk && learner.store.apply_snapshot(chunk->sections);
     check_invariant(is_accepted || digest == learner.store.compute_digest(),
                     "a refused chunk changes no table");
   }
@@ -152,8 +155,11 @@ ByteVector make_snapshot_seed(uint8_t selector, uint8_t conversation_index) {
   ByteVector input = {selector, conversation_index};
   SnapshotCursor cursor;
   for (bool is_finished = false; !is_finished;) {
+    ByteVector section;
     ByteVector chunk;
-    is_finished = primary.store.read_snapshot(cursor, 1000, chunk);
+    is_finished = primary.store.read_snapshot(cursor, 1000, section);
+    append_chunk(primary.store, section, selector % 2 == 0 ? kMinFeatureLevel : kMaxFeatureLevel,
+                 chunk);
     append_step(input, 0, chunk);
   }
   if (conversation_index % 2 == 1) {
