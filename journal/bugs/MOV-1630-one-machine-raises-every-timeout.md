@@ -14,7 +14,7 @@
 
 **Cost.** After a stall of its own link, a switch takes its busy peers for one machine until another peer stalls. Each of those paths then learns only from its own stalls.
 
-**Not built.** A quantile of the stalls in place of their maximum. The controller does not know of a stalling machine, so it still places replicas there and `zinnia status` does not show it.
+**Since then,** the controller [knows of a stalling machine](../stalling-machines.md).
 
 **Tests.** `StallingSwitch.*` had outages of 168 and 200 ms against 50, and kept the primary. `PeerMonitor.StallsOfOneMachineRaiseNoOtherTimeout` took 291 ms against 13.
 

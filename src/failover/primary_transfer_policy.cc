@@ -1,15 +1,13 @@
 #include "failover/primary_transfer_policy.h"
 
+#include "base/stall_limits.h"
+
 namespace zinnia {
 namespace {
 
 // A member that is further behind would prolong the pause of a transfer.
 constexpr uint64_t kMaxSuccessorLag = uint64_t{1} << 20;
 constexpr int kStoppingCost = 1 << 30;
-// In least failure timeouts. One stall at most doubles the measure, so this takes four in a row,
-// and an overloaded thread's batches are shorter.
-constexpr double kMaxPrimaryStallRatio = 8;
-constexpr double kMaxFailbackStallRatio = 1;
 
 // Both conditions are relative too, because contention that all members share must move no primary.
 // Their factors differ, so that no failback follows a transfer.
@@ -18,13 +16,14 @@ bool is_much_steadier(const SliceContext& slice, const proto::Member& member) {
   return Address{member.address()} != slice.local.address &&
          get_path_state(slice, member) == PathState::kReachable &&
          monitor.get_local_stall_ratio() >
-             std::max(kMaxPrimaryStallRatio, 4 * monitor.get_peer_stall_ratio({member.address()}));
+             std::max(kMinStallingRatio,
+                      kStallExcessFactor * monitor.get_peer_stall_ratio({member.address()}));
 }
 
 bool is_steady_enough(const SliceContext& slice, const proto::Member& member) {
   const PeerMonitor& monitor = slice.local.monitor;
   return monitor.get_peer_stall_ratio({member.address()}) <=
-         std::max(kMaxFailbackStallRatio, 2 * monitor.get_local_stall_ratio());
+         std::max(kMaxSteadyRatio, 2 * monitor.get_local_stall_ratio());
 }
 
 bool has_steadier_member(const SliceContext& slice, const proto::ReplicaSet& replica_set) {

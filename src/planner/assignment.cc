@@ -213,10 +213,11 @@ Index Assignment::find_target(Index vswitch, size_t replica_index, Index site,
   Index target = kNoIndex;
   const Index current = replicas_[vswitch][replica_index];
   const bool is_local = current != kNoIndex && fleet_.switches[current].site == site;
-  std::tuple lowest_rank(std::numeric_limits<int>::max(), true, kInfinity);
+  std::tuple lowest_rank(true, std::numeric_limits<int>::max(), true, kInfinity);
   for (const Index host : hosts_by_site_[site]) {
     const double cost = compute_cost(vswitch, replica_index, host);
-    const std::tuple rank(predict_rack_risk(vswitch, replica_index, host),
+    const std::tuple rank(fleet_.switches[host].is_stalling,
+                          predict_rack_risk(vswitch, replica_index, host),
                           fleet_.switches[host].is_standby && replica_counts_[host] == 0,
                           adjust_cost ? adjust_cost(host, cost) : cost);
     if (rank < lowest_rank && host != current &&

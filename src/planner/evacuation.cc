@@ -393,8 +393,8 @@ class Evacuation {
     const VSwitch& vswitch = fleet_.vswitches[index];
     Index best = kNoIndex;
     for (const Index host : vswitch.replicas) {
-      if (fleet_.switches[host].accepts_replicas() && fleet_.switches[host].site == site &&
-          std::ranges::count(avoided, host) == 0 &&
+      if (fleet_.switches[host].accepts_replicas() && !fleet_.switches[host].is_stalling &&
+          fleet_.switches[host].site == site && std::ranges::count(avoided, host) == 0 &&
           assignment_.has_capacity(host, vswitch.primary_load, max_utilization) &&
           (best == kNoIndex ||
            assignment_.compute_cost(index, 0, host) < assignment_.compute_cost(index, 0, best))) {

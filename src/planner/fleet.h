@@ -59,6 +59,8 @@ struct Switch {
   bool is_standby = false;
   // Is on standby, or has left it by a restart since the last spread.
   bool was_vacated = false;
+  // Its machine keeps stalling. Takes a replica only if no other switch of its site can.
+  bool is_stalling = false;
 
   bool accepts_replicas() const { return is_available && !is_cordoned; }
   bool is_in_service() const { return accepts_replicas() && !is_standby; }

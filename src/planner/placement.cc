@@ -115,6 +115,7 @@ absl::Status choose_primary(const PlacementRequest& request, std::span<const Can
       },
       [&](const Candidate& candidate) {
         return std::tuple(
+            candidate.is_machine_suspected,
             planner::rank_switch(classify_fit(candidate, request.demand, request.max_utilization),
                                  predict_rack_risk(selection, 0, candidate)),
             std::ranges::count(siblings, &candidate),

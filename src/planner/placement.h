@@ -77,7 +77,8 @@ struct Candidate {
   bool is_standby = false;
   // Outweighs every other preference among backups.
   FailureRank failure_rank;
-  // Another switch of its machine does not answer. It is chosen last among those at its distance.
+  // Its machine keeps stalling, or another switch there does not answer. It is chosen last among
+  // those at its distance.
   bool is_machine_suspected = false;
   // The switches that hold the backups of its primaries.
   std::map<std::string, BackupPeer> backup_peers;

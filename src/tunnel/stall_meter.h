@@ -35,6 +35,11 @@ class StallMeter {
 
   // As of the latest decay.
   Duration get_stall() const { return stall_; }
+  Duration compute_stall(Time now) const {
+    StallMeter decayed = *this;
+    decayed.apply_decay(now);
+    return decayed.stall_;
+  }
 
  private:
   void decay_stall(Time now);

@@ -70,6 +70,7 @@ struct FakeSwitch {
   uint64_t primary_packets_per_s = 100'000;
   // The same for each active attachment, whose packets are all egress.
   double attachment_cpu = 0;
+  float excess_stall_ratio = 0;
   // The results of RTT probes, by the peer's site. Probes to other sites get none.
   std::map<std::string, Duration> site_rtts;
 

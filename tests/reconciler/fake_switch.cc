@@ -312,6 +312,7 @@ void FakeCluster::run_switch(FakeSwitch& fake) {
       message.mutable_load()->set_time_ns(now.count());
       message.mutable_load()->set_busy_ns(fake.busy_ns);
       message.mutable_load()->set_thread_cpu_ns(fake.busy_ns);
+      message.mutable_load()->set_excess_stall_ratio(fake.excess_stall_ratio);
     } else if (has_load) {
       message.clear_load();
     }

@@ -176,6 +176,7 @@ std::vector<Candidate> ReplicaSelector::collect_candidates(const proto::VSwitchR
   }
   std::vector<Candidate> candidates;
   candidates.reserve(names.size());
+  const std::set<std::string> stalling_machines = state_.observations.list_stalling_machines();
   for (const std::string& name : names) {
     Candidate& candidate = candidates.emplace_back(make_candidate(vswitch.placement(), name));
     candidate.rtt_ms = state_.load_history.get_site_rtt_ms(state_.store, site, candidate.site);
@@ -183,6 +184,7 @@ std::vector<Candidate> ReplicaSelector::collect_candidates(const proto::VSwitchR
       candidate.failure_rank = get_failure_rank(state_, vswitch, name);
     }
     candidate.is_machine_suspected =
+        stalling_machines.contains(candidate.machine) ||
         std::ranges::any_of(excluded_switches_, [&](const std::string& excluded) {
           return state_.get_identity(excluded).machine() == candidate.machine;
         });

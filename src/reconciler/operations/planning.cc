@@ -301,6 +301,8 @@ class FleetSnapshot {
                    : is_standby && !state_.store.get_indexes()
                                         .vswitches_by_incarnation.get_values(identity.incarnation())
                                         .empty();
+    // Only a drain may need its capacity.
+    const bool is_stalling = stalling_machines_.contains(identity.machine());
     fleet_.switches.push_back(
         {.site = intern_name(sites_, identity.site()),
          .machine = intern_name(machines_, identity.machine()),
@@ -308,11 +310,13 @@ class FleetSnapshot {
                                          : intern_name(racks_, get_rack_path(identity)),
          .capacity = convert_capacity(get_capacity(identity)),
          .is_available = state_.get_liveness(process) == Liveness::kAlive,
-         .is_cordoned = identity.gateway() || is_withheld || is_excluded_site(identity.site()) ||
-                        is_cordoned(state_.store, identity) ||
+         .is_cordoned = identity.gateway() || is_withheld ||
+                        (is_stalling && !request_.has_drain()) ||
+                        is_excluded_site(identity.site()) || is_cordoned(state_.store, identity) ||
                         !check_written_level(state_, identity.name()).ok(),
          .is_standby = is_standby,
-         .was_vacated = was_vacated(state_.store, identity.name())});
+         .was_vacated = was_vacated(state_.store, identity.name()),
+         .is_stalling = is_stalling});
   }
 
   // After a restore, a record may name a switch that has not registered. That switch is added as
@@ -617,6 +621,7 @@ class FleetSnapshot {
   const proto::OperationRecord operation_;
   const proto::OperationRequest& request_;
   const proto::PlannerSettings settings_;
+  const std::set<std::string> stalling_machines_ = state_.observations.list_stalling_machines();
   planner::Fleet fleet_;
   std::deque<proto::Hello> unregistered_identities_;
   std::vector<const proto::Hello*> identities_;

@@ -346,6 +346,11 @@ void add_switch_status(const ClusterState& state, proto::ClusterStatus& status) 
                                       describe_unknown_endpoint(session, id)));
     }
   }
+  for (const std::string& machine : state.observations.list_stalling_machines()) {
+    status.add_problems(fmt::format(
+        "machine {} keeps stalling, so new replicas avoid it; check its CPU load and steal time",
+        machine));
+  }
 }
 
 class StatusScan {

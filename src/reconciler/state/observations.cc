@@ -1,5 +1,6 @@
 #include "reconciler/state/observations.h"
 
+#include "base/stall_limits.h"
 #include "reconciler/state/claim_keys.h"
 #include "reconciler/timeouts.h"
 
@@ -207,6 +208,11 @@ void Observations::record_message(ConnectionId connection, const proto::SwitchMe
   }
   if (message.has_load() && record_load(session, message.load())) {
     attribute_cpu_load(session);
+    if (message.load().excess_stall_ratio() > kMinStallingRatio) {
+      stalling_switches_.insert(session.identity.incarnation());
+    } else if (message.load().excess_stall_ratio() <= kMaxSteadyRatio) {
+      stalling_switches_.erase(session.identity.incarnation());
+    }
     for (const proto::EndpointStatistics& endpoint : message.load().endpoints()) {
       if (endpoint.has_traffic()) {
         traffic_[endpoint.endpoint_id()] = endpoint.traffic();
@@ -343,7 +349,18 @@ void Observations::close_connection(ConnectionId connection, Time now) {
   }
 }
 
+std::set<std::string> Observations::list_stalling_machines() const {
+  std::set<std::string> machines;
+  for (const IncarnationId& incarnation : stalling_switches_) {
+    if (const Session* session = find_session(incarnation); session->reachable) {
+      machines.insert(session->identity.machine());
+    }
+  }
+  return machines;
+}
+
 void Observations::erase_session(const IncarnationId& incarnation) {
+  stalling_switches_.erase(incarnation);
   if (const Session* session = find_session(incarnation)) {
     long_suspicions_.erase(session->identity.address());
     incarnations_by_name_.update(session->identity.name(), incarnation, false);

@@ -138,6 +138,8 @@ class Observations {
   }
   // Returns kAborted while a switch that connected with replicas has reported no rates.
   absl::Status check_rates_known() const;
+  // Those with a connected switch that keeps stalling and is not steady again yet.
+  std::set<std::string> list_stalling_machines() const;
   const auto& get_sessions() const { return sessions_.get_entries(); }
 
  private:
@@ -148,6 +150,7 @@ class Observations {
                         bool is_present);
   void attribute_cpu_load(Session& session);
 
+  std::set<IncarnationId> stalling_switches_;
   HashedOrderedMap<Session> sessions_;
   absl::flat_hash_map<ConnectionId, Session*> connections_;
   Index<std::string, IncarnationId> incarnations_by_name_;

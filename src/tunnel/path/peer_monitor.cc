@@ -1,6 +1,7 @@
 #include "tunnel/path/peer_monitor.h"
 
 #include <algorithm>
+#include "base/stall_limits.h"
 
 #include "tunnel/path/capacity_prover.h"
 #include "tunnel/path/route_selector.h"
@@ -230,6 +231,17 @@ std::vector<std::pair<Address, Duration>> PeerMonitor::list_rtts() const {
 double PeerMonitor::get_peer_stall_ratio(Address address) const {
   const Peer* peer = find_peer(address);
   return peer == nullptr ? 0 : convert_to_ratio(peer->prober.get_peer_stall());
+}
+
+double PeerMonitor::compute_excess_stall_ratio(Time now) const {
+  const Duration stall = stalls_.local.compute_stall(now);
+  int balance = 0;
+  for (const auto& [address, peer] : peers_) {
+    if (peer->status.state <= PathState::kDegraded) {
+      balance += stall > kStallExcessFactor * peer->prober.get_peer_stall() ? 1 : -1;
+    }
+  }
+  return balance >= 0 ? convert_to_ratio(stall) : 0;
 }
 
 void PeerMonitor::handle_datagram(Address sender, const DatagramSummary& datagram, Time now) {

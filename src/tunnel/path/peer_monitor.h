@@ -83,6 +83,8 @@ class PeerMonitor {
   // of the least failure timeout. A change wakes no listener.
   double get_local_stall_ratio() const { return convert_to_ratio(stalls_.local.get_stall()); }
   double get_peer_stall_ratio(Address address) const;
+  // See LoadReport.excess_stall_ratio.
+  double compute_excess_stall_ratio(Time now) const;
   // The watched peers that are kUnreachable.
   const std::set<Address>& get_suspects() const { return suspects_; }
   // Returns true once after each change of get_suspects() or list_detours().
