@@ -134,7 +134,8 @@ class CodeValidator {
           return CodeError{index, fmt::format("helper {} is unsupported", instruction.immediate)};
         }
       } else if (instruction.opcode == kLoadImmediate64) {
-        if (++index == count || instructions_[index].opcode != 0) {
+        ++index;
+        if (index == count || instructions_[index].opcode != 0) {
           return CodeError{index - 1, "the 64-bit load lacks its second half"};
         }
       } else if (!instruction.is_alu() && !instruction.is_jump() && exceeds_frame(instruction)) {

@@ -1,7 +1,6 @@
 #include "bpf_linker/type_info.h"
 
 #include <absl/strings/ascii.h>
-#include <bpf/btf.h>
 #include <bpf/libbpf.h>
 
 #include <algorithm>
@@ -143,8 +142,10 @@ void TypeInfo::add_fields(uint32_t id, const std::string& name, uint32_t offset,
   if (btf_is_struct(type) && !btf_kflag(type)) {
     for (const btf_member& member : std::span(btf_members(type), btf_vlen(type))) {
       const std::string member_name = get_string(member.name_off);
-      add_fields(member.type, name + (name.empty() || member_name.empty() ? "" : ".") + member_name,
-                 offset + member.offset / 8, depth + 1, layout);
+      add_fields(
+          member.type,
+          fmt::format("{}{}{}", name, name.empty() || member_name.empty() ? "" : ".", member_name),
+          offset + member.offset / 8, depth + 1, layout);
     }
   } else if (btf_is_array(type) && btf_array(type)->nelems <= kMaxListedElementCount &&
              size > btf_array(type)->nelems) {

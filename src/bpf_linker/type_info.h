@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bpf/btf.h>
+
 #include <map>
 #include <memory>
 #include <optional>
@@ -7,9 +9,6 @@
 
 #include "bpf/module.h"
 #include "bpf_linker/object_file.h"
-
-struct btf;
-struct btf_type;
 
 namespace zinnia::bpf {
 

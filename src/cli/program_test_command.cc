@@ -261,7 +261,9 @@ absl::Status test_program(const ProgramTestOptions& options, ApiClient& /*client
   if (!status.ok()) {
     return status;
   }
-  std::ranges::stable_sort(inputs, {}, &TestFrame::time);
+  std::ranges::sort(inputs, {}, [](const TestFrame& frame) {
+    return std::tuple(frame.time, frame.port, frame.number);
+  });
   proto::ProgramTestOutput result;
   std::vector<TestFrame> outputs;
   for (TestFrame& input : inputs) {

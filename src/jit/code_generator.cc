@@ -31,7 +31,7 @@ constexpr std::array<asmjit::InstId, 14> kJumpIds = {
     Inst::kIdJmp, Inst::kIdJe, Inst::kIdJa, Inst::kIdJae, Inst::kIdJne, Inst::kIdJne, Inst::kIdJg,
     Inst::kIdJge, 0,           0,           Inst::kIdJb,  Inst::kIdJbe, Inst::kIdJl,  Inst::kIdJle};
 
-x86::Gp resize_register(x86::Gp value, uint32_t size) {
+x86::Gp resize_register(const x86::Gp& value, uint32_t size) {
   switch (size) {
     case 1:
       return value.r8();
@@ -143,7 +143,7 @@ class CodeGenerator {
     }
   }
 
-  x86::Gp read_register(uint8_t number, uint32_t size, x86::Gpq temporary = x86::r11) {
+  x86::Gp read_register(uint8_t number, uint32_t size, const x86::Gpq& temporary = x86::r11) {
     if (number == kFrameRegister) {
       assembler_.mov(temporary.r32(), code_.get_frame_address(index_));
       return resize_register(temporary, size);
@@ -243,7 +243,7 @@ class CodeGenerator {
   }
 
   void emit_byte_order(const Instruction& instruction) {
-    const x86::Gpq value = kRegisters[instruction.destination];
+    const x86::Gpq& value = kRegisters[instruction.destination];
     const bool is_swap = instruction.has_register_source();
     if (instruction.immediate == 16) {
       if (is_swap) {
@@ -258,7 +258,7 @@ class CodeGenerator {
   }
 
   // A zero divisor gives the quotient 0, and the dividend as the remainder.
-  void emit_division(const Instruction& instruction, x86::Gp destination, uint32_t size) {
+  void emit_division(const Instruction& instruction, const x86::Gp& destination, uint32_t size) {
     const x86::Gp divisor = resize_register(x86::rcx, size);
     const x86::Gp quotient = resize_register(x86::rax, size);
     const x86::Gp remainder = resize_register(x86::rdx, size);

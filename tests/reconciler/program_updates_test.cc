@@ -12,6 +12,8 @@ using ::testing::HasSubstr;
 
 const std::string kKey = "max_entries: 9 key {size: 4 fields {size: 4}} ";
 const std::string kValue = "value {size: 8 fields {name: 'a' size: 4}}";
+const std::string kLongerKey = "max_entries: 9 key {size: 8 fields {size: 4}} ";
+const std::string kArrayValue = "kind: KIND_ARRAY " + kValue;
 const std::string kLongerValue =
     "value {size: 12 fields {name: 'a' size: 4} fields {name: 'b' offset: 8 size: 4}}";
 
@@ -71,9 +73,8 @@ TEST_F(ProgramUpdatesTest, AnUpdateThatWouldReinterpretEntriesIsRefused) {
            {declare_table("x", kKey + "value {size: 8 fields {name: 'a' size: 4} "
                                       "fields {name: 'b' offset: 4 size: 4}}"),
             "", "changes its value"},
-           {declare_table("x", "max_entries: 9 key {size: 8 fields {size: 4}} " + kValue), "",
-            "changes its key"},
-           {declare_table("x", "kind: KIND_ARRAY " + kKey + kValue), "", "changes its type"},
+           {declare_table("x", kLongerKey + kValue), "", "changes its key"},
+           {declare_table("x", kKey + kArrayValue), "", "changes its type"},
            {table, "tables {name: 'x' idle_timeout_s: 1}", "gains or loses its idle timeout"},
            {table, "tables {name: 'x' entries {key: '00:00:00:00' value: '00:00:00:00'}}",
             "gains or loses `entries`"},
