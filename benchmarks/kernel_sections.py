@@ -74,6 +74,25 @@ def measure_vxlan_router(session: Session) -> None:
                 statistics.median(zinnia_values) / statistics.median(linux_values))
 
 
+def measure_vxlan_lanes(session: Session) -> None:
+    """Alternates one lane and four, and compares their medians."""
+    results: dict[str, list[Spec]] = {"1": [], "4": []}
+    for _ in session.list_seeds(3):
+        for lane_count, runs in results.items():
+            if result := run_program(session, "vxlan_lanes.py", lane_count):
+                runs.append(result)
+    for field, label in (("tcp_gbit_s", "TCP, Gbit/s"), ("udp_mpps", "64-byte frames, M/s")):
+        for lane_count, runs in results.items():
+            for result in runs:
+                session.summary.add_value(f"vxlan, lanes: {lane_count}", Figure(label),
+                                          result[field])
+        if all(results.values()):
+            one_lane, four_lanes = (statistics.median(result[field] for result in runs)
+                                    for runs in results.values())
+            session.summary.add_value("vxlan, four lanes over one", Figure(label, at_least=3),
+                                      four_lanes / one_lane)
+
+
 def measure_kernel_path(session: Session, firewall: str, attachment: str,
                         workload: str = "packets") -> float | None:
     """Returns the packets or new flows per second of CPU time."""

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs the data plane's benchmarks on this machine and prints each figure beside its target.
 
-Needs 32 idle cores, and root for the sections `vxlan`, `peer` and `attachments`.
+Needs 32 idle cores, and root for the sections `vxlan`, `vxlan-lanes`, `peer` and `attachments`.
 Exits with 1 if a run was invalid or broke a promise; a missed target is only reported.
 """
 
@@ -28,12 +28,13 @@ SECTIONS: dict[str, Callable[[Session], None]] = {
     "large-tenants": lambda session: lab_sections.measure_lossless_rates(
         session, lab_sections.SHARDED_LOSSLESS_FIGURES),
     "vxlan": kernel_sections.measure_vxlan_router,
+    "vxlan-lanes": kernel_sections.measure_vxlan_lanes,
     "peer": kernel_sections.measure_peer,
     "attachments": kernel_sections.measure_attachments,
     "functions": lab_sections.measure_functions,
     "long": lambda session: measure_events(session, event_scenarios.LONG_SCENARIOS),
 }
-ROOT_SECTIONS = ["vxlan", "peer", "attachments"]
+ROOT_SECTIONS = ["vxlan", "vxlan-lanes", "peer", "attachments"]
 
 
 def parse_options(arguments: list[str]) -> argparse.Namespace:

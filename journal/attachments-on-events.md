@@ -29,9 +29,11 @@ A queued turn yields to a queued control task. Otherwise a packet could reach a 
 
 `Attachment` is now `AttachmentIngress`, `AttachmentEgress`, `AttachmentDrain` and an `AttachmentKind`: fixed, `AttachmentRole`, or a lane's. The kind has virtual methods instead of being a variant, because the fixed kind is nearly all defaults.
 
+A VXLAN lane waits unless it is started, holds all leases, has no marker or answer pending, and all gateways keep their routes. A frame that opens a claim or queues an item for the other lanes wakes the control task itself.
+Before, each of its events built a `LanePresence`. The gain was not measured. The seed sweep for this change found [GW-1751](bugs/GW-1751-withdrawal-overtakes-a-joining-claim.md) and [GW-1752](bugs/GW-1752-announcement-precedes-a-lane.md).
+
 ## What remains
 
-- A VXLAN lane always counts as waiting, because any frame may start a claim. Each of its events still builds a `LanePresence`.
 - Several links (shards), or frames in an `IngressQueue`, take one copy per frame.
 - `AttachmentRole` still has one class for its five states, and reaches its port through `PortHost`.
 - The hold-down after an underlay error was thought to serve only primaries of 0.2.0, and was deleted. The address then changed hands nine times in a test in which a standby cannot detect its own fault, so it stays.

@@ -51,3 +51,28 @@ The gateways' `recvfrom`, which had been suspected, is not the limit.
 ## Next steps
 
 Prefetch the output queues for writing, give the NAT's UDP deadlines the slack that TCP has, and reserve a CPU for each primary. By the profile, the first two are worth at most 30%, which does not reach 10M with four shards.
+
+## On the event-driven path
+
+One run of 3 s each, on an idle 32-core Zen 3 virtual machine. The NAT's deadlines now have slack. **Both targets are still missed.**
+
+| Scenario | Offered, M packets/s | Median; p99, ms | Gateways, % busy | Shards |
+|---|---|---|---|---|
+| `large-tenant` | 8 | 1.8; 7.2 | 47 to 57 | 99 |
+| | 10 | 2.8; 164. It delivered 9.86M, and is invalid. | 51 to 58 | 100 |
+| `bulk-tenant` | 1.2 | 37; 839 | 68 to 71 | 100 |
+| | 1.5 | 1,107; 2,550 | 54 to 59 | 94 to 98 |
+
+| Share of a shard | 64 bytes, 10M | 1,514 bytes, 1.5M |
+|---|---|---|
+| Kernel | 21% | 30%, of which 12% are copies |
+| AES-GCM | 10% | 16% |
+| `memmove` | 4% | 13% |
+| Waiting for table entries | 16% | 6% |
+| The functions' other code | At least 18% | At least 4% |
+| Steering to lanes and its log | 10% | Under 2% |
+
+A plain IPv4 frame now gets its lane without being parsed, and `add_run` stores each field. The replay's noise on a busy machine hid any gain (72 to 113 ns before, 77 to 106 after).
+The function that `add_run` replaced had 2.2% and 3.7% of the two profiles there, and has 0.8% or less here.
+
+`bulk-tenant` moves each byte six times in a shard: twice in the kernel, twice through the cipher, and into the input and the output queue. A NAT also copies the batch, to undo a fault.

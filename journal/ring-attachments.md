@@ -83,10 +83,10 @@ Prefetching a ready ring's first 512 bytes in the poller's check gave 362 to 452
 | A lane's drain | As a move. | `test_lanes_are_drained_and_returned_with_half_full_rings` |
 | An update | Stays connected, unless the update reopens the port, as a change of `memif` does. | `test_an_update_keeps_the_rings` |
 | A restart in place | The successor inherits the socket, the memfd and the eventfds, and touches no ring before the commit. A client that has made its memory invalid loses its connection, and does not prevent the restart. | `ARestart...` in `memif_attachment_test.cc`, `test_rings.py`, `test_dpdk.py` |
-| A restore | The store has only `stream.memif`, and the reservation is a stream's. The gateway keeps its port (inferred). | None of its own |
+| A restore | The store has only `stream.memif`, and the reservation is a stream's. The gateway keeps its port, also for a slice that the backup lacks. | `test_restore_keeps_the_rings_of_a_stored_and_of_an_adopted_slice` |
 | An upgrade | `apply` refuses rings below level 5, so no gateway of 0.3.1 opens or inherits one. | `RingsNeedLevel5` |
 
-The simulator has no ports, so its random runs do not use rings.
+The simulator has no ports, so the feature audit's case `rings` combines them with random operations and faults. In one run of 20 faults, 25 moves of attachments and 10 updates, it lost packets only in the windows of gateways' faults.
 
 ## Open
 

@@ -102,3 +102,12 @@ With four threads on each side, `hot-tenant` has a steady p99 of 4 to 6 ms inste
 
 The first version collapsed to 35,000 of 800,000 large frames per second on an overloaded machine. A round sent 2,048 frames and read at most 340, and each loop waited for every preempted thread.
 A round now reads up to eight times, and the port's thread takes the share of a thread that has not started.
+
+## Writes and contention
+
+A thread of 400,000 packets/s or more sent in rounds of 20 us, whatever the rates of its ports. The 240 sockets of `site-sockets` therefore got about one write for each packet, and fewer if the same
+ports were spread over more threads. The limit that the site's targets derive from was measured with a write every 250 us. The interval now belongs to the port: 250 us for a socket below 400,000 packets/s.
+**This makes the socket scenarios lighter for gateways, and adds up to 250 us to their measured delay.** On a busy machine, the kernel's share of a gateway of `site-capacity` fell from 78% to 70%, in one run each.
+
+At full size the generators took 80 cores at every rate, because each thread spun or woke every 250 us. An unpinned thread that waits for a CPU for a quarter of the time now stops spinning,
+doubles its rounds up to 2 ms, and reads once per round. A pinned thread is unchanged. The full size was not measured again.

@@ -78,3 +78,29 @@ With that core full, the queue is probably in the UDP socket, where the ingress 
 | Goodput there, Mbit/s | 184.5, 184.4, 184.5 | 184.6, 184.6, 184.6 | Met |
 
 The rate of four lanes was not measured.
+
+## Kernels that repeat identifications
+
+On an idle 32-core Zen 3 virtual machine, `vxlan_router.py` then gave 0.67 Gbit/s and 0.10 Mpps, against 4.66 and 0.143 for Linux. Those are the rates of single sends. The same commit had 3.3 and 0.41 on Linux 7.3.
+The inferred cause is the fix of ISO-507, which forbade aggregates on every kernel that reserves one identification for a send.
+
+| Option | Result |
+|---|---|
+| Advance the kernel's counter for the other datagrams | It takes a send for each. |
+| A packet socket with its own identifications | It bypasses routing and the firewall. |
+| The don't-fragment flag on all aggregates | Only fragments need identifications, so this is safe. An underlay with a smaller MTU would lose frames until its ICMP error arrives. |
+| **The flag, where no router should have to fragment** | That is a remote on the link, or a datagram of at most 552 bytes. An unexpected router drops instead of mixing fragments, and the kernel then refuses the aggregates. |
+
+Full-size frames through a router still leave singly on such a kernel, which includes all lanes. A proof of the path's MTU could permit them.
+
+## Four lanes
+
+`benchmarks/vxlan_lanes.py` has 48 hosts on each side, four shards, and a CPU for each gateway. One run each, on that idle machine and before the change above:
+
+| Lanes on each side | TCP, Gbit/s | Median ping beside it, ms | 64-byte frames, Mpps |
+|---|---|---|---|
+| 1 | 0.48 | 14.7 | 0.094 |
+| 4 | 2.22 | 28.4 | 0.314 |
+| Ratio; the target is 3 | 4.6 | | 3.3 |
+
+On a busy machine with Linux 7.3, and so with aggregates, they were 0.74 and 6.4 Gbit/s, and 0.29 and 0.66 Mpps.

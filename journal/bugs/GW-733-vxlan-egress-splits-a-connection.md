@@ -10,4 +10,6 @@
 
 **Cost.** All connections of two hosts take one ECMP path and one receive queue. The effect on throughput was not measured. A restart in place from release 0.3.0 changes the source port of TCP connections once.
 
+[GW-1622](GW-1622-tcp-flows-share-a-source-port.md) has since restored the ports.
+
 **Test.** `VxlanAttachmentTest.FragmentsUseTheSourcePortOfTheirFlow`. The test of the spread over all source ports now varies the hosts instead of the ports.

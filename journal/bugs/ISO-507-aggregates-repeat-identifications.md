@@ -12,6 +12,8 @@ It sends single datagrams unless each send has reserved enough, and logs why. A 
 
 **Cost.** On such a kernel, and while `lo` is down, egress has the cost of single sends: 4.8 us for a full-sized frame instead of 0.85 in [the earlier measurement](../vxlan-batching.md).
 
+Aggregates have since [returned with the don't-fragment flag](../vxlan-batching.md#kernels-that-repeat-identifications).
+
 **Not covered.** Identifications still wrap after 65,536 datagrams, as for any sender (RFC 4963).
 
 **Test.** `namespaces.underlay_isolation` numbers the sends as that kernel does, with an nftables rule. On Linux 6.1.170, the tester's script now finds no repeated identification, no loss and no mixed frame.

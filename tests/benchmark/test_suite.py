@@ -109,6 +109,16 @@ def test_the_vxlan_comparison_alternates_and_divides_the_medians(monkeypatch):
         ["2", "at most 2", "yes"]]
 
 
+def test_the_lane_comparison_divides_the_medians(monkeypatch):
+    values = iter([1, 9, 2, 4, 6, 3])
+    monkeypatch.setattr(kernel_sections, "run_program", lambda session, name, lane_count:
+                        dict.fromkeys(("tcp_gbit_s", "udp_mpps"), next(values)))
+    session = make_session(None, runs=3)
+    kernel_sections.measure_vxlan_lanes(session)
+    assert [row[3:] for row in list_rows(session.summary) if "over" in row[0]] == [
+        ["2", "at least 3", "no"]] * 2
+
+
 def test_every_figure_is_a_field_of_the_report():
     definitions = (run.ROOT / "proto/zinnia/report.proto").read_text()
     paths = [path for scenario in EVENT_SCENARIOS.values() for item in scenario.figures
