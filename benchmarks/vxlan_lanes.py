@@ -11,11 +11,15 @@ import os
 import pathlib
 import re
 import statistics
+import sys
 import tempfile
 import time
 
 import vxlan_router
-from vxlan_router import get_cpu, lab, start_daemon
+from vxlan_router import get_cpu, start_daemon
+
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1] / "scripts"))
+import namespace_lab as lab  # noqa: E402
 
 MAX_LANE_COUNT = SHARD_COUNT = 4
 HOST_CPU_COUNT = 6
