@@ -3,6 +3,8 @@
 #include <sched.h>
 #include <sys/prctl.h>
 
+#include <utility>
+
 #include "base/clock.h"
 #include "transport/cpu_affinity.h"
 
